@@ -1,0 +1,39 @@
+//! The optional API for Rust programs that run on far memory.
+//!
+//! A program needs none of it: built with `cargo farside` and started with `farside run`, its heap is far, and
+//! survives the death of any one lender. This crate only lets it ask *when* its writes are safe.
+//!
+//! It links nothing of Farside, so a program that uses it still builds with plain `cargo`, as a local one.
+
+use std::ffi::{c_int, c_void};
+use std::{io, mem};
+
+/// Returns once every heap write that happened before the call is on two lenders.
+///
+/// A program that was not started by `farside run` has no far memory, and returns at once.
+///
+/// # Errors
+///
+/// If some write could not be saved twice, as when only one lender is left.
+///
+/// # Examples
+///
+/// ```
+/// let totals = vec![1_u64; 1 << 20];
+/// farside::sync()?;
+/// # drop(totals);
+/// # Ok::<(), std::io::Error>(())
+/// ```
+pub fn sync() -> io::Result<()> {
+    // SAFETY: the name is a C string.
+    let symbol = unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"farside_sync".as_ptr()) };
+    if symbol.is_null() {
+        return Ok(());
+    }
+    // SAFETY: `farside.h` gives the symbol this signature.
+    let farside_sync = unsafe { mem::transmute::<*mut c_void, extern "C" fn() -> c_int>(symbol) };
+    match farside_sync() {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
