@@ -1,0 +1,29 @@
+//! What `farside run` hands to a job, and what the job hands back.
+//!
+//! `farside run` starts a detached *agent*, which talks to the directory, and then becomes the job by `exec`. The two
+//! share one socket. The job finds it with [`inherit`], reads its [`Settings`] from it, and then follows the cluster's
+//! membership through the [`Feed`]. So no etcd client and no asynchronous runtime lives in the job's address space.
+//!
+//! **Invariant:** this crate knows nothing of etcd, lenders' protocols or far addresses.
+
+mod feed;
+mod link;
+mod settings;
+mod stats;
+
+pub use feed::{Event, Feed, HANDOVER_VARIABLE, handover_value, inherit};
+pub use link::Link;
+pub use settings::{Member, Settings, Without};
+pub use stats::{BudgetSample, LenderStats, PrefetchStats, SectionStats, Stats};
+
+/// The status of a job whose data stayed unreachable for the whole timeout (`EX_UNAVAILABLE`).
+pub const EXIT_UNREACHABLE: i32 = 69;
+
+/// The status of a job that was refused before it started (`EX_CONFIG`).
+pub const EXIT_REFUSED: i32 = 78;
+
+/// The smallest `--local-memory` that `farside run` accepts.
+pub const MIN_LOCAL_MEMORY_BYTES: u64 = 32 << 20;
+
+/// The library that every program built with Farside's compilers depends on.
+pub const RUNTIME_LIBRARY: &str = "libfarside_runtime.so";

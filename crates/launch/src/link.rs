@@ -1,0 +1,78 @@
+//! Length-prefixed JSON messages on a Unix socket.
+
+use std::io::{self, ErrorKind, Read};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::net::UnixStream;
+
+use rustix::net::SendFlags;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const MAX_MESSAGE_BYTES: u32 = 16 << 20;
+
+/// One end of the socket between a job and its agent.
+///
+/// It never reads past a message's end, so `farside run` can take its message and leave the next for the job.
+#[derive(Debug)]
+pub struct Link(UnixStream);
+
+impl Link {
+    /// Wraps a connected, blocking socket.
+    pub fn new(socket: UnixStream) -> Self {
+        Self(socket)
+    }
+
+    /// Sends one message. A closed peer is an error, never a `SIGPIPE`: the job's signals are its own.
+    pub fn send(&self, message: &impl Serialize) -> io::Result<()> {
+        let body = serde_json::to_vec(message)?;
+        let length = u32::try_from(body.len()).ok().filter(|&length| length <= MAX_MESSAGE_BYTES);
+        let frame = [&length.ok_or(ErrorKind::InvalidInput)?.to_le_bytes()[..], &body].concat();
+        let mut rest = &frame[..];
+        while !rest.is_empty() {
+            let sent = rustix::io::retry_on_intr(|| rustix::net::send(&self.0, rest, SendFlags::NOSIGNAL))?;
+            rest = &rest[sent..];
+        }
+        Ok(())
+    }
+
+    /// Waits for the next message.
+    pub fn receive<T: DeserializeOwned>(&self) -> io::Result<T> {
+        let mut length = [0; 4];
+        (&self.0).read_exact(&mut length)?;
+        let length = u32::from_le_bytes(length);
+        if length > MAX_MESSAGE_BYTES {
+            return Err(ErrorKind::InvalidData.into());
+        }
+        let mut body = vec![0; length as usize];
+        (&self.0).read_exact(&mut body)?;
+        Ok(serde_json::from_slice(&body)?)
+    }
+}
+
+impl AsFd for Link {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reader_leaves_the_next_message_in_the_socket() {
+        let (agent, job) = UnixStream::pair().unwrap();
+        let agent = Link::new(agent);
+        agent.send(&"for the launcher").unwrap();
+        agent.send(&[1, 2, 3]).unwrap();
+        assert_eq!(Link::new(job.try_clone().unwrap()).receive::<String>().unwrap(), "for the launcher");
+        assert_eq!(Link::new(job).receive::<Vec<u8>>().unwrap(), [1, 2, 3]);
+    }
+
+    #[test]
+    fn a_closed_peer_is_an_error() {
+        let link = Link::new(UnixStream::pair().unwrap().0);
+        assert!(link.send(&0).is_err());
+        assert!(link.receive::<u8>().is_err());
+    }
+}
