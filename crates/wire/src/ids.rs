@@ -1,0 +1,73 @@
+//! The names of things in a cluster. None of them is ever reused.
+
+use std::fmt;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+/// One run of one program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct JobId(pub u64);
+
+/// One run of one lender: a lender that restarts is a new, empty one, even at the same address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LenderId(pub u64);
+
+/// One slab of a job. Both of its copies carry the same id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SlabId(pub u64);
+
+/// Counts the changes to a slab's set of copies. A lender refuses writes from any epoch but its copy's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Epoch(pub u32);
+
+impl Epoch {
+    /// The epoch after this one.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+impl fmt::Display for JobId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl fmt::Display for LenderId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// How urgent a request is. Lenders serve the classes in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Class {
+    /// A thread is waiting for it.
+    Demand,
+    /// It frees local memory.
+    WriteBack,
+    /// Nobody needs it yet.
+    Prefetch,
+}
+
+impl Class {
+    /// Every class, the most urgent first. `class as usize` indexes this array.
+    pub const ALL: [Self; 3] = [Self::Demand, Self::WriteBack, Self::Prefetch];
+}
+
+/// A lender, as the directory lists it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// The id that the lender drew when it started.
+    pub id: LenderId,
+    /// Where jobs and other lenders reach it.
+    pub address: SocketAddr,
+    /// Its machine. A slab's copies go to different hosts where there are several.
+    pub host: String,
+    /// All that it lends, the slack for repair included.
+    pub capacity_bytes: u64,
+    /// It gets no new slabs, and jobs move their copies off it.
+    pub draining: bool,
+}

@@ -1,0 +1,45 @@
+//! The cluster's secret. It keys the handshake's proofs and never crosses the wire itself.
+
+use std::{fmt, io};
+
+use serde::{Deserialize, Serialize};
+
+/// A key derived from the contents of the cluster's secret file.
+///
+/// It is serialisable so that a launcher can hand it to a job over a private socket.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Secret([u8; 32]);
+
+impl Secret {
+    /// Derives the key from a secret file's contents, ignoring white space around them.
+    pub fn from_bytes(contents: &[u8]) -> Self {
+        Self(blake3::derive_key("farside cluster secret, version 1", contents.trim_ascii()))
+    }
+
+    /// Fresh random contents for a secret file: 64 hexadecimal digits.
+    pub fn generate_text() -> io::Result<String> {
+        Ok(blake3::Hash::from_bytes(random_bytes()?).to_hex().to_string())
+    }
+
+    /// A proof that its author knows the secret, bound to `parts`. Proofs compare in constant time.
+    pub(crate) fn prove(&self, parts: &[&[u8]]) -> blake3::Hash {
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        for part in parts {
+            hasher.update(part);
+        }
+        hasher.finalize()
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Secret(..)")
+    }
+}
+
+/// Bytes from the operating system's generator, for ids and nonces.
+pub fn random_bytes<const N: usize>() -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    getrandom::fill(&mut bytes).map_err(|error| io::Error::other(error.to_string()))?;
+    Ok(bytes)
+}
