@@ -1,0 +1,118 @@
+//! An LLVM module that owns its context, so that modules can be worked on in parallel.
+
+use std::ffi::{CStr, c_char};
+use std::ptr::null_mut;
+
+use llvm_sys::analysis::{LLVMVerifierFailureAction, LLVMVerifyModule};
+use llvm_sys::bit_writer::LLVMWriteBitcodeToMemoryBuffer;
+use llvm_sys::core::*;
+use llvm_sys::ir_reader::LLVMParseIRInContext2;
+use llvm_sys::prelude::*;
+
+/// What LLVM refused to do, in its own words.
+#[derive(Debug, thiserror::Error)]
+#[error("LLVM could not {action}: {message}")]
+pub struct LlvmError {
+    pub(crate) action: &'static str,
+    pub(crate) message: String,
+}
+
+/// One unit of compilation.
+pub struct Module {
+    context: LLVMContextRef,
+    raw: LLVMModuleRef,
+}
+
+// SAFETY: the module is the only user of its context, so both move between threads together.
+unsafe impl Send for Module {}
+
+impl Module {
+    /// Reads bitcode or textual IR.
+    pub fn parse(bytes: &[u8]) -> Result<Self, LlvmError> {
+        // SAFETY: the buffer is a copy, which the parser only borrows; the context is disposed of exactly once.
+        unsafe {
+            let context = LLVMContextCreate();
+            let buffer = LLVMCreateMemoryBufferWithMemoryRangeCopy(bytes.as_ptr().cast(), bytes.len(), c"".as_ptr());
+            let (mut raw, mut message) = (null_mut(), null_mut());
+            let failed = LLVMParseIRInContext2(context, buffer, &mut raw, &mut message) != 0;
+            LLVMDisposeMemoryBuffer(buffer);
+            if failed {
+                LLVMContextDispose(context);
+                return Err(LlvmError { action: "read a module", message: take_message(message) });
+            }
+            Ok(Self { context, raw })
+        }
+    }
+
+    /// The module as bitcode.
+    pub fn to_bitcode(&self) -> Vec<u8> {
+        // SAFETY: the module is live, and the buffer is ours.
+        unsafe { take_buffer(LLVMWriteBitcodeToMemoryBuffer(self.raw)) }
+    }
+
+    /// The module as textual IR.
+    pub fn to_text(&self) -> String {
+        // SAFETY: the module is live, and the message is ours.
+        unsafe { take_message(LLVMPrintModuleToString(self.raw)) }
+    }
+
+    /// Checks that the module is well formed.
+    pub fn verify(&self) -> Result<(), LlvmError> {
+        let mut message = null_mut();
+        // SAFETY: the module is live, and the verifier always leaves a message that is ours.
+        let (failed, message) = unsafe {
+            let failed = LLVMVerifyModule(self.raw, LLVMVerifierFailureAction::LLVMReturnStatusAction, &mut message);
+            (failed != 0, take_message(message))
+        };
+        if failed { Err(LlvmError { action: "verify a module", message }) } else { Ok(()) }
+    }
+
+    /// Valid for as long as `self`.
+    pub(crate) fn raw(&self) -> LLVMModuleRef {
+        self.raw
+    }
+
+    /// Valid for as long as `self`.
+    pub(crate) fn context(&self) -> LLVMContextRef {
+        self.context
+    }
+}
+
+impl Drop for Module {
+    fn drop(&mut self) {
+        // SAFETY: both are ours, and the module goes before its context.
+        unsafe {
+            LLVMDisposeModule(self.raw);
+            LLVMContextDispose(self.context);
+        }
+    }
+}
+
+/// Copies and frees a string that LLVM allocated.
+///
+/// # Safety
+/// `message` is null, or the caller's to pass to `LLVMDisposeMessage`.
+pub(crate) unsafe fn take_message(message: *mut c_char) -> String {
+    if message.is_null() {
+        return String::new();
+    }
+    // SAFETY: the caller's promise.
+    unsafe {
+        let text = CStr::from_ptr(message).to_string_lossy().into_owned();
+        LLVMDisposeMessage(message);
+        text
+    }
+}
+
+/// Copies and frees a buffer that LLVM allocated.
+///
+/// # Safety
+/// `buffer` is the caller's to dispose of.
+pub(crate) unsafe fn take_buffer(buffer: LLVMMemoryBufferRef) -> Vec<u8> {
+    // SAFETY: the caller's promise.
+    unsafe {
+        let bytes = std::slice::from_raw_parts(LLVMGetBufferStart(buffer).cast(), LLVMGetBufferSize(buffer)).to_vec();
+        LLVMDisposeMemoryBuffer(buffer);
+        bytes
+    }
+}
