@@ -1,0 +1,42 @@
+//! Names for functions, instructions and sites that hold from the profiled build to the tuned one.
+//!
+//! Both builds start from the same bitcode and canonicalise it in the same way, so an instruction's position in its
+//! function is a stable name.
+
+use serde::{Deserialize, Serialize};
+
+/// A function: a hash of its module's name and its symbol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FunctionId(pub u64);
+
+impl FunctionId {
+    /// Names the function `symbol` of `module`. The module's name must be the same in every link of a program.
+    pub fn new(module: &str, symbol: &str) -> Self {
+        // FNV-1a: unlike the standard library's hasher, it is the same in every release.
+        let bytes = module.bytes().chain([0]).chain(symbol.bytes());
+        Self(bytes.fold(0xcbf2_9ce4_8422_2325, |hash, byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3)))
+    }
+}
+
+/// An instruction's position in its canonical function. A loop goes by the ordinal of its header's first instruction.
+pub type Ordinal = u32;
+
+/// An instruction anywhere in the program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct InstructionId {
+    /// The function that holds it.
+    pub function: FunctionId,
+    /// Its position there.
+    pub ordinal: Ordinal,
+}
+
+/// An allocation site: an index into [`Plan::sites`](crate::Plan::sites).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SiteId(pub u32);
+
+impl SiteId {
+    /// The site's position in its plan.
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}

@@ -1,0 +1,17 @@
+//! Profiles, plans and remarks, and the planner that turns one into the next.
+//!
+//! **Invariant:** this crate knows nothing of LLVM. It sees a program as numbered instructions.
+//!
+//! **Invariant:** a plan is advice. Whatever it says, the program computes the same answer.
+
+mod document;
+mod id;
+mod location;
+mod plan;
+mod remark;
+
+pub use document::{Document, FormatError};
+pub use id::{FunctionId, InstructionId, Ordinal, SiteId};
+pub use location::{Location, SourceLine};
+pub use plan::{AccessPlan, CallPlan, FunctionPlan, LoopPlan, Pattern, Plan, SitePlan};
+pub use remark::{Obstacle, Outcome, Remark, Report, SectionKind, SectionRemark};

@@ -1,0 +1,61 @@
+//! Places in source code.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::sync::Arc;
+
+/// Where toolchains and package managers keep code that the user did not write.
+const FOREIGN_PREFIXES: [&str; 6] =
+    ["/usr/include/", "/usr/lib/", "/usr/bin/", "/usr/local/include/", "/rustc/", "/rust/"];
+const FOREIGN_FOLDERS: [&str; 3] = ["/registry/src/", "/git/checkouts/", "/lib/rustlib/"];
+
+/// A line of a source file.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SourceLine {
+    /// The file's path, absolute if the debug information allows.
+    pub file: Arc<str>,
+    /// Counted from 1; 0 if the compiler has lost it.
+    pub line: u32,
+}
+
+impl SourceLine {
+    /// Whether the user can be expected to edit this file.
+    pub fn is_users(&self) -> bool {
+        !FOREIGN_PREFIXES.iter().any(|prefix| self.file.starts_with(prefix))
+            && !FOREIGN_FOLDERS.iter().any(|folder| self.file.contains(folder))
+    }
+}
+
+impl fmt::Display for SourceLine {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let name = self.file.rsplit('/').next().unwrap_or_default();
+        write!(f, "{name}:{}", self.line)
+    }
+}
+
+/// An instruction's line, then the lines of the calls that it was inlined through. Empty without debug information.
+///
+/// It displays as `file:line`, of the line that the user is most likely to recognise.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Location(pub Vec<SourceLine>);
+
+impl Location {
+    /// The lines in the user's own code, innermost first.
+    pub fn users_lines(&self) -> impl DoubleEndedIterator<Item = &SourceLine> {
+        self.0.iter().filter(|line| line.line != 0 && line.is_users())
+    }
+
+    /// The innermost line in the user's own code, or else the outermost line of all.
+    pub fn best_line(&self) -> Option<&SourceLine> {
+        self.users_lines().next().or(self.0.last())
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.best_line() {
+            Some(line) => line.fmt(f),
+            None => f.write_str("(no line information)"),
+        }
+    }
+}

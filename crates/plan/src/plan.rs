@@ -1,0 +1,181 @@
+//! What the planner asks of the pass and the runtime.
+//!
+//! A plan holds ratios, never sizes, so that it serves any input and any budget. Its counts come from the profiled
+//! run, and mean something only beside one another.
+
+use crate::document::{Document, require};
+use crate::{FunctionId, Location, Ordinal, SiteId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The decisions for one program.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    /// The allocation sites that hold a real share of the heap, largest first.
+    pub sites: Vec<SitePlan>,
+    /// The functions that touch or allocate them. All others are left as they are.
+    pub functions: BTreeMap<FunctionId, FunctionPlan>,
+}
+
+/// An allocation site whose objects live far.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SitePlan {
+    /// `file:line`, for statistics and messages.
+    pub label: String,
+    /// The most that it held at once, as a share of the heap's peak.
+    pub peak_share: f32,
+    /// The share of the run during which it held at least half of that.
+    pub lifetime_share: f32,
+    /// Accesses for each byte that it held at its peak.
+    pub density: f32,
+    /// How many lender pairs each object is striped over; 0 is as many as is useful.
+    pub stripe_width: u32,
+}
+
+/// The decisions for one function, by the ordinals of its instructions.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FunctionPlan {
+    /// Its symbol, for people.
+    pub symbol: String,
+    /// How often it was called.
+    pub entries: u64,
+    /// The accesses that touch a site. Any other access was seen to touch only local memory, or never ran.
+    pub accesses: BTreeMap<Ordinal, AccessPlan>,
+    /// Every loop that ran.
+    pub loops: BTreeMap<Ordinal, LoopPlan>,
+    /// Every call that ran, memory intrinsics apart.
+    pub calls: BTreeMap<Ordinal, CallPlan>,
+}
+
+/// A load, store, atomic or memory intrinsic that touches a site.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AccessPlan {
+    /// How it should be served. For a copy, this is about the destination.
+    pub pattern: Pattern,
+    /// For a copy whose source is far: how that should be served.
+    pub source_pattern: Option<Pattern>,
+    /// The site that it touches most.
+    pub site: SiteId,
+    /// Accesses of a function that have the same group were seen in the same object at the same time.
+    pub group: u32,
+    /// How often it ran.
+    pub count: u64,
+    /// Its accesses for each byte of the objects that it touches.
+    pub density: f32,
+    /// Where it is.
+    pub location: Location,
+}
+
+/// How an access moves through memory, and so which kind of section serves it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pattern {
+    /// Rare, or always at the same place: served where it is mapped, with no hints.
+    Guard,
+    /// Served where it is mapped, with lines fetched ahead and retired behind.
+    Tile {
+        /// The range that one thread works in at a time, as a share of the heap's peak; 0 for a plain sweep.
+        range_share: f32,
+        /// The range is the whole object and does not move, so the object should be resident.
+        random: bool,
+        /// The range moves towards lower addresses.
+        backward: bool,
+    },
+    /// Read-only and mostly sequential.
+    Stream {
+        /// It moves towards lower addresses.
+        backward: bool,
+    },
+    /// A constant stride, over records of which the nest uses only a part.
+    Fields {
+        /// The record's size in bytes.
+        stride: u32,
+    },
+    /// Write-only appends.
+    Cursor {
+        /// How many places one thread appended to in the profiled run. A larger input may have more, unless it is 1.
+        count: u32,
+    },
+    /// Random loads, or loads and stores, over a large range.
+    Gather {
+        /// The nest also stores to the object.
+        writes: bool,
+        /// The bytes used around each random address: a power of two.
+        line_bytes: u32,
+    },
+    /// Random stores over a large range, which the nest does not read.
+    Scatter,
+}
+
+impl Pattern {
+    /// The tile of a plain forward sweep, which is right for any access.
+    pub const SWEEP: Self = Self::Tile { range_share: 0.0, random: false, backward: false };
+
+    fn is_valid(self) -> bool {
+        match self {
+            Self::Guard | Self::Stream { .. } | Self::Scatter => true,
+            Self::Tile { range_share, .. } => is_share(range_share),
+            Self::Fields { stride } => stride > 0,
+            Self::Cursor { count } => count > 0,
+            Self::Gather { line_bytes, .. } => line_bytes.is_power_of_two(),
+        }
+    }
+}
+
+/// How much a loop ran.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LoopPlan {
+    /// How often it was entered.
+    pub entries: u64,
+    /// How often its header ran.
+    pub iterations: u64,
+}
+
+impl LoopPlan {
+    /// The mean number of iterations for each entry.
+    pub fn trip_count(&self) -> u64 {
+        self.iterations / self.entries.max(1)
+    }
+}
+
+/// A call that ran.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CallPlan {
+    /// How often.
+    pub count: u64,
+    /// What it allocates, directly or not, belongs to this site.
+    pub site: Option<SiteId>,
+    /// It is in a loop, and its callee has hot far accesses that no loop of its own can look ahead for.
+    pub inline: bool,
+}
+
+fn is_share(value: f32) -> bool {
+    (0.0..=1.0).contains(&value)
+}
+
+fn is_density(value: f32) -> bool {
+    value.is_finite() && value >= 0.0
+}
+
+impl Document for Plan {
+    const KIND: &'static str = "plan";
+
+    fn validate(&self) -> Result<(), String> {
+        for site in &self.sites {
+            require(is_share(site.peak_share) && is_share(site.lifetime_share), "a site's share is out of range")?;
+            require(is_density(site.density), "a site's density is out of range")?;
+        }
+        let exists = |site: SiteId| site.index() < self.sites.len();
+        for function in self.functions.values() {
+            for access in function.accesses.values() {
+                require(exists(access.site), "an access touches an unknown site")?;
+                require(is_density(access.density), "an access's density is out of range")?;
+                let mut patterns = access.source_pattern.into_iter().chain([access.pattern]);
+                require(patterns.all(Pattern::is_valid), "a pattern's parameter is out of range")?;
+            }
+            let mut tags = function.calls.values().filter_map(|call| call.site);
+            require(tags.all(exists), "a call is tagged with an unknown site")?;
+        }
+        Ok(())
+    }
+}

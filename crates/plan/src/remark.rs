@@ -1,0 +1,110 @@
+//! What the pass made of a plan, and why: the material of `farside explain`.
+
+use crate::document::Document;
+use crate::{FunctionId, Location, Ordinal, Plan};
+use serde::{Deserialize, Serialize};
+
+/// Everything that a tuned program knows about its own tuning.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// What was asked for.
+    pub plan: Plan,
+    /// What was done.
+    pub remarks: Vec<Remark>,
+}
+
+impl Report {
+    /// The ELF section in which a tuned program carries its report.
+    pub const ELF_SECTION: &str = ".farside.report";
+}
+
+impl Document for Report {
+    const KIND: &'static str = "report";
+
+    fn validate(&self) -> Result<(), String> {
+        self.plan.validate()
+    }
+}
+
+/// The fate of one loop nest, or of a function's planned accesses outside any loop.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Remark {
+    /// The function.
+    pub function: FunctionId,
+    /// The nest's outermost loop, if there is a loop.
+    pub nest: Option<Ordinal>,
+    /// Where it is.
+    pub location: Location,
+    /// What became of it.
+    pub outcome: Outcome,
+}
+
+/// Whether a nest was rewritten.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// It was, with these sections.
+    Rewritten(Vec<SectionRemark>),
+    /// It was not, so its accesses fault.
+    LeftAlone {
+        /// The planned accesses that this affects.
+        accesses: Vec<Ordinal>,
+        /// Why.
+        obstacle: Obstacle,
+    },
+}
+
+/// One section of a rewritten nest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SectionRemark {
+    /// Its kind.
+    pub kind: SectionKind,
+    /// The accesses that it serves.
+    pub accesses: Vec<Ordinal>,
+    /// The `(offset, width)` of each selected field, in bytes; empty if whole lines move.
+    pub fields: Vec<(u32, u32)>,
+    /// Why it is less than the plan asked for, if it is.
+    pub obstacle: Option<Obstacle>,
+}
+
+/// The kinds of section; [`Pattern`](crate::Pattern) says what each is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "each is documented as the pattern of the same name")]
+pub enum SectionKind {
+    Guard,
+    Tile,
+    Stream,
+    Fields,
+    Cursor,
+    Gather,
+    Scatter,
+}
+
+/// What kept the pass from doing as planned.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Obstacle {
+    /// The access is in no loop of its own function.
+    NoLoop,
+    /// The loop runs too few iterations for each entry to pay for its set-up.
+    ShortLoop,
+    /// The loop often calls something that the pass cannot see into.
+    OpaqueCall {
+        /// The callee's symbol; empty for a call through a pointer.
+        callee: String,
+    },
+    /// The loop often acquires or releases.
+    Synchronises,
+    /// The access is atomic or volatile, so it must go to the byte's home.
+    Atomic,
+    /// The address depends on something that look-ahead cannot compute.
+    Unpredictable,
+    /// The address does not advance by a constant, or the fields overlap.
+    IrregularStride,
+    /// The loop holds something that cannot be cloned or checked.
+    Unsupported {
+        /// What, as a noun phrase.
+        what: String,
+    },
+}
