@@ -5,15 +5,15 @@
 
 use serde::{Deserialize, Serialize};
 
-/// A function: a hash of its module's name and its symbol.
+/// A function: a hash of its symbol, which the driver makes unique in the program.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FunctionId(pub u64);
 
 impl FunctionId {
-    /// Names the function `symbol` of `module`. The module's name must be the same in every link of a program.
-    pub fn new(module: &str, symbol: &str) -> Self {
+    /// Names the function `symbol`.
+    pub fn new(symbol: &str) -> Self {
         // FNV-1a: unlike the standard library's hasher, it is the same in every release.
-        let bytes = module.bytes().chain([0]).chain(symbol.bytes());
+        let bytes = symbol.bytes();
         Self(bytes.fold(0xcbf2_9ce4_8422_2325, |hash, byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3)))
     }
 }
