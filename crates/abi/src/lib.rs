@@ -1,4 +1,25 @@
-//! What compiled loops and the runtime agree on: the far address range, and a few `repr(C)` layouts.
+//! What compiled loops and the runtime agree on: the far address range, a few `repr(C)` layouts, and these calls.
+//!
+//! | Call | When |
+//! |---|---|
+//! | `farside_enter(*Nest) -> frame` | Before a nest. Null means: run the original loop. It is an acquire. |
+//! | `farside_leave(frame)` | On every exit, and before every call or atomic that may synchronise. It is a release. |
+//! | `farside_resume(*Nest) -> frame` | After such a call, on its unwind edge too. Never null, but maybe another frame. |
+//! | `farside_reach(*Window, address, bytes)` | A guard or a tile missed its window. The access then runs unchanged. |
+//! | `farside_miss(*Window, address) -> pointer` | A buffered access missed. It must use the pointer before any other call. |
+//! | `farside_look_ahead(*Scout, function, arguments)` | A scout's credit ran out. Calls `function(frame, arguments)` in rounds. |
+//! | `farside_peek(*Window, address) -> pointer` | A scout's access missed. Null means: not here yet. |
+//! | `farside_expect(address, bytes, writes)` | An untuned loop is about to sweep this range. |
+//!
+//! A frame belongs to one thread and one nest. It is an array of [`SLOT_BYTES`] slots: a [`Window`] for each of the
+//! nest's accesses, then a [`Scout`] for each of its scouts. The inline halves of these calls are in the pass's
+//! `fast_paths.ll`, which knows the offsets below.
+//!
+//! Nothing in a [`Nest`] can make a program wrong, as long as each [`Access`] tells the truth about its width and
+//! about whether it stores, and obeys the rules of its section's [`Kind`].
+
+use std::ffi::c_char;
+use std::sync::atomic::AtomicU32;
 
 /// The first far address. It is fixed, so that compiled code can treat it as a constant.
 pub const FAR_BASE: usize = 1 << FAR_BITS;
@@ -6,3 +27,173 @@ pub const FAR_BASE: usize = 1 << FAR_BITS;
 pub const FAR_BITS: u32 = 44;
 /// The largest line, a huge page. It is also the unit in which objects are striped over lenders.
 pub const LINE_BYTES: usize = 2 << 20;
+
+/// The size of a [`Window`] and of a [`Scout`].
+pub const SLOT_BYTES: usize = 128;
+/// The widest access that a section may buffer, and the widest gathered line.
+pub const MAX_WIDTH: usize = 256;
+/// The most columns that a fields section may select.
+pub const MAX_COLUMNS: usize = 16;
+/// In [`Section::scout`]: no scout feeds this section.
+pub const NO_SCOUT: u32 = u32::MAX;
+
+/// A gather table's entry is `(line address - FAR_BASE) << POSITION_BITS | position`, or zero if it is empty.
+/// Position zero says that the line is mapped.
+pub const POSITION_BITS: u32 = 64 - FAR_BITS;
+/// Linear probing starts at `((line address - FAR_BASE) * HASH_FACTOR) >> shift`, and never wraps round.
+pub const HASH_FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// How a section serves its accesses.
+#[repr(u32)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Kind {
+    /// Mapped, without hints: the access is only checked against the frame's buffers. Any access.
+    Guard = 0,
+    /// Mapped, fetched ahead and retired behind. Any access.
+    Tile = 1,
+    /// A ring of whole lines. Plain loads that follow one cursor.
+    Stream = 2,
+    /// A ring of columns. Plain loads and stores of records at a constant stride, which may be negative. An access
+    /// lies within one column, a store covers its whole column, and columns neither overlap nor exceed the stride.
+    Fields = 3,
+    /// Append buffers. Plain stores.
+    Cursor = 4,
+    /// Positional buffers that a scout fills. If no access stores, a section is one record: its line starts at
+    /// `address - offset` and holds every access. Otherwise a section is every access to one object, lines are aligned
+    /// powers of two, and `offset` is zero. Plain loads and stores.
+    Gather = 5,
+    /// A log of stores. Plain stores of one width.
+    Scatter = 6,
+}
+
+/// One rewritten loop nest. The pass emits it as a writable global.
+#[repr(C)]
+#[derive(Debug)]
+pub struct Nest {
+    /// Zero at first; the runtime numbers the nests that run.
+    pub number: AtomicU32,
+    /// The length of `sections`.
+    pub section_count: u32,
+    /// The length of `accesses`.
+    pub access_count: u32,
+    /// How many scouts follow the windows in a frame.
+    pub scout_count: u32,
+    /// The nest's sections.
+    pub sections: *const Section,
+    /// The nest's accesses, in the order of their windows. A scout's loads are among them.
+    pub accesses: *const Access,
+}
+
+/// Accesses that share buffers and a policy.
+#[repr(C)]
+#[derive(Debug)]
+pub struct Section {
+    /// How it serves them.
+    pub kind: Kind,
+    /// The scout that runs ahead of it, or [`NO_SCOUT`]. Random tiles and scatters may have one too.
+    pub scout: u32,
+    /// Fields: from one record to the next, in bytes.
+    pub stride: i32,
+    /// Gather: the bytes fetched for each address.
+    pub line_bytes: u32,
+    /// Tile: the share of the heap over which accesses wander at any one time; zero for a sweep.
+    pub range_share: f32,
+    /// Accesses for each byte of the object, if they are random; else zero. The densest objects become resident.
+    pub density: f32,
+    /// `file:line`, ending in a zero byte.
+    pub site: *const c_char,
+}
+
+/// One load, store, atomic or range of a rewritten nest.
+#[repr(C)]
+#[derive(Clone, Copy, Debug)]
+pub struct Access {
+    /// Its index in [`Nest::sections`].
+    pub section: u32,
+    /// Non-zero if it may write.
+    pub stores: u32,
+    /// Its bytes; zero for a range whose length is known only at run time.
+    pub width: u32,
+    /// Fields and read-only gathers: its distance from the record's first selected byte.
+    pub offset: u32,
+    /// Fields: the distance of its column from the record's first selected byte.
+    pub column_offset: u32,
+    /// Fields: the bytes of its column.
+    pub column_width: u32,
+}
+
+/// Addresses that an access may use without calling the runtime, and where their bytes are.
+///
+/// Mostly, `address - low < span` hits, and the bytes are at `address + base`. In a fields section, row
+/// `(address - low) / |stride|` hits if the division is exact and the row is below `span`; its bytes are at
+/// `base + row * pitch`.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, Default)]
+#[expect(missing_docs, reason = "the fields only make sense together")]
+pub struct View {
+    pub low: usize,
+    pub span: usize,
+    pub base: usize,
+    pub pitch: usize,
+}
+
+/// The state of one access in a frame.
+#[repr(C, align(64))]
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Window {
+    /// 0: for the real loop.
+    pub view: View,
+    /// 32: where stores are marked. Fields: a byte for each row. Gather: the distance from a byte to its mark.
+    pub marks: usize,
+    /// 40: gather: the hash table. Cursor: an array of [`Append`].
+    pub table: usize,
+    /// 48: gather: see [`HASH_FACTOR`]. Cursor: a store uses entry `((address + width - 1) >> shift) & extent`.
+    pub shift: usize,
+    /// 56: gather: the address of position zero. Cursor: the mask above.
+    pub extent: usize,
+    /// 64: for the scout.
+    pub peek: View,
+    /// 96: gather: positions below this have arrived.
+    pub arrived: usize,
+}
+
+/// One cursor of a cursor section: a store to `next` goes to `next + base`, and moves `next` on.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, Default)]
+#[expect(missing_docs, reason = "the fields only make sense together")]
+pub struct Append {
+    pub next: usize,
+    pub base: usize,
+}
+
+/// The state of one scout in a frame.
+///
+/// The scouted loop's header counts `credit` down. When it runs out, the loop spills its live values and calls
+/// `farside_look_ahead`, which runs the scout from that state, starting with the current iteration, once a round.
+#[repr(C, align(64))]
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Scout {
+    /// 0: iterations that may begin before the next look-ahead.
+    pub credit: i64,
+    /// 8: the scout stops before this iteration.
+    pub limit: usize,
+    /// 16: the iteration that it is in.
+    pub at: usize,
+    /// 24: a byte for each iteration, non-zero once a round has got through it.
+    pub done: usize,
+    /// 32: trips that the scout's inner loops may still make.
+    pub fuel: i64,
+    /// 40: the number of iterations after which the real loop ends, if the scout has seen that; else `usize::MAX`.
+    pub end: usize,
+    /// 48: non-zero if the scout runs on past that end.
+    pub past_end: usize,
+    /// 56: non-zero if this round has left an iteration unfinished.
+    pub unfinished: usize,
+    /// 64: fills the slot.
+    pub reserved: [usize; 8],
+}
+
+/// One round of a scout.
+pub type ScoutFunction = unsafe extern "C" fn(frame: *mut Window, arguments: *const u8);
+
+const _: () = assert!(size_of::<Window>() == SLOT_BYTES && size_of::<Scout>() == SLOT_BYTES);

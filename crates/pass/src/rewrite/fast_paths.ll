@@ -1,0 +1,385 @@
+; The inline half of every call that compiled loops make. `farside-abi` describes the layouts and the slow halves.
+;
+; %w is an access's window, %s a scout's slot, and arguments after %address are constants. A function that returns a
+; pointer stands immediately before its access, which uses that pointer with an alignment of one.
+
+declare ptr @farside_enter(ptr) nounwind
+declare ptr @farside_resume(ptr) nounwind
+declare void @farside_leave(ptr) nounwind
+declare void @farside_expect(ptr, i64, i32) nounwind
+declare void @farside_reach(ptr, ptr, i64) nounwind cold
+declare ptr @farside_miss(ptr, ptr) nounwind cold
+declare void @farside_look_ahead(ptr, ptr, ptr) nounwind cold
+declare ptr @farside_peek(ptr, ptr) nounwind
+
+declare i64 @llvm.fshr.i64(i64, i64, i64)
+declare i64 @llvm.umin.i64(i64, i64)
+declare void @llvm.memset.p0.i64(ptr, i8, i64, i1)
+declare void @llvm.prefetch.p0(ptr, i32, i32, i32)
+
+; ---- Pieces ----
+
+define linkonce_odr hidden i64 @farside.get(ptr %slot, i64 %offset) alwaysinline nounwind {
+  %field = getelementptr i8, ptr %slot, i64 %offset
+  %value = load i64, ptr %field, align 8
+  ret i64 %value
+}
+
+define linkonce_odr hidden void @farside.set(ptr %slot, i64 %offset, i64 %value) alwaysinline nounwind {
+  %field = getelementptr i8, ptr %slot, i64 %offset
+  store i64 %value, ptr %field, align 8
+  ret void
+}
+
+define linkonce_odr hidden i1 @farside.in_view(ptr %view, ptr %address) alwaysinline nounwind {
+  %a = ptrtoint ptr %address to i64
+  %low = call i64 @farside.get(ptr %view, i64 0)
+  %span = call i64 @farside.get(ptr %view, i64 8)
+  %distance = sub i64 %a, %low
+  %inside = icmp ult i64 %distance, %span
+  ret i1 %inside
+}
+
+define linkonce_odr hidden ptr @farside.rebase(ptr %address, i64 %base) alwaysinline nounwind {
+  %a = ptrtoint ptr %address to i64
+  %moved = add i64 %a, %base
+  %pointer = inttoptr i64 %moved to ptr
+  ret ptr %pointer
+}
+
+; |stride| = odd << %twos, and %inverse * odd = 1. An address between two rows gives a row far beyond any span.
+define linkonce_odr hidden i64 @farside.row(ptr %view, ptr %address, i64 %inverse, i64 %twos) alwaysinline nounwind {
+  %a = ptrtoint ptr %address to i64
+  %low = call i64 @farside.get(ptr %view, i64 0)
+  %distance = sub i64 %a, %low
+  %scaled = mul i64 %distance, %inverse
+  %row = call i64 @llvm.fshr.i64(i64 %scaled, i64 %scaled, i64 %twos)
+  ret i64 %row
+}
+
+define linkonce_odr hidden ptr @farside.cell(ptr %view, i64 %row) alwaysinline nounwind {
+  %base = call i64 @farside.get(ptr %view, i64 16)
+  %pitch = call i64 @farside.get(ptr %view, i64 24)
+  %offset = mul i64 %row, %pitch
+  %cell = add i64 %base, %offset
+  %pointer = inttoptr i64 %cell to ptr
+  ret ptr %pointer
+}
+
+; How far into its gathered line an access starts.
+define linkonce_odr hidden i64 @farside.within(ptr %address, i64 %line, i64 %offset, i1 %aligned) alwaysinline nounwind {
+  %a = ptrtoint ptr %address to i64
+  %mask = sub i64 %line, 1
+  %low_bits = and i64 %a, %mask
+  %within = select i1 %aligned, i64 %low_bits, i64 %offset
+  ret i64 %within
+}
+
+; The position of an access's line in a gather table, or -1 if it is absent or the access straddles two lines.
+define linkonce_odr hidden i64 @farside.position(ptr %w, ptr %address, i64 %width, i64 %line, i64 %within) alwaysinline nounwind {
+entry:
+  %end = add i64 %within, %width
+  %fits = icmp ule i64 %end, %line
+  br i1 %fits, label %hash, label %absent, !prof !0
+hash:
+  %a = ptrtoint ptr %address to i64
+  %start = sub i64 %a, %within
+  %key = sub i64 %start, u0x100000000000
+  %mixed = mul i64 %key, u0x9e3779b97f4a7c15
+  %shift = call i64 @farside.get(ptr %w, i64 48)
+  %first = lshr i64 %mixed, %shift
+  %table.bits = call i64 @farside.get(ptr %w, i64 40)
+  %table = inttoptr i64 %table.bits to ptr
+  br label %probe
+probe:
+  %index = phi i64 [ %first, %hash ], [ %next, %other ]
+  %place = getelementptr i64, ptr %table, i64 %index
+  %stored = load i64, ptr %place, align 8
+  %stored.key = lshr i64 %stored, 20
+  %same = icmp eq i64 %stored.key, %key
+  br i1 %same, label %found, label %other, !prof !1
+other:
+  %next = add i64 %index, 1
+  %empty = icmp eq i64 %stored, 0
+  br i1 %empty, label %absent, label %probe
+found:
+  %position = and i64 %stored, u0xfffff
+  ret i64 %position
+absent:
+  ret i64 -1
+}
+
+define linkonce_odr hidden ptr @farside.gathered(ptr %w, ptr %address, i64 %position, i64 %line, i64 %within) alwaysinline nounwind {
+  %data = call i64 @farside.get(ptr %w, i64 56)
+  %skip = mul i64 %position, %line
+  %start = add i64 %data, %skip
+  %bytes = add i64 %start, %within
+  %buffered = inttoptr i64 %bytes to ptr
+  %mapped = icmp eq i64 %position, 0
+  %pointer = select i1 %mapped, ptr %address, ptr %buffered
+  ret ptr %pointer
+}
+
+; ---- The real loop ----
+
+; Guards and tiles: a subtraction and a comparison. The access itself is unchanged.
+define linkonce_odr hidden void @farside.mapped(ptr %w, ptr %address, i64 %width) alwaysinline nounwind {
+  %hit = call i1 @farside.in_view(ptr %w, ptr %address)
+  br i1 %hit, label %done, label %slow, !prof !0
+slow:
+  call void @farside_reach(ptr %w, ptr %address, i64 %width)
+  br label %done
+done:
+  ret void
+}
+
+; The same for an access of width zero, whose %bytes need not be constant.
+define linkonce_odr hidden void @farside.mapped_range(ptr %w, ptr %address, i64 %bytes) alwaysinline nounwind {
+  %end = getelementptr i8, ptr %address, i64 %bytes
+  %first = call i1 @farside.in_view(ptr %w, ptr %address)
+  %last = call i1 @farside.in_view(ptr %w, ptr %end)
+  %hit = and i1 %first, %last
+  br i1 %hit, label %done, label %slow, !prof !0
+slow:
+  call void @farside_reach(ptr %w, ptr %address, i64 %bytes)
+  br label %done
+done:
+  ret void
+}
+
+; Stream loads: a guard and an addition.
+define linkonce_odr hidden ptr @farside.stream(ptr %w, ptr %address) alwaysinline nounwind {
+  %hit = call i1 @farside.in_view(ptr %w, ptr %address)
+  br i1 %hit, label %fast, label %slow, !prof !0
+fast:
+  %base = call i64 @farside.get(ptr %w, i64 16)
+  %pointer = call ptr @farside.rebase(ptr %address, i64 %base)
+  ret ptr %pointer
+slow:
+  %found = call ptr @farside_miss(ptr %w, ptr %address)
+  ret ptr %found
+}
+
+; Field loads and stores: a rotation finds the row, and a store marks it.
+define linkonce_odr hidden ptr @farside.field(ptr %w, ptr %address, i64 %inverse, i64 %twos, i1 %stores) alwaysinline nounwind {
+  %row = call i64 @farside.row(ptr %w, ptr %address, i64 %inverse, i64 %twos)
+  %rows = call i64 @farside.get(ptr %w, i64 8)
+  %hit = icmp ult i64 %row, %rows
+  br i1 %hit, label %fast, label %slow, !prof !0
+fast:
+  %pointer = call ptr @farside.cell(ptr %w, i64 %row)
+  br i1 %stores, label %mark, label %done
+mark:
+  %marks = call i64 @farside.get(ptr %w, i64 32)
+  %flag.bits = add i64 %marks, %row
+  %flag = inttoptr i64 %flag.bits to ptr
+  store i8 -1, ptr %flag
+  br label %done
+done:
+  ret ptr %pointer
+slow:
+  %found = call ptr @farside_miss(ptr %w, ptr %address)
+  ret ptr %found
+}
+
+; Cursor stores: a guard, then one direct-mapped entry.
+define linkonce_odr hidden ptr @farside.append(ptr %w, ptr %address, i64 %width) alwaysinline nounwind {
+  %mapped = call i1 @farside.in_view(ptr %w, ptr %address)
+  br i1 %mapped, label %direct, label %look
+direct:
+  ret ptr %address
+look:
+  %a = ptrtoint ptr %address to i64
+  %end = add i64 %a, %width
+  %last = sub i64 %end, 1
+  %shift = call i64 @farside.get(ptr %w, i64 48)
+  %mask = call i64 @farside.get(ptr %w, i64 56)
+  %line = lshr i64 %last, %shift
+  %index = and i64 %line, %mask
+  %table.bits = call i64 @farside.get(ptr %w, i64 40)
+  %table = inttoptr i64 %table.bits to ptr
+  %cursor = getelementptr [2 x i64], ptr %table, i64 %index
+  %next = call i64 @farside.get(ptr %cursor, i64 0)
+  %hit = icmp eq i64 %next, %a
+  br i1 %hit, label %fast, label %slow, !prof !0
+fast:
+  call void @farside.set(ptr %cursor, i64 0, i64 %end)
+  %base = call i64 @farside.get(ptr %cursor, i64 8)
+  %pointer = call ptr @farside.rebase(ptr %address, i64 %base)
+  ret ptr %pointer
+slow:
+  %found = call ptr @farside_miss(ptr %w, ptr %address)
+  ret ptr %found
+}
+
+; Gather loads and stores: a guard, then a probe of the window's table. %aligned says that the section has a store.
+define linkonce_odr hidden ptr @farside.gather(ptr %w, ptr %address, i64 %width, i64 %line, i64 %offset, i1 %aligned, i1 %stores) alwaysinline nounwind {
+  %resident = call i1 @farside.in_view(ptr %w, ptr %address)
+  br i1 %resident, label %direct, label %look
+direct:
+  ret ptr %address
+look:
+  %within = call i64 @farside.within(ptr %address, i64 %line, i64 %offset, i1 %aligned)
+  %position = call i64 @farside.position(ptr %w, ptr %address, i64 %width, i64 %line, i64 %within)
+  %hit = icmp sge i64 %position, 0
+  br i1 %hit, label %fast, label %slow, !prof !0
+fast:
+  %pointer = call ptr @farside.gathered(ptr %w, ptr %address, i64 %position, i64 %line, i64 %within)
+  %buffered = icmp ne i64 %position, 0
+  %marked = and i1 %stores, %buffered
+  br i1 %marked, label %mark, label %done
+mark:
+  %distance = call i64 @farside.get(ptr %w, i64 32)
+  %flags = call ptr @farside.rebase(ptr %pointer, i64 %distance)
+  call void @llvm.memset.p0.i64(ptr %flags, i8 -1, i64 %width, i1 false)
+  br label %done
+done:
+  ret ptr %pointer
+slow:
+  %found = call ptr @farside_miss(ptr %w, ptr %address)
+  ret ptr %found
+}
+
+; Scatter stores: a guard; the runtime appends the rest to its log.
+define linkonce_odr hidden ptr @farside.scatter(ptr %w, ptr %address) alwaysinline nounwind {
+  %resident = call i1 @farside.in_view(ptr %w, ptr %address)
+  br i1 %resident, label %direct, label %log
+direct:
+  ret ptr %address
+log:
+  %found = call ptr @farside_miss(ptr %w, ptr %address)
+  ret ptr %found
+}
+
+; In a scouted loop's header. If true, spill the scout's arguments and call farside_look_ahead(%s, scout, arguments).
+define linkonce_odr hidden i1 @farside.look_due(ptr %s) alwaysinline nounwind {
+  %credit = call i64 @farside.get(ptr %s, i64 0)
+  %left = sub i64 %credit, 1
+  call void @farside.set(ptr %s, i64 0, i64 %left)
+  %due = icmp slt i64 %left, 0
+  ret i1 %due
+}
+
+; ---- The scout ----
+
+; Begins iteration %i, counted from zero. Returns 0 to run it, 1 if it may be skipped, 2 to return from the scout.
+define linkonce_odr hidden i8 @farside.scout.begin(ptr %s, i64 %i) alwaysinline nounwind {
+  %limit = call i64 @farside.get(ptr %s, i64 8)
+  %more = icmp ult i64 %i, %limit
+  br i1 %more, label %visit, label %stop, !prof !0
+visit:
+  call void @farside.set(ptr %s, i64 16, i64 %i)
+  %done = call i64 @farside.get(ptr %s, i64 24)
+  %flag.bits = add i64 %done, %i
+  %flag = inttoptr i64 %flag.bits to ptr
+  %finished = load i8, ptr %flag
+  store i8 1, ptr %flag
+  %skip = and i8 %finished, 1
+  ret i8 %skip
+stop:
+  ret i8 2
+}
+
+; A value that the current iteration needs has not arrived: a later round must run it again.
+define linkonce_odr hidden void @farside.scout.abandon(ptr %s) alwaysinline nounwind {
+  %at = call i64 @farside.get(ptr %s, i64 16)
+  %done = call i64 @farside.get(ptr %s, i64 24)
+  %flag.bits = add i64 %done, %at
+  %flag = inttoptr i64 %flag.bits to ptr
+  store i8 0, ptr %flag
+  call void @farside.set(ptr %s, i64 56, i64 1)
+  ret void
+}
+
+; The real loop would take its counted exit in this iteration. The scout goes on, and `begin` decides.
+define linkonce_odr hidden void @farside.scout.end(ptr %s) alwaysinline nounwind {
+  %at = call i64 @farside.get(ptr %s, i64 16)
+  %count = add i64 %at, 1
+  %seen = call i64 @farside.get(ptr %s, i64 40)
+  %end = call i64 @llvm.umin.i64(i64 %seen, i64 %count)
+  call void @farside.set(ptr %s, i64 40, i64 %end)
+  %past_end = call i64 @farside.get(ptr %s, i64 48)
+  %stops = icmp eq i64 %past_end, 0
+  br i1 %stops, label %stop, label %done
+stop:
+  call void @farside.set(ptr %s, i64 8, i64 0)
+  br label %done
+done:
+  ret void
+}
+
+; On every back edge of an inner loop. If false, return from the scout.
+define linkonce_odr hidden i1 @farside.scout.fuel(ptr %s) alwaysinline nounwind {
+  %fuel = call i64 @farside.get(ptr %s, i64 32)
+  %left = sub i64 %fuel, 1
+  call void @farside.set(ptr %s, i64 32, i64 %left)
+  %more = icmp sgt i64 %left, 0
+  ret i1 %more
+}
+
+; Any load of a guard, tile or stream section, wherever it points. Null: abandon the iteration.
+define linkonce_odr hidden ptr @farside.peek(ptr %w, ptr %address) alwaysinline nounwind {
+  %view = getelementptr i8, ptr %w, i64 64
+  %hit = call i1 @farside.in_view(ptr %view, ptr %address)
+  br i1 %hit, label %fast, label %slow, !prof !0
+fast:
+  %base = call i64 @farside.get(ptr %view, i64 16)
+  %pointer = call ptr @farside.rebase(ptr %address, i64 %base)
+  ret ptr %pointer
+slow:
+  %found = call ptr @farside_peek(ptr %w, ptr %address)
+  ret ptr %found
+}
+
+; A load of a fields section. Null: abandon the iteration.
+define linkonce_odr hidden ptr @farside.peek_field(ptr %w, ptr %address, i64 %inverse, i64 %twos) alwaysinline nounwind {
+  %view = getelementptr i8, ptr %w, i64 64
+  %row = call i64 @farside.row(ptr %view, ptr %address, i64 %inverse, i64 %twos)
+  %rows = call i64 @farside.get(ptr %view, i64 8)
+  %hit = icmp ult i64 %row, %rows
+  br i1 %hit, label %fast, label %slow, !prof !0
+fast:
+  %pointer = call ptr @farside.cell(ptr %view, i64 %row)
+  ret ptr %pointer
+slow:
+  %found = call ptr @farside_peek(ptr %w, ptr %address)
+  ret ptr %found
+}
+
+; A gathered load whose value the scout needs. Null: abandon the iteration.
+define linkonce_odr hidden ptr @farside.peek_gather(ptr %w, ptr %address, i64 %width, i64 %line, i64 %offset, i1 %aligned) alwaysinline nounwind {
+  %view = getelementptr i8, ptr %w, i64 64
+  %resident = call i1 @farside.in_view(ptr %view, ptr %address)
+  br i1 %resident, label %direct, label %look
+direct:
+  ret ptr %address
+look:
+  %within = call i64 @farside.within(ptr %address, i64 %line, i64 %offset, i1 %aligned)
+  %position = call i64 @farside.position(ptr %w, ptr %address, i64 %width, i64 %line, i64 %within)
+  %arrived = call i64 @farside.get(ptr %w, i64 96)
+  %hit = icmp ult i64 %position, %arrived
+  br i1 %hit, label %fast, label %slow
+fast:
+  %pointer = call ptr @farside.gathered(ptr %w, ptr %address, i64 %position, i64 %line, i64 %within)
+  ret ptr %pointer
+slow:
+  %found = call ptr @farside_peek(ptr %w, ptr %address)
+  ret ptr %found
+}
+
+; An access whose value the scout does not need: a gathered load or store (one for each record is enough if the section
+; is read-only), a scattered store, or a random tile's access. If it is resident, the processor prefetches it.
+define linkonce_odr hidden void @farside.want(ptr %w, ptr %address) alwaysinline nounwind {
+  %view = getelementptr i8, ptr %w, i64 64
+  %resident = call i1 @farside.in_view(ptr %view, ptr %address)
+  br i1 %resident, label %direct, label %slow
+direct:
+  call void @llvm.prefetch.p0(ptr %address, i32 0, i32 2, i32 1)
+  ret void
+slow:
+  call ptr @farside_peek(ptr %w, ptr %address)
+  ret void
+}
+
+!0 = !{!"branch_weights", i32 2000, i32 1}
+!1 = !{!"branch_weights", i32 8, i32 1}
