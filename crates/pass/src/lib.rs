@@ -1,7 +1,9 @@
 //! The compiler pass: analyses and rewrites the loops of unchanged programs, on LLVM IR.
 
+pub mod analysis;
 mod canonicalise;
 mod codegen;
+pub mod ir;
 mod module;
 
 pub use canonicalise::canonicalise;

@@ -9,6 +9,8 @@ use llvm_sys::core::*;
 use llvm_sys::ir_reader::LLVMParseIRInContext2;
 use llvm_sys::prelude::*;
 
+use crate::ir::Unit;
+
 /// What LLVM refused to do, in its own words.
 #[derive(Debug, thiserror::Error)]
 #[error("LLVM could not {action}: {message}")]
@@ -65,6 +67,12 @@ impl Module {
             (failed != 0, take_message(message))
         };
         if failed { Err(LlvmError { action: "verify a module", message }) } else { Ok(()) }
+    }
+
+    /// A view for analysing and editing. Handles taken from it must not be kept over a pass, nor outlive `self`.
+    pub(crate) fn unit(&self) -> Unit {
+        // SAFETY: the module is live and not shared between threads; the callers, all in this crate, keep to the rest.
+        unsafe { Unit::from_raw(self.raw) }
     }
 
     /// Valid for as long as `self`.

@@ -1,0 +1,102 @@
+//! Which bytes an instruction reads and writes.
+
+use super::address::may_be_far;
+use crate::ir::{Opcode, Ordering, Value};
+
+/// What an access does to its bytes.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub enum Direction {
+    /// Only reads them.
+    Read,
+    /// Only writes them.
+    Write,
+    /// Reads and then writes them, atomically.
+    Update,
+}
+
+/// One contiguous range that one instruction touches. A copy is two accesses: the read, then the write.
+#[derive(Clone, Copy, PartialEq, Debug)]
+pub struct Access {
+    /// The load, store, atomic or call.
+    pub instruction: Value,
+    /// Which of its operands is the address.
+    pub operand: usize,
+    /// How many bytes: an integer, constant unless the instruction is a call.
+    pub length: Value,
+    /// What happens to them.
+    pub direction: Direction,
+}
+
+impl Access {
+    /// The accesses of a load, a store, an atomic, or a call that copies, fills or compares memory.
+    pub fn of(instruction: Value) -> Vec<Access> {
+        let Some(block) = instruction.block() else { return Vec::new() };
+        let unit = block.function().unit();
+        let sized_like = |value: Value| unit.i64(unit.store_bytes(value.ty()));
+        let access = |operand, length, direction| Access { instruction, operand, length, direction };
+        let mut accesses = match instruction.opcode() {
+            Some(Opcode::LLVMLoad) => vec![access(0, sized_like(instruction), Direction::Read)],
+            Some(Opcode::LLVMStore) => vec![access(1, sized_like(instruction.operand(0)), Direction::Write)],
+            Some(Opcode::LLVMAtomicRMW | Opcode::LLVMAtomicCmpXchg) => {
+                vec![access(0, sized_like(instruction.operand(1)), Direction::Update)]
+            }
+            _ => range_operands(instruction)
+                .iter()
+                .map(|&(operand, direction)| access(operand, instruction.operand(2), direction))
+                .collect(),
+        };
+        accesses.retain(|access| access.address().ty().is_pointer());
+        accesses
+    }
+
+    /// The address of the first byte.
+    pub fn address(&self) -> Value {
+        self.instruction.operand(self.operand)
+    }
+
+    /// The length, if it is a constant.
+    pub fn bytes(&self) -> Option<u64> {
+        self.length.as_int().and_then(|bytes| u64::try_from(bytes).ok())
+    }
+
+    /// Whether it reads.
+    pub fn reads(&self) -> bool {
+        self.direction != Direction::Write
+    }
+
+    /// Whether it writes.
+    pub fn writes(&self) -> bool {
+        self.direction != Direction::Read
+    }
+
+    /// Whether it is atomic, with any ordering.
+    pub fn is_atomic(&self) -> bool {
+        self.instruction.ordering() != Ordering::LLVMAtomicOrderingNotAtomic
+    }
+
+    /// Whether it is a load or a store that is neither atomic nor volatile, and so may go through a buffer.
+    pub fn is_plain(&self) -> bool {
+        let instruction = self.instruction;
+        (instruction.is_load() || instruction.is_store()) && !self.is_atomic() && !instruction.is_volatile()
+    }
+
+    /// Whether it is not known to stay on the stack or in a global.
+    pub fn may_be_far(&self) -> bool {
+        may_be_far(self.address())
+    }
+}
+
+/// The pointer operands of the C library's range functions and of LLVM's versions. The length is always the third.
+fn range_operands(call: Value) -> &'static [(usize, Direction)] {
+    let Some(callee) = call.callee().filter(|callee| !callee.is_defined()) else { return &[] };
+    if call.arguments().len() < 3 || call.operand(2).ty().int_bits().is_none() {
+        return &[];
+    }
+    let name = callee.name();
+    match name.strip_prefix("llvm.").and_then(|rest| rest.split_once(".p0")).map_or(&*name, |(stem, _)| stem) {
+        "memcpy" | "memcpy.inline" | "memmove" => &[(1, Direction::Read), (0, Direction::Write)],
+        "memset" | "memset.inline" => &[(0, Direction::Write)],
+        "memcmp" | "bcmp" => &[(0, Direction::Read), (1, Direction::Read)],
+        _ => &[],
+    }
+}

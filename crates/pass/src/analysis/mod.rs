@@ -1,0 +1,7 @@
+//! What the pass knows about a function. Nothing here changes the IR.
+
+pub mod access;
+pub mod address;
+pub mod cfg;
+pub mod loops;
+pub mod numbering;

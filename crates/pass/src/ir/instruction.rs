@@ -1,0 +1,223 @@
+//! What only instructions have: a place, memory semantics, callees, incoming edges, metadata.
+
+use super::{Block, Function, Opcode, Ordering, Predicate, Type, Value, attribute_kind, count};
+use llvm_sys::{LLVMAttributeFunctionIndex as FUNCTION, LLVMTailCallKind, core::*, prelude::*};
+use std::ptr::null_mut;
+
+impl Value {
+    /// The block that holds this value, if it is an instruction.
+    pub fn block(self) -> Option<Block> {
+        self.is_instruction().then(|| Block(ffi!(LLVMGetInstructionParent(self.0))))
+    }
+
+    /// The next instruction of the block.
+    pub fn next(self) -> Option<Value> {
+        assert!(self.is_instruction());
+        let next = ffi!(LLVMGetNextInstruction(self.0));
+        (!next.is_null()).then_some(Value(next))
+    }
+
+    /// Deletes an instruction that nothing uses. Its handle must not be used again.
+    pub fn erase(self) {
+        assert!(self.is_instruction() && ffi!(LLVMGetFirstUse(self.0)).is_null());
+        ffi!(LLVMInstructionEraseFromParent(self.0));
+    }
+
+    /// Whether this is a phi.
+    pub fn is_phi(self) -> bool {
+        self.opcode() == Some(Opcode::LLVMPHI)
+    }
+
+    /// Whether this is a load.
+    pub fn is_load(self) -> bool {
+        self.opcode() == Some(Opcode::LLVMLoad)
+    }
+
+    /// Whether this is a store.
+    pub fn is_store(self) -> bool {
+        self.opcode() == Some(Opcode::LLVMStore)
+    }
+
+    /// Whether this is a call or an invoke.
+    pub fn is_call(self) -> bool {
+        matches!(self.opcode(), Some(Opcode::LLVMCall | Opcode::LLVMInvoke))
+    }
+
+    /// Whether this ends a block.
+    pub fn is_terminator(self) -> bool {
+        self.is(LLVMIsATerminatorInst)
+    }
+
+    /// A phi's values, each with the block that it comes from.
+    pub fn incoming(self) -> Vec<(Value, Block)> {
+        assert!(self.is_phi());
+        let edge =
+            |index| ffi!((Value(LLVMGetIncomingValue(self.0, index)), Block(LLVMGetIncomingBlock(self.0, index))));
+        (0..ffi!(LLVMCountIncoming(self.0))).map(edge).collect()
+    }
+
+    /// The value that a phi takes from `block`.
+    pub fn incoming_from(self, block: Block) -> Option<Value> {
+        self.incoming().into_iter().find(|&(_, from)| from == block).map(|(value, _)| value)
+    }
+
+    /// Gives a phi one more edge.
+    pub fn add_incoming(self, mut value: Value, mut block: Block) {
+        assert!(self.is_phi());
+        ffi!(LLVMAddIncoming(self.0, &mut value.0, &mut block.0, 1));
+    }
+
+    /// A terminator's targets. A conditional branch lists the taken one first, a switch its default.
+    pub fn successors(self) -> Vec<Block> {
+        assert!(self.is_terminator());
+        (0..ffi!(LLVMGetNumSuccessors(self.0))).map(|index| Block(ffi!(LLVMGetSuccessor(self.0, index)))).collect()
+    }
+
+    /// Redirects one of a terminator's edges. Phis are left as they are.
+    pub fn set_successor(self, index: usize, target: Block) {
+        assert!(index < self.successors().len());
+        ffi!(LLVMSetSuccessor(self.0, count(index), target.0));
+    }
+
+    /// The value that a conditional branch or a switch decides on.
+    pub fn condition(self) -> Option<Value> {
+        match self.opcode()? {
+            Opcode::LLVMBr if ffi!(LLVMIsConditional(self.0)) != 0 => Some(Value(ffi!(LLVMGetCondition(self.0)))),
+            Opcode::LLVMSwitch => Some(self.operand(0)),
+            _ => None,
+        }
+    }
+
+    /// The predicate of an integer or pointer comparison.
+    pub fn predicate(self) -> Option<Predicate> {
+        (self.opcode() == Some(Opcode::LLVMICmp)).then(|| ffi!(LLVMGetICmpPredicate(self.0)))
+    }
+
+    /// The member that an `extractvalue` takes, if it goes one level deep.
+    pub fn extracted_member(self) -> Option<u32> {
+        let simple = self.opcode() == Some(Opcode::LLVMExtractValue) && ffi!(LLVMGetNumIndices(self.0)) == 1;
+        simple.then(|| ffi!(*LLVMGetIndices(self.0)))
+    }
+
+    /// Whether this is an `or` whose operands share no bit, and so an addition.
+    pub fn is_disjoint_or(self) -> bool {
+        self.opcode() == Some(Opcode::LLVMOr) && ffi!(LLVMGetIsDisjoint(self.0)) != 0
+    }
+
+    /// The ordering of a load, a store, a read-modify-write or a fence; the stronger one of a compare-and-swap.
+    pub fn ordering(self) -> Ordering {
+        match self.opcode() {
+            Some(Opcode::LLVMLoad | Opcode::LLVMStore | Opcode::LLVMAtomicRMW | Opcode::LLVMFence) => {
+                ffi!(LLVMGetOrdering(self.0))
+            }
+            Some(Opcode::LLVMAtomicCmpXchg) => match ffi!(LLVMGetCmpXchgSuccessOrdering(self.0)) {
+                Ordering::LLVMAtomicOrderingMonotonic => ffi!(LLVMGetCmpXchgFailureOrdering(self.0)),
+                stronger => stronger,
+            },
+            _ => Ordering::LLVMAtomicOrderingNotAtomic,
+        }
+    }
+
+    /// Whether this is a volatile load or store.
+    pub fn is_volatile(self) -> bool {
+        (self.is_load() || self.is_store()) && ffi!(LLVMGetVolatile(self.0)) != 0
+    }
+
+    /// Sets the alignment of a load, a store, an alloca or a global variable.
+    pub fn aligned(self, bytes: u32) -> Self {
+        assert!(self.is_load() || self.is_store() || self.is(LLVMIsAAllocaInst) || self.is(LLVMIsAGlobalVariable));
+        ffi!(LLVMSetAlignment(self.0, bytes));
+        self
+    }
+
+    /// What a call calls: a function, a pointer or inline assembly.
+    pub fn called_value(self) -> Value {
+        assert!(self.is_call());
+        Value(ffi!(LLVMGetCalledValue(self.0)))
+    }
+
+    /// The function that this value calls, if it is a direct call.
+    pub fn callee(self) -> Option<Function> {
+        self.is_call().then(|| self.called_value().as_function()).flatten()
+    }
+
+    /// The signature that a call uses.
+    pub fn called_type(self) -> Type {
+        assert!(self.is_call());
+        Type(ffi!(LLVMGetCalledFunctionType(self.0)))
+    }
+
+    /// A call's arguments, which are its first operands.
+    pub fn arguments(self) -> Vec<Value> {
+        assert!(self.is_call());
+        (0..ffi!(LLVMGetNumArgOperands(self.0))).map(|index| self.operand(index as usize)).collect()
+    }
+
+    /// Whether this is a call that must stay directly before its return.
+    pub fn is_must_tail(self) -> bool {
+        self.opcode() == Some(Opcode::LLVMCall)
+            && ffi!(LLVMGetTailCallKind(self.0)) == LLVMTailCallKind::LLVMTailCallKindMustTail
+    }
+
+    /// The value of a function attribute of a call, or else of its callee; zero for one that is only a flag.
+    pub fn call_attribute(self, name: &str) -> Option<u64> {
+        assert!(self.is_call());
+        let attribute = ffi!(LLVMGetCallSiteEnumAttribute(self.0, FUNCTION, attribute_kind(name)));
+        if attribute.is_null() {
+            self.callee()?.attribute(name)
+        } else {
+            Some(ffi!(LLVMGetEnumAttributeValue(attribute)))
+        }
+    }
+
+    /// Whether a call gives one of its arguments this attribute.
+    pub fn has_argument_attribute(self, argument: usize, name: &str) -> bool {
+        assert!(self.is_call());
+        !ffi!(LLVMGetCallSiteEnumAttribute(self.0, count(argument + 1), attribute_kind(name))).is_null()
+    }
+
+    /// Gives a call a function attribute that is only a flag.
+    pub fn add_call_attribute(self, name: &str) {
+        assert!(self.is_call());
+        let attribute = ffi!(LLVMCreateEnumAttribute(self.context(), attribute_kind(name), 0));
+        ffi!(LLVMAddCallSiteAttribute(self.0, FUNCTION, attribute));
+    }
+
+    /// Removes an attribute from a call, from its result and from each of its arguments.
+    pub fn remove_call_attribute(self, name: &str) {
+        for place in (0..=count(self.arguments().len())).chain([FUNCTION]) {
+            ffi!(LLVMRemoveCallSiteEnumAttribute(self.0, place, attribute_kind(name)));
+        }
+    }
+
+    /// Whether an instruction carries metadata of this kind, such as `nontemporal`.
+    pub fn has_metadata(self, kind: &str) -> bool {
+        self.is_instruction() && !ffi!(LLVMGetMetadata(self.0, self.metadata_kind(kind))).is_null()
+    }
+
+    /// Removes an instruction's metadata of this kind.
+    pub fn remove_metadata(self, kind: &str) {
+        assert!(self.is_instruction());
+        ffi!(LLVMSetMetadata(self.0, self.metadata_kind(kind), null_mut()));
+    }
+
+    /// Says how often a branch takes each of its successors, relative to the others.
+    pub fn set_branch_weights(self, weights: &[u32]) {
+        let context = self.context();
+        let label = "branch_weights";
+        let mut parts = vec![ffi!(LLVMMDStringInContext2(context, label.as_ptr().cast(), label.len()))];
+        let weight =
+            |&weight| ffi!(LLVMValueAsMetadata(LLVMConstInt(LLVMInt32TypeInContext(context), u64::from(weight), 0)));
+        parts.extend(weights.iter().map(weight));
+        let node = ffi!(LLVMMetadataAsValue(context, LLVMMDNodeInContext2(context, parts.as_mut_ptr(), parts.len())));
+        ffi!(LLVMSetMetadata(self.0, self.metadata_kind("prof"), node));
+    }
+
+    fn metadata_kind(self, kind: &str) -> u32 {
+        ffi!(LLVMGetMDKindIDInContext(self.context(), kind.as_ptr().cast(), count(kind.len())))
+    }
+
+    pub(super) fn context(self) -> LLVMContextRef {
+        ffi!(LLVMGetTypeContext(self.ty().0))
+    }
+}

@@ -1,0 +1,58 @@
+//! Thin, copyable handles over LLVM's C API, so that analyses and rewrites hold no `unsafe`.
+//!
+//! A handle is a pointer into a module. It stays valid until the module is disposed of, an LLVM pass runs over it, or
+//! the thing that it names is erased; whoever calls [`Unit::from_raw`] vouches that no handle is used later than that.
+
+/// Calls the C API with handles that are valid by the contract of [`Unit::from_raw`].
+macro_rules! ffi {
+    ($call:expr) => {
+        // SAFETY: the arguments are live handles (see the module's comment), of the kind that the wrapper checked.
+        unsafe { $call }
+    };
+}
+
+mod block;
+mod builder;
+mod function;
+mod instruction;
+mod location;
+mod types;
+mod unit;
+mod value;
+
+pub use block::Block;
+pub use builder::Builder;
+pub use function::Function;
+pub use llvm_sys::{LLVMAtomicOrdering as Ordering, LLVMIntPredicate as Predicate, LLVMOpcode as Opcode};
+pub use location::SourceFrame;
+pub use types::Type;
+pub use unit::Unit;
+pub use value::Value;
+
+use std::ffi::{CString, c_char};
+
+/// Walks one of LLVM's intrusive lists.
+fn list<T>(first: *mut T, next: unsafe extern "C" fn(*mut T) -> *mut T) -> impl Iterator<Item = *mut T> {
+    let some = |pointer: *mut T| (!pointer.is_null()).then_some(pointer);
+    std::iter::successors(some(first), move |&pointer| some(ffi!(next(pointer))))
+}
+
+fn text(data: *const c_char, length: usize) -> String {
+    if data.is_null() {
+        return String::new();
+    }
+    String::from_utf8_lossy(ffi!(std::slice::from_raw_parts(data.cast(), length))).into_owned()
+}
+
+fn c_string(text: &str) -> CString {
+    CString::new(text).expect("LLVM names hold no NUL")
+}
+
+/// A length or an index as the C API takes it.
+fn count(number: usize) -> u32 {
+    u32::try_from(number).expect("LLVM counts in 32 bits")
+}
+
+fn attribute_kind(name: &str) -> u32 {
+    ffi!(llvm_sys::core::LLVMGetEnumAttributeKindForName(name.as_ptr().cast(), name.len()))
+}

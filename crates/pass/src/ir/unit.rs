@@ -1,0 +1,133 @@
+//! A view of one module: its functions, globals, types and data layout.
+
+use super::{Function, Type, Value, c_string, count, list};
+use llvm_sys::{LLVMLinkage, LLVMThreadLocalMode, core::*, prelude::*, target::*};
+
+/// A module that someone else owns.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub struct Unit(pub(super) LLVMModuleRef);
+
+impl Unit {
+    /// # Safety
+    /// `module` is live and used by this thread alone. Neither the result nor any handle obtained through it is used
+    /// after the module is disposed of. No handle to a part of the module is used after an LLVM pass has run over it.
+    pub unsafe fn from_raw(module: LLVMModuleRef) -> Self {
+        Self(module)
+    }
+
+    fn context(self) -> LLVMContextRef {
+        ffi!(LLVMGetModuleContext(self.0))
+    }
+
+    /// Every function, declared or defined.
+    pub fn functions(self) -> Vec<Function> {
+        list(ffi!(LLVMGetFirstFunction(self.0)), LLVMGetNextFunction).map(Function).collect()
+    }
+
+    /// The functions that have a body.
+    pub fn definitions(self) -> Vec<Function> {
+        self.functions().into_iter().filter(|function| function.is_defined()).collect()
+    }
+
+    /// The function of this name.
+    pub fn function(self, name: &str) -> Option<Function> {
+        let function = ffi!(LLVMGetNamedFunctionWithLength(self.0, name.as_ptr().cast(), name.len()));
+        (!function.is_null()).then_some(Function(function))
+    }
+
+    /// Adds a function without a body. If the name is taken, it gets a suffix.
+    pub fn add_function(self, name: &str, signature: Type) -> Function {
+        Function(ffi!(LLVMAddFunction(self.0, c_string(name).as_ptr(), signature.0)))
+    }
+
+    /// The function of this name, declared as `nounwind` if the module has none.
+    pub fn declare(self, name: &str, signature: Type) -> Function {
+        self.function(name).unwrap_or_else(|| {
+            let function = self.add_function(name, signature);
+            function.add_attribute("nounwind");
+            function
+        })
+    }
+
+    /// Adds a variable that only this module sees, and returns its address.
+    pub fn add_variable(self, name: &str, initial: Value) -> Value {
+        let global = ffi!(LLVMAddGlobal(self.0, initial.ty().0, c_string(name).as_ptr()));
+        ffi!(LLVMSetInitializer(global, initial.0));
+        ffi!(LLVMSetLinkage(global, LLVMLinkage::LLVMInternalLinkage));
+        Value(global)
+    }
+
+    /// Adds a constant that only this module sees, and returns its address.
+    pub fn add_constant(self, name: &str, value: Value) -> Value {
+        let global = self.add_variable(name, value);
+        ffi!(LLVMSetGlobalConstant(global.0, 1));
+        global
+    }
+
+    /// The variable of this name, declared as external if the module has none.
+    pub fn declare_variable(self, name: &str, ty: Type, thread_local: bool) -> Value {
+        let name = c_string(name);
+        let mut global = ffi!(LLVMGetNamedGlobal(self.0, name.as_ptr()));
+        if global.is_null() {
+            global = ffi!(LLVMAddGlobal(self.0, ty.0, name.as_ptr()));
+            if thread_local {
+                ffi!(LLVMSetThreadLocalMode(global, LLVMThreadLocalMode::LLVMInitialExecTLSModel));
+            }
+        }
+        Value(global)
+    }
+
+    /// The integer type of this width.
+    pub fn int(self, bits: u32) -> Type {
+        Type(ffi!(LLVMIntTypeInContext(self.context(), bits)))
+    }
+
+    /// The pointer type.
+    pub fn pointer(self) -> Type {
+        Type(ffi!(LLVMPointerTypeInContext(self.context(), 0)))
+    }
+
+    /// `void`.
+    pub fn void(self) -> Type {
+        Type(ffi!(LLVMVoidTypeInContext(self.context())))
+    }
+
+    /// A 32-bit constant.
+    pub fn i32(self, value: u32) -> Value {
+        self.int(32).constant(value.into())
+    }
+
+    /// A 64-bit constant.
+    pub fn i64(self, value: u64) -> Value {
+        self.int(64).constant(value)
+    }
+
+    /// A constant structure, laid out as C would.
+    pub fn constant_struct(self, members: &[Value]) -> Value {
+        let mut raw: Vec<_> = members.iter().map(|member| member.0).collect();
+        Value(ffi!(LLVMConstStructInContext(self.context(), raw.as_mut_ptr(), count(raw.len()), 0)))
+    }
+
+    /// A constant array of these bytes and a final zero.
+    pub fn constant_string(self, bytes: &[u8]) -> Value {
+        Value(ffi!(LLVMConstStringInContext2(self.context(), bytes.as_ptr().cast(), bytes.len(), 0)))
+    }
+
+    /// The bytes that a load or a store of this type touches.
+    pub fn store_bytes(self, ty: Type) -> u64 {
+        assert!(ty.is_sized());
+        ffi!(LLVMStoreSizeOfType(LLVMGetModuleDataLayout(self.0), ty.0))
+    }
+
+    /// The distance between neighbours in an array of this type.
+    pub fn stride_bytes(self, ty: Type) -> u64 {
+        assert!(ty.is_sized());
+        ffi!(LLVMABISizeOfType(LLVMGetModuleDataLayout(self.0), ty.0))
+    }
+
+    /// Where a structure's member starts.
+    pub fn member_offset(self, ty: Type, index: u32) -> u64 {
+        assert!(ty.is_struct());
+        ffi!(LLVMOffsetOfElement(LLVMGetModuleDataLayout(self.0), ty.0, index))
+    }
+}
