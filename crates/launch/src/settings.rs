@@ -1,18 +1,18 @@
 //! The settings of one run.
 
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use farside_wire::{JobId, Member, Secret};
 use serde::{Deserialize, Serialize};
 
-/// Everything that a job needs to start. It holds the cluster's secret, so it has no `Debug`.
-#[derive(Clone, Serialize, Deserialize)]
+/// Everything that a job needs to start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settings {
-    /// The job's identity: random, never zero.
-    pub job: u64,
-    /// The cluster's secret, as read from its file and stripped of surrounding white space.
-    pub secret: Vec<u8>,
+    /// The job's identity.
+    pub job: JobId,
+    /// The cluster's secret.
+    pub secret: Secret,
     /// The bound on the whole process's peak resident size.
     pub local_memory_bytes: u64,
     /// How long a read waits while both copies are unreachable.
@@ -42,19 +42,4 @@ pub struct Without {
     pub pacing: bool,
     /// Reads always go to a slab's first copy, and hot slabs stay where they are.
     pub balancing: bool,
-}
-
-/// One lender, as the directory lists it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Member {
-    /// Drawn at the lender's start, so that a restarted lender is a new one.
-    pub id: u64,
-    /// Where jobs and other lenders reach it.
-    pub address: SocketAddr,
-    /// Its failure domain: the two copies of a slab go to different hosts where there are several.
-    pub host: String,
-    /// What it lends in all.
-    pub capacity_bytes: u64,
-    /// It is being emptied: it takes no new slabs, and jobs move theirs away.
-    pub draining: bool,
 }
