@@ -1,0 +1,60 @@
+//! `farside-cc` and `farside-c++`: clang, with a few more flags.
+//!
+//! Objects are *fat*: ordinary machine code, with ThinLTO bitcode in a section beside it. So `ar`, `nm`, libtool and
+//! other linkers see what they expect, and `farside tune` still finds loops that are scalar and rolled.
+
+use std::env;
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::process::ExitCode;
+
+use anyhow::Result;
+
+use crate::link::USER_LTO_VARIABLE;
+use crate::toolchain;
+
+/// Becomes clang.
+pub fn main() -> Result<ExitCode> {
+    let mut arguments = env::args_os();
+    let is_cxx = arguments.next().is_some_and(|name| name.as_bytes().ends_with(b"++"));
+    let arguments: Vec<_> = arguments.collect();
+
+    let mut clang = toolchain::llvm_tool(if is_cxx { "clang++" } else { "clang" });
+    if arguments.iter().any(|argument| argument.as_bytes().starts_with(b"-flto")) {
+        clang.env(USER_LTO_VARIABLE, "1");
+    }
+    clang.args(clang_arguments(&arguments, &toolchain::include_folder()?, &toolchain::home()?.join("farside-ld")));
+    Err(toolchain::become_tool(&mut clang))
+}
+
+/// The last of two rival flags wins, so defaults go before the user's flags and requirements after them.
+fn clang_arguments(users: &[OsString], include_folder: &Path, linker: &Path) -> Vec<OsString> {
+    let mut linker_flag = OsString::from("--ld-path=");
+    linker_flag.push(linker);
+    let defaults = ["-gline-tables-only".into(), "-isystem".into(), include_folder.into()];
+    let requirements = ["-flto=thin".into(), "-ffat-lto-objects".into(), "-fuse-ld=lld".into(), linker_flag];
+
+    let (flags, files) = users.split_at(users.iter().position(|argument| argument == "--").unwrap_or(users.len()));
+    [&unwarned(&defaults), flags, &unwarned(&requirements), files].concat()
+}
+
+/// Our flags are passed whether or not this run compiles or links, and must not trip `-Werror`.
+fn unwarned(flags: &[OsString]) -> Vec<OsString> {
+    [&["--start-no-unused-arguments".into()], flags, &["--end-no-unused-arguments".into()]].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_user_overrides_debug_information_but_not_lto() {
+        let users = ["-g", "-flto=full", "--", "-odd.c"].map(OsString::from);
+        let all = clang_arguments(&users, Path::new("/include"), Path::new("/ld"));
+        let at = |flag: &str| all.iter().position(|argument| argument == flag).unwrap();
+        assert!(at("-gline-tables-only") < at("-g"));
+        assert!(at("-flto=full") < at("-flto=thin"));
+        assert!(at("--ld-path=/ld") < at("--"));
+    }
+}

@@ -1,0 +1,28 @@
+//! The tools that build a program for far memory.
+//!
+//! ```text
+//! cargo-farside ─► rustc ─┐
+//!                         ├─► farside-cc ─► clang ─► farside-ld ─► lld ─► job ─► farside-tune ─► job.tuned
+//! make, CMake ────────────┘
+//! ```
+//!
+//! **Invariant:** clang and lld parse the user's command lines, and lld links the untuned program from the line that
+//! it would have been given anyway. We only add to them, so whatever builds with the stock tools builds with these.
+//!
+//! **Invariant:** an executable carries all that is needed to link it again, apart from the system's own libraries.
+
+pub mod cargo;
+pub mod compiler;
+pub mod link;
+mod section;
+mod toolchain;
+
+use std::process::ExitCode;
+
+/// Ends a tool: an error becomes a line on standard error.
+pub fn exit(tool: &str, outcome: anyhow::Result<ExitCode>) -> ExitCode {
+    outcome.unwrap_or_else(|error| {
+        eprintln!("{tool}: error: {error:#}");
+        ExitCode::FAILURE
+    })
+}

@@ -1,0 +1,79 @@
+//! A link line that holds its own inputs, so that it can be run again after the build folder has gone.
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+/// Starts a stored bundle. Its number moves on whenever [`Part`] changes.
+const MAGIC: &[u8] = b"farside bundle 1\n";
+
+/// Every link pays for compression and few are tuned, so it is the fastest.
+const COMPRESSION_LEVEL: i32 = 1;
+
+/// A link line, without its output.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Bundle {
+    /// In the order of the line.
+    pub parts: Vec<Part>,
+}
+
+/// One piece of a link line.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum Part {
+    /// An option, or the name of one of the system's files.
+    Verbatim(String),
+    /// An object, which may have come from an archive.
+    Object {
+        /// Its file's name, for people.
+        name: String,
+        /// Bitcode if it had any, else machine code.
+        #[serde(with = "serde_bytes")]
+        contents: Vec<u8>,
+        /// It is linked only if one of its symbols is wanted.
+        is_lazy: bool,
+    },
+    /// Any other file, such as a version script.
+    File {
+        /// What goes before its path: `--version-script=`, or nothing.
+        prefix: String,
+        /// Its bytes.
+        #[serde(with = "serde_bytes")]
+        contents: Vec<u8>,
+    },
+    /// A shared library of the user's, by the name that the loader knows it by. It is not stored: a program that can
+    /// be run can find it.
+    SharedLibrary(String),
+}
+
+impl Bundle {
+    /// The ELF section in which an executable carries its bundle.
+    pub const SECTION: &str = ".farside.bundle";
+
+    /// The stored form.
+    pub fn to_bytes(&self) -> Result<Vec<u8>> {
+        let mut encoder = zstd::Encoder::new(MAGIC.to_vec(), COMPRESSION_LEVEL)?;
+        encoder.include_checksum(true)?;
+        Ok(postcard::to_io(self, encoder)?.finish()?)
+    }
+
+    /// Reads the stored form.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        ensure!(bytes.starts_with(MAGIC), "it was built by another release of Farside; build it again");
+        let damaged = "its bitcode is damaged; build it again";
+        postcard::from_bytes(&zstd::decode_all(&bytes[MAGIC.len()..]).context(damaged)?).context(damaged)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bundle_reads_back_unless_it_is_damaged() {
+        let object = Part::Object { name: "a.o".into(), contents: vec![7; 1000], is_lazy: true };
+        let bundle = Bundle { parts: vec![Part::Verbatim("-lc".into()), object] };
+        let mut bytes = bundle.to_bytes().unwrap();
+        assert_eq!(Bundle::from_bytes(&bytes).unwrap(), bundle);
+        *bytes.last_mut().unwrap() ^= 1;
+        assert!(Bundle::from_bytes(&bytes).is_err());
+    }
+}

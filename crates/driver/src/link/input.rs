@@ -1,0 +1,177 @@
+//! Finds the files that a link line names, as lld will, and gathers them into a [`Bundle`].
+//!
+//! Nothing here fails: what cannot be found or read stays on the line as it was, and lld reports it.
+
+use std::path::{Path, PathBuf};
+
+use object::elf::{DT_SONAME, ET_DYN, ET_REL, FileHeader64};
+use object::read::archive::ArchiveFile;
+use object::read::elf::{Dyn, FileHeader};
+use object::{Endianness, LittleEndian};
+
+use super::bundle::{Bundle, Part};
+use super::line::Word;
+use crate::section;
+
+/// Files here are installed, not built, and are expected to be there still when the program is tuned.
+const SYSTEM_FOLDERS: &[&str] = &["/lib", "/lib64", "/usr/lib", "/usr/lib64", "/usr/local/lib"];
+
+/// Options that name a file which lld reads.
+#[rustfmt::skip]
+const READS_A_FILE: &[&str] = &[
+    "call-graph-ordering-file", "default-script", "dynamic-list", "export-dynamic-symbol-list", "retain-symbols-file",
+    "script", "symbol-ordering-file", "version-script",
+];
+
+/// Options about where this one link writes and what it reports, which mean nothing to the next.
+#[rustfmt::skip]
+const FOR_THIS_LINK_ONLY: &[&str] = &[
+    "M", "Map", "cref", "dependency-file", "fat-lto-objects", "fatal-warnings", "o", "output", "print-archive-stats",
+    "print-gc-sections", "print-map", "reproduce", "save-temps", "t", "thinlto-cache-dir", "trace", "v", "verbose",
+    "why-extract",
+];
+
+/// How every bitcode file starts: its magic number, then the block that names its producer.
+const BITCODE_START: &[u8] = b"BC\xc0\xde\x35\x14\0\0";
+
+/// Where a fat object keeps its bitcode.
+const FAT_SECTION: &str = ".llvm.lto";
+
+/// The options that change how later inputs are treated.
+#[derive(Clone, Copy, Default)]
+struct Mode {
+    is_static: bool,
+    is_whole_archive: bool,
+    is_lazy: bool,
+    is_binary: bool,
+}
+
+#[derive(Default)]
+struct Collector {
+    library_folders: Vec<PathBuf>,
+    mode: Mode,
+    saved_modes: Vec<Mode>,
+    parts: Vec<Part>,
+}
+
+/// The link that `words` describe, free of the build folder.
+pub fn collect(words: &[Word]) -> Bundle {
+    // Every `-L` applies to every `-l`, whatever their order.
+    let library_folders = words.iter().filter_map(|word| match word {
+        Word::Option { name, value, .. } if name == "L" || name == "library-path" => Some(value.into()),
+        _ => None,
+    });
+    let mut collector = Collector { library_folders: library_folders.collect(), ..Collector::default() };
+    for word in words {
+        let (replacement, spelling) = match word {
+            Word::Input(path) => (collector.file(Path::new(path), path), std::slice::from_ref(path)),
+            Word::Option { name, value, spelling } => (collector.option(name, value), &spelling[..]),
+        };
+        let verbatim = || spelling.iter().cloned().map(Part::Verbatim).collect();
+        collector.parts.extend(replacement.unwrap_or_else(verbatim));
+    }
+    Bundle { parts: collector.parts }
+}
+
+/// Whether `contents` is a bitcode file.
+pub fn is_bitcode(contents: &[u8]) -> bool {
+    contents.starts_with(&BITCODE_START[..4])
+}
+
+// These methods return what replaces a word, or `None` to keep it as it was written.
+impl Collector {
+    fn option(&mut self, name: &str, value: &str) -> Option<Vec<Part>> {
+        match name {
+            "l" | "library" => return self.library(value),
+            "L" | "library-path" => return (!is_system(Path::new(value))).then(Vec::new),
+            "T" => return self.option("script", value),
+            "start-lib" | "end-lib" => {
+                self.mode.is_lazy = name == "start-lib";
+                return Some(Vec::new());
+            }
+            "Bstatic" | "static" | "dn" | "non_shared" => self.mode.is_static = true,
+            "Bdynamic" | "dy" | "call_shared" => self.mode.is_static = false,
+            "whole-archive" => self.mode.is_whole_archive = true,
+            "no-whole-archive" => self.mode.is_whole_archive = false,
+            "b" | "format" => self.mode.is_binary = value == "binary",
+            "push-state" => self.saved_modes.push(self.mode),
+            "pop-state" => self.mode = self.saved_modes.pop().unwrap_or(self.mode),
+            _ if FOR_THIS_LINK_ONLY.contains(&name) => return Some(Vec::new()),
+            _ if READS_A_FILE.contains(&name) => {
+                return Some(vec![Part::File { prefix: format!("--{name}="), contents: std::fs::read(value).ok()? }]);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    fn library(&self, name: &str) -> Option<Vec<Part>> {
+        let file_names = match name.strip_prefix(':') {
+            Some(exact) => vec![exact.to_owned()],
+            None if self.mode.is_static => vec![format!("lib{name}.a")],
+            None => vec![format!("lib{name}.so"), format!("lib{name}.a")],
+        };
+        let mut candidates =
+            self.library_folders.iter().flat_map(|folder| file_names.iter().map(move |name| (folder.join(name), name)));
+        let (path, file_name) = candidates.find(|(path, _)| path.is_file())?;
+        self.file(&path, file_name)
+    }
+
+    /// A shared library without a soname goes by `loader_name`.
+    fn file(&self, path: &Path, loader_name: &str) -> Option<Vec<Part>> {
+        // The symbols of a binary input are named after its path, so it cannot be moved.
+        if is_system(path) || self.mode.is_binary {
+            return None;
+        }
+        let contents = std::fs::read(path).ok()?;
+        if let Ok(archive) = ArchiveFile::parse(&*contents) {
+            return members(&archive, &contents, path, !self.mode.is_whole_archive);
+        }
+        Some(vec![if elf_type(&contents) == Some(ET_DYN) {
+            Part::SharedLibrary(soname(&contents).unwrap_or_else(|| loader_name.to_owned()))
+        } else {
+            object(path, &contents, self.mode.is_lazy).unwrap_or(Part::File { prefix: String::new(), contents })
+        }])
+    }
+}
+
+fn is_system(path: &Path) -> bool {
+    SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder))
+}
+
+fn members(archive: &ArchiveFile, contents: &[u8], path: &Path, is_lazy: bool) -> Option<Vec<Part>> {
+    let mut parts = Vec::new();
+    for member in archive.members() {
+        let member = member.ok()?;
+        let name = PathBuf::from(&*String::from_utf8_lossy(member.name()));
+        if member.is_thin() {
+            parts.extend(object(&name, &std::fs::read(path.parent()?.join(&name)).ok()?, is_lazy));
+        } else if name.extension().is_none_or(|extension| extension != "rmeta") {
+            parts.extend(object(&name, member.data(contents).ok()?, is_lazy));
+        }
+    }
+    Some(parts)
+}
+
+fn object(path: &Path, contents: &[u8], is_lazy: bool) -> Option<Part> {
+    if !is_bitcode(contents) && elf_type(contents) != Some(ET_REL) {
+        return None;
+    }
+    // A partial link by GNU ld strings its inputs' sections together, which is no longer a bitcode file.
+    let is_one_module = |bitcode: &&[u8]| memchr::memmem::find_iter(bitcode, BITCODE_START).eq([0]);
+    let contents = section::find(contents, FAT_SECTION).filter(is_one_module).unwrap_or(contents).to_vec();
+    Some(Part::Object { name: path.file_name()?.to_string_lossy().into_owned(), contents, is_lazy })
+}
+
+fn elf_type(contents: &[u8]) -> Option<u16> {
+    Some(FileHeader64::<LittleEndian>::parse(contents).ok()?.e_type(LittleEndian))
+}
+
+fn soname(library: &[u8]) -> Option<String> {
+    let endian = Endianness::Little;
+    let sections = FileHeader64::<Endianness>::parse(library).ok()?.sections(endian, library).ok()?;
+    let (entries, strings) = sections.dynamic(endian, library).ok()??;
+    let entry = entries.iter().find(|entry| entry.tag32(endian) == Some(DT_SONAME))?;
+    let name = entry.string(endian, sections.strings(endian, library, strings).ok()?).ok()?;
+    Some(String::from_utf8_lossy(name).into_owned())
+}

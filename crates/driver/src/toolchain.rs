@@ -1,0 +1,69 @@
+//! Where the stock tools and our own files are.
+
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitCode, ExitStatus};
+
+use anyhow::{Context, Result, ensure};
+
+/// The LLVM that the pass links. Bitcode from a later one cannot be read.
+pub const LLVM_MAJOR: u32 = 22;
+
+/// The runtime library's file name, which is also its soname.
+pub const RUNTIME: &str = "libfarside_runtime.so";
+
+/// One of LLVM's programs, by the name that Debian gives it.
+pub fn llvm_tool(name: &str) -> Command {
+    Command::new(format!("{name}-{LLVM_MAJOR}"))
+}
+
+/// The folder that holds Farside's programs.
+pub fn home() -> Result<PathBuf> {
+    let mut path = std::env::current_exe().context("cannot find this program's own folder")?;
+    path.pop();
+    Ok(path)
+}
+
+/// The folder that holds [`RUNTIME`].
+pub fn runtime_folder() -> Result<PathBuf> {
+    let home = home()?;
+    let places = [home.clone(), home.with_file_name("lib").join("farside")];
+    let found = places.into_iter().find(|folder| folder.join(RUNTIME).exists());
+    found.with_context(|| format!("{RUNTIME} is not in {}; run `make build`", home.display()))
+}
+
+/// The folder that holds `farside.h`: an installation's, or else the source tree's.
+pub fn include_folder() -> Result<PathBuf> {
+    let installed = home()?.join("include");
+    let in_tree = || Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("runtime").join("include");
+    Ok(if installed.exists() { installed } else { in_tree() })
+}
+
+/// Replaces this process with `command`, and returns only if that fails.
+pub fn become_tool(command: &mut Command) -> anyhow::Error {
+    let error = command.exec();
+    anyhow::Error::new(error).context(cannot_start(command))
+}
+
+/// Runs `command` to its end.
+pub fn run(command: &mut Command) -> Result<ExitStatus> {
+    command.status().with_context(|| cannot_start(command))
+}
+
+/// Runs `command`, which must succeed, and returns its standard output. Its warnings are dropped.
+pub fn capture(command: &mut Command) -> Result<String> {
+    let output = command.output().with_context(|| cannot_start(command))?;
+    let (program, complaint) = (command.get_program().display(), String::from_utf8_lossy(&output.stderr));
+    ensure!(output.status.success(), "{program} failed ({}):\n{}", output.status, complaint.trim_end());
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}
+
+/// A child's status as our own, in the shell's convention.
+pub fn exit_code(status: ExitStatus) -> ExitCode {
+    let code = status.code().or(status.signal().map(|signal| 128 + signal));
+    code.and_then(|code| u8::try_from(code).ok()).map_or(ExitCode::FAILURE, ExitCode::from)
+}
+
+fn cannot_start(command: &Command) -> String {
+    format!("cannot start {} (`farside doctor` says what is missing)", command.get_program().display())
+}
