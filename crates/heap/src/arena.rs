@@ -1,0 +1,121 @@
+//! An arena: one contiguous range, shared by all threads, that is cut into spans and runs.
+
+use std::ops::Range;
+
+use parking_lot::Mutex;
+
+use crate::backing::{Backing, Exhausted};
+use crate::class::Class;
+use crate::pages::{Memory, Pages, Run};
+use crate::spans::Spans;
+use crate::table::{ArenaId, Entry, GRANULE_BYTES, Table};
+
+/// Far spans are this large, so that there are few of them. The pool is small, and its spans are a granule.
+const FAR_SPAN_BYTES: usize = 64 << 10;
+/// One run may take at most this fraction of what the pool has left.
+const POOL_RUN_DIVISOR: usize = 16;
+
+/// What an arena works on.
+pub(crate) struct Ground<B> {
+    pub(crate) backing: B,
+    pub(crate) table: Table,
+}
+
+pub(crate) struct Arena {
+    id: ArenaId,
+    bytes: usize,
+    classes: Box<[Mutex<Spans>]>,
+    pages: Mutex<Pages>,
+}
+
+impl Arena {
+    pub(crate) fn new(id: ArenaId, range: Range<usize>, memory: Memory) -> Self {
+        let min_span_bytes = if id == ArenaId::POOL { GRANULE_BYTES } else { FAR_SPAN_BYTES };
+        let spans = |class: Class| Mutex::new(Spans::new(class.slot_bytes(), class.span_bytes(min_span_bytes)));
+        let classes = Class::all().map(spans).collect();
+        Self { id, bytes: range.len(), classes, pages: Mutex::new(Pages::new(range, memory)) }
+    }
+
+    pub(crate) fn id(&self) -> ArenaId {
+        self.id
+    }
+
+    /// Pushes up to `wanted` free slots on the empty `slots`; none if the arena has no room.
+    pub(crate) fn take_slots(
+        &self,
+        ground: &Ground<impl Backing>,
+        class: Class,
+        slots: &mut Vec<usize>,
+        wanted: usize,
+    ) -> Result<(), Exhausted> {
+        let mut spans = self.classes[class.index()].lock();
+        spans.take(slots, wanted);
+        if !slots.is_empty() {
+            return Ok(());
+        }
+        let weight = spans.held_bytes() + spans.span_bytes();
+        if let Some(span) = self.take_pages(ground, spans.span_bytes(), GRANULE_BYTES, weight)? {
+            for (address, granule) in span.range.clone().step_by(GRANULE_BYTES).zip(0..) {
+                ground.table.set(address, Entry::Span { arena: self.id, class, granule });
+            }
+            spans.add(span.range.start);
+            spans.take(slots, wanted);
+        }
+        Ok(())
+    }
+
+    /// Takes back slots of the span at `span`.
+    pub(crate) fn give_slots(&self, ground: &Ground<impl Backing>, class: Class, span: usize, slots: &[usize]) {
+        let mut spans = self.classes[class.index()].lock();
+        let Ok(is_empty) = spans.give(span, slots) else { crate::heap::invalid_block(slots[0]) };
+        if is_empty {
+            let range = span..span + spans.span_bytes();
+            drop(spans);
+            range.clone().step_by(GRANULE_BYTES).for_each(|address| ground.table.set(address, Entry::Empty));
+            self.give_run(ground, range);
+        }
+    }
+
+    /// `None` if the arena has no room.
+    pub(crate) fn take_run(
+        &self,
+        ground: &Ground<impl Backing>,
+        bytes: usize,
+        align_bytes: usize,
+    ) -> Result<Option<Run>, Exhausted> {
+        self.take_pages(ground, bytes, align_bytes, bytes * POOL_RUN_DIVISOR)
+    }
+
+    /// Lengthens a run where it is, if the pages after it are free.
+    pub(crate) fn extend_run(&self, ground: &Ground<impl Backing>, run: Range<usize>, bytes: usize) -> bool {
+        let mut pages = self.pages.lock();
+        self.admits(&pages, bytes * POOL_RUN_DIVISOR) && pages.claim(&ground.backing, run.end..run.start + bytes)
+    }
+
+    /// Takes back a run, or any pages of one.
+    pub(crate) fn give_run(&self, ground: &Ground<impl Backing>, range: Range<usize>) {
+        self.pages.lock().release(&ground.backing, range);
+    }
+
+    /// Gives the lenders back every line that holds nothing.
+    pub(crate) fn trim(&self, ground: &Ground<impl Backing>) {
+        self.pages.lock().trim(&ground.backing);
+    }
+
+    fn take_pages(
+        &self,
+        ground: &Ground<impl Backing>,
+        bytes: usize,
+        align_bytes: usize,
+        weight: usize,
+    ) -> Result<Option<Run>, Exhausted> {
+        let mut pages = self.pages.lock();
+        if self.admits(&pages, weight) { pages.allocate(&ground.backing, bytes, align_bytes) } else { Ok(None) }
+    }
+
+    /// The pool gives nobody more than it still has free. So a class with millions of blocks stops at half of it, and
+    /// leaves room for the few blocks of other sizes that come later.
+    fn admits(&self, pages: &Pages, weight: usize) -> bool {
+        self.id != ArenaId::POOL || weight <= self.bytes - pages.live_bytes()
+    }
+}

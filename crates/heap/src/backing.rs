@@ -1,0 +1,63 @@
+//! What the heap needs of the far address space.
+
+use std::ops::Range;
+
+/// An allocation site, as the plan describes it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Site {
+    /// Where it is, for people to read.
+    pub label: &'static str,
+    /// How many pairs of lenders its objects are striped over; 0 is as many as is useful.
+    pub stripe_width: usize,
+    /// Accesses per byte.
+    pub density: f32,
+}
+
+impl Site {
+    pub(crate) const UNPLANNED: Self = Self { label: "unplanned", stripe_width: 0, density: 0.0 };
+}
+
+/// A far object that is to be made.
+#[derive(Clone, Copy, Debug)]
+pub struct ObjectRequest {
+    /// Its size, which is rounded up to whole lines.
+    pub bytes: usize,
+    /// The alignment of its start, a power of two. It gets at least a line's.
+    pub align_bytes: usize,
+    /// Whether all of it is committed at once, or none.
+    pub committed: bool,
+    /// Whom it is for.
+    pub site: Site,
+}
+
+/// There is no memory for a request. The text says why, for people to read.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Exhausted(pub String);
+
+/// Objects of whole lines, which are named by their first address. Newly committed lines read as zeros.
+pub trait Backing {
+    /// Makes an object, and returns its start.
+    fn create(&self, request: ObjectRequest) -> Result<usize, Exhausted>;
+
+    /// Frees an object.
+    fn destroy(&self, object: usize);
+
+    /// Changes the size of a wholly committed object without copying it, and returns its start.
+    fn resize(&self, object: usize, bytes: usize, may_move: bool) -> Result<usize, Exhausted>;
+
+    /// Gives memory to every line that `range` touches and that has none.
+    fn commit(&self, object: usize, range: Range<usize>) -> Result<(), Exhausted>;
+
+    /// Takes the memory from the lines wholly inside `range`.
+    fn decommit(&self, object: usize, range: Range<usize>);
+
+    /// Makes the lines wholly inside `range` read as zeros, without touching them.
+    fn discard(&self, range: Range<usize>);
+
+    /// Makes exactly `range` read as zeros. It may touch memory, and so may fault.
+    fn zero(&self, range: Range<usize>);
+
+    /// Copies `from` to the distinct block at `to`. It may fault.
+    fn copy(&self, from: Range<usize>, to: usize);
+}

@@ -1,0 +1,134 @@
+//! A [`Backing`] of mere addresses, which records what a real one would hold and checks how it is used.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use farside_abi::{FAR_BASE, LINE_BYTES};
+use parking_lot::Mutex;
+
+use crate::{Backing, Config, Exhausted, Heap, ObjectRequest, PAGE_BYTES};
+
+pub(crate) const POOL: Range<usize> = FAR_BASE - (2 << 20)..FAR_BASE;
+
+#[derive(Default)]
+pub(crate) struct State {
+    capacity_lines: usize,
+    next: usize,
+    pub(crate) objects: BTreeMap<usize, ObjectRequest>,
+    pub(crate) committed: BTreeSet<usize>,
+    /// The pages that hold anything but zeros.
+    pub(crate) written: BTreeSet<usize>,
+    pub(crate) touched_bytes: usize,
+}
+
+pub(crate) struct Fake(pub(crate) Mutex<State>);
+
+pub(crate) fn heap(capacity_bytes: usize) -> Heap<Fake> {
+    let state = State { capacity_lines: capacity_bytes / LINE_BYTES, next: FAR_BASE + LINE_BYTES, ..State::default() };
+    let config = Config { pool: POOL, far: FAR_BASE..2 * FAR_BASE, idle_bytes: LINE_BYTES };
+    Heap::new(config, Fake(Mutex::new(state))).unwrap()
+}
+
+fn touched(range: &Range<usize>, unit: usize) -> Range<usize> {
+    range.start / unit..range.end.div_ceil(unit)
+}
+
+fn inside(range: &Range<usize>, unit: usize) -> Range<usize> {
+    range.start.div_ceil(unit)..range.end / unit
+}
+
+impl State {
+    /// Acts as a program that fills `range`.
+    pub(crate) fn write(&mut self, range: Range<usize>) {
+        assert!(POOL.contains(&range.start) || touched(&range, LINE_BYTES).all(|line| self.committed.contains(&line)));
+        self.written.extend(touched(&range, PAGE_BYTES));
+    }
+
+    /// Whether every page wholly inside `range` is as `write` left it, or else whether none is.
+    pub(crate) fn is_all(&self, range: Range<usize>, written: bool) -> bool {
+        inside(&range, PAGE_BYTES).all(|page| self.written.contains(&page) == written)
+    }
+
+    fn commit(&mut self, range: Range<usize>) -> Result<(), Exhausted> {
+        let new: Vec<_> = touched(&range, LINE_BYTES).filter(|line| !self.committed.contains(line)).collect();
+        if self.committed.len() + new.len() > self.capacity_lines {
+            return Err(Exhausted("full".into()));
+        }
+        self.committed.extend(new);
+        Ok(())
+    }
+
+    fn discard(&mut self, range: &Range<usize>) {
+        let lines = inside(range, LINE_BYTES);
+        self.written.retain(|page| !lines.contains(&(page * PAGE_BYTES / LINE_BYTES)));
+    }
+
+    fn decommit(&mut self, range: Range<usize>) {
+        self.discard(&range);
+        self.committed.retain(|line| !inside(&range, LINE_BYTES).contains(line));
+    }
+
+    fn range(&self, object: usize) -> Range<usize> {
+        object..object + self.objects[&object].bytes.next_multiple_of(LINE_BYTES)
+    }
+}
+
+impl Backing for Fake {
+    fn create(&self, request: ObjectRequest) -> Result<usize, Exhausted> {
+        let mut state = self.0.lock();
+        let start = state.next.next_multiple_of(request.align_bytes);
+        if request.committed {
+            state.commit(start..start + request.bytes)?;
+        }
+        // Room for `resize`, which then never moves.
+        state.next = start + request.bytes.next_multiple_of(LINE_BYTES) + (1 << 30);
+        state.objects.insert(start, request);
+        Ok(start)
+    }
+
+    fn destroy(&self, object: usize) {
+        let mut state = self.0.lock();
+        let range = state.range(object);
+        state.decommit(range);
+        state.objects.remove(&object);
+    }
+
+    fn resize(&self, object: usize, bytes: usize, _may_move: bool) -> Result<usize, Exhausted> {
+        let mut state = self.0.lock();
+        let old = state.range(object);
+        state.commit(object..object + bytes)?;
+        state.decommit(object + bytes..old.end);
+        state.objects.get_mut(&object).unwrap().bytes = bytes;
+        Ok(object)
+    }
+
+    fn commit(&self, object: usize, range: Range<usize>) -> Result<(), Exhausted> {
+        let mut state = self.0.lock();
+        assert!(object <= range.start && range.end <= state.range(object).end);
+        state.commit(range)
+    }
+
+    fn decommit(&self, object: usize, range: Range<usize>) {
+        let mut state = self.0.lock();
+        assert!(object <= range.start && range.end <= state.range(object).end);
+        state.decommit(range);
+    }
+
+    fn discard(&self, range: Range<usize>) {
+        self.0.lock().discard(&range);
+    }
+
+    fn zero(&self, range: Range<usize>) {
+        let mut state = self.0.lock();
+        state.touched_bytes += range.len();
+        for page in inside(&range, PAGE_BYTES) {
+            state.written.remove(&page);
+        }
+    }
+
+    fn copy(&self, from: Range<usize>, to: usize) {
+        let mut state = self.0.lock();
+        state.touched_bytes += from.len();
+        state.write(to..to + from.len());
+    }
+}

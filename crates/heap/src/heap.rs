@@ -1,0 +1,370 @@
+//! The malloc family: which kind of block a request gets, and from which arena.
+
+use std::io;
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use farside_abi::LINE_BYTES;
+use parking_lot::Mutex;
+
+use crate::arena::{Arena, Ground};
+use crate::backing::{Backing, Exhausted, ObjectRequest, Site};
+use crate::class::{Class, MAX_SLOT_BYTES, MIN_ALIGN_BYTES};
+use crate::mappings::Mappings;
+use crate::pages::{Memory, Run};
+use crate::table::{ArenaId, Entry, GRANULE_BYTES, Table};
+use crate::thread_cache::ThreadCache;
+use crate::{PAGE_BYTES, Tag};
+
+/// An object of its own wastes half a line on average. At a planned site that is worth paying sooner: sections buffer
+/// and keep whole objects.
+const MIN_OBJECT_BYTES: usize = 8 << 20;
+const MIN_PLANNED_OBJECT_BYTES: usize = 4 << 20;
+/// The general arena has this fraction of the far addresses, and each site's arena the next.
+const GENERAL_ARENA_DIVISOR: usize = 8;
+const SITE_ARENA_DIVISOR: usize = 128;
+/// Sites after these have objects of their own, but share the general arena. The plan lists the costliest first.
+const MAX_SITE_ARENAS: usize = 48;
+
+/// Where a heap lives.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Ordinary zeroed memory for the pool, in whole multiples of 16 KiB. It ends where `far` starts.
+    pub pool: Range<usize>,
+    /// The addresses that the [`Backing`] gives out.
+    pub far: Range<usize>,
+    /// How much freed memory the general arena keeps for reuse, before it discards the oldest.
+    pub idle_bytes: usize,
+}
+
+/// A block that is wanted.
+#[derive(Clone, Copy, Debug)]
+pub struct Request {
+    /// Its least size.
+    pub bytes: usize,
+    /// Its alignment, a power of two.
+    pub align_bytes: usize,
+    /// Whether it must read as zeros.
+    pub zeroed: bool,
+    /// The site that wants it.
+    pub tag: Tag,
+}
+
+impl Request {
+    /// What `malloc` asks for.
+    pub fn new(tag: Tag, bytes: usize) -> Self {
+        Self { bytes, align_bytes: MIN_ALIGN_BYTES, zeroed: false, tag }
+    }
+}
+
+struct PlannedSite {
+    site: Site,
+    /// Made at the site's first small allocation. `None` if that failed.
+    arena: OnceLock<Option<Arena>>,
+}
+
+/// One job's heap.
+pub struct Heap<B> {
+    pub(crate) ground: Ground<B>,
+    pub(crate) mappings: Mutex<Mappings>,
+    far_bytes: usize,
+    pool: Arena,
+    general: Arena,
+    sites: OnceLock<Box<[PlannedSite]>>,
+}
+
+impl<B: Backing> Heap<B> {
+    /// Makes a heap. It asks for nothing of the lenders until the pool no longer serves.
+    pub fn new(config: Config, backing: B) -> io::Result<Self> {
+        assert!(config.pool.end == config.far.start && config.pool.start.is_multiple_of(GRANULE_BYTES));
+        let far_bytes = config.far.len();
+        let general =
+            reserve(&backing, far_bytes / GENERAL_ARENA_DIVISOR, Site::UNPLANNED).map_err(io::Error::other)?;
+        let max_idle_lines = (config.idle_bytes / LINE_BYTES).max(1);
+        Ok(Self {
+            ground: Ground { backing, table: Table::new(config.pool.start..config.far.end)? },
+            mappings: Mutex::default(),
+            far_bytes,
+            pool: Arena::new(ArenaId::POOL, config.pool, Memory::Local),
+            general: Arena::new(ArenaId::GENERAL, general, Memory::Far { max_idle_lines }),
+            sites: OnceLock::new(),
+        })
+    }
+
+    /// Gives meaning to tags. Only the first call counts; a tag outside the table is no tag.
+    pub fn set_sites(&self, sites: impl IntoIterator<Item = Site>) {
+        self.sites.get_or_init(|| sites.into_iter().map(|site| PlannedSite { site, arena: OnceLock::new() }).collect());
+    }
+
+    /// Whether an address is in the pool or the far range.
+    #[inline]
+    pub fn contains(&self, address: usize) -> bool {
+        self.ground.table.get(address).is_some()
+    }
+
+    /// Allocates a block.
+    pub fn allocate(&self, cache: &mut ThreadCache, request: Request) -> Result<usize, Exhausted> {
+        self.check_size(request.bytes.max(request.align_bytes))?;
+        let request = Request { tag: self.known(request.tag), ..request };
+        self.retrying(|| match Class::aligned(request.bytes, request.align_bytes) {
+            Some(class) => self.allocate_slot(cache, class, request),
+            None if self.is_object(request.tag, request.bytes.max(request.align_bytes)) => {
+                self.allocate_object(request)
+            }
+            None => self.allocate_run(request),
+        })
+    }
+
+    /// The fast path of `free`: a table look-up and a push. False sends the caller to [`Self::free`].
+    #[inline]
+    pub fn free_to_cache(&self, cache: &mut ThreadCache, block: usize) -> bool {
+        match self.ground.table.get(block) {
+            Some(Entry::Span { arena, class, .. }) => cache.keep(arena.tag(), class, block),
+            _ => false,
+        }
+    }
+
+    /// Frees a block. An address that is plainly not a block's ends the process, as it does under glibc.
+    pub fn free(&self, cache: &mut ThreadCache, block: usize) {
+        match self.entry(block) {
+            Entry::Span { arena, class, .. } => {
+                let stack = cache.stack(arena.tag(), class);
+                if stack.len() == stack.capacity() {
+                    self.give_back(stack, stack.len() / 2);
+                }
+                stack.push(block);
+            }
+            Entry::Run { arena, bytes } => {
+                self.ground.table.set(block, Entry::Empty);
+                self.arena(arena).give_run(&self.ground, block..block + bytes);
+            }
+            Entry::Object { .. } => {
+                self.ground.table.set(block, Entry::Empty);
+                self.ground.backing.destroy(block);
+            }
+            Entry::Empty => invalid_block(block),
+        }
+    }
+
+    /// Changes a block's size, in place if it can. An object is never copied. On failure the block is as it was.
+    pub fn reallocate(
+        &self,
+        cache: &mut ThreadCache,
+        block: usize,
+        tag: Tag,
+        bytes: usize,
+    ) -> Result<usize, Exhausted> {
+        self.check_size(bytes)?;
+        let tag = self.known(tag);
+        let (old_bytes, old_tag) = match self.entry(block) {
+            Entry::Span { class, .. } if (class.slot_bytes() / 2..=class.slot_bytes()).contains(&bytes) => {
+                return Ok(block);
+            }
+            Entry::Span { arena, class, .. } => (class.slot_bytes(), arena.tag()),
+            Entry::Run { arena, bytes: old_bytes } if self.resize_run(arena, block..block + old_bytes, bytes) => {
+                return Ok(block);
+            }
+            Entry::Run { arena, bytes } => (bytes, arena.tag()),
+            Entry::Object { bytes: old_bytes } if bytes >= LINE_BYTES / 2 => {
+                return self.retrying(|| self.resize_object(block, old_bytes, bytes));
+            }
+            Entry::Object { bytes } => (bytes, 0),
+            Entry::Empty => invalid_block(block),
+        };
+        let moved = match self.allocate(cache, Request::new(if tag == 0 { old_tag } else { tag }, bytes)) {
+            Err(_) if bytes <= old_bytes => return Ok(block),
+            moved => moved?,
+        };
+        self.ground.backing.copy(block..block + old_bytes.min(bytes), moved);
+        self.free(cache, block);
+        Ok(moved)
+    }
+
+    /// How many bytes of a block may be used. It takes no lock.
+    pub fn usable_bytes(&self, block: usize) -> usize {
+        match self.entry(block) {
+            Entry::Span { class, .. } => class.slot_bytes(),
+            Entry::Run { bytes, .. } | Entry::Object { bytes } => bytes,
+            Entry::Empty => invalid_block(block),
+        }
+    }
+
+    /// Empties a thread's cache.
+    pub fn flush(&self, cache: &mut ThreadCache) {
+        cache.stacks().for_each(|stack| self.give_back(stack, stack.len()));
+    }
+
+    /// Gives the lenders back every line that holds nothing.
+    pub fn trim(&self) {
+        let planned = self.sites.get().into_iter().flatten().filter_map(|site| site.arena.get()?.as_ref());
+        planned.chain([&self.general]).for_each(|arena| arena.trim(&self.ground));
+    }
+
+    fn allocate_slot(&self, cache: &mut ThreadCache, class: Class, request: Request) -> Result<usize, Exhausted> {
+        let stack = cache.stack(request.tag, class);
+        if stack.is_empty() {
+            self.first_with_room(self.preferred(request.tag), |arena| {
+                arena.take_slots(&self.ground, class, stack, class.cached_slots() / 2)?;
+                Ok(stack.first().copied())
+            })?;
+            // What is allocated in order is then laid out in order, and can be streamed.
+            stack.reverse();
+        }
+        let slot = stack.pop().expect("the stack was refilled");
+        if request.zeroed {
+            self.ground.backing.zero(slot..slot + request.bytes);
+        }
+        Ok(slot)
+    }
+
+    fn allocate_run(&self, request: Request) -> Result<usize, Exhausted> {
+        let bytes = request.bytes.next_multiple_of(PAGE_BYTES).max(GRANULE_BYTES);
+        let (arena, run) = self.take_run(self.preferred(request.tag), bytes, request.align_bytes.max(PAGE_BYTES))?;
+        self.ground.table.set(run.range.start, Entry::Run { arena, bytes });
+        if request.zeroed {
+            self.ground.backing.zero(run.stale);
+        }
+        Ok(run.range.start)
+    }
+
+    fn allocate_object(&self, request: Request) -> Result<usize, Exhausted> {
+        let Request { align_bytes, tag, .. } = request;
+        let bytes = request.bytes.max(1).next_multiple_of(LINE_BYTES);
+        let object =
+            self.ground.backing.create(ObjectRequest { bytes, align_bytes, committed: true, site: self.site(tag) })?;
+        self.ground.table.set(object, Entry::Object { bytes });
+        Ok(object)
+    }
+
+    fn resize_run(&self, id: ArenaId, run: Range<usize>, bytes: usize) -> bool {
+        if bytes <= MAX_SLOT_BYTES || self.is_object(id.tag(), bytes) {
+            return false;
+        }
+        let (arena, bytes) = (self.arena(id), bytes.next_multiple_of(PAGE_BYTES));
+        if bytes < run.len() {
+            arena.give_run(&self.ground, run.start + bytes..run.end);
+        } else if bytes > run.len() && !arena.extend_run(&self.ground, run.clone(), bytes) {
+            return false;
+        }
+        self.ground.table.set(run.start, Entry::Run { arena: id, bytes });
+        true
+    }
+
+    fn resize_object(&self, object: usize, old_bytes: usize, bytes: usize) -> Result<usize, Exhausted> {
+        let bytes = bytes.next_multiple_of(LINE_BYTES);
+        if bytes == old_bytes {
+            return Ok(object);
+        }
+        // Cleared first: once the object has moved, its old address may be another thread's.
+        self.ground.table.set(object, Entry::Empty);
+        let resized = self.ground.backing.resize(object, bytes, true);
+        let (start, bytes) = resized.as_ref().map_or((object, old_bytes), |&start| (start, bytes));
+        self.ground.table.set(start, Entry::Object { bytes });
+        resized
+    }
+
+    /// Returns the oldest `count` slots of a stack to their spans.
+    fn give_back(&self, stack: &mut Vec<usize>, count: usize) {
+        let mut rest = &stack[..count];
+        while let Some(&first) = rest.first() {
+            let Entry::Span { arena, class, granule } = self.entry(first) else { invalid_block(first) };
+            let span = (first / GRANULE_BYTES - usize::from(granule)) * GRANULE_BYTES;
+            let neighbours = rest.iter().take_while(|&slot| slot / GRANULE_BYTES == first / GRANULE_BYTES).count();
+            self.arena(arena).give_slots(&self.ground, class, span, &rest[..neighbours]);
+            rest = &rest[neighbours..];
+        }
+        stack.drain(..count);
+    }
+
+    pub(crate) fn take_run(
+        &self,
+        preferred: Option<&Arena>,
+        bytes: usize,
+        align_bytes: usize,
+    ) -> Result<(ArenaId, Run), Exhausted> {
+        self.first_with_room(preferred, |arena| {
+            Ok(arena.take_run(&self.ground, bytes, align_bytes)?.map(|run| (arena.id(), run)))
+        })
+    }
+
+    /// Tries the preferred arena, then the general one.
+    fn first_with_room<T>(
+        &self,
+        preferred: Option<&Arena>,
+        mut take: impl FnMut(&Arena) -> Result<Option<T>, Exhausted>,
+    ) -> Result<T, Exhausted> {
+        let taken = preferred.into_iter().chain([&self.general]).find_map(|arena| take(arena).transpose());
+        taken.unwrap_or_else(|| Err(Exhausted("the arena for small allocations is full".into())))
+    }
+
+    /// What the arenas keep in hand must never be why an allocation is refused.
+    pub(crate) fn retrying<T>(&self, mut attempt: impl FnMut() -> Result<T, Exhausted>) -> Result<T, Exhausted> {
+        attempt().or_else(|_| {
+            self.trim();
+            attempt()
+        })
+    }
+
+    pub(crate) fn check_size(&self, bytes: usize) -> Result<(), Exhausted> {
+        if bytes < self.far_bytes { Ok(()) } else { Err(Exhausted("that is more than the far address range".into())) }
+    }
+
+    pub(crate) fn is_object(&self, tag: Tag, bytes: usize) -> bool {
+        bytes >= if self.planned(tag).is_some() { MIN_PLANNED_OBJECT_BYTES } else { MIN_OBJECT_BYTES }
+    }
+
+    fn planned(&self, tag: Tag) -> Option<&PlannedSite> {
+        self.sites.get()?.get((tag as usize).checked_sub(1)?)
+    }
+
+    fn known(&self, tag: Tag) -> Tag {
+        self.planned(tag).map_or(0, |_| tag)
+    }
+
+    pub(crate) fn site(&self, tag: Tag) -> Site {
+        self.planned(tag).map_or(Site::UNPLANNED, |planned| planned.site)
+    }
+
+    fn preferred(&self, tag: Tag) -> Option<&Arena> {
+        self.site_arena(tag).or(Some(&self.pool))
+    }
+
+    pub(crate) fn site_arena(&self, tag: Tag) -> Option<&Arena> {
+        let planned = self.planned(tag).filter(|_| tag as usize <= MAX_SITE_ARENAS)?;
+        let create = || {
+            let range = reserve(&self.ground.backing, self.far_bytes / SITE_ARENA_DIVISOR, planned.site).ok()?;
+            Some(Arena::new(ArenaId(u16::try_from(tag + 1).ok()?), range, Memory::Far { max_idle_lines: 1 }))
+        };
+        planned.arena.get_or_init(create).as_ref()
+    }
+
+    pub(crate) fn arena(&self, id: ArenaId) -> &Arena {
+        match id {
+            ArenaId::POOL => &self.pool,
+            ArenaId::GENERAL => &self.general,
+            _ => self.site_arena(id.tag()).expect("a block's arena exists"),
+        }
+    }
+
+    fn entry(&self, block: usize) -> Entry {
+        match self.ground.table.get(block) {
+            Some(Entry::Run { .. } | Entry::Object { .. }) if !block.is_multiple_of(PAGE_BYTES) => Entry::Empty,
+            entry => entry.unwrap_or(Entry::Empty),
+        }
+    }
+}
+
+fn reserve(backing: &impl Backing, bytes: usize, site: Site) -> Result<Range<usize>, Exhausted> {
+    let start = backing.create(ObjectRequest { bytes, align_bytes: LINE_BYTES, committed: false, site })?;
+    Ok(start..start + bytes)
+}
+
+/// The program has corrupted its heap, so nothing that it goes on to do can be trusted.
+#[cold]
+pub(crate) fn invalid_block(address: usize) -> ! {
+    eprintln!("farside: the program freed memory twice, or memory that it had not allocated, near {address:#x}");
+    std::process::abort()
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,183 @@
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+
+use super::*;
+use crate::fake::{self, Fake, POOL, State};
+use crate::{Access, MappingError};
+
+const MIB: usize = 1 << 20;
+const SITE: Site = Site { label: "bins", stripe_width: 2, density: 1.0 };
+
+fn state(heap: &Heap<Fake>) -> parking_lot::MutexGuard<'_, State> {
+    heap.ground.backing.0.lock()
+}
+
+fn allocate_many(heap: &Heap<Fake>, cache: &mut ThreadCache, request: Request, count: usize) -> Vec<usize> {
+    (0..count).map(|_| heap.allocate(cache, request).unwrap()).collect()
+}
+
+#[test]
+fn one_class_leaves_room_in_the_pool_for_others() {
+    let (heap, cache) = (fake::heap(64 * MIB), &mut ThreadCache::default());
+    let nodes = allocate_many(&heap, cache, Request::new(0, 32), 500_000);
+    assert!(POOL.contains(&nodes[0]) && !POOL.contains(&nodes[499_999]));
+    assert!(POOL.contains(&heap.allocate(cache, Request::new(0, 16 << 10)).unwrap()));
+}
+
+#[test]
+fn a_site_is_packed_densely_into_an_object_of_its_own() {
+    let (heap, cache) = (fake::heap(1024 * MIB), &mut ThreadCache::default());
+    heap.set_sites([SITE]);
+    let bins = allocate_many(&heap, cache, Request::new(1, 425_000), 1000);
+    assert_eq!(state(&heap).objects[&bins[0]].site, SITE);
+    assert!(bins.windows(2).all(|pair| pair[1] - pair[0] == 425_000_usize.next_multiple_of(PAGE_BYTES)));
+}
+
+#[test]
+fn fresh_zeroed_memory_is_not_touched() {
+    let (heap, cache) = (fake::heap(1024 * MIB), &mut ThreadCache::default());
+    for bytes in [100_000, 3 * MIB, 100 * MIB] {
+        allocate_many(&heap, cache, Request { zeroed: true, ..Request::new(0, bytes) }, 5);
+    }
+    assert_eq!(state(&heap).touched_bytes, 0);
+}
+
+#[test]
+fn freed_memory_is_discarded_and_goes_back_to_the_lenders() {
+    let (heap, cache) = (fake::heap(1024 * MIB), &mut ThreadCache::default());
+    let blocks = allocate_many(&heap, cache, Request::new(0, 1024), 200_000);
+    blocks.iter().for_each(|&block| state(&heap).write(block..block + 1024));
+    blocks.iter().for_each(|&block| heap.free(cache, block));
+    heap.flush(cache);
+    assert!(state(&heap).committed.len() <= 10);
+    assert!(state(&heap).written.len() * PAGE_BYTES <= POOL.len() + LINE_BYTES);
+}
+
+#[test]
+fn what_an_arena_keeps_in_hand_never_causes_a_refusal() {
+    let (heap, cache) = (fake::heap(32 * MIB), &mut ThreadCache::default());
+    let run = heap.allocate(cache, Request::new(0, MIB)).unwrap();
+    heap.free(cache, run);
+    let all = heap.allocate(cache, Request::new(0, 32 * MIB)).unwrap();
+    assert!(heap.allocate(cache, Request::new(0, MIB)).is_err());
+    assert!(heap.reallocate(cache, all, 0, 40 * MIB).is_err());
+    assert_eq!(heap.usable_bytes(all), 32 * MIB);
+    assert!(heap.allocate(cache, Request::new(0, usize::MAX)).is_err());
+}
+
+#[test]
+fn a_growing_vector_is_copied_only_while_it_is_small() {
+    let (heap, cache) = (fake::heap(1024 * MIB), &mut ThreadCache::default());
+    let first = heap.allocate(cache, Request::new(0, 16)).unwrap();
+    (5..=29).fold(first, |block, shift| heap.reallocate(cache, block, 0, 1 << shift).unwrap());
+    assert!(state(&heap).touched_bytes < MIN_OBJECT_BYTES);
+}
+
+#[test]
+fn a_reservation_takes_memory_only_where_it_is_open() {
+    let heap = fake::heap(32 * MIB);
+    let start = heap.map(0, 1 << 40, Access::Reserved).unwrap();
+    let at = |mib: Range<usize>| start + mib.start * MIB..start + mib.end * MIB;
+    heap.open(at(10..30)).unwrap();
+    assert!(matches!(heap.open(at(100..120)), Err(MappingError::Exhausted(_))));
+    heap.close(at(10..20)).unwrap();
+    heap.open(at(100..120)).unwrap();
+    heap.unmap(at(0..105));
+    assert_eq!(heap.open(at(104..106)), Err(MappingError::NotMapped));
+    assert_eq!(state(&heap).committed.len(), 8);
+    heap.unmap(at(0..1 << 20));
+    assert!(!state(&heap).objects.contains_key(&start));
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Allocate(Request),
+    Map(usize),
+    Resize(prop::sample::Index, usize),
+    Free(prop::sample::Index),
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let bytes = || (0..24_u32).prop_flat_map(|shift| 1_usize << shift..2 << shift);
+    let align = prop_oneof![4 => Just(4_u32), 1 => 4..23_u32];
+    let request = (bytes(), align, any::<bool>(), 0..3_u32).prop_map(|(bytes, shift, zeroed, tag)| Request {
+        bytes,
+        align_bytes: 1 << shift,
+        zeroed,
+        tag,
+    });
+    prop_oneof![
+        3 => request.prop_map(Step::Allocate),
+        1 => bytes().prop_map(|bytes| Step::Map(bytes.next_multiple_of(PAGE_BYTES))),
+        2 => (any::<prop::sample::Index>(), bytes()).prop_map(|(index, bytes)| Step::Resize(index, bytes)),
+        3 => any::<prop::sample::Index>().prop_map(Step::Free),
+    ]
+}
+
+/// The blocks that a program holds, each filled to its end: their sizes, and whether they are mappings.
+#[derive(Default)]
+struct Live(BTreeMap<usize, (usize, bool)>);
+
+impl Live {
+    fn add(&mut self, heap: &Heap<Fake>, start: usize, bytes: usize, is_mapping: bool) {
+        assert!(is_mapping || heap.usable_bytes(start) >= bytes);
+        let last_before_end = self.0.range(..start + bytes).next_back();
+        assert!(last_before_end.is_none_or(|(other, (length, _))| other + length <= start), "blocks overlap");
+        state(heap).write(start..start + bytes);
+        self.0.insert(start, (bytes, is_mapping));
+    }
+
+    fn remove(&mut self, heap: &Heap<Fake>, index: prop::sample::Index) -> Option<(usize, usize, bool)> {
+        let &start = self.0.keys().nth(index.index(self.0.len().max(1)))?;
+        let (bytes, is_mapping) = self.0.remove(&start)?;
+        assert!(state(heap).is_all(start..start + bytes, true), "a live block lost its contents");
+        Some((start, bytes, is_mapping))
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn blocks_are_apart_committed_zeroed_and_kept(steps in prop::collection::vec(step(), 200)) {
+        let (heap, cache, mut live) = (fake::heap(1 << 40), &mut ThreadCache::default(), Live::default());
+        heap.set_sites([SITE]);
+        for step in steps {
+            match step {
+                Step::Allocate(request) => {
+                    let block = heap.allocate(cache, request).unwrap();
+                    prop_assert!(block.is_multiple_of(request.align_bytes));
+                    prop_assert!(!request.zeroed || state(&heap).is_all(block..block + request.bytes, false));
+                    live.add(&heap, block, request.bytes, false);
+                }
+                Step::Map(bytes) => {
+                    let start = heap.map(0, bytes, Access::Open).unwrap();
+                    prop_assert!(state(&heap).is_all(start..start + bytes, false));
+                    live.add(&heap, start, bytes, true);
+                }
+                Step::Resize(index, bytes) => match live.remove(&heap, index) {
+                    Some((old, old_bytes, true)) => {
+                        let bytes = bytes.next_multiple_of(PAGE_BYTES);
+                        let start = heap.remap(old..old + old_bytes, 0, bytes, true).unwrap();
+                        prop_assert!(state(&heap).is_all(start + old_bytes..start + bytes, false));
+                        live.add(&heap, start, bytes, true);
+                    }
+                    Some((old, ..)) => live.add(&heap, heap.reallocate(cache, old, 0, bytes).unwrap(), bytes, false),
+                    None => {}
+                },
+                Step::Free(index) => match live.remove(&heap, index) {
+                    Some((start, bytes, true)) => heap.unmap(start..start + bytes),
+                    Some((block, ..)) => heap.free(cache, block),
+                    None => {}
+                },
+            }
+        }
+        for (start, (bytes, is_mapping)) in live.0 {
+            if is_mapping { heap.unmap(start..start + bytes) } else { heap.free(cache, start) }
+        }
+        heap.flush(cache);
+        heap.trim();
+        prop_assert!(state(&heap).committed.is_empty());
+    }
+}

@@ -1,0 +1,42 @@
+//! The allocator over far objects.
+//!
+//! | A request of | is a | and comes from |
+//! |---|---|---|
+//! | up to 32 KiB | *slot* in a *span* of one size class | the thread's cache, refilled from an arena |
+//! | up to 8 MiB (4 MiB at a planned site) | *run* of pages | an arena |
+//! | more | *object* of its own | the [`Backing`] |
+//!
+//! There is one arena for each planned allocation site and a general one; each is a single far object. Before the
+//! general arena comes the *pool*, a little ordinary memory, so that locks, queues and short-lived temporaries are
+//! never evicted.
+//!
+//! **Invariant:** no metadata lives in the memory that is handed out, and this crate never dereferences it. So `malloc`
+//! and `free` never fault, and an evicted block costs nothing to free. Zeroing and copying are the [`Backing`]'s, and
+//! are asked for with no lock held.
+//!
+//! **Lock order:** mappings, then a size class, then an arena's pages.
+
+mod arena;
+mod backing;
+mod class;
+mod extents;
+#[cfg(test)]
+mod fake;
+mod heap;
+mod mappings;
+mod pages;
+mod spans;
+mod table;
+mod thread_cache;
+
+pub use backing::{Backing, Exhausted, ObjectRequest, Site};
+pub use class::MIN_ALIGN_BYTES;
+pub use heap::{Config, Heap, Request};
+pub use mappings::{Access, MappingError};
+pub use thread_cache::ThreadCache;
+
+/// The unit of runs and mappings.
+pub const PAGE_BYTES: usize = 4096;
+
+/// A planned allocation site: one more than its index in the table of sites, or 0 for none.
+pub type Tag = u32;

@@ -1,0 +1,185 @@
+//! Anonymous mappings in far memory, for programs that bring their own allocator.
+//!
+//! A small mapping is a run of an arena. A large one, or a mere reservation, is an object, whose lines are committed
+//! as they are opened. Either may be unmapped in part, which cuts it into *pieces*.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use farside_abi::LINE_BYTES;
+
+use crate::backing::{Backing, Exhausted, ObjectRequest};
+use crate::heap::Heap;
+use crate::table::ArenaId;
+use crate::{PAGE_BYTES, Tag};
+
+/// What a new mapping is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Reading and writing, so lenders must have memory for all of it.
+    Open,
+    /// Addresses only, until [`Heap::open`].
+    Reserved,
+}
+
+/// Why a mapping could not be changed.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MappingError {
+    /// Some of the range is not part of any mapping.
+    #[error("the range is not mapped")]
+    NotMapped,
+    /// It cannot grow where it is.
+    #[error("the addresses after the mapping are taken")]
+    NoRoom,
+    /// There is no memory.
+    #[error(transparent)]
+    Exhausted(#[from] Exhausted),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Owner {
+    Arena(ArenaId),
+    Object { start: usize, end: usize },
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Piece {
+    end: usize,
+    owner: Owner,
+    /// It is all of its object, and wholly committed, so the object can be resized.
+    is_whole: bool,
+}
+
+/// The pieces of all mappings, by their start.
+#[derive(Default)]
+pub(crate) struct Mappings(BTreeMap<usize, Piece>);
+
+impl Mappings {
+    /// The pieces that `range` touches, in order, each with its start and the part that is touched.
+    fn touched(&self, range: &Range<usize>) -> Vec<(usize, Piece, Range<usize>)> {
+        let overlapping =
+            self.0.range(..range.end).rev().take_while(|(_, piece)| piece.end > range.start && !range.is_empty());
+        let mut touched: Vec<_> = overlapping
+            .map(|(&start, &piece)| (start, piece, start.max(range.start)..piece.end.min(range.end)))
+            .collect();
+        touched.reverse();
+        touched
+    }
+
+    /// Like `touched`, if no page of `range` is missing.
+    fn covering(&self, range: &Range<usize>) -> Result<Vec<(usize, Piece, Range<usize>)>, MappingError> {
+        let touched = self.touched(range);
+        let mapped_bytes: usize = touched.iter().map(|(.., part)| part.len()).sum();
+        if mapped_bytes == range.len() { Ok(touched) } else { Err(MappingError::NotMapped) }
+    }
+
+    /// The unmapped addresses of `object` around `address`.
+    fn gap(&self, object: &Range<usize>, address: usize) -> Range<usize> {
+        let before = self.0.range(object.start..address).next_back().map(|(_, piece)| piece.end);
+        let after = self.0.range(address..object.end).next().map(|(&start, _)| start);
+        before.unwrap_or(object.start)..after.unwrap_or(object.end)
+    }
+}
+
+/// All ranges and sizes are whole pages.
+impl<B: Backing> Heap<B> {
+    /// Makes a mapping that reads as zeros.
+    pub fn map(&self, tag: Tag, bytes: usize, access: Access) -> Result<usize, Exhausted> {
+        self.check_size(bytes)?;
+        let committed = access == Access::Open;
+        let (start, owner, is_whole) = if committed && !self.is_object(tag, bytes) {
+            // Allocators that want their chunks aligned ask again for more if they are not, and trim that.
+            let align_bytes = if bytes.is_multiple_of(LINE_BYTES) { LINE_BYTES } else { PAGE_BYTES };
+            let (arena, run) = self.retrying(|| self.take_run(self.site_arena(tag), bytes, align_bytes))?;
+            self.ground.backing.zero(run.stale);
+            (run.range.start, Owner::Arena(arena), false)
+        } else {
+            let request = ObjectRequest { bytes, align_bytes: LINE_BYTES, committed, site: self.site(tag) };
+            let start = self.retrying(|| self.ground.backing.create(request))?;
+            (start, object_of(start, bytes), committed)
+        };
+        self.mappings.lock().0.insert(start, Piece { end: start + bytes, owner, is_whole });
+        Ok(start)
+    }
+
+    /// Removes whatever is mapped in `range`.
+    pub fn unmap(&self, range: Range<usize>) {
+        let mut mappings = self.mappings.lock();
+        for (start, piece, part) in mappings.touched(&range) {
+            mappings.0.remove(&start);
+            for rest in [start..part.start, part.end..piece.end].into_iter().filter(|rest| !rest.is_empty()) {
+                mappings.0.insert(rest.start, Piece { end: rest.end, owner: piece.owner, is_whole: false });
+            }
+            match piece.owner {
+                Owner::Arena(arena) => self.arena(arena).give_run(&self.ground, part),
+                Owner::Object { start, end } => match mappings.gap(&(start..end), part.start) {
+                    gap if gap == (start..end) => self.ground.backing.destroy(start),
+                    gap => self.ground.backing.decommit(start, gap),
+                },
+            }
+        }
+    }
+
+    /// Checks that every page of `range` is mapped.
+    pub fn check_mapped(&self, range: Range<usize>) -> Result<(), MappingError> {
+        self.mappings.lock().covering(&range).map(drop)
+    }
+
+    /// Gives lenders' memory to a mapped range, which keeps its contents.
+    pub fn open(&self, range: Range<usize>) -> Result<(), MappingError> {
+        let mappings = self.mappings.lock();
+        for (_, piece, part) in mappings.covering(&range)? {
+            if let Owner::Object { start, .. } = piece.owner {
+                self.retrying(|| self.ground.backing.commit(start, part.clone()))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes a mapped range a mere reservation again: it loses its contents, and as much lenders' memory as it can.
+    pub fn close(&self, range: Range<usize>) -> Result<(), MappingError> {
+        let mut mappings = self.mappings.lock();
+        for (start, piece, part) in mappings.covering(&range)? {
+            if let Owner::Object { start: object, .. } = piece.owner {
+                self.ground.backing.decommit(object, part);
+                mappings.0.insert(start, Piece { is_whole: false, ..piece });
+            }
+        }
+        drop(mappings);
+        self.ground.backing.zero(range);
+        Ok(())
+    }
+
+    /// Changes the size of a mapped range. A large mapping that is still in one piece moves without a copy.
+    pub fn remap(&self, old: Range<usize>, tag: Tag, bytes: usize, may_move: bool) -> Result<usize, MappingError> {
+        self.check_size(bytes)?;
+        let mut mappings = self.mappings.lock();
+        if let [(start, piece @ Piece { is_whole: true, .. }, _)] = mappings.covering(&old)?[..]
+            && old == (start..piece.end)
+        {
+            let start = self.retrying(|| self.ground.backing.resize(start, bytes, may_move))?;
+            mappings.0.remove(&old.start);
+            mappings.0.insert(start, Piece { end: start + bytes, owner: object_of(start, bytes), is_whole: true });
+            drop(mappings);
+            // The old last line may hold what an earlier shrink cut off.
+            self.ground.backing.zero(start + old.len()..start + old.len().next_multiple_of(LINE_BYTES).min(bytes));
+            return Ok(start);
+        }
+        drop(mappings);
+        if bytes <= old.len() {
+            self.unmap(old.start + bytes..old.end);
+            return Ok(old.start);
+        }
+        if !may_move {
+            return Err(MappingError::NoRoom);
+        }
+        let start = self.map(tag, bytes, Access::Open)?;
+        self.ground.backing.copy(old.clone(), start);
+        self.unmap(old);
+        Ok(start)
+    }
+}
+
+fn object_of(start: usize, bytes: usize) -> Owner {
+    Owner::Object { start, end: start + bytes.next_multiple_of(LINE_BYTES) }
+}
