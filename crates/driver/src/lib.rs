@@ -16,6 +16,7 @@ pub mod compiler;
 pub mod link;
 mod section;
 mod toolchain;
+pub mod tune;
 
 use std::process::ExitCode;
 

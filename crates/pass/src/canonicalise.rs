@@ -1,10 +1,95 @@
 //! Brings a module to the form that the profiler and the rewrites both start from.
+//!
+//! The pass sees no further than a function, and LLVM's inliner, which weighs only speed against size, leaves a hash
+//! table's probe or an iterator's closure as a call. So calls in loops are inlined whatever LLVM thinks of them, apart
+//! from those marked cold or never to be inlined, which is how libraries mark their growth and failure paths.
+//!
+//! Inlining is sound if the body is the one that the call would reach, and may use the same instructions as its
+//! caller. LLVM itself declines what it cannot inline at all: recursion, `setjmp`, variable arguments.
 
+use std::collections::HashMap;
+
+use crate::analysis::loops::Loops;
+use crate::ir::{Function, Value};
 use crate::module::{LlvmError, Module};
 
-/// Inlines what loops call, and leaves loops scalar, rolled, and in loop-simplify and LCSSA form.
+/// Larger callees stay calls. A hash table's insert with SipHash inside has about 400 instructions.
+pub const MAX_CALLEE_INSTRUCTIONS: usize = 1000;
+/// Callers stop growing here, as the time that LLVM takes grows faster than they do.
+const MAX_CALLER_INSTRUCTIONS: usize = 8000;
+/// An inlined callee's variables stay on the stack for all of its caller's life, and its caller may recurse.
+const MAX_CALLEE_STACK_BYTES: u64 = 2048;
+/// Each round uncovers the calls that the last round's callees made.
+const MAX_ROUNDS: usize = 6;
+
+/// All of `-O3` that comes before unrolling and vectorisation.
+const SIMPLIFY: &str = "thinlto-pre-link<O3>";
+/// Enough to turn a call through a closure or a known function pointer into a direct one.
+const INLINE: &str = "always-inline,function(sroa,early-cse,instcombine<no-verify-fixpoint>,simplifycfg)";
+const FINISH: &str = "elim-avail-extern,globaldce,function(loop-mssa(loop-rotate,licm),loop-simplify,lcssa)";
+
+/// Inlines what loops call, and leaves loops scalar, rolled, rotated, and in loop-simplify and LCSSA form.
 ///
 /// The result depends on the input alone, so an access has the same place in it every time.
 pub fn canonicalise(module: &Module) -> Result<(), LlvmError> {
-    module.run_passes("thinlto-pre-link<O3>,elim-avail-extern,globaldce,function(loop-simplify,lcssa)")
+    allow_optimisation(module);
+    module.run_passes(SIMPLIFY)?;
+    let mut rounds = 0;
+    while rounds < MAX_ROUNDS && mark_calls_in_loops(module) {
+        module.run_passes(INLINE)?;
+        rounds += 1;
+    }
+    if rounds > 0 {
+        module.run_passes(SIMPLIFY)?;
+    }
+    module.run_passes(FINISH)
+}
+
+/// At `-O0` clang forbids all optimisation, and every variable is an access to memory. Whoever tunes wants speed.
+fn allow_optimisation(module: &Module) {
+    for function in module.unit().definitions() {
+        if function.attribute("optnone").is_some() {
+            function.remove_attribute("optnone");
+            function.remove_attribute("noinline");
+        }
+    }
+}
+
+/// Returns whether any call was marked.
+fn mark_calls_in_loops(module: &Module) -> bool {
+    let functions = module.unit().definitions();
+    let sizes: HashMap<_, _> = functions.iter().map(|&function| (function, function.instructions().len())).collect();
+    let mut marked = false;
+    for &caller in functions.iter().filter(|function| !function.is_imported()) {
+        let mut size = sizes[&caller];
+        for (call, callee) in candidates(caller) {
+            if sizes[&callee] <= MAX_CALLEE_INSTRUCTIONS && size + sizes[&callee] <= MAX_CALLER_INSTRUCTIONS {
+                call.add_call_attribute("alwaysinline");
+                size += sizes[&callee];
+                marked = true;
+            }
+        }
+    }
+    marked
+}
+
+/// The calls in `caller`'s loops that may be inlined, the most deeply nested first.
+fn candidates(caller: Function) -> Vec<(Value, Function)> {
+    let loops = Loops::new(caller);
+    let mut blocks: Vec<_> = caller.blocks().into_iter().map(|block| (loops.around(block).count(), block)).collect();
+    blocks.retain(|&(depth, _)| depth > 0);
+    blocks.sort_by_key(|&(depth, _)| std::cmp::Reverse(depth));
+    let calls = blocks.into_iter().flat_map(|(_, block)| block.instructions());
+    calls.filter_map(|call| Some((call, call.callee()?))).filter(|&(call, callee)| may_inline(caller, call, callee)).collect()
+}
+
+fn may_inline(caller: Function, call: Value, callee: Function) -> bool {
+    // A call that is still marked from an earlier round is one that LLVM declined.
+    let is_ruled_out = ["cold", "noinline", "alwaysinline"].iter().any(|name| call.call_attribute(name).is_some());
+    !is_ruled_out
+        && callee != caller
+        && callee.is_defined()
+        && !callee.is_interposable()
+        && callee.target() == caller.target()
+        && callee.stack_bytes() <= MAX_CALLEE_STACK_BYTES
 }

@@ -6,5 +6,5 @@ mod codegen;
 pub mod ir;
 mod module;
 
-pub use canonicalise::canonicalise;
+pub use canonicalise::{MAX_CALLEE_INSTRUCTIONS, canonicalise};
 pub use module::{LlvmError, Module};

@@ -3,6 +3,7 @@
 mod bundle;
 mod input;
 mod line;
+mod relink;
 mod response;
 
 use std::env;
@@ -14,6 +15,7 @@ use anyhow::{Context, Result};
 
 pub use bundle::{Bundle, Part};
 use line::Product;
+pub use relink::{Relink, Unit};
 
 use crate::{section, toolchain};
 
@@ -33,7 +35,7 @@ pub fn main() -> Result<ExitCode> {
             let carrier = work.path().join("bundle.o");
             let bundle = input::collect(&words).to_bytes()?;
             std::fs::write(&carrier, section::object_with(&[(Bundle::SECTION, &bundle)])?)?;
-            arguments.extend(runtime_arguments("--no-as-needed")?);
+            arguments.extend(runtime_arguments()?);
             arguments.extend(users);
             arguments.push(carrier.into());
         }
@@ -51,9 +53,9 @@ pub fn main() -> Result<ExitCode> {
 }
 
 /// What links the runtime into an executable. It goes first, so that its `malloc` is the one that the loader finds.
-pub(crate) fn runtime_arguments(need: &str) -> Result<Vec<OsString>> {
+fn runtime_arguments() -> Result<Vec<OsString>> {
     let folder = toolchain::runtime_folder()?;
-    Ok([&runtime_library(need, &folder)[..], &["-rpath".into(), folder.into()]].concat())
+    Ok([&runtime_library("--no-as-needed", &folder)[..], &["-rpath".into(), folder.into()]].concat())
 }
 
 fn runtime_library(need: &str, folder: &Path) -> [OsString; 5] {
@@ -67,7 +69,7 @@ fn runtime_library(need: &str, folder: &Path) -> [OsString; 5] {
 }
 
 /// lld, with its arguments in a file in `work`: there may be more than a command line holds.
-pub(crate) fn lld(arguments: &[OsString], work: &Path) -> Result<Command> {
+fn lld(arguments: &[OsString], work: &Path) -> Result<Command> {
     let mut lld = toolchain::llvm_tool("ld.lld");
     lld.arg(response::write(&work.join("link.rsp"), arguments)?);
     Ok(lld)

@@ -15,6 +15,7 @@ mod block;
 mod builder;
 mod function;
 mod instruction;
+mod linkage;
 mod location;
 mod types;
 mod unit;

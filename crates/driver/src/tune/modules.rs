@@ -1,0 +1,96 @@
+//! Takes a program's modules through the pass, in parallel.
+
+use std::cmp::Reverse;
+use std::collections::HashSet;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use farside_pass::Module;
+use rayon::prelude::*;
+
+use crate::link::Unit;
+
+/// LLVM recurses over the code that it compiles.
+const STACK_BYTES: usize = 64 << 20;
+
+/// A program in the form that both the profiled build and the tuned one start from.
+pub struct Canonical<'a> {
+    units: Vec<Unit>,
+    /// Names that more than one module gives to a function.
+    clashes: HashSet<String>,
+    keep: Option<&'a Path>,
+}
+
+impl<'a> Canonical<'a> {
+    /// Canonicalises `units`. From here on, each stage's IR is written to `keep`.
+    pub fn new(units: &[Unit], keep: Option<&'a Path>) -> Result<Self> {
+        let (units, names): (_, Vec<_>) = in_parallel(units, |unit| {
+            let module = Module::parse(&unit.contents)?;
+            snapshot(keep, unit, "0-input", &module)?;
+            farside_pass::canonicalise(&module)?;
+            let names: Vec<_> = module.unit().definitions().into_iter().map(|function| function.name()).collect();
+            Ok((module.to_bitcode(), names))
+        })?;
+        let mut seen = HashSet::new();
+        let clashes = names.iter().flatten().filter(|&name| !seen.insert(name)).cloned().collect();
+        Ok(Self { units, clashes, keep })
+    }
+
+    /// Looks at a copy of each module.
+    pub fn inspect<T: Send>(&self, look: impl Fn(&Module) -> Result<T> + Sync) -> Result<Vec<T>> {
+        Ok(in_parallel(&self.units, |unit| Ok((Vec::new(), look(&self.load(unit)?)?)))?.1)
+    }
+
+    /// Makes an object of each module, once `change` has been applied to it. `stage` names the IR that is kept.
+    pub fn compile<T: Send>(
+        &self,
+        stage: &str,
+        change: impl Fn(&Module) -> Result<T> + Sync,
+    ) -> Result<(Vec<Unit>, Vec<T>)> {
+        in_parallel(&self.units, |unit| {
+            let module = self.load(unit)?;
+            snapshot(self.keep, unit, "1-canonical", &module)?;
+            let result = change(&module)?;
+            snapshot(self.keep, unit, &format!("2-{stage}"), &module)?;
+            module.verify()?;
+            module.optimise()?;
+            snapshot(self.keep, unit, &format!("3-{stage}-optimised"), &module)?;
+            Ok((module.into_object()?, result))
+        })
+    }
+
+    /// Profiles and plans know a function by its name, so local functions that share one are told apart.
+    fn load(&self, unit: &Unit) -> Result<Module> {
+        let module = Module::parse(&unit.contents)?;
+        for function in module.unit().definitions() {
+            if function.is_local() && self.clashes.contains(&function.name()) {
+                function.rename(&format!("{}.{}", function.name(), unit.number()));
+            }
+        }
+        Ok(module)
+    }
+}
+
+/// Gives each unit new contents, and gathers what else `work` returns. Both are in the order of `units`.
+fn in_parallel<T: Send>(
+    units: &[Unit],
+    work: impl Fn(&Unit) -> Result<(Vec<u8>, T)> + Sync,
+) -> Result<(Vec<Unit>, Vec<T>)> {
+    // The largest go first, so that no thread starts one when the others are about to finish.
+    let mut queue: Vec<_> = units.iter().enumerate().collect();
+    queue.sort_by_key(|(_, unit)| Reverse(unit.contents.len()));
+    let work_on = |(index, unit): (usize, &Unit)| {
+        let (contents, result) = work(unit).with_context(|| format!("in the module {}", unit.name))?;
+        Ok((index, (Unit { name: unit.name.clone(), contents }, result)))
+    };
+    let pool = rayon::ThreadPoolBuilder::new().stack_size(STACK_BYTES).build()?;
+    let mut done = pool.install(|| queue.into_iter().par_bridge().map(work_on).collect::<Result<Vec<_>>>())?;
+    done.sort_by_key(|&(index, _)| index);
+    Ok(done.into_iter().map(|(_, pair)| pair).unzip())
+}
+
+fn snapshot(keep: Option<&Path>, unit: &Unit, stage: &str, module: &Module) -> Result<()> {
+    let Some(folder) = keep else { return Ok(()) };
+    let path = folder.join(format!("{}.{stage}.ll", unit.name));
+    std::fs::write(&path, module.to_text()).with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,46 @@
+//! What decides whether a function's body may stand in for a call to it.
+
+use super::{Function, Opcode, Type, count, text};
+use llvm_sys::{LLVMAttributeFunctionIndex as FUNCTION, LLVMLinkage, core::*};
+
+impl Function {
+    /// Whether only this module can name the function.
+    pub fn is_local(self) -> bool {
+        matches!(ffi!(LLVMGetLinkage(self.0)), LLVMLinkage::LLVMInternalLinkage | LLVMLinkage::LLVMPrivateLinkage)
+    }
+
+    /// Whether the body is another module's, brought here only to be inlined.
+    pub fn is_imported(self) -> bool {
+        ffi!(LLVMGetLinkage(self.0)) == LLVMLinkage::LLVMAvailableExternallyLinkage
+    }
+
+    /// Whether the linker may choose a different body in place of this one.
+    pub fn is_interposable(self) -> bool {
+        matches!(ffi!(LLVMGetLinkage(self.0)), LLVMLinkage::LLVMWeakAnyLinkage | LLVMLinkage::LLVMLinkOnceAnyLinkage)
+    }
+
+    /// Changes the symbol of a local function.
+    pub fn rename(self, name: &str) {
+        assert!(self.is_local());
+        ffi!(LLVMSetValueName2(self.0, name.as_ptr().cast(), name.len()));
+    }
+
+    /// The processor and the features that the function is compiled for.
+    pub fn target(self) -> [String; 2] {
+        ["target-cpu", "target-features"].map(|key| {
+            let attribute =
+                ffi!(LLVMGetStringAttributeAtIndex(self.0, FUNCTION, key.as_ptr().cast(), count(key.len())));
+            if attribute.is_null() {
+                return String::new();
+            }
+            let mut length = 0;
+            text(ffi!(LLVMGetStringAttributeValue(attribute, &mut length)), length as usize)
+        })
+    }
+
+    /// The bytes of a definition's local variables, apart from those whose size is known only at run time.
+    pub fn stack_bytes(self) -> u64 {
+        let variables = self.entry().instructions().into_iter().filter(|value| value.opcode() == Some(Opcode::LLVMAlloca));
+        variables.map(|variable| self.unit().stride_bytes(Type(ffi!(LLVMGetAllocatedType(variable.0))))).sum()
+    }
+}
