@@ -80,7 +80,10 @@ fn candidates(caller: Function) -> Vec<(Value, Function)> {
     blocks.retain(|&(depth, _)| depth > 0);
     blocks.sort_by_key(|&(depth, _)| std::cmp::Reverse(depth));
     let calls = blocks.into_iter().flat_map(|(_, block)| block.instructions());
-    calls.filter_map(|call| Some((call, call.callee()?))).filter(|&(call, callee)| may_inline(caller, call, callee)).collect()
+    calls
+        .filter_map(|call| Some((call, call.callee()?)))
+        .filter(|&(call, callee)| may_inline(caller, call, callee))
+        .collect()
 }
 
 fn may_inline(caller: Function, call: Value, callee: Function) -> bool {

@@ -75,6 +75,20 @@ impl Module {
         unsafe { Unit::from_raw(self.raw) }
     }
 
+    /// The symbols of the functions that the module defines.
+    pub fn function_names(&self) -> Vec<String> {
+        self.unit().definitions().into_iter().map(|function| function.name()).collect()
+    }
+
+    /// Renames each local function for which `new_name` has another.
+    pub fn rename_local_functions(&self, new_name: impl Fn(&str) -> Option<String>) {
+        for function in self.unit().definitions().into_iter().filter(|function| function.is_local()) {
+            if let Some(name) = new_name(&function.name()) {
+                function.rename(&name);
+            }
+        }
+    }
+
     /// Valid for as long as `self`.
     pub(crate) fn raw(&self) -> LLVMModuleRef {
         self.raw

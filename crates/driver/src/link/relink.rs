@@ -120,11 +120,20 @@ impl Relink {
         }
 
         let saved = names.into_iter().map(|(name, file)| (name.to_owned(), self.folder().join(file)));
-        saved.filter(|(_, path)| path.exists()).map(|(name, path)| Ok(Unit { name, contents: fs::read(path)? })).collect()
+        saved
+            .filter(|(_, path)| path.exists())
+            .map(|(name, path)| Ok(Unit { name, contents: fs::read(path)? }))
+            .collect()
     }
 
     /// The second half. `objects` are what became of the modules; `sections` are carried along, unloaded.
-    pub fn link(&self, objects: &[Unit], sections: &[(&str, &[u8])], options: &[OsString], output: &Path) -> Result<()> {
+    pub fn link(
+        &self,
+        objects: &[Unit],
+        sections: &[(&str, &[u8])],
+        options: &[OsString],
+        output: &Path,
+    ) -> Result<()> {
         let mut paths = HashMap::new();
         for object in objects {
             paths.insert(&*object.name, OsString::from(self.write(&format!("{}.o", object.name), &object.contents)?));
@@ -134,7 +143,9 @@ impl Relink {
             match slot {
                 Slot::Fixed(fixed) => arguments.extend_from_slice(fixed),
                 // In its old place, so that constructors run in their old order.
-                Slot::Bitcode { name, .. } => arguments.extend(paths.remove(MERGED).into_iter().chain(paths.remove(&**name))),
+                Slot::Bitcode { name, .. } => {
+                    arguments.extend(paths.remove(MERGED).into_iter().chain(paths.remove(&**name)))
+                }
             }
         }
         arguments.push(self.write("sections.o", &section::object_with(sections)?)?.into());

@@ -20,7 +20,8 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use farside_plan::{Document, PROFILE_VARIABLE, Plan, Profile, Report};
+use farside_plan::{Document, Plan, Report};
+use pending::{PROFILE_VARIABLE, Profile};
 
 use crate::link::{Bundle, Relink};
 use crate::toolchain;
@@ -183,6 +184,8 @@ mod pending {
     use anyhow::Result;
     use farside_pass::Module;
     use farside_plan::*;
+    pub const PROFILE_VARIABLE: &str = "FARSIDE_PROFILE";
+    pub type Profile = Plan;
     pub fn instrument(_: &Module) -> Result<()> {
         Ok(())
     }

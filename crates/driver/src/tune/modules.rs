@@ -28,8 +28,7 @@ impl<'a> Canonical<'a> {
             let module = Module::parse(&unit.contents)?;
             snapshot(keep, unit, "0-input", &module)?;
             farside_pass::canonicalise(&module)?;
-            let names: Vec<_> = module.unit().definitions().into_iter().map(|function| function.name()).collect();
-            Ok((module.to_bitcode(), names))
+            Ok((module.to_bitcode(), module.function_names()))
         })?;
         let mut seen = HashSet::new();
         let clashes = names.iter().flatten().filter(|&name| !seen.insert(name)).cloned().collect();
@@ -62,11 +61,7 @@ impl<'a> Canonical<'a> {
     /// Profiles and plans know a function by its name, so local functions that share one are told apart.
     fn load(&self, unit: &Unit) -> Result<Module> {
         let module = Module::parse(&unit.contents)?;
-        for function in module.unit().definitions() {
-            if function.is_local() && self.clashes.contains(&function.name()) {
-                function.rename(&format!("{}.{}", function.name(), unit.number()));
-            }
-        }
+        module.rename_local_functions(|name| self.clashes.contains(name).then(|| format!("{name}.{}", unit.number())));
         Ok(module)
     }
 }

@@ -40,7 +40,8 @@ impl Function {
 
     /// The bytes of a definition's local variables, apart from those whose size is known only at run time.
     pub fn stack_bytes(self) -> u64 {
-        let variables = self.entry().instructions().into_iter().filter(|value| value.opcode() == Some(Opcode::LLVMAlloca));
+        let variables =
+            self.entry().instructions().into_iter().filter(|value| value.opcode() == Some(Opcode::LLVMAlloca));
         variables.map(|variable| self.unit().stride_bytes(Type(ffi!(LLVMGetAllocatedType(variable.0))))).sum()
     }
 }
