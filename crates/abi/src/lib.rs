@@ -18,6 +18,8 @@
 //! Nothing in a [`Nest`] can make a program wrong, as long as each [`Access`] tells the truth about its width and
 //! about whether it stores, and obeys the rules of its section's [`Kind`].
 
+pub mod profile;
+
 use std::ffi::c_char;
 use std::sync::atomic::AtomicU32;
 

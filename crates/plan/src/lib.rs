@@ -7,11 +7,17 @@
 mod document;
 mod id;
 mod location;
+mod outline;
 mod plan;
+mod profile;
 mod remark;
 
 pub use document::{Document, FormatError};
 pub use id::{FunctionId, InstructionId, Ordinal, SiteId};
 pub use location::{Location, SourceLine};
+pub use outline::{AccessKind, AccessOutline, CallOutline, FunctionOutline, LoopOutline, Outline};
 pub use plan::{AccessPlan, CallPlan, FunctionPlan, LoopPlan, Pattern, Plan, SitePlan};
+pub use profile::{
+    AccessProfile, Context, ContextId, FunctionProfile, Layout, Motion, PROFILE_VARIABLE, Profile, Snapshot,
+};
 pub use remark::{Obstacle, Outcome, Remark, Report, SectionKind, SectionRemark};

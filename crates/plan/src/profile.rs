@@ -1,0 +1,180 @@
+//! What a profiling run records.
+//!
+//! Counts are exact. Everything about addresses comes from bursts of consecutive executions, and is scaled up to
+//! stand for the executions between them.
+
+use crate::FunctionId;
+use crate::document::{Document, require};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The environment variable that makes an instrumented program record a profile, and names the file for it.
+pub const PROFILE_VARIABLE: &str = "FARSIDE_PROFILE";
+
+/// A position in [`Profile::contexts`].
+pub type ContextId = u32;
+
+/// One run of an instrumented program.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Profile {
+    /// The most that the heap held.
+    pub peak_bytes: u64,
+    /// How long the run took.
+    pub duration_us: u64,
+    /// The call stacks that allocated.
+    pub contexts: Vec<Context>,
+    /// What they held as time went by.
+    pub timeline: Vec<Snapshot>,
+    /// The functions that ran.
+    pub functions: BTreeMap<FunctionId, FunctionProfile>,
+}
+
+/// The top of a call stack that allocated.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Context {
+    /// The [keys](crate::FunctionOutline::call_key) of its calls, nearest the allocator first.
+    pub calls: Vec<u64>,
+    /// How many allocations it made.
+    pub allocations: u64,
+    /// Their total size.
+    pub allocated_bytes: u64,
+}
+
+/// What each context held from one moment until the next snapshot.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// Since the start of the run.
+    pub at_us: u64,
+    /// Contexts that held next to nothing are left out.
+    pub live_bytes: BTreeMap<ContextId, u64>,
+}
+
+/// One function, over all threads. Positions are those of its [outline](crate::FunctionOutline).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FunctionProfile {
+    /// How often it was called.
+    pub entries: u64,
+    /// The counters of its loops and calls.
+    pub counters: Vec<u64>,
+    /// The accesses that ran.
+    pub accesses: BTreeMap<usize, AccessProfile>,
+}
+
+/// One access, over all threads.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AccessProfile {
+    /// How often it ran.
+    pub count: u64,
+    /// How many bytes it touched, if it is half of a memory intrinsic.
+    pub bulk_bytes: u64,
+    /// How often it touched what each context had allocated.
+    pub contexts: BTreeMap<ContextId, f64>,
+    /// How its heap addresses moved.
+    pub motion: Motion,
+    /// The records that its addresses fell on, and how often.
+    pub layouts: Vec<(Layout, f64)>,
+    /// How often each other access of the function had last touched the same object as this one.
+    pub companions: BTreeMap<usize, f64>,
+}
+
+/// Addresses that all lie at one offset in an array of records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// The size of a record in bytes.
+    pub stride: u32,
+    /// From the start of the object, modulo the stride.
+    pub offset: u32,
+}
+
+/// Sums over an access's executions that touched the heap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Motion {
+    /// All of them.
+    pub touches: f64,
+    /// Those that repeated the previous address.
+    pub repeats: f64,
+    /// Those that took a short step up from it.
+    pub forward: f64,
+    /// The length of those steps.
+    pub forward_bytes: f64,
+    /// Those that took a short step down.
+    pub backward: f64,
+    /// The length of those steps.
+    pub backward_bytes: f64,
+    /// Those that fell just after an address touched earlier in the burst.
+    pub appends: f64,
+    /// Those that fell on another address of the burst, or just after one touched later.
+    pub disorders: f64,
+    /// For each, the number of separate places that its burst appended to.
+    pub cursors: f64,
+    /// For each, the bytes of the ranges that its burst covered.
+    pub range_bytes: f64,
+    /// Those that had an earlier burst to be compared with.
+    pub compared: f64,
+    /// Those that fell in the ranges of the previous burst.
+    pub revisits: f64,
+}
+
+impl Motion {
+    fn sums(&mut self) -> [&mut f64; 12] {
+        [
+            &mut self.touches,
+            &mut self.repeats,
+            &mut self.forward,
+            &mut self.forward_bytes,
+            &mut self.backward,
+            &mut self.backward_bytes,
+            &mut self.appends,
+            &mut self.disorders,
+            &mut self.cursors,
+            &mut self.range_bytes,
+            &mut self.compared,
+            &mut self.revisits,
+        ]
+    }
+}
+
+impl AccessProfile {
+    /// Adds the sampled part of `other`, `weight` times over.
+    pub fn absorb(&mut self, other: &Self, weight: f64) {
+        let mut motion = other.motion;
+        for (sum, term) in self.motion.sums().into_iter().zip(motion.sums()) {
+            *sum += *term * weight;
+        }
+        for (&context, touches) in &other.contexts {
+            *self.contexts.entry(context).or_default() += touches * weight;
+        }
+        for (&companion, touches) in &other.companions {
+            *self.companions.entry(companion).or_default() += touches * weight;
+        }
+        for &(layout, touches) in &other.layouts {
+            match self.layouts.iter_mut().find(|(known, _)| *known == layout) {
+                Some((_, sum)) => *sum += touches * weight,
+                None => self.layouts.push((layout, touches * weight)),
+            }
+        }
+    }
+
+    fn validate(&self, context_count: usize) -> Result<(), String> {
+        let mut motion = self.motion;
+        let mut sums = (motion.sums().into_iter().map(|sum| *sum))
+            .chain(self.contexts.values().chain(self.companions.values()).copied())
+            .chain(self.layouts.iter().map(|&(_, touches)| touches));
+        // The bound leaves room to add and multiply any of them without reaching infinity.
+        require(sums.all(|sum| (0.0..1e100).contains(&sum)), "a sum is out of range")?;
+        require(self.layouts.iter().all(|(layout, _)| layout.offset < layout.stride), "a field is outside its record")?;
+        require(self.contexts.keys().all(|&id| (id as usize) < context_count), "an access touches an unknown context")
+    }
+}
+
+impl Document for Profile {
+    const KIND: &'static str = "profile";
+
+    fn validate(&self) -> Result<(), String> {
+        let mut held = self.timeline.iter().flat_map(|snapshot| snapshot.live_bytes.keys());
+        require(held.all(|&id| (id as usize) < self.contexts.len()), "a snapshot holds an unknown context")?;
+        require(self.timeline.is_sorted_by_key(|snapshot| snapshot.at_us), "the snapshots are out of order")?;
+        let mut accesses = self.functions.values().flat_map(|function| function.accesses.values());
+        accesses.try_for_each(|access| access.validate(self.contexts.len()))
+    }
+}
