@@ -1,7 +1,10 @@
-//! Names the library, so that programs record it by name and not by the path they linked it from.
+//! How the library is to be loaded.
 
 fn main() {
+    // Programs record it by name, and not by the path that they linked it from.
     println!("cargo::rustc-cdylib-link-arg=-Wl,-soname,libfarside_runtime.so");
     // A lazily bound call enters the dynamic linker, which is no place to be on the way to serving a fault.
     println!("cargo::rustc-cdylib-link-arg=-Wl,-z,now,-z,nodelete");
+    // What other libraries' constructors allocate is to be far too.
+    println!("cargo::rustc-cdylib-link-arg=-Wl,-z,initfirst");
 }

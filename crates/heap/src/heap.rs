@@ -96,6 +96,11 @@ impl<B: Backing> Heap<B> {
         self.sites.get_or_init(|| sites.into_iter().map(|site| PlannedSite { site, arena: OnceLock::new() }).collect());
     }
 
+    /// What it allocates from.
+    pub fn backing(&self) -> &B {
+        &self.ground.backing
+    }
+
     /// Whether an address is in the pool or the far range.
     #[inline]
     pub fn contains(&self, address: usize) -> bool {

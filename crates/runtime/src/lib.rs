@@ -1,7 +1,24 @@
-//! The shared library that every Farside program links.
+//! `libfarside_runtime.so`, the shared library that every Farside program links.
+//!
+//! It comes before the C library in the order of symbols, and so stands in for `malloc`, `mmap` and their kin, in the
+//! program and in every library that it loads. What it does with them depends on the process's [`Mode`](mode::Mode).
+//!
+//! **Invariant:** nothing that is needed to serve a fault is ever in far memory. Our own Rust code allocates from glibc
+//! ([`glibc`]); so do the dynamic linker ([`caller`]), our own threads, and any thread while it is inside the runtime
+//! ([`thread`]).
 
-/// See `farside.h`.
-#[unsafe(no_mangle)]
-pub extern "C" fn farside_sync() -> libc::c_int {
-    0
-}
+#[cfg(not(all(target_arch = "x86_64", target_os = "linux", target_env = "gnu")))]
+compile_error!("Farside's runtime is written for x86-64 Linux with glibc");
+
+mod api;
+mod backing;
+mod caller;
+mod fork;
+mod glibc;
+mod job;
+mod malloc;
+mod mmap;
+mod mode;
+mod process;
+mod pthread;
+mod thread;

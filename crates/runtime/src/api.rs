@@ -1,0 +1,50 @@
+//! What programs and the compiler's allocation sites call by name.
+
+use std::ffi::{CStr, c_char, c_int};
+
+use farside_heap::{Site, Tag};
+
+use crate::glibc::{say, set_errno};
+use crate::job::JOB;
+use crate::mode::{HEAP, Mode};
+use crate::thread::Thread;
+
+/// See `farside.h`.
+#[unsafe(no_mangle)]
+extern "C" fn farside_sync() -> c_int {
+    let Some(job) = JOB.get().filter(|_| Mode::get() == Mode::Far) else { return 0 };
+    let synced = Thread::current().inside(|| job.cache.sync().map_err(|why| say(format_args!("cannot sync: {why}"))));
+    if synced.is_err() {
+        set_errno(libc::EIO);
+        return -1;
+    }
+    0
+}
+
+/// Tags what this thread allocates from now on, and returns the tag that it had.
+#[unsafe(no_mangle)]
+extern "C" fn farside_site_swap(tag: Tag) -> Tag {
+    Thread::current().tag.replace(tag)
+}
+
+/// One row of a tuned program's table of allocation sites.
+#[repr(C)]
+struct SiteRow {
+    label: *const c_char,
+    stripe_width: u32,
+    density: f32,
+}
+
+/// Gives meaning to tags: row `i` has tag `i + 1`. A tuned program calls it from a constructor.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_sites(table: *const SiteRow, count: u32) {
+    let Some(heap) = HEAP.get().filter(|_| count > 0) else { return };
+    // SAFETY: the table and its labels are constants of the executable.
+    let rows = unsafe { std::slice::from_raw_parts(table, count as usize) };
+    heap.set_sites(rows.iter().map(|row| Site {
+        // SAFETY: as above.
+        label: unsafe { CStr::from_ptr(row.label) }.to_str().unwrap_or("?"),
+        stripe_width: row.stripe_width as usize,
+        density: row.density,
+    }));
+}

@@ -1,0 +1,85 @@
+//! Who called: the program, or one of the two parts of the process that must never be given far memory.
+//!
+//! One is this library, whose `mmap` and `madvise` reach the same symbols as the program's. The other is the dynamic
+//! linker, which allocates the tables through which every thread, ours too, finds its thread-local variables. Telling them
+//! by the return address leaves `dlopen`, which looks at its own caller, alone.
+
+use std::ffi::{c_int, c_void};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// Where a call will return to.
+#[derive(Clone, Copy)]
+#[repr(transparent)]
+pub(crate) struct Caller(pub(crate) usize);
+
+struct Code {
+    start: AtomicUsize,
+    bytes: AtomicUsize,
+}
+
+static RUNTIME: Code = Code::unknown();
+static DYNAMIC_LINKER: Code = Code::unknown();
+
+impl Code {
+    const fn unknown() -> Self {
+        Self { start: AtomicUsize::new(0), bytes: AtomicUsize::new(0) }
+    }
+
+    #[inline]
+    fn holds(&self, address: usize) -> bool {
+        address.wrapping_sub(self.start.load(Relaxed)) < self.bytes.load(Relaxed)
+    }
+}
+
+impl Caller {
+    #[inline]
+    pub(crate) fn is_runtime(self) -> bool {
+        RUNTIME.holds(self.0)
+    }
+
+    #[inline]
+    pub(crate) fn is_program(self) -> bool {
+        !self.is_runtime() && !DYNAMIC_LINKER.holds(self.0)
+    }
+}
+
+/// Finds the code of both. Until then every caller counts as the program.
+pub(crate) fn locate() {
+    unsafe extern "C" {
+        fn __tls_get_addr();
+    }
+
+    unsafe extern "C" fn visit(library: *mut libc::dl_phdr_info, _: usize, _: *mut c_void) -> c_int {
+        // SAFETY: `dl_iterate_phdr` describes a loaded library, which has that many headers.
+        let (base, headers) = unsafe {
+            ((*library).dlpi_addr, std::slice::from_raw_parts((*library).dlpi_phdr, (*library).dlpi_phnum.into()))
+        };
+        for segment in headers.iter().filter(|header| header.p_type == libc::PT_LOAD) {
+            #[expect(clippy::cast_possible_truncation, reason = "addresses are 64 bits wide")]
+            let (start, bytes) = ((base + segment.p_vaddr) as usize, segment.p_memsz as usize);
+            for (code, member) in [(&RUNTIME, locate as *const ()), (&DYNAMIC_LINKER, __tls_get_addr as *const ())] {
+                if (start..start + bytes).contains(&member.addr()) {
+                    code.start.store(start, Relaxed);
+                    code.bytes.store(bytes, Relaxed);
+                }
+            }
+        }
+        0
+    }
+
+    // SAFETY: `visit` only reads what it is handed.
+    unsafe { libc::dl_iterate_phdr(Some(visit), std::ptr::null_mut()) };
+}
+
+/// Exports a C function that jumps to `$target` with its [`Caller`] as one more argument, in `$register`.
+macro_rules! export_with_caller {
+    ($name:ident($($argument:ident: $type:ty),*) -> $result:ty, $register:literal => $target:path) => {
+        #[unsafe(no_mangle)]
+        #[unsafe(naked)]
+        unsafe extern "C" fn $name($($argument: $type),*) -> $result {
+            const _: unsafe extern "C" fn($($type,)* $crate::caller::Caller) -> $result = $target;
+            std::arch::naked_asm!(concat!("mov ", $register, ", [rsp]"), "jmp {}", sym $target)
+        }
+    };
+}
+pub(crate) use export_with_caller;

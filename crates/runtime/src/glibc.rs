@@ -1,0 +1,87 @@
+//! The C library's own versions of what this library stands in for.
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::ffi::{c_int, c_void};
+use std::fmt::Display;
+
+use farside_heap::MIN_ALIGN_BYTES;
+
+unsafe extern "C" {
+    #[link_name = "__libc_malloc"]
+    pub(crate) safe fn malloc(bytes: usize) -> *mut c_void;
+    #[link_name = "__libc_calloc"]
+    pub(crate) safe fn calloc(count: usize, bytes: usize) -> *mut c_void;
+    #[link_name = "__libc_memalign"]
+    pub(crate) safe fn memalign(align_bytes: usize, bytes: usize) -> *mut c_void;
+    #[link_name = "__libc_realloc"]
+    pub(crate) fn realloc(block: *mut c_void, bytes: usize) -> *mut c_void;
+    #[link_name = "__libc_free"]
+    pub(crate) fn free(block: *mut c_void);
+}
+
+/// The next definition of a symbol after ours, as a function of the given type. Use it inside `unsafe`.
+macro_rules! next {
+    ($name:literal as $type:ty) => {{
+        use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
+        static FOUND: AtomicPtr<std::ffi::c_void> = AtomicPtr::new(std::ptr::null_mut());
+        if FOUND.load(Relaxed).is_null() {
+            FOUND.store(libc::dlsym(libc::RTLD_NEXT, $name.as_ptr()), Relaxed);
+        }
+        std::mem::transmute::<*mut std::ffi::c_void, Option<$type>>(FOUND.load(Relaxed)).expect("glibc defines it")
+    }};
+}
+pub(crate) use next;
+
+pub(crate) fn errno() -> c_int {
+    // SAFETY: every thread has one.
+    unsafe { *libc::__errno_location() }
+}
+
+pub(crate) fn set_errno(error: c_int) {
+    // SAFETY: every thread has one.
+    unsafe { *libc::__errno_location() = error }
+}
+
+/// Writes one line to standard error. It takes no lock, so it is safe in a forked child and beside the program's stdio.
+pub(crate) fn say(message: impl Display) {
+    // There is nobody to tell if that fails.
+    let _ = rustix::io::write(rustix::stdio::stderr(), format!("farside: {message}\n").as_bytes());
+}
+
+/// Ends the process at once.
+pub(crate) fn exit_now(status: c_int) -> ! {
+    loop {
+        // SAFETY: it takes no pointer.
+        unsafe { libc::syscall(libc::SYS_exit_group, status) };
+    }
+}
+
+/// Rust's default allocator calls `malloc`, which is ours.
+struct Local;
+
+#[global_allocator]
+static LOCAL: Local = Local;
+
+// SAFETY: glibc's blocks have the size asked for, and are aligned to `MIN_ALIGN_BYTES` or to what `memalign` is told.
+unsafe impl GlobalAlloc for Local {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        memalign(layout.align(), layout.size()).cast()
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        if layout.align() <= MIN_ALIGN_BYTES {
+            return calloc(1, layout.size()).cast();
+        }
+        let block = memalign(layout.align(), layout.size()).cast::<u8>();
+        if !block.is_null() {
+            // SAFETY: the block is that long.
+            unsafe { block.write_bytes(0, layout.size()) };
+        }
+        block
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, _: Layout) {
+        // SAFETY: it came from glibc.
+        unsafe { free(block.cast()) }
+    }
+}

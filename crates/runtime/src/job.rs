@@ -1,0 +1,147 @@
+//! A job: a process that `farside run` started, and whose heap is far.
+
+use std::error::Error;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::ptr;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use bytesize::ByteSize;
+use farside_abi::FAR_BASE;
+use farside_cache::Cache;
+use farside_heap::{Exhausted, Heap};
+use farside_launch::{Feed, Settings, Stats};
+use farside_store::Store;
+use rustix::mm::{Advice, MapFlags, ProtFlags};
+
+use crate::backing::FarMemory;
+use crate::glibc::say;
+use crate::mode::{HEAP, Mode};
+use crate::thread::Thread;
+
+/// The pool of small, always local blocks has this fraction of the budget, in whole multiples of its unit.
+const POOL_DIVISOR: usize = 32;
+const POOL_UNIT_BYTES: usize = 512 << 10;
+const MAX_POOL_BYTES: usize = 256 << 20;
+/// The heap keeps this fraction of the budget, freed but not discarded, for reuse.
+const IDLE_DIVISOR: usize = 32;
+/// Refusals that come closer together than this are reported as one.
+const REFUSAL_QUIET_SECONDS: u64 = 10;
+
+pub(crate) struct Job {
+    pub(crate) cache: &'static Cache,
+    pub(crate) budget_bytes: usize,
+    store: Arc<Store>,
+    process_id: u32,
+    program: String,
+    started: Instant,
+    stats_path: Option<PathBuf>,
+}
+
+pub(crate) static JOB: OnceLock<Job> = OnceLock::new();
+
+/// Connects to the cluster, and makes the heap far. The error names its cure.
+pub(crate) fn start(settings: Settings, feed: Feed) -> Result<(), Box<dyn Error>> {
+    let Settings { job, secret, local_memory_bytes, unreachable_timeout, without, stats_path, members } = settings;
+    let budget_bytes = usize::try_from(local_memory_bytes)?;
+    farside_cache::check(budget_bytes)?;
+
+    let store = Store::new(farside_store::Config {
+        unreachable_timeout,
+        credits: !without.credits,
+        balancing: !without.balancing,
+        ..farside_store::Config::new(job, secret)
+    })?;
+    store.set_members(members);
+
+    let config = farside_cache::Config {
+        prefetch: !without.prefetch,
+        hints: !without.hints,
+        sections: !without.sections,
+        pacing: !without.pacing,
+        before_exit: finish,
+        ..farside_cache::Config::new(budget_bytes)
+    };
+    let cache = Cache::start(config, Arc::clone(&store))?;
+
+    let pool = map_pool(budget_bytes)?;
+    let config = farside_heap::Config { pool, far: FAR_BASE..2 * FAR_BASE, idle_bytes: budget_bytes / IDLE_DIVISOR };
+    let heap = Heap::new(config, FarMemory(cache))?;
+    HEAP.get_or_init(|| heap);
+
+    let program = std::env::current_exe().ok().and_then(|path| Some(path.file_name()?.to_string_lossy().into_owned()));
+    let job = JOB.get_or_init(|| Job {
+        cache,
+        budget_bytes,
+        store,
+        process_id: std::process::id(),
+        program: program.unwrap_or_default(),
+        started: Instant::now(),
+        stats_path,
+    });
+    let follow = move || feed.follow(|members| job.store.set_members(members), || job.stats());
+    std::thread::Builder::new().name("farside-feed".into()).spawn(follow)?;
+    Mode::Far.set();
+    Ok(())
+}
+
+/// The pool lies just below the far range, so that one table covers both.
+fn map_pool(budget_bytes: usize) -> Result<Range<usize>, String> {
+    let bytes = (budget_bytes / POOL_DIVISOR).next_multiple_of(POOL_UNIT_BYTES).min(MAX_POOL_BYTES);
+    let start = ptr::without_provenance_mut(FAR_BASE - bytes);
+    let (protection, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::FIXED_NOREPLACE);
+    // SAFETY: it replaces nothing.
+    let pool = unsafe { rustix::mm::mmap_anonymous(start, bytes, protection, flags) }
+        .map_err(|error| format!("the addresses below {FAR_BASE:#x} are taken ({error}); build without sanitizers"))?;
+    // It is to cost only what is used of it. A kernel without huge pages refuses, which is as good.
+    // SAFETY: the advice changes no contents.
+    let _ = unsafe { rustix::mm::madvise(pool, bytes, Advice::LinuxNoHugepage) };
+    Ok(pool.expose_provenance()..FAR_BASE)
+}
+
+/// Writes the statistics, if they were asked for. Nothing is written back: the heap dies with the job.
+pub(crate) fn finish() {
+    static FINISHED: AtomicBool = AtomicBool::new(false);
+    // A child of `vfork` shares our memory, so only its id tells it from the job.
+    if let Some(job) = JOB.get().filter(|job| job.process_id == std::process::id())
+        && let Some(path) = &job.stats_path
+        && !FINISHED.swap(true, Relaxed)
+        && let Err(error) = job.stats().write(path)
+    {
+        say(format_args!("cannot write the statistics to {}: {error}", path.display()));
+    }
+}
+
+/// Says why an allocation failed. A program that goes on may fail many more, and that is said once.
+#[cold]
+pub(crate) fn report_refusal(bytes: usize, why: &Exhausted) {
+    static QUIET_UNTIL_SECONDS: AtomicU64 = AtomicU64::new(0);
+    let now_seconds = JOB.get().map_or(0, |job| job.started.elapsed().as_secs());
+    if QUIET_UNTIL_SECONDS.swap(now_seconds + REFUSAL_QUIET_SECONDS, Relaxed) <= now_seconds {
+        Thread::current().inside(|| {
+            say(format_args!(
+                "refused an allocation of {}: {why}. `farside status` shows the cluster's capacity",
+                ByteSize(bytes as u64)
+            ));
+        });
+    }
+}
+
+impl Job {
+    fn stats(&self) -> Stats {
+        let cache = self.cache.stats();
+        Stats {
+            fetched_bytes: cache.fetched_bytes,
+            fault_bytes: cache.fault_bytes,
+            written_bytes: cache.written_bytes,
+            stall_seconds: cache.stall_seconds,
+            stall_max_seconds: cache.stall_max_seconds,
+            program: self.program.clone(),
+            elapsed_seconds: self.started.elapsed().as_secs_f64(),
+            local_memory_bytes: self.budget_bytes as u64,
+            ..Stats::default()
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! The start and the end of the process.
+
+use std::ffi::{c_char, c_int};
+
+use farside_launch::EXIT_REFUSED;
+
+use crate::glibc::{exit_now, say};
+use crate::mode::Mode;
+use crate::thread::Thread;
+use crate::{caller, fork, job, pthread};
+
+type Strings = *mut *mut c_char;
+
+unsafe extern "C" {
+    static mut environ: Strings;
+    safe fn at_quick_exit(function: extern "C" fn()) -> c_int;
+}
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static START: extern "C" fn(c_int, Strings, Strings) = start;
+
+#[used]
+#[unsafe(link_section = ".fini_array")]
+static FINISH: extern "C" fn() = finish;
+
+extern "C" fn start(_: c_int, _: Strings, environment: Strings) {
+    // SAFETY: there is only this thread. We start first, before even glibc's constructor, which will store the same.
+    unsafe {
+        if environ.is_null() {
+            environ = environment;
+        }
+    }
+    caller::locate();
+    Thread::current().inside(|| {
+        if let Err(error) = choose_mode() {
+            say(format_args!("cannot start the job: {error}"));
+            exit_now(EXIT_REFUSED);
+        }
+    });
+}
+
+fn choose_mode() -> Result<(), Box<dyn std::error::Error>> {
+    if let Some((settings, feed)) = farside_launch::inherit()? {
+        job::start(settings, feed)?;
+        fork::watch()?;
+        pthread::end_with_the_last_thread();
+    } else if farside_profiler::start() {
+        Mode::Profiling.set();
+    }
+    at_quick_exit(finish);
+    Ok(())
+}
+
+extern "C" fn finish() {
+    match Mode::get() {
+        Mode::Far => Thread::current().inside(job::finish),
+        Mode::Profiling => Thread::current().inside(farside_profiler::finish),
+        Mode::Plain | Mode::Forked => {}
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn _exit(status: c_int) -> ! {
+    // A signal handler that interrupted the runtime may call this, and must not wait for a lock that it holds itself.
+    if !Thread::current().is_inside() {
+        finish();
+    }
+    exit_now(status)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn _Exit(status: c_int) -> ! {
+    _exit(status)
+}

@@ -1,0 +1,107 @@
+//! Keeps what threads are made of out of far memory, and the runtime's own threads out of the program's way.
+
+use std::ffi::{c_int, c_void};
+use std::ptr::NonNull;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use farside_cache::SignalMask;
+use libc::{pthread_attr_t, pthread_t};
+
+use crate::caller::Caller;
+use crate::glibc::next;
+use crate::mode::Mode;
+use crate::thread::{ExitKey, Thread, is_far};
+
+type Routine = unsafe extern "C" fn(*mut c_void) -> *mut c_void;
+type Create = unsafe extern "C" fn(*mut pthread_t, *const pthread_attr_t, Routine, *mut c_void) -> c_int;
+type Destructor = unsafe extern "C" fn(*mut c_void);
+
+const LAST_THREAD_POLL: Duration = Duration::from_millis(20);
+
+/// The runtime's threads that are running their routine.
+static OWN_THREADS: AtomicUsize = AtomicUsize::new(0);
+
+/// A thread that runs the runtime's code is inside the runtime all its life, and takes none of the program's signals.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_create(
+    thread: *mut pthread_t,
+    attributes: *const pthread_attr_t,
+    routine: Routine,
+    argument: *mut c_void,
+) -> c_int {
+    // SAFETY: that is its signature.
+    let create = unsafe { next!(c"pthread_create" as Create) };
+    if !Caller(routine as usize).is_runtime() {
+        // SAFETY: the caller's contract is passed on.
+        return unsafe { create(thread, attributes, routine, argument) };
+    }
+    let _inherited = SignalMask::block();
+    let start = Box::into_raw(Box::new((routine, argument)));
+    // SAFETY: as above, and `run_own` takes what `start` points to.
+    let error = unsafe { create(thread, attributes, run_own, start.cast()) };
+    if error != 0 {
+        // SAFETY: no thread took it.
+        drop(unsafe { Box::from_raw(start) });
+    }
+    error
+}
+
+unsafe extern "C" fn run_own(start: *mut c_void) -> *mut c_void {
+    Thread::current().leave_heap(true);
+    // SAFETY: `pthread_create` boxed it for this thread alone.
+    let (routine, argument) = *unsafe { Box::from_raw(start.cast::<(Routine, *mut c_void)>()) };
+    OWN_THREADS.fetch_add(1, SeqCst);
+    // SAFETY: this is the call that was asked for.
+    let result = unsafe { routine(argument) };
+    OWN_THREADS.fetch_sub(1, SeqCst);
+    result
+}
+
+/// A thread's stack holds its thread-local variables, ours too. Offered a far one, it gets a local one of the same size.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_attr_setstack(attributes: *mut pthread_attr_t, stack: *mut c_void, bytes: usize) -> c_int {
+    type SetStack = unsafe extern "C" fn(*mut pthread_attr_t, *mut c_void, usize) -> c_int;
+    // SAFETY: the caller's contract is passed on.
+    unsafe {
+        if is_far(stack.addr()) {
+            libc::pthread_attr_setstacksize(attributes, bytes)
+        } else {
+            next!(c"pthread_attr_setstack" as SetStack)(attributes, stack, bytes)
+        }
+    }
+}
+
+/// The first use of a `thread_local!` allocates here, and the runtime's may come while it holds a lock.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __cxa_thread_atexit_impl(
+    destructor: Destructor,
+    object: *mut c_void,
+    library: *mut c_void,
+) -> c_int {
+    type Register = unsafe extern "C" fn(Destructor, *mut c_void, *mut c_void) -> c_int;
+    // SAFETY: the caller's contract is passed on.
+    Thread::current().inside(|| unsafe { next!(c"__cxa_thread_atexit_impl" as Register)(destructor, object, library) })
+}
+
+/// After `pthread_exit` on the main thread, a process ends with its last thread. Ours must not count.
+///
+/// Call this on the main thread.
+pub(crate) fn end_with_the_last_thread() {
+    unsafe extern "C" fn main_thread_ended(_: *mut c_void) {
+        if Mode::get() != Mode::Far {
+            return;
+        }
+        Thread::current().inside(|| {
+            std::thread::spawn(|| {
+                // The main thread is listed until the process ends.
+                let count_threads = || std::fs::read_dir("/proc/self/task").map_or(usize::MAX, Iterator::count) - 1;
+                while OWN_THREADS.load(SeqCst) != count_threads() {
+                    std::thread::sleep(LAST_THREAD_POLL);
+                }
+                std::process::exit(0);
+            });
+        });
+    }
+    ExitKey::new(main_thread_ended).arm(NonNull::dangling());
+}

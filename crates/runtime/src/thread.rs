@@ -1,0 +1,163 @@
+//! Each thread's state: its cache of free slots, its site tag, and whether it is inside the runtime.
+//!
+//! `thread_local!` in a shared library calls the dynamic linker on every access, and that may call `malloc`. So the state
+//! is an initial-exec variable, which stable Rust can declare only in assembly. It is two instructions away.
+
+use std::arch::{asm, global_asm};
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+use std::ptr::{self, NonNull};
+use std::sync::OnceLock;
+
+use farside_abi::FAR_BASE;
+use farside_heap::{Tag, ThreadCache};
+
+use crate::glibc;
+use crate::mode::{HEAP, Mode};
+
+/// Enough for the runtime's deepest call.
+const LOCAL_STACK_BYTES: usize = 256 << 10;
+const PTHREAD_CANCEL_DISABLE: c_int = 1;
+
+unsafe extern "C" {
+    fn pthread_setcancelstate(state: c_int, old_state: *mut c_int) -> c_int;
+}
+
+/// All zeros is its first value.
+pub(crate) struct Thread {
+    /// Absent until the thread first uses the far heap, while it is inside the runtime, and once it is exiting.
+    cache: Cell<Option<NonNull<ThreadCache>>>,
+    pub(crate) tag: Cell<Tag>,
+    is_inside: Cell<bool>,
+    is_exiting: Cell<bool>,
+}
+
+global_asm!(
+    ".pushsection .tbss.farside_thread, \"awT\", @nobits",
+    ".globl farside_thread",
+    ".hidden farside_thread",
+    ".type farside_thread, @tls_object",
+    ".balign {align}",
+    "farside_thread: .zero {bytes}",
+    ".popsection",
+    align = const align_of::<Thread>(),
+    bytes = const size_of::<Thread>(),
+);
+
+impl Thread {
+    /// The reference cannot leave the thread, as `Thread` is not `Sync`.
+    #[inline]
+    pub(crate) fn current() -> &'static Self {
+        let state: *const Self;
+        // SAFETY: this is the initial-exec sequence for the variable above, which lasts as long as the thread.
+        unsafe {
+            asm!(
+                "mov {0}, qword ptr fs:[0]",
+                "add {0}, qword ptr [rip + farside_thread@GOTTPOFF]",
+                out(reg) state,
+                options(pure, nomem, nostack),
+            );
+            &*state
+        }
+    }
+
+    /// Whether what this thread allocates is the runtime's own.
+    pub(crate) fn is_inside(&self) -> bool {
+        self.is_inside.get()
+    }
+
+    /// Makes this one of the runtime's own threads, or the only thread of a forked child.
+    pub(crate) fn leave_heap(&self, is_inside: bool) {
+        self.cache.set(None);
+        self.is_inside.set(is_inside);
+    }
+
+    /// The fast path: runs `quick`, which calls nothing, on the thread's cache if it has one.
+    #[inline]
+    pub(crate) fn quickly<T>(&self, quick: impl FnOnce(&mut ThreadCache) -> Option<T>) -> Option<T> {
+        // SAFETY: the cache is this thread's, and `with_cache`, its only other user, takes it out of the cell first.
+        quick(unsafe { self.cache.get()?.as_mut() })
+    }
+
+    /// Runs `work` inside the runtime: what libc allocates for it is local, it is not cancelled half way, and it leaves
+    /// `errno` alone. A thread on a far stack, as a coroutine's may be, moves off it, for `work` may take locks that a
+    /// fault needs.
+    pub(crate) fn inside<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (errno, cache, was_inside) = (glibc::errno(), self.cache.take(), self.is_inside.replace(true));
+        let mut cancel_state = 0;
+        // SAFETY: it writes one integer.
+        unsafe { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &raw mut cancel_state) };
+        let is_stack_far = is_far((&raw const cancel_state).addr());
+        let result = if is_stack_far { stacker::grow(LOCAL_STACK_BYTES, work) } else { work() };
+        // SAFETY: the old state may be null.
+        unsafe { pthread_setcancelstate(cancel_state, ptr::null_mut()) };
+        self.is_inside.set(was_inside);
+        self.cache.set(cache);
+        glibc::set_errno(errno);
+        result
+    }
+
+    /// The slow path: runs `work` inside the runtime, with the thread's cache.
+    pub(crate) fn with_cache<T>(&self, work: impl FnOnce(&mut ThreadCache) -> T) -> T {
+        if self.is_inside() || self.is_exiting.get() {
+            return self.inside(|| {
+                let mut cache = ThreadCache::default();
+                let result = work(&mut cache);
+                flush(&mut cache);
+                result
+            });
+        }
+        let mut cache = self.cache.take().unwrap_or_else(|| self.inside(new_cache));
+        // SAFETY: the cache is this thread's, and is out of its cell.
+        let result = self.inside(|| work(unsafe { cache.as_mut() }));
+        self.cache.set(Some(cache));
+        result
+    }
+}
+
+pub(crate) fn is_far(address: usize) -> bool {
+    (FAR_BASE..2 * FAR_BASE).contains(&address)
+}
+
+fn new_cache() -> NonNull<ThreadCache> {
+    static KEY: OnceLock<ExitKey> = OnceLock::new();
+    let cache = NonNull::from(Box::leak(Box::default()));
+    KEY.get_or_init(|| ExitKey::new(drop_cache)).arm(cache.cast());
+    cache
+}
+
+unsafe extern "C" fn drop_cache(cache: *mut c_void) {
+    let thread = Thread::current();
+    thread.cache.set(None);
+    thread.is_exiting.set(true);
+    // SAFETY: `new_cache` leaked it, and nothing refers to it any more.
+    let mut cache = unsafe { Box::from_raw(cache.cast()) };
+    thread.inside(|| flush(&mut cache));
+}
+
+fn flush(cache: &mut ThreadCache) {
+    if let (Mode::Far, Some(heap)) = (Mode::get(), HEAP.get()) {
+        heap.flush(cache);
+    }
+}
+
+/// A function that is called when a thread ends, after its `thread_local` destructors.
+pub(crate) struct ExitKey(Option<libc::pthread_key_t>);
+
+impl ExitKey {
+    /// If the process has no keys left, the function is never called.
+    pub(crate) fn new(at_exit: unsafe extern "C" fn(*mut c_void)) -> Self {
+        let mut key = 0;
+        // SAFETY: it writes one key.
+        let created = unsafe { libc::pthread_key_create(&raw mut key, Some(at_exit)) } == 0;
+        Self(created.then_some(key))
+    }
+
+    /// Has the function called with `argument` when the calling thread ends.
+    pub(crate) fn arm(&self, argument: NonNull<c_void>) {
+        if let Some(key) = self.0 {
+            // SAFETY: the key exists, and is never deleted.
+            unsafe { libc::pthread_setspecific(key, argument.as_ptr()) };
+        }
+    }
+}
