@@ -28,6 +28,11 @@ pub enum Event {
 pub struct Feed(Link);
 
 impl Feed {
+    /// Moves its socket out of the program's way.
+    pub fn sheltered(self) -> Self {
+        Self(farside_shelter::shelter(self.0))
+    }
+
     /// Serves the agent until it goes away. Give it a thread of its own, which sleeps nearly always.
     ///
     /// The job outlives its agent unharmed: it merely keeps the membership that it last heard.

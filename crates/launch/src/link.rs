@@ -1,7 +1,7 @@
 //! Length-prefixed JSON messages on a Unix socket.
 
 use std::io::{self, ErrorKind, Read};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 
 use rustix::net::SendFlags;
@@ -46,6 +46,12 @@ impl Link {
         let mut body = vec![0; length as usize];
         (&self.0).read_exact(&mut body)?;
         Ok(serde_json::from_slice(&body)?)
+    }
+}
+
+impl From<OwnedFd> for Link {
+    fn from(socket: OwnedFd) -> Self {
+        Self(socket.into())
     }
 }
 

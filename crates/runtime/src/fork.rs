@@ -17,4 +17,5 @@ pub(crate) fn watch() -> io::Result<()> {
 extern "C" fn in_child() {
     Mode::Forked.set();
     Thread::current().leave_heap(false);
+    crate::descriptors::close_sheltered();
 }

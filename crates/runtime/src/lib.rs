@@ -13,6 +13,7 @@ compile_error!("Farside's runtime is written for x86-64 Linux with glibc");
 mod api;
 mod backing;
 mod caller;
+mod descriptors;
 mod fork;
 mod glibc;
 mod job;

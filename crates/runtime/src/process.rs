@@ -7,7 +7,7 @@ use farside_launch::EXIT_REFUSED;
 use crate::glibc::{exit_now, say};
 use crate::mode::Mode;
 use crate::thread::Thread;
-use crate::{caller, fork, job, pthread};
+use crate::{caller, descriptors, fork, job, pthread};
 
 type Strings = *mut *mut c_char;
 
@@ -42,7 +42,8 @@ extern "C" fn start(_: c_int, _: Strings, environment: Strings) {
 
 fn choose_mode() -> Result<(), Box<dyn std::error::Error>> {
     if let Some((settings, feed)) = farside_launch::inherit()? {
-        job::start(settings, feed)?;
+        descriptors::open_shelter();
+        job::start(settings, feed.sheltered())?;
         fork::watch()?;
         pthread::end_with_the_last_thread();
     } else if farside_profiler::start() {

@@ -1,0 +1,102 @@
+//! Hides the runtime's descriptors from a program that closes or replaces descriptors that it did not open.
+
+use std::ffi::{c_int, c_long, c_uint};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::caller::{Caller, export_with_caller};
+use crate::glibc::{next, set_errno};
+use crate::mode::Mode;
+
+/// Above what programs choose for themselves, and what `select` can take.
+const FLOOR: c_int = 4096;
+
+unsafe extern "C" {
+    fn __close(descriptor: c_int) -> c_int;
+    fn __dup2(from: c_int, onto: c_int) -> c_int;
+}
+
+/// Makes room for a connection from each thread to each lender, above the program's own descriptors.
+pub(crate) fn open_shelter() {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let raised = maximum.unwrap_or(u64::MAX).min(farside_shelter::LIMIT as u64).max(current.unwrap_or(0));
+    // Raising it up to the hard limit cannot fail. If it did, descriptors would merely stay where they are.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: Some(raised), maximum });
+    farside_shelter::open(c_int::try_from(raised / 2).map_or(FLOOR, |half| half.min(FLOOR)));
+}
+
+/// A forked child must not hold its parent's connections open.
+pub(crate) fn close_sheltered() {
+    for descriptor in farside_shelter::all() {
+        farside_shelter::forget(descriptor);
+        // SAFETY: the threads that owned it are not in this process.
+        unsafe { __close(descriptor) };
+    }
+}
+
+export_with_caller!(close(descriptor: c_int) -> c_int, "rsi" => close_for);
+
+unsafe extern "C" fn close_for(descriptor: c_int, caller: Caller) -> c_int {
+    if farside_shelter::holds(descriptor) {
+        if !caller.is_runtime() {
+            return fail(libc::EBADF);
+        }
+        farside_shelter::forget(descriptor);
+    }
+    // SAFETY: the caller's contract is passed on.
+    unsafe { __close(descriptor) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn dup2(from: c_int, onto: c_int) -> c_int {
+    // SAFETY: the caller's contract is passed on.
+    if farside_shelter::holds(onto) { fail(libc::EBUSY) } else { unsafe { __dup2(from, onto) } }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn dup3(from: c_int, onto: c_int, flags: c_int) -> c_int {
+    if farside_shelter::holds(onto) {
+        return fail(libc::EBUSY);
+    }
+    // SAFETY: the caller's contract is passed on.
+    let returned =
+        unsafe { libc::syscall(libc::SYS_dup3, c_long::from(from), c_long::from(onto), c_long::from(flags)) };
+    if returned < 0 { -1 } else { onto }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn close_range(mut first: c_uint, last: c_uint, flags: c_int) -> c_int {
+    let close_plainly = |first: c_uint, last: c_uint| {
+        // SAFETY: the caller's contract is passed on.
+        unsafe {
+            libc::syscall(libc::SYS_close_range, c_long::from(first), c_long::from(last), c_long::from(flags)) == 0
+        }
+    };
+    for sheltered in farside_shelter::all().map(c_int::cast_unsigned).filter(|&sheltered| sheltered <= last) {
+        if first < sheltered && !close_plainly(first, sheltered - 1) {
+            return -1;
+        }
+        if first <= sheltered && sheltered == last {
+            return 0;
+        }
+        first = first.max(sheltered + 1);
+    }
+    if close_plainly(first, last) { 0 } else { -1 }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn closefrom(first: c_int) {
+    // SAFETY: the caller's contract is passed on. Outside a job the kernel may be too old for `close_range`.
+    unsafe {
+        if Mode::get() == Mode::Far {
+            close_range(first.max(0).cast_unsigned(), c_uint::MAX, 0);
+        } else {
+            next!(c"closefrom" as unsafe extern "C" fn(c_int))(first);
+        }
+    }
+}
+
+fn fail(error: c_int) -> c_int {
+    set_errno(error);
+    -1
+}

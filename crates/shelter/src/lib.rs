@@ -1,0 +1,82 @@
+//! Keeps Farside's file descriptors out of the way of the program that it runs in.
+//!
+//! A program believes that it owns every descriptor: it will `dup2` onto 3, or close all that it did not open. If that
+//! closed the userfaultfd, far memory would read as zeros; if it replaced a socket, heap data would go to a file. So each
+//! long-lived descriptor is moved to a high number and recorded here, and the runtime's `close` and its kin skip it.
+
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
+use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::SeqCst};
+
+/// Descriptors from this number on cannot be sheltered.
+pub const LIMIT: RawFd = 1 << 16;
+
+/// The lowest number of a sheltered descriptor; 0 while there is no shelter.
+static FLOOR: AtomicI32 = AtomicI32::new(0);
+static SHELTERED: [AtomicU64; LIMIT as usize / 64] = [const { AtomicU64::new(0) }; LIMIT as usize / 64];
+
+/// Opens the shelter, at `floor` and above. Whoever does must [`forget`] each descriptor that is really closed.
+pub fn open(floor: RawFd) {
+    FLOOR.store(floor, SeqCst);
+}
+
+/// Moves a socket or file into the shelter. Where there is none, or it is full, it is left as it is.
+///
+/// Call it before the descriptor's number is handed to anything, such as an epoll set.
+pub fn shelter<T: AsFd + From<OwnedFd>>(file: T) -> T {
+    let floor = FLOOR.load(SeqCst);
+    if floor == 0 {
+        return file;
+    }
+    let Ok(moved) = rustix::io::fcntl_dupfd_cloexec(&file, floor) else { return file };
+    if let Some((word, bit)) = flag(moved.as_raw_fd()) {
+        word.fetch_or(bit, SeqCst);
+    }
+    moved.into()
+}
+
+/// Whether a descriptor is sheltered. It takes no lock.
+pub fn holds(descriptor: RawFd) -> bool {
+    flag(descriptor).is_some_and(|(word, bit)| word.load(SeqCst) & bit != 0)
+}
+
+/// Notes that a descriptor is about to be closed by its owner.
+pub fn forget(descriptor: RawFd) {
+    if let Some((word, bit)) = flag(descriptor) {
+        word.fetch_and(!bit, SeqCst);
+    }
+}
+
+/// The sheltered descriptors, in ascending order.
+pub fn all() -> impl Iterator<Item = RawFd> {
+    let used_words = (0..).step_by(64).zip(&SHELTERED).filter(|(_, word)| word.load(SeqCst) != 0);
+    used_words.flat_map(|(first, _)| first..first + 64).filter(|&descriptor| holds(descriptor))
+}
+
+fn flag(descriptor: RawFd) -> Option<(&'static AtomicU64, u64)> {
+    let index = usize::try_from(descriptor).ok()?;
+    Some((SHELTERED.get(index / 64)?, 1 << (index % 64)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::os::unix::net::UnixStream;
+
+    use super::*;
+
+    #[test]
+    fn a_sheltered_socket_moves_up_and_still_works() {
+        let (near, mut peer) = UnixStream::pair().unwrap();
+        let near = shelter(near);
+        assert!(!holds(near.as_raw_fd()));
+
+        open(200);
+        let mut moved = shelter(near);
+        assert_eq!(all().collect::<Vec<_>>(), [200]);
+        moved.write_all(b"x").unwrap();
+        peer.read_exact(&mut [0]).unwrap();
+
+        forget(moved.as_raw_fd());
+        assert_eq!(all().count(), 0);
+    }
+}
