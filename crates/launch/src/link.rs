@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind, Read};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::sync::{Mutex, PoisonError};
 
 use rustix::net::SendFlags;
 use serde::Serialize;
@@ -14,12 +15,16 @@ const MAX_MESSAGE_BYTES: u32 = 16 << 20;
 ///
 /// It never reads past a message's end, so `farside run` can take its message and leave the next for the job.
 #[derive(Debug)]
-pub struct Link(UnixStream);
+pub struct Link {
+    socket: UnixStream,
+    /// Keeps the messages of several threads apart.
+    sending: Mutex<()>,
+}
 
 impl Link {
     /// Wraps a connected, blocking socket.
     pub fn new(socket: UnixStream) -> Self {
-        Self(socket)
+        Self { socket, sending: Mutex::new(()) }
     }
 
     /// Sends one message. A closed peer is an error, never a `SIGPIPE`: the job's signals are its own.
@@ -27,9 +32,10 @@ impl Link {
         let body = serde_json::to_vec(message)?;
         let length = u32::try_from(body.len()).ok().filter(|&length| length <= MAX_MESSAGE_BYTES);
         let frame = [&length.ok_or(ErrorKind::InvalidInput)?.to_le_bytes()[..], &body].concat();
+        let _alone = self.sending.lock().unwrap_or_else(PoisonError::into_inner);
         let mut rest = &frame[..];
         while !rest.is_empty() {
-            let sent = rustix::io::retry_on_intr(|| rustix::net::send(&self.0, rest, SendFlags::NOSIGNAL))?;
+            let sent = rustix::io::retry_on_intr(|| rustix::net::send(&self.socket, rest, SendFlags::NOSIGNAL))?;
             rest = &rest[sent..];
         }
         Ok(())
@@ -38,13 +44,13 @@ impl Link {
     /// Waits for the next message.
     pub fn receive<T: DeserializeOwned>(&self) -> io::Result<T> {
         let mut length = [0; 4];
-        (&self.0).read_exact(&mut length)?;
+        (&self.socket).read_exact(&mut length)?;
         let length = u32::from_le_bytes(length);
         if length > MAX_MESSAGE_BYTES {
             return Err(ErrorKind::InvalidData.into());
         }
         let mut body = vec![0; length as usize];
-        (&self.0).read_exact(&mut body)?;
+        (&self.socket).read_exact(&mut body)?;
         Ok(serde_json::from_slice(&body)?)
     }
 }
@@ -57,7 +63,7 @@ impl From<OwnedFd> for Link {
 
 impl AsFd for Link {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
+        self.socket.as_fd()
     }
 }
 

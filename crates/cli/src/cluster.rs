@@ -1,0 +1,120 @@
+//! Finding the cluster, and asking its lenders how they are.
+
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use farside_directory::{Cluster, Directory, Tls};
+use farside_lender::Report;
+use farside_wire::{Member, Secret};
+
+use crate::variables::{CLUSTER, ETCD_CA_FILE, ETCD_CERT_FILE, ETCD_KEY_FILE, SECRET_FILE};
+
+/// How long a lender may take to answer before it is shown as down.
+pub const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What to do when etcd does not answer.
+pub const ETCD_CURE: &str = "Check --cluster or FARSIDE_CLUSTER, or start a local cluster with `farside playground`";
+
+/// The option that names a cluster.
+#[derive(clap::Args)]
+pub struct ClusterOptions {
+    /// etcd's endpoints, separated by commas. The secret comes from the file that FARSIDE_SECRET_FILE names
+    #[arg(long, value_name = "ADDRESSES", env = CLUSTER)]
+    cluster: Option<String>,
+}
+
+impl ClusterOptions {
+    /// Whether a cluster was named at all.
+    pub fn is_given(&self) -> bool {
+        self.endpoints().next().is_some()
+    }
+
+    /// Where the directory is, with the certificates to reach it.
+    pub fn cluster(&self) -> Result<Cluster> {
+        ensure!(
+            self.is_given(),
+            "no cluster is named. Give --cluster or set {CLUSTER}; or try a local one: farside playground -- COMMAND"
+        );
+        let identity = match (read_named(ETCD_CERT_FILE)?, read_named(ETCD_KEY_FILE)?) {
+            (Some(certificate), Some(key)) => Some((certificate, key)),
+            (None, None) => None,
+            _ => bail!("set both {ETCD_CERT_FILE} and {ETCD_KEY_FILE}, or neither"),
+        };
+        let authority = read_named(ETCD_CA_FILE)?;
+        let wants_tls = identity.is_some() || self.endpoints().any(|endpoint| endpoint.starts_with("https://"));
+        ensure!(
+            authority.is_some() || !wants_tls,
+            "TLS to etcd needs {ETCD_CA_FILE}, which names its authority's certificate"
+        );
+        let tls = authority.map(|authority| Tls { authority, identity });
+        Ok(Cluster { endpoints: self.endpoints().map(str::to_owned).collect(), tls })
+    }
+
+    /// A client of the directory.
+    pub fn directory(&self) -> Result<Directory> {
+        Ok(Directory::new(self.cluster()?)?)
+    }
+
+    fn endpoints(&self) -> impl Iterator<Item = &str> {
+        self.cluster.iter().flat_map(|list| list.split(',')).map(str::trim).filter(|endpoint| !endpoint.is_empty())
+    }
+}
+
+/// Adds the cure to an error of the directory.
+pub fn with_cure(error: farside_directory::Error) -> anyhow::Error {
+    anyhow::anyhow!("{error}. {ETCD_CURE}")
+}
+
+/// Reads the cluster's secret.
+pub fn secret() -> Result<Secret> {
+    let Some(path) = named_path(SECRET_FILE) else {
+        bail!("{SECRET_FILE} is not set. Set it to the path of the file that holds the cluster's secret");
+    };
+    let shown = path.display();
+    let contents =
+        std::fs::read(&path).with_context(|| format!("cannot read the secret in {shown} ({SECRET_FILE})"))?;
+    ensure!(!contents.trim_ascii().is_empty(), "the secret in {shown} is empty. Make one with `openssl rand -hex 32`");
+    Ok(Secret::from_bytes(&contents))
+}
+
+fn named_path(variable: &str) -> Option<PathBuf> {
+    std::env::var_os(variable).filter(|value| !value.is_empty()).map(PathBuf::from)
+}
+
+fn read_named(variable: &str) -> Result<Option<String>> {
+    let read = |path: PathBuf| {
+        std::fs::read_to_string(&path).with_context(|| format!("cannot read {} ({variable})", path.display()))
+    };
+    named_path(variable).map(read).transpose()
+}
+
+/// Asks one lender for its report. Another lender at its address does not count.
+pub fn query(member: &Member, secret: &Secret, timeout: Duration) -> io::Result<Report> {
+    let report = farside_lender::query(member.address, secret, timeout)?;
+    if report.id != member.id {
+        return Err(io::Error::other("another lender answers at its address"));
+    }
+    Ok(report)
+}
+
+/// Asks all lenders at once, and returns their answers in the same order.
+pub fn query_all<'a>(members: impl Iterator<Item = &'a Member>, secret: &Secret) -> Vec<io::Result<Report>> {
+    std::thread::scope(|scope| {
+        let asking: Vec<_> = members.map(|member| scope.spawn(move || query(member, secret, QUERY_TIMEOUT))).collect();
+        asking.into_iter().map(|thread| thread.join().expect("a query does not panic")).collect()
+    })
+}
+
+/// The message for a lender that answered and turned us away, or `None` if the failure was of another kind.
+pub fn rejection(member: &Member, error: &io::Error) -> Option<String> {
+    let address = member.address;
+    match error.kind() {
+        ErrorKind::PermissionDenied => Some(format!(
+            "lender {address} has another secret. Point {SECRET_FILE} at a copy of the secret file that the lenders use"
+        )),
+        ErrorKind::Unsupported => Some(format!("lender {address}: {error}. Install the same Farside on every machine")),
+        _ => None,
+    }
+}

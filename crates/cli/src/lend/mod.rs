@@ -1,0 +1,178 @@
+//! `farside lend`: a lender, listed in the directory, that takes back the memory of jobs that have gone.
+
+mod reclaim;
+
+use std::io::IsTerminal;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use farside_directory::{Directory, LenderRecord, Registration};
+use farside_lender::{Config, Lender};
+use farside_wire::{Member, SLAB_UNIT_BYTES};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::cluster::{self, ClusterOptions};
+use crate::metrics::{self, LenderMetrics};
+use crate::values::{self, show_size};
+use crate::{host, variables};
+use reclaim::Reclaimer;
+
+/// The longest time between two looks at the jobs, and at the signals.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Less would leave nothing beside the slack for repair.
+const MIN_CAPACITY_BYTES: u64 = 2 * SLAB_UNIT_BYTES;
+
+const EXAMPLES: &str = "\
+Example:
+  export FARSIDE_SECRET_FILE=/etc/farside/secret
+  farside lend --capacity 64GiB --listen 0.0.0.0:7400 --advertise lender7:7400 --cluster etcd1:2379,etcd2:2379,etcd3:2379
+
+Stopping a lender is like its crash: jobs repair what it held. `farside drain` empties it first.";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Options {
+    /// The memory to commit and lend. A tenth of it is slack, which only repair may use
+    #[arg(long, value_name = "SIZE", value_parser = values::size)]
+    capacity: u64,
+    /// Where to listen; port 0 takes a free one
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7400", value_parser = values::address)]
+    listen: SocketAddr,
+    /// Where jobs and other lenders reach this one [default: where it listens]
+    #[arg(long, value_name = "ADDRESS", value_parser = values::address)]
+    advertise: Option<SocketAddr>,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+    /// What fails together, such as a machine or a rack; a slab's copies avoid sharing it [default: the host's name]
+    #[arg(long, value_name = "NAME")]
+    host: Option<String>,
+    /// Threads that serve requests [default: one a core, up to 8]
+    #[arg(long, value_name = "COUNT")]
+    threads: Option<NonZeroUsize>,
+    /// How long to keep the memory of a job that has neither a lease nor a connection
+    #[arg(long, value_name = "TIME", default_value = "1h", value_parser = values::time)]
+    job_grace: Duration,
+    /// Add this to each round trip, to stand in for a network
+    #[arg(long, value_name = "TIME", default_value = "0", value_parser = values::time)]
+    latency: Duration,
+    /// Limit the traffic each way, to stand in for a link: 10Gbit/s, 500MiB/s
+    #[arg(long, value_name = "RATE", value_parser = values::rate)]
+    bandwidth: Option<u64>,
+    /// Serve Prometheus metrics at http://ADDRESS/metrics
+    #[arg(long, value_name = "ADDRESS", value_parser = values::address)]
+    metrics: Option<SocketAddr>,
+    /// How much to log: off, error, warn, info, debug or trace
+    #[arg(long, value_name = "LEVEL", default_value = "info", env = variables::LOG)]
+    log: LevelFilter,
+    /// Log one JSON object a line
+    #[arg(long)]
+    log_json: bool,
+}
+
+pub fn run(options: &Options) -> Result<()> {
+    let (directory, secret) = (options.cluster.directory()?, cluster::secret()?);
+    check_capacity(options.capacity, 1)?;
+    let listen = options.listen;
+    ensure!(
+        !options.advertise.unwrap_or(listen).ip().is_unspecified(),
+        "jobs cannot connect to {listen}. Add --advertise with an address of this machine that they can reach"
+    );
+    start_logging(options);
+    host::raise_descriptor_limit();
+
+    let config = Config {
+        listen,
+        latency: options.latency,
+        bandwidth_bytes_per_s: options.bandwidth,
+        workers: options.threads.map_or_else(farside_lender::default_workers, NonZeroUsize::get),
+        ..Config::new(options.capacity, secret)
+    };
+    let lending = || format!("cannot lend {} at {listen}", show_size(options.capacity));
+    let lender = Arc::new(farside_lender::start(config).with_context(lending)?);
+    if let Some(address) = options.metrics {
+        let lender = Arc::clone(&lender);
+        let address = metrics::serve(address, move || Some(LenderMetrics(lender.counters())))?;
+        tracing::info!(%address, "serving metrics");
+    }
+
+    let member = lender.member(&options.host.clone().unwrap_or_else(host::name));
+    let member = Member { address: options.advertise.unwrap_or(member.address), ..member };
+    let registration = register(&directory, &member);
+    tracing::info!(id = %member.id, address = %member.address, capacity_bytes = member.capacity_bytes, "lending");
+    serve_until_signalled(&lender, &directory, options.job_grace)?;
+
+    drop(registration);
+    match lender.counters().used_bytes {
+        0 => directory.forget_lender(&member).unwrap_or_else(|error| tracing::warn!(%error, "still listed")),
+        used_bytes => tracing::warn!(used_bytes, "stopping without a drain; jobs will repair what was here"),
+    }
+    tracing::info!("stopped");
+    Ok(())
+}
+
+/// Refuses to start `count` lenders of this size if the kernel would have to kill something for them.
+pub fn check_capacity(each_bytes: u64, count: usize) -> Result<()> {
+    let least = show_size(MIN_CAPACITY_BYTES);
+    ensure!(
+        each_bytes >= MIN_CAPACITY_BYTES,
+        "a --capacity of {} is too small: give at least {least}",
+        show_size(each_bytes)
+    );
+    let (total_bytes, available_bytes) =
+        (each_bytes.saturating_mul(count as u64), host::available_bytes().unwrap_or(u64::MAX));
+    ensure!(
+        total_bytes <= available_bytes,
+        "cannot lend {}: lenders commit their memory at the start, and only {} is available. Lower --capacity",
+        show_size(total_bytes),
+        show_size(available_bytes),
+    );
+    Ok(())
+}
+
+fn start_logging(options: &Options) {
+    let ours = Targets::new().with_target("farside", options.log).with_default(options.log.min(LevelFilter::WARN));
+    let layer =
+        tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_ansi(std::io::stderr().is_terminal());
+    let layer =
+        if options.log_json { layer.json().flatten_event(true).boxed() } else { layer.with_target(false).boxed() };
+    tracing_subscriber::registry().with(layer).with(ours).init();
+}
+
+/// Waits for etcd as long as it takes: machines boot in any order.
+fn register(directory: &Directory, member: &Member) -> Registration {
+    let record = LenderRecord { member: member.clone(), pid: std::process::id() };
+    let mut pause = Duration::from_millis(250);
+    loop {
+        match directory.register_lender(&record) {
+            Ok(registration) => return registration,
+            Err(error) => tracing::warn!(%error, "waiting for the directory; check --cluster if this goes on"),
+        }
+        std::thread::sleep(pause);
+        pause = (2 * pause).min(Duration::from_secs(5));
+    }
+}
+
+fn serve_until_signalled(lender: &Lender, directory: &Directory, grace: Duration) -> Result<()> {
+    let stopping = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, Arc::clone(&stopping))?;
+    }
+    let (mut watch, mut reclaimer) = (directory.watch_jobs(), Reclaimer::new(grace));
+    while !stopping.load(Ordering::Relaxed) {
+        let jobs = watch.states(lender.jobs()).into_iter().map(|(job, state)| (job, state, lender.is_connected(job)));
+        for (job, reason) in reclaimer.sweep(jobs, Instant::now()) {
+            let bytes = lender.reclaim(job);
+            tracing::info!(%job, bytes, ?reason, "took a job's memory back");
+        }
+        watch.wait(SWEEP_INTERVAL);
+    }
+    Ok(())
+}

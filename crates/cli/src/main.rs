@@ -1,0 +1,113 @@
+//! The `farside` command.
+//!
+//! **Invariant:** it links no LLVM, so that a lender's machine needs only this one file. What needs the compiler is
+//! handed to `farside-tune`, which lies beside it.
+
+mod cluster;
+mod drain;
+mod host;
+mod lend;
+mod metrics;
+mod playground;
+mod run;
+mod status;
+mod table;
+mod tools;
+mod values;
+mod variables;
+
+use std::ffi::OsString;
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser};
+
+const EXAMPLES: &str = "\
+From source to a job on far memory:
+  farside-cc -O2 job.c -o job                      (or farside-c++, or cargo farside build --release)
+  farside tune -o job.tuned -- ./job SMALL-INPUT
+  farside playground -- farside run --local-memory 256MiB -- ./job.tuned BIG-INPUT
+
+`farside help COMMAND` has examples for each command.";
+
+/// Run ordinary programs with most of their memory on other machines.
+#[derive(Parser)]
+#[command(name = "farside", version, after_help = EXAMPLES)]
+enum Command {
+    /// Run a program with a bound on its local memory
+    Run(run::Options),
+    /// Profile a program on a small input, and relink it for far memory
+    #[command(disable_help_flag = true)]
+    Tune(HandedOn),
+    /// Show a tuned program's sections, and why each other loop was left alone
+    #[command(disable_help_flag = true)]
+    Explain(HandedOn),
+    /// Start a whole cluster on this machine
+    Playground(playground::Options),
+    /// Lend this machine's memory to a cluster
+    Lend(lend::Options),
+    /// Show a cluster's lenders and jobs
+    Status(status::Options),
+    /// Empty a lender, keeping two copies of everything
+    Drain(drain::Options),
+    /// Print completions for a shell
+    #[command(after_help = "Example:\n  farside completions bash > ~/.local/share/bash-completion/completions/farside")]
+    Completions {
+        /// The shell to complete for
+        shell: clap_complete::Shell,
+    },
+    /// Hold a job's lease; started by `farside run`
+    #[command(hide = true)]
+    Agent,
+}
+
+/// The arguments of a command that another program parses.
+#[derive(clap::Args)]
+struct HandedOn {
+    /// See `--help` after the command's name
+    #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+    arguments: Vec<OsString>,
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    variables::warn_of_unknown();
+    let failure = if matches!(command, Command::Run(_)) { farside_launch::EXIT_REFUSED } else { 1 };
+    let status = execute(command).unwrap_or_else(|error| {
+        // The reader of `farside status | head -1` has all that it wanted.
+        if error.downcast_ref::<std::io::Error>().is_none_or(|error| error.kind() != std::io::ErrorKind::BrokenPipe) {
+            eprintln!("farside: {error:#}");
+        }
+        failure
+    });
+    ExitCode::from(u8::try_from(status).unwrap_or(u8::MAX))
+}
+
+/// Returns the exit status.
+fn execute(command: Command) -> anyhow::Result<i32> {
+    match command {
+        Command::Run(options) => match run::run(options)? {},
+        // The original arguments, for parsing swallows a leading `--`.
+        Command::Tune(_) | Command::Explain(_) => match tools::hand_to_tuner(std::env::args_os().skip(1))? {},
+        Command::Playground(options) => return playground::run(&options),
+        Command::Lend(options) => lend::run(&options)?,
+        Command::Status(options) => status::run(&options)?,
+        Command::Drain(options) => drain::run(&options)?,
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "farside", &mut script);
+            std::io::Write::write_all(&mut std::io::stdout(), &script)?;
+        }
+        Command::Agent => run::agent::serve()?,
+    }
+    Ok(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_options_are_consistent() {
+        Command::command().debug_assert();
+    }
+}

@@ -1,0 +1,130 @@
+//! Prometheus metrics of lenders and jobs. Both keep their own counters; this only presents them when asked.
+
+use std::fmt;
+use std::net::SocketAddr;
+
+use anyhow::{Result, anyhow};
+use farside_launch::Stats;
+use farside_lender::Counters;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+use tiny_http::{Header, Response, Server};
+
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Serves `/metrics` from a thread of its own, and returns the address. `sample` gives `None` if it got no answer.
+pub fn serve<C: Collector>(
+    address: SocketAddr,
+    mut sample: impl FnMut() -> Option<C> + Send + 'static,
+) -> Result<SocketAddr> {
+    let server = Server::http(address).map_err(|error| anyhow!("cannot serve metrics at {address}: {error}"))?;
+    let bound = server.server_addr().to_ip().unwrap_or(address);
+    let content_type = Header::from_bytes("Content-Type", CONTENT_TYPE).expect("the header is ASCII");
+    std::thread::Builder::new().name("metrics".into()).spawn(move || {
+        for request in server.incoming_requests() {
+            let response = match (request.url() == "/metrics").then(&mut sample) {
+                Some(Some(collector)) => Response::from_string(render(collector)).with_header(content_type.clone()),
+                Some(None) => Response::from_string("the job does not answer\n").with_status_code(503),
+                None => Response::from_string("see /metrics\n").with_status_code(404),
+            };
+            // A scraper that hung up is its own problem.
+            let _ = request.respond(response);
+        }
+    })?;
+    Ok(bound)
+}
+
+fn render(collector: impl Collector) -> String {
+    let mut registry = Registry::default();
+    registry.register_collector(Box::new(collector));
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
+    text
+}
+
+/// Writes metrics whose names share a prefix.
+struct Family<'a>(DescriptorEncoder<'a>, &'static str);
+
+impl Family<'_> {
+    fn gauge(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
+        let name = format!("{}_{name}", self.1);
+        self.0.encode_descriptor(&name, help, None, MetricType::Gauge)?.encode_gauge(&value)
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
+        let name = format!("{}_{name}", self.1);
+        self.0
+            .encode_descriptor(&name, help, None, MetricType::Counter)?
+            .encode_counter::<NoLabelSet, _, u64>(&value, None)
+    }
+}
+
+/// A lender's metrics.
+#[derive(Debug)]
+pub struct LenderMetrics(pub Counters);
+
+impl Collector for LenderMetrics {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let (counters, mut out) = (&self.0, Family(encoder, "farside_lender"));
+        out.gauge("capacity_bytes", "All that it lends, slack included.", counters.capacity_bytes as f64)?;
+        out.gauge("slack_bytes", "The part of the capacity that only repair may use.", counters.slack_bytes as f64)?;
+        out.gauge("used_bytes", "The size of all its slabs.", counters.used_bytes as f64)?;
+        out.gauge("connections", "Connections open now.", counters.connections as f64)?;
+        out.counter("served_bytes", "Payload read by jobs and other lenders.", counters.served_bytes as f64)?;
+        out.counter("written_bytes", "Payload written by jobs and by repair.", counters.written_bytes as f64)?;
+        out.counter("requests", "Requests answered.", counters.requests as f64)?;
+        out.counter("rejected_connections", "Closed for a bad proof or frame.", counters.rejected_connections as f64)?;
+        out.counter("busy_seconds", "Time that its workers spent on requests.", counters.busy_ns as f64 / 1e9)?;
+        let wait = demand_wait_seconds(&counters.demand_wait_histogram, 0.99);
+        out.gauge("demand_wait_p99_seconds", "99% of demand reads since the start queued for less.", wait)
+    }
+}
+
+/// The bound of the bucket that holds the `share`-quantile. Bucket `i` ends at `2^i` µs.
+fn demand_wait_seconds(histogram: &[u64], share: f64) -> f64 {
+    let mut rest = histogram.iter().sum::<u64>() as f64 * share;
+    let mut bound_seconds = 0.0;
+    for &count in histogram {
+        if rest <= 0.0 {
+            break;
+        }
+        rest -= count as f64;
+        bound_seconds = f64::max(1e-6, 2.0 * bound_seconds);
+    }
+    bound_seconds
+}
+
+/// A job's metrics.
+#[derive(Debug)]
+pub struct JobMetrics(pub Stats);
+
+impl Collector for JobMetrics {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let (stats, mut out) = (&self.0, Family(encoder, "farside_job"));
+        out.gauge("local_memory_bytes", "Its --local-memory.", stats.local_memory_bytes as f64)?;
+        out.gauge("peak_far_bytes", "The most that it has had allocated at once.", stats.peak_far_bytes as f64)?;
+        out.gauge("stall_max_seconds", "Its longest single wait for far memory.", stats.stall_max_seconds)?;
+        out.counter("stall_seconds", "Waits for far memory, summed over threads.", stats.stall_seconds)?;
+        out.counter("fetched_bytes", "Payload read from lenders.", stats.fetched_bytes as f64)?;
+        out.counter("fault_bytes", "Payload that no compiled loop had asked for.", stats.fault_bytes as f64)?;
+        out.counter("written_bytes", "Payload written, counting both copies.", stats.written_bytes as f64)?;
+        out.counter("faults", "Page faults served.", stats.faults as f64)?;
+        out.counter("prefetch_used_bytes", "Prefetched in time.", stats.prefetch.used_bytes as f64)?;
+        out.counter("prefetch_late_bytes", "Prefetched, but waited for.", stats.prefetch.late_bytes as f64)?;
+        out.counter("prefetch_wasted_bytes", "Prefetched, and dropped unused.", stats.prefetch.wasted_bytes as f64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quantile_is_the_end_of_its_bucket() {
+        assert_eq!(demand_wait_seconds(&[], 0.99), 0.0);
+        assert_eq!(demand_wait_seconds(&[1000, 0, 1], 0.99), 1e-6);
+        assert_eq!(demand_wait_seconds(&[10, 0, 1, 0], 0.99), 4e-6);
+    }
+}

@@ -1,0 +1,201 @@
+//! `farside playground`: etcd and lenders on loopback, each a process of its own.
+
+mod family;
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{ErrorKind, Write};
+use std::num::NonZeroUsize;
+use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use farside_directory::{Directory, LocalEtcd};
+use farside_wire::Secret;
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+use crate::values::{self, show_size};
+use crate::{lend, variables};
+use family::{Event, Family};
+
+/// Committing hundreds of gigabytes takes minutes.
+const START_TIMEOUT: Duration = Duration::from_secs(600);
+const START_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a command has to end by itself once the playground was told to stop.
+const COMMAND_STOP_TIME: Duration = Duration::from_secs(3);
+
+const EXAMPLES: &str = "\
+Examples:
+  farside playground                  (prints what to type in another terminal; Ctrl-C stops it)
+  farside playground --lenders 12 --capacity 1GiB -- farside run --local-memory 256MiB -- ./job";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Options {
+    /// How many lenders to start
+    #[arg(long, value_name = "COUNT", default_value = "4")]
+    lenders: NonZeroUsize,
+    /// Each lender's memory. A job can use 45% of the total: there are two copies, and slack for repair
+    #[arg(long, value_name = "SIZE", default_value = "512MiB", value_parser = values::size)]
+    capacity: u64,
+    /// Added to each round trip
+    #[arg(long, value_name = "TIME", default_value = "20us", value_parser = values::time)]
+    latency: Duration,
+    /// Limit each lender's traffic each way: 10Gbit/s, 500MiB/s
+    #[arg(long, value_name = "RATE", value_parser = values::rate)]
+    bandwidth: Option<u64>,
+    /// Run this in the cluster's environment, then stop everything and exit with its status
+    #[arg(last = true)]
+    command: Vec<OsString>,
+}
+
+/// Returns the exit status.
+pub fn run(options: &Options) -> Result<i32> {
+    lend::check_capacity(options.capacity, options.lenders.get())?;
+    let mut family = Family::found()?;
+    let secret_file = write_secret(family.folder())?;
+    let etcd = LocalEtcd::start(family.folder()).map_err(|error| match error.kind() {
+        ErrorKind::NotFound => anyhow!("etcd is not on the PATH. Install it: sudo apt-get install etcd-server"),
+        _ => anyhow!("cannot start etcd: {error}"),
+    })?;
+    let environment = Environment { cluster: etcd.address().to_string(), secret_file };
+
+    let lenders = start_lenders(options, &environment, family.folder())?;
+    if let Some(signal) = wait_for_lenders(&lenders, &etcd, &mut family)? {
+        return Ok(128 + signal);
+    }
+    match options.command.split_first() {
+        Some((program, arguments)) => {
+            run_command(environment.apply(Command::new(program).args(arguments)), &mut family)
+        }
+        None => {
+            announce(options, &environment)?;
+            while !matches!(family.next_event(None)?, Some(Event::Signalled(_))) {}
+            Ok(0)
+        }
+    }
+}
+
+/// What a process needs to find this cluster.
+struct Environment {
+    cluster: String,
+    secret_file: PathBuf,
+}
+
+impl Environment {
+    fn apply<'a>(&self, command: &'a mut Command) -> &'a mut Command {
+        for name in [variables::ETCD_CA_FILE, variables::ETCD_CERT_FILE, variables::ETCD_KEY_FILE] {
+            command.env_remove(name);
+        }
+        command.env(variables::CLUSTER, &self.cluster).env(variables::SECRET_FILE, &self.secret_file)
+    }
+}
+
+fn write_secret(folder: &Path) -> Result<PathBuf> {
+    let path = folder.join("secret");
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
+    writeln!(file, "{}", Secret::generate_text()?)?;
+    Ok(path)
+}
+
+/// Returns each lender's process and log.
+fn start_lenders(options: &Options, environment: &Environment, folder: &Path) -> Result<Vec<(Pid, PathBuf)>> {
+    let given = sched_getaffinity(None)?;
+    let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| given.is_set(core)).collect();
+    let start = |index| {
+        let log = folder.join(format!("lender-{index}.log"));
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["lend", "--listen=127.0.0.1:0"]).arg(format!("--capacity={}", options.capacity));
+        command.arg(format!("--latency={}ns", options.latency.as_nanos()));
+        command.args(options.bandwidth.map(|rate| format!("--bandwidth={rate}")));
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(&log)?).process_group(0);
+        match own_cores(&cores, index, options.lenders.get()) {
+            // SAFETY: the closure makes one system call, and neither allocates nor locks.
+            Some(share) => unsafe { command.pre_exec(move || Ok(sched_setaffinity(None, &share)?)) },
+            None => command.arg("--threads=1"),
+        };
+        Ok((family::spawn(environment.apply(&mut command)).context("cannot start a lender")?, log))
+    };
+    (0..options.lenders.get()).map(start).collect()
+}
+
+/// Lender `index`'s share of the cores, if there are enough for each to have its own, as on its own machine.
+fn own_cores(cores: &[usize], index: usize, lenders: usize) -> Option<CpuSet> {
+    let mut share = CpuSet::new();
+    cores[index * cores.len() / lenders..(index + 1) * cores.len() / lenders].iter().for_each(|&core| share.set(core));
+    (cores.len() >= lenders).then_some(share)
+}
+
+/// Waits until all have registered. Returns the signal, if one came first.
+fn wait_for_lenders(lenders: &[(Pid, PathBuf)], etcd: &LocalEtcd, family: &mut Family) -> Result<Option<i32>> {
+    let (directory, start) = (Directory::new(etcd.cluster())?, Instant::now());
+    while directory.members()?.len() < lenders.len() {
+        ensure!(start.elapsed() < START_TIMEOUT, "the lenders did not start within {} s", START_TIMEOUT.as_secs());
+        match family.next_event(Some(START_POLL_INTERVAL))? {
+            Some(Event::Signalled(signal)) => return Ok(Some(signal)),
+            Some(Event::Ended(pid, status)) => {
+                let Some((_, log)) = lenders.iter().find(|(lender, _)| *lender == pid) else { continue };
+                let log = std::fs::read_to_string(log)?;
+                bail!(
+                    "a lender ended with status {status} as it started: {}",
+                    log.lines().last().unwrap_or("no message")
+                );
+            }
+            None => {}
+        }
+    }
+    Ok(None)
+}
+
+fn run_command(command: &mut Command, family: &mut Family) -> Result<i32> {
+    let child = match family::spawn(command) {
+        Ok(child) => child,
+        Err(error) => {
+            eprintln!("farside: cannot run {}: {error}", command.get_program().display());
+            return Ok(if error.kind() == ErrorKind::NotFound { 127 } else { 126 });
+        }
+    };
+    let mut stopping = None;
+    loop {
+        match (family.next_event(stopping.map(|_| COMMAND_STOP_TIME))?, stopping) {
+            (Some(Event::Ended(pid, status)), _) if pid == child => return Ok(status),
+            (Some(Event::Signalled(signal)), None) => {
+                family::signal(child, signal);
+                stopping = Some(signal);
+            }
+            (Some(Event::Signalled(_)) | None, Some(signal)) => return Ok(128 + signal),
+            (Some(Event::Ended(..)) | None, _) => {}
+        }
+    }
+}
+
+fn announce(options: &Options, environment: &Environment) -> Result<()> {
+    let (lenders, capacity, latency) = (options.lenders, show_size(options.capacity), options.latency);
+    let mut output = std::io::stdout().lock();
+    writeln!(
+        output,
+        "The playground is ready: {lenders} lenders of {capacity}, {latency:?} away. In another terminal:\n"
+    )?;
+    writeln!(output, "export {}={}", variables::CLUSTER, environment.cluster)?;
+    writeln!(output, "export {}={}", variables::SECRET_FILE, environment.secret_file.display())?;
+    writeln!(output, "farside status\nfarside run --local-memory 128MiB -- PROGRAM\n")?;
+    Ok(writeln!(output, "The logs lie beside the secret. Ctrl-C stops everything.")?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lenders_divide_the_cores_only_if_each_gets_one() {
+        let cores = [2, 3, 5, 7, 11];
+        let shares: Vec<_> = (0..3).map(|index| own_cores(&cores, index, 3).unwrap()).collect();
+        assert!(shares.iter().all(|share| share.count() > 0));
+        assert!(cores.iter().all(|&core| shares.iter().filter(|share| share.is_set(core)).count() == 1));
+        assert!((0..6).all(|index| own_cores(&cores, index, 6).is_none()));
+    }
+}

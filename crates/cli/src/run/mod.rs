@@ -1,0 +1,122 @@
+//! `farside run`: checks everything, starts the job's agent, and becomes the job.
+//!
+//! Because it ends in `exec`, standard input and output, signals and the exit status need no passing on, and the job's
+//! process is the very one that its caller started.
+
+pub mod agent;
+mod program;
+
+use std::convert::Infallible;
+use std::ffi::OsString;
+use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use farside_launch::{HANDOVER_VARIABLE, MIN_LOCAL_MEMORY_BYTES, Settings, Without};
+use rustix::io::FdFlags;
+
+use crate::cluster::{self, ClusterOptions};
+use crate::host;
+use crate::values::{self, show_size};
+
+const EXAMPLES: &str = "\
+Examples:
+  farside run --local-memory 48GiB -- ./job.tuned BIG-INPUT
+  farside run --local-memory 512MiB --stats run.json -- ./job.tuned && farside report run.json
+
+The exit status is the program's; or 78 if it was refused at the start; or 69 if its data stayed unreachable.";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Options {
+    /// Bound the peak resident size of the whole process, with room left for its socket buffers
+    #[arg(long, value_name = "SIZE", value_parser = values::size)]
+    local_memory: u64,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+    /// How long a read waits while both copies are unreachable, before the job ends with status 69
+    #[arg(long, value_name = "TIME", default_value = "2min", value_parser = values::time)]
+    unreachable_timeout: Duration,
+    /// Switch mechanisms off, to measure what they are worth
+    #[arg(long, value_name = "A,B", value_delimiter = ',')]
+    without: Vec<Mechanism>,
+    /// Write the run's figures to this file at exit, as JSON
+    #[arg(long, value_name = "FILE")]
+    stats: Option<PathBuf>,
+    /// Serve Prometheus metrics at http://ADDRESS/metrics while the job runs
+    #[arg(long, value_name = "ADDRESS", value_parser = values::address)]
+    metrics: Option<SocketAddr>,
+    /// The program, built with farside-cc, farside-c++ or cargo farside, and its arguments
+    #[arg(required = true, trailing_var_arg = true)]
+    command: Vec<OsString>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Mechanism {
+    /// Fetching ahead of need
+    Prefetch,
+    /// Retiring lines behind the work
+    Hints,
+    /// Moving only the fields that a loop uses
+    Fields,
+    /// All sections but one generic mapped one, with read-ahead
+    Sections,
+    /// The lenders' limits on requests in flight
+    Credits,
+    /// Cleaning dirty lines continuously
+    Pacing,
+    /// Reading from the less busy copy, and moving hot slabs
+    Balancing,
+}
+
+pub fn run(options: Options) -> Result<Infallible> {
+    ensure!(
+        options.local_memory >= MIN_LOCAL_MEMORY_BYTES,
+        "a --local-memory of {} is too small. Give at least {}",
+        show_size(options.local_memory),
+        show_size(MIN_LOCAL_MEMORY_BYTES),
+    );
+    let (name, arguments) = options.command.split_first().context("no program was given")?;
+    let program = program::find(name)?;
+    let cluster = options.cluster.cluster()?;
+    let off = |mechanism| options.without.contains(&mechanism);
+    let settings = Settings {
+        job: farside_directory::new_job_id()?,
+        secret: cluster::secret()?,
+        local_memory_bytes: options.local_memory,
+        unreachable_timeout: options.unreachable_timeout,
+        without: Without {
+            prefetch: off(Mechanism::Prefetch),
+            hints: off(Mechanism::Hints),
+            fields: off(Mechanism::Fields),
+            sections: off(Mechanism::Sections),
+            credits: off(Mechanism::Credits),
+            pacing: off(Mechanism::Pacing),
+            balancing: off(Mechanism::Balancing),
+        },
+        stats_path: options.stats.as_deref().map(prepare_stats_file).transpose()?,
+        members: Vec::new(),
+    };
+    host::raise_descriptor_limit();
+
+    let link = agent::start(&agent::Request {
+        cluster,
+        settings,
+        program: program.file_name().unwrap_or_default().to_string_lossy().into_owned(),
+        pid: std::process::id(),
+        metrics: options.metrics,
+    })?;
+    rustix::io::fcntl_setfd(&link, FdFlags::empty())?;
+    let handover = farside_launch::handover_value(&link)?;
+    let error = Command::new(&program).arg0(name).args(arguments).env(HANDOVER_VARIABLE, handover).exec();
+    Err(error).with_context(|| format!("cannot run {}", program.display()))
+}
+
+/// Finds out now, not after hours, that the file cannot be written; and leaves no older run's figures in it.
+fn prepare_stats_file(path: &Path) -> Result<PathBuf> {
+    std::fs::File::create(path).with_context(|| format!("cannot write the --stats file {}", path.display()))?;
+    Ok(std::path::absolute(path)?)
+}

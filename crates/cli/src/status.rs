@@ -1,0 +1,176 @@
+//! `farside status`: the directory's lists, checked against what each lender says itself.
+
+use std::fmt;
+use std::io::{IsTerminal, Write};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use farside_directory::{Directory, JobRecord, LenderRecord};
+use farside_lender::{Counters, Report};
+use farside_wire::Secret;
+use serde::Serialize;
+
+use crate::cluster::{self, ClusterOptions};
+use crate::table;
+use crate::values::show_size;
+
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+
+const EXAMPLES: &str = "\
+Examples:
+  farside status --watch
+  farside status --json | jq .under_replicated_bytes";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Options {
+    /// Print JSON, on one line
+    #[arg(long)]
+    json: bool,
+    /// Print again every second
+    #[arg(long)]
+    watch: bool,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+pub fn run(options: &Options) -> Result<()> {
+    let (directory, secret) = (options.cluster.directory()?, cluster::secret()?);
+    let mut output = std::io::stdout();
+    let clear = if options.watch && !options.json && output.is_terminal() { CLEAR_SCREEN } else { "" };
+    loop {
+        match Status::gather(&directory, &secret) {
+            Ok(status) if options.json => writeln!(output, "{}", serde_json::to_string(&status)?)?,
+            Ok(status) => write!(output, "{clear}{status}")?,
+            Err(error) if options.watch => eprintln!("{clear}farside: {error:#}"),
+            Err(error) => return Err(error),
+        }
+        if !options.watch {
+            return Ok(());
+        }
+        std::thread::sleep(WATCH_INTERVAL);
+    }
+}
+
+#[derive(Serialize)]
+struct Status {
+    /// Slabs with only one current copy on the lenders that answered.
+    under_replicated_bytes: u64,
+    lenders: Vec<LenderStatus>,
+    jobs: Vec<JobStatus>,
+}
+
+#[derive(Serialize)]
+struct LenderStatus {
+    address: SocketAddr,
+    id: String,
+    host: String,
+    pid: u32,
+    up: bool,
+    draining: bool,
+    /// Why it is not up.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<String>,
+    #[serde(flatten)]
+    counters: Counters,
+}
+
+#[derive(Serialize)]
+struct JobStatus {
+    id: String,
+    program: String,
+    host: String,
+    pid: u32,
+    local_memory_bytes: u64,
+    /// Counting both copies.
+    lent_bytes: u64,
+}
+
+impl Status {
+    fn gather(directory: &Directory, secret: &Secret) -> Result<Self> {
+        let roster = directory.roster().map_err(cluster::with_cure)?;
+        let jobs = directory.jobs().map_err(cluster::with_cure)?;
+        let answers = cluster::query_all(roster.iter().map(|record| &record.member), secret);
+        if answers.iter().all(Result::is_err) {
+            let mut errors =
+                roster.iter().zip(&answers).filter_map(|(record, answer)| Some((record, answer.as_ref().err()?)));
+            if let Some(message) = errors.find_map(|(record, error)| cluster::rejection(&record.member, error)) {
+                bail!(message);
+            }
+        }
+        let lenders =
+            roster.into_iter().zip(&answers).map(|(record, answer)| LenderStatus::new(record, answer)).collect();
+        let reports: Vec<_> = answers.into_iter().flatten().collect();
+        let jobs = jobs.into_iter().map(|job| JobStatus::new(job, &reports)).collect();
+        Ok(Self { under_replicated_bytes: farside_lender::under_replicated_bytes(&reports), lenders, jobs })
+    }
+}
+
+impl LenderStatus {
+    fn new(LenderRecord { member, pid }: LenderRecord, answer: &std::io::Result<Report>) -> Self {
+        let counters = match answer {
+            Ok(report) => report.counters.clone(),
+            Err(_) => Counters { capacity_bytes: member.capacity_bytes, ..Counters::default() },
+        };
+        let (id, up, error) = (member.id.to_string(), answer.is_ok(), answer.as_ref().err().map(ToString::to_string));
+        Self { address: member.address, id, host: member.host, pid, up, draining: member.draining, error, counters }
+    }
+
+    fn row(&self) -> [String; 8] {
+        let state = match (self.up, self.draining) {
+            (false, _) => "DOWN",
+            (true, true) => "draining",
+            (true, false) => "up",
+        };
+        let Counters { capacity_bytes, used_bytes, served_bytes, written_bytes, .. } = self.counters;
+        let [capacity, used, served, written] =
+            [capacity_bytes, used_bytes, served_bytes, written_bytes].map(show_size);
+        [
+            self.address.to_string(),
+            self.host.clone(),
+            state.into(),
+            self.pid.to_string(),
+            capacity,
+            used,
+            served,
+            written,
+        ]
+    }
+}
+
+impl JobStatus {
+    fn new(JobRecord { id, program, host, pid, local_memory_bytes }: JobRecord, reports: &[Report]) -> Self {
+        let copies = reports.iter().flat_map(|report| &report.copies);
+        let lent_bytes = copies.filter(|copy| copy.job == id).map(|copy| copy.bytes).sum();
+        Self { id: id.to_string(), program, host, pid, local_memory_bytes, lent_bytes }
+    }
+
+    fn row(&self) -> [String; 6] {
+        let [local, lent] = [self.local_memory_bytes, self.lent_bytes].map(show_size);
+        [self.id.clone(), self.program.clone(), self.host.clone(), self.pid.to_string(), local, lent]
+    }
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.lenders.is_empty() {
+            return writeln!(f, "No lenders have joined. Start one with `farside lend`.");
+        }
+        let header = ["LENDER", "HOST", "STATE", "PID", "CAPACITY", "USED", "SERVED", "WRITTEN"];
+        writeln!(f, "{}", table::render(header, 3, self.lenders.iter().map(LenderStatus::row)))?;
+        if !self.jobs.is_empty() {
+            let header = ["JOB", "PROGRAM", "HOST", "PID", "LOCAL", "ON LENDERS"];
+            writeln!(f, "{}", table::render(header, 3, self.jobs.iter().map(JobStatus::row)))?;
+        }
+        let up: Vec<_> = self.lenders.iter().filter(|lender| lender.up).map(|lender| &lender.counters).collect();
+        let used = show_size(up.iter().map(|counters| counters.used_bytes).sum());
+        let capacity = show_size(up.iter().map(|counters| counters.capacity_bytes).sum());
+        write!(f, "{} of {} lenders are up, with {used} of {capacity} in use. ", up.len(), self.lenders.len())?;
+        match self.under_replicated_bytes {
+            0 => writeln!(f, "Nothing awaits repair."),
+            bytes => writeln!(f, "{} has only one copy.", show_size(bytes)),
+        }
+    }
+}

@@ -1,0 +1,24 @@
+//! The compiler's tools, which lie beside this program where they are installed at all.
+
+use std::convert::Infallible;
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Context, Result};
+
+/// The program behind `farside tune` and `farside explain`.
+pub const TUNER: &str = "farside-tune";
+
+/// The path of a file in the folder of this program.
+pub fn beside_us(name: &str) -> Result<PathBuf> {
+    Ok(std::env::current_exe().context("cannot find this program's own file")?.with_file_name(name))
+}
+
+/// Becomes the tuner.
+pub fn hand_to_tuner(arguments: impl Iterator<Item = OsString>) -> Result<Infallible> {
+    let tuner = beside_us(TUNER)?;
+    let error = Command::new(&tuner).args(arguments).exec();
+    anyhow::bail!("cannot start {}: {error}. Install the compiler's tools with `make install`", tuner.display())
+}

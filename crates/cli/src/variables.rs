@@ -1,0 +1,51 @@
+//! The `FARSIDE_` environment variables, and a warning for those that nothing reads.
+
+/// etcd's endpoints.
+pub const CLUSTER: &str = "FARSIDE_CLUSTER";
+/// The file that holds the cluster's secret.
+pub const SECRET_FILE: &str = "FARSIDE_SECRET_FILE";
+/// The authority that signed etcd's certificates. Setting it turns TLS to etcd on.
+pub const ETCD_CA_FILE: &str = "FARSIDE_ETCD_CA_FILE";
+/// The certificate to show to etcd.
+pub const ETCD_CERT_FILE: &str = "FARSIDE_ETCD_CERT_FILE";
+/// That certificate's private key.
+pub const ETCD_KEY_FILE: &str = "FARSIDE_ETCD_KEY_FILE";
+/// How much a lender logs.
+pub const LOG: &str = "FARSIDE_LOG";
+
+const KNOWN: &[&str] =
+    &[CLUSTER, SECRET_FILE, ETCD_CA_FILE, ETCD_CERT_FILE, ETCD_KEY_FILE, LOG, farside_launch::HANDOVER_VARIABLE];
+
+/// Says on standard error which `FARSIDE_` variables are set to no effect.
+pub fn warn_of_unknown() {
+    for warning in std::env::vars_os().filter_map(|(name, _)| warning(&name.to_string_lossy())) {
+        eprintln!("farside: {warning}");
+    }
+}
+
+fn warning(name: &str) -> Option<String> {
+    if !name.starts_with("FARSIDE_") || KNOWN.contains(&name) {
+        return None;
+    }
+    let nearest = KNOWN.iter().map(|known| (strsim::damerau_levenshtein(name, known), known)).min();
+    Some(match nearest {
+        Some((distance, known)) if distance <= 5 => {
+            format!("ignoring the unknown variable {name}; did you mean {known}?")
+        }
+        _ => format!("ignoring the unknown variable {name}"),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_unknown_variables_of_ours_are_mentioned() {
+        assert_eq!(warning("PATH"), None);
+        assert_eq!(warning(CLUSTER), None);
+        assert!(warning("FARSIDE_CLUSTRE").unwrap().ends_with("FARSIDE_CLUSTER?"));
+        assert!(warning("FARSIDE_SECRET").unwrap().ends_with("FARSIDE_SECRET_FILE?"));
+        assert!(warning("FARSIDE_LOCAL_MEMORY").unwrap().ends_with("FARSIDE_LOCAL_MEMORY"));
+    }
+}

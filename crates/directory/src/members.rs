@@ -1,0 +1,114 @@
+//! The membership as a job should see it.
+//!
+//! A lapsed lease is weak evidence: when etcd itself was paused, every lease lapses at once as it wakes. So a lender
+//! that loses its lease stays a member for another lease time, in which a live one registers again. Jobs lose nothing by
+//! the delay, for they notice a silent lender by themselves.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use farside_wire::{LenderId, Member};
+use tokio::runtime::Handle;
+
+use crate::LEASE_TIME;
+use crate::mirror::{self, Mirror};
+use crate::records::Lenders;
+
+/// The membership, kept current. It must not outlive its directory.
+pub struct MemberWatch {
+    runtime: Handle,
+    mirror: Mirror,
+    view: View,
+}
+
+impl MemberWatch {
+    pub(crate) fn new(runtime: Handle, mirror: Mirror, members: Vec<Member>) -> Self {
+        Self { runtime, mirror, view: View { members, lapsed_since: BTreeMap::new() } }
+    }
+
+    /// Waits for the membership to change, and returns all of it. Changes that nobody waited for are merged.
+    pub fn next_change(&mut self) -> Vec<Member> {
+        loop {
+            let lenders = self.mirror.borrow_and_update().as_ref().map(Lenders::parse);
+            if self.view.update(lenders, Instant::now()) {
+                return self.view.members.clone();
+            }
+            let patience = if self.view.lapsed_since.is_empty() { 3600 } else { 1 };
+            mirror::wait(&self.runtime, &mut self.mirror, Duration::from_secs(patience));
+        }
+    }
+}
+
+struct View {
+    members: Vec<Member>,
+    lapsed_since: BTreeMap<LenderId, Instant>,
+}
+
+impl View {
+    /// Takes in what the directory says, if anything, and tells whether the members changed.
+    fn update(&mut self, lenders: Option<Lenders>, now: Instant) -> bool {
+        let lapsed_before = std::mem::take(&mut self.lapsed_since);
+        let Some(lenders) = lenders else { return false };
+        // A lender that left in good order is gone from the roster. So is everyone, when etcd has lost its data.
+        let mut members: Vec<_> = lenders.roster.into_iter().map(|record| record.member).collect();
+        let unlisted = self.members.iter().filter(|old| members.iter().all(|new| new.address != old.address));
+        members.extend(unlisted.cloned().collect::<Vec<_>>());
+        members.retain(|member| {
+            lenders.alive.contains(&member.id) || {
+                let since = lapsed_before.get(&member.id).copied().unwrap_or(now);
+                let stays = now - since < LEASE_TIME && self.members.iter().any(|old| old.id == member.id);
+                stays && self.lapsed_since.insert(member.id, since).is_none()
+            }
+        });
+        members.sort_by_key(|member| member.address);
+        members != std::mem::replace(&mut self.members, members.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::LenderRecord;
+
+    fn member(id: u64, port: u16) -> Member {
+        let address = ([127, 0, 0, 1], port).into();
+        Member { id: LenderId(id), address, host: String::new(), capacity_bytes: 0, draining: false }
+    }
+
+    fn listing(roster: &[Member], alive: &[u64]) -> Option<Lenders> {
+        let roster = roster.iter().map(|member| LenderRecord { member: member.clone(), pid: 0 }).collect();
+        Some(Lenders { roster, alive: alive.iter().copied().map(LenderId).collect() })
+    }
+
+    fn view(members: &[Member]) -> View {
+        View { members: members.to_vec(), lapsed_since: BTreeMap::new() }
+    }
+
+    #[test]
+    fn a_lapsed_lender_stays_for_one_more_lease_time() {
+        let (all, start) = ([member(1, 1), member(2, 2)], Instant::now());
+        let mut view = view(&all);
+        assert!(!view.update(listing(&all, &[1]), start));
+        assert!(view.update(listing(&all, &[1]), start + LEASE_TIME));
+        assert_eq!(view.members, all[..1]);
+        assert!(!view.update(listing(&all, &[1]), start + 2 * LEASE_TIME));
+        assert!(view.update(listing(&all, &[1, 2]), start + 3 * LEASE_TIME));
+    }
+
+    #[test]
+    fn time_without_etcd_counts_against_nobody() {
+        let (all, start) = ([member(1, 1)], Instant::now());
+        let mut view = view(&all);
+        assert!(!view.update(listing(&all, &[]), start));
+        assert!(!view.update(None, start + LEASE_TIME));
+        assert!(!view.update(listing(&[], &[]), start + 9 * LEASE_TIME));
+        assert!(!view.update(listing(&all, &[1]), start + 10 * LEASE_TIME));
+    }
+
+    #[test]
+    fn a_restarted_lender_replaces_the_old_one_at_once() {
+        let mut view = view(&[member(1, 1)]);
+        assert!(view.update(listing(&[member(2, 1)], &[2]), Instant::now()));
+        assert_eq!(view.members, [member(2, 1)]);
+    }
+}

@@ -1,0 +1,112 @@
+//! A local copy of all keys under a prefix, kept current by a watch.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use etcd_client::{EventType, GetOptions, WatchOptions};
+use farside_wire::JobId;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::connection::{Connection, Error, RETRY_PAUSE, root_cause};
+use crate::records::{self, Entries};
+
+/// The copy; `None` while etcd is out of reach, for then nothing is known.
+pub(crate) type Mirror = watch::Receiver<Option<Entries>>;
+
+/// Mirrors `prefix` until the result is dropped.
+pub(crate) fn start(runtime: &Handle, connection: Connection, prefix: &'static str) -> Mirror {
+    let (sender, receiver) = watch::channel(None);
+    runtime.spawn(async move {
+        loop {
+            tokio::select! {
+                () = sender.closed() => return,
+                Err(error) = follow(&connection, prefix, &sender) => tracing::debug!(%error, prefix, "a watch broke"),
+            }
+            sender.send_replace(None);
+            sleep(RETRY_PAUSE).await;
+        }
+    });
+    receiver
+}
+
+async fn follow(
+    connection: &Connection,
+    prefix: &str,
+    copy: &watch::Sender<Option<Entries>>,
+) -> Result<Infallible, Error> {
+    let mut client = connection.client().await?;
+    let listing = connection.bounded(client.get(prefix, Some(GetOptions::new().with_prefix()))).await?;
+    let revision = listing.header().map_or(0, |header| header.revision());
+    let options = WatchOptions::new().with_prefix().with_start_revision(revision + 1);
+    let mut changes = connection.bounded(client.watch(prefix, Some(options))).await?;
+    copy.send_replace(Some(records::entries(listing.kvs())));
+    loop {
+        let batch = match changes.message().await {
+            Ok(Some(batch)) if !batch.canceled() => batch,
+            Ok(_) => return Err(connection.give_up("the watch was cancelled".to_owned()).await),
+            Err(error) => return Err(connection.give_up(root_cause(&error)).await),
+        };
+        copy.send_modify(|entries| {
+            let entries = entries.get_or_insert_default();
+            for event in batch.events() {
+                let Some((key, value)) = event.kv().map(records::entry) else { continue };
+                match event.event_type() {
+                    EventType::Put => entries.insert(key, value),
+                    EventType::Delete => entries.remove(&key),
+                };
+            }
+        });
+    }
+}
+
+/// Waits until the mirror changes, or for `patience`.
+pub(crate) fn wait(runtime: &Handle, mirror: &mut Mirror, patience: Duration) {
+    runtime.block_on(async {
+        let _ = timeout(patience, mirror.changed()).await;
+    });
+}
+
+/// What the directory says of a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobState {
+    /// It holds its lease.
+    Running,
+    /// Its process has ended.
+    Exited,
+    /// It holds no lease: its machine has died, or is cut off from etcd.
+    Lapsed,
+    /// etcd is out of reach.
+    Unknown,
+}
+
+/// The state of all jobs, kept current. It must not outlive its directory.
+pub struct JobWatch {
+    runtime: Handle,
+    mirror: Mirror,
+}
+
+impl JobWatch {
+    pub(crate) fn new(runtime: Handle, mirror: Mirror) -> Self {
+        Self { runtime, mirror }
+    }
+
+    /// Waits until something changes, or for `patience`.
+    pub fn wait(&mut self, patience: Duration) {
+        wait(&self.runtime, &mut self.mirror, patience);
+    }
+
+    /// The state of each of `jobs`.
+    pub fn states(&self, jobs: impl IntoIterator<Item = JobId>) -> BTreeMap<JobId, JobState> {
+        let entries = self.mirror.borrow();
+        let state = |job| match &*entries {
+            None => JobState::Unknown,
+            Some(entries) if entries.contains_key(&records::exit_key(job)) => JobState::Exited,
+            Some(entries) if entries.contains_key(&records::job_key(job)) => JobState::Running,
+            Some(_) => JobState::Lapsed,
+        };
+        jobs.into_iter().map(|job| (job, state(job))).collect()
+    }
+}
