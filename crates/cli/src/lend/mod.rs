@@ -97,6 +97,7 @@ pub fn run(options: &Options) -> Result<()> {
     };
     let lending = || format!("cannot lend {} at {listen}", show_size(options.capacity));
     let lender = Arc::new(farside_lender::start(config).with_context(lending)?);
+    tracing::info!(address = %lender.address(), "listening");
     if let Some(address) = options.metrics {
         let lender = Arc::clone(&lender);
         let address = metrics::serve(address, move || Some(LenderMetrics(lender.counters())))?;

@@ -35,6 +35,7 @@ fn needs_runtime(file: File) -> object::Result<bool> {
     let sections = header.sections(endian, data)?;
     let Some((entries, strings)) = sections.dynamic(endian, data)? else { return Ok(false) };
     let strings = sections.strings(endian, data, strings)?;
-    let mut needed = entries.iter().filter(|entry| entry.tag32(endian) == Some(DT_NEEDED));
-    Ok(needed.any(|entry| entry.string(endian, strings).is_ok_and(|name| name.ends_with(RUNTIME_LIBRARY.as_bytes()))))
+    let needed = entries.iter().filter(|entry| entry.tag32(endian) == Some(DT_NEEDED));
+    let mut names = needed.filter_map(|entry| strings.get(entry.val32(endian)?).ok());
+    Ok(names.any(|name| name.ends_with(RUNTIME_LIBRARY.as_bytes())))
 }

@@ -1,0 +1,215 @@
+//! A cluster like the playground's, whose every process the test can kill, pause, cut off and restart.
+
+use std::ffi::OsStr;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::Command;
+
+use farside_directory::LocalEtcd;
+use farside_wire::Secret;
+use serde::Deserialize;
+
+use crate::{Proxy, Run, Running, Signal, command, scratch, wait_for, wait_until};
+
+/// The output of `farside status --json`.
+#[derive(Debug, Deserialize)]
+#[allow(missing_docs, reason = "the keys of `farside status --json`")]
+pub struct Status {
+    pub under_replicated_bytes: u64,
+    pub lenders: Vec<LenderStatus>,
+    pub jobs: Vec<JobStatus>,
+}
+
+/// One of [`Status::lenders`].
+#[derive(Clone, Debug, Deserialize)]
+#[allow(missing_docs, reason = "the keys of `farside status --json`")]
+pub struct LenderStatus {
+    pub address: SocketAddr,
+    pub pid: u32,
+    pub up: bool,
+    pub draining: bool,
+    pub capacity_bytes: u64,
+    pub used_bytes: u64,
+    pub served_bytes: u64,
+    pub written_bytes: u64,
+}
+
+/// One of [`Status::jobs`].
+#[derive(Debug, Deserialize)]
+#[allow(missing_docs, reason = "the keys of `farside status --json`")]
+pub struct JobStatus {
+    pub program: String,
+    pub pid: u32,
+    pub lent_bytes: u64,
+}
+
+impl Status {
+    /// What the lenders that are up hold together.
+    pub fn used_bytes(&self) -> u64 {
+        self.lenders.iter().map(|lender| lender.used_bytes).sum()
+    }
+}
+
+struct Lender {
+    process: Running,
+    /// The address that jobs use.
+    address: SocketAddr,
+    proxy: Option<Proxy>,
+}
+
+/// etcd and some lenders, which are numbered in the order of their start.
+pub struct Cluster {
+    lenders: Vec<Lender>,
+    lender_options: Vec<String>,
+    proxied: bool,
+    /// The directory's one member.
+    pub etcd: LocalEtcd,
+    folder: tempfile::TempDir,
+}
+
+impl Cluster {
+    /// Starts `lenders` lenders of `capacity` each, 20 µs away.
+    pub fn start(lenders: usize, capacity: &str) -> Self {
+        Self::with_options(lenders, &["--capacity", capacity, "--latency", "20us"], false)
+    }
+
+    /// The same, with each lender behind a proxy, so that [`Cluster::partition`] works.
+    pub fn proxied(lenders: usize, capacity: &str) -> Self {
+        Self::with_options(lenders, &["--capacity", capacity], true)
+    }
+
+    /// Starts lenders with any options of `farside lend`.
+    pub fn with_options(lenders: usize, options: &[&str], proxied: bool) -> Self {
+        let folder = scratch();
+        std::fs::write(folder.path().join("secret"), Secret::generate_text().unwrap()).unwrap();
+        let etcd = LocalEtcd::start(folder.path()).expect("etcd starts");
+        let lender_options = options.iter().map(ToString::to_string).collect();
+        let mut cluster = Self { lenders: Vec::new(), lender_options, proxied, etcd, folder };
+        for _ in 0..lenders {
+            cluster.add_lender();
+        }
+        cluster
+    }
+
+    /// Starts one more lender, and returns its number.
+    pub fn add_lender(&mut self) -> usize {
+        let lender = self.start_lender("127.0.0.1:0", self.proxied.then(Proxy::listen));
+        self.lenders.push(lender);
+        self.lenders.len() - 1
+    }
+
+    /// Kills a lender if it still runs, and starts a new one at its address.
+    pub fn restart(&mut self, lender: usize) {
+        let Lender { process, address, proxy } = self.lenders.remove(lender);
+        drop(process);
+        let listen = if proxy.is_some() { "127.0.0.1:0".to_owned() } else { address.to_string() };
+        let new = self.start_lender(&listen, proxy);
+        self.lenders.insert(lender, new);
+    }
+
+    fn start_lender(&self, listen: &str, proxy: Option<Proxy>) -> Lender {
+        let mut command = self.farside(&["lend", "--threads=1", "--log-json", "--listen", listen]);
+        command.args(proxy.iter().map(|proxy| format!("--advertise={}", proxy.address())));
+        let process = command.args(&self.lender_options).start();
+        let listening = logged_address(&process, "listening");
+        proxy.iter().for_each(|proxy| proxy.point_at(listening));
+        Lender { address: logged_address(&process, "lending"), process, proxy }
+    }
+
+    /// The file that holds the secret.
+    pub fn secret_file(&self) -> PathBuf {
+        self.folder.path().join("secret")
+    }
+
+    /// Any command, in this cluster's environment.
+    pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
+        let mut command = command(program);
+        command.env("FARSIDE_CLUSTER", self.etcd.address().to_string()).env("FARSIDE_SECRET_FILE", self.secret_file());
+        command
+    }
+
+    /// `farside ARGUMENTS`.
+    pub fn farside(&self, arguments: &[&str]) -> Command {
+        let mut command = self.command("farside");
+        command.args(arguments);
+        command
+    }
+
+    /// `farside run OPTIONS -- PROGRAM`; add the program's arguments.
+    pub fn run(&self, options: &[&str], program: impl AsRef<OsStr>) -> Command {
+        let mut command = self.farside(&["run"]);
+        command.args(options).arg("--").arg(program);
+        command
+    }
+
+    /// `farside status --json`, with the lenders in the order of their numbers. A silent lender costs it 3 s.
+    pub fn status(&self) -> Status {
+        let mut status: Status = serde_json::from_str(&self.farside(&["status", "--json"]).success()).unwrap();
+        status.lenders.sort_by_key(|listed| self.lenders.iter().position(|lender| lender.address == listed.address));
+        status
+    }
+
+    /// Waits until some lender has been written to, and returns the one that has had the most traffic.
+    pub fn wait_for_busiest(&self) -> usize {
+        wait_for("traffic", || {
+            let lenders = self.status().lenders.into_iter().enumerate();
+            let used = lenders.filter(|(_, lender)| lender.written_bytes > 0 && lender.used_bytes > 0);
+            used.max_by_key(|(_, lender)| lender.served_bytes + lender.written_bytes).map(|(number, _)| number)
+        })
+    }
+
+    /// Waits until every slab that has a copy on a lender that answers has two.
+    pub fn wait_for_repair(&self) {
+        wait_until("repair", || self.status().under_replicated_bytes == 0);
+    }
+
+    /// The address at which jobs reach a lender.
+    pub fn address(&self, lender: usize) -> SocketAddr {
+        self.lenders[lender].address
+    }
+
+    /// A lender's process.
+    pub fn process(&self, lender: usize) -> &Running {
+        &self.lenders[lender].process
+    }
+
+    /// Kills a lender, and waits until it is dead.
+    pub fn kill(&self, lender: usize) {
+        self.process(lender).signal(Signal::KILL);
+        wait_until("a lender's death", || !self.process(lender).is_running());
+    }
+
+    /// Stops a lender with `SIGSTOP`.
+    pub fn pause(&self, lender: usize) {
+        self.process(lender).signal(Signal::STOP);
+    }
+
+    /// Lets a paused lender go on.
+    pub fn resume(&self, lender: usize) {
+        self.process(lender).signal(Signal::CONT);
+    }
+
+    /// Cuts a lender off from all who connect to it. It still reaches etcd, so it looks alive there.
+    pub fn partition(&self, lender: usize) {
+        self.proxy(lender).set_cut(true);
+    }
+
+    /// Ends a partition, and delivers all that it held back.
+    pub fn heal(&self, lender: usize) {
+        self.proxy(lender).set_cut(false);
+    }
+
+    fn proxy(&self, lender: usize) -> &Proxy {
+        self.lenders[lender].proxy.as_ref().expect("partitions need `Cluster::proxied`")
+    }
+}
+
+/// Waits for a lender to log `message`, and returns the address on that line.
+fn logged_address(process: &Running, message: &str) -> SocketAddr {
+    process.wait_for_output(&format!("\"message\":\"{message}\""));
+    wait_for("the end of a log line", || {
+        let log = process.stderr();
+        let mut lines = log.lines().filter_map(|line| serde_json::from_str::<serde_json::Value>(line).ok());
+        lines.find(|line| line["message"] == message)?["address"].as_str()?.parse().ok()
+    })
+}

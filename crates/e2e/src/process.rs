@@ -1,0 +1,164 @@
+//! Running a command with its output captured, a deadline, and no way to outlive the test.
+
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Pid, Signal};
+
+use crate::{wait_for, wait_until};
+
+/// More ways to run a [`Command`].
+pub trait Run {
+    /// Starts it in its own process group, with a pipe for its input. It dies with the calling thread.
+    fn start(&mut self) -> Running;
+
+    /// Runs it to its end, with no input.
+    #[track_caller]
+    fn finish(&mut self) -> Outcome {
+        self.start().finish()
+    }
+
+    /// Runs it, insists on status 0, and returns its standard output.
+    #[track_caller]
+    fn success(&mut self) -> String {
+        self.finish().success()
+    }
+}
+
+impl Run for Command {
+    #[track_caller]
+    fn start(&mut self) -> Running {
+        let words = std::iter::once(self.get_program()).chain(self.get_args()).map(|word| word.to_string_lossy());
+        let name = words.collect::<Vec<_>>().join(" ");
+        let (stdout, stderr) = (tempfile::tempfile().unwrap(), tempfile::tempfile().unwrap());
+        self.stdin(Stdio::piped()).stdout(stdout.try_clone().unwrap()).stderr(stderr.try_clone().unwrap());
+        // SAFETY: the closure makes one system call, and neither allocates nor locks.
+        unsafe { self.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        let child = self.process_group(0).spawn().unwrap_or_else(|error| panic!("cannot start {name}: {error}"));
+        Running { name, child, stdout, stderr }
+    }
+}
+
+/// A process, which is killed if this is dropped first.
+pub struct Running {
+    name: String,
+    child: Child,
+    stdout: File,
+    stderr: File,
+}
+
+impl Running {
+    /// Its process id.
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
+    /// Sends it a signal.
+    pub fn signal(&self, which: Signal) {
+        signal(self.pid(), which);
+    }
+
+    /// Whether it has not ended yet.
+    pub fn is_running(&self) -> bool {
+        is_alive(self.pid())
+    }
+
+    /// Writes a line to its input.
+    #[track_caller]
+    pub fn send_line(&mut self, line: &str) {
+        let sent = writeln!(self.child.stdin.as_mut().unwrap(), "{line}");
+        assert!(sent.is_ok(), "{} takes no input:\n{}", self.name, self.stderr());
+    }
+
+    /// Its standard output so far.
+    pub fn stdout(&self) -> String {
+        contents(&self.stdout)
+    }
+
+    /// Its standard error so far.
+    pub fn stderr(&self) -> String {
+        contents(&self.stderr)
+    }
+
+    /// Waits until its standard output or error holds `text`.
+    #[track_caller]
+    pub fn wait_for_output(&self, text: &str) {
+        wait_until(&format!("{text:?} from {}", self.name), || {
+            let was_running = self.is_running();
+            let (stdout, stderr) = (self.stdout(), self.stderr());
+            let found = stdout.contains(text) || stderr.contains(text);
+            assert!(found || was_running, "{} ended without {text:?}:\n{stdout}\n{stderr}", self.name);
+            found
+        });
+    }
+
+    /// Closes its input and waits for its end.
+    #[track_caller]
+    pub fn finish(mut self) -> Outcome {
+        drop(self.child.stdin.take());
+        let status = wait_for(&format!("the end of {}", self.name), || self.child.try_wait().unwrap());
+        let status = status.code().or(status.signal().map(|signal| 128 + signal)).unwrap();
+        Outcome { name: self.name.clone(), status, stdout: self.stdout(), stderr: self.stderr() }
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        if matches!(self.child.try_wait(), Ok(None)) {
+            if std::thread::panicking() {
+                eprintln!("--- standard error of {}\n{}", self.name, self.stderr());
+            }
+            let _ = rustix::process::kill_process_group(Pid::from_child(&self.child), Signal::KILL);
+            let _ = self.child.wait();
+        }
+    }
+}
+
+/// How a process ended.
+#[derive(Debug)]
+pub struct Outcome {
+    name: String,
+    /// As a shell gives it: 128 and the signal's number, if it was killed.
+    pub status: i32,
+    /// All of its standard output.
+    pub stdout: String,
+    /// All of its standard error.
+    pub stderr: String,
+}
+
+impl Outcome {
+    /// Insists on status 0, and returns the standard output.
+    #[track_caller]
+    pub fn success(self) -> String {
+        assert!(self.status == 0, "{} ended with {}:\n{}\n{}", self.name, self.status, self.stdout, self.stderr);
+        self.stdout
+    }
+
+    /// Insists on `status`, and on a message that holds each of `words` and is no panic.
+    #[track_caller]
+    pub fn failure(&self, status: i32, words: &[&str]) {
+        let said = words.iter().all(|word| self.stderr.contains(word)) && !self.stderr.contains("panicked");
+        assert!(self.status == status && said, "expected status {status} and {words:?}, but got {self:#?}");
+    }
+}
+
+/// Sends a signal to a process that the test started, itself or through a playground.
+#[track_caller]
+pub fn signal(pid: u32, which: Signal) {
+    rustix::process::kill_process(Pid::from_raw(pid.cast_signed()).unwrap(), which).unwrap();
+}
+
+/// Whether the process exists and is no zombie.
+pub fn is_alive(pid: u32) -> bool {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+    stat.rsplit_once(") ").is_some_and(|(_, rest)| !rest.starts_with(['Z', 'X']))
+}
+
+fn contents(file: &File) -> String {
+    let mut bytes = vec![0; usize::try_from(file.metadata().unwrap().len()).unwrap()];
+    file.read_exact_at(&mut bytes, 0).unwrap();
+    String::from_utf8_lossy(&bytes).into_owned()
+}

@@ -1,0 +1,96 @@
+//! A TCP proxy that can be cut, to partition a process that goes on running.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, Condvar, Mutex};
+use std::thread;
+
+#[derive(Default)]
+struct State {
+    target: Option<SocketAddr>,
+    cut: bool,
+    closed: bool,
+}
+
+#[derive(Default)]
+struct Gate {
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+impl Gate {
+    fn set(&self, change: impl FnOnce(&mut State)) {
+        change(&mut self.state.lock().unwrap());
+        self.changed.notify_all();
+    }
+
+    /// Waits until traffic may pass, and returns where to; `None` once the proxy is closed.
+    fn pass(&self) -> Option<SocketAddr> {
+        let blocked = |state: &mut State| !state.closed && (state.cut || state.target.is_none());
+        let state = self.changed.wait_while(self.state.lock().unwrap(), blocked).unwrap();
+        state.target.filter(|_| !state.closed)
+    }
+}
+
+/// While it is cut, nothing passes either way, not even a close. What was sent meanwhile arrives late when it heals,
+/// which is the harsher kind of partition.
+pub struct Proxy {
+    address: SocketAddr,
+    gate: Arc<Gate>,
+}
+
+impl Proxy {
+    /// Listens on a free port. Connections wait until there is a target.
+    pub fn listen() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let proxy = Self { address: listener.local_addr().unwrap(), gate: Arc::default() };
+        let gate = Arc::clone(&proxy.gate);
+        thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                let Some(target) = gate.pass() else { return };
+                let Ok(server) = TcpStream::connect(target) else { continue };
+                let (client, server) = (Arc::new(client), Arc::new(server));
+                for (from, to) in [(Arc::clone(&client), Arc::clone(&server)), (server, client)] {
+                    let gate = Arc::clone(&gate);
+                    thread::spawn(move || forward(&from, &to, &gate));
+                }
+            }
+        });
+        proxy
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Sends new connections to `target`.
+    pub fn point_at(&self, target: SocketAddr) {
+        self.gate.set(|state| state.target = Some(target));
+    }
+
+    /// Starts or ends the partition.
+    pub fn set_cut(&self, cut: bool) {
+        self.gate.set(|state| state.cut = cut);
+    }
+}
+
+impl Drop for Proxy {
+    fn drop(&mut self) {
+        self.gate.set(|state| state.closed = true);
+        // Wakes the accepting thread.
+        let _ = TcpStream::connect_timeout(&self.address, std::time::Duration::from_secs(1));
+    }
+}
+
+fn forward(mut from: &TcpStream, mut to: &TcpStream, gate: &Gate) {
+    let _ = to.set_nodelay(true);
+    let mut buffer = vec![0; 256 << 10];
+    loop {
+        let length = from.read(&mut buffer).unwrap_or(0);
+        if gate.pass().is_none() || length == 0 || to.write_all(&buffer[..length]).is_err() {
+            let _ = to.shutdown(Shutdown::Both);
+            return;
+        }
+    }
+}
