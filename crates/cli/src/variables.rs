@@ -13,8 +13,11 @@ pub const ETCD_KEY_FILE: &str = "FARSIDE_ETCD_KEY_FILE";
 /// How much a lender logs.
 pub const LOG: &str = "FARSIDE_LOG";
 
-const KNOWN: &[&str] =
-    &[CLUSTER, SECRET_FILE, ETCD_CA_FILE, ETCD_CERT_FILE, ETCD_KEY_FILE, LOG, farside_launch::HANDOVER_VARIABLE];
+/// Set by Farside's own tools, for the processes that they start.
+const INTERNAL: &[&str] =
+    &[farside_launch::HANDOVER_VARIABLE, "FARSIDE_PROFILE", "FARSIDE_INNER_RUSTC_WRAPPER", "FARSIDE_USER_LTO"];
+
+const KNOWN: &[&str] = &[CLUSTER, SECRET_FILE, ETCD_CA_FILE, ETCD_CERT_FILE, ETCD_KEY_FILE, LOG];
 
 /// Says on standard error which `FARSIDE_` variables are set to no effect.
 pub fn warn_of_unknown() {
@@ -24,7 +27,7 @@ pub fn warn_of_unknown() {
 }
 
 fn warning(name: &str) -> Option<String> {
-    if !name.starts_with("FARSIDE_") || KNOWN.contains(&name) {
+    if !name.starts_with("FARSIDE_") || KNOWN.contains(&name) || INTERNAL.contains(&name) {
         return None;
     }
     let nearest = KNOWN.iter().map(|known| (strsim::damerau_levenshtein(name, known), known)).min();

@@ -26,13 +26,20 @@ impl Program {
         let source = root().join("tests/programs").join(source);
         let name = source.file_stem().unwrap().to_str().unwrap();
         let is_c = source.extension().is_some_and(|extension| extension == "c");
-        let [stock, far] = if is_c { ["clang-22", "farside-cc"] } else { ["clang++-22", "farside-c++"] }.map(|compiler| {
-            let output = folder((&source, flags, compiler)).join(name);
-            build_if_stale(&output, &[source.parent().unwrap()], || {
-                command(compiler).args(["-O2", "-g", "-pthread"]).arg(&source).args(flags).arg("-o").arg(&output).success();
+        let [stock, far] =
+            if is_c { ["clang-22", "farside-cc"] } else { ["clang++-22", "farside-c++"] }.map(|compiler| {
+                let output = folder((&source, flags, compiler)).join(name);
+                build_if_stale(&output, &[source.parent().unwrap()], || {
+                    command(compiler)
+                        .args(["-O2", "-g", "-pthread"])
+                        .arg(&source)
+                        .args(flags)
+                        .arg("-o")
+                        .arg(&output)
+                        .success();
+                });
+                output
             });
-            output
-        });
         Self { stock, far }
     }
 
@@ -84,7 +91,8 @@ fn build_if_stale(output: &Path, inputs: &[&Path], build: impl FnOnce()) {
     let lock = File::create(output.with_extension("lock")).unwrap();
     lock.lock().unwrap();
     let compilers = ["farside-cc", "farside-ld", "cargo-farside", "farside-tune"].map(|name| tools().join(name));
-    let newest_input = inputs.iter().copied().chain(compilers.iter().map(PathBuf::as_path)).map(modified).max().flatten();
+    let newest_input =
+        inputs.iter().copied().chain(compilers.iter().map(PathBuf::as_path)).map(modified).max().flatten();
     let stamp = output.with_extension("built");
     if modified(&stamp) <= newest_input {
         // Cargo does not know that the linker has changed, and would keep what the old one made.

@@ -150,7 +150,8 @@ fn check_secret(members: &[Member], secret: &Secret) -> Result<()> {
     for member in members {
         let (sender, member, secret) = (sender.clone(), member.clone(), secret.clone());
         thread::spawn(move || {
-            sender.send(cluster::query(&member, &secret, QUERY_TIMEOUT).map_err(|error| (member, error)))
+            // Nobody listens any more once another lender has answered.
+            let _ = sender.send(cluster::query(&member, &secret, QUERY_TIMEOUT).map_err(|error| (member, error)));
         });
         match answers.recv_timeout(QUERY_STAGGER) {
             Ok(Ok(_)) => return Ok(()),

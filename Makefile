@@ -1,0 +1,62 @@
+# make build     the tools, in target/release
+# make demo      the nightly jobs on a local cluster, with their slowdowns
+# make test      formatting, lints and every test
+# make soak      the long checks
+# make bench     the main job at full size (16 cores and 32 GiB); BENCH='--mb 1024 join' passes options on
+# make install   the tools, under PREFIX; `make uninstall` removes them
+#
+# Each first installs what is missing, and says so.
+
+PREFIX ?= $(if $(filter 0,$(shell id -u)),/usr/local,$(HOME)/.local)
+TOOLS = target/release
+HOME_OF_TOOLS = $(DESTDIR)$(PREFIX)/lib/farside
+PROGRAMS = farside farside-cc farside-ld farside-tune cargo-farside
+COMMANDS = farside farside-cc farside-c++ cargo-farside
+COMPLETIONS = $(DESTDIR)$(PREFIX)/share/bash-completion/completions/farside
+
+# Runs a command with a rustc whose LLVM the pass can read.
+WITH_RUST = scripts/with-rust
+
+.PHONY: build demo test lint soak bench install uninstall clean prerequisites userfaultfd
+
+build: prerequisites
+	$(WITH_RUST) cargo build --release --workspace --exclude farside-e2e --target-dir target
+	ln -sf farside-cc $(TOOLS)/farside-c++
+
+demo: build userfaultfd
+	$(WITH_RUST) scripts/demo
+
+lint: prerequisites
+	$(WITH_RUST) cargo fmt --all --check
+	$(WITH_RUST) cargo clippy --workspace --all-targets -- -D warnings
+
+test: build lint userfaultfd
+	$(WITH_RUST) cargo test --workspace --no-fail-fast
+
+soak: build userfaultfd
+	$(WITH_RUST) cargo test --workspace --no-fail-fast --tests -- --ignored
+
+bench: build userfaultfd
+	$(WITH_RUST) bench/slowdown $(BENCH)
+
+# The tools find each other, the runtime and the header beside their own files, so all lie in one folder.
+install: build
+	install -d $(HOME_OF_TOOLS)/include $(DESTDIR)$(PREFIX)/bin $(dir $(COMPLETIONS))
+	install $(addprefix $(TOOLS)/,$(PROGRAMS) libfarside_runtime.so) $(HOME_OF_TOOLS)
+	install -m 644 crates/runtime/include/*.h $(HOME_OF_TOOLS)/include
+	ln -sf farside-cc $(HOME_OF_TOOLS)/farside-c++
+	ln -sf $(addprefix ../lib/farside/,$(COMMANDS)) $(DESTDIR)$(PREFIX)/bin
+	$(TOOLS)/farside completions bash > $(COMPLETIONS)
+	@echo "Installed $(COMMANDS) in $(PREFIX)/bin. Next: farside doctor"
+
+uninstall:
+	rm -rf $(HOME_OF_TOOLS) $(addprefix $(DESTDIR)$(PREFIX)/bin/,$(COMMANDS)) $(COMPLETIONS)
+
+clean:
+	rm -rf target
+
+prerequisites:
+	@scripts/prerequisites
+
+userfaultfd:
+	@scripts/allow-userfaultfd

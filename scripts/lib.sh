@@ -1,0 +1,48 @@
+# Shared by the scripts that prepare a machine.
+
+# The pass reads the bitcode of both clang and rustc, so these two go together.
+LLVM=22
+RUST=1.95.0
+
+PATH=$PATH:${CARGO_HOME:-$HOME/.cargo}/bin:/usr/sbin:/sbin
+
+say() {
+    echo "farside: $*" >&2
+}
+
+fail() {
+    say "$@"
+    exit 1
+}
+
+has() {
+    command -v "$1" >/dev/null
+}
+
+# Shows a command, and runs it as root.
+as_root() {
+    if [ "$(id -u)" = 0 ]; then
+        echo "+ $*" >&2
+        "$@"
+    elif has sudo; then
+        echo "+ sudo $*" >&2
+        sudo "$@"
+    else
+        fail "there is no sudo here. Ask an administrator to run: $*"
+    fi
+}
+
+apt_install() {
+    has apt-get || fail "this is no Debian. Install the equivalents of these packages yourself: $*"
+    say "installing $*"
+    as_root apt-get update -qq || say "some package lists could not be fetched; trying with those at hand"
+    as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "$@" ||
+        fail "could not install them. LLVM $LLVM is in Debian 12 and later, with their security updates switched on"
+}
+
+# Whether `rustc ARGUMENTS` is new enough for this project, and emits bitcode that the pass can read.
+rustc_fits() {
+    about=$(RUSTUP_AUTO_INSTALL=0 rustc "$@" -vV 2>/dev/null) || return 1
+    release=$(echo "$about" | sed -n 's/^release: //p')
+    echo "$about" | grep -q "^LLVM version: $LLVM\." && printf '%s\n' "$RUST" "$release" | sort -CV
+}
