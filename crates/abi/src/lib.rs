@@ -157,6 +157,10 @@ pub struct Window {
     pub peek: View,
     /// 96: gather: positions below this have arrived.
     pub arrived: usize,
+    /// 104: the runtime's own: the frame that the window is in.
+    pub frame: usize,
+    /// 112: the runtime's own: the window's index there.
+    pub index: usize,
 }
 
 /// One cursor of a cursor section: a store to `next` goes to `next + base`, and moves `next` on.
@@ -191,8 +195,10 @@ pub struct Scout {
     pub past_end: usize,
     /// 56: non-zero if this round has left an iteration unfinished.
     pub unfinished: usize,
-    /// 64: fills the slot.
-    pub reserved: [usize; 8],
+    /// 64: the runtime's own: the frame that the scout is in.
+    pub frame: usize,
+    /// 72: the runtime's own: the scout's index there.
+    pub index: usize,
 }
 
 /// One round of a scout.

@@ -1,0 +1,274 @@
+//! Cursors: stores that append, to one place or to thousands. Nothing is fetched.
+//!
+//! Addresses are cut into aligned lines. An open line has a buffer that is an image of it, and a list of the extents
+//! that have been written; only those drain. Two cursors in one line share its buffer, so even overlapping stores keep
+//! their order. The table that compiled code uses is a direct-mapped cache of the extents' ends.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use farside_abi::{Append, MAX_WIDTH};
+use farside_cache::{Buffer, SignalMask};
+use rustc_hash::FxHashMap;
+
+use super::transfer::Transfer;
+use super::{Buffers, Served};
+use crate::job::Job;
+use crate::port::Port;
+use crate::tally::Tally;
+
+/// Lines start large, and shrink as cursors turn out to be many.
+const SHIFTS: [u32; 7] = [18, 16, 14, 13, 12, 11, 10];
+/// Above 16 KiB, larger lines save little, so they are not worth more memory than this.
+const MOST_LARGE_LINES: usize = 48;
+const LARGE_LINE_BYTES: usize = 32 << 10;
+const MOST_EXTENTS: usize = 64;
+/// Sends carry about this much, whatever the size of a line.
+const BATCH_BYTES: usize = 1 << 20;
+const MOST_BATCHES: usize = 3;
+/// A release costs a round trip. With less than this between them, a tile is quicker.
+const SHORT_STAY_BYTES: usize = 256 << 10;
+const MOST_SHORT_STAYS: u32 = 8;
+const FEW_CURSORS: usize = 4;
+
+struct Line {
+    buffer: usize,
+    /// An extent that is in the table ends where the table says.
+    extents: Vec<Range<usize>>,
+}
+
+/// Lines that were sent together.
+struct Batch {
+    transfer: Transfer,
+    buffers: Vec<usize>,
+}
+
+pub(super) struct Cursors {
+    job: &'static Job,
+    tally: &'static Tally,
+    ports: Vec<Port>,
+    level: usize,
+    /// By their number: their address shifted down.
+    open: FxHashMap<usize, Line>,
+    table: Vec<Append>,
+    /// For each entry of the table: the line and the extent that it stands for.
+    owners: Vec<Option<(usize, usize)>>,
+    /// A line whose last store runs into the next one. It must drain before that is written again.
+    overhanging: Option<usize>,
+    filling: Batch,
+    sent: VecDeque<Batch>,
+    free: Vec<usize>,
+    stay_bytes: usize,
+    short_stays: u32,
+    /// Last, so that it outlives the requests.
+    memory: Vec<Buffer>,
+}
+
+impl Cursors {
+    pub fn new(job: &'static Job, ports: &[Port], tally: &'static Tally) -> Option<Self> {
+        let level = SHIFTS.iter().position(|shift| 1 << shift <= job.thread_share_bytes() / 128).unwrap_or(2).min(2);
+        let mut cursors = Self {
+            job,
+            tally,
+            ports: ports.to_vec(),
+            level,
+            open: FxHashMap::default(),
+            table: Vec::new(),
+            owners: Vec::new(),
+            overhanging: None,
+            filling: Batch { transfer: Transfer::new(job.cache, tally), buffers: Vec::new() },
+            sent: VecDeque::new(),
+            free: Vec::new(),
+            stay_bytes: 0,
+            short_stays: 0,
+            memory: Vec::new(),
+        };
+        cursors.set_level(level);
+        cursors.grow().then_some(cursors)
+    }
+
+    fn shift(&self) -> u32 {
+        SHIFTS[self.level]
+    }
+
+    fn line_bytes(&self) -> usize {
+        1 << self.shift()
+    }
+
+    fn most_bytes(&self) -> usize {
+        self.job.thread_share_bytes() / 5 * 2
+    }
+
+    /// No line is open or in flight.
+    fn set_level(&mut self, level: usize) {
+        self.level = level;
+        let most_lines = if self.line_bytes() >= LARGE_LINE_BYTES { MOST_LARGE_LINES } else { self.most_bytes() >> self.shift() };
+        let entries = (8 * most_lines).next_power_of_two().clamp(64, 1 << 16);
+        (self.table, self.owners) = (vec![Append::default(); entries], vec![None; entries]);
+        self.free = self.memory.iter().flat_map(|memory| self.buffers_in(memory)).collect();
+        self.tally.set_line(self.line_bytes());
+        self.open_windows();
+    }
+
+    fn open_windows(&self) {
+        let (table, shift, mask) = (self.table.as_ptr() as usize, self.shift() as usize, self.table.len() - 1);
+        self.ports.iter().for_each(|port| port.edit(|window| (window.table, window.shift, window.extent) = (table, shift, mask)));
+    }
+
+    fn buffers_in(&self, memory: &Buffer) -> impl Iterator<Item = usize> + use<> {
+        let (first, pitch) = (memory.as_ptr() as usize, self.line_bytes() + MAX_WIDTH);
+        (0..memory.bytes() / pitch).rev().map(move |place| first + place * pitch)
+    }
+
+    fn grow(&mut self) -> bool {
+        let step_bytes = (self.most_bytes() / 4).clamp(4 * (self.line_bytes() + MAX_WIDTH), 2 << 20);
+        let held_bytes: usize = self.memory.iter().map(Buffer::bytes).sum();
+        if held_bytes > 0 && held_bytes + step_bytes > self.most_bytes() {
+            return false;
+        }
+        let Some(memory) = self.job.cache.borrow(step_bytes) else { return false };
+        self.free.extend(self.buffers_in(&memory));
+        self.memory.push(memory);
+        true
+    }
+
+    /// Takes a table entry from its extent, which learns where it ends.
+    fn vacate(&mut self, entry: usize) {
+        let Some((line, extent)) = self.owners[entry].take() else { return };
+        let end = std::mem::take(&mut self.table[entry]).next;
+        self.open.get_mut(&line).expect("a line leaves the table as it closes").extents[extent].end = end;
+    }
+
+    /// Brings a line's extents up to date.
+    fn update(&mut self, line: usize) {
+        let entry = line & (self.table.len() - 1);
+        if self.owners[entry].is_some_and(|(owner, _)| owner == line) {
+            self.vacate(entry);
+        }
+    }
+
+    fn has_extent(&mut self, line: usize, matches: impl Fn(&Range<usize>) -> bool) -> bool {
+        self.update(line);
+        self.open.get(&line).is_some_and(|open| open.extents.iter().any(matches))
+    }
+
+    fn close(&mut self, line: usize) {
+        self.update(line);
+        let Some(Line { buffer, extents }) = self.open.remove(&line) else { return };
+        let _signals = SignalMask::block();
+        for extent in extents {
+            self.stay_bytes += extent.len();
+            // SAFETY: the program stored the extent, and the batch keeps the buffer.
+            unsafe { self.filling.transfer.drain(extent.clone(), buffer + (extent.start - (line << self.shift()))) };
+        }
+        self.filling.buffers.push(buffer);
+        let batch_bytes = if self.open.len() < FEW_CURSORS { BATCH_BYTES / 4 } else { BATCH_BYTES };
+        if self.filling.buffers.len() << self.shift() >= batch_bytes.min(self.most_bytes() / 8) {
+            self.send_batch();
+        }
+    }
+
+    fn send_batch(&mut self) {
+        if self.filling.buffers.is_empty() {
+            return;
+        }
+        let next = Batch { transfer: Transfer::new(self.job.cache, self.tally), buffers: Vec::new() };
+        self.sent.push_back(std::mem::replace(&mut self.filling, next));
+        self.job.cache.lane().flush();
+        while self.sent.len() > MOST_BATCHES || self.sent.front().is_some_and(|batch| batch.transfer.is_done()) {
+            self.finish_batch();
+        }
+    }
+
+    fn finish_batch(&mut self) -> bool {
+        let Some(mut batch) = self.sent.pop_front() else { return false };
+        batch.transfer.wait();
+        self.free.append(&mut batch.buffers);
+        true
+    }
+
+    fn drain_all(&mut self) {
+        let _signals = SignalMask::block();
+        self.overhanging.take().into_iter().for_each(|line| self.close(line));
+        let lines: Vec<usize> = self.open.keys().copied().collect();
+        lines.into_iter().for_each(|line| self.close(line));
+        self.send_batch();
+        while self.finish_batch() {}
+    }
+
+    /// Makes sure of a free buffer. It may close every line, and change their size.
+    fn make_room(&mut self) {
+        let too_large = self.line_bytes() >= LARGE_LINE_BYTES && self.open.len() >= MOST_LARGE_LINES;
+        if !too_large && (!self.free.is_empty() || self.grow() || self.finish_batch()) {
+            return;
+        }
+        self.drain_all();
+        if self.level + 1 < SHIFTS.len() {
+            self.set_level(self.level + 1);
+        }
+    }
+}
+
+impl Buffers for Cursors {
+    fn access(&mut self, port: Port, address: usize, object: &Range<usize>) -> Served {
+        let end = address + port.width();
+        if end > object.end {
+            return Served::Refused;
+        }
+        self.overhanging.take().into_iter().for_each(|line| self.close(line));
+
+        let line = address >> self.shift();
+        if address == line << self.shift() && self.has_extent(line - 1, |extent| extent.end == address) {
+            self.close(line - 1);
+        }
+        if self.open.get(&line).is_some_and(|open| open.extents.len() >= MOST_EXTENTS) {
+            self.close(line);
+        }
+        if !self.open.contains_key(&line) {
+            self.make_room();
+        }
+
+        let line = address >> self.shift();
+        let overhangs = (end - 1) >> self.shift() != line;
+        if overhangs {
+            if self.has_extent(line + 1, |extent| extent.start < end) {
+                self.close(line + 1);
+            }
+            self.overhanging = Some(line);
+        }
+        let (entry, start) = (line & (self.table.len() - 1), line << self.shift());
+        self.vacate(entry);
+        let open = self.open.entry(line).or_insert_with(|| Line {
+            buffer: self.free.pop().expect("`make_room` has left one"),
+            extents: Vec::new(),
+        });
+        let extent = open.extents.iter().position(|extent| extent.end == address).unwrap_or_else(|| {
+            open.extents.push(address..address);
+            open.extents.len() - 1
+        });
+        open.extents[extent].end = end;
+        let base = open.buffer.wrapping_sub(start);
+        if !overhangs {
+            (self.table[entry], self.owners[entry]) = (Append { next: end, base }, Some((line, extent)));
+        }
+        Served::At(address.wrapping_add(base))
+    }
+
+    fn release(&mut self) {
+        let cursors = self.open.len();
+        self.drain_all();
+        match std::mem::take(&mut self.stay_bytes) {
+            0 => {}
+            1..SHORT_STAY_BYTES if cursors <= FEW_CURSORS => self.short_stays += 1,
+            _ => self.short_stays = 0,
+        }
+    }
+
+    fn clear(&mut self) {
+        self.release();
+    }
+
+    fn prefers_tile(&self) -> bool {
+        self.short_stays >= MOST_SHORT_STAYS
+    }
+}

@@ -1,0 +1,135 @@
+//! A thread's private load and store buffers, one file for each way of filling and draining them.
+
+mod by_slab;
+mod cursor;
+mod gather;
+mod marks;
+mod outbox;
+mod rows;
+mod run;
+mod scatter;
+mod stream;
+mod table;
+mod transfer;
+
+use std::ops::Range;
+
+use farside_abi::{Kind, Section};
+
+use crate::job::Job;
+use crate::port::Port;
+use crate::tally::Tally;
+
+/// The buffers of one section in one frame.
+///
+/// The frame calls `access` and `peek` only for addresses in an object that the section has claimed, and passes that
+/// object's range; nothing outside it may be buffered. Buffers point their ports' windows at their memory as they
+/// please. The frame closes those windows after `clear` and before it drops the buffers.
+pub(crate) trait Buffers {
+    /// Serves an access of the real loop. A store writes through the pointer before the next call.
+    fn access(&mut self, port: Port, address: usize, object: &Range<usize>) -> Served;
+
+    /// Serves an access of the scout. `now` says that the real loop is about to make it.
+    fn peek(&mut self, _port: Port, _address: usize, _object: &Range<usize>, _now: bool) -> Peeked {
+        Peeked::Later
+    }
+
+    /// Returns once every buffered store has reached its home.
+    fn release(&mut self);
+
+    /// Releases, and forgets every buffered byte.
+    fn clear(&mut self);
+
+    /// Whether it holds bytes that no version vouches for, and so must be cleared at an acquire.
+    fn is_fragile(&self) -> bool {
+        false
+    }
+
+    /// Whether experience says that a tile would serve this section better.
+    fn prefers_tile(&self) -> bool {
+        false
+    }
+
+    /// Its scout is about to look `iterations` ahead.
+    fn begin_window(&mut self, _iterations: usize) {}
+
+    /// Queues requests for what the scout's last round wanted. False if it wanted nothing.
+    fn send(&mut self) -> bool {
+        false
+    }
+
+    /// Waits for what `send` requested.
+    fn receive(&mut self) {}
+}
+
+/// The outcome of [`Buffers::access`].
+pub(crate) enum Served {
+    /// The bytes are here.
+    At(usize),
+    /// They are here now, but the scout had not foreseen them.
+    Unforeseen(usize),
+    /// This access cannot be buffered.
+    Refused,
+}
+
+/// The outcome of [`Buffers::peek`].
+pub(crate) enum Peeked {
+    /// The bytes are here.
+    At(usize),
+    /// Perhaps in the next round.
+    Later,
+    /// There is no room to look this far ahead.
+    Full,
+}
+
+/// Makes a section's buffers. `None` if it has none, or the budget has no room for them.
+pub(crate) fn create(job: &'static Job, section: &Section, ports: &[Port]) -> Option<Box<dyn Buffers>> {
+    let tally = || Tally::of_buffers(section);
+    Some(match section.kind {
+        Kind::Guard | Kind::Tile => return None,
+        Kind::Stream => Box::new(stream::Stream::new(job, rows::Shape::bytes(), ports, tally())?),
+        Kind::Fields if !job.config.fields => return None,
+        Kind::Fields => Box::new(stream::Stream::new(job, rows::Shape::fields(section.stride, ports)?, ports, tally())?),
+        Kind::Cursor => Box::new(cursor::Cursors::new(job, ports, tally())?),
+        Kind::Gather => Box::new(gather::Gather::new(job, section.line_bytes as usize, ports, tally())?),
+        Kind::Scatter => Box::new(scatter::Scatter::new(job, ports, tally())?),
+    })
+}
+
+/// A count or an offset for the wire. All are bounded by a buffer's or a slab's size.
+fn narrow(value: usize) -> u32 {
+    u32::try_from(value).expect("buffers and slabs are smaller than 4 GiB")
+}
+
+/// The raw slice of `length` elements at `address`.
+fn span<T>(address: usize, length: usize) -> *mut [T] {
+    std::ptr::slice_from_raw_parts_mut(address as *mut T, length)
+}
+
+/// Copies between buffers, or between a buffer and far memory.
+///
+/// # Safety
+///
+/// Both ranges must be valid and apart.
+unsafe fn copy(from: usize, to: usize, bytes: usize) {
+    let (from, to) = (from as *const u8, to as *mut u8);
+    // SAFETY: the caller's. Naming the usual widths lets each be one move, not a call.
+    unsafe {
+        match bytes {
+            4 => from.copy_to_nonoverlapping(to, 4),
+            8 => from.copy_to_nonoverlapping(to, 8),
+            16 => from.copy_to_nonoverlapping(to, 16),
+            _ => from.copy_to_nonoverlapping(to, bytes),
+        }
+    }
+}
+
+/// Zeroes part of a buffer.
+///
+/// # Safety
+///
+/// The range must be valid.
+unsafe fn zero(address: usize, bytes: usize) {
+    // SAFETY: the caller's.
+    unsafe { (address as *mut u8).write_bytes(0, bytes) }
+}

@@ -1,0 +1,175 @@
+//! Scattered stores on their way home: sorted by slab, and sent as one request for each.
+
+use std::ops::Range;
+
+use farside_abi::LINE_BYTES;
+use farside_cache::{Buffer, Op, SignalMask, Slab};
+
+use super::by_slab::BySlab;
+use super::transfer::{Settled, Transfer, settled};
+use super::{copy, marks, narrow, span};
+use crate::job::Job;
+use crate::tally::Tally;
+
+/// One element to store. It lies within one line.
+#[derive(Clone, Copy)]
+pub(super) struct Element {
+    pub address: usize,
+    /// Where its bytes are.
+    pub data: usize,
+}
+
+pub(super) struct Outbox {
+    transfer: Transfer,
+    width: usize,
+    /// From an element's bytes to their marks, if only marked bytes are stored.
+    marks_distance: Option<usize>,
+    by_slab: BySlab,
+    offsets: usize,
+    data: usize,
+    marks: usize,
+    bits: usize,
+    /// By slab and then by line in it: the line's address.
+    lines: Vec<Vec<usize>>,
+    /// Last, so that it outlives the requests.
+    _memory: Buffer,
+}
+
+impl Outbox {
+    pub fn new(
+        job: &Job,
+        capacity: usize,
+        width: usize,
+        marks_distance: Option<usize>,
+        tally: &'static Tally,
+    ) -> Option<Self> {
+        let marks_bytes = if marks_distance.is_some() { capacity * width } else { 0 };
+        let memory = job.cache.borrow(capacity * (4 + width) + 2 * marks_bytes)?;
+        let offsets = memory.as_ptr() as usize;
+        let data = offsets + 4 * capacity;
+        let marks = data + capacity * width;
+        Some(Self {
+            transfer: Transfer::new(job.cache, tally),
+            width,
+            marks_distance,
+            by_slab: BySlab::default(),
+            offsets,
+            data,
+            marks,
+            bits: marks + marks_bytes,
+            lines: Vec::new(),
+            _memory: memory,
+        })
+    }
+
+    /// Copies the elements, and sends them after all earlier ones. Of two with one address, the later wins.
+    ///
+    /// # Safety
+    ///
+    /// There must be no more than `capacity`, and the program must have stored them.
+    pub unsafe fn send(&mut self, elements: impl Iterator<Item = Element> + Clone) {
+        let (cache, width) = (self.transfer.cache, self.width);
+        let _signals = SignalMask::block();
+        self.transfer.wait();
+        let placed = elements.filter_map(|element| Some((element, cache.place(element.address)?)));
+        let placed: Vec<(Element, (Slab, u32))> = placed.collect();
+        placed.iter().for_each(|(_, (slab, _))| self.by_slab.count(*slab));
+        self.by_slab.assign(0);
+        for (element, (slab, offset)) in placed {
+            let position = self.by_slab.position(slab);
+            self.note_line(slab, offset, element.address);
+            // SAFETY: the position is below the capacity.
+            unsafe {
+                (self.offsets as *mut u32).add(position).write(offset);
+                copy(element.data, self.data + position * width, width);
+                if let Some(distance) = self.marks_distance {
+                    copy(element.data + distance, self.marks + position * width, width);
+                }
+            }
+        }
+        for (slab, positions) in self.by_slab.finish() {
+            let lines = std::mem::take(&mut self.lines[slab.0 as usize]);
+            // SAFETY: these positions were just filled.
+            unsafe { self.send_to(slab, positions, lines) };
+        }
+        cache.lane().flush();
+    }
+
+    /// Returns once everything sent has reached its home.
+    pub fn wait(&mut self) {
+        self.transfer.wait();
+    }
+
+    #[inline]
+    fn note_line(&mut self, slab: Slab, offset: u32, address: usize) {
+        let (slab, line) = (slab.0 as usize, offset as usize / LINE_BYTES);
+        if slab >= self.lines.len() {
+            self.lines.resize(slab + 1, Vec::new());
+        }
+        if line >= self.lines[slab].len() {
+            self.lines[slab].resize(line + 1, 0);
+        }
+        self.lines[slab][line] = address & !(LINE_BYTES - 1);
+    }
+
+    /// A line is judged once for all of its elements, so that they stay in order wherever they go.
+    unsafe fn send_to(&mut self, slab: Slab, mut positions: Range<usize>, mut lines: Vec<usize>) {
+        let cache = self.transfer.cache;
+        while !positions.is_empty() {
+            let is_mapped = |&line: &usize| line != 0 && settled(cache, line) == Settled::Mapped;
+            let mapped: Vec<bool> = lines.iter().map(is_mapped).collect();
+            if mapped.contains(&true) {
+                // SAFETY: the caller's.
+                positions.end = unsafe { self.store_in_place(positions.clone(), &lines, &mapped) };
+                lines.iter_mut().zip(mapped).filter(|(_, mapped)| *mapped).for_each(|(line, _)| *line = 0);
+                continue;
+            }
+            let (skip, bytes) = (positions.start * self.width, positions.len() * self.width);
+            let mask = self.marks_distance.map(|_| {
+                let bits = span(self.bits + skip, bytes.div_ceil(8));
+                // SAFETY: both lie in our memory, apart.
+                unsafe { marks::pack(&*span(self.marks + skip, bytes), &mut *bits) };
+                bits.cast_const()
+            });
+            let offsets = span(self.offsets + 4 * positions.start, positions.len());
+            let op = Op::Scatter { width: narrow(self.width), offsets, from: span(self.data + skip, bytes), mask };
+            let touched: Vec<usize> = lines.iter().copied().filter(|&line| line != 0).collect();
+            // SAFETY: `send` waits before it uses the memory again.
+            if unsafe { self.transfer.write(slab, &touched, op, bytes) } {
+                return;
+            }
+        }
+    }
+
+    /// Stores the elements of mapped lines, and moves the others down. Returns the end of those.
+    unsafe fn store_in_place(&mut self, positions: Range<usize>, lines: &[usize], mapped: &[bool]) -> usize {
+        let (width, offsets, mut kept) = (self.width, self.offsets as *mut u32, positions.start);
+        for position in positions {
+            // SAFETY: the position was filled; and the program stored these bytes to this address.
+            unsafe {
+                let offset = offsets.add(position).read();
+                let (data, marks) = (self.data + position * width, self.marks + position * width);
+                let line = offset as usize / LINE_BYTES;
+                if mapped[line] {
+                    let address = lines[line] + offset as usize % LINE_BYTES;
+                    if self.marks_distance.is_none() {
+                        copy(data, address, width);
+                        continue;
+                    }
+                    let marked = (0..width).filter(|byte| ((marks + byte) as *const u8).read() != 0);
+                    marked.for_each(|byte| ((address + byte) as *mut u8).write_volatile(((data + byte) as *const u8).read()));
+                    continue;
+                }
+                if kept < position {
+                    offsets.add(kept).write(offset);
+                    copy(data, self.data + kept * width, width);
+                    if self.marks_distance.is_some() {
+                        copy(marks, self.marks + kept * width, width);
+                    }
+                }
+                kept += 1;
+            }
+        }
+        kept
+    }
+}

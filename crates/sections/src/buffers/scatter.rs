@@ -1,0 +1,69 @@
+//! Scatters: random stores that nothing in the nest reads. They are logged, and nothing is fetched.
+
+use std::ops::Range;
+
+use farside_cache::Buffer;
+
+use super::outbox::{Element, Outbox};
+use super::transfer::straddles;
+use super::{Buffers, Served};
+use crate::job::Job;
+use crate::port::Port;
+use crate::tally::Tally;
+
+/// Enough for a few thousand elements to each lender.
+const MOST_ELEMENTS: usize = 32 << 10;
+const MOST_LOG_BYTES: usize = 1 << 20;
+
+pub(super) struct Scatter {
+    outbox: Outbox,
+    width: usize,
+    capacity: usize,
+    addresses: Vec<usize>,
+    log: Buffer,
+}
+
+impl Scatter {
+    pub fn new(job: &Job, ports: &[Port], tally: &'static Tally) -> Option<Self> {
+        let width = ports.first()?.width();
+        if width == 0 || ports.iter().any(|port| port.width() != width) {
+            return None;
+        }
+        let capacity = (job.thread_share_bytes() / 8 / (2 * width + 40)).min(MOST_LOG_BYTES / width).clamp(64, MOST_ELEMENTS);
+        tally.set_line(width);
+        let (outbox, log) = (Outbox::new(job, capacity, width, None, tally)?, job.cache.borrow(capacity * width)?);
+        Some(Self { outbox, width, capacity, addresses: Vec::with_capacity(capacity), log })
+    }
+
+    fn send(&mut self) {
+        let (log, width) = (self.log.as_ptr() as usize, self.width);
+        let elements = self.addresses.iter().enumerate().map(|(place, &address)| Element { address, data: log + place * width });
+        // SAFETY: the log holds at most `capacity` of the program's stores.
+        unsafe { self.outbox.send(elements) };
+        self.addresses.clear();
+    }
+}
+
+impl Buffers for Scatter {
+    fn access(&mut self, _: Port, address: usize, _: &Range<usize>) -> Served {
+        if straddles(address, self.width) {
+            return Served::Refused;
+        }
+        if self.addresses.len() == self.capacity {
+            self.send();
+        }
+        self.addresses.push(address);
+        Served::At(self.log.as_ptr() as usize + (self.addresses.len() - 1) * self.width)
+    }
+
+    fn release(&mut self) {
+        if !self.addresses.is_empty() {
+            self.send();
+        }
+        self.outbox.wait();
+    }
+
+    fn clear(&mut self) {
+        self.release();
+    }
+}

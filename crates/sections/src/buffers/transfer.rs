@@ -1,0 +1,177 @@
+//! Bytes on their way between a buffer and their home.
+
+use std::ops::Range;
+use std::time::Instant;
+
+use farside_abi::LINE_BYTES;
+use farside_cache::{Cache, Class, Home, Op, Slab, Ticket};
+
+use super::{copy, span, zero};
+use crate::tally::Tally;
+
+/// Requests in flight. Dropping it waits for them, so it must be dropped before the memory that they use.
+pub(super) struct Transfer {
+    pub cache: &'static Cache,
+    tally: &'static Tally,
+    tickets: Vec<Ticket>,
+}
+
+/// A line's home, once it has stopped moving.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Settled {
+    Mapped,
+    Lenders { slab: Slab, offset: u32 },
+    Zero,
+}
+
+#[inline]
+pub(super) fn settled(cache: &Cache, address: usize) -> Settled {
+    loop {
+        match cache.home(address) {
+            Home::Mapped => return Settled::Mapped,
+            Home::Lenders { slab, offset } => return Settled::Lenders { slab, offset },
+            Home::Zero => return Settled::Zero,
+            Home::Unsettled => cache.settle(address),
+        }
+    }
+}
+
+/// Whether `bytes` from `address` on lie in two lines, and so perhaps in two homes.
+pub(super) fn straddles(address: usize, bytes: usize) -> bool {
+    address % LINE_BYTES + bytes > LINE_BYTES
+}
+
+fn by_line(range: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    let starts = std::iter::successors(Some(range.start), |start| Some((start + 1).next_multiple_of(LINE_BYTES)));
+    starts.take_while(move |&start| start < range.end).map(move |start| {
+        start..(start + 1).next_multiple_of(LINE_BYTES).min(range.end)
+    })
+}
+
+impl Transfer {
+    pub fn new(cache: &'static Cache, tally: &'static Tally) -> Self {
+        Self { cache, tally, tickets: Vec::new() }
+    }
+
+    /// Queues a read of `bytes`.
+    ///
+    /// # Safety
+    ///
+    /// The memory of `op` must be left alone until `wait`.
+    pub unsafe fn read(&mut self, slab: Slab, class: Class, op: Op, bytes: usize) {
+        self.tally.fetched(bytes);
+        // SAFETY: the caller's.
+        self.tickets.push(unsafe { self.cache.lane().read(slab, class, op) });
+    }
+
+    /// Queues a write of `bytes` to `lines`. False if one of them is no longer at home on the lenders.
+    ///
+    /// # Safety
+    ///
+    /// The memory of `op` must be left alone until `wait`.
+    #[must_use]
+    pub unsafe fn write(&mut self, slab: Slab, lines: &[usize], op: Op, bytes: usize) -> bool {
+        // SAFETY: the caller's.
+        let Some(ticket) = (unsafe { self.cache.lane().drain(slab, lines, op) }) else { return false };
+        self.tally.wrote(bytes);
+        self.tickets.push(ticket);
+        true
+    }
+
+    /// Fills `into` with far bytes, from whichever homes they have. True if some came from a mapped line: that can be
+    /// written without its version moving.
+    ///
+    /// # Safety
+    ///
+    /// `into` must have room for them, and be left alone until `wait`.
+    #[must_use]
+    pub unsafe fn fetch(&mut self, far: Range<usize>, into: usize, class: Class) -> bool {
+        let mut fragile = false;
+        for part in by_line(far.clone()) {
+            let (into, bytes) = (into + (part.start - far.start), part.len());
+            // SAFETY: the caller's; and any far address may be read.
+            unsafe {
+                match settled(self.cache, part.start) {
+                    Settled::Zero => zero(into, bytes),
+                    Settled::Lenders { slab, offset } => {
+                        self.read(slab, class, Op::Read { offset, into: span(into, bytes) }, bytes);
+                    }
+                    Settled::Mapped => {
+                        copy(part.start, into, bytes);
+                        fragile = true;
+                    }
+                }
+            }
+        }
+        fragile
+    }
+
+    /// Stores the bytes at `from` to their far addresses, in whichever homes they have.
+    ///
+    /// # Safety
+    ///
+    /// The program must have stored them, and `from` be left alone until `wait`.
+    pub unsafe fn drain(&mut self, far: Range<usize>, from: usize) {
+        for part in by_line(far.clone()) {
+            let (from, bytes) = (from + (part.start - far.start), part.len());
+            let op = |offset| Op::Write { offset, from: span(from, bytes) };
+            // SAFETY: the caller's.
+            unsafe {
+                if !self.drain_to_lenders(part.start, bytes, op) {
+                    copy(from, part.start, bytes);
+                }
+            }
+        }
+    }
+
+    /// Queues a write that starts at `address` and stays in its line. False if the line is mapped: the caller then
+    /// stores in place.
+    ///
+    /// # Safety
+    ///
+    /// As for `write`.
+    #[must_use]
+    pub unsafe fn drain_to_lenders(&mut self, address: usize, bytes: usize, op: impl Fn(u32) -> Op) -> bool {
+        while settled(self.cache, address) != Settled::Mapped {
+            // Memory that nobody has allocated has no home, and nothing to remember.
+            let Some((slab, offset)) = self.cache.place(address) else { return true };
+            // SAFETY: the caller's.
+            if unsafe { self.write(slab, &[address], op(offset), bytes) } {
+                return true;
+            }
+        }
+        false
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.tickets.iter().all(|ticket| ticket.is_done())
+    }
+
+    pub fn wait(&mut self) {
+        if !self.is_done() {
+            let began = Instant::now();
+            self.tickets.iter().for_each(|ticket| ticket.wait());
+            self.tally.stalled(began.elapsed());
+        }
+        self.tickets.clear();
+    }
+}
+
+impl Drop for Transfer {
+    fn drop(&mut self) {
+        self.wait();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_split_at_lines() {
+        let parts: Vec<_> = by_line(LINE_BYTES - 3..2 * LINE_BYTES + 1).collect();
+        assert_eq!(parts, [LINE_BYTES - 3..LINE_BYTES, LINE_BYTES..2 * LINE_BYTES, 2 * LINE_BYTES..2 * LINE_BYTES + 1]);
+        assert_eq!(by_line(0..LINE_BYTES).count(), 1);
+        assert_eq!(by_line(5..5).count(), 0);
+    }
+}

@@ -1,0 +1,118 @@
+//! The calls that compiled loops make; `farside-abi` says when. Each is the slow half of an inline fast path.
+//!
+//! A nest that is resumed where no frame can be had, as in a forked child, gets slots that belong to no frame. Every
+//! access through them runs in place.
+
+use std::ptr::NonNull;
+
+use farside_abi::{LINE_BYTES, Nest, Scout, ScoutFunction, Window};
+use farside_cache::Intent;
+
+use crate::frame::{self, Frame};
+use crate::job::Job;
+use crate::thread;
+
+/// The program may be about to read `errno`, and cannot know that we made system calls.
+struct KeptErrno(*mut libc::c_int, libc::c_int);
+
+impl KeptErrno {
+    #[inline]
+    fn new() -> Self {
+        // SAFETY: the location is this thread's, and always valid.
+        unsafe { Self(libc::__errno_location(), *libc::__errno_location()) }
+    }
+}
+
+impl Drop for KeptErrno {
+    #[inline]
+    fn drop(&mut self) {
+        // SAFETY: as above.
+        unsafe { *self.0 = self.1 };
+    }
+}
+
+/// The frame that a window belongs to, and its index there.
+#[inline]
+unsafe fn owner<'a>(window: *mut Window) -> Option<(&'a mut Frame, usize)> {
+    // SAFETY: compiled code passes its own thread's windows, and no other call into their frame is under way.
+    unsafe { Some((((*window).frame as *mut Frame).as_mut()?, (*window).index)) }
+}
+
+fn enter(nest: &'static Nest, job: &'static Job) -> Option<*mut Window> {
+    let _errno = KeptErrno::new();
+    // SAFETY: the thread was inside no nest, so nothing borrows the frame.
+    let frame = unsafe { thread::enter(job, nest)?.as_mut() };
+    frame.acquire();
+    Some(frame.windows())
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn farside_enter(nest: &'static Nest) -> *mut Window {
+    let job = Job::current().filter(|job| !job.cache.is_roomy());
+    job.and_then(|job| enter(nest, job)).unwrap_or(std::ptr::null_mut())
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn farside_resume(nest: &'static Nest) -> *mut Window {
+    Job::current().and_then(|job| enter(nest, job)).unwrap_or_else(|| frame::open_slots(nest))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_leave(windows: *mut Window) {
+    // SAFETY: the slot before the windows names their frame.
+    if let Some((frame, _)) = unsafe { owner(windows.sub(1)) } {
+        let _errno = KeptErrno::new();
+        frame.release();
+        thread::leave();
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_reach(window: *mut Window, address: usize, bytes: usize) {
+    let _errno = KeptErrno::new();
+    // SAFETY: the caller's.
+    if let Some((frame, index)) = unsafe { owner(window) } {
+        frame.reach(index, address, bytes);
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_miss(window: *mut Window, address: usize) -> usize {
+    let _errno = KeptErrno::new();
+    // SAFETY: the caller's.
+    unsafe { owner(window) }.map_or(address, |(frame, index)| frame.miss(index, address))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_peek(window: *mut Window, address: usize) -> usize {
+    // SAFETY: the caller's; `look_ahead` borrows nothing while its scout runs.
+    unsafe { owner(window) }.map_or(0, |(frame, index)| frame.peek(index, address))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_look_ahead(scout: *mut Scout, function: ScoutFunction, arguments: *const u8) {
+    let _errno = KeptErrno::new();
+    // SAFETY: compiled code passes its own thread's slot, with that scout's function and arguments.
+    unsafe {
+        let Scout { frame, index, .. } = *scout;
+        match NonNull::new(frame as *mut Frame) {
+            Some(frame) => thread::with_reader(|reader| frame::look_ahead(frame, reader, index, function, arguments)),
+            None => (*scout).credit = i64::MAX,
+        }
+    }
+}
+
+/// Gives the fallback's read-ahead a running start.
+#[unsafe(no_mangle)]
+extern "C" fn farside_expect(address: usize, bytes: usize, writes: u32) {
+    const FIRST_LINES: usize = 2;
+    let Some(job) = Job::current().filter(|job| job.config.prefetch && !job.cache.is_roomy()) else { return };
+    let Some(object) = job.cache.object_at(address) else { return };
+    let _errno = KeptErrno::new();
+    let intent = if writes == 0 { Intent::Read } else { Intent::Write };
+    let end = address.saturating_add(bytes).min(object.range().end);
+    for line in (address..end).step_by(LINE_BYTES).take(FIRST_LINES) {
+        job.cache.prefetch(line, intent);
+    }
+    job.cache.require(address, intent);
+}

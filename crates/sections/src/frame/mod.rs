@@ -1,0 +1,246 @@
+//! A frame: one thread's state for one nest. It decides, miss by miss, which accesses are buffered and which run in
+//! place, and keeps the two apart.
+
+mod look_ahead;
+
+use std::ops::Range;
+use std::ptr::NonNull;
+use std::time::Duration;
+
+use farside_abi::{FAR_BASE, FAR_BITS, Kind, LINE_BYTES, Nest, Window};
+use farside_cache::Object;
+
+pub(crate) use self::look_ahead::look_ahead;
+use self::look_ahead::Scouts;
+use crate::buffers::Served;
+use crate::claims::{Claim, Claims};
+use crate::job::Job;
+use crate::port::{Port, Side};
+use crate::section::Section;
+
+const FAR: Range<usize> = FAR_BASE..FAR_BASE + (1 << FAR_BITS);
+/// Two accesses that take an object from each other this quickly, this often, both run in place instead.
+const QUARREL_GAP: Duration = Duration::from_micros(500);
+const MOST_QUARRELS: u32 = 4;
+
+/// The conflicts over one object.
+struct Quarrel {
+    start: usize,
+    count: u32,
+    at: Duration,
+}
+
+pub(crate) struct Frame {
+    job: &'static Job,
+    /// A slot that points to this frame, then the windows, then the scouts.
+    slots: NonNull<[Window]>,
+    ports: Vec<Port>,
+    sections: Vec<Section>,
+    claims: Claims<Object>,
+    quarrels: Vec<Quarrel>,
+    has_stays: bool,
+    scouts: Scouts,
+}
+
+/// Slots for a nest that belong to no frame: every access misses, and runs in place. They are never freed.
+pub(crate) fn open_slots(nest: &Nest) -> *mut Window {
+    let count = 1 + (nest.access_count + nest.scout_count) as usize;
+    let windows = &mut Box::leak(vec![Window::default(); count].into_boxed_slice())[1..];
+    windows[..nest.access_count as usize].iter_mut().for_each(crate::port::close);
+    windows.as_mut_ptr()
+}
+
+impl Frame {
+    /// The frame must not move, as its slots point to it.
+    pub fn new(job: &'static Job, nest: &'static Nest) -> NonNull<Self> {
+        // SAFETY: the pass emits these arrays with these lengths.
+        let (specs, accesses) = unsafe {
+            let specs = std::slice::from_raw_parts(nest.sections, nest.section_count as usize);
+            (specs, std::slice::from_raw_parts(nest.accesses, nest.access_count as usize))
+        };
+        let count = 1 + accesses.len() + nest.scout_count as usize;
+        let slots = NonNull::from(Box::leak(vec![Window::default(); count].into_boxed_slice()));
+        // SAFETY: there are `count` slots, which live as long as the frame.
+        let (slot, port) = unsafe {
+            let slot = move |index: usize| slots.cast::<Window>().add(index);
+            (slot, move |(index, access): (usize, &_)| Port::new(slot(1 + index), *access))
+        };
+        let ports: Vec<Port> = accesses.iter().enumerate().map(port).collect();
+        let members = |section: usize| ports.iter().copied().filter(|port| port.access.section as usize == section).collect();
+        let sections = specs.iter().enumerate().map(|(index, spec)| Section::new(spec, members(index))).collect();
+        let scout_slots = (1 + accesses.len()..count).map(|index| slot(index).cast()).collect();
+        // SAFETY: those slots are the scouts' alone.
+        let scouts = unsafe { Scouts::new(scout_slots, ports.len()) };
+
+        let frame = Self { job, slots, ports, sections, claims: Claims::new(), quarrels: Vec::new(), has_stays: false, scouts };
+        let frame = Box::leak(Box::new(frame));
+        let address = std::ptr::from_mut(frame) as usize;
+        // SAFETY: the first slot is ours.
+        unsafe { slot(0).as_mut().frame = address };
+        for (index, port) in frame.ports.iter().enumerate() {
+            port.close();
+            port.edit(|window| (window.frame, window.index) = (address, index));
+        }
+        frame.scouts.adopt(address);
+        NonNull::from(frame)
+    }
+
+    /// What compiled code knows as the frame.
+    pub fn windows(&self) -> *mut Window {
+        self.slots.as_ptr().cast::<Window>().wrapping_add(1)
+    }
+
+    /// An acquire: other threads' stores may have become visible.
+    #[inline]
+    pub fn acquire(&mut self) {
+        let is_stale = |claim: &&Claim<Object>| {
+            let fragile = || self.sections[claim.section].buffers.as_ref().is_some_and(|buffers| buffers.is_fragile());
+            claim.object.version() != claim.version || fragile()
+        };
+        let stale: Vec<usize> = self.claims.iter().filter(is_stale).map(|claim| claim.section).collect();
+        stale.into_iter().for_each(|section| self.clear(section));
+        self.renew_stays();
+        self.scouts.entered();
+    }
+
+    /// A release: this thread's stores must become visible.
+    #[inline]
+    pub fn release(&mut self) {
+        for claim in self.claims.iter().filter(|claim| claim.writes) {
+            self.sections[claim.section].buffers.iter_mut().for_each(|buffers| buffers.release());
+        }
+    }
+
+    /// Gives back all memory. The frame is as good as new.
+    pub fn rest(&mut self) {
+        for section in 0..self.sections.len() {
+            self.clear(section);
+            self.sections[section].rest();
+        }
+        self.quarrels.clear();
+        self.has_stays = false;
+    }
+
+    /// Serves an access of a buffering section that has missed its window.
+    #[inline]
+    pub fn miss(&mut self, index: usize, address: usize) -> usize {
+        let port = self.ports[index];
+        let section = port.access.section as usize;
+        if let Some(object) = self.claim(section, address)
+            && let Some(buffers) = &mut self.sections[section].buffers
+        {
+            if buffers.prefers_tile() {
+                self.clear(section);
+                self.sections[section].stop_buffering();
+            } else {
+                match buffers.access(port, address, &object) {
+                    Served::At(pointer) => return pointer,
+                    Served::Unforeseen(pointer) => {
+                        self.sections[section].scout().into_iter().for_each(|scout| self.scouts.missed(scout));
+                        return pointer;
+                    }
+                    Served::Refused => {}
+                }
+            }
+        }
+        self.reach(index, address, port.width());
+        address
+    }
+
+    /// Prepares for an access in place, and widens its window as far as the claims allow.
+    pub fn reach(&mut self, index: usize, address: usize, bytes: usize) {
+        let (port, bytes) = (self.ports[index], address..address.saturating_add(bytes.max(1)));
+        self.make_way(&bytes, port.stores(), None);
+        let gap = self.claims.gap(address, port.stores());
+        let section = &mut self.sections[port.access.section as usize];
+        let hinted = match self.job.cache.object_at(address) {
+            _ if section.spec.kind == Kind::Guard => gap.clone(),
+            Some(object) => section.reach(self.job, object, bytes),
+            None => unallocated_around(address),
+        };
+        self.has_stays |= section.has_stays();
+        let range = gap.start.max(hinted.start)..gap.end.min(hinted.end);
+        if range.contains(&address) {
+            section.open(port, Side::Loop, &range, range.start, address);
+        }
+    }
+
+    /// The range of the object around `address`, if `section` is to buffer it.
+    #[inline]
+    fn claim(&mut self, section: usize, address: usize) -> Option<Range<usize>> {
+        if !self.sections[section].claimed.contains(&address) {
+            self.sections[section].claimed = self.claims.of(section, address).or_else(|| self.claim_anew(section, address))?;
+        }
+        Some(self.sections[section].claimed.clone())
+    }
+
+    #[cold]
+    fn claim_anew(&mut self, index: usize, address: usize) -> Option<Range<usize>> {
+        let section = &mut self.sections[index];
+        let object = self.job.cache.object_at(address).filter(|_| section.may_buffer())?;
+        let (range, writes) = (object.range(), section.writes);
+        let is_contested = |quarrel: &Quarrel| quarrel.start == range.start && quarrel.count >= MOST_QUARRELS;
+        if !range.contains(&address)
+            || self.quarrels.iter().any(is_contested)
+            || section.reside(self.job, object)
+            || !section.prepare_buffers(self.job)
+        {
+            return None;
+        }
+        self.make_way(&range, writes, Some(index));
+        // Windows in place may cover the object.
+        self.ports.iter().for_each(|port| port.close_views());
+        self.claims.add(Claim { object, range: range.clone(), version: object.version(), section: index, writes });
+        Some(range)
+    }
+
+    /// Ends every claim that forbids an access to `range`, except those of `spared`.
+    fn make_way(&mut self, range: &Range<usize>, writes: bool, spared: Option<usize>) {
+        loop {
+            let rival = self.claims.rivals(range, writes).find(|claim| Some(claim.section) != spared);
+            let Some((section, start)) = rival.map(|claim| (claim.section, claim.range.start)) else { return };
+            self.clear(section);
+            let now = self.job.now();
+            self.quarrels.retain(|quarrel| quarrel.count >= MOST_QUARRELS || now - quarrel.at < QUARREL_GAP);
+            match self.quarrels.iter_mut().find(|quarrel| quarrel.start == start) {
+                Some(quarrel) => (quarrel.count, quarrel.at) = (quarrel.count + 1, now),
+                None => self.quarrels.push(Quarrel { start, count: 1, at: now }),
+            }
+        }
+    }
+
+    /// Drains and forgets a section's buffers, and ends its claims.
+    fn clear(&mut self, index: usize) {
+        let section = &mut self.sections[index];
+        section.clear();
+        self.claims.remove(index);
+        if let Some(scout) = section.scout().filter(|_| section.spec.kind == Kind::Gather) {
+            self.scouts.give_up(scout);
+        }
+    }
+
+    #[inline]
+    fn renew_stays(&mut self) {
+        if self.has_stays {
+            let now = self.job.now();
+            self.sections.iter_mut().for_each(|section| section.renew_stays(now));
+        }
+    }
+}
+
+impl Drop for Frame {
+    fn drop(&mut self) {
+        self.rest();
+        // SAFETY: `new` leaked this box, and the ports go with the frame.
+        drop(unsafe { Box::from_raw(self.slots.as_ptr()) });
+    }
+}
+
+/// A range around an address that is in no object, where no object can appear that hints would matter for.
+fn unallocated_around(address: usize) -> Range<usize> {
+    match address {
+        _ if address < FAR.start => 0..FAR.start,
+        _ if address >= FAR.end => FAR.end..usize::MAX,
+        _ => address & !(LINE_BYTES - 1)..(address | (LINE_BYTES - 1)) + 1,
+    }
+}

@@ -1,0 +1,63 @@
+//! What all of a job's threads share.
+
+use std::ops::Range;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use farside_cache::Cache;
+
+use crate::resident::Residents;
+use crate::scout::Readable;
+
+/// How a job's sections behave.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Whether anything is fetched before it is needed.
+    pub prefetch: bool,
+    /// Whether fields are selected. Without, their loops use tiles.
+    pub fields: bool,
+    /// Local memory that stays readable for the job's whole life, such as the allocator's own pool.
+    pub local_pool: Range<usize>,
+}
+
+pub(crate) struct Job {
+    pub cache: &'static Cache,
+    pub config: Config,
+    pub residents: Residents,
+    pub readable: Readable,
+    started: Instant,
+}
+
+static JOB: OnceLock<Job> = OnceLock::new();
+static FORKED: AtomicBool = AtomicBool::new(false);
+
+/// Makes rewritten loops run. Until it is called, they all run their original code. Call it on the main thread.
+pub fn start(cache: &'static Cache, config: Config) {
+    extern "C" fn in_child() {
+        FORKED.store(true, Relaxed);
+    }
+    let readable = Readable::new(config.local_pool.clone());
+    JOB.get_or_init(|| Job { cache, config, residents: Residents::default(), readable, started: Instant::now() });
+    // SAFETY: the handler is async-signal-safe.
+    unsafe { libc::pthread_atfork(None, None, Some(in_child)) };
+}
+
+impl Job {
+    /// The job, unless this process is not one. A forked child is not: the connections are its parent's.
+    pub fn current() -> Option<&'static Job> {
+        JOB.get().filter(|_| !FORKED.load(Relaxed))
+    }
+
+    /// One thread's part of the budget.
+    pub fn thread_share_bytes(&self) -> usize {
+        /// The first threads to arrive must not take what their colleagues are about to need.
+        const FEWEST_THREADS: usize = 4;
+        self.cache.budget_bytes() / self.readable.thread_count().max(FEWEST_THREADS)
+    }
+
+    /// Time since the job's start.
+    pub fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+}

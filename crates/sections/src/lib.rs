@@ -1,0 +1,32 @@
+//! The calls that compiled loops make, and the sections behind them.
+//!
+//! A thread that runs a rewritten nest has a [`frame`] for it. Each access of the nest has a window in the frame; a
+//! miss comes here, and is served either from the section's private [`buffers`] or in place, as a [`tile`].
+//!
+//! # Why buffers never change an answer
+//!
+//! Buffers are a thread's load and store buffers, and three rules keep them invisible.
+//!
+//! 1. **Other threads.** Stores drain, and are acknowledged, whenever the thread leaves the nest, which it does before
+//!    every release. On its return, which is an acquire, buffered loads survive only if their object's version stands.
+//! 2. **This thread.** A section buffers only objects that it has [claimed](claims), and no window of the frame ever
+//!    covers an address that conflicts with a claim. So a conflicting access misses, and the claim is given up first.
+//! 3. **Look-ahead.** Every buffered byte is found by its address, so a wrong prediction is only a miss.
+//!
+//! This crate knows nothing of LLVM, profiles or plans, and nothing of how lines are mapped.
+
+mod buffers;
+mod calls;
+mod claims;
+mod frame;
+mod job;
+mod port;
+mod resident;
+mod scout;
+mod section;
+mod tally;
+mod thread;
+mod tile;
+
+pub use job::{Config, start};
+pub use tally::{PrefetchStats, SectionStats, prefetch_stats, stats};

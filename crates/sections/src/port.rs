@@ -1,0 +1,87 @@
+//! The runtime's handle on one access: what it is, and the window that compiled code reads.
+
+use std::ops::Range;
+use std::ptr::NonNull;
+
+use farside_abi::{Access, View, Window};
+
+/// What a window without buffers probes: an empty gather table, or one cursor that matches no far address.
+static NO_TABLE: [u64; 2] = [0; 2];
+
+/// Makes every use of a window miss.
+pub(crate) fn close(window: &mut Window) {
+    (window.view.span, window.peek.span) = (0, 0);
+    (window.table, window.shift, window.extent) = (NO_TABLE.as_ptr() as usize, 63, 0);
+}
+
+/// One access of one frame. It lives no longer than the frame, and on the frame's thread.
+#[derive(Clone, Copy)]
+pub(crate) struct Port {
+    window: NonNull<Window>,
+    pub access: Access,
+}
+
+/// Who is asking: the real loop, or its scout.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Side {
+    Loop,
+    Scout,
+}
+
+impl Port {
+    /// # Safety
+    ///
+    /// `window` must outlive every copy of the port, and be used by one thread only.
+    pub unsafe fn new(window: NonNull<Window>, access: Access) -> Self {
+        Self { window, access }
+    }
+
+    pub fn width(self) -> usize {
+        self.access.width as usize
+    }
+
+    pub fn stores(self) -> bool {
+        self.access.stores != 0
+    }
+
+    pub fn edit<R>(self, change: impl FnOnce(&mut Window) -> R) -> R {
+        // SAFETY: compiled code is not running while the runtime is, and no `change` uses another port.
+        change(unsafe { &mut *self.window.as_ptr() })
+    }
+
+    pub fn set_view(self, side: Side, view: View) {
+        self.edit(|window| *(if side == Side::Loop { &mut window.view } else { &mut window.peek }) = view);
+    }
+
+    /// Makes the next use of either view miss.
+    pub fn close_views(self) {
+        self.edit(|window| (window.view.span, window.peek.span) = (0, 0));
+    }
+
+    /// Makes the window point to no buffer at all.
+    pub fn close(self) {
+        self.edit(close);
+    }
+
+    /// The view in which the bytes of `range` are found from `first_byte` on.
+    pub fn view_of(self, range: &Range<usize>, first_byte: usize) -> View {
+        let span = range.len().checked_sub(self.width()).map_or(0, |slack| slack.saturating_add(1));
+        View { low: range.start, span, base: first_byte.wrapping_sub(range.start), pitch: 0 }
+    }
+
+    /// The same for a fields section: at most `most_rows` rows around `address`.
+    pub fn rows_of(self, range: &Range<usize>, first_byte: usize, address: usize, rows: RowLimit) -> View {
+        let Some(after) = range.end.checked_sub(address.saturating_add(self.width())) else { return View::default() };
+        let before = ((address - range.start) / rows.stride).min(rows.most / 2);
+        let low = address - before * rows.stride;
+        let span = before + 1 + (after / rows.stride).min(rows.most / 2 - 1);
+        View { low, span, base: first_byte + (low - range.start), pitch: rows.stride }
+    }
+}
+
+/// The rows that a view in place may cover.
+#[derive(Clone, Copy)]
+pub(crate) struct RowLimit {
+    pub stride: usize,
+    pub most: usize,
+}

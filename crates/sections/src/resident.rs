@@ -1,0 +1,126 @@
+//! Which objects stay local. A plan gives densities, not sizes: the real budget is divided here, as loops ask for it.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use farside_abi::LINE_BYTES;
+use farside_cache::{Cache, Intent, Object};
+use parking_lot::Mutex;
+
+use crate::tally::Tally;
+
+/// The rest of the budget is for buffers, tiles and the fallback.
+const RESIDENT_PERCENT: usize = 72;
+/// A resident that no loop has used for this long gives way to anyone.
+const STALE_MS: u64 = 100;
+/// The same, for a loop that has no other way to run.
+const STALE_FOR_NEEDY_MS: u64 = 5;
+/// A resident in use gives way only to an object this much denser, or two loops would swap them for ever.
+const DENSER: f32 = 2.0;
+
+/// A section's case for keeping an object local.
+#[derive(Clone, Copy)]
+pub(crate) struct Bid {
+    /// Accesses for each byte.
+    pub density: f32,
+    /// The section cannot buffer, so it would fault on nearly every access.
+    pub needy: bool,
+}
+
+/// One object's stay.
+pub(crate) struct Stay {
+    object: Object,
+    pub range: Range<usize>,
+    bid: Bid,
+    used_ms: AtomicU64,
+    ended: AtomicBool,
+}
+
+impl Stay {
+    /// Notes that a loop still uses the object. False if it is no longer resident.
+    pub fn renew(&self, now: Duration) -> bool {
+        let now_ms = millis(now);
+        // Threads share this line of memory, so it is written once a millisecond.
+        if self.used_ms.load(Relaxed) < now_ms {
+            self.used_ms.store(now_ms, Relaxed);
+        }
+        !self.ended.load(Relaxed)
+    }
+
+    fn yields_to(&self, bid: Bid, now: Duration) -> bool {
+        let idle_ms = millis(now).saturating_sub(self.used_ms.load(Relaxed));
+        match (bid.needy, self.bid.needy) {
+            (true, false) => true,
+            (true, true) => idle_ms > STALE_FOR_NEEDY_MS,
+            (false, true) => idle_ms > STALE_MS,
+            (false, false) => idle_ms > STALE_MS || bid.density > DENSER * self.bid.density,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Residents(Mutex<Vec<Arc<Stay>>>);
+
+impl Residents {
+    /// The object's stay, if it has one or `bid` wins it one.
+    pub fn admit(&self, cache: &Cache, object: Object, bid: Option<Bid>, now: Duration) -> Option<Arc<Stay>> {
+        let room_bytes = cache.budget_bytes() / 100 * RESIDENT_PERCENT;
+        if !object.is_kept() && (bid.is_none() || object.committed_bytes() > room_bytes) {
+            return None;
+        }
+        let mut stays = self.0.lock();
+        stays.retain(|stay| {
+            let lives = stay.object.is_kept() && stay.object.range() == stay.range;
+            stay.ended.store(!lives, Relaxed);
+            lives
+        });
+        if let Some(stay) = stays.iter().find(|stay| stay.object == object) {
+            stay.renew(now);
+            return Some(Arc::clone(stay));
+        }
+
+        let bid = bid.unwrap_or(Bid { density: object.density(), needy: false });
+        let bytes = |stay: &Arc<Stay>| stay.object.committed_bytes();
+        let staying_bytes: usize = stays.iter().filter(|stay| !stay.yields_to(bid, now)).map(bytes).sum();
+        let Some(spare_bytes) = room_bytes.checked_sub(object.committed_bytes()).filter(|&spare| staying_bytes <= spare)
+        else {
+            cache.keep(object, false);
+            return None;
+        };
+        stays.sort_by_key(|stay| stay.used_ms.load(Relaxed));
+        while stays.iter().map(bytes).sum::<usize>() > spare_bytes {
+            let leaving = stays.iter().position(|stay| stay.yields_to(bid, now))?;
+            let leaving = stays.remove(leaving);
+            leaving.ended.store(true, Relaxed);
+            cache.keep(leaving.object, false);
+        }
+
+        cache.keep(object, true);
+        let (used_ms, ended) = (AtomicU64::new(millis(now)), AtomicBool::new(false));
+        stays.push(Arc::new(Stay { object, range: object.range(), bid, used_ms, ended }));
+        stays.last().cloned()
+    }
+}
+
+/// Maps all of a resident object. Threads that call this together share the work, as each skips what is under way.
+pub(crate) fn load(cache: &Cache, object: Object, intent: Intent, tally: &Tally) {
+    const AHEAD_LINES: usize = 3;
+    let committed = object.range().step_by(LINE_BYTES).filter(|&line| cache.place(line).is_some());
+    let lines: Vec<usize> = committed.take(object.committed_bytes() / LINE_BYTES).collect();
+    let mut mine = std::collections::VecDeque::new();
+    for &line in &lines {
+        if crate::tile::prefetch(cache, line, intent, tally) {
+            mine.push_back(line);
+        }
+        if mine.len() > AHEAD_LINES {
+            mine.pop_front().into_iter().for_each(|line| cache.require(line, intent));
+        }
+    }
+    mine.into_iter().chain(lines).for_each(|line| cache.require(line, intent));
+}
+
+fn millis(time: Duration) -> u64 {
+    u64::try_from(time.as_millis()).unwrap_or(u64::MAX)
+}

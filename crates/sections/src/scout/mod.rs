@@ -1,0 +1,14 @@
+//! The runtime's side of scouts: how far they run, and what they may read.
+
+mod pace;
+mod readable;
+
+pub(crate) use pace::{Outcome, Pace, Stride};
+pub(crate) use readable::{Readable, Reader, Snapshot};
+
+/// Asks the processor to start loading an address. It never faults.
+#[inline]
+pub(crate) fn prefetch(address: usize) {
+    // SAFETY: a prefetch accesses nothing.
+    unsafe { std::arch::x86_64::_mm_prefetch(address as *const i8, std::arch::x86_64::_MM_HINT_T1) }
+}

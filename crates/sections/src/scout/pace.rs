@@ -1,0 +1,196 @@
+//! How far a scout looks ahead. Everything is learnt from what became of its last windows.
+//!
+//! A scout that feeds gathers wants windows of thousands of iterations, to pay for its round trips; they double while
+//! they are used up, and stay under what the buffers can hold. It runs on past its loop's end for as long as the next
+//! run of the loop turns out to continue there.
+//!
+//! A scout whose objects are all resident only issues processor prefetches, a few dozen iterations ahead. That helps
+//! some loops and hurts others, so both ways are timed now and then.
+
+use std::time::Duration;
+
+const FIRST_ITERATIONS: usize = 256;
+const FEWEST_ITERATIONS: usize = 16;
+const MOST_ITERATIONS: usize = 16 << 10;
+const FAR_FUEL: i64 = 1 << 20;
+const MOST_BACKOFF: u32 = 10;
+/// Misses this close together mean that the loop is not where the scout went.
+const LOST_ITERATIONS: i64 = 3;
+
+const LOCAL_ITERATIONS: usize = 64;
+const LOCAL_FUEL: i64 = 2048;
+const TRIAL_ITERATIONS: usize = 32 << 10;
+/// Between trials, the winner runs this many times as long.
+const TRIALS_APART: usize = 30;
+
+/// What the next look-ahead does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Stride {
+    Scout { iterations: usize, past_end: bool, fuel: i64 },
+    /// The loop runs so many iterations without it.
+    Rest { iterations: usize },
+}
+
+/// What a look-ahead found.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Outcome {
+    pub visited: usize,
+    /// The iterations that the loop had left, if that is at most `visited`.
+    pub end: Option<usize>,
+    /// It stopped for want of room.
+    pub full: bool,
+    /// It wanted something from a gather.
+    pub gathered: bool,
+}
+
+pub(crate) struct Pace {
+    iterations: usize,
+    ceiling: usize,
+    last: Outcome,
+    /// The iterations of the last window that ran, if it was given up.
+    used: Option<usize>,
+    /// Windows before the next attempt past the end, and the logarithm of the wait after that.
+    wait: u32,
+    backoff: u32,
+    /// The credit at the last entry or miss.
+    landmark: i64,
+    trial: Trial,
+}
+
+/// A cycle of stretches: one with the scout, one without, and the rest in the quicker way.
+#[derive(Default)]
+struct Trial {
+    iterations: usize,
+    stretch: usize,
+    began: Duration,
+    /// Moving averages, with and without.
+    times: [Duration; 2],
+}
+
+impl Pace {
+    pub const MOST_ITERATIONS: usize = MOST_ITERATIONS;
+
+    pub fn new() -> Self {
+        Self {
+            iterations: FIRST_ITERATIONS,
+            ceiling: MOST_ITERATIONS,
+            last: Outcome { gathered: true, ..Outcome::default() },
+            used: None,
+            wait: 0,
+            backoff: 0,
+            landmark: 0,
+            trial: Trial::default(),
+        }
+    }
+
+    pub fn next(&mut self, now: impl FnOnce() -> Duration) -> Stride {
+        let given_up = self.used.take();
+        if !self.last.gathered {
+            return self.trial.next(self.last.visited, now);
+        }
+        let Outcome { visited, end, full, .. } = self.last;
+        let used = given_up.unwrap_or(visited);
+        self.ceiling = if full { (visited + self.iterations) / 2 * 7 / 8 } else { self.ceiling + self.ceiling / 16 + 1 };
+        self.ceiling = self.ceiling.clamp(FEWEST_ITERATIONS, MOST_ITERATIONS);
+        let wanted = if given_up.is_some() { (2 * used).max(self.iterations / 2) } else { (2 * used).max(self.iterations) };
+        self.iterations = wanted.clamp(FEWEST_ITERATIONS, self.ceiling);
+
+        self.wait = self.wait.saturating_sub(1);
+        match end.filter(|&end| end < visited && end <= used) {
+            Some(end) if given_up.is_some() && used < end + FEWEST_ITERATIONS => {
+                self.backoff = (self.backoff + 2).min(MOST_BACKOFF);
+                self.wait = 1 << self.backoff >> 2;
+            }
+            Some(_) => self.backoff = self.backoff.saturating_sub(1),
+            None => {}
+        }
+        Stride::Scout { iterations: self.iterations, past_end: self.wait == 0, fuel: FAR_FUEL }
+    }
+
+    /// Returns the loop's credit: the current iteration has begun already.
+    pub fn finish(&mut self, outcome: Outcome) -> i64 {
+        self.last = outcome;
+        self.landmark = i64::MAX;
+        i64::try_from(outcome.visited).unwrap_or(i64::MAX) - 1
+    }
+
+    /// The loop is entered again, with `credit` left.
+    pub fn entered(&mut self, credit: i64) {
+        self.landmark = credit;
+    }
+
+    /// An access was not foreseen. Returns the credit to go on with.
+    pub fn missed(&mut self, credit: i64) -> i64 {
+        let since = std::mem::replace(&mut self.landmark, credit).saturating_sub(credit);
+        if (1..=LOST_ITERATIONS).contains(&since) || !self.last.gathered { self.give_up(credit) } else { credit }
+    }
+
+    /// The rest of the window is of no use. Returns the credit to go on with.
+    pub fn give_up(&mut self, credit: i64) -> i64 {
+        if let Ok(left @ 1..) = usize::try_from(credit) {
+            self.used = Some(self.last.visited.saturating_sub(left));
+        }
+        self.last.gathered = true;
+        0
+    }
+}
+
+impl Trial {
+    fn next(&mut self, ran_iterations: usize, now: impl FnOnce() -> Duration) -> Stride {
+        self.iterations += ran_iterations;
+        if self.iterations >= TRIAL_ITERATIONS {
+            let now = now();
+            if let Some(time) = self.times.get_mut(self.stretch).filter(|_| !self.began.is_zero()) {
+                let took = (now - self.began).mul_f64(TRIAL_ITERATIONS as f64 / self.iterations as f64);
+                // A stretch may have spanned another phase of the program, so one sample has limited weight.
+                *time = if time.is_zero() || took < *time / 2 { took } else { (3 * *time + took.min(2 * *time)) / 4 };
+            }
+            (self.iterations, self.stretch, self.began) = (0, (self.stretch + 1) % (2 + TRIALS_APART), now);
+        }
+        if self.stretch == 0 || (self.stretch > 1 && self.times[0] <= self.times[1]) {
+            Stride::Scout { iterations: LOCAL_ITERATIONS, past_end: false, fuel: LOCAL_FUEL }
+        } else {
+            Stride::Rest { iterations: TRIAL_ITERATIONS }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs `batches` of 1,000 iterations. Returns the look-aheads made and the iterations scouted.
+    fn run(batches: usize, continuous: bool) -> (usize, usize) {
+        let (mut pace, mut credit, mut looks, mut scouted) = (Pace::new(), 0, 0, 0);
+        for _ in 0..batches {
+            pace.entered(credit);
+            let mut lost = !continuous;
+            for left in (1..=1000).rev() {
+                credit -= 1;
+                if credit < 0 {
+                    let Stride::Scout { iterations, past_end, .. } = pace.next(Duration::default) else { unreachable!() };
+                    let visited = if past_end { iterations } else { iterations.min(left) };
+                    let end = (left <= visited).then_some(left);
+                    credit = pace.finish(Outcome { visited, end, full: false, gathered: true });
+                    (looks, scouted, lost) = (looks + 1, scouted + visited, false);
+                }
+                if lost {
+                    credit = pace.missed(credit);
+                }
+            }
+        }
+        (looks, scouted)
+    }
+
+    #[test]
+    fn windows_span_batches_that_follow_each_other() {
+        let (looks, _) = run(1000, true);
+        assert!(looks < 80, "{looks}");
+    }
+
+    #[test]
+    fn windows_end_with_batches_that_do_not() {
+        let (looks, scouted) = run(1000, false);
+        assert!(looks < 1030 && scouted < 1_050_000, "{looks} {scouted}");
+    }
+}

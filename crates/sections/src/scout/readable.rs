@@ -1,0 +1,136 @@
+//! The local memory that a scout may read. Its addresses can be garbage, and it must not trap.
+//!
+//! The program's image and the allocator's pool are there for good. A thread's stack is there until the thread ends,
+//! which waits for every look-ahead that may know of it. Anything else is copied by the kernel, which reports a bad
+//! address instead of raising a signal.
+
+use std::ffi::{c_int, c_void};
+use std::mem::MaybeUninit;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
+
+use farside_abi::MAX_WIDTH;
+use parking_lot::{Mutex, MutexGuard};
+
+const PAGE_BYTES: usize = 4096;
+/// The main thread's stack has no fixed end, and a read below it would make it grow.
+const MAIN_STACK_BYTES: usize = 1 << 20;
+
+pub(crate) struct Readable {
+    lasting: Vec<Range<usize>>,
+    threads: Mutex<Vec<Arc<Member>>>,
+    thread_count: AtomicUsize,
+    /// Moves on when a stack goes.
+    epoch: AtomicU64,
+}
+
+struct Member {
+    stack: Range<usize>,
+    scouting: Mutex<()>,
+}
+
+/// One thread's membership.
+pub(crate) struct Reader {
+    readable: &'static Readable,
+    member: Arc<Member>,
+}
+
+impl Readable {
+    /// Call it on the main thread.
+    pub fn new(local_pool: Range<usize>) -> Self {
+        let main_stack = own_stack();
+        let mut lasting = vec![local_pool, main_stack.start.max(main_stack.end.saturating_sub(MAIN_STACK_BYTES))..main_stack.end];
+        // SAFETY: the callback is given a pointer to `lasting`.
+        unsafe { libc::dl_iterate_phdr(Some(add_program), (&raw mut lasting).cast()) };
+        Self { lasting, threads: Mutex::default(), thread_count: AtomicUsize::new(0), epoch: AtomicU64::new(0) }
+    }
+
+    /// Makes the calling thread's stack readable, and lets it scout.
+    pub fn join(&'static self) -> Reader {
+        // SAFETY: neither call has preconditions.
+        let is_main = unsafe { libc::gettid() == libc::getpid() };
+        let member = Arc::new(Member { stack: if is_main { 0..0 } else { own_stack() }, scouting: Mutex::new(()) });
+        self.threads.lock().push(Arc::clone(&member));
+        self.thread_count.fetch_add(1, Relaxed);
+        Reader { readable: self, member }
+    }
+
+    /// The living threads that have run a rewritten loop.
+    pub fn thread_count(&self) -> usize {
+        self.thread_count.load(Relaxed)
+    }
+
+    /// The range around `address` that stays readable while the caller scouts, and after that while the epoch stands.
+    pub fn around(&self, address: usize) -> Option<Range<usize>> {
+        let lasting = self.lasting.iter().find(|range| range.contains(&address)).cloned();
+        lasting.or_else(|| self.threads.lock().iter().map(|member| member.stack.clone()).find(|stack| stack.contains(&address)))
+    }
+}
+
+impl Reader {
+    /// Keeps every known stack in place while the guard lives. Ranges from another epoch must be forgotten.
+    pub fn scout(&self) -> (MutexGuard<'_, ()>, u64) {
+        let guard = self.member.scouting.lock();
+        (guard, self.readable.epoch.load(SeqCst))
+    }
+}
+
+impl Drop for Reader {
+    fn drop(&mut self) {
+        let others = {
+            let mut threads = self.readable.threads.lock();
+            threads.retain(|member| !Arc::ptr_eq(member, &self.member));
+            threads.clone()
+        };
+        self.readable.thread_count.fetch_sub(1, Relaxed);
+        self.readable.epoch.fetch_add(1, SeqCst);
+        others.iter().for_each(|member| drop(member.scouting.lock()));
+    }
+}
+
+/// A copy of one page, and of as much of the next as an access can reach.
+pub(crate) struct Snapshot(Box<[u8; PAGE_BYTES + MAX_WIDTH]>);
+
+impl Snapshot {
+    pub fn new() -> Self {
+        Self(Box::new([0; PAGE_BYTES + MAX_WIDTH]))
+    }
+
+    /// Copies the page of `address`. Returns the addresses that could be read, and where their copy is.
+    pub fn take(&mut self, address: usize) -> (Range<usize>, usize) {
+        let page = address & !(PAGE_BYTES - 1);
+        let part = |start: usize, iov_len| libc::iovec { iov_base: start as *mut c_void, iov_len };
+        let copy = self.0.as_mut_ptr() as usize;
+        let from = [part(page, PAGE_BYTES), part(page.wrapping_add(PAGE_BYTES), MAX_WIDTH)];
+        // SAFETY: the kernel checks the source, and the copy is ours.
+        let copied = unsafe { libc::process_vm_readv(libc::getpid(), &part(copy, self.0.len()), 1, from.as_ptr(), 2, 0) };
+        (page..page + usize::try_from(copied).unwrap_or(0), copy)
+    }
+}
+
+fn own_stack() -> Range<usize> {
+    let (mut attributes, mut low, mut bytes) = (MaybeUninit::uninit(), std::ptr::null_mut(), 0);
+    // SAFETY: the attributes are read only once the first call has filled them.
+    unsafe {
+        if libc::pthread_getattr_np(libc::pthread_self(), attributes.as_mut_ptr()) == 0 {
+            libc::pthread_attr_getstack(attributes.as_ptr(), &raw mut low, &raw mut bytes);
+            libc::pthread_attr_destroy(attributes.as_mut_ptr());
+        }
+    }
+    low as usize..low as usize + bytes
+}
+
+/// Adds the readable segments of the first image, which is the program's.
+#[expect(clippy::cast_possible_truncation, reason = "addresses have 64 bits")]
+unsafe extern "C" fn add_program(image: *mut libc::dl_phdr_info, _: usize, ranges: *mut c_void) -> c_int {
+    // SAFETY: the loader passes a valid description, and `Readable::new` its ranges.
+    let (image, ranges) = unsafe { (&*image, &mut *ranges.cast::<Vec<Range<usize>>>()) };
+    // SAFETY: as above.
+    let headers = unsafe { std::slice::from_raw_parts(image.dlpi_phdr, image.dlpi_phnum.into()) };
+    for header in headers.iter().filter(|header| header.p_type == libc::PT_LOAD && header.p_flags & libc::PF_R != 0) {
+        let start = (image.dlpi_addr + header.p_vaddr) as usize;
+        ranges.push(start..start + header.p_memsz as usize);
+    }
+    1
+}

@@ -1,0 +1,145 @@
+//! One section of one frame: its buffers if it has any, and its ways of working in place.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use farside_abi::{Kind, NO_SCOUT};
+use farside_cache::{Intent, Object};
+
+use crate::buffers::{self, Buffers};
+use crate::job::Job;
+use crate::port::{Port, RowLimit, Side};
+use crate::resident::{self, Bid, Stay};
+use crate::tally::Tally;
+use crate::tile::Tile;
+
+/// The rows of a fields section's view in place: its stores still mark their rows, if only in scrap memory.
+const SCRAP_ROWS: usize = 16 << 10;
+
+pub(crate) struct Section {
+    pub spec: &'static farside_abi::Section,
+    pub ports: Vec<Port>,
+    pub writes: bool,
+    pub buffers: Option<Box<dyn Buffers>>,
+    /// The object that it claimed last.
+    pub claimed: Range<usize>,
+    /// Buffers have been tried, and do not suit it.
+    unbuffered: bool,
+    tile: Option<Tile>,
+    stays: Vec<Arc<Stay>>,
+    scrap: Vec<u8>,
+}
+
+impl Section {
+    pub fn new(spec: &'static farside_abi::Section, ports: Vec<Port>) -> Self {
+        Self {
+            spec,
+            writes: ports.iter().any(|port| port.stores()),
+            ports,
+            buffers: None,
+            claimed: 0..0,
+            unbuffered: matches!(spec.kind, Kind::Guard | Kind::Tile),
+            tile: None,
+            stays: Vec::new(),
+            scrap: Vec::new(),
+        }
+    }
+
+    pub fn scout(&self) -> Option<usize> {
+        (self.spec.scout != NO_SCOUT).then_some(self.spec.scout as usize)
+    }
+
+    fn intent(&self) -> Intent {
+        if self.writes { Intent::Write } else { Intent::Read }
+    }
+
+    pub fn may_buffer(&self) -> bool {
+        !self.unbuffered
+    }
+
+    /// Makes the buffers if there are none yet. False if there can be none.
+    pub fn prepare_buffers(&mut self, job: &'static Job) -> bool {
+        if self.buffers.is_none() && !self.unbuffered {
+            self.buffers = buffers::create(job, self.spec, &self.ports);
+            self.unbuffered = self.buffers.is_none();
+        }
+        !self.unbuffered
+    }
+
+    /// Drains and forgets what is buffered.
+    pub fn clear(&mut self) {
+        self.buffers.iter_mut().for_each(|buffers| buffers.clear());
+        self.ports.iter().for_each(|port| port.close_views());
+        self.claimed = 0..0;
+    }
+
+    /// Works in place from now on. It has been cleared.
+    pub fn stop_buffering(&mut self) {
+        self.ports.iter().for_each(|port| port.close());
+        (self.buffers, self.unbuffered) = (None, true);
+    }
+
+    /// Gives back all memory, and forgets what it has learnt. It has been cleared.
+    pub fn rest(&mut self) {
+        self.ports.iter().for_each(|port| port.close());
+        *self = Self::new(self.spec, std::mem::take(&mut self.ports));
+    }
+
+    /// Whether `object` is resident, if need be by making it so.
+    pub fn reside(&mut self, job: &Job, object: Object) -> bool {
+        if self.stays.iter().any(|stay| stay.range == object.range()) && object.is_kept() {
+            return true;
+        }
+        let bid = (self.spec.density > 0.0).then_some(Bid { density: self.spec.density, needy: self.unbuffered });
+        let Some(stay) = job.residents.admit(job.cache, object, bid, job.now()) else { return false };
+        let tally = Tally::named(self.spec, "resident");
+        tally.set_line(object.committed_bytes());
+        resident::load(job.cache, object, self.intent(), tally);
+        self.stays.retain(|old| old.range != stay.range);
+        self.stays.push(stay);
+        true
+    }
+
+    pub fn has_stays(&self) -> bool {
+        !self.stays.is_empty()
+    }
+
+    /// Notes that its residents are in use, and stops relying on those that are resident no more.
+    pub fn renew_stays(&mut self, now: Duration) {
+        let before = self.stays.len();
+        self.stays.retain(|stay| stay.renew(now));
+        if self.stays.len() < before {
+            self.ports.iter().for_each(|port| port.close_views());
+        }
+    }
+
+    /// Prepares for an access in place. Returns the addresses that need no further call.
+    pub fn reach(&mut self, job: &Job, object: Object, bytes: Range<usize>) -> Range<usize> {
+        if self.reside(job, object) {
+            return object.range();
+        }
+        let (intent, spec) = (self.intent(), self.spec);
+        let tile = self.tile.get_or_insert_with(|| Tile::new(intent, spec.range_share > 0.0, Tally::named(spec, "tile")));
+        let retired = tile.last_retired();
+        let range = tile.reach(job, &object.range(), bytes);
+        if tile.last_retired() != retired {
+            self.ports.iter().for_each(|port| port.close_views());
+        }
+        range
+    }
+
+    /// Lets a port use `range`, which holds `address`, at `first_byte` without a call.
+    pub fn open(&mut self, port: Port, side: Side, range: &Range<usize>, first_byte: usize, address: usize) {
+        if self.spec.kind != Kind::Fields {
+            return port.set_view(side, port.view_of(range, first_byte));
+        }
+        if port.stores() && side == Side::Loop {
+            self.scrap.resize(SCRAP_ROWS, 0);
+            let scrap = self.scrap.as_mut_ptr() as usize;
+            port.edit(|window| window.marks = scrap);
+        }
+        let rows = RowLimit { stride: (self.spec.stride.unsigned_abs() as usize).max(1), most: SCRAP_ROWS };
+        port.set_view(side, port.rows_of(range, first_byte, address, rows));
+    }
+}

@@ -1,0 +1,119 @@
+//! What each section has moved, summed over threads.
+
+use std::collections::BTreeMap;
+use std::ffi::CStr;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use farside_abi::{Kind, Section};
+use parking_lot::Mutex;
+
+/// One section's totals.
+#[derive(Clone, Debug)]
+pub struct SectionStats {
+    /// `stream`, `gather`, `tile`, `resident` and so on.
+    pub kind: &'static str,
+    /// The `file:line` of its accesses.
+    pub site: String,
+    /// The unit in which it last fetched or wrote.
+    pub line_bytes: u64,
+    /// Payload read for it.
+    pub fetched_bytes: u64,
+    /// Payload that its buffers wrote, counting both copies.
+    pub written_bytes: u64,
+    /// Time that threads waited in it.
+    pub stall_seconds: f64,
+    /// Accesses that its look-ahead had not foreseen.
+    pub misses: u64,
+}
+
+/// The fate of the bytes that streams fetched ahead.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PrefetchStats {
+    /// They were used.
+    pub used_bytes: u64,
+    /// They were dropped unused.
+    pub wasted_bytes: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Tally {
+    line_bytes: AtomicU64,
+    fetched_bytes: AtomicU64,
+    written_bytes: AtomicU64,
+    stall_ns: AtomicU64,
+    misses: AtomicU64,
+    used_bytes: AtomicU64,
+    wasted_bytes: AtomicU64,
+}
+
+static TALLIES: Mutex<BTreeMap<(String, &'static str), &'static Tally>> = Mutex::new(BTreeMap::new());
+
+impl Tally {
+    /// The tally of a section's buffers.
+    pub fn of_buffers(section: &Section) -> &'static Self {
+        let kind = match section.kind {
+            Kind::Guard | Kind::Tile => "tile",
+            Kind::Stream => "stream",
+            Kind::Fields => "fields",
+            Kind::Cursor => "cursor",
+            Kind::Gather => "gather",
+            Kind::Scatter => "scatter",
+        };
+        Self::named(section, kind)
+    }
+
+    /// The tally of what a section does as `kind`.
+    pub fn named(section: &Section, kind: &'static str) -> &'static Self {
+        // SAFETY: the pass emits a C string.
+        let site = unsafe { CStr::from_ptr(section.site) }.to_string_lossy().into_owned();
+        TALLIES.lock().entry((site, kind)).or_insert_with(|| Box::leak(Box::default()))
+    }
+
+    pub fn set_line(&self, bytes: usize) {
+        self.line_bytes.store(bytes as u64, Relaxed);
+    }
+
+    pub fn fetched(&self, bytes: usize) {
+        self.fetched_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub fn wrote(&self, bytes: usize) {
+        self.written_bytes.fetch_add(2 * bytes as u64, Relaxed);
+    }
+
+    pub fn stalled(&self, time: Duration) {
+        self.stall_ns.fetch_add(u64::try_from(time.as_nanos()).unwrap_or(u64::MAX), Relaxed);
+    }
+
+    pub fn missed(&self) {
+        self.misses.fetch_add(1, Relaxed);
+    }
+
+    /// A line that was fetched ahead has ended its life.
+    pub fn dropped(&self, bytes: usize, used: bool) {
+        if used { &self.used_bytes } else { &self.wasted_bytes }.fetch_add(bytes as u64, Relaxed);
+    }
+}
+
+/// Every section that has run.
+pub fn stats() -> Vec<SectionStats> {
+    let describe = |((site, kind), tally): (&(String, &'static str), &&Tally)| SectionStats {
+        kind,
+        site: site.clone(),
+        line_bytes: tally.line_bytes.load(Relaxed),
+        fetched_bytes: tally.fetched_bytes.load(Relaxed),
+        written_bytes: tally.written_bytes.load(Relaxed),
+        stall_seconds: Duration::from_nanos(tally.stall_ns.load(Relaxed)).as_secs_f64(),
+        misses: tally.misses.load(Relaxed),
+    };
+    TALLIES.lock().iter().map(describe).collect()
+}
+
+/// What became of the bytes that all streams fetched ahead.
+pub fn prefetch_stats() -> PrefetchStats {
+    TALLIES.lock().values().fold(PrefetchStats::default(), |sum, tally| PrefetchStats {
+        used_bytes: sum.used_bytes + tally.used_bytes.load(Relaxed),
+        wasted_bytes: sum.wasted_bytes + tally.wasted_bytes.load(Relaxed),
+    })
+}
