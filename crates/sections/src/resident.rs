@@ -84,7 +84,8 @@ impl Residents {
         let bid = bid.unwrap_or(Bid { density: object.density(), needy: false });
         let bytes = |stay: &Arc<Stay>| stay.object.committed_bytes();
         let staying_bytes: usize = stays.iter().filter(|stay| !stay.yields_to(bid, now)).map(bytes).sum();
-        let Some(spare_bytes) = room_bytes.checked_sub(object.committed_bytes()).filter(|&spare| staying_bytes <= spare)
+        let Some(spare_bytes) =
+            room_bytes.checked_sub(object.committed_bytes()).filter(|&spare| staying_bytes <= spare)
         else {
             cache.keep(object, false);
             return None;

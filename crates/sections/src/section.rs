@@ -120,7 +120,8 @@ impl Section {
             return object.range();
         }
         let (intent, spec) = (self.intent(), self.spec);
-        let tile = self.tile.get_or_insert_with(|| Tile::new(intent, spec.range_share > 0.0, Tally::named(spec, "tile")));
+        let tile =
+            self.tile.get_or_insert_with(|| Tile::new(intent, spec.range_share > 0.0, Tally::named(spec, "tile")));
         let retired = tile.last_retired();
         let range = tile.reach(job, &object.range(), bytes);
         if tile.last_retired() != retired {

@@ -102,7 +102,8 @@ impl Cursors {
     /// No line is open or in flight.
     fn set_level(&mut self, level: usize) {
         self.level = level;
-        let most_lines = if self.line_bytes() >= LARGE_LINE_BYTES { MOST_LARGE_LINES } else { self.most_bytes() >> self.shift() };
+        let most_lines =
+            if self.line_bytes() >= LARGE_LINE_BYTES { MOST_LARGE_LINES } else { self.most_bytes() >> self.shift() };
         let entries = (8 * most_lines).next_power_of_two().clamp(64, 1 << 16);
         (self.table, self.owners) = (vec![Append::default(); entries], vec![None; entries]);
         self.free = self.memory.iter().flat_map(|memory| self.buffers_in(memory)).collect();
@@ -112,7 +113,9 @@ impl Cursors {
 
     fn open_windows(&self) {
         let (table, shift, mask) = (self.table.as_ptr() as usize, self.shift() as usize, self.table.len() - 1);
-        self.ports.iter().for_each(|port| port.edit(|window| (window.table, window.shift, window.extent) = (table, shift, mask)));
+        self.ports
+            .iter()
+            .for_each(|port| port.edit(|window| (window.table, window.shift, window.extent) = (table, shift, mask)));
     }
 
     fn buffers_in(&self, memory: &Buffer) -> impl Iterator<Item = usize> + use<> {

@@ -68,7 +68,8 @@ impl Gather {
         let capacity = (job.thread_share_bytes() / 8 / bytes_per_line).min(MOST_DATA_BYTES / line_bytes);
         let capacity = 1 << capacity.clamp(FEWEST_LINES, MOST_LINES).ilog2();
         let data_bytes = capacity * line_bytes;
-        let memory = job.cache.borrow(Table::bytes_for(capacity) + 4 * capacity + (data_bytes << usize::from(stores)))?;
+        let memory =
+            job.cache.borrow(Table::bytes_for(capacity) + 4 * capacity + (data_bytes << usize::from(stores)))?;
         let offsets = memory.as_ptr() as usize + Table::bytes_for(capacity);
         let outbox = if stores { Some(Outbox::new(job, capacity, line_bytes, Some(data_bytes), tally)?) } else { None };
         tally.set_line(line_bytes);
@@ -173,7 +174,9 @@ impl Gather {
         let (line_bytes, distance) = (self.line_bytes, self.marks_distance());
         if lines.len() > line_bytes {
             for line in lines.clone().step_by(line_bytes) {
-                let (from, Probe::Found { index, .. }) = (self.bytes_of(line), self.table.probe(line)) else { unreachable!() };
+                let (from, Probe::Found { index, .. }) = (self.bytes_of(line), self.table.probe(line)) else {
+                    unreachable!()
+                };
                 let to = self.take_position(index, line);
                 // SAFETY: both are lines of ours, or the first is mapped; ours have their marks at `distance`.
                 unsafe {
@@ -245,12 +248,18 @@ impl Gather {
         }
         if self.outbox.is_some() {
             // SAFETY: every position has its marks.
-            unsafe { zero(self.data_at(first) + self.marks_distance(), (self.next_position - first) * self.line_bytes) };
+            unsafe {
+                zero(self.data_at(first) + self.marks_distance(), (self.next_position - first) * self.line_bytes)
+            };
         }
         for (slab, positions) in self.by_slab.finish() {
             let bytes = positions.len() * self.line_bytes;
             let offsets = span(self.offsets + 4 * positions.start, positions.len());
-            let op = Op::Gather { width: narrow(self.line_bytes), offsets, into: span(self.data_at(positions.start), bytes) };
+            let op = Op::Gather {
+                width: narrow(self.line_bytes),
+                offsets,
+                into: span(self.data_at(positions.start), bytes),
+            };
             // SAFETY: these positions are not used before `receive`.
             unsafe { self.transfer.read(slab, Class::Demand, op, bytes) };
         }

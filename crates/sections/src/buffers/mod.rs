@@ -89,7 +89,9 @@ pub(crate) fn create(job: &'static Job, section: &Section, ports: &[Port]) -> Op
         Kind::Guard | Kind::Tile => return None,
         Kind::Stream => Box::new(stream::Stream::new(job, rows::Shape::bytes(), ports, tally())?),
         Kind::Fields if !job.config.fields => return None,
-        Kind::Fields => Box::new(stream::Stream::new(job, rows::Shape::fields(section.stride, ports)?, ports, tally())?),
+        Kind::Fields => {
+            Box::new(stream::Stream::new(job, rows::Shape::fields(section.stride, ports)?, ports, tally())?)
+        }
         Kind::Cursor => Box::new(cursor::Cursors::new(job, ports, tally())?),
         Kind::Gather => Box::new(gather::Gather::new(job, section.line_bytes as usize, ports, tally())?),
         Kind::Scatter => Box::new(scatter::Scatter::new(job, ports, tally())?),

@@ -157,7 +157,9 @@ impl Outbox {
                         continue;
                     }
                     let marked = (0..width).filter(|byte| ((marks + byte) as *const u8).read() != 0);
-                    marked.for_each(|byte| ((address + byte) as *mut u8).write_volatile(((data + byte) as *const u8).read()));
+                    marked.for_each(|byte| {
+                        ((address + byte) as *mut u8).write_volatile(((data + byte) as *const u8).read())
+                    });
                     continue;
                 }
                 if kept < position {

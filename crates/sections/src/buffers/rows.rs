@@ -56,7 +56,8 @@ impl Shape {
 
     /// `None` if the ports break the rules of a fields section.
     pub fn fields(stride: i32, ports: &[Port]) -> Option<Self> {
-        let mut selected: Vec<_> = ports.iter().map(|port| (port.access.column_offset, port.access.column_width)).collect();
+        let mut selected: Vec<_> =
+            ports.iter().map(|port| (port.access.column_offset, port.access.column_width)).collect();
         selected.sort_unstable();
         selected.dedup();
         let (mut columns, mut fields) = (Vec::new(), Vec::new());
@@ -131,8 +132,11 @@ impl Shape {
         let (offset, column_offset) = (port.access.offset as usize, port.access.column_offset as usize);
         let column = self.columns.iter().find(|column| column.offset == column_offset).expect("made from the ports");
         let low = rows.first + offset;
-        let (base, pitch) =
-            if rows.mapped { (low, self.stride) } else { (self.data(rows, column) + offset - column_offset, column.width) };
+        let (base, pitch) = if rows.mapped {
+            (low, self.stride)
+        } else {
+            (self.data(rows, column) + offset - column_offset, column.width)
+        };
         (View { low, span: rows.count, base, pitch }, column.written.map_or(0, |written| self.marks(rows, written)))
     }
 
@@ -178,7 +182,8 @@ impl Shape {
             let Some(marks_at) = column.written.map(|written| self.marks(rows, written)) else { continue };
             let (address, data, width) = (rows.first + column.offset, self.data(rows, column), column.width);
             // SAFETY: the caller's. The marks and their packed form lie side by side in the slot.
-            let (set, bits) = unsafe { (&*span::<u8>(marks_at, rows.count), &mut *span(marks_at + rows.count, rows.count)) };
+            let (set, bits) =
+                unsafe { (&*span::<u8>(marks_at, rows.count), &mut *span(marks_at + rows.count, rows.count)) };
             if !marks::any(set) {
                 continue;
             }

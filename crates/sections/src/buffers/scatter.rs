@@ -29,7 +29,8 @@ impl Scatter {
         if width == 0 || ports.iter().any(|port| port.width() != width) {
             return None;
         }
-        let capacity = (job.thread_share_bytes() / 8 / (2 * width + 40)).min(MOST_LOG_BYTES / width).clamp(64, MOST_ELEMENTS);
+        let capacity =
+            (job.thread_share_bytes() / 8 / (2 * width + 40)).min(MOST_LOG_BYTES / width).clamp(64, MOST_ELEMENTS);
         tally.set_line(width);
         let (outbox, log) = (Outbox::new(job, capacity, width, None, tally)?, job.cache.borrow(capacity * width)?);
         Some(Self { outbox, width, capacity, addresses: Vec::with_capacity(capacity), log })
@@ -37,7 +38,8 @@ impl Scatter {
 
     fn send(&mut self) {
         let (log, width) = (self.log.as_ptr() as usize, self.width);
-        let elements = self.addresses.iter().enumerate().map(|(place, &address)| Element { address, data: log + place * width });
+        let elements =
+            self.addresses.iter().enumerate().map(|(place, &address)| Element { address, data: log + place * width });
         // SAFETY: the log holds at most `capacity` of the program's stores.
         unsafe { self.outbox.send(elements) };
         self.addresses.clear();

@@ -146,7 +146,11 @@ impl Stream {
         if let Some(last) = self.reached_lines.checked_sub(1).map(|place| self.lines[place].rows) {
             let (low, high) = (last.first, last.first + last.count * self.shape.stride);
             let step_bytes = START_BYTES.max(2 * self.shape.stride);
-            let turned = if self.backwards { (high..high + step_bytes).contains(&row) } else { (low - step_bytes..low).contains(&row) };
+            let turned = if self.backwards {
+                (high..high + step_bytes).contains(&row)
+            } else {
+                (low - step_bytes..low).contains(&row)
+            };
             self.backwards ^= turned;
             self.tally.missed();
         }
@@ -167,7 +171,8 @@ impl Stream {
 
     /// Requests the line at the frontier. False at the object's end, or if every slot holds a line.
     fn extend(&mut self, class: Class) -> bool {
-        let Some((first, count)) = self.shape.cut(self.frontier, self.run.next_rows(), self.backwards, &self.object) else {
+        let Some((first, count)) = self.shape.cut(self.frontier, self.run.next_rows(), self.backwards, &self.object)
+        else {
             return false;
         };
         if self.free_slots.is_empty() {

@@ -43,9 +43,9 @@ pub(super) fn straddles(address: usize, bytes: usize) -> bool {
 
 fn by_line(range: Range<usize>) -> impl Iterator<Item = Range<usize>> {
     let starts = std::iter::successors(Some(range.start), |start| Some((start + 1).next_multiple_of(LINE_BYTES)));
-    starts.take_while(move |&start| start < range.end).map(move |start| {
-        start..(start + 1).next_multiple_of(LINE_BYTES).min(range.end)
-    })
+    starts
+        .take_while(move |&start| start < range.end)
+        .map(move |start| start..(start + 1).next_multiple_of(LINE_BYTES).min(range.end))
 }
 
 impl Transfer {

@@ -95,7 +95,11 @@ pub(crate) unsafe fn look_ahead(
     let mut frame = move || unsafe { frame.as_mut() };
     let job = frame().job;
     frame().renew_stays();
-    let stride = if job.config.prefetch { frame().scouts.paces[scout].next(|| job.now()) } else { Stride::Rest { iterations: 1 << 40 } };
+    let stride = if job.config.prefetch {
+        frame().scouts.paces[scout].next(|| job.now())
+    } else {
+        Stride::Rest { iterations: 1 << 40 }
+    };
     let outcome = match stride {
         Stride::Rest { iterations } => Outcome { visited: iterations, ..Outcome::default() },
         Stride::Scout { iterations, past_end, fuel } => {
@@ -127,7 +131,8 @@ impl Frame {
         if self.scouts.windows.is_multiple_of(WINDOWS_BETWEEN_BIDS) {
             self.bid_again(scout);
         }
-        let fed = self.sections.iter_mut().filter(|section| section.scout() == Some(scout) && !section.claimed.is_empty());
+        let fed =
+            self.sections.iter_mut().filter(|section| section.scout() == Some(scout) && !section.claimed.is_empty());
         fed.flat_map(|section| &mut section.buffers).for_each(|buffers| buffers.begin_window(iterations));
 
         let scouts = &mut self.scouts;

@@ -10,8 +10,8 @@ use std::time::Duration;
 use farside_abi::{FAR_BASE, FAR_BITS, Kind, LINE_BYTES, Nest, Window};
 use farside_cache::Object;
 
-pub(crate) use self::look_ahead::look_ahead;
 use self::look_ahead::Scouts;
+pub(crate) use self::look_ahead::look_ahead;
 use crate::buffers::Served;
 use crate::claims::{Claim, Claims};
 use crate::job::Job;
@@ -66,13 +66,15 @@ impl Frame {
             (slot, move |(index, access): (usize, &_)| Port::new(slot(1 + index), *access))
         };
         let ports: Vec<Port> = accesses.iter().enumerate().map(port).collect();
-        let members = |section: usize| ports.iter().copied().filter(|port| port.access.section as usize == section).collect();
+        let members =
+            |section: usize| ports.iter().copied().filter(|port| port.access.section as usize == section).collect();
         let sections = specs.iter().enumerate().map(|(index, spec)| Section::new(spec, members(index))).collect();
         let scout_slots = (1 + accesses.len()..count).map(|index| slot(index).cast()).collect();
         // SAFETY: those slots are the scouts' alone.
         let scouts = unsafe { Scouts::new(scout_slots, ports.len()) };
 
-        let frame = Self { job, slots, ports, sections, claims: Claims::new(), quarrels: Vec::new(), has_stays: false, scouts };
+        let frame =
+            Self { job, slots, ports, sections, claims: Claims::new(), quarrels: Vec::new(), has_stays: false, scouts };
         let frame = Box::leak(Box::new(frame));
         let address = std::ptr::from_mut(frame) as usize;
         // SAFETY: the first slot is ours.
@@ -169,7 +171,8 @@ impl Frame {
     #[inline]
     fn claim(&mut self, section: usize, address: usize) -> Option<Range<usize>> {
         if !self.sections[section].claimed.contains(&address) {
-            self.sections[section].claimed = self.claims.of(section, address).or_else(|| self.claim_anew(section, address))?;
+            self.sections[section].claimed =
+                self.claims.of(section, address).or_else(|| self.claim_anew(section, address))?;
         }
         Some(self.sections[section].claimed.clone())
     }

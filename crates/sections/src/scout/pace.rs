@@ -26,9 +26,15 @@ const TRIALS_APART: usize = 30;
 /// What the next look-ahead does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Stride {
-    Scout { iterations: usize, past_end: bool, fuel: i64 },
+    Scout {
+        iterations: usize,
+        past_end: bool,
+        fuel: i64,
+    },
     /// The loop runs so many iterations without it.
-    Rest { iterations: usize },
+    Rest {
+        iterations: usize,
+    },
 }
 
 /// What a look-ahead found.
@@ -90,9 +96,11 @@ impl Pace {
         }
         let Outcome { visited, end, full, .. } = self.last;
         let used = given_up.unwrap_or(visited);
-        self.ceiling = if full { (visited + self.iterations) / 2 * 7 / 8 } else { self.ceiling + self.ceiling / 16 + 1 };
+        self.ceiling =
+            if full { (visited + self.iterations) / 2 * 7 / 8 } else { self.ceiling + self.ceiling / 16 + 1 };
         self.ceiling = self.ceiling.clamp(FEWEST_ITERATIONS, MOST_ITERATIONS);
-        let wanted = if given_up.is_some() { (2 * used).max(self.iterations / 2) } else { (2 * used).max(self.iterations) };
+        let wanted =
+            if given_up.is_some() { (2 * used).max(self.iterations / 2) } else { (2 * used).max(self.iterations) };
         self.iterations = wanted.clamp(FEWEST_ITERATIONS, self.ceiling);
 
         self.wait = self.wait.saturating_sub(1);
@@ -168,7 +176,9 @@ mod tests {
             for left in (1..=1000).rev() {
                 credit -= 1;
                 if credit < 0 {
-                    let Stride::Scout { iterations, past_end, .. } = pace.next(Duration::default) else { unreachable!() };
+                    let Stride::Scout { iterations, past_end, .. } = pace.next(Duration::default) else {
+                        unreachable!()
+                    };
                     let visited = if past_end { iterations } else { iterations.min(left) };
                     let end = (left <= visited).then_some(left);
                     credit = pace.finish(Outcome { visited, end, full: false, gathered: true });

@@ -40,7 +40,8 @@ impl Readable {
     /// Call it on the main thread.
     pub fn new(local_pool: Range<usize>) -> Self {
         let main_stack = own_stack();
-        let mut lasting = vec![local_pool, main_stack.start.max(main_stack.end.saturating_sub(MAIN_STACK_BYTES))..main_stack.end];
+        let mut lasting =
+            vec![local_pool, main_stack.start.max(main_stack.end.saturating_sub(MAIN_STACK_BYTES))..main_stack.end];
         // SAFETY: the callback is given a pointer to `lasting`.
         unsafe { libc::dl_iterate_phdr(Some(add_program), (&raw mut lasting).cast()) };
         Self { lasting, threads: Mutex::default(), thread_count: AtomicUsize::new(0), epoch: AtomicU64::new(0) }
@@ -64,7 +65,9 @@ impl Readable {
     /// The range around `address` that stays readable while the caller scouts, and after that while the epoch stands.
     pub fn around(&self, address: usize) -> Option<Range<usize>> {
         let lasting = self.lasting.iter().find(|range| range.contains(&address)).cloned();
-        lasting.or_else(|| self.threads.lock().iter().map(|member| member.stack.clone()).find(|stack| stack.contains(&address)))
+        lasting.or_else(|| {
+            self.threads.lock().iter().map(|member| member.stack.clone()).find(|stack| stack.contains(&address))
+        })
     }
 }
 
@@ -104,7 +107,8 @@ impl Snapshot {
         let copy = self.0.as_mut_ptr() as usize;
         let from = [part(page, PAGE_BYTES), part(page.wrapping_add(PAGE_BYTES), MAX_WIDTH)];
         // SAFETY: the kernel checks the source, and the copy is ours.
-        let copied = unsafe { libc::process_vm_readv(libc::getpid(), &part(copy, self.0.len()), 1, from.as_ptr(), 2, 0) };
+        let copied =
+            unsafe { libc::process_vm_readv(libc::getpid(), &part(copy, self.0.len()), 1, from.as_ptr(), 2, 0) };
         (page..page + usize::try_from(copied).unwrap_or(0), copy)
     }
 }
