@@ -12,7 +12,7 @@ use bytesize::ByteSize;
 use farside_abi::FAR_BASE;
 use farside_cache::Cache;
 use farside_heap::{Exhausted, Heap};
-use farside_launch::{Feed, Settings, Stats};
+use farside_launch::{Feed, PrefetchStats, SectionStats, Settings, Stats};
 use farside_store::Store;
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 
@@ -67,6 +67,9 @@ pub(crate) fn start(settings: Settings, feed: Feed) -> Result<(), Box<dyn Error>
     let cache = Cache::start(config, Arc::clone(&store))?;
 
     let pool = map_pool(budget_bytes)?;
+    let config =
+        farside_sections::Config { prefetch: !without.prefetch, fields: !without.fields, local_pool: pool.clone() };
+    farside_sections::start(cache, config);
     let config = farside_heap::Config { pool, far: FAR_BASE..2 * FAR_BASE, idle_bytes: budget_bytes / IDLE_DIVISOR };
     let heap = Heap::new(config, FarMemory(cache))?;
     HEAP.get_or_init(|| heap);
@@ -131,7 +134,7 @@ pub(crate) fn report_refusal(bytes: usize, why: &Exhausted) {
 
 impl Job {
     fn stats(&self) -> Stats {
-        let cache = self.cache.stats();
+        let (cache, prefetch) = (self.cache.stats(), farside_sections::prefetch_stats());
         Stats {
             fetched_bytes: cache.fetched_bytes,
             fault_bytes: cache.fault_bytes,
@@ -141,7 +144,19 @@ impl Job {
             program: self.program.clone(),
             elapsed_seconds: self.started.elapsed().as_secs_f64(),
             local_memory_bytes: self.budget_bytes as u64,
+            prefetch: PrefetchStats {
+                used_bytes: prefetch.used_bytes,
+                late_bytes: 0,
+                wasted_bytes: prefetch.wasted_bytes,
+            },
+            sections: farside_sections::stats().into_iter().map(section_stats).collect(),
             ..Stats::default()
         }
     }
+}
+
+fn section_stats(section: farside_sections::SectionStats) -> SectionStats {
+    let farside_sections::SectionStats { kind, site, line_bytes, fetched_bytes, written_bytes, stall_seconds, misses } =
+        section;
+    SectionStats { kind: kind.into(), site, line_bytes, fetched_bytes, written_bytes, stall_seconds, misses }
 }

@@ -38,6 +38,13 @@ unsafe fn owner<'a>(window: *mut Window) -> Option<(&'a mut Frame, usize)> {
     unsafe { Some((((*window).frame as *mut Frame).as_mut()?, (*window).index)) }
 }
 
+/// A coroutine's stack may be on the heap. The runtime holds locks that a fault needs, so it cannot run there.
+#[inline]
+fn stack_is_far() -> bool {
+    let local = 0u8;
+    frame::FAR.contains(&(&raw const local as usize))
+}
+
 fn enter(nest: &'static Nest, job: &'static Job) -> Option<*mut Window> {
     let _errno = KeptErrno::new();
     // SAFETY: the thread was inside no nest, so nothing borrows the frame.
@@ -48,7 +55,7 @@ fn enter(nest: &'static Nest, job: &'static Job) -> Option<*mut Window> {
 
 #[unsafe(no_mangle)]
 extern "C" fn farside_enter(nest: &'static Nest) -> *mut Window {
-    let job = Job::current().filter(|job| !job.cache.is_roomy());
+    let job = Job::current().filter(|job| !job.cache.is_roomy() && !stack_is_far());
     job.and_then(|job| enter(nest, job)).unwrap_or(std::ptr::null_mut())
 }
 
@@ -106,7 +113,8 @@ unsafe extern "C" fn farside_look_ahead(scout: *mut Scout, function: ScoutFuncti
 #[unsafe(no_mangle)]
 extern "C" fn farside_expect(address: usize, bytes: usize, writes: u32) {
     const FIRST_LINES: usize = 2;
-    let Some(job) = Job::current().filter(|job| job.config.prefetch && !job.cache.is_roomy()) else { return };
+    let wanted = |job: &&Job| job.config.prefetch && !job.cache.is_roomy() && !stack_is_far();
+    let Some(job) = Job::current().filter(wanted) else { return };
     let Some(object) = job.cache.object_at(address) else { return };
     let _errno = KeptErrno::new();
     let intent = if writes == 0 { Intent::Read } else { Intent::Write };

@@ -18,7 +18,7 @@ use crate::job::Job;
 use crate::port::{Port, Side};
 use crate::section::Section;
 
-const FAR: Range<usize> = FAR_BASE..FAR_BASE + (1 << FAR_BITS);
+pub(crate) const FAR: Range<usize> = FAR_BASE..FAR_BASE + (1 << FAR_BITS);
 /// Two accesses that take an object from each other this quickly, this often, both run in place instead.
 const QUARREL_GAP: Duration = Duration::from_micros(500);
 const MOST_QUARRELS: u32 = 4;
