@@ -9,6 +9,7 @@ mod id;
 mod location;
 mod outline;
 mod plan;
+mod planner;
 mod profile;
 mod remark;
 
@@ -17,6 +18,7 @@ pub use id::{FunctionId, InstructionId, Ordinal, SiteId};
 pub use location::{Location, SourceLine};
 pub use outline::{AccessKind, AccessOutline, CallOutline, FunctionOutline, LoopOutline, Outline};
 pub use plan::{AccessPlan, CallPlan, FunctionPlan, LoopPlan, Pattern, Plan, SitePlan};
+pub use planner::plan;
 pub use profile::{
     AccessProfile, Context, ContextId, FunctionProfile, Layout, Motion, PROFILE_VARIABLE, Profile, Snapshot,
 };

@@ -39,7 +39,7 @@ pub struct FunctionPlan {
     pub symbol: String,
     /// How often it was called.
     pub entries: u64,
-    /// The accesses that touch a site. Any other access was seen to touch only local memory, or never ran.
+    /// The accesses that touch a site. Any other access touched only local memory, or hardly ran.
     pub accesses: BTreeMap<Ordinal, AccessPlan>,
     /// Every loop that ran.
     pub loops: BTreeMap<Ordinal, LoopPlan>,
@@ -129,6 +129,8 @@ pub struct LoopPlan {
     pub entries: u64,
     /// How often its header ran.
     pub iterations: u64,
+    /// The accesses inside it were planned together, as one nest.
+    pub nest: bool,
 }
 
 impl LoopPlan {
@@ -145,6 +147,8 @@ pub struct CallPlan {
     pub count: u64,
     /// What it allocates, directly or not, belongs to this site.
     pub site: Option<SiteId>,
+    /// What it allocates are temporaries, which stay local although a call around it has a site.
+    pub temporary: bool,
     /// It is in a loop, and its callee has hot far accesses that no loop of its own can look ahead for.
     pub inline: bool,
 }

@@ -107,7 +107,9 @@ pub struct Motion {
     pub disorders: f64,
     /// For each, the number of separate places that its burst appended to.
     pub cursors: f64,
-    /// For each, the bytes of the ranges that its burst covered.
+    /// For each, the number of separate ranges that its burst covered.
+    pub ranges: f64,
+    /// For each, the bytes of those ranges.
     pub range_bytes: f64,
     /// Those that had an earlier burst to be compared with.
     pub compared: f64,
@@ -116,7 +118,7 @@ pub struct Motion {
 }
 
 impl Motion {
-    fn sums(&mut self) -> [&mut f64; 12] {
+    fn sums(&mut self) -> [&mut f64; 13] {
         [
             &mut self.touches,
             &mut self.repeats,
@@ -127,6 +129,7 @@ impl Motion {
             &mut self.appends,
             &mut self.disorders,
             &mut self.cursors,
+            &mut self.ranges,
             &mut self.range_bytes,
             &mut self.compared,
             &mut self.revisits,

@@ -76,6 +76,7 @@ fn measure_ranges(by_address: &[Sample], gap_bytes: usize, ranges: &mut Vec<Rang
     }
     let runs = by_address.chunk_by(|low, high| high.address - low.address <= gap_bytes);
     *ranges = runs.map(|run| run[0].address..run[run.len() - 1].address + 1).collect();
+    motion.ranges = ranges.len() as f64 * motion.touches;
     motion.range_bytes = ranges.iter().map(Range::len).sum::<usize>() as f64 * motion.touches;
 }
 

@@ -1,0 +1,177 @@
+//! Chooses the patterns of a group: the accesses of one nest to one object.
+//!
+//! Loads can each have a buffer of their own. But once the group writes, a byte must be in one place only, so all its
+//! members get one pattern, which the least orderly of them decides.
+
+use super::nests::Group;
+use super::shape::{FarAccess, MAX_LINE_BYTES, Shape};
+use super::sites::Sites;
+use super::{ratio, share, whole};
+use crate::Pattern;
+
+/// Fields are selected if the nest uses at most this share of a record.
+const FIELDS_SHARE: f64 = 0.5;
+/// A member with less than this share of the busiest one's moves has no say.
+const SAY_SHARE: f64 = 1.0 / 4096.0;
+/// The most that is fetched of a record that is updated at random.
+const UPDATED_LINE_BYTES: u32 = 64;
+
+pub struct Choice<'a> {
+    group: &'a Group<'a>,
+    heap_bytes: f64,
+    /// The pattern of every member, if they must agree.
+    shared: Option<Pattern>,
+}
+
+/// The part of each record that some accesses use.
+struct Record {
+    stride: u32,
+    used_bytes: u64,
+    /// Two of them touch some of the same bytes, but not all.
+    ragged: bool,
+}
+
+impl<'a> Choice<'a> {
+    pub fn new(group: &'a Group<'a>, sites: &Sites) -> Self {
+        let mut choice = Self { group, heap_bytes: sites.peak_bytes(), shared: None };
+        let writes = group.members.iter().any(|access| access.outline.kind.writes());
+        choice.shared = if writes { Some(choice.for_writers()) } else { choice.for_second_reading() };
+        choice
+    }
+
+    pub fn pattern(&self, access: &FarAccess) -> Pattern {
+        self.shared.unwrap_or_else(|| self.for_reader(access))
+    }
+
+    /// Accesses for each byte.
+    pub fn density(&self) -> f32 {
+        let bytes = self.group.members.iter().map(|access| access.site_bytes).fold(0.0, f64::max);
+        ratio(self.group.members.iter().map(|access| access.moves()).sum::<f64>() / bytes)
+    }
+
+    /// The members that run often enough to decide.
+    fn deciders(&self) -> impl Iterator<Item = &'a FarAccess<'a>> + use<'a> {
+        let volume = |access: &FarAccess| access.moves().max(1.0) * access.width();
+        let hot = self.group.members.iter().copied().filter(|access| access.is_hot());
+        let least = SAY_SHARE * hot.clone().map(volume).fold(0.0, f64::max);
+        hot.filter(move |access| volume(access) >= least)
+    }
+
+    fn for_reader(&self, access: &FarAccess) -> Pattern {
+        let buffered = can_buffer(access);
+        match access.shape {
+            // A rare load of another field belongs with the loads that it accompanies.
+            Shape::Still => {
+                self.deciders().next().filter(|_| buffered).map_or(Pattern::Guard, |hot| self.for_reader(hot))
+            }
+            // Small objects lie in an arena by size, so a walk through them follows several cursors.
+            Shape::Sweep { backward, .. } if !buffered || access.layout().is_none() => self.tile(0.0, backward),
+            Shape::Sweep { backward, .. } => self.fields().unwrap_or(Pattern::Stream { backward }),
+            Shape::Cursors { .. } => Pattern::SWEEP,
+            Shape::Wander { range_bytes } => self.tile(range_bytes, false),
+            Shape::Random { .. } if !buffered => RANDOM_TILE,
+            Shape::Random { run_bytes } => Pattern::Gather { writes: false, line_bytes: line_bytes(run_bytes) },
+        }
+    }
+
+    /// A nest that reads a short stretch forwards and then backwards should fetch it only once.
+    fn for_second_reading(&self) -> Option<Pattern> {
+        let run = |wanted: bool| {
+            self.deciders().find_map(|access| match access.shape {
+                Shape::Sweep { backward, run_bytes, .. } if backward == wanted => Some(run_bytes),
+                _ => None,
+            })
+        };
+        let all_sweep = self.deciders().all(|access| matches!(access.shape, Shape::Sweep { .. }));
+        run(false).and(run(true)).filter(|_| all_sweep).map(|run_bytes| self.tile(run_bytes, false))
+    }
+
+    fn for_writers(&self) -> Pattern {
+        let buffered = !self.group.drains_often && self.deciders().all(can_buffer);
+        let reads = self.deciders().any(|access| access.outline.kind.reads());
+        let (mut random_bytes, mut range_bytes, mut cursors, mut backward) = (0.0, 0.0, 1, true);
+        for access in self.deciders() {
+            match access.shape {
+                Shape::Random { run_bytes } => random_bytes = run_bytes.max(random_bytes),
+                Shape::Wander { range_bytes: bytes } => range_bytes = bytes.max(range_bytes),
+                Shape::Cursors { count } => cursors = count.max(cursors),
+                Shape::Sweep { .. } | Shape::Still => {}
+            }
+            backward &= matches!(access.shape, Shape::Sweep { backward: true, .. });
+        }
+
+        if random_bytes > 0.0 {
+            let record_bytes = record(self.deciders()).map_or(0, |record| record.stride.min(UPDATED_LINE_BYTES));
+            match (buffered, reads) {
+                (false, _) => RANDOM_TILE,
+                (true, false) => Pattern::Scatter,
+                (true, true) => {
+                    Pattern::Gather { writes: true, line_bytes: line_bytes(random_bytes.max(record_bytes.into())) }
+                }
+            }
+        } else if range_bytes > 0.0 || !buffered {
+            self.tile(range_bytes, backward)
+        } else if !reads && (cursors > 1 || self.fills_in_order()) {
+            Pattern::Cursor { count: cursors }
+        } else {
+            self.fields().filter(|_| cursors == 1).unwrap_or(self.tile(0.0, backward))
+        }
+    }
+
+    /// Whether the group's stores write each byte of an array once, from the first to the last.
+    fn fills_in_order(&self) -> bool {
+        let Some(record) = record(self.deciders()) else { return false };
+        let appends = |access: &FarAccess| match access.shape {
+            Shape::Sweep { backward: false, step_bytes, .. } => {
+                step_bytes < 1.5 * f64::from(record.stride) && access.moves() > 0.99 * access.touches
+            }
+            _ => false,
+        };
+        !record.ragged
+            && record.used_bytes == u64::from(record.stride)
+            && self.deciders().all(|access| appends(access) && !access.outline.kind.is_bulk())
+    }
+
+    fn fields(&self) -> Option<Pattern> {
+        let sweeps = || self.deciders().filter(|access| matches!(access.shape, Shape::Sweep { .. }));
+        let writes = sweeps().any(|access| access.outline.kind.writes());
+        let record = record(sweeps()).filter(|record| !(writes && record.ragged))?;
+        (record.used_bytes as f64 <= FIELDS_SHARE * f64::from(record.stride))
+            .then_some(Pattern::Fields { stride: record.stride })
+    }
+
+    fn tile(&self, range_bytes: f64, backward: bool) -> Pattern {
+        Pattern::Tile { range_share: share(range_bytes / self.heap_bytes), random: false, backward }
+    }
+}
+
+const RANDOM_TILE: Pattern = Pattern::Tile { range_share: 0.0, random: true, backward: false };
+
+/// A short copy of a constant length counts, for the pass can turn it into a load and a store.
+fn can_buffer(access: &FarAccess) -> bool {
+    !access.outline.kind.is_atomic() && access.outline.width.is_some_and(|width| width <= MAX_LINE_BYTES)
+}
+
+fn line_bytes(used_bytes: f64) -> u32 {
+    whole(used_bytes).min(MAX_LINE_BYTES).next_power_of_two()
+}
+
+/// `None` unless all the accesses fall on records of one size.
+fn record<'a>(accesses: impl Iterator<Item = &'a FarAccess<'a>>) -> Option<Record> {
+    let places: Vec<_> = accesses.map(|access| access.layout().zip(access.outline.width)).collect::<Option<_>>()?;
+    let stride = places.iter().map(|(layout, _)| layout.stride).min()?;
+    if !places.iter().all(|(layout, _)| layout.stride.is_multiple_of(stride)) {
+        return None;
+    }
+    let mut fields: Vec<_> =
+        places.iter().map(|&(layout, width)| (u64::from(layout.offset % stride), u64::from(width))).collect();
+    fields.sort_unstable();
+    fields.dedup();
+    let (mut record, mut end) = (Record { stride, used_bytes: 0, ragged: false }, 0);
+    for (offset, width) in fields {
+        record.ragged |= offset < end;
+        record.used_bytes += (offset + width).saturating_sub(offset.max(end));
+        end = end.max(offset + width);
+    }
+    Some(record)
+}

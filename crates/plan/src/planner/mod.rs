@@ -1,0 +1,161 @@
+//! Turns a profile into a plan.
+//!
+//! It asks four questions, each in a module that uses only the answers before it:
+//!
+//! 1. `sites`: which calls allocate a real share of the heap?
+//! 2. `shape`: how does each access to those sites move?
+//! 3. `nests`: which accesses run together, on the same object?
+//! 4. `choice`: which section serves them all?
+//!
+//! The profiled input is small, so every test is of a ratio, or of a length that does not grow with the input.
+
+mod choice;
+mod inlining;
+mod nests;
+mod program;
+mod shape;
+mod sites;
+
+use crate::{AccessKind, AccessPlan, CallPlan, FunctionPlan, LoopPlan, Outline, Pattern, Plan, Profile, SitePlan};
+use choice::Choice;
+use nests::Nests;
+use program::{Function, Program};
+use shape::{FarAccess, Shape};
+use sites::{Sites, Tag};
+
+/// A gather in a loop of at most this many trips cannot fill a request to each of many lenders.
+const SHORT_BATCH_TRIPS: u64 = 4096;
+/// The lender pairs for an object that is gathered in such batches.
+const NARROW_STRIPE: u32 = 1;
+
+/// Plans the program that `outlines` describe. Whatever in `profile` does not match them is ignored.
+pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
+    let program = Program::new(profile, outlines);
+    let sites = Sites::new(profile, &program);
+    let mut uses = vec![SiteUse::default(); sites.all().len()];
+    let mut plan = Plan::default();
+    let mut stranded = Vec::new();
+
+    for function in program.functions() {
+        let accesses = FarAccess::all(function, &sites);
+        let nests = Nests::new(function, &accesses);
+        let mut planned = counts(function, &nests, &sites);
+        for (number, group) in (0..).zip(nests.groups(&accesses)) {
+            let choice = Choice::new(&group, &sites);
+            for access in &group.members {
+                let pattern = choice.pattern(access);
+                let short_batches =
+                    matches!(pattern, Pattern::Gather { .. }) && in_short_batches(function, access, &accesses);
+                uses[access.site.index()].add(access, short_batches);
+                insert(&mut planned, access, pattern, number, choice.density());
+            }
+        }
+        if accesses.iter().any(|access| access.is_hot() && nests.is_stranded(access)) {
+            stranded.push(function);
+        }
+        if !planned.accesses.is_empty() || planned.calls.values().any(|call| call.site.is_some() || call.temporary) {
+            plan.functions.insert(function.id, planned);
+        }
+    }
+
+    for (function, call) in inlining::calls_to_inline(&program, stranded) {
+        let planned =
+            plan.functions.entry(function.id).or_insert_with(|| counts(function, &Nests::new(function, &[]), &sites));
+        planned.calls.entry(function.outline.calls[call].ordinal).or_default().inline = true;
+    }
+    plan.sites = (sites.all().iter().zip(uses))
+        .map(|(site, used)| SitePlan {
+            label: site.label.clone(),
+            peak_share: share(site.peak_bytes / sites.peak_bytes()),
+            lifetime_share: share(site.lifetime_share),
+            density: ratio(used.touches / site.peak_bytes),
+            stripe_width: if used.in_short_batches * 2.0 > used.at_random { NARROW_STRIPE } else { 0 },
+        })
+        .collect();
+    plan
+}
+
+/// The accesses to one site.
+#[derive(Clone, Default)]
+struct SiteUse {
+    touches: f64,
+    at_random: f64,
+    in_short_batches: f64,
+}
+
+impl SiteUse {
+    fn add(&mut self, access: &FarAccess, short_batches: bool) {
+        self.touches += access.touches;
+        self.at_random += if matches!(access.shape, Shape::Random { .. }) { access.touches } else { 0.0 };
+        self.in_short_batches += if short_batches { access.touches } else { 0.0 };
+    }
+}
+
+/// Whether the access's addresses come from a short local array, past whose end there is nothing to look ahead to.
+fn in_short_batches(function: &Function, access: &FarAccess, far: &[FarAccess]) -> bool {
+    let is_far = |feeder: usize| far.iter().any(|other| other.index == feeder);
+    let sweeps = |feeder: usize| {
+        let motion = function.profile.accesses.get(&feeder).map(|profile| profile.motion);
+        motion.is_some_and(|motion| motion.forward * 2.0 > motion.touches)
+    };
+    let mut drivers = access.outline.feeders.iter().copied().filter(|&feeder| sweeps(feeder)).peekable();
+    let short = access
+        .outline
+        .within
+        .is_some_and(|within| function.iterations(within) / SHORT_BATCH_TRIPS <= function.entries(within));
+    short && drivers.peek().is_some() && !drivers.any(is_far)
+}
+
+/// A function's plan without its accesses.
+fn counts(function: &Function, nests: &Nests, sites: &Sites) -> FunctionPlan {
+    let loops = function.outline.loops.iter().enumerate().map(|(index, outline)| {
+        let (entries, iterations) = (function.entries(index), function.iterations(index));
+        (outline.ordinal, LoopPlan { entries, iterations, nest: nests.is_nest(index) })
+    });
+    let calls = function.outline.calls.iter().enumerate().map(|(index, outline)| {
+        let tag = sites.tag(function.id, index);
+        let (site, temporary) = (tag.and_then(Tag::site), tag == Some(Tag::Temporary));
+        (outline.ordinal, CallPlan { count: function.calls(index), site, temporary, inline: false })
+    });
+    FunctionPlan {
+        symbol: function.outline.symbol.clone(),
+        entries: function.profile.entries,
+        accesses: Default::default(),
+        loops: loops.filter(|(_, planned)| planned.entries > 0).collect(),
+        calls: calls.filter(|(_, planned)| planned.count > 0).collect(),
+    }
+}
+
+/// Adds an access to a function's plan. The two halves of a copy share an entry.
+fn insert(planned: &mut FunctionPlan, access: &FarAccess, pattern: Pattern, group: u32, density: f32) {
+    let entry = planned.accesses.entry(access.outline.ordinal).or_insert_with(|| AccessPlan {
+        pattern: Pattern::Guard,
+        source_pattern: None,
+        site: access.site,
+        group,
+        count: access.profile.count,
+        density,
+        location: access.outline.location.clone(),
+    });
+    if access.outline.kind == AccessKind::BulkRead {
+        entry.source_pattern = Some(pattern);
+    } else {
+        (entry.pattern, entry.site, entry.group, entry.density) = (pattern, access.site, group, density);
+    }
+}
+
+/// Narrows a ratio for the plan, which holds only finite ones.
+#[expect(clippy::cast_possible_truncation, reason = "a plan needs no more precision")]
+fn ratio(value: f64) -> f32 {
+    if value.is_nan() { 0.0 } else { value.clamp(0.0, 1e30) as f32 }
+}
+
+fn share(value: f64) -> f32 {
+    ratio(value).min(1.0)
+}
+
+/// Rounds an estimate to a count of at least one.
+#[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "the cast saturates")]
+fn whole(value: f64) -> u32 {
+    (value.round() as u32).max(1)
+}

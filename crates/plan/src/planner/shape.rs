@@ -1,0 +1,140 @@
+//! Says how one access moves, from its bursts alone.
+
+use super::program::Function;
+use super::sites::Sites;
+use super::whole;
+use crate::{AccessOutline, AccessProfile, Layout, SiteId};
+use std::collections::BTreeMap;
+
+/// An access that moved less often than this, and copied fewer bytes than that, shows no pattern worth having.
+const LEAST_MOVES: f64 = 256.0;
+const LEAST_BULK_BYTES: f64 = 256.0 * 1024.0;
+/// A sweep takes this share of its steps in one direction, in runs of at least this length.
+const SWEEP_SHARE: f64 = 0.85;
+const SWEEP_RUN_BYTES: f64 = 2048.0;
+/// Cursors append at this share of their moves, and are rarely out of order.
+const APPEND_SHARE: f64 = 0.6;
+const DISORDER_SHARE: f64 = 0.15;
+/// An access with this share of short steps forward reads runs, one at a time.
+const RUN_SHARE: f64 = 0.6;
+/// A tile is a few ranges that together are tiny, or that are modest and move on. Shares are of the heap's peak.
+const TILE_RANGES: f64 = 16.0;
+const TINY_SHARE: f64 = 0.005;
+const MODEST_SHARE: f64 = 0.06;
+/// The widest line that a gather fetches.
+pub const MAX_LINE_BYTES: u32 = 256;
+
+/// How an access moves.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Shape {
+    /// Hardly at all.
+    Still,
+    /// In long runs of short steps.
+    Sweep { backward: bool, step_bytes: f64, run_bytes: f64 },
+    /// Forward, at several places in turn.
+    Cursors { count: u32 },
+    /// Anywhere within a small part of its objects.
+    Wander { range_bytes: f64 },
+    /// Anywhere, using this many bytes at each place.
+    Random { run_bytes: f64 },
+}
+
+/// An access that touches a site.
+pub struct FarAccess<'a> {
+    /// Its position in the function's outline.
+    pub index: usize,
+    pub outline: &'a AccessOutline,
+    pub profile: &'a AccessProfile,
+    /// The site that it touches most.
+    pub site: SiteId,
+    /// How often it touches any.
+    pub touches: f64,
+    /// The peak sizes of those that it touches more than by accident.
+    pub site_bytes: f64,
+    pub shape: Shape,
+}
+
+impl<'a> FarAccess<'a> {
+    pub fn all(function: &Function<'a>, sites: &Sites) -> Vec<Self> {
+        let accesses = function.profile.accesses.iter();
+        accesses
+            .filter_map(|(&index, profile)| Self::new(index, &function.outline.accesses[index], profile, sites))
+            .collect()
+    }
+
+    fn new(index: usize, outline: &'a AccessOutline, profile: &'a AccessProfile, sites: &Sites) -> Option<Self> {
+        let mut by_site = BTreeMap::<SiteId, f64>::new();
+        for (&context, touches) in &profile.contexts {
+            if let Some(site) = sites.of_context(context) {
+                *by_site.entry(site).or_default() += touches;
+            }
+        }
+        let (&site, &most) = by_site.iter().max_by(|a, b| a.1.total_cmp(b.1))?;
+        let touched = by_site.iter().filter(|&(_, &touches)| touches >= most / 100.0);
+        let site_bytes = touched.map(|(site, _)| sites.all()[site.index()].peak_bytes).sum();
+        let touches = by_site.values().sum();
+        let mut access = Self { index, outline, profile, site, touches, site_bytes, shape: Shape::Still };
+        access.shape = access.classify(sites.peak_bytes());
+        Some(access)
+    }
+
+    pub fn is_hot(&self) -> bool {
+        self.shape != Shape::Still
+    }
+
+    /// The mean number of bytes that it touches.
+    pub fn width(&self) -> f64 {
+        self.outline.width.map_or(self.profile.bulk_bytes as f64 / self.profile.count.max(1) as f64, f64::from)
+    }
+
+    /// How often it goes to a new far address.
+    pub fn moves(&self) -> f64 {
+        let motion = &self.profile.motion;
+        self.touches * (1.0 - motion.repeats / motion.touches)
+    }
+
+    /// Its commonest place in an array of records, if it mostly touches such arrays.
+    pub fn layout(&self) -> Option<Layout> {
+        let layouts = &self.profile.layouts;
+        let in_arrays: f64 = layouts.iter().map(|&(_, touches)| touches).sum();
+        let commonest = layouts.iter().max_by(|a, b| a.1.total_cmp(&b.1));
+        commonest.filter(|_| in_arrays * 2.0 > self.profile.motion.touches).map(|&(layout, _)| layout)
+    }
+
+    fn classify(&self, heap_bytes: f64) -> Shape {
+        let (motion, width) = (&self.profile.motion, self.width());
+        if width >= SWEEP_RUN_BYTES && self.touches * width >= LEAST_BULK_BYTES {
+            return Shape::Sweep { backward: false, step_bytes: width, run_bytes: width };
+        }
+        if self.moves() < LEAST_MOVES || self.moves().is_nan() {
+            return Shape::Still;
+        }
+
+        let moves = motion.touches - motion.repeats;
+        let backward = motion.backward > motion.forward;
+        let (steps, bytes) =
+            if backward { (motion.backward, motion.backward_bytes) } else { (motion.forward, motion.forward_bytes) };
+        let run_bytes = bytes / (moves - steps).max(1.0);
+        if steps >= SWEEP_SHARE * moves && run_bytes >= SWEEP_RUN_BYTES {
+            return Shape::Sweep { backward, step_bytes: bytes / steps, run_bytes };
+        }
+
+        let [cursors, ranges, range_bytes] =
+            [motion.cursors, motion.ranges, motion.range_bytes].map(|sum| sum / motion.touches);
+        let compact = ranges <= TILE_RANGES && range_bytes <= self.site_bytes / 2.0;
+        let tiny = range_bytes <= TINY_SHARE * heap_bytes;
+        let moves_on = range_bytes <= MODEST_SHARE * heap_bytes && motion.revisits * 2.0 < motion.compared;
+        let in_runs = steps >= RUN_SHARE * moves;
+        let appends = motion.appends >= APPEND_SHARE * moves
+            && motion.disorders - motion.repeats <= DISORDER_SHARE * motion.appends
+            && !(in_runs && self.outline.kind.reads());
+        // Many cursors in one tiny range are a block's counting sort, which a tile serves without buffers.
+        if appends && !(compact && tiny && cursors > TILE_RANGES * ranges) {
+            Shape::Cursors { count: whole(cursors - motion.repeats / motion.touches * cursors) }
+        } else if compact && (tiny || moves_on) {
+            Shape::Wander { range_bytes }
+        } else {
+            Shape::Random { run_bytes: if in_runs { run_bytes + width } else { width } }
+        }
+    }
+}

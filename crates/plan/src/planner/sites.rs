@@ -1,0 +1,170 @@
+//! Chooses the allocation sites.
+//!
+//! The call to the allocator itself seldom tells one use from another: every growing vector goes through the same
+//! one. So a site is the nearest call that does, and the tuned program sets a tag for as long as that call lasts.
+//! Only sites that hold a real share of the heap are tagged; the small allocations of all others stay local.
+
+use super::program::{Call, Program};
+use crate::{Context, ContextId, FunctionId, Location, Profile, SiteId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A site matters from this share of the heap's peak, and from this size in the profiled run.
+const LEAST_SHARE: f64 = 0.002;
+const LEAST_BYTES: f64 = 64.0 * 1024.0;
+/// A site that allocates many times its own peak holds temporaries, unless it is large even so.
+const TEMPORARY_TURNOVER: f64 = 256.0;
+const TEMPORARY_SHARE: f64 = 0.02;
+/// How far from the allocator the user's own code is looked for, and how far to go if it is not there.
+const USER_DEPTH: usize = 5;
+const LIBRARY_DEPTH: usize = 3;
+/// A function without loops, and with at most this many calls, only passes on its caller's request.
+const WRAPPER_CALLS: usize = 4;
+
+type CallId = (FunctionId, usize);
+
+pub struct Site {
+    pub label: String,
+    pub peak_bytes: f64,
+    pub lifetime_share: f64,
+}
+
+/// What a call says of the allocations made during it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tag {
+    Site(SiteId),
+    Temporary,
+}
+
+impl Tag {
+    pub fn site(self) -> Option<SiteId> {
+        match self {
+            Self::Site(site) => Some(site),
+            Self::Temporary => None,
+        }
+    }
+}
+
+pub struct Sites {
+    sites: Vec<Site>,
+    tags: BTreeMap<CallId, Tag>,
+    of_context: BTreeMap<ContextId, SiteId>,
+    peak_bytes: f64,
+}
+
+/// The contexts that share a telling call.
+#[derive(Default)]
+struct Candidate<'a> {
+    contexts: BTreeSet<ContextId>,
+    stacks: Vec<Vec<Call<'a>>>,
+    allocated_bytes: f64,
+    /// At each snapshot.
+    held_bytes: Vec<f64>,
+}
+
+impl Sites {
+    pub fn new(profile: &Profile, program: &Program) -> Self {
+        let peak_bytes = profile.peak_bytes.max(1) as f64;
+        let (mut kept, rest): (Vec<_>, Vec<_>) =
+            candidates(profile, program).into_iter().partition(|(_, candidate)| candidate.matters(peak_bytes));
+        kept.sort_by(|(_, a), (_, b)| b.peak_bytes().total_cmp(&a.peak_bytes()));
+
+        let mut sites = Self { sites: Vec::new(), tags: BTreeMap::new(), of_context: BTreeMap::new(), peak_bytes };
+        for (id, (call, candidate)) in (0..).map(SiteId).zip(kept) {
+            sites.tags.insert(call, Tag::Site(id));
+            sites.of_context.extend(candidate.contexts.iter().map(|&context| (context, id)));
+            let (label, peak_bytes) = (label(&candidate.stacks[0]), candidate.peak_bytes());
+            sites.sites.push(Site { label, peak_bytes, lifetime_share: candidate.lifetime_share(profile) });
+        }
+        for (call, candidate) in rest.into_iter().filter(|(_, candidate)| candidate.turns_over()) {
+            let has_site = |call: &Call| sites.tags.get(&call.id()).is_some_and(|tag| tag.site().is_some());
+            if candidate.stacks.iter().flatten().any(has_site) {
+                sites.tags.insert(call, Tag::Temporary);
+            }
+        }
+        sites
+    }
+
+    /// Largest first, in the order of their ids.
+    pub fn all(&self) -> &[Site] {
+        &self.sites
+    }
+
+    /// The peak of the whole heap.
+    pub fn peak_bytes(&self) -> f64 {
+        self.peak_bytes
+    }
+
+    pub fn tag(&self, function: FunctionId, call_index: usize) -> Option<Tag> {
+        self.tags.get(&(function, call_index)).copied()
+    }
+
+    pub fn of_context(&self, context: ContextId) -> Option<SiteId> {
+        self.of_context.get(&context).copied()
+    }
+}
+
+impl Candidate<'_> {
+    fn peak_bytes(&self) -> f64 {
+        self.held_bytes.iter().copied().fold(0.0, f64::max)
+    }
+
+    fn turns_over(&self) -> bool {
+        self.allocated_bytes > TEMPORARY_TURNOVER * self.peak_bytes().max(LEAST_BYTES / 64.0)
+    }
+
+    fn matters(&self, heap_bytes: f64) -> bool {
+        let least_share = if self.turns_over() { TEMPORARY_SHARE } else { LEAST_SHARE };
+        self.peak_bytes() >= LEAST_BYTES.max(least_share * heap_bytes)
+    }
+
+    fn lifetime_share(&self, profile: &Profile) -> f64 {
+        let half = self.peak_bytes() / 2.0;
+        let spans = profile.timeline.array_windows().map(|[from, to]| to.at_us.saturating_sub(from.at_us) as f64);
+        let held = spans.zip(&self.held_bytes).filter(|&(_, &bytes)| bytes >= half);
+        held.map(|(span_us, _)| span_us).sum::<f64>() / profile.duration_us.max(1) as f64
+    }
+}
+
+fn candidates<'a>(profile: &Profile, program: &'a Program) -> BTreeMap<CallId, Candidate<'a>> {
+    let mut candidates = BTreeMap::<_, Candidate>::new();
+    let mut call_of = BTreeMap::new();
+    for (id, Context { calls, allocated_bytes, .. }) in (0..).zip(&profile.contexts) {
+        let stack: Vec<_> = calls.iter().filter_map(|&key| program.call(key)).collect();
+        let Some(call) = telling_call(&stack).map(Call::id) else { continue };
+        let candidate = candidates.entry(call).or_default();
+        candidate.contexts.insert(id);
+        candidate.stacks.push(stack);
+        candidate.allocated_bytes += *allocated_bytes as f64;
+        candidate.held_bytes.resize(profile.timeline.len(), 0.0);
+        call_of.insert(id, call);
+    }
+    for (moment, snapshot) in profile.timeline.iter().enumerate() {
+        for (context, &bytes) in &snapshot.live_bytes {
+            if let Some(candidate) = call_of.get(context).and_then(|call| candidates.get_mut(call)) {
+                candidate.held_bytes[moment] += bytes as f64;
+            }
+        }
+    }
+    candidates
+}
+
+/// The nearest call in the user's own code; failing that, the nearest in a function that does work of its own.
+fn telling_call<'a>(stack: &[Call<'a>]) -> Option<Call<'a>> {
+    let is_wrapper =
+        |call: &Call| call.function.outline.loops.is_empty() && call.function.outline.calls.len() <= WRAPPER_CALLS;
+    let is_users = |call: &&Call| call.outline().location.users_lines().next().is_some();
+    let users = || stack.iter().take(USER_DEPTH).filter(is_users);
+    let near = &stack[..stack.len().min(LIBRARY_DEPTH)];
+    let works = |call: &&Call| !call.function.outline.loops.is_empty();
+    users().find(|call| !is_wrapper(call)).or(users().next_back()).or(near.iter().find(works)).or(near.last()).copied()
+}
+
+/// The telling call's line. Where a helper has been inlined, the line that called the helper follows.
+fn label(stack: &[Call]) -> String {
+    let location = telling_call(stack).map(|call| call.outline().location.clone()).unwrap_or_default();
+    let caller = |location: &Location| location.users_lines().nth(1).map(ToString::to_string);
+    match caller(&location) {
+        Some(caller) => format!("{location} from {caller}"),
+        None => location.to_string(),
+    }
+}
