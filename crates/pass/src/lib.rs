@@ -3,8 +3,10 @@
 pub mod analysis;
 mod canonicalise;
 mod codegen;
+mod instrument;
 pub mod ir;
 mod module;
 
 pub use canonicalise::{MAX_CALLEE_INSTRUCTIONS, canonicalise};
+pub use instrument::{instrument, mark_sites, tag_sites};
 pub use module::{LlvmError, Module};

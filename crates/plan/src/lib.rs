@@ -5,15 +5,18 @@
 //! **Invariant:** a plan is advice. Whatever it says, the program computes the same answer.
 
 mod document;
+mod explain;
 mod id;
 mod location;
 mod outline;
 mod plan;
 mod planner;
 mod profile;
+mod random;
 mod remark;
 
 pub use document::{Document, FormatError};
+pub use explain::{explain, summary};
 pub use id::{FunctionId, InstructionId, Ordinal, SiteId};
 pub use location::{Location, SourceLine};
 pub use outline::{AccessKind, AccessOutline, CallOutline, FunctionOutline, LoopOutline, Outline};
@@ -22,4 +25,5 @@ pub use planner::plan;
 pub use profile::{
     AccessProfile, Context, ContextId, FunctionProfile, Layout, Motion, PROFILE_VARIABLE, Profile, Snapshot,
 };
+pub use random::random_plan;
 pub use remark::{Obstacle, Outcome, Remark, Report, SectionKind, SectionRemark};

@@ -4,7 +4,7 @@
 //! run, and mean something only beside one another.
 
 use crate::document::{Document, require};
-use crate::{FunctionId, Location, Ordinal, SiteId};
+use crate::{FunctionId, Location, Ordinal, SectionKind, SiteId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -110,6 +110,19 @@ pub enum Pattern {
 impl Pattern {
     /// The tile of a plain forward sweep, which is right for any access.
     pub const SWEEP: Self = Self::Tile { range_share: 0.0, random: false, backward: false };
+
+    /// The kind of section that serves it.
+    pub fn kind(self) -> SectionKind {
+        match self {
+            Self::Guard => SectionKind::Guard,
+            Self::Tile { .. } => SectionKind::Tile,
+            Self::Stream { .. } => SectionKind::Stream,
+            Self::Fields { .. } => SectionKind::Fields,
+            Self::Cursor { .. } => SectionKind::Cursor,
+            Self::Gather { .. } => SectionKind::Gather,
+            Self::Scatter => SectionKind::Scatter,
+        }
+    }
 
     fn is_valid(self) -> bool {
         match self {

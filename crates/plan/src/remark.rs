@@ -81,6 +81,21 @@ pub enum SectionKind {
     Scatter,
 }
 
+impl SectionKind {
+    /// Its name in `farside explain` and in statistics.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Guard => "guard",
+            Self::Tile => "tile",
+            Self::Stream => "stream",
+            Self::Fields => "fields",
+            Self::Cursor => "cursor",
+            Self::Gather => "gather",
+            Self::Scatter => "scatter",
+        }
+    }
+}
+
 /// What kept the pass from doing as planned.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -170,6 +170,26 @@ impl Value {
         }
     }
 
+    /// Leaves a note on a call, as a string attribute. Copies of the call have it too.
+    pub fn set_call_note(self, key: &str, note: &str) {
+        assert!(self.is_call());
+        let (key, key_length, note, length) =
+            (key.as_ptr().cast(), count(key.len()), note.as_ptr().cast(), count(note.len()));
+        let attribute = ffi!(LLVMCreateStringAttribute(self.context(), key, key_length, note, length));
+        ffi!(LLVMAddCallSiteAttribute(self.0, FUNCTION, attribute));
+    }
+
+    /// The note that a call has under this key.
+    pub fn call_note(self, key: &str) -> Option<String> {
+        assert!(self.is_call());
+        let attribute = ffi!(LLVMGetCallSiteStringAttribute(self.0, FUNCTION, key.as_ptr().cast(), count(key.len())));
+        (!attribute.is_null()).then(|| {
+            let mut length = 0;
+            let note = ffi!(LLVMGetStringAttributeValue(attribute, &mut length));
+            super::text(note, length as usize)
+        })
+    }
+
     /// Whether a call gives one of its arguments this attribute.
     pub fn has_argument_attribute(self, argument: usize, name: &str) -> bool {
         assert!(self.is_call());

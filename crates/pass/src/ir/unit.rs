@@ -64,6 +64,14 @@ impl Unit {
         global
     }
 
+    /// Has a function run before `main`, and before the program's own constructors.
+    pub fn run_at_start(self, function: Function) {
+        let slot = self.add_variable("farside.constructor", function.as_value());
+        // Weak, for nothing refers to it, and the optimiser would drop an internal one.
+        ffi!(LLVMSetLinkage(slot.0, LLVMLinkage::LLVMWeakAnyLinkage));
+        ffi!(LLVMSetSection(slot.0, c".init_array.100".as_ptr()));
+    }
+
     /// The variable of this name, declared as external if the module has none.
     pub fn declare_variable(self, name: &str, ty: Type, thread_local: bool) -> Value {
         let name = c_string(name);

@@ -1,0 +1,257 @@
+//! The text of `farside explain`, and of the summary that `farside tune` prints.
+
+use crate::{
+    AccessPlan, FunctionPlan, Obstacle, Ordinal, Outcome, Pattern, Plan, Remark, Report, SectionKind, SectionRemark,
+};
+use std::collections::BTreeMap;
+use std::fmt::{self, Display, Formatter};
+
+/// The sites that the summary lists.
+const SUMMARY_SITES: usize = 10;
+/// Loops with a smaller share of the far accesses are only counted. One that faults is listed from a far smaller
+/// share, for each of its accesses may cost a thousand times more.
+const LEAST_REWRITTEN_SHARE: f64 = 1e-4;
+const LEAST_FAULTING_SHARE: f64 = 1e-6;
+
+/// The largest allocation sites of a plan, and how each will be reached.
+pub fn summary(plan: &Plan) -> String {
+    SiteTable { plan, limit: SUMMARY_SITES }.to_string()
+}
+
+/// A tuned program's sites, the sections of each hot loop, and why any loop was left alone.
+pub fn explain(report: &Report) -> String {
+    format!("{}{}", SiteTable { plan: &report.plan, limit: usize::MAX }, LoopList::new(report))
+}
+
+struct SiteTable<'a> {
+    plan: &'a Plan,
+    limit: usize,
+}
+
+impl Display for SiteTable<'_> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let sites = &self.plan.sites;
+        if sites.is_empty() {
+            return writeln!(
+                f,
+                "No allocation site held much of the heap. If the real run's heap is large, tune on a larger input."
+            );
+        }
+        let mut kinds = vec![BTreeMap::<SectionKind, f64>::new(); sites.len()];
+        for access in self.plan.functions.values().flat_map(|function| function.accesses.values()) {
+            *kinds[access.site.index()].entry(main_pattern(access).kind()).or_default() += access.count as f64;
+        }
+
+        let width = sites.iter().take(self.limit).map(|site| site.label.chars().count()).fold(4, usize::max).min(60);
+        writeln!(f, "{:width$}  of peak  of time  accesses/byte  sections", "Site")?;
+        for (site, kinds) in sites.iter().zip(kinds).take(self.limit) {
+            let mut kinds: Vec<_> = kinds.into_iter().filter(|&(kind, _)| kind != SectionKind::Guard).collect();
+            kinds.sort_by(|a, b| b.1.total_cmp(&a.1));
+            let kinds: Vec<_> = kinds.iter().map(|(kind, _)| kind.name()).collect();
+            let kinds = if kinds.is_empty() { "fallback".to_owned() } else { kinds.join(", ") };
+            let (peak, time) = (100.0 * site.peak_share, 100.0 * site.lifetime_share);
+            write!(f, "{:width$}  {peak:6.1}%  {time:6.0}%  {:13.2}  {kinds}", site.label, site.density)?;
+            match site.stripe_width {
+                0 => writeln!(f)?,
+                pairs => writeln!(f, "; kept on {} lenders", 2 * u64::from(pairs))?,
+            }
+        }
+        match sites.len().saturating_sub(self.limit) {
+            0 => Ok(()),
+            more => writeln!(f, "and {more} smaller sites"),
+        }
+    }
+}
+
+/// A remark, with what the plan knows about it.
+struct Entry<'a> {
+    remark: &'a Remark,
+    function: &'a FunctionPlan,
+    /// Of all far accesses.
+    share: f64,
+}
+
+/// Every remark, hottest first.
+struct LoopList<'a> {
+    plan: &'a Plan,
+    entries: Vec<Entry<'a>>,
+}
+
+impl<'a> LoopList<'a> {
+    fn new(Report { plan, remarks }: &'a Report) -> Self {
+        let all = plan.functions.values().flat_map(|function| function.accesses.values());
+        let total = all.map(|access| access.count as f64).sum::<f64>().max(1.0);
+        let mut entries: Vec<_> = (remarks.iter())
+            .filter_map(|remark| {
+                let function = plan.functions.get(&remark.function)?;
+                let count = match &remark.outcome {
+                    Outcome::Rewritten(sections) => {
+                        sections.iter().map(|section| count(function, &section.accesses)).sum()
+                    }
+                    Outcome::LeftAlone { accesses, .. } => count(function, accesses),
+                };
+                Some(Entry { remark, function, share: count / total })
+            })
+            .collect();
+        entries.sort_by(|a, b| b.share.total_cmp(&a.share));
+        Self { plan, entries }
+    }
+
+    fn heading(f: &mut Formatter<'_>, Entry { remark, function, share }: &Entry) -> fmt::Result {
+        let percent = 100.0 * share;
+        let percent = if percent < 0.1 { "under 0.1".to_owned() } else { format!("{percent:.1}") };
+        write!(f, "\n{}: {percent}% of far accesses", remark.location)?;
+        match remark.nest.and_then(|nest| function.loops.get(&nest)) {
+            Some(nest) => writeln!(f, ", {} iterations at a time", nest.trip_count()),
+            None => writeln!(f),
+        }
+    }
+
+    fn section(&self, f: &mut Formatter<'_>, function: &FunctionPlan, section: &SectionRemark) -> fmt::Result {
+        let Some(access) = busiest(function, &section.accesses) else { return Ok(()) };
+        if section.kind == SectionKind::Guard && section.obstacle.is_none() {
+            return Ok(());
+        }
+        let site = &self.plan.sites[access.site.index()].label;
+        writeln!(f, "  {:7} at {}, on {site}: {}", section.kind.name(), access.location, technique(section, access))?;
+        section.obstacle.as_ref().map_or(Ok(()), |obstacle| {
+            let (reason, advice) = describe(obstacle);
+            writeln!(
+                f,
+                "          not as planned ({}), because {reason}.\n          {advice}",
+                main_pattern(access).kind().name()
+            )
+        })
+    }
+
+    fn left_alone(
+        &self,
+        f: &mut Formatter<'_>,
+        entry: &Entry,
+        accesses: &[Ordinal],
+        obstacle: &Obstacle,
+    ) -> fmt::Result {
+        if let Some(access) = busiest(entry.function, accesses) {
+            let site = &self.plan.sites[access.site.index()].label;
+            writeln!(f, "  The access at {}, to {site}, is served by page faults,", access.location)?;
+        }
+        let (reason, advice) = describe(obstacle);
+        writeln!(f, "  because {reason}.\n  {advice}")
+    }
+}
+
+impl Display for LoopList<'_> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let (rewritten, left): (Vec<_>, Vec<_>) =
+            self.entries.iter().partition(|entry| matches!(entry.remark.outcome, Outcome::Rewritten(_)));
+        for (title, entries, least_share) in
+            [("Rewritten loops", rewritten, LEAST_REWRITTEN_SHARE), ("Left alone", left, LEAST_FAULTING_SHARE)]
+        {
+            writeln!(f, "\n{title}: {}", entries.len())?;
+            let (hot, cold) = entries.split_at(entries.partition_point(|entry| entry.share >= least_share));
+            for entry in hot {
+                Self::heading(f, entry)?;
+                match &entry.remark.outcome {
+                    Outcome::Rewritten(sections) => {
+                        sections.iter().try_for_each(|section| self.section(f, entry.function, section))?;
+                    }
+                    Outcome::LeftAlone { accesses, obstacle } => self.left_alone(f, entry, accesses, obstacle)?,
+                }
+            }
+            if !cold.is_empty() {
+                writeln!(f, "\n({} that hardly ran are not listed.)", cold.len())?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn planned<'a>(function: &'a FunctionPlan, accesses: &'a [Ordinal]) -> impl Iterator<Item = &'a AccessPlan> {
+    accesses.iter().filter_map(|ordinal| function.accesses.get(ordinal))
+}
+
+fn count(function: &FunctionPlan, accesses: &[Ordinal]) -> f64 {
+    planned(function, accesses).map(|access| access.count as f64).sum()
+}
+
+fn busiest<'a>(function: &'a FunctionPlan, accesses: &'a [Ordinal]) -> Option<&'a AccessPlan> {
+    planned(function, accesses).max_by_key(|access| access.count)
+}
+
+/// For a copy to local memory, that of its source.
+fn main_pattern(access: &AccessPlan) -> Pattern {
+    access.source_pattern.filter(|_| access.pattern == Pattern::Guard).unwrap_or(access.pattern)
+}
+
+/// What a section does for its loop.
+fn technique(section: &SectionRemark, access: &AccessPlan) -> String {
+    let selected: u64 = section.fields.iter().map(|&(_, width)| u64::from(width)).sum();
+    match (section.kind, main_pattern(access)) {
+        (SectionKind::Guard, _) => "mapped by page faults".to_owned(),
+        (SectionKind::Tile, Pattern::Tile { random: true, .. } | Pattern::Gather { .. } | Pattern::Scatter) => {
+            "kept resident if it fits".to_owned()
+        }
+        (SectionKind::Tile, Pattern::Tile { range_share, .. }) if range_share > 0.0 => {
+            format!("a moving range of {:.2}% of the heap is mapped ahead", 100.0 * range_share)
+        }
+        (SectionKind::Tile, _) => "mapped ahead and retired behind".to_owned(),
+        (SectionKind::Stream, _) => "read ahead into a ring".to_owned(),
+        (SectionKind::Fields, Pattern::Fields { stride }) => {
+            format!("only {selected} bytes in each {stride} are moved")
+        }
+        (SectionKind::Fields, _) => format!("only {selected} bytes of each record are moved"),
+        (SectionKind::Cursor, Pattern::Cursor { count: count @ 2.. }) => {
+            format!("appends at about {count} places are sent on, and nothing is fetched")
+        }
+        (SectionKind::Cursor, _) => "appends are sent on, and nothing is fetched".to_owned(),
+        (SectionKind::Gather, Pattern::Gather { writes: true, .. }) => {
+            "resident if it fits, else fetched and written back in batches".to_owned()
+        }
+        (SectionKind::Gather, _) => "resident if it fits, else fetched ahead in batches".to_owned(),
+        (SectionKind::Scatter, _) => "resident if it fits, else stored in batches".to_owned(),
+    }
+}
+
+/// A reason, to follow "because", and a sentence on what the user could change.
+fn describe(obstacle: &Obstacle) -> (String, &'static str) {
+    let (reason, advice) = match obstacle {
+        Obstacle::NoLoop => (
+            "it is in no loop of its own function",
+            "Let the loop that drives it inline it: make the function small, and call it directly.",
+        ),
+        Obstacle::ShortLoop => (
+            "the loop ends after a few iterations",
+            "Give it thousands of elements at a time, or let the loop around it inline it.",
+        ),
+        Obstacle::OpaqueCall { callee } => {
+            let callee =
+                if callee.is_empty() { "a function through a pointer".to_owned() } else { format!("`{callee}`") };
+            let advice =
+                "Move the call out of the loop, make it rare, or build the callee with Farside so that it is inlined.";
+            return (format!("the loop often calls {callee}, which might touch any memory"), advice);
+        }
+        Obstacle::Synchronises => (
+            "the loop often takes a lock or orders memory",
+            "Synchronise once for each batch, or use relaxed atomics where they are enough.",
+        ),
+        Obstacle::Atomic => (
+            "the access is atomic or volatile, and so cannot be buffered",
+            "Give each thread a range of its own, so that plain loads and stores will do.",
+        ),
+        Obstacle::Unpredictable => (
+            "its address cannot be computed ahead of the loop",
+            "Compute a batch of indices in one loop, and use them in the next.",
+        ),
+        Obstacle::IrregularStride => (
+            "the address does not advance by a constant, or the fields overlap",
+            "Index the records by the loop's counter, and read and write whole fields.",
+        ),
+        Obstacle::Unsupported { what } => {
+            return (
+                format!("the loop holds {what}"),
+                "Move that out of the loop, or into a function that is seldom called.",
+            );
+        }
+    };
+    (reason.to_owned(), advice)
+}

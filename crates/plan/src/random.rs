@@ -1,0 +1,85 @@
+//! Plans without rhyme or reason. A program must compute the same answer under every one of them.
+
+use crate::{
+    AccessKind, AccessOutline, AccessPlan, CallPlan, FunctionOutline, FunctionPlan, LoopPlan, Outline, Pattern, Plan,
+    SiteId, SitePlan,
+};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+const SITE_COUNT: u32 = 4;
+/// Enough for the pass to take any loop seriously.
+const HOT_COUNT: u64 = 1 << 30;
+
+/// A valid plan for the program that `outlines` describe, which depends only on them and on `seed`.
+///
+/// Most accesses get a pattern that their kind allows, and many the same as their neighbours, or else the pass would
+/// turn nearly everything into tiles.
+pub fn random_plan(outlines: &[Outline], seed: u64) -> Plan {
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    let sites = (0..SITE_COUNT).map(|site| SitePlan {
+        label: format!("random:{site}"),
+        peak_share: rng.random(),
+        lifetime_share: rng.random(),
+        density: rng.random_range(0.0..8.0),
+        stripe_width: rng.random_range(0..3),
+    });
+    let sites = sites.collect();
+    let functions = outlines.iter().flat_map(|module| &module.functions);
+    Plan { sites, functions: functions.map(|outline| (outline.id(), function(outline, rng))).collect() }
+}
+
+fn function(outline: &FunctionOutline, rng: &mut SmallRng) -> FunctionPlan {
+    let mut planned = FunctionPlan { symbol: outline.symbol.clone(), entries: 1, ..FunctionPlan::default() };
+    for found in &outline.loops {
+        let entries = if found.parent.is_some() && rng.random() { HOT_COUNT / 16 } else { 1 };
+        planned.loops.insert(found.ordinal, LoopPlan { entries, iterations: HOT_COUNT, nest: rng.random() });
+    }
+    for call in &outline.calls {
+        let site = rng.random_bool(0.5).then(|| SiteId(rng.random_range(0..SITE_COUNT)));
+        let temporary = site.is_none() && rng.random_bool(0.1);
+        planned.calls.insert(call.ordinal, CallPlan { count: 1, site, temporary, inline: false });
+    }
+
+    let mut previous = None;
+    for access in outline.accesses.iter().filter(|access| access.kind != AccessKind::BulkRead) {
+        if rng.random_bool(0.1) {
+            continue;
+        }
+        let (pattern, group) =
+            previous.filter(|_| rng.random_bool(0.4)).unwrap_or_else(|| (pattern(access, rng), access.ordinal));
+        previous = Some((pattern, group));
+        let planned_access = AccessPlan {
+            pattern,
+            source_pattern: access.kind.is_bulk().then(|| self::pattern(access, rng)),
+            site: SiteId(rng.random_range(0..SITE_COUNT)),
+            group,
+            count: HOT_COUNT,
+            density: if rng.random() { 0.0 } else { rng.random_range(0.0..8.0) },
+            location: access.location.clone(),
+        };
+        planned.accesses.insert(access.ordinal, planned_access);
+    }
+    planned
+}
+
+fn pattern(access: &AccessOutline, rng: &mut SmallRng) -> Pattern {
+    let width = access.width.unwrap_or(8).clamp(1, 64);
+    let range_share = if rng.random() { 0.0 } else { rng.random_range(0.0..0.1) };
+    let tile = Pattern::Tile { range_share, random: rng.random_bool(0.2), backward: rng.random_bool(0.2) };
+    let stream = Pattern::Stream { backward: rng.random_bool(0.2) };
+    let fields = Pattern::Fields { stride: width << rng.random_range(0..5) };
+    let cursor = Pattern::Cursor { count: 1 << rng.random_range(0..12) };
+    let gather = Pattern::Gather {
+        writes: access.kind.writes() || rng.random_bool(0.3),
+        line_bytes: width.next_power_of_two() << rng.random_range(0..3),
+    };
+    let choices: &[Pattern] = match access.kind {
+        _ if rng.random_bool(0.1) => &[Pattern::Guard, tile, stream, fields, cursor, gather, Pattern::Scatter],
+        AccessKind::Load => &[tile, stream, stream, fields, gather, gather],
+        AccessKind::Store => &[tile, fields, cursor, cursor, gather, Pattern::Scatter],
+        _ => &[Pattern::Guard, tile, tile],
+    };
+    *choices.choose(rng).expect("no list is empty")
+}
