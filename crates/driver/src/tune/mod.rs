@@ -20,12 +20,12 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use farside_plan::{Document, Plan, Report};
-use pending::{PROFILE_VARIABLE, Profile};
+use farside_pass::Module;
+use farside_plan::{Document, Outline, PROFILE_VARIABLE, Plan, Profile, Remark, Report};
 
 use crate::link::{Bundle, Relink};
 use crate::toolchain;
-use modules::Canonical;
+use modules::{Canonical, Stage};
 use program::Program;
 
 #[derive(Parser)]
@@ -80,7 +80,7 @@ fn explain(program: &Program) -> Result<String> {
     let report = program.section(Report::ELF_SECTION).with_context(|| {
         format!("{path} is not tuned, so its loops have no sections; run `farside tune -- {path} SMALL-INPUT`")
     })?;
-    Ok(pending::explain(&Report::from_bytes(report)?))
+    Ok(farside_plan::explain(&Report::from_bytes(report)?))
 }
 
 impl Tune {
@@ -104,20 +104,20 @@ impl Tune {
             (Some(path), _) => {
                 Plan::from_bytes(&fs::read(path).with_context(|| format!("cannot read {}", path.display()))?)?
             }
-            (None, Some(seed)) => pending::random_plan(&canonical.inspect(pending::instrument)?, seed),
+            (None, Some(seed)) => farside_plan::random_plan(&canonical.inspect(instrument)?, seed),
             (None, None) => {
                 progress.step("building the profiled program");
-                let (objects, outlines) = canonical.compile("instrumented", pending::instrument)?;
+                let (objects, outlines) = canonical.compile(Stage::Instrumented, instrument)?;
                 let profiled = relink.folder().join("profiled");
                 relink.link(&objects, &[], &search_path(&libraries), &profiled)?;
                 progress.step("running it");
-                pending::plan(&self.profile(&profiled)?, &outlines)
+                farside_plan::plan(&self.profile(&profiled)?, &outlines)
             }
         };
         self.keep("plan.json", &plan.to_bytes())?;
 
         progress.step("rewriting loops");
-        let (objects, remarks) = canonical.compile("rewritten", |module| pending::rewrite(module, &plan))?;
+        let (objects, remarks) = canonical.compile(Stage::Rewritten, |module| rewrite(module, &plan))?;
         let report = Report { plan, remarks: remarks.concat() };
         self.keep("report.json", &report.to_bytes())?;
         relink.link(&objects, &[(Bundle::SECTION, stored), (Report::ELF_SECTION, &report.to_bytes())], &[], &output)?;
@@ -125,7 +125,7 @@ impl Tune {
 
         // Without a slash, a shell would look for the program on its path.
         let name = if output.parent() == Some(Path::new("")) { Path::new(".").join(output) } else { output };
-        let (name, summary) = (name.display(), pending::summary(&report.plan));
+        let (name, summary) = (name.display(), farside_plan::summary(&report.plan));
         Ok(format!(
             "Wrote {name}\n\n{summary}\nNext:\n  farside explain {name}\n  farside run --local-memory SIZE -- {name} BIG-INPUT\n"
         ))
@@ -180,28 +180,13 @@ impl Progress {
     }
 }
 
-mod pending {
-    use anyhow::Result;
-    use farside_pass::Module;
-    use farside_plan::*;
-    pub const PROFILE_VARIABLE: &str = "FARSIDE_PROFILE";
-    pub type Profile = Plan;
-    pub fn instrument(_: &Module) -> Result<()> {
-        Ok(())
-    }
-    pub fn rewrite(_: &Module, _: &Plan) -> Result<Vec<Remark>> {
-        Ok(Vec::new())
-    }
-    pub fn plan(_: &Profile, _: &[()]) -> Plan {
-        Plan::default()
-    }
-    pub fn random_plan(_: &[()], _: u64) -> Plan {
-        Plan::default()
-    }
-    pub fn summary(_: &Plan) -> String {
-        String::new()
-    }
-    pub fn explain(_: &Report) -> String {
-        String::new()
-    }
+fn instrument(module: &Module) -> Result<Outline> {
+    Ok(farside_pass::instrument(module))
+}
+
+fn rewrite(module: &Module, plan: &Plan) -> Result<Vec<Remark>> {
+    farside_pass::mark_sites(module, plan);
+    let remarks = Vec::new();
+    farside_pass::tag_sites(module, plan);
+    Ok(remarks)
 }

@@ -40,20 +40,22 @@ impl<'a> Canonical<'a> {
         Ok(in_parallel(&self.units, |unit| Ok((Vec::new(), look(&self.load(unit)?)?)))?.1)
     }
 
-    /// Makes an object of each module, once `change` has been applied to it. `stage` names the IR that is kept.
+    /// Makes an object of each module, once `change` has been applied to it.
     pub fn compile<T: Send>(
         &self,
-        stage: &str,
+        stage: Stage,
         change: impl Fn(&Module) -> Result<T> + Sync,
     ) -> Result<(Vec<Unit>, Vec<T>)> {
         in_parallel(&self.units, |unit| {
             let module = self.load(unit)?;
             snapshot(self.keep, unit, "1-canonical", &module)?;
             let result = change(&module)?;
-            snapshot(self.keep, unit, &format!("2-{stage}"), &module)?;
+            snapshot(self.keep, unit, &format!("2-{}", stage.name()), &module)?;
             module.verify()?;
-            module.optimise()?;
-            snapshot(self.keep, unit, &format!("3-{stage}-optimised"), &module)?;
+            if stage == Stage::Rewritten {
+                module.optimise()?;
+                snapshot(self.keep, unit, "3-rewritten-optimised", &module)?;
+            }
             Ok((module.into_object()?, result))
         })
     }
@@ -63,6 +65,24 @@ impl<'a> Canonical<'a> {
         let module = Module::parse(&unit.contents)?;
         module.rename_local_functions(|name| self.clashes.contains(name).then(|| format!("{name}.{}", unit.number())));
         Ok(module)
+    }
+}
+
+/// Which program is being built.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    /// The profiled one. It is not optimised again, which would take longer than it runs.
+    Instrumented,
+    /// The tuned one.
+    Rewritten,
+}
+
+impl Stage {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Instrumented => "instrumented",
+            Self::Rewritten => "rewritten",
+        }
     }
 }
 
