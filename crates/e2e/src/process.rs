@@ -99,9 +99,10 @@ impl Running {
     #[track_caller]
     pub fn finish(mut self) -> Outcome {
         drop(self.child.stdin.take());
-        let status = wait_for(&format!("the end of {}", self.name), || self.child.try_wait().unwrap());
+        let peak_bytes = wait_for(&format!("the end of {}", self.name), || peak_bytes_once_ended(self.pid()));
+        let status = self.child.wait().unwrap();
         let status = status.code().or(status.signal().map(|signal| 128 + signal)).unwrap();
-        Outcome { name: self.name.clone(), status, stdout: self.stdout(), stderr: self.stderr() }
+        Outcome { name: self.name.clone(), status, peak_bytes, stdout: self.stdout(), stderr: self.stderr() }
     }
 }
 
@@ -123,6 +124,8 @@ pub struct Outcome {
     name: String,
     /// As a shell gives it: 128 and the signal's number, if it was killed.
     pub status: i32,
+    /// Its peak resident size, as the kernel reports it.
+    pub peak_bytes: u64,
     /// All of its standard output.
     pub stdout: String,
     /// All of its standard error.
@@ -135,6 +138,15 @@ impl Outcome {
     pub fn success(self) -> String {
         assert!(self.status == 0, "{} ended with {}:\n{}\n{}", self.name, self.status, self.stdout, self.stderr);
         self.stdout
+    }
+
+    /// Like `success`, and insists that it was never larger than `cap_mib`.
+    #[track_caller]
+    pub fn success_within(self, cap_mib: u64) -> String {
+        let (name, peak_bytes) = (self.name.clone(), self.peak_bytes);
+        let stdout = self.success();
+        assert!(peak_bytes <= cap_mib << 20, "{name} grew to {} KiB, over its {cap_mib} MiB", peak_bytes >> 10);
+        stdout
     }
 
     /// Insists on `status`, and on a message that holds each of `words` and is no panic.
@@ -155,6 +167,17 @@ pub fn signal(pid: u32, which: Signal) {
 pub fn is_alive(pid: u32) -> bool {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
     stat.rsplit_once(") ").is_some_and(|(_, rest)| !rest.starts_with(['Z', 'X']))
+}
+
+/// Leaves the child to be reaped. Only the raw `waitid` both does that and reports the usage.
+fn peak_bytes_once_ended(pid: u32) -> Option<u64> {
+    let options = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT;
+    // SAFETY: both structures are plain data, and the call only fills them.
+    unsafe {
+        let (mut info, mut usage) = (std::mem::zeroed::<libc::siginfo_t>(), std::mem::zeroed::<libc::rusage>());
+        assert_eq!(libc::syscall(libc::SYS_waitid, libc::P_PID, pid, &raw mut info, options, &raw mut usage), 0);
+        (info.si_pid() != 0).then(|| usage.ru_maxrss.cast_unsigned() << 10)
+    }
 }
 
 fn contents(file: &File) -> String {

@@ -1,0 +1,112 @@
+// Programs whose traffic and resident size can be foretold. usage: footprint CASE AMOUNT
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+#if __has_include(<farside.h>)
+#include <farside.h>
+#else
+static int farside_sync(void) { return 0; }
+#endif
+
+#define MIB ((size_t)1 << 20)
+
+static void *checked(void *memory) {
+    void *volatile opaque = memory;
+    if (!opaque) abort();
+    return opaque;
+}
+
+static uint64_t sum(const volatile uint64_t *words, size_t bytes) {
+    uint64_t total = 0;
+    for (size_t i = 0; i < bytes / sizeof *words; i += 64) total += words[i];
+    return total;
+}
+
+typedef struct Node {
+    struct Node *next;
+    uint64_t value;
+} Node;
+
+static uint64_t small_blocks(size_t count) {
+    Node *list = NULL;
+    for (size_t i = 0; i < count; i++) {
+        Node *node = checked(malloc(sizeof *node));
+        *node = (Node){list, i};
+        list = node;
+    }
+    uint64_t total = 0;
+    for (Node *next; list; list = next) {
+        total += list->value;
+        next = list->next;
+        free(list);
+    }
+    return total;
+}
+
+// Half is one large block, and half is many middling ones.
+static uint64_t never_written(size_t mib) {
+    uint64_t total = sum(checked(calloc(mib / 2, MIB)), mib / 2 * MIB);
+    for (size_t i = 0; i < mib; i++) total += sum(checked(calloc(1, MIB / 2)), MIB / 2);
+    return total;
+}
+
+// Fills as much as fits locally, in blocks of each kind, frees it, and goes on.
+static uint64_t short_lived(size_t mib) {
+    static void *blocks[8 * MIB / 1024];
+    for (size_t round = 0; round < mib / 8; round++) {
+        size_t bytes = (size_t[]){1024, 256 << 10, 8 * MIB}[round % 3], count = 8 * MIB / bytes;
+        for (size_t i = 0; i < count; i++) blocks[i] = checked(memset(checked(malloc(bytes)), 1, bytes));
+        for (size_t i = 0; i < count; i++) free(blocks[i]);
+    }
+    return 0;
+}
+
+// Each growth is blocked by a newer neighbour, and nothing is ever read.
+static uint64_t growing(size_t mib) {
+    char *vector = NULL;
+    for (size_t old = 0, bytes = 8 * MIB; bytes <= mib * MIB; old = bytes, bytes *= 2) {
+        vector = checked(realloc(vector, bytes));
+        memset(vector + old, 1, bytes - old);
+        checked(malloc(8 * MIB));
+    }
+    return vector[0];
+}
+
+static uint64_t synced(size_t mib) {
+    checked(memset(checked(malloc(mib * MIB)), 1, mib * MIB));
+    return farside_sync();
+}
+
+// Frees all, and waits for the end of its input.
+static uint64_t giving_back(size_t mib) {
+    void **blocks = checked(calloc(mib, sizeof *blocks));
+    for (size_t i = 0; i < mib; i++) blocks[i] = checked(malloc(MIB));
+    fputs("allocated\n", stderr);
+    getchar();
+    for (size_t i = 0; i < mib; i++) free(blocks[i]);
+    fputs("freed\n", stderr);
+    return getchar() == EOF;
+}
+
+// Writes, waits for a line of input, and reads back.
+static uint64_t reading_later(size_t mib) {
+    void *data = checked(memset(checked(malloc(mib * MIB)), 1, mib * MIB));
+    if (farside_sync()) abort();
+    fputs("written\n", stderr);
+    getchar();
+    return sum(data, mib * MIB);
+}
+
+int main(int argc, char **argv) {
+#define CASE(name) {#name, name}
+    static const struct {
+        const char *name;
+        uint64_t (*run)(size_t amount);
+    } cases[] = {CASE(small_blocks), CASE(never_written), CASE(short_lived),  CASE(growing),
+                 CASE(synced),       CASE(giving_back),   CASE(reading_later)};
+    for (size_t i = 0; argc == 3 && i < sizeof cases / sizeof *cases; i++)
+        if (!strcmp(argv[1], cases[i].name)) return printf("%lu\n", cases[i].run(strtoul(argv[2], NULL, 10))) < 0;
+    return 2;
+}
