@@ -6,7 +6,9 @@ mod codegen;
 mod instrument;
 pub mod ir;
 mod module;
+mod rewrite;
 
 pub use canonicalise::{MAX_CALLEE_INSTRUCTIONS, canonicalise};
 pub use instrument::{instrument, mark_sites, tag_sites};
 pub use module::{LlvmError, Module};
+pub use rewrite::rewrite;

@@ -1,7 +1,7 @@
 //! Addresses as linear forms: a root, plus values times scales, plus a constant.
 //!
 //! A form looks through extensions and ignores wrapping, so it is a description for choosing sections, not a proof:
-//! compiled loops check every address that they really use. Only [`may_be_far`] is relied on for correctness.
+//! compiled loops check every address that they really use. Only [`split_offset`] and [`may_be_far`] are exact.
 
 use crate::ir::{Opcode, Unit, Value};
 use std::collections::HashSet;
@@ -27,6 +27,11 @@ impl Linear {
         form.add(unit, value, 1, DEPTH_LIMIT);
         form.terms.retain(|&(_, scale)| scale != 0);
         form
+    }
+
+    /// The root and the terms, each with its scale.
+    pub fn parts(&self) -> impl Iterator<Item = (Value, i64)> {
+        self.root.map(|root| (root, 1)).into_iter().chain(self.terms.iter().copied())
     }
 
     /// Whether the two differ only in their constants, where `same` says which values count as equal.
@@ -70,7 +75,7 @@ impl Linear {
             (Opcode::LLVMXor, Some(-1)) => &[-1, 1],
             (Opcode::LLVMZExt | Opcode::LLVMSExt, _) if value.operand(0).ty().int_bits() >= Some(32) => &[1],
             (Opcode::LLVMFreeze | Opcode::LLVMPtrToInt | Opcode::LLVMIntToPtr, _) => &[1],
-            (Opcode::LLVMPHI, _) if value.operand_count() == 1 => &[1],
+            (Opcode::LLVMPHI, _) if value.operands().iter().all(|&operand| operand == value.operand(0)) => &[1],
             _ => return false,
         };
         for (index, factor) in factors.iter().enumerate() {
@@ -96,6 +101,17 @@ impl Linear {
             }
         }
     }
+}
+
+/// A pointer as another pointer and an exact number of bytes.
+pub fn split_offset(unit: Unit, mut pointer: Value) -> (Value, i64) {
+    let mut offset = 0i64;
+    while pointer.is_gep() && pointer.operands()[1..].iter().all(|index| index.as_int().is_some()) {
+        let mut form = Linear { root: None, terms: Vec::new(), constant: offset };
+        form.add_gep(unit, pointer, 1, 0);
+        (pointer, offset) = (pointer.operand(0), form.constant);
+    }
+    (pointer, offset)
 }
 
 /// False only if the pointer is derived, on every path, from a stack slot or a global.

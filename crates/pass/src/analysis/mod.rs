@@ -3,5 +3,7 @@
 pub mod access;
 pub mod address;
 pub mod cfg;
+pub mod effects;
+pub mod induction;
 pub mod loops;
 pub mod numbering;

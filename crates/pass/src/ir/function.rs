@@ -1,6 +1,6 @@
 //! Functions and their attributes.
 
-use super::{Block, Type, Unit, Value, attribute_kind, c_string, count, list};
+use super::{Block, Builder, Type, Unit, Value, attribute_kind, c_string, count, list};
 use llvm_sys::{LLVMAttributeFunctionIndex as FUNCTION, LLVMLinkage, core::*, prelude::*};
 
 /// A function's definition or declaration.
@@ -67,6 +67,11 @@ impl Function {
     /// Adds an empty block at the end.
     pub fn add_block(self, name: &str) -> Block {
         Block(ffi!(LLVMAppendBasicBlockInContext(self.as_value().context(), self.0, c_string(name).as_ptr())))
+    }
+
+    /// Reserves stack space for the whole of each call.
+    pub fn add_stack_slot(self, ty: Type) -> Value {
+        Builder::before(self.entry().first_insertion_point()).alloca(ty)
     }
 
     /// The value of a function attribute; zero for one that is only a flag.

@@ -123,6 +123,12 @@ impl Value {
         (self.is_load() || self.is_store()) && ffi!(LLVMGetVolatile(self.0)) != 0
     }
 
+    /// The alignment that a load or a store promises.
+    pub fn alignment(self) -> u32 {
+        assert!(self.is_load() || self.is_store());
+        ffi!(LLVMGetAlignment(self.0))
+    }
+
     /// Sets the alignment of a load, a store, an alloca or a global variable.
     pub fn aligned(self, bytes: u32) -> Self {
         assert!(self.is_load() || self.is_store() || self.is(LLVMIsAAllocaInst) || self.is(LLVMIsAGlobalVariable));

@@ -2,6 +2,8 @@
 
 use super::{Function, Type, Value, c_string, count, list};
 use llvm_sys::{LLVMLinkage, LLVMThreadLocalMode, core::*, prelude::*, target::*};
+use llvm_sys::{ir_reader::LLVMParseIRInContext2, linker::LLVMLinkModules2};
+use std::{ffi::CStr, ptr::null_mut};
 
 /// A module that someone else owns.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
@@ -17,6 +19,28 @@ impl Unit {
 
     fn context(self) -> LLVMContextRef {
         ffi!(LLVMGetModuleContext(self.0))
+    }
+
+    /// Adds the functions of a piece of textual IR, as internal ones.
+    ///
+    /// # Panics
+    /// If the text is not valid, or clashes with the module: it is meant to be part of this crate.
+    pub fn link_text(self, source: &str) {
+        let buffer = ffi!(LLVMCreateMemoryBufferWithMemoryRangeCopy(source.as_ptr().cast(), source.len(), c"".as_ptr()));
+        let (mut raw, mut message) = (null_mut(), null_mut());
+        let failed = ffi!(LLVMParseIRInContext2(self.context(), buffer, &mut raw, &mut message)) != 0;
+        ffi!(LLVMDisposeMemoryBuffer(buffer));
+        assert!(!failed, "{:?}", ffi!(CStr::from_ptr(message)));
+        ffi!(LLVMSetDataLayout(raw, LLVMGetDataLayoutStr(self.0)));
+        ffi!(LLVMSetTarget(raw, LLVMGetTarget(self.0)));
+        let mut names = Vec::new();
+        for function in Self(raw).definitions() {
+            // The linker leaves out whatever is discardable and not yet used.
+            ffi!(LLVMSetLinkage(function.0, LLVMLinkage::LLVMExternalLinkage));
+            names.push(function.name());
+        }
+        assert_eq!(ffi!(LLVMLinkModules2(self.0, raw)), 0);
+        names.iter().filter_map(|name| self.function(name)).for_each(Function::make_internal);
     }
 
     /// Every function, declared or defined.
@@ -108,6 +132,11 @@ impl Unit {
     /// A 64-bit constant.
     pub fn i64(self, value: u64) -> Value {
         self.int(64).constant(value)
+    }
+
+    /// A `float` constant.
+    pub fn f32(self, value: f32) -> Value {
+        Value(ffi!(LLVMConstReal(LLVMFloatTypeInContext(self.context()), value.into())))
     }
 
     /// A constant structure, laid out as C would.

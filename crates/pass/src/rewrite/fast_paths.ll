@@ -122,6 +122,50 @@ define linkonce_odr hidden ptr @farside.gathered(ptr %w, ptr %address, i64 %posi
 
 ; ---- The real loop ----
 
+; %holder is a stack slot with the nest's frame, or with null while the frame is left.
+define linkonce_odr hidden void @farside.leave(ptr %holder) alwaysinline nounwind {
+  %frame = load ptr, ptr %holder
+  %left = icmp eq ptr %frame, null
+  br i1 %left, label %done, label %leave
+leave:
+  call void @farside_leave(ptr %frame)
+  br label %done
+done:
+  store ptr null, ptr %holder
+  ret void
+}
+
+define linkonce_odr hidden void @farside.resume(ptr %holder, ptr %nest) alwaysinline nounwind {
+  %frame = load ptr, ptr %holder
+  %left = icmp eq ptr %frame, null
+  br i1 %left, label %resume, label %done
+resume:
+  %resumed = call nonnull ptr @farside_resume(ptr %nest)
+  store ptr %resumed, ptr %holder
+  br label %done
+done:
+  ret void
+}
+
+; %address may be one that the loop never uses.
+define linkonce_odr hidden i1 @farside.is_far(ptr %address) alwaysinline nounwind {
+  %a = ptrtoint ptr %address to i64
+  %range = lshr i64 %a, 44
+  %far = icmp eq i64 %range, 1
+  %defined = freeze i1 %far
+  ret i1 %defined
+}
+
+; A guard that is needed only if %far, which does not change in the loop.
+define linkonce_odr hidden void @farside.mapped_if(ptr %w, ptr %address, i64 %width, i1 %far) alwaysinline nounwind {
+  br i1 %far, label %guard, label %done
+guard:
+  call void @farside.mapped(ptr %w, ptr %address, i64 %width)
+  br label %done
+done:
+  ret void
+}
+
 ; Guards and tiles: a subtraction and a comparison. The access itself is unchanged.
 define linkonce_odr hidden void @farside.mapped(ptr %w, ptr %address, i64 %width) alwaysinline nounwind {
   %hit = call i1 @farside.in_view(ptr %w, ptr %address)

@@ -1,0 +1,134 @@
+//! What an instruction means to a thread's load and store buffers.
+//!
+//! The answer errs towards [`Effect::Opaque`], which is always safe: buffers are drained before such an instruction
+//! and revalidated after it. Everything milder rests on LLVM's own attributes, or on the contract of the C library's
+//! and the languages' allocation functions, provided that the program has not replaced them.
+
+use super::{access::Access, address::may_be_far};
+use crate::ir::{Function, Opcode, Ordering, Value};
+
+/// Bits of the `memory` attribute: a read bit and a write bit for each kind of location.
+const ARGUMENT_MEMORY: u64 = 0b11;
+const INACCESSIBLE_MEMORY: u64 = 0b11 << 2;
+const ERRNO_MEMORY: u64 = 0b11 << 4;
+const WRITE_BITS: u64 = 0xaaaa_aaaa;
+
+/// Intrinsics that LLVM describes as touching memory only so that they stay in place.
+const MARKERS: [&str; 8] = [
+    "llvm.assume",
+    "llvm.lifetime.",
+    "llvm.invariant.",
+    "llvm.experimental.noalias.scope.decl",
+    "llvm.prefetch",
+    "llvm.sideeffect",
+    "llvm.stacksave",
+    "llvm.stackrestore",
+];
+
+/// Says whether the program itself, in any module, defines the function with this symbol.
+pub type Defines<'a> = &'a dyn Fn(&str) -> bool;
+
+/// The ways in which an instruction can matter to buffers.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub enum Effect {
+    /// It touches no memory that could be far, and it returns.
+    None,
+    /// It touches exactly what [`Access::of`] says.
+    Accesses,
+    /// It allocates or frees.
+    Allocator {
+        /// Its first argument is freed, or moved.
+        frees: bool,
+        /// It writes the block that it returns.
+        fills: bool,
+    },
+    /// It may read anything, but writes nothing, and it returns.
+    Reads,
+    /// It is a fence, or an atomic that acquires or releases.
+    Synchronises,
+    /// It may do anything, or never return.
+    Opaque,
+}
+
+impl Effect {
+    /// Classifies an instruction.
+    pub fn of(instruction: Value, defines: Defines) -> Self {
+        use Ordering::*;
+        if !matches!(
+            instruction.ordering(),
+            LLVMAtomicOrderingNotAtomic | LLVMAtomicOrderingUnordered | LLVMAtomicOrderingMonotonic
+        ) {
+            return Self::Synchronises;
+        }
+        match instruction.opcode() {
+            Some(Opcode::LLVMLoad | Opcode::LLVMStore | Opcode::LLVMAtomicRMW | Opcode::LLVMAtomicCmpXchg) => {
+                // What is left has a pointer into another address space, such as a segment.
+                if Access::of(instruction).is_empty() { Self::Opaque } else { Self::Accesses }
+            }
+            Some(Opcode::LLVMVAArg) => Self::Opaque,
+            Some(Opcode::LLVMCall | Opcode::LLVMInvoke) => Self::of_call(instruction, defines),
+            _ => Self::None,
+        }
+    }
+
+    fn of_call(call: Value, defines: Defines) -> Self {
+        if call.called_value().is_inline_assembly() {
+            return Self::Opaque;
+        }
+        let is_intrinsic = call.callee().is_some_and(Function::is_intrinsic);
+        if let Some(name) = call.callee().filter(|callee| !callee.is_defined()).map(Function::name) {
+            if MARKERS.iter().any(|marker| name.starts_with(marker)) || name == "farside_site_swap" {
+                return Self::None;
+            }
+            if is_intrinsic || !defines(&name) {
+                if !Access::of(call).is_empty() {
+                    return Self::Accesses;
+                }
+                if let Some(effect) = Self::of_allocator(call, &name) {
+                    return effect;
+                }
+            }
+        }
+        let has = |attribute| call.call_attribute(attribute).is_some();
+        let returns = has("nounwind") && (has("willreturn") || is_intrinsic && !has("noreturn"));
+        let Some(mut memory) = call.call_attribute("memory").filter(|_| returns) else { return Self::Opaque };
+        memory &= !ERRNO_MEMORY;
+        if has("nosync") {
+            memory &= !INACCESSIBLE_MEMORY;
+            let may_point_far = |argument: Value| {
+                let ty = argument.ty();
+                ty.is_pointer() && may_be_far(argument) || ty.element().is_some_and(|lane| lane.is_pointer())
+            };
+            if !call.arguments().into_iter().any(may_point_far) {
+                memory &= !ARGUMENT_MEMORY;
+            }
+        }
+        match memory {
+            0 => Self::None,
+            _ if memory & WRITE_BITS == 0 => Self::Reads,
+            _ => Self::Opaque,
+        }
+    }
+
+    fn of_allocator(call: Value, name: &str) -> Option<Self> {
+        // Rust's entry points are mangled into a namespace of the compiler's own.
+        let rust = name.strip_prefix("_R").filter(|rest| rest.contains("7___rustc"));
+        let name = rust.and_then(|rest| rest.rsplit_once("___rust_").or(rest.rsplit_once("___rdl_"))).map(|parts| parts.1).unwrap_or(name);
+        let (frees, fills) = match (name, rust.is_some()) {
+            ("no_alloc_shim_is_unstable_v2", true) => return Some(Self::None),
+            ("malloc" | "aligned_alloc", false) | ("alloc", true) => (false, false),
+            ("calloc", false) | ("alloc_zeroed", true) => (false, true),
+            ("realloc", _) => (true, true),
+            ("free", false) | ("dealloc", true) => (true, false),
+            ("_Znwm" | "_Znam" | "_ZnwmSt11align_val_t" | "_ZnamSt11align_val_t", false) => (false, false),
+            (_, false) if name.starts_with("_ZdlPv") || name.starts_with("_ZdaPv") => (true, false),
+            _ => return None,
+        };
+        // An exception must find a landing pad, where the frame is left; and a result is guarded straight after its call.
+        let unwinds = call.call_attribute("nounwind").is_none();
+        let fits = if call.is_terminator() { !fills } else { !unwinds };
+        let typed = (!frees || call.arguments().first().is_some_and(|block| block.ty().is_pointer()))
+            && (!fills || call.ty().is_pointer());
+        (fits && typed).then_some(Self::Allocator { frees, fills })
+    }
+}

@@ -1,0 +1,92 @@
+//! One function's plan, looked up by instruction rather than by ordinal.
+
+use crate::analysis::{access::Access, loops::Loop, loops::Loops, numbering::Numbering};
+use crate::ir::{Block, Value};
+use farside_plan::{FunctionPlan, LoopPlan, Ordinal, Pattern};
+use std::collections::HashMap;
+
+/// What the plan asks for one access.
+#[derive(Clone, Copy, Debug)]
+pub struct Wish {
+    pub ordinal: Ordinal,
+    pub pattern: Pattern,
+    /// Equal for accesses that were seen in the same object.
+    pub object: u64,
+    /// How often it ran.
+    pub count: u64,
+    pub density: f32,
+}
+
+/// The plan for one function.
+pub struct Advice {
+    wishes: HashMap<(Value, usize), Wish>,
+    calls: HashMap<Value, u64>,
+    loops: HashMap<Block, (Ordinal, LoopPlan)>,
+}
+
+impl Advice {
+    /// Ordinals that name nothing suitable are ignored.
+    pub fn new(plan: &FunctionPlan, numbering: &Numbering, loops: &Loops) -> Self {
+        let mut wishes = HashMap::new();
+        for (&ordinal, planned) in &plan.accesses {
+            let accesses = numbering.instruction(ordinal).map(Access::of).unwrap_or_default();
+            for access in accesses.into_iter().filter(Access::may_be_far) {
+                let (pattern, object) = if access.instruction.is_call() && access.operand == 1 {
+                    // The plan's group is that of a copy's destination.
+                    (planned.source_pattern, 1 << 32 | u64::from(ordinal))
+                } else {
+                    (Some(planned.pattern), planned.group.into())
+                };
+                let Some(pattern) = pattern else { continue };
+                let wish = Wish { ordinal, pattern, object, count: planned.count, density: planned.density };
+                wishes.insert((access.instruction, access.operand), wish);
+            }
+        }
+        let calls = plan.calls.iter().filter_map(|(&ordinal, call)| Some((numbering.instruction(ordinal)?, call.count)));
+        let loops = loops.all().iter().map(|found| {
+            let ordinal = numbering.loop_ordinal(found);
+            (found.header, (ordinal, plan.loops.get(&ordinal).cloned().unwrap_or_default()))
+        });
+        Self { wishes, calls: calls.collect(), loops: loops.collect() }
+    }
+
+    /// What is asked for an access, if it was seen to touch far memory.
+    pub fn wish(&self, access: &Access) -> Option<Wish> {
+        self.wishes.get(&(access.instruction, access.operand)).copied()
+    }
+
+    /// The accesses of these blocks for which the plan asks more than a guard, in order.
+    pub fn wishes_in(&self, blocks: &[Block]) -> Vec<(Access, Wish)> {
+        let accesses = blocks.iter().flat_map(|block| block.instructions()).flat_map(Access::of);
+        let wishes = accesses.filter_map(|access| Some((access, self.wish(&access)?)));
+        wishes.filter(|(_, wish)| wish.pattern != Pattern::Guard).collect()
+    }
+
+    /// Hands an access's wish to the instruction that replaces it.
+    pub fn transfer(&mut self, from: &Access, to: Value) {
+        if let Some(wish) = self.wishes.remove(&(from.instruction, from.operand)) {
+            self.wishes.insert((to, Access::of(to)[0].operand), wish);
+        }
+    }
+
+    /// How often a call ran.
+    pub fn call_count(&self, call: Value) -> u64 {
+        self.calls.get(&call).copied().unwrap_or(0)
+    }
+
+    /// The ordinal that a loop had in the canonical function.
+    pub fn loop_ordinal(&self, found: &Loop) -> Option<Ordinal> {
+        self.loops.get(&found.header).map(|(ordinal, _)| *ordinal)
+    }
+
+    /// How much a loop ran.
+    pub fn runs(&self, found: &Loop) -> LoopPlan {
+        self.loops.get(&found.header).map(|(_, runs)| runs.clone()).unwrap_or_default()
+    }
+
+    /// The iterations of a loop's busiest part, for each time that the loop was entered.
+    pub fn work_per_entry(&self, loops: &Loops, found: &Loop) -> u64 {
+        let nested = loops.all().iter().filter(|inner| found.contains(inner.header));
+        nested.map(|inner| self.runs(inner).iterations).max().unwrap_or(0) / self.runs(found).entries.max(1)
+    }
+}

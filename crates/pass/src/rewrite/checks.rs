@@ -1,0 +1,238 @@
+//! Decides which checks a nest makes: one for each planned access, and a guard for whatever else could meet a buffer.
+//!
+//! Neighbouring accesses at exact distances from one pointer share a check, where that is safe:
+//!
+//! - Mapped accesses stay where they are. Only a buffered access or a call can make the runtime claim an object, so a
+//!   guard holds until the next of those.
+//! - Buffered loads move up to the first of them, past nothing that writes or might not return.
+//! - Buffered stores move down to the last of them, past nothing that touches memory, and only if together they
+//!   cover one range exactly, because a store buffer remembers whole ranges.
+
+use super::sections::{Member, Section};
+use crate::analysis::access::{Access, Direction};
+use crate::analysis::effects::{Defines, Effect};
+use crate::analysis::{address::split_offset, loops::Loop, loops::Loops};
+use crate::ir::{Block, Unit, Value};
+use farside_abi::{Kind, MAX_WIDTH};
+use farside_plan::Obstacle;
+use std::collections::HashMap;
+
+/// One window of the frame, and the accesses that go through it.
+pub struct Check {
+    pub section: usize,
+    /// The accesses in program order, each with its distance from the first byte that is checked.
+    pub parts: Vec<(Access, u32)>,
+    /// Zero if the length is known only at run time.
+    pub width: u32,
+    pub stores: bool,
+    /// See [`Member::offset`].
+    pub offset: u32,
+    /// If not, the real loop skips it, and the window is there for a scout.
+    pub active: bool,
+}
+
+/// A nest's sections and checks.
+pub struct Layout {
+    pub sections: Vec<Section>,
+    pub checks: Vec<Check>,
+    /// The frees and zeroing allocations that are guarded, each with the check whose window it uses.
+    pub allocator_guards: Vec<(Value, Effect, usize)>,
+    /// For each access that has a check: which, and its distance from the first byte that is checked.
+    places: HashMap<(Value, usize), (usize, u32)>,
+}
+
+/// Accesses that may yet share a check.
+struct Run {
+    section: usize,
+    base: Value,
+    parts: Vec<(Access, i64)>,
+}
+
+impl Run {
+    fn hull(&self) -> (i64, i64) {
+        let end = |(access, start): &(Access, i64)| start.saturating_add_unsigned(access.bytes().unwrap_or(0));
+        (self.parts.iter().map(|part| part.1).min().unwrap_or(0), self.parts.iter().map(end).max().unwrap_or(0))
+    }
+
+    fn is_gapless(&self) -> bool {
+        let mut parts = self.parts.clone();
+        parts.sort_by_key(|part| part.1);
+        parts.windows(2).all(|pair| Some(pair[1].1.abs_diff(pair[0].1)) == pair[0].0.bytes())
+    }
+}
+
+impl Layout {
+    /// Lays out a nest. The last section is that of the guards.
+    pub fn new(loops: &Loops, nest: &Loop, mut sections: Vec<Section>, defines: Defines) -> Self {
+        let mut planned = HashMap::new();
+        for (index, section) in sections.iter().enumerate() {
+            planned.extend(section.members.iter().map(|member| (key(&member.access), index)));
+        }
+        sections.push(Section::new(Kind::Guard, Vec::new()));
+        let mut layout = Self { sections, checks: Vec::new(), allocator_guards: Vec::new(), places: HashMap::new() };
+        for &block in &nest.blocks {
+            layout.lay_out_block(block, &planned, defines);
+        }
+        layout.demote_uneven_scatters();
+        if !layout.buffers() {
+            layout.thin_hints(loops);
+        }
+        layout
+    }
+
+    /// Whether any section has buffers.
+    pub fn buffers(&self) -> bool {
+        self.sections.iter().any(Section::is_buffered)
+    }
+
+    /// Whether a store may wait in a buffer.
+    pub fn buffers_stores(&self) -> bool {
+        self.sections.iter().any(|section| section.is_buffered() && section.stores())
+    }
+
+    /// The check of an access, and the access's distance from the first byte that is checked.
+    pub fn place(&self, access: &Access) -> Option<(usize, u32)> {
+        self.places.get(&key(access)).copied()
+    }
+
+    /// The same, for a scout: an access that has no check gets a window all the same.
+    pub fn place_for_scout(&mut self, access: &Access) -> (usize, u32) {
+        self.place(access).unwrap_or_else(|| {
+            self.add_check(&Run { section: self.guards(), base: access.address(), parts: vec![(*access, 0)] }, false);
+            (self.checks.len() - 1, 0)
+        })
+    }
+
+    /// The section that serves an access.
+    pub fn section_of(&self, access: &Access) -> Option<usize> {
+        self.place(access).map(|(check, _)| self.checks[check].section)
+    }
+
+    fn guards(&self) -> usize {
+        self.sections.len() - 1
+    }
+
+    fn member(&self, section: usize, access: &Access) -> Option<&Member> {
+        self.sections[section].members.iter().find(|member| member.access == *access)
+    }
+
+    fn lay_out_block(&mut self, block: Block, planned: &HashMap<(Value, usize), usize>, defines: Defines) {
+        let unit = block.function().unit();
+        let (guards_stores, guards_loads) = (self.buffers(), self.buffers_stores());
+        let mut open: Vec<Run> = Vec::new();
+        for instruction in block.instructions() {
+            let effect = Effect::of(instruction, defines);
+            if effect == Effect::None {
+                // Even the end of a stack slot's life must not be passed by a store that might go there.
+                if instruction.is_call() {
+                    self.close(&mut open, |_, section| section.is_buffered() && section.stores());
+                }
+                continue;
+            }
+            if effect != Effect::Accesses || instruction.is_call() {
+                self.close(&mut open, |_, _| true);
+            }
+            if guards_stores && matches!(effect, Effect::Allocator { frees, fills } if frees || fills) {
+                self.allocator_guards.push((instruction, effect, self.checks.len()));
+                let section = self.guards();
+                self.checks.push(Check { section, parts: Vec::new(), width: 1, stores: true, offset: 0, active: false });
+            }
+            for access in Access::of(instruction) {
+                let is_guarded = access.may_be_far() && if access.writes() { guards_stores } else { guards_loads };
+                let section = planned.get(&key(&access)).copied().or(is_guarded.then(|| self.guards()));
+                self.extend(unit, &mut open, access, section);
+            }
+            if effect != Effect::Accesses || instruction.is_call() {
+                self.close(&mut open, |_, _| true);
+            }
+        }
+        self.close(&mut open, |_, _| true);
+    }
+
+    /// Ends the runs that cannot go on past `access`, and adds it to one, if it has a section.
+    fn extend(&mut self, unit: Unit, open: &mut Vec<Run>, access: Access, section: Option<usize>) {
+        let (base, start) = split_offset(unit, access.address());
+        let is_buffered = section.is_some_and(|section| self.sections[section].is_buffered());
+        let joins = |run: &Run| {
+            let (low, high) = run.hull();
+            let end = access.bytes().map_or(i64::MAX, |bytes| start.saturating_add_unsigned(bytes));
+            (Some(run.section), run.base) == (section, base) && high.max(end).abs_diff(low.min(start)) <= MAX_WIDTH as u64
+        };
+        self.close(open, |run, of| match of.kind {
+            Kind::Guard | Kind::Tile => is_buffered,
+            Kind::Stream | Kind::Gather if !of.stores() => access.direction != Direction::Read || !access.is_plain(),
+            Kind::Cursor | Kind::Scatter => !joins(run),
+            _ => true,
+        });
+        let Some(section) = section else { return };
+        match open.iter_mut().find(|run| !access.instruction.is_call() && joins(run)) {
+            Some(run) => run.parts.push((access, start)),
+            None => open.push(Run { section, base, parts: vec![(access, start)] }),
+        }
+    }
+
+    fn close(&mut self, open: &mut Vec<Run>, ends: impl Fn(&Run, &Section) -> bool) {
+        let ended: Vec<_> = open.extract_if(.., |run| ends(run, &self.sections[run.section])).collect();
+        for run in ended {
+            let section = &self.sections[run.section];
+            let offset_of = |access: &Access| self.member(run.section, access).map_or(0, |member| i64::from(member.offset));
+            let shift = |(access, start): &(Access, i64)| start.wrapping_sub(offset_of(access));
+            let can_share = match section.kind {
+                Kind::Cursor | Kind::Scatter => run.is_gapless(),
+                // The line must hold the whole run.
+                Kind::Gather => run.parts.iter().all(|part| shift(part) == shift(&run.parts[0])),
+                _ => true,
+            };
+            if can_share {
+                self.add_check(&run, true);
+            } else {
+                run.parts.iter().for_each(|&part| self.add_check(&Run { parts: vec![part], ..run }, true));
+            }
+        }
+    }
+
+    fn add_check(&mut self, run: &Run, active: bool) {
+        let (low, high) = run.hull();
+        let distance = |to: i64| u32::try_from(to.abs_diff(low)).unwrap_or(0);
+        let parts: Vec<_> = run.parts.iter().map(|&(access, start)| (access, distance(start))).collect();
+        self.places.extend(parts.iter().map(|(access, distance)| (key(access), (self.checks.len(), *distance))));
+        let width = if high.abs_diff(low) <= MAX_WIDTH as u64 { distance(high) } else { 0 };
+        let stores = parts.iter().any(|(access, _)| access.writes());
+        let members = parts.iter().filter_map(|(access, _)| self.member(run.section, access));
+        let offset = members.map(|member| member.offset).min().unwrap_or(0);
+        self.checks.push(Check { section: run.section, parts, width, stores, offset, active });
+    }
+
+    /// A scatter's log has entries of one width, which is known only now that stores have been joined.
+    fn demote_uneven_scatters(&mut self) {
+        for (index, section) in self.sections.iter_mut().enumerate().filter(|(_, section)| section.kind == Kind::Scatter) {
+            let mut widths = self.checks.iter().filter(|check| check.section == index).map(|check| check.width);
+            if widths.next().is_some_and(|first| widths.any(|width| width != first)) {
+                section.demote(Obstacle::Unsupported { what: "random stores of several widths".into() });
+            }
+        }
+    }
+
+    /// Without buffers a check is only a hint, and one that follows another for the same record says nothing new.
+    fn thin_hints(&mut self, loops: &Loops) {
+        for later in 0..self.checks.len() {
+            let describe = |check: &Check| {
+                let access = &check.parts.first().filter(|_| check.active && check.width > 0)?.0;
+                Some((self.member(check.section, access)?, access.instruction.block()?))
+            };
+            let Some((member, block)) = describe(&self.checks[later]) else { continue };
+            let covers = |check: &Check| {
+                check.section == self.checks[later].section
+                    && describe(check).is_some_and(|(first, at)| first.shares_record(member) && loops.cfg.dominates(at, block))
+            };
+            if let Some(earlier) = self.checks[..later].iter().position(covers) {
+                self.checks[earlier].stores |= self.checks[later].stores;
+                self.checks[later].active = false;
+            }
+        }
+    }
+}
+
+fn key(access: &Access) -> (Value, usize) {
+    (access.instruction, access.operand)
+}

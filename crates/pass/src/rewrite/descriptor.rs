@@ -1,0 +1,44 @@
+//! Emits the tables that describe a nest to the runtime, in the layouts of [`farside_abi`].
+
+use super::checks::{Check, Layout};
+use super::sections::Section;
+use crate::analysis::numbering::location;
+use crate::ir::{Unit, Value};
+use farside_abi::{Kind, NO_SCOUT};
+
+/// Emits a [`farside_abi::Nest`], and returns its address. Sections without accesses of their own are labelled `place`.
+pub fn emit(unit: Unit, layout: &Layout, scout_count: usize, place: &str) -> Value {
+    let table = |name, rows: Vec<Value>| unit.add_constant(name, rows[0].ty().constant_array(&rows)).aligned(8);
+    let sections = table("farside.sections", layout.sections.iter().map(|one| section(unit, one, place)).collect());
+    let accesses = table("farside.accesses", layout.checks.iter().map(|one| access(unit, layout, one)).collect());
+    let [number, section_count, access_count, scout_count] =
+        [0, layout.sections.len(), layout.checks.len(), scout_count].map(|count| index(unit, count));
+    let nest = unit.constant_struct(&[number, section_count, access_count, scout_count, sections, accesses]);
+    unit.add_variable("farside.nest", nest).aligned(8)
+}
+
+fn index(unit: Unit, number: usize) -> Value {
+    unit.int(32).constant(number as u64)
+}
+
+fn section(unit: Unit, section: &Section, place: &str) -> Value {
+    let label = section.hottest().map_or(place.into(), |member| location(member.access.instruction).to_string());
+    unit.constant_struct(&[
+        unit.i32(section.kind as u32),
+        unit.i32(section.scout.unwrap_or(NO_SCOUT)),
+        unit.i32(section.stride.cast_unsigned()),
+        unit.i32(section.line_bytes),
+        unit.f32(section.range_share),
+        unit.f32(section.density),
+        unit.add_constant("farside.site", unit.constant_string(label.as_bytes())),
+    ])
+}
+
+fn access(unit: Unit, layout: &Layout, check: &Check) -> Value {
+    let section = &layout.sections[check.section];
+    let holds = |&&(start, width): &&(u32, u32)| (start..start + width).contains(&check.offset);
+    let column = section.columns.iter().find(holds).filter(|_| section.kind == Kind::Fields);
+    let (column_offset, column_width) = column.copied().unwrap_or_default();
+    let numbers = [check.stores.into(), check.width, check.offset, column_offset, column_width].map(|n| unit.i32(n));
+    unit.constant_struct(&[&[index(unit, check.section)][..], &numbers].concat())
+}

@@ -1,0 +1,92 @@
+//! Calls to the inline halves of the runtime's calls, which `fast_paths.ll` defines.
+
+use super::checks::{Check, Layout};
+use crate::ir::{Builder, Unit, Value};
+use farside_abi::{Kind, SLOT_BYTES};
+
+/// Adds the fast paths to a module. LLVM's optimiser inlines those that are used, and drops them all.
+pub fn link(unit: Unit) {
+    unit.link_text(include_str!("fast_paths.ll"));
+}
+
+/// Calls a function that `fast_paths.ll` defines or declares.
+pub fn call(builder: &Builder, name: &str, arguments: &[Value]) -> Value {
+    builder.call(builder.unit().function(name).expect("the fast paths are linked in"), arguments)
+}
+
+/// The address of one of a frame's slots.
+pub fn slot(builder: &Builder, frame: Value, index: usize) -> Value {
+    builder.offset(frame, builder.unit().i64((index * SLOT_BYTES) as u64))
+}
+
+/// A pointer moved by a constant.
+pub fn shift(builder: &Builder, pointer: Value, bytes: i64) -> Value {
+    builder.offset(pointer, builder.unit().i64(bytes.cast_unsigned()))
+}
+
+/// The constants with which one check calls its fast paths.
+pub struct Shape {
+    kind: Kind,
+    stores: Value,
+    width: Value,
+    /// Gathers: the width, the line, the offset, and whether lines are aligned.
+    line: [Value; 4],
+    /// Fields: the stride, as the inverse of its odd part and its power of two.
+    row: [Value; 2],
+}
+
+impl Shape {
+    /// The shape of one of a layout's checks.
+    pub fn new(unit: Unit, layout: &Layout, check: &Check) -> Self {
+        let section = &layout.sections[check.section];
+        let flag = |set: bool| unit.int(1).constant(set.into());
+        let width = unit.i64(check.width.into());
+        let stride = u64::from(section.stride.unsigned_abs().max(1));
+        let twos = stride.trailing_zeros();
+        Self {
+            kind: section.kind,
+            stores: flag(check.stores),
+            width,
+            line: [width, unit.i64(section.line_bytes.into()), unit.i64(check.offset.into()), flag(section.stores())],
+            row: [unit.i64(inverse(stride >> twos)), unit.i64(twos.into())],
+        }
+    }
+
+    /// The pointer that the real loop's buffered access must use instead of `address`.
+    pub fn redirect(&self, builder: &Builder, window: Value, address: Value) -> Value {
+        let (name, constants) = match self.kind {
+            Kind::Stream => ("farside.stream", Vec::new()),
+            Kind::Fields => ("farside.field", [&self.row[..], &[self.stores]].concat()),
+            Kind::Cursor => ("farside.append", vec![self.width]),
+            Kind::Gather => ("farside.gather", [&self.line[..], &[self.stores]].concat()),
+            Kind::Scatter => ("farside.scatter", Vec::new()),
+            Kind::Guard | Kind::Tile => unreachable!("mapped accesses keep their addresses"),
+        };
+        call(builder, name, &[&[window, address][..], &constants].concat())
+    }
+
+    /// The pointer from which a scout may load instead of `address`, or null.
+    pub fn peek(&self, builder: &Builder, window: Value, address: Value) -> Value {
+        let (name, constants): (_, &[Value]) = match self.kind {
+            Kind::Fields => ("farside.peek_field", &self.row),
+            Kind::Gather => ("farside.peek_gather", &self.line),
+            _ => ("farside.peek", &[]),
+        };
+        call(builder, name, &[&[window, address][..], constants].concat())
+    }
+}
+
+/// The inverse of an odd number, modulo 2^64. Each of Newton's steps doubles the bits that are right.
+fn inverse(odd: u64) -> u64 {
+    (0..5).fold(odd, |guess, _| guess.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(guess))))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn inverses_multiply_to_one() {
+        for odd in [1, 3, 7, 25, 0x7fff_ffff] {
+            assert_eq!(super::inverse(odd).wrapping_mul(odd), 1);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Rewrites the loop nests that a plan names.
+//!
+//! For each nest: [`sections`] groups its accesses, [`checks`] decides what is checked, [`scout`] builds the code that
+//! runs ahead of it, and [`protocol`] versions it and inserts the calls. Only the last step changes the nest.
+//!
+//! **Invariant:** a plan, and every analysis but [`Effect`](crate::analysis::effects::Effect) and the two exact
+//! functions of [`address`](crate::analysis::address), decides only speed.
+
+mod advice;
+mod checks;
+mod copies;
+mod descriptor;
+mod fast_paths;
+mod nests;
+mod protocol;
+mod remarks;
+mod scout;
+mod sections;
+mod version;
+
+use crate::analysis::effects::Defines;
+use crate::analysis::{loops::Loop, loops::Loops, numbering::Numbering};
+use crate::ir::{Builder, Function};
+use crate::module::{LlvmError, Module};
+use advice::Advice;
+use checks::Layout;
+use farside_plan::{FunctionId, FunctionPlan, Obstacle, Outcome, Plan, Remark};
+use protocol::Frame;
+
+/// Rewrites a canonical module as the plan asks, and says what became of each nest. The module still has to be
+/// optimised. `defines` tells which symbols the program defines itself, so that its own `malloc` is not trusted.
+pub fn rewrite(module: &Module, plan: &Plan, defines: Defines) -> Result<Vec<Remark>, LlvmError> {
+    let unit = module.unit();
+    let planned = |function: Function| Some((function, plan.functions.get(&FunctionId::new(&function.name()))?));
+    let functions: Vec<_> = unit.definitions().into_iter().filter_map(planned).collect();
+    if functions.is_empty() {
+        return Ok(Vec::new());
+    }
+    fast_paths::link(unit);
+    let remarks = functions.into_iter().flat_map(|(function, plan)| rewrite_function(function, plan, defines)).collect();
+    module.verify()?;
+    Ok(remarks)
+}
+
+fn rewrite_function(function: Function, plan: &FunctionPlan, defines: Defines) -> Vec<Remark> {
+    let numbering = Numbering::new(function);
+    let mut advice = Advice::new(plan, &numbering, &Loops::new(function));
+    copies::lower(function, &mut advice);
+
+    let loops = Loops::new(function);
+    let headers = nests::choose(&loops, &advice, defines);
+    let in_nest = |block| loops.around(block).any(|around| headers.contains(&around.header));
+    let outside: Vec<_> = loops.cfg.blocks().iter().copied().filter(|&block| !in_nest(block)).collect();
+    let mut remarks = Vec::new();
+    let (ranges, single): (Vec<_>, Vec<_>) =
+        advice.wishes_in(&outside).into_iter().partition(|(access, _)| access.bytes().is_none());
+    remarks.extend(remarks::outside_loops(function, &single));
+    for (range, _) in &ranges {
+        let builder = Builder::before(range.instruction);
+        let writes = function.unit().i32(range.writes().into());
+        fast_paths::call(&builder, "farside_expect", &[range.address(), builder.to_i64(range.length), writes]);
+    }
+
+    for header in headers {
+        // Rewriting one nest adds blocks around the others.
+        let loops = Loops::new(function);
+        let nest = loops.headed_by(header).expect("nests are disjoint, so each keeps its header");
+        let location = remarks::place(nest, &advice);
+        let outcome = match nests::obstacle(&loops, nest, &advice) {
+            Some(obstacle) => left_alone(nest, &advice, obstacle),
+            None => rewrite_nest(&loops, nest, &advice, defines, &location.to_string()),
+        };
+        remarks.push(Remark { function: FunctionId::new(&function.name()), nest: advice.loop_ordinal(nest), location, outcome });
+    }
+    if !ranges.is_empty() || remarks.iter().any(|remark| matches!(remark.outcome, Outcome::Rewritten(_))) {
+        protocol::forget_promises(function);
+    }
+    remarks
+}
+
+fn left_alone(nest: &Loop, advice: &Advice, obstacle: Obstacle) -> Outcome {
+    Outcome::LeftAlone { accesses: advice.wishes_in(&nest.blocks).iter().map(|(_, wish)| wish.ordinal).collect(), obstacle }
+}
+
+fn rewrite_nest(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines, place: &str) -> Outcome {
+    let mut layout = Layout::new(loops, nest, sections::form(loops, nest, advice, defines), defines);
+    let scouts = scout::build(loops, nest, advice, &mut layout);
+    let descriptor = descriptor::emit(nest.header.function().unit(), &layout, scouts.len(), place);
+    let (barriers, exits) = (protocol::barriers(nest, &layout, defines), nest.exits());
+
+    let frame = Frame::enter(nest, descriptor);
+    frame.check_accesses(nest, &layout);
+    for (number, scout) in scouts.iter().enumerate() {
+        scout.launch(|builder| frame.slot(builder, layout.checks.len() + number));
+    }
+    frame.bracket(&barriers, &exits);
+    Outcome::Rewritten(layout.sections.iter().filter_map(remarks::section).collect())
+}

@@ -1,0 +1,146 @@
+//! Makes a nest hold a frame, and check its accesses against it.
+//!
+//! The frame lives in a stack slot, which is null whenever the frame has been left. Exits and landing pads look at
+//! the slot, so they need not know which version of the loop, or which call, led to them. The optimiser turns the
+//! slot into registers, and folds the tests away.
+//!
+//! The optimiser cannot undo the protocol. A fast path converts its address to an integer and may pass it to the
+//! runtime, so the object has escaped, and every runtime call counts as reading and writing it. Alias metadata is
+//! only ever about two of the program's own accesses, which touch the same buffered bytes only if they have the same
+//! address, or if a runtime call lies between them.
+
+use super::checks::{Check, Layout};
+use super::fast_paths::{Shape, call, shift, slot};
+use super::version;
+use crate::analysis::effects::{Defines, Effect};
+use crate::analysis::{access::Access, address::split_offset, loops::Loop};
+use crate::ir::{Builder, Function, Opcode, Predicate, Value};
+use farside_abi::Kind;
+
+/// A nest that has been given two versions, of which one has a frame.
+pub struct Frame {
+    /// The stack slot.
+    holder: Value,
+    descriptor: Value,
+}
+
+impl Frame {
+    /// Versions the nest, and enters the frame before it.
+    pub fn enter(nest: &Loop, descriptor: Value) -> Self {
+        let function = nest.header.function();
+        let null = function.unit().pointer().zero();
+        let holder = function.add_stack_slot(null.ty()).named("frame");
+        Builder::after(holder).store(null, holder);
+        version::duplicate(nest, |builder| {
+            let frame = call(builder, "farside_enter", &[descriptor]);
+            builder.store(frame, holder);
+            builder.compare(Predicate::LLVMIntEQ, frame, null)
+        });
+        Self { holder, descriptor }
+    }
+
+    /// The address of one of the current frame's slots.
+    pub fn slot(&self, builder: &Builder, index: usize) -> Value {
+        slot(builder, builder.load(builder.unit().pointer(), self.holder), index)
+    }
+
+    /// Puts each active check before its accesses, and sends buffered ones to their buffers.
+    pub fn check_accesses(&self, nest: &Loop, layout: &Layout) {
+        let unit = nest.header.function().unit();
+        // Guards of fixed addresses are mostly for variables on some stack, and one test settles that for all of them.
+        let fixed_base = |check: &Check| {
+            let base = split_offset(unit, check.parts.first()?.0.address()).0;
+            let is_guard = layout.sections[check.section].kind == Kind::Guard;
+            (is_guard && check.active && check.width > 0 && !nest.defines(base)).then_some(base)
+        };
+        let entry = Builder::before(nest.preheader.expect("a nest has a preheader").terminator());
+        let are_far = layout.checks.iter().filter_map(fixed_base).map(|base| call(&entry, "farside.is_far", &[base]));
+        let any_far = are_far.reduce(|left, right| entry.binary(Opcode::LLVMOr, left, right));
+
+        for (index, check) in layout.checks.iter().enumerate().filter(|(_, check)| check.active) {
+            if layout.sections[check.section].is_buffered() {
+                self.redirect(index, check, &Shape::new(unit, layout, check));
+            } else {
+                self.announce(index, check, fixed_base(check).and(any_far));
+            }
+        }
+        for &(allocator, effect, index) in &layout.allocator_guards {
+            let guard = |builder: Builder, block| call(&builder, "farside.mapped", &[self.slot(&builder, index), block, unit.i64(1)]);
+            if matches!(effect, Effect::Allocator { frees: true, .. }) {
+                guard(Builder::before(allocator), allocator.operand(0));
+            }
+            if matches!(effect, Effect::Allocator { fills: true, .. }) {
+                guard(Builder::after(allocator), allocator);
+            }
+        }
+    }
+
+    fn announce(&self, index: usize, check: &Check, only_if: Option<Value>) {
+        let (access, distance) = check.parts[0];
+        let builder = Builder::before(access.instruction);
+        let (window, start) = (self.slot(&builder, index), shift(&builder, access.address(), -i64::from(distance)));
+        let width = builder.unit().i64(check.width.into());
+        match only_if {
+            _ if check.width == 0 => call(&builder, "farside.mapped_range", &[window, start, builder.to_i64(access.length)]),
+            Some(condition) => call(&builder, "farside.mapped_if", &[window, start, width, condition]),
+            None => call(&builder, "farside.mapped", &[window, start, width]),
+        };
+    }
+
+    fn redirect(&self, index: usize, check: &Check, shape: &Shape) {
+        // Loads gather at the first of them, and stores at the last.
+        let (anchor, distance) = if check.stores { check.parts[check.parts.len() - 1] } else { check.parts[0] };
+        let builder = Builder::before(anchor.instruction);
+        let start = shift(&builder, anchor.address(), -i64::from(distance));
+        let pointer = shape.redirect(&builder, self.slot(&builder, index), start);
+        for &(Access { instruction, operand, .. }, distance) in &check.parts {
+            instruction.set_operand(operand, shift(&builder, pointer, distance.into()));
+            if instruction != anchor.instruction {
+                builder.adopt(instruction);
+            }
+            instruction.aligned(1);
+            for promise in ["invariant.load", "invariant.group", "nontemporal"] {
+                instruction.remove_metadata(promise);
+            }
+        }
+    }
+
+    /// Leaves the frame on each exit and before each barrier, and resumes it after each barrier. Nothing may be
+    /// inserted into the nest afterwards, or it could come before a resumption.
+    pub fn bracket(&self, barriers: &[Value], exits: &[crate::ir::Block]) {
+        let resume = |builder: Builder| call(&builder, "farside.resume", &[self.holder, self.descriptor]);
+        for &barrier in barriers {
+            call(&Builder::before(barrier), "farside.leave", &[self.holder]);
+            if barrier.is_terminator() {
+                for next in barrier.successors().into_iter().filter(|next| !exits.contains(next)) {
+                    resume(Builder::before(next.first_insertion_point()));
+                }
+            } else {
+                resume(Builder::after(barrier));
+            }
+        }
+        for exit in exits {
+            call(&Builder::before(exit.first_insertion_point()), "farside.leave", &[self.holder]);
+        }
+    }
+}
+
+/// The instructions of a nest that must run without its frame.
+pub fn barriers(nest: &Loop, layout: &Layout, defines: Defines) -> Vec<Value> {
+    let is_barrier = |&instruction: &Value| match Effect::of(instruction, defines) {
+        Effect::None | Effect::Accesses | Effect::Allocator { .. } => false,
+        Effect::Reads => layout.buffers_stores(),
+        Effect::Synchronises => layout.buffers(),
+        Effect::Opaque => true,
+    };
+    nest.instructions().into_iter().filter(is_barrier).collect()
+}
+
+/// Drops what a function's attributes promised about its body. What its callers were promised about its effect
+/// still holds, because it drains its buffers before it returns; so it must not be inlined into them.
+pub fn forget_promises(function: Function) {
+    let about_body = ["memory", "nosync", "nofree", "willreturn", "speculatable", "alwaysinline"];
+    let about_arguments = ["captures", "readonly", "readnone", "writeonly", "initializes"];
+    about_body.into_iter().chain(about_arguments).for_each(|name| function.remove_attribute(name));
+    function.add_attribute("noinline");
+}

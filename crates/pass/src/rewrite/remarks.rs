@@ -1,0 +1,46 @@
+//! Puts what the rewrites did in the terms of `farside explain`.
+
+use super::advice::{Advice, Wish};
+use super::sections::Section;
+use crate::analysis::{access::Access, loops::Loop, numbering::location};
+use crate::ir::Function;
+use farside_abi::Kind;
+use farside_plan::{FunctionId, Location, Obstacle, Outcome, Remark, SectionKind, SectionRemark};
+
+/// Where the user would look for a nest. A loop's own branches often come from an iterator's library, and then its
+/// hottest access says more.
+pub fn place(nest: &Loop, advice: &Advice) -> Location {
+    let branches = nest.latches.iter().chain(&nest.preheader).map(|block| block.terminator());
+    let mut wishes = advice.wishes_in(&nest.blocks);
+    wishes.sort_by_key(|(_, wish)| std::cmp::Reverse(wish.count));
+    let candidates: Vec<_> = branches.chain(wishes.iter().map(|(access, _)| access.instruction)).map(location).collect();
+    let users = candidates.iter().find(|candidate| candidate.users_lines().next().is_some());
+    users.or(candidates.iter().find(|candidate| !candidate.0.is_empty())).cloned().unwrap_or_default()
+}
+
+/// The remark for a function's planned accesses that no nest holds, if there are any.
+pub fn outside_loops(function: Function, wishes: &[(Access, Wish)]) -> Option<Remark> {
+    let (hottest, _) = wishes.iter().max_by_key(|(_, wish)| wish.count)?;
+    let accesses = wishes.iter().map(|(_, wish)| wish.ordinal).collect();
+    Some(Remark {
+        function: FunctionId::new(&function.name()),
+        nest: None,
+        location: location(hottest.instruction),
+        outcome: Outcome::LeftAlone { accesses, obstacle: Obstacle::NoLoop },
+    })
+}
+
+/// The remark for a section that serves planned accesses.
+pub fn section(section: &Section) -> Option<SectionRemark> {
+    let kind = match section.kind {
+        Kind::Guard => return None,
+        Kind::Tile => SectionKind::Tile,
+        Kind::Stream => SectionKind::Stream,
+        Kind::Fields => SectionKind::Fields,
+        Kind::Cursor => SectionKind::Cursor,
+        Kind::Gather => SectionKind::Gather,
+        Kind::Scatter => SectionKind::Scatter,
+    };
+    let accesses = section.members.iter().map(|member| member.wish.ordinal).collect();
+    Some(SectionRemark { kind, accesses, fields: section.columns.clone(), obstacle: section.obstacle.clone() })
+}

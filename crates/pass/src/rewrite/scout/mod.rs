@@ -1,0 +1,54 @@
+//! Scouts: functions that run ahead of a loop and ask for the addresses that it will gather.
+//!
+//! [`route`] chooses the loop that each section's scout replays, [`region`] cuts that loop down to its usual paths,
+//! [`slice`] finds what the addresses depend on, and [`emit`] writes the function. A scout only predicts. It stores
+//! nothing but its own variables, loads only where the runtime lets it, cannot trap, and runs on fuel.
+
+mod emit;
+mod region;
+mod route;
+mod slice;
+
+use super::advice::Advice;
+use super::checks::Layout;
+use super::fast_paths::{call, shift};
+use crate::analysis::loops::{Loop, Loops};
+use crate::ir::{Block, Builder, Function, Value};
+
+/// A scout that has been written, but that its loop does not call yet.
+pub struct Scout {
+    function: Function,
+    header: Block,
+    /// What the scout starts from, each with its offset among the arguments.
+    arguments: Vec<(Value, i64)>,
+    argument_bytes: u64,
+}
+
+/// Writes the scouts of a nest, and notes in the layout which sections they feed and which windows they use.
+pub fn build(loops: &Loops, nest: &Loop, advice: &Advice, layout: &mut Layout) -> Vec<Scout> {
+    let routes = route::choose(loops, nest, advice, layout);
+    // A scout's slot comes after all the windows, so those must be settled first.
+    routes.iter().for_each(|route| route.reserve_windows(layout));
+    let first_slot = layout.checks.len();
+    routes.iter().enumerate().map(|(number, route)| emit::scout(loops, route, layout, first_slot + number)).collect()
+}
+
+impl Scout {
+    /// Makes the loop's header count down, and look ahead when its credit has run out.
+    pub fn launch(&self, own_slot: impl Fn(&Builder) -> Value) {
+        let (function, start) = (self.header.function(), self.header.first_insertion_point());
+        let arguments = function.add_stack_slot(function.unit().int(64).array(self.argument_bytes / 8));
+        let counting = Block::split_before(start, "count");
+        let looking = counting.add_after("look");
+        let builder = Builder::at_end(counting);
+        builder.locate_at(start);
+        let slot = own_slot(&builder);
+        builder.branch(call(&builder, "farside.look_due", &[slot]), looking, self.header).set_branch_weights(&[1, 2000]);
+        builder.move_to_end(looking);
+        for &(value, offset) in &self.arguments {
+            builder.store(value, shift(&builder, arguments, offset)).aligned(8);
+        }
+        call(&builder, "farside_look_ahead", &[slot, self.function.as_value(), arguments]);
+        builder.jump(self.header);
+    }
+}

@@ -1,0 +1,281 @@
+//! One iteration of a loop, as a scout sees it: only the usual paths, and only values that it can compute.
+//!
+//! Exits, unwinding and blocks with rare calls are cut away, so that bounds checks and a vector's growth need no
+//! code in the scout. A branch on something that the scout cannot know always goes the way that leads to most of what
+//! it looks for. All of this is guesswork, and costs at worst a wrong prediction.
+
+use crate::analysis::{access::Access, address::split_offset, loops::Loop};
+use crate::ir::{Block, Function, Opcode, Value};
+use crate::rewrite::advice::Advice;
+use petgraph::{algo::dominators, graph::DiGraph};
+use std::collections::{HashMap, HashSet};
+
+/// A call is rare if it ran in fewer than one in this many iterations.
+const RARE: u64 = 32;
+
+/// A variable that lives in memory at a fixed address, as a pointer and an offset. The scout keeps its own copy.
+pub type Cell = (Value, i64, crate::ir::Type);
+
+/// The part of a loop that a scout replays.
+pub struct Region<'a> {
+    pub scouted: &'a Loop,
+    /// In reverse post-order.
+    pub blocks: Vec<Block>,
+    /// The edges that are kept. One to the header ends the iteration.
+    edges: HashMap<Block, Vec<Block>>,
+    /// Phis that are left with one value.
+    aliases: HashMap<Value, Value>,
+    unknown: HashSet<Value>,
+    /// The nearest block that every path from a block passes; the header stands for the next iteration.
+    joins: HashMap<Block, Block>,
+    /// The branches that decide whether a block runs.
+    deciders: HashMap<Block, Vec<Block>>,
+    stores: HashMap<Cell, Vec<Value>>,
+}
+
+impl<'a> Region<'a> {
+    /// `sought` are the accesses worth predicting, and the scout may not load what `is_barred`.
+    pub fn new(scouted: &'a Loop, advice: &Advice, sought: &[Value], is_barred: impl Fn(Value) -> bool) -> Option<Self> {
+        let sought: HashSet<_> = sought.iter().filter_map(|access| access.block()).collect();
+        let rare_count = advice.runs(scouted).iterations.div_ceil(RARE);
+        let is_rare_call = |call: Value| {
+            call.is_call() && !call.callee().is_some_and(Function::is_intrinsic) && advice.call_count(call) < rare_count
+                && Access::of(call).is_empty()
+        };
+        let is_rare = |block: Block| block.instructions().into_iter().any(is_rare_call);
+        let mut region = Self {
+            scouted,
+            blocks: scouted.blocks.clone(),
+            edges: HashMap::new(),
+            aliases: HashMap::new(),
+            unknown: HashSet::new(),
+            joins: HashMap::new(),
+            deciders: HashMap::new(),
+            stores: HashMap::new(),
+        };
+        for &block in &scouted.blocks {
+            let mut targets = block.successors();
+            let mut seen = HashSet::new();
+            targets.retain(|&target| scouted.contains(target) && target.landing_pad().is_none() && seen.insert(target));
+            region.edges.insert(block, targets);
+        }
+        region.trim();
+        for &block in scouted.blocks.iter().filter(|&&block| !sought.contains(&block) && is_rare(block)) {
+            region.try_edges(block, Vec::new(), &sought);
+        }
+        region.find_aliases();
+        region.find_unknowns(is_barred);
+        region.guess_branches(&sought);
+        region.find_aliases();
+        region.find_control();
+        for store in region.instructions().into_iter().filter(|store| store.is_store()) {
+            if let Some(cell) = region.cell(store).filter(|_| region.is_known(store.operand(0))) {
+                region.stores.entry(cell).or_default().push(store);
+            }
+        }
+        (!region.blocks.is_empty()).then_some(region)
+    }
+
+    /// The instructions of the blocks that are kept.
+    pub fn instructions(&self) -> Vec<Value> {
+        self.blocks.iter().flat_map(|block| block.instructions()).collect()
+    }
+
+    /// Whether an instruction's block is kept.
+    pub fn holds(&self, instruction: Value) -> bool {
+        instruction.block().is_some_and(|block| self.edges.contains_key(&block))
+    }
+
+    /// The kept successors of a kept block.
+    pub fn successors(&self, block: Block) -> &[Block] {
+        &self.edges[&block]
+    }
+
+    /// A phi's kept edges.
+    pub fn incoming(&self, phi: Value) -> Vec<(Value, Block)> {
+        let block = phi.block().expect("an instruction");
+        let is_kept = |from: &Block| self.edges.get(from).is_some_and(|targets| targets.contains(&block));
+        phi.incoming().into_iter().filter(|(_, from)| is_kept(from)).map(|(value, from)| (self.resolve(value), from)).collect()
+    }
+
+    /// The value that stands for this one on the kept paths.
+    pub fn resolve(&self, mut value: Value) -> Value {
+        while let Some(&alias) = self.aliases.get(&value) {
+            value = alias;
+        }
+        value
+    }
+
+    /// Whether the scout can compute a value.
+    pub fn is_known(&self, value: Value) -> bool {
+        !self.unknown.contains(&self.resolve(value))
+    }
+
+    /// Where to go on from a block whose branch does not matter.
+    pub fn join(&self, block: Block) -> Block {
+        self.joins[&block]
+    }
+
+    /// The blocks whose branches decide whether this one runs.
+    pub fn deciders(&self, block: Block) -> &[Block] {
+        self.deciders.get(&block).map_or(&[], Vec::as_slice)
+    }
+
+    /// The cell that a load or a store uses, if its address is fixed.
+    pub fn cell(&self, instruction: Value) -> Option<Cell> {
+        let access = Access::of(instruction).pop().filter(Access::is_plain)?;
+        let (base, offset) = split_offset(self.scouted.header.function().unit(), access.address());
+        let ty = if instruction.is_store() { instruction.operand(0).ty() } else { instruction.ty() };
+        (!self.scouted.defines(base)).then_some((base, offset, ty))
+    }
+
+    /// The kept stores to a cell.
+    pub fn stores_to(&self, cell: &Cell) -> &[Value] {
+        self.stores.get(cell).map_or(&[], Vec::as_slice)
+    }
+
+    /// Drops the blocks that are on no path from the header to the next iteration.
+    fn trim(&mut self) {
+        let header = self.scouted.header;
+        let mut sources: HashMap<Block, Vec<Block>> = HashMap::new();
+        for (&from, targets) in &self.edges {
+            targets.iter().for_each(|&to| sources.entry(to).or_default().push(from));
+        }
+        let (reached, reaching) = (spread(header, &self.edges), spread(header, &sources));
+        let is_kept = |block: &Block| reached.contains(block) && reaching.contains(block);
+        self.blocks.retain(is_kept);
+        self.edges.retain(|block, _| is_kept(block));
+        self.edges.values_mut().for_each(|targets| targets.retain(is_kept));
+    }
+
+    /// Gives a block these successors, unless that cuts off the next iteration or one of `needed`.
+    fn try_edges(&mut self, block: Block, targets: Vec<Block>, needed: &HashSet<Block>) -> bool {
+        if !self.edges.contains_key(&block) {
+            return true;
+        }
+        let before = (self.blocks.clone(), self.edges.clone());
+        self.edges.insert(block, targets);
+        self.trim();
+        let is_lost = |block: &Block| before.1.contains_key(block) && !self.edges.contains_key(block);
+        let is_harmless = !self.blocks.is_empty() && !needed.iter().any(is_lost);
+        if !is_harmless {
+            (self.blocks, self.edges) = before;
+        }
+        is_harmless
+    }
+
+    fn find_aliases(&mut self) {
+        let inner_blocks = self.blocks.iter().filter(|&&block| block != self.scouted.header);
+        let mut phis: Vec<_> = inner_blocks.flat_map(|block| block.phis()).collect();
+        loop {
+            let before = self.aliases.len();
+            phis.retain(|phi| !self.aliases.contains_key(phi));
+            for &phi in &phis {
+                let mut values = self.incoming(phi).into_iter().map(|edge| edge.0).filter(|&value| value != phi);
+                if let Some(only) = values.next().filter(|&first| values.all(|value| value == first)) {
+                    self.aliases.insert(phi, only);
+                }
+            }
+            if self.aliases.len() == before {
+                return;
+            }
+        }
+    }
+
+    fn find_unknowns(&mut self, is_barred: impl Fn(Value) -> bool) {
+        let mut values = self.instructions();
+        values.retain(|&value| !value.ty().is_void() && self.resolve(value) == value && !is_comparison(value));
+        self.unknown.extend(values.iter().filter(|&&value| !is_replayable(value) || is_barred(value)));
+        loop {
+            let before = self.unknown.len();
+            for &value in &values {
+                let is_known = match value.opcode() {
+                    // Where only some paths bring a value, the scout takes zero on the others.
+                    Some(Opcode::LLVMPHI) => self.incoming(value).iter().any(|&(value, _)| self.is_known(value)),
+                    Some(Opcode::LLVMAtomicRMW) => self.is_known(value.operand(0)),
+                    _ => value.operands().into_iter().all(|operand| self.is_known(operand)),
+                };
+                if !is_known {
+                    self.unknown.insert(value);
+                }
+            }
+            if self.unknown.len() == before {
+                return;
+            }
+        }
+    }
+
+    fn guess_branches(&mut self, sought: &HashSet<Block>) {
+        let order: HashMap<_, _> = self.blocks.iter().copied().zip(0..).collect();
+        for block in self.blocks.clone() {
+            let is_unknown = block.terminator().condition().is_some_and(|condition| !self.is_known(condition));
+            let Some(mut targets) = self.edges.get(&block).filter(|targets| is_unknown && targets.len() > 1).cloned() else {
+                continue;
+            };
+            let mut forward = self.edges.clone();
+            forward.iter_mut().for_each(|(from, targets)| targets.retain(|to| order[to] > order[from]));
+            let finds = |target: &Block| spread(*target, &forward).iter().chain([target]).filter(|b| sought.contains(b)).count();
+            targets.sort_by_key(|target| (order[target] <= order[&block], std::cmp::Reverse(finds(target))));
+            targets.into_iter().any(|target| self.try_edges(block, vec![target], &HashSet::new()));
+        }
+    }
+
+    /// Post-dominators, and from them control dependences (Ferrante, Ottenstein and Warren).
+    fn find_control(&mut self) {
+        let header = self.scouted.header;
+        let mut reversed = DiGraph::<Block, ()>::new();
+        let next_iteration = reversed.add_node(header);
+        let nodes: HashMap<_, _> = self.blocks.iter().map(|&block| (block, reversed.add_node(block))).collect();
+        for block in &self.blocks {
+            for target in &self.edges[block] {
+                reversed.add_edge(if *target == header { next_iteration } else { nodes[target] }, nodes[block], ());
+            }
+        }
+        let tree = dominators::simple_fast(&reversed, next_iteration);
+        let join = |block: &Block| tree.immediate_dominator(nodes[block]).map_or(header, |node| reversed[node]);
+        self.joins = self.blocks.iter().map(|block| (*block, join(block))).collect();
+        for block in &self.blocks {
+            for &target in &self.edges[block] {
+                let mut decided = target;
+                while decided != self.joins[block] && decided != header {
+                    self.deciders.entry(decided).or_default().push(*block);
+                    decided = self.joins[&decided];
+                }
+            }
+        }
+    }
+}
+
+/// The blocks that one or more edges lead to from `start`.
+fn spread(start: Block, edges: &HashMap<Block, Vec<Block>>) -> HashSet<Block> {
+    let mut found = HashSet::new();
+    let mut pending = vec![start];
+    while let Some(block) = pending.pop() {
+        pending.extend(edges.get(&block).into_iter().flatten().filter(|&&next| found.insert(next)));
+    }
+    found
+}
+
+/// Whether this compares two ranges of memory. A scout expects them to be equal: a hash has usually said so already.
+pub fn is_comparison(value: Value) -> bool {
+    value.is_call() && matches!(&Access::of(value)[..], [left, right] if !left.writes() && !right.writes())
+}
+
+/// Whether an instruction can be run with any operands, without trapping and without a side effect.
+fn is_replayable(value: Value) -> bool {
+    use Opcode::*;
+    match value.opcode() {
+        Some(LLVMLoad | LLVMAtomicRMW) => {
+            let fits = |access: &Access| access.bytes().is_some_and(|bytes| (1..=farside_abi::MAX_WIDTH as u64).contains(&bytes));
+            !value.is_volatile() && Access::of(value).first().is_some_and(fits)
+        }
+        Some(LLVMUDiv | LLVMSDiv | LLVMURem | LLVMSRem) => value.ty().int_bits().is_some(),
+        Some(LLVMCall) => value.callee().is_some_and(|callee| {
+            // The processor's own arithmetic is not marked as speculatable, but does not trap.
+            let is_total = callee.attribute("speculatable").is_some() || callee.name().starts_with("llvm.x86.");
+            callee.is_intrinsic() && callee.attribute("memory") == Some(0) && is_total
+        }),
+        Some(LLVMInvoke | LLVMAlloca | LLVMAtomicCmpXchg | LLVMVAArg | LLVMLandingPad) | None => false,
+        Some(_) => true,
+    }
+}

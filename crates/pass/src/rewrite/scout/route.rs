@@ -1,0 +1,214 @@
+//! Chooses the loop that a scout replays, and what it looks for there.
+//!
+//! The loop's own state must not depend on gathered values, or there would be nothing to run ahead with; and one
+//! entry must bring enough accesses to fill a request. The innermost loop that has both is the cheapest to replay.
+
+use super::region::Region;
+use super::slice::Slice;
+use crate::analysis::{access::Access, address::Linear, induction, loops::Loop, loops::Loops};
+use crate::ir::{Block, Opcode, Value};
+use crate::rewrite::{advice::Advice, checks::Layout, sections::Section};
+use farside_abi::Kind;
+use farside_plan::Obstacle;
+
+/// Accesses for each entry from which a loop is worth scouting by itself.
+const FULL_WINDOW: u64 = 512;
+
+/// One scout's loop and purpose.
+pub struct Route<'a> {
+    pub region: Region<'a>,
+    /// The accesses whose addresses it computes.
+    pub targets: Vec<Access>,
+    /// The branches at which the real loop ends by counting.
+    pub ends: Vec<Value>,
+}
+
+impl<'a> Route<'a> {
+    /// All that the scout computes.
+    pub fn slice(&'a self) -> Slice<'a> {
+        let mut slice = Slice::new(&self.region, self.region.scouted);
+        self.targets.iter().for_each(|target| slice.demand(target.address(), block_of(target.instruction)));
+        self.demand_ends(&mut slice);
+        slice
+    }
+
+    /// Adds the conditions of the ends to a slice.
+    pub fn demand_ends(&self, slice: &mut Slice) {
+        self.ends.iter().for_each(|end| slice.demand(end.operand(0), block_of(*end)));
+    }
+
+    /// Gives a window to each load of the scout that the real loop does not check.
+    pub fn reserve_windows(&self, layout: &mut Layout) {
+        let slice = self.slice();
+        let loads = self.region.instructions().into_iter().filter(|&load| slice.contains(load) && reads(load));
+        for access in loads.flat_map(Access::of) {
+            layout.place_for_scout(&access);
+        }
+    }
+}
+
+/// Whether the scout's version of an instruction is a load.
+pub fn reads(instruction: Value) -> bool {
+    matches!(instruction.opcode(), Some(Opcode::LLVMLoad | Opcode::LLVMAtomicRMW))
+}
+
+/// Whether a slice has to wait for a gathered value.
+pub fn waits(layout: &Layout, slice: &Slice) -> bool {
+    slice.iter().any(|value| section_of(layout, value).is_some_and(|section| section.kind == Kind::Gather))
+}
+
+fn section_of(layout: &Layout, load: Value) -> Option<&Section> {
+    let access = Access::of(load).pop().filter(|_| reads(load))?;
+    Some(&layout.sections[layout.section_of(&access)?])
+}
+
+fn block_of(instruction: Value) -> Block {
+    instruction.block().expect("an instruction")
+}
+
+/// The routes of a nest. Each section that wants a scout is given one, or the reason why it has none.
+pub fn choose<'a>(loops: &'a Loops, nest: &'a Loop, advice: &Advice, layout: &mut Layout) -> Vec<Route<'a>> {
+    let chooser = Chooser { loops, nest, advice, layout };
+    let mut choices: Vec<_> = layout.sections.iter().map(|section| chooser.loop_for(section)).collect();
+    // A short loop that would run on by itself gives way to a scout around it, which may need its values.
+    for index in 0..choices.len() {
+        let Some((inner, true)) = choices[index] else { continue };
+        let is_around = |(outer, _): &(&Loop, bool)| outer.id != inner.id && outer.contains(inner.header);
+        if let Some(outer) = choices.iter().flatten().copied().filter(is_around).min_by_key(|(outer, _)| outer.id) {
+            choices[index] = Some(outer);
+        }
+    }
+    let mut routes = Vec::new();
+    let mut scouts = vec![None; choices.len()];
+    for scouted in loops.all() {
+        let is_fed = |index: usize| choices[index].is_some_and(|(chosen, _)| chosen.id == scouted.id);
+        let fed: Vec<_> = (0..choices.len()).filter(|&index| is_fed(index)).collect();
+        let runs_on = fed.iter().all(|&index| choices[index].is_some_and(|(_, runs_on)| runs_on));
+        if let Some(route) = chooser.route(scouted, &fed, runs_on) {
+            fed.iter().for_each(|&index| scouts[index] = u32::try_from(routes.len()).ok());
+            routes.push(route);
+        }
+    }
+    for (section, scout) in layout.sections.iter_mut().zip(scouts) {
+        section.scout = scout;
+        if scout.is_none() && section.kind == Kind::Gather {
+            section.obstacle = Some(Obstacle::Unpredictable);
+        }
+    }
+    routes
+}
+
+struct Chooser<'a, 'b> {
+    loops: &'a Loops,
+    nest: &'a Loop,
+    advice: &'b Advice,
+    layout: &'b Layout,
+}
+
+impl<'a> Chooser<'a, '_> {
+    /// The loop from which to predict a section's hottest access, and whether it runs on from one entry to the next.
+    fn loop_for(&self, section: &Section) -> Option<(&'a Loop, bool)> {
+        let hottest = section.hottest().filter(|_| section.wants_scout())?;
+        let sought: Vec<_> = (self.layout.sections.iter().filter(|section| section.wants_scout()))
+            .flat_map(|section| section.members.iter().map(|member| member.access.instruction))
+            .collect();
+        let mut best = None;
+        for around in self.loops.around(block_of(hottest.access.instruction)) {
+            if !self.nest.contains(around.header) {
+                break;
+            }
+            let Some(region) = Region::new(around, self.advice, &sought, |_| false) else { continue };
+            let Some(slice) = self.predict(&region, &hottest.access) else { continue };
+            if hottest.wish.count / self.advice.runs(around).entries.max(1) >= FULL_WINDOW {
+                return Some((around, false));
+            }
+            if self.runs_on(&region, &slice) {
+                return Some((around, true));
+            }
+            best = Some((around, false));
+        }
+        best
+    }
+
+    fn route(&self, scouted: &'a Loop, fed: &[usize], runs_on: bool) -> Option<Route<'a>> {
+        let members = fed.iter().flat_map(|&index| &self.layout.sections[index].members);
+        let mut targets: Vec<_> = members.map(|member| member.access).collect();
+        let sought: Vec<_> = targets.iter().map(|target| target.instruction).collect();
+        if sought.is_empty() {
+            return None;
+        }
+        // A gather's window belongs to one scout.
+        let is_barred = |load| {
+            !sought.contains(&load) && section_of(self.layout, load).is_some_and(|section| section.kind == Kind::Gather)
+        };
+        let region = Region::new(scouted, self.advice, &sought, is_barred)?;
+        targets.retain(|target| self.predict(&region, target).is_some());
+        let exits = region.blocks.iter().map(|block| block.terminator());
+        let ends = exits.filter(|&branch| !runs_on && self.is_counted_exit(&region, branch)).collect();
+        (!targets.is_empty()).then_some(Route { region, targets, ends })
+    }
+
+    /// The slice for one address, if it can be computed for many iterations at once.
+    fn predict<'r>(&self, region: &'r Region<'r>, target: &Access) -> Option<Slice<'r>> {
+        if !region.holds(target.instruction) || !region.is_known(target.address()) {
+            return None;
+        }
+        let mut slice = Slice::new(region, region.scouted);
+        slice.demand(target.address(), block_of(target.instruction));
+        let state = slice.carried_by(region.scouted);
+        let advances = state.iter().any(|value| value.is_phi() || value.is_store());
+        (advances && !waits(self.layout, &state) && !self.passes_through_memory(region, &slice)).then_some(slice)
+    }
+
+    /// Whether one inner loop loads what another has stored in the same iteration, which a scout would not see.
+    fn passes_through_memory(&self, region: &Region, slice: &Slice) -> bool {
+        let unit = region.scouted.header.function().unit();
+        let describe = |instruction: Value| {
+            let mut children = region.scouted.children.iter();
+            let child = children.find(|&&child| self.loops.get(child).defines(instruction))?;
+            let access = Access::of(instruction).pop().filter(|_| region.cell(instruction).is_none())?;
+            let is_random = section_of(self.layout, instruction).is_some_and(Section::wants_scout);
+            Some((*child, Linear::of(unit, access.address()).root.filter(|_| !is_random)?))
+        };
+        let stored: Vec<_> = region.instructions().into_iter().filter(|store| store.is_store()).filter_map(describe).collect();
+        let mut loaded = slice.iter().filter(|load| load.is_load()).filter_map(describe);
+        loaded.any(|(reader, root)| stored.iter().any(|&(writer, other)| writer < reader && induction::are_alike(root, other)))
+    }
+
+    /// Whether a short loop's next entry carries on where this one ends, as over the edges of consecutive vertices:
+    /// it reads a sequential array, and nothing else that its addresses depend on changes between entries.
+    fn runs_on(&self, region: &Region, slice: &Slice) -> bool {
+        let Some(parent) = region.scouted.parent.map(|id| self.loops.get(id)) else { return false };
+        let unit = parent.header.function().unit();
+        let is_sequential = |load: Value| {
+            let moves = || induction::stride(unit, region.scouted, &Linear::of(unit, load.operand(0))).is_some_and(|by| by != 0);
+            section_of(self.layout, load).is_some_and(|section| !section.wants_scout() && section.kind != Kind::Guard && section.range_share == 0.0)
+                && moves()
+        };
+        // What only locates the sequential array may change: a slice's pointer does.
+        let locates = |input: Value| {
+            let mut loads = slice.iter().filter(|&load| is_sequential(load));
+            loads.any(|load| Linear::of(unit, load.operand(0)).parts().any(|(part, _)| part == input))
+                || input.users().into_iter().filter(|&user| slice.contains(user)).all(Value::is_gep)
+                    && slice.iter().any(|load| is_sequential(load) && load.operand(0).operands().contains(&input))
+        };
+        self.nest.contains(parent.header)
+            && slice.iter().any(is_sequential)
+            && slice.inputs.iter().all(|&input| induction::is_invariant(parent, input) || locates(input))
+    }
+
+    fn is_counted_exit(&self, region: &Region, branch: Value) -> bool {
+        let (block, scouted) = (block_of(branch), region.scouted);
+        let Some(condition) = branch.condition().filter(|_| branch.opcode() == Some(Opcode::LLVMBr)) else { return false };
+        let Some(exit) = branch.successors().into_iter().find(|&target| !scouted.contains(target)) else { return false };
+        let mut slice = Slice::new(region, scouted);
+        slice.demand(condition, block);
+        region.is_known(condition) && region.deciders(block).is_empty() && !is_dead_end(exit) && !waits(self.layout, &slice)
+    }
+}
+
+/// Whether control soon stops here, as after a failed bounds check.
+fn is_dead_end(exit: Block) -> bool {
+    let next = |block: &Block| block.terminator().condition().is_none().then(|| block.successors().first().copied()).flatten();
+    std::iter::successors(Some(exit), next).take(6).any(|block| block.terminator().opcode() == Some(Opcode::LLVMUnreachable))
+}

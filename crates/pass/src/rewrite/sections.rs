@@ -1,0 +1,298 @@
+//! Groups a nest's planned accesses into sections, and makes each obey the rules of its kind.
+//!
+//! Accesses whose addresses differ only by constants are a *record*. What cannot be served as planned becomes a tile,
+//! which is right for any access, and keeps the reason. No choice made here can change a result: the rules in
+//! [`Kind`] are about shapes, and the runtime checks addresses.
+
+use super::advice::{Advice, Wish};
+use crate::analysis::effects::{Defines, Effect};
+use crate::analysis::{access::Access, address::Linear, induction, loops::Loop, loops::Loops};
+use crate::ir::{Function, Unit};
+use farside_abi::{Kind, MAX_COLUMNS, MAX_WIDTH};
+use farside_plan::{Obstacle, Pattern};
+use std::mem::discriminant;
+
+/// Fields of a gathered record that are further apart than this are fetched separately.
+const GATHER_GAP_BYTES: i64 = 64;
+/// Accesses between two synchronisations below which a buffer that has to drain, or to start again, is not worth it.
+const QUIET_RUN: u64 = 64;
+
+/// One planned access.
+#[derive(Clone)]
+pub struct Member {
+    pub access: Access,
+    pub wish: Wish,
+    pub form: Linear,
+    /// Fields and read-only gathers: its distance from the record's first selected byte.
+    pub offset: u32,
+}
+
+impl Member {
+    fn start(&self) -> i64 {
+        self.form.constant
+    }
+
+    fn end(&self) -> i64 {
+        self.start().saturating_add_unsigned(self.access.bytes().unwrap_or(0))
+    }
+
+    /// Whether the two addresses are expected to differ by a constant.
+    pub fn shares_record(&self, other: &Member) -> bool {
+        self.form.same_record(&other.form, induction::are_alike) && self.start().abs_diff(other.start()) < 4096
+    }
+}
+
+/// Accesses that share buffers and a policy. The numbers are those of [`farside_abi::Section`].
+pub struct Section {
+    pub kind: Kind,
+    pub members: Vec<Member>,
+    pub stride: i32,
+    pub line_bytes: u32,
+    pub range_share: f32,
+    pub density: f32,
+    /// Fields and read-only gathers: the offset and the width of each selected range.
+    pub columns: Vec<(u32, u32)>,
+    pub scout: Option<u32>,
+    pub obstacle: Option<Obstacle>,
+}
+
+impl Section {
+    /// A section with no parameters.
+    pub fn new(kind: Kind, members: Vec<Member>) -> Self {
+        let is_random = |member: &&Member| is_random(member.wish.pattern);
+        let density = members.iter().filter(is_random).map(|member| member.wish.density).fold(0.0, |sum, one| sum + one);
+        let (columns, scout, obstacle) = (Vec::new(), None, None);
+        Self { kind, members, stride: 0, line_bytes: 0, range_share: 0.0, density, columns, scout, obstacle }
+    }
+
+    fn tile(members: Vec<Member>, obstacle: Option<Obstacle>) -> Self {
+        let share = |member: &Member| match member.wish.pattern {
+            Pattern::Tile { range_share, .. } => range_share,
+            _ => 0.0,
+        };
+        let range_share = members.iter().map(share).fold(0.0, f32::max);
+        Self { range_share, obstacle, ..Self::new(Kind::Tile, members) }
+    }
+
+    /// Gives up buffering.
+    pub fn demote(&mut self, obstacle: Obstacle) {
+        *self = Self::tile(std::mem::take(&mut self.members), Some(obstacle));
+    }
+
+    /// Whether its accesses go to private buffers rather than to mapped lines.
+    pub fn is_buffered(&self) -> bool {
+        !matches!(self.kind, Kind::Guard | Kind::Tile)
+    }
+
+    /// Whether any of its accesses writes.
+    pub fn stores(&self) -> bool {
+        self.members.iter().any(|member| member.access.writes())
+    }
+
+    /// Whether its addresses jump about, so that a scout should predict them.
+    pub fn wants_scout(&self) -> bool {
+        self.members.iter().any(|member| is_random(member.wish.pattern))
+    }
+
+    /// The member that ran most often.
+    pub fn hottest(&self) -> Option<&Member> {
+        self.members.iter().rev().max_by_key(|member| member.wish.count)
+    }
+}
+
+fn is_random(pattern: Pattern) -> bool {
+    matches!(pattern, Pattern::Gather { .. } | Pattern::Scatter | Pattern::Tile { random: true, .. })
+}
+
+/// The sections of a nest, in the order of their first accesses.
+pub fn form(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Vec<Section> {
+    let unit = nest.header.function().unit();
+    let members = advice.wishes_in(&nest.blocks).into_iter().map(|(access, wish)| Member {
+        access,
+        wish,
+        form: Linear::of(unit, access.address()),
+        offset: 0,
+    });
+    let same_purpose = |left: &Member, right: &Member| {
+        left.wish.object == right.wish.object
+            && discriminant(&left.wish.pattern) == discriminant(&right.wish.pattern)
+            && is_random(left.wish.pattern) == is_random(right.wish.pattern)
+    };
+    let groups = partition(members.collect(), same_purpose);
+    let mut sections: Vec<_> = groups.into_iter().flat_map(|group| serve(unit, loops, group)).collect();
+    if let Some((count, obstacle)) = most_frequent_barrier(loops, nest, advice, defines) {
+        for section in &mut sections {
+            let accesses = section.hottest().map_or(0, |member| member.wish.count);
+            // For random accesses even a short window is far better than faults.
+            if section.is_buffered() && !section.wants_scout() && accesses / QUIET_RUN < count {
+                section.demote(obstacle.clone());
+            }
+        }
+    }
+    sections
+}
+
+/// The call or atomic that most often drains the nest's buffers, and about how often.
+fn most_frequent_barrier(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Option<(u64, Obstacle)> {
+    let barriers = nest.instructions().into_iter().filter_map(|instruction| match Effect::of(instruction, defines) {
+        Effect::Opaque if instruction.is_call() => {
+            let callee = instruction.callee().map(Function::name).unwrap_or_default();
+            Some((advice.call_count(instruction), Obstacle::OpaqueCall { callee }))
+        }
+        Effect::Synchronises => {
+            let block = instruction.block()?;
+            let around = loops.innermost(block).filter(|around| loops.runs_every_iteration(around, block))?;
+            Some((advice.runs(around).iterations, Obstacle::Synchronises))
+        }
+        _ => None,
+    });
+    barriers.max_by_key(|(count, _)| *count)
+}
+
+/// Splits into classes, each of whose members is `together` with its first.
+fn partition(members: Vec<Member>, together: impl Fn(&Member, &Member) -> bool) -> Vec<Vec<Member>> {
+    let mut classes: Vec<Vec<Member>> = Vec::new();
+    for member in members {
+        match classes.iter_mut().find(|class| together(&class[0], &member)) {
+            Some(class) => class.push(member),
+            None => classes.push(vec![member]),
+        }
+    }
+    classes
+}
+
+/// The sections for accesses of one pattern to one object.
+fn serve(unit: Unit, loops: &Loops, group: Vec<Member>) -> Vec<Section> {
+    let pattern = group[0].wish.pattern;
+    let records = |members| partition(members, Member::shares_record).into_iter();
+    let tiles = |members: Vec<Member>, obstacle: Option<Obstacle>| -> Vec<Section> {
+        let wanders = matches!(pattern, Pattern::Tile { range_share, .. } if range_share > 0.0) || is_random(pattern);
+        if wanders {
+            vec![Section::tile(members, obstacle)]
+        } else {
+            records(members).map(|record| Section::tile(record, obstacle.clone())).collect()
+        }
+    };
+    if matches!(pattern, Pattern::Guard | Pattern::Tile { .. }) {
+        return tiles(group, None);
+    }
+    let (fit, unfit): (Vec<_>, Vec<_>) = group.iter().cloned().partition(|member| unfitness(member).is_none());
+    let mut sections = Vec::new();
+    if let Some(obstacle) = unfit.first().and_then(unfitness) {
+        // Buffers and mapped access cannot share an object that either of them writes.
+        if fit.is_empty() || group.iter().any(|member| member.access.writes()) {
+            return tiles(group, Some(obstacle));
+        }
+        sections = tiles(unfit, Some(obstacle));
+    }
+    match pattern {
+        Pattern::Stream { .. } => sections.extend(records(fit).map(|record| Section::new(Kind::Stream, record))),
+        Pattern::Fields { stride } => sections.extend(records(fit).map(|record| fields(unit, loops, record, stride))),
+        Pattern::Gather { .. } if fit.iter().any(|member| member.access.writes()) => sections.push(aligned_gather(fit)),
+        Pattern::Gather { .. } => sections.extend(records(fit).flat_map(record_gathers)),
+        Pattern::Cursor { .. } if records(fit.clone()).any(|record| has_holes(&record)) => {
+            sections.extend(tiles(fit, Some(Obstacle::Unsupported { what: "a record that is written only in part".into() })));
+        }
+        Pattern::Cursor { .. } => sections.push(Section::new(Kind::Cursor, fit)),
+        _ => sections.push(Section::new(Kind::Scatter, fit)),
+    }
+    sections
+}
+
+/// Why an access cannot go through the buffers that its pattern asks for.
+fn unfitness(member: &Member) -> Option<Obstacle> {
+    let access = &member.access;
+    let what = match member.wish.pattern {
+        _ if access.instruction.is_call() => "a copy or comparison that is long, or of varying length",
+        _ if !access.is_plain() => return Some(Obstacle::Atomic),
+        _ if !(1..=MAX_WIDTH as u64).contains(&access.bytes()?) => "a very wide access",
+        Pattern::Stream { .. } if access.writes() => "a store to a stream",
+        Pattern::Cursor { .. } | Pattern::Scatter if access.reads() => "a load from a write-only section",
+        _ => return None,
+    };
+    Some(Obstacle::Unsupported { what: what.into() })
+}
+
+/// Whether appending such records skips bytes, so that no store would follow on from the last.
+fn has_holes(record: &[Member]) -> bool {
+    let mut spans: Vec<_> = record.iter().map(|member| (member.start(), member.end())).collect();
+    spans.sort_unstable();
+    spans.dedup();
+    let written = spans[spans.len() - 1].1.abs_diff(spans[0].0);
+    let size = record[0].form.terms.iter().map(|(_, scale)| scale.unsigned_abs()).min().unwrap_or(0);
+    spans.windows(2).any(|pair| pair[0].1 < pair[1].0) || written < size
+}
+
+/// Sets each member's offset, and returns the bytes from the record's first selected byte to its last.
+fn measure(record: &mut [Member]) -> u32 {
+    let first = record.iter().map(Member::start).min().unwrap_or(0);
+    let distance = |to: i64| u32::try_from(to.abs_diff(first)).expect("a record's fields are near one another");
+    record.iter_mut().for_each(|member| member.offset = distance(member.start()));
+    record.iter().map(|member| distance(member.end())).max().unwrap_or(0)
+}
+
+fn fields(unit: Unit, loops: &Loops, mut record: Vec<Member>, planned_stride: u32) -> Section {
+    let span = measure(&mut record);
+    let block = record[0].access.instruction.block().expect("an instruction");
+    let strides = loops.around(block).map(|around| induction::stride(unit, around, &record[0].form));
+    let stride = strides.into_iter().find(|&stride| stride != Some(0)).flatten().unwrap_or(planned_stride.into());
+    match (i32::try_from(stride), columns(&record)) {
+        (Ok(stride), Some(columns)) if span <= stride.unsigned_abs() => {
+            Section { stride, columns, ..Section::new(Kind::Fields, record) }
+        }
+        _ => Section::tile(record, Some(Obstacle::IrregularStride)),
+    }
+}
+
+/// Joins fields that overlap, and neighbours that are only read. None if a store would cover only part of a column.
+fn columns(record: &[Member]) -> Option<Vec<(u32, u32)>> {
+    let span = |member: &Member| Some((member.offset, member.offset + u32::try_from(member.access.bytes()?).ok()?));
+    let stored: Vec<_> = record.iter().filter(|member| member.access.writes()).map(span).collect::<Option<_>>()?;
+    let is_stored_edge = |edge| stored.iter().any(|&(start, end)| start == edge || end == edge);
+    let mut spans: Vec<_> = record.iter().map(span).collect::<Option<_>>()?;
+    spans.sort_unstable();
+    let mut joined: Vec<(u32, u32)> = Vec::new();
+    for (start, end) in spans {
+        match joined.last_mut() {
+            Some(last) if start < last.1 || start == last.1 && !is_stored_edge(start) => last.1 = last.1.max(end),
+            _ => joined.push((start, end)),
+        }
+    }
+    let fits = joined.len() <= MAX_COLUMNS && joined.iter().all(|(start, end)| (end - start) as usize <= MAX_WIDTH);
+    let legal = fits && stored.iter().all(|store| joined.contains(store));
+    legal.then(|| joined.into_iter().map(|(start, end)| (start, end - start)).collect())
+}
+
+/// One gather for each cluster of a record's fields.
+fn record_gathers(mut record: Vec<Member>) -> Vec<Section> {
+    record.sort_by_key(Member::start);
+    let mut clusters: Vec<Vec<Member>> = Vec::new();
+    for member in record {
+        let is_near = |cluster: &&mut Vec<Member>| {
+            member.end().abs_diff(cluster[0].start()) <= MAX_WIDTH as u64
+                && cluster.iter().any(|other| member.start() <= other.end().saturating_add(GATHER_GAP_BYTES))
+        };
+        match clusters.last_mut().filter(is_near) {
+            Some(cluster) => cluster.push(member),
+            None => clusters.push(vec![member]),
+        }
+    }
+    let gather = |mut cluster: Vec<Member>| {
+        let line_bytes = measure(&mut cluster);
+        Section { line_bytes, columns: vec![(0, line_bytes)], ..Section::new(Kind::Gather, cluster) }
+    };
+    clusters.into_iter().map(gather).collect()
+}
+
+/// Every access to an object that the nest also stores to must find the same copy of a byte, so lines are aligned.
+fn aligned_gather(members: Vec<Member>) -> Section {
+    let line = |member: &Member| {
+        let planned = if let Pattern::Gather { line_bytes, .. } = member.wish.pattern { line_bytes } else { 1 };
+        let width = member.access.bytes().unwrap_or(1).next_power_of_two();
+        // An access that straddles two lines takes the slow path, so one that may be misaligned needs a longer line.
+        let room = if u64::from(member.access.instruction.alignment()) < width { width * 4 } else { width };
+        room.max(planned.into()).min(MAX_WIDTH as u64)
+    };
+    let line_bytes = members.iter().map(line).max().and_then(|bytes| u32::try_from(bytes).ok()).unwrap_or(1);
+    Section { line_bytes, ..Section::new(Kind::Gather, members) }
+}
