@@ -117,7 +117,7 @@ impl Tune {
         self.keep("plan.json", &plan.to_bytes())?;
 
         progress.step("rewriting loops");
-        let (objects, remarks) = canonical.compile(Stage::Rewritten, |module| rewrite(module, &plan))?;
+        let (objects, remarks) = canonical.compile(Stage::Rewritten, |module| rewrite(module, &plan, &canonical))?;
         let report = Report { plan, remarks: remarks.concat() };
         self.keep("report.json", &report.to_bytes())?;
         relink.link(&objects, &[(Bundle::SECTION, stored), (Report::ELF_SECTION, &report.to_bytes())], &[], &output)?;
@@ -184,9 +184,9 @@ fn instrument(module: &Module) -> Result<Outline> {
     Ok(farside_pass::instrument(module))
 }
 
-fn rewrite(module: &Module, plan: &Plan) -> Result<Vec<Remark>> {
+fn rewrite(module: &Module, plan: &Plan, program: &Canonical) -> Result<Vec<Remark>> {
     farside_pass::mark_sites(module, plan);
-    let remarks = Vec::new();
+    let remarks = farside_pass::rewrite(module, plan, &|name| program.defines(name))?;
     farside_pass::tag_sites(module, plan);
     Ok(remarks)
 }

@@ -18,6 +18,8 @@ pub struct Canonical<'a> {
     units: Vec<Unit>,
     /// Names that more than one module gives to a function.
     clashes: HashSet<String>,
+    /// The names of all the functions that the program defines.
+    defined: HashSet<String>,
     keep: Option<&'a Path>,
 }
 
@@ -32,7 +34,12 @@ impl<'a> Canonical<'a> {
         })?;
         let mut seen = HashSet::new();
         let clashes = names.iter().flatten().filter(|&name| !seen.insert(name)).cloned().collect();
-        Ok(Self { units, clashes, keep })
+        Ok(Self { units, clashes, defined: names.into_iter().flatten().collect(), keep })
+    }
+
+    /// Whether any module defines a function of this name.
+    pub fn defines(&self, name: &str) -> bool {
+        self.defined.contains(name)
     }
 
     /// Looks at a copy of each module.

@@ -113,7 +113,10 @@ impl Effect {
     fn of_allocator(call: Value, name: &str) -> Option<Self> {
         // Rust's entry points are mangled into a namespace of the compiler's own.
         let rust = name.strip_prefix("_R").filter(|rest| rest.contains("7___rustc"));
-        let name = rust.and_then(|rest| rest.rsplit_once("___rust_").or(rest.rsplit_once("___rdl_"))).map(|parts| parts.1).unwrap_or(name);
+        let name = rust
+            .and_then(|rest| rest.rsplit_once("___rust_").or(rest.rsplit_once("___rdl_")))
+            .map(|parts| parts.1)
+            .unwrap_or(name);
         let (frees, fills) = match (name, rust.is_some()) {
             ("no_alloc_shim_is_unstable_v2", true) => return Some(Self::None),
             ("malloc" | "aligned_alloc", false) | ("alloc", true) => (false, false),

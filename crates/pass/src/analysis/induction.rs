@@ -38,7 +38,10 @@ pub fn are_alike(left: Value, right: Value) -> bool {
 fn is_expression(value: Value) -> bool {
     use Opcode::*;
     value.opcode().is_some_and(|opcode| {
-        !matches!(opcode, LLVMPHI | LLVMCall | LLVMInvoke | LLVMAlloca | LLVMAtomicRMW | LLVMAtomicCmpXchg | LLVMLandingPad)
+        !matches!(
+            opcode,
+            LLVMPHI | LLVMCall | LLVMInvoke | LLVMAlloca | LLVMAtomicRMW | LLVMAtomicCmpXchg | LLVMLandingPad
+        )
     })
 }
 

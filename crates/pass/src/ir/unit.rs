@@ -26,7 +26,8 @@ impl Unit {
     /// # Panics
     /// If the text is not valid, or clashes with the module: it is meant to be part of this crate.
     pub fn link_text(self, source: &str) {
-        let buffer = ffi!(LLVMCreateMemoryBufferWithMemoryRangeCopy(source.as_ptr().cast(), source.len(), c"".as_ptr()));
+        let buffer =
+            ffi!(LLVMCreateMemoryBufferWithMemoryRangeCopy(source.as_ptr().cast(), source.len(), c"".as_ptr()));
         let (mut raw, mut message) = (null_mut(), null_mut());
         let failed = ffi!(LLVMParseIRInContext2(self.context(), buffer, &mut raw, &mut message)) != 0;
         ffi!(LLVMDisposeMemoryBuffer(buffer));

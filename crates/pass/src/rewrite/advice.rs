@@ -42,7 +42,8 @@ impl Advice {
                 wishes.insert((access.instruction, access.operand), wish);
             }
         }
-        let calls = plan.calls.iter().filter_map(|(&ordinal, call)| Some((numbering.instruction(ordinal)?, call.count)));
+        let calls =
+            plan.calls.iter().filter_map(|(&ordinal, call)| Some((numbering.instruction(ordinal)?, call.count)));
         let loops = loops.all().iter().map(|found| {
             let ordinal = numbering.loop_ordinal(found);
             (found.header, (ordinal, plan.loops.get(&ordinal).cloned().unwrap_or_default()))

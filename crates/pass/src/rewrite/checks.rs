@@ -135,7 +135,14 @@ impl Layout {
             if guards_stores && matches!(effect, Effect::Allocator { frees, fills } if frees || fills) {
                 self.allocator_guards.push((instruction, effect, self.checks.len()));
                 let section = self.guards();
-                self.checks.push(Check { section, parts: Vec::new(), width: 1, stores: true, offset: 0, active: false });
+                self.checks.push(Check {
+                    section,
+                    parts: Vec::new(),
+                    width: 1,
+                    stores: true,
+                    offset: 0,
+                    active: false,
+                });
             }
             for access in Access::of(instruction) {
                 let is_guarded = access.may_be_far() && if access.writes() { guards_stores } else { guards_loads };
@@ -156,7 +163,8 @@ impl Layout {
         let joins = |run: &Run| {
             let (low, high) = run.hull();
             let end = access.bytes().map_or(i64::MAX, |bytes| start.saturating_add_unsigned(bytes));
-            (Some(run.section), run.base) == (section, base) && high.max(end).abs_diff(low.min(start)) <= MAX_WIDTH as u64
+            (Some(run.section), run.base) == (section, base)
+                && high.max(end).abs_diff(low.min(start)) <= MAX_WIDTH as u64
         };
         self.close(open, |run, of| match of.kind {
             Kind::Guard | Kind::Tile => is_buffered,
@@ -175,7 +183,8 @@ impl Layout {
         let ended: Vec<_> = open.extract_if(.., |run| ends(run, &self.sections[run.section])).collect();
         for run in ended {
             let section = &self.sections[run.section];
-            let offset_of = |access: &Access| self.member(run.section, access).map_or(0, |member| i64::from(member.offset));
+            let offset_of =
+                |access: &Access| self.member(run.section, access).map_or(0, |member| i64::from(member.offset));
             let shift = |(access, start): &(Access, i64)| start.wrapping_sub(offset_of(access));
             let can_share = match section.kind {
                 Kind::Cursor | Kind::Scatter => run.is_gapless(),
@@ -205,7 +214,9 @@ impl Layout {
 
     /// A scatter's log has entries of one width, which is known only now that stores have been joined.
     fn demote_uneven_scatters(&mut self) {
-        for (index, section) in self.sections.iter_mut().enumerate().filter(|(_, section)| section.kind == Kind::Scatter) {
+        for (index, section) in
+            self.sections.iter_mut().enumerate().filter(|(_, section)| section.kind == Kind::Scatter)
+        {
             let mut widths = self.checks.iter().filter(|check| check.section == index).map(|check| check.width);
             if widths.next().is_some_and(|first| widths.any(|width| width != first)) {
                 section.demote(Obstacle::Unsupported { what: "random stores of several widths".into() });
@@ -223,7 +234,8 @@ impl Layout {
             let Some((member, block)) = describe(&self.checks[later]) else { continue };
             let covers = |check: &Check| {
                 check.section == self.checks[later].section
-                    && describe(check).is_some_and(|(first, at)| first.shares_record(member) && loops.cfg.dominates(at, block))
+                    && describe(check)
+                        .is_some_and(|(first, at)| first.shares_record(member) && loops.cfg.dominates(at, block))
             };
             if let Some(earlier) = self.checks[..later].iter().position(covers) {
                 self.checks[earlier].stores |= self.checks[later].stores;

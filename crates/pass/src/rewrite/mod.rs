@@ -37,7 +37,8 @@ pub fn rewrite(module: &Module, plan: &Plan, defines: Defines) -> Result<Vec<Rem
         return Ok(Vec::new());
     }
     fast_paths::link(unit);
-    let remarks = functions.into_iter().flat_map(|(function, plan)| rewrite_function(function, plan, defines)).collect();
+    let remarks =
+        functions.into_iter().flat_map(|(function, plan)| rewrite_function(function, plan, defines)).collect();
     module.verify()?;
     Ok(remarks)
 }
@@ -48,7 +49,7 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, defines: Defines) -
     copies::lower(function, &mut advice);
 
     let loops = Loops::new(function);
-    let headers = nests::choose(&loops, &advice, defines);
+    let headers = nests::choose(&loops, &advice);
     let in_nest = |block| loops.around(block).any(|around| headers.contains(&around.header));
     let outside: Vec<_> = loops.cfg.blocks().iter().copied().filter(|&block| !in_nest(block)).collect();
     let mut remarks = Vec::new();
@@ -70,7 +71,12 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, defines: Defines) -
             Some(obstacle) => left_alone(nest, &advice, obstacle),
             None => rewrite_nest(&loops, nest, &advice, defines, &location.to_string()),
         };
-        remarks.push(Remark { function: FunctionId::new(&function.name()), nest: advice.loop_ordinal(nest), location, outcome });
+        remarks.push(Remark {
+            function: FunctionId::new(&function.name()),
+            nest: advice.loop_ordinal(nest),
+            location,
+            outcome,
+        });
     }
     if !ranges.is_empty() || remarks.iter().any(|remark| matches!(remark.outcome, Outcome::Rewritten(_))) {
         protocol::forget_promises(function);
@@ -79,7 +85,10 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, defines: Defines) -
 }
 
 fn left_alone(nest: &Loop, advice: &Advice, obstacle: Obstacle) -> Outcome {
-    Outcome::LeftAlone { accesses: advice.wishes_in(&nest.blocks).iter().map(|(_, wish)| wish.ordinal).collect(), obstacle }
+    Outcome::LeftAlone {
+        accesses: advice.wishes_in(&nest.blocks).iter().map(|(_, wish)| wish.ordinal).collect(),
+        obstacle,
+    }
 }
 
 fn rewrite_nest(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines, place: &str) -> Outcome {

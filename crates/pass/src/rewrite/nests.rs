@@ -1,45 +1,33 @@
 //! Chooses the loops to rewrite.
 //!
 //! Entering a nest costs a call, and leaving it drains its stores, so a nest should be large. But each of its
-//! accesses must be checked against all of its buffers, and whether memory is short is decided only on entry, so it
-//! should be no larger than it takes to pay for that.
+//! accesses must be checked against all of its buffers, so it should be no larger than it takes to pay for that. The
+//! planner has weighed this already; its nests are changed only where they could not be rewritten, or scouted.
 
-use super::advice::{Advice, Wish};
-use crate::analysis::effects::{Defines, Effect};
-use crate::analysis::{access::Access, loops::Loop, loops::Loops};
+use super::advice::Advice;
+use crate::analysis::loops::{Loop, Loops};
 use crate::ir::{Block, Opcode, Value};
-use farside_plan::{Obstacle, Pattern};
+use farside_plan::Obstacle;
 
-/// Iterations for each entry from which a loop pays for entering it.
-const LONG_RUN: u64 = 512;
-/// The same for a loop that buffers stores: leaving it waits for the lenders.
-const LONG_STORING_RUN: u64 = 1 << 16;
-/// With fewer iterations for each entry than this, faults are cheaper than frames.
+/// With fewer iterations for each entry than this, a nest has nothing to look ahead in.
+const BRIEF_RUN: u64 = 64;
+/// With fewer than this, faults are cheaper than frames.
 const SHORT_RUN: u64 = 4;
 
-/// The headers of disjoint loops that hold every planned access that is in a loop.
-pub fn choose(loops: &Loops, advice: &Advice, defines: Defines) -> Vec<Block> {
+/// The headers of disjoint loops that hold the planned accesses.
+pub fn choose(loops: &Loops, advice: &Advice) -> Vec<Block> {
     let mut chosen = Vec::new();
     let mut pending: Vec<_> = loops.outermost().collect();
     while let Some(found) = pending.pop() {
-        let wishes = advice.wishes_in(&found.blocks);
-        if wishes.is_empty() {
+        if advice.wishes_in(&found.blocks).is_empty() {
             continue;
         }
-        let children: Vec<_> = found.children.iter().map(|&child| loops.get(child)).collect();
-        let is_in_child = |(access, _): &(Access, Wish)| children.iter().any(|child| child.defines(access.instruction));
-        let interruptions = interruptions(found, &children, advice, defines);
-        let stands_alone = |child: &&Loop| {
-            let wishes = advice.wishes_in(&child.blocks);
-            let long = if wishes.iter().any(buffers_store) { LONG_STORING_RUN } else { LONG_RUN };
-            // A frame that is left this often anyway loses nothing.
-            wishes.is_empty()
-                || advice.work_per_entry(loops, child) >= long
-                || interruptions >= advice.runs(child).entries.max(1)
-                    && advice.work_per_entry(loops, child) >= advice.runs(found).trip_count().min(LONG_RUN)
-        };
-        let only_children_can = unsupported(found).is_some() && !children.is_empty();
-        if only_children_can || wishes.iter().all(is_in_child) && children.iter().all(stands_alone) {
+        let children = found.children.iter().map(|&child| loops.get(child));
+        let holds_nest =
+            |around: &Loop| loops.all().iter().any(|inner| around.contains(inner.header) && advice.runs(inner).nest);
+        let is_brief_nest = |child: &Loop| holds_nest(child) && advice.work_per_entry(loops, child) < BRIEF_RUN;
+        let is_planned_inside = !advice.runs(found).nest && holds_nest(found) && !children.clone().any(is_brief_nest);
+        if is_planned_inside || unsupported(found).is_some() && !found.children.is_empty() {
             pending.extend(children);
         } else {
             chosen.push(found);
@@ -47,16 +35,6 @@ pub fn choose(loops: &Loops, advice: &Advice, defines: Defines) -> Vec<Block> {
     }
     chosen.sort_by_key(|found| found.id);
     chosen.into_iter().map(|found| found.header).collect()
-}
-
-fn buffers_store((access, wish): &(Access, Wish)) -> bool {
-    access.writes() && !matches!(wish.pattern, Pattern::Tile { .. })
-}
-
-/// How often the loop's own level made its most frequent opaque call.
-fn interruptions(found: &Loop, children: &[&Loop], advice: &Advice, defines: Defines) -> u64 {
-    let own = found.instructions().into_iter().filter(|&call| !children.iter().any(|child| child.defines(call)));
-    own.filter(|&call| Effect::of(call, defines) == Effect::Opaque).map(|call| advice.call_count(call)).max().unwrap_or(0)
 }
 
 /// Why a chosen loop must be left alone, if it must.

@@ -65,7 +65,9 @@ impl Frame {
             }
         }
         for &(allocator, effect, index) in &layout.allocator_guards {
-            let guard = |builder: Builder, block| call(&builder, "farside.mapped", &[self.slot(&builder, index), block, unit.i64(1)]);
+            let guard = |builder: Builder, block| {
+                call(&builder, "farside.mapped", &[self.slot(&builder, index), block, unit.i64(1)])
+            };
             if matches!(effect, Effect::Allocator { frees: true, .. }) {
                 guard(Builder::before(allocator), allocator.operand(0));
             }
@@ -81,7 +83,9 @@ impl Frame {
         let (window, start) = (self.slot(&builder, index), shift(&builder, access.address(), -i64::from(distance)));
         let width = builder.unit().i64(check.width.into());
         match only_if {
-            _ if check.width == 0 => call(&builder, "farside.mapped_range", &[window, start, builder.to_i64(access.length)]),
+            _ if check.width == 0 => {
+                call(&builder, "farside.mapped_range", &[window, start, builder.to_i64(access.length)])
+            }
             Some(condition) => call(&builder, "farside.mapped_if", &[window, start, width, condition]),
             None => call(&builder, "farside.mapped", &[window, start, width]),
         };

@@ -13,7 +13,8 @@ pub fn place(nest: &Loop, advice: &Advice) -> Location {
     let branches = nest.latches.iter().chain(&nest.preheader).map(|block| block.terminator());
     let mut wishes = advice.wishes_in(&nest.blocks);
     wishes.sort_by_key(|(_, wish)| std::cmp::Reverse(wish.count));
-    let candidates: Vec<_> = branches.chain(wishes.iter().map(|(access, _)| access.instruction)).map(location).collect();
+    let candidates: Vec<_> =
+        branches.chain(wishes.iter().map(|(access, _)| access.instruction)).map(location).collect();
     let users = candidates.iter().find(|candidate| candidate.users_lines().next().is_some());
     users.or(candidates.iter().find(|candidate| !candidate.0.is_empty())).cloned().unwrap_or_default()
 }

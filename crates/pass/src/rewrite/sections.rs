@@ -60,7 +60,8 @@ impl Section {
     /// A section with no parameters.
     pub fn new(kind: Kind, members: Vec<Member>) -> Self {
         let is_random = |member: &&Member| is_random(member.wish.pattern);
-        let density = members.iter().filter(is_random).map(|member| member.wish.density).fold(0.0, |sum, one| sum + one);
+        let density =
+            members.iter().filter(is_random).map(|member| member.wish.density).fold(0.0, |sum, one| sum + one);
         let (columns, scout, obstacle) = (Vec::new(), None, None);
         Self { kind, members, stride: 0, line_bytes: 0, range_share: 0.0, density, columns, scout, obstacle }
     }
@@ -191,7 +192,10 @@ fn serve(unit: Unit, loops: &Loops, group: Vec<Member>) -> Vec<Section> {
         Pattern::Gather { .. } if fit.iter().any(|member| member.access.writes()) => sections.push(aligned_gather(fit)),
         Pattern::Gather { .. } => sections.extend(records(fit).flat_map(record_gathers)),
         Pattern::Cursor { .. } if records(fit.clone()).any(|record| has_holes(&record)) => {
-            sections.extend(tiles(fit, Some(Obstacle::Unsupported { what: "a record that is written only in part".into() })));
+            sections.extend(tiles(
+                fit,
+                Some(Obstacle::Unsupported { what: "a record that is written only in part".into() }),
+            ));
         }
         Pattern::Cursor { .. } => sections.push(Section::new(Kind::Cursor, fit)),
         _ => sections.push(Section::new(Kind::Scatter, fit)),

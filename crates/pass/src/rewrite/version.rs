@@ -21,7 +21,8 @@ pub fn duplicate(nest: &Loop, choose: impl FnOnce(&Builder) -> Value) {
     chooser.branch(choose(&chooser), blocks[&preheader], preheader);
     Builder::at_end(blocks[&preheader]).jump(blocks[&nest.header]);
 
-    let mut values: HashMap<_, _> = nest.blocks.iter().map(|block| (block.as_value(), blocks[block].as_value())).collect();
+    let mut values: HashMap<_, _> =
+        nest.blocks.iter().map(|block| (block.as_value(), blocks[block].as_value())).collect();
     for block in &nest.blocks {
         let builder = Builder::at_end(blocks[block]);
         for original in block.instructions() {
@@ -38,7 +39,11 @@ pub fn duplicate(nest: &Loop, choose: impl FnOnce(&Builder) -> Value) {
             let edges = original.incoming().into_iter().filter_map(|(value, from)| Some((value, *blocks.get(&from)?)));
             edges.for_each(|(value, from)| copy.add_incoming(copy_of(value), from));
         } else {
-            original.operands().into_iter().enumerate().for_each(|(index, used)| copy.set_operand(index, copy_of(used)));
+            original
+                .operands()
+                .into_iter()
+                .enumerate()
+                .for_each(|(index, used)| copy.set_operand(index, copy_of(used)));
         }
     }
     for phi in exits.into_iter().flat_map(Block::phis) {
@@ -67,8 +72,11 @@ fn spill_escaping_values(nest: &Loop) {
 
 fn spill(value: Value) -> Value {
     let slot = value.block().expect("an instruction").function().add_stack_slot(value.ty());
-    let builder =
-        if value.is_terminator() { Builder::before(value.successors()[0].first_insertion_point()) } else { Builder::after(value) };
+    let builder = if value.is_terminator() {
+        Builder::before(value.successors()[0].first_insertion_point())
+    } else {
+        Builder::after(value)
+    };
     builder.store(value, slot);
     slot
 }

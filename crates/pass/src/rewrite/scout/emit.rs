@@ -80,7 +80,12 @@ pub fn scout(loops: &Loops, route: &Route, layout: &Layout, own_slot: usize) -> 
         argument_bytes: 0,
     };
     emitter.emit(start);
-    Scout { function, header: region.scouted.header, arguments: emitter.arguments, argument_bytes: emitter.argument_bytes }
+    Scout {
+        function,
+        header: region.scouted.header,
+        arguments: emitter.arguments,
+        argument_bytes: emitter.argument_bytes,
+    }
 }
 
 impl<'a> Emitter<'a> {
@@ -132,7 +137,8 @@ impl<'a> Emitter<'a> {
     /// read it either.
     fn load_cells(&mut self, builder: &Builder, main: &Slice) {
         for load in self.region.instructions().into_iter().filter(|&load| load.is_load() && main.contains(load)) {
-            let Some(cell @ (base, offset, ty)) = self.region.cell(load).filter(|cell| !self.cells.contains_key(cell)) else {
+            let Some(cell @ (base, offset, ty)) = self.region.cell(load).filter(|cell| !self.cells.contains_key(cell))
+            else {
                 continue;
             };
             let variable = self.prologue.alloca(ty);
@@ -163,7 +169,10 @@ impl<'a> Emitter<'a> {
         let (copy, is_main) = (&copies[index], index == 0);
         let builder = Builder::at_end(copy.blocks[&block]);
         for second in copies[1..].iter().filter(|second| is_main && second.slice.scope.header == block) {
-            second.saved.iter().for_each(|&(variable, saved, cell)| _ = builder.store(builder.load(cell.2, variable), saved));
+            second
+                .saved
+                .iter()
+                .for_each(|&(variable, saved, cell)| _ = builder.store(builder.load(cell.2, variable), saved));
         }
         let mut wanted = Vec::new();
         for instruction in block.instructions().into_iter().filter(|one| !one.is_phi() && !one.is_terminator()) {
@@ -205,7 +214,8 @@ impl<'a> Emitter<'a> {
         let is_one_line = section.kind == Kind::Gather && !section.stores();
         let mut earlier = section.members.iter().filter(|other| {
             let at = other.access.instruction.block().expect("an instruction");
-            let is_first = if at == block { main.contains(other.access.instruction) } else { self.loops.cfg.dominates(at, block) };
+            let is_first =
+                if at == block { main.contains(other.access.instruction) } else { self.loops.cfg.dominates(at, block) };
             is_first && self.route.targets.contains(&other.access)
         });
         let is_covered = earlier.any(|other| is_one_line || other.form == own.form);
@@ -258,7 +268,10 @@ impl<'a> Emitter<'a> {
         let helps = |second: &&Copy| second.slice.scope.defines(load) && !second.slice.contains(load);
         match candidates.iter().rev().find(helps).filter(|_| index != 1) {
             Some(second) => {
-                second.saved.iter().for_each(|&(variable, saved, cell)| _ = builder.store(builder.load(cell.2, saved), variable));
+                second
+                    .saved
+                    .iter()
+                    .for_each(|&(variable, saved, cell)| _ = builder.store(builder.load(cell.2, saved), variable));
                 builder.jump(second.blocks[&second.slice.scope.header])
             }
             None => builder.jump(self.stop),
@@ -289,8 +302,11 @@ impl<'a> Emitter<'a> {
     }
 
     fn compute(&mut self, builder: &Builder, instruction: Value) -> Value {
-        let mut operands: Vec<_> = instruction.operands().into_iter().map(|operand| self.read(builder, operand)).collect();
-        if let Some(opcode @ (Opcode::LLVMUDiv | Opcode::LLVMURem | Opcode::LLVMSDiv | Opcode::LLVMSRem)) = instruction.opcode() {
+        let mut operands: Vec<_> =
+            instruction.operands().into_iter().map(|operand| self.read(builder, operand)).collect();
+        if let Some(opcode @ (Opcode::LLVMUDiv | Opcode::LLVMURem | Opcode::LLVMSDiv | Opcode::LLVMSRem)) =
+            instruction.opcode()
+        {
             let is_signed = matches!(opcode, Opcode::LLVMSDiv | Opcode::LLVMSRem);
             let divisor = if operands[1].as_int().is_some() { operands[1] } else { builder.freeze(operands[1]) };
             let positive = if is_signed { Predicate::LLVMIntSGT } else { Predicate::LLVMIntUGT };
@@ -308,7 +324,11 @@ impl<'a> Emitter<'a> {
     /// The window of an access, the first byte that its check covers, and the access's distance from that.
     fn locate(&self, builder: &Builder, access: &Access, address: Value) -> (Value, Value, i64) {
         let (check, distance) = self.layout.place(access).expect("windows were reserved");
-        (slot(builder, self.frame, check), shift(builder, builder.freeze(address), -i64::from(distance)), distance.into())
+        (
+            slot(builder, self.frame, check),
+            shift(builder, builder.freeze(address), -i64::from(distance)),
+            distance.into(),
+        )
     }
 
     /// Loads what `load` would from `address`, or goes to `missing`.

@@ -43,7 +43,9 @@ impl Scout {
         let builder = Builder::at_end(counting);
         builder.locate_at(start);
         let slot = own_slot(&builder);
-        builder.branch(call(&builder, "farside.look_due", &[slot]), looking, self.header).set_branch_weights(&[1, 2000]);
+        builder
+            .branch(call(&builder, "farside.look_due", &[slot]), looking, self.header)
+            .set_branch_weights(&[1, 2000]);
         builder.move_to_end(looking);
         for &(value, offset) in &self.arguments {
             builder.store(value, shift(&builder, arguments, offset)).aligned(8);

@@ -35,11 +35,18 @@ pub struct Region<'a> {
 
 impl<'a> Region<'a> {
     /// `sought` are the accesses worth predicting, and the scout may not load what `is_barred`.
-    pub fn new(scouted: &'a Loop, advice: &Advice, sought: &[Value], is_barred: impl Fn(Value) -> bool) -> Option<Self> {
+    pub fn new(
+        scouted: &'a Loop,
+        advice: &Advice,
+        sought: &[Value],
+        is_barred: impl Fn(Value) -> bool,
+    ) -> Option<Self> {
         let sought: HashSet<_> = sought.iter().filter_map(|access| access.block()).collect();
         let rare_count = advice.runs(scouted).iterations.div_ceil(RARE);
         let is_rare_call = |call: Value| {
-            call.is_call() && !call.callee().is_some_and(Function::is_intrinsic) && advice.call_count(call) < rare_count
+            call.is_call()
+                && !call.callee().is_some_and(Function::is_intrinsic)
+                && advice.call_count(call) < rare_count
                 && Access::of(call).is_empty()
         };
         let is_rare = |block: Block| block.instructions().into_iter().any(is_rare_call);
@@ -95,7 +102,11 @@ impl<'a> Region<'a> {
     pub fn incoming(&self, phi: Value) -> Vec<(Value, Block)> {
         let block = phi.block().expect("an instruction");
         let is_kept = |from: &Block| self.edges.get(from).is_some_and(|targets| targets.contains(&block));
-        phi.incoming().into_iter().filter(|(_, from)| is_kept(from)).map(|(value, from)| (self.resolve(value), from)).collect()
+        phi.incoming()
+            .into_iter()
+            .filter(|(_, from)| is_kept(from))
+            .map(|(value, from)| (self.resolve(value), from))
+            .collect()
     }
 
     /// The value that stands for this one on the kept paths.
@@ -209,12 +220,15 @@ impl<'a> Region<'a> {
         let order: HashMap<_, _> = self.blocks.iter().copied().zip(0..).collect();
         for block in self.blocks.clone() {
             let is_unknown = block.terminator().condition().is_some_and(|condition| !self.is_known(condition));
-            let Some(mut targets) = self.edges.get(&block).filter(|targets| is_unknown && targets.len() > 1).cloned() else {
+            let Some(mut targets) = self.edges.get(&block).filter(|targets| is_unknown && targets.len() > 1).cloned()
+            else {
                 continue;
             };
             let mut forward = self.edges.clone();
             forward.iter_mut().for_each(|(from, targets)| targets.retain(|to| order[to] > order[from]));
-            let finds = |target: &Block| spread(*target, &forward).iter().chain([target]).filter(|b| sought.contains(b)).count();
+            let finds = |target: &Block| {
+                spread(*target, &forward).iter().chain([target]).filter(|b| sought.contains(b)).count()
+            };
             targets.sort_by_key(|target| (order[target] <= order[&block], std::cmp::Reverse(finds(target))));
             targets.into_iter().any(|target| self.try_edges(block, vec![target], &HashSet::new()));
         }
@@ -266,7 +280,9 @@ fn is_replayable(value: Value) -> bool {
     use Opcode::*;
     match value.opcode() {
         Some(LLVMLoad | LLVMAtomicRMW) => {
-            let fits = |access: &Access| access.bytes().is_some_and(|bytes| (1..=farside_abi::MAX_WIDTH as u64).contains(&bytes));
+            let fits = |access: &Access| {
+                access.bytes().is_some_and(|bytes| (1..=farside_abi::MAX_WIDTH as u64).contains(&bytes))
+            };
             !value.is_volatile() && Access::of(value).first().is_some_and(fits)
         }
         Some(LLVMUDiv | LLVMSDiv | LLVMURem | LLVMSRem) => value.ty().int_bits().is_some(),

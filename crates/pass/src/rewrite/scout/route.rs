@@ -170,9 +170,12 @@ impl<'a> Chooser<'a, '_> {
             let is_random = section_of(self.layout, instruction).is_some_and(Section::wants_scout);
             Some((*child, Linear::of(unit, access.address()).root.filter(|_| !is_random)?))
         };
-        let stored: Vec<_> = region.instructions().into_iter().filter(|store| store.is_store()).filter_map(describe).collect();
+        let stored: Vec<_> =
+            region.instructions().into_iter().filter(|store| store.is_store()).filter_map(describe).collect();
         let mut loaded = slice.iter().filter(|load| load.is_load()).filter_map(describe);
-        loaded.any(|(reader, root)| stored.iter().any(|&(writer, other)| writer < reader && induction::are_alike(root, other)))
+        loaded.any(|(reader, root)| {
+            stored.iter().any(|&(writer, other)| writer < reader && induction::are_alike(root, other))
+        })
     }
 
     /// Whether a short loop's next entry carries on where this one ends, as over the edges of consecutive vertices:
@@ -181,9 +184,12 @@ impl<'a> Chooser<'a, '_> {
         let Some(parent) = region.scouted.parent.map(|id| self.loops.get(id)) else { return false };
         let unit = parent.header.function().unit();
         let is_sequential = |load: Value| {
-            let moves = || induction::stride(unit, region.scouted, &Linear::of(unit, load.operand(0))).is_some_and(|by| by != 0);
-            section_of(self.layout, load).is_some_and(|section| !section.wants_scout() && section.kind != Kind::Guard && section.range_share == 0.0)
-                && moves()
+            let moves = || {
+                induction::stride(unit, region.scouted, &Linear::of(unit, load.operand(0))).is_some_and(|by| by != 0)
+            };
+            section_of(self.layout, load).is_some_and(|section| {
+                !section.wants_scout() && section.kind != Kind::Guard && section.range_share == 0.0
+            }) && moves()
         };
         // What only locates the sequential array may change: a slice's pointer does.
         let locates = |input: Value| {
@@ -199,16 +205,26 @@ impl<'a> Chooser<'a, '_> {
 
     fn is_counted_exit(&self, region: &Region, branch: Value) -> bool {
         let (block, scouted) = (block_of(branch), region.scouted);
-        let Some(condition) = branch.condition().filter(|_| branch.opcode() == Some(Opcode::LLVMBr)) else { return false };
-        let Some(exit) = branch.successors().into_iter().find(|&target| !scouted.contains(target)) else { return false };
+        let Some(condition) = branch.condition().filter(|_| branch.opcode() == Some(Opcode::LLVMBr)) else {
+            return false;
+        };
+        let Some(exit) = branch.successors().into_iter().find(|&target| !scouted.contains(target)) else {
+            return false;
+        };
         let mut slice = Slice::new(region, scouted);
         slice.demand(condition, block);
-        region.is_known(condition) && region.deciders(block).is_empty() && !is_dead_end(exit) && !waits(self.layout, &slice)
+        region.is_known(condition)
+            && region.deciders(block).is_empty()
+            && !is_dead_end(exit)
+            && !waits(self.layout, &slice)
     }
 }
 
 /// Whether control soon stops here, as after a failed bounds check.
 fn is_dead_end(exit: Block) -> bool {
-    let next = |block: &Block| block.terminator().condition().is_none().then(|| block.successors().first().copied()).flatten();
-    std::iter::successors(Some(exit), next).take(6).any(|block| block.terminator().opcode() == Some(Opcode::LLVMUnreachable))
+    let next =
+        |block: &Block| block.terminator().condition().is_none().then(|| block.successors().first().copied()).flatten();
+    std::iter::successors(Some(exit), next)
+        .take(6)
+        .any(|block| block.terminator().opcode() == Some(Opcode::LLVMUnreachable))
 }

@@ -22,7 +22,14 @@ pub struct Slice<'a> {
 impl<'a> Slice<'a> {
     /// An empty slice.
     pub fn new(region: &'a Region<'a>, scope: &'a Loop) -> Self {
-        Self { region, scope, live: HashSet::new(), blocks: HashSet::new(), inputs: HashSet::new(), pending: Vec::new() }
+        Self {
+            region,
+            scope,
+            live: HashSet::new(),
+            blocks: HashSet::new(),
+            inputs: HashSet::new(),
+            pending: Vec::new(),
+        }
     }
 
     /// Whether the scout runs this instruction.
