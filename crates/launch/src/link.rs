@@ -57,7 +57,7 @@ impl Link {
 
 impl From<OwnedFd> for Link {
     fn from(socket: OwnedFd) -> Self {
-        Self(socket.into())
+        Self::new(socket.into())
     }
 }
 
