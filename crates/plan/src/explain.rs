@@ -39,7 +39,7 @@ impl Display for SiteTable<'_> {
         }
         let mut kinds = vec![BTreeMap::<SectionKind, f64>::new(); sites.len()];
         for access in self.plan.functions.values().flat_map(|function| function.accesses.values()) {
-            *kinds[access.site.index()].entry(main_pattern(access).kind()).or_default() += access.count as f64;
+            *kinds[access.site.index()].entry(main_pattern(access).kind()).or_default() += runs(access);
         }
 
         let width = sites.iter().take(self.limit).map(|site| site.label.chars().count()).fold(4, usize::max).min(60);
@@ -80,7 +80,7 @@ struct LoopList<'a> {
 impl<'a> LoopList<'a> {
     fn new(Report { plan, remarks }: &'a Report) -> Self {
         let all = plan.functions.values().flat_map(|function| function.accesses.values());
-        let total = all.map(|access| access.count as f64).sum::<f64>().max(1.0);
+        let total = all.map(runs).sum::<f64>().max(1.0);
         let mut entries: Vec<_> = (remarks.iter())
             .filter_map(|remark| {
                 let function = plan.functions.get(&remark.function)?;
@@ -170,8 +170,12 @@ fn planned<'a>(function: &'a FunctionPlan, accesses: &'a [Ordinal]) -> impl Iter
     accesses.iter().filter_map(|ordinal| function.accesses.get(ordinal))
 }
 
+fn runs(access: &AccessPlan) -> f64 {
+    if access.inferred { 0.0 } else { access.count as f64 }
+}
+
 fn count(function: &FunctionPlan, accesses: &[Ordinal]) -> f64 {
-    planned(function, accesses).map(|access| access.count as f64).sum()
+    planned(function, accesses).map(runs).sum()
 }
 
 fn busiest<'a>(function: &'a FunctionPlan, accesses: &'a [Ordinal]) -> Option<&'a AccessPlan> {

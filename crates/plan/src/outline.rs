@@ -61,7 +61,7 @@ impl FunctionOutline {
 }
 
 /// What an access does to memory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum AccessKind {
     /// A plain load.
     Load,

@@ -60,6 +60,8 @@ pub struct AccessPlan {
     pub group: u32,
     /// How often it ran.
     pub count: u64,
+    /// It did not run, and everything here is that of another copy of its loop.
+    pub inferred: bool,
     /// Its accesses for each byte of the objects that it touches.
     pub density: f32,
     /// Where it is.

@@ -56,6 +56,7 @@ fn function(outline: &FunctionOutline, rng: &mut SmallRng) -> FunctionPlan {
             site: SiteId(rng.random_range(0..SITE_COUNT)),
             group,
             count: HOT_COUNT,
+            inferred: false,
             density: if rng.random() { 0.0 } else { rng.random_range(0.0..8.0) },
             location: access.location.clone(),
         };

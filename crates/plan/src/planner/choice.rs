@@ -90,12 +90,16 @@ impl<'a> Choice<'a> {
         let buffered = !self.group.drains_often && self.deciders().all(can_buffer);
         let reads = self.deciders().any(|access| access.outline.kind.reads());
         let (mut random_bytes, mut range_bytes, mut cursors, mut backward) = (0.0, 0.0, 1, true);
+        let mut wanderer_moves = 0.0;
         for access in self.deciders() {
             match access.shape {
                 Shape::Random { run_bytes } => random_bytes = run_bytes.max(random_bytes),
-                Shape::Wander { range_bytes: bytes } => range_bytes = bytes.max(range_bytes),
+                // A rarer access's bursts last longer, so they see the range move as well.
+                Shape::Wander { range_bytes: bytes } if access.moves() > wanderer_moves => {
+                    (range_bytes, wanderer_moves) = (bytes, access.moves())
+                }
                 Shape::Cursors { count } => cursors = count.max(cursors),
-                Shape::Sweep { .. } | Shape::Still => {}
+                Shape::Wander { .. } | Shape::Sweep { .. } | Shape::Still => {}
             }
             backward &= matches!(access.shape, Shape::Sweep { backward: true, .. });
         }

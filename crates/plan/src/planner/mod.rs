@@ -7,6 +7,8 @@
 //! 3. `nests`: which accesses run together, on the same object?
 //! 4. `choice`: which section serves them all?
 //!
+//! Then `twins` and `inlining` see to the loops and accesses that the run did not show in their final form.
+//!
 //! The profiled input is small, so every test is of a ratio, or of a length that does not grow with the input.
 
 mod choice;
@@ -15,6 +17,7 @@ mod nests;
 mod program;
 mod shape;
 mod sites;
+mod twins;
 
 use crate::{AccessKind, AccessPlan, CallPlan, FunctionPlan, LoopPlan, Outline, Pattern, Plan, Profile, SitePlan};
 use choice::Choice;
@@ -72,6 +75,7 @@ pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
             stripe_width: if used.in_short_batches * 2.0 > used.at_random { NARROW_STRIPE } else { 0 },
         })
         .collect();
+    twins::adopt(&mut plan, profile, outlines);
     plan
 }
 
@@ -134,6 +138,7 @@ fn insert(planned: &mut FunctionPlan, access: &FarAccess, pattern: Pattern, grou
         site: access.site,
         group,
         count: access.profile.count,
+        inferred: false,
         density,
         location: access.outline.location.clone(),
     });

@@ -5,15 +5,16 @@
 //! Only sites that hold a real share of the heap are tagged; the small allocations of all others stay local.
 
 use super::program::{Call, Program};
-use crate::{Context, ContextId, FunctionId, Location, Profile, SiteId};
+use crate::{Context, ContextId, FunctionId, Profile, SiteId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A site matters from this share of the heap's peak, and from this size in the profiled run.
 const LEAST_SHARE: f64 = 0.002;
 const LEAST_BYTES: f64 = 64.0 * 1024.0;
-/// A site that allocates many times its own peak holds temporaries, unless it is large even so.
+/// A site that allocates this many times its own peak holds temporaries.
 const TEMPORARY_TURNOVER: f64 = 256.0;
-const TEMPORARY_SHARE: f64 = 0.02;
+/// Temporaries, and what only uninstrumented code touches, are better off local, up to this share.
+const LARGE_SHARE: f64 = 0.02;
 /// How far from the allocator the user's own code is looked for, and how far to go if it is not there.
 const USER_DEPTH: usize = 5;
 const LIBRARY_DEPTH: usize = 3;
@@ -57,6 +58,7 @@ struct Candidate<'a> {
     contexts: BTreeSet<ContextId>,
     stacks: Vec<Vec<Call<'a>>>,
     allocated_bytes: f64,
+    touched: bool,
     /// At each snapshot.
     held_bytes: Vec<f64>,
 }
@@ -113,7 +115,7 @@ impl Candidate<'_> {
     }
 
     fn matters(&self, heap_bytes: f64) -> bool {
-        let least_share = if self.turns_over() { TEMPORARY_SHARE } else { LEAST_SHARE };
+        let least_share = if self.turns_over() || !self.touched { LARGE_SHARE } else { LEAST_SHARE };
         self.peak_bytes() >= LEAST_BYTES.max(least_share * heap_bytes)
     }
 
@@ -128,12 +130,15 @@ impl Candidate<'_> {
 fn candidates<'a>(profile: &Profile, program: &'a Program) -> BTreeMap<CallId, Candidate<'a>> {
     let mut candidates = BTreeMap::<_, Candidate>::new();
     let mut call_of = BTreeMap::new();
+    let accesses = profile.functions.values().flat_map(|function| function.accesses.values());
+    let touched: BTreeSet<_> = accesses.flat_map(|access| access.contexts.keys()).collect();
     for (id, Context { calls, allocated_bytes, .. }) in (0..).zip(&profile.contexts) {
         let stack: Vec<_> = calls.iter().filter_map(|&key| program.call(key)).collect();
         let Some(call) = telling_call(&stack).map(Call::id) else { continue };
         let candidate = candidates.entry(call).or_default();
         candidate.contexts.insert(id);
         candidate.stacks.push(stack);
+        candidate.touched |= touched.contains(&id);
         candidate.allocated_bytes += *allocated_bytes as f64;
         candidate.held_bytes.resize(profile.timeline.len(), 0.0);
         call_of.insert(id, call);
@@ -162,9 +167,9 @@ fn telling_call<'a>(stack: &[Call<'a>]) -> Option<Call<'a>> {
 /// The telling call's line. Where a helper has been inlined, the line that called the helper follows.
 fn label(stack: &[Call]) -> String {
     let location = telling_call(stack).map(|call| call.outline().location.clone()).unwrap_or_default();
-    let caller = |location: &Location| location.users_lines().nth(1).map(ToString::to_string);
-    match caller(&location) {
-        Some(caller) => format!("{location} from {caller}"),
-        None => location.to_string(),
+    let own = location.to_string();
+    match location.users_lines().map(ToString::to_string).find(|line| *line != own) {
+        Some(caller) => format!("{own} from {caller}"),
+        None => own,
     }
 }
