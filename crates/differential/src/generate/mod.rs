@@ -1,0 +1,75 @@
+//! Writes random programs that have no data race and no undefined behaviour, and so have one right output.
+//!
+//! A program makes a few arrays, then runs phases over them, each on one to four threads. A phase is some rounds, with
+//! a barrier after each; a round is some loop nests. It prints what each thread computed, and a digest of each array.
+
+mod dialect;
+mod index;
+mod layout;
+mod phase;
+mod statement;
+
+use fastrand::Rng;
+
+pub use dialect::Dialect;
+use layout::Array;
+pub use layout::pick;
+
+/// The C source that every program links.
+pub const SUPPORT: &str = include_str!("support.c");
+
+/// The source of the program with this seed.
+pub fn program(seed: u64, dialect: Dialect) -> String {
+    let mut rng = Rng::with_seed(seed);
+    let arrays: Vec<_> = (0..rng.usize(2..=4)).map(|_| Array::random(&mut rng)).collect();
+    let make = |rng: &mut Rng, number: usize| {
+        let contents = if rng.u8(..6) == 0 { 0 } else { rng.u32(1..) };
+        format!("make({number}, {}, {contents});", arrays[number].length * arrays[number].record_bytes())
+    };
+
+    let mut lines: Vec<_> = arrays.iter().enumerate().map(|(number, array)| dialect.record(number, array)).collect();
+    let mut main = vec!["start();".to_owned()];
+    main.extend((0..arrays.len()).map(|number| make(&mut rng, number)));
+    for number in 0..rng.u64(3..=7) {
+        let array = rng.usize(..arrays.len());
+        match rng.u8(..12) {
+            0 => main.extend([format!("digest({array});"), make(&mut rng, array)]),
+            1 => main.push(format!("relocate({array});")),
+            2 => main.push(format!("digest({array});")),
+            _ => {}
+        }
+        main.extend((rng.u8(..3) > 0).then(|| "evict();".to_owned()));
+        let (body, call) = phase::write(number, &arrays, dialect, rng.fork());
+        lines.extend(body);
+        main.extend(call);
+    }
+    main.extend((0..arrays.len()).map(|number| format!("digest({number});")));
+
+    let [open, close] = dialect.main().map(str::to_owned);
+    lines.extend([open].into_iter().chain(main).chain([close]));
+    dialect.prelude().to_owned() + &indent(&lines)
+}
+
+fn indent(lines: &[String]) -> String {
+    let mut text = String::new();
+    let mut depth = 0;
+    for line in lines {
+        depth -= usize::from(line.starts_with('}'));
+        text.extend(["    ".repeat(depth).as_str(), line, "\n"]);
+        depth += usize::from(line.ends_with('{'));
+    }
+    text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_seed_names_one_program() {
+        for seed in 0..500 {
+            assert_eq!(program(seed, Dialect::C), program(seed, Dialect::C));
+            assert_ne!(program(seed, Dialect::Rust), program(seed + 1, Dialect::Rust));
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! One phase: its views, its rounds and the shapes of its loop nests.
+
+use fastrand::Rng;
+
+use super::dialect::Dialect;
+use super::layout::{Array, Role, View, pick};
+
+/// A loop's counter, which stays below `limit`.
+#[derive(Clone)]
+pub struct Counter {
+    pub name: String,
+    pub limit: u64,
+}
+
+/// What the statement being written can see.
+#[derive(Clone, Default)]
+pub struct Scope {
+    pub counters: Vec<Counter>,
+    /// Variables that hold data.
+    pub values: Vec<String>,
+    /// Indices already used, each with its array: using one again makes a dependence through memory.
+    pub indices: Vec<(usize, String)>,
+}
+
+/// How wild a nest is. Tame ones are those that the pass can do most with.
+#[derive(Clone, Copy, Default)]
+pub struct Temper {
+    /// Its indices may jump about. Each jump may cost a fault, so it is short.
+    pub jumps: bool,
+    /// It may call, synchronise and leave early.
+    pub is_wild: bool,
+}
+
+/// A phase that is being written.
+pub struct Phase<'a> {
+    pub rng: Rng,
+    pub dialect: Dialect,
+    pub arrays: &'a [Array],
+    pub views: Vec<View>,
+    pub threads: u64,
+    /// A thread that left a phase of several rounds would keep the others waiting.
+    pub may_unwind: bool,
+    pub uses_spin_lock: bool,
+    pub temper: Temper,
+    pub scope: Scope,
+    /// Variables that last for the whole phase.
+    pub declarations: Vec<String>,
+    lines: Vec<String>,
+    names: u32,
+}
+
+/// The phase's function, and the lines that call it.
+pub fn write(number: u64, arrays: &[Array], dialect: Dialect, mut rng: Rng) -> (Vec<String>, Vec<String>) {
+    let (threads, rounds) = (pick(&mut rng, &[1, 1, 2, 3, 4]), pick(&mut rng, &[1, 1, 1, 2, 3, 12]));
+    let mut phase = Phase {
+        uses_spin_lock: rng.bool(),
+        rng,
+        dialect,
+        arrays,
+        views: Vec::new(),
+        threads,
+        may_unwind: rounds == 1,
+        temper: Temper::default(),
+        scope: Scope::default(),
+        declarations: vec![dialect.declare("sum", "thread")],
+        lines: Vec::new(),
+        names: 0,
+    };
+    phase.choose_views();
+    phase.rounds(number, rounds);
+
+    let binding = |(number, view): (usize, &View)| format!("bind_view({number}, {});", view.array);
+    let run = format!("run({number}, phase{number}, {threads});");
+    let call = phase.views.iter().enumerate().map(binding).chain([run]).collect();
+    let end = ["return sum + close_own(own);".to_owned(), "}".to_owned()];
+    ([dialect.phase(number)].into_iter().chain(phase.declarations).chain(phase.lines).chain(end).collect(), call)
+}
+
+impl Phase<'_> {
+    pub fn line(&mut self, line: impl Into<String>) {
+        self.lines.push(line.into());
+    }
+
+    pub fn name(&mut self, stem: &str) -> String {
+        self.names += 1;
+        format!("{stem}{}", self.names)
+    }
+
+    /// Declares a variable here.
+    pub fn bind(&mut self, stem: &str, value: &str) -> String {
+        let name = self.name(stem);
+        self.line(self.dialect.declare(&name, value));
+        name
+    }
+
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        pick(&mut self.rng, choices)
+    }
+
+    pub fn one_in(&mut self, odds: u32) -> bool {
+        self.rng.u32(..odds) == 0
+    }
+
+    /// Writes `opening`, whatever `body` writes, and a closing brace.
+    pub fn block(&mut self, opening: String, body: impl FnOnce(&mut Self)) {
+        let outer = self.scope.clone();
+        self.line(opening);
+        body(self);
+        self.line("}");
+        self.scope = outer;
+    }
+
+    /// A loop over `from..to`, where `to` is at most `limit`.
+    pub fn count(&mut self, from: &str, to: &str, limit: u64, body: impl FnOnce(&mut Self)) {
+        let name = self.name("i");
+        self.block(self.dialect.count(&name, from, to), |phase| {
+            phase.scope.counters.push(Counter { name, limit });
+            body(phase);
+        });
+    }
+
+    fn choose_views(&mut self) {
+        let roles: Vec<_> = self.arrays.iter().map(|array| Role::random(&mut self.rng, array)).collect();
+        for number in 0..self.rng.usize(2..=5) {
+            let array = self.rng.usize(..self.arrays.len());
+            let mut start = self.dialect.view_start(number, array);
+            // Otherwise the start is loaded again at each access, as a closure's captured vector is.
+            if !self.one_in(4) {
+                self.declarations.push(self.dialect.declare_pointer(&format!("view{number}"), &start));
+                start = format!("view{number}");
+            }
+            let role = roles[array];
+            let extent = self.arrays[array].length / if role.is_owned() { self.threads } else { 1 };
+            self.views.push(View { array, role, start, extent });
+        }
+        let log_length = self.pick(&[1, 1000, 260_000, 600_000]);
+        self.declarations.push(self.dialect.declare_own(log_length));
+    }
+
+    fn rounds(&mut self, number: u64, rounds: u64) {
+        let threads = self.threads;
+        self.block(self.dialect.count("round", "0", &self.dialect.number(rounds)), |phase| {
+            phase.line(phase.dialect.declare("owner", &format!("(thread + round) % {threads}")));
+            for _ in 0..phase.pick(&[1, 1, 2, 3]) {
+                phase.nest(threads * rounds);
+            }
+            if rounds > 1 {
+                let arrivals = format!("({number}, (round + 1) * {threads});");
+                let meetings = ["meet();".into(), format!("spin_meet{arrivals}"), format!("fenced_meet{arrivals}")];
+                let meeting = phase.rng.usize(..meetings.len());
+                phase.line(&meetings[meeting]);
+            }
+        });
+    }
+
+    /// A loop nest that will be run `repeats` times.
+    fn nest(&mut self, repeats: u64) {
+        self.temper = Temper { jumps: self.rng.bool(), is_wild: self.one_in(3) };
+        let iterations = if self.temper.jumps { self.rng.u64(1_000..12_000) } else { self.rng.u64(5_000..150_000) };
+        let shortest = self.views.iter().map(|view| view.extent).min().unwrap_or_default();
+        let limit = (iterations / repeats).clamp(16, shortest);
+        // The compiler must not know the trip count.
+        let trips = self.bind("trips", &format!("{limit} - (salt + thread) % 8"));
+        if self.one_in(3) {
+            // Short batches, over which look-ahead runs on.
+            let batch = self.pick(&[7, 64, 1024]);
+            let number = self.name("batch");
+            self.block(self.dialect.count(&number, "0", &format!("{trips} / {batch}")), |phase| {
+                let (from, to) = (format!("{number} * {batch}"), format!("({number} + 1) * {batch}"));
+                for _ in 0..phase.pick(&[1, 1, 2]) {
+                    phase.count(&from, &to, limit, Self::statements);
+                }
+            });
+        } else {
+            self.count("0", &trips, limit, Self::statements);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+/* The start of every generated C program. prelude.rs has the same names. */
+#include <sched.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+
+typedef uint8_t u8;
+typedef uint16_t u16;
+typedef uint32_t u32;
+typedef uint64_t u64;
+typedef unsigned __int128 u128;
+
+void start(void), evict(void), lock(void), unlock(void), meet(void), jump_out(void);
+void make(u64, u64, u64), relocate(u64), bind_view(u64, u64), digest(u64), poke(u8 *, u64, u64);
+void run(u64, u64 (*)(u64, void **, u64), u64);
+u64 peek(const u8 *, u64);
+
+static u64 mix(u64 x) { return (x ^ x >> 31) * 0xd6e8feb86659fd93 >> 11; }
+static u64 below(u64 x, u64 limit) { return (u128)x * limit >> 64; }
+static void copy(u8 *to, u8 *from, u64 bytes) { memmove(to, from, bytes); }
+static void set(u8 *to, u64 value, u64 bytes) { memset(to, value, bytes); }
+static u64 differs(u8 *left, u8 *right, u64 bytes) { return memcmp(left, right, bytes) != 0; }
+static u64 load_word(u8 *from) { u64 word; return memcpy(&word, from, 8), word; }
+static void store_word(u8 *to, u64 word) { memcpy(to, &word, 8); }
+static void bail(void) { jump_out(); }
+
+/* Synchronisation that the pass can see into. */
+static u64 spin_word, arrivals[64];
+
+static void spin_lock(void) {
+    for (u64 tries = 1; __atomic_exchange_n(&spin_word, 1, __ATOMIC_ACQUIRE); tries++)
+        if (tries % 64 == 0) sched_yield();
+}
+
+static void spin_unlock(void) { __atomic_store_n(&spin_word, 0, __ATOMIC_RELEASE); }
+
+static void spin_meet(u64 phase, u64 expected) {
+    __atomic_fetch_add(&arrivals[phase], 1, __ATOMIC_RELEASE);
+    for (u64 tries = 1; __atomic_load_n(&arrivals[phase], __ATOMIC_ACQUIRE) < expected; tries++)
+        if (tries % 64 == 0) sched_yield();
+}
+
+static void fenced_meet(u64 phase, u64 expected) {
+    __atomic_thread_fence(__ATOMIC_RELEASE);
+    __atomic_fetch_add(&arrivals[phase], 1, __ATOMIC_RELAXED);
+    for (u64 tries = 1; __atomic_load_n(&arrivals[phase], __ATOMIC_RELAXED) < expected; tries++)
+        if (tries % 64 == 0) sched_yield();
+    __atomic_thread_fence(__ATOMIC_ACQUIRE);
+}
+
+/* A thread's own containers, which grow and move in the middle of loops. */
+struct entry { u64 key, value; };
+struct node { struct node *next; u64 value; };
+struct own { u64 *log, length, capacity; struct entry *table; u64 used, slots; struct node *list; };
+
+static struct own open_own(u64 length) {
+    return (struct own){calloc(length, 8), length, length, calloc(16, sizeof(struct entry)), 0, 16, NULL};
+}
+
+static void append(struct own *own, u64 value) {
+    if (own->length == own->capacity) own->log = realloc(own->log, (own->capacity += own->capacity / 2 + 1) * 8);
+    own->log[own->length++] = value;
+}
+
+static u64 recall(struct own *own, u64 at) { return own->log[at % own->length]; }
+
+static struct entry *slot_of(struct entry *table, u64 slots, u64 key) {
+    u64 at = mix(key) & (slots - 1);
+    while (table[at].key && table[at].key != key) at = (at + 1) & (slots - 1);
+    return &table[at];
+}
+
+static u64 tally(struct own *own, u64 key, u64 value) {
+    if (own->used * 2 > own->slots) {
+        struct entry *table = calloc(own->slots * 4, sizeof *table);
+        for (u64 at = 0; at < own->slots; at++)
+            if (own->table[at].key) *slot_of(table, own->slots * 4, own->table[at].key) = own->table[at];
+        free(own->table);
+        own->table = table, own->slots *= 4;
+    }
+    struct entry *entry = slot_of(own->table, own->slots, key + 1);
+    own->used += !entry->key;
+    entry->key = key + 1;
+    return entry->value += value;
+}
+
+static void stack(struct own *own, u64 value) {
+    struct node *node = malloc(sizeof *node);
+    *node = (struct node){own->list, value};
+    own->list = node;
+}
+
+static u64 unstack(struct own *own) {
+    if (!own->list) return 0;
+    struct node node = *own->list;
+    free(own->list);
+    own->list = node.next;
+    return node.value;
+}
+
+static u64 close_own(struct own *own) {
+    u64 sum = peek((u8 *)own->log, own->length * 8);
+    while (own->list) sum = sum * 3 + unstack(own);
+    free(own->log);
+    free(own->table);
+    return sum + own->used;
+}
+

@@ -1,0 +1,79 @@
+// The start of every generated Rust program. prelude.c has the same names.
+#![allow(warnings, arithmetic_overflow)]
+
+use std::collections::HashMap;
+use std::sync::atomic::{Ordering::*, *};
+
+extern "C" {
+    fn start();
+    fn evict();
+    fn lock();
+    fn unlock();
+    fn meet();
+    fn make(array: u64, bytes: u64, seed: u64);
+    fn relocate(array: u64);
+    fn bind_view(view: u64, array: u64);
+    fn digest(array: u64);
+    fn peek(from: *const u8, bytes: u64) -> u64;
+    fn poke(to: *mut u8, bytes: u64, value: u64);
+    fn run(number: u64, body: unsafe extern "C" fn(u64, *mut *mut u8, u64) -> u64, threads: u64);
+}
+
+fn mix(x: u64) -> u64 { (x ^ x >> 31) * 0xd6e8feb86659fd93 >> 11 }
+fn below(x: u64, limit: u64) -> u64 { (x as u128 * limit as u128 >> 64) as u64 }
+unsafe fn copy(to: *mut u8, from: *mut u8, bytes: u64) { to.copy_from(from, bytes as usize) }
+unsafe fn set(to: *mut u8, value: u64, bytes: u64) { to.write_bytes(value as u8, bytes as usize) }
+unsafe fn load_word(from: *mut u8) -> u64 { from.cast::<u64>().read_unaligned() }
+unsafe fn store_word(to: *mut u8, word: u64) { to.cast::<u64>().write_unaligned(word) }
+fn bail() { std::panic::resume_unwind(Box::new(())) }
+
+unsafe fn differs(left: *mut u8, right: *mut u8, bytes: u64) -> u64 {
+    let slice = |start| std::slice::from_raw_parts(start, bytes as usize);
+    (slice(left) != slice(right)) as u64
+}
+
+// Synchronisation that the pass can see into.
+static SPIN_WORD: AtomicU64 = AtomicU64::new(0);
+static ARRIVALS: [AtomicU64; 64] = [const { AtomicU64::new(0) }; 64];
+
+fn spin_while(is_waiting: impl Fn() -> bool) {
+    for tries in (1u64..).take_while(|_| is_waiting()) {
+        if tries % 64 == 0 { std::thread::yield_now() }
+    }
+}
+
+fn spin_lock() { spin_while(|| SPIN_WORD.swap(1, Acquire) != 0) }
+fn spin_unlock() { SPIN_WORD.store(0, Release) }
+
+fn spin_meet(phase: u64, expected: u64) {
+    ARRIVALS[phase as usize].fetch_add(1, Release);
+    spin_while(|| ARRIVALS[phase as usize].load(Acquire) < expected)
+}
+
+fn fenced_meet(phase: u64, expected: u64) {
+    fence(Release);
+    ARRIVALS[phase as usize].fetch_add(1, Relaxed);
+    spin_while(|| ARRIVALS[phase as usize].load(Relaxed) < expected);
+    fence(Acquire)
+}
+
+// A thread's own containers, which grow and move in the middle of loops, and are dropped by unwinding.
+struct Own { log: Vec<u64>, table: HashMap<u64, u64>, list: Vec<Box<u64>> }
+
+fn open_own(length: u64) -> Own { Own { log: vec![0; length as usize], table: HashMap::new(), list: Vec::new() } }
+fn append(own: &mut Own, value: u64) { own.log.push(value) }
+fn recall(own: &mut Own, at: u64) -> u64 { own.log[at as usize % own.log.len()] }
+fn stack(own: &mut Own, value: u64) { own.list.push(Box::new(value)) }
+fn unstack(own: &mut Own) -> u64 { own.list.pop().map_or(0, |value| *value) }
+
+fn tally(own: &mut Own, key: u64, value: u64) -> u64 {
+    let total = own.table.entry(key).or_insert(0);
+    *total += value;
+    *total
+}
+
+unsafe fn close_own(own: &mut Own) -> u64 {
+    let sum = peek(own.log.as_ptr().cast(), own.log.len() as u64 * 8);
+    own.list.drain(..).rev().fold(sum, |sum, value| sum * 3 + *value) + own.table.len() as u64
+}
+

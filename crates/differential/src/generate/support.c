@@ -1,0 +1,111 @@
+/* What every generated program links. The stock compiler builds it, so to the pass it is code that was never
+ * recompiled: each of these functions is an opaque call, and each of their accesses goes through a fault. */
+#include <pthread.h>
+#include <setjmp.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+typedef uint64_t u64;
+typedef u64 (*phase)(u64 thread, void **views, u64 salt);
+
+enum { MAX_ARRAYS = 16, MAX_VIEWS = 16, MAX_THREADS = 4, BALLAST_BYTES = 40 << 20, PAGE_BYTES = 4096 };
+
+static struct { unsigned char *start; u64 bytes; } arrays[MAX_ARRAYS];
+static void *views[MAX_VIEWS], *copies[MAX_VIEWS];
+static unsigned char *ballast;
+static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+static pthread_barrier_t barrier;
+static _Thread_local jmp_buf escape;
+
+/* A decoy run misleads the profiler: no two views alias, and scattered indices come in order. */
+static int is_decoy;
+
+static void *must(void *memory) {
+    if (!memory) abort();
+    return memory;
+}
+
+void start(void) {
+    is_decoy = getenv("DECOY") != NULL;
+    ballast = memset(must(malloc(BALLAST_BYTES)), 1, BALLAST_BYTES);
+}
+
+/* Pushes everything else out of a small budget. */
+void evict(void) {
+    for (u64 at = 0; at < BALLAST_BYTES; at += PAGE_BYTES) (void)((volatile unsigned char *)ballast)[at];
+}
+
+/* Replaces an array. With a seed of zero it is never written, and must read as zeros. */
+void make(u64 array, u64 bytes, u64 seed) {
+    free(arrays[array].start);
+    u64 *words = must(calloc(bytes + 8, 1));
+    for (u64 at = 0; seed && at <= bytes / 8; at++) {
+        u64 word = (at + seed) * 0x9e3779b97f4a7c15;
+        words[at] = (word ^ word >> 29) * 0xbf58476d1ce4e5b9 >> 7 ^ word;
+    }
+    arrays[array].start = (unsigned char *)words;
+    arrays[array].bytes = bytes;
+}
+
+/* Gives the array another address, with luck, and the same contents. */
+void relocate(u64 array) {
+    arrays[array].start = must(realloc(arrays[array].start, arrays[array].bytes * 2));
+    arrays[array].start = must(realloc(arrays[array].start, arrays[array].bytes));
+}
+
+void bind_view(u64 view, u64 array) {
+    views[view] = arrays[array].start;
+    for (u64 other = 0; is_decoy && other < view; other++) {
+        if (views[other] != arrays[array].start) continue;
+        copies[view] = must(malloc(arrays[array].bytes));
+        views[view] = memcpy(copies[view], arrays[array].start, arrays[array].bytes);
+        break;
+    }
+}
+
+u64 peek(const unsigned char *from, u64 bytes) {
+    u64 sum = 0, word, at = 0;
+    for (; at + 8 <= bytes; at += 8) sum = (sum << 7 | sum >> 57) + (memcpy(&word, from + at, 8), word);
+    for (; at < bytes; at++) sum = sum * 31 + from[at];
+    return sum;
+}
+
+void poke(unsigned char *to, u64 bytes, u64 value) {
+    for (u64 at = 0; at < bytes; at++) to[at] += value >> at % 8 * 8;
+}
+
+void digest(u64 array) { printf("array %lu: %016lx\n", array, peek(arrays[array].start, arrays[array].bytes)); }
+void lock(void) { pthread_mutex_lock(&mutex); }
+void unlock(void) { pthread_mutex_unlock(&mutex); }
+void meet(void) { pthread_barrier_wait(&barrier); }
+void jump_out(void) { longjmp(escape, 1); }
+
+struct task { phase body; u64 thread, result; pthread_t handle; };
+
+static void *work(void *argument) {
+    struct task *task = argument;
+    if (!setjmp(escape)) task->result = task->body(task->thread, views, is_decoy ? 1 : 0x9e3779b97f4a7c15);
+    return NULL;
+}
+
+void run(u64 number, phase body, u64 threads) {
+    struct task tasks[MAX_THREADS];
+    pthread_barrier_init(&barrier, NULL, threads);
+    for (u64 thread = 0; thread < threads; thread++) {
+        tasks[thread] = (struct task){.body = body, .thread = thread};
+        if (thread && pthread_create(&tasks[thread].handle, NULL, work, &tasks[thread])) abort();
+    }
+    work(&tasks[0]);
+    for (u64 thread = 0; thread < threads; thread++) {
+        if (thread) pthread_join(tasks[thread].handle, NULL);
+        printf("phase %lu, thread %lu: %016lx\n", number, thread, tasks[thread].result);
+    }
+    fflush(stdout);
+    pthread_barrier_destroy(&barrier);
+    for (u64 view = 0; view < MAX_VIEWS; view++) {
+        free(copies[view]);
+        copies[view] = NULL;
+    }
+}

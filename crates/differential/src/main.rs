@@ -1,0 +1,67 @@
+//! A differential fuzzer for the compiler and the sections.
+//!
+//! Each seed names a race-free program. Its stock build says what is right. Its far builds, under a tiny budget, must
+//! print the same, whether they follow a true profile, a misleading one, a random plan or none.
+//!
+//! ```sh
+//! target/release/farside playground --lenders 4 --capacity 1GiB -- target/release/farside-differential --count 100
+//! ```
+
+mod coverage;
+mod generate;
+mod trial;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use rayon::prelude::*;
+
+use coverage::Coverage;
+use trial::Bench;
+
+/// Compares the stock and the far builds of generated programs. Needs a cluster, such as `farside playground` gives.
+#[derive(Parser)]
+struct Options {
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    /// How many programs to try. Fewer than 16 need not use every kind of section
+    #[arg(long, default_value_t = 100)]
+    count: u64,
+    /// How many to try at once; each may take 512 MiB of the lenders
+    #[arg(long, default_value_t = 4)]
+    workers: usize,
+    /// Where each failure's source, builds and outputs are kept
+    #[arg(long, default_value = "target/differential")]
+    folder: PathBuf,
+}
+
+/// A campaign of this many programs fails unless every kind of section was made and used.
+const PROGRAMS_FOR_COVERAGE: u64 = 16;
+
+fn main() -> Result<ExitCode> {
+    let options = Options::parse();
+    std::env::var_os("FARSIDE_CLUSTER").context("there is no cluster; run this under `farside playground --`")?;
+    let bench = Bench::new(&options.folder)?;
+    let failures = AtomicU64::new(0);
+    let try_seed = |seed| {
+        bench.try_seed(seed).unwrap_or_else(|error| {
+            println!("seed {seed}: {error:#}");
+            failures.fetch_add(1, Ordering::Relaxed);
+            Coverage::default()
+        })
+    };
+
+    let seeds = options.first..options.first + options.count;
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(options.workers).build()?;
+    let coverage = pool.install(|| seeds.par_bridge().map(try_seed).reduce(Coverage::default, Coverage::merge));
+
+    let failures = failures.into_inner();
+    println!("{coverage}\n{} programs, {failures} failures", options.count);
+    let gaps = if options.count < PROGRAMS_FOR_COVERAGE { Vec::new() } else { coverage.gaps() };
+    gaps.iter().for_each(|kind| println!("no {kind} section ever ran"));
+    Ok(if failures == 0 && gaps.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

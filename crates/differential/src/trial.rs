@@ -1,0 +1,124 @@
+//! Builds one generated program in each way, runs the builds, and compares what they print.
+
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, bail, ensure};
+use fastrand::Rng;
+
+use crate::coverage::Coverage;
+use crate::generate::{self, Dialect, pick};
+
+/// Turns a hang into a failure. A bad plan may be slow, so it is generous.
+const PATIENCE_SECONDS: &str = "300";
+
+/// What is shared by all trials.
+pub struct Bench {
+    folder: PathBuf,
+    /// Farside's programs are beside this one.
+    tools: PathBuf,
+}
+
+/// One program's folder, in which its commands run.
+struct Trial<'a> {
+    bench: &'a Bench,
+    folder: PathBuf,
+    rng: Rng,
+    coverage: Coverage,
+}
+
+impl Bench {
+    /// Trials take place in `folder`.
+    pub fn new(folder: &Path) -> Result<Self> {
+        fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+        let tools = std::env::current_exe()?.with_file_name("");
+        let bench = Self { folder: folder.canonicalize()?, tools };
+        fs::write(bench.folder.join("support.c"), generate::SUPPORT)?;
+        bench.shell(&bench.folder, "clang-22 -O2 -g -fPIC -c support.c")?;
+        Ok(bench)
+    }
+
+    /// Tries one program. If it fails, its folder stays, with the commands that were run in `commands.sh`.
+    pub fn try_seed(&self, seed: u64) -> Result<Coverage> {
+        let folder = self.folder.join(seed.to_string());
+        if folder.exists() {
+            fs::remove_dir_all(&folder)?;
+        }
+        fs::create_dir(&folder)?;
+        let mut trial = Trial { bench: self, folder, rng: Rng::with_seed(!seed), coverage: Coverage::default() };
+        trial.compare(seed).with_context(|| format!("see {}", trial.folder.display()))?;
+        fs::remove_dir_all(&trial.folder)?;
+        Ok(trial.coverage)
+    }
+
+    /// Runs `line`, which must succeed and have no warning to give, and returns its output.
+    fn shell(&self, folder: &Path, line: &str) -> Result<String> {
+        writeln!(fs::File::options().create(true).append(true).open(folder.join("commands.sh"))?, "{line}")?;
+        let inherited = std::env::var_os("PATH").unwrap_or_default();
+        let path = std::env::join_paths([self.tools.clone()].into_iter().chain(std::env::split_paths(&inherited)))?;
+        let mut command = Command::new("timeout");
+        command.args(["--kill-after=5", PATIENCE_SECONDS, "sh", "-c", line]).current_dir(folder).env("PATH", path);
+        let output = command.output().context("cannot start `timeout`")?;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success() && complaint.is_empty(), "`{line}` ended with {}\n{complaint}", output.status);
+        Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+    }
+}
+
+impl Trial<'_> {
+    fn compare(&mut self, seed: u64) -> Result<()> {
+        // Rust takes several times as long to build.
+        let dialect = pick(&mut self.rng, &[Dialect::C, Dialect::C, Dialect::Rust]);
+        fs::write(self.folder.join(dialect.file_name()), generate::program(seed, dialect))?;
+        self.build(dialect)?;
+        let expected = self.shell("./stock")?;
+        fs::write(self.folder.join("stock.txt"), &expected)?;
+
+        let tunings = [
+            ("profiled", "farside tune".to_owned()),
+            ("misled", "DECOY=1 farside tune".to_owned()),
+            ("random", format!("farside tune --random-plan {seed}")),
+        ];
+        for (name, tune) in tunings {
+            self.shell(&format!("{tune} -o {name} -- ./untuned"))?;
+            self.coverage.add_program(&fs::read(self.folder.join(name))?)?;
+            self.run_far(name, &expected)?;
+        }
+        if self.rng.u8(..4) == 0 {
+            self.run_far("untuned", &expected)?;
+        }
+        Ok(())
+    }
+
+    fn build(&mut self, dialect: Dialect) -> Result<()> {
+        let level = pick(&mut self.rng, &[1, 2, 3, 3]);
+        let source = dialect.file_name();
+        let [stock, far] = match dialect {
+            Dialect::C => ["clang-22", "farside-cc"].map(|cc| format!("{cc} -O{level} -w {source} ../support.o")),
+            Dialect::Rust => ["", " -Clinker-plugin-lto -Clinker=farside-cc -Cdebuginfo=line-tables-only"]
+                .map(|far| format!("rustc --edition=2021 -Copt-level={level}{far} {source} -Clink-arg=../support.o")),
+        };
+        self.shell(&format!("{stock} -o stock"))?;
+        self.shell(&format!("{far} -o untuned")).map(drop)
+    }
+
+    fn run_far(&mut self, name: &str, expected: &str) -> Result<()> {
+        let budget = pick(&mut self.rng, &["48MiB", "48MiB", "48MiB", "64MiB"]);
+        let switch = pick(&mut self.rng, &["prefetch", "hints", "fields", "sections", "credits", "pacing"]);
+        let without = if self.rng.u8(..6) == 0 { format!(" --without {switch}") } else { String::new() };
+        let actual = self.shell(&format!("farside run --local-memory {budget}{without} --stats {name}.json -- ./{name}"))?;
+        if actual != expected {
+            fs::write(self.folder.join(format!("{name}.txt")), &actual)?;
+            let line = expected.lines().zip(actual.lines().chain([""])).find(|(right, wrong)| right != wrong);
+            bail!("the {name} build is WRONG, first at `{}`", line.unwrap_or_default().0);
+        }
+        self.coverage.add_run(serde_json::from_slice(&fs::read(self.folder.join(format!("{name}.json")))?)?);
+        Ok(())
+    }
+
+    fn shell(&self, line: &str) -> Result<String> {
+        self.bench.shell(&self.folder, line)
+    }
+}

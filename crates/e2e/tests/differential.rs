@@ -1,0 +1,26 @@
+//! Generated programs print the same on far memory as their stock builds do, whatever their plans say.
+
+use std::process::Stdio;
+
+use farside_e2e::{Cluster, root};
+
+fn campaign(first: u64, count: u64) {
+    let workers = std::thread::available_parallelism().unwrap().get().div_ceil(2).min(8);
+    let cluster = Cluster::start(4, &format!("{}MiB", 192 * workers + 64));
+    let mut fuzzer = cluster.command("farside-differential");
+    fuzzer.args([format!("--first={first}"), format!("--count={count}"), format!("--workers={workers}")]);
+    fuzzer.arg("--folder").arg(root().join(format!("target/differential/from-{first}")));
+    // The fuzzer has its own limit on each step, and a long campaign outlasts that of `Run`.
+    assert!(fuzzer.stdin(Stdio::null()).status().unwrap().success());
+}
+
+#[test]
+fn sixteen_programs_agree_and_use_every_kind_of_section() {
+    campaign(0, 16);
+}
+
+#[test]
+#[ignore = "takes hours"]
+fn five_thousand_programs_agree() {
+    campaign(1000, 5000);
+}
