@@ -14,7 +14,11 @@ struct Folder(tempfile::TempDir);
 impl Folder {
     fn with(sources: &str) -> Self {
         let folder = Self(scratch());
-        command("cp").arg("-r").arg(root().join("tests/programs/build").join(sources)).arg(folder.at("sources")).success();
+        command("cp")
+            .arg("-r")
+            .arg(root().join("tests/programs/build").join(sources))
+            .arg(folder.at("sources"))
+            .success();
         std::fs::create_dir(folder.at("out")).unwrap();
         folder
     }
@@ -72,7 +76,9 @@ fn without_optimisation() {
 
 #[test]
 fn the_users_own_lto_linker_and_code_model() {
-    check_tally("$CC -O2 -g -flto -fuse-ld=lld -fno-pie -no-pie -march=native -s main.c tally.c scramble.c -o ../out/job");
+    check_tally(
+        "$CC -O2 -g -flto -fuse-ld=lld -fno-pie -no-pie -march=native -s main.c tally.c scramble.c -o ../out/job",
+    );
 }
 
 #[test]
@@ -152,7 +158,8 @@ fn cargo_with_a_build_script_a_macro_and_the_users_flags() {
 
 #[test]
 fn cargo_with_fat_lto_and_stripping() {
-    let script = "RUSTFLAGS='--cfg configured' $CARGO build -q --profile fat; cp $(find target -path '*/fat/job') ../out";
+    let script =
+        "RUSTFLAGS='--cfg configured' $CARGO build -q --profile fat; cp $(find target -path '*/fat/job') ../out";
     assert!(check("crate", script).contains("main.rs:11"));
 }
 

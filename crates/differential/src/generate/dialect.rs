@@ -95,7 +95,10 @@ impl Dialect {
     }
 
     pub(super) fn count(self, name: &str, from: &str, to: &str) -> String {
-        self.pick(format!("for (u64 {name} = {from}; {name} < {to}; {name}++) {{"), format!("for {name} in {from}..{to} {{"))
+        self.pick(
+            format!("for (u64 {name} = {from}; {name} < {to}; {name}++) {{"),
+            format!("for {name} in {from}..{to} {{"),
+        )
     }
 
     pub(super) fn record_at(self, start: &str, index: &str) -> String {

@@ -77,7 +77,11 @@ impl Phase<'_> {
         // Starts that are alike make accesses overlap; the last makes them end with the array.
         let (room, anywhere) = (extent - step * limit, self.rng.u64(..));
         let start = self.pick(&[0, 0, 1, 5, anywhere % (room + 1), room]).min(room);
-        if self.one_in(5) { format!("{} - {name} * {step}", extent - 1 - start) } else { format!("{start} + {name} * {step}") }
+        if self.one_in(5) {
+            format!("{} - {name} * {step}", extent - 1 - start)
+        } else {
+            format!("{start} + {name} * {step}")
+        }
     }
 
     /// An index that follows no order.

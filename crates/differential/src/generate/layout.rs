@@ -52,7 +52,10 @@ pub enum Role {
 impl Role {
     pub fn random(rng: &mut Rng, array: &Array) -> Self {
         use Role::*;
-        match pick(rng, &[Shared, Shared, Shared, Shared, Blocks, Blocks, Blocks, Blocks, Interleaved, Keyed, Atomic, Locked]) {
+        match pick(
+            rng,
+            &[Shared, Shared, Shared, Shared, Blocks, Blocks, Blocks, Blocks, Interleaved, Keyed, Atomic, Locked],
+        ) {
             Atomic if !array.can_be_atomic(0) => Shared,
             Keyed if array.field_bits.len() == 1 => Blocks,
             role => role,

@@ -217,7 +217,11 @@ impl Phase<'_> {
         let operation = if view.role.is_owned() { self.pick(&["load", "store", "fetch_add"]) } else { "load" };
         let operand = (operation != "load").then_some(&*value);
         let access = self.dialect.atomic(operation, &field.place, field.bits, operand, order);
-        if operation == "store" { self.line(access + ";") } else { _ = self.observe(&access) }
+        if operation == "store" {
+            self.line(access + ";")
+        } else {
+            _ = self.observe(&access)
+        }
         Some(())
     }
 
@@ -241,7 +245,8 @@ impl Phase<'_> {
         let [to_bytes, from_bytes] = [&to, &from].map(|view| self.arrays[view.array].record_bytes());
         let is_run = to.role == Role::Blocks && from.role != Role::Interleaved && self.rng.bool();
         if is_run {
-            let longest = self.pick(&[100, 5_000, 3_000_000]).min(to.extent * to_bytes / 2).min(from.extent * from_bytes / 2);
+            let longest =
+                self.pick(&[100, 5_000, 3_000_000]).min(to.extent * to_bytes / 2).min(from.extent * from_bytes / 2);
             self.sometimes(&[longest / 16], |phase| {
                 let ends = [&to, &from].map(|view| {
                     let index = phase.index(view);
