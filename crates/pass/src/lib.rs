@@ -11,4 +11,4 @@ mod rewrite;
 pub use canonicalise::{MAX_CALLEE_INSTRUCTIONS, canonicalise};
 pub use instrument::{instrument, mark_sites, tag_sites};
 pub use module::{LlvmError, Module};
-pub use rewrite::rewrite;
+pub use rewrite::{hint_sweeps, rewrite};

@@ -122,7 +122,14 @@ define linkonce_odr hidden ptr @farside.gathered(ptr %w, ptr %address, i64 %posi
 
 ; ---- The real loop ----
 
-; %holder is a stack slot with the nest's frame, or with null while the frame is left.
+; %holder is a stack slot with the nest's frame, or with null while the frame is left. True: run the original loop.
+define linkonce_odr hidden i1 @farside.enter(ptr %holder, ptr %nest) alwaysinline nounwind {
+  %frame = call ptr @farside_enter(ptr %nest)
+  store ptr %frame, ptr %holder
+  %plain = icmp eq ptr %frame, null
+  ret i1 %plain
+}
+
 define linkonce_odr hidden void @farside.leave(ptr %holder) alwaysinline nounwind {
   %frame = load ptr, ptr %holder
   %left = icmp eq ptr %frame, null
@@ -304,6 +311,23 @@ define linkonce_odr hidden i1 @farside.look_due(ptr %s) alwaysinline nounwind {
   ret i1 %due
 }
 
+define linkonce_odr hidden void @farside.look_ahead(ptr %s, ptr %scout, ptr %arguments) alwaysinline nounwind {
+  call void @farside_look_ahead(ptr %s, ptr %scout, ptr %arguments)
+  ret void
+}
+
+; Before a sweep outside any nest. Only one of a line or more is worth a call.
+define linkonce_odr hidden void @farside.expect(ptr %address, i64 %bytes, i32 %writes) alwaysinline nounwind {
+  %length = freeze i64 %bytes
+  %long = icmp sge i64 %length, u0x200000
+  br i1 %long, label %hint, label %done, !prof !2
+hint:
+  call void @farside_expect(ptr %address, i64 %length, i32 %writes)
+  br label %done
+done:
+  ret void
+}
+
 ; ---- The scout ----
 
 ; Begins iteration %i, counted from zero. Returns 0 to run it, 1 if it may be skipped, 2 to return from the scout.
@@ -427,3 +451,4 @@ slow:
 
 !0 = !{!"branch_weights", i32 2000, i32 1}
 !1 = !{!"branch_weights", i32 8, i32 1}
+!2 = !{!"branch_weights", i32 1, i32 2000}

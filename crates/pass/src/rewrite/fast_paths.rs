@@ -9,7 +9,7 @@ pub fn link(unit: Unit) {
     unit.link_text(include_str!("fast_paths.ll"));
 }
 
-/// Calls a function that `fast_paths.ll` defines or declares.
+/// Calls a function that `fast_paths.ll` defines.
 pub fn call(builder: &Builder, name: &str, arguments: &[Value]) -> Value {
     builder.call(builder.unit().function(name).expect("the fast paths are linked in"), arguments)
 }

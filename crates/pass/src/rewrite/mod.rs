@@ -16,7 +16,10 @@ mod protocol;
 mod remarks;
 mod scout;
 mod sections;
+mod sweeps;
 mod version;
+
+pub use sweeps::hint_sweeps;
 
 use crate::analysis::effects::Defines;
 use crate::analysis::{loops::Loop, loops::Loops, numbering::Numbering};
@@ -59,7 +62,7 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, defines: Defines) -
     for (range, _) in &ranges {
         let builder = Builder::before(range.instruction);
         let writes = function.unit().i32(range.writes().into());
-        fast_paths::call(&builder, "farside_expect", &[range.address(), builder.to_i64(range.length), writes]);
+        fast_paths::call(&builder, "farside.expect", &[range.address(), builder.to_i64(range.length), writes]);
     }
 
     for header in headers {

@@ -14,7 +14,7 @@ use super::fast_paths::{Shape, call, shift, slot};
 use super::version;
 use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::{access::Access, address::split_offset, loops::Loop};
-use crate::ir::{Builder, Function, Opcode, Predicate, Value};
+use crate::ir::{Block, Builder, Function, Opcode, Value};
 use farside_abi::Kind;
 
 /// A nest that has been given two versions, of which one has a frame.
@@ -31,11 +31,7 @@ impl Frame {
         let null = function.unit().pointer().zero();
         let holder = function.add_stack_slot(null.ty()).named("frame");
         Builder::after(holder).store(null, holder);
-        version::duplicate(nest, |builder| {
-            let frame = call(builder, "farside_enter", &[descriptor]);
-            builder.store(frame, holder);
-            builder.compare(Predicate::LLVMIntEQ, frame, null)
-        });
+        version::duplicate(nest, |builder| call(builder, "farside.enter", &[holder, descriptor]));
         Self { holder, descriptor }
     }
 
@@ -111,7 +107,7 @@ impl Frame {
 
     /// Leaves the frame on each exit and before each barrier, and resumes it after each barrier. Nothing may be
     /// inserted into the nest afterwards, or it could come before a resumption.
-    pub fn bracket(&self, barriers: &[Value], exits: &[crate::ir::Block]) {
+    pub fn bracket(&self, barriers: &[Value], exits: &[Block]) {
         let resume = |builder: Builder| call(&builder, "farside.resume", &[self.holder, self.descriptor]);
         for &barrier in barriers {
             call(&Builder::before(barrier), "farside.leave", &[self.holder]);

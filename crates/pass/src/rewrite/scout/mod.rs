@@ -50,7 +50,7 @@ impl Scout {
         for &(value, offset) in &self.arguments {
             builder.store(value, shift(&builder, arguments, offset)).aligned(8);
         }
-        call(&builder, "farside_look_ahead", &[slot, self.function.as_value(), arguments]);
+        call(&builder, "farside.look_ahead", &[slot, self.function.as_value(), arguments]);
         builder.jump(self.header);
     }
 }
