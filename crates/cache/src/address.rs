@@ -1,0 +1,164 @@
+//! Lines and pages of the far range.
+
+use std::ops::Range;
+
+use farside_abi::{FAR_BASE, FAR_BITS, LINE_BYTES};
+
+pub(crate) const FAR_BYTES: usize = 1 << FAR_BITS;
+pub(crate) const FAR_LINES: usize = FAR_BYTES / LINE_BYTES;
+pub(crate) const PAGE_BYTES: usize = 4096;
+pub(crate) const LINE_PAGES: usize = LINE_BYTES / PAGE_BYTES;
+
+/// Narrows an offset into a slab, or a count that is bounded as tightly.
+#[inline]
+pub(crate) fn narrow(value: usize) -> u32 {
+    u32::try_from(value).expect("slabs and tables are smaller than 4 GiB")
+}
+
+/// A line of the far range, by number. It is always less than `FAR_LINES`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LineId(usize);
+
+impl LineId {
+    /// The line that holds an address, if that is far.
+    #[inline]
+    pub fn of(address: usize) -> Option<Self> {
+        let index = address.wrapping_sub(FAR_BASE) / LINE_BYTES;
+        (index < FAR_LINES).then_some(Self(index))
+    }
+
+    pub fn new(index: usize) -> Self {
+        assert!(index < FAR_LINES);
+        Self(index)
+    }
+
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0
+    }
+
+    pub fn start(self) -> usize {
+        FAR_BASE + self.0 * LINE_BYTES
+    }
+
+    pub fn range(self) -> Range<usize> {
+        self.start()..self.start() + LINE_BYTES
+    }
+
+    /// The line `steps` further on, or back.
+    pub fn step(self, steps: isize) -> Option<Self> {
+        self.0.checked_add_signed(steps).filter(|&index| index < FAR_LINES).map(Self)
+    }
+}
+
+/// The addresses of some lines, by number.
+pub(crate) fn addresses(lines: &Range<usize>) -> Range<usize> {
+    FAR_BASE + lines.start * LINE_BYTES..FAR_BASE + lines.end * LINE_BYTES
+}
+
+/// The numbers of the lines that lie wholly inside `range`.
+pub(crate) fn lines_inside(range: &Range<usize>) -> Range<usize> {
+    let start = far_offset(range.start).div_ceil(LINE_BYTES);
+    start..(far_offset(range.end) / LINE_BYTES).max(start)
+}
+
+/// The numbers of the lines that `range` touches.
+pub(crate) fn lines_touched(range: &Range<usize>) -> Range<usize> {
+    let start = far_offset(range.start) / LINE_BYTES;
+    start..if range.is_empty() { start } else { far_offset(range.end).div_ceil(LINE_BYTES) }
+}
+
+fn far_offset(address: usize) -> usize {
+    address.saturating_sub(FAR_BASE).min(FAR_BYTES)
+}
+
+/// The addresses of some pages of the line or frame that starts at `base`.
+pub(crate) fn page_range(base: usize, pages: &Range<usize>) -> Range<usize> {
+    base + pages.start * PAGE_BYTES..base + pages.end * PAGE_BYTES
+}
+
+/// A set of the pages of one line.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct PageSet([u64; LINE_PAGES / 64]);
+
+impl PageSet {
+    pub const ALL: Self = Self([u64::MAX; LINE_PAGES / 64]);
+
+    pub fn contains(&self, page: usize) -> bool {
+        self.0[page / 64] >> (page % 64) & 1 == 1
+    }
+
+    pub fn insert(&mut self, pages: Range<usize>) {
+        for page in pages {
+            self.0[page / 64] |= 1 << (page % 64);
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(|word| word.count_ones() as usize).sum::<usize>() * PAGE_BYTES
+    }
+
+    /// The pages of this set that are not in `other`.
+    pub fn without(&self, other: &Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] & !other.0[word]))
+    }
+
+    /// How many pages in a row are in the set, going up from `page`.
+    pub fn run_from(&self, page: usize) -> usize {
+        (page..LINE_PAGES).take_while(|&page| self.contains(page)).count()
+    }
+
+    /// How many pages in a row are in the set, going down from the one before `page`.
+    pub fn run_before(&self, page: usize) -> usize {
+        (0..page).rev().take_while(|&page| self.contains(page)).count()
+    }
+
+    /// The longest runs of pages in the set, in order.
+    pub fn runs(self) -> impl Iterator<Item = Range<usize>> {
+        let mut next = 0;
+        std::iter::from_fn(move || {
+            let start = (next..LINE_PAGES).find(|&page| self.contains(page))?;
+            next = start + self.run_from(start);
+            Some(start..next)
+        })
+    }
+}
+
+impl From<Range<usize>> for PageSet {
+    fn from(pages: Range<usize>) -> Self {
+        let mut set = Self::default();
+        set.insert(pages);
+        set
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_far_addresses_have_lines() {
+        assert_eq!(LineId::of(0), None);
+        assert_eq!(LineId::of(FAR_BASE - 1), None);
+        assert_eq!(LineId::of(FAR_BASE + LINE_BYTES + 1), Some(LineId(1)));
+        assert_eq!(LineId::of(FAR_BASE + FAR_BYTES), None);
+    }
+
+    #[test]
+    fn ranges_round_inwards_or_outwards() {
+        let range = FAR_BASE + LINE_BYTES + 1..FAR_BASE + 3 * LINE_BYTES + 1;
+        assert_eq!(lines_inside(&range), 2..3);
+        assert_eq!(lines_touched(&range), 1..4);
+        assert!(lines_inside(&(FAR_BASE + 1..FAR_BASE + 2)).is_empty());
+        assert!(lines_touched(&(FAR_BASE + 1..FAR_BASE + 1)).is_empty());
+    }
+
+    #[test]
+    fn runs_cross_words() {
+        let mut set = PageSet::from(60..70);
+        set.insert(511..512);
+        assert_eq!(set.runs().collect::<Vec<_>>(), [60..70, 511..512]);
+        assert_eq!((set.run_from(62), set.run_before(62), set.run_before(512)), (8, 2, 1));
+        assert_eq!(PageSet::ALL.without(&set).bytes(), 501 * PAGE_BYTES);
+    }
+}

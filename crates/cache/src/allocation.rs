@@ -1,0 +1,305 @@
+//! Creating, committing, resizing and freeing objects: what the heap asks of the cache.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
+use farside_abi::LINE_BYTES;
+use farside_store::{Placement, Refused};
+
+use crate::address::{LineId, addresses, lines_inside, lines_touched, narrow};
+use crate::cache::Cache;
+use crate::extent::{Extent, Gaps, SLAB_LINES, slab_count, slab_sizes};
+use crate::lane::Patience;
+use crate::object::{MAX_OBJECTS, Object, ObjectSpec};
+use crate::protocol::{Backing, Event, State};
+use crate::sys;
+use crate::table::Place;
+use crate::transition::LineGuard;
+
+/// Slabs this small find room in a cluster that is nearly full.
+const SMALL_SLAB_LINES: usize = 4;
+
+/// Why an allocation failed.
+#[derive(Debug, thiserror::Error)]
+pub enum AllocError {
+    /// The lenders are full.
+    #[error(transparent)]
+    Refused(#[from] Refused),
+    /// The far range has no gap that large.
+    #[error("the far address range has no room for {0} more bytes")]
+    NoAddresses(usize),
+}
+
+/// An object's slabs.
+struct Reservation {
+    placement: Placement,
+    stripe_width: usize,
+    /// By their first line.
+    extents: BTreeMap<usize, Extent>,
+}
+
+impl Reservation {
+    fn extent_at(&mut self, line: usize) -> Option<&mut Extent> {
+        self.extents
+            .range_mut(..=line)
+            .next_back()
+            .map(|(_, extent)| extent)
+            .filter(|extent| extent.lines.contains(&line))
+    }
+}
+
+/// Who has which addresses and slabs. Faults never need it.
+pub(crate) struct Space {
+    gaps: Gaps,
+    /// By object id.
+    reservations: HashMap<u32, Reservation>,
+    free_ids: Vec<u32>,
+    /// Each label once, where an object can point to it for ever.
+    sites: BTreeMap<&'static str, &'static &'static str>,
+}
+
+impl Space {
+    pub fn new() -> Self {
+        Self { gaps: Gaps::new(), reservations: HashMap::new(), free_ids: Vec::new(), sites: BTreeMap::new() }
+    }
+
+    fn reservation(&mut self, object: Object) -> &mut Reservation {
+        self.reservations.get_mut(&object.id()).expect("the object has been destroyed")
+    }
+}
+
+fn lines_of(object: Object) -> Range<usize> {
+    lines_inside(&object.range())
+}
+
+fn overlap(a: Range<usize>, b: Range<usize>) -> Range<usize> {
+    let start = a.start.max(b.start);
+    start..a.end.min(b.end).max(start)
+}
+
+impl Cache {
+    /// Makes an object with nothing committed: an arena.
+    pub fn create(&self, spec: ObjectSpec) -> Result<Object, AllocError> {
+        let mut space = self.space.lock();
+        let (lines, align_lines) = (spec.address_bytes.div_ceil(LINE_BYTES), spec.align_bytes.div_ceil(LINE_BYTES));
+        let has_id = space.reservations.len() + 1 < MAX_OBJECTS;
+        let lines = has_id.then(|| space.gaps.take(lines.max(1), align_lines.max(1))).flatten();
+        let lines = lines.ok_or(AllocError::NoAddresses(spec.address_bytes))?;
+        let id = space.free_ids.pop().unwrap_or_else(|| narrow(space.reservations.len() + 1));
+        let ObjectSpec { stripe_width, site, density, .. } = spec;
+        let reservation =
+            Reservation { placement: Placement::new(stripe_width), stripe_width, extents: BTreeMap::new() };
+        space.reservations.insert(id, reservation);
+        let object = self.objects.get(id);
+        object.describe(space.sites.entry(site).or_insert_with(|| Box::leak(Box::new(site))), density);
+        object.set_range(addresses(&lines));
+        Ok(object)
+    }
+
+    /// Makes an object and commits all of it: a large allocation. It reads as zeros.
+    pub fn allocate(&self, spec: ObjectSpec) -> Result<Object, AllocError> {
+        let object = self.create(spec)?;
+        self.commit(object, object.range()).inspect_err(|_| self.destroy(object)).map(|()| object)
+    }
+
+    /// Gives lenders' memory to every line that `range` touches and that has none. New lines read as zeros.
+    pub fn commit(&self, object: Object, range: Range<usize>) -> Result<(), AllocError> {
+        let mut space = self.space.lock();
+        let all = lines_of(object);
+        let lines = overlap(lines_touched(&range), all.clone());
+        self.reserve(space.reservation(object), lines.start - all.start..lines.end - all.start, all.len())?;
+        self.commit_lines(&mut space, object, lines);
+        Ok(())
+    }
+
+    /// Discards the lines wholly inside `range`, and gives up their lenders' memory.
+    pub fn decommit(&self, object: Object, range: Range<usize>) {
+        self.decommit_lines(&mut self.space.lock(), object, overlap(lines_inside(&range), lines_of(object)));
+    }
+
+    /// The lines wholly inside `range` read as zeros from now on, and what they held is never written back.
+    pub fn discard(&self, range: Range<usize>) {
+        let lines = lines_inside(&range);
+        let _space = self.space.lock();
+        if !self.is_watching() {
+            return self.discard_unwatched(&lines);
+        }
+        for id in lines.map(LineId::new).filter(|id| self.object_at(id.start()).is_some()) {
+            self.when_possible(id, |line| line.fire(Event::Discard));
+        }
+    }
+
+    /// Frees an object.
+    pub fn destroy(&self, object: Object) {
+        let mut space = self.space.lock();
+        let lines = lines_of(object);
+        self.decommit_lines(&mut space, object, lines.clone());
+        space.reservations.remove(&object.id());
+        space.gaps.give_back(lines);
+        space.free_ids.push(object.id());
+        object.set_range(0..0);
+        object.bump();
+    }
+
+    /// Changes the size of a wholly committed object, in place if it can, else (if `may_move`) by moving it to new
+    /// addresses: see its `range` afterwards. Nothing is copied. New lines read as zeros. On failure nothing changes.
+    pub fn resize(&self, object: Object, new_bytes: usize, may_move: bool) -> Result<(), AllocError> {
+        let mut space = self.space.lock();
+        let (old, count) = (lines_of(object), new_bytes.div_ceil(LINE_BYTES).max(1));
+        if count <= old.len() {
+            self.decommit_lines(&mut space, object, old.start + count..old.end);
+            space.gaps.give_back(old.start + count..old.end);
+            object.set_range(addresses(&(old.start..old.start + count)));
+            return Ok(());
+        }
+        let tail = old.end..old.start + count;
+        let taken = if space.gaps.take_exactly(&tail) {
+            Some(tail)
+        } else {
+            may_move.then(|| space.gaps.take(count, 1)).flatten()
+        };
+        let taken = taken.ok_or(AllocError::NoAddresses(new_bytes))?;
+        if let Err(refused) = self.reserve(space.reservation(object), old.len()..count, count) {
+            space.gaps.give_back(taken);
+            return Err(refused.into());
+        }
+        let new = taken.end - count..taken.end;
+        if new.start != old.start {
+            self.relocate(&old, new.start);
+            space.gaps.give_back(old.clone());
+        }
+        object.set_range(addresses(&new));
+        self.commit_lines(&mut space, object, new.start + old.len()..new.end);
+        Ok(())
+    }
+
+    /// Makes sure that `lines`, counted from the start of an object of `limit` lines, have places on the lenders.
+    fn reserve(&self, reservation: &mut Reservation, lines: Range<usize>, limit: usize) -> Result<(), Refused> {
+        let mut next = lines.start;
+        while next < lines.end {
+            if let Some(extent) = reservation.extent_at(next) {
+                next = extent.lines.end;
+                continue;
+            }
+            let room = reservation.extents.range(next..).next().map_or(limit, |(&start, _)| start) - next;
+            let needed = room.min(lines.end - next);
+            // An arena grows by half each time, so that it has few slabs and few round trips.
+            let width = self.store.stripe_width(reservation.stripe_width).max(1);
+            let reserved: usize = reservation.extents.values().map(|extent| extent.lines.len()).sum();
+            let generous = (reserved / 2).min(SLAB_LINES * width).clamp(needed, room);
+            let mut attempt = |lines: usize, slabs: usize| {
+                let slabs = self.store.reserve(&slab_sizes(lines, slabs), &mut reservation.placement)?;
+                Ok(Extent::new(next..next + lines, slabs))
+            };
+            let (count, small_count) = (slab_count(generous, width), needed.div_ceil(SMALL_SLAB_LINES));
+            let extent = attempt(generous, count).or_else(|refused| {
+                // Small slabs only help if the cluster may hold them at all; a hopeless request is not sent twice.
+                let is_worth_it = (generous > needed || small_count > count) && needed <= 64 * SLAB_LINES;
+                if is_worth_it { attempt(needed, small_count) } else { Err(refused) }
+            });
+            let extent = extent.inspect_err(|_| self.release_unused(reservation))?;
+            reservation.extents.insert(next, extent);
+        }
+        Ok(())
+    }
+
+    fn release_unused(&self, reservation: &mut Reservation) {
+        for (_, extent) in reservation.extents.extract_if(.., |_, extent| extent.committed_lines == 0) {
+            self.store.release(&extent.slabs);
+        }
+    }
+
+    /// Commits those of an object's `lines` that are vacant. They have been reserved.
+    fn commit_lines(&self, space: &mut Space, object: Object, lines: Range<usize>) {
+        let vacant: Vec<_> = lines.map(LineId::new).filter(|id| self.object_at(id.start()).is_none()).collect();
+        let bytes = vacant.len() * LINE_BYTES;
+        let is_unwatched = self.charge_unwatched(space, bytes);
+        let (first, reservation) = (lines_of(object).start, space.reservation(object));
+        let _strays = self.clear_strays(&vacant);
+        for &id in &vacant {
+            let extent = reservation.extent_at(id.index() - first).expect("the line has been reserved");
+            let (slab, offset) = extent.place(id.index() - first);
+            let is_stale = extent.stale[id.index() - first - extent.lines.start];
+            extent.committed_lines += 1;
+            self.records.prepare(id);
+            let mut line = self.line(id);
+            line.commit(
+                Place { object: object.id(), slab, offset },
+                if is_stale { Backing::Stale } else { Backing::Zero },
+            );
+            if is_unwatched {
+                line.must(Event::Release);
+            }
+        }
+        object.set_committed_bytes(object.committed_bytes() + bytes);
+        let total_bytes = self.committed_bytes.fetch_add(bytes, Relaxed) + bytes;
+        self.counters.note_committed(total_bytes);
+    }
+
+    /// Unmaps what stray reads have left in some vacant lines. They stay clear while the guard lives.
+    fn clear_strays(&self, vacant: &[LineId]) -> impl Sized {
+        let strays = self.strays.lock();
+        for run in vacant.chunk_by(|a, b| a.step(1) == Some(*b)) {
+            // SAFETY: vacant lines hold nothing.
+            unsafe { sys::drop_pages(&(run[0].start()..run[run.len() - 1].range().end)) };
+        }
+        strays
+    }
+
+    fn decommit_lines(&self, space: &mut Space, object: Object, lines: Range<usize>) {
+        let (first, reservation, mut bytes) = (lines_of(object).start, space.reservation(object), 0);
+        for extent in reservation.extents.values_mut() {
+            let lines = overlap(lines.clone(), first + extent.lines.start..first + extent.lines.end);
+            if !self.is_watching() {
+                self.discard_unwatched(&lines);
+            }
+            for id in lines.map(LineId::new).filter(|id| self.object_at(id.start()).is_some()) {
+                let line = self.when_possible(id, |line| line.fire(Event::Decommit));
+                extent.stale[id.index() - first - extent.lines.start] = line.machine().backing == Backing::Stale;
+                extent.committed_lines -= 1;
+                bytes += LINE_BYTES;
+            }
+        }
+        self.release_unused(reservation);
+        object.set_committed_bytes(object.committed_bytes() - bytes);
+        self.committed_bytes.fetch_sub(bytes, Relaxed);
+    }
+
+    /// Moves committed lines to the vacant ones from `to` on.
+    fn relocate(&self, lines: &Range<usize>, to: usize) {
+        for (from, to) in lines.clone().map(LineId::new).zip((to..).map(LineId::new)) {
+            self.records.prepare(to);
+            let mut patience = Patience::default();
+            loop {
+                let strays = self.strays.lock();
+                let mut line = self.line(from);
+                let (machine, ticket) = (line.machine(), line.ticket);
+                if matches!(machine.state, State::Absent | State::Staged | State::Clean | State::Dirty)
+                    && machine.pins == 0
+                {
+                    // SAFETY: the line is vacant; a stray read may have mapped zeros there.
+                    unsafe { sys::drop_pages(&to.range()) };
+                    break line.relocate(&mut self.line(to));
+                }
+                drop((line, strays));
+                self.evict(from, |line| matches!(line.state(), State::CleanPages | State::DirtyPages));
+                ticket.pump(&mut patience);
+                self.help_writes(&mut patience);
+            }
+        }
+    }
+
+    /// Locks a line and tries `change`, until the writes that stand in its way have completed.
+    fn when_possible(&self, id: LineId, change: impl Fn(&mut LineGuard) -> bool) -> LineGuard<'_> {
+        let mut patience = Patience::default();
+        loop {
+            let mut line = self.line(id);
+            if change(&mut line) {
+                return line;
+            }
+            drop(line);
+            self.help_writes(&mut patience);
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! The local budget: who uses how much of it, and the frames that lines pass through.
+//!
+//! Memory is *charged* before it is touched and *refunded* after it is gone, so the charge is never below the truth.
+//! A whole line's charge travels with its huge page, from the pool into a line and back.
+
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use farside_abi::LINE_BYTES;
+
+use crate::address::LineId;
+use crate::queue::{Need, Queues, Rank, Standing, Victim};
+use crate::stats::Usage;
+use crate::sys::{self, Lock, Region};
+
+/// Lines get this much beside what is borrowed, even if the rest of the process leaves them nothing.
+const MIN_LINE_BYTES: usize = 4 * LINE_BYTES;
+/// A split line's write-back takes a whole slot for a few pages. Eviction has at most half this many in flight.
+pub(crate) const SPARSE_SLOTS: usize = 8192;
+
+/// Two aligned MiB of addresses that the program does not know, and the memory that is there.
+#[derive(Debug)]
+#[must_use = "a frame must go back to the budget"]
+pub(crate) struct Frame {
+    start: usize,
+    /// It has just come from the kernel.
+    pub is_zeroed: bool,
+}
+
+impl Frame {
+    pub fn start(&self) -> usize {
+        self.start
+    }
+
+    pub fn range(&self) -> Range<usize> {
+        self.start..self.start + LINE_BYTES
+    }
+}
+
+#[derive(Default)]
+struct Ledger {
+    charged_bytes: usize,
+    borrowed_bytes: usize,
+    /// What a starving thread is waiting for. All others leave that much free.
+    claimed_bytes: usize,
+    /// Frames with a huge page that no line uses. The last one is the warmest.
+    pool: Vec<Frame>,
+    /// Frames with no memory.
+    slots: Vec<Frame>,
+    /// How many frames of the region have been handed out so far.
+    slots_made: usize,
+    queues: Queues,
+}
+
+pub(crate) struct Budget {
+    ledger: Lock<Ledger>,
+    /// The most that may be charged.
+    capacity_bytes: AtomicUsize,
+    region: Region,
+}
+
+/// A thread's attempts to get memory. After many it claims what it needs, so that small takers cannot starve it.
+pub(crate) struct Attempts<'a> {
+    budget: &'a Budget,
+    failures: u32,
+    has_claim: bool,
+}
+
+impl Budget {
+    pub fn new(budget_bytes: usize) -> io::Result<Self> {
+        let region = Region::aligned((budget_bytes / LINE_BYTES + SPARSE_SLOTS) * LINE_BYTES)?.for_frames()?;
+        Ok(Self { ledger: Lock::default(), capacity_bytes: AtomicUsize::new(0), region })
+    }
+
+    /// The addresses of all frames.
+    pub fn frames(&self) -> Range<usize> {
+        self.region.range()
+    }
+
+    #[inline]
+    pub fn capacity_bytes(&self) -> usize {
+        self.capacity_bytes.load(Relaxed)
+    }
+
+    pub fn set_capacity(&self, bytes: usize) {
+        self.capacity_bytes.store(bytes.max(self.ledger.lock().borrowed_bytes + MIN_LINE_BYTES), Relaxed);
+    }
+
+    pub fn charged_bytes(&self) -> usize {
+        self.ledger.lock().charged_bytes
+    }
+
+    pub fn attempts(&self) -> Attempts<'_> {
+        Attempts { budget: self, failures: 0, has_claim: false }
+    }
+
+    pub fn refund(&self, bytes: usize) {
+        self.ledger.lock().charged_bytes -= bytes;
+    }
+
+    /// A frame with no memory and no charge.
+    pub fn slot(&self) -> Frame {
+        let mut ledger = self.ledger.lock();
+        ledger.slots.pop().unwrap_or_else(|| {
+            let start = self.frames().start + ledger.slots_made * LINE_BYTES;
+            assert!(start < self.frames().end, "more frames are in use than the budget allows");
+            ledger.slots_made += 1;
+            Frame { start, is_zeroed: false }
+        })
+    }
+
+    /// How many more slots can be had.
+    pub fn free_slots(&self) -> usize {
+        let ledger = self.ledger.lock();
+        self.frames().len() / LINE_BYTES - ledger.slots_made + ledger.slots.len()
+    }
+
+    /// Takes back a frame whose memory has been moved away.
+    pub fn return_slot(&self, frame: Frame) {
+        self.ledger.lock().slots.push(Frame { is_zeroed: false, ..frame });
+    }
+
+    /// Takes back a full frame, with its charge, for the next line to use.
+    pub fn recycle(&self, frame: Frame) {
+        self.ledger.lock().pool.push(Frame { is_zeroed: false, ..frame });
+    }
+
+    /// Gives a frame's memory, for which `bytes` were charged, back to the kernel.
+    pub fn release(&self, frame: Frame, bytes: usize) {
+        // SAFETY: the frame is ours by value, so nobody needs its bytes.
+        unsafe { sys::drop_pages(&frame.range()) };
+        self.return_slot(frame);
+        self.refund(bytes);
+    }
+
+    /// Releases a pooled frame if `bytes` more do not fit otherwise, and says whether it did.
+    pub fn trim_pool(&self, bytes: usize) -> bool {
+        let mut ledger = self.ledger.lock();
+        let is_short = ledger.charged_bytes + ledger.claimed_bytes + bytes > self.capacity_bytes();
+        let frame = if is_short { ledger.pool.pop() } else { None };
+        drop(ledger);
+        frame.map(|frame| self.release(frame, LINE_BYTES)).is_some()
+    }
+
+    /// Notes that `bytes` more are borrowed, unless that would be more than half of the capacity.
+    pub fn begin_loan(&self, bytes: usize) -> bool {
+        let mut ledger = self.ledger.lock();
+        let fits = bytes <= (self.capacity_bytes() / 2).saturating_sub(ledger.borrowed_bytes);
+        ledger.borrowed_bytes += if fits { bytes } else { 0 };
+        fits
+    }
+
+    pub fn end_loan(&self, bytes: usize) {
+        self.ledger.lock().borrowed_bytes -= bytes;
+    }
+
+    pub fn requeue(&self, line: LineId, old: Option<Standing>, new: Option<Standing>) {
+        self.ledger.lock().queues.update(line, old, new);
+    }
+
+    pub fn victim(&self, need: Need) -> Option<Victim> {
+        self.ledger.lock().queues.victim(need, self.capacity_bytes(), sys::now_ns())
+    }
+
+    pub fn lines(&self, ranks: &[Rank]) -> Vec<LineId> {
+        self.ledger.lock().queues.lines(ranks)
+    }
+
+    /// Every line that uses memory.
+    pub fn all_lines(&self) -> Vec<LineId> {
+        self.lines(&Rank::ALL)
+    }
+
+    pub fn bytes_in(&self, ranks: &[Rank]) -> usize {
+        let ledger = self.ledger.lock();
+        ranks.iter().map(|&rank| ledger.queues.bytes(rank)).sum()
+    }
+
+    /// What is free, or can be had without unmapping anything, or soon will be.
+    pub fn reserve_bytes(&self) -> usize {
+        let ledger = self.ledger.lock();
+        let idle =
+            ledger.pool.len() * LINE_BYTES + ledger.queues.bytes(Rank::Spare) + ledger.queues.bytes(Rank::Writing);
+        (self.capacity_bytes() + idle).saturating_sub(ledger.charged_bytes)
+    }
+
+    pub fn usage(&self, other_bytes: usize) -> Usage {
+        let ledger = self.ledger.lock();
+        let sum = |ranks: &[Rank]| ranks.iter().map(|&rank| ledger.queues.bytes(rank)).sum();
+        Usage {
+            resident_bytes: sum(&[Rank::Kept]),
+            mapped_bytes: sum(&[Rank::Ordinary, Rank::Held, Rank::Ahead, Rank::Fetching, Rank::Writing, Rank::Spare]),
+            fallback_bytes: sum(&[Rank::Split]),
+            buffer_bytes: ledger.borrowed_bytes,
+            other_bytes,
+        }
+    }
+}
+
+impl Attempts<'_> {
+    const FAILURES_BEFORE_CLAIM: u32 = 16;
+
+    /// Charges `bytes`, if they fit.
+    pub fn charge(&mut self, bytes: usize) -> bool {
+        let mut ledger = self.budget.ledger.lock();
+        let fits = self.fits(&ledger, bytes);
+        if fits {
+            ledger.charged_bytes += bytes;
+        } else {
+            self.failures += 1;
+            if self.failures >= Self::FAILURES_BEFORE_CLAIM && ledger.claimed_bytes == 0 {
+                (ledger.claimed_bytes, self.has_claim) = (bytes, true);
+            }
+        }
+        fits
+    }
+
+    /// A full frame: a pooled one, else a fresh one if it fits.
+    pub fn frame(&mut self) -> Option<Frame> {
+        let mut ledger = self.budget.ledger.lock();
+        let pooled = if self.fits(&ledger, 0) { ledger.pool.pop() } else { None };
+        drop(ledger);
+        pooled.or_else(|| {
+            let frame = self.charge(LINE_BYTES).then(|| self.budget.slot())?;
+            sys::populate(&frame.range()).unwrap_or_else(|error| sys::broken("get local memory", &error));
+            Some(Frame { is_zeroed: true, ..frame })
+        })
+    }
+
+    fn fits(&self, ledger: &Ledger, bytes: usize) -> bool {
+        let others = if self.has_claim { 0 } else { ledger.claimed_bytes };
+        ledger.charged_bytes + others + bytes <= self.budget.capacity_bytes()
+    }
+}
+
+impl Drop for Attempts<'_> {
+    fn drop(&mut self) {
+        if self.has_claim {
+            self.budget.ledger.lock().claimed_bytes = 0;
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! The cache itself: its parts, its start, and the look-ups that take no lock.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, Once, OnceLock};
+
+use farside_store::{Slab, Store, Unreachable};
+
+use crate::address::{FAR_BYTES, FAR_LINES, addresses};
+use crate::allocation::Space;
+use crate::budget::Budget;
+use crate::config::{Config, StartError, open_userfault};
+use crate::fault::{self, Strays};
+use crate::janitor;
+use crate::lane::Lanes;
+use crate::object::{Object, Objects};
+use crate::stats::{Counters, Stats, Usage};
+use crate::sync::Syncs;
+use crate::sys::{self, Lock, Region, Userfault};
+use crate::table::{Home, Table};
+use crate::transition::Records;
+
+/// The status of a job whose far memory is unreachable (`EX_UNAVAILABLE`).
+const UNREACHABLE_STATUS: i32 = 69;
+
+/// There is one far range, so there is one cache.
+static CACHE: OnceLock<Cache> = OnceLock::new();
+
+/// One job's local memory.
+pub struct Cache {
+    pub(crate) config: Config,
+    pub(crate) cores: usize,
+    pub(crate) store: Arc<Store>,
+    pub(crate) userfault: Userfault,
+    pub(crate) table: Table,
+    pub(crate) objects: Objects,
+    pub(crate) records: Records,
+    pub(crate) lanes: Lanes,
+    pub(crate) watching: AtomicBool,
+    pub(crate) committed_bytes: AtomicUsize,
+    /// What the rest of the process was last measured to use.
+    pub(crate) other_bytes: AtomicUsize,
+    // Boxed, to keep what is written all the time off the cache lines that every look-up reads.
+    pub(crate) space: Box<Lock<Space>>,
+    pub(crate) strays: Box<Lock<Strays>>,
+    pub(crate) syncs: Box<Lock<Syncs>>,
+    pub(crate) budget: Box<Budget>,
+    pub(crate) counters: Box<Counters>,
+    /// Faults that were served with less than a line.
+    pub(crate) page_faults: Box<AtomicU64>,
+    _far: Region,
+}
+
+impl Cache {
+    /// Reserves the far range and starts the background threads. A process can do this once.
+    pub fn start(config: Config, store: Arc<Store>) -> Result<&'static Cache, StartError> {
+        let userfault = open_userfault(config.budget_bytes)?;
+        let far =
+            Region::at(addresses(&(0..FAR_LINES))).and_then(Region::for_frames).map_err(StartError::NoAddresses)?;
+        let budget = Budget::new(config.budget_bytes.min(FAR_BYTES)).map_err(StartError::NoAddresses)?;
+        userfault.register(&far.range())?;
+        userfault.register(&budget.frames())?;
+        let cache = Cache {
+            config,
+            cores: std::thread::available_parallelism().map_or(1, usize::from),
+            store,
+            userfault,
+            table: Table::new()?,
+            objects: Objects::new()?,
+            records: Records::new()?,
+            lanes: Lanes::new()?,
+            watching: AtomicBool::new(false),
+            committed_bytes: AtomicUsize::new(0),
+            other_bytes: AtomicUsize::new(0),
+            space: Box::new(Lock::new(Space::new())),
+            strays: Box::default(),
+            syncs: Box::default(),
+            budget: Box::new(budget),
+            counters: Box::new(Counters::new()),
+            page_faults: Box::default(),
+            _far: far,
+        };
+        // A second start has failed by now, as the far range is taken.
+        let cache = CACHE.get_or_init(|| cache);
+        fault::start_handlers(cache)?;
+        janitor::start(cache)?;
+        Ok(cache)
+    }
+
+    /// The running cache, for handles that could not exist without it.
+    pub(crate) fn get() -> &'static Cache {
+        CACHE.get().expect("the cache has started")
+    }
+
+    /// The object that holds a committed address. Any address may be asked about, far or not.
+    #[inline]
+    pub fn object_at(&self, address: usize) -> Option<Object> {
+        self.table.summary(address).place().map(|place| self.objects.get(place.object))
+    }
+
+    /// Where the current value of a far address is.
+    #[inline]
+    pub fn home(&self, address: usize) -> Home {
+        self.table.summary(address).home(address)
+    }
+
+    /// The slab and offset of a committed address, wherever its home is.
+    #[inline]
+    pub fn place(&self, address: usize) -> Option<(Slab, u32)> {
+        self.table.summary(address).place().map(|place| (place.slab, place.offset_of(address)))
+    }
+
+    /// Moves on after the line's home has stopped being `Lenders` or `Zero` and before any thread can write to it, at
+    /// the completion of each drain, and when it is freed or moved. Sample it before asking for the home.
+    #[inline]
+    pub fn line_version(&self, address: usize) -> u64 {
+        self.table.version(address)
+    }
+
+    /// What is left of the budget for lines and buffers, once the rest of the process is counted.
+    #[inline]
+    pub fn budget_bytes(&self) -> usize {
+        self.budget.capacity_bytes()
+    }
+
+    /// Whether compiled loops should run their original code, because all that is allocated fits locally.
+    #[inline]
+    pub fn is_roomy(&self) -> bool {
+        self.fits_locally() || !self.config.sections
+    }
+
+    #[inline]
+    pub(crate) fn fits_locally(&self) -> bool {
+        self.committed_bytes.load(Relaxed) <= self.budget.capacity_bytes()
+    }
+
+    /// What the cache has done so far.
+    pub fn stats(&self) -> Stats {
+        self.counters.snapshot(&self.store.stats())
+    }
+
+    /// How the budget is divided now.
+    pub fn usage(&self) -> Usage {
+        self.budget.usage(self.other_bytes.load(Relaxed))
+    }
+
+    /// Ends the job, since bytes that it needs are out of reach.
+    pub(crate) fn end_job(&self, error: &Unreachable) -> ! {
+        static ONCE: Once = Once::new();
+        ONCE.call_once(|| {
+            sys::say(error);
+            (self.config.before_exit)();
+        });
+        sys::exit(UNREACHABLE_STATUS)
+    }
+}

@@ -1,0 +1,74 @@
+//! What a cache needs in order to start.
+
+use std::io;
+
+use crate::sys::Userfault;
+
+/// The least budget in which a process, its sockets and a few lines fit.
+pub const MIN_BUDGET_BYTES: usize = 32 << 20;
+
+/// How a job's cache behaves.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The bound on the whole process's resident size.
+    pub budget_bytes: usize,
+    /// Whether `prefetch` and the fallback's read-ahead fetch anything.
+    pub prefetch: bool,
+    /// Whether `hold`, `retire` and `keep` are heeded.
+    pub hints: bool,
+    /// Whether there are sections at all. Without, `is_roomy` is always true, so every loop runs its original code.
+    pub sections: bool,
+    /// Whether dirty bytes are bounded and cleaned continuously.
+    pub pacing: bool,
+    /// Called once, just before the cache ends the job (status 69). It may call `stats` and `usage`, and nothing else.
+    pub before_exit: fn(),
+}
+
+impl Config {
+    /// Everything switched on.
+    pub fn new(budget_bytes: usize) -> Self {
+        Self { budget_bytes, prefetch: true, hints: true, sections: true, pacing: true, before_exit: || () }
+    }
+}
+
+/// Why the cache could not start. Each message names the cure.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The process may not handle kernel-mode faults.
+    #[error(
+        "this user has no right to userfaultfd; grant it with `sudo sysctl vm.unprivileged_userfaultfd=1`, or with \
+         access to /dev/userfaultfd (in a container, with --cap-add SYS_PTRACE and a seccomp profile that allows it)"
+    )]
+    NoUserfaultfd,
+    /// The kernel cannot move or write-protect pages through userfaultfd.
+    #[error("this kernel's userfaultfd cannot move pages; Farside needs Linux 6.8 or later")]
+    OldKernel,
+    /// The budget is below [`MIN_BUDGET_BYTES`].
+    #[error("a local memory of {} MiB is too small; give --local-memory at least {} MiB", .0 >> 20, MIN_BUDGET_BYTES >> 20)]
+    BudgetTooSmall(usize),
+    /// The far range could not be mapped.
+    #[error(
+        "cannot reserve the far address range: {0}; lift any limit on address space (`ulimit -v unlimited`), and do \
+         not set vm.overcommit_memory to 2"
+    )]
+    NoAddresses(io::Error),
+    /// A thread, a descriptor or a table could not be had.
+    #[error("cannot start the cache: {0}")]
+    Os(#[from] io::Error),
+}
+
+/// Checks that this process could start a cache with this budget.
+pub fn check(budget_bytes: usize) -> Result<(), StartError> {
+    open_userfault(budget_bytes).map(drop)
+}
+
+pub(crate) fn open_userfault(budget_bytes: usize) -> Result<Userfault, StartError> {
+    if budget_bytes < MIN_BUDGET_BYTES {
+        return Err(StartError::BudgetTooSmall(budget_bytes));
+    }
+    Userfault::open().map_err(|error| match error.kind() {
+        io::ErrorKind::PermissionDenied => StartError::NoUserfaultfd,
+        io::ErrorKind::Unsupported => StartError::OldKernel,
+        _ => StartError::Os(error),
+    })
+}

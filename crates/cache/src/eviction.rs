@@ -1,0 +1,178 @@
+//! Making room, and the pacing of write-back.
+//!
+//! Each thread pays for the memory that it takes: afterwards it unmaps an old line, if the reserve of free and spare
+//! memory is low, and sends it on its own lane. So dirty lines are cleaned at exactly the rate at which their room is
+//! needed, a little before it is, and never more than a small window at a time. Lines that are freed in the meantime
+//! are never written.
+
+use std::ptr;
+
+use farside_abi::LINE_BYTES;
+use farside_store::{Class, Op};
+
+use crate::address::{LineId, narrow, page_range};
+use crate::budget::{Attempts, Frame, SPARSE_SLOTS};
+use crate::cache::Cache;
+use crate::lane::{Patience, Purpose};
+use crate::protocol::{Backing, Event, State};
+use crate::queue::{Need, Rank, Victim};
+use crate::sys;
+use crate::transition::LineGuard;
+
+/// The most write-back that one lane has in flight: enough to keep two lenders busy while the thread fills a line.
+const MAX_WINDOW_BYTES: usize = 3 * LINE_BYTES;
+const MAX_RESERVE_BYTES: usize = 64 * LINE_BYTES;
+/// How long a prefetch waits for write-backs to free a frame.
+const PREFETCH_PATIENCE_NS: u64 = 2_000_000;
+/// How long a demand finds nothing to evict, with no write in flight, before the job is told.
+const STUCK_NS: u64 = 10_000_000_000;
+
+impl Cache {
+    /// A full frame. Only a prefetch can be declined.
+    pub(crate) fn take_frame(&self, need: Need) -> Option<Frame> {
+        self.make_room(need, 0, |attempts| attempts.frame())
+    }
+
+    /// Charges memory that the caller is about to touch, evicting lines until it fits.
+    pub(crate) fn charge(&self, bytes: usize) {
+        self.make_room(Need::Demand, bytes, |attempts| attempts.charge(bytes).then_some(()));
+    }
+
+    /// Evicts until `take` succeeds. Pooled frames are given up if `loose_bytes` more do not fit beside them.
+    fn make_room<T>(&self, need: Need, loose_bytes: usize, take: impl Fn(&mut Attempts) -> Option<T>) -> Option<T> {
+        let (mut attempts, mut patience) = (self.budget.attempts(), Patience::default());
+        loop {
+            if let Some(taken) = take(&mut attempts) {
+                return Some(taken);
+            }
+            if self.free_some(need, loose_bytes) {
+                continue;
+            }
+            let is_writing = self.budget.bytes_in(&[Rank::Writing]) > 0;
+            match (need, patience.waited_ns()) {
+                (Need::Demand, STUCK_NS..) if !is_writing => self.say_stuck(),
+                (Need::Demand, _) => {}
+                (_, ..PREFETCH_PATIENCE_NS) if is_writing => {}
+                _ => return None,
+            }
+            self.lane().poll();
+            self.help_writes(&mut patience);
+        }
+    }
+
+    /// Takes one step towards more free memory. Returns false if there is none to take but waiting.
+    pub(crate) fn free_some(&self, need: Need, loose_bytes: usize) -> bool {
+        if !self.is_watching() {
+            self.watch(&self.space.lock());
+            return true;
+        }
+        if self.budget.trim_pool(loose_bytes) {
+            return true;
+        }
+        let Some(victim) = self.budget.victim(need) else { return false };
+        let is_dirty = matches!(self.line(victim.line).state(), State::Dirty | State::DirtyPages);
+        if is_dirty && !self.config.pacing {
+            self.clean_everything();
+        } else if is_dirty && self.is_window_full() {
+            return false;
+        }
+        self.evict_victim(victim)
+    }
+
+    /// What a cache without pacing does when it runs out of clean lines.
+    fn clean_everything(&self) {
+        for id in self.budget.lines(&[Rank::Ordinary, Rank::Split]).into_iter().take(SPARSE_SLOTS / 2) {
+            if self.lane().write_back_bytes() < self.budget.capacity_bytes() {
+                self.evict(id, |line| matches!(line.state(), State::Dirty | State::DirtyPages));
+            }
+        }
+    }
+
+    /// Refills the reserve by a step or two. Whoever has taken memory calls this, once nobody is waiting for it.
+    pub(crate) fn clean_ahead(&self) -> bool {
+        let goal_bytes = (self.budget.capacity_bytes() / 16).clamp(LINE_BYTES, MAX_RESERVE_BYTES);
+        let step = || {
+            let is_low = self.config.pacing && !self.fits_locally() && self.budget.reserve_bytes() < goal_bytes;
+            is_low
+                && self.is_watching()
+                && !self.is_window_full()
+                && self.budget.victim(Need::Cleaning).is_some_and(|victim| self.evict_victim(victim))
+        };
+        step() && step()
+    }
+
+    /// Whether this thread has as much write-back in flight as it may.
+    pub(crate) fn is_window_full(&self) -> bool {
+        let lane = self.lane();
+        let window_bytes = (self.budget.capacity_bytes() / 16).clamp(LINE_BYTES, MAX_WINDOW_BYTES);
+        let is_full = || lane.write_back_bytes() >= window_bytes || self.budget.free_slots() < SPARSE_SLOTS / 2;
+        is_full() && {
+            lane.poll();
+            is_full()
+        }
+    }
+
+    /// Returns false if the line cannot be evicted now; it is then the last to be tried again.
+    fn evict_victim(&self, victim: Victim) -> bool {
+        let is_unchanged = |line: &LineGuard| line.standing().is_some_and(|now| now.since_ns == victim.since_ns);
+        if self.evict(victim.line, is_unchanged) {
+            return true;
+        }
+        let mut line = self.line(victim.line);
+        let is_stuck = is_unchanged(&line);
+        if is_stuck {
+            line.touch();
+        }
+        !is_stuck
+    }
+
+    /// Takes a line one step towards using no memory, if `agreed` once it is locked. A dirty line's write-back goes on
+    /// this thread's lane.
+    pub(crate) fn evict(&self, id: LineId, agreed: impl FnOnce(&LineGuard) -> bool) -> bool {
+        let mut lane = self.lane().lock();
+        let mut line = self.line(id);
+        if !agreed(&line) || !line.fire(Event::Evict) {
+            return false;
+        }
+        match line.state() {
+            State::WritingLine | State::WritingPages => {
+                let (place, start) =
+                    (line.place(), line.frame.as_ref().expect("dirty bytes move into a frame").start());
+                for run in line.pages().dirty.runs() {
+                    let range = page_range(start, &run);
+                    let from = ptr::slice_from_raw_parts(range.start as *const u8, range.len());
+                    let op = Op::Write { offset: place.offset + narrow(range.start - start), from };
+                    line.writes += 1;
+                    // SAFETY: a line that is being written back keeps its frame, unmapped, until every part is done.
+                    line.ticket =
+                        unsafe { lane.submit(place.slab, Class::WriteBack, op, Purpose::WriteBack(id, range.len())) };
+                }
+                drop(line);
+                lane.flush();
+            }
+            // A frame of zeros is not worth keeping.
+            State::Staged if line.machine().backing != Backing::Stored => line.must(Event::Evict),
+            _ => {}
+        }
+        true
+    }
+
+    /// Takes in one completed part of a line's write-back.
+    pub(crate) fn written(&self, id: LineId) {
+        let mut line = self.line(id);
+        line.writes -= 1;
+        if line.writes == 0 {
+            line.must(Event::Written);
+        }
+    }
+
+    fn say_stuck(&self) {
+        static ONCE: std::sync::Once = std::sync::Once::new();
+        ONCE.call_once(|| {
+            sys::say(
+                "the job is waiting for local memory, all of which it has locked, protected or pinned for a device; \
+                 it needs a larger --local-memory",
+            );
+        });
+    }
+}

@@ -1,0 +1,122 @@
+//! How an object's lines are laid over slabs, and which far addresses are free. This is pure bookkeeping.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use farside_abi::LINE_BYTES;
+use farside_store::Slab;
+
+use crate::address::{FAR_LINES, narrow};
+
+/// Slabs of this size (64 MiB) are placed easily and repaired quickly.
+pub(crate) const SLAB_LINES: usize = 32;
+/// A huge object has larger slabs rather than more than this many, up to the largest that the store has.
+const MANY_SLABS: usize = 256;
+const MAX_SLAB_LINES: usize = 512;
+
+/// Lines that were reserved together, and are striped over their slabs round robin.
+pub(crate) struct Extent {
+    /// Counted from the object's first line.
+    pub lines: Range<usize>,
+    pub slabs: Vec<Slab>,
+    pub committed_lines: usize,
+    /// The lines whose place still holds what they had before they were decommitted.
+    pub stale: Vec<bool>,
+}
+
+impl Extent {
+    pub fn new(lines: Range<usize>, slabs: Vec<Slab>) -> Self {
+        Self { stale: vec![false; lines.len()], lines, slabs, committed_lines: 0 }
+    }
+
+    /// The slab of one of its lines, and the offset there.
+    pub fn place(&self, line: usize) -> (Slab, u32) {
+        let index = line - self.lines.start;
+        (self.slabs[index % self.slabs.len()], narrow(index / self.slabs.len() * LINE_BYTES))
+    }
+}
+
+/// How many slabs `lines` should be striped over, on `width` pairs of lenders: few, for a gather sends a request to
+/// each; and the same number on every pair.
+pub(crate) fn slab_count(lines: usize, width: usize) -> usize {
+    if lines <= 2 * SLAB_LINES * width {
+        return lines.div_ceil(2).min(width);
+    }
+    lines.div_ceil((lines / MANY_SLABS).clamp(SLAB_LINES, MAX_SLAB_LINES)).next_multiple_of(width)
+}
+
+/// The sizes of `count` slabs that hold `lines`.
+pub(crate) fn slab_sizes(lines: usize, count: usize) -> Vec<u64> {
+    (0..count).map(|slab| ((lines - slab).div_ceil(count) * LINE_BYTES) as u64).collect()
+}
+
+/// The free lines of the far range, as runs from their start to their end.
+pub(crate) struct Gaps(BTreeMap<usize, usize>);
+
+impl Gaps {
+    /// All lines but the first and the last, so that a pointer just outside any object is still far.
+    pub fn new() -> Self {
+        Self(BTreeMap::from([(1, FAR_LINES - 1)]))
+    }
+
+    /// Takes the lowest run that fits, which keeps the touched parts of the tables dense.
+    pub fn take(&mut self, lines: usize, align_lines: usize) -> Option<Range<usize>> {
+        let run = self.0.iter().find_map(|(&start, &end)| {
+            let start = start.checked_next_multiple_of(align_lines)?;
+            Some(start..start.checked_add(lines)?).filter(|run| run.end <= end)
+        })?;
+        self.take_exactly(&run).then_some(run)
+    }
+
+    /// Takes `run`, if all of it is free.
+    pub fn take_exactly(&mut self, run: &Range<usize>) -> bool {
+        let Some((&start, &end)) = self.0.range(..=run.start).next_back().filter(|gap| *gap.1 >= run.end) else {
+            return false;
+        };
+        self.0.remove(&start);
+        self.0.extend([(start, run.start), (run.end, end)].into_iter().filter(|(start, end)| start < end));
+        true
+    }
+
+    pub fn give_back(&mut self, run: Range<usize>) {
+        if !run.is_empty() {
+            let before = self.0.range(..run.start).next_back().filter(|gap| *gap.1 == run.start);
+            let start = before.map_or(run.start, |gap| *gap.0);
+            let end = self.0.remove(&run.end).unwrap_or(run.end);
+            self.0.insert(start, end);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use farside_store::MAX_SLAB_BYTES;
+
+    use super::*;
+
+    #[test]
+    fn every_line_has_a_place_of_its_own() {
+        for (lines, width) in [(1, 6), (5, 6), (64, 1), (65, 1), (384, 6), (2049, 6), (300_000, 8)] {
+            let sizes = slab_sizes(lines, slab_count(lines, width));
+            assert_eq!(sizes.iter().sum::<u64>(), (lines * LINE_BYTES) as u64);
+            assert!(sizes.iter().all(|size| (1..=MAX_SLAB_BYTES).contains(size)));
+            let extent = Extent::new(3..3 + lines, (0..narrow(sizes.len())).map(Slab).collect());
+            let places: HashSet<_> = extent.lines.clone().map(|line| extent.place(line)).collect();
+            assert_eq!(places.len(), lines);
+            assert!(places.iter().all(|&(slab, offset)| u64::from(offset) < sizes[slab.0 as usize]));
+        }
+    }
+
+    #[test]
+    fn gaps_split_and_join() {
+        let mut gaps = Gaps::new();
+        let runs = [gaps.take(3, 1), gaps.take(2, 8), gaps.take(4, 1), gaps.take(1, 1)].map(Option::unwrap);
+        assert_eq!(runs, [1..4, 8..10, 4..8, 10..11]);
+        assert!(!gaps.take_exactly(&(10..12)));
+        assert_eq!(gaps.take(usize::MAX, 1), None);
+        runs.into_iter().for_each(|run| gaps.give_back(run));
+        assert_eq!(gaps.0, Gaps::new().0);
+    }
+}

@@ -1,0 +1,110 @@
+//! What compiled loops tell the cache about whole lines. None of it can change what a program reads.
+
+use farside_abi::LINE_BYTES;
+
+use crate::address::LineId;
+use crate::cache::Cache;
+use crate::lane::Patience;
+use crate::mapping::{Ahead, Cause};
+use crate::object::Object;
+use crate::protocol::{Intent, State};
+use crate::queue::Rank;
+use crate::stats::Counter;
+use crate::sys::SignalMask;
+use crate::table::Home;
+use crate::transition::LineGuard;
+
+/// A line is in use while this lives, and is evicted only as a last resort.
+#[must_use]
+pub struct Hold(Option<LineId>);
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        if let Some(id) = self.0 {
+            let mut line = Cache::get().line(id);
+            line.holds -= 1;
+            line.requeue(None);
+        }
+    }
+}
+
+impl Cache {
+    /// Starts to fetch a line on this thread's lane. Returns whether this call did: it does not if the line is
+    /// local, zeros or in flight, or if there is no room.
+    ///
+    /// The intent does not matter yet: a line is fetched the same way for either, and mapped by `require`.
+    pub fn prefetch(&self, line: usize, _intent: Intent) -> bool {
+        let Some(id) = LineId::of(line).filter(|_| self.config.prefetch) else { return false };
+        let _mask = SignalMask::block();
+        let started = self.fetch_ahead(id, Cause::Hint) == Ahead::Started;
+        if started {
+            self.clean_ahead();
+        }
+        started
+    }
+
+    /// Maps a line whole; with `Intent::Write`, writable too. The calling thread does all the work.
+    pub fn require(&self, line: usize, intent: Intent) {
+        let Some(id) = LineId::of(line) else { return };
+        if intent == Intent::Read && self.home(line) == Home::Mapped {
+            return;
+        }
+        if self.line_at(line).is_none_or(|mut line| line.try_map(intent)) {
+            return;
+        }
+        let stall = self.counters.stall();
+        self.map_whole(id, intent, Cause::Hint);
+        drop(stall);
+        self.clean_ahead();
+    }
+
+    /// Marks a line as in use, mapped or not. Take the hold first, then `require`.
+    pub fn hold(&self, line: usize) -> Hold {
+        let line = self.config.hints.then(|| self.line_at(line)).flatten();
+        Hold(line.map(|mut line| {
+            line.holds += 1;
+            line.touch();
+            line.id
+        }))
+    }
+
+    /// If nobody holds the line, unmaps it and starts its write-back on this thread's lane. It stays in memory until
+    /// its frame is needed. A thread that retires faster than the lenders take its lines waits here.
+    pub fn retire(&self, line: usize) {
+        if !self.config.hints || self.fits_locally() || !self.is_watching() {
+            return;
+        }
+        let is_idle = |line: &LineGuard| line.holds == 0 && line.waiters == 0 && !line.is_kept();
+        let Some(mut line) = self.line_at(line).filter(is_idle) else { return };
+        let (id, state) = (line.id, line.state());
+        if state == State::Staged && std::mem::take(&mut line.is_ahead) {
+            self.counters.add(Counter::PrefetchWasted, LINE_BYTES);
+            line.requeue(None);
+        }
+        drop(line);
+        if state == State::Dirty && self.config.pacing && self.is_window_full() {
+            let _stall = self.counters.stall();
+            let mut patience = Patience::default();
+            while self.is_window_full() {
+                if self.lane().is_writing() { self.lane().lock().wait() } else { self.help_writes(&mut patience) }
+            }
+        }
+        if matches!(state, State::Clean | State::Dirty) {
+            self.evict(id, |line| line.state() == state && is_idle(line));
+        }
+    }
+
+    /// Makes an object resident: its lines are evicted last, are not cleaned ahead of need, and fault in whole. When
+    /// that ends they are the first to go, but only as their room is needed.
+    pub fn keep(&self, object: Object, keep: bool) {
+        if !self.config.hints || object.set_kept(keep) == keep {
+            return;
+        }
+        let _mask = SignalMask::block();
+        let range = object.range();
+        let lines = self.budget.lines(&[if keep { Rank::Ordinary } else { Rank::Kept }]);
+        for id in lines.into_iter().filter(|id| range.contains(&id.start())) {
+            self.line(id).requeue((!keep).then_some(0));
+        }
+    }
+}

@@ -1,0 +1,470 @@
+//! Lanes: each thread's way to the lenders, and the waiting that goes with it.
+//!
+//! A lane is a store channel behind a lock. Its thread does the socket work, but anyone who needs one of its requests
+//! to complete may *pump* it, so a thread that sleeps with requests in flight holds nobody up. Whoever pumps also
+//! moves the lines of the completed requests on.
+
+use std::cell::Cell;
+use std::fmt;
+use std::io;
+use std::ptr;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use farside_store::{Channel, Class, Completion, Op, Request, Slab};
+
+use crate::address::LineId;
+use crate::budget::Frame;
+use crate::cache::Cache;
+use crate::protocol::{Backing, Event, Intent, State};
+use crate::sys::{self, Guard, Lock};
+
+/// The longest that a lane's thread sleeps with the lane locked and its signals blocked.
+const SLEEP: Duration = Duration::from_millis(1);
+
+thread_local! {
+    static OWN: Cell<Option<&'static Lane>> = const { Cell::new(None) };
+}
+
+/// What is to be done when a request completes.
+pub(crate) enum Purpose {
+    /// Nothing.
+    Read,
+    /// Stage the line, unless it has gone another way meanwhile.
+    Fetch(LineId, Frame),
+    /// Count one part of the line's write-back, of so many bytes.
+    WriteBack(LineId, usize),
+    /// Unpin the lines.
+    Drain(Vec<LineId>),
+}
+
+impl Purpose {
+    fn is_write(&self) -> bool {
+        matches!(self, Self::WriteBack(..) | Self::Drain(_))
+    }
+}
+
+/// Counts the requests that have completed under one token.
+struct Slot {
+    completed: AtomicU64,
+    lane: &'static Lane,
+}
+
+/// A request in flight.
+#[derive(Clone, Copy, Default)]
+pub struct Ticket {
+    slot: Option<&'static Slot>,
+    completed_before: u64,
+}
+
+impl Ticket {
+    /// A ticket that is done from the start.
+    pub const DONE: Ticket = Ticket { slot: None, completed_before: 0 };
+
+    /// Whether it has completed: one load. It does not poll.
+    #[inline]
+    pub fn is_done(self) -> bool {
+        self.slot.is_none_or(|slot| slot.completed.load(Acquire) != self.completed_before)
+    }
+
+    /// Flushes and pumps its lane until it has completed. The time counts as a stall.
+    #[inline]
+    pub fn wait(self) {
+        if !self.is_done() {
+            let _stall = Cache::get().counters.stall();
+            self.finish();
+        }
+    }
+
+    /// Like `wait`, for callers that count their own stalls.
+    pub(crate) fn finish(self) {
+        let mut patience = Patience::default();
+        while !self.is_done() {
+            self.pump(&mut patience);
+        }
+    }
+
+    /// Pumps its lane for a moment.
+    pub(crate) fn pump(self, patience: &mut Patience) {
+        let Some(Slot { lane, .. }) = self.slot else { return };
+        if lane.is_own() {
+            let mut guard = lane.lock();
+            if !self.is_done() {
+                guard.wait();
+            }
+        } else {
+            lane.nudge();
+            if !self.is_done() {
+                patience.pause();
+            }
+        }
+    }
+}
+
+impl PartialEq for Ticket {
+    fn eq(&self, other: &Self) -> bool {
+        let slot = |ticket: &Self| ticket.slot.map(ptr::from_ref);
+        slot(self) == slot(other) && self.completed_before == other.completed_before
+    }
+}
+
+impl fmt::Debug for Ticket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Ticket").field("is_done", &self.is_done()).finish()
+    }
+}
+
+/// Waiting for something that no descriptor announces. It yields at first, as a wake-up costs more than a request.
+#[derive(Default)]
+pub(crate) struct Patience {
+    since_ns: Option<u64>,
+}
+
+impl Patience {
+    const YIELD_NS: u64 = 300_000;
+
+    pub fn pause(&mut self) {
+        match self.waited_ns() {
+            ..Self::YIELD_NS => std::thread::yield_now(),
+            waited_ns => std::thread::sleep(Duration::from_nanos(waited_ns / 16).min(SLEEP)),
+        }
+    }
+
+    pub fn waited_ns(&mut self) -> u64 {
+        let now_ns = sys::now_ns();
+        now_ns - *self.since_ns.get_or_insert(now_ns)
+    }
+}
+
+struct Token {
+    slot: &'static Slot,
+    request: Option<(Request, Purpose)>,
+}
+
+struct Inner {
+    channel: Channel,
+    tokens: Vec<Token>,
+    free_tokens: Vec<usize>,
+    completions: Vec<Completion>,
+    /// Write-backs whose failure a sync has reported. They are sent again when somebody waits for this lane.
+    failed: Vec<Request>,
+}
+
+/// One thread's way to the lenders.
+pub struct Lane {
+    inner: Lock<Inner>,
+    has_thread: AtomicBool,
+    requests: AtomicUsize,
+    writes: AtomicUsize,
+    write_back_bytes: AtomicUsize,
+    /// Set by every poll, and cleared by the janitor to find lanes that nobody tends.
+    was_polled: AtomicBool,
+    next: OnceLock<&'static Lane>,
+}
+
+impl Lane {
+    /// Locks the lane and blocks signals, for a batch of calls. Touch no far address, wait for no ticket and call
+    /// nothing of `Cache` but its look-ups while the guard lives.
+    pub fn lock(&'static self) -> LaneGuard {
+        LaneGuard { lane: self, inner: self.inner.lock() }
+    }
+
+    /// Queues a read.
+    ///
+    /// # Safety
+    /// The operation's memory is not far, and stays valid and untouched until the ticket is done.
+    pub unsafe fn read(&'static self, slab: Slab, class: Class, op: Op) -> Ticket {
+        // SAFETY: passed on to the caller.
+        unsafe { self.lock().read(slab, class, op) }
+    }
+
+    /// Queues a write to `lines`, which are all in `slab`, and keeps them from being mapped until it has completed.
+    /// Returns `None`, and writes nothing, if one of them is mapped, unsettled, or about to be: the caller then uses
+    /// ordinary stores.
+    ///
+    /// # Safety
+    /// As for `read`; and the operation writes only to those lines.
+    pub unsafe fn drain(&'static self, slab: Slab, lines: &[usize], op: Op) -> Option<Ticket> {
+        let cache = Cache::get();
+        'again: loop {
+            let mut guard = self.lock();
+            let mut pinned = Vec::with_capacity(lines.len());
+            for &address in lines {
+                let mut is_stale = false;
+                if let Some(mut line) = cache.line_at(address).filter(|line| line.place().slab == slab) {
+                    if line.waiters == 0 && line.fire(Event::Pin) {
+                        pinned.push(line.id);
+                        continue;
+                    }
+                    is_stale = line.state() == State::Absent && line.machine().backing == Backing::Stale;
+                }
+                pinned.iter().for_each(|&id| cache.line(id).must(Event::Unpin));
+                drop(guard);
+                if is_stale && cache.write_zeros(address) {
+                    continue 'again;
+                }
+                return None;
+            }
+            // SAFETY: passed on to the caller.
+            return Some(unsafe { guard.submit(slab, Class::WriteBack, op, Purpose::Drain(pinned)) });
+        }
+    }
+
+    /// Sends what is queued.
+    pub fn flush(&'static self) {
+        self.lock().flush();
+    }
+
+    /// Takes in the replies that have come.
+    pub fn poll(&'static self) {
+        if self.is_busy() {
+            self.lock().poll();
+        }
+    }
+
+    fn is_own(&self) -> bool {
+        OWN.get().is_some_and(|own| ptr::eq(own, self))
+    }
+
+    pub(crate) fn is_busy(&self) -> bool {
+        self.requests.load(Relaxed) > 0
+    }
+
+    pub(crate) fn is_writing(&self) -> bool {
+        self.writes.load(Relaxed) > 0
+    }
+
+    pub(crate) fn write_back_bytes(&self) -> usize {
+        self.write_back_bytes.load(Relaxed)
+    }
+
+    /// Whether a write has failed, and has not been tried again.
+    pub(crate) fn has_failed(&self) -> bool {
+        !self.inner.lock().failed.is_empty()
+    }
+
+    /// Whether it has been polled since the last call.
+    pub(crate) fn take_was_polled(&self) -> bool {
+        self.was_polled.swap(false, Relaxed)
+    }
+
+    /// Sends and receives what it can, unless someone else is at it.
+    pub(crate) fn tend(&'static self) {
+        if let Some(inner) = self.inner.try_lock() {
+            let mut guard = LaneGuard { lane: self, inner };
+            guard.flush();
+            guard.poll();
+        }
+    }
+
+    /// Like `tend`, for a thread that cannot go on without one of the lane's requests.
+    fn nudge(&'static self) {
+        if let Some(inner) = self.inner.try_lock() {
+            let mut guard = LaneGuard { lane: self, inner };
+            guard.retry_failed();
+            guard.flush();
+            guard.poll();
+        }
+    }
+}
+
+/// A locked lane.
+pub struct LaneGuard {
+    lane: &'static Lane,
+    inner: Guard<'static, Inner>,
+}
+
+impl LaneGuard {
+    /// Queues a read.
+    ///
+    /// # Safety
+    /// The operation's memory is not far, and stays valid and untouched until the ticket is done.
+    pub unsafe fn read(&mut self, slab: Slab, class: Class, op: Op) -> Ticket {
+        // SAFETY: passed on to the caller.
+        unsafe { self.submit(slab, class, op, Purpose::Read) }
+    }
+
+    /// Sends what is queued.
+    pub fn flush(&mut self) {
+        self.inner.channel.flush();
+    }
+
+    /// Takes in the replies that have come.
+    pub fn poll(&mut self) {
+        let Inner { channel, completions, .. } = &mut *self.inner;
+        channel.poll(completions);
+        self.complete_all();
+    }
+
+    /// Sends what is queued, and waits a moment for a completion.
+    pub(crate) fn wait(&mut self) {
+        self.retry_failed();
+        let Inner { channel, completions, .. } = &mut *self.inner;
+        channel.flush();
+        channel.wait(completions, SLEEP);
+        self.complete_all();
+    }
+
+    /// # Safety
+    /// As for `read`.
+    pub(crate) unsafe fn submit(&mut self, slab: Slab, class: Class, op: Op, purpose: Purpose) -> Ticket {
+        let (lane, inner) = (self.lane, &mut *self.inner);
+        let index = inner.free_tokens.pop().unwrap_or_else(|| {
+            let slot = Box::leak(Box::new(Slot { completed: AtomicU64::new(0), lane }));
+            inner.tokens.push(Token { slot, request: None });
+            inner.tokens.len() - 1
+        });
+        lane.requests.fetch_add(1, Relaxed);
+        if purpose.is_write() {
+            lane.writes.fetch_add(1, Relaxed);
+        }
+        if let Purpose::WriteBack(_, bytes) = purpose {
+            lane.write_back_bytes.fetch_add(bytes, Relaxed);
+        }
+        let request = Request { slab, class, op, token: index as u64 };
+        inner.tokens[index].request = Some((request, purpose));
+        // SAFETY: passed on to the caller.
+        unsafe { inner.channel.submit(request) };
+        inner.tokens[index].ticket()
+    }
+
+    /// The writes that are in flight now.
+    pub(crate) fn writes(&self) -> impl Iterator<Item = Ticket> {
+        let is_write = |token: &&Token| token.request.as_ref().is_some_and(|(_, purpose)| purpose.is_write());
+        self.inner.tokens.iter().filter(is_write).map(Token::ticket)
+    }
+
+    fn retry_failed(&mut self) {
+        let Inner { channel, failed, .. } = &mut *self.inner;
+        for request in failed.drain(..) {
+            // SAFETY: its ticket is not done, so its memory is still as it was.
+            unsafe { channel.submit(request) };
+        }
+    }
+
+    fn complete_all(&mut self) {
+        self.lane.was_polled.store(true, Relaxed);
+        let mut completions = std::mem::take(&mut self.inner.completions);
+        completions.drain(..).for_each(|completion| self.complete(completion));
+        self.inner.completions = completions;
+    }
+
+    fn complete(&mut self, Completion { token, result }: Completion) {
+        let (cache, lane, inner) = (Cache::get(), self.lane, &mut *self.inner);
+        let index = usize::try_from(token).expect("a token is an index");
+        let token = &mut inner.tokens[index];
+        if let Err(error) = result {
+            match &token.request {
+                Some((request, purpose)) if purpose.is_write() && cache.fail_syncs(&error) => {
+                    return inner.failed.push(*request);
+                }
+                _ => cache.end_job(&error),
+            }
+        }
+        let (_, purpose) = token.request.take().expect("a request completes once");
+        if purpose.is_write() {
+            lane.writes.fetch_sub(1, Relaxed);
+        }
+        match purpose {
+            Purpose::Read => {}
+            Purpose::Fetch(line, frame) => cache.fetched(line, frame, token.ticket()),
+            Purpose::WriteBack(line, bytes) => {
+                cache.written(line);
+                lane.write_back_bytes.fetch_sub(bytes, Relaxed);
+            }
+            Purpose::Drain(lines) => lines.into_iter().for_each(|line| cache.line(line).must(Event::Unpin)),
+        }
+        token.slot.completed.fetch_add(1, Release);
+        lane.requests.fetch_sub(1, Relaxed);
+        inner.free_tokens.push(index);
+    }
+}
+
+impl Token {
+    fn ticket(&self) -> Ticket {
+        Ticket { slot: Some(self.slot), completed_before: self.slot.completed.load(Relaxed) }
+    }
+}
+
+/// All lanes, in a list that only grows.
+pub(crate) struct Lanes {
+    first: OnceLock<&'static Lane>,
+    /// Frees a lane when its thread ends. A Rust thread-local's destructor would call the far allocator.
+    exit_key: libc::pthread_key_t,
+}
+
+impl Lanes {
+    pub fn new() -> io::Result<Self> {
+        extern "C" fn at_thread_exit(_: *mut libc::c_void) {
+            if let Some(lane) = OWN.take() {
+                lane.has_thread.store(false, Release);
+            }
+        }
+        let mut exit_key = 0;
+        // SAFETY: `exit_key` outlives the call.
+        match unsafe { libc::pthread_key_create(&mut exit_key, Some(at_thread_exit)) } {
+            0 => Ok(Self { first: OnceLock::new(), exit_key }),
+            error => Err(io::Error::from_raw_os_error(error)),
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &'static Lane> {
+        std::iter::successors(self.first.get().copied(), |lane| lane.next.get().copied())
+    }
+}
+
+impl Cache {
+    /// This thread's lane.
+    #[inline]
+    pub fn lane(&self) -> &'static Lane {
+        OWN.get().unwrap_or_else(|| self.take_lane())
+    }
+
+    #[cold]
+    fn take_lane(&self) -> &'static Lane {
+        let _mask = sys::SignalMask::block();
+        let mut link = &self.lanes.first;
+        let lane = loop {
+            let lane = *link.get_or_init(|| Box::leak(Box::new(self.new_lane())));
+            if !lane.has_thread.swap(true, Acquire) {
+                break lane;
+            }
+            link = &lane.next;
+        };
+        OWN.set(Some(lane));
+        // SAFETY: the key is valid, and its value is never read; it only has to be other than null.
+        unsafe { libc::pthread_setspecific(self.lanes.exit_key, ptr::from_ref(lane).cast()) };
+        lane
+    }
+
+    fn new_lane(&self) -> Lane {
+        let channel = self.store.channel();
+        let inner = Inner { channel, tokens: vec![], free_tokens: vec![], completions: vec![], failed: vec![] };
+        Lane {
+            inner: Lock::new(inner),
+            has_thread: AtomicBool::new(false),
+            requests: AtomicUsize::new(0),
+            writes: AtomicUsize::new(0),
+            write_back_bytes: AtomicUsize::new(0),
+            was_polled: AtomicBool::new(false),
+            next: OnceLock::new(),
+        }
+    }
+
+    /// Moves everyone's writes along, for a thread that needs one of them to complete and does not know which.
+    pub(crate) fn help_writes(&self, patience: &mut Patience) {
+        self.lanes.iter().filter(|lane| lane.is_writing()).for_each(Lane::nudge);
+        patience.pause();
+    }
+
+    /// Writes a discarded line back whole, so that a part of it can be drained. Says whether that worked.
+    fn write_zeros(&self, address: usize) -> bool {
+        self.require(address, Intent::Write);
+        let Some(id) = LineId::of(address) else { return false };
+        let evicted = self.evict(id, |line| line.state() == State::Dirty && line.holds == 0);
+        self.settle(address);
+        evicted
+    }
+}

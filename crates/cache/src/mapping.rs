@@ -1,0 +1,212 @@
+//! Bringing a whole line in: the path that hints and faults share.
+
+use std::ptr;
+
+use farside_abi::LINE_BYTES;
+use farside_store::{Class, Op};
+
+use crate::address::LineId;
+use crate::budget::Frame;
+use crate::cache::Cache;
+use crate::lane::{Patience, Purpose, Ticket};
+use crate::protocol::{Backing, Event, Intent, State};
+use crate::queue::{Need, Rank};
+use crate::stats::Counter;
+use crate::transition::LineGuard;
+
+/// Who asked for a fetch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Cause {
+    Hint,
+    Fault,
+}
+
+/// What became of a wish to fetch a line ahead.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ahead {
+    Started,
+    /// It is local, or zeros, or something is in flight for it.
+    Needless,
+    /// There is no room.
+    Declined,
+}
+
+/// While this lives, a line takes no drain, and a staged copy of it is not given away.
+pub(crate) struct Waiter<'a> {
+    cache: &'a Cache,
+    id: LineId,
+    whole: bool,
+}
+
+impl<'a> Waiter<'a> {
+    /// The line must be unlocked again before the waiter is dropped.
+    pub fn new(cache: &'a Cache, line: &mut LineGuard<'_>, whole: bool) -> Self {
+        line.waiters += 1;
+        line.whole_waiters += u32::from(whole);
+        Self { cache, id: line.id, whole }
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        let mut line = self.cache.line(self.id);
+        line.waiters -= 1;
+        line.whole_waiters -= u32::from(self.whole);
+        line.requeue(None);
+    }
+}
+
+impl LineGuard<'_> {
+    /// Maps the line whole, if that takes no memory and no waiting, and says whether it now is.
+    pub fn try_map(&mut self, intent: Intent) -> bool {
+        match (self.state(), intent) {
+            (State::Staged, _) => {
+                if std::mem::take(&mut self.is_ahead) {
+                    Cache::get().counters.add(Counter::PrefetchUsed, LINE_BYTES);
+                }
+                self.fire(Event::Map(intent))
+            }
+            (State::Clean, Intent::Write) => self.fire(Event::Write),
+            (state, _) => matches!(state, State::Clean | State::Dirty),
+        }
+    }
+}
+
+impl Cache {
+    /// Maps a line whole, however long that takes. Returns false if it is not committed, or if it has to stay split
+    /// because a device has pinned a dirty page.
+    pub(crate) fn map_whole(&self, id: LineId, intent: Intent, cause: Cause) -> bool {
+        let (mut waiter, mut patience) = (None, Patience::default());
+        loop {
+            let Some(mut line) = self.line_at(id.start()) else { return false };
+            if line.try_map(intent) {
+                return true;
+            }
+            waiter.get_or_insert_with(|| Waiter::new(self, &mut line, true));
+            if std::mem::take(&mut line.is_ahead) {
+                self.counters.add(Counter::PrefetchLate, LINE_BYTES);
+            }
+            let (machine, ticket) = (line.machine(), line.ticket);
+            drop(line);
+            match machine.state {
+                _ if machine.pins > 0 => self.help_writes(&mut patience),
+                State::Absent => {
+                    let frame = self.take_frame(Need::Demand).expect("a demand is never declined");
+                    if machine.backing == Backing::Stored {
+                        self.fetch(id, frame, Class::Demand, cause);
+                    } else {
+                        self.stage_zeros(id, frame);
+                    }
+                }
+                State::CleanPages | State::DirtyPages => {
+                    let is_split = |line: &LineGuard| matches!(line.state(), State::CleanPages | State::DirtyPages);
+                    if !self.evict(id, is_split) && is_split(&self.line(id)) {
+                        return false;
+                    }
+                }
+                // Of a split line's write-back this is only the last request.
+                _ if ticket.is_done() => self.help_writes(&mut patience),
+                _ => ticket.pump(&mut patience),
+            }
+        }
+    }
+
+    /// Starts to fetch a line that nobody needs yet.
+    pub(crate) fn fetch_ahead(&self, id: LineId, cause: Cause) -> Ahead {
+        let Some(mut line) = self.line_at(id.start()) else { return Ahead::Needless };
+        match line.state() {
+            State::Staged | State::Clean | State::Dirty => {
+                line.is_ahead = line.state() == State::Staged;
+                line.touch();
+                return Ahead::Needless;
+            }
+            State::Absent | State::CleanPages | State::DirtyPages if line.machine().may_fetch_pages() => {}
+            _ => return Ahead::Needless,
+        }
+        let (is_kept, state) = (line.is_kept(), line.state());
+        drop(line);
+        if state != State::Absent {
+            self.evict(id, |line| line.state() == state && line.waiters == 0);
+        }
+        if state == State::DirtyPages {
+            return Ahead::Needless;
+        }
+        // A resident object's lines will stay anyway, so they may come all at once.
+        if !is_kept && self.budget.bytes_in(&[Rank::Ahead, Rank::Fetching]) >= self.budget.capacity_bytes() / 3 {
+            return Ahead::Declined;
+        }
+        let Some(frame) = self.take_frame(Need::Prefetch) else { return Ahead::Declined };
+        if self.fetch(id, frame, Class::Prefetch, cause) { Ahead::Started } else { Ahead::Needless }
+    }
+
+    /// Requests a line into `frame`, unless it has gone another way since the caller looked.
+    fn fetch(&self, id: LineId, frame: Frame, class: Class, cause: Cause) -> bool {
+        let mut lane = self.lane().lock();
+        let mut line = self.line(id);
+        if !line.fire(Event::Fetch) {
+            self.budget.recycle(frame);
+            return false;
+        }
+        let (place, into) = (line.place(), ptr::slice_from_raw_parts_mut(frame.start() as *mut u8, LINE_BYTES));
+        let op = Op::Read { offset: place.offset, into };
+        line.is_ahead = class == Class::Prefetch;
+        // SAFETY: the frame belongs to the request until it completes.
+        line.ticket = unsafe { lane.submit(place.slab, class, op, Purpose::Fetch(id, frame)) };
+        drop(line);
+        lane.flush();
+        self.counters.add(if cause == Cause::Fault { Counter::FaultBytes } else { Counter::LineBytes }, LINE_BYTES);
+        true
+    }
+
+    /// Takes in a completed fetch.
+    pub(crate) fn fetched(&self, id: LineId, frame: Frame, ticket: Ticket) {
+        let mut line = self.line(id);
+        if line.state() == State::Fetching && line.ticket == ticket {
+            line.frame = Some(frame);
+            line.must(Event::Fetched);
+        } else {
+            self.budget.recycle(frame);
+        }
+    }
+
+    /// Stages a line that has never been written, unless it has gone another way since the caller looked.
+    pub(crate) fn stage_zeros(&self, id: LineId, frame: Frame) {
+        if !frame.is_zeroed {
+            // SAFETY: the frame is full, and ours alone.
+            unsafe { ptr::write_bytes(frame.start() as *mut u8, 0, LINE_BYTES) };
+        }
+        let mut line = self.line(id);
+        if line.fire(Event::Zeroed) {
+            line.frame = Some(frame);
+        } else {
+            self.budget.recycle(frame);
+        }
+    }
+
+    /// Blocks until the line was not `Unsettled` for a moment.
+    pub fn settle(&self, address: usize) {
+        let (mut stall, mut patience, mut awaited_epoch) = (None, Patience::default(), None);
+        while let Some(line) = self.line_at(address) {
+            let (id, machine, ticket) = (line.id, line.machine(), line.ticket);
+            drop(line);
+            match machine.state {
+                State::DirtyPages if awaited_epoch.is_none() => {
+                    if !self.evict(id, |line| line.state() == State::DirtyPages) {
+                        self.help_writes(&mut patience);
+                    }
+                }
+                State::WritingLine | State::WritingPages
+                    if *awaited_epoch.get_or_insert(machine.epoch) == machine.epoch =>
+                {
+                    if ticket.is_done() {
+                        self.help_writes(&mut patience)
+                    } else {
+                        ticket.pump(&mut patience)
+                    }
+                }
+                _ => return,
+            }
+            stall.get_or_insert_with(|| self.counters.stall());
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Objects, as sections see them: handles that can be read without a lock, even after the object is gone.
+
+use std::fmt;
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64, AtomicUsize};
+
+use crate::sys::{Zeroable, ZeroedArray};
+
+/// Object ids are less than this. At a line each, that many objects are 2 TiB.
+pub(crate) const MAX_OBJECTS: usize = 1 << 20;
+
+/// What an object is to be.
+#[derive(Clone, Copy, Debug)]
+pub struct ObjectSpec {
+    /// The size of its address range, rounded up to whole lines.
+    pub address_bytes: usize,
+    /// The alignment of its start, a power of two. It is never less than a line.
+    pub align_bytes: usize,
+    /// Where it was allocated, for people to read.
+    pub site: &'static str,
+    /// How many pairs of lenders it is striped over; 0 is as many as is useful.
+    pub stripe_width: usize,
+    /// Accesses per byte, from the plan. The cache only stores it.
+    pub density: f32,
+}
+
+impl ObjectSpec {
+    /// An object that no plan knows.
+    pub fn new(address_bytes: usize) -> Self {
+        Self { address_bytes, align_bytes: 1, site: "", stripe_width: 0, density: 0.0 }
+    }
+}
+
+#[repr(align(64))]
+struct Entry {
+    /// Never reset, so a version never repeats even when the id is reused.
+    version: AtomicU64,
+    start: AtomicUsize,
+    end: AtomicUsize,
+    committed_bytes: AtomicUsize,
+    /// Null, or a label that lives for ever.
+    site: AtomicPtr<&'static str>,
+    density: AtomicU32,
+    kept: AtomicBool,
+}
+
+// SAFETY: zero, null and false.
+unsafe impl Zeroable for Entry {}
+
+pub(crate) struct Objects(&'static ZeroedArray<Entry, MAX_OBJECTS>);
+
+impl Objects {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self(Box::leak(Box::new(ZeroedArray::new()?))))
+    }
+
+    #[inline]
+    pub fn get(&self, id: u32) -> Object {
+        Object { entry: &self.0[id as usize % MAX_OBJECTS], id }
+    }
+}
+
+/// A contiguous range of whole lines: one large allocation, or one arena.
+#[derive(Clone, Copy)]
+pub struct Object {
+    entry: &'static Entry,
+    id: u32,
+}
+
+impl Object {
+    /// A small number, never 0, that is reused after the object is destroyed.
+    #[inline]
+    pub fn id(self) -> u32 {
+        self.id
+    }
+
+    /// Its addresses; empty once it is destroyed.
+    #[inline]
+    pub fn range(self) -> Range<usize> {
+        self.entry.start.load(Relaxed)..self.entry.end.load(Relaxed)
+    }
+
+    /// How much of it is committed.
+    #[inline]
+    pub fn committed_bytes(self) -> usize {
+        self.entry.committed_bytes.load(Relaxed)
+    }
+
+    /// Where it was allocated.
+    pub fn site(self) -> &'static str {
+        // SAFETY: only `describe` stores here, and it stores a `'static` reference.
+        unsafe { self.entry.site.load(Acquire).as_ref() }.copied().unwrap_or_default()
+    }
+
+    /// Accesses per byte, from the plan.
+    #[inline]
+    pub fn density(self) -> f32 {
+        f32::from_bits(self.entry.density.load(Relaxed))
+    }
+
+    /// Moves on whenever the version of any of its lines does.
+    #[inline]
+    pub fn version(self) -> u64 {
+        self.entry.version.load(Acquire)
+    }
+
+    /// Whether `keep` has made it resident.
+    #[inline]
+    pub fn is_kept(self) -> bool {
+        self.entry.kept.load(SeqCst)
+    }
+
+    pub(crate) fn describe(self, site: &'static &'static str, density: f32) {
+        self.entry.site.store(std::ptr::from_ref(site).cast_mut(), SeqCst);
+        self.entry.density.store(density.to_bits(), Relaxed);
+        self.set_kept(false);
+    }
+
+    pub(crate) fn set_range(self, range: Range<usize>) {
+        self.entry.start.store(range.start, Relaxed);
+        self.entry.end.store(range.end, Relaxed);
+    }
+
+    pub(crate) fn set_committed_bytes(self, bytes: usize) {
+        self.entry.committed_bytes.store(bytes, Relaxed);
+    }
+
+    /// Returns the old value.
+    pub(crate) fn set_kept(self, kept: bool) -> bool {
+        self.entry.kept.swap(kept, SeqCst)
+    }
+
+    pub(crate) fn bump(self) {
+        self.entry.version.fetch_add(1, SeqCst);
+    }
+}
+
+impl PartialEq for Object {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.id == other.id
+    }
+}
+
+impl Eq for Object {}
+
+impl fmt::Debug for Object {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "object {} at {:#x?}", self.id, self.range())
+    }
+}

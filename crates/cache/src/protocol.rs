@@ -1,0 +1,238 @@
+//! The state machine of one line. It has no locks, no memory and no network: an [`Event`] goes in, and the next
+//! state comes out with the [`Effect`]s that make it true, in order. The cache carries them out under the line's
+//! lock; the model check in `tests/model.rs` interleaves the same lists with threads that take no lock.
+//!
+//! ```text
+//!            Fetch            Fetched          Map(Read)           Write
+//!   Absent ───────► Fetching ────────► Staged ◄─────────► Clean ─────────► Dirty
+//!    │ ▲ ▲                              │ ▲ │    Evict                     ▲ │
+//!    │ │ └──────────── Evict ───────────┘ │ └────────── Map(Write) ────────┘ │ Evict
+//!    │ │                                  └──── Written ──── WritingLine ◄───┘
+//!    │ └─────────────────────── Written ─────────────────────────┐
+//!    └─ MapPages ─► CleanPages ─ Write ─► DirtyPages ─ Evict ─► WritingPages
+//! ```
+//!
+//! # Why a read always sees the latest write
+//!
+//! - Bytes are writable only in a dirty state, and a dirty state is left only by *moving* them out of the program's
+//!   reach. What is then sent cannot change, and nothing maps the line again before both lenders have it.
+//! - A drain *pins* the line. That drops every local copy, and none is made until the drain has completed.
+//! - Pages are fetched without a state of their own, so that faults in one line overlap. They are mapped only if the
+//!   line's *epoch* has stood since before the fetch, and it moves whenever the lenders' bytes may start to change.
+//! - Sections read the lenders without any lock, while the home is `Lenders`. The home is published as something
+//!   else, and then the version moves, before any byte is writable. So a section that saw the old version and the
+//!   old home notices; one that saw the new version has seen the new home.
+
+/// What a thread is about to do to a line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Intent {
+    /// Read it.
+    Read,
+    /// Write it, and perhaps read it.
+    Write,
+}
+
+/// What there is of a line in local memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum State {
+    /// It is not committed.
+    #[default]
+    Vacant,
+    /// Nothing.
+    Absent,
+    /// It is on its way into a frame.
+    Fetching,
+    /// A clean copy is in a frame, which is not mapped.
+    Staged,
+    /// It is mapped whole, and write-protected.
+    Clean,
+    /// It is mapped whole, and writable.
+    Dirty,
+    /// Some pages are mapped, all write-protected.
+    CleanPages,
+    /// Some pages are mapped, and some of those are writable.
+    DirtyPages,
+    /// It is in a frame, on its way to the lenders.
+    WritingLine,
+    /// Its dirty pages are on their way to the lenders.
+    WritingPages,
+}
+
+/// What the lenders hold of a line.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Backing {
+    /// Zeros: it has never been written back.
+    #[default]
+    Zero,
+    /// What it held before a discard. It reads as zeros, and must be written back whole before any part is.
+    Stale,
+    /// Its bytes, apart from those that are dirty.
+    Stored,
+}
+
+/// Where sections must look for a line's bytes: a [`Home`](crate::Home) without the place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Whereabouts {
+    /// Nowhere: they are zeros.
+    Zero,
+    /// On the lenders.
+    Lenders,
+    /// At their address.
+    Mapped,
+    /// Nowhere that a section can read.
+    Unsettled,
+}
+
+/// Something that happens to a line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Event {
+    /// It is given a place on the lenders.
+    Commit,
+    /// It is left to the kernel's own faults, and so may be written at any time.
+    Release,
+    /// The kernel no longer fills it, and never did.
+    Reclaim,
+    /// A fetch of all of it is sent.
+    Fetch,
+    /// That fetch has completed.
+    Fetched,
+    /// A frame of zeros is attached.
+    Zeroed,
+    /// Its frame is mapped.
+    Map(Intent),
+    /// Pages that were requested in the given epoch have arrived.
+    MapPages(Intent, u32),
+    /// A thread wants to write to mapped bytes.
+    Write,
+    /// It takes one step towards using no memory. The caller sends what this leaves in a writing state.
+    Evict,
+    /// All of its write-back is on two lenders.
+    Written,
+    /// A drain is sent.
+    Pin,
+    /// A copy of its dirty bytes is sent, because they cannot be moved.
+    Snapshot,
+    /// A drain or a snapshot is on two lenders.
+    Unpin,
+    /// Its bytes are freed.
+    Discard,
+    /// Its bytes are freed, and so is its place.
+    Decommit,
+}
+
+/// One step of a transition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Effect {
+    /// Show sections the new home.
+    Publish,
+    /// Move the versions of the line and of its object on.
+    Bump,
+    /// Move the frame into place. The kernel always maps it writable.
+    MoveIn,
+    /// Take the frame's fingerprint, and then `MoveIn`.
+    MoveInChecked,
+    /// Write-protect the line.
+    Protect,
+    /// If the fingerprint has changed, a write slipped in before `Protect`: follow this transition with `Write`.
+    Verify,
+    /// Map a copy of the fetched pages, atomically write-protected unless the intent is to write.
+    CopyIn(Intent),
+    /// Make the line, or the pages in question, writable.
+    Unprotect,
+    /// Move the dirty bytes into a frame. It fails while a device has them pinned, and then nothing has happened.
+    MoveOutDirty,
+    /// Move the clean line into a frame, or failing that copy it there and unmap it.
+    MoveOutClean,
+    /// Unmap whatever is mapped.
+    Unmap,
+    /// Give up the frame, or leave it to the fetch that is filling it.
+    DropFrame,
+}
+
+/// One line's state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Line {
+    /// What is local.
+    pub state: State,
+    /// What the lenders hold.
+    pub backing: Backing,
+    /// Drains and snapshots in flight.
+    pub pins: u32,
+    /// Moves on whenever the lenders' bytes may start to change, or stop counting.
+    pub epoch: u32,
+}
+
+impl Line {
+    /// Where the line's bytes are.
+    pub fn home(self) -> Whereabouts {
+        match self.state {
+            State::Clean | State::Dirty => Whereabouts::Mapped,
+            State::DirtyPages | State::WritingLine | State::WritingPages => Whereabouts::Unsettled,
+            _ if self.backing == Backing::Stored => Whereabouts::Lenders,
+            _ => Whereabouts::Zero,
+        }
+    }
+
+    /// Whether single pages may be requested now, to be mapped under the present epoch.
+    pub fn may_fetch_pages(self) -> bool {
+        matches!(self.state, State::Absent | State::CleanPages | State::DirtyPages)
+            && self.backing == Backing::Stored
+            && self.pins == 0
+    }
+
+    /// The next state and the way there, or `None` if the event cannot happen now.
+    pub fn on(self, event: Event) -> Option<(Self, &'static [Effect])> {
+        use Effect::*;
+        use State::*;
+
+        let to = |state| Self { state, ..self };
+        let new_epoch = |line: Self| Self { epoch: line.epoch.wrapping_add(1), ..line };
+        let pinned = |state| new_epoch(Self { backing: Backing::Stored, pins: self.pins + 1, ..to(state) });
+        let (stored, unpinned) = (self.backing == Backing::Stored, self.pins == 0);
+
+        Some(match (self.state, event) {
+            (Vacant, Event::Commit) => (to(Absent), &[Publish]),
+            (Absent, Event::Release) if !stored => (to(Dirty), &[Publish, Bump]),
+            (Dirty, Event::Reclaim) if !stored => (to(Absent), &[Publish]),
+
+            (Absent, Event::Fetch) if stored && unpinned => (to(Fetching), &[Publish]),
+            (Fetching, Event::Fetched) => (to(Staged), &[Publish]),
+            (Absent, Event::Zeroed) if !stored => (to(Staged), &[Publish]),
+            (Staged, Event::Map(Intent::Read)) => (to(Clean), &[Publish, Bump, MoveInChecked, Protect, Verify]),
+            (Staged, Event::Map(Intent::Write)) => (to(Dirty), &[Publish, Bump, MoveIn]),
+            (Clean, Event::Write) => (to(Dirty), &[Publish, Unprotect]),
+
+            (_, Event::MapPages(_, epoch)) if epoch != self.epoch || !self.may_fetch_pages() => return None,
+            (Absent | CleanPages, Event::MapPages(Intent::Read, _)) => {
+                (to(CleanPages), &[CopyIn(Intent::Read), Publish])
+            }
+            (DirtyPages, Event::MapPages(Intent::Read, _)) => (self, &[CopyIn(Intent::Read), Publish]),
+            (_, Event::MapPages(Intent::Write, _)) => (to(DirtyPages), &[Publish, Bump, CopyIn(Intent::Write)]),
+            (CleanPages, Event::Write) => (to(DirtyPages), &[Publish, Bump, Unprotect]),
+            (DirtyPages, Event::Write) => (self, &[Unprotect]),
+
+            (Staged, Event::Evict) => (to(Absent), &[DropFrame, Publish]),
+            (Clean, Event::Evict) => (to(Staged), &[MoveOutClean, Publish]),
+            (CleanPages, Event::Evict) => (to(Absent), &[Unmap, Publish]),
+            (Dirty, Event::Evict) if unpinned => (new_epoch(to(WritingLine)), &[MoveOutDirty, Publish]),
+            (DirtyPages, Event::Evict) if unpinned => (new_epoch(to(WritingPages)), &[MoveOutDirty, Unmap, Publish]),
+            (WritingLine, Event::Written) => (Self { backing: Backing::Stored, ..to(Staged) }, &[Publish]),
+            (WritingPages, Event::Written) => (to(Absent), &[DropFrame, Publish]),
+
+            (_, Event::Pin) if self.backing == Backing::Stale => return None,
+            (Absent, Event::Pin) if stored => (pinned(Absent), &[]),
+            (Absent | Fetching | Staged, Event::Pin) => (pinned(Absent), &[DropFrame, Publish]),
+            (CleanPages, Event::Pin) => (pinned(Absent), &[Unmap, Publish]),
+            (Dirty | DirtyPages, Event::Snapshot) if unpinned => (pinned(self.state), &[]),
+            (_, Event::Unpin) if !unpinned => (Self { pins: self.pins - 1, ..self }, &[Bump]),
+
+            (Vacant | WritingLine | WritingPages, Event::Discard | Event::Decommit) => return None,
+            (_, Event::Discard | Event::Decommit) if unpinned => {
+                let state = if event == Event::Discard { Absent } else { Vacant };
+                let backing = if stored { Backing::Stale } else { self.backing };
+                (new_epoch(Self { backing, ..to(state) }), &[Unmap, DropFrame, Publish, Bump])
+            }
+            _ => return None,
+        })
+    }
+}

@@ -1,0 +1,152 @@
+//! Anonymous memory, by direct system calls: the runtime interposes on the C library's `mmap` and its kin.
+
+use std::fs::File;
+use std::io;
+use std::marker::PhantomData;
+use std::ops::{Deref, Range};
+use std::os::unix::fs::FileExt;
+
+use farside_abi::LINE_BYTES;
+
+use super::{broken, checked};
+use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet};
+
+/// Private, writable addresses that cost nothing until they are touched. Unmapped on drop.
+pub(crate) struct Region(Range<usize>);
+
+impl Region {
+    /// Maps exactly `range`, unless something is there.
+    pub fn at(range: Range<usize>) -> io::Result<Self> {
+        Self::map(range.start, range.len(), libc::MAP_FIXED_NOREPLACE)
+    }
+
+    pub fn anywhere(bytes: usize) -> io::Result<Self> {
+        Self::map(0, bytes, 0)
+    }
+
+    /// Maps `bytes` that start where a huge page can.
+    pub fn aligned(bytes: usize) -> io::Result<Self> {
+        let mut region = Self::anywhere(bytes + LINE_BYTES)?;
+        let start = region.0.start.next_multiple_of(LINE_BYTES);
+        let outer = std::mem::replace(&mut region.0, start..start + bytes);
+        drop([Self(outer.start..start), Self(start + bytes..outer.end)]);
+        Ok(region)
+    }
+
+    fn map(address: usize, bytes: usize, flags: i32) -> io::Result<Self> {
+        let flags = flags | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
+        let access = libc::PROT_READ | libc::PROT_WRITE;
+        // SAFETY: without `MAP_FIXED`, a new mapping replaces nothing.
+        let start = checked(unsafe { libc::syscall(libc::SYS_mmap, address, bytes, access, flags, -1, 0_usize) })?;
+        let start = usize::try_from(start).map_err(io::Error::other)?;
+        Ok(Self(start..start + bytes))
+    }
+
+    /// Asks for huge pages, and keeps the region from forked children. A child would read zeros for every absent
+    /// line, and pages that had been shared with it could no longer be moved.
+    pub fn for_frames(self) -> io::Result<Self> {
+        // SAFETY: neither piece of advice changes what this process reads.
+        unsafe {
+            // A kernel without huge pages refuses this, and is only slower.
+            let _ = advise(&self.0, libc::MADV_HUGEPAGE);
+            advise(&self.0, libc::MADV_DONTFORK)?;
+        }
+        Ok(self)
+    }
+
+    pub fn range(&self) -> Range<usize> {
+        self.0.clone()
+    }
+}
+
+impl Drop for Region {
+    fn drop(&mut self) {
+        if !self.0.is_empty() {
+            // SAFETY: the region owns these addresses.
+            unsafe { libc::syscall(libc::SYS_munmap, self.0.start, self.0.len()) };
+        }
+    }
+}
+
+/// # Safety
+/// The advice must not destroy bytes that are still needed.
+unsafe fn advise(range: &Range<usize>, advice: i32) -> io::Result<()> {
+    // SAFETY: passed on to the caller.
+    checked(unsafe { libc::syscall(libc::SYS_madvise, range.start, range.len(), advice) }).map(drop)
+}
+
+/// Frees the memory behind `range`, and the page table of each whole line in it.
+///
+/// # Safety
+/// The range is the cache's, and its bytes are dead or held elsewhere.
+pub(crate) unsafe fn drop_pages(range: &Range<usize>) {
+    // SAFETY: passed on to the caller. The `LOCKED` variant also works if the program has called `mlock`.
+    unsafe { advise(range, libc::MADV_DONTNEED_LOCKED) }.unwrap_or_else(|error| broken("unmap a line", &error));
+}
+
+/// Puts writable memory behind all of `range`, keeping what is there.
+pub(crate) fn populate(range: &Range<usize>) -> io::Result<()> {
+    // SAFETY: populating changes no byte.
+    unsafe { advise(range, libc::MADV_POPULATE_WRITE) }
+}
+
+/// The pages of a line that the kernel has in memory.
+pub(crate) fn resident_pages(line: LineId) -> PageSet {
+    let mut flags = [0_u8; LINE_PAGES];
+    // SAFETY: `flags` has a byte for each page.
+    checked(unsafe { libc::syscall(libc::SYS_mincore, line.start(), LINE_BYTES, flags.as_mut_ptr()) })
+        .unwrap_or_else(|error| broken("look at a line's pages", &error));
+    let mut pages = PageSet::default();
+    (0..LINE_PAGES).filter(|&page| flags[page] & 1 == 1).for_each(|page| pages.insert(page..page + 1));
+    pages
+}
+
+/// A type for which all zero bytes are a value.
+///
+/// # Safety
+/// They must be, and the type must need no more alignment than a page has.
+pub(crate) unsafe trait Zeroable {}
+
+// SAFETY: the null pointer.
+unsafe impl<T> Zeroable for std::sync::atomic::AtomicPtr<T> {}
+
+/// A large array, of which only the parts that are written take memory.
+pub(crate) struct ZeroedArray<T, const N: usize> {
+    region: Region,
+    elements: PhantomData<T>,
+}
+
+impl<T: Zeroable, const N: usize> ZeroedArray<T, N> {
+    pub fn new() -> io::Result<Self> {
+        let region = Region::anywhere(size_of::<[T; N]>())?;
+        // SAFETY: the advice changes no byte. A huge page for each touched part would waste a small budget.
+        let _ = unsafe { advise(&region.0, libc::MADV_NOHUGEPAGE) };
+        Ok(Self { region, elements: PhantomData })
+    }
+}
+
+impl<T, const N: usize> Deref for ZeroedArray<T, N> {
+    type Target = [T; N];
+
+    #[inline]
+    fn deref(&self) -> &[T; N] {
+        // SAFETY: the region is as large as the array, and started as zeros, which `Zeroable` makes valid.
+        unsafe { &*(self.region.0.start as *const [T; N]) }
+    }
+}
+
+/// The kernel's count of this process's resident memory.
+pub(crate) struct ResidentSize(File);
+
+impl ResidentSize {
+    pub fn open() -> io::Result<Self> {
+        File::open("/proc/self/statm").map(farside_shelter::shelter).map(Self)
+    }
+
+    pub fn bytes(&self) -> io::Result<usize> {
+        let mut text = [0; 128];
+        let length = self.0.read_at(&mut text, 0)?;
+        let pages = str::from_utf8(&text[..length]).ok().and_then(|text| text.split(' ').nth(1)?.parse::<usize>().ok());
+        pages.map(|pages| pages * PAGE_BYTES).ok_or_else(|| io::ErrorKind::InvalidData.into())
+    }
+}

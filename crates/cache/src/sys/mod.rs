@@ -1,0 +1,49 @@
+//! The kernel, as the cache uses it.
+
+mod memory;
+mod signals;
+mod userfault;
+
+use std::fmt::Display;
+use std::io;
+use std::sync::LazyLock;
+use std::time::Instant;
+
+pub(crate) use memory::{Region, ResidentSize, Zeroable, ZeroedArray, drop_pages, populate, resident_pages};
+pub use signals::SignalMask;
+pub(crate) use signals::{Guard, Lock, spawn};
+pub use userfault::{Fault, FaultListener, Userfault};
+
+/// The status of a job that the cache could not keep going (`EX_OSERR`).
+const BROKEN_STATUS: i32 = 71;
+
+/// Nanoseconds since the first call, on the monotonic clock.
+pub(crate) fn now_ns() -> u64 {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    u64::try_from(START.elapsed().as_nanos()).unwrap_or(u64::MAX)
+}
+
+/// Prints one line with one system call and no lock, for the program's own may be held by a faulting thread.
+pub(crate) fn say(message: impl Display) {
+    let line = format!("farside: {message}\n");
+    // SAFETY: the pointer and the length describe `line`.
+    unsafe { libc::write(libc::STDERR_FILENO, line.as_ptr().cast(), line.len()) };
+}
+
+/// Ends the process without running any of the program's code, which might touch far memory.
+pub(crate) fn exit(status: i32) -> ! {
+    // SAFETY: the call takes no pointer, and does not return.
+    unsafe { libc::syscall(libc::SYS_exit_group, status) };
+    unreachable!("exit_group returned")
+}
+
+/// Ends the job because the kernel refused something that correctness depends on.
+pub(crate) fn broken(doing: &str, error: &io::Error) -> ! {
+    say(format_args!("cannot {doing}: {error}; the job ends here rather than read wrong data"));
+    exit(BROKEN_STATUS)
+}
+
+/// Turns a system call's -1 into its error.
+fn checked<T: PartialEq + From<i8>>(result: T) -> io::Result<T> {
+    if result == T::from(-1) { Err(io::Error::last_os_error()) } else { Ok(result) }
+}

@@ -1,0 +1,104 @@
+//! Locks and threads that signals cannot interrupt.
+//!
+//! A signal handler may touch far memory. If it interrupted a thread that holds a lock of the cache, its fault could
+//! never be served. So signals are blocked for as long as such a lock is held.
+
+use std::cell::Cell;
+use std::io;
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+const THREAD_STACK_BYTES: usize = 512 << 10;
+
+thread_local! {
+    /// How many masks this thread holds, and the signals that were blocked before the first.
+    static MASKS: Cell<(u32, u64)> = const { Cell::new((0, 0)) };
+}
+
+/// Blocks this thread's signals while it lives. Nested ones, and the cache's own calls under it, cost nothing.
+pub struct SignalMask(PhantomData<*const ()>);
+
+impl SignalMask {
+    /// Blocks all signals.
+    #[inline]
+    pub fn block() -> Self {
+        // The C library's own two signals (cancellation and `setuid`) stay open, as with `pthread_sigmask`.
+        const ALL: u64 = !(0b11 << 31);
+        match MASKS.get() {
+            (0, _) => MASKS.set((1, set_mask(ALL))),
+            (depth, before) => MASKS.set((depth + 1, before)),
+        }
+        Self(PhantomData)
+    }
+}
+
+impl Drop for SignalMask {
+    #[inline]
+    fn drop(&mut self) {
+        let (depth, before) = MASKS.get();
+        MASKS.set((depth - 1, before));
+        if depth == 1 {
+            set_mask(before);
+        }
+    }
+}
+
+fn set_mask(mask: u64) -> u64 {
+    let mut before = 0_u64;
+    // SAFETY: both pointers are to the eight bytes of a kernel signal set.
+    unsafe { libc::syscall(libc::SYS_rt_sigprocmask, libc::SIG_SETMASK, &raw const mask, &raw mut before, 8_usize) };
+    before
+}
+
+/// A mutex whose holder has its signals blocked.
+#[derive(Default)]
+pub(crate) struct Lock<T>(Mutex<T>);
+
+pub(crate) struct Guard<'a, T> {
+    // Declared first, so that the mutex is released before signals come back.
+    value: MutexGuard<'a, T>,
+    _mask: SignalMask,
+}
+
+impl<T> Lock<T> {
+    pub fn new(value: T) -> Self {
+        Self(Mutex::new(value))
+    }
+
+    pub fn lock(&self) -> Guard<'_, T> {
+        let mask = SignalMask::block();
+        Guard { value: self.0.lock().unwrap_or_else(PoisonError::into_inner), _mask: mask }
+    }
+
+    pub fn try_lock(&self) -> Option<Guard<'_, T>> {
+        let mask = SignalMask::block();
+        Some(Guard { value: self.0.try_lock().ok()?, _mask: mask })
+    }
+}
+
+impl<T> Deref for Guard<'_, T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.value
+    }
+}
+
+impl<T> DerefMut for Guard<'_, T> {
+    fn deref_mut(&mut self) -> &mut T {
+        &mut self.value
+    }
+}
+
+/// Starts a detached thread that never takes a signal.
+pub(crate) fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    let _inherited = SignalMask::block();
+    let thread = std::thread::Builder::new().name(name.into()).stack_size(THREAD_STACK_BYTES);
+    thread
+        .spawn(|| {
+            let _for_life = SignalMask::block();
+            body();
+        })
+        .map(drop)
+}

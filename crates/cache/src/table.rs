@@ -1,0 +1,154 @@
+//! What sections may know of each line without a lock: one word, and a version.
+
+use std::io;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, SeqCst};
+
+use farside_abi::LINE_BYTES;
+use farside_store::{MAX_SLAB_BYTES, Slab};
+
+use crate::address::{FAR_LINES, LineId, narrow};
+use crate::object::MAX_OBJECTS;
+use crate::protocol::Whereabouts;
+use crate::sys::{Zeroable, ZeroedArray};
+
+/// Where the current value of a line's bytes is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Home {
+    /// Whole and in place: use the address.
+    Mapped,
+    /// On the lenders.
+    Lenders {
+        /// The slab that holds the line.
+        slab: Slab,
+        /// The offset in the slab of the very byte that was asked about.
+        offset: u32,
+    },
+    /// Never written, or unallocated.
+    Zero,
+    /// In dirty pages, or in a write-back in flight.
+    Unsettled,
+}
+
+/// A committed line's owner, and its place on the lenders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Place {
+    pub object: u32,
+    pub slab: Slab,
+    /// Where the line starts in the slab.
+    pub offset: u32,
+}
+
+impl Place {
+    /// The offset in the slab of an address in this line.
+    #[inline]
+    pub fn offset_of(self, address: usize) -> u32 {
+        self.offset + narrow(address % LINE_BYTES)
+    }
+}
+
+/// A line's home and place in one word, so that they are read together. From the top: the slab (32 bits), the
+/// line's number in it (10), the object (20, and 0 for a vacant line), and the home (2).
+#[derive(Clone, Copy)]
+pub(crate) struct Summary(u64);
+
+const OBJECT_SHIFT: u32 = 2;
+const OFFSET_SHIFT: u32 = 1;
+const OFFSET_MASK: u64 = MAX_SLAB_BYTES - LINE_BYTES as u64;
+const _: () =
+    assert!(MAX_OBJECTS << OBJECT_SHIFT <= LINE_BYTES << OFFSET_SHIFT && OFFSET_MASK << OFFSET_SHIFT < 1 << 32);
+
+impl Summary {
+    pub fn new(place: Option<Place>, home: Whereabouts) -> Self {
+        Self(place.map_or(0, |place| {
+            u64::from(place.slab.0) << 32
+                | u64::from(place.offset) << OFFSET_SHIFT
+                | u64::from(place.object) << OBJECT_SHIFT
+                | home as u64
+        }))
+    }
+
+    #[inline]
+    pub fn place(self) -> Option<Place> {
+        Some(self.unpack()).filter(|place| place.object != 0)
+    }
+
+    #[inline]
+    #[expect(clippy::cast_possible_truncation, reason = "each field is masked or shifted to fit")]
+    fn unpack(self) -> Place {
+        Place {
+            object: (self.0 >> OBJECT_SHIFT & (MAX_OBJECTS as u64 - 1)) as u32,
+            slab: Slab((self.0 >> 32) as u32),
+            offset: (self.0 >> OFFSET_SHIFT & OFFSET_MASK) as u32,
+        }
+    }
+
+    #[inline]
+    pub fn home(self, address: usize) -> Home {
+        const ZERO: u64 = Whereabouts::Zero as u64;
+        const LENDERS: u64 = Whereabouts::Lenders as u64;
+        const MAPPED: u64 = Whereabouts::Mapped as u64;
+        match self.0 & 3 {
+            LENDERS => Home::Lenders { slab: self.unpack().slab, offset: self.unpack().offset_of(address) },
+            MAPPED => Home::Mapped,
+            ZERO => Home::Zero,
+            _ => Home::Unsettled,
+        }
+    }
+}
+
+struct Entry {
+    summary: AtomicU64,
+    /// Never reset, so a version never repeats even when the address is reused.
+    version: AtomicU64,
+}
+
+// SAFETY: two integers.
+unsafe impl Zeroable for Entry {}
+
+pub(crate) struct Table(ZeroedArray<Entry, FAR_LINES>);
+
+impl Table {
+    pub fn new() -> io::Result<Self> {
+        ZeroedArray::new().map(Self)
+    }
+
+    /// The summary of the line that holds an address. One that is not far is vacant.
+    #[inline]
+    pub fn summary(&self, address: usize) -> Summary {
+        Summary(LineId::of(address).map_or(0, |line| self.0[line.index()].summary.load(Acquire)))
+    }
+
+    #[inline]
+    pub fn version(&self, address: usize) -> u64 {
+        LineId::of(address).map_or(0, |line| self.0[line.index()].version.load(Acquire))
+    }
+
+    pub fn publish(&self, line: LineId, summary: Summary) {
+        self.0[line.index()].summary.store(summary.0, SeqCst);
+    }
+
+    pub fn bump(&self, line: LineId) {
+        self.0[line.index()].version.fetch_add(1, SeqCst);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_summary_holds_the_largest_place() {
+        let offset = u32::try_from(OFFSET_MASK).unwrap();
+        let place = Place { object: narrow(MAX_OBJECTS - 1), slab: Slab(u32::MAX), offset };
+        let summary = Summary::new(Some(place), Whereabouts::Lenders);
+        assert_eq!(summary.place(), Some(place));
+        assert_eq!(summary.home(5 * LINE_BYTES + 7), Home::Lenders { slab: place.slab, offset: offset + 7 });
+        assert_eq!(Summary::new(Some(place), Whereabouts::Unsettled).home(0), Home::Unsettled);
+    }
+
+    #[test]
+    fn a_vacant_line_reads_as_zeros() {
+        assert_eq!((Summary(0).place(), Summary(0).home(0)), (None, Home::Zero));
+    }
+}

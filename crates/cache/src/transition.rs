@@ -1,0 +1,399 @@
+//! Each line's locked record, and the one place where [`protocol`](crate::protocol)'s effects are carried out.
+
+use std::io;
+use std::ops::{Deref, DerefMut, Range};
+use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+use farside_abi::LINE_BYTES;
+
+use crate::address::{FAR_LINES, LINE_PAGES, LineId, PAGE_BYTES, PageSet, page_range};
+use crate::budget::Frame;
+use crate::cache::Cache;
+use crate::lane::Ticket;
+use crate::protocol::{Backing, Effect, Event, Intent, Line, State};
+use crate::queue::{Rank, Standing};
+use crate::readahead::Heat;
+use crate::stats::Counter;
+use crate::sys::{self, Guard, Lock, ZeroedArray};
+use crate::table::{Place, Summary};
+
+const CHUNK_LINES: usize = 128;
+
+/// The pages of a split line.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Pages {
+    pub mapped: PageSet,
+    /// Writable, or being written back.
+    pub dirty: PageSet,
+}
+
+/// All that is known of one line.
+#[derive(Default)]
+pub(crate) struct Record {
+    line: Line,
+    place: Option<Place>,
+    standing: Option<Standing>,
+    pages: Option<Box<Pages>>,
+    /// Its bytes, while it is staged or being written back.
+    pub frame: Option<Frame>,
+    /// Its latest fetch or write-back.
+    pub ticket: Ticket,
+    /// How many requests of its write-back are in flight.
+    pub writes: u32,
+    pub holds: u32,
+    /// Threads that are waiting to map some of it. It takes no drain meanwhile, or they might wait for ever.
+    pub waiters: u32,
+    /// Those of them that want all of it.
+    pub whole_waiters: u32,
+    /// It was prefetched, and has not been used since.
+    pub is_ahead: bool,
+    pub heat: Heat,
+}
+
+type Chunk = [Lock<Record>; CHUNK_LINES];
+
+/// The records of all lines that were ever committed.
+pub(crate) struct Records(ZeroedArray<AtomicPtr<Chunk>, { FAR_LINES / CHUNK_LINES }>);
+
+impl Records {
+    pub fn new() -> io::Result<Self> {
+        ZeroedArray::new().map(Self)
+    }
+
+    fn get(&self, line: LineId) -> Option<&Lock<Record>> {
+        // SAFETY: the pointer is null, or a chunk that `prepare` has leaked.
+        let chunk = unsafe { self.0[line.index() / CHUNK_LINES].load(Acquire).as_ref() }?;
+        Some(&chunk[line.index() % CHUNK_LINES])
+    }
+
+    /// Makes sure that a line has a record. Only the holder of the space's lock calls this.
+    pub fn prepare(&self, line: LineId) {
+        if self.get(line).is_none() {
+            let chunk = Box::new(std::array::from_fn(|_| Lock::default()));
+            self.0[line.index() / CHUNK_LINES].store(Box::into_raw(chunk), Release);
+        }
+    }
+}
+
+/// A locked line.
+pub(crate) struct LineGuard<'a> {
+    cache: &'a Cache,
+    pub id: LineId,
+    record: Guard<'a, Record>,
+}
+
+impl Cache {
+    /// Locks a line that has been committed at some time.
+    pub(crate) fn line(&self, id: LineId) -> LineGuard<'_> {
+        LineGuard { cache: self, id, record: self.records.get(id).expect("the line was never committed").lock() }
+    }
+
+    /// Locks the line that holds an address, if it is committed.
+    pub(crate) fn line_at(&self, address: usize) -> Option<LineGuard<'_>> {
+        let id = LineId::of(address).filter(|&id| self.records.get(id).is_some())?;
+        Some(self.line(id)).filter(|line| line.state() != State::Vacant)
+    }
+}
+
+impl LineGuard<'_> {
+    pub fn machine(&self) -> Line {
+        self.line
+    }
+
+    pub fn state(&self) -> State {
+        self.line.state
+    }
+
+    pub fn place(&self) -> Place {
+        self.place.expect("a line that is not vacant has a place")
+    }
+
+    pub fn standing(&self) -> Option<Standing> {
+        self.standing
+    }
+
+    pub fn is_kept(&self) -> bool {
+        self.place.is_some_and(|place| self.cache.objects.get(place.object).is_kept())
+    }
+
+    /// Which pages are mapped and which are dirty, whether the line is whole or split.
+    pub fn pages(&self) -> Pages {
+        match self.state() {
+            State::Clean => Pages { mapped: PageSet::ALL, dirty: PageSet::default() },
+            State::Dirty => Pages { mapped: PageSet::ALL, dirty: PageSet::ALL },
+            State::WritingLine => Pages { mapped: PageSet::default(), dirty: PageSet::ALL },
+            _ => self.pages.as_deref().copied().unwrap_or_default(),
+        }
+    }
+
+    /// Commits a vacant line to a place that holds `backing`.
+    pub fn commit(&mut self, place: Place, backing: Backing) {
+        self.place = Some(place);
+        self.line.backing = backing;
+        self.must(Event::Commit);
+    }
+
+    /// Fires an event that the caller has seen to be possible.
+    pub fn must(&mut self, event: Event) {
+        assert!(self.fire(event), "{event:?} cannot happen to {:?}", self.line);
+    }
+
+    /// Fires an event. Returns false, with nothing changed, if it cannot happen now.
+    pub fn fire(&mut self, event: Event) -> bool {
+        self.fire_on(event, 0..LINE_PAGES, &[])
+    }
+
+    /// Fires an event that concerns only some pages. To map them, the caller has charged them and passes their bytes.
+    pub fn fire_on(&mut self, event: Event, pages: Range<usize>, bytes: &[u8]) -> bool {
+        let Some((next, effects)) = self.line.on(event) else { return false };
+        let (cache, range) = (self.cache, page_range(self.id.start(), &pages));
+        let (old, mut fingerprint, mut slipped) = (self.pages(), 0, false);
+        let was_whole = matches!(self.state(), State::Clean | State::Dirty);
+        for &effect in effects {
+            match effect {
+                Effect::Publish => self.publish(next),
+                Effect::Bump => self.bump(),
+                Effect::MoveIn => self.move_in(),
+                Effect::MoveInChecked => {
+                    // SAFETY: a staged line's frame is full, and nobody else knows it.
+                    fingerprint = unsafe { fingerprint_of(self.frame.as_ref().expect("staged").start()) };
+                    self.move_in();
+                }
+                Effect::Protect => cache.userfault.set_protected(&range, true),
+                // SAFETY: the line is mapped and write-protected, and stays so while it is locked.
+                Effect::Verify => slipped = unsafe { fingerprint_of(range.start) } != fingerprint,
+                Effect::CopyIn(intent) => self.copy_in(&pages, bytes, intent),
+                Effect::Unprotect => {
+                    if let Some(split) = &mut self.record.pages {
+                        split.dirty.insert(pages.clone());
+                    }
+                    cache.userfault.set_protected(&range, false);
+                }
+                Effect::MoveOutDirty => {
+                    if !self.move_out_dirty(old.dirty) {
+                        return false;
+                    }
+                }
+                Effect::MoveOutClean => self.move_out_clean(),
+                Effect::Unmap if was_whole => self.unmap_whole(),
+                Effect::Unmap => self.unmap_pages(next.state),
+                Effect::DropFrame => self.drop_frame(),
+            }
+        }
+        self.line = next;
+        if slipped {
+            self.must(Event::Write);
+        }
+        true
+    }
+
+    fn publish(&mut self, next: Line) {
+        self.line = next;
+        let place = self.place.filter(|_| next.state != State::Vacant);
+        self.cache.table.publish(self.id, Summary::new(place, next.home()));
+        // Before any byte is writable, so that a sync that follows a write finds the line in the queues.
+        self.requeue(None);
+    }
+
+    pub fn bump(&self) {
+        self.cache.table.bump(self.id);
+        self.cache.objects.get(self.place().object).bump();
+    }
+
+    /// Makes the line the newest of its rank.
+    pub fn touch(&mut self) {
+        self.requeue(Some(sys::now_ns()));
+    }
+
+    /// Brings the line's place in the queues up to date. Unless told its age, it is new if its rank is.
+    pub fn requeue(&mut self, since_ns: Option<u64>) {
+        let old = self.standing;
+        let new = self.rank().map(|rank| {
+            let unchanged_ns = old.filter(|old| old.rank == rank).map(|old| old.since_ns);
+            Standing { rank, since_ns: since_ns.or(unchanged_ns).unwrap_or_else(sys::now_ns), bytes: self.bytes() }
+        });
+        if new != old {
+            self.cache.budget.requeue(self.id, old, new);
+            self.standing = new;
+        }
+    }
+
+    fn rank(&self) -> Option<Rank> {
+        Some(match self.state() {
+            State::Vacant | State::Absent => return None,
+            State::Fetching => Rank::Fetching,
+            State::WritingLine | State::WritingPages => Rank::Writing,
+            State::Staged if self.waiters > 0 => Rank::Held,
+            State::Staged if self.is_ahead => Rank::Ahead,
+            State::Staged => Rank::Spare,
+            State::CleanPages | State::DirtyPages => Rank::Split,
+            State::Clean | State::Dirty if self.holds > 0 => Rank::Held,
+            State::Clean | State::Dirty if self.is_kept() => Rank::Kept,
+            State::Clean | State::Dirty => Rank::Ordinary,
+        })
+    }
+
+    fn bytes(&self) -> usize {
+        match self.state() {
+            State::CleanPages | State::DirtyPages => self.pages().mapped.bytes(),
+            State::WritingPages => self.pages().dirty.bytes(),
+            _ => LINE_BYTES,
+        }
+    }
+
+    fn move_in(&mut self) {
+        let frame = self.frame.take().expect("a staged line has a frame");
+        // SAFETY: nothing of a staged line is mapped.
+        unsafe { self.cache.move_or_copy(&frame.range(), self.id.start()) };
+        self.cache.budget.return_slot(frame);
+    }
+
+    fn copy_in(&mut self, pages: &Range<usize>, bytes: &[u8], intent: Intent) {
+        assert_eq!(bytes.len(), pages.len() * PAGE_BYTES);
+        let split = self.record.pages.get_or_insert_default();
+        split.mapped.insert(pages.clone());
+        if intent == Intent::Write {
+            split.dirty.insert(pages.clone());
+        }
+        self.touch();
+        let range = page_range(self.id.start(), pages);
+        // SAFETY: the pages are this line's, and `bytes` is as long as they are.
+        unsafe { self.cache.userfault.copy(bytes.as_ptr() as usize, &range, intent == Intent::Write) };
+    }
+
+    /// Only a move tells us that no device is still writing to the pages, so dirty ones are never just copied.
+    fn move_out_dirty(&mut self, dirty: PageSet) -> bool {
+        let (cache, start, frame) = (self.cache, self.id.start(), self.cache.budget.slot());
+        for run in dirty.runs() {
+            // SAFETY: the pages are this line's, and the slot is empty.
+            let result =
+                unsafe { cache.userfault.try_move(&page_range(start, &run), page_range(frame.start(), &run).start) };
+            let Err(moved_bytes) = result else { continue };
+            let unmoved = PageSet::from(run.start + moved_bytes / PAGE_BYTES..LINE_PAGES);
+            for run in dirty.without(&unmoved).runs() {
+                // SAFETY: these pages have just left, and nothing else maps a locked line.
+                unsafe { cache.move_or_copy(&page_range(frame.start(), &run), page_range(start, &run).start) };
+            }
+            cache.budget.release(frame, 0);
+            return false;
+        }
+        self.frame = Some(frame);
+        true
+    }
+
+    fn move_out_clean(&mut self) {
+        let frame = self.cache.budget.slot();
+        // SAFETY: the slot is empty, and the line's bytes do not change while it is protected.
+        unsafe { self.cache.move_or_copy(&self.id.range(), frame.start()) };
+        self.frame = Some(frame);
+    }
+
+    /// Frees a whole line's bytes, and keeps its huge page for another line if it can.
+    fn unmap_whole(&mut self) {
+        let (cache, frame) = (self.cache, self.cache.budget.slot());
+        // SAFETY: the slot is empty, and the line's bytes are dead.
+        unsafe {
+            if cache.is_watching() && cache.userfault.try_move(&self.id.range(), frame.start()).is_ok() {
+                return cache.budget.recycle(frame);
+            }
+            sys::drop_pages(&self.id.range());
+        }
+        cache.budget.release(frame, LINE_BYTES);
+    }
+
+    fn unmap_pages(&mut self, next: State) {
+        let Some(split) = self.record.pages.take() else { return };
+        // SAFETY: the pages are clean, or dead; dirty ones have been moved out. Dropping the whole line frees its page
+        // table too, which would split the next huge page moved here.
+        unsafe { sys::drop_pages(&self.id.range()) };
+        let moved = if next == State::WritingPages { split.dirty } else { PageSet::default() };
+        self.cache.budget.refund(split.mapped.without(&moved).bytes());
+        self.record.pages =
+            (next == State::WritingPages).then(|| Box::new(Pages { mapped: PageSet::default(), ..*split }));
+    }
+
+    fn drop_frame(&mut self) {
+        if std::mem::take(&mut self.is_ahead) {
+            self.cache.counters.add(Counter::PrefetchWasted, LINE_BYTES);
+        }
+        match (self.frame.take(), self.record.pages.take()) {
+            (Some(frame), Some(split)) => self.cache.budget.release(frame, split.dirty.bytes()),
+            (Some(frame), None) => self.cache.budget.recycle(frame),
+            (None, _) => {}
+        }
+    }
+
+    /// Fills with zeros the mapped pages among `pages` that the program has dropped behind our back, as the kernel
+    /// would have.
+    pub fn mend(&mut self, pages: PageSet) {
+        for hole in pages.without(&sys::resident_pages(self.id)).runs() {
+            let whole = self.state() == State::Clean;
+            self.fire_on(Event::Write, if whole { 0..LINE_PAGES } else { hole.clone() }, &[]);
+            for page in page_range(self.id.start(), &hole).step_by(PAGE_BYTES) {
+                // SAFETY: the page is this line's, and counts as dirty.
+                unsafe { self.cache.userfault.map_zeros(page) };
+            }
+        }
+    }
+
+    /// Gives this line's bytes and place to the vacant line `to`, for `realloc`. The line is whole or absent, with
+    /// nothing in flight, and the program knows neither address at the moment.
+    pub fn relocate(&mut self, to: &mut Self) {
+        let line = self.line;
+        assert!(matches!(line.state, State::Absent | State::Staged | State::Clean | State::Dirty) && line.pins == 0);
+        if matches!(line.state, State::Clean | State::Dirty) {
+            // SAFETY: nothing is mapped in a vacant line, and nobody writes to an object while it is reallocated.
+            unsafe { self.cache.move_or_copy(&self.id.range(), to.id.start()) };
+        }
+        if line.state == State::Clean {
+            self.cache.userfault.set_protected(&to.id.range(), true);
+        }
+        (to.place, to.frame, to.is_ahead) = (self.place, self.frame.take(), std::mem::take(&mut self.is_ahead));
+        let next_epoch = |side: &Self| side.line.epoch.wrapping_add(1);
+        to.publish(Line { epoch: next_epoch(to), ..line });
+        self.publish(Line { epoch: next_epoch(self), ..Line::default() });
+        to.bump();
+        self.bump();
+    }
+}
+
+impl Cache {
+    /// Moves pages, and copies those that will not move. Afterwards nothing is mapped at `from`.
+    ///
+    /// # Safety
+    /// Both ranges are the cache's, nothing is mapped at `to`, and nothing writes to `from`.
+    unsafe fn move_or_copy(&self, from: &Range<usize>, to: usize) {
+        // SAFETY: passed on to the caller.
+        unsafe {
+            if let Err(moved) = self.userfault.try_move(from, to) {
+                self.userfault.copy(from.start + moved, &(to + moved..to + from.len()), true);
+                sys::drop_pages(from);
+            }
+        }
+    }
+}
+
+/// A CRC-64 of a line: it changes with any write within eight bytes, and misses one in 2^64 of the others.
+///
+/// # Safety
+/// A whole line at `start` is mapped, and does not change meanwhile.
+unsafe fn fingerprint_of(start: usize) -> u64 {
+    // SAFETY: passed on to the caller.
+    let bytes = unsafe { std::slice::from_raw_parts(start as *const u8, LINE_BYTES) };
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, bytes)
+}
+
+impl Deref for LineGuard<'_> {
+    type Target = Record;
+
+    fn deref(&self) -> &Record {
+        &self.record
+    }
+}
+
+impl DerefMut for LineGuard<'_> {
+    fn deref_mut(&mut self) -> &mut Record {
+        &mut self.record
+    }
+}
