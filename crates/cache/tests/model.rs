@@ -1,0 +1,408 @@
+//! Model-checks the shipped state machine of a line.
+//!
+//! The line has two pages of one value each. The cache is a demon: whenever the line is unlocked it may fire any event
+//! that the protocol allows, so every eviction and fetch policy is covered. It carries out one effect a step. Between
+//! any two steps the program may write whatever is writable, a section may take a step of reading the lenders without
+//! a lock, and the network may deliver any request in flight.
+
+use farside_cache::protocol::{Backing, Effect, Event, Intent, Line, State, Whereabouts};
+use stateright::{Checker, Model, Property};
+
+const PAGES: usize = 2;
+/// Each write stores a new value, and this many are made.
+const WRITES: u8 = 3;
+
+type Values = [u8; PAGES];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Mapping {
+    value: u8,
+    writable: bool,
+}
+
+/// A transition under way, with the line locked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Transition {
+    event: Event,
+    /// The page that it concerns, if not all.
+    page: Option<usize>,
+    effects_done: usize,
+    fingerprint: Values,
+    slipped: bool,
+}
+
+/// A write on its way to the lenders, which apply it some time before it completes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Write {
+    values: [Option<u8>; PAGES],
+    applied: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct PageFetch {
+    page: usize,
+    /// 0 while it is the line's; see `World::finish`.
+    epoch: u32,
+    reply: Option<u8>,
+}
+
+/// A section reading page 0. When the version moves it starts again, which is all that it does with versions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Reader {
+    Idle,
+    SampledVersion,
+    Requested,
+    Has(u8),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct World {
+    line: Line,
+    transition: Option<Transition>,
+    published: Whereabouts,
+    mapped: [Option<Mapping>; PAGES],
+    frame: [Option<u8>; PAGES],
+    lenders: Values,
+    /// The reply to the line's fetch, once the lenders have served it.
+    fetched: Option<Values>,
+    page_fetch: Option<PageFetch>,
+    write_back: Option<Write>,
+    /// A drain, or a snapshot.
+    pin: Option<(Event, Write)>,
+    reader: Reader,
+    /// The kernel fills the line, and nobody has written to it yet.
+    untouched: bool,
+    /// What the program last wrote.
+    latest: Values,
+    writes: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Fire(Event, Option<usize>),
+    NextEffect,
+    /// A device has pinned the pages that were to move.
+    FailMove,
+    Store(usize),
+    RequestPage(usize),
+    ServePage,
+    DropPage,
+    ServeLine,
+    ApplyWriteBack,
+    ApplyPin,
+    Read,
+}
+
+/// A deliberate mistake, to show that the check would find it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Mistake {
+    Skip(Effect),
+    BumpBeforePublish,
+    IgnoreEpochs,
+    IgnorePins,
+    ForgetStaleness,
+}
+
+struct Protocol(Option<Mistake>);
+
+impl Protocol {
+    fn on(&self, mut line: Line, mut event: Event) -> Option<(Line, Vec<Effect>)> {
+        let pins = line.pins;
+        match (self.0, &mut event) {
+            (Some(Mistake::IgnoreEpochs), Event::MapPages(_, epoch)) => *epoch = line.epoch,
+            (Some(Mistake::IgnorePins), Event::Fetch) => line.pins = 0,
+            (Some(Mistake::ForgetStaleness), _) if line.backing == Backing::Stale => line.backing = Backing::Zero,
+            _ => {}
+        }
+        let (mut next, effects) = line.on(event)?;
+        next.pins += pins - line.pins;
+        let mut effects: Vec<_> = effects.iter().copied().filter(|&e| self.0 != Some(Mistake::Skip(e))).collect();
+        if self.0 == Some(Mistake::BumpBeforePublish) && effects.starts_with(&[Effect::Publish, Effect::Bump]) {
+            effects.swap(0, 1);
+        }
+        Some((next, effects))
+    }
+}
+
+impl World {
+    /// The events whose causes are there. The protocol then says which of them may happen.
+    fn events(&self) -> Vec<(Event, Option<usize>)> {
+        let applied = |write: Option<Write>| write.is_some_and(|write| write.applied);
+        let is_whole = matches!(self.line.state, State::Clean | State::Dirty);
+        let always = [Event::Commit, Event::Release, Event::Fetch, Event::Zeroed, Event::Evict, Event::Discard];
+        let mut events: Vec<_> = always.into_iter().map(|event| (event, None)).collect();
+        let mut when = |possible: bool, event, page| events.extend(possible.then_some((event, page)));
+        when(true, Event::Decommit, None);
+        when(self.untouched, Event::Reclaim, None);
+        when(self.fetched.is_some(), Event::Fetched, None);
+        when(applied(self.write_back), Event::Written, None);
+        when(applied(self.pin.map(|pin| pin.1)), Event::Unpin, None);
+        when(self.pin.is_none(), Event::Snapshot, None);
+        when(is_whole, Event::Write, None);
+        for page in 0..PAGES {
+            when(!is_whole && self.mapped[page].is_some(), Event::Write, Some(page));
+            when(self.pin.is_none() && self.writes < WRITES, Event::Pin, Some(page));
+        }
+        for intent in [Intent::Read, Intent::Write] {
+            when(true, Event::Map(intent), None);
+            if let Some(PageFetch { page, epoch, reply: Some(_) }) = self.page_fetch {
+                when(self.mapped[page].is_none(), Event::MapPages(intent, epoch), Some(page));
+            }
+        }
+        events
+    }
+
+    fn begin(&mut self, event: Event, page: Option<usize>) {
+        self.transition = Some(Transition { event, page, effects_done: 0, fingerprint: [0; PAGES], slipped: false });
+        match event {
+            Event::Release => (self.untouched, self.frame) = (true, [Some(0); PAGES]),
+            Event::Reclaim => self.mapped = [None; PAGES],
+            Event::Fetched => self.frame = self.fetched.take().unwrap().map(Some),
+            Event::Zeroed => self.frame = [Some(0); PAGES],
+            _ => {}
+        }
+    }
+
+    fn carry_out(&mut self, effect: Effect, next: Line) {
+        let transition = self.transition.as_mut().unwrap();
+        let values = self.mapped.map(|mapping| mapping.map_or(0, |mapping| mapping.value));
+        match effect {
+            Effect::Publish => self.published = next.home(),
+            Effect::Bump => self.reader = Reader::Idle,
+            Effect::MoveIn | Effect::MoveInChecked => {
+                transition.fingerprint = self.frame.map(Option::unwrap_or_default);
+                self.move_in();
+            }
+            Effect::Protect => self.mapped.iter_mut().flatten().for_each(|mapping| mapping.writable = false),
+            Effect::Verify => transition.slipped = values != transition.fingerprint,
+            Effect::CopyIn(intent) => {
+                let fetch = self.page_fetch.take().unwrap();
+                self.mapped[fetch.page] =
+                    Some(Mapping { value: fetch.reply.unwrap(), writable: intent == Intent::Write });
+            }
+            Effect::Unprotect => {
+                let pages = transition.page.map_or(0..PAGES, |page| page..page + 1);
+                self.mapped[pages].iter_mut().flatten().for_each(|mapping| mapping.writable = true);
+            }
+            Effect::MoveOutDirty | Effect::MoveOutClean => {
+                let all = self.line.state != State::DirtyPages;
+                for (mapping, frame) in self.mapped.iter_mut().zip(&mut self.frame) {
+                    *frame = mapping.take_if(|mapping| all || mapping.writable).map(|mapping| mapping.value);
+                }
+            }
+            Effect::Unmap => self.mapped = [None; PAGES],
+            Effect::DropFrame => (self.frame, self.fetched) = ([None; PAGES], None),
+        }
+    }
+
+    fn move_in(&mut self) {
+        self.mapped = std::mem::take(&mut self.frame).map(|value| value.map(|value| Mapping { value, writable: true }));
+    }
+
+    /// Unlocks the line, having sent whatever the transition calls for.
+    fn finish(&mut self, next: Line) {
+        let Transition { event, page, slipped, .. } = self.transition.take().unwrap();
+        // Only whether an epoch is the present one matters, which keeps the model finite.
+        if let Some(fetch) = self.page_fetch.as_mut().filter(|_| next.epoch != 0) {
+            fetch.epoch = 1;
+        }
+        self.line = Line { epoch: 0, ..next };
+        self.untouched &= event == Event::Release;
+        match event {
+            Event::Release => self.move_in(),
+            Event::Evict if matches!(next.state, State::WritingLine | State::WritingPages) => {
+                self.write_back = Some(Write { values: self.frame, applied: false });
+            }
+            Event::Written => self.write_back = None,
+            Event::Pin => {
+                self.writes += 1;
+                let values = std::array::from_fn(|index| (Some(index) == page).then_some(self.writes));
+                self.pin = Some((event, Write { values, applied: false }));
+            }
+            Event::Snapshot => {
+                let is_dirty = |mapping: &Mapping| mapping.writable || next.state == State::Dirty;
+                let values = self.mapped.map(|mapping| mapping.filter(is_dirty).map(|mapping| mapping.value));
+                self.pin = Some((event, Write { values, applied: false }));
+            }
+            Event::Unpin => {
+                if let Some((Event::Pin, write)) = self.pin.take() {
+                    overwrite(&mut self.latest, write);
+                }
+            }
+            Event::Discard | Event::Decommit => self.latest = [0; PAGES],
+            _ if slipped => self.begin(Event::Write, None),
+            _ => {}
+        }
+    }
+
+    /// Whether a read of `page` may return `value`. One that races with a drain or a free may see either side of it.
+    fn is_current(&self, page: usize, value: u8) -> bool {
+        let is_draining = matches!(self.pin, Some((Event::Pin, write)) if write.values[page] == Some(value));
+        let is_freeing = self.transition.is_some_and(|now| matches!(now.event, Event::Discard | Event::Decommit));
+        value == self.latest[page] || is_draining || is_freeing
+    }
+}
+
+fn overwrite(values: &mut Values, write: Write) {
+    *values = std::array::from_fn(|page| write.values[page].unwrap_or(values[page]));
+}
+
+impl Model for Protocol {
+    type State = World;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<World> {
+        vec![World {
+            line: Line::default(),
+            transition: None,
+            published: Whereabouts::Zero,
+            mapped: [None; PAGES],
+            frame: [None; PAGES],
+            lenders: [0; PAGES],
+            fetched: None,
+            page_fetch: None,
+            write_back: None,
+            pin: None,
+            reader: Reader::Idle,
+            untouched: false,
+            latest: [0; PAGES],
+            writes: 0,
+        }]
+    }
+
+    fn actions(&self, world: &World, actions: &mut Vec<Action>) {
+        let mut when = |possible: bool, action| actions.extend(possible.then_some(action));
+        let unapplied = |write: Option<Write>| write.is_some_and(|write| !write.applied);
+        if let Some(Transition { event, effects_done, .. }) = world.transition {
+            let (_, effects) = self.on(world.line, event).unwrap();
+            when(true, Action::NextEffect);
+            when(effects.get(effects_done) == Some(&Effect::MoveOutDirty), Action::FailMove);
+        } else {
+            for (event, page) in world.events() {
+                when(self.on(world.line, event).is_some(), Action::Fire(event, page));
+            }
+            for page in 0..PAGES {
+                let may = world.page_fetch.is_none() && world.mapped[page].is_none() && world.line.may_fetch_pages();
+                when(may, Action::RequestPage(page));
+            }
+            when(world.page_fetch.is_some(), Action::DropPage);
+            when(world.line.state == State::Fetching && world.fetched.is_none(), Action::ServeLine);
+        }
+        for page in 0..PAGES {
+            when(world.writes < WRITES && world.mapped[page].is_some_and(|page| page.writable), Action::Store(page));
+        }
+        when(world.page_fetch.is_some_and(|fetch| fetch.reply.is_none()), Action::ServePage);
+        when(unapplied(world.write_back), Action::ApplyWriteBack);
+        when(unapplied(world.pin.map(|pin| pin.1)), Action::ApplyPin);
+        when(true, Action::Read);
+    }
+
+    fn next_state(&self, world: &World, action: Action) -> Option<World> {
+        let mut world = world.clone();
+        match action {
+            Action::Fire(event, page) => world.begin(event, page),
+            Action::NextEffect => {
+                let transition = world.transition.as_mut()?;
+                let (next, effects) = self.on(world.line, transition.event)?;
+                transition.effects_done += 1;
+                match effects.get(transition.effects_done - 1) {
+                    Some(&effect) => world.carry_out(effect, next),
+                    None => world.finish(next),
+                }
+            }
+            Action::FailMove => world.transition = None,
+            Action::Store(page) => {
+                world.writes += 1;
+                world.mapped[page].as_mut()?.value = world.writes;
+                (world.latest[page], world.untouched) = (world.writes, false);
+            }
+            Action::RequestPage(page) => world.page_fetch = Some(PageFetch { page, epoch: 0, reply: None }),
+            Action::ServePage => {
+                let fetch = world.page_fetch.as_mut()?;
+                fetch.reply = Some(world.lenders[fetch.page]);
+            }
+            Action::DropPage => world.page_fetch = None,
+            Action::ServeLine => world.fetched = Some(world.lenders),
+            Action::ApplyWriteBack | Action::ApplyPin => {
+                let write =
+                    if action == Action::ApplyPin { &mut world.pin.as_mut()?.1 } else { world.write_back.as_mut()? };
+                write.applied = true;
+                overwrite(&mut world.lenders, *write);
+            }
+            Action::Read => {
+                world.reader = match (world.reader, world.published) {
+                    (Reader::Idle, _) => Reader::SampledVersion,
+                    (Reader::SampledVersion, Whereabouts::Lenders) => Reader::Requested,
+                    (Reader::SampledVersion, Whereabouts::Zero) => Reader::Has(0),
+                    (Reader::Requested, _) => Reader::Has(world.lenders[0]),
+                    _ => Reader::Idle,
+                }
+            }
+        }
+        Some(world)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("a mapped page holds the latest write", |_, world: &World| {
+                (0..PAGES).all(|page| world.mapped[page].is_none_or(|mapped| world.is_current(page, mapped.value)))
+            }),
+            Property::always(
+                "a buffered load holds the latest write while the version stands",
+                |_, world: &World| !matches!(world.reader, Reader::Has(value) if !world.is_current(0, value)),
+            ),
+            Property::always("what is not dirty is saved", |_, world: &World| {
+                let is_unsaved =
+                    matches!(world.line.home(), Whereabouts::Unsettled) || world.line.state == State::Dirty;
+                let saved = if world.line.backing == Backing::Stored { world.lenders } else { [0; PAGES] };
+                is_unsaved || world.transition.is_some() || (0..PAGES).all(|page| world.is_current(page, saved[page]))
+            }),
+            Property::always("bytes that are being sent do not change", |_, world: &World| {
+                world.transition.is_some() || world.write_back.is_none_or(|write| write.values == world.frame)
+            }),
+            Property::always("two writes are never in flight to one line", |_, world: &World| {
+                world.write_back.is_none() || world.pin.is_none()
+            }),
+            Property::always(
+                "a line can always be freed, or is waiting for the network",
+                |model: &Self, world: &World| {
+                    let is_waiting = world.write_back.is_some() || world.pin.is_some() || world.transition.is_some();
+                    is_waiting || world.line.state == State::Vacant || model.on(world.line, Event::Decommit).is_some()
+                },
+            ),
+            Property::sometimes("a write slips in before the protection", |_, world: &World| {
+                world.transition.is_some_and(|transition| transition.slipped)
+            }),
+            Property::sometimes("a drain overtakes a fault", |_, world: &World| {
+                matches!(world.pin, Some((Event::Pin, _)))
+                    && world.page_fetch.is_some_and(|fetch| fetch.reply.is_some())
+            }),
+            Property::sometimes("a split line is written back", |_, world: &World| {
+                world.line.state == State::WritingPages
+            }),
+        ]
+    }
+}
+
+#[test]
+fn every_read_sees_the_latest_write() {
+    let checker = Protocol(None).checker().spawn_bfs().join();
+    checker.assert_properties();
+    println!("{} states", checker.unique_state_count());
+}
+
+#[test]
+fn the_check_finds_each_mistake() {
+    use Effect::*;
+    let skips = [Publish, Bump, Protect, Verify, MoveOutDirty, MoveOutClean, Unmap].map(Mistake::Skip);
+    let others = [Mistake::BumpBeforePublish, Mistake::IgnoreEpochs, Mistake::IgnorePins, Mistake::ForgetStaleness];
+    for mistake in skips.into_iter().chain(others) {
+        let checker = Protocol(Some(mistake)).checker().finish_when(stateright::HasDiscoveries::AnyFailures);
+        let checker = checker.spawn_bfs().join();
+        let mut found = checker.discoveries().into_keys();
+        assert!(
+            found.any(|name| checker.discovery_classification(name).to_string() == "counterexample"),
+            "{mistake:?}"
+        );
+    }
+}
