@@ -65,6 +65,8 @@ pub struct FunctionProfile {
 pub struct AccessProfile {
     /// How often it ran.
     pub count: u64,
+    /// In how many threads.
+    pub threads: u32,
     /// How many bytes it touched, if it is half of a memory intrinsic.
     pub bulk_bytes: u64,
     /// How often it touched what each context had allocated.

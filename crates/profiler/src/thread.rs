@@ -155,6 +155,7 @@ impl Record {
         for (index, (sampler, probe)) in self.samplers.lock().iter_mut().zip(&self.probes).enumerate() {
             let Some(sampler) = sampler else { continue };
             let access = profile.accesses.entry(index).or_default();
+            access.threads += 1;
             access.count += probe.count.load(Relaxed);
             access.bulk_bytes += probe.bulk_bytes.load(Relaxed);
             access.absorb(sampler.profile(probe, heap), 1.0);

@@ -57,9 +57,29 @@ impl<'a> Choice<'a> {
         hot.filter(move |access| volume(access) >= least)
     }
 
+    /// The busiest member that wanders, and its range.
+    fn wanderer(&self) -> Option<(&'a FarAccess<'a>, f64)> {
+        let wanderers = self.deciders().filter_map(|access| match access.shape {
+            Shape::Wander { range_bytes } => Some((access, range_bytes)),
+            _ => None,
+        });
+        wanderers.max_by(|a, b| a.0.moves().total_cmp(&b.0.moves()))
+    }
+
+    /// A member's shape in the light of the others'. The bursts of a rare access last long enough to see a range
+    /// move on, so it looks random although it stays within the range of a busier one.
+    fn shape(&self, access: &FarAccess) -> Shape {
+        match (access.shape, self.wanderer()) {
+            (Shape::Random { .. } | Shape::Wander { .. }, Some((wanderer, _))) if wanderer.moves() > access.moves() => {
+                wanderer.shape
+            }
+            (own, _) => own,
+        }
+    }
+
     fn for_reader(&self, access: &FarAccess) -> Pattern {
         let buffered = can_buffer(access);
-        match access.shape {
+        match self.shape(access) {
             // A rare load of another field belongs with the loads that it accompanies.
             Shape::Still => {
                 self.deciders().next().filter(|_| buffered).map_or(Pattern::Guard, |hot| self.for_reader(hot))
@@ -89,20 +109,16 @@ impl<'a> Choice<'a> {
     fn for_writers(&self) -> Pattern {
         let buffered = !self.group.drains_often && self.deciders().all(can_buffer);
         let reads = self.deciders().any(|access| access.outline.kind.reads());
-        let (mut random_bytes, mut range_bytes, mut cursors, mut backward) = (0.0, 0.0, 1, true);
-        let mut wanderer_moves = 0.0;
+        let (mut random_bytes, mut cursors, mut backward) = (0.0, 1, true);
         for access in self.deciders() {
-            match access.shape {
+            match self.shape(access) {
                 Shape::Random { run_bytes } => random_bytes = run_bytes.max(random_bytes),
-                // A rarer access's bursts last longer, so they see the range move as well.
-                Shape::Wander { range_bytes: bytes } if access.moves() > wanderer_moves => {
-                    (range_bytes, wanderer_moves) = (bytes, access.moves())
-                }
                 Shape::Cursors { count } => cursors = count.max(cursors),
                 Shape::Wander { .. } | Shape::Sweep { .. } | Shape::Still => {}
             }
             backward &= matches!(access.shape, Shape::Sweep { backward: true, .. });
         }
+        let range_bytes = self.wanderer().map_or(0.0, |(_, range_bytes)| range_bytes);
 
         if random_bytes > 0.0 {
             let record_bytes = record(self.deciders()).map_or(0, |record| record.stride.min(UPDATED_LINE_BYTES));

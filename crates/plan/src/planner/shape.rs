@@ -21,6 +21,9 @@ const RUN_SHARE: f64 = 0.6;
 const TILE_RANGES: f64 = 16.0;
 const TINY_SHARE: f64 = 0.005;
 const MODEST_SHARE: f64 = 0.06;
+/// The tiles of this many threads take at most this share of their site.
+const MOST_THREADS: u32 = 4;
+const TILE_SITE_SHARE: f64 = 0.6;
 /// The widest line that a gather fetches.
 pub const MAX_LINE_BYTES: u32 = 256;
 
@@ -121,7 +124,9 @@ impl<'a> FarAccess<'a> {
 
         let [cursors, ranges, range_bytes] =
             [motion.cursors, motion.ranges, motion.range_bytes].map(|sum| sum / motion.touches);
-        let compact = ranges <= TILE_RANGES && range_bytes <= self.site_bytes / 2.0;
+        // A table for each thread is as much in use, all at once, as one that they share.
+        let compact = ranges <= TILE_RANGES
+            && range_bytes * f64::from(self.profile.threads.min(MOST_THREADS)) <= self.site_bytes * TILE_SITE_SHARE;
         let tiny = range_bytes <= TINY_SHARE * heap_bytes;
         let moves_on = range_bytes <= MODEST_SHARE * heap_bytes && motion.revisits * 2.0 < motion.compared;
         let in_runs = steps >= RUN_SHARE * moves;
