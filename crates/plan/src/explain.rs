@@ -114,14 +114,9 @@ impl<'a> LoopList<'a> {
         }
         let site = &self.plan.sites[access.site.index()].label;
         writeln!(f, "  {:7} at {}, on {site}: {}", section.kind.name(), access.location, technique(section, access))?;
-        section.obstacle.as_ref().map_or(Ok(()), |obstacle| {
-            let (reason, advice) = describe(obstacle);
-            writeln!(
-                f,
-                "          not as planned ({}), because {reason}.\n          {advice}",
-                main_pattern(access).kind().name()
-            )
-        })
+        let Some(obstacle) = section.obstacle.as_ref().or(access.obstacle.as_ref()) else { return Ok(()) };
+        let (reason, advice) = describe(obstacle);
+        writeln!(f, "          It has no buffer, because {reason}.\n          {advice}")
     }
 
     fn left_alone(
@@ -193,7 +188,7 @@ fn technique(section: &SectionRemark, access: &AccessPlan) -> String {
     match (section.kind, main_pattern(access)) {
         (SectionKind::Guard, _) => "mapped by page faults".to_owned(),
         (SectionKind::Tile, Pattern::Tile { random: true, .. } | Pattern::Gather { .. } | Pattern::Scatter) => {
-            "kept resident if it fits".to_owned()
+            "resident if it fits, else fetched a page at a time".to_owned()
         }
         (SectionKind::Tile, Pattern::Tile { range_share, .. }) if range_share > 0.0 => {
             format!("a moving range of {:.2}% of the heap is mapped ahead", 100.0 * range_share)
@@ -235,11 +230,11 @@ fn describe(obstacle: &Obstacle) -> (String, &'static str) {
             return (format!("the loop often calls {callee}, which might touch any memory"), advice);
         }
         Obstacle::Synchronises => (
-            "the loop often takes a lock or orders memory",
+            "the loop often takes a lock, orders memory, or calls something that might",
             "Synchronise once for each batch, or use relaxed atomics where they are enough.",
         ),
         Obstacle::Atomic => (
-            "the access is atomic or volatile, and so cannot be buffered",
+            "the access is atomic or volatile",
             "Give each thread a range of its own, so that plain loads and stores will do.",
         ),
         Obstacle::Unpredictable => (

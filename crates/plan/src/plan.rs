@@ -4,7 +4,7 @@
 //! run, and mean something only beside one another.
 
 use crate::document::{Document, require};
-use crate::{FunctionId, Location, Ordinal, SectionKind, SiteId};
+use crate::{FunctionId, Location, Obstacle, Ordinal, SectionKind, SiteId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -58,12 +58,16 @@ pub struct AccessPlan {
     pub site: SiteId,
     /// Accesses of a function that have the same group were seen in the same object at the same time.
     pub group: u32,
+    /// The group of a copy's source, if it has a pattern.
+    pub source_group: u32,
     /// How often it ran.
     pub count: u64,
     /// It did not run, and everything here is that of another copy of its loop.
     pub inferred: bool,
     /// Its accesses for each byte of the objects that it touches.
     pub density: f32,
+    /// Why a random access is not buffered.
+    pub obstacle: Option<Obstacle>,
     /// Where it is.
     pub location: Location,
 }

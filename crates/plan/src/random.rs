@@ -55,8 +55,10 @@ fn function(outline: &FunctionOutline, rng: &mut SmallRng) -> FunctionPlan {
             source_pattern: access.kind.is_bulk().then(|| self::pattern(access, rng)),
             site: SiteId(rng.random_range(0..SITE_COUNT)),
             group,
+            source_group: if rng.random() { group } else { access.ordinal },
             count: HOT_COUNT,
             inferred: false,
+            obstacle: None,
             density: if rng.random() { 0.0 } else { rng.random_range(0.0..8.0) },
             location: access.location.clone(),
         };

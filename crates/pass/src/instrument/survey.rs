@@ -2,9 +2,10 @@
 
 use crate::analysis::access::{Access, Direction};
 use crate::analysis::address::Linear;
+use crate::analysis::effects::Effect;
 use crate::analysis::loops::{Loop, Loops};
 use crate::analysis::numbering::{Numbering, location};
-use crate::ir::{Block, Function, Opcode, Ordering, Value};
+use crate::ir::{Block, Function, Opcode, Value};
 use farside_plan::{AccessKind, AccessOutline, CallOutline, FunctionId, FunctionOutline, Location, LoopOutline};
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -54,13 +55,15 @@ impl Survey {
             let Some(block) = instruction.block().filter(|&block| is_worth_observing(&loops, block)) else { continue };
             let within = loops.innermost(block).map(|found| found.id.0 as usize);
             let touched = Access::of(instruction);
-            if (touched.is_empty() && is_real_call(instruction)) || (within.is_some() && orders_memory(instruction)) {
+            let effect = Effect::of(instruction, &|_| false);
+            if (touched.is_empty() && is_real_call(instruction)) || (within.is_some() && effect == Effect::Synchronises)
+            {
                 let callee = instruction.is_call().then(|| instruction.callee()).flatten();
                 outline.calls.push(CallOutline {
                     ordinal,
                     within,
                     callee: callee.map(|callee| FunctionId::new(&callee.name())),
-                    synchronises: synchronises(instruction),
+                    synchronises: matches!(effect, Effect::Synchronises | Effect::Opaque),
                     location: files.location(instruction),
                 });
                 calls.push(instruction);
@@ -127,21 +130,6 @@ fn is_real_call(instruction: Value) -> bool {
     instruction.is_call()
         && !instruction.called_value().is_inline_assembly()
         && !instruction.callee().is_some_and(Function::is_intrinsic)
-}
-
-fn orders_memory(instruction: Value) -> bool {
-    use Ordering::{LLVMAtomicOrderingMonotonic, LLVMAtomicOrderingNotAtomic, LLVMAtomicOrderingUnordered};
-    !instruction.is_call()
-        && !matches!(
-            instruction.ordering(),
-            LLVMAtomicOrderingNotAtomic | LLVMAtomicOrderingUnordered | LLVMAtomicOrderingMonotonic
-        )
-}
-
-fn synchronises(instruction: Value) -> bool {
-    let allocates = || instruction.callee().is_some_and(|callee| callee.name().contains("___rdl_"));
-    !instruction.is_call()
-        || !(["nosync", "allockind"].iter().any(|name| instruction.call_attribute(name).is_some()) || allocates())
 }
 
 fn kind(access: &Access) -> AccessKind {

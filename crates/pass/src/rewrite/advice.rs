@@ -32,8 +32,7 @@ impl Advice {
             let accesses = numbering.instruction(ordinal).map(Access::of).unwrap_or_default();
             for access in accesses.into_iter().filter(Access::may_be_far) {
                 let (pattern, object) = if access.instruction.is_call() && access.operand == 1 {
-                    // The plan's group is that of a copy's destination.
-                    (planned.source_pattern, 1 << 32 | u64::from(ordinal))
+                    (planned.source_pattern, planned.source_group.into())
                 } else {
                     (Some(planned.pattern), planned.group.into())
                 };

@@ -7,7 +7,7 @@ use super::nests::Group;
 use super::shape::{FarAccess, MAX_LINE_BYTES, Shape};
 use super::sites::Sites;
 use super::{ratio, share, whole};
-use crate::Pattern;
+use crate::{Obstacle, Pattern};
 
 /// Fields are selected if the nest uses at most this share of a record.
 const FIELDS_SHARE: f64 = 0.5;
@@ -43,6 +43,17 @@ impl<'a> Choice<'a> {
         self.shared.unwrap_or_else(|| self.for_reader(access))
     }
 
+    /// Why the access is random and yet not buffered, if it is.
+    pub fn obstacle(&self, access: &FarAccess) -> Option<Obstacle> {
+        let culprit =
+            if self.shared.is_some() { self.deciders().find(|member| !can_buffer(member)) } else { Some(access) };
+        (self.pattern(access) == RANDOM_TILE).then(|| match culprit {
+            Some(culprit) if culprit.outline.kind.is_atomic() => Obstacle::Atomic,
+            Some(_) => Obstacle::Unsupported { what: "a copy or comparison that is long, or of varying length".into() },
+            None => Obstacle::Synchronises,
+        })
+    }
+
     /// Accesses for each byte.
     pub fn density(&self) -> f32 {
         let bytes = self.group.members.iter().map(|access| access.site_bytes).fold(0.0, f64::max);
@@ -50,29 +61,28 @@ impl<'a> Choice<'a> {
     }
 
     /// The members that run often enough to decide.
-    fn deciders(&self) -> impl Iterator<Item = &'a FarAccess<'a>> + use<'a> {
+    fn deciders(&self) -> impl Iterator<Item = &'a FarAccess<'a>> + Clone + use<'a> {
         let volume = |access: &FarAccess| access.moves().max(1.0) * access.width();
         let hot = self.group.members.iter().copied().filter(|access| access.is_hot());
         let least = SAY_SHARE * hot.clone().map(volume).fold(0.0, f64::max);
         hot.filter(move |access| volume(access) >= least)
     }
 
-    /// The busiest member that wanders, and its range.
+    /// Of the busiest members that wander, the one with the widest range; and that range.
     fn wanderer(&self) -> Option<(&'a FarAccess<'a>, f64)> {
         let wanderers = self.deciders().filter_map(|access| match access.shape {
             Shape::Wander { range_bytes } => Some((access, range_bytes)),
             _ => None,
         });
-        wanderers.max_by(|a, b| a.0.moves().total_cmp(&b.0.moves()))
+        let busiest = wanderers.clone().map(|(access, _)| access.moves()).fold(0.0, f64::max);
+        wanderers.filter(|(access, _)| access.moves() >= busiest / 2.0).max_by(|a, b| a.1.total_cmp(&b.1))
     }
 
     /// A member's shape in the light of the others'. The bursts of a rare access last long enough to see a range
     /// move on, so it looks random although it stays within the range of a busier one.
     fn shape(&self, access: &FarAccess) -> Shape {
         match (access.shape, self.wanderer()) {
-            (Shape::Random { .. } | Shape::Wander { .. }, Some((wanderer, _))) if wanderer.moves() > access.moves() => {
-                wanderer.shape
-            }
+            (Shape::Random { .. }, Some((wanderer, _))) if wanderer.moves() > 2.0 * access.moves() => wanderer.shape,
             (own, _) => own,
         }
     }

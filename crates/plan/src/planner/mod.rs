@@ -17,6 +17,8 @@ mod nests;
 mod program;
 mod shape;
 mod sites;
+#[cfg(test)]
+mod tests;
 mod twins;
 
 use crate::{AccessKind, AccessPlan, CallPlan, FunctionPlan, LoopPlan, Outline, Pattern, Plan, Profile, SitePlan};
@@ -50,7 +52,7 @@ pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
                 let short_batches =
                     matches!(pattern, Pattern::Gather { .. }) && in_short_batches(function, access, &accesses);
                 uses[access.site.index()].add(access, short_batches);
-                insert(&mut planned, access, pattern, number, choice.density());
+                insert(&mut planned, access, &choice, number);
             }
         }
         if accesses.iter().any(|access| access.is_hot() && nests.is_stranded(access)) {
@@ -131,19 +133,23 @@ fn counts(function: &Function, nests: &Nests, sites: &Sites) -> FunctionPlan {
 }
 
 /// Adds an access to a function's plan. The two halves of a copy share an entry.
-fn insert(planned: &mut FunctionPlan, access: &FarAccess, pattern: Pattern, group: u32, density: f32) {
+fn insert(planned: &mut FunctionPlan, access: &FarAccess, choice: &Choice, group: u32) {
+    let (pattern, density) = (choice.pattern(access), choice.density());
     let entry = planned.accesses.entry(access.outline.ordinal).or_insert_with(|| AccessPlan {
         pattern: Pattern::Guard,
         source_pattern: None,
         site: access.site,
         group,
+        source_group: group,
         count: access.profile.count,
         inferred: false,
+        obstacle: None,
         density,
         location: access.outline.location.clone(),
     });
+    entry.obstacle = choice.obstacle(access).or(entry.obstacle.take());
     if access.outline.kind == AccessKind::BulkRead {
-        entry.source_pattern = Some(pattern);
+        (entry.source_pattern, entry.source_group) = (Some(pattern), group);
     } else {
         (entry.pattern, entry.site, entry.group, entry.density) = (pattern, access.site, group, density);
     }

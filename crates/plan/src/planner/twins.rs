@@ -116,15 +116,17 @@ fn adopt_nests(
 }
 
 fn copy_nest(donor: &Body, from: &FunctionPlan, twin: &Body, to: &mut FunctionPlan) {
-    let first_group = to.accesses.values().map(|access| access.group + 1).max().unwrap_or(0);
+    let first_group = to.accesses.values().map(|access| access.group.max(access.source_group) + 1).max().unwrap_or(0);
     for (likeness, &index) in &twin.accesses {
         let model =
             donor.accesses.get(likeness).and_then(|&model| from.accesses.get(&donor.function.accesses[model].ordinal));
         if let Some(model) = model {
             let access = &twin.function.accesses[index];
-            let (group, location) = (first_group + model.group, access.location.clone());
+            let [group, source_group] = [model.group, model.source_group].map(|group| first_group + group);
+            let location = access.location.clone();
             to.accesses.entry(access.ordinal).or_insert(AccessPlan {
                 group,
+                source_group,
                 location,
                 inferred: true,
                 ..model.clone()

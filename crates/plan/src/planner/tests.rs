@@ -1,0 +1,288 @@
+//! The planner on hand-made profiles of one loop. The profiler's own tests show that real bursts look like these.
+
+use crate::*;
+
+const HEAP_BYTES: u64 = 1 << 30;
+const COUNT: u64 = 1 << 24;
+const TOUCHES: f64 = COUNT as f64;
+
+fn at(file: &str, line: u32) -> Location {
+    Location(vec![SourceLine { file: file.into(), line }])
+}
+
+fn sweep(step_bytes: u32) -> Motion {
+    Motion { touches: TOUCHES, forward: TOUCHES, forward_bytes: TOUCHES * f64::from(step_bytes), ..Motion::default() }
+}
+
+fn appends(cursors: f64) -> Motion {
+    Motion {
+        touches: TOUCHES,
+        appends: 0.9 * TOUCHES,
+        cursors: cursors * TOUCHES,
+        ranges: cursors * TOUCHES,
+        ..Motion::default()
+    }
+}
+
+fn within(range_bytes: u64, revisited: f64) -> Motion {
+    let range_bytes = range_bytes as f64 * TOUCHES;
+    let (ranges, compared, revisits) = (TOUCHES, TOUCHES, revisited * TOUCHES);
+    Motion { touches: TOUCHES, ranges, range_bytes, compared, revisits, ..Motion::default() }
+}
+
+fn random() -> Motion {
+    within(HEAP_BYTES / 2, 1.0)
+}
+
+/// A function that allocates two objects, each half of the heap, and then runs one loop.
+#[derive(Clone)]
+struct Case {
+    outline: FunctionOutline,
+    profile: Profile,
+}
+
+impl Case {
+    fn new() -> Self {
+        let call = |ordinal, within, synchronises| CallOutline {
+            ordinal,
+            within,
+            callee: None,
+            synchronises,
+            location: at("/job/main.c", ordinal),
+        };
+        let outline = FunctionOutline {
+            symbol: "main".into(),
+            accesses: Vec::new(),
+            loops: vec![LoopOutline { ordinal: 3, parent: None }],
+            calls: vec![call(1, None, false), call(2, None, false), call(4, Some(0), true)],
+        };
+        let context =
+            |call| Context { calls: vec![outline.call_key(call)], allocations: 1, allocated_bytes: HEAP_BYTES / 2 };
+        let function = FunctionProfile { entries: 1, counters: vec![1, COUNT, 1, 1, 0], accesses: [].into() };
+        let profile = Profile {
+            peak_bytes: HEAP_BYTES,
+            duration_us: 100,
+            contexts: vec![context(0), context(1)],
+            timeline: [0, 100]
+                .map(|at_us| Snapshot { at_us, live_bytes: [0, 1].map(|id| (id, HEAP_BYTES / 2)).into() })
+                .into(),
+            functions: [(outline.id(), function)].into(),
+        };
+        Self { outline, profile }
+    }
+
+    fn function(&mut self) -> &mut FunctionProfile {
+        self.profile.functions.values_mut().next().unwrap()
+    }
+
+    /// Adds an 8-byte access at `offset` in records of `stride` bytes.
+    fn access(mut self, kind: AccessKind, object: ContextId, (stride, offset): (u32, u32), motion: Motion) -> Self {
+        let index = self.outline.accesses.len();
+        let ordinal = 10 + u32::try_from(index).unwrap();
+        let location = at("/job/main.c", ordinal);
+        self.outline.accesses.push(AccessOutline {
+            ordinal,
+            kind,
+            width: Some(8),
+            within: Some(0),
+            feeders: vec![],
+            location,
+        });
+        let accesses = &mut self.function().accesses;
+        let same_object = accesses.iter().filter(|(_, other)| other.contexts.contains_key(&object));
+        let profile = AccessProfile {
+            count: COUNT,
+            threads: 1,
+            bulk_bytes: 0,
+            contexts: [(object, motion.touches)].into(),
+            motion,
+            layouts: vec![(Layout { stride, offset }, motion.touches)],
+            companions: same_object.map(|(&other, _)| (other, motion.touches)).collect(),
+        };
+        accesses.insert(index, profile);
+        self
+    }
+
+    fn word(self, kind: AccessKind, object: ContextId, motion: Motion) -> Self {
+        self.access(kind, object, (8, 0), motion)
+    }
+
+    fn synchronising(mut self) -> Self {
+        self.function().counters[4] = COUNT;
+        self
+    }
+
+    fn plan_with(&self, others: &[FunctionOutline]) -> Plan {
+        self.profile.validate().unwrap();
+        let plan =
+            plan(&self.profile, &[Outline { functions: [std::slice::from_ref(&self.outline), others].concat() }]);
+        plan.validate().unwrap();
+        plan
+    }
+
+    fn patterns(&self) -> Vec<Pattern> {
+        self.plan_with(&[]).functions[&self.outline.id()].accesses.values().map(|access| access.pattern).collect()
+    }
+}
+
+use AccessKind::{AtomicUpdate, Load, Store};
+const STREAM: Pattern = Pattern::Stream { backward: false };
+const RANDOM_TILE: Pattern = Pattern::Tile { range_share: 0.0, random: true, backward: false };
+
+#[test]
+fn a_scan_of_a_few_fields_selects_them_and_one_of_most_does_not() {
+    let scan =
+        |stride| Case::new().access(Load, 0, (stride, 0), sweep(stride)).access(Load, 0, (stride, 16), sweep(stride));
+    assert_eq!(scan(128).patterns(), [Pattern::Fields { stride: 128 }; 2]);
+    assert_eq!(scan(24).patterns(), [STREAM; 2]);
+}
+
+#[test]
+fn an_update_in_place_selects_fields_unless_its_stores_are_ragged() {
+    let update = |offset| Case::new().access(Load, 0, (128, 0), sweep(128)).access(Store, 0, (128, offset), sweep(128));
+    assert_eq!(update(0).patterns(), [Pattern::Fields { stride: 128 }; 2]);
+    assert_eq!(update(4).patterns(), [Pattern::SWEEP; 2]);
+}
+
+#[test]
+fn only_what_is_written_whole_and_not_read_gets_cursors() {
+    assert_eq!(Case::new().word(Store, 0, sweep(8)).patterns(), [Pattern::Cursor { count: 1 }]);
+    assert_eq!(Case::new().word(Store, 0, appends(1000.0)).patterns(), [Pattern::Cursor { count: 1000 }]);
+    assert_eq!(Case::new().word(Load, 0, sweep(8)).word(Store, 0, sweep(8)).patterns(), [Pattern::SWEEP; 2]);
+    assert_eq!(Case::new().word(Store, 0, sweep(8)).synchronising().patterns(), [Pattern::SWEEP]);
+}
+
+#[test]
+fn two_objects_of_one_site_are_planned_apart() {
+    let mut pass = Case::new().word(Load, 0, sweep(8)).word(Store, 0, appends(256.0));
+    pass.function().accesses.values_mut().for_each(|access| access.companions.clear());
+    assert_eq!(pass.patterns(), [STREAM, Pattern::Cursor { count: 256 }]);
+}
+
+#[test]
+fn random_accesses_gather_scatter_or_ask_for_residency() {
+    let gather = |writes| Pattern::Gather { writes, line_bytes: 8 };
+    assert_eq!(Case::new().word(Load, 0, sweep(8)).word(Load, 1, random()).patterns(), [STREAM, gather(false)]);
+    assert_eq!(Case::new().word(Store, 0, sweep(8)).word(Load, 0, random()).patterns(), [gather(true); 2]);
+    assert_eq!(Case::new().word(Store, 0, random()).patterns(), [Pattern::Scatter]);
+    assert_eq!(Case::new().word(AtomicUpdate, 0, random()).patterns(), [RANDOM_TILE]);
+}
+
+#[test]
+fn a_modest_range_is_a_tile_only_if_it_moves_on() {
+    let probe = |revisited| Case::new().word(Load, 0, within(HEAP_BYTES / 64, revisited)).patterns();
+    assert_eq!(probe(0.0), [Pattern::Tile { range_share: 1.0 / 64.0, random: false, backward: false }]);
+    assert_eq!(probe(1.0), [Pattern::Gather { writes: false, line_bytes: 8 }]);
+}
+
+#[test]
+fn a_gather_fed_by_a_short_local_array_narrows_its_stripe() {
+    let mut batches = Case::new().word(Load, 0, sweep(8)).word(Load, 1, random());
+    batches.outline.accesses[1].feeders = vec![0];
+    batches.function().counters[0] = COUNT / 1024;
+    let stripes = |case: &Case| case.plan_with(&[]).sites.iter().map(|site| site.stripe_width).max();
+    assert_eq!(stripes(&batches), Some(0));
+    batches.function().accesses.get_mut(&0).unwrap().contexts.clear();
+    assert_eq!(stripes(&batches), Some(super::NARROW_STRIPE));
+}
+
+#[test]
+fn a_small_site_stays_untagged() {
+    let mut case = Case::new().word(Load, 0, sweep(8)).word(Load, 1, sweep(8));
+    case.profile.timeline.iter_mut().for_each(|snapshot| snapshot.live_bytes.extend([(1, HEAP_BYTES / 10_000)]));
+    let plan = case.plan_with(&[]);
+    assert_eq!(plan.sites.iter().map(|site| &*site.label).collect::<Vec<_>>(), ["main.c:1"]);
+    assert_eq!(case.patterns(), [STREAM]);
+}
+
+#[test]
+fn a_site_is_the_users_call_and_not_the_librarys() {
+    let mut case = Case::new().word(Load, 0, sweep(8));
+    let location = at("/usr/include/c++/vector", 99);
+    let calls = vec![CallOutline { ordinal: 0, within: None, callee: None, synchronises: false, location }];
+    let grow = FunctionOutline { symbol: "grow".into(), calls, ..FunctionOutline::default() };
+    case.profile.functions.insert(grow.id(), FunctionProfile { entries: 2, counters: vec![2], accesses: [].into() });
+    case.profile.contexts.iter_mut().for_each(|context| context.calls.insert(0, grow.call_key(0)));
+    let plan = case.plan_with(std::slice::from_ref(&grow));
+    assert_eq!(plan.sites.len(), 2);
+    assert!(!plan.functions.contains_key(&grow.id()));
+}
+
+#[test]
+fn a_copy_that_did_not_run_takes_its_twins_plan_and_a_stranger_does_not() {
+    let case = Case::new().word(Load, 0, sweep(8)).word(Load, 1, random());
+    let twin = FunctionOutline { symbol: "twin".into(), ..case.outline.clone() };
+    let mut stranger = FunctionOutline { symbol: "stranger".into(), calls: Vec::new(), ..case.outline.clone() };
+    stranger.accesses[1].location = at("/job/other.c", 1);
+
+    let plan = case.plan_with(&[twin.clone(), stranger.clone()]);
+    let adopted = &plan.functions[&twin.id()];
+    assert_eq!(adopted.accesses.values().map(|access| access.pattern).collect::<Vec<_>>(), case.patterns());
+    assert!(adopted.loops[&3].nest && adopted.calls[&1].site.is_some());
+    assert!(!plan.functions.contains_key(&stranger.id()));
+}
+
+#[test]
+fn a_profile_of_another_program_gives_an_empty_plan() {
+    let mut case = Case::new().word(Load, 0, sweep(8));
+    case.outline.loops.push(LoopOutline { ordinal: 7, parent: None });
+    assert_eq!(case.plan_with(&[]), Plan::default());
+}
+
+#[test]
+fn explain_names_each_section_and_says_why_a_loop_was_left_alone() {
+    let case =
+        Case::new().access(Load, 0, (128, 0), sweep(128)).word(AtomicUpdate, 1, random()).word(Load, 1, random());
+    let section = |kind, access, fields: &[_], obstacle| SectionRemark {
+        kind,
+        accesses: vec![access],
+        fields: fields.into(),
+        obstacle,
+    };
+    let remark =
+        |nest, line, outcome| Remark { function: case.outline.id(), nest, location: at("/job/main.c", line), outcome };
+    let sections = vec![
+        section(SectionKind::Fields, 10, &[(0, 8)], None),
+        section(SectionKind::Tile, 11, &[], Some(Obstacle::Atomic)),
+    ];
+    let remarks = vec![
+        remark(Some(3), 9, Outcome::Rewritten(sections)),
+        remark(None, 12, Outcome::LeftAlone { accesses: vec![12], obstacle: Obstacle::NoLoop }),
+    ];
+    insta::assert_snapshot!(explain(&Report { plan: case.plan_with(&[]), remarks }));
+}
+
+#[test]
+fn random_plans_are_valid_and_depend_on_their_seeds() {
+    let outlines = [Outline { functions: vec![Case::new().word(Load, 0, sweep(8)).word(Store, 1, random()).outline] }];
+    (0..200).for_each(|seed| random_plan(&outlines, seed).validate().unwrap());
+    assert_eq!(random_plan(&outlines, 1), random_plan(&outlines, 1));
+    assert_ne!(random_plan(&outlines, 1), random_plan(&outlines, 2));
+}
+
+#[test]
+fn a_document_of_another_kind_is_refused_with_advice() {
+    let error = Plan::from_bytes(&Profile::default().to_bytes()).unwrap_err().to_string();
+    assert!(error.contains("found a profile") && error.contains("farside tune"), "{error}");
+}
+
+proptest::proptest! {
+    /// Damage that keeps the syntax whole is the kind that reaches the planner.
+    #[test]
+    fn whatever_is_read_from_a_damaged_profile_gives_a_valid_plan(
+        edits in proptest::collection::vec((0..1000usize, "0|1|7|4294967295|18446744073709551615|1e99"), 1..6),
+    ) {
+        let case = Case::new().word(Load, 0, sweep(8)).word(Store, 0, random()).word(Store, 1, appends(9.0));
+        let text = String::from_utf8(case.profile.to_bytes()).unwrap();
+        let is_number = |byte: &u8| byte.is_ascii_digit() || *byte == b'.';
+        let mut pieces: Vec<_> = text.as_bytes().chunk_by(|a, b| is_number(a) == is_number(b)).collect();
+        for (place, number) in &edits {
+            let place = 2 * (place % (pieces.len() / 2)) + 1;
+            pieces[place] = number.as_bytes();
+        }
+        if let Ok(profile) = Profile::from_bytes(&pieces.concat()) {
+            let plan = Case { profile, ..case }.plan_with(&[]);
+            proptest::prop_assert_eq!(Plan::from_bytes(&plan.to_bytes()).unwrap(), plan);
+        }
+    }
+}
