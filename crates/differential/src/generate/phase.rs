@@ -163,7 +163,7 @@ impl Phase<'_> {
         let trips = self.bind("trips", &format!("{limit} - (salt + thread) % 8"));
         if self.one_in(3) {
             // Short batches, over which look-ahead runs on.
-            let batch = self.pick(&[7, 64, 1024]);
+            let batch = self.pick(&[7, 64, 1024]).min(limit / 3);
             let number = self.name("batch");
             self.block(self.dialect.count(&number, "0", &format!("{trips} / {batch}")), |phase| {
                 let (from, to) = (format!("{number} * {batch}"), format!("({number} + 1) * {batch}"));
