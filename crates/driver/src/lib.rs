@@ -6,8 +6,8 @@
 //! make, CMake ────────────┘
 //! ```
 //!
-//! **Invariant:** clang and lld parse the user's command lines, and lld links the untuned program from the line that
-//! it would have been given anyway. We only add to them, so whatever builds with the stock tools builds with these.
+//! **Invariant:** clang parses the user's command lines, and lld has the last word on any link that we cannot improve.
+//! We only add to what they are given, so whatever builds with the stock tools builds with these.
 //!
 //! **Invariant:** an executable carries all that is needed to link it again, apart from the system's own libraries.
 

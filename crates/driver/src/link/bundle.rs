@@ -1,10 +1,13 @@
 //! A link line that holds its own inputs, so that it can be run again after the build folder has gone.
 
+use std::collections::HashMap;
+use std::path::PathBuf;
+
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 /// Starts a stored bundle. Its number moves on whenever [`Part`] changes.
-const MAGIC: &[u8] = b"farside bundle 1\n";
+const MAGIC: &[u8] = b"farside bundle 2\n";
 
 /// Every link pays for compression and few are tuned, so it is the fastest.
 const COMPRESSION_LEVEL: i32 = 1;
@@ -39,14 +42,27 @@ pub enum Part {
         #[serde(with = "serde_bytes")]
         contents: Vec<u8>,
     },
-    /// A shared library of the user's, by the name that the loader knows it by. It is not stored: a program that can
-    /// be run can find it.
-    SharedLibrary(String),
+    /// A shared library of the user's. It is not stored: a program that can be run can find it.
+    SharedLibrary {
+        /// What the loader knows it by.
+        name: String,
+        /// Where it was when the program was first linked.
+        path: PathBuf,
+    },
 }
 
 impl Bundle {
     /// The ELF section in which an executable carries its bundle.
     pub const SECTION: &str = ".farside.bundle";
+
+    /// Where each shared library was when the program was first linked.
+    pub fn libraries(&self) -> HashMap<String, PathBuf> {
+        let library = |part: &Part| match part {
+            Part::SharedLibrary { name, path } => Some((name.clone(), path.clone())),
+            _ => None,
+        };
+        self.parts.iter().filter_map(library).collect()
+    }
 
     /// The stored form.
     pub fn to_bytes(&self) -> Result<Vec<u8>> {

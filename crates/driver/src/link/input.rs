@@ -10,7 +10,7 @@ use object::read::elf::{Dyn, FileHeader};
 use object::{Endianness, LittleEndian};
 
 use super::bundle::{Bundle, Part};
-use super::line::Word;
+use super::line::{self, REPORTS, Word};
 use crate::section;
 
 /// Files here are installed, not built, and are expected to be there still when the program is tuned.
@@ -23,13 +23,8 @@ const READS_A_FILE: &[&str] = &[
     "script", "symbol-ordering-file", "version-script",
 ];
 
-/// Options about where this one link writes and what it reports, which mean nothing to the next.
-#[rustfmt::skip]
-const FOR_THIS_LINK_ONLY: &[&str] = &[
-    "M", "Map", "cref", "dependency-file", "fat-lto-objects", "fatal-warnings", "o", "output", "print-archive-stats",
-    "print-gc-sections", "print-map", "reproduce", "save-temps", "t", "thinlto-cache-dir", "trace", "v", "verbose",
-    "why-extract",
-];
+/// Options that mean nothing to the next link, besides [`REPORTS`].
+const FOR_THIS_LINK_ONLY: &[&str] = &["dependency-file", "fat-lto-objects", "o", "output", "thinlto-cache-dir"];
 
 /// How every bitcode file starts: its magic number, then the block that names its producer.
 const BITCODE_START: &[u8] = b"BC\xc0\xde\x35\x14\0\0";
@@ -57,10 +52,7 @@ struct Collector {
 /// The link that `words` describe, free of the build folder.
 pub fn collect(words: &[Word]) -> Bundle {
     // Every `-L` applies to every `-l`, whatever their order.
-    let library_folders = words.iter().filter_map(|word| match word {
-        Word::Option { name, value, .. } if name == "L" || name == "library-path" => Some(value.into()),
-        _ => None,
-    });
+    let library_folders = line::values(words, &["L", "library-path"]).map(PathBuf::from);
     let mut collector = Collector { library_folders: library_folders.collect(), ..Collector::default() };
     for word in words {
         let (replacement, spelling) = match word {
@@ -96,7 +88,7 @@ impl Collector {
             "b" | "format" => self.mode.is_binary = value == "binary",
             "push-state" => self.saved_modes.push(self.mode),
             "pop-state" => self.mode = self.saved_modes.pop().unwrap_or(self.mode),
-            _ if FOR_THIS_LINK_ONLY.contains(&name) => return Some(Vec::new()),
+            _ if FOR_THIS_LINK_ONLY.contains(&name) || REPORTS.contains(&name) => return Some(Vec::new()),
             _ if READS_A_FILE.contains(&name) => {
                 return Some(vec![Part::File { prefix: format!("--{name}="), contents: std::fs::read(value).ok()? }]);
             }
@@ -128,7 +120,7 @@ impl Collector {
             return members(&archive, &contents, path, !self.mode.is_whole_archive);
         }
         Some(vec![if elf_type(&contents) == Some(ET_DYN) {
-            Part::SharedLibrary(soname(&contents).unwrap_or_else(|| loader_name.to_owned()))
+            Part::SharedLibrary { name: soname(&contents).unwrap_or_else(|| loader_name.to_owned()), path: path.into() }
         } else {
             object(path, &contents, self.mode.is_lazy).unwrap_or(Part::File { prefix: String::new(), contents })
         }])

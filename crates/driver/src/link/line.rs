@@ -15,6 +15,13 @@ const TAKES_A_VALUE: &[&str] = &[
     "unresolved-symbols", "version-script", "wrap", "y", "z",
 ];
 
+/// Options that ask lld for an account of its work.
+#[rustfmt::skip]
+pub const REPORTS: &[&str] = &[
+    "M", "Map", "cref", "fatal-warnings", "print-archive-stats", "print-gc-sections", "print-map", "reproduce",
+    "save-temps", "t", "trace", "trace-symbol", "v", "verbose", "why-extract", "y",
+];
+
 /// One input, or one option with its value.
 #[derive(Debug, PartialEq)]
 pub enum Word {
@@ -67,11 +74,17 @@ fn split_joined(argument: &str) -> (&str, &str) {
     if has_one_letter_name && !TAKES_A_VALUE.contains(&name) { bare.split_at(1) } else { (name, value) }
 }
 
+/// The value of each option that has one of `names`.
+pub fn values<'a>(words: &'a [Word], names: &'a [&str]) -> impl Iterator<Item = &'a str> {
+    words.iter().filter_map(|word| match word {
+        Word::Option { name, value, .. } if names.contains(&name.as_str()) => Some(value.as_str()),
+        _ => None,
+    })
+}
+
 /// What `words` ask for.
 pub fn product(words: &[Word]) -> Product {
-    let has = |names: &[&str]| {
-        words.iter().any(|word| matches!(word, Word::Option { name, .. } if names.contains(&name.as_str())))
-    };
+    let has = |names| values(words, names).next().is_some();
     if has(&["r", "relocatable", "version"]) {
         Product::Other
     } else if has(&["shared", "Bshareable"]) {

@@ -5,51 +5,67 @@ mod input;
 mod line;
 mod relink;
 mod response;
+mod unit;
+mod untuned;
 
 use std::env;
 use std::ffi::OsString;
 use std::path::Path;
-use std::process::{Command, ExitCode};
+use std::process::{Command, ExitCode, ExitStatus};
 
 use anyhow::{Context, Result};
 
 pub use bundle::{Bundle, Part};
-use line::Product;
-pub use relink::{Relink, Unit};
+use line::{Product, Word};
+pub use relink::Relink;
+pub use unit::{Unit, in_parallel};
 
 use crate::{section, toolchain};
 
-/// Set by the compiler wrapper if the user asked for LTO. Otherwise the untuned program is linked from the machine code
-/// in its objects, and so is exactly what the stock compiler would have made.
+/// Set by the compiler wrapper if the user asked for LTO. Otherwise lld is left to link the machine code in fat
+/// objects, which is quick, and is exactly what the stock compiler would have made.
 pub(crate) const USER_LTO_VARIABLE: &str = "FARSIDE_USER_LTO";
 
 /// Links, and returns lld's status.
 pub fn main() -> Result<ExitCode> {
-    let users = response::expand(env::args_os().skip(1))?;
+    let mut users = response::expand(env::args_os().skip(1))?;
+    if env::var_os(USER_LTO_VARIABLE).is_none() {
+        users.retain(|argument| argument != "--fat-lto-objects");
+    }
     let words = line::parse(&users);
     let work = tempfile::tempdir().context("cannot make a temporary folder")?;
-
-    let mut arguments = Vec::new();
-    match line::product(&words) {
-        Product::Executable => {
-            let carrier = work.path().join("bundle.o");
-            let bundle = input::collect(&words).to_bytes()?;
-            std::fs::write(&carrier, section::object_with(&[(Bundle::SECTION, &bundle)])?)?;
-            arguments.extend(runtime_arguments()?);
-            arguments.extend(users);
-            arguments.push(carrier.into());
-        }
+    let status = match line::product(&words) {
+        Product::Executable => link_executable(users, &words, work.path())?,
         // A library needs the runtime only for `farside_sync`. Its heap is the executable's concern.
         Product::SharedLibrary => {
-            arguments.extend(users);
-            arguments.extend(runtime_library("--as-needed", &toolchain::runtime_folder()?));
+            users.extend(runtime_library("--as-needed", &toolchain::runtime_folder()?));
+            toolchain::run(&mut lld(&users, work.path())?)?
         }
-        Product::Other => arguments = users,
+        Product::Other => toolchain::run(&mut lld(&users, work.path())?)?,
+    };
+    Ok(toolchain::exit_code(status))
+}
+
+fn link_executable(users: Vec<OsString>, words: &[Word], work: &Path) -> Result<ExitStatus> {
+    let bundle = input::collect(words);
+    let stored = bundle.to_bytes()?;
+    let link_as_asked = || {
+        let carrier = work.join("bundle.o");
+        std::fs::write(&carrier, section::object_with(&[(Bundle::SECTION, &stored)])?)?;
+        toolchain::run(&mut lld(&[runtime_arguments()?, users, vec![carrier.into()]].concat(), work)?)
+    };
+    // Whatever stops a link with hints, lld either links without them or says what is wrong in the user's own terms.
+    let link_with_hints = || untuned::link(bundle, &stored, words).unwrap_or(false);
+
+    if line::values(words, &["dependency-file"]).next().is_none() {
+        return if link_with_hints() { Ok(ExitStatus::default()) } else { link_as_asked() };
     }
-    if env::var_os(USER_LTO_VARIABLE).is_none() {
-        arguments.retain(|argument| argument != "--fat-lto-objects");
+    // The list of dependencies must name the user's files, not our copies of them.
+    let status = link_as_asked()?;
+    if status.success() {
+        link_with_hints();
     }
-    Ok(toolchain::exit_code(toolchain::run(&mut lld(&arguments, work.path())?)?))
+    Ok(status)
 }
 
 /// What links the runtime into an executable. It goes first, so that its `malloc` is the one that the loader finds.

@@ -9,28 +9,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use farside_pass::MAX_CALLEE_INSTRUCTIONS;
 use tempfile::TempDir;
 
 use super::bundle::{Bundle, Part};
 use super::input::is_bitcode;
+use super::unit::Unit;
 use super::{lld, runtime_arguments};
 use crate::{section, toolchain};
-
-/// A module of the program.
-pub struct Unit {
-    /// Unique in the program, and fit to be a file's name.
-    pub name: String,
-    /// Its bitcode, and later its object.
-    pub contents: Vec<u8>,
-}
-
-impl Unit {
-    /// Its place on the link line, with which its name starts.
-    pub fn number(&self) -> &str {
-        self.name.split('-').next().unwrap_or_default()
-    }
-}
 
 /// The name of the one module into which lld merges all bitcode that was not made for ThinLTO.
 const MERGED: &str = "0-merged";
@@ -81,8 +66,8 @@ impl Relink {
                 vec![argument]
             }
             // The loader takes a name with a slash as a path, and so does lld.
-            Part::SharedLibrary(name) if name.contains('/') => vec![name.into()],
-            Part::SharedLibrary(name) => match libraries.get(&name) {
+            Part::SharedLibrary { name, .. } if name.contains('/') => vec![name.into()],
+            Part::SharedLibrary { name, .. } => match libraries.get(&name) {
                 Some(path) => {
                     let folder = self.folder().join(position.to_string());
                     fs::create_dir(&folder)?;
@@ -95,8 +80,8 @@ impl Relink {
         }))
     }
 
-    /// The first half: the program's live modules, each with the callees that it might inline.
-    pub fn resolve(&self) -> Result<Vec<Unit>> {
+    /// The first half: the program's live modules, each with a copy of its callees of up to `import_instructions`.
+    pub fn resolve(&self, import_instructions: usize) -> Result<Vec<Unit>> {
         let mut arguments = Vec::new();
         let mut names = Vec::new();
         for slot in &self.slots {
@@ -113,7 +98,7 @@ impl Relink {
         // With no passes to speak of, what lld saves after "optimising" is what it imported; then it stops.
         let stop_early = ["--lto-O3", "--lto-newpm-passes=globaldce", "--save-temps=opt", "--lto-emit-llvm"];
         arguments.extend(stop_early.map(OsString::from));
-        arguments.push(format!("--mllvm=-import-instr-limit={MAX_CALLEE_INSTRUCTIONS}").into());
+        arguments.push(format!("--mllvm=-import-instr-limit={import_instructions}").into());
         arguments.extend(["-o".into(), self.folder().join(MERGED).into()]);
         if names.len() > 1 {
             toolchain::capture(&mut lld(&arguments, self.folder())?)?;

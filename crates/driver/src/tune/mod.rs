@@ -95,7 +95,7 @@ impl Tune {
         let bundle = Bundle::from_bytes(stored).with_context(|| format!("cannot tune {}", program.path.display()))?;
         let libraries = program.libraries()?;
         let relink = Relink::unpack(bundle, &libraries)?;
-        let units = relink.resolve()?;
+        let units = relink.resolve(farside_pass::MAX_CALLEE_INSTRUCTIONS)?;
         progress.step(&format!("preparing {} modules", units.len()));
         let canonical = Canonical::new(&units, self.keep.as_deref())?;
         drop(units);

@@ -1,17 +1,12 @@
 //! Takes a program's modules through the pass, in parallel.
 
-use std::cmp::Reverse;
 use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use farside_pass::Module;
-use rayon::prelude::*;
 
-use crate::link::Unit;
-
-/// LLVM recurses over the code that it compiles.
-const STACK_BYTES: usize = 64 << 20;
+use crate::link::{Unit, in_parallel};
 
 /// A program in the form that both the profiled build and the tuned one start from.
 pub struct Canonical<'a> {
@@ -91,24 +86,6 @@ impl Stage {
             Self::Rewritten => "rewritten",
         }
     }
-}
-
-/// Gives each unit new contents, and gathers what else `work` returns. Both are in the order of `units`.
-fn in_parallel<T: Send>(
-    units: &[Unit],
-    work: impl Fn(&Unit) -> Result<(Vec<u8>, T)> + Sync,
-) -> Result<(Vec<Unit>, Vec<T>)> {
-    // The largest go first, so that no thread starts one when the others are about to finish.
-    let mut queue: Vec<_> = units.iter().enumerate().collect();
-    queue.sort_by_key(|(_, unit)| Reverse(unit.contents.len()));
-    let work_on = |(index, unit): (usize, &Unit)| {
-        let (contents, result) = work(unit).with_context(|| format!("in the module {}", unit.name))?;
-        Ok((index, (Unit { name: unit.name.clone(), contents }, result)))
-    };
-    let pool = rayon::ThreadPoolBuilder::new().stack_size(STACK_BYTES).build()?;
-    let mut done = pool.install(|| queue.into_iter().par_bridge().map(work_on).collect::<Result<Vec<_>>>())?;
-    done.sort_by_key(|&(index, _)| index);
-    Ok(done.into_iter().map(|(_, pair)| pair).unzip())
 }
 
 fn snapshot(keep: Option<&Path>, unit: &Unit, stage: &str, module: &Module) -> Result<()> {

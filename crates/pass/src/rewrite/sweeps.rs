@@ -24,7 +24,9 @@ struct Count {
 }
 
 /// Puts a hint before each outermost loop that counts its way through arrays. The module still has to be optimised.
-pub fn hint_sweeps(module: &Module) {
+///
+/// Returns whether it found one.
+pub fn hint_sweeps(module: &Module) -> bool {
     let unit = module.unit();
     let mut is_linked = false;
     for function in unit.definitions() {
@@ -54,6 +56,7 @@ pub fn hint_sweeps(module: &Module) {
             }
         }
     }
+    is_linked
 }
 
 fn count(unit: Unit, found: &Loop) -> Option<Count> {
