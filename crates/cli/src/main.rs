@@ -4,11 +4,13 @@
 //! handed to `farside-tune`, which lies beside it.
 
 mod cluster;
+mod doctor;
 mod drain;
 mod host;
 mod lend;
 mod metrics;
 mod playground;
+mod report;
 mod run;
 mod status;
 mod table;
@@ -41,6 +43,8 @@ enum Command {
     /// Show a tuned program's sections, and why each other loop was left alone
     #[command(disable_help_flag = true)]
     Explain(HandedOn),
+    /// Turn a run's --stats file into an HTML page
+    Report(report::Options),
     /// Start a whole cluster on this machine
     Playground(playground::Options),
     /// Lend this machine's memory to a cluster
@@ -49,6 +53,8 @@ enum Command {
     Status(status::Options),
     /// Empty a lender, keeping two copies of everything
     Drain(drain::Options),
+    /// Check this machine and the cluster, and say how to cure what is wrong
+    Doctor(doctor::Options),
     /// Print completions for a shell
     #[command(after_help = "Example:\n  farside completions bash > ~/.local/share/bash-completion/completions/farside")]
     Completions {
@@ -89,6 +95,8 @@ fn execute(command: Command) -> anyhow::Result<i32> {
         // The original arguments, for parsing swallows a leading `--`.
         Command::Tune(_) | Command::Explain(_) => match tools::hand_to_tuner(std::env::args_os().skip(1))? {},
         Command::Playground(options) => return playground::run(&options),
+        Command::Doctor(options) => return doctor::run(&options),
+        Command::Report(options) => report::run(&options)?,
         Command::Lend(options) => lend::run(&options)?,
         Command::Status(options) => status::run(&options)?,
         Command::Drain(options) => drain::run(&options)?,

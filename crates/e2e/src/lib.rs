@@ -14,6 +14,7 @@
 //! Everything here panics on failure, and every process dies with the value that started it.
 
 mod cluster;
+mod ledger;
 mod process;
 mod program;
 mod proxy;
@@ -23,7 +24,8 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 pub use cluster::{Cluster, JobStatus, LenderStatus, Status};
-pub use process::{Outcome, Run, Running, is_alive, signal};
+pub use ledger::Ledger;
+pub use process::{Outcome, Run, Running, is_alive, processes_with, signal};
 pub use program::Program;
 pub use proxy::Proxy;
 pub use rustix::process::Signal;

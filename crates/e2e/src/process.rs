@@ -180,6 +180,14 @@ fn peak_bytes_once_ended(pid: u32) -> Option<u64> {
     }
 }
 
+/// The live processes whose environment holds `mark`, which a test puts there to find all that descends from a command.
+pub fn processes_with(mark: &str) -> Vec<u32> {
+    let pids =
+        std::fs::read_dir("/proc").unwrap().flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    let environment = |pid: u32| std::fs::read(format!("/proc/{pid}/environ")).unwrap_or_default();
+    pids.filter(|&pid| String::from_utf8_lossy(&environment(pid)).contains(mark) && is_alive(pid)).collect()
+}
+
 fn contents(file: &File) -> String {
     let mut bytes = vec![0; usize::try_from(file.metadata().unwrap().len()).unwrap()];
     file.read_exact_at(&mut bytes, 0).unwrap();

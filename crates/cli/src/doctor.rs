@@ -1,0 +1,245 @@
+//! `farside doctor`: checks what jobs, the compiler and the cluster need, and gives the cure for each failure.
+
+use std::io::Write;
+use std::process::Command;
+use std::time::Instant;
+
+use anyhow::Result;
+use farside_directory::LenderRecord;
+use farside_launch::RUNTIME_LIBRARY;
+use farside_wire::Secret;
+
+use crate::cluster::{self, ClusterOptions};
+use crate::values::show_size;
+use crate::{host, tools, variables};
+
+/// The LLVM that the pass is built on. It reads the bitcode of no other.
+const LLVM_MAJOR: &str = "22";
+/// A stable Rust with that LLVM.
+const FITTING_RUST: &str = "1.95.0";
+/// Enough for 16 threads and their faults on 120 lenders.
+const WANTED_DESCRIPTORS: u64 = 8192;
+const HUGE_PAGES: &str = "/sys/kernel/mm/transparent_hugepage/enabled";
+
+const EXAMPLES: &str = "\
+Examples:
+  farside doctor                         (this machine, and the cluster that FARSIDE_CLUSTER names)
+  farside playground -- farside doctor
+
+The exit status is 1 if any check says FAIL.";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Options {
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+enum Finding {
+    Good(String),
+    /// Something is slower or missing, but what is here works.
+    Warning(String),
+    Failure(String),
+    /// It does not apply to this machine.
+    Skipped(String),
+}
+use Finding::{Failure, Good, Skipped, Warning};
+
+/// Prints findings as they come.
+#[derive(Default)]
+struct Examination {
+    failures: usize,
+}
+
+impl Examination {
+    fn note(&mut self, subject: &str, finding: Finding) -> Result<()> {
+        self.failures += usize::from(matches!(finding, Failure(_)));
+        let (mark, text) = match finding {
+            Good(text) => ("ok", text),
+            Warning(text) => ("warn", text),
+            Failure(text) => ("FAIL", text),
+            Skipped(text) => ("-", text),
+        };
+        Ok(writeln!(std::io::stdout(), "{mark:<5} {subject:<12} {text}")?)
+    }
+}
+
+/// Returns the exit status.
+pub fn run(options: &Options) -> Result<i32> {
+    let mut examination = Examination::default();
+    examination.note("kernel", kernel())?;
+    examination.note("huge pages", huge_pages(&std::fs::read_to_string(HUGE_PAGES).unwrap_or_default()))?;
+    examination.note("file limit", descriptors())?;
+    if tools::beside_us(tools::TUNER)?.exists() {
+        examination.note("runtime", runtime()?)?;
+        examination.note("LLVM", llvm()?)?;
+        examination.note("rustc", rustc(output_of(Command::new("rustc").arg("-vV"))))?;
+    } else {
+        examination.note("compiler", Skipped("not installed here; `make install` brings it".into()))?;
+    }
+    if options.cluster.is_given() {
+        examine_cluster(&options.cluster, &mut examination)?;
+    } else {
+        examination.note("playground", playground())?;
+        examination.note("cluster", Skipped(format!("none is named by --cluster or {}", variables::CLUSTER)))?;
+    }
+    Ok(i32::from(examination.failures > 0))
+}
+
+/// The very check that `farside run` makes.
+fn kernel() -> Finding {
+    let release = rustix::system::uname().release().to_string_lossy().into_owned();
+    match farside_cache::check(usize::MAX) {
+        Ok(()) => Good(format!("Linux {release}; userfaultfd is allowed, and moves pages")),
+        Err(error) => Failure(format!("Linux {release}: {error}")),
+    }
+}
+
+fn huge_pages(setting: &str) -> Finding {
+    match setting.split(['[', ']']).nth(1) {
+        Some(mode @ ("always" | "madvise")) => Good(format!("transparent, \"{mode}\"")),
+        _ => Warning(format!("off, so jobs are slower. To switch them on: echo madvise | sudo tee {HUGE_PAGES}")),
+    }
+}
+
+fn descriptors() -> Finding {
+    match host::raise_descriptor_limit() {
+        limit if limit >= WANTED_DESCRIPTORS => Good(format!("{limit} descriptors")),
+        limit => Warning(format!(
+            "{limit} descriptors, and each thread needs one for each lender. Raise the hard limit to \
+             {WANTED_DESCRIPTORS}: LimitNOFILE= in a systemd unit, nofile in /etc/security/limits.conf"
+        )),
+    }
+}
+
+fn runtime() -> Result<Finding> {
+    let path = tools::beside_us(RUNTIME_LIBRARY)?;
+    Ok(match path.exists() {
+        true => Good(path.display().to_string()),
+        false => Failure(format!("{} is missing. Run `make install` again", path.display())),
+    })
+}
+
+fn llvm() -> Result<Finding> {
+    let programs = ["clang", "clang++", "ld.lld"].map(|name| format!("{name}-{LLVM_MAJOR}"));
+    let mut missing: Vec<_> = programs.into_iter().filter(|program| which::which(program).is_err()).collect();
+    if output_of(Command::new(tools::beside_us(tools::TUNER)?).arg("--help")).is_none() {
+        missing.push("libLLVM".into());
+    }
+    Ok(match missing.join(", ") {
+        missing if missing.is_empty() => Good(format!("clang, lld and libLLVM {LLVM_MAJOR}")),
+        missing => {
+            Failure(format!("{missing} not found. Run: sudo apt-get install clang-{LLVM_MAJOR} lld-{LLVM_MAJOR}"))
+        }
+    })
+}
+
+fn rustc(about: Option<String>) -> Finding {
+    let Some(about) = about else { return Skipped("not on the PATH; only Rust programs need it".into()) };
+    let field = |name| about.lines().find_map(|line| line.strip_prefix(name)).unwrap_or("unknown");
+    let (release, llvm) = (field("release: "), field("LLVM version: "));
+    match llvm.split('.').next() {
+        Some(LLVM_MAJOR) => Good(format!("{release}, on LLVM {llvm}")),
+        _ => Failure(format!(
+            "{release} is on LLVM {llvm}, and Farside on {LLVM_MAJOR}. Run `rustup toolchain install {FITTING_RUST}`, \
+             and build with `cargo +{FITTING_RUST} farside`"
+        )),
+    }
+}
+
+fn playground() -> Finding {
+    match which::which("etcd") {
+        Ok(path) => Good(format!("etcd is {}", path.display())),
+        Err(_) => Warning("it needs etcd, which is not on the PATH. Run: sudo apt-get install etcd-server".into()),
+    }
+}
+
+fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> Result<()> {
+    let roster = match options.directory().and_then(|directory| directory.roster().map_err(cluster::with_cure)) {
+        Ok(roster) => roster,
+        Err(error) => return examination.note("etcd", Failure(format!("{error:#}"))),
+    };
+    examination.note("etcd", Good(format!("answers, and lists {} lenders", roster.len())))?;
+    let secret = match cluster::secret() {
+        Ok(secret) => secret,
+        Err(error) => return examination.note("secret", Failure(format!("{error:#}"))),
+    };
+    let findings: Vec<_> = std::thread::scope(|scope| {
+        let asking: Vec<_> = roster.iter().map(|record| scope.spawn(|| lender(record, &secret))).collect();
+        asking.into_iter().map(|thread| thread.join().expect("a query does not panic")).collect()
+    });
+    let usable = roster
+        .iter()
+        .zip(&findings)
+        .filter(|(record, finding)| !record.member.draining && !matches!(finding, Failure(_)));
+    let hosts: Vec<_> = usable.map(|(record, _)| record.member.host.as_str()).collect();
+    for finding in findings {
+        examination.note("lender", finding)?;
+    }
+    examination.note("two copies", placement(&hosts))
+}
+
+fn lender(LenderRecord { member, .. }: &LenderRecord, secret: &Secret) -> Finding {
+    let (address, start) = (member.address, Instant::now());
+    match cluster::query(member, secret, cluster::QUERY_TIMEOUT) {
+        Ok(report) => {
+            let counters = report.counters;
+            let free_bytes = (counters.capacity_bytes - counters.slack_bytes).saturating_sub(counters.used_bytes);
+            let text = format!("{address} has {} free, and answered in {:.1?}", show_size(free_bytes), start.elapsed());
+            if free_bytes == 0 { Warning(format!("{text}. Add lenders, or end jobs")) } else { Good(text) }
+        }
+        Err(error) => Failure(cluster::rejection(member, &error).unwrap_or_else(|| {
+            format!(
+                "{address} does not answer ({error}). Restart it on {}, or check its --advertise and the firewall; \
+                 if it has gone for good: farside drain --forget {address}",
+                member.host
+            )
+        })),
+    }
+}
+
+/// Judges the hosts of the lenders that can take slabs.
+fn placement(hosts: &[&str]) -> Finding {
+    match hosts {
+        [] | [_] => {
+            Failure(format!("they need two lenders, and {} can take slabs. Add some with `farside lend`", hosts.len()))
+        }
+        [first, rest @ ..] if rest.iter().all(|host| host == first) => {
+            Warning(format!("every lender is on {first}, whose failure would lose both. Add lenders on other machines"))
+        }
+        [_, _] => Warning("with two lenders, nothing can be repaired after a failure. Add a third".into()),
+        _ => Good("they go to different hosts".into()),
+    }
+}
+
+fn output_of(command: &mut Command) -> Option<String> {
+    let output = command.output().ok().filter(|output| output.status.success())?;
+    Some(String::from_utf8_lossy(&output.stdout).into_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rustc_on_another_llvm_fails_with_the_cure() {
+        assert!(matches!(rustc(Some("release: 1.95.0\nLLVM version: 22.1.2\n".into())), Good(_)));
+        let newer = rustc(Some("release: 1.99.0\nLLVM version: 23.1.0\n".into()));
+        assert!(matches!(newer, Failure(text) if text.contains("rustup toolchain install")));
+    }
+
+    #[test]
+    fn huge_pages_are_read_from_the_brackets() {
+        assert!(matches!(huge_pages("always [madvise] never"), Good(_)));
+        assert!(matches!(huge_pages("always madvise [never]"), Warning(_)));
+        assert!(matches!(huge_pages(""), Warning(_)));
+    }
+
+    #[test]
+    fn only_three_lenders_on_several_hosts_are_good() {
+        assert!(matches!(placement(&["a"]), Failure(_)));
+        assert!(matches!(placement(&["a", "a", "a"]), Warning(_)));
+        assert!(matches!(placement(&["a", "b"]), Warning(_)));
+        assert!(matches!(placement(&["a", "a", "b"]), Good(_)));
+    }
+}

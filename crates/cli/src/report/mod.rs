@@ -1,0 +1,194 @@
+//! `farside report`: one run's statistics as an HTML page that needs no script, no network and no other file.
+
+mod charts;
+
+use std::cmp::Reverse;
+use std::fmt::Write;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use farside_launch::{BudgetSample, Stats};
+
+use crate::values::show_size;
+use charts::{Band, bar, legend, stacked_areas};
+
+const STYLE: &str = include_str!("style.css");
+
+const EXAMPLES: &str = "\
+Example:
+  farside run --local-memory 512MiB --stats run.json -- ./job.tuned
+  farside report run.json             (writes run.html)";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Options {
+    /// The file that `farside run --stats` wrote
+    stats: PathBuf,
+    /// Where to write the page [default: beside the statistics, ending in .html]
+    #[arg(short, long, value_name = "FILE")]
+    output: Option<PathBuf>,
+}
+
+pub fn run(options: &Options) -> Result<()> {
+    let input = options.stats.display();
+    let json = std::fs::read(&options.stats).with_context(|| format!("cannot read {input}"))?;
+    ensure!(!json.is_empty(), "{input} is empty: its job is still running, or was killed before it could write it");
+    let stats = serde_json::from_slice(&json).with_context(|| format!("{input} is not from `farside run --stats`"))?;
+    let output = options.output.clone().unwrap_or_else(|| options.stats.with_extension("html"));
+    ensure!(output != options.stats, "the page would overwrite {input}. Name another file with -o");
+    std::fs::write(&output, page(&stats)?).with_context(|| format!("cannot write {}", output.display()))?;
+    eprintln!("Wrote {}; open it in a browser.", output.display());
+    Ok(())
+}
+
+fn page(stats: &Stats) -> Result<String, std::fmt::Error> {
+    let program = escape(&stats.program);
+    let mut html = String::from("<!DOCTYPE html>\n<html lang=\"en\"><head><meta charset=\"utf-8\">\n");
+    writeln!(html, "<meta name=\"viewport\" content=\"width=device-width, initial-scale=1\">")?;
+    writeln!(html, "<title>{program} on Farside</title><style>\n{STYLE}</style></head>")?;
+    writeln!(html, "<body><h1>{program} <small>on Farside</small></h1>")?;
+    for part in [summary, budget, sections, prefetches, lenders] {
+        part(&mut html, stats)?;
+    }
+    Ok(html + "</body></html>\n")
+}
+
+fn summary(html: &mut String, stats: &Stats) -> std::fmt::Result {
+    let (local, far) = (show_size(stats.local_memory_bytes), show_size(stats.peak_far_bytes));
+    let by_faults = percent(stats.fault_bytes, stats.fetched_bytes);
+    let (longest, p99) = (show_time(stats.stall_max_seconds), show_time(stats.stall_p99_seconds));
+    let figures = [
+        ("Run time", show_time(stats.elapsed_seconds), "from start to exit".to_owned()),
+        ("Local memory", local, format!("for a peak of {far}")),
+        ("Read", show_size(stats.fetched_bytes), format!("{by_faults} of it by faults")),
+        ("Written", show_size(stats.written_bytes), "counting both copies".to_owned()),
+        ("Stalled, all threads", show_time(stats.stall_seconds), format!("p99 {p99}, longest {longest}")),
+    ];
+    html.push_str("<dl>");
+    for (name, figure, note) in figures {
+        writeln!(html, "<div><dt>{name}</dt><dd><b>{figure}</b>{note}</dd></div>")?;
+    }
+    writeln!(html, "</dl>")?;
+    if stats.fault_bytes > stats.fetched_bytes / 4 {
+        let advice = "<code>farside tune</code> the program on a typical input; \
+                      <code>farside explain</code> then says why a loop was left alone.";
+        writeln!(html, "<p class=\"advice\">{by_faults} of the reads came by page faults, the slow way. {advice}</p>")?;
+    }
+    Ok(())
+}
+
+fn budget(html: &mut String, stats: &Stats) -> std::fmt::Result {
+    writeln!(html, "<h2>The local budget over time</h2>")?;
+    if stats.budget.len() < 2 {
+        return writeln!(html, "<p>The run was too short to be sampled.</p>");
+    }
+    let band = |name, bytes: fn(&BudgetSample) -> u64| Band { name, bytes: stats.budget.iter().map(bytes).collect() };
+    let bands = [
+        band("code, stacks and metadata", |sample| sample.other_bytes),
+        band("resident objects", |sample| sample.resident_bytes),
+        band("loops' buffers", |sample| sample.buffer_bytes),
+        band("mapped lines", |sample| sample.mapped_bytes),
+        band("fallback pages", |sample| sample.fallback_bytes),
+    ];
+    let times: Vec<_> = stats.budget.iter().map(|sample| sample.at_seconds).collect();
+    legend(html, bands.iter().map(|band| band.name.to_owned()))?;
+    stacked_areas(html, &times, &bands, stats.local_memory_bytes)
+}
+
+fn sections(html: &mut String, stats: &Stats) -> std::fmt::Result {
+    writeln!(html, "<h2>Stalls by source line</h2>")?;
+    let mut sections: Vec<_> = stats.sections.iter().collect();
+    sections.sort_by(|a, b| b.stall_seconds.total_cmp(&a.stall_seconds).then(b.fetched_bytes.cmp(&a.fetched_bytes)));
+    let Some(longest) = sections.first().map(|section| section.stall_seconds) else {
+        return writeln!(html, "<p>No section was used.</p>");
+    };
+    let header = "<th>Source<th>Section<th class=n>Line<th class=n>Read<th class=n>Written<th class=n>Misses\
+                  <th class=n>Stalled<th class=plot>";
+    writeln!(html, "<table><tr>{header}")?;
+    for section in sections {
+        write!(html, "<tr><td><code>{}</code><td>{}", escape(&section.site), escape(&section.kind))?;
+        for bytes in [section.line_bytes, section.fetched_bytes, section.written_bytes] {
+            write!(html, "<td class=n>{}", show_size(bytes))?;
+        }
+        write!(html, "<td class=n>{}<td class=n>{}<td>", section.misses, show_time(section.stall_seconds))?;
+        bar(html, &[section.stall_seconds], longest)?;
+    }
+    writeln!(html, "</table>")
+}
+
+fn prefetches(html: &mut String, stats: &Stats) -> std::fmt::Result {
+    writeln!(html, "<h2>Prefetches</h2>")?;
+    let prefetch = stats.prefetch;
+    let parts =
+        [("used in time", prefetch.used_bytes), ("late", prefetch.late_bytes), ("wasted", prefetch.wasted_bytes)];
+    let total = parts.iter().fold(0, |sum: u64, (_, bytes)| sum.saturating_add(*bytes));
+    if total == 0 {
+        return writeln!(html, "<p>Nothing was prefetched.</p>");
+    }
+    legend(
+        html,
+        parts.iter().map(|&(name, bytes)| format!("{name}: {} ({})", show_size(bytes), percent(bytes, total))),
+    )?;
+    bar(html, &parts.map(|(_, bytes)| bytes as f64), total as f64)
+}
+
+fn lenders(html: &mut String, stats: &Stats) -> std::fmt::Result {
+    writeln!(html, "<h2>Traffic by lender</h2>")?;
+    let mut lenders: Vec<_> =
+        stats.lenders.iter().map(|each| (each.fetched_bytes.saturating_add(each.written_bytes), each)).collect();
+    lenders.sort_by_key(|&(bytes, _)| Reverse(bytes));
+    let Some(&(most_bytes, _)) = lenders.first() else { return writeln!(html, "<p>No lender was used.</p>") };
+    legend(html, ["read", "written"].map(str::to_owned).into_iter())?;
+    writeln!(html, "<table><tr><th>Lender<th class=n>Read<th class=n>Written<th class=\"plot wide\">")?;
+    for (_, lender) in lenders {
+        let (read, written) = (show_size(lender.fetched_bytes), show_size(lender.written_bytes));
+        write!(html, "<tr><td><code>{}</code><td class=n>{read}<td class=n>{written}<td>", escape(&lender.address))?;
+        bar(html, &[lender.fetched_bytes as f64, lender.written_bytes as f64], most_bytes as f64)?;
+    }
+    writeln!(html, "</table>")
+}
+
+fn percent(part: u64, whole: u64) -> String {
+    format!("{:.1}%", 100.0 * part as f64 / whole.max(1) as f64)
+}
+
+fn show_time(seconds: f64) -> String {
+    match seconds {
+        ..1e-3 => format!("{:.0} µs", seconds * 1e6),
+        ..1.0 => format!("{:.1} ms", seconds * 1e3),
+        _ => format!("{seconds:.1} s"),
+    }
+}
+
+fn escape(text: &str) -> String {
+    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;")
+}
+
+#[cfg(test)]
+mod tests {
+    use farside_launch::{LenderStats, SectionStats};
+
+    use super::*;
+
+    #[test]
+    fn a_run_that_did_nothing_has_a_page_without_holes() {
+        let idle = Stats {
+            sections: vec![SectionStats::default()],
+            lenders: vec![LenderStats::default()],
+            budget: vec![BudgetSample::default(); 2],
+            ..Stats::default()
+        };
+        for stats in [Stats::default(), idle] {
+            let html = page(&stats).unwrap();
+            assert!(!html.contains("NaN") && !html.contains("inf"), "{html}");
+        }
+    }
+
+    #[test]
+    fn names_from_the_program_cannot_become_markup() {
+        let sections = vec![SectionStats { site: "<script>.cpp:1".into(), ..SectionStats::default() }];
+        assert!(
+            !page(&Stats { program: "<script>".into(), sections, ..Stats::default() }).unwrap().contains("<script")
+        );
+    }
+}

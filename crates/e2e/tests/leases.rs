@@ -1,0 +1,107 @@
+//! Whose memory is taken back and whose is kept, and life without etcd.
+
+use std::time::Duration;
+
+use farside_directory::LEASE_TIME;
+use farside_e2e::{Cluster, Ledger, Signal, processes_with, signal, wait_until};
+
+/// Long enough for a lease to lapse and for the grace of [`impatient_cluster`] to pass.
+const WELL_PAST_THE_GRACE: Duration = LEASE_TIME.saturating_add(Duration::from_secs(5));
+
+fn impatient_cluster() -> Cluster {
+    Cluster::with_options(2, &["--capacity=128MiB", "--job-grace=1s"], false)
+}
+
+/// The agents of the cluster's jobs.
+fn agents(cluster: &Cluster) -> Vec<u32> {
+    let is_agent =
+        |pid: &u32| std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| line.ends_with(b"\0agent\0"));
+    processes_with(cluster.secret_file().to_str().unwrap()).into_iter().filter(is_agent).collect()
+}
+
+fn wait_until_empty(cluster: &Cluster) {
+    wait_until("the memory to come back", || cluster.status().used_bytes() == 0);
+}
+
+#[test]
+fn the_memory_of_a_job_that_exits_or_is_killed_comes_back_without_a_grace() {
+    let cluster = Cluster::start(2, "128MiB");
+    Ledger::filled(&cluster, &[]).finish().success();
+    wait_until_empty(&cluster);
+
+    let ledger = Ledger::filled(&cluster, &[]);
+    let jobs = cluster.status().jobs;
+    assert!(jobs.len() == 1 && jobs[0].pid == ledger.process.pid() && jobs[0].lent_bytes >= 192 << 20, "{jobs:?}");
+    drop(ledger);
+    wait_until_empty(&cluster);
+    wait_until("the agents to end", || agents(&cluster).is_empty());
+    assert!(cluster.status().jobs.is_empty());
+}
+
+#[test]
+fn a_stopped_job_keeps_its_lease_and_its_memory() {
+    let cluster = impatient_cluster();
+    let mut ledger = Ledger::filled(&cluster, &["--unreachable-timeout=5s"]);
+    ledger.begin("churn");
+    ledger.process.signal(Signal::STOP);
+    std::thread::sleep(WELL_PAST_THE_GRACE);
+    assert_eq!(cluster.status().jobs.len(), 1);
+    ledger.process.signal(Signal::CONT);
+    ledger.run(&["check"]);
+    ledger.finish().success();
+}
+
+#[test]
+fn a_job_without_a_lease_keeps_its_memory_while_it_is_connected_and_loses_it_after_its_death() {
+    let cluster = impatient_cluster();
+    let mut ledger = Ledger::filled(&cluster, &[]);
+    signal(agents(&cluster)[0], Signal::KILL);
+    ledger.process.signal(Signal::STOP);
+    wait_until("the lease to lapse", || cluster.status().jobs.is_empty());
+    std::thread::sleep(WELL_PAST_THE_GRACE - LEASE_TIME);
+    ledger.process.signal(Signal::CONT);
+    ledger.run(&["check"]);
+    drop(ledger);
+    wait_until_empty(&cluster);
+}
+
+#[test]
+fn a_job_allocates_and_survives_a_lender_while_etcd_is_down() {
+    let mut cluster = Cluster::start(3, "192MiB");
+    let mut ledger = Ledger::filled(&cluster, &[]);
+    cluster.etcd.kill();
+    ledger.run(&["allocate 32", "write"]);
+    cluster.kill(0);
+    ledger.run(&["check", "write", "check"]);
+    ledger.finish().success();
+
+    cluster.etcd.restart().unwrap();
+    wait_until_empty(&cluster);
+}
+
+#[test]
+fn nothing_is_lost_when_etcd_sleeps_through_every_lease() {
+    let cluster = impatient_cluster();
+    let mut ledger = Ledger::filled(&cluster, &[]);
+    signal(cluster.etcd.pid(), Signal::STOP);
+    std::thread::sleep(WELL_PAST_THE_GRACE);
+    ledger.run(&["check"]);
+    signal(cluster.etcd.pid(), Signal::CONT);
+    for _ in 0..20 {
+        ledger.run(&["allocate 8", "free"]);
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    ledger.run(&["write", "check"]);
+    wait_until("the job to register again", || cluster.status().jobs.len() == 1);
+}
+
+#[test]
+fn an_agent_does_not_outlive_its_cluster() {
+    let mut cluster = Cluster::start(2, "128MiB");
+    let ledger = Ledger::filled(&cluster, &[]);
+    cluster.etcd.kill();
+    cluster.kill(0);
+    cluster.kill(1);
+    drop(ledger);
+    wait_until("the agent to end", || agents(&cluster).is_empty());
+}

@@ -1,0 +1,115 @@
+//! `farside run`: what it passes on, and what it refuses.
+
+use std::path::PathBuf;
+
+use farside_e2e::{Cluster, Program, Run, Signal, command, scratch};
+
+const BUDGET: [&str; 2] = ["--local-memory", "48MiB"];
+const REFUSED: i32 = farside_launch::EXIT_REFUSED;
+
+fn citizen() -> PathBuf {
+    Program::compile("cluster/citizen.c", &[]).far
+}
+
+#[test]
+fn the_job_is_the_process_that_was_started_with_its_input_output_and_status() {
+    let cluster = Cluster::start(2, "64MiB");
+    let mut job = cluster.run(&BUDGET, citizen()).args(["3", "--stats", "two words", "--"]).start();
+    job.send_line("input");
+    let expected = format!("pid {}, no children\n[3][--stats][two words][--] ready\ninput\n", job.pid());
+    let outcome = job.finish();
+    assert_eq!((outcome.status, &*outcome.stdout, &*outcome.stderr), (3, &*expected, "done\n"));
+}
+
+#[test]
+fn signals_reach_the_job() {
+    let cluster = Cluster::start(2, "64MiB");
+    for (signal, status) in [(Signal::USR1, 42), (Signal::TERM, 143), (Signal::PIPE, 141)] {
+        let job = cluster.run(&BUDGET, citizen()).start();
+        job.wait_for_output("ready");
+        job.signal(signal);
+        assert_eq!(job.finish().status, status);
+    }
+}
+
+#[test]
+fn the_stats_file_has_the_promised_keys() {
+    let (cluster, folder) = (Cluster::start(2, "64MiB"), scratch());
+    cluster.run(&["--local-memory=48MiB", "--stats=run.json"], citizen()).current_dir(&folder).success();
+    let stats: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(folder.path().join("run.json")).unwrap()).unwrap();
+    for key in ["fetched_bytes", "fault_bytes", "written_bytes", "stall_seconds", "stall_max_seconds"] {
+        assert!(stats[key].is_number(), "{key}");
+    }
+    assert!(stats["sections"].is_array());
+}
+
+#[test]
+fn a_program_that_would_ignore_the_budget_is_refused() {
+    let cluster = Cluster::start(2, "64MiB");
+    let stock = Program::compile("cluster/citizen.c", &[]).stock;
+    for program in [stock, farside_e2e::root().join(".ci/run"), "true".into()] {
+        cluster.run(&BUDGET, program).finish().failure(REFUSED, &["not built with Farside", "farside-cc"]);
+    }
+    cluster.run(&BUDGET, "./nothing").finish().failure(REFUSED, &["no such program"]);
+    cluster.run(&BUDGET, "citizen").current_dir(citizen().parent().unwrap()).finish().failure(REFUSED, &["./citizen"]);
+}
+
+#[test]
+fn a_cluster_that_cannot_serve_is_refused_with_the_cure() {
+    let (mut cluster, folder) = (Cluster::start(1, "64MiB"), scratch());
+    let run = |cluster: &Cluster| cluster.run(&BUDGET, citizen());
+    run(&cluster).finish().failure(REFUSED, &["two lenders", "farside lend"]);
+    cluster.add_lender();
+    run(&cluster).success();
+
+    run(&cluster).env_remove("FARSIDE_CLUSTER").finish().failure(REFUSED, &["FARSIDE_CLUSTER", "playground"]);
+    run(&cluster).env("FARSIDE_CLUSTER", "127.0.0.1:1").finish().failure(REFUSED, &["127.0.0.1:1", "playground"]);
+    run(&cluster).env("FARSIDE_CLUSTER", "no such thing").finish().failure(REFUSED, &["no such thing"]);
+    run(&cluster).env_remove("FARSIDE_SECRET_FILE").finish().failure(REFUSED, &["FARSIDE_SECRET_FILE"]);
+    let secret = folder.path().join("secret");
+    run(&cluster).env("FARSIDE_SECRET_FILE", &secret).finish().failure(REFUSED, &["cannot read the secret"]);
+    std::fs::write(&secret, "not the cluster's").unwrap();
+    run(&cluster).env("FARSIDE_SECRET_FILE", &secret).finish().failure(REFUSED, &["another secret"]);
+
+    cluster.kill(0);
+    cluster.kill(1);
+    run(&cluster).finish().failure(REFUSED, &["lenders answers", "farside doctor"]);
+}
+
+#[test]
+fn a_silent_lender_does_not_keep_a_job_from_starting() {
+    let cluster = Cluster::start(3, "64MiB");
+    for lender in 0..3 {
+        cluster.pause(lender);
+        cluster.run(&BUDGET, citizen()).success();
+        cluster.resume(lender);
+    }
+}
+
+#[test]
+fn without_the_right_to_userfaultfd_a_job_is_refused_with_the_cure() {
+    let denied = Program::compile("cluster/without_userfaultfd.c", &[]).stock;
+    let cluster = Cluster::start(2, "64MiB");
+    let mut run = cluster.command(&denied);
+    run.args(["farside", "run"]).args(BUDGET).arg(citizen()).finish().failure(REFUSED, &["userfaultfd", "sysctl"]);
+    let doctor = cluster.command(&denied).args(["farside", "doctor"]).finish();
+    assert!(doctor.status == 1 && doctor.stdout.contains("FAIL  kernel"), "{doctor:#?}");
+}
+
+#[test]
+fn mistakes_in_typing_get_a_clear_message() {
+    let cluster = Cluster::start(2, "64MiB");
+    let run = |options: &[&str]| cluster.run(options, citizen()).finish();
+    run(&["--local-memory=48"]).failure(REFUSED, &["too small", "MiB"]);
+    run(&["--local-memory=48GiBs"]).failure(2, &["48GiBs", "512MiB"]);
+    run(&["--local-memroy=48MiB"]).failure(2, &["similar", "--local-memory"]);
+    run(&["--local-memory=48MiB", "--without=prefech"]).failure(2, &["prefetch"]);
+    run(&["--local-memory=48MiB", "--unreachable-timeout=5"]).failure(2, &["30s"]);
+    run(&["--local-memory=48MiB", "--stats=/nowhere/run.json"]).failure(REFUSED, &["/nowhere/run.json"]);
+    command("farside")
+        .arg("status")
+        .env("FARSIDE_CLUSTRE", "x")
+        .finish()
+        .failure(1, &["did you mean FARSIDE_CLUSTER?"]);
+}
