@@ -1,0 +1,149 @@
+//! What an operator sees of a lender and a job, and what a stranger cannot.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+
+use farside_e2e::{Cluster, Ledger, Run, Signal, command, processes_with, root, wait_until};
+
+/// An address on which a port is free for certain: no other test process uses it.
+fn metrics_address(port: u16) -> String {
+    let [low, middle, ..] = std::process::id().to_le_bytes();
+    format!("127.{}.{low}.200:{port}", middle.max(1))
+}
+
+fn scrape(address: &str) -> String {
+    let mut connection = TcpStream::connect(address).unwrap();
+    connection.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    std::io::read_to_string(connection).unwrap()
+}
+
+fn metric(page: &str, name: &str) -> f64 {
+    let value = page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    value.unwrap_or_else(|| panic!("no {name} in {page}")).parse().unwrap()
+}
+
+#[test]
+fn lenders_and_jobs_serve_every_metric_that_the_alerts_use() {
+    let (of_lender, of_job) = (metrics_address(7401), metrics_address(7402));
+    let cluster = Cluster::start(1, "128MiB");
+    let lender =
+        cluster.farside(&["lend", "--capacity=128MiB", "--listen=127.0.0.1:0", "--metrics", &of_lender]).start();
+    lender.wait_for_output("lending");
+    let mut ledger = Ledger::filled(&cluster, &["--metrics", &of_job]);
+
+    let pages = scrape(&of_lender) + &scrape(&of_job);
+    assert!(metric(&pages, "farside_lender_used_bytes") >= f64::from(96 << 20));
+    assert!(metric(&pages, "farside_job_written_bytes_total") >= f64::from(192 << 20));
+    let alerts = std::fs::read_to_string(root().join("deploy/alerts.yml")).unwrap();
+    for name in alerts.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|word| word.starts_with("farside_")) {
+        metric(&pages, name);
+    }
+
+    ledger.process.signal(Signal::STOP);
+    wait_until("a stopped job's scrape to fail", || scrape(&of_job).contains(" 503 "));
+    ledger.process.signal(Signal::CONT);
+    wait_until("scrapes to work again", || scrape(&of_job).contains(" 200 "));
+    ledger.run(&["check"]);
+}
+
+#[test]
+fn a_lender_logs_json_and_leaves_the_roster_when_it_is_stopped_empty() {
+    let cluster = Cluster::start(2, "8MiB");
+    cluster.process(0).signal(Signal::TERM);
+    cluster.process(0).wait_for_output("stopped\"");
+    for line in cluster.process(0).stderr().lines() {
+        let entry: serde_json::Value = serde_json::from_str(line).unwrap();
+        assert!(["timestamp", "level", "message"].iter().all(|key| entry[key].is_string()), "{line}");
+    }
+    assert_eq!(cluster.status().lenders.len(), 1);
+}
+
+#[test]
+fn the_doctor_names_a_dead_lender_until_it_is_forgotten() {
+    let cluster = Cluster::start(3, "8MiB");
+    cluster.farside(&["doctor"]).success();
+    let address = cluster.address(1).to_string();
+    cluster.farside(&["drain", "--forget", &address]).finish().failure(1, &["still holds its lease"]);
+    cluster.kill(1);
+    let outcome = cluster.farside(&["doctor"]).finish();
+    assert!(
+        outcome.status == 1 && outcome.stdout.contains(&format!("farside drain --forget {address}")),
+        "{outcome:#?}"
+    );
+    wait_until("its lease to lapse", || cluster.farside(&["drain", "--forget", &address]).finish().status == 0);
+    cluster.farside(&["doctor"]).success();
+}
+
+#[test]
+fn a_watch_follows_the_cluster_and_outlives_etcd() {
+    let mut cluster = Cluster::start(2, "8MiB");
+    let watch = cluster.farside(&["status", "--watch"]).start();
+    watch.wait_for_output("2 of 2 lenders");
+    cluster.etcd.kill();
+    watch.wait_for_output("etcd does not answer");
+    cluster.kill(0);
+    cluster.etcd.restart().unwrap();
+    watch.wait_for_output("1 of 2 lenders");
+}
+
+#[test]
+fn a_lender_is_private_unless_told_otherwise_and_explains_bad_addresses() {
+    let cluster = Cluster::start(0, "8MiB");
+    assert!(command("farside").args(["lend", "--help"]).success().contains("[default: 127.0.0.1:7400]"));
+    let lend = |listen: &str| cluster.farside(&["lend", "--capacity=8MiB", "--listen", listen]).finish();
+    lend("0.0.0.0:0").failure(1, &["--advertise"]);
+    lend("7400").failure(2, &["HOST:PORT"]);
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    lend(&taken.local_addr().unwrap().to_string()).failure(1, &["in use"]);
+}
+
+#[test]
+fn the_secret_is_in_no_command_line_environment_or_log() {
+    let cluster = Cluster::start(2, "128MiB");
+    let _ledger = Ledger::filled(&cluster, &[]);
+    let secret = std::fs::read_to_string(cluster.secret_file()).unwrap();
+    let processes = processes_with(cluster.secret_file().to_str().unwrap());
+    assert!(processes.len() >= 4, "two lenders, a job and its agent");
+    for path in processes.iter().flat_map(|pid| ["cmdline", "environ"].map(|file| format!("/proc/{pid}/{file}"))) {
+        assert!(!String::from_utf8_lossy(&std::fs::read(path).unwrap()).contains(secret.trim()));
+    }
+    assert!(!cluster.process(0).stderr().contains(secret.trim()));
+}
+
+fn peak_resident_bytes(pid: u32) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim().trim_end_matches(" kB").parse::<u64>().unwrap() << 10
+}
+
+/// Sends a megabyte of one byte, and waits for the lender to hang up.
+fn send_garbage(address: SocketAddr, byte: u8) {
+    let mut connection = TcpStream::connect(address).unwrap();
+    connection.set_read_timeout(Some(farside_e2e::PATIENCE)).unwrap();
+    let _ = connection.write_all(&vec![byte; 1 << 20]);
+    let end = connection.read_to_end(&mut Vec::new());
+    assert!(end.as_ref().map_or_else(|error| error.kind() == std::io::ErrorKind::ConnectionReset, |_| true), "{end:?}");
+}
+
+#[test]
+fn strangers_neither_disturb_a_job_nor_swell_a_lender() {
+    let cluster = Cluster::start(2, "128MiB");
+    let mut ledger = Ledger::filled(&cluster, &[]);
+    ledger.begin("churn");
+    let _mute: Vec<_> = (0..300).map(|_| TcpStream::connect(cluster.address(0)).unwrap()).collect();
+    for byte in 0..=u8::MAX {
+        send_garbage(cluster.address(0), byte);
+    }
+    ledger.run(&["check"]);
+    assert!(peak_resident_bytes(cluster.process(0).pid()) < (128 + 64) << 20);
+    ledger.finish().success();
+}
+
+#[test]
+fn every_command_has_examples_and_completions() {
+    let completions = command("farside").args(["completions", "bash"]).success();
+    for name in ["run", "tune", "report", "playground", "lend", "status", "drain", "doctor", "completions"] {
+        let help = command("farside").args([name, "--help"]).success();
+        assert!(help.contains("Example") && completions.contains(name), "{help}");
+    }
+}

@@ -1,0 +1,48 @@
+# Example rules for Prometheus. They expect lenders to be scraped as the job `farside-lender`.
+groups:
+  - name: farside
+    rules:
+      - alert: FarsideLenderDown
+        expr: up{job="farside-lender"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is down. Jobs repair by themselves; `farside status` shows what is left to do."
+      - alert: FarsideSeveralLendersDown
+        expr: count(up{job="farside-lender"} == 0) > 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} lenders are down. Jobs that had both copies there wait for one, then end with status 69."
+      - alert: FarsideClusterNearlyFull
+        expr: sum(farside_lender_used_bytes) / sum(farside_lender_capacity_bytes - farside_lender_slack_bytes) > 0.9
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Allocations will soon be refused. Add lenders, or end jobs."
+      - alert: FarsideRepairSlackInUse
+        expr: farside_lender_used_bytes > farside_lender_capacity_bytes - farside_lender_slack_bytes
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has used slack for a repair, so the next one may find no room. Add a lender."
+      - alert: FarsideHotLender
+        expr: |
+          rate(farside_lender_served_bytes_total[5m]) > 3 * scalar(avg(rate(farside_lender_served_bytes_total[5m])))
+          and rate(farside_lender_busy_seconds_total[5m]) > 0.8
+        for: 10m
+        labels: { severity: info }
+        annotations:
+          summary: "{{ $labels.instance }} serves over three times the mean."
+      - alert: FarsideStrangers
+        expr: increase(farside_lender_rejected_connections_total[10m]) > 10
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is turning connections away: a wrong secret, another version, or a scan."
+      - alert: FarsideJobLivesOnFaults
+        expr: |
+          rate(farside_job_fault_bytes_total[5m]) > 0.5 * rate(farside_job_fetched_bytes_total[5m])
+          and rate(farside_job_stall_seconds_total[5m]) > 0.5
+        for: 15m
+        labels: { severity: info }
+        annotations:
+          summary: "{{ $labels.instance }} waits mostly on page faults. See docs/slow-jobs.md."
