@@ -14,13 +14,12 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use farside_launch::{HANDOVER_VARIABLE, MIN_LOCAL_MEMORY_BYTES, Settings, Without};
+use anyhow::{Context, Result};
+use farside_launch::{HANDOVER_VARIABLE, Settings, Without};
 use rustix::io::FdFlags;
 
 use crate::cluster::{self, ClusterOptions};
-use crate::host;
-use crate::values::{self, show_size};
+use crate::{host, values};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -73,12 +72,7 @@ enum Mechanism {
 }
 
 pub fn run(options: Options) -> Result<Infallible> {
-    ensure!(
-        options.local_memory >= MIN_LOCAL_MEMORY_BYTES,
-        "a --local-memory of {} is too small. Give at least {}",
-        show_size(options.local_memory),
-        show_size(MIN_LOCAL_MEMORY_BYTES),
-    );
+    farside_cache::check(usize::try_from(options.local_memory)?)?;
     let (name, arguments) = options.command.split_first().context("no program was given")?;
     let program = program::find(name)?;
     let cluster = options.cluster.cluster()?;
