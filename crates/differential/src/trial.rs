@@ -81,9 +81,11 @@ impl Trial<'_> {
             ("misled", "DECOY=1 farside tune".to_owned()),
             ("random", format!("farside tune --random-plan {seed}")),
         ];
-        for (name, tune) in tunings {
+        for (name, tune) in &tunings {
             self.shell(&format!("{tune} -o {name} -- ./untuned"))?;
             self.coverage.add_program(&fs::read(self.folder.join(name))?)?;
+        }
+        for (name, _) in tunings {
             self.run_far(name, &expected)?;
         }
         if self.rng.u8(..4) == 0 {

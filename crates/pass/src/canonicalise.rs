@@ -96,3 +96,56 @@ fn may_inline(caller: Function, call: Value, callee: Function) -> bool {
         && callee.target() == caller.target()
         && callee.stack_bytes() <= MAX_CALLEE_STACK_BYTES
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a loop's call to a function too large for LLVM's own inliner is still there in the canonical form.
+    fn call_survives(linkage: &str, attributes: &str, steps: usize) -> bool {
+        let body: String = (0..steps).map(|step| format!("store volatile i64 {step}, ptr %to\n")).collect();
+        let text = format!(
+            "define {linkage} void @callee(ptr %to) {attributes} {{\n{body} ret void\n}}
+             define void @caller(ptr %to, i64 %count) {{
+             entry:
+               br label %loop
+             loop:
+               %at = phi i64 [0, %entry], [%next, %loop]
+               call void @callee(ptr %to)
+               %next = add i64 %at, 1
+               %more = icmp ult i64 %next, %count
+               br i1 %more, label %loop, label %done
+             done:
+               ret void
+             }}"
+        );
+        let module = Module::parse(text.as_bytes()).unwrap();
+        canonicalise(&module).unwrap();
+        module.verify().unwrap();
+        module.unit().function("caller").unwrap().instructions().into_iter().any(Value::is_call)
+    }
+
+    #[test]
+    fn what_a_loop_calls_is_inlined() {
+        assert!(!call_survives("", "", 400));
+        assert!(!call_survives("available_externally", "", 400));
+        assert!(!call_survives("", "noinline optnone", 400));
+    }
+
+    #[test]
+    fn growth_paths_and_huge_callees_are_not() {
+        assert!(call_survives("", "cold", 400));
+        assert!(call_survives("", "noinline", 400));
+        assert!(call_survives("", "", MAX_CALLEE_INSTRUCTIONS + 1));
+    }
+
+    #[test]
+    fn a_body_that_may_not_be_the_real_one_is_not() {
+        assert!(call_survives("weak", "", 400));
+    }
+
+    #[test]
+    fn a_body_for_another_processor_is_not() {
+        assert!(call_survives("", r#""target-features"="+avx2""#, 400));
+    }
+}
