@@ -60,9 +60,8 @@ pub enum Kind {
     Fields = 3,
     /// Append buffers. Plain stores.
     Cursor = 4,
-    /// Positional buffers that a scout fills. If no access stores, a section is one record: its line starts at
-    /// `address - offset` and holds every access. Otherwise a section is every access to one object, lines are aligned
-    /// powers of two, and `offset` is zero. Plain loads and stores.
+    /// Positional buffers that a scout fills. Plain loads and stores. Unless it is [`Section::aligned`], a section only
+    /// loads, and is one record: its line starts at `address - offset` and holds every access.
     Gather = 5,
     /// A log of stores. Plain stores of one width.
     Scatter = 6,
@@ -98,6 +97,9 @@ pub struct Section {
     pub stride: i32,
     /// Gather: the bytes fetched for each address.
     pub line_bytes: u32,
+    /// Gather: non-zero if lines are aligned powers of two, and each `offset` is zero. A section that stores must be
+    /// aligned, and hold every access to its object.
+    pub aligned: u32,
     /// Tile: the share of the heap over which accesses wander at any one time; zero for a sweep.
     pub range_share: f32,
     /// Accesses for each byte of the object, if they are random; else zero. The densest objects become resident.

@@ -189,6 +189,7 @@ impl Layout {
             let can_share = match section.kind {
                 Kind::Cursor | Kind::Scatter => run.is_gapless(),
                 // The line must hold the whole run.
+                Kind::Gather if section.aligned => run.parts.len() == 1,
                 Kind::Gather => run.parts.iter().all(|part| shift(part) == shift(&run.parts[0])),
                 _ => true,
             };

@@ -28,6 +28,7 @@ fn section(unit: Unit, section: &Section, place: &str) -> Value {
         unit.i32(section.scout.unwrap_or(NO_SCOUT)),
         unit.i32(section.stride.cast_unsigned()),
         unit.i32(section.line_bytes),
+        unit.i32(section.aligned.into()),
         unit.f32(section.range_share),
         unit.f32(section.density),
         unit.add_constant("farside.site", unit.constant_string(label.as_bytes())),

@@ -263,7 +263,7 @@ slow:
   ret ptr %found
 }
 
-; Gather loads and stores: a guard, then a probe of the window's table. %aligned says that the section has a store.
+; Gather loads and stores: a guard, then a probe of the window's table. %aligned is the section's.
 define linkonce_odr hidden ptr @farside.gather(ptr %w, ptr %address, i64 %width, i64 %line, i64 %offset, i1 %aligned, i1 %stores) alwaysinline nounwind {
   %resident = call i1 @farside.in_view(ptr %w, ptr %address)
   br i1 %resident, label %direct, label %look

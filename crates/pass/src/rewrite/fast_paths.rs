@@ -47,7 +47,7 @@ impl Shape {
             kind: section.kind,
             stores: flag(check.stores),
             width,
-            line: [width, unit.i64(section.line_bytes.into()), unit.i64(check.offset.into()), flag(section.stores())],
+            line: [width, unit.i64(section.line_bytes.into()), unit.i64(check.offset.into()), flag(section.aligned)],
             row: [unit.i64(inverse(stride >> twos)), unit.i64(twos.into())],
         }
     }

@@ -48,6 +48,7 @@ pub struct Section {
     pub members: Vec<Member>,
     pub stride: i32,
     pub line_bytes: u32,
+    pub aligned: bool,
     pub range_share: f32,
     pub density: f32,
     /// Fields and read-only gathers: the offset and the width of each selected range.
@@ -63,7 +64,18 @@ impl Section {
         let density =
             members.iter().filter(is_random).map(|member| member.wish.density).fold(0.0, |sum, one| sum + one);
         let (columns, scout, obstacle) = (Vec::new(), None, None);
-        Self { kind, members, stride: 0, line_bytes: 0, range_share: 0.0, density, columns, scout, obstacle }
+        Self {
+            kind,
+            members,
+            stride: 0,
+            line_bytes: 0,
+            aligned: false,
+            range_share: 0.0,
+            density,
+            columns,
+            scout,
+            obstacle,
+        }
     }
 
     fn tile(members: Vec<Member>, obstacle: Option<Obstacle>) -> Self {
@@ -190,7 +202,11 @@ fn serve(unit: Unit, loops: &Loops, group: Vec<Member>) -> Vec<Section> {
         Pattern::Stream { .. } => sections.extend(records(fit).map(|record| Section::new(Kind::Stream, record))),
         Pattern::Fields { stride } => sections.extend(records(fit).map(|record| fields(unit, loops, record, stride))),
         Pattern::Gather { .. } if fit.iter().any(|member| member.access.writes()) => sections.push(aligned_gather(fit)),
-        Pattern::Gather { .. } => sections.extend(records(fit).flat_map(record_gathers)),
+        Pattern::Gather { .. } => {
+            let (scans, lookups): (Vec<_>, Vec<_>) = records(fit).partition(|record| is_scan(unit, loops, record));
+            sections.extend(lookups.into_iter().flat_map(record_gathers));
+            sections.extend((!scans.is_empty()).then(|| aligned_gather(scans.concat())));
+        }
         Pattern::Cursor { .. } if records(fit.clone()).any(|record| has_holes(&record)) => {
             sections.extend(tiles(
                 fit,
@@ -267,6 +283,17 @@ fn columns(record: &[Member]) -> Option<Vec<(u32, u32)>> {
     legal.then(|| joined.into_iter().map(|(start, end)| (start, end - start)).collect())
 }
 
+/// Whether a loop goes on from each random address to the records after it, as along a short list.
+fn is_scan(unit: Unit, loops: &Loops, record: &[Member]) -> bool {
+    let block = record[0].access.instruction.block().expect("an instruction");
+    let is_constant =
+        loops.innermost(block).is_none_or(|around| induction::stride(unit, around, &record[0].form) == Some(0));
+    let span =
+        record.iter().map(Member::end).max().unwrap_or(0).abs_diff(record.iter().map(Member::start).min().unwrap_or(0));
+    let runs_on = |member: &Member| matches!(member.wish.pattern, Pattern::Gather { line_bytes, .. } if u64::from(line_bytes) >= 4 * span);
+    !is_constant && record.iter().any(runs_on)
+}
+
 /// One gather for each cluster of a record's fields.
 fn record_gathers(mut record: Vec<Member>) -> Vec<Section> {
     record.sort_by_key(Member::start);
@@ -288,7 +315,7 @@ fn record_gathers(mut record: Vec<Member>) -> Vec<Section> {
     clusters.into_iter().map(gather).collect()
 }
 
-/// Every access to an object that the nest also stores to must find the same copy of a byte, so lines are aligned.
+/// With aligned lines, neighbouring addresses share a line, and a load finds the byte that a store has changed.
 fn aligned_gather(members: Vec<Member>) -> Section {
     let line = |member: &Member| {
         let planned = if let Pattern::Gather { line_bytes, .. } = member.wish.pattern { line_bytes } else { 1 };
@@ -298,5 +325,5 @@ fn aligned_gather(members: Vec<Member>) -> Section {
         room.max(planned.into()).min(MAX_WIDTH as u64)
     };
     let line_bytes = members.iter().map(line).max().and_then(|bytes| u32::try_from(bytes).ok()).unwrap_or(1);
-    Section { line_bytes, ..Section::new(Kind::Gather, members) }
+    Section { line_bytes, aligned: true, ..Section::new(Kind::Gather, members) }
 }

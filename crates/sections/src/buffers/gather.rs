@@ -9,7 +9,7 @@
 
 use std::ops::Range;
 
-use farside_abi::MAX_WIDTH;
+use farside_abi::{MAX_WIDTH, Section};
 use farside_cache::{Buffer, Class, Op, Slab};
 
 use super::by_slab::BySlab;
@@ -36,6 +36,7 @@ pub(super) struct Gather {
     tally: &'static Tally,
     ports: Vec<Port>,
     line_bytes: usize,
+    aligned: bool,
     transfer: Transfer,
     /// Only if the section stores.
     outbox: Option<Outbox>,
@@ -59,9 +60,11 @@ pub(super) struct Gather {
 }
 
 impl Gather {
-    pub fn new(job: &Job, line_bytes: usize, ports: &[Port], tally: &'static Tally) -> Option<Self> {
+    pub fn new(job: &Job, section: &Section, ports: &[Port], tally: &'static Tally) -> Option<Self> {
+        let (line_bytes, aligned) = (section.line_bytes as usize, section.aligned != 0);
         let stores = ports.iter().any(|port| port.stores());
-        if !(1..=MAX_WIDTH).contains(&line_bytes) || (stores && !line_bytes.is_power_of_two()) {
+        if !(1..=MAX_WIDTH).contains(&line_bytes) || (aligned && !line_bytes.is_power_of_two()) || (stores && !aligned)
+        {
             return None;
         }
         let bytes_per_line = 64 + line_bytes * if stores { 5 } else { 1 };
@@ -77,6 +80,7 @@ impl Gather {
             tally,
             ports: ports.to_vec(),
             line_bytes,
+            aligned,
             transfer: Transfer::new(job.cache, tally),
             outbox,
             // SAFETY: the table's bytes come first in `memory`.
@@ -110,7 +114,7 @@ impl Gather {
     /// The addresses of the lines that an access touches. `None` if they are not all in the object.
     #[inline]
     fn lines_of(&self, port: Port, address: usize, object: &Range<usize>) -> Option<Range<usize>> {
-        let lines = if self.outbox.is_some() {
+        let lines = if self.aligned {
             let mask = self.line_bytes - 1;
             address & !mask..(address + port.width() + mask) & !mask
         } else {

@@ -93,7 +93,7 @@ pub(crate) fn create(job: &'static Job, section: &Section, ports: &[Port]) -> Op
             Box::new(stream::Stream::new(job, rows::Shape::fields(section.stride, ports)?, ports, tally())?)
         }
         Kind::Cursor => Box::new(cursor::Cursors::new(job, ports, tally())?),
-        Kind::Gather => Box::new(gather::Gather::new(job, section.line_bytes as usize, ports, tally())?),
+        Kind::Gather => Box::new(gather::Gather::new(job, section, ports, tally())?),
         Kind::Scatter => Box::new(scatter::Scatter::new(job, ports, tally())?),
     })
 }

@@ -9,8 +9,9 @@
 //! is frozen before it decides a branch, an address or a divisor.
 
 use super::Scout;
-use super::region::{Cell, Region, is_comparison};
-use super::route::{Route, reads, waits};
+use super::fixed::Cell;
+use super::region::{Region, is_comparison};
+use super::route::{Route, is_gathered, reads, waits};
 use super::slice::Slice;
 use crate::analysis::{access::Access, loops::Loops};
 use crate::ir::{Block, Builder, Function, Opcode, Predicate, Unit, Value};
@@ -92,7 +93,7 @@ impl<'a> Emitter<'a> {
     fn emit(&mut self, start: Block) {
         let builder = Builder::at_end(start);
         let main = self.route.slice();
-        self.load_cells(&builder, &main);
+        self.compute_fixed(&builder, &main);
         // The main copy, then the scouted loop's second copy, then those of its inner loops.
         let mut copies = Vec::new();
         let mut loads = self.region.instructions();
@@ -100,7 +101,9 @@ impl<'a> Emitter<'a> {
         for inner in self.loops.all() {
             let is_scouted = inner.id == self.region.scouted.id;
             let is_inside = self.region.scouted.contains(inner.header) && self.region.blocks.contains(&inner.header);
-            if is_scouted || is_inside && loads.iter().any(|&load| inner.defines(load) && self.is_gathered(load)) {
+            if is_scouted
+                || is_inside && loads.iter().any(|&load| inner.defines(load) && is_gathered(self.layout, load))
+            {
                 let mut state = main.carried_by(inner);
                 if is_scouted {
                     self.route.demand_ends(&mut state);
@@ -128,28 +131,23 @@ impl<'a> Emitter<'a> {
         let blocks = self.region.blocks.iter().filter(|&&block| slice.scope.contains(block));
         let blocks = blocks.map(|&block| (block, self.function.add_block(name))).collect();
         let stores = self.region.instructions().into_iter().filter(|&store| store.is_store() && slice.contains(store));
-        let cells = stores.filter_map(|store| self.region.cell(store));
-        let saved = cells.map(|cell| (self.cells[&cell], self.prologue.alloca(cell.2), cell)).collect();
+        let cells = stores.filter_map(|store| self.region.fixed.cell(store));
+        let saved = cells.map(|cell| (self.cells[&cell], self.prologue.alloca(cell.ty), cell)).collect();
         Copy { slice, blocks, saved }
     }
 
-    /// Reads each variable at a fixed address once. One that cannot be read ends the scout, unless the loop might not
-    /// read it either.
-    fn load_cells(&mut self, builder: &Builder, main: &Slice) {
+    /// Computes what does not change, and takes a copy of each variable that the loop keeps in memory.
+    fn compute_fixed(&mut self, builder: &Builder, main: &Slice) {
+        for &value in self.region.fixed.values.iter().filter(|&&value| main.contains(value)) {
+            self.replay(builder, value, |emitter| emitter.stop);
+        }
         for load in self.region.instructions().into_iter().filter(|&load| load.is_load() && main.contains(load)) {
-            let Some(cell @ (base, offset, ty)) = self.region.cell(load).filter(|cell| !self.cells.contains_key(cell))
-            else {
-                continue;
-            };
-            let variable = self.prologue.alloca(ty);
-            self.cells.insert(cell, variable);
-            builder.store(ty.zero(), variable);
-            let address = shift(builder, self.read(builder, base), offset);
-            let after = self.function.add_block("start");
-            let is_certain = load.block().is_some_and(|block| self.region.deciders(block).is_empty());
-            builder.store(self.peek(builder, load, address, if is_certain { self.stop } else { after }), variable);
-            builder.jump(after);
-            builder.move_to_end(after);
+            if let Some(cell) = self.region.fixed.cell(load).filter(|cell| !self.cells.contains_key(cell)) {
+                let variable = self.prologue.alloca(cell.ty);
+                self.cells.insert(cell, variable);
+                let address = shift(builder, self.read(builder, cell.base), cell.offset);
+                builder.store(self.peek(builder, load, address, self.stop), variable);
+            }
         }
     }
 
@@ -172,11 +170,11 @@ impl<'a> Emitter<'a> {
             second
                 .saved
                 .iter()
-                .for_each(|&(variable, saved, cell)| _ = builder.store(builder.load(cell.2, variable), saved));
+                .for_each(|&(variable, saved, cell)| _ = builder.store(builder.load(cell.ty, variable), saved));
         }
         let mut wanted = Vec::new();
         for instruction in block.instructions().into_iter().filter(|one| !one.is_phi() && !one.is_terminator()) {
-            if copy.slice.contains(instruction) {
+            if copy.slice.contains(instruction) && !self.region.fixed.contains(instruction) {
                 self.replay(&builder, instruction, |emitter| emitter.give_up(instruction, index, copies));
             }
             for target in self.route.targets.iter().filter(|target| is_main && target.instruction == instruction) {
@@ -211,7 +209,7 @@ impl<'a> Emitter<'a> {
         let section = &self.layout.sections[self.layout.checks[check].section];
         let block = target.instruction.block().expect("an instruction");
         let own = section.members.iter().find(|member| member.access == *target).expect("a target is a member");
-        let is_one_line = section.kind == Kind::Gather && !section.stores();
+        let is_one_line = section.kind == Kind::Gather && !section.aligned;
         let mut earlier = section.members.iter().filter(|other| {
             let at = other.access.instruction.block().expect("an instruction");
             let is_first =
@@ -264,14 +262,14 @@ impl<'a> Emitter<'a> {
         let builder = Builder::at_end(block);
         call(&builder, "farside.scout.abandon", &[self.own_slot]);
         // After a miss in a sequential array, an inner loop's next iterations would miss too.
-        let candidates = if self.is_gathered(load) { &copies[1..] } else { &copies[1..2] };
+        let candidates = if is_gathered(self.layout, load) { &copies[1..] } else { &copies[1..2] };
         let helps = |second: &&Copy| second.slice.scope.defines(load) && !second.slice.contains(load);
         match candidates.iter().rev().find(helps).filter(|_| index != 1) {
             Some(second) => {
                 second
                     .saved
                     .iter()
-                    .for_each(|&(variable, saved, cell)| _ = builder.store(builder.load(cell.2, saved), variable));
+                    .for_each(|&(variable, saved, cell)| _ = builder.store(builder.load(cell.ty, saved), variable));
                 builder.jump(second.blocks[&second.slice.scope.header])
             }
             None => builder.jump(self.stop),
@@ -279,18 +277,13 @@ impl<'a> Emitter<'a> {
         block
     }
 
-    fn is_gathered(&self, load: Value) -> bool {
-        let sections = Access::of(load).into_iter().filter_map(|access| self.layout.section_of(&access));
-        sections.into_iter().any(|section| self.layout.sections[section].kind == Kind::Gather)
-    }
-
     fn replay(&mut self, builder: &Builder, instruction: Value, give_up: impl FnOnce(&Self) -> Block) {
-        let value = match self.region.cell(instruction) {
+        let value = match self.region.fixed.cell(instruction) {
             Some(cell) if instruction.is_store() => {
                 builder.store(self.read(builder, instruction.operand(0)), self.cells[&cell]);
                 return;
             }
-            Some(cell) => builder.load(cell.2, self.cells[&cell]),
+            Some(cell) => builder.load(cell.ty, self.cells[&cell]),
             None if reads(instruction) => {
                 let address = self.read(builder, instruction.operand(0));
                 self.peek(builder, instruction, address, give_up(self))

@@ -5,6 +5,7 @@
 //! nothing but its own variables, loads only where the runtime lets it, cannot trap, and runs on fuel.
 
 mod emit;
+mod fixed;
 mod region;
 mod route;
 mod slice;

@@ -4,7 +4,8 @@
 //! code in the scout. A branch on something that the scout cannot know always goes the way that leads to most of what
 //! it looks for. All of this is guesswork, and costs at worst a wrong prediction.
 
-use crate::analysis::{access::Access, address::split_offset, loops::Loop};
+use super::fixed::Fixed;
+use crate::analysis::{access::Access, loops::Loop};
 use crate::ir::{Block, Function, Opcode, Value};
 use crate::rewrite::advice::Advice;
 use petgraph::{algo::dominators, graph::DiGraph};
@@ -12,9 +13,6 @@ use std::collections::{HashMap, HashSet};
 
 /// A call is rare if it ran in fewer than one in this many iterations.
 const RARE: u64 = 32;
-
-/// A variable that lives in memory at a fixed address, as a pointer and an offset. The scout keeps its own copy.
-pub type Cell = (Value, i64, crate::ir::Type);
 
 /// The part of a loop that a scout replays.
 pub struct Region<'a> {
@@ -30,7 +28,7 @@ pub struct Region<'a> {
     joins: HashMap<Block, Block>,
     /// The branches that decide whether a block runs.
     deciders: HashMap<Block, Vec<Block>>,
-    stores: HashMap<Cell, Vec<Value>>,
+    pub fixed: Fixed,
 }
 
 impl<'a> Region<'a> {
@@ -39,6 +37,7 @@ impl<'a> Region<'a> {
         scouted: &'a Loop,
         advice: &Advice,
         sought: &[Value],
+        is_gathered: impl Fn(Value) -> bool,
         is_barred: impl Fn(Value) -> bool,
     ) -> Option<Self> {
         let sought: HashSet<_> = sought.iter().filter_map(|access| access.block()).collect();
@@ -58,7 +57,7 @@ impl<'a> Region<'a> {
             unknown: HashSet::new(),
             joins: HashMap::new(),
             deciders: HashMap::new(),
-            stores: HashMap::new(),
+            fixed: Fixed::default(),
         };
         for &block in &scouted.blocks {
             let mut targets = block.successors();
@@ -75,11 +74,9 @@ impl<'a> Region<'a> {
         region.guess_branches(&sought);
         region.find_aliases();
         region.find_control();
-        for store in region.instructions().into_iter().filter(|store| store.is_store()) {
-            if let Some(cell) = region.cell(store).filter(|_| region.is_known(store.operand(0))) {
-                region.stores.entry(cell).or_default().push(store);
-            }
-        }
+        region.fixed = Fixed::find(&region, is_gathered);
+        region.aliases.extend(region.fixed.aliases.drain());
+        region.find_aliases();
         (!region.blocks.is_empty()).then_some(region)
     }
 
@@ -130,19 +127,6 @@ impl<'a> Region<'a> {
     /// The blocks whose branches decide whether this one runs.
     pub fn deciders(&self, block: Block) -> &[Block] {
         self.deciders.get(&block).map_or(&[], Vec::as_slice)
-    }
-
-    /// The cell that a load or a store uses, if its address is fixed.
-    pub fn cell(&self, instruction: Value) -> Option<Cell> {
-        let access = Access::of(instruction).pop().filter(Access::is_plain)?;
-        let (base, offset) = split_offset(self.scouted.header.function().unit(), access.address());
-        let ty = if instruction.is_store() { instruction.operand(0).ty() } else { instruction.ty() };
-        (!self.scouted.defines(base)).then_some((base, offset, ty))
-    }
-
-    /// The kept stores to a cell.
-    pub fn stores_to(&self, cell: &Cell) -> &[Value] {
-        self.stores.get(cell).map_or(&[], Vec::as_slice)
     }
 
     /// Drops the blocks that are on no path from the header to the next iteration.

@@ -54,7 +54,12 @@ pub fn reads(instruction: Value) -> bool {
 
 /// Whether a slice has to wait for a gathered value.
 pub fn waits(layout: &Layout, slice: &Slice) -> bool {
-    slice.iter().any(|value| section_of(layout, value).is_some_and(|section| section.kind == Kind::Gather))
+    slice.iter().any(|value| is_gathered(layout, value))
+}
+
+/// Whether an instruction loads from a gather.
+pub fn is_gathered(layout: &Layout, load: Value) -> bool {
+    section_of(layout, load).is_some_and(|section| section.kind == Kind::Gather)
 }
 
 fn section_of(layout: &Layout, load: Value) -> Option<&Section> {
@@ -117,7 +122,11 @@ impl<'a> Chooser<'a, '_> {
             if !self.nest.contains(around.header) {
                 break;
             }
-            let Some(region) = Region::new(around, self.advice, &sought, |_| false) else { continue };
+            let Some(region) =
+                Region::new(around, self.advice, &sought, |load| is_gathered(self.layout, load), |_| false)
+            else {
+                continue;
+            };
             let Some(slice) = self.predict(&region, &hottest.access) else { continue };
             if hottest.wish.count / self.advice.runs(around).entries.max(1) >= FULL_WINDOW {
                 return Some((around, false));
@@ -138,10 +147,8 @@ impl<'a> Chooser<'a, '_> {
             return None;
         }
         // A gather's window belongs to one scout.
-        let is_barred = |load| {
-            !sought.contains(&load) && section_of(self.layout, load).is_some_and(|section| section.kind == Kind::Gather)
-        };
-        let region = Region::new(scouted, self.advice, &sought, is_barred)?;
+        let is_barred = |load| !sought.contains(&load) && is_gathered(self.layout, load);
+        let region = Region::new(scouted, self.advice, &sought, |load| is_gathered(self.layout, load), is_barred)?;
         targets.retain(|target| self.predict(&region, target).is_some());
         let exits = region.blocks.iter().map(|block| block.terminator());
         let ends = exits.filter(|&branch| !runs_on && self.is_counted_exit(&region, branch)).collect();
@@ -166,7 +173,7 @@ impl<'a> Chooser<'a, '_> {
         let describe = |instruction: Value| {
             let mut children = region.scouted.children.iter();
             let child = children.find(|&&child| self.loops.get(child).defines(instruction))?;
-            let access = Access::of(instruction).pop().filter(|_| region.cell(instruction).is_none())?;
+            let access = Access::of(instruction).pop().filter(|_| region.fixed.cell(instruction).is_none())?;
             let is_random = section_of(self.layout, instruction).is_some_and(Section::wants_scout);
             Some((*child, Linear::of(unit, access.address()).root.filter(|_| !is_random)?))
         };

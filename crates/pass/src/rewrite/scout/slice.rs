@@ -52,6 +52,9 @@ impl<'a> Slice<'a> {
                 self.inputs.extend((value.is_instruction() || value.is_argument()).then_some(value));
             } else if self.region.is_known(value) && self.region.holds(value) && self.live.insert(value) {
                 self.pending.extend(needs(self.region, value));
+                if self.region.fixed.contains(value) {
+                    continue;
+                }
                 self.reach(value.block().expect("an instruction"));
                 if value.is_phi() {
                     self.region.incoming(value).into_iter().for_each(|(_, from)| self.follow_branch(from));
@@ -97,9 +100,9 @@ impl<'a> Slice<'a> {
 /// The values that the scout's version of an instruction is computed from.
 fn needs(region: &Region, instruction: Value) -> Vec<Value> {
     let block = instruction.block().expect("an instruction");
-    match (instruction.opcode(), region.cell(instruction)) {
+    match (instruction.opcode(), region.fixed.cell(instruction)) {
         (Some(Opcode::LLVMPHI), _) => region.incoming(instruction).into_iter().map(|(value, _)| value).collect(),
-        (Some(Opcode::LLVMLoad), Some(cell)) => [&[cell.0], region.stores_to(&cell)].concat(),
+        (Some(Opcode::LLVMLoad), Some(cell)) => [&[cell.base], region.fixed.stores_to(&cell)].concat(),
         (Some(Opcode::LLVMStore | Opcode::LLVMAtomicRMW), _) => vec![instruction.operand(0)],
         _ if instruction.is_terminator() => {
             instruction.condition().filter(|_| region.successors(block).len() > 1).into_iter().collect()
