@@ -1,0 +1,81 @@
+//! A cache for a test process. Its lenders run in a child, since their memory would count against its budget.
+
+use std::io::{self, BufRead, BufReader};
+use std::ops::Range;
+use std::process::{Command, Stdio};
+use std::sync::atomic::AtomicU64;
+
+use farside_abi::LINE_BYTES;
+use farside_cache::{Cache, Config, Object, ObjectSpec, Store};
+use farside_store::{JobId, Member, Secret};
+
+const LENDERS: usize = 3;
+const LENDER_BYTES: u64 = 1 << 30;
+const CHILD_ARGUMENTS: [&str; 4] = ["--exact", "support::lenders", "--ignored", "--nocapture"];
+
+fn secret() -> Secret {
+    Secret::from_bytes(b"the cache's tests")
+}
+
+/// Not a test: the body of the child. It serves until its parent closes its input.
+#[test]
+#[ignore = "started by the other tests"]
+fn lenders() {
+    if std::env::args().skip(1).eq(CHILD_ARGUMENTS) {
+        let start = |_| farside_lender::start(farside_lender::Config::new(LENDER_BYTES, secret())).unwrap();
+        let lenders: Vec<_> = (0..LENDERS).map(start).collect();
+        let members: Vec<_> = lenders.iter().map(|lender| lender.member("here")).collect();
+        println!("\n{}", serde_json::to_string(&members).unwrap());
+        io::stdin().lines().for_each(drop);
+    }
+}
+
+#[expect(clippy::zombie_processes, reason = "the lenders live as long as this process")]
+pub fn start(budget_bytes: usize) -> &'static Cache {
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    let mut child = command.args(CHILD_ARGUMENTS).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    let members: Vec<Member> = lines.find_map(|line| serde_json::from_str(&line.unwrap()).ok()).unwrap();
+    std::mem::forget((child, lines));
+    let store = Store::new(farside_store::Config::new(JobId(1), secret())).unwrap();
+    store.set_members(members);
+    Cache::start(Config::new(budget_bytes), store).unwrap()
+}
+
+/// A large allocation, freed on drop.
+pub struct Far {
+    cache: &'static Cache,
+    pub object: Object,
+}
+
+impl Far {
+    pub fn new(cache: &'static Cache, lines: usize) -> Self {
+        Self { cache, object: cache.allocate(ObjectSpec::new(lines * LINE_BYTES)).unwrap() }
+    }
+
+    pub fn range(&self) -> Range<usize> {
+        self.object.range()
+    }
+
+    pub fn lines(&self) -> impl Iterator<Item = usize> + use<> {
+        self.range().step_by(LINE_BYTES)
+    }
+
+    pub fn words(&self) -> &[AtomicU64] {
+        // SAFETY: the object is committed and aligned, and lives as long as `self`.
+        unsafe { std::slice::from_raw_parts(self.range().start as *const AtomicU64, self.range().len() / 8) }
+    }
+}
+
+impl Drop for Far {
+    fn drop(&mut self) {
+        self.cache.destroy(self.object);
+    }
+}
+
+/// The most that this process has had resident, as the kernel reports it.
+pub fn peak_resident_bytes() -> usize {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10
+}

@@ -1,0 +1,126 @@
+//! What crosses the network, and what does not. The counters are the process's, so this is one test in stages.
+
+mod support;
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use farside_abi::LINE_BYTES;
+use farside_cache::{Cache, Home, Intent};
+use support::Far;
+
+const BUDGET_BYTES: usize = 128 << 20;
+const LINES: usize = 256;
+const BYTES: u64 = (LINES * LINE_BYTES) as u64;
+const PAGE_WORDS: usize = 512;
+
+/// What `work` fetched, wrote (counting one copy) and faulted.
+#[derive(Debug, Default, PartialEq)]
+struct Traffic {
+    fetched_bytes: u64,
+    written_bytes: u64,
+    faults: u64,
+}
+
+fn traffic(cache: &Cache, work: impl FnOnce()) -> Traffic {
+    let before = cache.stats();
+    work();
+    let after = cache.stats();
+    Traffic {
+        fetched_bytes: after.fetched_bytes - before.fetched_bytes,
+        written_bytes: (after.written_bytes - before.written_bytes) / 2,
+        faults: after.faults - before.faults,
+    }
+}
+
+/// The first word of each page, with the value that it is given.
+fn pages(far: &Far) -> impl DoubleEndedIterator<Item = (&AtomicU64, u64)> {
+    far.words().iter().step_by(PAGE_WORDS).enumerate().map(|(page, word)| (word, page as u64 + 1))
+}
+
+fn fill(far: &Far) {
+    pages(far).for_each(|(word, value)| word.store(value, Relaxed));
+}
+
+fn check((word, value): (&AtomicU64, u64)) {
+    assert_eq!(word.load(Relaxed), value);
+}
+
+#[test]
+fn only_what_must_move_does() {
+    let cache = support::start(BUDGET_BYTES);
+    let small = a_job_that_fits_is_left_to_the_kernel(cache);
+    let far = Far::new(cache, LINES);
+    assert!(!cache.is_roomy());
+    fresh_memory_is_not_fetched_and_is_written_once(cache, &far);
+    pages(&small).for_each(check);
+    scans_come_in_lines_and_write_nothing(cache, &far);
+    scattered_reads_come_in_pages(cache, &far);
+    a_hinted_sweep_takes_no_fault(cache, &far);
+    freed_memory_is_not_written(cache);
+    assert!(support::peak_resident_bytes() <= BUDGET_BYTES);
+}
+
+fn a_job_that_fits_is_left_to_the_kernel(cache: &'static Cache) -> Far {
+    let (small, untouched) = (Far::new(cache, 8), Far::new(cache, 8));
+    assert!(cache.is_roomy());
+    assert_eq!(traffic(cache, || fill(&small)), Traffic::default());
+    assert_eq!(traffic(cache, || cache.sync().unwrap()).written_bytes, 8 * LINE_BYTES as u64);
+    assert!(untouched.lines().all(|line| cache.home(line) == Home::Zero));
+    assert_eq!(traffic(cache, || cache.sync().unwrap()), Traffic::default());
+    small
+}
+
+fn fresh_memory_is_not_fetched_and_is_written_once(cache: &Cache, far: &Far) {
+    let seen = traffic(cache, || {
+        fill(far);
+        cache.sync().unwrap();
+    });
+    assert_eq!((seen.fetched_bytes, seen.written_bytes), (0, BYTES));
+}
+
+fn scans_come_in_lines_and_write_nothing(cache: &Cache, far: &Far) {
+    for seen in [traffic(cache, || pages(far).for_each(check)), traffic(cache, || pages(far).rev().for_each(check))] {
+        assert!(seen.faults < 2 * LINES as u64 && seen.fetched_bytes < BYTES + BYTES / 8, "{seen:?}");
+        assert_eq!(seen.written_bytes, 0);
+    }
+}
+
+fn scattered_reads_come_in_pages(cache: &Cache, far: &Far) {
+    let mut random = fastrand::Rng::with_seed(1);
+    let before = cache.stats().fault_bytes;
+    let seen = traffic(cache, || {
+        for page in std::iter::repeat_with(|| random.usize(..far.words().len() / PAGE_WORDS)).take(2000) {
+            check((&far.words()[page * PAGE_WORDS], page as u64 + 1));
+        }
+    });
+    assert!(seen.fetched_bytes < 2000 * 4 * 4096, "{seen:?}");
+    assert!(cache.stats().fault_bytes > before);
+}
+
+fn a_hinted_sweep_takes_no_fault(cache: &Cache, far: &Far) {
+    let seen = traffic(cache, || {
+        for (line, words) in far.lines().zip(far.words().chunks(LINE_BYTES / 8)) {
+            cache.prefetch(line + LINE_BYTES, Intent::Write);
+            let hold = cache.hold(line);
+            cache.require(line, Intent::Write);
+            words[1].store(1, Relaxed);
+            drop(hold);
+            cache.retire(line);
+        }
+        cache.sync().unwrap();
+    });
+    assert_eq!((seen.faults, seen.written_bytes), (0, BYTES));
+}
+
+fn freed_memory_is_not_written(cache: &'static Cache) {
+    let seen = traffic(cache, || {
+        let dead = Far::new(cache, 24);
+        cache.keep(dead.object, true);
+        fill(&dead);
+        cache.keep(dead.object, false);
+        drop(dead);
+        cache.sync().unwrap();
+    });
+    assert_eq!(seen.written_bytes, 0);
+}
