@@ -98,7 +98,7 @@ fn threads_that_write_neighbouring_words_lose_nothing() {
     const THREADS: usize = 12;
     const CELLS: usize = 600;
     let far = Far::new(*CACHE, 40);
-    let work = |thread| {
+    let work = |thread: usize| {
         let word = |cell: usize| &far.words()[cell * (far.words().len() / CELLS) + thread];
         let mut expected = [0; CELLS];
         for _ in 0..400 {
@@ -139,10 +139,10 @@ fn drains_and_buffered_loads_race_with_faults() {
     let word = |cell: usize, thread: usize| &far.words()[cell * (far.words().len() / CELLS) + thread];
     let published: [[AtomicU64; 6]; CELLS] = std::array::from_fn(|_| Default::default());
     let drains = AtomicUsize::new(0);
-    let work = |thread| {
+    let work = |thread: usize| {
         for value in 1..=500 {
             let (cell, other) = (fastrand::usize(..CELLS), fastrand::usize(..6));
-            if thread % 3 == 0 {
+            if thread.is_multiple_of(3) {
                 word(cell, thread).store(value, Relaxed);
             } else {
                 drains.fetch_add(buffered_store(word(cell, thread), value).into(), Relaxed);
@@ -239,7 +239,8 @@ fn direct_reads_into_far_memory_survive_eviction() {
     let direct = File::options().read(true).custom_flags(libc::O_DIRECT).open(file.path());
     let direct = direct.or_else(|_| file.reopen()).unwrap();
     // SAFETY: the bytes are inside the object, and nothing else reads or writes them.
-    let buffer = || unsafe { std::slice::from_raw_parts_mut((far.range().start + LINE_BYTES - BYTES / 2) as *mut u8, BYTES) };
+    let buffer =
+        || unsafe { std::slice::from_raw_parts_mut((far.range().start + LINE_BYTES - BYTES / 2) as *mut u8, BYTES) };
     let work = |_| {
         for part in (0..4).cycle().take(100) {
             direct.read_exact_at(buffer(), u64::from(part) * BYTES as u64).unwrap();

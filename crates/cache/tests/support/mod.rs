@@ -30,7 +30,6 @@ fn lenders() {
     }
 }
 
-#[expect(clippy::zombie_processes, reason = "the lenders live as long as this process")]
 pub fn start(budget_bytes: usize) -> &'static Cache {
     let mut command = Command::new(std::env::current_exe().unwrap());
     let mut child = command.args(CHILD_ARGUMENTS).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
