@@ -28,6 +28,8 @@ const MAX_HANDLERS: usize = 24;
 const MAX_WINDOW_LINES: usize = 4;
 /// A stream over lines that come whole anyway may skip this many pages at their edge.
 const EDGE_PAGES: usize = 16;
+/// How long a handler stays with its write-backs before it leaves them to the janitor.
+const PUMP_NS: u64 = 5_000_000;
 const MAX_STRAY_LINES: usize = 64;
 
 /// The vacant lines in which stray reads have been given zeros, oldest first. Its lock keeps them vacant.
@@ -107,7 +109,8 @@ impl Handler {
         }
         cache.clean_ahead();
         // What is left of a write-back is sent only while somebody pumps.
-        while cache.lane().write_back_bytes() >= LINE_BYTES && !cache.lane().has_failed() {
+        let mut patience = Patience::default();
+        while cache.lane().write_back_bytes() >= LINE_BYTES && patience.waited_ns() < PUMP_NS {
             cache.lane().lock().wait();
         }
     }

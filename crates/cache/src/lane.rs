@@ -240,11 +240,6 @@ impl Lane {
         self.write_back_bytes.load(Relaxed)
     }
 
-    /// Whether a write has failed, and has not been tried again.
-    pub(crate) fn has_failed(&self) -> bool {
-        !self.inner.lock().failed.is_empty()
-    }
-
     /// Whether it has been polled since the last call.
     pub(crate) fn take_was_polled(&self) -> bool {
         self.was_polled.swap(false, Relaxed)
