@@ -1,28 +1,51 @@
 //! A daemon that lends committed memory to jobs.
-#![allow(unused_variables, clippy::todo)]
+//!
+//! A lender is passive: it keeps copies of slabs, checks each request against its copy's epoch, and copies a slab
+//! from another lender when the slab's job tells it to. It knows nothing of the directory, nor of where a slab's
+//! other copy is.
+//!
+//! The decisions have no sockets and no clock in them: the [`ledger`] (capacity, ownership, fencing), the
+//! [`credits`] and the scheduler. Each worker thread drives them from an event loop over its share of the connections.
+//!
+//! Invariant: whatever a peer sends, or fails to read, it gets an error or a closed connection, and the lender's
+//! memory stays bounded.
+
+mod access;
+mod buffers;
+mod connection;
+pub mod credits;
+mod dial;
+mod inbox;
+pub mod ledger;
+mod mailbox;
+mod memory;
+mod outbox;
+mod pull;
+mod report;
+mod scheduler;
+mod service;
+mod state;
+mod throttle;
+mod worker;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread::JoinHandle;
 use std::time::Duration;
 
-use farside_wire::{JobId, LenderId, Member, Secret, SlabId};
+use farside_wire::{JobId, LenderId, Member, Secret, tcp};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
-/// How to run a lender.
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// Where to listen. Port 0 takes a free one.
-    pub listen: SocketAddr,
-    /// The memory to commit at start, rounded down to 2 MiB. A tenth of it is slack, granted only for repair.
-    pub capacity_bytes: u64,
-    /// What every connection must prove that it knows.
-    pub secret: Secret,
-    /// Added to every round trip, pipelined.
-    pub latency: Duration,
-    /// Stands in for a real link: the most bytes a second, each way.
-    pub bandwidth_bytes_per_s: Option<u64>,
-    /// Threads that serve requests. See [`default_workers`].
-    pub workers: usize,
-}
+pub use report::{CopyReport, Counters, Report, query, under_replicated_bytes};
+pub use state::Config;
+use state::State;
+
+/// After this much silence the kernel asks whether a peer's machine is still there. A paused job's kernel says yes.
+const KEEPALIVE_IDLE: Duration = Duration::from_secs(60);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Config {
     /// One worker on a free loopback port, with no added latency and no bandwidth limit.
@@ -38,93 +61,87 @@ pub fn default_workers() -> usize {
 }
 
 /// Commits the memory, listens, and starts the threads.
+///
+/// It also raises the process's limit on open files as far as allowed: each thread of each job opens connections.
 pub fn start(config: Config) -> io::Result<Lender> {
-    todo!()
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+
+    let listener = listen(config.listen)?;
+    let address = listener.local_addr()?;
+    let mut lender = Lender { state: Arc::new(State::new(config)?), address, workers: Vec::new() };
+    let mut listener = Some(listener);
+    for index in 0..lender.state.mailboxes.len() {
+        lender.workers.push(worker::spawn(Arc::clone(&lender.state), index, listener.take())?);
+    }
+    Ok(lender)
+}
+
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    tcp::tune(SockRef::from(&socket))?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE).with_interval(KEEPALIVE_INTERVAL))?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(i32::MAX)?;
+    Ok(socket.into())
 }
 
 /// A running lender. Dropping it closes every connection and frees its memory, as a crash would.
-pub struct Lender;
+pub struct Lender {
+    state: Arc<State>,
+    address: SocketAddr,
+    workers: Vec<JoinHandle<()>>,
+}
 
 impl Lender {
     /// The id that it drew at start.
     pub fn id(&self) -> LenderId {
-        todo!()
+        self.state.id
     }
+
     /// Where it listens.
     pub fn address(&self) -> SocketAddr {
-        todo!()
+        self.address
     }
+
     /// Its entry for a list of members, at the address where it listens.
     pub fn member(&self, host: &str) -> Member {
-        todo!()
+        let capacity_bytes = self.state.ledger.read().capacity_bytes();
+        Member { id: self.id(), address: self.address, host: host.to_owned(), capacity_bytes, draining: false }
     }
+
     /// Its counters now.
     pub fn counters(&self) -> Counters {
-        todo!()
+        self.state.counters()
     }
-    /// The jobs that hold slabs here.
+
+    /// The jobs that hold slabs here, or did, and have not been reclaimed.
     pub fn jobs(&self) -> Vec<JobId> {
-        todo!()
+        self.state.ledger.read().jobs().collect()
     }
-    /// Frees all of a job's slabs, and returns their size in bytes.
+
+    /// Whether the job has a connection open. One to a machine that has vanished closes within three minutes.
+    pub fn is_connected(&self, job: JobId) -> bool {
+        self.state.connected.lock().contains_key(&job)
+    }
+
+    /// Frees all of a job's slabs, and returns their size in bytes. The job is refused from then on.
     pub fn reclaim(&self, job: JobId) -> u64 {
-        todo!()
+        let bytes = self.state.ledger.write().reclaim(job);
+        // An idle worker zeroes what was freed.
+        self.state.mailboxes[0].ring();
+        bytes
     }
 }
 
-/// What a lender has done since it started.
-#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Counters {
-    /// All that it lends, slack included.
-    pub capacity_bytes: u64,
-    /// The part of the capacity that only repair may use.
-    pub slack_bytes: u64,
-    /// The size of all slabs here.
-    pub used_bytes: u64,
-    /// Payload read by jobs and by other lenders.
-    pub served_bytes: u64,
-    /// Payload written by jobs and by repair.
-    pub written_bytes: u64,
-    /// Requests answered.
-    pub requests: u64,
-    /// Connections closed for a bad proof or a bad frame.
-    pub rejected_connections: u64,
-    /// Connections open now.
-    pub connections: u64,
-    /// Time that the workers spent on requests, not on polling.
-    pub busy_ns: u64,
-    /// Demand reads by their wait in the queue: entry `i` counts those under `2^i` µs and not under `2^(i-1)`.
-    pub demand_wait_histogram: Vec<u64>,
-}
-
-/// A lender's answer to [`query`].
-#[derive(Clone, Debug)]
-pub struct Report {
-    /// Who answered.
-    pub id: LenderId,
-    /// Its counters.
-    pub counters: Counters,
-    /// Its copies.
-    pub copies: Vec<CopyReport>,
-}
-
-/// One complete copy of a slab.
-#[derive(Clone, Debug)]
-pub struct CopyReport {
-    /// The slab's owner.
-    pub job: JobId,
-    /// The slab.
-    pub slab: SlabId,
-    /// Its size.
-    pub bytes: u64,
-}
-
-/// Asks a lender for its counters and copies. Blocks for about `timeout` at most.
-pub fn query(address: SocketAddr, secret: &Secret, timeout: Duration) -> io::Result<Report> {
-    todo!()
-}
-
-/// The size of the slabs that have only one current copy among the lenders that answered.
-pub fn under_replicated_bytes(reports: &[Report]) -> u64 {
-    todo!()
+impl Drop for Lender {
+    fn drop(&mut self) {
+        self.state.is_stopping.store(true, Ordering::Release);
+        self.state.mailboxes.iter().for_each(mailbox::Mailbox::ring);
+        for worker in self.workers.drain(..) {
+            // A worker that panicked has said why already.
+            let _ = worker.join();
+        }
+    }
 }

@@ -1,62 +1,44 @@
 //! The client that keeps every byte on two lenders.
-#![allow(unused_variables, dead_code, clippy::todo)]
+//!
+//! A [`Store`] reserves slabs, and has one thread that watches the lenders and repairs what they lose. Data moves
+//! through [`Channel`]s, each with its own connections, on the threads that use them. What it promises:
+//!
+//! - A write completes when two lenders hold it.
+//! - One channel's writes to one slab apply in the order of their submission, through retries and failover too.
+//! - A read that is submitted after a write completed, on any channel, sees it. Where a read overlaps a write in
+//!   flight, each byte has a value that it held or that such a write gives it.
+//! - The only failure is [`Unreachable`], after the timeout.
+//!
+//! All decisions are taken in `protocol`, which has no sockets and no clock, and where the argument for these promises
+//! is written down. The other modules move its bytes and tell it the time.
+//!
+//! Invariant: the store knows nothing of addresses, sections or the directory.
 
+mod channel;
+mod clock;
+mod control;
+mod link;
+mod protocol;
 mod request;
+#[cfg(test)]
+mod simulator;
+mod socket;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod transfer;
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering;
 
+pub use channel::Channel;
+use control::{Control, Order};
 pub use farside_wire::{
     Class, Field, Fields, JobId, MAX_ELEMENTS, MAX_FIELDS, MAX_PAYLOAD_BYTES, MAX_SLAB_BYTES, Member, SLAB_UNIT_BYTES,
     Secret,
 };
-pub use request::{Completion, Op, Request, Unreachable};
-
-/// How a job uses the cluster.
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// The owner of every slab that this store reserves.
-    pub job: JobId,
-    /// The cluster's secret.
-    pub secret: Secret,
-    /// How long a request waits for a slab that cannot serve it.
-    pub unreachable_timeout: Duration,
-    /// Whether requests wait for the lenders' credits.
-    pub credits: bool,
-    /// Whether reads go to the less busy copy, and hot slabs get more copies.
-    pub balancing: bool,
-}
-
-impl Config {
-    /// Every defence on, and a minute's patience.
-    pub fn new(job: JobId, secret: Secret) -> Self {
-        Self { job, secret, unreachable_timeout: Duration::from_secs(60), credits: true, balancing: true }
-    }
-}
-
-/// A handle to a reserved slab. Handles are dense, and reused after a release.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Slab(pub u32);
-
-/// The pairs of lenders that one object is striped over.
-#[derive(Clone, Debug)]
-pub struct Placement(usize);
-
-impl Placement {
-    /// Slab `i` of the object will go to pair `i % width`. Width 0 is as wide as is useful.
-    pub fn new(width: usize) -> Self {
-        Self(width)
-    }
-}
-
-/// The cluster has no room for two copies of the slabs.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the lenders have no room for two copies of {bytes} more bytes")]
-pub struct Refused {
-    /// What was asked for.
-    pub bytes: u64,
-}
+pub use protocol::{Completion, Config, Placement, Refused, Slab, Unreachable};
+pub use request::{Op, Request};
 
 /// What a store has moved and mended.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -67,69 +49,67 @@ pub struct Stats {
     pub written_bytes: u64,
     /// Bytes copied from lender to lender.
     pub repaired_bytes: u64,
-    /// The size of the slabs that have fewer than two good copies now.
+    /// The size of the slabs that are known to have fewer than two reachable copies now.
     pub under_replicated_bytes: u64,
 }
 
-/// A job's slabs.
-pub struct Store;
-
-impl Store {
-    /// Starts the control thread.
-    pub fn new(config: Config) -> io::Result<Arc<Self>> {
-        todo!()
-    }
-    /// Replaces the list of lenders.
-    pub fn set_members(&self, members: Vec<Member>) {
-        todo!()
-    }
-    /// Reserves two copies of each slab, all or nothing.
-    pub fn reserve(&self, sizes: &[u64], placement: &mut Placement) -> Result<Vec<Slab>, Refused> {
-        todo!()
-    }
-    /// Gives slabs back, without blocking.
-    pub fn release(&self, slabs: &[Slab]) {
-        todo!()
-    }
-    /// How many pairs a placement of this width stripes over, in the cluster as it is now.
-    pub fn stripe_width(&self, width: usize) -> usize {
-        todo!()
-    }
-    /// A new channel.
-    pub fn channel(&self) -> Channel {
-        todo!()
-    }
-    /// The counters now.
-    pub fn stats(&self) -> Stats {
-        todo!()
-    }
+/// A job's slabs. Those that are not released stay with the lenders until they reclaim the job.
+pub struct Store {
+    control: Arc<Control>,
 }
 
-/// One thread's connections to the lenders.
-pub struct Channel;
+impl Store {
+    /// Starts the control thread, with every signal blocked. It ends when the store and all its channels are dropped.
+    pub fn new(config: Config) -> io::Result<Arc<Self>> {
+        Ok(Arc::new(Self { control: Arc::new(Control::start(config)?) }))
+    }
 
-impl Channel {
-    /// Queues a request.
+    /// Replaces the list of lenders. It decides where new copies go: a lender that is left out keeps those that it
+    /// has for as long as it answers.
+    pub fn set_members(&self, members: Vec<Member>) {
+        let lenders = members.iter().filter(|member| !member.draining).count();
+        self.control.shared.lenders.store(lenders, Ordering::Relaxed);
+        self.control.shared.post(Order::Members(members));
+    }
+
+    /// Reserves two copies of each slab, all or nothing. They read as zeros.
     ///
-    /// # Safety
-    /// The operation's memory stays valid, and untouched by the caller, until its completion or the channel's drop.
-    pub unsafe fn submit(&mut self, request: Request) {
-        todo!()
+    /// It takes one round trip if the chosen lenders have room. If only silent lenders might have, it waits for them
+    /// for up to the unreachable timeout.
+    ///
+    /// # Panics
+    /// Unless every size is a multiple of [`SLAB_UNIT_BYTES`], from that up to [`MAX_SLAB_BYTES`].
+    pub fn reserve(&self, sizes: &[u64], placement: &mut Placement) -> Result<Vec<Slab>, Refused> {
+        assert!(sizes.iter().all(|&bytes| farside_wire::is_slab_size(bytes)), "not the sizes of slabs: {sizes:?}");
+        let (slabs, advanced) = self.control.shared.reserve(sizes.to_vec(), placement.clone())?;
+        *placement = advanced;
+        Ok(slabs)
     }
-    /// Sends what is queued.
-    pub fn flush(&mut self) {
-        todo!()
+
+    /// Gives slabs back, without blocking. Requests to them that are still in flight complete, reads with garbage.
+    pub fn release(&self, slabs: &[Slab]) {
+        self.control.shared.post(Order::Release(slabs.to_vec()));
     }
-    /// Sends and receives what it can without blocking, and appends the completions.
-    pub fn poll(&mut self, completions: &mut Vec<Completion>) {
-        todo!()
+
+    /// How many pairs a placement of this width stripes over, in the cluster as it is now.
+    pub fn stripe_width(&self, width: usize) -> usize {
+        Placement::pairs_for(width, self.control.shared.lenders.load(Ordering::Relaxed))
     }
-    /// Like `poll`, but returns only with a new completion, with nothing in flight, or after `timeout`.
-    pub fn wait(&mut self, completions: &mut Vec<Completion>, timeout: Duration) {
-        todo!()
+
+    /// A new channel. It connects to a lender when it first needs to.
+    pub fn channel(&self) -> Channel {
+        Channel::new(Arc::clone(&self.control))
     }
-    /// Requests submitted whose completions have not been handed out.
-    pub fn in_flight(&self) -> usize {
-        todo!()
+
+    /// The counters now.
+    pub fn stats(&self) -> Stats {
+        let shared = &self.control.shared;
+        let tables = shared.view.read();
+        Stats {
+            fetched_bytes: shared.fetched_bytes.load(Ordering::Relaxed),
+            written_bytes: shared.written_bytes.load(Ordering::Relaxed),
+            repaired_bytes: tables.repaired_bytes,
+            under_replicated_bytes: tables.under_replicated_bytes(),
+        }
     }
 }

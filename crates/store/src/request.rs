@@ -1,11 +1,8 @@
-//! What a caller asks of a [`Channel`](crate::Channel), and what it gets back.
-
-use std::fmt;
-use std::net::SocketAddr;
+//! What a caller asks of a [`Channel`](crate::Channel).
 
 use farside_wire::{Class, Fields};
 
-use crate::Slab;
+use crate::protocol::Slab;
 
 /// One read or write of one slab.
 #[derive(Clone, Copy, Debug)]
@@ -92,34 +89,3 @@ pub enum Op {
 
 // SAFETY: an `Op` only names memory. `Channel::submit`'s caller vouches for that memory, whichever thread pumps.
 unsafe impl Send for Op {}
-
-/// The end of a [`Request`]. Its memory is the caller's again.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Completion {
-    /// The request's token.
-    pub token: u64,
-    /// For a write, `Ok` means that two lenders hold it.
-    pub result: Result<(), Unreachable>,
-}
-
-/// A request could not be served within the unreachable timeout.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Unreachable {
-    /// The lenders that held the slab and did not answer.
-    pub lenders: Vec<SocketAddr>,
-    /// One copy is still there, but a write found no lender with room for a second.
-    pub lacks_second_copy: bool,
-}
-
-impl fmt::Display for Unreachable {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let lenders = self.lenders.iter().map(ToString::to_string).collect::<Vec<_>>().join(" and ");
-        if self.lacks_second_copy {
-            write!(f, "far memory cannot be written twice: {lenders} is unreachable, and no other lender has room")
-        } else {
-            write!(f, "far memory is unreachable: its copies are on lenders {lenders}, which do not answer for it")
-        }
-    }
-}
-
-impl std::error::Error for Unreachable {}

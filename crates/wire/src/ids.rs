@@ -55,6 +55,10 @@ pub enum Class {
 impl Class {
     /// Every class, the most urgent first. `class as usize` indexes this array.
     pub const ALL: [Self; 3] = [Self::Demand, Self::WriteBack, Self::Prefetch];
+
+    pub(crate) fn from_code(code: u64) -> Option<Self> {
+        Self::ALL.into_iter().find(|class| *class as u64 == code)
+    }
 }
 
 /// A lender, as the directory lists it.

@@ -1,0 +1,245 @@
+//! The loops that move bytes between a slab and a frame.
+//!
+//! They are bound by the memory's latency, so each prefetches well ahead, and the common widths get loops of their
+//! own. A slab is only touched through raw pointers: another worker may be writing the bytes that this one reads, if
+//! the job asked for both at once. Each such byte is then its old or its new value, and replies are summed after they
+//! are copied out. A masked write stores only the bytes that it selects, for their neighbours may be another thread's.
+
+use std::ops::Range;
+use std::ptr::copy_nonoverlapping;
+
+use farside_wire::Field;
+use farside_wire::data::{Body, Pattern, Shape};
+use zerocopy::little_endian::U32;
+
+use crate::memory::Region;
+
+/// How many elements ahead a gather or scatter prefetches.
+const ELEMENTS_AHEAD: usize = 32;
+/// Rows are packed in blocks that stay in the first-level cache from their first field to their last.
+const BLOCK_ROWS: usize = 16;
+/// How many rows ahead a strided loop prefetches.
+const ROWS_AHEAD: usize = 64;
+const CACHE_LINE_BYTES: usize = 64;
+
+/// Calls an `#[inline(always)]` function with its first argument, a width, as a constant where that is common.
+macro_rules! by_width {
+    ($function:ident($width:expr $(, $argument:expr)*)) => {
+        match $width {
+            1 => $function(1 $(, $argument)*),
+            2 => $function(2 $(, $argument)*),
+            4 => $function(4 $(, $argument)*),
+            8 => $function(8 $(, $argument)*),
+            12 => $function(12 $(, $argument)*),
+            16 => $function(16 $(, $argument)*),
+            32 => $function(32 $(, $argument)*),
+            64 => $function(64 $(, $argument)*),
+            width => $function(width $(, $argument)*),
+        }
+    };
+}
+
+/// Some of a request's bytes, rows or elements, checked against a region.
+pub(crate) struct Access<'a> {
+    slab: *mut u8,
+    shape: &'a Shape,
+    body: &'a Body<'a>,
+    items: Range<usize>,
+}
+
+impl<'a> Access<'a> {
+    /// `None` if any of `items` reaches past the region's end.
+    pub fn new(region: &'a Region, shape: &'a Shape, body: &'a Body<'a>, items: Range<usize>) -> Option<Self> {
+        assert!(items.start <= items.end && items.end <= shape.count as usize);
+        let (start, reach) = if shape.pattern == Pattern::Elements {
+            (0, Body { offsets: &body.offsets[items.clone()], ..*body }.reach_bytes(shape))
+        } else {
+            (shape.offset.into(), body.reach_bytes(shape))
+        };
+        Some(Self { slab: region.open(start..reach)?, shape, body, items })
+    }
+
+    /// Copies the items out. For rows `out` is the whole reply, as every column gets a part; else it is just theirs.
+    pub fn read(&self, out: &mut [u8]) {
+        let Shape { pattern, offset, stride, count, width, .. } = *self.shape;
+        let (width, items) = (width as usize, self.items.clone());
+        assert_eq!(out.len(), width * if pattern == Pattern::Rows { count as usize } else { items.len() });
+        let first = self.slab.wrapping_add(offset as usize);
+        // SAFETY: `new` checked that the items lie in the region, and `out` has just been checked to have their size.
+        unsafe {
+            match (pattern, &self.body.fields) {
+                (Pattern::Range, _) => {
+                    copy_nonoverlapping(first.wrapping_add(items.start), out.as_mut_ptr(), out.len())
+                }
+                (Pattern::Elements, _) => by_width!(gather(width, self.slab, &self.body.offsets[items], out)),
+                (Pattern::Rows, fields) => {
+                    let fields = fields.as_ref().filter(|fields| fields.row_bytes() == width);
+                    let fields = fields.expect("a parsed read of rows has fields of its width");
+                    pack(first, stride as usize, fields.as_slice(), items, count as usize, out);
+                }
+            }
+        }
+    }
+
+    /// Copies the items in, in order.
+    pub fn write(&self) {
+        let Shape { pattern, offset, stride, width, .. } = *self.shape;
+        let (width, items) = (width as usize, self.items.clone());
+        let Body { offsets, data, mask, .. } = *self.body;
+        assert!(self.body.fields.is_none() && data.len() == self.shape.payload_bytes());
+        let first = self.slab.wrapping_add(offset as usize);
+        // SAFETY: `new` checked that the items lie in the region, and `data` has just been checked to hold them.
+        unsafe {
+            match pattern {
+                Pattern::Range => {
+                    copy_nonoverlapping(data[items.clone()].as_ptr(), first.wrapping_add(items.start), items.len());
+                }
+                Pattern::Rows => by_width!(unpack(width, first, stride as usize, items, data, mask)),
+                Pattern::Elements => by_width!(scatter(width, self.slab, offsets, items, data, mask)),
+            }
+        }
+    }
+}
+
+/// Asks for the line at `address`, which need not be valid.
+#[inline(always)]
+fn prefetch(address: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch never faults.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address.cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}
+
+#[inline(always)]
+fn prefetch_element(width: usize, slab: *const u8, offset: U32) {
+    let element = slab.wrapping_add(offset.get() as usize);
+    prefetch(element);
+    if width > 8 {
+        prefetch(element.wrapping_add(width.min(2 * CACHE_LINE_BYTES) - 1));
+    }
+}
+
+#[inline(always)]
+fn is_set(mask: &[u8], bit: usize) -> bool {
+    mask[bit / 8] >> (bit % 8) & 1 != 0
+}
+
+/// # Safety
+/// Every element lies in the slab.
+#[inline(always)]
+unsafe fn gather(width: usize, slab: *const u8, offsets: &[U32], out: &mut [u8]) {
+    offsets.iter().take(ELEMENTS_AHEAD).for_each(|&offset| prefetch_element(width, slab, offset));
+    for (index, (offset, element)) in offsets.iter().zip(out.chunks_exact_mut(width)).enumerate() {
+        if let Some(&ahead) = offsets.get(index + ELEMENTS_AHEAD) {
+            prefetch_element(width, slab, ahead);
+        }
+        // SAFETY: as the caller promises.
+        unsafe { copy_nonoverlapping(slab.add(offset.get() as usize), element.as_mut_ptr(), width) };
+    }
+}
+
+/// # Safety
+/// Every element among `items` lies in the slab.
+#[inline(always)]
+unsafe fn scatter(width: usize, slab: *mut u8, offsets: &[U32], items: Range<usize>, data: &[u8], mask: Option<&[u8]>) {
+    offsets[items.clone()].iter().take(ELEMENTS_AHEAD).for_each(|&offset| prefetch_element(width, slab, offset));
+    for index in items {
+        if let Some(&ahead) = offsets.get(index + ELEMENTS_AHEAD) {
+            prefetch_element(width, slab, ahead);
+        }
+        let element = &data[index * width..][..width];
+        // SAFETY: as the caller promises.
+        unsafe {
+            let to = slab.add(offsets[index].get() as usize);
+            match mask {
+                None => copy_nonoverlapping(element.as_ptr(), to, width),
+                Some(mask) => store_masked(element, to, mask, index * width),
+            }
+        }
+    }
+}
+
+/// Stores the bytes of `element` whose bits, from `first_bit` on, are set.
+///
+/// # Safety
+/// `to` is valid for the whole element.
+#[inline(always)]
+unsafe fn store_masked(element: &[u8], to: *mut u8, mask: &[u8], first_bit: usize) {
+    for (index, word) in element.chunks(8).enumerate() {
+        let bit = first_bit + index * 8;
+        let around = u16::from_le_bytes([mask[bit / 8], mask.get(bit / 8 + 1).copied().unwrap_or(0)]);
+        let all = (1_u16 << word.len()) - 1;
+        let mut selected = (around >> (bit % 8)) & all;
+        // SAFETY: as the caller promises.
+        unsafe {
+            let to = to.add(index * 8);
+            if selected == all {
+                copy_nonoverlapping(word.as_ptr(), to, word.len());
+                continue;
+            }
+            while selected != 0 {
+                let byte = selected.trailing_zeros() as usize;
+                to.add(byte).write(word[byte]);
+                selected &= selected - 1;
+            }
+        }
+    }
+}
+
+/// Copies the fields of `rows` to their places in the columns of `out`, which are `column_rows` long.
+///
+/// # Safety
+/// Every field of every row among `rows` lies in the slab, and `out` holds all the columns.
+unsafe fn pack(
+    first: *const u8,
+    stride: usize,
+    fields: &[Field],
+    rows: Range<usize>,
+    column_rows: usize,
+    out: &mut [u8],
+) {
+    for block in rows.clone().step_by(BLOCK_ROWS) {
+        let block_rows = BLOCK_ROWS.min(rows.end - block);
+        let mut column = 0;
+        let mut prefetched = None;
+        for field in fields {
+            let (offset, width) = (usize::from(field.offset), usize::from(field.width));
+            let from = first.wrapping_add(block * stride + offset);
+            let line = Some(from.addr() / CACHE_LINE_BYTES);
+            let is_new_line = std::mem::replace(&mut prefetched, line) != line;
+            let to = &mut out[column + block * width..][..block_rows * width];
+            // SAFETY: as the caller promises.
+            unsafe { by_width!(pack_column(width, from, stride, is_new_line, to)) };
+            column += column_rows * width;
+        }
+    }
+}
+
+/// # Safety
+/// The slab holds a field at every `stride` from `from`, for as many as fill `out`.
+#[inline(always)]
+unsafe fn pack_column(width: usize, from: *const u8, stride: usize, prefetches: bool, out: &mut [u8]) {
+    for (row, field) in out.chunks_exact_mut(width).enumerate() {
+        if prefetches {
+            prefetch(from.wrapping_add((row + ROWS_AHEAD) * stride));
+        }
+        // SAFETY: as the caller promises.
+        unsafe { copy_nonoverlapping(from.add(row * stride), field.as_mut_ptr(), width) };
+    }
+}
+
+/// # Safety
+/// The field of every row among `rows` lies in the slab.
+#[inline(always)]
+unsafe fn unpack(width: usize, first: *mut u8, stride: usize, rows: Range<usize>, data: &[u8], mask: Option<&[u8]>) {
+    for row in rows {
+        prefetch(first.wrapping_add((row + ROWS_AHEAD) * stride));
+        if mask.is_none_or(|mask| is_set(mask, row)) {
+            // SAFETY: as the caller promises.
+            unsafe { copy_nonoverlapping(data[row * width..][..width].as_ptr(), first.add(row * stride), width) };
+        }
+    }
+}

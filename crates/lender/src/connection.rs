@@ -1,0 +1,181 @@
+//! One accepted connection: its handshake, and then the role that the handshake gave it.
+
+use std::io;
+use std::net::TcpStream;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use farside_wire::JobId;
+use farside_wire::control::{self, Answer, Command, MAX_MESSAGE_BYTES};
+use farside_wire::handshake::{Challenge, Hello, Role, Verdict, Welcome};
+use zerocopy::{FromBytes, IntoBytes};
+
+use crate::buffers::Buffers;
+use crate::inbox::Inbox;
+use crate::ledger::Step;
+use crate::mailbox::ConnectionId;
+use crate::outbox::Outbox;
+use crate::pull;
+use crate::scheduler::Queue;
+use crate::service::{Service, Turn};
+use crate::state::State;
+
+/// How long a connection that belongs to no job may stay.
+const VISIT_LIMIT: Duration = Duration::from_secs(30);
+/// A command takes about as long as copying this many bytes.
+const COMMAND_WORK_BYTES: usize = 4 << 10;
+const COMMAND_BATCH_BYTES: usize = 4 << 10;
+
+enum Phase {
+    Greeting(Challenge),
+    Control {
+        job: JobId,
+        session: u64,
+    },
+    Data(Service),
+    /// All has been said. The connection closes when that is sent.
+    Leaving,
+}
+
+pub(crate) struct Connection {
+    pub id: ConnectionId,
+    pub socket: TcpStream,
+    pub inbox: Inbox,
+    pub outbox: Outbox,
+    /// It is waiting in the scheduler.
+    pub is_queued: bool,
+    /// When bytes last came or went.
+    pub moved_at: Instant,
+    opened_at: Instant,
+    phase: Phase,
+}
+
+impl Connection {
+    pub fn new(id: ConnectionId, socket: TcpStream, state: &State, buffers: &Rc<Buffers>) -> io::Result<Self> {
+        let now = Instant::now();
+        let challenge = Challenge::new(state.id)?;
+        let (inbox, mut outbox) = (Inbox::new(now), Outbox::new(state.config.latency));
+        outbox.push(buffers.copy(challenge.as_bytes()));
+        let phase = Phase::Greeting(challenge);
+        Ok(Self { id, socket, inbox, outbox, is_queued: false, moved_at: now, opened_at: now, phase })
+    }
+
+    pub fn job(&self) -> Option<JobId> {
+        match &self.phase {
+            Phase::Control { job, .. } | Phase::Data(Service { job, .. }) => Some(*job),
+            Phase::Greeting(_) | Phase::Leaving => None,
+        }
+    }
+
+    pub fn queue(&self) -> Queue {
+        match &self.phase {
+            Phase::Data(service) => Queue::Data(service.job, service.class),
+            _ => Queue::Control,
+        }
+    }
+
+    pub fn holds_buffers(&self) -> bool {
+        !self.inbox.bytes().is_empty() || !self.outbox.is_empty()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        matches!(self.phase, Phase::Leaving) && self.outbox.is_empty()
+    }
+
+    pub fn has_overstayed(&self, now: Instant) -> bool {
+        self.job().is_none() && now > self.opened_at + VISIT_LIMIT
+    }
+
+    /// Works until the turn is spent. False if the connection has to wait for its socket before it can do more.
+    pub fn take_turn(&mut self, turn: &mut Turn<'_>) -> io::Result<bool> {
+        while turn.work_bytes > 0 {
+            let is_applying = matches!(&self.phase, Phase::Data(service) if service.is_applying());
+            if self.outbox.is_full() && !is_applying {
+                return Ok(false);
+            }
+            let has_worked = match &mut self.phase {
+                Phase::Data(service) => service.step(&self.socket, &mut self.inbox, &mut self.outbox, turn)?,
+                &mut Phase::Greeting(challenge) => self.greet(&challenge, turn)?,
+                &mut Phase::Control { job, session } => self.obey(job, session, turn)?,
+                Phase::Leaving => false,
+            };
+            if !has_worked {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    pub fn answer(&mut self, answer: &Answer, buffers: &Rc<Buffers>) {
+        self.outbox.push(buffers.copy(&control::encode(answer)));
+    }
+
+    pub fn close(self, state: &State) {
+        if let Some(job) = self.job() {
+            let mut connected = state.connected.lock();
+            let count = connected.get_mut(&job).expect("counted at its handshake");
+            *count -= 1;
+            if *count == 0 {
+                connected.remove(&job);
+            }
+        }
+        if let Phase::Data(service) = self.phase {
+            service.close(&self.inbox);
+        }
+    }
+
+    fn greet(&mut self, challenge: &Challenge, turn: &mut Turn<'_>) -> io::Result<bool> {
+        const HELLO_BYTES: usize = size_of::<Hello>();
+        let Ok((hello, _)) = Hello::read_from_prefix(self.inbox.bytes()) else {
+            return Ok(self.inbox.fill(&self.socket, turn.buffers, HELLO_BYTES, 0, usize::MAX)? > 0);
+        };
+        self.inbox.consume(HELLO_BYTES);
+        let (state, secret) = (turn.state, &turn.state.config.secret);
+        let Ok(role) = challenge.check(secret, &hello) else {
+            turn.tally().rejected_connections.add(1);
+            self.outbox.push(turn.buffers.copy(Welcome::REJECTED.as_bytes()));
+            self.phase = Phase::Leaving;
+            return Ok(false);
+        };
+        let (verdict, phase) = match role {
+            Role::Data(job, class) => (Verdict::Accepted, Phase::Data(Service::new(job, class))),
+            Role::Control(job, session) if state.ledger.write().open_session(job, session) => {
+                (Verdict::Accepted, Phase::Control { job, session })
+            }
+            Role::Control(..) => (Verdict::Reclaimed, Phase::Leaving),
+            Role::Observer => (Verdict::Accepted, Phase::Leaving),
+        };
+        self.phase = phase;
+        self.outbox.push(turn.buffers.copy(challenge.welcome(secret, &hello, verdict).as_bytes()));
+        if role == Role::Observer {
+            self.outbox.push(turn.buffers.copy(&control::encode(&state.report())));
+        }
+        if let Some(job) = self.job() {
+            *state.connected.lock().entry(job).or_default() += 1;
+        }
+        // What follows belongs in the queue of its own class.
+        turn.work_bytes = 0;
+        Ok(true)
+    }
+
+    fn obey(&mut self, job: JobId, session: u64, turn: &mut Turn<'_>) -> io::Result<bool> {
+        let Some((command, frame_bytes)) = control::decode::<Command>(self.inbox.bytes(), MAX_MESSAGE_BYTES)? else {
+            let frame_bytes = self.inbox.bytes().len() + MAX_MESSAGE_BYTES;
+            return Ok(self.inbox.fill(&self.socket, turn.buffers, frame_bytes, COMMAND_BATCH_BYTES, usize::MAX)? > 0);
+        };
+        let state = turn.state;
+        let step = state.ledger.write().handle_command(job, session, command, |bytes| state.pool.allocate(bytes));
+        match step {
+            Step::Answer(answer) => self.answer(&answer, turn.buffers),
+            Step::Pull(order, copy) => pull::start(state, turn.worker, self.id, job, order, copy),
+            Step::Close => return Err(io::ErrorKind::ConnectionAborted.into()),
+            Step::Retry => {
+                turn.work_bytes = 0;
+                return Ok(true);
+            }
+        }
+        self.inbox.consume(frame_bytes);
+        turn.spend(COMMAND_WORK_BYTES);
+        Ok(true)
+    }
+}

@@ -1,0 +1,92 @@
+//! The bytes that a connection has received and not yet acted on.
+//!
+//! A socket is read only when the frame at the front is incomplete. So a client that sends faster than it is served
+//! fills its own socket, not the lender's memory.
+
+use std::io::{self, Read};
+use std::net::TcpStream;
+use std::rc::Rc;
+use std::time::Instant;
+
+use farside_wire::data::HEADER_BYTES;
+
+use crate::buffers::{Buffer, Buffers};
+
+/// Enough to take many small requests with one call, and little to move when a large one turns up among them.
+pub(crate) const BATCH_BYTES: usize = 64 << 10;
+
+pub(crate) struct Inbox {
+    buffer: Option<Buffer>,
+    start: usize,
+    end: usize,
+    /// Since when the socket may have held unread bytes. Readiness is edge-triggered, so it is remembered here.
+    readable_since: Option<Instant>,
+    /// The peer has closed, so a short read does not mean that there is nothing more to learn.
+    has_hung_up: bool,
+    arrived_at: Instant,
+}
+
+impl Inbox {
+    pub fn new(now: Instant) -> Self {
+        Self { buffer: None, start: 0, end: 0, readable_since: None, has_hung_up: false, arrived_at: now }
+    }
+
+    pub fn handle_readable(&mut self, since: Instant, has_hung_up: bool) {
+        self.readable_since.get_or_insert(since);
+        self.has_hung_up |= has_hung_up;
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        self.buffer.as_ref().map_or(&[], |buffer| &buffer[self.start..self.end])
+    }
+
+    /// When the newest bytes reached the lender, at the earliest.
+    pub fn arrived_at(&self) -> Instant {
+        self.arrived_at
+    }
+
+    pub fn consume(&mut self, bytes: usize) {
+        self.start += bytes;
+        if self.start == self.end {
+            (self.buffer, self.start, self.end) = (None, 0, 0);
+        }
+    }
+
+    /// Reads up to `limit_bytes` towards a front frame of at most `frame_bytes`, with room for at least `room_bytes`.
+    /// Returns how many came: none if the socket is empty.
+    pub fn fill(
+        &mut self,
+        mut socket: &TcpStream,
+        buffers: &Rc<Buffers>,
+        frame_bytes: usize,
+        room_bytes: usize,
+        limit_bytes: usize,
+    ) -> io::Result<usize> {
+        let Some(since) = self.readable_since else { return Ok(0) };
+        let wanted_bytes = room_bytes.max(frame_bytes + HEADER_BYTES);
+        let buffer = match self.buffer.take() {
+            Some(buffer) if self.start + frame_bytes <= buffer.len() => buffer,
+            old => {
+                let mut buffer = buffers.take(wanted_bytes);
+                let unread = old.as_ref().map_or(&[][..], |old| &old[self.start..self.end]);
+                buffer[..unread.len()].copy_from_slice(unread);
+                (self.start, self.end) = (0, unread.len());
+                buffer
+            }
+        };
+        let space = &mut self.buffer.insert(buffer)[self.end..];
+        let asked_bytes = space.len().min(limit_bytes);
+        let bytes = match socket.read(&mut space[..asked_bytes]) {
+            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
+            result => result?,
+        };
+        if bytes == 0 || (bytes < asked_bytes && !self.has_hung_up) {
+            self.readable_since = None;
+        }
+        self.arrived_at = since;
+        self.end += bytes;
+        self.consume(0);
+        Ok(bytes)
+    }
+}

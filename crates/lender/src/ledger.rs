@@ -1,0 +1,344 @@
+//! Who holds what, in which epoch: the lender's half of the replication protocol.
+//!
+//! It has no sockets and no clock, and is generic over the memory behind a copy, so that the simulator runs it.
+//!
+//! Two fences keep late messages harmless. A write must carry exactly its copy's epoch, so once a copy has been
+//! fenced, nothing from an abandoned connection lands. And commands are taken only from a job's newest session, so a
+//! `Free` that lingered in an abandoned connection cannot drop a copy that was made after it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+
+use farside_wire::control::{Answer, Command, Outcome, Pull, Room};
+use farside_wire::data::Status;
+use farside_wire::{Epoch, JobId, SLAB_UNIT_BYTES, SlabId, is_slab_size};
+use rustc_hash::FxHashMap;
+
+/// One part in this many is slack. That absorbs the loss of one lender in a full cluster of ten or more.
+const SLACK_DIVISOR: u64 = 10;
+/// How many reclaimed jobs are remembered. One that is forgotten still finds none of its slabs.
+const REMEMBERED_JOBS: usize = 1 << 16;
+
+/// One copy of one slab.
+#[derive(Debug)]
+pub struct Replica<M> {
+    memory: M,
+    bytes: u64,
+    // Changed only through `&mut Ledger`, which orders them. They are atomic because replicas are shared.
+    epoch: AtomicU32,
+    is_complete: AtomicBool,
+    is_discarded: AtomicBool,
+    /// Writes that were admitted and are not yet wholly applied.
+    writers: AtomicU32,
+}
+
+impl<M> Replica<M> {
+    /// Its contents.
+    pub fn memory(&self) -> &M {
+        &self.memory
+    }
+
+    /// Its size.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// The only epoch whose writes it takes.
+    pub fn epoch(&self) -> Epoch {
+        Epoch(self.epoch.load(Ordering::Relaxed))
+    }
+
+    /// Whether the ledger has dropped it, so that filling it is pointless.
+    pub fn is_discarded(&self) -> bool {
+        self.is_discarded.load(Ordering::Relaxed)
+    }
+
+    fn is_complete(&self) -> bool {
+        self.is_complete.load(Ordering::Relaxed)
+    }
+}
+
+/// The right to apply one write. No fence of the copy is answered while it lives.
+#[derive(Debug)]
+pub struct WritePermit<M>(Arc<Replica<M>>);
+
+impl<M> WritePermit<M> {
+    /// The copy to write to.
+    pub fn replica(&self) -> &Replica<M> {
+        &self.0
+    }
+}
+
+impl<M> Drop for WritePermit<M> {
+    fn drop(&mut self) {
+        self.0.writers.fetch_sub(1, Ordering::Release);
+    }
+}
+
+/// What to do about a command.
+#[derive(Debug)]
+pub enum Step<M> {
+    /// Send this.
+    Answer(Answer),
+    /// A write is still being applied. Offer the same command again, before any later one.
+    Retry,
+    /// Fill this copy from its source, then call [`Ledger::finish_pull`].
+    Pull(Pull, Arc<Replica<M>>),
+    /// The session is over. Close its connection.
+    Close,
+}
+
+#[derive(Debug)]
+struct Account<M> {
+    session: u64,
+    copies: FxHashMap<SlabId, Arc<Replica<M>>>,
+}
+
+/// A lender's books.
+#[derive(Debug)]
+pub struct Ledger<M> {
+    capacity_bytes: u64,
+    used_bytes: u64,
+    accounts: BTreeMap<JobId, Account<M>>,
+    reclaimed: BTreeSet<JobId>,
+    reclaimed_in_order: VecDeque<JobId>,
+}
+
+impl<M> Ledger<M> {
+    /// The books of an empty lender.
+    pub fn new(capacity_bytes: u64) -> Self {
+        let (accounts, reclaimed, reclaimed_in_order) = Default::default();
+        Self { capacity_bytes, used_bytes: 0, accounts, reclaimed, reclaimed_in_order }
+    }
+
+    /// All that may be granted, slack included.
+    pub fn capacity_bytes(&self) -> u64 {
+        self.capacity_bytes
+    }
+
+    /// What only repair may use.
+    pub fn slack_bytes(&self) -> u64 {
+        self.capacity_bytes / SLACK_DIVISOR / SLAB_UNIT_BYTES * SLAB_UNIT_BYTES
+    }
+
+    /// The size of all copies, complete or not.
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
+    /// The jobs that have opened a session and were not reclaimed.
+    pub fn jobs(&self) -> impl Iterator<Item = JobId> {
+        self.accounts.keys().copied()
+    }
+
+    /// Every copy that can be read.
+    pub fn complete_copies(&self) -> impl Iterator<Item = (JobId, SlabId, &Replica<M>)> {
+        let accounts = self.accounts.iter();
+        let copies = accounts.flat_map(|(job, account)| account.copies.iter().map(|(id, copy)| (*job, *id, &**copy)));
+        copies.filter(|(_, _, copy)| copy.is_complete())
+    }
+
+    /// Fences the job's earlier sessions. False if the job was reclaimed.
+    pub fn open_session(&mut self, job: JobId, session: u64) -> bool {
+        if self.reclaimed.contains(&job) {
+            return false;
+        }
+        let account = self.accounts.entry(job).or_insert_with(|| Account { session, copies: FxHashMap::default() });
+        account.session = account.session.max(session);
+        true
+    }
+
+    /// Carries out a command. `allocate` supplies zeroed memory for a copy that the books have room for.
+    pub fn handle_command(
+        &mut self,
+        job: JobId,
+        session: u64,
+        command: Command,
+        allocate: impl FnOnce(u64) -> Option<M>,
+    ) -> Step<M> {
+        if self.accounts.get(&job).is_none_or(|account| account.session != session) {
+            return Step::Close;
+        }
+        let outcome = match command {
+            Command::Ping => Outcome::Pong,
+            Command::Reserve { slab, bytes } => {
+                match self.create(job, slab, bytes, Epoch::default(), self.room().bytes, allocate) {
+                    Some(copy) => {
+                        copy.is_complete.store(true, Ordering::Relaxed);
+                        Outcome::Reserved(slab)
+                    }
+                    None => Outcome::Refused(slab),
+                }
+            }
+            Command::Fence { slab, epoch } => match self.complete_copy(job, slab) {
+                Ok(copy) => {
+                    copy.epoch.fetch_max(epoch.0, Ordering::Relaxed);
+                    if copy.writers.load(Ordering::Acquire) > 0 {
+                        return Step::Retry;
+                    }
+                    Outcome::Fenced(slab, epoch)
+                }
+                Err(_) => Outcome::Missing(slab, epoch),
+            },
+            Command::Pull(pull) => {
+                let room_bytes = if pull.is_repair { self.room().repair_bytes } else { self.room().bytes };
+                match self.create(job, pull.slab, pull.bytes, pull.epoch, room_bytes, allocate) {
+                    Some(copy) => return Step::Pull(pull, copy),
+                    None => Outcome::NotPulled(pull.slab, pull.epoch),
+                }
+            }
+            Command::Free { slab } => {
+                self.discard(job, slab);
+                Outcome::Freed(slab)
+            }
+        };
+        Step::Answer(Answer { outcome, room: self.room() })
+    }
+
+    /// Ends a pull. The copy becomes readable if it was filled and nobody has freed it meanwhile.
+    pub fn finish_pull(&mut self, job: JobId, pull: &Pull, copy: &Replica<M>, is_filled: bool) -> Answer {
+        let mut outcome = Outcome::NotPulled(pull.slab, pull.epoch);
+        if !copy.is_discarded() {
+            if is_filled {
+                copy.is_complete.store(true, Ordering::Relaxed);
+                outcome = Outcome::Pulled(pull.slab, pull.epoch);
+            } else {
+                self.discard(job, pull.slab);
+            }
+        }
+        Answer { outcome, room: self.room() }
+    }
+
+    /// The copy to read from. A read may be ahead of its copy's epoch: the job reads on while a fence is under way.
+    pub fn admit_read(&self, job: JobId, slab: SlabId, epoch: Epoch) -> Result<Arc<Replica<M>>, Status> {
+        let copy = self.complete_copy(job, slab)?;
+        if epoch < copy.epoch() { Err(Status::WrongEpoch) } else { Ok(Arc::clone(copy)) }
+    }
+
+    /// The right to write, for a request that has wholly arrived.
+    pub fn admit_write(&self, job: JobId, slab: SlabId, epoch: Epoch) -> Result<WritePermit<M>, Status> {
+        let copy = self.complete_copy(job, slab)?;
+        if epoch != copy.epoch() {
+            return Err(Status::WrongEpoch);
+        }
+        copy.writers.fetch_add(1, Ordering::Relaxed);
+        Ok(WritePermit(Arc::clone(copy)))
+    }
+
+    /// Drops all of a job's copies and returns their size. The job gets no session afterwards.
+    pub fn reclaim(&mut self, job: JobId) -> u64 {
+        let mut bytes = 0;
+        for copy in self.accounts.remove(&job).into_iter().flat_map(|account| account.copies.into_values()) {
+            copy.is_discarded.store(true, Ordering::Relaxed);
+            bytes += copy.bytes;
+        }
+        self.used_bytes -= bytes;
+        if self.reclaimed.insert(job) {
+            self.reclaimed_in_order.push_back(job);
+        }
+        if self.reclaimed.len() > REMEMBERED_JOBS
+            && let Some(oldest) = self.reclaimed_in_order.pop_front()
+        {
+            self.reclaimed.remove(&oldest);
+        }
+        bytes
+    }
+
+    fn room(&self) -> Room {
+        let repair_bytes = self.capacity_bytes - self.used_bytes;
+        Room { bytes: repair_bytes.saturating_sub(self.slack_bytes()), repair_bytes }
+    }
+
+    fn complete_copy(&self, job: JobId, slab: SlabId) -> Result<&Arc<Replica<M>>, Status> {
+        let copy = self.accounts.get(&job).and_then(|account| account.copies.get(&slab));
+        copy.filter(|copy| copy.is_complete()).ok_or(Status::UnknownSlab)
+    }
+
+    /// A new, incomplete copy. One that exists already is never replaced: only `Free` destroys data.
+    fn create(
+        &mut self,
+        job: JobId,
+        slab: SlabId,
+        bytes: u64,
+        epoch: Epoch,
+        room_bytes: u64,
+        allocate: impl FnOnce(u64) -> Option<M>,
+    ) -> Option<Arc<Replica<M>>> {
+        let account = self.accounts.get_mut(&job)?;
+        if !is_slab_size(bytes) || bytes > room_bytes || account.copies.contains_key(&slab) {
+            return None;
+        }
+        let (is_complete, is_discarded, writers) = Default::default();
+        let epoch = AtomicU32::new(epoch.0);
+        let copy = Arc::new(Replica { memory: allocate(bytes)?, bytes, epoch, is_complete, is_discarded, writers });
+        account.copies.insert(slab, Arc::clone(&copy));
+        self.used_bytes += bytes;
+        Some(copy)
+    }
+
+    fn discard(&mut self, job: JobId, slab: SlabId) {
+        if let Some(copy) = self.accounts.get_mut(&job).and_then(|account| account.copies.remove(&slab)) {
+            copy.is_discarded.store(true, Ordering::Relaxed);
+            self.used_bytes -= copy.bytes;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const JOB: JobId = JobId(1);
+    const SLAB: SlabId = SlabId(1);
+
+    fn run(ledger: &mut Ledger<()>, command: Command) -> Option<Outcome> {
+        match ledger.handle_command(JOB, 1, command, |_| Some(())) {
+            Step::Answer(answer) => Some(answer.outcome),
+            _ => None,
+        }
+    }
+
+    fn ledger_with_slab(units: u64) -> Ledger<()> {
+        let mut ledger = Ledger::new(10 * SLAB_UNIT_BYTES);
+        assert!(ledger.open_session(JOB, 1));
+        let reserve = Command::Reserve { slab: SLAB, bytes: units * SLAB_UNIT_BYTES };
+        assert_eq!(run(&mut ledger, reserve), Some(Outcome::Reserved(SLAB)));
+        ledger
+    }
+
+    #[test]
+    fn only_repair_gets_the_slack() {
+        let mut ledger = ledger_with_slab(9);
+        let (slab, bytes) = (SlabId(2), SLAB_UNIT_BYTES);
+        assert_eq!(run(&mut ledger, Command::Reserve { slab, bytes }), Some(Outcome::Refused(slab)));
+        let (epoch, source, address) = (Epoch(1), farside_wire::LenderId(0), ([127, 0, 0, 1], 1).into());
+        let pull = Pull { slab, epoch, bytes, source, address, is_repair: false, patience: Default::default() };
+        assert_eq!(run(&mut ledger, Command::Pull(pull)), Some(Outcome::NotPulled(slab, epoch)));
+        assert_eq!(run(&mut ledger, Command::Pull(Pull { is_repair: true, ..pull })), None);
+        assert_eq!(ledger.used_bytes(), ledger.capacity_bytes());
+        assert_eq!(ledger.admit_read(JOB, slab, epoch).err(), Some(Status::UnknownSlab), "it is not filled yet");
+    }
+
+    #[test]
+    fn a_fence_stops_new_writes_and_waits_for_admitted_ones() {
+        let mut ledger = ledger_with_slab(1);
+        let permit = ledger.admit_write(JOB, SLAB, Epoch(0)).unwrap();
+        let fence = Command::Fence { slab: SLAB, epoch: Epoch(1) };
+        assert_eq!(run(&mut ledger, fence), None);
+        assert_eq!(ledger.admit_write(JOB, SLAB, Epoch(0)).err(), Some(Status::WrongEpoch));
+        drop(permit);
+        assert_eq!(run(&mut ledger, fence), Some(Outcome::Fenced(SLAB, Epoch(1))));
+        assert_eq!(ledger.admit_read(JOB, SLAB, Epoch(0)).err(), Some(Status::WrongEpoch));
+    }
+
+    #[test]
+    fn old_sessions_other_jobs_and_reclaimed_jobs_get_nothing() {
+        let mut ledger = ledger_with_slab(1);
+        assert_eq!(ledger.admit_read(JobId(2), SLAB, Epoch(0)).err(), Some(Status::UnknownSlab));
+        assert!(ledger.open_session(JOB, 2));
+        assert_eq!(run(&mut ledger, Command::Free { slab: SLAB }), None);
+        assert_eq!(ledger.reclaim(JOB), SLAB_UNIT_BYTES);
+        assert!(!ledger.open_session(JOB, 3));
+    }
+}

@@ -1,0 +1,249 @@
+//! The memory that is lent: committed at start, in huge pages, and zeroed between owners.
+//!
+//! A region is contiguous, so that an offset needs no translation. Where the pool is too fragmented for that, the
+//! kernel moves free units side by side, and back afterwards: free memory is never unusable.
+//!
+//! Freed units are zeroed by idle workers, but can be granted at once. A request that reaches one first zeroes it.
+
+use std::ffi::c_void;
+use std::io;
+use std::ops::Range;
+use std::ptr::{self, NonNull};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use farside_wire::SLAB_UNIT_BYTES;
+use parking_lot::Mutex;
+use rustix::mm::{Advice, MapFlags, MremapFlags, ProtFlags, madvise, mmap_anonymous, mremap_fixed, munmap};
+
+#[expect(clippy::cast_possible_truncation, reason = "2 MiB")]
+const UNIT_BYTES: usize = SLAB_UNIT_BYTES as usize;
+
+/// Anonymous memory that starts on a huge page's boundary.
+#[derive(Debug)]
+struct Mapping {
+    start: NonNull<c_void>,
+    bytes: usize,
+}
+
+// SAFETY: a `Mapping` only owns an address range. Those who use the memory behind it answer for that.
+unsafe impl Send for Mapping {}
+// SAFETY: as above.
+unsafe impl Sync for Mapping {}
+
+impl Mapping {
+    fn new(units: usize) -> io::Result<Self> {
+        let bytes = (units + 1) * UNIT_BYTES;
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the kernel picks the address, so nothing is replaced.
+        let start = unsafe { mmap_anonymous(ptr::null_mut(), bytes, access, MapFlags::PRIVATE)? };
+        Ok(Self { start: NonNull::new(start).expect("mmap succeeded"), bytes })
+    }
+
+    fn unit(&self, index: usize) -> *mut u8 {
+        let start = self.start.as_ptr().cast::<u8>();
+        start.map_addr(|address| address.next_multiple_of(UNIT_BYTES) + index * UNIT_BYTES)
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: the range is this mapping's, and all who use it hold its owner alive.
+        unsafe { munmap(self.start.as_ptr(), self.bytes) }.expect("the range was mapped");
+    }
+}
+
+/// Moves a unit's pages, and leaves its old place mapped but empty, so that nothing else is put there.
+///
+/// # Safety
+/// Both are units of live mappings, and nobody else uses either.
+unsafe fn move_unit(from: *mut u8, to: *mut u8) -> rustix::io::Result<()> {
+    let flags = MremapFlags::MAYMOVE | MremapFlags::DONTUNMAP;
+    // SAFETY: as the caller promises.
+    unsafe { mremap_fixed(from.cast(), UNIT_BYTES, UNIT_BYTES, flags, to.cast()) }.map(drop)
+}
+
+#[derive(Debug, Default)]
+struct Unit {
+    /// It still holds an earlier owner's data.
+    is_dirty: AtomicBool,
+    scrubbing: Mutex<()>,
+}
+
+/// All of a lender's memory.
+#[derive(Debug)]
+pub(crate) struct Pool {
+    mapping: Mapping,
+    units: Vec<Unit>,
+    is_free: Mutex<Vec<bool>>,
+    /// Every dirty unit, and perhaps some that a request has zeroed since.
+    to_scrub: Mutex<Vec<usize>>,
+}
+
+impl Pool {
+    /// Takes real memory from the machine, so that no grant can fail later.
+    pub fn commit(bytes: u64) -> io::Result<Arc<Self>> {
+        let units = usize::try_from(bytes / SLAB_UNIT_BYTES).map_err(io::Error::other)?;
+        let mapping = Mapping::new(units)?;
+        let (start, bytes) = (mapping.unit(0).cast(), units * UNIT_BYTES);
+        // SAFETY: the range lies in the new mapping, and none of this advice changes its contents.
+        unsafe {
+            // A kernel without huge pages serves too, only slower.
+            let _ = madvise(start, bytes, Advice::LinuxHugepage);
+            madvise(start, bytes, Advice::LinuxDontDump)?;
+            madvise(start, bytes, Advice::LinuxDontFork)?;
+            madvise(start, bytes, Advice::LinuxPopulateWrite)?;
+        }
+        let is_free = Mutex::new(vec![true; units]);
+        let units = (0..units).map(|_| Unit::default()).collect();
+        Ok(Arc::new(Self { mapping, units, is_free, to_scrub: Mutex::default() }))
+    }
+
+    /// A region that reads as zeros, or `None` if so much is not free.
+    pub fn allocate(self: &Arc<Self>, bytes: u64) -> Option<Region> {
+        let count = usize::try_from(bytes / SLAB_UNIT_BYTES).ok()?;
+        let units: Vec<usize> = {
+            let mut is_free = self.is_free.lock();
+            let is_clean = |unit: usize| is_free[unit] && !self.units[unit].is_dirty.load(Ordering::Relaxed);
+            let units: Vec<usize> =
+                match self.find_run(count, is_clean).or_else(|| self.find_run(count, |u| is_free[u])) {
+                    Some(run) => run.collect(),
+                    None => (0..is_free.len()).filter(|&unit| is_free[unit]).take(count).collect(),
+                };
+            if count == 0 || units.len() < count {
+                return None;
+            }
+            units.iter().for_each(|&unit| is_free[unit] = false);
+            units
+        };
+        let is_contiguous = units[count - 1] - units[0] == count - 1;
+        let start = self.mapping.unit(units[0]);
+        let mut region = Region { pool: Arc::clone(self), start, units, moved: None, is_clean: AtomicBool::new(false) };
+        if !is_contiguous {
+            region.bring_together().ok()?;
+        }
+        Some(region)
+    }
+
+    /// Zeroes one freed unit. False if none was left.
+    pub fn scrub_one(&self) -> bool {
+        let unit = self.to_scrub.lock().pop();
+        unit.inspect(|&unit| self.scrub(unit)).is_some()
+    }
+
+    fn find_run(&self, count: usize, is_usable: impl Fn(usize) -> bool) -> Option<Range<usize>> {
+        let mut start = 0;
+        (0..self.units.len()).find_map(|unit| {
+            if !is_usable(unit) {
+                start = unit + 1;
+            }
+            (unit + 1 - start == count).then_some(start..unit + 1)
+        })
+    }
+
+    fn scrub(&self, index: usize) {
+        let unit = &self.units[index];
+        if unit.is_dirty.load(Ordering::Acquire) {
+            let _scrubbing = unit.scrubbing.lock();
+            if unit.is_dirty.load(Ordering::Acquire) {
+                // SAFETY: a dirty unit is in its place in the pool, and whoever wants to use it comes here first.
+                unsafe { self.mapping.unit(index).write_bytes(0, UNIT_BYTES) };
+                unit.is_dirty.store(false, Ordering::Release);
+            }
+        }
+    }
+}
+
+/// The memory of one copy. It returns to the pool when dropped.
+#[derive(Debug)]
+pub(crate) struct Region {
+    pool: Arc<Pool>,
+    start: *mut u8,
+    units: Vec<usize>,
+    /// Where scattered units were moved to, and how many of them.
+    moved: Option<(Mapping, usize)>,
+    /// None of the units is dirty any more.
+    is_clean: AtomicBool,
+}
+
+// SAFETY: `start` points into mappings that the region keeps alive, and is only handed out raw.
+unsafe impl Send for Region {}
+// SAFETY: as above.
+unsafe impl Sync for Region {}
+
+impl Region {
+    /// The region's start, if `range` lies within it. No earlier owner's data is left in `range`.
+    pub fn open(&self, range: Range<u64>) -> Option<*mut u8> {
+        let (start, end) = (usize::try_from(range.start).ok()?, usize::try_from(range.end).ok()?);
+        if end > self.units.len() * UNIT_BYTES {
+            return None;
+        }
+        if !self.is_clean.load(Ordering::Acquire) {
+            let units = self.units.iter().take(end.div_ceil(UNIT_BYTES)).skip(start / UNIT_BYTES);
+            units.for_each(|&unit| self.pool.scrub(unit));
+            if self.units.iter().all(|&unit| !self.pool.units[unit].is_dirty.load(Ordering::Acquire)) {
+                self.is_clean.store(true, Ordering::Release);
+            }
+        }
+        Some(self.start)
+    }
+
+    fn bring_together(&mut self) -> io::Result<()> {
+        let (mapping, moved) = self.moved.insert((Mapping::new(self.units.len())?, 0));
+        self.start = mapping.unit(0);
+        for &unit in &self.units {
+            self.pool.scrub(unit);
+            // SAFETY: the unit is this region's, and clean, so no scrubber touches it; the mapping is new.
+            unsafe { move_unit(self.pool.mapping.unit(unit), mapping.unit(*moved))? };
+            *moved += 1;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Region {
+    fn drop(&mut self) {
+        if let Some((mapping, moved)) = &self.moved {
+            for (index, &unit) in self.units[..*moved].iter().enumerate() {
+                // SAFETY: both places are still this region's. If the move fails, zeroing commits the unit anew.
+                let _ = unsafe { move_unit(mapping.unit(index), self.pool.mapping.unit(unit)) };
+            }
+        }
+        // A unit that is dirty already is on the list already, so the list never outgrows the pool by much.
+        let newly_dirty =
+            self.units.iter().filter(|&&unit| !self.pool.units[unit].is_dirty.swap(true, Ordering::AcqRel));
+        self.pool.to_scrub.lock().extend(newly_dirty);
+        let mut is_free = self.pool.is_free.lock();
+        self.units.iter().for_each(|&unit| is_free[unit] = true);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Checks that the region reads as zeros, then spoils it.
+    fn use_up(region: &Region) {
+        let bytes = region.units.len() * UNIT_BYTES;
+        // SAFETY: the range was opened, and this thread alone uses it.
+        let contents = unsafe { std::slice::from_raw_parts_mut(region.open(0..bytes as u64).unwrap(), bytes) };
+        assert!(contents == vec![0; bytes]);
+        contents.fill(0xee);
+    }
+
+    #[test]
+    fn a_fragmented_pool_grants_all_that_is_free_and_zeroed() {
+        let pool = Pool::commit(6 * SLAB_UNIT_BYTES).unwrap();
+        let mut regions: Vec<_> = (0..6).map(|_| pool.allocate(SLAB_UNIT_BYTES)).collect();
+        regions.iter().flatten().for_each(use_up);
+        assert!(pool.allocate(SLAB_UNIT_BYTES).is_none());
+        regions.iter_mut().step_by(2).for_each(|region| *region = None);
+
+        let scattered = pool.allocate(3 * SLAB_UNIT_BYTES).unwrap();
+        use_up(&scattered);
+        assert!(scattered.open(0..3 * SLAB_UNIT_BYTES + 1).is_none());
+        drop((scattered, regions));
+        assert!(pool.scrub_one());
+        use_up(&pool.allocate(6 * SLAB_UNIT_BYTES).unwrap());
+    }
+}

@@ -1,0 +1,97 @@
+//! Filling a new copy from another lender's.
+//!
+//! Each pull has a thread and a connection of its own, and reads like any client of the job. The source was fenced
+//! and the job holds its writes, so the slab stands still. Nobody can read the new copy until it is complete, so the
+//! bytes go straight into it.
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use farside_wire::control::Pull;
+use farside_wire::data::{Header, Request, Shape, Status, Trailer};
+use farside_wire::handshake::Role;
+use farside_wire::{Checksum, Class, JobId};
+use zerocopy::IntoBytes;
+
+use crate::dial::{dial, receive};
+use crate::ledger::Replica;
+use crate::mailbox::{ConnectionId, Letter};
+use crate::memory::Region;
+use crate::state::State;
+
+/// Jobs ask for a few pulls each. Beyond this many they are told to try again.
+const MAX_RUNNING: usize = 128;
+/// Divides every slab's size, and stays in the cache until it is summed.
+const PIECE_BYTES: u32 = 512 << 10;
+const PIECES_IN_FLIGHT: u32 = 8;
+
+/// Starts the pull. Its answer comes by post to the connection `asker` of `worker`.
+pub(crate) fn start(
+    state: &Arc<State>,
+    worker: usize,
+    asker: ConnectionId,
+    job: JobId,
+    order: Pull,
+    copy: Arc<Replica<Region>>,
+) {
+    let finish = move |state: &State, copy: Arc<Replica<Region>>, result: io::Result<()>| {
+        if let Err(error) = &result {
+            tracing::warn!(%job, source = %order.address, %error, "could not copy a slab");
+        }
+        let answer = state.ledger.write().finish_pull(job, &order, &copy, result.is_ok());
+        // The room that the answer promises must really be free.
+        drop(copy);
+        state.running_pulls.fetch_sub(1, Ordering::Relaxed);
+        state.mailboxes[worker].post(Letter::Pulled(asker, answer));
+    };
+    let started = if state.running_pulls.fetch_add(1, Ordering::Relaxed) < MAX_RUNNING {
+        let (state, copy) = (Arc::clone(state), Arc::clone(&copy));
+        let thread = std::thread::Builder::new().name("lender-pull".into()).spawn(move || {
+            let result = fill(&state, worker, job, &order, &copy);
+            finish(&state, copy, result);
+        });
+        thread.map(drop)
+    } else {
+        Err(io::Error::other("too many copies are under way"))
+    };
+    if started.is_err() {
+        finish(state, copy, started);
+    }
+}
+
+fn fill(state: &State, worker: usize, job: JobId, order: &Pull, copy: &Replica<Region>) -> io::Result<()> {
+    // A job's writes wait for this copy, so it is served as early as a read that a thread waits for.
+    let role = Role::Data(job, Class::Demand);
+    let (mut stream, source) = dial(order.address, &state.config.secret, role, order.patience)?;
+    if source != order.source {
+        return Err(io::Error::other("the source has been replaced by another lender"));
+    }
+    let pieces = u32::try_from(order.bytes / u64::from(PIECE_BYTES)).map_err(io::Error::other)?;
+    let mut asked = 0;
+    for piece in 0..pieces {
+        if copy.is_discarded() || state.is_stopping.load(Ordering::Acquire) {
+            return Err(io::Error::other("the copy is no longer wanted"));
+        }
+        while asked < pieces.min(piece + PIECES_IN_FLIGHT) {
+            let shape = Shape::range(false, asked * PIECE_BYTES, PIECE_BYTES);
+            let request = Request { slab: order.slab, epoch: order.epoch, tag: asked, class: Class::WriteBack, shape };
+            stream.write_all(Header::new(&request).as_bytes())?;
+            asked += 1;
+        }
+        let offset = piece * PIECE_BYTES;
+        let start = copy.memory().open(offset.into()..(offset + PIECE_BYTES).into()).expect("within the slab");
+        // SAFETY: the range was opened, and the ledger gives an incomplete copy to nobody else.
+        let data = unsafe { std::slice::from_raw_parts_mut(start.add(offset as usize), PIECE_BYTES as usize) };
+        stream.read_exact(data)?;
+        let reply = receive::<Trailer>(&mut stream)?.decode(piece, Checksum::of(data))?;
+        if reply.status != Status::Done {
+            return Err(io::Error::other(format!("the source answered {:?}", reply.status)));
+        }
+        state.tallies[worker].written_bytes.add(PIECE_BYTES.into());
+        let now = Instant::now();
+        std::thread::sleep(state.inbound.carry(data.len(), now) - now);
+    }
+    Ok(())
+}

@@ -1,0 +1,118 @@
+//! What a lender says about itself, and what follows from all lenders' reports.
+
+use std::collections::HashMap;
+use std::io::{self, Read};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use farside_wire::handshake::Role;
+use farside_wire::{Epoch, JobId, LenderId, Secret, SlabId, control};
+use serde::{Deserialize, Serialize};
+
+use crate::dial::dial;
+
+/// Room for the copies of a lender of several terabytes.
+const MAX_REPORT_BYTES: usize = 64 << 20;
+
+/// What a lender has done since it started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// All that it lends, slack included.
+    pub capacity_bytes: u64,
+    /// The part of the capacity that only repair may use.
+    pub slack_bytes: u64,
+    /// The size of all slabs here.
+    pub used_bytes: u64,
+    /// Payload read by jobs and by other lenders.
+    pub served_bytes: u64,
+    /// Payload written by jobs and by repair.
+    pub written_bytes: u64,
+    /// Requests answered.
+    pub requests: u64,
+    /// Connections closed for a bad proof or a bad frame, or to keep the lender's buffers bounded.
+    pub rejected_connections: u64,
+    /// Connections open now.
+    pub connections: u64,
+    /// Time that the workers spent on requests, not on polling.
+    pub busy_ns: u64,
+    /// Demand reads by their wait in the queue: entry `i` counts those under `2^i` µs and not under `2^(i-1)`.
+    pub demand_wait_histogram: Vec<u64>,
+}
+
+/// A lender's answer to [`query`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// Who answered.
+    pub id: LenderId,
+    /// Its counters.
+    pub counters: Counters,
+    /// Its copies.
+    pub copies: Vec<CopyReport>,
+}
+
+/// One complete copy of a slab.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyReport {
+    /// The slab's owner.
+    pub job: JobId,
+    /// The slab.
+    pub slab: SlabId,
+    /// A copy in an older epoch than another of its slab may have missed writes.
+    pub epoch: Epoch,
+    /// Its size.
+    pub bytes: u64,
+}
+
+/// Asks a lender for its counters and copies, and gives up when it is silent for `timeout`.
+///
+/// A wrong secret is [`io::ErrorKind::PermissionDenied`], and another protocol version [`io::ErrorKind::Unsupported`].
+pub fn query(address: SocketAddr, secret: &Secret, timeout: Duration) -> io::Result<Report> {
+    let (mut stream, _) = dial(address, secret, Role::Observer, timeout)?;
+    let mut received = Vec::new();
+    let mut piece = vec![0; 64 << 10];
+    loop {
+        if let Some((report, _)) = control::decode(&received, MAX_REPORT_BYTES)? {
+            return Ok(report);
+        }
+        match stream.read(&mut piece) {
+            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Ok(bytes) => received.extend_from_slice(&piece[..bytes]),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+/// The size of the slabs that have only one current copy among the lenders that answered.
+pub fn under_replicated_bytes(reports: &[Report]) -> u64 {
+    let mut newest: HashMap<(JobId, SlabId), (&CopyReport, usize)> = HashMap::new();
+    for copy in reports.iter().flat_map(|report| &report.copies) {
+        let (known, count) = newest.entry((copy.job, copy.slab)).or_insert((copy, 0));
+        if copy.epoch > known.epoch {
+            (*known, *count) = (copy, 0);
+        }
+        *count += usize::from(copy.epoch == known.epoch);
+    }
+    newest.values().filter(|(_, count)| *count < 2).map(|(copy, _)| copy.bytes).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stale_copy_is_no_second_copy() {
+        let report = |copies: &[(u64, u32)]| Report {
+            id: LenderId(0),
+            counters: Counters::default(),
+            copies: Vec::from_iter(copies.iter().map(|&(slab, epoch)| CopyReport {
+                job: JobId(1),
+                slab: SlabId(slab),
+                epoch: Epoch(epoch),
+                bytes: slab,
+            })),
+        };
+        let reports = [report(&[(1, 0), (10, 0), (100, 0)]), report(&[(1, 0), (10, 1)])];
+        assert_eq!(under_replicated_bytes(&reports), 110);
+    }
+}

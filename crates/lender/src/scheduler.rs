@@ -1,0 +1,113 @@
+//! Which connection gets the next turn. Turns are short and about equally long.
+//!
+//! Commands go first, then demand, write-back and prefetch; but a class that has been passed over for long gets one
+//! turn, so that none starves. Within a class jobs take turns, however many connections each has.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use farside_wire::{Class, JobId};
+use rustc_hash::FxHashMap;
+
+/// A waiting class gets at least one turn in this many.
+const MAX_PASSED_OVER: u32 = 16;
+
+/// The queue in which a connection waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Queue {
+    /// Handshakes and commands.
+    Control,
+    Data(JobId, Class),
+}
+
+/// Start-time fair queueing: each job has one turn in a round.
+struct Rounds<T> {
+    waiting: BinaryHeap<Reverse<(u64, u64, T)>>,
+    round: u64,
+    last_round: FxHashMap<Option<JobId>, u64>,
+    passed_over: u32,
+}
+
+pub(crate) struct Scheduler<T> {
+    /// The control queue, then one for each class.
+    queues: [Rounds<T>; 4],
+    arrivals: u64,
+}
+
+impl<T: Ord> Scheduler<T> {
+    pub fn new() -> Self {
+        let rounds =
+            |_| Rounds { waiting: BinaryHeap::new(), round: 0, last_round: FxHashMap::default(), passed_over: 0 };
+        Self { queues: std::array::from_fn(rounds), arrivals: 0 }
+    }
+
+    pub fn push(&mut self, queue: Queue, connection: T) {
+        let (rounds, job) = match queue {
+            Queue::Control => (&mut self.queues[0], None),
+            Queue::Data(job, class) => (&mut self.queues[1 + class as usize], Some(job)),
+        };
+        let last_round = rounds.last_round.entry(job).or_default();
+        *last_round = rounds.round.max(*last_round + 1);
+        self.arrivals += 1;
+        rounds.waiting.push(Reverse((*last_round, self.arrivals, connection)));
+    }
+
+    /// The next connection, from the control queue or a class that `is_open`.
+    pub fn pop(&mut self, is_open: impl Fn(Class) -> bool) -> Option<T> {
+        let mut chosen = None;
+        for (index, rounds) in self.queues.iter_mut().enumerate() {
+            if !rounds.waiting.is_empty() && (index == 0 || is_open(Class::ALL[index - 1])) {
+                rounds.passed_over += 1;
+                if chosen.is_none() || rounds.passed_over >= MAX_PASSED_OVER {
+                    chosen = Some(index);
+                }
+            }
+        }
+        let rounds = &mut self.queues[chosen?];
+        let Reverse((round, _, connection)) = rounds.waiting.pop()?;
+        (rounds.round, rounds.passed_over) = (round, 0);
+        Some(connection)
+    }
+
+    pub fn is_waiting(&self, class: Class) -> bool {
+        !self.queues[1 + class as usize].waiting.is_empty()
+    }
+
+    /// Forgets the jobs that are not ahead of the current round: they would start from it anyway.
+    pub fn prune(&mut self) {
+        for Rounds { last_round, round, .. } in &mut self.queues {
+            last_round.retain(|_, last| last > round);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of 1,600 turns each connection gets, if all always have work.
+    fn turns(queues: &[Queue]) -> Vec<usize> {
+        let mut scheduler = Scheduler::new();
+        queues.iter().enumerate().for_each(|(index, queue)| scheduler.push(*queue, index));
+        let mut turns = vec![0; queues.len()];
+        for _ in 0..1600 {
+            let index = scheduler.pop(|_| true).unwrap();
+            turns[index] += 1;
+            scheduler.push(queues[index], index);
+        }
+        turns
+    }
+
+    #[test]
+    fn demand_goes_first_but_starves_nobody() {
+        let turns = turns(&Class::ALL.map(|class| Queue::Data(JobId(1), class)));
+        assert!(turns[0] >= 1400 && turns[1] >= 90 && turns[2] >= 90, "{turns:?}");
+    }
+
+    #[test]
+    fn many_connections_win_a_job_nothing() {
+        let mut queues = vec![Queue::Data(JobId(1), Class::Prefetch); 16];
+        queues[0] = Queue::Data(JobId(2), Class::Prefetch);
+        assert!(turns(&queues)[0].abs_diff(800) <= 2);
+    }
+}

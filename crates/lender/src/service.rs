@@ -1,0 +1,237 @@
+//! Serving a data connection's requests, in order, a turn's worth at a time.
+//!
+//! A request is carried out only when all of it has arrived and its checksum is right, so a write is applied whole or
+//! not at all. A large request takes several turns, between which more urgent connections are served.
+
+use std::io;
+use std::net::TcpStream;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Instant;
+
+use farside_wire::data::{Body, HEADER_BYTES, Header, Pattern, Reply, Request, Status, TRAILER_BYTES, Trailer};
+use farside_wire::{Checksum, Class, FrameError, JobId};
+use zerocopy::{FromBytes, IntoBytes};
+
+use crate::access::Access;
+use crate::buffers::{Buffer, Buffers};
+use crate::credits::{Credits, Mark};
+use crate::inbox::{BATCH_BYTES, Inbox};
+use crate::ledger::WritePermit;
+use crate::memory::Region;
+use crate::outbox::Outbox;
+use crate::state::{State, Tally};
+
+/// A row or an element costs a cache miss, which takes about as long as copying this many bytes.
+const ITEM_WORK_BYTES: usize = 32;
+/// Likewise for decoding and answering a request.
+const REQUEST_WORK_BYTES: usize = 1024;
+
+/// What a worker lends to a connection for one turn.
+pub(crate) struct Turn<'a> {
+    pub state: &'a Arc<State>,
+    pub worker: usize,
+    pub buffers: &'a Rc<Buffers>,
+    pub credits: &'a mut Credits,
+    pub started_at: Instant,
+    /// The work that may still be done, in bytes copied or their like.
+    pub work_bytes: usize,
+    pub received_bytes: usize,
+}
+
+impl Turn<'_> {
+    pub fn tally(&self) -> &Tally {
+        &self.state.tallies[self.worker]
+    }
+
+    pub fn spend(&mut self, work_bytes: usize) {
+        self.work_bytes = self.work_bytes.saturating_sub(work_bytes);
+    }
+}
+
+/// The request at the front of the inbox.
+struct Task {
+    request: Request,
+    /// Of the body while it arrives, then of the reply's data.
+    checksum: Checksum,
+    summed_body_bytes: usize,
+    has_begun: bool,
+    done_items: usize,
+    status: Status,
+    permit: Option<WritePermit<Region>>,
+    /// The reply to a read of rows, whose columns all grow at once.
+    columns: Option<Buffer>,
+}
+
+pub(crate) struct Service {
+    pub job: JobId,
+    pub class: Class,
+    mark: Mark,
+    task: Option<Task>,
+}
+
+impl Service {
+    pub fn new(job: JobId, class: Class) -> Self {
+        Self { job, class, mark: Mark::default(), task: None }
+    }
+
+    /// Does one step of work. False if there is none until more bytes arrive.
+    pub fn step(
+        &mut self,
+        socket: &TcpStream,
+        inbox: &mut Inbox,
+        outbox: &mut Outbox,
+        turn: &mut Turn<'_>,
+    ) -> io::Result<bool> {
+        let task = match &mut self.task {
+            Some(task) => task,
+            None => match Header::read_from_prefix(inbox.bytes()) {
+                Ok((header, _)) => self.task.insert(Task::new(header.decode()?)),
+                Err(_) => return receive(socket, inbox, HEADER_BYTES, turn),
+            },
+        };
+        let shape = task.request.shape;
+        if !task.has_begun && !task.check_arrival(inbox.bytes())? {
+            return receive(socket, inbox, shape.request_bytes(), turn);
+        }
+        let body = Body::parse(&shape, &inbox.bytes()[HEADER_BYTES..])?;
+        if !task.has_begun {
+            task.begin(self.job, &body, inbox.arrived_at(), turn);
+        }
+
+        let item_work_bytes =
+            if shape.pattern == Pattern::Range { 1 } else { ITEM_WORK_BYTES.max(shape.width as usize) };
+        let end = (task.done_items + turn.work_bytes.div_ceil(item_work_bytes)).min(shape.count as usize);
+        let items = std::mem::replace(&mut task.done_items, end)..end;
+        turn.spend(items.len() * item_work_bytes);
+        let piece =
+            if shape.is_write { task.write(&body, items, turn) } else { task.read(self.job, &body, items, turn) };
+        let Some(mut piece) = piece else { return Ok(true) };
+        if end == shape.count as usize {
+            let credit_bytes = turn.credits.grant(self.job, &mut self.mark);
+            task.end(credit_bytes, &mut piece, turn);
+            inbox.consume(shape.request_bytes());
+            self.task = None;
+        }
+        outbox.push(piece);
+        Ok(true)
+    }
+
+    /// Whether a write is half applied. It goes on even if its connection's replies are not being read.
+    pub fn is_applying(&self) -> bool {
+        self.task.as_ref().is_some_and(|task| task.permit.is_some())
+    }
+
+    /// Ends the service. A write that was begun is completed first.
+    pub fn close(self, inbox: &Inbox) {
+        if let Some(Task { request: Request { shape, .. }, done_items, permit: Some(permit), .. }) = self.task
+            && let Ok(body) = Body::parse(&shape, &inbox.bytes()[HEADER_BYTES..])
+            && let Some(rest) = Access::new(permit.replica().memory(), &shape, &body, done_items..shape.count as usize)
+        {
+            rest.write();
+        }
+    }
+}
+
+fn receive(socket: &TcpStream, inbox: &mut Inbox, frame_bytes: usize, turn: &mut Turn<'_>) -> io::Result<bool> {
+    let bytes = inbox.fill(socket, turn.buffers, frame_bytes, BATCH_BYTES, turn.work_bytes + BATCH_BYTES)?;
+    turn.received_bytes += bytes;
+    // Small requests are served in the turn in which they arrive.
+    turn.spend(bytes.saturating_sub(BATCH_BYTES / 2));
+    Ok(bytes > 0)
+}
+
+impl Task {
+    fn new(request: Request) -> Self {
+        let (checksum, summed_body_bytes, has_begun, done_items, permit, columns) = Default::default();
+        Self { request, checksum, summed_body_bytes, has_begun, done_items, status: Status::Done, permit, columns }
+    }
+
+    /// Sums what is new of the frame, while it is in the cache. True once it is all there.
+    fn check_arrival(&mut self, received: &[u8]) -> Result<bool, FrameError> {
+        let body_bytes = self.request.shape.body_bytes();
+        if body_bytes == 0 {
+            return Ok(true);
+        }
+        let (body, after) = received[HEADER_BYTES..].split_at(body_bytes.min(received.len() - HEADER_BYTES));
+        self.checksum.add(&body[self.summed_body_bytes..]);
+        self.summed_body_bytes = body.len();
+        match after.first_chunk() {
+            None => Ok(false),
+            Some(sum) if u32::from_le_bytes(*sum) == self.checksum.value() => Ok(true),
+            Some(_) => Err(FrameError::Corrupt),
+        }
+    }
+
+    fn begin(&mut self, job: JobId, body: &Body<'_>, arrived_at: Instant, turn: &mut Turn<'_>) {
+        let Request { slab, epoch, class, shape, .. } = self.request;
+        (self.has_begun, self.checksum) = (true, Checksum::default());
+        let delay = turn.started_at.saturating_duration_since(arrived_at);
+        turn.credits.handle_delay(delay);
+        if shape.is_write {
+            match turn.state.ledger.read().admit_write(job, slab, epoch) {
+                Ok(permit) if body.reach_bytes(&shape) <= permit.replica().bytes() => self.permit = Some(permit),
+                Ok(_) => self.status = Status::OutOfRange,
+                Err(status) => self.status = status,
+            }
+        } else if class == Class::Demand {
+            turn.tally().record_demand_wait(delay);
+        }
+    }
+
+    /// Applies some items. After the last, returns room for the trailer.
+    fn write(&mut self, body: &Body<'_>, items: Range<usize>, turn: &Turn<'_>) -> Option<Buffer> {
+        let shape = &self.request.shape;
+        let is_last = items.end == shape.count as usize;
+        if let Some(permit) = &self.permit {
+            Access::new(permit.replica().memory(), shape, body, items).expect("its reach was checked").write();
+        }
+        is_last.then(|| turn.buffers.take(TRAILER_BYTES))
+    }
+
+    /// Reads some items, and returns what can be sent. The last piece has room for the trailer.
+    fn read(&mut self, job: JobId, body: &Body<'_>, items: Range<usize>, turn: &Turn<'_>) -> Option<Buffer> {
+        let Request { slab, epoch, shape, .. } = self.request;
+        let is_last = items.end == shape.count as usize;
+        let is_columnar = shape.pattern == Pattern::Rows;
+        let data_bytes = if is_columnar { shape.payload_bytes() } else { items.len() * shape.width as usize };
+        let piece_bytes = data_bytes + if is_last || is_columnar { TRAILER_BYTES } else { 0 };
+        let mut piece = self.columns.take().unwrap_or_else(|| turn.buffers.take(piece_bytes));
+        let data = &mut piece[..data_bytes];
+
+        // The copy is looked up anew for each piece, so that a client that stops reading cannot pin a freed slab.
+        if self.status == Status::Done {
+            let copy = turn.state.ledger.read().admit_read(job, slab, epoch);
+            let read = copy.and_then(|copy| {
+                Access::new(copy.memory(), &shape, body, items)
+                    .map(|access| access.read(data))
+                    .ok_or(Status::OutOfRange)
+            });
+            self.status = read.err().unwrap_or(Status::Done);
+        }
+        if is_columnar && !is_last {
+            self.columns = Some(piece);
+            return None;
+        }
+        if self.status != Status::Done {
+            // The buffer may still hold another job's data.
+            data.fill(0);
+        }
+        self.checksum.add(data);
+        Some(piece)
+    }
+
+    fn end(&self, credit_bytes: u32, last_piece: &mut [u8], turn: &mut Turn<'_>) {
+        let Request { tag, shape, .. } = self.request;
+        let reply = Reply { tag, status: self.status, credit_bytes, delay_us: turn.credits.delay_us() };
+        Trailer::new(&reply, self.checksum).write_to_suffix(last_piece).expect("the last piece has room");
+        turn.spend(REQUEST_WORK_BYTES);
+        let tally = turn.tally();
+        tally.requests.add(1);
+        if self.status == Status::Done {
+            let moved = if shape.is_write { &tally.written_bytes } else { &tally.served_bytes };
+            moved.add(shape.payload_bytes() as u64);
+        }
+    }
+}

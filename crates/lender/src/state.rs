@@ -1,0 +1,137 @@
+//! What all of a lender's threads share.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use farside_wire::{JobId, LenderId, SLAB_UNIT_BYTES, Secret, random_bytes};
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+
+use crate::ledger::Ledger;
+use crate::mailbox::Mailbox;
+use crate::memory::{Pool, Region};
+use crate::report::{CopyReport, Counters, Report};
+use crate::throttle::Throttle;
+
+/// The last bucket holds every wait of four seconds or more.
+const WAIT_BUCKETS: usize = 24;
+
+/// How to run a lender.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Where to listen. Port 0 takes a free one.
+    pub listen: SocketAddr,
+    /// The memory to commit at start, rounded down to 2 MiB. A tenth of it is slack, granted only for repair.
+    pub capacity_bytes: u64,
+    /// What every connection must prove that it knows.
+    pub secret: Secret,
+    /// Added to every round trip, pipelined.
+    pub latency: Duration,
+    /// Stands in for a real link: the most bytes a second, each way.
+    pub bandwidth_bytes_per_s: Option<u64>,
+    /// Threads that serve requests. Each polls while it is in use, so each should have a core to itself.
+    pub workers: usize,
+}
+
+pub(crate) struct State {
+    pub id: LenderId,
+    pub config: Config,
+    pub pool: Arc<Pool>,
+    pub ledger: RwLock<Ledger<Region>>,
+    /// How many connections each job has open.
+    pub connected: Mutex<FxHashMap<JobId, usize>>,
+    pub inbound: Throttle,
+    pub outbound: Throttle,
+    /// One for each worker.
+    pub mailboxes: Vec<Mailbox>,
+    /// One for each worker.
+    pub tallies: Vec<Tally>,
+    pub running_pulls: AtomicUsize,
+    pub is_stopping: AtomicBool,
+}
+
+/// One worker's counts, on cache lines of their own.
+#[derive(Default)]
+#[repr(align(128))]
+pub(crate) struct Tally {
+    pub served_bytes: Count,
+    pub written_bytes: Count,
+    pub requests: Count,
+    pub opened_connections: Count,
+    pub closed_connections: Count,
+    pub rejected_connections: Count,
+    pub busy_ns: Count,
+    demand_waits: [Count; WAIT_BUCKETS],
+}
+
+#[derive(Default)]
+pub(crate) struct Count(AtomicU64);
+
+impl Count {
+    pub fn add(&self, amount: u64) {
+        self.0.fetch_add(amount, Ordering::Relaxed);
+    }
+
+    fn get(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+impl Tally {
+    pub fn record_demand_wait(&self, wait: Duration) {
+        let bucket = wait.as_micros().checked_ilog2().map_or(0, |log| log as usize + 1);
+        self.demand_waits[bucket.min(WAIT_BUCKETS - 1)].add(1);
+    }
+}
+
+impl State {
+    pub fn new(config: Config) -> io::Result<Self> {
+        let capacity_bytes = config.capacity_bytes / SLAB_UNIT_BYTES * SLAB_UNIT_BYTES;
+        if capacity_bytes == 0 || config.workers == 0 || config.bandwidth_bytes_per_s == Some(0) {
+            let message = "a lender needs at least 2 MiB, one worker and some bandwidth";
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        Ok(Self {
+            id: LenderId(u64::from_le_bytes(random_bytes()?)),
+            pool: Pool::commit(capacity_bytes)?,
+            ledger: RwLock::new(Ledger::new(capacity_bytes)),
+            connected: Mutex::default(),
+            inbound: Throttle::new(config.bandwidth_bytes_per_s),
+            outbound: Throttle::new(config.bandwidth_bytes_per_s),
+            mailboxes: (0..config.workers).map(|_| Mailbox::new()).collect::<io::Result<_>>()?,
+            tallies: (0..config.workers).map(|_| Tally::default()).collect(),
+            running_pulls: AtomicUsize::new(0),
+            is_stopping: AtomicBool::new(false),
+            config,
+        })
+    }
+
+    pub fn counters(&self) -> Counters {
+        let sum = |count: &dyn Fn(&Tally) -> &Count| self.tallies.iter().map(|tally| count(tally).get()).sum::<u64>();
+        let ledger = self.ledger.read();
+        Counters {
+            capacity_bytes: ledger.capacity_bytes(),
+            slack_bytes: ledger.slack_bytes(),
+            used_bytes: ledger.used_bytes(),
+            served_bytes: sum(&|tally| &tally.served_bytes),
+            written_bytes: sum(&|tally| &tally.written_bytes),
+            requests: sum(&|tally| &tally.requests),
+            rejected_connections: sum(&|tally| &tally.rejected_connections),
+            connections: sum(&|tally| &tally.opened_connections)
+                .saturating_sub(sum(&|tally| &tally.closed_connections)),
+            busy_ns: sum(&|tally| &tally.busy_ns),
+            demand_wait_histogram: (0..WAIT_BUCKETS).map(|bucket| sum(&|tally| &tally.demand_waits[bucket])).collect(),
+        }
+    }
+
+    pub fn report(&self) -> Report {
+        let counters = self.counters();
+        let ledger = self.ledger.read();
+        let copies = ledger.complete_copies();
+        let copies = copies.map(|(job, slab, copy)| CopyReport { job, slab, epoch: copy.epoch(), bytes: copy.bytes() });
+        Report { id: self.id, counters, copies: copies.collect() }
+    }
+}

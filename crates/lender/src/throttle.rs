@@ -1,0 +1,34 @@
+//! One direction of a link of limited bandwidth, shared by all of a lender's threads.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// Work may be queued this far ahead of the link, so that it never idles while a worker wakes up. No further, so
+/// that it is the scheduler that decides what goes next.
+const LEAD: Duration = Duration::from_micros(200);
+
+pub(crate) struct Throttle {
+    /// The rate in bytes a second, and when the link will have carried all that it was given.
+    link: Option<(u64, Mutex<Instant>)>,
+}
+
+impl Throttle {
+    pub fn new(bytes_per_s: Option<u64>) -> Self {
+        Self { link: bytes_per_s.map(|rate| (rate, Mutex::new(Instant::now()))) }
+    }
+
+    /// Puts bytes on the link, and returns when they will have crossed it.
+    pub fn carry(&self, bytes: usize, now: Instant) -> Instant {
+        let Some((bytes_per_s, free_at)) = self.link.as_ref().filter(|_| bytes > 0) else { return now };
+        let mut free_at = free_at.lock();
+        *free_at = now.max(*free_at) + Duration::from_secs_f64(bytes as f64 / *bytes_per_s as f64);
+        *free_at
+    }
+
+    /// When the link takes more, if it does not now.
+    pub fn closed_until(&self, now: Instant) -> Option<Instant> {
+        let free_at = *self.link.as_ref()?.1.lock();
+        (free_at > now + LEAD).then(|| free_at - LEAD)
+    }
+}

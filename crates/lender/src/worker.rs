@@ -1,0 +1,350 @@
+//! A worker's event loop: look at the sockets, send what is due, give one connection a turn.
+//!
+//! Waking a sleeping thread costs more than a small request does, and the client pays part of it. So a worker polls
+//! for a while after each request. It stops when it finds that it keeps others from the core.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::io;
+use std::net::{TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use farside_wire::Class;
+use rustix::buffer::spare_capacity;
+use rustix::event::Timespec;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::io::Errno;
+use slab::Slab;
+
+use crate::buffers::Buffers;
+use crate::connection::Connection;
+use crate::credits::Credits;
+use crate::mailbox::{ConnectionId, Letter};
+use crate::scheduler::{Queue, Scheduler};
+use crate::service::Turn;
+use crate::state::State;
+
+/// The work in one turn, in bytes copied: what a demand read may have to wait for.
+const TURN_BYTES: usize = 128 << 10;
+/// On a limited link a turn is a 4,000th of a second's worth, but not less than this.
+const MIN_TURN_BYTES: usize = 16 << 10;
+const POLL_AFTER_REQUEST: Duration = Duration::from_millis(4);
+/// A yield that takes this long has let another busy thread run.
+const CROWDED_YIELD: Duration = Duration::from_micros(500);
+const REST_WHEN_CROWDED: Duration = Duration::from_millis(20);
+/// Waits shorter than this are spun, as a sleep would overshoot them by much.
+const SHORTEST_SLEEP: Duration = Duration::from_micros(60);
+const SWEEP_PERIOD: Duration = Duration::from_secs(1);
+/// When connections hold more than this in buffers, those that have stood still the longest are closed.
+const HELD_LIMIT_BYTES: usize = 128 << 20;
+/// Only this many of a worker's newest connections may still be without a job.
+const MAX_STRANGERS: usize = 4096;
+
+const LISTENER: u64 = u64::MAX;
+const BELL: u64 = u64::MAX - 1;
+
+/// Starts worker `index`. The one that is given the listener deals new connections to all.
+pub(crate) fn spawn(state: Arc<State>, index: usize, listener: Option<TcpListener>) -> io::Result<JoinHandle<()>> {
+    let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+    let flags = EventFlags::IN | EventFlags::ET;
+    epoll::add(&epoll, state.mailboxes[index].bell(), EventData::new_u64(BELL), flags)?;
+    if let Some(listener) = &listener {
+        epoll::add(&epoll, listener, EventData::new_u64(LISTENER), flags)?;
+    }
+    let thread = std::thread::Builder::new().name(format!("lender-{index}"));
+    thread.spawn(move || Worker::new(state, index, epoll, listener).run())
+}
+
+struct Worker {
+    state: Arc<State>,
+    index: usize,
+    epoll: OwnedFd,
+    listener: Option<TcpListener>,
+    accepted: usize,
+    serial: u64,
+    connections: Slab<Connection>,
+    newest: VecDeque<ConnectionId>,
+    scheduler: Scheduler<ConnectionId>,
+    /// When connections have output to send.
+    departures: BinaryHeap<Reverse<(Instant, ConnectionId)>>,
+    credits: Credits,
+    buffers: Rc<Buffers>,
+    turn_bytes: usize,
+    started_at: Instant,
+    now: Instant,
+    poll_until: Instant,
+    crowded_until: Instant,
+    sweep_at: Instant,
+}
+
+impl Worker {
+    fn new(state: Arc<State>, index: usize, epoll: OwnedFd, listener: Option<TcpListener>) -> Self {
+        let now = Instant::now();
+        let link_turn_bytes = state.config.bandwidth_bytes_per_s.and_then(|rate| usize::try_from(rate / 4000).ok());
+        Self {
+            state,
+            index,
+            epoll,
+            listener,
+            accepted: 0,
+            serial: 0,
+            connections: Slab::new(),
+            newest: VecDeque::new(),
+            scheduler: Scheduler::new(),
+            departures: BinaryHeap::new(),
+            credits: Credits::default(),
+            buffers: Rc::default(),
+            turn_bytes: link_turn_bytes.map_or(TURN_BYTES, |bytes| bytes.clamp(MIN_TURN_BYTES, TURN_BYTES)),
+            started_at: now,
+            now,
+            poll_until: now,
+            crowded_until: now,
+            sweep_at: now,
+        }
+    }
+
+    fn run(mut self) {
+        let mut events = Vec::with_capacity(256);
+        let mut sleep = Duration::ZERO;
+        let mut looked_at = self.now;
+        while !self.state.is_stopping.load(Ordering::Acquire) {
+            match epoll::wait(&self.epoll, spare_capacity(&mut events), Timespec::try_from(sleep).ok().as_ref()) {
+                Ok(_) | Err(Errno::INTR) => {}
+                Err(error) => panic!("epoll failed: {error}"),
+            }
+            self.now = Instant::now();
+            // What did not wake the worker came at any time since its last look. Waits are counted from then.
+            let since = std::mem::replace(&mut looked_at, self.now);
+            let since = if sleep.is_zero() { since } else { self.now };
+            for event in events.drain(..) {
+                self.handle_event(event.data.u64(), event.flags, since);
+            }
+            self.send_due();
+            sleep = if self.give_turn() { Duration::ZERO } else { self.idle() };
+            if self.now >= self.sweep_at {
+                self.sweep();
+            }
+        }
+    }
+
+    fn handle_event(&mut self, token: u64, flags: EventFlags, since: Instant) {
+        match token {
+            LISTENER => self.accept(),
+            BELL => self.state.mailboxes[self.index].collect().into_iter().for_each(|letter| self.read(letter)),
+            slot => {
+                let Some(connection) = usize::try_from(slot).ok().and_then(|s| self.connections.get_mut(s)) else {
+                    return;
+                };
+                let id = connection.id;
+                let has_hung_up = flags.intersects(EventFlags::RDHUP | EventFlags::HUP | EventFlags::ERR);
+                if flags.contains(EventFlags::OUT) || has_hung_up {
+                    connection.outbox.handle_writable();
+                }
+                if flags.contains(EventFlags::IN) || has_hung_up {
+                    connection.inbox.handle_readable(since, has_hung_up);
+                    self.enqueue(id);
+                }
+                self.send(id);
+            }
+        }
+    }
+
+    fn accept(&mut self) {
+        // If files run out, the next sweep tries again.
+        while let Some(Ok((socket, _))) = self.listener.as_ref().map(TcpListener::accept) {
+            self.accepted += 1;
+            self.state.mailboxes[self.accepted % self.state.mailboxes.len()].post(Letter::Accepted(socket));
+        }
+    }
+
+    fn read(&mut self, letter: Letter) {
+        match letter {
+            Letter::Accepted(socket) => {
+                if let Err(error) = self.adopt(socket) {
+                    tracing::warn!(%error, "could not take a connection");
+                }
+            }
+            Letter::Pulled(id, answer) => {
+                if let Some(connection) = find(&mut self.connections, id) {
+                    connection.answer(&answer, &self.buffers);
+                    self.schedule_output(id, self.now);
+                }
+            }
+        }
+    }
+
+    fn adopt(&mut self, socket: TcpStream) -> io::Result<()> {
+        self.serial += 1;
+        let id = ConnectionId { slot: self.connections.vacant_key(), serial: self.serial };
+        socket.set_nonblocking(true)?;
+        let flags = EventFlags::IN | EventFlags::OUT | EventFlags::RDHUP | EventFlags::ET;
+        epoll::add(&self.epoll, &socket, EventData::new_u64(id.slot as u64), flags)?;
+        self.connections.insert(Connection::new(id, socket, &self.state, &self.buffers)?);
+        self.state.tallies[self.index].opened_connections.add(1);
+        self.schedule_output(id, self.now);
+
+        self.newest.push_back(id);
+        if self.newest.len() > MAX_STRANGERS
+            && let Some(oldest) = self.newest.pop_front()
+            && find(&mut self.connections, oldest).is_some_and(|connection| connection.job().is_none())
+        {
+            self.reject(oldest, &"too many strangers");
+        }
+        Ok(())
+    }
+
+    fn enqueue(&mut self, id: ConnectionId) {
+        if let Some(connection) = find(&mut self.connections, id).filter(|connection| !connection.is_queued) {
+            connection.is_queued = true;
+            self.scheduler.push(connection.queue(), id);
+        }
+    }
+
+    /// When the limited link has room again for this class's bytes, if it has none now.
+    fn closed_until(state: &State, class: Class, now: Instant) -> Option<Instant> {
+        if class == Class::WriteBack { &state.inbound } else { &state.outbound }.closed_until(now)
+    }
+
+    /// False if no connection could use a turn.
+    fn give_turn(&mut self) -> bool {
+        let started_at = self.now;
+        let is_open = |class| Self::closed_until(&self.state, class, started_at).is_none();
+        let Some(id) = self.scheduler.pop(is_open) else { return false };
+        let Some(connection) = find(&mut self.connections, id) else { return true };
+        connection.is_queued = false;
+        self.credits.handle_time(started_at - self.started_at);
+        let mut turn = Turn {
+            state: &self.state,
+            worker: self.index,
+            buffers: &self.buffers,
+            credits: &mut self.credits,
+            started_at,
+            work_bytes: self.turn_bytes,
+            received_bytes: 0,
+        };
+        let result = connection.take_turn(&mut turn);
+        let received_bytes = turn.received_bytes;
+        self.now = Instant::now();
+        self.count_busy(started_at);
+        let Some(connection) = find(&mut self.connections, id) else { return true };
+        if received_bytes > 0 {
+            connection.moved_at = self.now;
+        }
+        if connection.queue() != Queue::Control {
+            self.poll_until = self.now + POLL_AFTER_REQUEST;
+        }
+        match result {
+            Ok(true) => self.enqueue(id),
+            Ok(false) => {}
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => self.reject(id, &error),
+            Err(_) => self.close(id),
+        }
+        self.schedule_output(id, self.state.inbound.carry(received_bytes, self.now));
+        self.send_due();
+        self.shed();
+        true
+    }
+
+    /// Sets the time at which a connection's new output leaves, given when it was ready.
+    fn schedule_output(&mut self, id: ConnectionId, ready_at: Instant) {
+        let Some(connection) = find(&mut self.connections, id) else { return };
+        let due = |bytes| self.state.outbound.carry(bytes, self.now).max(ready_at) + self.state.config.latency;
+        if let Some(due) = connection.outbox.schedule(due) {
+            self.departures.push(Reverse((due, id)));
+        }
+    }
+
+    fn send_due(&mut self) {
+        while let Some(&Reverse((due, id))) = self.departures.peek()
+            && due <= self.now
+        {
+            self.departures.pop();
+            self.send(id);
+        }
+    }
+
+    fn send(&mut self, id: ConnectionId) {
+        let Some(connection) = find(&mut self.connections, id) else { return };
+        let was_full = connection.outbox.is_full();
+        match connection.outbox.send(&connection.socket, self.now) {
+            Ok(false) => {}
+            Ok(true) if !connection.is_finished() => {
+                let started_at = std::mem::replace(&mut self.now, Instant::now());
+                connection.moved_at = self.now;
+                self.count_busy(started_at);
+                if was_full {
+                    self.enqueue(id);
+                }
+            }
+            Ok(true) | Err(_) => self.close(id),
+        }
+    }
+
+    fn count_busy(&self, since: Instant) {
+        let busy_ns = u64::try_from((self.now - since).as_nanos()).unwrap_or(u64::MAX);
+        self.state.tallies[self.index].busy_ns.add(busy_ns);
+    }
+
+    /// Uses a moment without work, and returns how long the worker may sleep.
+    fn idle(&mut self) -> Duration {
+        let waiting = Class::ALL.into_iter().filter(|&class| self.scheduler.is_waiting(class));
+        let openings = waiting.map(|class| Self::closed_until(&self.state, class, self.now).unwrap_or(self.now));
+        let departure = self.departures.peek().map(|Reverse((due, _))| *due);
+        let sleep = openings.chain(departure).fold(self.sweep_at, Instant::min).saturating_duration_since(self.now);
+        if sleep < SHORTEST_SLEEP || self.state.pool.scrub_one() {
+            return Duration::ZERO;
+        }
+        if self.now >= self.poll_until || self.now < self.crowded_until {
+            return sleep;
+        }
+        std::thread::yield_now();
+        let back_at = Instant::now();
+        if back_at - self.now > CROWDED_YIELD {
+            self.crowded_until = back_at + REST_WHEN_CROWDED;
+        }
+        Duration::ZERO
+    }
+
+    /// Keeps the buffers bounded. A client that is cut off only has to connect again and repeat its requests.
+    fn shed(&mut self) {
+        while self.buffers.held_bytes() > HELD_LIMIT_BYTES {
+            let holders = self.connections.iter().filter(|(_, connection)| connection.holds_buffers());
+            let Some((_, stalled)) = holders.min_by_key(|(_, connection)| connection.moved_at) else { return };
+            self.reject(stalled.id, &"it has stood still the longest, and buffers are short");
+        }
+    }
+
+    fn sweep(&mut self) {
+        self.sweep_at = self.now + SWEEP_PERIOD;
+        self.scheduler.prune();
+        self.accept();
+        let overstayers = self.connections.iter().filter(|(_, connection)| connection.has_overstayed(self.now));
+        for id in overstayers.map(|(_, connection)| connection.id).collect::<Vec<_>>() {
+            self.close(id);
+        }
+    }
+
+    fn reject(&mut self, id: ConnectionId, reason: &dyn std::fmt::Display) {
+        if let Some(connection) = find(&mut self.connections, id) {
+            tracing::debug!(peer = ?connection.socket.peer_addr().ok(), %reason, "closing a connection");
+            self.state.tallies[self.index].rejected_connections.add(1);
+            self.close(id);
+        }
+    }
+
+    fn close(&mut self, id: ConnectionId) {
+        if find(&mut self.connections, id).is_some() {
+            self.connections.remove(id.slot).close(&self.state);
+            self.state.tallies[self.index].closed_connections.add(1);
+        }
+    }
+}
+
+fn find(connections: &mut Slab<Connection>, id: ConnectionId) -> Option<&mut Connection> {
+    connections.get_mut(id.slot).filter(|connection| connection.id == id)
+}

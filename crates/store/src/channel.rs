@@ -1,0 +1,226 @@
+//! One thread's connections to the lenders. The thread that calls does the socket work; there is no other.
+
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use farside_wire::Class;
+use farside_wire::handshake::Role;
+use rustix::event::{PollFd, PollFlags};
+
+use crate::clock::Clock;
+use crate::control::{Control, Order};
+use crate::link::Link;
+use crate::protocol::{Completion, Dispatcher, LinkId, Loss};
+use crate::request::Request;
+use crate::socket::{self, Socket};
+use crate::transfer::Transfer;
+
+/// How long a wait spins after the last sign of life. Sleeping and waking cost more than most replies take.
+const SPIN: Duration = Duration::from_micros(200);
+/// The longest sleep, after which timers and the coordinator's news are looked at.
+const NAP: Duration = Duration::from_millis(10);
+/// Likewise while a request is waiting for nothing but such news.
+const PARKED_NAP: Duration = Duration::from_millis(1);
+
+/// How much of what has arrived is received.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Appetite {
+    All,
+    /// Only as much as it takes to complete a request, the most urgent and oldest first.
+    OneCompletion,
+}
+
+/// A queue of requests, with its own connections.
+///
+/// It may be left alone for any time with requests in flight, and be pumped by another thread later. If it is dropped
+/// with writes in flight, the bytes that they address are undefined until their slabs are released.
+pub struct Channel {
+    control: Arc<Control>,
+    requests: Dispatcher<Transfer>,
+    /// By [`LinkId::index`].
+    links: Vec<Option<Link>>,
+    clock: Clock,
+    // Scratch space, kept so that pumping allocates nothing.
+    order: Vec<LinkId>,
+    sockets: Vec<PollFd<'static>>,
+    readable: Vec<(bool, u64, LinkId)>,
+}
+
+impl Channel {
+    pub(crate) fn new(control: Arc<Control>) -> Self {
+        let shared = &control.shared;
+        let seed = shared.seed.fetch_add(1, Ordering::Relaxed);
+        let requests = Dispatcher::new(Arc::clone(&shared.view), &shared.config, seed);
+        let (links, order, sockets, readable) = Default::default();
+        Self { control, requests, links, clock: Clock::new(), order, sockets, readable }
+    }
+
+    /// Queues a request. It makes no system call.
+    ///
+    /// # Safety
+    /// Until the request's completion is handed out or the channel is dropped, the operation's memory stays valid,
+    /// nobody writes to it, and nobody reads `into`.
+    ///
+    /// # Panics
+    /// If the operation breaks the limits or the rules on lengths that [`Op`](crate::Op) states. One that reaches past
+    /// its slab's end makes a later call panic.
+    pub unsafe fn submit(&mut self, request: Request) {
+        let Request { slab, class, op, token } = request;
+        // SAFETY: as the caller promises; the dispatcher drops a transfer before it hands out its completion.
+        self.requests.handle_request(slab, class, token, unsafe { Transfer::new(op, class) });
+    }
+
+    /// Sends what is queued, as far as credit and the sockets allow. Later calls, of any kind, send the rest.
+    pub fn flush(&mut self) {
+        self.order.clear();
+        for is_demand in [true, false] {
+            self.order.extend(self.requests.busy_links().iter().filter(|id| (id.class == Class::Demand) == is_demand));
+        }
+        // A piece for each link in turn: a write's second copy is then sent from the cache.
+        let mut order = std::mem::take(&mut self.order);
+        while !order.is_empty() {
+            order.retain(|&id| self.send(id).unwrap_or_else(|_| self.lose(id)));
+        }
+        self.order = order;
+        self.requests.handle_flush();
+        self.requests.poll_notices().for_each(|notice| self.control.shared.post(Order::Notice(notice)));
+    }
+
+    /// Sends and receives what it can without blocking, and appends the completions.
+    pub fn poll(&mut self, completions: &mut Vec<Completion>) {
+        if self.in_flight() > 0 {
+            self.flush();
+            self.pump(Duration::ZERO, Appetite::All);
+            self.hand_out(completions);
+        }
+    }
+
+    /// Like `poll`, but returns only with a new completion, with nothing in flight, or after `timeout`.
+    pub fn wait(&mut self, completions: &mut Vec<Completion>, timeout: Duration) {
+        self.flush();
+        let started_at = Instant::now();
+        let (mut active_at, mut sleep) = (started_at, Duration::ZERO);
+        while self.in_flight() > 0 && !self.requests.has_completions() {
+            let was_active = self.pump(sleep, Appetite::OneCompletion);
+            let now = self.clock.looked_at();
+            let Some(left) = timeout.checked_sub(now - started_at) else { break };
+            sleep = Duration::ZERO;
+            if was_active {
+                active_at = now;
+            } else if now - active_at < SPIN {
+                std::thread::yield_now();
+            } else {
+                sleep = left.min(if self.requests.has_parked() { PARKED_NAP } else { NAP });
+            }
+        }
+        self.hand_out(completions);
+    }
+
+    /// Requests submitted whose completions have not been handed out.
+    pub fn in_flight(&self) -> usize {
+        self.requests.in_flight()
+    }
+
+    /// One round: looks at the busy sockets, receives, lets time pass, sends. True if any socket had news.
+    fn pump(&mut self, sleep: Duration, appetite: Appetite) -> bool {
+        let has_news = self.look(sleep);
+        let awaits_demand = self.requests.busy_links().iter().any(|id| id.class == Class::Demand);
+        for index in 0..self.readable.len() {
+            let (_, _, id) = self.readable[index];
+            while !(appetite == Appetite::OneCompletion && self.requests.has_completions())
+                && self.receive(id).unwrap_or_else(|_| self.lose(id))
+            {
+                // A large prefetch is taken a piece at a time, with a look for the demanded reply after each.
+                if appetite == Appetite::OneCompletion && awaits_demand && id.class != Class::Demand {
+                    break;
+                }
+            }
+        }
+        self.requests.handle_time(self.clock.look(sleep));
+        while let Some(id) = self.requests.poll_abandoned() {
+            self.close(id);
+        }
+        self.flush();
+        has_news
+    }
+
+    /// Lists the readable links, the most urgent first. One system call serves for all.
+    fn look(&mut self, sleep: Duration) -> bool {
+        self.order.clear();
+        self.readable.clear();
+        for &id in self.requests.busy_links() {
+            if let Some(Some(link)) = self.links.get(id.index()) {
+                // SAFETY: the list is emptied below, and no link is closed before that.
+                let fd = unsafe { BorrowedFd::borrow_raw(link.socket.as_fd().as_raw_fd()) };
+                self.sockets.push(socket::interest(fd, link.is_blocked));
+                self.order.push(id);
+            }
+        }
+        socket::wait(&mut self.sockets, sleep);
+        let mut has_news = false;
+        for (&id, events) in self.order.iter().zip(self.sockets.drain(..).map(|socket| socket.revents())) {
+            has_news |= !events.is_empty();
+            if let Some(link) = self.links[id.index()].as_mut().filter(|_| events.contains(PollFlags::OUT)) {
+                link.is_blocked = false;
+            }
+            if socket::is_readable(events) {
+                self.requests.handle_progress(id);
+                self.readable.push((id.class != Class::Demand, self.requests.seniority(id), id));
+            }
+        }
+        self.readable.sort_unstable();
+        has_news
+    }
+
+    /// True if there is more to send.
+    fn send(&mut self, id: LinkId) -> Result<bool, Loss> {
+        if id.index() >= self.links.len() {
+            self.links.resize_with(id.index() + 1, || None);
+        }
+        let link = match &mut self.links[id.index()] {
+            Some(link) => link,
+            closed => {
+                let role = Role::Data(self.control.shared.config.job, id.class);
+                closed.insert(Link::new(id, Socket::connect(self.requests.contact(id.peer), role)?))
+            }
+        };
+        if link.can_send(&self.requests) {
+            link.send(&mut self.requests)?;
+        }
+        Ok(link.can_send(&self.requests))
+    }
+
+    /// True if there may be more to receive.
+    fn receive(&mut self, id: LinkId) -> Result<bool, Loss> {
+        match &mut self.links[id.index()] {
+            Some(link) if link.socket.is_open() => link.receive(&mut self.requests),
+            Some(link) => link.socket.shake(&self.control.shared.config.secret).map(|()| false),
+            None => Ok(false),
+        }
+    }
+
+    /// Gives up a connection. Always false, as there is nothing more to do on it.
+    fn lose(&mut self, id: LinkId) -> bool {
+        self.close(id);
+        self.requests.handle_loss(id);
+        false
+    }
+
+    fn close(&mut self, id: LinkId) {
+        if let Some(link) = self.links.get_mut(id.index()) {
+            *link = None;
+        }
+    }
+
+    fn hand_out(&mut self, completions: &mut Vec<Completion>) {
+        let shared = &self.control.shared;
+        let (fetched_bytes, written_bytes) = self.requests.poll_completions(completions);
+        for (total, bytes) in [(&shared.fetched_bytes, fetched_bytes), (&shared.written_bytes, written_bytes)] {
+            if bytes > 0 {
+                total.fetch_add(bytes, Ordering::Relaxed);
+            }
+        }
+    }
+}

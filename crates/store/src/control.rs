@@ -1,0 +1,259 @@
+//! The store's one thread, which runs the coordinator over a control connection to each lender in use.
+//!
+//! It sleeps unless a slab is being reserved, released or mended, apart from a heartbeat a second.
+
+use std::collections::BTreeMap;
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use farside_wire::control::{self, Answer, MAX_MESSAGE_BYTES};
+use farside_wire::handshake::Role;
+use farside_wire::{Member, random_bytes};
+use rustix::event::{EventfdFlags, eventfd};
+
+use crate::clock::Clock;
+use crate::protocol::{Action, Config, Coordinator, Grant, Loss, Notice, Peer, Placement, Slab, View};
+use crate::socket::{self, Socket};
+
+const STACK_BYTES: usize = 256 << 10;
+
+/// What other threads ask of the control thread.
+pub(crate) enum Order {
+    Members(Vec<Member>),
+    Reserve(u64, Vec<u64>, Placement),
+    Release(Vec<Slab>),
+    Notice(Notice),
+    Stop,
+}
+
+#[derive(Default)]
+struct Desk {
+    orders: Vec<Order>,
+    last_ticket: u64,
+    grants: BTreeMap<u64, Grant>,
+}
+
+/// What the store, its channels and its thread share.
+pub(crate) struct Shared {
+    pub config: Config,
+    pub view: Arc<View>,
+    /// Seeds every random choice.
+    pub seed: AtomicU64,
+    /// How many members take new slabs.
+    pub lenders: AtomicUsize,
+    pub fetched_bytes: AtomicU64,
+    pub written_bytes: AtomicU64,
+    desk: Mutex<Desk>,
+    granted: Condvar,
+    bell: OwnedFd,
+}
+
+impl Shared {
+    pub fn post(&self, order: Order) {
+        // Counts of traffic can wait until the thread wakes anyway.
+        let is_urgent = !matches!(order, Order::Notice(Notice::Read(..) | Notice::Written(_)));
+        self.desk().orders.push(order);
+        if is_urgent {
+            rustix::io::write(&self.bell, &1_u64.to_ne_bytes()).expect("the store's eventfd is open");
+        }
+    }
+
+    pub fn reserve(&self, sizes: Vec<u64>, placement: Placement) -> Grant {
+        let ticket = {
+            let mut desk = self.desk();
+            desk.last_ticket += 1;
+            desk.last_ticket
+        };
+        self.post(Order::Reserve(ticket, sizes, placement));
+        let mut desk = self.desk();
+        loop {
+            if let Some(grant) = desk.grants.remove(&ticket) {
+                return grant;
+            }
+            desk = self.granted.wait(desk).unwrap_or_else(PoisonError::into_inner);
+        }
+    }
+
+    fn desk(&self) -> MutexGuard<'_, Desk> {
+        self.desk.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Keeps the thread running.
+pub(crate) struct Control {
+    pub shared: Arc<Shared>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Control {
+    pub fn start(config: Config) -> io::Result<Self> {
+        let seed = u64::from_le_bytes(random_bytes()?);
+        let shared = Arc::new(Shared {
+            config,
+            view: Arc::default(),
+            seed: AtomicU64::new(seed),
+            lenders: AtomicUsize::new(0),
+            fetched_bytes: AtomicU64::new(0),
+            written_bytes: AtomicU64::new(0),
+            desk: Mutex::default(),
+            granted: Condvar::new(),
+            bell: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
+        });
+        let coordinator = Coordinator::new(Arc::clone(&shared.view), &shared.config, !seed);
+        let driver = Driver { shared: Arc::clone(&shared), coordinator, sessions: BTreeMap::new() };
+        let builder = std::thread::Builder::new().name("farside-store".into()).stack_size(STACK_BYTES);
+        let thread = with_signals_blocked(|| builder.spawn(|| driver.run()))?;
+        Ok(Self { shared, thread: Some(thread) })
+    }
+}
+
+impl Drop for Control {
+    fn drop(&mut self) {
+        self.shared.post(Order::Stop);
+        if let Some(thread) = self.thread.take() {
+            // A thread that panicked has said why already.
+            let _ = thread.join();
+        }
+    }
+}
+
+/// A thread inherits its creator's mask, so one that is created in here never runs a handler of the program's.
+fn with_signals_blocked<T>(action: impl FnOnce() -> T) -> T {
+    let (mut all, mut before) = (MaybeUninit::uninit(), MaybeUninit::uninit());
+    // SAFETY: each set is filled by one call before another reads it.
+    unsafe {
+        libc::sigfillset(all.as_mut_ptr());
+        libc::pthread_sigmask(libc::SIG_SETMASK, all.as_ptr(), before.as_mut_ptr());
+    }
+    let result = action();
+    // SAFETY: `before` was filled above.
+    unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, before.as_ptr(), std::ptr::null_mut()) };
+    result
+}
+
+struct Session {
+    socket: Socket,
+    unsent: Vec<u8>,
+    received: Vec<u8>,
+}
+
+struct Driver {
+    shared: Arc<Shared>,
+    coordinator: Coordinator,
+    sessions: BTreeMap<Peer, Session>,
+}
+
+impl Driver {
+    fn run(mut self) {
+        let mut clock = Clock::new();
+        let mut sleep = Duration::ZERO;
+        loop {
+            let readable = self.sleep(sleep);
+            self.coordinator.set_time(clock.look(sleep));
+            for peer in readable {
+                if let Err(loss) = self.receive(peer) {
+                    self.lose(peer, loss);
+                }
+            }
+            // The bell is silenced first, so that an order posted meanwhile rings it again.
+            let _ = rustix::io::read(&self.shared.bell, &mut [0; 8]);
+            let orders = std::mem::take(&mut self.shared.desk().orders);
+            for order in orders {
+                match order {
+                    Order::Members(members) => self.coordinator.handle_members(members),
+                    Order::Reserve(ticket, sizes, at) => self.coordinator.handle_reserve(ticket, &sizes, at),
+                    Order::Release(slabs) => slabs.into_iter().for_each(|slab| self.coordinator.handle_release(slab)),
+                    Order::Notice(notice) => self.coordinator.handle_notice(notice),
+                    Order::Stop => return,
+                }
+            }
+            sleep = self.coordinator.advance();
+            for (peer, loss) in self.act() {
+                self.lose(peer, loss);
+                sleep = Duration::ZERO;
+            }
+            while let Some((ticket, grant)) = self.coordinator.poll_grant() {
+                self.shared.desk().grants.insert(ticket, grant);
+                self.shared.granted.notify_all();
+            }
+        }
+    }
+
+    /// Returns the sessions that have something to read.
+    fn sleep(&self, timeout: Duration) -> Vec<Peer> {
+        let is_blocked = |session: &Session| session.socket.is_open() && !session.unsent.is_empty();
+        let sockets =
+            self.sessions.values().map(|session| socket::interest(session.socket.as_fd(), is_blocked(session)));
+        let mut sockets: Vec<_> = sockets.chain([socket::interest(self.shared.bell.as_fd(), false)]).collect();
+        socket::wait(&mut sockets, timeout);
+        let events = self.sessions.keys().zip(&sockets);
+        events.filter(|(_, socket)| socket::is_readable(socket.revents())).map(|(&peer, _)| peer).collect()
+    }
+
+    fn receive(&mut self, peer: Peer) -> Result<(), Loss> {
+        let Some(session) = self.sessions.get_mut(&peer) else { return Ok(()) };
+        if !session.socket.is_open() {
+            session.socket.shake(&self.shared.config.secret)?;
+            self.coordinator.handle_handshake(peer);
+            return Ok(());
+        }
+        let mut piece = [0; 16 << 10];
+        let bytes = session.socket.receive(&mut [IoSliceMut::new(&mut piece)])?;
+        session.received.extend_from_slice(&piece[..bytes]);
+        let mut used_bytes = 0;
+        while let Some((answer, bytes)) = control::decode::<Answer>(&session.received[used_bytes..], MAX_MESSAGE_BYTES)?
+        {
+            used_bytes += bytes;
+            self.coordinator.handle_answer(peer, &answer);
+        }
+        session.received.drain(..used_bytes);
+        Ok(())
+    }
+
+    fn lose(&mut self, peer: Peer, loss: Loss) {
+        self.sessions.remove(&peer);
+        self.coordinator.handle_loss(peer, loss);
+    }
+
+    /// Carries out the coordinator's actions, and returns the sessions that failed meanwhile.
+    fn act(&mut self) -> BTreeMap<Peer, Loss> {
+        let mut lost = BTreeMap::new();
+        while let Some(action) = self.coordinator.poll_action() {
+            match action {
+                Action::Connect(peer, contact, number) => {
+                    match Socket::connect(&contact, Role::Control(self.shared.config.job, number)) {
+                        Ok(socket) => {
+                            self.sessions.insert(peer, Session { socket, unsent: Vec::new(), received: Vec::new() });
+                        }
+                        Err(loss) => {
+                            lost.insert(peer, loss);
+                        }
+                    }
+                }
+                Action::Send(peer, command) => {
+                    if let Some(session) = self.sessions.get_mut(&peer) {
+                        session.unsent.extend(control::encode(&command));
+                    }
+                }
+                Action::Disconnect(peer) => {
+                    self.sessions.remove(&peer);
+                    lost.remove(&peer);
+                }
+            }
+        }
+        for (&peer, Session { socket, unsent, .. }) in &mut self.sessions {
+            if socket.is_open() && !unsent.is_empty() {
+                match socket.send(&[IoSlice::new(unsent)]) {
+                    Ok(bytes) => drop(unsent.drain(..bytes)),
+                    Err(loss) => drop(lost.insert(peer, loss)),
+                }
+            }
+        }
+        lost
+    }
+}

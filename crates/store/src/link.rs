@@ -1,0 +1,133 @@
+//! One data connection: moves its requests' bytes between the socket and the caller's memory, with no copy between.
+
+use std::io::{IoSlice, IoSliceMut};
+
+use arrayvec::ArrayVec;
+use farside_wire::Checksum;
+use farside_wire::data::{TRAILER_BYTES, Trailer};
+use zerocopy::IntoBytes;
+
+use crate::protocol::{Dispatcher, LinkId, Loss};
+use crate::socket::Socket;
+use crate::transfer::Transfer;
+
+/// The most that one system call moves. So much stays in the cache between its checksum and its copies.
+const PIECE_BYTES: usize = 256 << 10;
+const SLICES_PER_SEND: usize = 256;
+const SLICES_PER_FRAME: usize = 5;
+const REPLIES_PER_RECEIVE: usize = 64;
+
+pub(crate) struct Link {
+    pub socket: Socket,
+    /// The socket is full.
+    pub is_blocked: bool,
+    id: LinkId,
+    /// How many of the link's requests are wholly sent, and how much of the next.
+    sent_requests: usize,
+    sent_bytes: usize,
+    /// How much of the oldest request's reply has come, the checksum of its data so far, and its trailer so far.
+    received_bytes: usize,
+    checksum: Checksum,
+    trailer: Trailer,
+}
+
+impl Link {
+    pub fn new(id: LinkId, socket: Socket) -> Self {
+        let (is_blocked, sent_requests, sent_bytes, received_bytes, checksum, trailer) = Default::default();
+        Self { socket, is_blocked, id, sent_requests, sent_bytes, received_bytes, checksum, trailer }
+    }
+
+    pub fn can_send(&self, requests: &Dispatcher<Transfer>) -> bool {
+        self.sent_requests < requests.admitted(self.id) && !self.is_blocked && self.socket.is_open()
+    }
+
+    /// Sends one piece, of as many requests as it takes.
+    pub fn send(&mut self, requests: &mut Dispatcher<Transfer>) -> Result<(), Loss> {
+        let mut slices = ArrayVec::<IoSlice<'_>, SLICES_PER_SEND>::new();
+        let (mut offered_bytes, mut start) = (0, self.sent_bytes);
+        for place in self.sent_requests..requests.admitted(self.id) {
+            if offered_bytes >= PIECE_BYTES || slices.remaining_capacity() < SLICES_PER_FRAME {
+                break;
+            }
+            // A frame that is cut short fills the piece, so none follows it.
+            requests.payload(self.id, place).frame(std::mem::take(&mut start), PIECE_BYTES, |slice| {
+                offered_bytes += slice.len();
+                // SAFETY: the transfer stays where it is until the slices have been sent, just below.
+                slices.push(IoSlice::new(unsafe { &*slice }));
+            });
+        }
+        let taken_bytes = self.socket.send(&slices)?;
+        self.is_blocked = taken_bytes < offered_bytes;
+        if self.sent_requests == 0 && taken_bytes > 0 {
+            requests.handle_progress(self.id);
+        }
+        self.sent_bytes += taken_bytes;
+        while self.sent_bytes > 0 {
+            let request_bytes = requests.payload(self.id, self.sent_requests).shape.request_bytes();
+            let Some(beyond_bytes) = self.sent_bytes.checked_sub(request_bytes) else { break };
+            (self.sent_requests, self.sent_bytes) = (self.sent_requests + 1, beyond_bytes);
+        }
+        Ok(())
+    }
+
+    /// Receives one piece, of as many replies as it takes, from a readable socket. True if more may be there.
+    pub fn receive(&mut self, requests: &mut Dispatcher<Transfer>) -> Result<bool, Loss> {
+        if self.sent_requests == 0 {
+            // Nothing is due, so this is the connection's end, or garbage.
+            return Err(Loss::Broken);
+        }
+        let mut trailers = ArrayVec::<Trailer, REPLIES_PER_RECEIVE>::new();
+        trailers.extend(std::iter::repeat_n(self.trailer, self.sent_requests.min(REPLIES_PER_RECEIVE)));
+        let mut slices = ArrayVec::<IoSliceMut<'_>, { 2 * REPLIES_PER_RECEIVE }>::new();
+        let (mut asked_bytes, mut start) = (0, self.received_bytes);
+        for (place, trailer) in trailers.iter_mut().enumerate() {
+            let into = requests.payload(self.id, place).into;
+            let (data_start, trailer_start) = (start.min(into.len()), start.saturating_sub(into.len()));
+            let data_bytes = (into.len() - data_start).min(PIECE_BYTES);
+            if data_bytes > 0 {
+                // SAFETY: the submitter gave this memory to the request, which is on no other link.
+                slices.push(IoSliceMut::new(unsafe { &mut (&mut *into)[data_start..][..data_bytes] }));
+                asked_bytes += data_bytes;
+            }
+            if data_start + data_bytes == into.len() {
+                slices.push(IoSliceMut::new(&mut trailer.as_mut_bytes()[trailer_start..]));
+                asked_bytes += TRAILER_BYTES - trailer_start;
+            }
+            if asked_bytes >= PIECE_BYTES {
+                break;
+            }
+            start = 0;
+        }
+        let bytes = self.socket.receive(&mut slices)?;
+        drop(slices);
+        self.absorb(bytes, &trailers, requests)?;
+        Ok(bytes == asked_bytes && self.sent_requests > 0)
+    }
+
+    /// Accounts for bytes that have arrived in the oldest requests' memory and in `trailers`.
+    fn absorb(
+        &mut self,
+        mut bytes: usize,
+        trailers: &[Trailer],
+        requests: &mut Dispatcher<Transfer>,
+    ) -> Result<(), Loss> {
+        for trailer in trailers {
+            let Transfer { into, header, .. } = *requests.payload(self.id, 0);
+            let reply_bytes = into.len() + TRAILER_BYTES;
+            let (start, end) = (self.received_bytes, reply_bytes.min(self.received_bytes + bytes));
+            bytes -= end - start;
+            if start < into.len() {
+                // SAFETY: as in `receive`.
+                self.checksum.add(unsafe { &(&*into)[start..end.min(into.len())] });
+            }
+            if end < reply_bytes {
+                (self.received_bytes, self.trailer) = (end, *trailer);
+                break;
+            }
+            let reply = trailer.decode(header.tag(), std::mem::take(&mut self.checksum))?;
+            (self.received_bytes, self.sent_requests) = (0, self.sent_requests - 1);
+            requests.handle_reply(self.id, &reply);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,27 @@
+//! A store's settings.
+
+use std::time::Duration;
+
+use farside_wire::{JobId, Secret};
+
+/// How a job uses the cluster.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The owner of every slab that this store reserves.
+    pub job: JobId,
+    /// The cluster's secret.
+    pub secret: Secret,
+    /// How long a request waits for a slab that cannot serve it.
+    pub unreachable_timeout: Duration,
+    /// Whether requests wait for the lenders' credits, and prefetches queue apart from demand reads.
+    pub credits: bool,
+    /// Whether reads go to the less busy copy, and hot slabs get more copies.
+    pub balancing: bool,
+}
+
+impl Config {
+    /// Every defence on, and a minute's patience.
+    pub fn new(job: JobId, secret: Secret) -> Self {
+        Self { job, secret, unreachable_timeout: Duration::from_secs(60), credits: true, balancing: true }
+    }
+}

@@ -1,0 +1,233 @@
+//! The authority on where a job's slabs are. A heap has one writer, so no consensus is needed: just this.
+
+mod peers;
+mod placement;
+mod replicas;
+mod reservation;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use farside_wire::control::{Answer, Outcome};
+use farside_wire::{Member, SlabId};
+use peers::Peers;
+pub(crate) use peers::{Action, Loss};
+pub use placement::Placement;
+use replicas::Replicas;
+use reservation::{Progress, Reservation};
+
+use super::config::Config;
+use super::outcome::Refused;
+use super::view::{Notice, Peer, Slab, View};
+
+/// The longest that [`Coordinator::advance`] should be put off while an answer is due, and otherwise.
+const WATCHFUL_TICK: Duration = Duration::from_millis(10);
+const IDLE_TICK: Duration = Duration::from_millis(100);
+
+/// The end of a reservation: its slabs, and its placement after them.
+pub(crate) type Grant = Result<(Vec<Slab>, Placement), Refused>;
+
+pub(crate) struct Coordinator {
+    view: Arc<View>,
+    unreachable_timeout: Duration,
+    peers: Peers,
+    /// By [`Slab`]. `None` for handles that are free, or still being reserved.
+    slabs: Vec<Option<Replicas>>,
+    free_handles: Vec<Slab>,
+    serial: u32,
+    /// The slabs that may not be settled.
+    unsettled: BTreeSet<Slab>,
+    reservations: Vec<Reservation>,
+    grants: Vec<(u64, Grant)>,
+    rng: fastrand::Rng,
+}
+
+impl Coordinator {
+    pub fn new(view: Arc<View>, config: &Config, seed: u64) -> Self {
+        Self {
+            peers: Peers::new(Arc::clone(&view)),
+            view,
+            unreachable_timeout: config.unreachable_timeout,
+            slabs: Vec::new(),
+            free_handles: Vec::new(),
+            serial: 0,
+            unsettled: BTreeSet::new(),
+            reservations: Vec::new(),
+            grants: Vec::new(),
+            rng: fastrand::Rng::with_seed(seed),
+        }
+    }
+
+    pub fn handle_members(&mut self, members: Vec<Member>) {
+        self.peers.set_members(members);
+        self.unsettle(|_| true);
+    }
+
+    pub fn handle_reserve(&mut self, ticket: u64, sizes: &[u64], placement: Placement) {
+        let bytes: u64 = sizes.iter().sum();
+        let usable = self.peers.iter().filter(|(_, lender)| lender.takes_copies() || lender.may_return());
+        if bytes > usable.map(|(_, lender)| lender.member.capacity_bytes).sum::<u64>() / 2 {
+            return self.grants.push((ticket, Err(Refused { bytes })));
+        }
+        let slabs: Vec<_> = sizes.iter().map(|&bytes| (self.new_id(), bytes)).collect();
+        let deadline = self.peers.now.saturating_add(self.unreachable_timeout);
+        self.reservations.push(Reservation::new(ticket, slabs.into_iter(), placement, deadline, &self.peers));
+    }
+
+    pub fn handle_release(&mut self, slab: Slab) {
+        if let Some(replicas) = self.slabs.get_mut(slab.index()).and_then(Option::take) {
+            replicas.release(&mut self.peers);
+            self.publish(slab);
+            self.free_handles.push(slab);
+        }
+    }
+
+    pub fn handle_notice(&mut self, notice: Notice) {
+        match notice {
+            Notice::Quiet(peer) => self.peers.probe(peer),
+            Notice::Fence(id, epoch) => {
+                if let Some(replicas) = find(&mut self.slabs, id) {
+                    replicas.request_fence(epoch);
+                    self.unsettled.insert(Slab::of(id));
+                }
+            }
+            Notice::Waiting(id) => {
+                if let Some(replicas) = find(&mut self.slabs, id) {
+                    replicas.is_urgent = true;
+                }
+            }
+            Notice::Read(..) | Notice::Written(_) => {}
+        }
+    }
+
+    /// The lender has proved who it is.
+    pub fn handle_handshake(&mut self, peer: Peer) {
+        self.peers.handle_handshake(peer);
+    }
+
+    pub fn handle_answer(&mut self, peer: Peer, answer: &Answer) {
+        if self.peers.handle_answer(peer, answer) {
+            self.unsettle(|replicas| replicas.copies.contains(&peer));
+        }
+        let (slabs, peers) = (&mut self.slabs, &mut self.peers);
+        let copied_bytes = match answer.outcome {
+            Outcome::Pong | Outcome::Freed(_) => None,
+            Outcome::Reserved(id) | Outcome::Refused(id) => {
+                let is_granted = answer.outcome == Outcome::Reserved(id);
+                self.reservations.iter_mut().for_each(|r| r.handle_answer(peer, id, is_granted, peers));
+                None
+            }
+            Outcome::Fenced(id, epoch) => find(slabs, id).and_then(|slab| slab.handle_fenced(peer, epoch, peers)),
+            Outcome::Pulled(id, epoch) => find(slabs, id).and_then(|slab| slab.handle_pulled(peer, epoch, true, peers)),
+            Outcome::NotPulled(id, epoch) => find(slabs, id).and_then(|s| s.handle_pulled(peer, epoch, false, peers)),
+            // Only reclaiming takes a copy away unasked, and that takes them all.
+            Outcome::Missing(..) => return self.handle_loss(peer, Loss::Gone),
+        };
+        if let Some(bytes) = copied_bytes.filter(|&bytes| bytes > 0) {
+            self.view.change(|tables| tables.repaired_bytes += bytes);
+        }
+    }
+
+    /// The session with a lender has ended.
+    pub fn handle_loss(&mut self, peer: Peer, loss: Loss) {
+        self.peers.handle_loss(peer, loss);
+        for reservation in &mut self.reservations {
+            reservation.withdraw_from(|holder| holder == peer, &mut self.peers);
+        }
+        for replicas in self.slabs.iter_mut().flatten() {
+            replicas.handle_loss(peer, &mut self.peers);
+        }
+        self.unsettle(|replicas| replicas.copies.contains(&peer));
+    }
+
+    /// Tells the time, before the events that happened at it. Only time in which the sessions were attended to counts.
+    pub fn set_time(&mut self, now: Duration) {
+        self.peers.now = now;
+    }
+
+    /// Acts on the time and on all events so far. Returns how soon it should be called again at the latest.
+    pub fn advance(&mut self) -> Duration {
+        for peer in self.peers.watch() {
+            self.handle_loss(peer, Loss::Silent);
+        }
+        self.mend();
+        for reservation in std::mem::take(&mut self.reservations) {
+            self.pursue(reservation);
+        }
+        if self.peers.is_watchful() { WATCHFUL_TICK } else { IDLE_TICK }
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.peers.poll_action()
+    }
+
+    pub fn poll_grant(&mut self) -> Option<(u64, Grant)> {
+        self.grants.pop()
+    }
+
+    fn new_id(&mut self) -> SlabId {
+        let slab = self.free_handles.pop().unwrap_or_else(|| {
+            self.slabs.push(None);
+            Slab(u32::try_from(self.slabs.len() - 1).expect("the cluster's capacity bounds the handles"))
+        });
+        self.serial = self.serial.checked_add(1).expect("fewer than 2^32 slabs in a job's life");
+        slab.id(self.serial)
+    }
+
+    fn pursue(&mut self, mut reservation: Reservation) {
+        let grant = match reservation.advance(&mut self.peers, &mut self.rng) {
+            Progress::Waiting => return self.reservations.push(reservation),
+            Progress::Refused => {
+                reservation.withdraw_from(|_| true, &mut self.peers);
+                self.free_handles.extend(reservation.parts.iter().map(|part| Slab::of(part.id)));
+                Err(Refused { bytes: reservation.parts.iter().map(|part| part.bytes).sum() })
+            }
+            Progress::Granted => {
+                for part in &reservation.parts {
+                    let (slab, copies) = (Slab::of(part.id), part.holders.iter().map(|&(peer, _)| peer).collect());
+                    self.slabs[slab.index()] = Some(Replicas::new(part.id, part.bytes, copies));
+                    self.unsettled.insert(slab);
+                    self.publish(slab);
+                }
+                Ok((reservation.parts.iter().map(|part| Slab::of(part.id)).collect(), reservation.placement))
+            }
+        };
+        self.grants.push((reservation.ticket, grant));
+    }
+
+    fn unsettle(&mut self, is_affected: impl Fn(&Replicas) -> bool) {
+        let affected = self.slabs.iter().flatten().filter(|replicas| is_affected(replicas));
+        self.unsettled.extend(affected.map(|replicas| Slab::of(replicas.id)));
+    }
+
+    /// Starts what changes it can, for the slabs that writes are waiting for first, and publishes how things stand.
+    fn mend(&mut self) {
+        let mut slabs: Vec<Slab> = self.unsettled.iter().copied().collect();
+        slabs.sort_by_key(|slab| self.slabs[slab.index()].as_ref().is_none_or(|replicas| !replicas.is_urgent));
+        for slab in slabs {
+            if let Some(replicas) = &mut self.slabs[slab.index()] {
+                replicas.plan(&mut self.peers, &mut self.rng);
+            }
+            if self.slabs[slab.index()].as_ref().is_none_or(|replicas| replicas.is_settled(&self.peers)) {
+                self.unsettled.remove(&slab);
+            }
+            self.publish(slab);
+        }
+    }
+
+    fn publish(&self, slab: Slab) {
+        let route = self.slabs[slab.index()].as_ref().map(|replicas| replicas.route(&self.peers));
+        if self.view.read().routes.get(slab.index()) != Some(&route) {
+            self.view.change(|tables| {
+                tables.routes.resize(self.slabs.len(), None);
+                tables.routes[slab.index()] = route;
+            });
+        }
+    }
+}
+
+/// `None` if the slab has been released.
+fn find(slabs: &mut [Option<Replicas>], id: SlabId) -> Option<&mut Replicas> {
+    slabs.get_mut(Slab::of(id).index())?.as_mut().filter(|replicas| replicas.id == id)
+}

@@ -1,0 +1,326 @@
+//! The job's sessions with the lenders, and its opinion of each.
+//!
+//! Only this module suspects a lender, and only when it has asked and had no answer in time, or failed twice to get
+//! through. The time allowed follows the slowest answers that any lender has lately given. A suspect is asked again and
+//! again, and is trusted as soon as it answers: a lender is *gone* only when that has been proved to the job.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use farside_wire::control::{Answer, Command, Outcome, Room};
+use farside_wire::{Member, SlabId};
+
+use crate::protocol::view::{Contact, Peer, View};
+
+const MIN_PATIENCE: Duration = Duration::from_millis(400);
+const MAX_PATIENCE: Duration = Duration::from_secs(10);
+/// Patience is this many times the slowest recent answer.
+const PATIENCE_FACTOR: u32 = 4;
+/// A suspect gets up to this many times the patience, so that a network far slower than was thought can be learnt.
+const MAX_SUSPECT_FACTOR: u32 = 8;
+const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+/// Between heartbeats to a lender that takes part in a pull, since writes may be waiting for it.
+const PULL_HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
+/// Between attempts to reach a suspect that holds copies, and one that does not.
+const RETRY_HOLDER: Duration = Duration::from_millis(100);
+const RETRY_OTHER: Duration = Duration::from_secs(1);
+
+/// What the coordinator wants done with its connections.
+#[derive(Debug)]
+pub(crate) enum Action {
+    /// Open a session. Commands for the peer wait until its handshake is done.
+    Connect(Peer, Contact, u64),
+    Send(Peer, Command),
+    /// Close the session, and report nothing more of it.
+    Disconnect(Peer),
+}
+
+/// How a session ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Loss {
+    /// It broke, or could not be opened.
+    Broken,
+    /// Nothing listens at the address.
+    Refused,
+    /// No answer came in time.
+    Silent,
+    /// The lender has proved that it is another one, or that it has none of the job's slabs.
+    Gone,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Health {
+    Up,
+    Suspect,
+    Gone,
+}
+
+#[derive(Debug)]
+pub(super) struct Lender {
+    pub member: Member,
+    is_listed: bool,
+    health: Health,
+    /// As it last said, less what it has been asked for since.
+    pub room: Room,
+    /// The pulls that it is the source of, and the target of.
+    pub pulls_out: usize,
+    pub pulls_in: usize,
+    /// It is no target for pulls until then.
+    pub shunned_until: Duration,
+    /// The job's copies on it, those being made included.
+    copies: usize,
+    /// Copies to drop that it has not confirmed dropping, oldest first.
+    frees: VecDeque<SlabId>,
+    has_session: bool,
+    /// Sessions lost since its last answer.
+    strikes: u32,
+    was_refused: bool,
+    /// Answers that are due at once, which a pull's is not.
+    awaited: usize,
+    /// When it last answered, or began to be awaited.
+    quiet_since: Duration,
+    retry_at: Duration,
+}
+
+impl Lender {
+    pub fn is_up(&self) -> bool {
+        self.health == Health::Up
+    }
+
+    pub fn takes_copies(&self) -> bool {
+        self.is_up() && self.is_listed && !self.member.draining
+    }
+
+    /// Whether it might take copies if only it could be reached.
+    pub fn may_return(&self) -> bool {
+        self.health == Health::Suspect && !self.member.draining && (self.is_listed || self.copies > 0)
+    }
+
+    pub fn seems_dead(&self) -> bool {
+        self.was_refused
+    }
+
+    /// The part of its memory that is free for new slabs, out of 2^16.
+    pub fn emptiness(&self) -> u64 {
+        (self.room.bytes << 16) / self.member.capacity_bytes.max(1)
+    }
+
+    fn contact(&self) -> Contact {
+        Contact { id: self.member.id, address: self.member.address, is_up: self.is_up() }
+    }
+}
+
+pub(super) struct Peers {
+    view: Arc<View>,
+    lenders: Vec<Lender>,
+    actions: VecDeque<Action>,
+    session: u64,
+    slowest_answer: Duration,
+    pub patience: Duration,
+    pub now: Duration,
+    beat_at: Duration,
+}
+
+impl std::ops::Index<Peer> for Peers {
+    type Output = Lender;
+
+    fn index(&self, peer: Peer) -> &Lender {
+        &self.lenders[peer.index()]
+    }
+}
+
+impl std::ops::IndexMut<Peer> for Peers {
+    fn index_mut(&mut self, peer: Peer) -> &mut Lender {
+        &mut self.lenders[peer.index()]
+    }
+}
+
+impl Peers {
+    pub fn new(view: Arc<View>) -> Self {
+        view.change(|tables| tables.patience = MIN_PATIENCE);
+        let (lenders, actions, session, slowest_answer, now, beat_at) = Default::default();
+        Self { view, lenders, actions, session, slowest_answer, patience: MIN_PATIENCE, now, beat_at }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Peer, &Lender)> + Clone {
+        (0..).map(Peer).zip(&self.lenders)
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// Whether a timer shorter than the heartbeat is running.
+    pub fn is_watchful(&self) -> bool {
+        self.lenders.iter().any(|lender| (lender.awaited > 0 && lender.is_up()) || lender.pulls_in > 0)
+    }
+
+    pub fn set_members(&mut self, members: Vec<Member>) {
+        let were_listed: Vec<bool> = self.lenders.iter_mut().map(|l| std::mem::take(&mut l.is_listed)).collect();
+        for member in members {
+            match self.lenders.iter_mut().find(|lender| lender.member.id == member.id) {
+                Some(lender) => (lender.member, lender.is_listed) = (member, true),
+                None => self.lenders.push(Lender {
+                    room: Room { bytes: member.capacity_bytes, repair_bytes: member.capacity_bytes },
+                    member,
+                    is_listed: true,
+                    health: Health::Up,
+                    pulls_out: 0,
+                    pulls_in: 0,
+                    shunned_until: Duration::ZERO,
+                    copies: 0,
+                    frees: VecDeque::new(),
+                    has_session: false,
+                    strikes: 0,
+                    was_refused: false,
+                    awaited: 0,
+                    quiet_since: Duration::ZERO,
+                    retry_at: Duration::ZERO,
+                }),
+            }
+        }
+        self.publish();
+        for (peer, was_listed) in (0..).map(Peer).zip(were_listed) {
+            if was_listed && !self[peer].is_listed && self[peer].has_session {
+                self.probe(peer);
+            }
+        }
+    }
+
+    /// Sends a command to a lender that is up.
+    pub fn send(&mut self, peer: Peer, command: Command) {
+        if !self[peer].has_session {
+            self.connect(peer);
+        }
+        let now = self.now;
+        let lender = &mut self[peer];
+        if !matches!(command, Command::Pull(_)) {
+            if lender.awaited == 0 {
+                lender.quiet_since = now;
+            }
+            lender.awaited += 1;
+        }
+        self.actions.push_back(Action::Send(peer, command));
+    }
+
+    /// Makes sure that an answer is being waited for.
+    pub fn probe(&mut self, peer: Peer) {
+        if self[peer].is_up() && self[peer].awaited == 0 {
+            self.send(peer, Command::Ping);
+        }
+    }
+
+    /// Counts a copy that the lender is about to be asked for. Each is ended by [`Self::free`] or [`Self::forget`].
+    pub fn charge(&mut self, peer: Peer, bytes: u64) {
+        let lender = &mut self[peer];
+        lender.copies += 1;
+        lender.room.bytes = lender.room.bytes.saturating_sub(bytes);
+        lender.room.repair_bytes = lender.room.repair_bytes.saturating_sub(bytes);
+    }
+
+    /// Ends a copy that the lender has said it does not have.
+    pub fn forget(&mut self, peer: Peer) {
+        self[peer].copies -= 1;
+    }
+
+    /// Has the lender drop its copy: now, or first thing in a later session.
+    pub fn free(&mut self, peer: Peer, slab: SlabId) {
+        self.forget(peer);
+        if self[peer].has_session {
+            self.send(peer, Command::Free { slab });
+        }
+        if self[peer].health != Health::Gone {
+            self[peer].frees.push_back(slab);
+        }
+    }
+
+    pub fn handle_handshake(&mut self, peer: Peer) {
+        self[peer].quiet_since = self.now;
+    }
+
+    /// True if the lender was a suspect until now.
+    pub fn handle_answer(&mut self, peer: Peer, answer: &Answer) -> bool {
+        let lender = &mut self.lenders[peer.index()];
+        if !matches!(answer.outcome, Outcome::Pulled(..) | Outcome::NotPulled(..)) {
+            lender.awaited = lender.awaited.saturating_sub(1);
+            self.slowest_answer = self.slowest_answer.max(self.now - lender.quiet_since);
+        }
+        if let Outcome::Freed(slab) = answer.outcome {
+            lender.frees.pop_front_if(|oldest| *oldest == slab);
+        }
+        (lender.room, lender.quiet_since, lender.strikes, lender.was_refused) = (answer.room, self.now, 0, false);
+        let was_suspect = std::mem::replace(&mut lender.health, Health::Up) == Health::Suspect;
+        if was_suspect {
+            self.publish();
+        }
+        was_suspect
+    }
+
+    /// Ends the session. No command that is unanswered now will be answered.
+    pub fn handle_loss(&mut self, peer: Peer, loss: Loss) {
+        let lender = &mut self.lenders[peer.index()];
+        let was_up = lender.is_up();
+        (lender.has_session, lender.awaited, lender.was_refused) = (false, 0, loss == Loss::Refused);
+        lender.strikes = lender.strikes.saturating_add(1);
+        if loss == Loss::Gone {
+            lender.health = Health::Gone;
+            lender.frees.clear();
+        } else if loss != Loss::Broken || lender.strikes > 1 {
+            lender.health = Health::Suspect;
+        }
+        let pause = if lender.copies > 0 { RETRY_HOLDER } else { RETRY_OTHER };
+        lender.retry_at = self.now + if was_up { Duration::ZERO } else { pause };
+        self.actions.push_back(Action::Disconnect(peer));
+        if was_up != lender.is_up() {
+            self.publish();
+        }
+    }
+
+    /// Sends heartbeats and opens sessions that are due, and returns the lenders that have run out of time.
+    pub fn watch(&mut self) -> Vec<Peer> {
+        let now = self.now;
+        let is_beat = now >= self.beat_at;
+        if is_beat {
+            self.beat_at = now + HEARTBEAT_PERIOD;
+            self.slowest_answer -= self.slowest_answer / 8;
+        }
+        let patience = (self.slowest_answer * PATIENCE_FACTOR).clamp(MIN_PATIENCE, MAX_PATIENCE);
+        if std::mem::replace(&mut self.patience, patience) != patience {
+            self.view.change(|tables| tables.patience = patience);
+        }
+
+        let mut silent = Vec::new();
+        for peer in (0..).map(Peer).take(self.lenders.len()) {
+            let lender = &self[peer];
+            let quiet = now - lender.quiet_since;
+            let is_wanted = lender.is_listed || lender.copies > 0 || !lender.frees.is_empty();
+            if lender.awaited > 0 {
+                if quiet >= patience * (lender.strikes + 1).min(MAX_SUSPECT_FACTOR) {
+                    silent.push(peer);
+                }
+            } else if lender.has_session {
+                if is_beat || (lender.pulls_in + lender.pulls_out > 0 && quiet >= PULL_HEARTBEAT_PERIOD) {
+                    self.send(peer, Command::Ping);
+                }
+            } else if lender.strikes > 0 && lender.health != Health::Gone && is_wanted && now >= lender.retry_at {
+                self.send(peer, Command::Ping);
+            }
+        }
+        silent
+    }
+
+    /// Opens a session, which begins with the frees that may have been lost.
+    fn connect(&mut self, peer: Peer) {
+        self.session += 1;
+        self[peer].has_session = true;
+        self.actions.push_back(Action::Connect(peer, self[peer].contact(), self.session));
+        for slab in self[peer].frees.clone() {
+            self.send(peer, Command::Free { slab });
+        }
+    }
+
+    fn publish(&self) {
+        self.view.change(|tables| tables.contacts = self.lenders.iter().map(Lender::contact).collect());
+    }
+}

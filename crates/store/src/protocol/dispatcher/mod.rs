@@ -1,0 +1,460 @@
+//! One channel's requests: which lenders each goes to, when it may go, and what happens when it fails.
+//!
+//! A request is either *on links* or *parked*, never both. It leaves its links one by one, by a reply or by the loss
+//! of the connection, and only then completes or is parked for another try. So no socket still refers to the memory of
+//! a request that has completed.
+//!
+//! All writes to a lender share one link, and so arrive in order. If one fails, it and every later write to its slab
+//! are parked, and go again in their first order once the slab is in a later epoch.
+
+mod lenders;
+mod links;
+mod routes;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use farside_wire::data::{Reply, Status};
+use farside_wire::{Class, Epoch, SlabId};
+use lenders::Lenders;
+pub(crate) use links::LinkId;
+use links::Silence;
+use routes::Routes;
+use rustc_hash::FxHashMap;
+
+use super::config::Config;
+use super::outcome::{Completion, Unreachable};
+use super::view::{Contact, Notice, Peer, Route, Slab, View, Writing};
+
+/// How often timers are looked at.
+const CHECK_PERIOD: Duration = Duration::from_millis(1);
+/// So many tries follow each other at once. Later ones wait, twice as long each time.
+const PROMPT_TRIES: u32 = 3;
+/// The longest such wait is 2 to this power, in milliseconds.
+const MAX_BACKOFF_LOG_MS: u32 = 7;
+/// A request that has failed this often may time out even though its slab's lenders seem well.
+const MANY_FAILURES: u32 = 8;
+
+/// What a dispatcher needs to know of a request's contents.
+pub(crate) trait Payload {
+    fn is_write(&self) -> bool;
+    /// What it counts as against credit.
+    fn bytes(&self) -> u32;
+    /// Addresses it, before it is put on links. It is on none at the time.
+    fn stamp(&mut self, slab: SlabId, epoch: Epoch, tag: u32);
+}
+
+struct Pending<P> {
+    payload: P,
+    token: u64,
+    id: SlabId,
+    class: Class,
+    /// Its place in the order of submission.
+    serial: u64,
+    /// Of its latest try.
+    epoch: Epoch,
+    links: usize,
+    has_failed: bool,
+    failures: u32,
+    first_parked_at: Option<Duration>,
+    next_try_at: Duration,
+}
+
+/// This channel's incomplete writes to one slab.
+#[derive(Default)]
+struct Writes {
+    on_links: usize,
+    /// Of those on links.
+    epoch: Epoch,
+    parked: usize,
+    /// A write of this epoch failed, so none may be sent until a later one.
+    failed_in: Option<Epoch>,
+    /// The last pass over the parked requests that left one of these parked.
+    blocked_in_pass: u64,
+}
+
+/// What came of trying to put a request on links.
+enum Try {
+    Sent,
+    Released,
+    Waiting,
+    /// Waiting, with no end in sight.
+    Stuck,
+}
+
+pub(crate) struct Dispatcher<P> {
+    view: Arc<View>,
+    generation: u64,
+    patience: Duration,
+    unreachable_timeout: Duration,
+    separates_classes: bool,
+    balances: bool,
+    routes: Routes,
+    lenders: Lenders,
+    pending: slab::Slab<Pending<P>>,
+    writes: FxHashMap<SlabId, Writes>,
+    /// Slots in `pending`, in the order of submission.
+    parked: Vec<usize>,
+    /// Something has happened that may let a parked request go.
+    is_stirred: bool,
+    pass: u64,
+    serial: u64,
+    tag: u32,
+    now: Duration,
+    check_at: Duration,
+    gone_down: Vec<Peer>,
+    abandoned: Vec<LinkId>,
+    notices: Vec<Notice>,
+    completions: Vec<Completion>,
+    /// Payload read, and payload written counting every copy, since it was last asked for.
+    moved_bytes: (u64, u64),
+}
+
+impl<P: Payload> Dispatcher<P> {
+    pub fn new(view: Arc<View>, config: &Config, seed: u64) -> Self {
+        Self {
+            view,
+            generation: 0,
+            patience: Duration::ZERO,
+            unreachable_timeout: config.unreachable_timeout,
+            separates_classes: config.credits,
+            balances: config.balancing,
+            routes: Routes::default(),
+            lenders: Lenders::new(config.credits, config.balancing, seed),
+            pending: slab::Slab::new(),
+            writes: FxHashMap::default(),
+            parked: Vec::new(),
+            is_stirred: false,
+            pass: 0,
+            serial: 0,
+            tag: 0,
+            now: Duration::ZERO,
+            check_at: Duration::ZERO,
+            gone_down: Vec::new(),
+            abandoned: Vec::new(),
+            notices: Vec::new(),
+            completions: Vec::new(),
+            moved_bytes: (0, 0),
+        }
+    }
+
+    pub fn handle_request(&mut self, slab: Slab, class: Class, token: u64, payload: P) {
+        let Some(id) = self.route(slab).map(|route| route.id) else {
+            return self.completions.push(Completion { token, result: Ok(()) });
+        };
+        let is_write = payload.is_write();
+        if self.balances {
+            self.notices.extend(self.routes.count(id, is_write, payload.bytes()));
+        }
+        let class = match (is_write, self.separates_classes) {
+            (true, _) => Class::WriteBack,
+            (false, true) => class,
+            (false, false) => Class::Demand,
+        };
+        self.serial += 1;
+        let (epoch, links, has_failed, failures, first_parked_at, next_try_at) = Default::default();
+        let serial = self.serial;
+        let slot = self.pending.insert(Pending {
+            payload,
+            token,
+            id,
+            class,
+            serial,
+            epoch,
+            links,
+            has_failed,
+            failures,
+            first_parked_at,
+            next_try_at,
+        });
+        let is_behind = is_write && self.writes.entry(id).or_default().parked > 0;
+        if is_behind || !matches!(self.try_send(slot), Try::Sent) {
+            self.park(slot);
+        }
+    }
+
+    /// The reply to the link's oldest request has arrived, undamaged.
+    ///
+    /// # Panics
+    /// If the request reached past its slab's end: the caller's idea of its own memory is then wrong.
+    pub fn handle_reply(&mut self, link: LinkId, reply: &Reply) {
+        let slot = self.lenders.pop(link, reply.credit_bytes, reply.delay_us);
+        let request = &self.pending[slot];
+        assert!(reply.status != Status::OutOfRange, "a request reached past the end of {:?}", Slab::of(request.id));
+        if reply.status != Status::Done && !request.payload.is_write() {
+            // Usually the route has moved on, and this is ignored. If not, a fence finds out what the lender has.
+            self.notices.push(Notice::Fence(request.id, request.epoch));
+        }
+        self.leave_link(slot, reply.status == Status::Done);
+    }
+
+    /// Bytes of the link's oldest request, or of its reply, have moved.
+    pub fn handle_progress(&mut self, link: LinkId) {
+        self.lenders.queue_mut(link).note_progress();
+    }
+
+    /// The link's connection is closed. Requests that come later will need a new one.
+    pub fn handle_loss(&mut self, link: LinkId) {
+        self.lenders.shun(link.peer, self.now);
+        self.notices.push(Notice::Quiet(link.peer));
+        self.clear(link);
+    }
+
+    /// All that was admitted has been offered to the sockets.
+    pub fn handle_flush(&mut self) {
+        self.lenders.end_batch();
+    }
+
+    /// Lets time pass. Only time in which the links were attended to should count.
+    ///
+    /// The caller then closes the connections that [`Self::poll_abandoned`] names, before anything else.
+    pub fn handle_time(&mut self, now: Duration) {
+        self.now = now;
+        self.follow_view();
+        while let Some(peer) = self.gone_down.pop() {
+            for link in Class::ALL.map(|class| LinkId { class, peer }) {
+                self.abandoned.push(link);
+                self.clear(link);
+            }
+        }
+        if now >= self.check_at {
+            self.check_at = now + CHECK_PERIOD;
+            self.is_stirred = true;
+            self.judge_silences();
+        }
+        if std::mem::take(&mut self.is_stirred) && !self.parked.is_empty() {
+            self.retry_parked();
+        }
+    }
+
+    pub fn poll_abandoned(&mut self) -> Option<LinkId> {
+        self.abandoned.pop()
+    }
+
+    pub fn poll_notices(&mut self) -> std::vec::Drain<'_, Notice> {
+        self.notices.drain(..)
+    }
+
+    /// Appends the completions, and returns the payload that was read and written for them.
+    pub fn poll_completions(&mut self, completions: &mut Vec<Completion>) -> (u64, u64) {
+        completions.append(&mut self.completions);
+        std::mem::take(&mut self.moved_bytes)
+    }
+
+    pub fn has_completions(&self) -> bool {
+        !self.completions.is_empty()
+    }
+
+    pub fn has_parked(&self) -> bool {
+        !self.parked.is_empty()
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.pending.len() + self.completions.len()
+    }
+
+    /// The links that have requests.
+    pub fn busy_links(&self) -> &[LinkId] {
+        self.lenders.busy()
+    }
+
+    pub fn contact(&self, peer: Peer) -> &Contact {
+        self.lenders.contact(peer)
+    }
+
+    /// How many of the link's requests, from the oldest on, have the credit to be sent.
+    pub fn admitted(&self, link: LinkId) -> usize {
+        self.lenders.queue(link).admitted()
+    }
+
+    /// An admitted request, by its place on the link.
+    pub fn payload(&mut self, link: LinkId, place: usize) -> &mut P {
+        &mut self.pending[self.lenders.queue(link).slot(place)].payload
+    }
+
+    /// Orders busy links by when their oldest requests were submitted.
+    pub fn seniority(&self, link: LinkId) -> u64 {
+        self.pending[self.lenders.queue(link).slot(0)].serial
+    }
+
+    fn follow_view(&mut self) {
+        if self.view.generation() != self.generation {
+            let tables = self.view.read();
+            (self.generation, self.patience, self.is_stirred) = (self.view.generation(), tables.patience, true);
+            self.lenders.update(&tables.contacts, &mut self.gone_down);
+        }
+    }
+
+    /// The current route, all of whose lenders are known.
+    fn route(&mut self, slab: Slab) -> Option<&Route> {
+        loop {
+            self.follow_view();
+            self.routes.get(slab, self.generation, &self.view);
+            if self.view.generation() == self.generation {
+                return self.routes.get(slab, self.generation, &self.view);
+            }
+        }
+    }
+
+    fn try_send(&mut self, slot: usize) -> Try {
+        let id = self.pending[slot].id;
+        let Some(Route { epoch, mut copies, writing, .. }) = self.route(Slab::of(id)).filter(|r| r.id == id).cloned()
+        else {
+            return Try::Released;
+        };
+        let request = &mut self.pending[slot];
+        if request.payload.is_write() {
+            let writes = self.writes.get_mut(&id).expect("an incomplete write is counted");
+            let is_fenced = writes.failed_in.is_none_or(|failed| epoch > failed);
+            let is_in_step = writes.on_links == 0 || writes.epoch == epoch;
+            let are_up = copies.iter().all(|&peer| self.lenders.contact(peer).is_up);
+            if !(writing == Writing::Open && are_up && is_fenced && is_in_step) {
+                return if writing == Writing::Stuck { Try::Stuck } else { Try::Waiting };
+            }
+            (writes.on_links, writes.epoch, writes.failed_in) = (writes.on_links + 1, epoch, None);
+        } else {
+            let Some(peer) = self.lenders.choose(&copies, request.class, self.now) else { return Try::Stuck };
+            copies.clear();
+            copies.push(peer);
+        }
+        self.tag = self.tag.wrapping_add(1);
+        request.payload.stamp(id, epoch, self.tag);
+        (request.epoch, request.links, request.has_failed) = (epoch, copies.len(), false);
+        for peer in copies {
+            self.lenders.push(LinkId { class: request.class, peer }, slot, request.payload.bytes().into());
+        }
+        Try::Sent
+    }
+
+    fn clear(&mut self, link: LinkId) {
+        for slot in self.lenders.clear(link) {
+            self.leave_link(slot, false);
+        }
+    }
+
+    fn leave_link(&mut self, slot: usize, is_done: bool) {
+        let request = &mut self.pending[slot];
+        request.links -= 1;
+        request.has_failed |= !is_done;
+        let done_bytes = if is_done { request.payload.bytes().into() } else { 0 };
+        if request.payload.is_write() {
+            self.moved_bytes.1 += done_bytes;
+            let writes = self.writes.get_mut(&request.id).expect("an incomplete write is counted");
+            if !is_done && writes.failed_in.replace(request.epoch).is_none() {
+                self.notices.push(Notice::Fence(request.id, request.epoch));
+            }
+            if request.links == 0 {
+                writes.on_links -= 1;
+                // An earlier write will go again, and must not end up on top of this one.
+                request.has_failed |= writes.failed_in.is_some();
+                self.is_stirred |= writes.parked > 0;
+            }
+        } else {
+            self.moved_bytes.0 += done_bytes;
+        }
+        if request.links == 0 && request.has_failed {
+            request.failures += 1;
+            let backoff_log_ms = request.failures.checked_sub(PROMPT_TRIES).map(|log| log.min(MAX_BACKOFF_LOG_MS));
+            request.next_try_at = self.now + Duration::from_millis(backoff_log_ms.map_or(0, |log| 1 << log));
+            self.park(slot);
+        } else if request.links == 0 {
+            self.complete(slot, Ok(()));
+        }
+    }
+
+    fn park(&mut self, slot: usize) {
+        let request = &mut self.pending[slot];
+        request.first_parked_at.get_or_insert(self.now);
+        if let Some(writes) = self.writes.get_mut(&request.id).filter(|_| request.payload.is_write()) {
+            writes.parked += 1;
+            if writes.parked == 1 {
+                self.notices.push(Notice::Waiting(request.id));
+            }
+        }
+        let serial = request.serial;
+        let place = self.parked.partition_point(|&other| self.pending[other].serial < serial);
+        self.parked.insert(place, slot);
+        self.is_stirred = true;
+    }
+
+    fn retry_parked(&mut self) {
+        self.pass += 1;
+        let mut parked = std::mem::take(&mut self.parked);
+        parked.retain(|&slot| !self.unpark(slot));
+        self.parked = parked;
+    }
+
+    /// Sends or completes a parked request, if its time has come.
+    fn unpark(&mut self, slot: usize) -> bool {
+        let request = &self.pending[slot];
+        let (id, is_write) = (request.id, request.payload.is_write());
+        if is_write && self.writes[&id].blocked_in_pass == self.pass {
+            return false;
+        }
+        let waited = self.now - request.first_parked_at.expect("it is parked");
+        let is_overdue = waited >= self.unreachable_timeout;
+        let attempt = if is_overdue && request.failures >= MANY_FAILURES {
+            Try::Stuck
+        } else if self.now < request.next_try_at {
+            Try::Waiting
+        } else {
+            self.try_send(slot)
+        };
+        let stays = matches!((&attempt, is_overdue), (Try::Waiting, _) | (Try::Stuck, false));
+        if let Some(writes) = self.writes.get_mut(&id).filter(|_| is_write) {
+            if stays {
+                writes.blocked_in_pass = self.pass;
+            } else {
+                writes.parked -= 1;
+            }
+        }
+        match attempt {
+            Try::Released => {
+                self.writes.entry(id).and_modify(|writes| writes.failed_in = None);
+                self.complete(slot, Ok(()));
+            }
+            Try::Stuck if is_overdue => {
+                let result = self.blame(id, is_write).map_or(Ok(()), Err);
+                self.complete(slot, result);
+            }
+            Try::Sent | Try::Waiting | Try::Stuck => {}
+        }
+        !stays
+    }
+
+    /// `None` if the slab was released.
+    fn blame(&mut self, id: SlabId, is_write: bool) -> Option<Unreachable> {
+        let copies = self.route(Slab::of(id)).filter(|route| route.id == id)?.copies.clone();
+        let contacts = copies.iter().map(|&peer| self.lenders.contact(peer));
+        let (up, down): (Vec<&Contact>, Vec<_>) = contacts.partition(|contact| contact.is_up);
+        let lacks_second_copy = is_write && up.len() == 1;
+        let blamed = down.iter().chain(up.iter().filter(|_| !lacks_second_copy));
+        Some(Unreachable { lenders: blamed.map(|contact| contact.address).collect(), lacks_second_copy })
+    }
+
+    fn complete(&mut self, slot: usize, result: Result<(), Unreachable>) {
+        let Pending { payload, token, id, .. } = self.pending.remove(slot);
+        if payload.is_write() && matches!(self.writes[&id], Writes { on_links: 0, parked: 0, failed_in: None, .. }) {
+            self.writes.remove(&id);
+        }
+        self.completions.push(Completion { token, result });
+    }
+
+    fn judge_silences(&mut self) {
+        // Backwards, as losing a link takes it off the list.
+        for index in (0..self.lenders.busy().len()).rev() {
+            let link = self.lenders.busy()[index];
+            match self.lenders.queue_mut(link).judge_silence(self.now, self.patience) {
+                Silence::Tolerable => {}
+                Silence::Probe => {
+                    self.lenders.shun(link.peer, self.now);
+                    self.notices.push(Notice::Quiet(link.peer));
+                }
+                Silence::Abandon => {
+                    self.abandoned.push(link);
+                    self.handle_loss(link);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! A channel's copy of the routes that it uses, and its count of their traffic.
+
+use farside_wire::SlabId;
+
+use crate::protocol::view::{Notice, Route, Slab, View};
+
+/// The coordinator hears of a slab's traffic in lumps of this size.
+const NOTICE_BYTES: u32 = 1 << 20;
+
+#[derive(Default)]
+struct Known {
+    /// Of the view when the route was copied. No view that has a route is of generation zero.
+    generation: u64,
+    route: Option<Route>,
+    read_bytes: u32,
+    written_bytes: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Routes {
+    known: Vec<Known>,
+}
+
+impl Routes {
+    /// The slab's route as of `generation` or later; `None` if it was released.
+    pub fn get(&mut self, slab: Slab, generation: u64, view: &View) -> Option<&Route> {
+        if slab.index() >= self.known.len() {
+            self.known.resize_with(slab.index() + 1, Known::default);
+        }
+        let known = &mut self.known[slab.index()];
+        if known.generation != generation {
+            (known.generation, known.route) = (generation, view.read().routes.get(slab.index()).cloned().flatten());
+        }
+        known.route.as_ref()
+    }
+
+    /// Counts traffic to a slab whose route is known.
+    pub fn count(&mut self, id: SlabId, is_write: bool, bytes: u32) -> Option<Notice> {
+        let known = &mut self.known[Slab::of(id).index()];
+        let count = if is_write { &mut known.written_bytes } else { &mut known.read_bytes };
+        *count += bytes;
+        let bytes = (*count >= NOTICE_BYTES).then(|| std::mem::take(count))?;
+        Some(if is_write { Notice::Written(id) } else { Notice::Read(id, bytes) })
+    }
+}

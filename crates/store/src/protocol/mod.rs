@@ -1,0 +1,29 @@
+//! Replication, failover, repair and credits, without sockets or a clock: `handle_*` in, `poll_*` out.
+//!
+//! One [`Coordinator`] per job decides where each slab's copies are, and publishes that in the [`View`]. Each channel
+//! has a [`Dispatcher`], which follows the view and tells the coordinator of trouble. Why the answers are right:
+//!
+//! 1. **Every copy on a slab's route holds every completed write.** A write goes to all copies on the route, in the
+//!    route's epoch, and completes when all have acknowledged it. A copy joins a route only by being pulled from one
+//!    that was on it, after that one was fenced: so whatever the source acknowledged in older epochs is in the new copy.
+//!    The route takes no writes until all its copies are in the new epoch.
+//! 2. **So any copy on the route may be read.** A dispatcher checks that its route is current when a read is
+//!    submitted, which is after any write that the read must see has completed.
+//! 3. **Nothing lands late.** A write is sent once in an epoch. If its fate is unknown, it is sent again only after
+//!    the slab's copies were fenced, together with all that followed it on its channel, in order.
+//! 4. **Suspicion is never fatal.** A silent lender's copy stays on the route, and the slab takes no writes, until two
+//!    other copies are complete. If the lender comes back before that, its copy is as good as it was.
+
+mod config;
+mod coordinator;
+mod dispatcher;
+mod outcome;
+mod view;
+
+pub use config::Config;
+pub use coordinator::Placement;
+pub(crate) use coordinator::{Action, Coordinator, Grant, Loss};
+pub(crate) use dispatcher::{Dispatcher, LinkId, Payload};
+pub use outcome::{Completion, Refused, Unreachable};
+pub use view::Slab;
+pub(crate) use view::{Contact, Notice, Peer, View};

@@ -1,0 +1,130 @@
+//! What the coordinator tells the dispatchers, and what they tell it.
+
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{PoisonError, RwLock, RwLockReadGuard};
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use farside_wire::{Epoch, LenderId, SlabId};
+
+/// The most copies of one slab. More than two are for slabs that are hot, or on the move.
+pub(crate) const MAX_COPIES: usize = 12;
+
+/// A handle to a reserved slab. Handles are dense, and reused after a release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Slab(pub u32);
+
+impl Slab {
+    pub(crate) fn index(self) -> usize {
+        self.0 as usize
+    }
+
+    /// The id that this handle has from the job's `serial`-th reservation of a slab until its release.
+    pub(crate) fn id(self, serial: u32) -> SlabId {
+        SlabId(u64::from(serial) << 32 | u64::from(self.0))
+    }
+
+    #[expect(clippy::cast_possible_truncation, reason = "the handle is the id's low half")]
+    pub(crate) fn of(id: SlabId) -> Self {
+        Self(id.0 as u32)
+    }
+}
+
+/// A lender, numbered in the order in which this job heard of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Peer(pub u32);
+
+impl Peer {
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+pub(crate) type Copies = ArrayVec<Peer, MAX_COPIES>;
+
+/// Whether a slab takes writes. It can always be read, from any of its copies that answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Writing {
+    Open,
+    /// Not until a change of its copies is done.
+    Held,
+    /// Not until a lender comes back, or has room.
+    Stuck,
+}
+
+/// Where a slab is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Route {
+    pub id: SlabId,
+    pub bytes: u64,
+    pub epoch: Epoch,
+    /// At least two.
+    pub copies: Copies,
+    pub writing: Writing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Contact {
+    pub id: LenderId,
+    pub address: SocketAddr,
+    /// It answered when it was last asked.
+    pub is_up: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Tables {
+    /// By [`Slab`].
+    pub routes: Vec<Option<Route>>,
+    /// By [`Peer`].
+    pub contacts: Vec<Contact>,
+    /// How long a lender may take to answer a command, on this network and under this load.
+    pub patience: Duration,
+    pub repaired_bytes: u64,
+}
+
+impl Tables {
+    pub fn under_replicated_bytes(&self) -> u64 {
+        let reachable = |route: &Route| route.copies.iter().filter(|peer| self.contacts[peer.index()].is_up).count();
+        self.routes.iter().flatten().filter(|route| reachable(route) < 2).map(|route| route.bytes).sum()
+    }
+}
+
+/// The tables, and a count of their changes, so that a dispatcher checks its own copy with a single load.
+#[derive(Debug, Default)]
+pub(crate) struct View {
+    generation: AtomicU64,
+    tables: RwLock<Tables>,
+}
+
+impl View {
+    pub fn generation(&self) -> u64 {
+        self.generation.load(Ordering::Acquire)
+    }
+
+    pub fn read(&self) -> RwLockReadGuard<'_, Tables> {
+        self.tables.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The count moves before anyone can read the change, so nobody who acts after such a reader misses it.
+    pub fn change(&self, change: impl FnOnce(&mut Tables)) {
+        let mut tables = self.tables.write().unwrap_or_else(PoisonError::into_inner);
+        change(&mut tables);
+        self.generation.fetch_add(1, Ordering::Release);
+    }
+}
+
+/// What a dispatcher tells the coordinator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Notice {
+    /// A connection to this lender broke, or has been quiet for a while.
+    Quiet(Peer),
+    /// A request of this epoch failed, and may still be on its way: the slab needs a later epoch.
+    Fence(SlabId, Epoch),
+    /// Writes are waiting for this slab, so it should be mended before others.
+    Waiting(SlabId),
+    /// The slab has served this many more bytes.
+    Read(SlabId, u32),
+    /// The slab is being written.
+    Written(SlabId),
+}

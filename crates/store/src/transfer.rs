@@ -1,0 +1,126 @@
+//! A request as bytes: where each piece of its frame is, in the caller's memory or here, and where its reply goes.
+
+use std::ptr::{slice_from_raw_parts, slice_from_raw_parts_mut};
+
+use farside_wire::data::{self, HEADER_BYTES, Header, Pattern, Shape};
+use farside_wire::{Checksum, Class, Epoch, Fields, SlabId};
+use zerocopy::IntoBytes;
+
+use crate::protocol::Payload;
+use crate::request::Op;
+
+const NOTHING: *mut [u8] = slice_from_raw_parts_mut(std::ptr::dangling_mut(), 0);
+
+pub(crate) struct Transfer {
+    pub shape: Shape,
+    pub header: Header,
+    /// Where the reply's data goes.
+    pub into: *mut [u8],
+    class: Class,
+    fields: Option<Fields>,
+    /// The offsets, the data and the mask.
+    parts: [*const [u8]; 3],
+    /// Of the body's first `summed_bytes`. It is shared by the links of a write, and advanced by whichever is ahead.
+    checksum: Checksum,
+    summed_bytes: usize,
+    checksum_bytes: [u8; 4],
+}
+
+// SAFETY: the pointers are those of an `Op`, whose submitter vouches for them whichever thread pumps the channel.
+unsafe impl Send for Transfer {}
+
+impl Transfer {
+    /// # Safety
+    /// The operation's memory stays valid, and untouched by others, for as long as the transfer is used.
+    ///
+    /// # Panics
+    /// If the operation breaks the limits or the rules on lengths that [`Op`] states.
+    pub unsafe fn new(op: Op, class: Class) -> Self {
+        let count = |length: usize| u32::try_from(length).unwrap_or(u32::MAX);
+        let list = |offsets: *const [u32]| slice_from_raw_parts(offsets.cast::<u8>(), offsets.len() * size_of::<u32>());
+        let rows = |is_write, offset, stride, count, width| Shape {
+            pattern: Pattern::Rows,
+            stride,
+            width,
+            ..Shape::range(is_write, offset, count)
+        };
+        let elements = |is_write, offsets: *const [u32], width| Shape {
+            pattern: Pattern::Elements,
+            width,
+            ..Shape::range(is_write, 0, count(offsets.len()))
+        };
+        let none = NOTHING.cast_const();
+        let (mut shape, fields, offsets, from, mask, into) = match op {
+            Op::Read { offset, into } => (Shape::range(false, offset, count(into.len())), None, none, none, None, into),
+            Op::ReadFields { offset, stride, rows: n, fields, into } => {
+                (rows(false, offset, stride, n, count(fields.row_bytes())), Some(fields), none, none, None, into)
+            }
+            Op::Gather { width, offsets, into } => {
+                (elements(false, offsets, width), None, list(offsets), none, None, into)
+            }
+            Op::Write { offset, from } => {
+                (Shape::range(true, offset, count(from.len())), None, none, from, None, NOTHING)
+            }
+            Op::WriteField { offset, stride, rows: n, width, from, mask } => {
+                (rows(true, offset, stride, n, width), None, none, from, mask, NOTHING)
+            }
+            Op::Scatter { width, offsets, from, mask } => {
+                (elements(true, offsets, width), None, list(offsets), from, mask, NOTHING)
+            }
+        };
+        shape.is_masked = mask.is_some();
+        shape.fields = fields.map_or(0, |fields| u8::try_from(fields.as_slice().len()).unwrap_or(u8::MAX));
+        let (mask, mask_bytes) = (mask.unwrap_or(none), shape.part_bytes()[2]);
+        let is_sound = into.len() + from.len() == shape.payload_bytes() && mask.len() >= mask_bytes;
+        assert!(shape.check().is_ok() && is_sound, "a request is too large, or its lengths disagree: {op:?}");
+
+        let parts = [offsets, from, slice_from_raw_parts(mask.cast(), mask_bytes)];
+        let (header, checksum, summed_bytes, checksum_bytes) = Default::default();
+        Self { shape, header, into, class, fields, parts, checksum, summed_bytes, checksum_bytes }
+    }
+
+    /// Passes the frame's bytes from `start` on to `emit`, in at most five pieces, which stay valid until the transfer
+    /// is moved or stamped. It stops `limit_bytes` into the body, and sums what it passes: the kernel then finds those
+    /// bytes in the cache.
+    pub fn frame(&mut self, start: usize, limit_bytes: usize, mut emit: impl FnMut(*const [u8])) {
+        if start < HEADER_BYTES {
+            emit(&self.header.as_bytes()[start..]);
+        }
+        let start = start.saturating_sub(HEADER_BYTES);
+        let end = start + limit_bytes;
+        let list = self.fields.as_ref().map_or(self.parts[0], |fields| fields.as_slice().as_bytes());
+        let mut part_start = 0;
+        for part in [list, self.parts[1], self.parts[2]].into_iter().filter(|part| !part.is_empty()) {
+            // SAFETY: as `new`'s caller promised.
+            let part = unsafe { &*part };
+            let within = |position: usize| position.saturating_sub(part_start).min(part.len());
+            if within(self.summed_bytes) < within(end) {
+                self.checksum.add(&part[within(self.summed_bytes)..within(end)]);
+                self.summed_bytes = part_start + within(end);
+            }
+            if within(start) < within(end) {
+                emit(&part[within(start)..within(end)]);
+            }
+            part_start += part.len();
+        }
+        if part_start > 0 && end >= part_start {
+            self.checksum_bytes = self.checksum.value().to_le_bytes();
+            emit(&self.checksum_bytes[start.saturating_sub(part_start)..]);
+        }
+    }
+}
+
+impl Payload for Transfer {
+    fn is_write(&self) -> bool {
+        self.shape.is_write
+    }
+
+    fn bytes(&self) -> u32 {
+        self.shape.count * self.shape.width
+    }
+
+    fn stamp(&mut self, slab: SlabId, epoch: Epoch, tag: u32) {
+        self.header = Header::new(&data::Request { slab, epoch, tag, class: self.class, shape: self.shape });
+        (self.checksum, self.summed_bytes) = (Checksum::default(), 0);
+    }
+}

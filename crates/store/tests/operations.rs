@@ -1,0 +1,180 @@
+//! Every operation, against a plain array, on real sockets.
+
+use std::time::Duration;
+
+use farside_store::testing::{self, LocalCluster};
+use farside_store::{Class, Field, Fields, MAX_PAYLOAD_BYTES, Op, Placement, Request, SLAB_UNIT_BYTES};
+use fastrand::Rng;
+
+const SLAB_BYTES: u32 = 4 << 20;
+const WIDTHS: [u32; 10] = [1, 2, 3, 4, 8, 12, 16, 24, 64, 200];
+
+/// The memory of one operation.
+#[derive(Default)]
+struct Buffers {
+    offsets: Vec<u32>,
+    data: Vec<u8>,
+    mask: Option<Vec<u8>>,
+    expected: Option<Vec<u8>>,
+}
+
+fn random_bytes(rng: &mut Rng, length: u32) -> Vec<u8> {
+    let mut bytes = vec![0; length as usize];
+    rng.fill(&mut bytes);
+    bytes
+}
+
+/// Mostly small, sometimes up to the limit.
+fn count(rng: &mut Rng, limit: u32) -> u32 {
+    let limit = limit >> rng.u32(0..14);
+    rng.u32(0..=limit)
+}
+
+/// A width, a stride, a number of rows and an offset that fit the slab.
+fn rows(rng: &mut Rng) -> (u32, u32, u32, u32) {
+    let width = rng.choice(WIDTHS).unwrap();
+    let stride = 2 * width + rng.u32(1..130);
+    let rows = count(rng, SLAB_BYTES / 2 / stride);
+    (width, stride, rows, rng.u32(0..=SLAB_BYTES - rows * stride))
+}
+
+fn elements(rng: &mut Rng) -> (u32, Vec<u32>) {
+    let width = rng.choice(WIDTHS).unwrap();
+    let span = if rng.bool() { SLAB_BYTES - width } else { 1000 };
+    (width, (0..count(rng, (1 << 18) / width)).map(|_| SLAB_BYTES - width - rng.u32(0..=span)).collect())
+}
+
+fn random_write(rng: &mut Rng, model: &mut [u8], buffers: &mut Buffers) -> Op {
+    let is_masked = rng.bool();
+    let mut fill = |rng: &mut Rng, bytes: u32, bits: u32| {
+        buffers.data = random_bytes(rng, bytes);
+        buffers.mask = is_masked.then(|| random_bytes(rng, bits.div_ceil(8)).iter().map(|b| b | b << 1).collect());
+        (buffers.data.clone(), &raw const *buffers.data, buffers.mask.clone(), buffers.mask.as_deref().map(|m| m as _))
+    };
+    let is_set =
+        |mask: &Option<Vec<u8>>, bit: usize| mask.as_ref().is_none_or(|mask| mask[bit / 8] >> (bit % 8) & 1 == 1);
+    match rng.u8(0..3) {
+        0 => {
+            let bytes = count(rng, SLAB_BYTES / 2);
+            let (offset, (data, from, ..)) = (rng.u32(0..=SLAB_BYTES - bytes), fill(rng, bytes, 0));
+            model[offset as usize..][..data.len()].copy_from_slice(&data);
+            Op::Write { offset, from }
+        }
+        1 => {
+            let (width, stride, rows, offset) = rows(rng);
+            let (data, from, bits, mask) = fill(rng, rows * width, rows);
+            for (row, field) in data.chunks(width as usize).enumerate().filter(|(row, _)| is_set(&bits, *row)) {
+                model[offset as usize + row * stride as usize..][..field.len()].copy_from_slice(field);
+            }
+            Op::WriteField { offset, stride, rows, width, from, mask }
+        }
+        _ => {
+            let (width, offsets) = elements(rng);
+            let bytes = width * u32::try_from(offsets.len()).unwrap();
+            let (data, from, bits, mask) = fill(rng, bytes, bytes);
+            for (index, byte) in data.iter().enumerate().filter(|(index, _)| is_set(&bits, *index)) {
+                model[offsets[index / width as usize] as usize + index % width as usize] = *byte;
+            }
+            buffers.offsets = offsets;
+            Op::Scatter { width, offsets: &raw const *buffers.offsets, from, mask }
+        }
+    }
+}
+
+fn random_read(rng: &mut Rng, model: &[u8], buffers: &mut Buffers) -> Op {
+    let at = |offset: u32, bytes: u32| &model[offset as usize..][..bytes as usize];
+    let mut expect = |expected: Vec<u8>| {
+        buffers.data = vec![0xaa; expected.len()];
+        buffers.expected = Some(expected);
+        &raw mut *buffers.data
+    };
+    match rng.u8(0..3) {
+        0 => {
+            let bytes = count(rng, SLAB_BYTES / 2);
+            let offset = rng.u32(0..=SLAB_BYTES - bytes);
+            Op::Read { offset, into: expect(at(offset, bytes).to_vec()) }
+        }
+        1 => {
+            let (width, stride, rows, offset) = rows(rng);
+            let fields = [(stride - width, width), (0, 1), (1, width)];
+            let column = |(start, width)| (0..rows).flat_map(move |row| at(offset + row * stride + start, width));
+            let into = expect(fields.into_iter().flat_map(column).copied().collect());
+            let field = |(offset, width): (u32, u32)| Field {
+                offset: offset.try_into().unwrap(),
+                width: width.try_into().unwrap(),
+            };
+            Op::ReadFields { offset, stride, rows, fields: Fields::new(&fields.map(field)).unwrap(), into }
+        }
+        _ => {
+            let (width, offsets) = elements(rng);
+            let into = expect(offsets.iter().flat_map(|&offset| at(offset, width)).copied().collect());
+            buffers.offsets = offsets;
+            Op::Gather { width, offsets: &raw const *buffers.offsets, into }
+        }
+    }
+}
+
+#[test]
+fn random_batches_agree_with_an_array() {
+    let cluster = LocalCluster::start(3, 16 << 20);
+    let store = cluster.store();
+    let slab = store.reserve(&[SLAB_BYTES.into()], &mut Placement::new(0)).unwrap()[0];
+    let (mut channel, mut model, mut rng) = (store.channel(), vec![0; SLAB_BYTES as usize], Rng::with_seed(1));
+    for round in 0..24 {
+        let mut batch: Vec<Buffers> = (0..rng.usize(1..100)).map(|_| Buffers::default()).collect();
+        for (buffers, token) in batch.iter_mut().zip(0..) {
+            let op = match round % 2 {
+                0 => random_write(&mut rng, &mut model, buffers),
+                _ => random_read(&mut rng, &model, buffers),
+            };
+            // SAFETY: `batch` is left alone until all have completed.
+            unsafe { channel.submit(Request { slab, class: rng.choice(Class::ALL).unwrap(), op, token }) };
+        }
+        let mut completions = Vec::new();
+        while channel.in_flight() > 0 {
+            channel.wait(&mut completions, Duration::MAX);
+        }
+        assert!(completions.len() == batch.len() && completions.iter().all(|completion| completion.result.is_ok()));
+        assert!(batch.iter().all(|buffers| buffers.expected.as_ref().is_none_or(|expected| *expected == buffers.data)));
+    }
+    assert!((0..3).all(|index| cluster.lender(index).counters().rejected_connections == 0));
+}
+
+#[test]
+fn a_full_cluster_refuses_and_accepts_again_with_zeros() {
+    let cluster = LocalCluster::start(3, 20 << 20);
+    let store = cluster.store();
+    let (mut channel, mut placement) = (store.channel(), Placement::new(1));
+    let slabs: Vec<_> =
+        std::iter::from_fn(|| store.reserve(&[SLAB_UNIT_BYTES], &mut placement).ok()).flatten().collect();
+    assert_eq!(slabs.len(), 13, "three lenders of nine units and one of slack");
+    for &slab in &slabs {
+        testing::write(&mut channel, slab, 0, &vec![7; MAX_PAYLOAD_BYTES]).unwrap();
+    }
+
+    store.release(&slabs[..2]);
+    assert!(store.reserve(&[SLAB_UNIT_BYTES; 3], &mut placement).is_err());
+    let slab = store.reserve(&[SLAB_UNIT_BYTES], &mut placement).expect("the refused reservation kept nothing")[0];
+    assert!(testing::read(&mut channel, slab, 0, MAX_PAYLOAD_BYTES).unwrap() == vec![0; MAX_PAYLOAD_BYTES]);
+}
+
+#[test]
+fn requests_to_a_released_slab_complete_and_touch_no_other() {
+    let cluster = LocalCluster::start(2, 2 << 20);
+    let store = cluster.store();
+    let (mut idle, mut channel, mut placement) = (store.channel(), store.channel(), Placement::new(0));
+    let old = store.reserve(&[SLAB_UNIT_BYTES], &mut placement).unwrap()[0];
+    let from = [9_u8; 64];
+    // SAFETY: `from` outlives the wait below.
+    unsafe {
+        idle.submit(Request { slab: old, class: Class::WriteBack, op: Op::Write { offset: 0, from: &from }, token: 5 })
+    };
+    store.release(&[old]);
+    let new = store.reserve(&[SLAB_UNIT_BYTES], &mut placement).unwrap()[0];
+    assert_eq!(new, old, "the handle is reused");
+
+    let mut completions = Vec::new();
+    idle.wait(&mut completions, Duration::MAX);
+    assert_eq!((completions[0].token, &completions[0].result), (5, &Ok(())));
+    assert_eq!(testing::read(&mut channel, new, 0, 64).unwrap(), [0; 64]);
+}

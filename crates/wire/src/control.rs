@@ -1,0 +1,151 @@
+//! The commands by which a job creates, fences, copies and frees its slabs, and their framing.
+//!
+//! A lender carries out a session's commands in order, and answers each once. Only the answer to a
+//! [`Command::Pull`] may come after those of later commands.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Checksum, Epoch, FrameError, LenderId, SlabId};
+
+/// The limit on an encoded [`Command`] or [`Answer`].
+pub const MAX_MESSAGE_BYTES: usize = 256;
+/// A message's length and its checksum.
+const PREFIX_BYTES: usize = 8;
+
+/// What a job tells a lender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Asks for a sign of life.
+    Ping,
+    /// Creates a copy that reads as zeros, in the first epoch.
+    Reserve {
+        /// Its id.
+        slab: SlabId,
+        /// Its size.
+        bytes: u64,
+    },
+    /// Moves a copy on to an epoch. Once this is answered, no write of an earlier epoch changes the copy.
+    Fence {
+        /// The slab.
+        slab: SlabId,
+        /// The new epoch.
+        epoch: Epoch,
+    },
+    /// Creates a copy from another lender's.
+    Pull(Pull),
+    /// Drops a copy, complete or not, if there is one.
+    Free {
+        /// The slab.
+        slab: SlabId,
+    },
+}
+
+/// A lender-to-lender copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pull {
+    /// The slab.
+    pub slab: SlabId,
+    /// The epoch at which the source is fenced, and in which the new copy starts.
+    pub epoch: Epoch,
+    /// The slab's size.
+    pub bytes: u64,
+    /// The lender to copy from.
+    pub source: LenderId,
+    /// Where the source listens.
+    pub address: SocketAddr,
+    /// The slab is down to one copy, so the new one may use the lender's slack.
+    pub is_repair: bool,
+    /// How long the source may be silent.
+    pub patience: Duration,
+}
+
+/// A lender's answer to a [`Command`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    /// What became of the command.
+    pub outcome: Outcome,
+    /// What the lender could grant just after it.
+    pub room: Room,
+}
+
+/// A lender's free memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    /// For new slabs.
+    pub bytes: u64,
+    /// For repair, which may use the slack too.
+    pub repair_bytes: u64,
+}
+
+/// What became of a [`Command`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The lender is alive.
+    Pong,
+    /// The copy exists.
+    Reserved(SlabId),
+    /// There is no room for the copy.
+    Refused(SlabId),
+    /// The copy is in this epoch.
+    Fenced(SlabId, Epoch),
+    /// There is no copy to fence.
+    Missing(SlabId, Epoch),
+    /// The new copy is complete.
+    Pulled(SlabId, Epoch),
+    /// There was no room for the new copy, or the source did not deliver. Nothing is left of it.
+    NotPulled(SlabId, Epoch),
+    /// There is no copy any more.
+    Freed(SlabId),
+}
+
+/// Frames a message.
+///
+/// # Panics
+/// If the message cannot be serialised in under 4 GiB.
+pub fn encode(message: &impl Serialize) -> Vec<u8> {
+    let mut frame = postcard::to_extend(message, vec![0; PREFIX_BYTES]).expect("messages are plain data");
+    let (prefix, body) = frame.split_at_mut(PREFIX_BYTES);
+    prefix[..4].copy_from_slice(&u32::try_from(body.len()).expect("messages are small").to_le_bytes());
+    prefix[4..].copy_from_slice(&Checksum::of(body).value().to_le_bytes());
+    frame
+}
+
+/// The first message in `bytes` and the length of its frame, or `None` if more bytes are needed.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8], limit_bytes: usize) -> Result<Option<(T, usize)>, FrameError> {
+    let Some((length, rest)) = bytes.split_first_chunk() else { return Ok(None) };
+    let length = u32::from_le_bytes(*length) as usize;
+    if length > limit_bytes {
+        return Err(FrameError::Oversized);
+    }
+    let Some((sum, rest)) = rest.split_first_chunk() else { return Ok(None) };
+    let Some(body) = rest.get(..length) else { return Ok(None) };
+    if Checksum::of(body).value() != u32::from_le_bytes(*sum) {
+        return Err(FrameError::Corrupt);
+    }
+    match postcard::take_from_bytes(body) {
+        Ok((message, [])) => Ok(Some((message, PREFIX_BYTES + length))),
+        _ => Err(FrameError::Malformed),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_whole_and_undamaged_message_decodes() {
+        let command = Command::Fence { slab: SlabId(u64::MAX), epoch: Epoch(9) };
+        let frame = encode(&command);
+        assert_eq!(decode(&frame, MAX_MESSAGE_BYTES), Ok(Some((command, frame.len()))));
+        for index in 0..frame.len() {
+            assert_eq!(decode::<Command>(&frame[..index], MAX_MESSAGE_BYTES), Ok(None));
+            let mut damaged = frame.clone();
+            damaged[index] ^= 4;
+            assert!(!matches!(decode::<Command>(&damaged, MAX_MESSAGE_BYTES), Ok(Some(_))));
+        }
+    }
+}

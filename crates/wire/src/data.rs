@@ -1,0 +1,354 @@
+//! The frames that read and write slabs.
+//!
+//! ```text
+//! request:  Header | fields or offsets | data | mask | checksum of these three, if there are any
+//! reply:    data | Trailer
+//! ```
+//!
+//! Replies come in the order of their requests, and have no header: a reply's data is always as long as its request
+//! asked for, with zeros in place of what could not be read. So a client knows where every byte belongs before it
+//! arrives, and receives many replies straight into their buffers with one system call. Checksums and the status
+//! come last, so that both ends can work through a large frame in pieces that stay in the processor's cache.
+
+use zerocopy::little_endian::U32;
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use crate::{Checksum, Class, Epoch, Field, Fields, FrameError, MAX_ELEMENTS, MAX_FIELDS, MAX_PAYLOAD_BYTES, SlabId};
+
+/// The length of a [`Header`].
+pub const HEADER_BYTES: usize = size_of::<Header>();
+/// The length of a [`Trailer`].
+pub const TRAILER_BYTES: usize = size_of::<Trailer>();
+/// The length of the checksum after a request's body.
+pub const BODY_CHECKSUM_BYTES: usize = size_of::<u32>();
+
+/// Which bytes of the slab a request touches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pattern {
+    /// `count` bytes from `offset`.
+    Range,
+    /// `count` rows from `offset`, `stride` apart. A read lists its fields; a write has one, at the row's start.
+    Rows,
+    /// `count` elements, at listed offsets.
+    Elements,
+}
+
+/// What a request does, apart from its lists and data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    /// Which bytes.
+    pub pattern: Pattern,
+    /// Whether they are written, not read.
+    pub is_write: bool,
+    /// Whether a write has a mask: a bit for each of its rows, or for each byte of its elements.
+    pub is_masked: bool,
+    /// How many fields a read of rows lists.
+    pub fields: u8,
+    /// Where a range or the first row starts.
+    pub offset: u32,
+    /// Bytes from one row to the next.
+    pub stride: u32,
+    /// How many bytes, rows or elements.
+    pub count: u32,
+    /// The payload for each of those: 1 for a range.
+    pub width: u32,
+}
+
+impl Shape {
+    /// A read or write of a range.
+    pub fn range(is_write: bool, offset: u32, bytes: u32) -> Self {
+        let pattern = Pattern::Range;
+        Self { pattern, is_write, is_masked: false, fields: 0, offset, stride: 0, count: bytes, width: 1 }
+    }
+
+    /// Checks the protocol's rules and limits. The sizes below are bounded only for a shape that passed.
+    pub fn check(&self) -> Result<(), FrameError> {
+        let lists_fields = self.pattern == Pattern::Rows && !self.is_write;
+        let may_mask = self.is_write && self.pattern != Pattern::Range;
+        if self.width == 0
+            || (self.pattern == Pattern::Range && self.width != 1)
+            || lists_fields != (self.fields > 0)
+            || (self.is_masked && !may_mask)
+        {
+            return Err(FrameError::Malformed);
+        }
+        if u64::from(self.count.max(1)) * u64::from(self.width) > MAX_PAYLOAD_BYTES as u64
+            || usize::from(self.fields) > MAX_FIELDS
+            || (self.pattern == Pattern::Elements && self.count as usize > MAX_ELEMENTS)
+        {
+            return Err(FrameError::Oversized);
+        }
+        Ok(())
+    }
+
+    /// The data that is read or written.
+    pub fn payload_bytes(&self) -> usize {
+        self.count as usize * self.width as usize
+    }
+
+    /// The lengths of the body's three parts: the list of fields or offsets, the data, and the mask.
+    pub fn part_bytes(&self) -> [usize; 3] {
+        let (list_bytes, mask_bits) = match self.pattern {
+            Pattern::Range => (0, 0),
+            Pattern::Rows => (usize::from(self.fields) * size_of::<Field>(), self.count as usize),
+            Pattern::Elements => (self.count as usize * size_of::<u32>(), self.payload_bytes()),
+        };
+        let data_bytes = if self.is_write { self.payload_bytes() } else { 0 };
+        [list_bytes, data_bytes, if self.is_masked { mask_bits.div_ceil(8) } else { 0 }]
+    }
+
+    /// The request's body, without its checksum.
+    pub fn body_bytes(&self) -> usize {
+        self.part_bytes().iter().sum()
+    }
+
+    /// The whole request.
+    pub fn request_bytes(&self) -> usize {
+        match self.body_bytes() {
+            0 => HEADER_BYTES,
+            body_bytes => HEADER_BYTES + body_bytes + BODY_CHECKSUM_BYTES,
+        }
+    }
+
+    /// The reply's data, without its trailer.
+    pub fn reply_data_bytes(&self) -> usize {
+        if self.is_write { 0 } else { self.payload_bytes() }
+    }
+}
+
+/// A decoded [`Header`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Request {
+    /// The slab, among those of the connection's job.
+    pub slab: SlabId,
+    /// The slab's epoch, as the job knows it.
+    pub epoch: Epoch,
+    /// Comes back in the reply.
+    pub tag: u32,
+    /// How urgent the caller says that it is. The lender measures by this, and schedules by the connection's class.
+    pub class: Class,
+    /// What to do.
+    pub shape: Shape,
+}
+
+/// The start of a request. It has its own checksum, so that a damaged length is never waited for.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub struct Header {
+    slab: u64,
+    epoch: u32,
+    tag: u32,
+    offset: u32,
+    stride: u32,
+    count: u32,
+    width: u32,
+    pattern: u8,
+    flags: u8,
+    fields: u8,
+    class: u8,
+    checksum: u32,
+}
+
+const WRITE: u8 = 1;
+const MASKED: u8 = 2;
+
+impl Header {
+    /// Encodes a request.
+    pub fn new(request: &Request) -> Self {
+        let Shape { pattern, is_write, is_masked, fields, offset, stride, count, width } = request.shape;
+        let mut header = Self {
+            slab: request.slab.0,
+            epoch: request.epoch.0,
+            tag: request.tag,
+            offset,
+            stride,
+            count,
+            width,
+            pattern: pattern as u8,
+            flags: (u8::from(is_write) * WRITE) | (u8::from(is_masked) * MASKED),
+            fields,
+            class: request.class as u8,
+            checksum: 0,
+        };
+        header.checksum = header.sum();
+        header
+    }
+
+    /// Decodes and checks a request.
+    pub fn decode(&self) -> Result<Request, FrameError> {
+        if self.checksum != self.sum() {
+            return Err(FrameError::Corrupt);
+        }
+        let patterns = [Pattern::Range, Pattern::Rows, Pattern::Elements];
+        let (Some(&pattern), Some(class), 0) = (
+            patterns.get(usize::from(self.pattern)),
+            Class::from_code(self.class.into()),
+            self.flags & !(WRITE | MASKED),
+        ) else {
+            return Err(FrameError::Malformed);
+        };
+        let Self { fields, offset, stride, count, width, .. } = *self;
+        let (is_write, is_masked) = (self.flags & WRITE != 0, self.flags & MASKED != 0);
+        let shape = Shape { pattern, is_write, is_masked, fields, offset, stride, count, width };
+        shape.check()?;
+        Ok(Request { slab: SlabId(self.slab), epoch: Epoch(self.epoch), tag: self.tag, class, shape })
+    }
+
+    /// The request's tag.
+    pub fn tag(&self) -> u32 {
+        self.tag
+    }
+
+    fn sum(&self) -> u32 {
+        Checksum::of(&self.as_bytes()[..HEADER_BYTES - size_of::<u32>()]).value()
+    }
+}
+
+/// The parts of a request's body. Those that its shape lacks are empty.
+#[derive(Clone, Copy, Debug)]
+pub struct Body<'a> {
+    /// The fields of a read of rows.
+    pub fields: Option<Fields>,
+    /// The offsets of elements.
+    pub offsets: &'a [U32],
+    /// What a write writes.
+    pub data: &'a [u8],
+    /// A masked write's mask.
+    pub mask: Option<&'a [u8]>,
+}
+
+impl<'a> Body<'a> {
+    /// Splits `bytes`, which follow a header of this shape.
+    pub fn parse(shape: &Shape, bytes: &'a [u8]) -> Result<Self, FrameError> {
+        let [list_bytes, data_bytes, mask_bytes] = shape.part_bytes();
+        let (list, rest) = bytes.split_at_checked(list_bytes).ok_or(FrameError::Malformed)?;
+        let (data, rest) = rest.split_at_checked(data_bytes).ok_or(FrameError::Malformed)?;
+        let mask = rest.get(..mask_bytes).ok_or(FrameError::Malformed)?;
+        let mut body = Self { fields: None, offsets: &[], data, mask: shape.is_masked.then_some(mask) };
+        if shape.pattern == Pattern::Elements {
+            body.offsets = <[U32]>::ref_from_bytes(list).map_err(|_| FrameError::Malformed)?;
+        } else if shape.fields > 0 {
+            let mut fields = [Field::default(); MAX_FIELDS];
+            let fields = fields.get_mut(..usize::from(shape.fields)).ok_or(FrameError::Oversized)?;
+            fields.as_mut_bytes().copy_from_slice(list);
+            let fields = Fields::new(fields).filter(|fields| fields.row_bytes() == shape.width as usize);
+            body.fields = Some(fields.ok_or(FrameError::Malformed)?);
+        }
+        Ok(body)
+    }
+
+    /// Bytes from the slab's start to the end of the last byte that the request touches.
+    pub fn reach_bytes(&self, shape: &Shape) -> u64 {
+        let Some(last) = u64::from(shape.count).checked_sub(1) else { return 0 };
+        let (offset, width) = (u64::from(shape.offset), u64::from(shape.width));
+        match shape.pattern {
+            Pattern::Range => offset + last + 1,
+            Pattern::Rows => {
+                let row_reach = self.fields.map_or(width, |fields| fields.reach_bytes() as u64);
+                offset + last * u64::from(shape.stride) + row_reach
+            }
+            Pattern::Elements => u64::from(self.offsets.iter().fold(0, |max, offset| offset.get().max(max))) + width,
+        }
+    }
+}
+
+/// What became of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    /// It was carried out.
+    Done,
+    /// The lender has no complete copy of that slab for this job.
+    UnknownSlab,
+    /// The copy is in another epoch.
+    WrongEpoch,
+    /// It reaches past the slab's end.
+    OutOfRange,
+}
+
+/// A decoded [`Trailer`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reply {
+    /// The request's tag.
+    pub tag: u32,
+    /// What became of it. Unless it is `Done`, the reply's data means nothing and a write changed nothing.
+    pub status: Status,
+    /// The payload that the connection may have in flight from now on. One request is always allowed.
+    pub credit_bytes: u32,
+    /// How long requests have lately waited in this lender's queue.
+    pub delay_us: u16,
+}
+
+/// The end of a reply.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub struct Trailer {
+    tag: u32,
+    credit_bytes: u32,
+    delay_us: u16,
+    status: u16,
+    checksum: u32,
+}
+
+impl Trailer {
+    /// Encodes a reply whose data has the checksum `data`.
+    pub fn new(reply: &Reply, data: Checksum) -> Self {
+        let Reply { tag, status, credit_bytes, delay_us } = *reply;
+        let mut trailer = Self { tag, credit_bytes, delay_us, status: status as u16, checksum: 0 };
+        trailer.checksum = trailer.sum(data);
+        trailer
+    }
+
+    /// Decodes the reply to the request tagged `tag`, whose data arrived with the checksum `data`.
+    pub fn decode(&self, tag: u32, data: Checksum) -> Result<Reply, FrameError> {
+        if self.checksum != self.sum(data) || self.tag != tag {
+            return Err(FrameError::Corrupt);
+        }
+        let statuses = [Status::Done, Status::UnknownSlab, Status::WrongEpoch, Status::OutOfRange];
+        let status = *statuses.get(usize::from(self.status)).ok_or(FrameError::Malformed)?;
+        Ok(Reply { tag, status, credit_bytes: self.credit_bytes, delay_us: self.delay_us })
+    }
+
+    fn sum(&self, data: Checksum) -> u32 {
+        Checksum::of(&self.as_bytes()[..TRAILER_BYTES - size_of::<u32>()]).value() ^ data.value()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn request(shape: Shape) -> Request {
+        Request { slab: SlabId(5), epoch: Epoch(2), tag: 77, class: Class::Prefetch, shape }
+    }
+
+    #[test]
+    fn any_flipped_bit_of_a_header_is_caught() {
+        let request = request(Shape::range(true, 4096, 100));
+        let header = Header::new(&request);
+        assert_eq!(header.decode(), Ok(request));
+        for bit in 0..HEADER_BYTES * 8 {
+            let mut damaged = header;
+            damaged.as_mut_bytes()[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(damaged.decode(), Err(FrameError::Corrupt));
+        }
+    }
+
+    #[test]
+    fn a_well_summed_header_is_still_held_to_the_limits() {
+        let range = Shape::range(false, 0, u32::MAX);
+        let elements = Shape { pattern: Pattern::Elements, count: 1 << 19, ..range };
+        let wide = Shape { count: 2, width: u32::MAX, ..elements };
+        for shape in [range, elements, wide] {
+            assert_eq!(Header::new(&request(shape)).decode(), Err(FrameError::Oversized));
+        }
+    }
+
+    #[test]
+    fn a_trailer_vouches_for_its_data_and_its_request() {
+        let reply = Reply { tag: 1, status: Status::WrongEpoch, credit_bytes: 9, delay_us: 3 };
+        let trailer = Trailer::new(&reply, Checksum::of(b"data"));
+        assert_eq!(trailer.decode(1, Checksum::of(b"data")), Ok(reply));
+        assert_eq!(trailer.decode(1, Checksum::of(b"date")), Err(FrameError::Corrupt));
+        assert_eq!(trailer.decode(2, Checksum::of(b"data")), Err(FrameError::Corrupt));
+    }
+}

@@ -1,0 +1,202 @@
+//! The three messages that open a connection: [`Challenge`], [`Hello`], [`Welcome`].
+//!
+//! Each end proves the secret with a keyed hash of everything said so far, the other end's nonce included. So the
+//! secret never crosses the wire, a recorded handshake is useless, and a damaged one fails rather than misleads:
+//! a caller believes a lender's id or verdict only after the lender's proof.
+
+use std::io;
+
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use crate::{Class, JobId, LenderId, Secret, random_bytes};
+
+const MAGIC: [u8; 6] = *b"farsid";
+/// Changes whenever old and new peers could misunderstand each other.
+pub const VERSION: u16 = 1;
+
+/// What a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Reads and writes of one job's slabs, served with the class's priority.
+    Data(JobId, Class),
+    /// One job's commands. A higher session number fences all of that job's earlier sessions.
+    Control(JobId, u64),
+    /// Receives one report.
+    Observer,
+}
+
+/// The lender's answer to a valid [`Hello`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Go ahead.
+    Accepted = 1,
+    /// The job was given up for dead, and its slabs are gone.
+    Reclaimed = 2,
+}
+
+/// Why a handshake failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HandshakeError {
+    /// The other end speaks another protocol.
+    #[error("it is not a Farside lender")]
+    Stranger,
+    /// The other end speaks another version of this one.
+    #[error("it speaks protocol version {0}, and this program version {VERSION}")]
+    Version(u16),
+    /// The two ends have different secrets.
+    #[error("it has a different secret")]
+    WrongSecret,
+}
+
+impl From<HandshakeError> for io::Error {
+    fn from(error: HandshakeError) -> Self {
+        let kind = match error {
+            HandshakeError::Stranger => io::ErrorKind::InvalidData,
+            HandshakeError::Version(_) => io::ErrorKind::Unsupported,
+            HandshakeError::WrongSecret => io::ErrorKind::PermissionDenied,
+        };
+        Self::new(kind, error)
+    }
+}
+
+/// The lender speaks first.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub struct Challenge {
+    magic: [u8; 6],
+    version: u16,
+    lender: u64,
+    nonce: [u8; 16],
+}
+
+/// The caller says who it is.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub struct Hello {
+    claim: Claim,
+    proof: [u8; 32],
+}
+
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct Claim {
+    role: u64,
+    job: u64,
+    /// The class of a data connection, or the session of a control connection.
+    detail: u64,
+    nonce: [u8; 16],
+}
+
+/// The lender's verdict.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub struct Welcome {
+    verdict: u8,
+    proof: [u8; 32],
+}
+
+impl Challenge {
+    /// A challenge with a fresh nonce.
+    pub fn new(lender: LenderId) -> io::Result<Self> {
+        Ok(Self { magic: MAGIC, version: VERSION, lender: lender.0, nonce: random_bytes()? })
+    }
+
+    /// The caller's answer.
+    pub fn answer(&self, secret: &Secret, role: Role) -> io::Result<Hello> {
+        if self.magic != MAGIC {
+            return Err(HandshakeError::Stranger.into());
+        }
+        if self.version != VERSION {
+            return Err(HandshakeError::Version(self.version).into());
+        }
+        let (role, job, detail) = match role {
+            Role::Data(job, class) => (1, job.0, class as u64),
+            Role::Control(job, session) => (2, job.0, session),
+            Role::Observer => (3, 0, 0),
+        };
+        let claim = Claim { role, job, detail, nonce: random_bytes()? };
+        Ok(Hello { claim, proof: self.hello_proof(secret, &claim).into() })
+    }
+
+    /// The lender's check of the answer.
+    pub fn check(&self, secret: &Secret, hello: &Hello) -> Result<Role, HandshakeError> {
+        if self.hello_proof(secret, &hello.claim) != hello.proof {
+            return Err(HandshakeError::WrongSecret);
+        }
+        let Claim { role, job, detail, .. } = hello.claim;
+        match role {
+            1 => Class::from_code(detail).map(|class| Role::Data(JobId(job), class)).ok_or(HandshakeError::Stranger),
+            2 => Ok(Role::Control(JobId(job), detail)),
+            3 => Ok(Role::Observer),
+            _ => Err(HandshakeError::Stranger),
+        }
+    }
+
+    /// The lender's reply to an answer that passed its check.
+    pub fn welcome(&self, secret: &Secret, hello: &Hello, verdict: Verdict) -> Welcome {
+        let verdict = verdict as u8;
+        Welcome { verdict, proof: self.welcome_proof(secret, hello, verdict).into() }
+    }
+
+    /// The caller's check of the reply. It tells who the lender really is.
+    pub fn verify(
+        &self,
+        secret: &Secret,
+        hello: &Hello,
+        welcome: &Welcome,
+    ) -> Result<(LenderId, Verdict), HandshakeError> {
+        if self.welcome_proof(secret, hello, welcome.verdict) != welcome.proof {
+            return Err(HandshakeError::WrongSecret);
+        }
+        let verdict = [Verdict::Accepted, Verdict::Reclaimed].into_iter().find(|v| *v as u8 == welcome.verdict);
+        Ok((LenderId(self.lender), verdict.ok_or(HandshakeError::Stranger)?))
+    }
+
+    fn hello_proof(&self, secret: &Secret, claim: &Claim) -> blake3::Hash {
+        secret.prove(&[b"hello", self.as_bytes(), claim.as_bytes()])
+    }
+
+    fn welcome_proof(&self, secret: &Secret, hello: &Hello, verdict: u8) -> blake3::Hash {
+        secret.prove(&[b"welcome", self.as_bytes(), hello.as_bytes(), &[verdict]])
+    }
+}
+
+impl Welcome {
+    /// The reply to an answer that failed its check. It proves nothing, so a stranger learns nothing from it.
+    pub const REJECTED: Self = Self { verdict: 0, proof: [0; 32] };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROLE: Role = Role::Data(JobId(7), Class::Prefetch);
+
+    #[test]
+    fn both_ends_prove_the_secret() {
+        let (secret, other) = (Secret::from_bytes(b"one"), Secret::from_bytes(b"two"));
+        let challenge = Challenge::new(LenderId(3)).unwrap();
+        let hello = challenge.answer(&secret, ROLE).unwrap();
+        assert_eq!(challenge.check(&secret, &hello), Ok(ROLE));
+        assert_eq!(challenge.check(&other, &hello), Err(HandshakeError::WrongSecret));
+
+        let welcome = challenge.welcome(&secret, &hello, Verdict::Accepted);
+        assert_eq!(challenge.verify(&secret, &hello, &welcome), Ok((LenderId(3), Verdict::Accepted)));
+        for forged in [challenge.welcome(&other, &hello, Verdict::Accepted), Welcome::REJECTED] {
+            assert_eq!(challenge.verify(&secret, &hello, &forged), Err(HandshakeError::WrongSecret));
+        }
+    }
+
+    #[test]
+    fn a_recorded_or_altered_hello_is_useless() {
+        let secret = Secret::from_bytes(b"one");
+        let challenge = Challenge::new(LenderId(3)).unwrap();
+        let hello = challenge.answer(&secret, ROLE).unwrap();
+        assert!(Challenge::new(LenderId(3)).unwrap().check(&secret, &hello).is_err());
+        for index in 0..size_of::<Hello>() {
+            let mut altered = hello;
+            altered.as_mut_bytes()[index] ^= 1;
+            assert!(challenge.check(&secret, &altered).is_err());
+        }
+    }
+}
