@@ -5,9 +5,9 @@ use std::fmt;
 use std::sync::Arc;
 
 /// Where toolchains and package managers keep code that the user did not write.
-const FOREIGN_PREFIXES: [&str; 6] =
+const TOOLCHAIN_PREFIXES: [&str; 6] =
     ["/usr/include/", "/usr/lib/", "/usr/bin/", "/usr/local/include/", "/rustc/", "/rust/"];
-const FOREIGN_FOLDERS: [&str; 3] = ["/registry/src/", "/git/checkouts/", "/lib/rustlib/"];
+const PACKAGE_FOLDERS: [&str; 2] = ["/registry/src/", "/git/checkouts/"];
 
 /// A line of a source file.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -21,8 +21,11 @@ pub struct SourceLine {
 impl SourceLine {
     /// Whether the user can be expected to edit this file.
     pub fn is_users(&self) -> bool {
-        !FOREIGN_PREFIXES.iter().any(|prefix| self.file.starts_with(prefix))
-            && !FOREIGN_FOLDERS.iter().any(|folder| self.file.contains(folder))
+        !self.is_toolchains() && !PACKAGE_FOLDERS.iter().any(|folder| self.file.contains(folder))
+    }
+
+    fn is_toolchains(&self) -> bool {
+        TOOLCHAIN_PREFIXES.iter().any(|prefix| self.file.starts_with(prefix)) || self.file.contains("/lib/rustlib/")
     }
 }
 
@@ -45,9 +48,10 @@ impl Location {
         self.0.iter().filter(|line| line.line != 0 && line.is_users())
     }
 
-    /// The innermost line in the user's own code, or else the outermost line of all.
+    /// The innermost line in the user's own code, or else in a package, or else the outermost line of all.
     pub fn best_line(&self) -> Option<&SourceLine> {
-        self.users_lines().next().or(self.0.last())
+        let in_package = || self.0.iter().find(|line| line.line != 0 && !line.is_toolchains());
+        self.users_lines().next().or_else(in_package).or(self.0.last())
     }
 }
 

@@ -69,7 +69,9 @@ pub enum AccessKind {
     Store,
     /// An atomic or volatile load.
     AtomicLoad,
-    /// An atomic or volatile store, or a read-modify-write.
+    /// An atomic store that orders nothing.
+    RelaxedStore,
+    /// Any other atomic or volatile store, or a read-modify-write.
     AtomicUpdate,
     /// The source of a copy.
     BulkRead,
@@ -80,17 +82,17 @@ pub enum AccessKind {
 impl AccessKind {
     /// Whether it changes memory.
     pub fn writes(self) -> bool {
-        matches!(self, Self::Store | Self::AtomicUpdate | Self::BulkWrite)
+        matches!(self, Self::Store | Self::RelaxedStore | Self::AtomicUpdate | Self::BulkWrite)
     }
 
     /// Whether it depends on what memory holds.
     pub fn reads(self) -> bool {
-        !matches!(self, Self::Store | Self::BulkWrite)
+        !matches!(self, Self::Store | Self::RelaxedStore | Self::BulkWrite)
     }
 
-    /// Whether no buffer may stand in for its home.
+    /// Whether it is atomic or volatile.
     pub fn is_atomic(self) -> bool {
-        matches!(self, Self::AtomicLoad | Self::AtomicUpdate)
+        matches!(self, Self::AtomicLoad | Self::RelaxedStore | Self::AtomicUpdate)
     }
 
     /// Whether it is half of a memory intrinsic.
@@ -134,7 +136,7 @@ pub struct CallOutline {
     pub within: Option<usize>,
     /// Who is called, unless it is through a pointer.
     pub callee: Option<FunctionId>,
-    /// The pass must assume that it acquires and releases.
+    /// The pass must assume that it releases.
     pub synchronises: bool,
     /// Where it is.
     pub location: Location,

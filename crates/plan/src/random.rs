@@ -82,6 +82,7 @@ fn pattern(access: &AccessOutline, rng: &mut SmallRng) -> Pattern {
         _ if rng.random_bool(0.1) => &[Pattern::Guard, tile, stream, fields, cursor, gather, Pattern::Scatter],
         AccessKind::Load => &[tile, stream, stream, fields, gather, gather],
         AccessKind::Store => &[tile, fields, cursor, cursor, gather, Pattern::Scatter],
+        AccessKind::RelaxedStore => &[tile, Pattern::Scatter, Pattern::Scatter],
         _ => &[Pattern::Guard, tile, tile],
     };
     *choices.choose(rng).expect("no list is empty")

@@ -44,7 +44,9 @@ pub enum Effect {
     },
     /// It may read anything, but writes nothing, and it returns.
     Reads,
-    /// It is a fence, or an atomic that acquires or releases.
+    /// It is an atomic access that acquires, and does not release. Earlier stores may still sink past it.
+    Acquires,
+    /// It is a fence, or an atomic access that may release.
     Synchronises,
     /// It may do anything, or never return.
     Opaque,
@@ -54,11 +56,15 @@ impl Effect {
     /// Classifies an instruction.
     pub fn of(instruction: Value, defines: Defines) -> Self {
         use Ordering::*;
-        if !matches!(
-            instruction.ordering(),
-            LLVMAtomicOrderingNotAtomic | LLVMAtomicOrderingUnordered | LLVMAtomicOrderingMonotonic
-        ) {
-            return Self::Synchronises;
+        match instruction.ordering() {
+            LLVMAtomicOrderingNotAtomic | LLVMAtomicOrderingUnordered | LLVMAtomicOrderingMonotonic => {}
+            // An exchange is reported by one of its two orderings, so it might release all the same.
+            LLVMAtomicOrderingAcquire
+                if !Access::of(instruction).is_empty() && instruction.opcode() != Some(Opcode::LLVMAtomicCmpXchg) =>
+            {
+                return Self::Acquires;
+            }
+            _ => return Self::Synchronises,
         }
         match instruction.opcode() {
             Some(Opcode::LLVMLoad | Opcode::LLVMStore | Opcode::LLVMAtomicRMW | Opcode::LLVMAtomicCmpXchg) => {

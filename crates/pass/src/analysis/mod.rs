@@ -7,3 +7,4 @@ pub mod effects;
 pub mod induction;
 pub mod loops;
 pub mod numbering;
+pub mod waiting;

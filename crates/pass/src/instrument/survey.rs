@@ -5,7 +5,7 @@ use crate::analysis::address::Linear;
 use crate::analysis::effects::Effect;
 use crate::analysis::loops::{Loop, Loops};
 use crate::analysis::numbering::{Numbering, location};
-use crate::ir::{Block, Function, Opcode, Value};
+use crate::ir::{Block, Function, Opcode, Ordering, Value};
 use farside_plan::{AccessKind, AccessOutline, CallOutline, FunctionId, FunctionOutline, Location, LoopOutline};
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -139,6 +139,9 @@ fn kind(access: &Access) -> AccessKind {
         (_, true, Direction::Read) => AccessKind::Load,
         (_, true, _) => AccessKind::Store,
         (_, false, Direction::Read) => AccessKind::AtomicLoad,
+        (_, false, Direction::Write) if access.instruction.ordering() == Ordering::LLVMAtomicOrderingMonotonic => {
+            AccessKind::RelaxedStore
+        }
         (_, false, _) => AccessKind::AtomicUpdate,
     }
 }

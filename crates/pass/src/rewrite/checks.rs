@@ -187,7 +187,7 @@ impl Layout {
                 |access: &Access| self.member(run.section, access).map_or(0, |member| i64::from(member.offset));
             let shift = |(access, start): &(Access, i64)| start.wrapping_sub(offset_of(access));
             let can_share = match section.kind {
-                Kind::Cursor | Kind::Scatter => run.is_gapless(),
+                Kind::Cursor | Kind::Scatter => run.is_gapless() && run.parts.iter().all(|part| part.0.is_plain()),
                 // The line must hold the whole run.
                 Kind::Gather if section.aligned => run.parts.len() == 1,
                 Kind::Gather => run.parts.iter().all(|part| shift(part) == shift(&run.parts[0])),

@@ -11,6 +11,7 @@
 
 use super::checks::{Check, Layout};
 use super::fast_paths::{Shape, call, shift, slot};
+use super::sections::Section;
 use super::version;
 use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::{access::Access, address::split_offset, loops::Loop};
@@ -93,12 +94,14 @@ impl Frame {
         let builder = Builder::before(anchor.instruction);
         let start = shift(&builder, anchor.address(), -i64::from(distance));
         let pointer = shape.redirect(&builder, self.slot(&builder, index), start);
-        for &(Access { instruction, operand, .. }, distance) in &check.parts {
+        for &(access @ Access { instruction, operand, .. }, distance) in &check.parts {
             instruction.set_operand(operand, shift(&builder, pointer, distance.into()));
             if instruction != anchor.instruction {
                 builder.adopt(instruction);
             }
-            instruction.aligned(1);
+            if !access.is_atomic() {
+                instruction.aligned(1);
+            }
             for promise in ["invariant.load", "invariant.group", "nontemporal"] {
                 instruction.remove_metadata(promise);
             }
@@ -130,6 +133,7 @@ pub fn barriers(nest: &Loop, layout: &Layout, defines: Defines) -> Vec<Value> {
     let is_barrier = |&instruction: &Value| match Effect::of(instruction, defines) {
         Effect::None | Effect::Accesses | Effect::Allocator { .. } => false,
         Effect::Reads => layout.buffers_stores(),
+        Effect::Acquires => layout.sections.iter().any(Section::buffers_loads),
         Effect::Synchronises => layout.buffers(),
         Effect::Opaque => true,
     };

@@ -6,6 +6,7 @@
 
 use super::advice::{Advice, Wish};
 use crate::analysis::effects::{Defines, Effect};
+use crate::analysis::waiting::may_be_delayed;
 use crate::analysis::{access::Access, address::Linear, induction, loops::Loop, loops::Loops};
 use crate::ir::{Function, Unit};
 use farside_abi::{Kind, MAX_COLUMNS, MAX_WIDTH};
@@ -97,6 +98,11 @@ impl Section {
         !matches!(self.kind, Kind::Guard | Kind::Tile)
     }
 
+    /// Whether a load may be served from a buffer, which an acquire would make stale.
+    pub fn buffers_loads(&self) -> bool {
+        self.is_buffered() && !matches!(self.kind, Kind::Cursor | Kind::Scatter)
+    }
+
     /// Whether any of its accesses writes.
     pub fn stores(&self) -> bool {
         self.members.iter().any(|member| member.access.writes())
@@ -132,7 +138,7 @@ pub fn form(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Ve
             && is_random(left.wish.pattern) == is_random(right.wish.pattern)
     };
     let groups = partition(members.collect(), same_purpose);
-    let mut sections: Vec<_> = groups.into_iter().flat_map(|group| serve(unit, loops, group)).collect();
+    let mut sections: Vec<_> = groups.into_iter().flat_map(|group| serve(unit, loops, nest, group)).collect();
     if let Some((count, obstacle)) = most_frequent_barrier(loops, nest, advice, defines) {
         for section in &mut sections {
             let accesses = section.hottest().map_or(0, |member| member.wish.count);
@@ -152,7 +158,7 @@ fn most_frequent_barrier(loops: &Loops, nest: &Loop, advice: &Advice, defines: D
             let callee = instruction.callee().map(Function::name).unwrap_or_default();
             Some((advice.call_count(instruction), Obstacle::OpaqueCall { callee }))
         }
-        Effect::Synchronises => {
+        Effect::Acquires | Effect::Synchronises => {
             let block = instruction.block()?;
             let around = loops.innermost(block).filter(|around| loops.runs_every_iteration(around, block))?;
             Some((advice.runs(around).iterations, Obstacle::Synchronises))
@@ -175,7 +181,7 @@ fn partition(members: Vec<Member>, together: impl Fn(&Member, &Member) -> bool) 
 }
 
 /// The sections for accesses of one pattern to one object.
-fn serve(unit: Unit, loops: &Loops, group: Vec<Member>) -> Vec<Section> {
+fn serve(unit: Unit, loops: &Loops, nest: &Loop, group: Vec<Member>) -> Vec<Section> {
     let pattern = group[0].wish.pattern;
     let records = |members| partition(members, Member::shares_record).into_iter();
     let tiles = |members: Vec<Member>, obstacle: Option<Obstacle>| -> Vec<Section> {
@@ -189,6 +195,7 @@ fn serve(unit: Unit, loops: &Loops, group: Vec<Member>) -> Vec<Section> {
     if matches!(pattern, Pattern::Guard | Pattern::Tile { .. }) {
         return tiles(group, None);
     }
+    let unfitness = |member: &Member| unfitness(loops, nest, member);
     let (fit, unfit): (Vec<_>, Vec<_>) = group.iter().cloned().partition(|member| unfitness(member).is_none());
     let mut sections = Vec::new();
     if let Some(obstacle) = unfit.first().and_then(unfitness) {
@@ -220,10 +227,16 @@ fn serve(unit: Unit, loops: &Loops, group: Vec<Member>) -> Vec<Section> {
 }
 
 /// Why an access cannot go through the buffers that its pattern asks for.
-fn unfitness(member: &Member) -> Option<Obstacle> {
+fn unfitness(loops: &Loops, nest: &Loop, member: &Member) -> Option<Obstacle> {
     let access = &member.access;
     let what = match member.wish.pattern {
         _ if access.instruction.is_call() => "a copy or comparison that is long, or of varying length",
+        // The log keeps each element naturally aligned, and stores it whole.
+        Pattern::Scatter
+            if matches!(access.bytes(), Some(4 | 8)) && may_be_delayed(loops, nest, access.instruction) =>
+        {
+            return None;
+        }
         _ if !access.is_plain() => return Some(Obstacle::Atomic),
         _ if !(1..=MAX_WIDTH as u64).contains(&access.bytes()?) => "a very wide access",
         Pattern::Stream { .. } if access.writes() => "a store to a stream",

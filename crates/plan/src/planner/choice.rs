@@ -7,7 +7,7 @@ use super::nests::Group;
 use super::shape::{FarAccess, MAX_LINE_BYTES, Shape};
 use super::sites::Sites;
 use super::{ratio, share, whole};
-use crate::{Obstacle, Pattern};
+use crate::{AccessKind, Obstacle, Pattern};
 
 /// Fields are selected if the nest uses at most this share of a record.
 const FIELDS_SHARE: f64 = 0.5;
@@ -132,10 +132,13 @@ impl<'a> Choice<'a> {
 
         if random_bytes > 0.0 {
             let record_bytes = record(self.deciders()).map_or(0, |record| record.stride.min(UPDATED_LINE_BYTES));
-            match (buffered, reads) {
+            let can_scatter =
+                |access: &FarAccess| can_buffer(access) || access.outline.kind == AccessKind::RelaxedStore;
+            let scatters = !self.group.drains_often && !reads && self.deciders().all(can_scatter);
+            match (buffered, scatters) {
+                (_, true) => Pattern::Scatter,
                 (false, _) => RANDOM_TILE,
-                (true, false) => Pattern::Scatter,
-                (true, true) => {
+                (true, _) => {
                     Pattern::Gather { writes: true, line_bytes: line_bytes(random_bytes.max(record_bytes.into())) }
                 }
             }

@@ -56,6 +56,7 @@ pub struct Sites {
 #[derive(Default)]
 struct Candidate<'a> {
     contexts: BTreeSet<ContextId>,
+    /// From the telling call outwards.
     stacks: Vec<Vec<Call<'a>>>,
     allocated_bytes: f64,
     touched: bool,
@@ -132,14 +133,18 @@ fn candidates<'a>(profile: &Profile, program: &'a Program) -> BTreeMap<CallId, C
     let mut call_of = BTreeMap::new();
     let accesses = profile.functions.values().flat_map(|function| function.accesses.values());
     let touched: BTreeSet<_> = accesses.flat_map(|access| access.contexts.keys()).collect();
-    for (id, Context { calls, allocated_bytes, .. }) in (0..).zip(&profile.contexts) {
-        let stack: Vec<_> = calls.iter().filter_map(|&key| program.call(key)).collect();
-        let Some(call) = telling_call(&stack).map(Call::id) else { continue };
+    let stack = |context: &Context| context.calls.iter().filter_map(|&key| program.call(key)).collect();
+    let stacks: Vec<Vec<_>> = profile.contexts.iter().map(stack).collect();
+    let teller = Teller::new(&stacks);
+    for ((id, context), mut stack) in (0..).zip(&profile.contexts).zip(stacks) {
+        let Some(depth) = teller.depth(&stack) else { continue };
+        stack.drain(..depth);
+        let call = stack[0].id();
         let candidate = candidates.entry(call).or_default();
         candidate.contexts.insert(id);
         candidate.stacks.push(stack);
         candidate.touched |= touched.contains(&id);
-        candidate.allocated_bytes += *allocated_bytes as f64;
+        candidate.allocated_bytes += context.allocated_bytes as f64;
         candidate.held_bytes.resize(profile.timeline.len(), 0.0);
         call_of.insert(id, call);
     }
@@ -153,22 +158,58 @@ fn candidates<'a>(profile: &Profile, program: &'a Program) -> BTreeMap<CallId, C
     candidates
 }
 
-/// The nearest call in the user's own code; failing that, the nearest in a function that does work of its own.
-fn telling_call<'a>(stack: &[Call<'a>]) -> Option<Call<'a>> {
-    let is_wrapper =
-        |call: &Call| call.function.outline.loops.is_empty() && call.function.outline.calls.len() <= WRAPPER_CALLS;
-    let is_users = |call: &&Call| call.outline().location.users_lines().next().is_some();
-    let users = || stack.iter().take(USER_DEPTH).filter(is_users);
-    let near = &stack[..stack.len().min(LIBRARY_DEPTH)];
-    let works = |call: &&Call| !call.function.outline.loops.is_empty();
-    users().find(|call| !is_wrapper(call)).or(users().next_back()).or(near.iter().find(works)).or(near.last()).copied()
+/// Finds the call that names an allocation's site.
+struct Teller {
+    /// For each library call, the calls of the user's from which it was reached.
+    origins: BTreeMap<CallId, BTreeSet<CallId>>,
 }
 
-/// The telling call's line. Where a helper has been inlined, the line that called the helper follows.
+impl Teller {
+    fn new(stacks: &[Vec<Call>]) -> Self {
+        let mut origins = BTreeMap::<_, BTreeSet<_>>::new();
+        for stack in stacks {
+            let Some(depth) = users_depth(stack) else { continue };
+            for call in &stack[..depth] {
+                origins.entry(call.id()).or_default().insert(stack[depth].id());
+            }
+        }
+        Self { origins }
+    }
+
+    /// The nearest call in a function that does work of its own, unless the user's code reaches it from several
+    /// places: then the user's call. A library that is called once may well build several things.
+    fn depth(&self, stack: &[Call]) -> Option<usize> {
+        let works = |call: &Call| !call.function.outline.loops.is_empty();
+        match users_depth(stack) {
+            Some(depth) => {
+                let is_specific = |call: &Call| works(call) && self.origins[&call.id()].len() == 1;
+                stack[..depth].iter().position(is_specific).or(Some(depth))
+            }
+            None => {
+                let near = &stack[..stack.len().min(LIBRARY_DEPTH)];
+                near.iter().position(works).or(near.len().checked_sub(1))
+            }
+        }
+    }
+}
+
+/// How far out the user's code begins, not counting its wrappers around the allocator.
+fn users_depth(stack: &[Call]) -> Option<usize> {
+    let is_wrapper = |&depth: &usize| {
+        let function = stack[depth].function.outline;
+        function.loops.is_empty() && function.calls.len() <= WRAPPER_CALLS
+    };
+    let is_users = |&depth: &usize| stack[depth].outline().location.users_lines().next().is_some();
+    let users = || (0..stack.len().min(USER_DEPTH)).filter(is_users);
+    users().find(|depth| !is_wrapper(depth)).or(users().next_back())
+}
+
+/// The line of the call at the top of `stack`, and the next line of the user's that leads there.
 fn label(stack: &[Call]) -> String {
-    let location = telling_call(stack).map(|call| call.outline().location.clone()).unwrap_or_default();
-    let own = location.to_string();
-    match location.users_lines().map(ToString::to_string).find(|line| *line != own) {
+    let own = stack[0].outline().location.to_string();
+    let frames = if stack[0].outline().location.users_lines().next().is_some() { &stack[..1] } else { stack };
+    let users = frames.iter().flat_map(|call| call.outline().location.users_lines());
+    match users.map(ToString::to_string).find(|line| *line != own) {
         Some(caller) => format!("{own} from {caller}"),
         None => own,
     }

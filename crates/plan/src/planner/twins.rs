@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, HashMap};
 /// The share of their accesses that twins have in common.
 const LIKENESS: f64 = 0.7;
 /// A nest with more twins than this is a generic that has many unrelated uses.
-const MAX_TWINS: usize = 8;
+const MAX_TWINS: usize = 16;
 /// How many frames of inlining identify an instruction that has none in the user's code.
 const LIBRARY_FRAMES: usize = 4;
 /// A loop that ran fewer iterations than this had no chance to show a pattern.
