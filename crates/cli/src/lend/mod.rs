@@ -168,7 +168,7 @@ fn serve_until_signalled(lender: &Lender, directory: &Directory, grace: Duration
     }
     let (mut watch, mut reclaimer) = (directory.watch_jobs(), Reclaimer::new(grace));
     while !stopping.load(Ordering::Relaxed) {
-        let jobs = watch.states(lender.jobs()).into_iter().map(|(job, state)| (job, state, true));
+        let jobs = watch.states(lender.jobs()).into_iter().map(|(job, state)| (job, state, lender.is_connected(job)));
         for (job, reason) in reclaimer.sweep(jobs, Instant::now()) {
             let bytes = lender.reclaim(job);
             tracing::info!(%job, bytes, ?reason, "took a job's memory back");
