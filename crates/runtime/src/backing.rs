@@ -1,24 +1,45 @@
 //! The heap's view of the cache.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::ptr;
 
 use farside_abi::LINE_BYTES;
 use farside_cache::{AllocError, Cache, Home, Object, ObjectSpec};
 use farside_heap::{Backing, Exhausted, ObjectRequest};
+use parking_lot::Mutex;
 
 use crate::thread::is_far;
 
-pub(crate) struct FarMemory(pub(crate) &'static Cache);
+pub(crate) struct FarMemory {
+    cache: &'static Cache,
+    /// By their start. The cache can find only an object that has a committed line.
+    objects: Mutex<HashMap<usize, Object>>,
+}
 
 impl FarMemory {
+    pub(crate) fn new(cache: &'static Cache) -> Self {
+        Self { cache, objects: Mutex::default() }
+    }
+
     fn object(&self, start: usize) -> Object {
-        self.0.object_at(start).expect("the heap names only objects that it made")
+        self.objects.lock()[&start]
+    }
+
+    /// Call it before the object's addresses can become another's.
+    fn forget(&self, start: usize) -> Object {
+        self.objects.lock().remove(&start).expect("the heap names only objects that it made")
+    }
+
+    fn remember(&self, object: Object) -> usize {
+        let start = object.range().start;
+        self.objects.lock().insert(start, object);
+        start
     }
 
     /// Zeroes part of one line, unless it was never written.
     fn zero_part(&self, part: Range<usize>) {
-        if !part.is_empty() && (!is_far(part.start) || self.0.home(part.start) != Home::Zero) {
+        if !part.is_empty() && (!is_far(part.start) || self.cache.home(part.start) != Home::Zero) {
             // SAFETY: the heap zeroes only memory that it owns or is handing out.
             unsafe { ptr::write_bytes(ptr::with_exposed_provenance_mut::<u8>(part.start), 0, part.len()) };
         }
@@ -38,30 +59,31 @@ impl Backing for FarMemory {
             stripe_width: site.stripe_width,
             density: site.density,
         };
-        let object = if committed { self.0.allocate(spec) } else { self.0.create(spec) };
-        Ok(object.map_err(exhausted)?.range().start)
+        let object = if committed { self.cache.allocate(spec) } else { self.cache.create(spec) };
+        Ok(self.remember(object.map_err(exhausted)?))
     }
 
     fn destroy(&self, object: usize) {
-        self.0.destroy(self.object(object));
+        self.cache.destroy(self.forget(object));
     }
 
     fn resize(&self, object: usize, bytes: usize, may_move: bool) -> Result<usize, Exhausted> {
-        let object = self.object(object);
-        self.0.resize(object, bytes, may_move).map_err(exhausted)?;
-        Ok(object.range().start)
+        let object = self.forget(object);
+        let resized = self.cache.resize(object, bytes, may_move);
+        let start = self.remember(object);
+        resized.map(|()| start).map_err(exhausted)
     }
 
     fn commit(&self, object: usize, range: Range<usize>) -> Result<(), Exhausted> {
-        self.0.commit(self.object(object), range).map_err(exhausted)
+        self.cache.commit(self.object(object), range).map_err(exhausted)
     }
 
     fn decommit(&self, object: usize, range: Range<usize>) {
-        self.0.decommit(self.object(object), range);
+        self.cache.decommit(self.object(object), range);
     }
 
     fn discard(&self, range: Range<usize>) {
-        self.0.discard(range);
+        self.cache.discard(range);
     }
 
     fn zero(&self, range: Range<usize>) {
@@ -72,7 +94,7 @@ impl Backing for FarMemory {
         let tail_start = (range.end / LINE_BYTES * LINE_BYTES).max(head_end);
         self.zero_part(range.start..head_end);
         if head_end < tail_start {
-            self.0.discard(head_end..tail_start);
+            self.cache.discard(head_end..tail_start);
         }
         self.zero_part(tail_start..range.end);
     }

@@ -1,6 +1,8 @@
 //! Hides the runtime's descriptors from a program that closes or replaces descriptors that it did not open.
 
 use std::ffi::{c_int, c_long, c_uint};
+use std::io;
+use std::os::fd::{FromRawFd, OwnedFd, RawFd};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -26,12 +28,33 @@ pub(crate) fn open_shelter() {
 }
 
 /// A forked child must not hold its parent's connections open.
-pub(crate) fn close_sheltered() {
-    for descriptor in farside_shelter::all() {
+pub(crate) fn close_sheltered(except: Option<RawFd>) {
+    for descriptor in farside_shelter::all().filter(|&descriptor| Some(descriptor) != except) {
         farside_shelter::forget(descriptor);
         // SAFETY: the threads that owned it are not in this process.
         unsafe { __close(descriptor) };
     }
+}
+
+/// Gives the calling thread a descriptor table of its own, which holds only its copy of `kept`.
+pub(crate) fn unshare_all_but(kept: RawFd) -> io::Result<OwnedFd> {
+    // SAFETY: the first call makes the table private, so the calls close only copies, which nobody owns. That leaves the
+    // copy of `kept` as this thread's alone.
+    unsafe {
+        if !close_plainly(kept.cast_unsigned() + 1, c_uint::MAX, libc::CLOSE_RANGE_UNSHARE.cast_signed()) {
+            return Err(io::Error::last_os_error());
+        }
+        if kept > 0 {
+            close_plainly(0, kept.cast_unsigned() - 1, 0);
+        }
+        Ok(OwnedFd::from_raw_fd(kept))
+    }
+}
+
+/// The kernel's `close_range`. Returns whether it succeeded.
+unsafe fn close_plainly(first: c_uint, last: c_uint, flags: c_int) -> bool {
+    // SAFETY: the caller's contract is passed on.
+    unsafe { libc::syscall(libc::SYS_close_range, c_long::from(first), c_long::from(last), c_long::from(flags)) == 0 }
 }
 
 export_with_caller!(close(descriptor: c_int) -> c_int, "rsi" => close_for);
@@ -66,12 +89,8 @@ unsafe extern "C" fn dup3(from: c_int, onto: c_int, flags: c_int) -> c_int {
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn close_range(mut first: c_uint, last: c_uint, flags: c_int) -> c_int {
-    let close_plainly = |first: c_uint, last: c_uint| {
-        // SAFETY: the caller's contract is passed on.
-        unsafe {
-            libc::syscall(libc::SYS_close_range, c_long::from(first), c_long::from(last), c_long::from(flags)) == 0
-        }
-    };
+    // SAFETY: the caller's contract is passed on.
+    let close_plainly = |first, last| unsafe { close_plainly(first, last, flags) };
     for sheltered in farside_shelter::all().map(c_int::cast_unsigned).filter(|&sheltered| sheltered <= last) {
         if first < sheltered && !close_plainly(first, sheltered - 1) {
             return -1;

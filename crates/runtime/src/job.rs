@@ -71,7 +71,7 @@ pub(crate) fn start(settings: Settings, feed: Feed) -> Result<(), Box<dyn Error>
         farside_sections::Config { prefetch: !without.prefetch, fields: !without.fields, local_pool: pool.clone() };
     farside_sections::start(cache, config);
     let config = farside_heap::Config { pool, far: FAR_BASE..2 * FAR_BASE, idle_bytes: budget_bytes / IDLE_DIVISOR };
-    let heap = Heap::new(config, FarMemory(cache))?;
+    let heap = Heap::new(config, FarMemory::new(cache))?;
     HEAP.get_or_init(|| heap);
 
     let program = std::env::current_exe().ok().and_then(|path| Some(path.file_name()?.to_string_lossy().into_owned()));
