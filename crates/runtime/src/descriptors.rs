@@ -27,8 +27,9 @@ pub(crate) fn open_shelter() {
     farside_shelter::open(c_int::try_from(raised / 2).map_or(FLOOR, |half| half.min(FLOOR)));
 }
 
-/// A forked child must not hold its parent's connections open.
+/// A forked child must not hold its parent's connections open, and needs no shelter.
 pub(crate) fn close_sheltered(except: Option<RawFd>) {
+    farside_shelter::open(0);
     for descriptor in farside_shelter::all().filter(|&descriptor| Some(descriptor) != except) {
         farside_shelter::forget(descriptor);
         // SAFETY: the threads that owned it are not in this process.

@@ -89,7 +89,12 @@ fn serve_pages(mut socket: &UnixStream) -> io::Result<()> {
         }
         // SAFETY: only the kernel reads the page, and it reports an address that is not readable.
         let sent = unsafe {
-            libc::send(socket.as_raw_fd(), ptr::with_exposed_provenance(page), PAGE_BYTES, SendFlags::NOSIGNAL.bits().cast_signed())
+            libc::send(
+                socket.as_raw_fd(),
+                ptr::with_exposed_provenance(page),
+                PAGE_BYTES,
+                SendFlags::NOSIGNAL.bits().cast_signed(),
+            )
         };
         if usize::try_from(sent) != Ok(PAGE_BYTES) {
             return Ok(());
@@ -133,7 +138,12 @@ impl Pager {
         // SAFETY: the mapping replaces nothing, and is taken away again unless its faults are ours. It is left out of
         // forks, where it would read as zeros.
         unsafe {
-            rustix::mm::mmap_anonymous(start, FAR_BASE, ProtFlags::READ | ProtFlags::WRITE, flags | MapFlags::FIXED_NOREPLACE)?;
+            rustix::mm::mmap_anonymous(
+                start,
+                FAR_BASE,
+                ProtFlags::READ | ProtFlags::WRITE,
+                flags | MapFlags::FIXED_NOREPLACE,
+            )?;
             let withheld = rustix::mm::madvise(start, FAR_BASE, Advice::LinuxDontFork).map_err(io::Error::from);
             if let Err(error) = withheld.and_then(|()| userfault.watch(&(FAR_BASE..2 * FAR_BASE))) {
                 rustix::mm::munmap(start, FAR_BASE)?;
@@ -171,7 +181,9 @@ impl Pager {
         let mut bytes = [0; PAGE_BYTES];
         // This thread's signals are blocked, so a closed socket is only an error.
         let asked = self.parent.write_all(&page.to_ne_bytes());
-        asked.and_then(|()| self.parent.read_exact(&mut bytes)).map_err(|_| "touched far memory after its parent had gone on")?;
+        asked
+            .and_then(|()| self.parent.read_exact(&mut bytes))
+            .map_err(|_| "touched far memory after its parent had gone on")?;
         // SAFETY: the far range is this thread's to fill, and `bytes` is a page long.
         unsafe { self.userfault.copy(bytes.as_ptr().expose_provenance(), &(page..page + PAGE_BYTES), true) };
         self.userfault.wake(&(page..page + PAGE_BYTES));

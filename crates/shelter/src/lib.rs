@@ -14,7 +14,7 @@ pub const LIMIT: RawFd = 1 << 16;
 static FLOOR: AtomicI32 = AtomicI32::new(0);
 static SHELTERED: [AtomicU64; LIMIT as usize / 64] = [const { AtomicU64::new(0) }; LIMIT as usize / 64];
 
-/// Opens the shelter, at `floor` and above. Whoever does must [`forget`] each descriptor that is really closed.
+/// Opens the shelter, at `floor` and above; 0 shuts it. Whoever opens it must [`forget`] each descriptor that is really closed.
 pub fn open(floor: RawFd) {
     FLOOR.store(floor, SeqCst);
 }

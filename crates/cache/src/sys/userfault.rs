@@ -5,7 +5,7 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 
 use farside_shelter::shelter;
 use linux_raw_sys::general::{
@@ -44,6 +44,12 @@ pub struct Fault {
     pub write: bool,
     /// Nothing was mapped there; otherwise the page was write-protected.
     pub missing: bool,
+}
+
+impl AsFd for Userfault {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
 }
 
 impl Userfault {
