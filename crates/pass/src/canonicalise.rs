@@ -26,7 +26,9 @@ const MAX_ROUNDS: usize = 6;
 const SIMPLIFY: &str = "thinlto-pre-link<O3>";
 /// Enough to turn a call through a closure or a known function pointer into a direct one.
 const INLINE: &str = "always-inline,function(sroa,early-cse,instcombine<no-verify-fixpoint>,simplifycfg)";
-const FINISH: &str = "elim-avail-extern,globaldce,function(loop-mssa(loop-rotate,licm),loop-simplify,lcssa)";
+/// A test of whether a value is constant would hide the address that depends on it.
+const FINISH: &str = "elim-avail-extern,globaldce,function(lower-constant-intrinsics,instsimplify,\
+                      loop-mssa(loop-rotate,licm),loop-simplify,lcssa)";
 
 /// Inlines what loops call, and leaves loops scalar, rolled, rotated, and in loop-simplify and LCSSA form.
 ///
