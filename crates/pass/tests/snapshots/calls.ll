@@ -1,0 +1,64 @@
+; Pure calls and allocation keep the frame, but a freed block is guarded. A call that may read a buffered store does not.
+; holds: farside.mapped(ptr %
+
+@result = global i64 0
+declare double @cube_root(double) nounwind willreturn memory(errnomem: write)
+declare ptr @calloc(i64, i64) nounwind
+declare void @free(ptr) nounwind
+declare i64 @measure(ptr) nounwind willreturn memory(argmem: read)
+
+define void @f(ptr %a, ptr %b, i64 %n) {
+entry:
+  br label %loop
+loop:
+  %i = phi i64 [ 0, %entry ], [ %next, %loop ]
+  %to = getelementptr i64, ptr %a, i64 %i
+  store i64 %i, ptr %to ; plan: cursor
+  %root = call double @cube_root(double 2.0) ; plan: often
+  %block = call ptr @calloc(i64 1, i64 8) ; plan: often
+  call void @free(ptr %block) ; plan: often
+  %length = call i64 @measure(ptr %b)
+  store i64 %length, ptr @result
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %loop, label %exit
+exit:
+  ret void
+}
+
+; ---- Output ----
+; Cursor [3]
+; @farside.sections: (4, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
+; @farside.accesses: (0, 1, 8, 0, 0, 0) (1, 1, 1, 0, 0, 0) (1, 1, 1, 0, 0, 0)
+define void @f(ptr %a, ptr %b, i64 %n) #3 {
+choose:
+  %frame = alloca ptr, align 8
+  store ptr null, ptr %frame, align 8
+  %0 = call i1 @farside.enter(ptr %frame, ptr @farside.nest)
+  br i1 %0, label %plain1, label %loop
+loop:
+  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
+  %to = getelementptr i64, ptr %a, i64 %i
+  %1 = load ptr, ptr %frame, align 8
+  %2 = call ptr @farside.append(ptr %1, ptr %to, i64 8)
+  store i64 %i, ptr %2, align 1
+  %root = call double @cube_root(double 2.000000e+00)
+  %block = call ptr @calloc(i64 1, i64 8)
+  %3 = load ptr, ptr %frame, align 8
+  %4 = getelementptr i8, ptr %3, i64 128
+  call void @farside.mapped(ptr %4, ptr %block, i64 1)
+  %5 = load ptr, ptr %frame, align 8
+  %6 = getelementptr i8, ptr %5, i64 256
+  call void @farside.mapped(ptr %6, ptr %block, i64 1)
+  call void @free(ptr %block)
+  call void @farside.leave(ptr %frame)
+  %length = call i64 @measure(ptr %b)
+  call void @farside.resume(ptr %frame, ptr @farside.nest)
+  store i64 %length, ptr @result, align 8
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %loop, label %exit
+exit:
+  call void @farside.leave(ptr %frame)
+  ret void
+}

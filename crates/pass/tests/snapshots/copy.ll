@@ -1,0 +1,53 @@
+; A small copy becomes a load and a store; a long one is checked as a range.
+; holds: load <24 x i8>
+; holds: farside.mapped_range
+
+define void @f(ptr %a, ptr %b, ptr %c, i64 %n) {
+entry:
+  br label %loop
+loop:
+  %i = phi i64 [ 0, %entry ], [ %next, %loop ]
+  %from = getelementptr [24 x i8], ptr %b, i64 %i
+  %to = getelementptr [24 x i8], ptr %a, i64 %i
+  call void @llvm.memcpy.p0.p0.i64(ptr %to, ptr %from, i64 24, i1 false) ; plan: cursor from stream
+  call void @llvm.memset.p0.i64(ptr %c, i8 0, i64 %i, i1 false)
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %loop, label %exit
+exit:
+  ret void
+}
+
+; ---- Output ----
+; Stream [4]
+; Cursor [4]
+; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (4, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
+; @farside.accesses: (0, 0, 24, 0, 0, 0) (1, 1, 24, 0, 0, 0) (2, 1, 0, 0, 0, 0)
+define void @f(ptr %a, ptr %b, ptr %c, i64 %n) #0 {
+choose:
+  %frame = alloca ptr, align 8
+  store ptr null, ptr %frame, align 8
+  %0 = call i1 @farside.enter(ptr %frame, ptr @farside.nest)
+  br i1 %0, label %plain1, label %loop
+loop:
+  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
+  %from = getelementptr [24 x i8], ptr %b, i64 %i
+  %to = getelementptr [24 x i8], ptr %a, i64 %i
+  %1 = load ptr, ptr %frame, align 8
+  %2 = call ptr @farside.stream(ptr %1, ptr %from)
+  %3 = load <24 x i8>, ptr %2, align 1
+  %4 = load ptr, ptr %frame, align 8
+  %5 = getelementptr i8, ptr %4, i64 128
+  %6 = call ptr @farside.append(ptr %5, ptr %to, i64 24)
+  store <24 x i8> %3, ptr %6, align 1
+  %7 = load ptr, ptr %frame, align 8
+  %8 = getelementptr i8, ptr %7, i64 256
+  call void @farside.mapped_range(ptr %8, ptr %c, i64 %i)
+  call void @llvm.memset.p0.i64(ptr %c, i8 0, i64 %i, i1 false)
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %loop, label %exit
+exit:
+  call void @farside.leave(ptr %frame)
+  ret void
+}

@@ -1,0 +1,45 @@
+; A store that covers only part of a loaded field cannot have a column.
+; holds: because IrregularStride
+; lacks: farside.field(
+
+define void @f(ptr %a, ptr %b, i64 %n) {
+entry:
+  br label %loop
+loop:
+  %i = phi i64 [ 0, %entry ], [ %next, %loop ]
+  %row = getelementptr [64 x i8], ptr %a, i64 %i
+  %whole = load i64, ptr %row ; plan: fields 64 in rows
+  %part = trunc i64 %whole to i16
+  store i16 %part, ptr %row ; plan: fields 64 in rows
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %loop, label %exit
+exit:
+  ret void
+}
+
+; ---- Output ----
+; Tile [3, 5] because IrregularStride
+; @farside.sections: (1, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
+; @farside.accesses: (0, 1, 8, 0, 0, 0)
+define void @f(ptr %a, ptr %b, i64 %n) #0 {
+choose:
+  %frame = alloca ptr, align 8
+  store ptr null, ptr %frame, align 8
+  %0 = call i1 @farside.enter(ptr %frame, ptr @farside.nest)
+  br i1 %0, label %plain1, label %loop
+loop:
+  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
+  %row = getelementptr [64 x i8], ptr %a, i64 %i
+  %1 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %1, ptr %row, i64 8)
+  %whole = load i64, ptr %row, align 8
+  %part = trunc i64 %whole to i16
+  store i16 %part, ptr %row, align 2
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %loop, label %exit
+exit:
+  call void @farside.leave(ptr %frame)
+  ret void
+}

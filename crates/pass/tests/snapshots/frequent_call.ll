@@ -1,0 +1,47 @@
+; Buffers that would drain in every iteration are not worth having.
+; holds: because OpaqueCall { callee: "log" }
+; lacks: farside.append
+
+declare void @log()
+
+define void @f(ptr %a, ptr %b, i64 %n) {
+entry:
+  br label %loop
+loop:
+  %i = phi i64 [ 0, %entry ], [ %next, %loop ]
+  %to = getelementptr i64, ptr %a, i64 %i
+  store i64 %i, ptr %to ; plan: cursor
+  call void @log() ; plan: often
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %loop, label %exit
+exit:
+  ret void
+}
+
+; ---- Output ----
+; Tile [3] because OpaqueCall { callee: "log" }
+; @farside.sections: (1, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
+; @farside.accesses: (0, 1, 8, 0, 0, 0)
+define void @f(ptr %a, ptr %b, i64 %n) #0 {
+choose:
+  %frame = alloca ptr, align 8
+  store ptr null, ptr %frame, align 8
+  %0 = call i1 @farside.enter(ptr %frame, ptr @farside.nest)
+  br i1 %0, label %plain1, label %loop
+loop:
+  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
+  %to = getelementptr i64, ptr %a, i64 %i
+  %1 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %1, ptr %to, i64 8)
+  store i64 %i, ptr %to, align 8
+  call void @farside.leave(ptr %frame)
+  call void @log()
+  call void @farside.resume(ptr %frame, ptr @farside.nest)
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %loop, label %exit
+exit:
+  call void @farside.leave(ptr %frame)
+  ret void
+}

@@ -1,0 +1,136 @@
+; A log has entries of one width.
+; holds: several widths
+; lacks: farside.scatter
+
+define void @f(ptr %a, ptr %b, i64 %n) {
+entry:
+  br label %loop
+loop:
+  %i = phi i64 [ 0, %entry ], [ %next, %loop ]
+  %at = getelementptr i32, ptr %b, i64 %i
+  %index = load i32, ptr %at ; plan: stream
+  %wide = zext i32 %index to i64
+  %place = getelementptr [4 x i64], ptr %a, i64 %wide
+  store i64 %i, ptr %place ; plan: scatter in rows
+  %flag = getelementptr i8, ptr %place, i64 16
+  store i8 1, ptr %flag ; plan: scatter in rows
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %loop, label %exit
+exit:
+  ret void
+}
+
+; ---- Output ----
+; Stream [3]
+; Tile [6, 8] because Unsupported { what: "random stores of several widths" }
+; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (1, 0, 0, 0, 0, 0.000000e+00, 2.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
+; @farside.accesses: (0, 0, 4, 0, 0, 0) (1, 1, 8, 0, 0, 0) (1, 1, 1, 0, 0, 0)
+define void @f(ptr %a, ptr %b, i64 %n) #0 {
+choose:
+  %0 = alloca [4 x i64], align 8
+  %frame = alloca ptr, align 8
+  store ptr null, ptr %frame, align 8
+  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest)
+  br i1 %1, label %plain1, label %count
+count:
+  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
+  %2 = load ptr, ptr %frame, align 8
+  %3 = getelementptr i8, ptr %2, i64 384
+  %4 = call i1 @farside.look_due(ptr %3)
+  br i1 %4, label %look, label %loop, !prof !0
+look:
+  store ptr %b, ptr %0, align 8
+  %5 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %5, align 8
+  %6 = getelementptr i8, ptr %0, i64 16
+  store ptr %a, ptr %6, align 8
+  %7 = getelementptr i8, ptr %0, i64 24
+  store i64 %n, ptr %7, align 8
+  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0)
+  br label %loop
+loop:
+  %at = getelementptr i32, ptr %b, i64 %i
+  %8 = load ptr, ptr %frame, align 8
+  %9 = call ptr @farside.stream(ptr %8, ptr %at)
+  %index = load i32, ptr %9, align 1
+  %wide = zext i32 %index to i64
+  %place = getelementptr [4 x i64], ptr %a, i64 %wide
+  %10 = load ptr, ptr %frame, align 8
+  %11 = getelementptr i8, ptr %10, i64 128
+  call void @farside.mapped(ptr %11, ptr %place, i64 8)
+  store i64 %i, ptr %place, align 8
+  %flag = getelementptr i8, ptr %place, i64 16
+  %12 = load ptr, ptr %frame, align 8
+  %13 = getelementptr i8, ptr %12, i64 256
+  call void @farside.mapped(ptr %13, ptr %flag, i64 1)
+  store i8 1, ptr %flag, align 1
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %count, label %exit
+exit:
+  call void @farside.leave(ptr %frame)
+  ret void
+}
+define internal void @f.scout(ptr %frame, ptr %0) #2 {
+entry:
+  %scout = getelementptr i8, ptr %frame, i64 384
+  %1 = load ptr, ptr %0, align 8
+  %2 = getelementptr i8, ptr %0, i64 8
+  %3 = load i64, ptr %2, align 8
+  %4 = getelementptr i8, ptr %0, i64 16
+  %5 = load ptr, ptr %4, align 8
+  %6 = getelementptr i8, ptr %0, i64 24
+  %7 = load i64, ptr %6, align 8
+  br label %next
+stop:
+  ret void
+skip:
+  %8 = add i64 %.04, 1
+  %9 = icmp ult i64 %8, %7
+  %10 = freeze i1 %9
+  br i1 %10, label %edge3, label %end1, !prof !1
+run:
+  %11 = getelementptr i32, ptr %1, i64 %.04
+  %12 = freeze ptr %11
+  %13 = call ptr @farside.peek(ptr %frame, ptr %12)
+  %14 = icmp eq ptr %13, null
+  br i1 %14, label %abandon, label %found
+found:
+  %15 = load i32, ptr %13, align 1
+  %16 = zext i32 %15 to i64
+  %17 = getelementptr [4 x i64], ptr %5, i64 %16
+  %18 = getelementptr i8, ptr %frame, i64 128
+  %19 = freeze ptr %17
+  call void @farside.want(ptr %18, ptr %19)
+  %20 = getelementptr i8, ptr %17, i64 16
+  %21 = getelementptr i8, ptr %frame, i64 256
+  %22 = freeze ptr %20
+  call void @farside.want(ptr %21, ptr %22)
+  %23 = add i64 %.04, 1
+  %24 = icmp ult i64 %23, %7
+  %25 = freeze i1 %24
+  br i1 %25, label %edge, label %end, !prof !1
+next:
+  %.04 = phi i64 [ %3, %entry ], [ %8, %edge3 ], [ %23, %edge ]
+  %.0 = phi i64 [ 0, %entry ], [ %26, %edge3 ], [ %26, %edge ]
+  %26 = add i64 %.0, 1
+  %27 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
+  switch i8 %27, label %stop [
+    i8 0, label %run
+    i8 1, label %skip
+  ]
+abandon:
+  call void @farside.scout.abandon(ptr %scout)
+  br label %skip
+end:
+  call void @farside.scout.end(ptr %scout)
+  br label %edge
+edge:
+  br label %next
+end1:
+  call void @farside.scout.end(ptr %scout)
+  br label %edge3
+edge3:
+  br label %next
+}

@@ -1,0 +1,148 @@
+; The table may grow in mid-loop. The real loop leaves its frame for that, and reloads the base; the scout ignores the path.
+; holds: farside.resume
+; holds: farside.want
+; lacks: Unpredictable
+
+declare void @grow(ptr)
+
+define void @f(ptr %a, ptr %b, ptr %table, i64 %n) {
+entry:
+  br label %loop
+loop:
+  %i = phi i64 [ 0, %entry ], [ %next, %latch ]
+  %base = phi ptr [ %a, %entry ], [ %base.next, %latch ]
+  %at = getelementptr i32, ptr %b, i64 %i
+  %index = load i32, ptr %at ; plan: stream
+  %wide = zext i32 %index to i64
+  %slot = getelementptr i64, ptr %base, i64 %wide
+  %old = load i64, ptr %slot ; plan: gather 8 in table
+  %full = icmp eq i64 %old, -1
+  br i1 %full, label %grow, label %latch
+grow:
+  call void @grow(ptr %table)
+  %moved = load ptr, ptr %table
+  br label %latch
+latch:
+  %base.next = phi ptr [ %base, %loop ], [ %moved, %grow ]
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %loop, label %exit
+exit:
+  ret void
+}
+
+; ---- Output ----
+; Stream [4]
+; Gather [7] of [(0, 8)]
+; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
+; @farside.accesses: (0, 0, 4, 0, 0, 0) (1, 0, 8, 0, 0, 0)
+define void @f(ptr %a, ptr %b, ptr %table, i64 %n) #0 {
+choose:
+  %0 = alloca [4 x i64], align 8
+  %frame = alloca ptr, align 8
+  store ptr null, ptr %frame, align 8
+  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest)
+  br i1 %1, label %plain1, label %count
+count:
+  %i = phi i64 [ %next, %latch ], [ 0, %choose ]
+  %base = phi ptr [ %base.next, %latch ], [ %a, %choose ]
+  %2 = load ptr, ptr %frame, align 8
+  %3 = getelementptr i8, ptr %2, i64 256
+  %4 = call i1 @farside.look_due(ptr %3)
+  br i1 %4, label %look, label %loop, !prof !0
+look:
+  store ptr %b, ptr %0, align 8
+  %5 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %5, align 8
+  %6 = getelementptr i8, ptr %0, i64 16
+  store ptr %base, ptr %6, align 8
+  %7 = getelementptr i8, ptr %0, i64 24
+  store i64 %n, ptr %7, align 8
+  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0)
+  br label %loop
+loop:
+  %at = getelementptr i32, ptr %b, i64 %i
+  %8 = load ptr, ptr %frame, align 8
+  %9 = call ptr @farside.stream(ptr %8, ptr %at)
+  %index = load i32, ptr %9, align 1
+  %wide = zext i32 %index to i64
+  %slot = getelementptr i64, ptr %base, i64 %wide
+  %10 = load ptr, ptr %frame, align 8
+  %11 = getelementptr i8, ptr %10, i64 128
+  %12 = call ptr @farside.gather(ptr %11, ptr %slot, i64 8, i64 8, i64 0, i1 false, i1 false)
+  %old = load i64, ptr %12, align 1
+  %full = icmp eq i64 %old, -1
+  br i1 %full, label %grow, label %latch
+grow:
+  call void @farside.leave(ptr %frame)
+  call void @grow(ptr %table)
+  call void @farside.resume(ptr %frame, ptr @farside.nest)
+  %moved = load ptr, ptr %table, align 8
+  br label %latch
+latch:
+  %base.next = phi ptr [ %base, %loop ], [ %moved, %grow ]
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %count, label %exit
+exit:
+  call void @farside.leave(ptr %frame)
+  ret void
+}
+define internal void @f.scout(ptr %frame, ptr %0) #2 {
+entry:
+  %scout = getelementptr i8, ptr %frame, i64 256
+  %1 = load ptr, ptr %0, align 8
+  %2 = getelementptr i8, ptr %0, i64 8
+  %3 = load i64, ptr %2, align 8
+  %4 = getelementptr i8, ptr %0, i64 16
+  %5 = load ptr, ptr %4, align 8
+  %6 = getelementptr i8, ptr %0, i64 24
+  %7 = load i64, ptr %6, align 8
+  br label %next
+stop:
+  ret void
+run:
+  %8 = getelementptr i32, ptr %1, i64 %.08
+  %9 = freeze ptr %8
+  %10 = call ptr @farside.peek(ptr %frame, ptr %9)
+  %11 = icmp eq ptr %10, null
+  br i1 %11, label %abandon, label %found
+found:
+  %12 = load i32, ptr %10, align 1
+  %13 = zext i32 %12 to i64
+  %14 = getelementptr i64, ptr %5, i64 %13
+  %15 = getelementptr i8, ptr %frame, i64 128
+  %16 = freeze ptr %14
+  call void @farside.want(ptr %15, ptr %16)
+  %17 = add i64 %.08, 1
+  %18 = icmp ult i64 %17, %7
+  %19 = freeze i1 %18
+  br i1 %19, label %edge3, label %end, !prof !1
+next:
+  %.08 = phi i64 [ %3, %entry ], [ %22, %edge7 ], [ %17, %edge3 ]
+  %.0 = phi i64 [ 0, %entry ], [ %20, %edge7 ], [ %20, %edge3 ]
+  %20 = add i64 %.0, 1
+  %21 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
+  switch i8 %21, label %stop [
+    i8 0, label %run
+    i8 1, label %edge4
+  ]
+abandon:
+  call void @farside.scout.abandon(ptr %scout)
+  br label %edge4
+end:
+  call void @farside.scout.end(ptr %scout)
+  br label %edge3
+edge3:
+  br label %next
+edge4:
+  %22 = add i64 %.08, 1
+  %23 = icmp ult i64 %22, %7
+  %24 = freeze i1 %23
+  br i1 %24, label %edge7, label %end5, !prof !1
+end5:
+  call void @farside.scout.end(ptr %scout)
+  br label %edge7
+edge7:
+  br label %next
+}
