@@ -59,13 +59,15 @@ impl Channel {
 
     /// Queues a request. It makes no system call.
     ///
+    /// Reads may be speculative: one of a handle that has been released, or past its slab's end, yields garbage.
+    ///
     /// # Safety
     /// Until the request's completion is handed out or the channel is dropped, the operation's memory stays valid,
     /// nobody writes to it, and nobody reads `into`.
     ///
     /// # Panics
-    /// If the operation breaks the limits or the rules on lengths that [`Op`](crate::Op) states. One that reaches past
-    /// its slab's end makes a later call panic.
+    /// If the operation breaks the limits or the rules on lengths that [`Op`](crate::Op) states. A write that reaches
+    /// past its slab's end makes a later call panic.
     pub unsafe fn submit(&mut self, request: Request) {
         let Request { slab, class, op, token } = request;
         // SAFETY: as the caller promises; the dispatcher drops a transfer before it hands out its completion.

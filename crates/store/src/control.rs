@@ -102,7 +102,7 @@ impl Control {
             written_bytes: AtomicU64::new(0),
             desk: Mutex::default(),
             granted: Condvar::new(),
-            bell: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
+            bell: farside_shelter::shelter(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?),
         });
         let coordinator = Coordinator::new(Arc::clone(&shared.view), &shared.config, !seed);
         let driver = Driver { shared: Arc::clone(&shared), coordinator, sessions: BTreeMap::new() };

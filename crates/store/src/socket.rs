@@ -53,6 +53,7 @@ impl Socket {
             }
             create()
         })?;
+        let socket = farside_shelter::shelter(socket);
         tcp::tune(SockRef::from(&socket))?;
         // What an abandoned connection has not yet sent is of no use to anyone.
         socket.set_linger(Some(Duration::ZERO))?;

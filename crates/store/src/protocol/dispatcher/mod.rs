@@ -176,16 +176,21 @@ impl<P: Payload> Dispatcher<P> {
     /// The reply to the link's oldest request has arrived, undamaged.
     ///
     /// # Panics
-    /// If the request reached past its slab's end: the caller's idea of its own memory is then wrong.
+    /// If a write reached past its slab's end: the caller's idea of its own memory is then wrong.
     pub fn handle_reply(&mut self, link: LinkId, reply: &Reply) {
         let slot = self.lenders.pop(link, reply.credit_bytes, reply.delay_us);
         let request = &self.pending[slot];
-        assert!(reply.status != Status::OutOfRange, "a request reached past the end of {:?}", Slab::of(request.id));
-        if reply.status != Status::Done && !request.payload.is_write() {
+        let is_done = match (reply.status, request.payload.is_write()) {
+            (Status::OutOfRange, true) => panic!("a write reached past the end of {:?}", Slab::of(request.id)),
+            // A speculative read may find its handle reused for a smaller slab. Nobody will look at its result.
+            (Status::Done | Status::OutOfRange, _) => true,
+            (Status::UnknownSlab | Status::WrongEpoch, _) => false,
+        };
+        if !is_done && !request.payload.is_write() {
             // Usually the route has moved on, and this is ignored. If not, a fence finds out what the lender has.
             self.notices.push(Notice::Fence(request.id, request.epoch));
         }
-        self.leave_link(slot, reply.status == Status::Done);
+        self.leave_link(slot, is_done);
     }
 
     /// Bytes of the link's oldest request, or of its reply, have moved.
