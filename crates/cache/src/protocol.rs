@@ -16,6 +16,9 @@
 //!
 //! - Bytes are writable only in a dirty state, and a dirty state is left only by *moving* them out of the program's
 //!   reach. What is then sent cannot change, and nothing maps the line again before both lenders have it.
+//! - The exception is a line that is mapped clean: the kernel moves it in writable, and only then protects it. A thread
+//!   may write in between, or pin a page for a device that writes at any later time. So a clean line is believed only
+//!   when it has been moved out again, which no pinned page can be, and its fingerprint has not changed.
 //! - A drain *pins* the line. That drops every local copy, and none is made until the drain has completed.
 //! - Pages are fetched without a state of their own, so that faults in one line overlap. They are mapped only if the
 //!   line's *epoch* has stood since before the fetch, and it moves whenever the lenders' bytes may start to change.
@@ -104,6 +107,8 @@ pub enum Event {
     MapPages(Intent, u32),
     /// A thread wants to write to mapped bytes.
     Write,
+    /// A sync must know whether it is really clean.
+    Audit,
     /// It takes one step towards using no memory. The caller sends what this leaves in a writing state.
     Evict,
     /// All of its write-back is on two lenders.
@@ -133,7 +138,7 @@ pub enum Effect {
     MoveInChecked,
     /// Write-protect the line.
     Protect,
-    /// If the fingerprint has changed, a write slipped in before `Protect`: follow this transition with `Write`.
+    /// If the fingerprint has changed, fail, and turn the event into a `Write`.
     Verify,
     /// Map a copy of the fetched pages, atomically write-protected unless the intent is to write.
     CopyIn(Intent),
@@ -141,7 +146,8 @@ pub enum Effect {
     Unprotect,
     /// Move the dirty bytes into a frame. It fails while a device has them pinned, and then nothing has happened.
     MoveOutDirty,
-    /// Move the clean line into a frame, or failing that copy it there and unmap it.
+    /// Move the clean line into a frame. If it is pinned or its fingerprint has changed, put it back, fail, and turn
+    /// the event into a `Write`.
     MoveOutClean,
     /// Unmap whatever is mapped.
     Unmap,
@@ -198,8 +204,9 @@ impl Line {
             (Absent, Event::Fetch) if stored && unpinned => (to(Fetching), &[Publish]),
             (Fetching, Event::Fetched) => (to(Staged), &[Publish]),
             (Absent, Event::Zeroed) if !stored => (to(Staged), &[Publish]),
-            (Staged, Event::Map(Intent::Read)) => (to(Clean), &[Publish, Bump, MoveInChecked, Protect, Verify]),
+            (Staged, Event::Map(Intent::Read)) => (to(Clean), &[Publish, Bump, MoveInChecked, Protect]),
             (Staged, Event::Map(Intent::Write)) => (to(Dirty), &[Publish, Bump, MoveIn]),
+            (Clean, Event::Audit) => (self, &[Verify]),
             (Clean, Event::Write) => (to(Dirty), &[Publish, Unprotect]),
 
             (_, Event::MapPages(_, epoch)) if epoch != self.epoch || !self.may_fetch_pages() => return None,

@@ -1,6 +1,6 @@
 //! Sync points: getting every earlier write onto two lenders.
 //!
-//! A write that happened before the call is in a dirty line, or in a write-back or a drain in flight, or is saved
+//! A write that happened before the call is in a line that is dirty or fails its audit, or in a write-back or a drain in flight, or is saved
 //! already. So it is enough to send each line that is dirty now, once, and then to wait for all that is in flight.
 
 use std::ops::Range;
@@ -70,6 +70,7 @@ impl Cache {
         let space = self.space.lock();
         self.watch(&space);
         for id in self.budget.all_lines() {
+            self.line(id).fire(Event::Audit);
             let mut patience = Patience::default();
             while is_dirty(&self.line(id)) {
                 self.check_failure()?;

@@ -35,6 +35,8 @@ pub(crate) struct Record {
     place: Option<Place>,
     standing: Option<Standing>,
     pages: Option<Box<Pages>>,
+    /// Of the bytes that a clean line was mapped with.
+    fingerprint: u64,
     /// Its bytes, while it is staged or being written back.
     pub frame: Option<Frame>,
     /// Its latest fetch or write-back.
@@ -139,7 +141,7 @@ impl LineGuard<'_> {
         assert!(self.fire(event), "{event:?} cannot happen to {:?}", self.line);
     }
 
-    /// Fires an event. Returns false, with nothing changed, if it cannot happen now.
+    /// Fires an event. Returns false if it cannot happen now, or if one of its effects failed.
     pub fn fire(&mut self, event: Event) -> bool {
         self.fire_on(event, 0..LINE_PAGES, &[])
     }
@@ -148,7 +150,6 @@ impl LineGuard<'_> {
     pub fn fire_on(&mut self, event: Event, pages: Range<usize>, bytes: &[u8]) -> bool {
         let Some((next, effects)) = self.line.on(event) else { return false };
         let (cache, range) = (self.cache, page_range(self.id.start(), &pages));
-        let (old, mut fingerprint, mut slipped) = (self.pages(), 0, false);
         let was_whole = matches!(self.state(), State::Clean | State::Dirty);
         for &effect in effects {
             match effect {
@@ -157,12 +158,16 @@ impl LineGuard<'_> {
                 Effect::MoveIn => self.move_in(),
                 Effect::MoveInChecked => {
                     // SAFETY: a staged line's frame is full, and nobody else knows it.
-                    fingerprint = unsafe { fingerprint_of(self.frame.as_ref().expect("staged").start()) };
+                    self.fingerprint = unsafe { fingerprint_of(self.frame.as_ref().expect("staged").start()) };
                     self.move_in();
                 }
                 Effect::Protect => cache.userfault.set_protected(&range, true),
-                // SAFETY: the line is mapped and write-protected, and stays so while it is locked.
-                Effect::Verify => slipped = unsafe { fingerprint_of(range.start) } != fingerprint,
+                Effect::Verify | Effect::MoveOutClean => {
+                    if !(if effect == Effect::Verify { self.verify() } else { self.move_out_clean() }) {
+                        self.fire(Event::Write);
+                        return false;
+                    }
+                }
                 Effect::CopyIn(intent) => self.copy_in(&pages, bytes, intent),
                 Effect::Unprotect => {
                     if let Some(split) = &mut self.record.pages {
@@ -171,20 +176,16 @@ impl LineGuard<'_> {
                     cache.userfault.set_protected(&range, false);
                 }
                 Effect::MoveOutDirty => {
-                    if !self.move_out_dirty(old.dirty) {
+                    if !self.move_out(self.pages().dirty) {
                         return false;
                     }
                 }
-                Effect::MoveOutClean => self.move_out_clean(),
                 Effect::Unmap if was_whole => self.unmap_whole(),
                 Effect::Unmap => self.unmap_pages(next.state),
                 Effect::DropFrame => self.drop_frame(),
             }
         }
         self.line = next;
-        if slipped {
-            self.must(Event::Write);
-        }
         true
     }
 
@@ -263,15 +264,15 @@ impl LineGuard<'_> {
     }
 
     /// Only a move tells us that no device is still writing to the pages, so dirty ones are never just copied.
-    fn move_out_dirty(&mut self, dirty: PageSet) -> bool {
+    fn move_out(&mut self, pages: PageSet) -> bool {
         let (cache, start, frame) = (self.cache, self.id.start(), self.cache.budget.slot());
-        for run in dirty.runs() {
+        for run in pages.runs() {
             // SAFETY: the pages are this line's, and the slot is empty.
             let result =
                 unsafe { cache.userfault.try_move(&page_range(start, &run), page_range(frame.start(), &run).start) };
             let Err(moved_bytes) = result else { continue };
             let unmoved = PageSet::from(run.start + moved_bytes / PAGE_BYTES..LINE_PAGES);
-            for run in dirty.without(&unmoved).runs() {
+            for run in pages.without(&unmoved).runs() {
                 // SAFETY: these pages have just left, and nothing else maps a locked line.
                 unsafe { cache.move_or_copy(&page_range(frame.start(), &run), page_range(start, &run).start) };
             }
@@ -282,11 +283,23 @@ impl LineGuard<'_> {
         true
     }
 
-    fn move_out_clean(&mut self) {
-        let frame = self.cache.budget.slot();
-        // SAFETY: the slot is empty, and the line's bytes do not change while it is protected.
-        unsafe { self.cache.move_or_copy(&self.id.range(), frame.start()) };
-        self.frame = Some(frame);
+    fn move_out_clean(&mut self) -> bool {
+        if !self.move_out(PageSet::ALL) {
+            return false;
+        }
+        // SAFETY: the line is in its frame, which nobody else knows.
+        let is_clean = unsafe { fingerprint_of(self.frame.as_ref().expect("moved out").start()) } == self.fingerprint;
+        if !is_clean {
+            self.move_in();
+        }
+        is_clean
+    }
+
+    fn verify(&mut self) -> bool {
+        self.mend(PageSet::ALL);
+        // SAFETY: the line is mapped, without holes, and stays so while it is locked. If it is still clean it is
+        // write-protected; a device's write that races with the reading came after the sync began.
+        self.state() == State::Clean && unsafe { fingerprint_of(self.id.start()) } == self.fingerprint
     }
 
     /// Frees a whole line's bytes, and keeps its huge page for another line if it can.
@@ -350,6 +363,7 @@ impl LineGuard<'_> {
             self.cache.userfault.set_protected(&to.id.range(), true);
         }
         (to.place, to.frame, to.is_ahead) = (self.place, self.frame.take(), std::mem::take(&mut self.is_ahead));
+        to.fingerprint = self.fingerprint;
         let next_epoch = |side: &Self| side.line.epoch.wrapping_add(1);
         to.publish(Line { epoch: next_epoch(to), ..line });
         self.publish(Line { epoch: next_epoch(self), ..Line::default() });

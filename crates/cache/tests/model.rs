@@ -2,7 +2,7 @@
 //!
 //! The line has two pages of one value each. The cache is a demon: whenever the line is unlocked it may fire any event
 //! that the protocol allows, so every eviction and fetch policy is covered. It carries out one effect a step. Between
-//! any two steps the program may write whatever is writable, a section may take a step of reading the lenders without
+//! any two steps the program may write whatever is writable or pin it for a device, a section may take a step of reading the lenders without
 //! a lock, and the network may deliver any request in flight.
 
 use farside_cache::protocol::{Backing, Effect, Event, Intent, Line, State, Whereabouts};
@@ -27,8 +27,6 @@ struct Transition {
     /// The page that it concerns, if not all.
     page: Option<usize>,
     effects_done: usize,
-    fingerprint: Values,
-    slipped: bool,
 }
 
 /// A write on its way to the lenders, which apply it some time before it completes.
@@ -62,6 +60,9 @@ struct World {
     published: Whereabouts,
     mapped: [Option<Mapping>; PAGES],
     frame: [Option<u8>; PAGES],
+    fingerprint: Values,
+    /// The page that a device has pinned, and may write to whatever its protection.
+    device: Option<usize>,
     lenders: Values,
     /// The reply to the line's fetch, once the lenders have served it.
     fetched: Option<Values>,
@@ -81,8 +82,7 @@ struct World {
 enum Action {
     Fire(Event, Option<usize>),
     NextEffect,
-    /// A device has pinned the pages that were to move.
-    FailMove,
+    PinForDevice(Option<usize>),
     Store(usize),
     RequestPage(usize),
     ServePage,
@@ -99,6 +99,9 @@ enum Mistake {
     Skip(Effect),
     BumpBeforePublish,
     IgnoreEpochs,
+    IgnoreFingerprints,
+    /// Checks the fingerprint just after the protection, and not when the line leaves.
+    VerifyEarly,
     IgnorePins,
     ForgetStaleness,
 }
@@ -120,7 +123,20 @@ impl Protocol {
         if self.0 == Some(Mistake::BumpBeforePublish) && effects.starts_with(&[Effect::Publish, Effect::Bump]) {
             effects.swap(0, 1);
         }
+        if self.0 == Some(Mistake::VerifyEarly) && event == Event::Map(Intent::Read) {
+            effects.push(Effect::Verify);
+        }
         Some((next, effects))
+    }
+
+    fn fails(&self, effect: Effect, world: &World) -> bool {
+        let has_changed = world.values() != world.fingerprint && self.0 != Some(Mistake::IgnoreFingerprints);
+        match effect {
+            Effect::MoveOutDirty => world.device.is_some(),
+            Effect::MoveOutClean => world.device.is_some() || has_changed && self.0 != Some(Mistake::VerifyEarly),
+            Effect::Verify => has_changed,
+            _ => false,
+        }
     }
 }
 
@@ -129,11 +145,12 @@ impl World {
     fn events(&self) -> Vec<(Event, Option<usize>)> {
         let applied = |write: Option<Write>| write.is_some_and(|write| write.applied);
         let is_whole = matches!(self.line.state, State::Clean | State::Dirty);
-        let always = [Event::Commit, Event::Release, Event::Fetch, Event::Zeroed, Event::Evict, Event::Discard];
+        let always = [Event::Commit, Event::Release, Event::Fetch, Event::Zeroed, Event::Evict, Event::Audit];
         let mut events: Vec<_> = always.into_iter().map(|event| (event, None)).collect();
         let mut when = |possible: bool, event, page| events.extend(possible.then_some((event, page)));
-        when(true, Event::Decommit, None);
-        when(self.untouched, Event::Reclaim, None);
+        when(self.device.is_none(), Event::Discard, None);
+        when(self.device.is_none(), Event::Decommit, None);
+        when(self.untouched && self.device.is_none(), Event::Reclaim, None);
         when(self.fetched.is_some(), Event::Fetched, None);
         when(applied(self.write_back), Event::Written, None);
         when(applied(self.pin.map(|pin| pin.1)), Event::Unpin, None);
@@ -153,7 +170,7 @@ impl World {
     }
 
     fn begin(&mut self, event: Event, page: Option<usize>) {
-        self.transition = Some(Transition { event, page, effects_done: 0, fingerprint: [0; PAGES], slipped: false });
+        self.transition = Some(Transition { event, page, effects_done: 0 });
         match event {
             Event::Release => (self.untouched, self.frame) = (true, [Some(0); PAGES]),
             Event::Reclaim => self.mapped = [None; PAGES],
@@ -163,18 +180,21 @@ impl World {
         }
     }
 
+    fn values(&self) -> Values {
+        self.mapped.map(|mapping| mapping.map_or(0, |mapping| mapping.value))
+    }
+
     fn carry_out(&mut self, effect: Effect, next: Line) {
-        let transition = self.transition.as_mut().unwrap();
-        let values = self.mapped.map(|mapping| mapping.map_or(0, |mapping| mapping.value));
+        let transition = self.transition.unwrap();
         match effect {
             Effect::Publish => self.published = next.home(),
             Effect::Bump => self.reader = Reader::Idle,
             Effect::MoveIn | Effect::MoveInChecked => {
-                transition.fingerprint = self.frame.map(Option::unwrap_or_default);
+                self.fingerprint = self.frame.map(Option::unwrap_or_default);
                 self.move_in();
             }
             Effect::Protect => self.mapped.iter_mut().flatten().for_each(|mapping| mapping.writable = false),
-            Effect::Verify => transition.slipped = values != transition.fingerprint,
+            Effect::Verify => {}
             Effect::CopyIn(intent) => {
                 let fetch = self.page_fetch.take().unwrap();
                 self.mapped[fetch.page] =
@@ -201,12 +221,15 @@ impl World {
 
     /// Unlocks the line, having sent whatever the transition calls for.
     fn finish(&mut self, next: Line) {
-        let Transition { event, page, slipped, .. } = self.transition.take().unwrap();
+        let Transition { event, page, .. } = self.transition.take().unwrap();
         // Only whether an epoch is the present one matters, which keeps the model finite.
         if let Some(fetch) = self.page_fetch.as_mut().filter(|_| next.epoch != 0) {
             fetch.epoch = 1;
         }
         self.line = Line { epoch: 0, ..next };
+        if next.state != State::Clean {
+            self.fingerprint = [0; PAGES];
+        }
         self.untouched &= event == Event::Release;
         match event {
             Event::Release => self.move_in(),
@@ -230,7 +253,6 @@ impl World {
                 }
             }
             Event::Discard | Event::Decommit => self.latest = [0; PAGES],
-            _ if slipped => self.begin(Event::Write, None),
             _ => {}
         }
     }
@@ -238,8 +260,15 @@ impl World {
     /// Whether a read of `page` may return `value`. One that races with a drain or a free may see either side of it.
     fn is_current(&self, page: usize, value: u8) -> bool {
         let is_draining = matches!(self.pin, Some((Event::Pin, write)) if write.values[page] == Some(value));
-        let is_freeing = self.transition.is_some_and(|now| matches!(now.event, Event::Discard | Event::Decommit));
-        value == self.latest[page] || is_draining || is_freeing
+        value == self.latest[page] || is_draining || self.is_freeing()
+    }
+
+    fn has_slipped(&self) -> bool {
+        self.line.state == State::Clean && self.transition.is_none() && self.values() != self.fingerprint
+    }
+
+    fn is_freeing(&self) -> bool {
+        self.transition.is_some_and(|now| matches!(now.event, Event::Discard | Event::Decommit))
     }
 }
 
@@ -258,6 +287,8 @@ impl Model for Protocol {
             published: Whereabouts::Zero,
             mapped: [None; PAGES],
             frame: [None; PAGES],
+            fingerprint: [0; PAGES],
+            device: None,
             lenders: [0; PAGES],
             fetched: None,
             page_fetch: None,
@@ -273,10 +304,8 @@ impl Model for Protocol {
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
         let mut when = |possible: bool, action| actions.extend(possible.then_some(action));
         let unapplied = |write: Option<Write>| write.is_some_and(|write| !write.applied);
-        if let Some(Transition { event, effects_done, .. }) = world.transition {
-            let (_, effects) = self.on(world.line, event).unwrap();
+        if world.transition.is_some() {
             when(true, Action::NextEffect);
-            when(effects.get(effects_done) == Some(&Effect::MoveOutDirty), Action::FailMove);
         } else {
             for (event, page) in world.events() {
                 when(self.on(world.line, event).is_some(), Action::Fire(event, page));
@@ -289,7 +318,12 @@ impl Model for Protocol {
             when(world.line.state == State::Fetching && world.fetched.is_none(), Action::ServeLine);
         }
         for page in 0..PAGES {
-            when(world.writes < WRITES && world.mapped[page].is_some_and(|page| page.writable), Action::Store(page));
+            // The program does not hand a device memory that it is freeing, or has never touched.
+            let is_writable = world.mapped[page].is_some_and(|page| page.writable);
+            let may_pin = is_writable && world.device.is_none() && !world.is_freeing() && !world.untouched;
+            when(may_pin, Action::PinForDevice(Some(page)));
+            when(world.device == Some(page), Action::PinForDevice(None));
+            when(world.writes < WRITES && (is_writable || world.device == Some(page)), Action::Store(page));
         }
         when(world.page_fetch.is_some_and(|fetch| fetch.reply.is_none()), Action::ServePage);
         when(unapplied(world.write_back), Action::ApplyWriteBack);
@@ -306,11 +340,20 @@ impl Model for Protocol {
                 let (next, effects) = self.on(world.line, transition.event)?;
                 transition.effects_done += 1;
                 match effects.get(transition.effects_done - 1) {
+                    Some(&effect) if self.fails(effect, &world) => {
+                        let event = world.transition.take()?.event;
+                        if matches!(event, Event::Map(_)) {
+                            world.line = next;
+                        }
+                        if effect != Effect::MoveOutDirty {
+                            world.begin(Event::Write, None);
+                        }
+                    }
                     Some(&effect) => world.carry_out(effect, next),
                     None => world.finish(next),
                 }
             }
-            Action::FailMove => world.transition = None,
+            Action::PinForDevice(page) => world.device = page,
             Action::Store(page) => {
                 world.writes += 1;
                 world.mapped[page].as_mut()?.value = world.writes;
@@ -351,9 +394,10 @@ impl Model for Protocol {
                 "a buffered load holds the latest write while the version stands",
                 |_, world: &World| !matches!(world.reader, Reader::Has(value) if !world.is_current(0, value)),
             ),
-            Property::always("what is not dirty is saved", |_, world: &World| {
-                let is_unsaved =
-                    matches!(world.line.home(), Whereabouts::Unsettled) || world.line.state == State::Dirty;
+            Property::always("what is not dirty, and would pass an audit, is saved", |_, world: &World| {
+                let is_unsaved = matches!(world.line.home(), Whereabouts::Unsettled)
+                    || world.line.state == State::Dirty
+                    || world.has_slipped();
                 let saved = if world.line.backing == Backing::Stored { world.lenders } else { [0; PAGES] };
                 is_unsaved || world.transition.is_some() || (0..PAGES).all(|page| world.is_current(page, saved[page]))
             }),
@@ -370,9 +414,7 @@ impl Model for Protocol {
                     is_waiting || world.line.state == State::Vacant || model.on(world.line, Event::Decommit).is_some()
                 },
             ),
-            Property::sometimes("a write slips in before the protection", |_, world: &World| {
-                world.transition.is_some_and(|transition| transition.slipped)
-            }),
+            Property::sometimes("a write slips in before the protection", |_, world: &World| world.has_slipped()),
             Property::sometimes("a drain overtakes a fault", |_, world: &World| {
                 matches!(world.pin, Some((Event::Pin, _)))
                     && world.page_fetch.is_some_and(|fetch| fetch.reply.is_some())
@@ -394,8 +436,15 @@ fn every_read_sees_the_latest_write() {
 #[test]
 fn the_check_finds_each_mistake() {
     use Effect::*;
-    let skips = [Publish, Bump, Protect, Verify, MoveOutDirty, MoveOutClean, Unmap].map(Mistake::Skip);
-    let others = [Mistake::BumpBeforePublish, Mistake::IgnoreEpochs, Mistake::IgnorePins, Mistake::ForgetStaleness];
+    let skips = [Publish, Bump, MoveOutDirty, MoveOutClean, Unmap].map(Mistake::Skip);
+    let others = [
+        Mistake::BumpBeforePublish,
+        Mistake::IgnoreFingerprints,
+        Mistake::VerifyEarly,
+        Mistake::IgnoreEpochs,
+        Mistake::IgnorePins,
+        Mistake::ForgetStaleness,
+    ];
     for mistake in skips.into_iter().chain(others) {
         let checker = Protocol(Some(mistake)).checker().finish_when(stateright::HasDiscoveries::AnyFailures);
         let checker = checker.spawn_bfs().join();

@@ -118,11 +118,11 @@ fn a_write_between_the_move_and_the_protection_is_kept() {
     let (line, word) = (far.range().start, &far.words()[7]);
     let work = |_| {
         for round in 1..=300 {
-            // The home changes just before the move, and a store comes a varying time after that.
-            while CACHE.home(line) != Home::Mapped {
-                std::hint::spin_loop();
+            let mut is_mapped = 0;
+            while is_mapped & 1 == 0 {
+                // SAFETY: there is one byte for the one page.
+                unsafe { libc::mincore(line as *mut _, 1, &raw mut is_mapped) };
             }
-            (0..fastrand::u32(..4000)).for_each(|_| std::hint::spin_loop());
             assert_eq!(word.fetch_add(1, Relaxed), round - 1);
             CACHE.retire(line);
             CACHE.settle(line);
