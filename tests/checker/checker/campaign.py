@@ -1,0 +1,95 @@
+"""Deals scenarios out to independent clusters, each in a process of its own, and judges their records."""
+
+import multiprocessing
+import random
+import shutil
+import time
+from concurrent.futures import ProcessPoolExecutor, as_completed
+from dataclasses import dataclass
+from pathlib import Path
+
+from . import record, scenarios
+from .judge import Verdict, judge
+from .stage import Stage
+
+# The short form has each fault once, and each moment with two faults.
+SHORT = [
+    ["kill", "deaf", "bit-flip", "pause-during-sync", "cut-during-repair", "etcd-without-quorum", "job-paused"],
+    ["pause", "cut", "garbage", "kill-during-write-back", "empty-restart", "stale-copy-returns"],
+    ["partition", "half-written", "kill-during-sync", "kill-after-sync", "sync-with-one-lender", "etcd-down"],
+    ["mute", "slow", "half-written-during-write-back", "second-fault-after-repair", "both-copies-away"],
+    ["hidden", "half-silent", "pause-during-repair", "job-cut-off", "kill-while-etcd-is-away"],
+    ["lenders-full-during-repair", "etcd-empty-disk", "both-copies-lost"],
+]
+SCENARIOS_A_CLUSTER = 20
+SCENARIOS_A_JOB = 10
+
+
+@dataclass
+class Run:
+    """One cluster's life."""
+
+    seed: int
+    names: list
+    tools: Path
+    programs: Path
+    folder: Path
+
+    def repeat_command(self):
+        return f"tests/checker/check only --seed {self.seed} {' '.join(self.names)}"
+
+
+def long_series(seed):
+    """Endless lists of scenarios, which go through the whole catalogue again and again, shuffled."""
+    dice, (catalogue, lengthy), deck = random.Random(seed), scenarios.catalogue(), []
+    yield from ([name, "kill"] for name in lengthy)
+    while True:
+        if len(deck) < SCENARIOS_A_CLUSTER:
+            brief = [name for name in catalogue if name not in lengthy]
+            deck += dice.sample(brief, len(brief))
+        yield [deck.pop(0) for _ in range(SCENARIOS_A_CLUSTER)]
+
+
+def play(run):
+    run.folder.mkdir(parents=True)
+    log, catalogue = record.Record(run.folder / "record.jsonl"), scenarios.catalogue()[0]
+    stage = Stage(run.tools / "farside", run.programs, run.folder, log, run.seed)
+    try:
+        stage.cluster.start()
+        for index, name in enumerate(run.names, 1):
+            stage.random.seed(f"{run.seed} {index}")
+            if not stage.jobs:
+                stage.start_jobs()
+                stage.settle()
+            log.write("scenario", name=name)
+            catalogue[name](stage)
+            stage.settle()
+            if index % SCENARIOS_A_JOB == 0 or index == len(run.names):
+                stage.finish_jobs()
+                stage.wait_for_reclaim()
+    except record.Broken as broken:
+        log.write("broken", promise=broken.promise, message=str(broken))
+    finally:
+        stage.kill_jobs()
+        stage.cluster.stop()
+    return judge(record.read(run.folder / "record.jsonl"))
+
+
+def play_all(runs, side_by_side, enough=lambda _: False):
+    """Plays runs until there are no more or the verdict so far is enough. Only failed runs leave their files."""
+    total, runs, playing, start = Verdict(), iter(runs), {}, time.monotonic()
+    with ProcessPoolExecutor(side_by_side, multiprocessing.get_context("fork")) as pool:
+        while True:
+            while len(playing) < side_by_side and not enough(total) and (run := next(runs, None)):
+                playing[pool.submit(play, run)] = run
+            if not playing:
+                return total
+            finished = next(as_completed(playing))
+            run, verdict = playing.pop(finished), finished.result()
+            total.add(verdict)
+            outcome = "FAILED" if verdict.violations else "ok"
+            print(f"{time.monotonic() - start:5.0f} s  seed {run.seed}: {outcome}; {total.faults.total()} faults so far")
+            if verdict.violations:
+                print(*verdict.violations[:5], f"files: {run.folder}", f"again: {run.repeat_command()}", sep="\n")
+            else:
+                shutil.rmtree(run.folder)

@@ -1,0 +1,164 @@
+"""A cluster of real processes: three etcd members and six lenders, all reached through the proxy."""
+
+import json
+import os
+import secrets
+import shutil
+import signal
+import subprocess
+import time
+
+from .job import PATIENCE_SECONDS, spawn
+from .network import Network
+from .record import Broken
+
+LENDERS = 6
+MEMBERS = 3
+CAPACITY_MIB = 160
+JOB_GRACE_SECONDS = 40  # Longer than any pause or partition of a job here.
+
+# Below the ephemeral ports, on a loopback address that is this process's alone: nothing else can take them.
+ETCD_PORT, PEER_PORT, LENDER_PORT, ADVERTISED_PORT, ETCD_PROXY_PORT = 21000, 21010, 21020, 21040, 21100
+
+
+def wait_until(condition, promise, complaint):
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not (result := condition()):
+        if time.monotonic() > deadline:
+            raise Broken(promise, f"after {PATIENCE_SECONDS} s, {complaint()}")
+        time.sleep(0.05)
+    return result
+
+
+class Node:
+    def __init__(self, name, command, environment, log):
+        self.name, self.command, self.environment, self.log = name, command, environment, log
+        self.process = None
+        self.meant_to_run = False
+
+    def start(self):
+        if self.process:
+            self.process.wait()
+        with open(self.log, "a") as log:
+            self.process = spawn(self.command, env=self.environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        self.meant_to_run = True
+
+    def kill(self):
+        self.meant_to_run = False
+        if self.process:
+            self.process.kill()
+
+    def pause(self):
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.process.send_signal(signal.SIGCONT)
+
+
+class Cluster:
+    def __init__(self, farside, folder, record):
+        self.farside, self.folder, self.record = farside, folder, record
+        pid = os.getpid()
+        self.host = f"127.{64 + (pid >> 16)}.{pid >> 8 & 255}.{pid & 255}"
+        self.secret = folder / "secret"
+        self.secret.touch(0o600)
+        self.secret.write_text(secrets.token_hex(32))
+        self.network = Network(lambda: {node.name: node.process.pid for node in self.lenders if node.process})
+        self.members = [self.member(index) for index in range(MEMBERS)]
+        self.lenders = [self.lender(index) for index in range(LENDERS)]
+        self.job_environment = self.environment("job", LENDERS)
+        self.last_status = None
+
+    def member(self, index):
+        name, url = f"etcd{index}", lambda port: f"http://{self.host}:{port}"
+        peers = ",".join(f"etcd{other}={url(PEER_PORT + other)}" for other in range(MEMBERS))
+        command = ["etcd", "--name", name, "--data-dir", self.folder / "disks" / name, "--initial-cluster", peers]
+        command += ["--listen-client-urls", url(ETCD_PORT + index), "--advertise-client-urls", url(ETCD_PORT + index)]
+        command += ["--listen-peer-urls", url(PEER_PORT + index), "--initial-advertise-peer-urls", url(PEER_PORT + index)]
+        return Node(name, command, os.environ | {"GOMAXPROCS": "2"}, self.folder / f"{name}.log")
+
+    def lender(self, index):
+        name = f"lender{index}"
+        self.network.forward((self.host, ADVERTISED_PORT + index), (self.host, LENDER_PORT + index), name)
+        command = [self.farside, "lend", "--capacity", f"{CAPACITY_MIB}MiB", "--host", name, "--threads", 2]
+        command += ["--listen", f"{self.host}:{LENDER_PORT + index}", "--advertise", self.addresses()[index]]
+        command += ["--job-grace", f"{JOB_GRACE_SECONDS}s"]
+        return Node(name, command, self.environment(name, index), self.folder / f"{name}.log")
+
+    def addresses(self):
+        return [f"{self.host}:{ADVERTISED_PORT + index}" for index in range(LENDERS)]
+
+    def environment(self, client, index):
+        """Each node has its own way to etcd, so that a partition cuts that too."""
+        ports = [ETCD_PROXY_PORT + index * MEMBERS + member for member in range(MEMBERS)]
+        for member, port in enumerate(ports):
+            self.network.forward((self.host, port), (self.host, ETCD_PORT + member), f"etcd{member}", client)
+        endpoints = ",".join(f"{self.host}:{port}" for port in ports)
+        return os.environ | {"FARSIDE_CLUSTER": endpoints, "FARSIDE_SECRET_FILE": str(self.secret)}
+
+    def named(self, name):
+        return next(node for node in self.lenders if node.name == name)
+
+    def start(self):
+        self.record.write("cluster", capacity_bytes=LENDERS * CAPACITY_MIB << 20)
+        (self.folder / "disks").mkdir()
+        for member in self.members:
+            member.start()
+        self.wait_for_etcd()
+        for lender in self.lenders:
+            lender.start()
+        self.wait_until_whole()
+
+    def stop(self):
+        for node in self.lenders + self.members:
+            node.kill()
+            if node.process:
+                node.process.wait()
+        self.network.close()
+        for name in "disks", "old-disks":
+            shutil.rmtree(self.folder / name, ignore_errors=True)
+
+    def status(self):
+        """`farside status`, or None while it fails."""
+        for node in self.lenders:
+            if node.meant_to_run and node.process.poll() is not None:
+                tail = node.log.read_text(errors="replace")[-400:]
+                raise Broken("lenders go on", f"{node.name} ended with status {node.process.returncode}: {tail}")
+        command = [self.farside, "status", "--json"]
+        try:
+            done = subprocess.run(command, env=self.job_environment, capture_output=True, timeout=PATIENCE_SECONDS)
+        except subprocess.TimeoutExpired:
+            raise Broken("status", "`farside status` hangs") from None
+        self.last_status = (done.stdout or done.stderr).decode(errors="replace").strip()
+        if not done.stdout:
+            return None
+        status = json.loads(done.stdout)
+        status["lenders"] = [lender for lender in status["lenders"] if lender["up"]]
+        self.record.write("status", lenders=status["lenders"], under_replicated_bytes=status["under_replicated_bytes"])
+        return status
+
+    def wait_for_status(self, accept, promise, complaint):
+        def accepted():
+            status = self.status()
+            return status if status and accept(status) else None
+
+        return wait_until(accepted, promise, lambda: f"{complaint}: {self.last_status}")
+
+    def wait_for_etcd(self):
+        self.wait_for_status(lambda _: True, "etcd", "etcd does not answer")
+
+    def wait_until_whole(self):
+        """Waits until every running lender is listed, and everything has two copies."""
+        running = {lender.process.pid for lender in self.lenders if lender.meant_to_run}
+        return self.wait_for_status(
+            lambda status: {lender["pid"] for lender in status["lenders"]} == running
+            and status["under_replicated_bytes"] == 0,
+            "repair",
+            "a lender is missing or some data still has one copy",
+        )
+
+    def holders(self):
+        """The running lenders, those that hold most first, without the ones that hold nothing."""
+        used = {lender["pid"]: lender["used_bytes"] for lender in self.wait_until_whole()["lenders"]}
+        holders = [lender for lender in self.lenders if used.get(lender.process.pid)]
+        return sorted(holders, key=lambda lender: -used[lender.process.pid])

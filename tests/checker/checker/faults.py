@@ -1,0 +1,136 @@
+"""What can be done to one lender. Each fault takes effect at once, on any thread, and returns its cure.
+
+A fault is recorded, and so counted, only when it has really struck.
+"""
+
+import random
+import threading
+import time
+
+
+def is_lender(name):
+    return name.startswith("lender")
+
+
+def kill(stage, lender):
+    lender.kill()
+    stage.fault("kill", lender.name)
+    return lender.start
+
+
+def pause(stage, lender):
+    lender.pause()
+    stage.fault("pause", lender.name)
+    return lender.resume
+
+
+def hold(stage, kind, name, matches):
+    """When a partition heals, what it held either arrives late or is lost with its connection."""
+    unblock, reset = stage.network.block(matches), stage.random.random() < 0.3
+    stage.fault(kind, name)
+
+    def heal():
+        if reset:
+            stage.network.reset(matches)
+        unblock()
+
+    return heal
+
+
+def partition(stage, lender):
+    return hold(stage, "partition", lender.name, lambda *ends: lender.name in ends)
+
+
+def deaf(stage, lender):
+    return hold(stage, "one-way partition, inbound", lender.name, lambda _, receiver: receiver == lender.name)
+
+
+def mute(stage, lender):
+    return hold(stage, "one-way partition, outbound", lender.name, lambda sender, _: sender == lender.name)
+
+
+def hidden_from_jobs(stage, lender):
+    """To etcd and to the other lenders it still looks well."""
+    return hold(stage, "partition from the jobs only", lender.name, lambda *ends: {*ends} == {lender.name, "job"})
+
+
+def slow(stage, lender):
+    longest_seconds, delays = stage.random.choice([0.005, 0.03, 0.2, 2]), random.Random(stage.random.random())
+    until = time.monotonic() + 4  # It costs time for as long as it lasts, so it must end by itself.
+
+    def delay(chunk):
+        if lender.name in chunk.connection.nodes and time.monotonic() < until:
+            time.sleep(delays.uniform(0, longest_seconds))
+
+    stage.fault("slow lender", lender.name)
+    return stage.network.tap(delay)
+
+
+def damage(kind, harm):
+    """A fault that harms a few of the chunks that a lender sends to, or gets from, jobs and lenders."""
+
+    def fault(stage, lender):
+        dice, lock = random.Random(stage.random.random()), threading.Lock()
+        strikes = {0, *dice.sample(range(1, 400), dice.randint(0, 8))}
+        seen = 0
+
+        def strike(chunk):
+            nonlocal seen
+            if lender.name not in chunk.connection.nodes or not is_lender(chunk.connection.nodes[1]):
+                return
+            with lock:
+                if seen in strikes:
+                    # Headers are a small part of the bytes, and would otherwise hardly ever be hit.
+                    harm(chunk, dice.randrange(min(len(chunk.data), dice.choice([64, 1 << 30, 1 << 30]))), dice)
+                if seen == 0:
+                    stage.fault(kind, lender.name)
+                seen += 1
+
+        untap = stage.network.tap(strike)
+
+        def cure():
+            untap()
+            for connection in list(stage.network.connections):
+                if connection.silent:
+                    connection.close(reset=True)
+
+        return cure
+
+    return fault
+
+
+def cut(chunk, _, __):
+    chunk.connection.close(reset=True)
+
+
+def write_half(chunk, position, _):
+    chunk.data, chunk.afterwards = chunk.data[:position], chunk.connection.close
+
+
+def write_half_and_fall_silent(chunk, position, _):
+    chunk.data, chunk.connection.silent = chunk.data[:position], True
+
+
+def flip_bit(chunk, position, dice):
+    chunk.data[position] ^= 1 << dice.randrange(8)
+
+
+def overwrite(chunk, position, dice):
+    end = min(len(chunk.data), position + dice.choice([8, 512, 1 << 16]))
+    chunk.data[position:end] = dice.choice([bytes, dice.randbytes])(end - position)
+
+
+ON_A_LENDER = {
+    "kill": kill,
+    "pause": pause,
+    "partition": partition,
+    "deaf": deaf,
+    "mute": mute,
+    "hidden": hidden_from_jobs,
+    "slow": slow,
+    "cut": damage("cut connection", cut),
+    "half-written": damage("half-written connection", write_half),
+    "half-silent": damage("half-written, then silent", write_half_and_fall_silent),
+    "bit-flip": damage("corrupted frame, one bit", flip_bit),
+    "garbage": damage("corrupted frame, many bytes", overwrite),
+}

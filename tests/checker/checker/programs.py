@@ -1,0 +1,53 @@
+"""Builds and tunes the clients, and lists the ways to run them."""
+
+import os
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from . import workload
+from .job import Shape, Variant
+
+SOURCES = Path(__file__).resolve().parent.parent / "clients"
+LANGUAGES = ["c", "rust"]
+SWITCHES = ["prefetch", "hints", "fields", "sections", "credits", "pacing", "balancing", "prefetch,hints,fields"]
+
+
+def build(tools, folder, seed):
+    """Leaves LANGUAGE.untuned, LANGUAGE.tuned and LANGUAGE.random (a random plan) in the folder."""
+    folder.mkdir(parents=True, exist_ok=True)
+    environment = os.environ | {"PATH": f"{tools}{os.pathsep}{os.environ['PATH']}"}
+    script = folder / "tuning.script"
+    script.write_text(workload.tuning_script(Shape.blocks))
+
+    def run(*command):
+        done = subprocess.run(list(map(str, command)), env=environment, capture_output=True, text=True)
+        if done.returncode:
+            raise SystemExit(f"{' '.join(done.args)} failed:\n{done.stderr}")
+
+    def build_one(language):
+        untuned = folder / f"{language}.untuned"
+        if language == "c":
+            run("farside-cc", "-O2", "-g", "-Wall", "-Wextra", "-pthread", SOURCES / "client.c", "-o", untuned)
+        else:
+            cargo = folder / "cargo"
+            shutil.rmtree(cargo, ignore_errors=True)  # Cargo does not notice a new linker.
+            options = ["--locked", "--no-track", "--path", SOURCES / "rust", "--target-dir", cargo, "--root", cargo]
+            run("cargo", "farside", "install", *options)
+            (cargo / "bin" / "client").replace(untuned)
+        run("farside", "tune", "-o", folder / f"{language}.tuned", "--", untuned, 1, script)
+        run("farside", "tune", "--random-plan", seed, "-o", folder / f"{language}.random", "--", untuned)
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(build_one, LANGUAGES))
+
+
+def tuned(folder, index):
+    return Variant(folder / f"{LANGUAGES[index % len(LANGUAGES)]}.tuned")
+
+
+def any_variant(folder, random):
+    language = random.choice(LANGUAGES)
+    build_kind = random.choice(["tuned", "tuned", "tuned", "untuned", "random"])
+    return Variant(folder / f"{language}.{build_kind}", random.choice(SWITCHES) if build_kind == "tuned" else "")

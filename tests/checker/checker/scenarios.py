@@ -1,0 +1,367 @@
+"""The scenarios. Each finds the cluster whole and under load, and leaves it so.
+
+They keep to one failure at a time, except inside the conditions `troubled`, `isolated` and `lost` (see judge.py).
+"""
+
+import shutil
+import signal
+import subprocess
+import time
+from functools import partial
+
+from . import faults
+from .cluster import wait_until
+from .faults import ON_A_LENDER, is_lender
+from .job import Shape
+from .record import Broken
+from .workload import FIRST_SPARE_TABLE, SYNC, Operation, sweep
+
+SILENCES = ["pause", "partition", "deaf", "mute", "hidden"]
+PASSING = [name for name in ON_A_LENDER if name != "kill"]
+
+
+def live_with(stage, cure):
+    """Either the fault is over before it may have been noticed, or the jobs must do everything while it lasts."""
+    if stage.random.random() < 0.3:
+        stage.linger(0.02, 0.2, 0.6, 1.2)
+    else:
+        stage.read_back()
+        stage.sweep(stage.random.choice(["write", "write_field", "scatter"]))
+        stage.sync()
+    cure()
+    stage.read_back()
+
+
+def under_load(fault, stage):
+    lender = stage.victim()
+    stage.linger(0.05, 0.3)
+    live_with(stage, fault(stage, lender))
+
+
+def during_write_back(fault, stage):
+    def strike(chunk):
+        stage.record.write("moment", name="during write-back")
+        return fault(stage, stage.cluster.named(chunk.receiver))
+
+    with stage.on_traffic(lambda sender, to: sender == "job" and is_lender(to), strike, "write-back") as cures:
+        asked = stage.ask_all(lambda job: job.sweep("write"))
+    stage.wait(asked)
+    live_with(stage, cures[0])
+
+
+def during_sync(fault, stage):
+    lender, job, cures = stage.victim(), stage.random.choice(stage.jobs), []
+
+    def strike():
+        stage.record.write("moment", name="during a sync")
+        cures.append(fault(stage, lender))
+
+    with job.quiet():
+        job.on_syncing = strike
+        job.run(job.sweep("poke") + SYNC)
+    live_with(stage, cures[0])
+
+
+def after_sync(fault, stage):
+    """What a sync has acknowledged is read back with nothing written in between."""
+    lender = stage.victim()
+    with stage.quiet():
+        stage.wait(stage.ask_all(lambda job: [Operation(0, "scatter", blocks=job.shape.blocks), *SYNC]))
+        cure = fault(stage, lender)
+        stage.read_back()
+    cure()
+
+
+def between_lenders(sender, receiver):
+    return is_lender(sender) and is_lender(receiver)
+
+
+def during_repair(fault, stage):
+    """The second fault may hide the last copy, so it is one that passes."""
+
+    def strike(chunk):
+        stage.record.write("moment", name="during repair")
+        return fault(stage, stage.cluster.named(stage.random.choice([chunk.sender, chunk.receiver])))
+
+    lender = stage.victim()
+    with stage.record.condition("troubled"):
+        with stage.on_traffic(between_lenders, strike, "repair") as cures:
+            restart = faults.kill(stage, lender)
+            asked = stage.ask_all(lambda job: job.sweep("write_field"))
+        stage.linger(0.1, 0.5, 2)
+        cures[0]()
+        stage.wait(asked)
+        restart()
+        stage.settle()
+    stage.read_back()
+
+
+def job_paused_during_repair(stage):
+    during_repair(lambda stage, _: pause_jobs(stage), stage)
+
+
+def empty_restart(stage):
+    """The lender is back at its old address, with nothing, perhaps before anyone has missed it."""
+    lender = stage.victim()
+    lender.kill()
+    lender.start()
+    stage.fault("empty restart", lender.name)
+    stage.read_back()
+
+
+def second_fault_after_repair(stage):
+    restarts = []
+    for _ in range(2):
+        restarts.append(faults.kill(stage, stage.victim()))
+        stage.settle()
+    stage.read_back()
+    stage.record.write("moment", name="after repair")
+    for restart in restarts:
+        restart()
+
+
+def stale_copy_returns(stage):
+    """A lender misses writes. Then it is the only one in reach, with its old memory: it must not be believed."""
+    lender = stage.victim()
+    cure = ON_A_LENDER[stage.random.choice(SILENCES)](stage, lender)
+    stage.sweep("write")
+    stage.sync()
+    with stage.record.condition("troubled"):
+        heal = faults.hold(stage, "only a stale copy in reach", lender.name, away_from_jobs(stage, but=lender))
+        cure()
+        asked = stage.ask_all(lambda job: job.sweep("read"))
+        stage.linger(2)
+        heal()
+        stage.wait(asked)
+        stage.settle()
+
+
+def away_from_jobs(stage, but=None):
+    away = {lender.name for lender in stage.cluster.lenders if lender is not but}
+    return lambda *ends: "job" in ends and not away.isdisjoint(ends)
+
+
+def both_copies_away(stage):
+    """Two to all of the lenders go, and come back one by one."""
+    lenders = stage.cluster.holders()[: stage.random.choice([2, 3, 6, 6])]
+    fault = ON_A_LENDER[stage.random.choice(SILENCES)]
+    stage.random.shuffle(lenders)
+    with stage.record.condition("troubled"):
+        stage.fault("both copies away")
+        with stage.uncounted():
+            cures = [fault(stage, lender) for lender in lenders]
+        asked = stage.ask_all(lambda job: job.sweep("read"))
+        stage.linger(0.5, 2, 4)
+        for cure in cures:
+            cure()
+            stage.linger(0, 0.2)
+        stage.wait(asked)
+        stage.settle()
+
+
+def sync_with_one_lender(stage):
+    """With one lender in reach no write can be on two, so no sync may say so."""
+    reachable = stage.victim()
+    block = stage.random.randrange(Shape.blocks)
+    with stage.record.condition("troubled"):
+        with stage.quiet():
+            # Fetched beforehand, so that the write itself need not wait.
+            stage.wait(stage.ask_all(lambda _: [Operation(0, "poke", 0, block, 1)]))
+            heal = faults.hold(stage, "one lender in reach", reachable.name, away_from_jobs(stage, but=reachable))
+            with stage.record.condition("isolated"):
+                name = stage.random.choice(["poke", "poke", "write", "scatter"])
+                asked = stage.ask_all(lambda _: [Operation(0, name, 0, block, 1), *SYNC])
+                stage.linger(3)
+            heal()
+            stage.wait(asked)
+        stage.settle()
+
+
+def both_copies_lost(stage):
+    """The jobs may answer rightly from what is left, but must then end with status 69 and name the lenders."""
+    stage.finish_jobs()
+    stage.wait_for_reclaim()
+    with stage.record.condition("lost"):
+        stage.start_jobs(Shape(unreachable_seconds=5))
+        way = stage.random.choice(["kill", "empty restart", "partition"])
+        stage.fault(f"both copies lost: {way}")
+        with stage.uncounted():
+            cures = [ON_A_LENDER.get(way, faults.kill)(stage, lender) for lender in stage.cluster.lenders]
+        while way == "empty restart" and cures:
+            cures.pop()()
+        jobs = list(stage.jobs)
+        stage.finish_jobs()
+        if any(job.process.returncode == 0 for job in jobs):
+            raise Broken("never guess", "a job read more than its budget with every lender gone")
+    for cure in cures:
+        cure()
+    stage.cluster.wait_until_whole()
+    stage.wait_for_reclaim()
+
+
+def pause_jobs(stage):
+    for job in stage.jobs:
+        job.signal(signal.SIGSTOP)
+    stage.fault("job paused")
+    return lambda: [job.signal(signal.SIGCONT) for job in stage.jobs]
+
+
+def job_paused(seconds, stage):
+    resume = pause_jobs(stage)
+    time.sleep(seconds)
+    resume()
+    stage.read_back()
+
+
+def job_cut_off(seconds, stage):
+    with stage.record.condition("troubled"):
+        heal = faults.hold(stage, "job cut off", "job", lambda *ends: "job" in ends)
+        with stage.record.condition("isolated"):
+            time.sleep(seconds)
+        heal()
+        stage.read_back()
+        stage.settle()
+
+
+def job_killed(stage):
+    """Its memory comes back, and the next jobs see nothing of it."""
+    stage.kill_jobs()
+    stage.fault("job killed")
+    stage.wait_for_reclaim()
+
+
+def stop_etcd(stage, count):
+    members = stage.random.sample(stage.cluster.members, count)
+    killed = stage.random.random() < 0.5
+    for member in members:
+        member.kill() if killed else member.pause()
+    stage.fault({1: "etcd member down", 2: "etcd without quorum", 3: "etcd down"}[count])
+    return lambda: [member.start() if killed else member.resume() for member in members]
+
+
+def etcd_away(count, seconds, stage):
+    """Jobs go on: they read, write, sync and allocate."""
+    back = time.monotonic() + seconds
+    cure = stop_etcd(stage, count)
+    stage.sweep("write")
+    stage.wait(stage.ask_all(lambda _: [Operation(0, name, 1, 0, 32) for name in ("allocate", "zeros", "free")]))
+    stage.sync()
+    time.sleep(max(0, back - time.monotonic()))
+    stage.read_back()
+    cure()
+
+
+def kill_while_etcd_is_away(stage):
+    lender = stage.victim()
+    cure = stop_etcd(stage, stage.random.choice([2, 3]))
+    restart = faults.kill(stage, lender)
+    stage.sweep("write_field")
+    stage.sync()
+    stage.read_back()
+    cure()
+    stage.cluster.wait_for_etcd()
+    restart()
+
+
+def etcd_restarts(disk, stage):
+    """etcd comes back knowing nothing, or what it knew before a lender was replaced. No memory may go with it."""
+    disks, old_disks = stage.folder / "disks", stage.folder / "old-disks"
+
+    def restart_etcd(change_disks):
+        for member in stage.cluster.members:
+            member.kill()
+            member.process.wait()
+        change_disks()
+        for member in stage.cluster.members:
+            member.start()
+        stage.settle()
+
+    def put_back():
+        shutil.rmtree(disks)
+        old_disks.rename(disks) if disk == "old" else disks.mkdir()
+        stage.fault(f"etcd back with an {disk} disk")
+
+    if disk == "old":
+        restart_etcd(lambda: subprocess.run(["cp", "-a", "--sparse=always", disks, old_disks], check=True))
+        empty_restart(stage)
+        stage.settle()
+    restart_etcd(put_back)
+    stage.read_back()
+
+
+def fill_lenders(stage, job):
+    """Allocates until refused, then uses all that was granted. Returns each table's size."""
+    tables = {}
+    for blocks in 128, 16:
+        while job.run([Operation(0, "allocate", table := FIRST_SPARE_TABLE + len(tables), 0, blocks)])[0]:
+            tables[table] = blocks
+            if len(tables) > 200:
+                raise Broken("capacity", "allocations are never refused")
+    stage.fault("lenders full")
+    stage.cluster.status()
+    for table, blocks in tables.items():
+        job.run(sweep("write", blocks, table))
+    return tables
+
+
+def lenders_full(with_repair, stage):
+    job = stage.random.choice(stage.jobs)
+    with stage.record.condition("troubled"):
+        tables = fill_lenders(stage, job)
+        if with_repair:
+            repair_without_room(stage)
+        for table, blocks in tables.items():
+            job.run(sweep("read", blocks, table))
+            job.run([Operation(0, "free", table)])
+        again = [Operation(0, name, FIRST_SPARE_TABLE, 0, 128) for name in ("allocate", "zeros", "free")]
+        wait_until(lambda: job.run(again)[0], "capacity", lambda: "freed memory is still not granted again")
+        stage.settle()
+    stage.read_back()
+
+
+def repair_without_room(stage):
+    """The others' slack cannot take a whole lender, so its successor must; and that dies too while it is being filled."""
+    lender = stage.victim()
+    restart = faults.kill(stage, lender)
+    stage.record.write("moment", name="repair while full")
+    asked = stage.ask_all(lambda job: job.sweep("read"))
+    stage.linger(1)
+
+    def kill_again(_):
+        stage.record.write("moment", name="during repair")
+        return faults.kill(stage, lender)
+
+    with stage.on_traffic(lambda sender, to: is_lender(sender) and to == lender.name, kill_again, "repair") as cures:
+        restart()
+    cures[0]()
+    stage.wait(asked)
+    stage.settle()
+
+
+def catalogue():
+    """Every scenario by name, and the names of those that take half a minute or so."""
+    scenarios = {name: partial(under_load, fault) for name, fault in ON_A_LENDER.items()}
+    for moment in during_write_back, during_sync, after_sync, during_repair:
+        for name in PASSING if moment is during_repair else ON_A_LENDER:
+            scenarios[f"{name}-{moment.__name__.replace('_', '-')}"] = partial(moment, ON_A_LENDER[name])
+    plain = [job_paused_during_repair, empty_restart, second_fault_after_repair, stale_copy_returns, both_copies_away]
+    plain += [sync_with_one_lender, both_copies_lost, kill_while_etcd_is_away]
+    scenarios |= {scenario.__name__.replace("_", "-"): scenario for scenario in plain}
+    scenarios |= {
+        "job-paused": partial(job_paused, 2),
+        "job-cut-off": partial(job_cut_off, 2),
+        "etcd-member-down": partial(etcd_away, 1, 0),
+        "etcd-without-quorum": partial(etcd_away, 2, 0),
+        "etcd-down": partial(etcd_away, 3, 0),
+        "etcd-empty-disk": partial(etcd_restarts, "empty"),
+        "etcd-old-disk": partial(etcd_restarts, "old"),
+        "lenders-full": partial(lenders_full, False),
+        "lenders-full-during-repair": partial(lenders_full, True),
+    }
+    lengthy = {
+        "job-paused-long": partial(job_paused, 50),  # Beyond the grace: its connections still stand.
+        "job-cut-off-long": partial(job_cut_off, 25),
+        "etcd-down-long": partial(etcd_away, 3, 50),
+        "job-killed": job_killed,
+    }
+    return scenarios | lengthy, list(lengthy)

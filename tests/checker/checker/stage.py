@@ -1,0 +1,122 @@
+"""A cluster with busy jobs on it, and the steps that scenarios are made of."""
+
+import contextlib
+import random
+import threading
+import time
+
+from . import programs
+from .cluster import Cluster, wait_until
+from .job import Job, Shape
+from .record import Broken
+from .workload import SYNC
+
+
+class Stage:
+    def __init__(self, farside, program_folder, folder, record, seed):
+        self.farside, self.program_folder, self.folder, self.record = farside, program_folder, folder, record
+        self.random = random.Random(seed)
+        self.cluster = Cluster(farside, folder, record)
+        self.network = self.cluster.network
+        self.jobs = []
+        self.jobs_started = 0
+        self.counting = True
+
+    def start_jobs(self, shape=Shape()):
+        """Two jobs share the lenders: one as tuned, and one built or run in some other way."""
+        variants = [programs.tuned(self.program_folder, self.random.randrange(2))]
+        variants.append(programs.any_variant(self.program_folder, self.random))
+        for variant in variants:
+            self.jobs_started += 1
+            name, seed, environment = f"job{self.jobs_started}", self.random.random(), self.cluster.job_environment
+            self.jobs.append(Job(name, variant, seed, shape, self.farside, environment, self.folder, self.record))
+        for job in self.jobs:
+            job.fill()
+
+    def finish_jobs(self):
+        for job in self.jobs:
+            job.ask(job.sweep("read"))
+        while self.jobs:
+            self.jobs[-1].finish(self.cluster.addresses())
+            self.jobs.pop()
+
+    def wait_for_reclaim(self):
+        self.cluster.wait_for_status(
+            lambda status: not any(lender["used_bytes"] for lender in status["lenders"]),
+            "reclaim",
+            "lenders still hold memory for jobs that have ended",
+        )
+
+    def kill_jobs(self):
+        while self.jobs:
+            self.jobs.pop().kill()
+
+    def fault(self, kind, target=""):
+        self.record.write("fault", kind=kind, target=target, counted=self.counting)
+
+    @contextlib.contextmanager
+    def uncounted(self):
+        """For the parts of a fault that has been counted as one."""
+        self.counting = False
+        yield
+        self.counting = True
+
+    def victim(self):
+        return self.random.choice(self.cluster.holders()[:4])
+
+    def linger(self, *choices_seconds):
+        time.sleep(self.random.choice(choices_seconds) * self.random.uniform(0.5, 1))
+
+    def ask_all(self, make_round):
+        return [(job, job.ask(make_round(job))) for job in self.jobs]
+
+    @staticmethod
+    def wait(asked):
+        return [job.wait(future) for job, future in asked]
+
+    def sweep(self, name):
+        self.wait(self.ask_all(lambda job: job.sweep(name)))
+
+    def read_back(self):
+        self.sweep(self.random.choice(["read", "read", "read_tile", "read_kernel"]))
+
+    def sync(self):
+        return all(counts[0] for counts in self.wait(self.ask_all(lambda _: SYNC)))
+
+    def settle(self):
+        """Ends a failure, so that the next is again the only one: by the operator's own signs, all has two copies."""
+        wait_until(self.sync, "saved", lambda: "a sync still fails")
+        self.cluster.wait_until_whole()
+
+    @contextlib.contextmanager
+    def quiet(self):
+        with contextlib.ExitStack() as stack:
+            for job in self.jobs:
+                stack.enter_context(job.quiet())
+            yield
+
+    @contextlib.contextmanager
+    def on_traffic(self, matches, action, what):
+        """Calls action(chunk) once, in the middle of a transfer that the body causes. Yields a list for its result."""
+        results, lock = [], threading.Lock()
+        bytes_left = self.random.randrange(1 << 12, 1 << 19)
+
+        def watch(chunk):
+            nonlocal bytes_left
+            if matches(chunk.sender, chunk.receiver) and len(chunk.data) >= 1024:
+                with lock:
+                    bytes_left -= len(chunk.data)
+                    if bytes_left <= 0 and not results:
+                        results.append(action(chunk))
+
+        untap = self.network.tap(watch)
+        try:
+            yield results
+            wait_until(lambda: results or self.check_jobs(), "repair", lambda: f"there has been no {what}")
+        finally:
+            untap()
+
+    def check_jobs(self):
+        for job in self.jobs:
+            if job.ended.is_set():
+                raise Broken("one failure", f"{job.name} ended before its work was done")
