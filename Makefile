@@ -32,9 +32,12 @@ lint: prerequisites
 
 test: build lint userfaultfd
 	$(WITH_RUST) cargo test --workspace --no-fail-fast
+	python3 tests/checker/test_judge.py
+	$(WITH_RUST) tests/checker/check short
 
 soak: build userfaultfd
 	$(WITH_RUST) cargo test --workspace --no-fail-fast --tests -- --ignored
+	$(WITH_RUST) tests/checker/check long
 
 bench: build userfaultfd
 	$(WITH_RUST) bench/slowdown $(BENCH)
