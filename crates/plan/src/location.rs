@@ -9,7 +9,7 @@ const TOOLCHAIN_PREFIXES: [&str; 6] =
     ["/usr/include/", "/usr/lib/", "/usr/bin/", "/usr/local/include/", "/rustc/", "/rust/"];
 const PACKAGE_FOLDERS: [&str; 2] = ["/registry/src/", "/git/checkouts/"];
 
-/// A line of a source file.
+/// A line of a source file. It displays as `file:line`, after the package's name if it is in one.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SourceLine {
     /// The file's path, absolute if the debug information allows.
@@ -32,7 +32,12 @@ impl SourceLine {
 impl fmt::Display for SourceLine {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let name = self.file.rsplit('/').next().unwrap_or_default();
-        write!(f, "{name}:{}", self.line)
+        // A package's folder is the second below its cache, and says more than `mod.rs` does.
+        let below_cache = PACKAGE_FOLDERS.iter().find_map(|folder| Some(self.file.split_once(folder)?.1));
+        match below_cache.and_then(|path| path.split('/').nth(1)) {
+            Some(package) => write!(f, "{package}/{name}:{}", self.line),
+            None => write!(f, "{name}:{}", self.line),
+        }
     }
 }
 
@@ -61,5 +66,24 @@ impl fmt::Display for Location {
             Some(line) => line.fmt(f),
             None => f.write_str("(no line information)"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn shown(files: &[&str]) -> String {
+        Location(files.iter().map(|&file| SourceLine { file: file.into(), line: 7 }).collect()).to_string()
+    }
+
+    #[test]
+    fn a_location_shows_the_line_nearest_to_the_user() {
+        let (toolchain, package) =
+            ("/rustc/0123/library/core/src/ptr.rs", "/home/ann/.cargo/registry/src/index/heaps-1.2/src/mod.rs");
+        assert_eq!(shown(&[toolchain, package, "/home/ann/job/main.rs", package]), "main.rs:7");
+        assert_eq!(shown(&[toolchain, package, toolchain]), "heaps-1.2/mod.rs:7");
+        assert_eq!(shown(&[toolchain]), "ptr.rs:7");
+        assert_eq!(shown(&[]), "(no line information)");
     }
 }

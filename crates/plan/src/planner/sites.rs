@@ -5,7 +5,7 @@
 //! Only sites that hold a real share of the heap are tagged; the small allocations of all others stay local.
 
 use super::program::{Call, Program};
-use crate::{Context, ContextId, FunctionId, Profile, SiteId};
+use crate::{Context, ContextId, FunctionId, Profile, SiteId, SourceLine};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A site matters from this share of the heap's peak, and from this size in the profiled run.
@@ -160,8 +160,8 @@ fn candidates<'a>(profile: &Profile, program: &'a Program) -> BTreeMap<CallId, C
 
 /// Finds the call that names an allocation's site.
 struct Teller {
-    /// For each library call, the calls of the user's from which it was reached.
-    origins: BTreeMap<CallId, BTreeSet<CallId>>,
+    /// For each library call, the lines of the user's from which it was reached.
+    origins: BTreeMap<CallId, BTreeSet<Vec<SourceLine>>>,
 }
 
 impl Teller {
@@ -170,7 +170,10 @@ impl Teller {
         for stack in stacks {
             let Some(depth) = users_depth(stack) else { continue };
             for call in &stack[..depth] {
-                origins.entry(call.id()).or_default().insert(stack[depth].id());
+                origins
+                    .entry(call.id())
+                    .or_default()
+                    .insert(stack[depth].outline().location.users_lines().cloned().collect());
             }
         }
         Self { origins }
