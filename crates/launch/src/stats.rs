@@ -58,7 +58,7 @@ impl Stats {
 pub struct PrefetchStats {
     /// They had arrived when the program needed them.
     pub used_bytes: u64,
-    /// The program needed them, and had to wait.
+    /// The program needed them, and had to wait. Only mapped lines are told apart so; a stream's wait is a stall.
     pub late_bytes: u64,
     /// They were dropped unused.
     pub wasted_bytes: u64,

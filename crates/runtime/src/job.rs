@@ -12,13 +12,14 @@ use bytesize::ByteSize;
 use farside_abi::FAR_BASE;
 use farside_cache::Cache;
 use farside_heap::{Exhausted, Heap};
-use farside_launch::{Feed, PrefetchStats, SectionStats, Settings, Stats};
+use farside_launch::{Feed, Settings};
 use farside_store::Store;
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 
 use crate::backing::FarMemory;
 use crate::glibc::say;
 use crate::mode::{HEAP, Mode};
+use crate::stats::Timeline;
 use crate::thread::Thread;
 
 /// The pool of small, always local blocks has this fraction of the budget, in whole multiples of its unit.
@@ -33,10 +34,11 @@ const REFUSAL_QUIET_SECONDS: u64 = 10;
 pub(crate) struct Job {
     pub(crate) cache: &'static Cache,
     pub(crate) budget_bytes: usize,
-    store: Arc<Store>,
+    pub(crate) store: Arc<Store>,
     process_id: u32,
-    program: String,
-    started: Instant,
+    pub(crate) program: String,
+    pub(crate) started: Instant,
+    pub(crate) timeline: Timeline,
     stats_path: Option<PathBuf>,
 }
 
@@ -82,8 +84,12 @@ pub(crate) fn start(settings: Settings, feed: Feed) -> Result<(), Box<dyn Error>
         process_id: std::process::id(),
         program: program.unwrap_or_default(),
         started: Instant::now(),
+        timeline: Timeline::default(),
         stats_path,
     });
+    if job.stats_path.is_some() {
+        std::thread::Builder::new().name("farside-stats".into()).spawn(|| job.timeline.record(job))?;
+    }
     let follow = move || feed.follow(|members| job.store.set_members(members), || job.stats());
     std::thread::Builder::new().name("farside-feed".into()).spawn(follow)?;
     Mode::Far.set();
@@ -130,33 +136,4 @@ pub(crate) fn report_refusal(bytes: usize, why: &Exhausted) {
             ));
         });
     }
-}
-
-impl Job {
-    fn stats(&self) -> Stats {
-        let (cache, prefetch) = (self.cache.stats(), farside_sections::prefetch_stats());
-        Stats {
-            fetched_bytes: cache.fetched_bytes,
-            fault_bytes: cache.fault_bytes,
-            written_bytes: cache.written_bytes,
-            stall_seconds: cache.stall_seconds,
-            stall_max_seconds: cache.stall_max_seconds,
-            program: self.program.clone(),
-            elapsed_seconds: self.started.elapsed().as_secs_f64(),
-            local_memory_bytes: self.budget_bytes as u64,
-            prefetch: PrefetchStats {
-                used_bytes: prefetch.used_bytes,
-                late_bytes: 0,
-                wasted_bytes: prefetch.wasted_bytes,
-            },
-            sections: farside_sections::stats().into_iter().map(section_stats).collect(),
-            ..Stats::default()
-        }
-    }
-}
-
-fn section_stats(section: farside_sections::SectionStats) -> SectionStats {
-    let farside_sections::SectionStats { kind, site, line_bytes, fetched_bytes, written_bytes, stall_seconds, misses } =
-        section;
-    SectionStats { kind: kind.into(), site, line_bytes, fetched_bytes, written_bytes, stall_seconds, misses }
 }

@@ -22,4 +22,5 @@ mod mmap;
 mod mode;
 mod process;
 mod pthread;
+mod stats;
 mod thread;

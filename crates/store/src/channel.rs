@@ -217,12 +217,6 @@ impl Channel {
     }
 
     fn hand_out(&mut self, completions: &mut Vec<Completion>) {
-        let shared = &self.control.shared;
-        let (fetched_bytes, written_bytes) = self.requests.poll_completions(completions);
-        for (total, bytes) in [(&shared.fetched_bytes, fetched_bytes), (&shared.written_bytes, written_bytes)] {
-            if bytes > 0 {
-                total.fetch_add(bytes, Ordering::Relaxed);
-            }
-        }
+        self.control.shared.count_traffic(self.requests.poll_completions(completions));
     }
 }

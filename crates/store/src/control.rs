@@ -17,7 +17,7 @@ use farside_wire::{Member, random_bytes};
 use rustix::event::{EventfdFlags, eventfd};
 
 use crate::clock::Clock;
-use crate::protocol::{Action, Config, Coordinator, Grant, Loss, Notice, Peer, Placement, Slab, View};
+use crate::protocol::{Action, Config, Coordinator, Grant, Loss, Notice, Peer, Placement, Slab, Traffic, View};
 use crate::socket::{self, Socket};
 
 const STACK_BYTES: usize = 256 << 10;
@@ -46,14 +46,31 @@ pub(crate) struct Shared {
     pub seed: AtomicU64,
     /// How many members take new slabs.
     pub lenders: AtomicUsize,
-    pub fetched_bytes: AtomicU64,
-    pub written_bytes: AtomicU64,
+    /// By [`Peer`].
+    traffic: Mutex<Vec<Traffic>>,
     desk: Mutex<Desk>,
     granted: Condvar,
     bell: OwnedFd,
 }
 
 impl Shared {
+    /// Each lender's traffic so far, by [`Peer`].
+    pub fn traffic(&self) -> MutexGuard<'_, Vec<Traffic>> {
+        self.traffic.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn count_traffic(&self, answered: impl Iterator<Item = (Peer, Traffic)>) {
+        let mut totals = None;
+        for (peer, traffic) in answered {
+            let totals = totals.get_or_insert_with(|| self.traffic());
+            if totals.len() <= peer.index() {
+                totals.resize(peer.index() + 1, Traffic::default());
+            }
+            totals[peer.index()].fetched_bytes += traffic.fetched_bytes;
+            totals[peer.index()].written_bytes += traffic.written_bytes;
+        }
+    }
+
     pub fn post(&self, order: Order) {
         // Counts of traffic can wait until the thread wakes anyway.
         let is_urgent = !matches!(order, Order::Notice(Notice::Read(..) | Notice::Written(_)));
@@ -98,8 +115,7 @@ impl Control {
             view: Arc::default(),
             seed: AtomicU64::new(seed),
             lenders: AtomicUsize::new(0),
-            fetched_bytes: AtomicU64::new(0),
-            written_bytes: AtomicU64::new(0),
+            traffic: Mutex::default(),
             desk: Mutex::default(),
             granted: Condvar::new(),
             bell: farside_shelter::shelter(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?),

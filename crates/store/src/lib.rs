@@ -28,6 +28,7 @@ pub mod testing;
 mod transfer;
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -37,7 +38,7 @@ pub use farside_wire::{
     Class, Field, Fields, JobId, MAX_ELEMENTS, MAX_FIELDS, MAX_PAYLOAD_BYTES, MAX_SLAB_BYTES, Member, SLAB_UNIT_BYTES,
     Secret,
 };
-pub use protocol::{Completion, Config, Placement, Refused, Slab, Unreachable};
+pub use protocol::{Completion, Config, Placement, Refused, Slab, Traffic, Unreachable};
 pub use request::{Op, Request};
 
 /// What a store has moved and mended.
@@ -101,13 +102,21 @@ impl Store {
         Channel::new(Arc::clone(&self.control))
     }
 
+    /// The traffic with each lender that has had any.
+    pub fn traffic(&self) -> Vec<(SocketAddr, Traffic)> {
+        let shared = &self.control.shared;
+        let (tables, traffic) = (shared.view.read(), shared.traffic());
+        let lenders = tables.contacts.iter().map(|contact| contact.address).zip(traffic.iter().copied());
+        lenders.filter(|(_, traffic)| *traffic != Traffic::default()).collect()
+    }
+
     /// The counters now.
     pub fn stats(&self) -> Stats {
         let shared = &self.control.shared;
-        let tables = shared.view.read();
+        let (tables, traffic) = (shared.view.read(), shared.traffic());
         Stats {
-            fetched_bytes: shared.fetched_bytes.load(Ordering::Relaxed),
-            written_bytes: shared.written_bytes.load(Ordering::Relaxed),
+            fetched_bytes: traffic.iter().map(|lender| lender.fetched_bytes).sum(),
+            written_bytes: traffic.iter().map(|lender| lender.written_bytes).sum(),
             repaired_bytes: tables.repaired_bytes,
             under_replicated_bytes: tables.under_replicated_bytes(),
         }

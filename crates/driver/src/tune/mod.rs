@@ -32,8 +32,10 @@ use program::Program;
 #[command(name = "farside", bin_name = "farside")]
 enum Subcommand {
     /// Profiles a program on a small input, plans its far memory, and links it again. Needs no cluster.
+    #[command(after_help = "Example:\n  farside tune -o job.tuned -- ./job SMALL-INPUT")]
     Tune(Tune),
     /// Shows a tuned program's sections and loops, and why any loop was left alone.
+    #[command(after_help = "Example:\n  farside explain job.tuned")]
     Explain {
         /// A program that `farside tune` wrote.
         program: OsString,

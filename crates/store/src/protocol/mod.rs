@@ -24,6 +24,6 @@ pub use config::Config;
 pub use coordinator::Placement;
 pub(crate) use coordinator::{Action, Coordinator, Grant, Loss};
 pub(crate) use dispatcher::{Dispatcher, LinkId, Payload};
-pub use outcome::{Completion, Refused, Unreachable};
+pub use outcome::{Completion, Refused, Traffic, Unreachable};
 pub use view::Slab;
 pub(crate) use view::{Contact, Notice, Peer, View};

@@ -41,3 +41,12 @@ pub struct Refused {
     /// What was asked for.
     pub bytes: u64,
 }
+
+/// The payload of the requests that one lender has answered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// Read from it.
+    pub fetched_bytes: u64,
+    /// Written to it.
+    pub written_bytes: u64,
+}

@@ -23,7 +23,7 @@ use routes::Routes;
 use rustc_hash::FxHashMap;
 
 use super::config::Config;
-use super::outcome::{Completion, Unreachable};
+use super::outcome::{Completion, Traffic, Unreachable};
 use super::view::{Contact, Notice, Peer, Route, Slab, View, Writing};
 
 /// How often timers are looked at.
@@ -106,8 +106,8 @@ pub(crate) struct Dispatcher<P> {
     abandoned: Vec<LinkId>,
     notices: Vec<Notice>,
     completions: Vec<Completion>,
-    /// Payload read, and payload written counting every copy, since it was last asked for.
-    moved_bytes: (u64, u64),
+    /// What lenders have answered since it was last asked for.
+    traffic: Vec<(Peer, Traffic)>,
 }
 
 impl<P: Payload> Dispatcher<P> {
@@ -134,7 +134,7 @@ impl<P: Payload> Dispatcher<P> {
             abandoned: Vec::new(),
             notices: Vec::new(),
             completions: Vec::new(),
-            moved_bytes: (0, 0),
+            traffic: Vec::new(),
         }
     }
 
@@ -190,7 +190,7 @@ impl<P: Payload> Dispatcher<P> {
             // Usually the route has moved on, and this is ignored. If not, a fence finds out what the lender has.
             self.notices.push(Notice::Fence(request.id, request.epoch));
         }
-        self.leave_link(slot, is_done);
+        self.leave_link(link.peer, slot, is_done);
     }
 
     /// Bytes of the link's oldest request, or of its reply, have moved.
@@ -240,10 +240,10 @@ impl<P: Payload> Dispatcher<P> {
         self.notices.drain(..)
     }
 
-    /// Appends the completions, and returns the payload that was read and written for them.
-    pub fn poll_completions(&mut self, completions: &mut Vec<Completion>) -> (u64, u64) {
+    /// Appends the completions, and returns the payload that each lender read and wrote for them.
+    pub fn poll_completions(&mut self, completions: &mut Vec<Completion>) -> std::vec::Drain<'_, (Peer, Traffic)> {
         completions.append(&mut self.completions);
-        std::mem::take(&mut self.moved_bytes)
+        self.traffic.drain(..)
     }
 
     pub fn has_completions(&self) -> bool {
@@ -333,17 +333,17 @@ impl<P: Payload> Dispatcher<P> {
 
     fn clear(&mut self, link: LinkId) {
         for slot in self.lenders.clear(link) {
-            self.leave_link(slot, false);
+            self.leave_link(link.peer, slot, false);
         }
     }
 
-    fn leave_link(&mut self, slot: usize, is_done: bool) {
+    fn leave_link(&mut self, peer: Peer, slot: usize, is_done: bool) {
         let request = &mut self.pending[slot];
         request.links -= 1;
         request.has_failed |= !is_done;
         let done_bytes = if is_done { request.payload.bytes().into() } else { 0 };
         if request.payload.is_write() {
-            self.moved_bytes.1 += done_bytes;
+            self.traffic.push((peer, Traffic { fetched_bytes: 0, written_bytes: done_bytes }));
             let writes = self.writes.get_mut(&request.id).expect("an incomplete write is counted");
             if !is_done && writes.failed_in.replace(request.epoch).is_none() {
                 self.notices.push(Notice::Fence(request.id, request.epoch));
@@ -355,7 +355,7 @@ impl<P: Payload> Dispatcher<P> {
                 self.is_stirred |= writes.parked > 0;
             }
         } else {
-            self.moved_bytes.0 += done_bytes;
+            self.traffic.push((peer, Traffic { fetched_bytes: done_bytes, written_bytes: 0 }));
         }
         if request.links == 0 && request.has_failed {
             request.failures += 1;

@@ -1,0 +1,101 @@
+//! Gathers the counters of the store, the cache and the sections into a job's [`Stats`].
+
+use std::time::Duration;
+
+use farside_launch::{BudgetSample, LenderStats, PrefetchStats, SectionStats, Stats};
+use parking_lot::Mutex;
+
+use crate::job::Job;
+
+const FIRST_SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_SAMPLES: usize = 256;
+/// The least that the fallback fetches.
+const PAGE_BYTES: u64 = 4096;
+
+/// The division of the budget over the whole run, however long, in bounded space.
+#[derive(Default)]
+pub(crate) struct Timeline(Mutex<Vec<BudgetSample>>);
+
+impl Timeline {
+    /// Samples for ever. Whenever it is full, it drops every other sample and goes on at half the rate.
+    pub(crate) fn record(&self, job: &Job) {
+        let mut interval = FIRST_SAMPLE_INTERVAL;
+        loop {
+            let sample = job.budget_sample();
+            let mut samples = self.0.lock();
+            if samples.len() == MAX_SAMPLES {
+                *samples = samples.iter().step_by(2).copied().collect();
+                interval *= 2;
+            }
+            samples.push(sample);
+            drop(samples);
+            std::thread::sleep(interval);
+        }
+    }
+}
+
+impl Job {
+    pub(crate) fn stats(&self) -> Stats {
+        let (cache, streams) = (self.cache.stats(), farside_sections::prefetch_stats());
+        let mut sections: Vec<_> = farside_sections::stats().into_iter().map(section_stats).collect();
+        sections.extend(fallback_stats(&cache, &sections));
+        let lender = |(address, traffic): (std::net::SocketAddr, farside_store::Traffic)| LenderStats {
+            address: address.to_string(),
+            fetched_bytes: traffic.fetched_bytes,
+            written_bytes: traffic.written_bytes,
+        };
+        Stats {
+            fetched_bytes: cache.fetched_bytes,
+            fault_bytes: cache.fault_bytes,
+            written_bytes: cache.written_bytes,
+            stall_seconds: cache.stall_seconds,
+            stall_max_seconds: cache.stall_max_seconds,
+            stall_p99_seconds: cache.stall_p99_seconds,
+            program: self.program.clone(),
+            elapsed_seconds: self.started.elapsed().as_secs_f64(),
+            local_memory_bytes: self.budget_bytes as u64,
+            peak_far_bytes: cache.peak_far_bytes,
+            faults: cache.faults,
+            prefetch: PrefetchStats {
+                used_bytes: streams.used_bytes + cache.prefetch_used_bytes,
+                late_bytes: cache.prefetch_late_bytes,
+                wasted_bytes: streams.wasted_bytes + cache.prefetch_wasted_bytes,
+            },
+            sections,
+            lenders: self.store.traffic().into_iter().map(lender).collect(),
+            budget: self.timeline.0.lock().clone(),
+        }
+    }
+
+    fn budget_sample(&self) -> BudgetSample {
+        let usage = self.cache.usage();
+        BudgetSample {
+            at_seconds: self.started.elapsed().as_secs_f64(),
+            resident_bytes: usage.resident_bytes as u64,
+            mapped_bytes: usage.mapped_bytes as u64,
+            fallback_bytes: usage.fallback_bytes as u64,
+            buffer_bytes: usage.buffer_bytes as u64,
+            other_bytes: usage.other_bytes as u64,
+        }
+    }
+}
+
+fn section_stats(section: farside_sections::SectionStats) -> SectionStats {
+    let farside_sections::SectionStats { kind, site, line_bytes, fetched_bytes, written_bytes, stall_seconds, misses } =
+        section;
+    SectionStats { kind: kind.into(), site, line_bytes, fetched_bytes, written_bytes, stall_seconds, misses }
+}
+
+/// The faults, with the waits and write-backs that no section answers for.
+fn fallback_stats(cache: &farside_cache::Stats, sections: &[SectionStats]) -> Option<SectionStats> {
+    (cache.faults > 0).then(|| SectionStats {
+        kind: "fallback".into(),
+        site: "elsewhere".into(),
+        line_bytes: PAGE_BYTES,
+        fetched_bytes: cache.fault_bytes,
+        written_bytes: cache.written_bytes.saturating_sub(sections.iter().map(|section| section.written_bytes).sum()),
+        stall_seconds: (cache.stall_seconds - sections.iter().map(|section| section.stall_seconds).sum::<f64>())
+            .max(0.0),
+        misses: cache.faults,
+    })
+}
