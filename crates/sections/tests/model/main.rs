@@ -1,0 +1,181 @@
+//! Random nests under random plans, against plain memory.
+//!
+//! Threads share the objects' lines but not their bytes, and pass their bytes on at barriers. So each has sections
+//! fighting over objects, lines being mapped under its buffers, and other threads' stores to see after an acquire.
+//! `FARSIDE_SEEDS` sets the number of rounds.
+#![allow(unsafe_op_in_unsafe_fn, clippy::undocumented_unsafe_blocks, clippy::cast_possible_truncation)]
+
+mod compiled;
+
+use std::ops::Range;
+use std::sync::Barrier;
+
+use compiled::{Loop, Step};
+use farside_abi::{Access, Kind, LINE_BYTES, Section};
+use farside_cache::{Cache, ObjectSpec};
+use farside_store::testing::LocalCluster;
+use fastrand::Rng;
+
+const THREADS: usize = 3;
+const OBJECTS: usize = 4;
+const OBJECT_BYTES: usize = 9 * LINE_BYTES;
+/// Threads own stripes that do not end where lines do.
+const STRIPE_BYTES: usize = 3 * LINE_BYTES / 4 + 40;
+const STEPS: usize = 30_000;
+
+struct Memory {
+    objects: Vec<usize>,
+    /// Where each object's bytes are mirrored.
+    mirrors: Vec<usize>,
+}
+
+impl Memory {
+    fn mirror(&self, address: usize) -> *mut u8 {
+        let object = self.objects.iter().position(|&start| (start..start + OBJECT_BYTES).contains(&address)).unwrap();
+        (self.mirrors[object] + address - self.objects[object]) as *mut u8
+    }
+
+    fn stripe(&self, object: usize, owner: usize, rng: &mut Rng) -> Range<usize> {
+        let stripe = owner + THREADS * rng.usize(..OBJECT_BYTES / STRIPE_BYTES / THREADS);
+        let start = self.objects[object] + stripe * STRIPE_BYTES;
+        start..start + STRIPE_BYTES
+    }
+}
+
+fn random_loop(rng: &mut Rng) -> Loop {
+    let (mut sections, mut accesses) = (Vec::new(), Vec::new());
+    for section in 0..rng.u32(1..5) {
+        let kinds = [Kind::Guard, Kind::Tile, Kind::Stream, Kind::Fields, Kind::Cursor, Kind::Gather, Kind::Scatter];
+        let (kind, writes, width) = (rng.choice(kinds).unwrap(), rng.bool(), rng.choice([1, 4, 8, 12, 16]).unwrap());
+        let mut add = |stores: bool, offset| {
+            let (stores, column_offset, column_width) = (stores.into(), offset, width);
+            accesses.push(Access { section, stores, width, offset, column_offset, column_width });
+        };
+        match kind {
+            Kind::Stream => (0..2).for_each(|_| add(false, 0)),
+            Kind::Cursor | Kind::Scatter => add(true, 0),
+            Kind::Fields => [(false, 0), (false, 20), (writes, 20)].into_iter().for_each(|(stores, at)| add(stores, at)),
+            Kind::Gather if !writes => [0, 16].into_iter().for_each(|offset| add(false, offset)),
+            _ => [false, writes].into_iter().for_each(|stores| add(stores, 0)),
+        }
+        sections.push(Section {
+            kind,
+            scout: 0,
+            stride: rng.choice([40, 96, 128, -48]).unwrap(),
+            line_bytes: if writes { rng.choice([4, 16, 64]).unwrap() } else { 32 },
+            range_share: 0.0,
+            density: if rng.u8(..8) == 0 { 1.0 } else { 0.0 },
+            site: c"model".as_ptr(),
+        });
+    }
+    Loop::new(sections, accesses)
+}
+
+/// Each section mostly keeps to its kind's pattern and to one object, which another may have chosen too.
+fn random_steps(nest: &Loop, memory: &Memory, owner: usize, rng: &mut Rng) -> Vec<Step> {
+    let start = |rng: &mut Rng, object| {
+        let stripe = memory.stripe(object, owner, rng);
+        let near_a_line_end = stripe.start.next_multiple_of(LINE_BYTES) - rng.usize(..20_000);
+        let at = if stripe.contains(&near_a_line_end) { near_a_line_end } else { rng.usize(stripe.clone()) };
+        (at, stripe)
+    };
+    let mut cursors: Vec<(usize, Vec<_>)> = Vec::new();
+    for section in nest.sections {
+        let (object, count) = (rng.usize(..OBJECTS), if section.kind == Kind::Cursor { 1 << rng.u8(..9) } else { 1 });
+        cursors.push((object, (0..count).map(|_| start(rng, object)).collect()));
+    }
+    let (jump_odds, spread) = (rng.choice([300, 30_000]).unwrap(), rng.choice([200, 50_000]).unwrap());
+    let mut steps = Vec::new();
+    while steps.len() < STEPS {
+        let index = rng.usize(..nest.accesses.len());
+        let Access { section, width, offset, .. } = nest.accesses[index];
+        let (Section { kind, stride, .. }, (object, cursors)) = (&nest.sections[section as usize], &mut cursors[section as usize]);
+        let cursor = rng.usize(..cursors.len());
+        let (at, stripe) = &mut cursors[cursor];
+        let address = *at + offset as usize + if matches!(kind, Kind::Gather | Kind::Scatter) { rng.usize(..spread) } else { 0 };
+        if address < stripe.start || address + width as usize > stripe.end || rng.u32(..jump_odds) == 0 {
+            cursors[cursor] = start(rng, *object);
+            continue;
+        }
+        steps.push((index, address));
+        match kind {
+            Kind::Fields => *at = at.wrapping_add_signed(*stride as isize * rng.isize(0..2)),
+            Kind::Gather | Kind::Scatter => {}
+            _ => *at += width as usize,
+        }
+    }
+    steps
+}
+
+unsafe fn run(nest: &mut Loop, steps: &[Step], memory: &Memory, rng: &mut Rng) {
+    let call_odds = rng.choice([200, 1_000_000]).unwrap();
+    nest.enter();
+    for (at, &(index, address)) in steps.iter().enumerate() {
+        let Access { stores, width, section, .. } = nest.accesses[index];
+        let mirror = std::slice::from_raw_parts_mut(memory.mirror(address), width as usize);
+        let opaque = rng.u32(..call_odds) == 0;
+        nest.header(&steps[at..]);
+        let pointer = if opaque {
+            nest.leave();
+            address as *mut u8
+        } else {
+            nest.pointer(index, address)
+        };
+        let bytes = std::slice::from_raw_parts_mut(pointer, width as usize);
+        if stores == 0 {
+            assert_eq!(bytes, mirror, "step {at} at {address:#x} of {:?}", nest.sections[section as usize]);
+        } else {
+            rng.fill(mirror);
+            bytes.copy_from_slice(mirror);
+        }
+        if opaque {
+            nest.enter();
+        }
+    }
+    nest.leave();
+}
+
+#[test]
+fn sections_are_invisible() {
+    let rounds = std::env::var("FARSIDE_SEEDS").map_or(12, |seeds| seeds.parse().unwrap());
+    let cluster = LocalCluster::start(3, 128 << 20);
+    let mut mirrors = vec![vec![1u8; OBJECT_BYTES]; OBJECTS];
+    mirrors.iter_mut().for_each(|mirror| mirror.fill(0));
+    let resident_pages: usize = std::fs::read_to_string("/proc/self/statm").unwrap().split(' ').nth(1).unwrap().parse().unwrap();
+    let cache = Cache::start(farside_cache::Config::new(resident_pages * 4096 + (64 << 20)), cluster.store()).unwrap();
+    farside_sections::start(cache, farside_sections::Config { prefetch: true, fields: true, local_pool: 0..0 });
+    let spec = ObjectSpec { address_bytes: OBJECT_BYTES, align_bytes: LINE_BYTES, site: "model", stripe_width: 0, density: 0.0 };
+    let memory = Memory {
+        objects: (0..OBJECTS).map(|_| cache.allocate(spec).unwrap().range().start).collect(),
+        mirrors: mirrors.iter_mut().map(|mirror| mirror.as_mut_ptr() as usize).collect(),
+    };
+
+    // The others would wait at the barrier for ever.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+    let barrier = Barrier::new(THREADS);
+    let work = |thread: usize, round: usize| {
+        let mut rng = Rng::with_seed((round * THREADS + thread) as u64);
+        let mut nest = random_loop(&mut rng);
+        // A frame keeps its buffers over the turns, while its bytes go to the other threads and come back.
+        let own_steps = random_steps(&nest, &memory, thread, &mut rng);
+        for turn in 0..=THREADS {
+            let steps = if turn % THREADS == 0 { own_steps.clone() } else { random_steps(&nest, &memory, (thread + turn) % THREADS, &mut rng) };
+            unsafe { run(&mut nest, &steps, &memory, &mut rng) };
+            barrier.wait();
+        }
+    };
+    std::thread::scope(|scope| {
+        for thread in 0..THREADS {
+            scope.spawn(move || (0..rounds).for_each(|round| work(thread, round)));
+        }
+    });
+    for (&object, mirror) in memory.objects.iter().zip(&mirrors) {
+        assert!(unsafe { std::slice::from_raw_parts(object as *const u8, OBJECT_BYTES) } == mirror);
+    }
+    let ran = |kind| farside_sections::stats().iter().any(|section| section.kind == kind && section.fetched_bytes + section.written_bytes > 0);
+    assert!(["stream", "fields", "cursor", "gather", "scatter"].into_iter().all(ran));
+}
