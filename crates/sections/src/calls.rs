@@ -61,7 +61,7 @@ extern "C" fn farside_enter(nest: &'static Nest) -> *mut Window {
 
 #[unsafe(no_mangle)]
 extern "C" fn farside_resume(nest: &'static Nest) -> *mut Window {
-    Job::current().and_then(|job| enter(nest, job)).unwrap_or_else(|| frame::open_slots(nest))
+    Job::current().and_then(|job| enter(nest, job)).unwrap_or_else(|| thread::open_windows(nest))
 }
 
 #[unsafe(no_mangle)]
@@ -113,6 +113,9 @@ unsafe extern "C" fn farside_look_ahead(scout: *mut Scout, function: ScoutFuncti
 #[unsafe(no_mangle)]
 extern "C" fn farside_expect(address: usize, bytes: usize, writes: u32) {
     const FIRST_LINES: usize = 2;
+    if bytes < LINE_BYTES / 8 {
+        return;
+    }
     let wanted = |job: &&Job| job.config.prefetch && !job.cache.is_roomy() && !stack_is_far();
     let Some(job) = Job::current().filter(wanted) else { return };
     let Some(object) = job.cache.object_at(address) else { return };

@@ -17,6 +17,8 @@ const RESIDENT_PERCENT: usize = 72;
 const STALE_MS: u64 = 100;
 /// The same, for a loop that has no other way to run.
 const STALE_FOR_NEEDY_MS: u64 = 5;
+/// After this long, it leaves unasked.
+const FORGOTTEN_MS: u64 = 2000;
 /// A resident in use gives way only to an object this much denser, or two loops would swap them for ever.
 const DENSER: f32 = 2.0;
 
@@ -31,7 +33,7 @@ pub(crate) struct Bid {
 
 /// One object's stay.
 pub(crate) struct Stay {
-    object: Object,
+    pub object: Object,
     pub range: Range<usize>,
     bid: Bid,
     used_ms: AtomicU64,
@@ -49,8 +51,12 @@ impl Stay {
         !self.ended.load(Relaxed)
     }
 
+    fn idle_ms(&self, now: Duration) -> u64 {
+        millis(now).saturating_sub(self.used_ms.load(Relaxed))
+    }
+
     fn yields_to(&self, bid: Bid, now: Duration) -> bool {
-        let idle_ms = millis(now).saturating_sub(self.used_ms.load(Relaxed));
+        let idle_ms = self.idle_ms(now);
         match (bid.needy, self.bid.needy) {
             (true, false) => true,
             (true, true) => idle_ms > STALE_FOR_NEEDY_MS,
@@ -64,18 +70,31 @@ impl Stay {
 pub(crate) struct Residents(Mutex<Vec<Arc<Stay>>>);
 
 impl Residents {
+    /// Ends the stays of objects that have outgrown the budget, or that no loop has used for a long time.
+    pub fn expire(&self, cache: &Cache, now: Duration) {
+        self.0.try_lock().iter_mut().for_each(|stays| Self::prune(stays, cache, now));
+    }
+
+    fn prune(stays: &mut Vec<Arc<Stay>>, cache: &Cache, now: Duration) {
+        stays.retain(|stay| {
+            let is_there = stay.object.is_kept() && stay.object.range() == stay.range;
+            // A frame that holds the stay may be in one long loop, which has no occasion to renew it.
+            let is_wanted = Arc::strong_count(stay) > 1 || stay.idle_ms(now) < FORGOTTEN_MS;
+            let lasts = is_there && is_wanted && fits(cache, stay.object);
+            if is_there && !lasts {
+                cache.keep(stay.object, false);
+            }
+            stay.ended.store(!lasts, Relaxed);
+            lasts
+        });
+    }
     /// The object's stay, if it has one or `bid` wins it one.
     pub fn admit(&self, cache: &Cache, object: Object, bid: Option<Bid>, now: Duration) -> Option<Arc<Stay>> {
-        let room_bytes = cache.budget_bytes() / 100 * RESIDENT_PERCENT;
-        if !object.is_kept() && (bid.is_none() || object.committed_bytes() > room_bytes) {
+        if !object.is_kept() && (bid.is_none() || !fits(cache, object)) {
             return None;
         }
         let mut stays = self.0.lock();
-        stays.retain(|stay| {
-            let lives = stay.object.is_kept() && stay.object.range() == stay.range;
-            stay.ended.store(!lives, Relaxed);
-            lives
-        });
+        Self::prune(&mut stays, cache, now);
         if let Some(stay) = stays.iter().find(|stay| stay.object == object) {
             stay.renew(now);
             return Some(Arc::clone(stay));
@@ -85,7 +104,7 @@ impl Residents {
         let bytes = |stay: &Arc<Stay>| stay.object.committed_bytes();
         let staying_bytes: usize = stays.iter().filter(|stay| !stay.yields_to(bid, now)).map(bytes).sum();
         let Some(spare_bytes) =
-            room_bytes.checked_sub(object.committed_bytes()).filter(|&spare| staying_bytes <= spare)
+            room_bytes(cache).checked_sub(object.committed_bytes()).filter(|&spare| staying_bytes <= spare)
         else {
             cache.keep(object, false);
             return None;
@@ -120,6 +139,15 @@ pub(crate) fn load(cache: &Cache, object: Object, intent: Intent, tally: &Tally)
         }
     }
     mine.into_iter().chain(lines).for_each(|line| cache.require(line, intent));
+}
+
+fn room_bytes(cache: &Cache) -> usize {
+    cache.budget_bytes() / 100 * RESIDENT_PERCENT
+}
+
+/// Whether an object is small enough to be resident, if it were the only one.
+pub(crate) fn fits(cache: &Cache, object: Object) -> bool {
+    object.committed_bytes() <= room_bytes(cache)
 }
 
 fn millis(time: Duration) -> u64 {

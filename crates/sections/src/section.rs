@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use farside_abi::{Kind, NO_SCOUT};
-use farside_cache::{Intent, Object};
+use farside_cache::{Cache, Intent, Object};
 
 use crate::buffers::{self, Buffers};
 use crate::job::Job;
@@ -62,7 +62,9 @@ impl Section {
     pub fn prepare_buffers(&mut self, job: &'static Job) -> bool {
         if self.buffers.is_none() && !self.unbuffered {
             self.buffers = buffers::create(job, self.spec, &self.ports);
-            self.unbuffered = self.buffers.is_none();
+            if self.buffers.is_none() {
+                self.stop_buffering();
+            }
         }
         !self.unbuffered
     }
@@ -88,7 +90,10 @@ impl Section {
 
     /// Whether `object` is resident, if need be by making it so.
     pub fn reside(&mut self, job: &Job, object: Object) -> bool {
-        if self.stays.iter().any(|stay| stay.range == object.range()) && object.is_kept() {
+        if self.stays.iter().any(|stay| stay.range == object.range())
+            && object.is_kept()
+            && resident::fits(job.cache, object)
+        {
             return true;
         }
         let bid = (self.spec.density > 0.0).then_some(Bid { density: self.spec.density, needy: self.unbuffered });
@@ -101,15 +106,17 @@ impl Section {
         true
     }
 
-    pub fn has_stays(&self) -> bool {
-        !self.stays.is_empty()
+    /// Whether it has views that `renew` may close.
+    pub fn needs_renewal(&self) -> bool {
+        !self.stays.is_empty() || self.tile.as_ref().is_some_and(Tile::has_given_up)
     }
 
-    /// Notes that its residents are in use, and stops relying on those that are resident no more.
-    pub fn renew_stays(&mut self, now: Duration) {
+    /// Notes that its residents are in use, and stops relying on those that are resident no more. A tile that
+    /// has given up gets another chance.
+    pub fn renew(&mut self, cache: &Cache, now: Duration) {
         let before = self.stays.len();
-        self.stays.retain(|stay| stay.renew(now));
-        if self.stays.len() < before {
+        self.stays.retain(|stay| stay.renew(now) && resident::fits(cache, stay.object));
+        if self.tile.take_if(|tile| tile.is_due_a_retry()).is_some() || self.stays.len() < before {
             self.ports.iter().for_each(|port| port.close_views());
         }
     }

@@ -3,14 +3,16 @@
 //! Buffers outlive their loop, so that short batches can share one look-ahead. A frame keeps them while its thread
 //! keeps coming back to it, and rests as soon as the thread has moved on.
 
-use std::cell::{Cell, UnsafeCell};
+use std::cell::{Cell, RefCell, UnsafeCell};
+use std::collections::BTreeMap;
+use std::mem::ManuallyDrop;
 use std::ptr::NonNull;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed, Ordering::SeqCst, compiler_fence};
 use std::time::Duration;
 
-use farside_abi::Nest;
+use farside_abi::{Nest, Window};
 
-use crate::frame::Frame;
+use crate::frame::{self, Frame};
 use crate::job::Job;
 use crate::scout::Reader;
 
@@ -70,6 +72,16 @@ pub(crate) fn with_reader(scout: impl FnOnce(&Reader)) {
     THREAD.with(|thread| unsafe { &*thread.0.get() }.iter().next().map(|frames| scout(&frames.reader)));
 }
 
+/// Windows for a nest that is resumed where it can have no frame. They are never freed.
+pub(crate) fn open_windows(nest: &Nest) -> *mut Window {
+    thread_local! {
+        static OPEN: RefCell<ManuallyDrop<BTreeMap<usize, Box<[Window]>>>> = const { RefCell::new(ManuallyDrop::new(BTreeMap::new())) };
+    }
+    OPEN.with_borrow_mut(|open| {
+        open.entry(number_of(nest)).or_insert_with(|| frame::open_slots(nest))[1..].as_mut_ptr()
+    })
+}
+
 fn number_of(nest: &Nest) -> usize {
     static NEXT: AtomicU32 = AtomicU32::new(1);
     if nest.number.load(Relaxed) == 0 {
@@ -110,6 +122,9 @@ impl Frames {
         let new = || Known { frame: Frame::new(job, nest), left_at: None, absence: Duration::MAX };
         let known = self.known[number].get_or_insert_with(new);
         known.absence = known.left_at.map_or(Duration::MAX, |left_at| now - left_at);
+        if known.absence >= TURN {
+            job.residents.expire(job.cache, now);
+        }
     }
 }
 

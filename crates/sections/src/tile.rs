@@ -19,6 +19,7 @@ const LONGEST_STEP_LINES: usize = 48;
 const WORTHWHILE: Duration = Duration::from_micros(15);
 /// After so many such lines in a row, faults and their small lines are the better way.
 const MOST_WASTED_LINES: u32 = 12;
+const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// One thread's place in a tile section.
 pub(crate) struct Tile {
@@ -54,7 +55,8 @@ impl Tile {
 
     /// Prepares for an access to `bytes` of `object`. Returns the addresses that need no further call.
     pub fn reach(&mut self, job: &Job, object: &Range<usize>, bytes: Range<usize>) -> Range<usize> {
-        if self.wasted_lines >= MOST_WASTED_LINES {
+        if self.has_given_up() {
+            self.held.clear();
             return object.clone();
         }
         let first = bytes.start & !(LINE_BYTES - 1);
@@ -71,6 +73,16 @@ impl Tile {
             range.end += LINE_BYTES;
         }
         range
+    }
+
+    /// Whether it has stopped hinting.
+    pub fn has_given_up(&self) -> bool {
+        self.wasted_lines >= MOST_WASTED_LINES
+    }
+
+    /// Whether it gave up hinting long enough ago to try again.
+    pub fn is_due_a_retry(&self) -> bool {
+        self.has_given_up() && self.arrived_at.elapsed() > RETRY_AFTER
     }
 
     /// The line that was retired last. When it changes, earlier ranges may cover a line that has gone.

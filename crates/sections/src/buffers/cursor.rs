@@ -60,6 +60,8 @@ pub(super) struct Cursors {
     free: Vec<usize>,
     stay_bytes: usize,
     short_stays: u32,
+    /// Lines in a row whose few cursors did not append: they skipped padding, or went backwards.
+    ragged_lines: u32,
     /// Last, so that it outlives the requests.
     memory: Vec<Buffer>,
 }
@@ -81,6 +83,7 @@ impl Cursors {
             free: Vec::new(),
             stay_bytes: 0,
             short_stays: 0,
+            ragged_lines: 0,
             memory: Vec::new(),
         };
         cursors.set_level(level);
@@ -157,8 +160,16 @@ impl Cursors {
 
     fn close(&mut self, line: usize) {
         self.update(line);
-        let Some(Line { buffer, extents }) = self.open.remove(&line) else { return };
+        let Some(Line { buffer, mut extents }) = self.open.remove(&line) else { return };
         let _signals = SignalMask::block();
+        let is_ragged = extents.len() >= MOST_EXTENTS && self.open.len() < FEW_CURSORS;
+        self.ragged_lines = if is_ragged { self.ragged_lines + 1 } else { 0 };
+        extents.sort_unstable_by_key(|extent| extent.start);
+        extents.dedup_by(|next, extent| {
+            let touches = next.start <= extent.end;
+            extent.end = if touches { extent.end.max(next.end) } else { extent.end };
+            touches
+        });
         for extent in extents {
             self.stay_bytes += extent.len();
             // SAFETY: the program stored the extent, and the batch keeps the buffer.
@@ -272,6 +283,6 @@ impl Buffers for Cursors {
     }
 
     fn prefers_tile(&self) -> bool {
-        self.short_stays >= MOST_SHORT_STAYS
+        self.short_stays.max(self.ragged_lines) >= MOST_SHORT_STAYS
     }
 }

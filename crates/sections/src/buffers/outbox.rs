@@ -6,7 +6,7 @@ use farside_abi::LINE_BYTES;
 use farside_cache::{Buffer, Op, SignalMask, Slab};
 
 use super::by_slab::BySlab;
-use super::transfer::{Settled, Transfer, settled};
+use super::transfer::{MOST_TRIES, Settled, Transfer, settled};
 use super::{copy, marks, narrow, span};
 use crate::job::Job;
 use crate::tally::Tally;
@@ -115,8 +115,10 @@ impl Outbox {
     /// A line is judged once for all of its elements, so that they stay in order wherever they go.
     unsafe fn send_to(&mut self, slab: Slab, mut positions: Range<usize>, mut lines: Vec<usize>) {
         let cache = self.transfer.cache;
+        let mut tries = 0;
         while !positions.is_empty() {
-            let is_mapped = |&line: &usize| line != 0 && settled(cache, line) == Settled::Mapped;
+            let is_mapped =
+                |&line: &usize| line != 0 && (tries == MOST_TRIES || settled(cache, line) == Settled::Mapped);
             let mapped: Vec<bool> = lines.iter().map(is_mapped).collect();
             if mapped.contains(&true) {
                 // SAFETY: the caller's.
@@ -138,6 +140,7 @@ impl Outbox {
             if unsafe { self.transfer.write(slab, &touched, op, bytes) } {
                 return;
             }
+            tries += 1;
         }
     }
 

@@ -155,10 +155,12 @@ impl Stream {
             self.tally.missed();
         }
         let nearby = row.abs_diff(self.frontier) < NEARBY_BYTES;
+        // A run that another thread's store has cut short says nothing about this loop.
+        let jumped = !self.lines.is_empty() || self.shape.writes();
         self.clear();
         let run_bytes = self.run.restart() * self.shape.row_bytes;
         let is_short = if self.shape.is_whole() && nearby { SHORT_RUN_BYTES } else { SMALLEST_LINE_BYTES + 1 };
-        self.short_runs = if run_bytes < is_short && nearby { self.short_runs + 1 } else { 0 };
+        self.short_runs = if run_bytes < is_short { self.short_runs + u32::from(jumped) } else { 0 };
 
         self.object = object.clone();
         self.frontier = match (self.shape.is_whole(), self.backwards) {

@@ -19,21 +19,29 @@ pub(super) struct Transfer {
 /// A line's home, once it has stopped moving.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Settled {
+    /// It is to be used in place.
     Mapped,
-    Lenders { slab: Slab, offset: u32 },
+    Lenders {
+        slab: Slab,
+        offset: u32,
+    },
     Zero,
 }
 
+/// Other threads can keep a line on the move for ever. Using it in place is always right, so that is the way out.
+pub(super) const MOST_TRIES: usize = 3;
+
 #[inline]
 pub(super) fn settled(cache: &Cache, address: usize) -> Settled {
-    loop {
+    for _ in 0..MOST_TRIES {
         match cache.home(address) {
-            Home::Mapped => return Settled::Mapped,
+            Home::Mapped => break,
             Home::Lenders { slab, offset } => return Settled::Lenders { slab, offset },
             Home::Zero => return Settled::Zero,
             Home::Unsettled => cache.settle(address),
         }
     }
+    Settled::Mapped
 }
 
 /// Whether `bytes` from `address` on lie in two lines, and so perhaps in two homes.
@@ -132,7 +140,8 @@ impl Transfer {
     /// As for `write`.
     #[must_use]
     pub unsafe fn drain_to_lenders(&mut self, address: usize, bytes: usize, op: impl Fn(u32) -> Op) -> bool {
-        while settled(self.cache, address) != Settled::Mapped {
+        let cache = self.cache;
+        for _ in (0..MOST_TRIES).take_while(|_| settled(cache, address) != Settled::Mapped) {
             // Memory that nobody has allocated has no home, and nothing to remember.
             let Some((slab, offset)) = self.cache.place(address) else { return true };
             // SAFETY: the caller's.

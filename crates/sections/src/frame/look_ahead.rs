@@ -26,6 +26,8 @@ pub(super) struct Scouts {
     running: usize,
     full: bool,
     windows: u32,
+    /// By section: whether this window has peeked there yet. The first peek shows where the real loop is.
+    anchored: Vec<bool>,
     /// By access.
     snapshots: Vec<Option<Snapshot>>,
     /// The epoch of the stacks that scouts' views cover; `None` if one covers a snapshot, which goes stale.
@@ -36,11 +38,21 @@ impl Scouts {
     /// # Safety
     ///
     /// The slots must outlive this, and be used by one thread only.
-    pub unsafe fn new(slots: Vec<NonNull<Scout>>, accesses: usize) -> Self {
+    pub unsafe fn new(slots: Vec<NonNull<Scout>>, accesses: usize, sections: usize) -> Self {
         let paces = slots.iter().map(|_| Pace::new()).collect();
         let done = vec![0; if slots.is_empty() { 0 } else { Pace::MOST_ITERATIONS }];
         let snapshots = std::iter::repeat_with(|| None).take(accesses).collect();
-        Self { slots, paces, done, running: 0, full: false, windows: 0, snapshots, epoch: None }
+        Self {
+            slots,
+            paces,
+            done,
+            running: 0,
+            full: false,
+            windows: 0,
+            anchored: vec![false; sections],
+            snapshots,
+            epoch: None,
+        }
     }
 
     fn slot(&mut self, scout: usize) -> &mut Scout {
@@ -94,7 +106,7 @@ pub(crate) unsafe fn look_ahead(
     // SAFETY: each borrow of the frame ends before the scout runs.
     let mut frame = move || unsafe { frame.as_mut() };
     let job = frame().job;
-    frame().renew_stays();
+    frame().renew();
     let stride = if job.config.prefetch {
         frame().scouts.paces[scout].next(|| job.now())
     } else {
@@ -137,6 +149,7 @@ impl Frame {
 
         let scouts = &mut self.scouts;
         scouts.done[..iterations].fill(0);
+        scouts.anchored.fill(false);
         (scouts.running, scouts.full) = (scout, false);
         let done = scouts.done.as_mut_ptr() as usize;
         let slot = scouts.slot(scout);
@@ -181,7 +194,8 @@ impl Frame {
             && let Some(object) = self.claim(section, address)
             && let Some(buffers) = &mut self.sections[section].buffers
         {
-            let now = self.scouts.slot(self.scouts.running).at == 0;
+            let now = self.scouts.slot(self.scouts.running).at == 0
+                && !std::mem::replace(&mut self.scouts.anchored[section], true);
             return match buffers.peek(port, address, &object, now) {
                 Peeked::At(pointer) => pointer,
                 Peeked::Later => 0,
@@ -221,7 +235,7 @@ impl Frame {
             let (range, copy) = self.scouts.snapshots[index].get_or_insert_with(Snapshot::new).take(address);
             (copy, range)
         };
-        self.has_stays |= section.has_stays();
+        self.needs_renewal |= section.needs_renewal();
         if !range.contains(&address) || range.end - address < port.width() {
             port.edit(|window| window.peek.span = 0);
             return if section.spec.kind == Kind::Gather { 0 } else { ZEROS.as_ptr() as usize };

@@ -20,8 +20,8 @@ use crate::section::Section;
 
 pub(crate) const FAR: Range<usize> = FAR_BASE..FAR_BASE + (1 << FAR_BITS);
 /// Two accesses that take an object from each other this quickly, this often, both run in place instead.
-const QUARREL_GAP: Duration = Duration::from_micros(500);
-const MOST_QUARRELS: u32 = 4;
+const QUARREL_GAP: Duration = Duration::from_millis(3);
+const MOST_QUARRELS: u32 = 8;
 
 /// The conflicts over one object.
 struct Quarrel {
@@ -38,16 +38,16 @@ pub(crate) struct Frame {
     sections: Vec<Section>,
     claims: Claims<Object>,
     quarrels: Vec<Quarrel>,
-    has_stays: bool,
+    needs_renewal: bool,
     scouts: Scouts,
 }
 
-/// Slots for a nest that belong to no frame: every access misses, and runs in place. They are never freed.
-pub(crate) fn open_slots(nest: &Nest) -> *mut Window {
+/// Slots for a nest that belong to no frame: every access misses, and runs in place.
+pub(crate) fn open_slots(nest: &Nest) -> Box<[Window]> {
     let count = 1 + (nest.access_count + nest.scout_count) as usize;
-    let windows = &mut Box::leak(vec![Window::default(); count].into_boxed_slice())[1..];
-    windows[..nest.access_count as usize].iter_mut().for_each(crate::port::close);
-    windows.as_mut_ptr()
+    let mut slots = vec![Window::default(); count].into_boxed_slice();
+    slots[1..=nest.access_count as usize].iter_mut().for_each(crate::port::close);
+    slots
 }
 
 impl Frame {
@@ -71,10 +71,18 @@ impl Frame {
         let sections = specs.iter().enumerate().map(|(index, spec)| Section::new(spec, members(index))).collect();
         let scout_slots = (1 + accesses.len()..count).map(|index| slot(index).cast()).collect();
         // SAFETY: those slots are the scouts' alone.
-        let scouts = unsafe { Scouts::new(scout_slots, ports.len()) };
+        let scouts = unsafe { Scouts::new(scout_slots, ports.len(), specs.len()) };
 
-        let frame =
-            Self { job, slots, ports, sections, claims: Claims::new(), quarrels: Vec::new(), has_stays: false, scouts };
+        let frame = Self {
+            job,
+            slots,
+            ports,
+            sections,
+            claims: Claims::new(),
+            quarrels: Vec::new(),
+            needs_renewal: false,
+            scouts,
+        };
         let frame = Box::leak(Box::new(frame));
         let address = std::ptr::from_mut(frame) as usize;
         // SAFETY: the first slot is ours.
@@ -101,15 +109,16 @@ impl Frame {
         };
         let stale: Vec<usize> = self.claims.iter().filter(is_stale).map(|claim| claim.section).collect();
         stale.into_iter().for_each(|section| self.clear(section));
-        self.renew_stays();
+        self.renew();
         self.scouts.entered();
     }
 
     /// A release: this thread's stores must become visible.
     #[inline]
     pub fn release(&mut self) {
-        for claim in self.claims.iter().filter(|claim| claim.writes) {
-            self.sections[claim.section].buffers.iter_mut().for_each(|buffers| buffers.release());
+        if self.claims.iter().any(|claim| claim.writes) {
+            let writing = self.sections.iter_mut().filter(|section| section.writes);
+            writing.flat_map(|section| &mut section.buffers).for_each(|buffers| buffers.release());
         }
     }
 
@@ -120,7 +129,7 @@ impl Frame {
             self.sections[section].rest();
         }
         self.quarrels.clear();
-        self.has_stays = false;
+        self.needs_renewal = false;
     }
 
     /// Serves an access of a buffering section that has missed its window.
@@ -160,7 +169,7 @@ impl Frame {
             Some(object) => section.reach(self.job, object, bytes),
             None => unallocated_around(address),
         };
-        self.has_stays |= section.has_stays();
+        self.needs_renewal |= section.needs_renewal();
         let range = gap.start.max(hinted.start)..gap.end.min(hinted.end);
         if range.contains(&address) {
             section.open(port, Side::Loop, &range, range.start, address);
@@ -223,10 +232,10 @@ impl Frame {
     }
 
     #[inline]
-    fn renew_stays(&mut self) {
-        if self.has_stays {
+    fn renew(&mut self) {
+        if self.needs_renewal {
             let now = self.job.now();
-            self.sections.iter_mut().for_each(|section| section.renew_stays(now));
+            self.sections.iter_mut().for_each(|section| section.renew(self.job.cache, now));
         }
     }
 }

@@ -69,7 +69,9 @@ impl Loop {
             if stores == 0 || this.sections[section as usize].kind == Kind::Gather {
                 match farside_peek(window, address) {
                     0 => (*scout).unfinished = 1,
-                    bytes => drop(std::hint::black_box(std::slice::from_raw_parts(bytes as *const u8, width as usize).to_vec())),
+                    bytes => drop(std::hint::black_box(
+                        std::slice::from_raw_parts(bytes as *const u8, width as usize).to_vec(),
+                    )),
                 }
             }
         }

@@ -54,7 +54,9 @@ fn random_loop(rng: &mut Rng) -> Loop {
         match kind {
             Kind::Stream => (0..2).for_each(|_| add(false, 0)),
             Kind::Cursor | Kind::Scatter => add(true, 0),
-            Kind::Fields => [(false, 0), (false, 20), (writes, 20)].into_iter().for_each(|(stores, at)| add(stores, at)),
+            Kind::Fields => {
+                [(false, 0), (false, 20), (writes, 20)].into_iter().for_each(|(stores, at)| add(stores, at))
+            }
             Kind::Gather if !writes => [0, 16].into_iter().for_each(|offset| add(false, offset)),
             _ => [false, writes].into_iter().for_each(|stores| add(stores, 0)),
         }
@@ -89,10 +91,12 @@ fn random_steps(nest: &Loop, memory: &Memory, owner: usize, rng: &mut Rng) -> Ve
     while steps.len() < STEPS {
         let index = rng.usize(..nest.accesses.len());
         let Access { section, width, offset, .. } = nest.accesses[index];
-        let (Section { kind, stride, .. }, (object, cursors)) = (&nest.sections[section as usize], &mut cursors[section as usize]);
+        let (Section { kind, stride, .. }, (object, cursors)) =
+            (&nest.sections[section as usize], &mut cursors[section as usize]);
         let cursor = rng.usize(..cursors.len());
         let (at, stripe) = &mut cursors[cursor];
-        let address = *at + offset as usize + if matches!(kind, Kind::Gather | Kind::Scatter) { rng.usize(..spread) } else { 0 };
+        let address =
+            *at + offset as usize + if matches!(kind, Kind::Gather | Kind::Scatter) { rng.usize(..spread) } else { 0 };
         if address < stripe.start || address + width as usize > stripe.end || rng.u32(..jump_odds) == 0 {
             cursors[cursor] = start(rng, *object);
             continue;
@@ -141,10 +145,17 @@ fn sections_are_invisible() {
     let cluster = LocalCluster::start(3, 128 << 20);
     let mut mirrors = vec![vec![1u8; OBJECT_BYTES]; OBJECTS];
     mirrors.iter_mut().for_each(|mirror| mirror.fill(0));
-    let resident_pages: usize = std::fs::read_to_string("/proc/self/statm").unwrap().split(' ').nth(1).unwrap().parse().unwrap();
+    let resident_pages: usize =
+        std::fs::read_to_string("/proc/self/statm").unwrap().split(' ').nth(1).unwrap().parse().unwrap();
     let cache = Cache::start(farside_cache::Config::new(resident_pages * 4096 + (64 << 20)), cluster.store()).unwrap();
     farside_sections::start(cache, farside_sections::Config { prefetch: true, fields: true, local_pool: 0..0 });
-    let spec = ObjectSpec { address_bytes: OBJECT_BYTES, align_bytes: LINE_BYTES, site: "model", stripe_width: 0, density: 0.0 };
+    let spec = ObjectSpec {
+        address_bytes: OBJECT_BYTES,
+        align_bytes: LINE_BYTES,
+        site: "model",
+        stripe_width: 0,
+        density: 0.0,
+    };
     let memory = Memory {
         objects: (0..OBJECTS).map(|_| cache.allocate(spec).unwrap().range().start).collect(),
         mirrors: mirrors.iter_mut().map(|mirror| mirror.as_mut_ptr() as usize).collect(),
@@ -163,7 +174,11 @@ fn sections_are_invisible() {
         // A frame keeps its buffers over the turns, while its bytes go to the other threads and come back.
         let own_steps = random_steps(&nest, &memory, thread, &mut rng);
         for turn in 0..=THREADS {
-            let steps = if turn % THREADS == 0 { own_steps.clone() } else { random_steps(&nest, &memory, (thread + turn) % THREADS, &mut rng) };
+            let steps = if turn % THREADS == 0 {
+                own_steps.clone()
+            } else {
+                random_steps(&nest, &memory, (thread + turn) % THREADS, &mut rng)
+            };
             unsafe { run(&mut nest, &steps, &memory, &mut rng) };
             barrier.wait();
         }
@@ -176,6 +191,10 @@ fn sections_are_invisible() {
     for (&object, mirror) in memory.objects.iter().zip(&mirrors) {
         assert!(unsafe { std::slice::from_raw_parts(object as *const u8, OBJECT_BYTES) } == mirror);
     }
-    let ran = |kind| farside_sections::stats().iter().any(|section| section.kind == kind && section.fetched_bytes + section.written_bytes > 0);
+    let ran = |kind| {
+        farside_sections::stats()
+            .iter()
+            .any(|section| section.kind == kind && section.fetched_bytes + section.written_bytes > 0)
+    };
     assert!(["stream", "fields", "cursor", "gather", "scatter"].into_iter().all(ran));
 }
