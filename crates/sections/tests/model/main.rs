@@ -66,6 +66,7 @@ fn random_loop(rng: &mut Rng) -> Loop {
             stride: rng.choice([40, 96, 128, -48]).unwrap(),
             line_bytes: if writes { rng.choice([4, 16, 64]).unwrap() } else { 32 },
             range_share: 0.0,
+            aligned: u32::from(writes),
             density: if rng.u8(..8) == 0 { 1.0 } else { 0.0 },
             site: c"model".as_ptr(),
         });
