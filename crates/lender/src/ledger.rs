@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
 use farside_wire::control::{Answer, Command, Outcome, Pull, Room};
 use farside_wire::data::Status;
@@ -100,6 +100,7 @@ struct Account<M> {
 pub struct Ledger<M> {
     capacity_bytes: u64,
     used_bytes: u64,
+    served_bytes: AtomicU64,
     accounts: BTreeMap<JobId, Account<M>>,
     reclaimed: BTreeSet<JobId>,
     reclaimed_in_order: VecDeque<JobId>,
@@ -108,8 +109,8 @@ pub struct Ledger<M> {
 impl<M> Ledger<M> {
     /// The books of an empty lender.
     pub fn new(capacity_bytes: u64) -> Self {
-        let (accounts, reclaimed, reclaimed_in_order) = Default::default();
-        Self { capacity_bytes, used_bytes: 0, accounts, reclaimed, reclaimed_in_order }
+        let (served_bytes, accounts, reclaimed, reclaimed_in_order) = Default::default();
+        Self { capacity_bytes, used_bytes: 0, served_bytes, accounts, reclaimed, reclaimed_in_order }
     }
 
     /// All that may be granted, slack included.
@@ -125,6 +126,16 @@ impl<M> Ledger<M> {
     /// The size of all copies, complete or not.
     pub fn used_bytes(&self) -> u64 {
         self.used_bytes
+    }
+
+    /// The payload of all reads so far.
+    pub fn served_bytes(&self) -> u64 {
+        self.served_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Counts the payload of a read.
+    pub fn count_served(&self, bytes: u64) {
+        self.served_bytes.fetch_add(bytes, Ordering::Relaxed);
     }
 
     /// The jobs that have opened a session and were not reclaimed.
@@ -193,7 +204,7 @@ impl<M> Ledger<M> {
                 Outcome::Freed(slab)
             }
         };
-        Step::Answer(Answer { outcome, room: self.room() })
+        Step::Answer(self.answer(outcome))
     }
 
     /// Ends a pull. The copy becomes readable if it was filled and nobody has freed it meanwhile.
@@ -207,7 +218,7 @@ impl<M> Ledger<M> {
                 self.discard(job, pull.slab);
             }
         }
-        Answer { outcome, room: self.room() }
+        self.answer(outcome)
     }
 
     /// The copy to read from. A read may be ahead of its copy's epoch: the job reads on while a fence is under way.
@@ -243,6 +254,10 @@ impl<M> Ledger<M> {
             self.reclaimed.remove(&oldest);
         }
         bytes
+    }
+
+    fn answer(&self, outcome: Outcome) -> Answer {
+        Answer { outcome, room: self.room(), served_bytes: self.served_bytes() }
     }
 
     fn room(&self) -> Room {

@@ -229,9 +229,11 @@ impl Task {
         turn.spend(REQUEST_WORK_BYTES);
         let tally = turn.tally();
         tally.requests.add(1);
-        if self.status == Status::Done {
-            let moved = if shape.is_write { &tally.written_bytes } else { &tally.served_bytes };
-            moved.add(shape.payload_bytes() as u64);
+        let moved_bytes = if self.status == Status::Done { shape.payload_bytes() as u64 } else { 0 };
+        if shape.is_write {
+            tally.written_bytes.add(moved_bytes);
+        } else {
+            turn.state.ledger.read().count_served(moved_bytes);
         }
     }
 }

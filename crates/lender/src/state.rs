@@ -57,7 +57,6 @@ pub(crate) struct State {
 #[derive(Default)]
 #[repr(align(128))]
 pub(crate) struct Tally {
-    pub served_bytes: Count,
     pub written_bytes: Count,
     pub requests: Count,
     pub opened_connections: Count,
@@ -116,7 +115,7 @@ impl State {
             capacity_bytes: ledger.capacity_bytes(),
             slack_bytes: ledger.slack_bytes(),
             used_bytes: ledger.used_bytes(),
-            served_bytes: sum(&|tally| &tally.served_bytes),
+            served_bytes: ledger.served_bytes(),
             written_bytes: sum(&|tally| &tally.written_bytes),
             requests: sum(&|tally| &tally.requests),
             rejected_connections: sum(&|tally| &tally.rejected_connections),

@@ -70,6 +70,8 @@ pub struct Answer {
     pub outcome: Outcome,
     /// What the lender could grant just after it.
     pub room: Room,
+    /// All that it has served so far, to any job. From this a job tells which lenders are hot.
+    pub served_bytes: u64,
 }
 
 /// A lender's free memory.

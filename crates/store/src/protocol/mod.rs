@@ -23,6 +23,8 @@ mod view;
 pub use config::Config;
 pub use coordinator::Placement;
 pub(crate) use coordinator::{Action, Coordinator, Grant, Loss};
+#[cfg(test)]
+pub(crate) use dispatcher::FIRST_CREDIT_BYTES;
 pub(crate) use dispatcher::{Dispatcher, LinkId, Payload};
 pub use outcome::{Completion, Refused, Traffic, Unreachable};
 pub use view::Slab;

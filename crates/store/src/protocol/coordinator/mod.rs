@@ -1,5 +1,6 @@
 //! The authority on where a job's slabs are. A heap has one writer, so no consensus is needed: just this.
 
+mod heat;
 mod peers;
 mod placement;
 mod replicas;
@@ -11,10 +12,11 @@ use std::time::Duration;
 
 use farside_wire::control::{Answer, Outcome};
 use farside_wire::{Member, SlabId};
+use heat::Heat;
 use peers::Peers;
 pub(crate) use peers::{Action, Loss};
 pub use placement::Placement;
-use replicas::Replicas;
+use replicas::{Replicas, find};
 use reservation::{Progress, Reservation};
 
 use super::config::Config;
@@ -40,6 +42,7 @@ pub(crate) struct Coordinator {
     unsettled: BTreeSet<Slab>,
     reservations: Vec<Reservation>,
     grants: Vec<(u64, Grant)>,
+    heat: Heat,
     rng: fastrand::Rng,
 }
 
@@ -55,6 +58,7 @@ impl Coordinator {
             unsettled: BTreeSet::new(),
             reservations: Vec::new(),
             grants: Vec::new(),
+            heat: Heat::default(),
             rng: fastrand::Rng::with_seed(seed),
         }
     }
@@ -97,7 +101,8 @@ impl Coordinator {
                     replicas.is_urgent = true;
                 }
             }
-            Notice::Read(..) | Notice::Written(_) => {}
+            Notice::Read(id, bytes) => self.heat.handle_read(id, bytes),
+            Notice::Written(id) => self.heat.handle_written(id),
         }
     }
 
@@ -151,6 +156,7 @@ impl Coordinator {
         for peer in self.peers.watch() {
             self.handle_loss(peer, Loss::Silent);
         }
+        self.unsettled.extend(self.heat.balance(&mut self.slabs, &mut self.peers));
         self.mend();
         for reservation in std::mem::take(&mut self.reservations) {
             self.pursue(reservation);
@@ -225,9 +231,4 @@ impl Coordinator {
             });
         }
     }
-}
-
-/// `None` if the slab has been released.
-fn find(slabs: &mut [Option<Replicas>], id: SlabId) -> Option<&mut Replicas> {
-    slabs.get_mut(Slab::of(id).index())?.as_mut().filter(|replicas| replicas.id == id)
 }

@@ -63,6 +63,8 @@ pub(super) struct Lender {
     health: Health,
     /// As it last said, less what it has been asked for since.
     pub room: Room,
+    /// As it last said.
+    pub served_bytes: Option<u64>,
     /// The pulls that it is the source of, and the target of.
     pub pulls_out: usize,
     pub pulls_in: usize,
@@ -166,6 +168,7 @@ impl Peers {
                     member,
                     is_listed: true,
                     health: Health::Up,
+                    served_bytes: None,
                     pulls_out: 0,
                     pulls_in: 0,
                     shunned_until: Duration::ZERO,
@@ -250,6 +253,7 @@ impl Peers {
             lender.frees.pop_front_if(|oldest| *oldest == slab);
         }
         (lender.room, lender.quiet_since, lender.strikes, lender.was_refused) = (answer.room, self.now, 0, false);
+        lender.served_bytes = Some(answer.served_bytes);
         let was_suspect = std::mem::replace(&mut lender.health, Health::Up) == Health::Suspect;
         if was_suspect {
             self.publish();

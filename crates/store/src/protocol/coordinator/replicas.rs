@@ -12,9 +12,9 @@ use farside_wire::control::{Command, Pull};
 use farside_wire::{Epoch, SlabId};
 
 use super::peers::Peers;
-use crate::protocol::view::{Copies, Peer, Route, Writing};
+use crate::protocol::view::{Copies, Peer, Route, Slab, Writing};
 
-/// Few, so that each pull is soon done and a slab that writes are waiting for soon gets its turn.
+/// Few, so that each pull is soon done. A source keeps the last of them for a slab that writes are waiting for.
 const MAX_PULLS_PER_LENDER: usize = 2;
 /// How long a lender that failed to pull is not asked again.
 const SHUN_FOR: Duration = Duration::from_millis(500);
@@ -165,7 +165,8 @@ impl Replicas {
     /// Looks for a source and a target for one more copy.
     fn search(&self, reachable: &[Peer], staying: &[Peer], peers: &Peers, rng: &mut fastrand::Rng) -> Search {
         let source = reachable.iter().copied().min_by_key(|&peer| (peers[peer].pulls_out, rng.u32(..)));
-        let Some(source) = source.filter(|&peer| peers[peer].pulls_out < MAX_PULLS_PER_LENDER) else {
+        let max_pulls = MAX_PULLS_PER_LENDER - usize::from(!self.is_urgent);
+        let Some(source) = source.filter(|&peer| peers[peer].pulls_out < max_pulls) else {
             return Search::Busy;
         };
         let candidates = peers.iter().filter(|(peer, lender)| {
@@ -229,4 +230,9 @@ impl NewCopy {
         peers[self.source].pulls_out -= 1;
         peers[self.target].pulls_in -= 1;
     }
+}
+
+/// `None` if the slab has been released.
+pub(super) fn find(slabs: &mut [Option<Replicas>], id: SlabId) -> Option<&mut Replicas> {
+    slabs.get_mut(Slab::of(id).index())?.as_mut().filter(|replicas| replicas.id == id)
 }

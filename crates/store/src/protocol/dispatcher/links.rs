@@ -8,7 +8,7 @@ use farside_wire::Class;
 use crate::protocol::view::Peer;
 
 /// What a connection may send before its first reply says more.
-const FIRST_CREDIT_BYTES: u64 = 256 << 10;
+pub(crate) const FIRST_CREDIT_BYTES: u64 = 256 << 10;
 /// A connection that is quiet for this long has its lender probed, and again after each such time.
 const PROBE_AFTER: Duration = Duration::from_millis(50);
 /// If the lender answers probes, it may just be busy. Its connection is given up after this many times the patience.

@@ -17,6 +17,8 @@ use std::time::Duration;
 use farside_wire::data::{Reply, Status};
 use farside_wire::{Class, Epoch, SlabId};
 use lenders::Lenders;
+#[cfg(test)]
+pub(crate) use links::FIRST_CREDIT_BYTES;
 pub(crate) use links::LinkId;
 use links::Silence;
 use routes::Routes;

@@ -5,7 +5,9 @@ use farside_wire::SlabId;
 use crate::protocol::view::{Notice, Route, Slab, View};
 
 /// The coordinator hears of a slab's traffic in lumps of this size.
-const NOTICE_BYTES: u32 = 1 << 20;
+const NOTICE_BYTES: u32 = 256 << 10;
+/// However small a write is, each copy of its slab costs it a system call, which is worth this many bytes.
+const MIN_WRITE_BYTES: u32 = 32 << 10;
 
 #[derive(Default)]
 struct Known {
@@ -38,7 +40,7 @@ impl Routes {
     pub fn count(&mut self, id: SlabId, is_write: bool, bytes: u32) -> Option<Notice> {
         let known = &mut self.known[Slab::of(id).index()];
         let count = if is_write { &mut known.written_bytes } else { &mut known.read_bytes };
-        *count += bytes;
+        *count += if is_write { bytes.max(MIN_WRITE_BYTES) } else { bytes };
         let bytes = (*count >= NOTICE_BYTES).then(|| std::mem::take(count))?;
         Some(if is_write { Notice::Written(id) } else { Notice::Read(id, bytes) })
     }

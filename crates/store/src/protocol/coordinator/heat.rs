@@ -1,0 +1,107 @@
+//! More copies for the slabs that make a lender hot.
+//!
+//! Whether a lender is hot is judged from all that it serves, to every job, against the other lenders. Each job then
+//! spreads its own busiest slabs on it; reads already go to the least busy copy. An extra copy costs a pull, memory,
+//! and a send for every write. So a slab gets one only after it was read for its whole size without being written, and
+//! loses it when it is written, when it has cooled, or when the memory is needed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use farside_wire::SlabId;
+
+use super::peers::Peers;
+use super::replicas::{Replicas, find};
+use crate::protocol::view::{MAX_COPIES, Peer, Slab};
+
+const PERIOD: Duration = Duration::from_millis(250);
+/// A lender that serves this many times the mean is hot.
+const HOT_FACTOR: u64 = 5;
+/// Unless it served less than this in a period.
+const MIN_HOT_BYTES: u64 = 1 << 20;
+/// A slab that is not read for this many periods has cooled.
+const COOL_PERIODS: u32 = 40;
+/// Extra copies go when a lender of their slab has less than one part in this many free.
+const SHORT_OF_ROOM_DIVISOR: u64 = 8;
+
+/// A slab's reads since it was last written.
+#[derive(Default)]
+struct Reads {
+    bytes: u64,
+    period_bytes: u64,
+    idle_periods: u32,
+    was_written: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Heat {
+    reads: BTreeMap<SlabId, Reads>,
+    /// What each lender had served a period ago, if the lenders were being asked then.
+    served_bytes: BTreeMap<Peer, u64>,
+    is_asking: bool,
+    period_ends: Duration,
+}
+
+impl Heat {
+    pub fn handle_read(&mut self, id: SlabId, bytes: u32) {
+        let reads = self.reads.entry(id).or_default();
+        reads.bytes += u64::from(bytes);
+        reads.period_bytes += u64::from(bytes);
+    }
+
+    pub fn handle_written(&mut self, id: SlabId) {
+        self.reads.entry(id).and_modify(|reads| reads.was_written = true);
+    }
+
+    /// Once a period, sets how many copies each slab should have. Returns the slabs for which that changed.
+    pub fn balance(&mut self, slabs: &mut [Option<Replicas>], peers: &mut Peers) -> Vec<Slab> {
+        if peers.now < self.period_ends {
+            return Vec::new();
+        }
+        self.period_ends = peers.now + PERIOD;
+        let hot = self.hot_lenders(peers);
+        let (mut changed, mut eligible) = (Vec::new(), Vec::new());
+        self.reads.retain(|&id, reads| {
+            let Some(slab) = find(slabs, id) else { return false };
+            let period_bytes = std::mem::take(&mut reads.period_bytes);
+            reads.idle_periods = if period_bytes > 0 { 0 } else { reads.idle_periods + 1 };
+            let is_short =
+                |&peer: &Peer| peers[peer].room.bytes < peers[peer].member.capacity_bytes / SHORT_OF_ROOM_DIVISOR;
+            if reads.was_written || reads.idle_periods >= COOL_PERIODS || slab.copies.iter().any(is_short) {
+                changed.extend((std::mem::replace(&mut slab.wanted, 2) != 2).then_some(Slab::of(id)));
+                return false;
+            }
+            if period_bytes > 0 && reads.bytes >= slab.bytes {
+                let is_on_hot_lender = slab.copies.iter().any(|peer| hot.contains(peer));
+                eligible.push((id, if is_on_hot_lender { period_bytes / slab.copies.len() as u64 } else { 0 }));
+            }
+            true
+        });
+
+        let busiest_bytes = eligible.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0);
+        for &(id, _) in eligible.iter().filter(|&&(_, bytes)| bytes > busiest_bytes / 2) {
+            if let Some(slab) = find(slabs, id).filter(|slab| slab.is_settled(peers)) {
+                slab.wanted = MAX_COPIES.min(2 * slab.wanted);
+                changed.push(Slab::of(id));
+            }
+        }
+
+        self.is_asking = !eligible.is_empty();
+        if self.is_asking {
+            let listed: Vec<Peer> = peers.iter().filter(|(_, l)| l.takes_copies()).map(|(peer, _)| peer).collect();
+            listed.into_iter().for_each(|peer| peers.probe(peer));
+        }
+        changed
+    }
+
+    fn hot_lenders(&mut self, peers: &Peers) -> Vec<Peer> {
+        let asked = peers.iter().filter(|(_, lender)| self.is_asking && lender.takes_copies());
+        let served = asked.filter_map(|(peer, lender)| Some((peer, lender.served_bytes?))).collect();
+        let before = std::mem::replace(&mut self.served_bytes, served);
+        let gain = |(&peer, &bytes): (&Peer, &u64)| Some((peer, bytes.saturating_sub(*before.get(&peer)?)));
+        let gains: Vec<(Peer, u64)> = self.served_bytes.iter().filter_map(gain).collect();
+        let mean_bytes = gains.iter().map(|&(_, bytes)| bytes).sum::<u64>() / gains.len().max(1) as u64;
+        let hot_bytes = MIN_HOT_BYTES.max(HOT_FACTOR * mean_bytes);
+        gains.into_iter().filter(|&(_, bytes)| bytes > hot_bytes).map(|(peer, _)| peer).collect()
+    }
+}

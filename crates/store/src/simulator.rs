@@ -1,1 +1,0 @@
-//! A deterministic simulator.

@@ -1,0 +1,78 @@
+//! A deterministic simulator: the shipped coordinator, dispatchers, ledgers and credits on a fake network and clock.
+//!
+//! A seed decides everything: the cluster's shape, the workload, every delay and every fault. Each read and each
+//! acknowledgement is checked as it happens. When the faults have stopped, every request must complete, every slab must
+//! be back to two equal copies, and no lender may be left with a copy that nobody owns.
+//!
+//! ```sh
+//! SIMULATOR_SEEDS=100000 cargo test -p farside-store --lib -- --ignored --nocapture   # the long form
+//! SIMULATOR_FIRST_SEED=7 SIMULATOR_SEEDS=1 cargo test -p farside-store --lib -- --ignored   # replays seed 7
+//! ```
+
+mod job;
+mod lender;
+mod model;
+mod network;
+mod world;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic::catch_unwind;
+
+use world::World;
+
+/// How often each kind of event happened.
+type Tally = BTreeMap<&'static str, u64>;
+
+fn run(seeds: Range<u64>) -> Tally {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let share = |thread| {
+        let mut tally = Tally::new();
+        for seed in seeds.clone().skip(thread).step_by(threads) {
+            add(&mut tally, catch_unwind(|| World::new(seed).run()).map_err(|_| seed)?);
+        }
+        Ok::<_, u64>(tally)
+    };
+    let mut tally = Tally::new();
+    std::thread::scope(|scope| {
+        for thread in (0..threads).map(|thread| scope.spawn(move || share(thread))).collect::<Vec<_>>() {
+            add(&mut tally, thread.join().unwrap().unwrap_or_else(|seed| panic!("seed {seed} failed")));
+        }
+    });
+    tally
+}
+
+fn add(total: &mut Tally, part: Tally) {
+    part.into_iter().for_each(|(event, count)| *total.entry(event).or_default() += count);
+}
+
+#[test]
+fn a_thousand_seeds_lose_nothing() {
+    let tally = run(0..1000);
+    let rare_events = [
+        "copy pulled",
+        "extra copies",
+        "fence waited for a write",
+        "late command refused",
+        "late write refused",
+        "pull failed",
+        "reservation refused",
+        "unreachable",
+    ];
+    for event in rare_events {
+        assert!(tally.contains_key(event), "the seeds never got to \"{event}\": {tally:#?}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    assert_eq!(run(0..10), run(0..10));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn many_seeds_lose_nothing() {
+    let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().expect("a number"));
+    let first = number("SIMULATOR_FIRST_SEED", 0);
+    println!("{:#?}", run(first..first + number("SIMULATOR_SEEDS", 100_000)));
+}

@@ -1,0 +1,96 @@
+//! What the job has written, and so what it may read. A slab is a few cells, and each write numbers those it sets.
+
+use farside_wire::{Epoch, SlabId};
+use fastrand::Rng;
+
+use crate::protocol::{Payload, Slab};
+
+pub const CELLS: usize = 6;
+
+/// Who wrote a cell, and their how-manyth write to it this was. Never written, it is all zeros.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Value {
+    owner: usize,
+    version: u32,
+}
+
+pub type Cells = [Value; CELLS];
+
+/// A request.
+#[derive(Clone, Copy, Debug)]
+pub struct Frame {
+    pub token: u64,
+    pub slab: SlabId,
+    pub epoch: Epoch,
+    pub tag: u32,
+    /// Its size as far as credit goes.
+    pub bytes: u32,
+    /// What a write sets. A read reads all cells.
+    pub writes: Option<[Option<Value>; CELLS]>,
+}
+
+impl Payload for Frame {
+    fn is_write(&self) -> bool {
+        self.writes.is_some()
+    }
+
+    fn bytes(&self) -> u32 {
+        self.bytes
+    }
+
+    fn stamp(&mut self, slab: SlabId, epoch: Epoch, tag: u32) {
+        (self.slab, self.epoch, self.tag) = (slab, epoch, tag);
+    }
+}
+
+/// One slab, from its reservation on.
+#[derive(Debug)]
+pub struct Model {
+    pub slab: Slab,
+    /// False once it is released, or a write to it has failed: nothing is promised then.
+    pub is_checked: bool,
+    pub is_released: bool,
+    owner: usize,
+    submitted: [u32; CELLS],
+    pub completed: [u32; CELLS],
+    /// The channel that last wrote each cell. Another may write it only when those writes have completed.
+    writers: [usize; CELLS],
+}
+
+impl Model {
+    pub fn new(slab: Slab, owner: usize) -> Self {
+        let (submitted, completed, writers) = Default::default();
+        Self { slab, is_checked: true, is_released: false, owner, submitted, completed, writers }
+    }
+
+    pub fn begin_write(&mut self, channel: usize, rng: &mut Rng) -> [Option<Value>; CELLS] {
+        std::array::from_fn(|cell| {
+            let is_free = self.writers[cell] == channel || self.submitted[cell] == self.completed[cell];
+            (is_free && rng.bool()).then(|| {
+                (self.writers[cell], self.submitted[cell]) = (channel, self.submitted[cell] + 1);
+                Value { owner: self.owner, version: self.submitted[cell] }
+            })
+        })
+    }
+
+    pub fn complete_write(&mut self, writes: &[Option<Value>; CELLS]) {
+        for (completed, write) in self.completed.iter_mut().zip(writes) {
+            if let Some(Value { version, .. }) = *write {
+                assert!(version == *completed + 1 || !self.is_checked, "writes completed out of order");
+                *completed = version;
+            }
+        }
+    }
+
+    /// Checks that the cells are this slab's, and no older than `floor`.
+    pub fn check(&self, cells: &Cells, floor: &[u32; CELLS], what: &str) {
+        for (cell, value) in cells.iter().enumerate().filter(|_| self.is_checked) {
+            let is_ours = value.owner == self.owner || value.version == 0;
+            let is_current = (floor[cell]..=self.submitted[cell]).contains(&value.version);
+            assert!(
+                is_ours && is_current,
+                "{what} has {value:?} in cell {cell}, with {floor:?} acknowledged: {self:?}"
+            );
+        }
+    }
+}

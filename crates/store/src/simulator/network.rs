@@ -1,0 +1,167 @@
+//! Connections like TCP's: in order and without gaps, but as late as can be, and liable to end at any message.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use farside_wire::control::{Answer, Command};
+use farside_wire::data::Reply;
+use farside_wire::handshake::Role;
+use farside_wire::{JobId, LenderId};
+use fastrand::Rng;
+
+use super::Tally;
+use super::model::{Cells, Frame};
+use crate::protocol::Loss;
+
+pub const JOB: JobId = JobId(1);
+
+pub enum ToLender {
+    Hello(Role),
+    Command(Command),
+    Request(Frame),
+}
+
+pub enum ToJob {
+    Welcome(LenderId),
+    Answer(Answer),
+    Reply(Reply, Cells),
+    End(Loss),
+}
+
+pub struct Pipe<T>(VecDeque<(Duration, T)>);
+
+impl<T> Pipe<T> {
+    pub fn send(&mut self, due: Duration, message: T) {
+        self.0.push_back((due, message));
+    }
+
+    pub fn peek(&self, now: Duration) -> Option<&T> {
+        self.0.front().filter(|(due, _)| *due <= now).map(|(_, message)| message)
+    }
+
+    pub fn receive(&mut self, now: Duration) -> Option<T> {
+        self.0.pop_front_if(|(due, _)| *due <= now).map(|(_, message)| message)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Loses everything from a random message on.
+    fn cut(&mut self, rng: &mut Rng) {
+        self.0.truncate(rng.usize(..=self.0.len()));
+    }
+}
+
+pub struct Connection {
+    /// The lender's machine, which is also its port.
+    pub machine: usize,
+    pub to_lender: Pipe<ToLender>,
+    pub to_job: Pipe<ToJob>,
+    /// Nothing moves until then, though both ends and all other connections are well.
+    pub stalled_until: Duration,
+    /// What is sent from now on is lost.
+    pub is_cut: bool,
+    /// The job has closed its end.
+    pub is_abandoned: bool,
+}
+
+/// Until when each direction between a machine and the rest is down.
+#[derive(Clone, Default)]
+pub struct Outage {
+    pub from_job: Duration,
+    pub to_job: Duration,
+    pub from_lenders: Duration,
+}
+
+/// The network, with the clock and the dice that everything shares.
+pub struct Network {
+    pub now: Duration,
+    pub rng: Rng,
+    pub tally: Tally,
+    pub connections: BTreeMap<u64, Connection>,
+    /// By machine.
+    pub outages: Vec<Outage>,
+    max_delay_us: u64,
+    last_connection: u64,
+}
+
+pub fn address_of(machine: usize) -> SocketAddr {
+    SocketAddr::from(([127, 0, 0, 1], u16::try_from(machine).unwrap()))
+}
+
+impl Network {
+    pub fn new(seed: u64) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        let max_delay_us = rng.choice([20, 2_000, 30_000]).unwrap();
+        let (now, tally, connections, outages, last_connection) = Default::default();
+        Self { now, rng, tally, connections, outages, max_delay_us, last_connection }
+    }
+
+    pub fn count(&mut self, event: &'static str) {
+        *self.tally.entry(event).or_default() += 1;
+    }
+
+    pub fn one_in(&mut self, chances: u32) -> bool {
+        self.rng.u32(..chances) == 0
+    }
+
+    /// A time up to a few seconds from now, as likely to be shorter than the job's patience as longer.
+    pub fn later(&mut self) -> Duration {
+        let limit_ms = self.rng.choice([100, 600, 4000]).unwrap();
+        self.now + Duration::from_millis(self.rng.u64(..limit_ms))
+    }
+
+    pub fn connect(&mut self, address: SocketAddr, role: Role) -> u64 {
+        let (to_lender, to_job, machine) = (Pipe(VecDeque::new()), Pipe(VecDeque::new()), address.port().into());
+        let connection =
+            Connection { machine, to_lender, to_job, stalled_until: self.now, is_cut: false, is_abandoned: false };
+        self.last_connection += 1;
+        self.connections.insert(self.last_connection, connection);
+        self.send_to_lender(self.last_connection, ToLender::Hello(role));
+        self.last_connection
+    }
+
+    pub fn send_to_lender(&mut self, id: u64, message: ToLender) {
+        let due = self.due();
+        if let Some(connection) = self.connections.get_mut(&id).filter(|connection| !connection.is_cut) {
+            connection.to_lender.send(due, message);
+        }
+    }
+
+    pub fn send_to_job(&mut self, id: u64, message: ToJob) {
+        let due = self.due();
+        if let Some(connection) = self.connections.get_mut(&id).filter(|connection| !connection.is_cut) {
+            connection.to_job.send(due, message);
+        }
+    }
+
+    pub fn receive_at_job(&mut self, id: u64) -> Option<ToJob> {
+        let connection = self.connections.get_mut(&id)?;
+        let is_up = self.now >= connection.stalled_until.max(self.outages[connection.machine].to_job);
+        if is_up { connection.to_job.receive(self.now) } else { None }
+    }
+
+    /// Breaks a connection. The job hears of that at once, while the lender may still get some of what was sent.
+    pub fn cut(&mut self, id: u64, loss: Loss) {
+        if let Some(connection) = self.connections.get_mut(&id).filter(|connection| !connection.is_cut) {
+            connection.to_lender.cut(&mut self.rng);
+            connection.to_job.cut(&mut self.rng);
+            connection.to_job.send(self.now, ToJob::End(loss));
+            connection.is_cut = true;
+        }
+    }
+
+    /// The job closes a connection. What it had sent may still arrive, long afterwards.
+    pub fn abandon(&mut self, id: u64) {
+        let late = if self.rng.bool() { self.later() } else { self.now };
+        let connection = self.connections.get_mut(&id).expect("only the job's end forgets a connection");
+        connection.is_abandoned = true;
+        connection.to_lender.0.iter_mut().for_each(|(due, _)| *due = late.max(*due));
+    }
+
+    fn due(&mut self) -> Duration {
+        self.now + Duration::from_micros(self.rng.u64(..=self.max_delay_us))
+    }
+}

@@ -1,0 +1,346 @@
+//! One seed's cluster, workload and faults, and the checks on them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use farside_wire::control::Command;
+use farside_wire::{Class, Epoch, JobId, LenderId, Member, SLAB_UNIT_BYTES, Secret, SlabId};
+
+use super::Tally;
+use super::job::{Channel, Control};
+use super::lender::{self, Lender, Memory};
+use super::model::{CELLS, Frame, Model};
+use super::network::{JOB, Network, address_of};
+use crate::protocol::{Completion, Config, Loss, Placement, View};
+
+const FAULTY_TIME: Duration = Duration::from_secs(6);
+/// The job's patience may have grown to ten seconds, and a connection is given many times that.
+const RECOVERY_LIMIT: Duration = Duration::from_secs(900);
+const MAX_IN_FLIGHT: usize = 12;
+const MAX_SLABS: usize = 5;
+/// Competes for the lenders' memory.
+const RIVAL: JobId = JobId(2);
+
+struct Submitted {
+    model: usize,
+    frame: Frame,
+    /// What had been acknowledged when it was submitted.
+    floor: [u32; CELLS],
+}
+
+pub struct World {
+    network: Network,
+    view: Arc<View>,
+    control: Control,
+    channels: Vec<Channel>,
+    /// Every lender that has ever run.
+    lenders: Vec<Lender>,
+    models: Vec<Model>,
+    submitted: BTreeMap<u64, Submitted>,
+    last_token: u64,
+    reserving: usize,
+    placement: Placement,
+    hosts: usize,
+    /// Lenders crash whenever they like, so data may be lost. Requests may then fail, but never lie.
+    is_reckless: bool,
+    /// There are many lenders, and nearly all requests read one slab.
+    is_skewed: bool,
+    /// One step in this many brings a fault.
+    calm_steps: u32,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let mut network = Network::new(seed);
+        let (is_reckless, is_skewed) = (network.one_in(5), network.one_in(10));
+        let config = Config {
+            unreachable_timeout: if is_reckless { Duration::from_secs(1) } else { Duration::MAX },
+            credits: !network.one_in(8),
+            balancing: !network.one_in(8),
+            ..Config::new(JOB, Secret::from_bytes(b""))
+        };
+        let (view, rng) = (Arc::default(), &mut network.rng);
+        let (lenders, models, submitted, last_token, reserving) = Default::default();
+        let mut world = Self {
+            control: Control::new(&view, &config, seed),
+            channels: (0..rng.u64(1..=3)).map(|index| Channel::new(&view, &config, seed ^ index)).collect(),
+            placement: Placement::new(rng.usize(..3)),
+            hosts: rng.usize(1..5),
+            calm_steps: rng.choice([15, 60, 250]).unwrap(),
+            network,
+            view,
+            lenders,
+            models,
+            submitted,
+            last_token,
+            reserving,
+            is_reckless,
+            is_skewed,
+        };
+        for _ in 0..if is_skewed { 16 } else { world.network.rng.usize(2..7) } {
+            world.add_lender(None, if is_skewed { 20 } else { 3 });
+        }
+        world.announce();
+        world
+    }
+
+    pub fn run(mut self) -> Tally {
+        while self.network.now < FAULTY_TIME {
+            if self.network.one_in(self.calm_steps) {
+                self.fault();
+            }
+            self.allocate();
+            self.step(true);
+        }
+        // However full the cluster was, there is room for repair now.
+        self.add_lender(None, 100);
+        self.add_lender(None, 100);
+        self.announce();
+        while let Some(trouble) = self.trouble() {
+            assert!(self.network.now < RECOVERY_LIMIT, "{trouble} long after the last fault: {:#?}", self.view);
+            self.step(false);
+        }
+        (0..self.models.len()).for_each(|model| self.check_copies(model));
+        self.network.tally
+    }
+
+    fn step(&mut self, submits: bool) {
+        let limit_us = self.network.rng.choice([200, 5_000, 20_000]).unwrap();
+        let elapsed = Duration::from_micros(self.network.rng.u64(1..limit_us));
+        self.network.now += elapsed;
+        let now = self.network.now;
+        if now >= self.control.thread.away_until {
+            self.control.step(elapsed, &mut self.network);
+            self.take_grants();
+        }
+        for index in 0..self.channels.len() {
+            if now >= self.channels[index].thread.away_until {
+                while submits && self.channels[index].dispatcher.in_flight() < MAX_IN_FLIGHT && self.network.one_in(3) {
+                    self.submit(index);
+                }
+                for completion in self.channels[index].step(elapsed, &mut self.control.notices, &mut self.network) {
+                    self.complete(index, completion);
+                }
+            }
+        }
+        self.run_lenders();
+    }
+
+    fn run_lenders(&mut self) {
+        let (network, lenders) = (&mut self.network, &mut self.lenders);
+        let mut connections: Vec<_> = network.connections.iter().map(|(&id, c)| (id, c.machine)).collect();
+        network.rng.shuffle(&mut connections);
+        for (id, machine) in connections {
+            let lender = lenders.iter_mut().rfind(|lender| lender.machine == machine).unwrap();
+            if !lender.is_alive {
+                network.cut(id, Loss::Refused);
+            } else if network.now >= lender.paused_until {
+                lender.serve(id, network);
+            }
+            let connection = &network.connections[&id];
+            if connection.is_abandoned
+                && (!lender.is_alive || connection.to_lender.is_empty())
+                && !lender.is_applying(id)
+            {
+                network.connections.remove(&id);
+            }
+        }
+        for index in 0..lenders.len() {
+            if lenders[index].is_alive && network.now >= lenders[index].paused_until {
+                lender::pull(lenders, index, network);
+            }
+        }
+    }
+
+    fn live_models(&self) -> Vec<usize> {
+        (0..self.models.len()).filter(|&model| !self.models[model].is_released).collect()
+    }
+
+    fn allocate(&mut self) {
+        let live = self.live_models();
+        if self.reserving == 0 && live.len() < MAX_SLABS && (live.is_empty() || self.network.one_in(40)) {
+            let rng = &mut self.network.rng;
+            let sizes: Vec<u64> = (0..rng.u32(1..=2)).map(|_| rng.u64(1..=2) * SLAB_UNIT_BYTES).collect();
+            self.control.coordinator.handle_reserve(0, &sizes, self.placement.clone());
+            self.reserving += 1;
+        } else if !self.is_skewed && !live.is_empty() && self.network.one_in(200) {
+            let model = &mut self.models[self.network.rng.choice(live).unwrap()];
+            (model.is_released, model.is_checked) = (true, false);
+            self.control.coordinator.handle_release(model.slab);
+        }
+    }
+
+    fn take_grants(&mut self) {
+        while let Some((_, grant)) = self.control.coordinator.poll_grant() {
+            self.reserving -= 1;
+            let Ok((slabs, placement)) = grant else {
+                self.network.count("reservation refused");
+                continue;
+            };
+            self.placement = placement;
+            for slab in slabs {
+                self.models.push(Model::new(slab, self.models.len() + 1));
+                self.check_copies(self.models.len() - 1);
+            }
+        }
+    }
+
+    fn submit(&mut self, channel: usize) {
+        let (live, is_hot) = (self.live_models(), self.is_skewed && !self.network.one_in(150));
+        let rng = &mut self.network.rng;
+        let Some(index) = (if is_hot { live.first().copied() } else { rng.choice(live) }) else { return };
+        let model = &mut self.models[index];
+        let writes = (!is_hot && rng.bool()).then(|| model.begin_write(channel, rng));
+        self.last_token += 1;
+        let (token, bytes) = (self.last_token, rng.choice([8, 100 << 10, 2 << 20]).unwrap());
+        let frame = Frame { token, slab: SlabId(0), epoch: Epoch(0), tag: 0, bytes, writes };
+        self.submitted.insert(token, Submitted { model: index, frame, floor: model.completed });
+        self.channels[channel].dispatcher.handle_request(model.slab, rng.choice(Class::ALL).unwrap(), token, frame);
+    }
+
+    fn complete(&mut self, channel: usize, Completion { token, result }: Completion) {
+        let Submitted { model: index, frame, floor } = self.submitted.remove(&token).expect("it completes once");
+        let (model, received) = (&mut self.models[index], self.channels[channel].received.remove(&token));
+        match (result, frame.writes) {
+            (Err(error), writes) => {
+                assert!(self.is_reckless && !error.lenders.is_empty(), "{error}");
+                model.is_checked &= writes.is_none();
+                self.network.count("unreachable");
+            }
+            (Ok(()), None) => {
+                assert!(received.is_some() || model.is_released, "a read completed without a reply");
+                model.check(&received.unwrap_or_default(), &floor, "a read");
+                self.network.count("read");
+            }
+            (Ok(()), Some(writes)) => {
+                model.complete_write(&writes);
+                self.check_copies(index);
+                self.network.count("write");
+            }
+        }
+    }
+
+    /// Every copy that may be read holds all that was acknowledged, and there are at least two.
+    fn check_copies(&mut self, model: usize) {
+        let (model, tables) = (&self.models[model], self.view.read());
+        let Some(route) = tables.routes[model.slab.index()].as_ref().filter(|_| model.is_checked) else { return };
+        assert!(route.copies.len() >= 2 && route.copies[0] != route.copies[1], "{route:?}");
+        for peer in &route.copies {
+            let lender = self.lenders.iter().find(|lender| lender.member.id == tables.contacts[peer.index()].id);
+            let cells = lender.unwrap().cells(route.id).expect("a copy on the route exists");
+            model.check(&cells, &model.completed, "a copy");
+        }
+        if route.copies.len() > 3 {
+            self.network.count("extra copies");
+        }
+    }
+
+    /// What is not yet as it must be in the end.
+    fn trouble(&self) -> Option<&'static str> {
+        if !self.submitted.is_empty() || self.reserving > 0 {
+            return Some("a request is in flight");
+        }
+        if self.network.connections.values().any(|connection| connection.is_abandoned) {
+            return Some("a late message is still on its way");
+        }
+        let tables = self.view.read();
+        let lender = |id| self.lenders.iter().find(|lender| lender.member.id == id).unwrap();
+        let mut owned_bytes = 0;
+        for route in tables.routes.iter().flatten() {
+            let holders = route.copies.iter().map(|peer| lender(tables.contacts[peer.index()].id));
+            let living = holders.clone().filter(|holder| holder.is_alive).count();
+            assert!(living > 0 || self.is_reckless, "a slab was lost");
+            if living > 0 && (living != 2 || holders.clone().any(|holder| !holder.is_alive || holder.member.draining)) {
+                return Some("a slab does not have just two copies, on lenders that stay");
+            }
+            owned_bytes += living as u64 * route.bytes;
+        }
+        let copies = self.lenders.iter().filter(|lender| lender.is_alive).map(|lender| {
+            let rivals = lender.ledger.complete_copies().filter(|&(job, ..)| job == RIVAL);
+            lender.ledger.used_bytes() - rivals.map(|(_, _, copy)| copy.bytes()).sum::<u64>()
+        });
+        (copies.sum::<u64>() != owned_bytes).then_some("a lender holds a copy that nobody owns")
+    }
+
+    fn add_lender(&mut self, machine: Option<usize>, least_units: u64) {
+        let machine = machine.unwrap_or_else(|| {
+            self.network.outages.push(Default::default());
+            self.network.outages.len() - 1
+        });
+        let member = Member {
+            id: LenderId(self.lenders.len() as u64),
+            address: address_of(machine),
+            host: (machine % self.hosts).to_string(),
+            capacity_bytes: (least_units + self.network.rng.u64(..10)) * SLAB_UNIT_BYTES,
+            draining: false,
+        };
+        self.lenders.push(Lender::new(member, machine));
+    }
+
+    /// The directory speaks. It may still list the dead.
+    fn announce(&mut self) {
+        let listed = self.lenders.iter().filter(|lender| lender.is_alive || self.network.rng.bool());
+        self.control.coordinator.handle_members(listed.map(|lender| lender.member.clone()).collect());
+    }
+
+    /// Whether the job knows of every crash so far, and has repaired it.
+    fn is_repaired(&self) -> bool {
+        let tables = self.view.read();
+        let is_dead = |id| self.lenders.iter().any(|lender| lender.member.id == id && !lender.is_alive);
+        let was_used = |id| self.lenders.iter().any(|lender| lender.member.id == id && lender.ledger.used_bytes() > 0);
+        let mut copies = tables.routes.iter().flatten().flat_map(|route| &route.copies);
+        !tables.contacts.iter().any(|contact| contact.is_up && is_dead(contact.id) && was_used(contact.id))
+            && !copies.any(|peer| is_dead(tables.contacts[peer.index()].id))
+    }
+
+    fn fault(&mut self) {
+        let index = self.network.rng.usize(..self.lenders.len());
+        let (machine, until) = (self.lenders[index].machine, self.network.later());
+        let connection = self.network.rng.choice(self.network.connections.keys()).copied();
+        let is_vacant = !self.lenders.iter().any(|lender| lender.machine == machine && lender.is_alive);
+        self.network.count("fault");
+        match self.network.rng.u32(..20) {
+            0 | 1 if self.is_reckless || self.is_repaired() => {
+                self.lenders[index].is_alive = false;
+                self.network.count("crash");
+            }
+            2 if is_vacant => {
+                let old = self.network.connections.iter().filter(|(_, connection)| connection.machine == machine);
+                old.map(|(&id, _)| id)
+                    .collect::<Vec<_>>()
+                    .into_iter()
+                    .for_each(|id| self.network.cut(id, Loss::Broken));
+                self.add_lender(Some(machine), 3);
+            }
+            3 if self.lenders.len() < 10 => self.add_lender(None, 3),
+            4 | 5 => self.lenders[index].paused_until = until,
+            6 => self.network.outages[machine].from_job = until,
+            7 => self.network.outages[machine].to_job = until,
+            8 => self.network.outages[machine].from_lenders = until,
+            9 if self.network.one_in(3) => self.network.outages.iter_mut().for_each(|outage| outage.to_job = until),
+            10..=12 => connection.into_iter().for_each(|id| self.network.cut(id, Loss::Broken)),
+            13 | 14 => {
+                if let Some(connection) = connection.and_then(|id| self.network.connections.get_mut(&id)) {
+                    connection.stalled_until = if self.network.rng.bool() { until } else { until * 3 };
+                }
+            }
+            15 => self.network.rng.choice(&mut self.channels).unwrap().thread.away_until = until,
+            16 if self.network.one_in(3) => {
+                self.control.thread.away_until = until;
+                if self.network.rng.bool() {
+                    self.channels.iter_mut().for_each(|channel| channel.thread.away_until = until);
+                }
+            }
+            17 => self.lenders[index].member.draining ^= true,
+            18 => {
+                let (slab, bytes) = (SlabId(self.network.rng.u64(..2)), self.network.rng.u64(1..6) * SLAB_UNIT_BYTES);
+                let command =
+                    if self.network.one_in(3) { Command::Free { slab } } else { Command::Reserve { slab, bytes } };
+                self.lenders[index].ledger.open_session(RIVAL, 1);
+                self.lenders[index].ledger.handle_command(RIVAL, 1, command, |_| Some(Memory::default()));
+            }
+            _ => self.announce(),
+        }
+    }
+}
