@@ -27,6 +27,7 @@ fn lenders() {
         let members: Vec<_> = lenders.iter().map(|lender| lender.member("here")).collect();
         println!("\n{}", serde_json::to_string(&members).unwrap());
         io::stdin().lines().for_each(drop);
+        std::process::exit(0);
     }
 }
 
