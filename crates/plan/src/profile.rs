@@ -73,6 +73,8 @@ pub struct AccessProfile {
     pub contexts: BTreeMap<ContextId, f64>,
     /// How its heap addresses moved.
     pub motion: Motion,
+    /// The part of that from bursts which mostly jumped. Shared code may sweep for one caller and jump for another.
+    pub jumping: Motion,
     /// The records that its addresses fell on, and how often.
     pub layouts: Vec<(Layout, f64)>,
     /// How often each other access of the function had last touched the same object as this one.
@@ -142,9 +144,10 @@ impl Motion {
 impl AccessProfile {
     /// Adds the sampled part of `other`, `weight` times over.
     pub fn absorb(&mut self, other: &Self, weight: f64) {
-        let mut motion = other.motion;
-        for (sum, term) in self.motion.sums().into_iter().zip(motion.sums()) {
-            *sum += *term * weight;
+        for (own, mut others) in [(&mut self.motion, other.motion), (&mut self.jumping, other.jumping)] {
+            for (sum, term) in own.sums().into_iter().zip(others.sums()) {
+                *sum += *term * weight;
+            }
         }
         for (&context, touches) in &other.contexts {
             *self.contexts.entry(context).or_default() += touches * weight;
@@ -161,8 +164,8 @@ impl AccessProfile {
     }
 
     fn validate(&self, context_count: usize) -> Result<(), String> {
-        let mut motion = self.motion;
-        let mut sums = (motion.sums().into_iter().map(|sum| *sum))
+        let mut motions = [self.motion, self.jumping];
+        let mut sums = (motions.iter_mut().flat_map(Motion::sums).map(|sum| *sum))
             .chain(self.contexts.values().chain(self.companions.values()).copied())
             .chain(self.layouts.iter().map(|&(_, touches)| touches));
         // The bound leaves room to add and multiply any of them without reaching infinity.

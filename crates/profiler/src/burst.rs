@@ -36,6 +36,10 @@ pub fn measure(samples: &mut [Sample], ranges: &mut Vec<Range<usize>>, heap: &He
     let gap_bytes = usize::try_from(heap.peak_bytes() / RANGE_RESOLUTION).unwrap_or(usize::MAX).max(NEIGHBOUR_BYTES);
     measure_ranges(samples, gap_bytes, ranges, &mut profile.motion);
     measure_objects(samples, heap, &mut profile);
+    let Motion { touches, repeats, forward, backward, .. } = profile.motion;
+    if (forward + backward) * 2.0 < touches - repeats {
+        profile.jumping = profile.motion;
+    }
     profile
 }
 

@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 /// An access that moved less often than this, and copied fewer bytes than that, shows no pattern worth having.
 const LEAST_MOVES: f64 = 256.0;
 const LEAST_BULK_BYTES: f64 = 256.0 * 1024.0;
+/// An access that jumps in this share of its bursts is judged by those alone.
+const JUMPING_SHARE: f64 = 1.0 / 64.0;
 /// A sweep takes this share of its steps in one direction, in runs of at least this length.
 const SWEEP_SHARE: f64 = 0.85;
 const SWEEP_RUN_BYTES: f64 = 2048.0;
@@ -105,7 +107,7 @@ impl<'a> FarAccess<'a> {
     }
 
     fn classify(&self, heap_bytes: f64) -> Shape {
-        let (motion, width) = (&self.profile.motion, self.width());
+        let width = self.width();
         if width >= SWEEP_RUN_BYTES && self.touches * width >= LEAST_BULK_BYTES {
             return Shape::Sweep { backward: false, step_bytes: width, run_bytes: width };
         }
@@ -113,6 +115,11 @@ impl<'a> FarAccess<'a> {
             return Shape::Still;
         }
 
+        // A gather serves a sweep at a few times the cost, but a stream would serve random accesses at a thousand.
+        let AccessProfile { motion, jumping, .. } = self.profile;
+        let often_jumps =
+            jumping.touches - jumping.repeats >= LEAST_MOVES.max(JUMPING_SHARE * (motion.touches - motion.repeats));
+        let motion = if often_jumps { jumping } else { motion };
         let moves = motion.touches - motion.repeats;
         let backward = motion.backward > motion.forward;
         let (steps, bytes) =

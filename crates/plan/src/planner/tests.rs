@@ -96,6 +96,7 @@ impl Case {
             bulk_bytes: 0,
             contexts: [(object, motion.touches)].into(),
             motion,
+            jumping: Motion::default(),
             layouts: vec![(Layout { stride, offset }, motion.touches)],
             companions: same_object.map(|(&other, _)| (other, motion.touches)).collect(),
         };
@@ -166,6 +167,15 @@ fn random_accesses_gather_scatter_or_ask_for_residency() {
     assert_eq!(Case::new().word(Store, 0, sweep(8)).word(Load, 0, random()).patterns(), [gather(true); 2]);
     assert_eq!(Case::new().word(Store, 0, random()).patterns(), [Pattern::Scatter]);
     assert_eq!(Case::new().word(AtomicUpdate, 0, random()).patterns(), [RANDOM_TILE]);
+}
+
+#[test]
+fn code_that_sweeps_for_one_caller_and_jumps_for_another_gathers() {
+    let mut shared = Case::new().word(Load, 0, sweep(8));
+    let rarely =
+        Motion { touches: TOUCHES / 16.0, range_bytes: TOUCHES * (HEAP_BYTES / 32) as f64, ..Motion::default() };
+    shared.function().accesses.get_mut(&0).unwrap().jumping = rarely;
+    assert_eq!(shared.patterns(), [Pattern::Gather { writes: false, line_bytes: 8 }]);
 }
 
 #[test]
