@@ -7,6 +7,7 @@ use std::sync::Once;
 use llvm_sys::LLVMLinkage;
 use llvm_sys::comdat::{LLVMGetComdat, LLVMSetComdat};
 use llvm_sys::core::*;
+use llvm_sys::debuginfo::LLVMStripModuleDebugInfo;
 use llvm_sys::error::{LLVMDisposeErrorMessage, LLVMGetErrorMessage};
 use llvm_sys::prelude::*;
 use llvm_sys::target::*;
@@ -23,7 +24,7 @@ const DEFAULT_PRIORITY: u64 = 65535;
 struct Machine(LLVMTargetMachineRef);
 
 impl Machine {
-    fn new() -> Result<Self, LlvmError> {
+    fn new(module: &Module) -> Result<Self, LlvmError> {
         static TARGET: Once = Once::new();
         // SAFETY: registration takes no arguments, and happens once.
         TARGET.call_once(|| unsafe {
@@ -47,7 +48,7 @@ impl Machine {
                 c"".as_ptr(),
                 LLVMCodeGenOptLevel::LLVMCodeGenLevelAggressive,
                 LLVMRelocMode::LLVMRelocPIC,
-                LLVMCodeModel::LLVMCodeModelDefault,
+                module.code_model(),
             )))
         }
     }
@@ -76,7 +77,7 @@ impl Module {
     fn run_pipeline(&self, pipeline: &str, widen_loops: bool) -> Result<(), LlvmError> {
         let failure = |message| LlvmError { action: "run its passes", message };
         let pipeline = CString::new(pipeline).map_err(|error| failure(error.to_string()))?;
-        let machine = Machine::new()?;
+        let machine = Machine::new(self)?;
         // SAFETY: the module and the machine are live; the options and the error's message are freed once.
         unsafe {
             let options = LLVMCreatePassBuilderOptions();
@@ -96,11 +97,33 @@ impl Module {
         }
     }
 
+    /// Drops line tables and all other debug information, which the code generator spends much of its time on.
+    pub fn strip_debug_information(&self) {
+        // SAFETY: the module is live.
+        unsafe { LLVMStripModuleDebugInfo(self.raw()) };
+    }
+
+    /// What `-mcmodel` asked for.
+    fn code_model(&self) -> LLVMCodeModel {
+        let key = "Code Model";
+        // SAFETY: the module is live. Wrapped as a value, a constant's metadata has that constant as its one operand.
+        let model = unsafe {
+            let flag = LLVMGetModuleFlag(self.raw(), key.as_ptr().cast(), key.len());
+            (!flag.is_null())
+                .then(|| LLVMConstIntGetZExtValue(LLVMGetOperand(LLVMMetadataAsValue(self.context(), flag), 0)))
+        };
+        match model {
+            Some(3) => LLVMCodeModel::LLVMCodeModelMedium,
+            Some(4) => LLVMCodeModel::LLVMCodeModelLarge,
+            _ => LLVMCodeModel::LLVMCodeModelDefault,
+        }
+    }
+
     /// Generates a position-independent ELF object.
     pub fn into_object(self) -> Result<Vec<u8>, LlvmError> {
         self.lower_structors(c"llvm.global_ctors", ".init_array");
         self.lower_structors(c"llvm.global_dtors", ".fini_array");
-        let machine = Machine::new()?;
+        let machine = Machine::new(&self)?;
         let (mut buffer, mut message) = (null_mut(), null_mut());
         // SAFETY: the module and the machine are live; exactly one of the buffer and the message becomes ours.
         unsafe {

@@ -17,6 +17,8 @@ pub enum Dialect {
 #[derive(Clone, Copy)]
 pub enum Order {
     Relaxed,
+    Acquire,
+    Release,
     Sequential,
 }
 
@@ -119,6 +121,8 @@ impl Dialect {
         let value = value.map(|value| format!("{}, ", self.cast(value, bits))).unwrap_or_default();
         let order = match order {
             Order::Relaxed => self.pick("__ATOMIC_RELAXED", "Relaxed"),
+            Order::Acquire => self.pick("__ATOMIC_ACQUIRE", "Acquire"),
+            Order::Release => self.pick("__ATOMIC_RELEASE", "Release"),
             Order::Sequential => self.pick("__ATOMIC_SEQ_CST", "SeqCst"),
         };
         let suffix = if operation.starts_with("fetch") { "" } else { "_n" };

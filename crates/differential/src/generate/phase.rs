@@ -146,7 +146,12 @@ impl Phase<'_> {
             }
             if rounds > 1 {
                 let arrivals = format!("({number}, (round + 1) * {threads});");
-                let meetings = ["meet();".into(), format!("spin_meet{arrivals}"), format!("fenced_meet{arrivals}")];
+                let meetings = [
+                    "meet();".into(),
+                    format!("spin_meet{arrivals}"),
+                    format!("fenced_meet{arrivals}"),
+                    format!("flag_meet({number}, thread, {threads}, round);"),
+                ];
                 let meeting = phase.rng.usize(..meetings.len());
                 phase.line(&meetings[meeting]);
             }

@@ -48,6 +48,17 @@ static void fenced_meet(u64 phase, u64 expected) {
     __atomic_thread_fence(__ATOMIC_ACQUIRE);
 }
 
+/* Each thread raises a flag of its own, in far memory, with a relaxed store that must not wait in a buffer. */
+extern u64 *flags;
+
+static void flag_meet(u64 phase, u64 thread, u64 threads, u64 round) {
+    __atomic_thread_fence(__ATOMIC_RELEASE);
+    __atomic_store_n(&flags[phase * 4096 + thread], round + 1, __ATOMIC_RELAXED);
+    for (u64 other = 0; other < threads; other++)
+        for (u64 tries = 1; __atomic_load_n(&flags[phase * 4096 + other], __ATOMIC_ACQUIRE) <= round; tries++)
+            if (tries % 64 == 0) sched_yield();
+}
+
 /* A thread's own containers, which grow and move in the middle of loops. */
 struct entry { u64 key, value; };
 struct node { struct node *next; u64 value; };

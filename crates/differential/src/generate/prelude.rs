@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::sync::atomic::{Ordering::*, *};
 
 extern "C" {
+    static flags: *mut u64;
     fn start();
     fn evict();
     fn lock();
@@ -55,6 +56,14 @@ fn fenced_meet(phase: u64, expected: u64) {
     ARRIVALS[phase as usize].fetch_add(1, Relaxed);
     spin_while(|| ARRIVALS[phase as usize].load(Relaxed) < expected);
     fence(Acquire)
+}
+
+// Each thread raises a flag of its own, in far memory, with a relaxed store that must not wait in a buffer.
+unsafe fn flag_meet(phase: u64, thread: u64, threads: u64, round: u64) {
+    let flag = |thread| AtomicU64::from_ptr(flags.add((phase * 4096 + thread) as usize));
+    fence(Release);
+    flag(thread).store(round + 1, Relaxed);
+    (0..threads).for_each(|other| spin_while(|| flag(other).load(Acquire) <= round))
 }
 
 // A thread's own containers, which grow and move in the middle of loops, and are dropped by unwinding.

@@ -32,6 +32,7 @@ impl Phase<'_> {
             16 => self.unaligned_word(),
             17 => self.atomic_add(Order::Relaxed),
             18 => self.conditional(),
+            23 if self.one_in(2) => self.atomic_access(),
             19 | 20 if may_nest => self.inner_range(),
             21 if may_nest => self.probe(),
             22 if may_nest => self.chase(),
@@ -213,8 +214,9 @@ impl Phase<'_> {
         let view = self.view(Role::is_readable)?;
         let (record, value) = (self.record(&view), self.value());
         let field = Some(self.field(&view, &record)).filter(|field| field.can_be_atomic)?;
-        let order = self.pick(&[Order::Relaxed, Order::Relaxed, Order::Sequential]);
         let operation = if view.role.is_owned() { self.pick(&["load", "store", "fetch_add"]) } else { "load" };
+        let one_sided = if operation == "store" { Order::Release } else { Order::Acquire };
+        let order = self.pick(&[Order::Relaxed, Order::Relaxed, one_sided, Order::Sequential]);
         let operand = (operation != "load").then_some(&*value);
         let access = self.dialect.atomic(operation, &field.place, field.bits, operand, order);
         if operation == "store" {

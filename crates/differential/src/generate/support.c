@@ -10,11 +10,12 @@
 typedef uint64_t u64;
 typedef u64 (*phase)(u64 thread, void **views, u64 salt);
 
-enum { MAX_ARRAYS = 16, MAX_VIEWS = 16, MAX_THREADS = 4, BALLAST_BYTES = 40 << 20, PAGE_BYTES = 4096 };
+enum { MAX_ARRAYS = 16, MAX_VIEWS = 16, MAX_THREADS = 4, BALLAST_BYTES = 40 << 20, FLAG_BYTES = 4 << 20, PAGE_BYTES = 4096 };
 
 static struct { unsigned char *start; u64 bytes; } arrays[MAX_ARRAYS];
 static void *views[MAX_VIEWS], *copies[MAX_VIEWS];
 static unsigned char *ballast;
+u64 *flags;
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 static pthread_barrier_t barrier;
 static _Thread_local jmp_buf escape;
@@ -29,6 +30,7 @@ static void *must(void *memory) {
 
 void start(void) {
     is_decoy = getenv("DECOY") != NULL;
+    flags = must(calloc(FLAG_BYTES, 1));
     ballast = memset(must(malloc(BALLAST_BYTES)), 1, BALLAST_BYTES);
 }
 

@@ -54,9 +54,13 @@ impl<'a> Canonical<'a> {
             let result = change(&module)?;
             snapshot(self.keep, unit, &format!("2-{}", stage.name()), &module)?;
             module.verify()?;
-            if stage == Stage::Rewritten {
-                module.optimise()?;
-                snapshot(self.keep, unit, "3-rewritten-optimised", &module)?;
+            match stage {
+                // Its outline has all the lines that a profile needs.
+                Stage::Instrumented => module.strip_debug_information(),
+                Stage::Rewritten => {
+                    module.optimise()?;
+                    snapshot(self.keep, unit, "3-rewritten-optimised", &module)?;
+                }
             }
             Ok((module.into_object()?, result))
         })
