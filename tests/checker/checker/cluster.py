@@ -16,6 +16,7 @@ LENDERS = 6
 MEMBERS = 3
 CAPACITY_MIB = 160
 JOB_GRACE_SECONDS = 40  # Longer than any pause or partition of a job here.
+STATUS_KEYS = ["address", "pid", "capacity_bytes", "used_bytes"]
 
 # Below the ephemeral ports, on a loopback address that is this process's alone: nothing else can take them.
 ETCD_PORT, PEER_PORT, LENDER_PORT, ADVERTISED_PORT, ETCD_PROXY_PORT = 21000, 21010, 21020, 21040, 21100
@@ -67,6 +68,7 @@ class Cluster:
         self.members = [self.member(index) for index in range(MEMBERS)]
         self.lenders = [self.lender(index) for index in range(LENDERS)]
         self.job_environment = self.environment("job", LENDERS)
+        self.operator_environment = self.environment("operator", LENDERS + 1)
         self.last_status = None
 
     def member(self, index):
@@ -118,6 +120,10 @@ class Cluster:
         for name in "disks", "old-disks":
             shutil.rmtree(self.folder / name, ignore_errors=True)
 
+    def drain(self, lender, *options):
+        command = [self.farside, "drain", *options, self.addresses()[self.lenders.index(lender)]]
+        return spawn(command, env=self.operator_environment, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+
     def status(self):
         """`farside status`, or None while it fails."""
         for node in self.lenders:
@@ -126,7 +132,7 @@ class Cluster:
                 raise Broken("lenders go on", f"{node.name} ended with status {node.process.returncode}: {tail}")
         command = [self.farside, "status", "--json"]
         try:
-            done = subprocess.run(command, env=self.job_environment, capture_output=True, timeout=PATIENCE_SECONDS)
+            done = subprocess.run(command, env=self.operator_environment, capture_output=True, timeout=PATIENCE_SECONDS)
         except subprocess.TimeoutExpired:
             raise Broken("status", "`farside status` hangs") from None
         self.last_status = (done.stdout or done.stderr).decode(errors="replace").strip()
@@ -134,7 +140,9 @@ class Cluster:
             return None
         status = json.loads(done.stdout)
         status["lenders"] = [lender for lender in status["lenders"] if lender["up"]]
-        self.record.write("status", lenders=status["lenders"], under_replicated_bytes=status["under_replicated_bytes"])
+        lenders = [{key: lender[key] for key in STATUS_KEYS} for lender in status["lenders"]]
+        self.last_status = {"under_replicated_bytes": status["under_replicated_bytes"], "lenders": lenders}
+        self.record.write("status", **self.last_status)
         return status
 
     def wait_for_status(self, accept, promise, complaint):

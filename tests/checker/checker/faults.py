@@ -4,7 +4,6 @@ A fault is recorded, and so counted, only when it has really struck.
 """
 
 import random
-import threading
 import time
 
 
@@ -60,7 +59,7 @@ def slow(stage, lender):
 
     def delay(chunk):
         if lender.name in chunk.connection.nodes and time.monotonic() < until:
-            time.sleep(delays.uniform(0, longest_seconds))
+            chunk.due = time.monotonic() + delays.uniform(0, longest_seconds)
 
     stage.fault("slow lender", lender.name)
     return stage.network.tap(delay)
@@ -70,7 +69,7 @@ def damage(kind, harm):
     """A fault that harms a few of the chunks that a lender sends to, or gets from, jobs and lenders."""
 
     def fault(stage, lender):
-        dice, lock = random.Random(stage.random.random()), threading.Lock()
+        dice = random.Random(stage.random.random())
         strikes = {0, *dice.sample(range(1, 400), dice.randint(0, 8))}
         seen = 0
 
@@ -78,21 +77,18 @@ def damage(kind, harm):
             nonlocal seen
             if lender.name not in chunk.connection.nodes or not is_lender(chunk.connection.nodes[1]):
                 return
-            with lock:
-                if seen in strikes:
-                    # Headers are a small part of the bytes, and would otherwise hardly ever be hit.
-                    harm(chunk, dice.randrange(min(len(chunk.data), dice.choice([64, 1 << 30, 1 << 30]))), dice)
-                if seen == 0:
-                    stage.fault(kind, lender.name)
-                seen += 1
+            if seen in strikes:
+                # Headers are a small part of the bytes, and would otherwise hardly ever be hit.
+                harm(chunk, dice.randrange(min(len(chunk.data), dice.choice([64, 1 << 30, 1 << 30]))), dice)
+            if seen == 0:
+                stage.fault(kind, lender.name)
+            seen += 1
 
         untap = stage.network.tap(strike)
 
         def cure():
             untap()
-            for connection in list(stage.network.connections):
-                if connection.silent:
-                    connection.close(reset=True)
+            stage.network.for_each_connection(lambda connection: connection.silent and connection.reset())
 
         return cure
 
@@ -100,7 +96,7 @@ def damage(kind, harm):
 
 
 def cut(chunk, _, __):
-    chunk.connection.close(reset=True)
+    chunk.connection.reset()
 
 
 def write_half(chunk, position, _):
@@ -112,11 +108,13 @@ def write_half_and_fall_silent(chunk, position, _):
 
 
 def flip_bit(chunk, position, dice):
+    chunk.data = bytearray(chunk.data)
     chunk.data[position] ^= 1 << dice.randrange(8)
 
 
 def overwrite(chunk, position, dice):
     end = min(len(chunk.data), position + dice.choice([8, 512, 1 << 16]))
+    chunk.data = bytearray(chunk.data)
     chunk.data[position:end] = dice.choice([bytes, dice.randbytes])(end - position)
 
 

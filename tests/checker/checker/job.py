@@ -5,6 +5,7 @@ import json
 import os
 import queue
 import re
+import shutil
 import signal
 import subprocess
 import threading
@@ -47,7 +48,7 @@ def spawn(command, **options):
 
 class Job:
     def __init__(self, name, variant, seed, shape, farside, environment, folder, record):
-        self.name, self.shape, self.record = name, shape, record
+        self.name, self.variant, self.shape, self.record = name, variant, shape, record
         self.errors, self.stats = folder / f"{name}.log", folder / f"{name}.stats.json"
         self.load = workload.Load(seed, shape.blocks)
         self.requests = queue.Queue()
@@ -90,7 +91,8 @@ class Job:
                 return future.result(0.1)
             if ended:
                 raise Broken("one failure", f"{self.name} ended before its work was done")
-        raise Broken("one failure", f"{self.name} has hung for {self.shape.patience_seconds} s: {self.last_errors()}")
+        self.dump_stacks()
+        raise Broken("one failure", f"{self.name} ({self.variant}) hangs: {self.last_errors()}")
 
     def run(self, operations):
         return self.wait(self.ask(operations))
@@ -150,6 +152,12 @@ class Job:
         with contextlib.suppress(OSError):
             if peak := re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{self.pid}/status").read_text()):
                 self.peak_bytes = max(self.peak_bytes, int(peak[1]) << 10)
+
+    def dump_stacks(self):
+        if shutil.which("gdb"):
+            with open(self.errors.with_suffix(".stacks"), "w") as stacks:
+                command = ["gdb", "-p", str(self.pid), "-batch", "-ex", "thread apply all backtrace 30"]
+                subprocess.run(command, stdin=subprocess.DEVNULL, stdout=stacks, stderr=stacks)
 
     def last_errors(self):
         return self.errors.read_text(errors="replace")[-600:].strip()

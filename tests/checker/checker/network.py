@@ -4,6 +4,8 @@ A partition holds bytes, as TCP would, and delivers them late when it heals; so 
 after it, unless the connections are reset first.
 """
 
+import asyncio
+import collections
 import contextlib
 import os
 import socket
@@ -13,7 +15,6 @@ import time
 from dataclasses import dataclass
 from typing import Callable, Optional
 
-CHUNK_BYTES = 1 << 18
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
 
 
@@ -38,107 +39,168 @@ def holds_socket(pid, inode):
     return False
 
 
-class Connection:
-    def __init__(self, sockets, nodes):
-        self.sockets, self.nodes = sockets, nodes
-        self.closed = False
-        self.silent = False  # Passes nothing more, and does not close.
-
-    def close(self, reset=False):
-        self.closed = True
-        for end in self.sockets:
-            with contextlib.suppress(OSError):
-                if reset:
-                    end.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-                end.shutdown(socket.SHUT_RDWR)
-
-
 @dataclass
 class Chunk:
-    """Some bytes on their way, which a tap may change."""
+    """Some bytes on their way, which a tap may change or delay."""
 
     sender: str
     receiver: str
-    data: memoryview
-    connection: Connection
+    data: bytes
+    connection: "Connection"
     afterwards: Optional[Callable] = None
+    due: float = 0  # by time.monotonic()
+
+
+class End(asyncio.Protocol):
+    """One of a connection's two sockets, and what it has received but not yet passed on."""
+
+    def __init__(self, connection, side):
+        self.connection, self.side = connection, side
+        self.transport = None
+        self.waiting = collections.deque()
+        self.full = False
+
+    @property
+    def other(self):
+        return self.connection.ends[1 - self.side]
+
+    def connection_made(self, transport):
+        self.transport = transport
+        self.connection.end_opened(self)
+
+    def chunk(self, data):
+        return Chunk(self.connection.nodes[self.side], self.connection.nodes[1 - self.side], data, self.connection)
+
+    def data_received(self, data):
+        if not self.connection.silent:
+            self.waiting.append(chunk := self.chunk(data))
+            for action in self.connection.network.taps:
+                action(chunk)
+            self.pass_on()
+
+    def connection_lost(self, _):
+        """A close is held by a partition like any bytes."""
+        self.waiting.append(last := self.chunk(b""))
+        last.afterwards = self.connection.close
+        self.pass_on()
+
+    def pause_writing(self):
+        self.full = True
+
+    def resume_writing(self):
+        self.full = False
+        self.other.pass_on()
+
+    def pass_on(self):
+        network, sink = self.connection.network, self.other.transport
+        while self.waiting and sink and not network.holds(chunk := self.waiting[0]):
+            if (delay := chunk.due - time.monotonic()) > 0:
+                network.loop.call_later(delay, self.pass_on)
+                break
+            self.waiting.popleft()
+            if not sink.is_closing():
+                sink.write(chunk.data)
+            if chunk.afterwards:
+                chunk.afterwards()
+        if self.transport:
+            self.transport.pause_reading() if self.waiting or self.other.full else self.transport.resume_reading()
+
+
+class Connection:
+    """Its methods are for the network's own thread, where taps run."""
+
+    def __init__(self, network, back, client, server):
+        self.network, self.back, self.nodes = network, back, (client, server)
+        self.ends = End(self, 0), End(self, 1)
+        self.silent = False  # Passes nothing more, and does not close.
+        self.dialling = None
+
+    def end_opened(self, end):
+        if end.side == 0:
+            client, server = self.nodes
+            self.nodes = client or self.network.caller(end.transport.get_extra_info("socket")), server
+            self.network.connections.add(self)
+            self.dialling = self.network.loop.create_task(self.dial())
+        elif self in self.network.connections:
+            end.other.pass_on()
+        else:
+            end.transport.abort()
+
+    async def dial(self):
+        try:
+            await self.network.loop.create_connection(lambda: self.ends[1], *self.back)
+        except OSError:
+            self.reset()
+
+    def transports(self):
+        return [end.transport for end in self.ends if end.transport]
+
+    def close(self):
+        self.network.connections.discard(self)
+        for transport in self.transports():
+            transport.close()
+
+    def reset(self):
+        self.network.connections.discard(self)
+        for transport in self.transports():
+            with contextlib.suppress(OSError):
+                transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            if not transport.is_closing():
+                transport.abort()
 
 
 class Network:
-    """Nodes have names: lenderN, etcdN, and `job` for all else."""
+    """Nodes have names: lenderN, etcdN, `operator` at etcd, and `job` for all else."""
 
     def __init__(self, lender_pids):
         self.lender_pids = lender_pids
         self.blocks, self.taps = [], []
         self.connections = set()
         self.listeners = []
+        self.loop = asyncio.new_event_loop()
+        self.thread = threading.Thread(target=self.loop.run_forever, daemon=True)
+        self.thread.start()
 
     def forward(self, front, back, server, client=None):
         """Passes connections on from front to back. Without a client's name, it finds out who is calling."""
-        listener = socket.create_server(front, backlog=512)
-        self.listeners.append(listener)
-        threading.Thread(target=self.accept, args=(listener, back, server, client), daemon=True).start()
+        listening = self.loop.create_server(lambda: Connection(self, back, client, server).ends[0], *front, backlog=512)
+        self.listeners.append(asyncio.run_coroutine_threadsafe(listening, self.loop).result())
+
+    def caller(self, connection):
+        with contextlib.suppress(OSError):
+            inode = peer_inode(connection)
+            return next((name for name, pid in self.lender_pids().items() if holds_socket(pid, inode)), "job")
+        return "job"
 
     def close(self):
         for listener in self.listeners:
-            listener.shutdown(socket.SHUT_RDWR)
-            listener.close()
+            self.loop.call_soon_threadsafe(listener.close)
         self.reset(lambda *_: True)
+        asyncio.run_coroutine_threadsafe(asyncio.sleep(0.1), self.loop).result()  # Sockets close a turn later.
+        self.loop.call_soon_threadsafe(self.loop.stop)
+        self.thread.join()
+        self.loop.close()
+
+    def for_each_connection(self, action):
+        self.loop.call_soon_threadsafe(lambda: [action(connection) for connection in list(self.connections)])
+
+    def holds(self, chunk):
+        return any(matches(chunk.sender, chunk.receiver) for matches in self.blocks)
 
     def block(self, matches):
-        """Holds the bytes for which matches(sender, receiver). Returns the cure."""
-        self.blocks = self.blocks + [matches]
-        return lambda: setattr(self, "blocks", [other for other in self.blocks if other is not matches])
+        """Holds the bytes for which matches(sender, receiver), from now on. Returns the cure."""
+
+        def unblock():
+            self.loop.call_soon_threadsafe(self.blocks.remove, matches)
+            self.for_each_connection(lambda connection: [end.pass_on() for end in connection.ends])
+
+        self.blocks.append(matches)
+        return unblock
 
     def tap(self, action):
         """Shows each chunk to an action before it is passed on. Returns what ends that."""
-        self.taps = self.taps + [action]
-        return lambda: setattr(self, "taps", [other for other in self.taps if other is not action])
+        self.taps.append(action)
+        return lambda: self.loop.call_soon_threadsafe(self.taps.remove, action)
 
     def reset(self, matches):
-        for connection in list(self.connections):
-            if matches(*connection.nodes) or matches(*reversed(connection.nodes)):
-                connection.close(reset=True)
-
-    def accept(self, listener, *route):
-        with contextlib.suppress(OSError):
-            while True:
-                threading.Thread(target=self.connect, args=(listener.accept()[0], *route), daemon=True).start()
-
-    def caller(self, connection):
-        inode = peer_inode(connection)
-        return next((name for name, pid in self.lender_pids().items() if holds_socket(pid, inode)), "job")
-
-    def connect(self, near, back, server, client):
-        with near, socket.socket() as far, contextlib.suppress(OSError):
-            client = client or self.caller(near)
-            far.connect(back)
-            for end in near, far:
-                end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            connection = Connection((near, far), (client, server))
-            self.connections.add(connection)
-            replies = threading.Thread(target=self.pump, args=(connection, far, near, server, client), daemon=True)
-            replies.start()
-            self.pump(connection, near, far, client, server)
-            replies.join()
-            self.connections.discard(connection)
-
-    def hold(self, connection, sender, receiver):
-        while not connection.closed and any(matches(sender, receiver) for matches in self.blocks):
-            time.sleep(0.01)
-
-    def pump(self, connection, source, sink, sender, receiver):
-        buffer = memoryview(bytearray(CHUNK_BYTES))
-        with contextlib.suppress(OSError):
-            while size := source.recv_into(buffer):
-                if connection.silent:
-                    continue
-                chunk = Chunk(sender, receiver, buffer[:size], connection)
-                for action in self.taps:
-                    action(chunk)
-                self.hold(connection, sender, receiver)
-                sink.sendall(chunk.data)
-                if chunk.afterwards:
-                    chunk.afterwards()
-        self.hold(connection, sender, receiver)
-        connection.close()
+        self.for_each_connection(lambda c: (matches(*c.nodes) or matches(*reversed(c.nodes))) and c.reset())

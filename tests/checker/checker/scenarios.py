@@ -3,8 +3,10 @@
 They keep to one failure at a time, except inside the conditions `troubled`, `isolated` and `lost` (see judge.py).
 """
 
+import contextlib
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from functools import partial
@@ -189,10 +191,7 @@ def both_copies_lost(stage):
             cures = [ON_A_LENDER.get(way, faults.kill)(stage, lender) for lender in stage.cluster.lenders]
         while way == "empty restart" and cures:
             cures.pop()()
-        jobs = list(stage.jobs)
-        stage.finish_jobs()
-        if any(job.process.returncode == 0 for job in jobs):
-            raise Broken("never guess", "a job read more than its budget with every lender gone")
+        stage.expect_unreachable()
     for cure in cures:
         cure()
     stage.cluster.wait_until_whole()
@@ -228,6 +227,56 @@ def job_killed(stage):
     stage.kill_jobs()
     stage.fault("job killed")
     stage.wait_for_reclaim()
+
+
+def job_given_up(stage):
+    """A job is cut off beyond the grace, so its memory is taken back. When it returns, it must not read on."""
+    stage.finish_jobs()
+    with stage.record.condition("lost"):
+        stage.start_jobs(Shape(unreachable_seconds=5))
+        resume = pause_jobs(stage)
+        unblock = stage.network.block(lambda *ends: "job" in ends and not any(map(is_lender, ends)))
+        stage.network.reset(lambda *ends: "job" in ends)
+        stage.wait_for_reclaim()
+        unblock()
+        resume()
+        stage.expect_unreachable()
+
+
+def drain(with_kill, stage):
+    """A drained lender can go together with any other. While it drains, any other can go."""
+    leaving, other = stage.random.sample(stage.cluster.holders()[:4], 2)
+    if with_kill:
+        with stage.on_traffic(between_lenders, lambda _: faults.kill(stage, other), "move") as restarts:
+            draining = stage.cluster.drain(leaving)
+    else:
+        draining, restarts = stage.cluster.drain(leaving), []
+    if draining.wait():
+        raise Broken("drain", f"`farside drain` failed: {draining.stderr.read()}")
+    if with_kill:
+        stage.settle()
+    else:
+        restarts.append(faults.kill(stage, other))
+    stage.record.write("moment", name="after a drain")
+    restarts.append(faults.kill(stage, leaving))
+    stage.read_back()
+    for restart in restarts:
+        restart()
+    stage.cluster.wait_until_whole()
+    stage.cluster.drain(leaving, "--cancel").wait()
+
+
+def strangers(stage):
+    """Garbage and silence from callers without the secret. The lenders' clients go on."""
+    stage.fault("strangers")
+    with contextlib.ExitStack() as stack:
+        for address in stage.cluster.addresses() * 8:
+            host, port = address.split(":")
+            stranger = stack.enter_context(socket.create_connection((host, port), timeout=5))
+            with contextlib.suppress(OSError):
+                stranger.sendall(stage.random.randbytes(stage.random.choice([0, 3, 64, 1 << 16])))
+        stage.sweep("write_field")
+        stage.read_back()
 
 
 def stop_etcd(stage, count):
@@ -345,7 +394,7 @@ def catalogue():
         for name in PASSING if moment is during_repair else ON_A_LENDER:
             scenarios[f"{name}-{moment.__name__.replace('_', '-')}"] = partial(moment, ON_A_LENDER[name])
     plain = [job_paused_during_repair, empty_restart, second_fault_after_repair, stale_copy_returns, both_copies_away]
-    plain += [sync_with_one_lender, both_copies_lost, kill_while_etcd_is_away]
+    plain += [sync_with_one_lender, both_copies_lost, kill_while_etcd_is_away, strangers]
     scenarios |= {scenario.__name__.replace("_", "-"): scenario for scenario in plain}
     scenarios |= {
         "job-paused": partial(job_paused, 2),
@@ -355,6 +404,8 @@ def catalogue():
         "etcd-down": partial(etcd_away, 3, 0),
         "etcd-empty-disk": partial(etcd_restarts, "empty"),
         "etcd-old-disk": partial(etcd_restarts, "old"),
+        "kill-after-drain": partial(drain, False),
+        "kill-during-drain": partial(drain, True),
         "lenders-full": partial(lenders_full, False),
         "lenders-full-during-repair": partial(lenders_full, True),
     }
@@ -363,5 +414,6 @@ def catalogue():
         "job-cut-off-long": partial(job_cut_off, 25),
         "etcd-down-long": partial(etcd_away, 3, 50),
         "job-killed": job_killed,
+        "job-given-up": job_given_up,
     }
     return scenarios | lengthy, list(lengthy)

@@ -2,7 +2,6 @@
 
 import contextlib
 import random
-import threading
 import time
 
 from . import programs
@@ -39,6 +38,12 @@ class Stage:
         while self.jobs:
             self.jobs[-1].finish(self.cluster.addresses())
             self.jobs.pop()
+
+    def expect_unreachable(self):
+        jobs = list(self.jobs)
+        self.finish_jobs()
+        if any(job.process.returncode == 0 for job in jobs):
+            raise Broken("never guess", "a job read more than its budget, though no lender had its data")
 
     def wait_for_reclaim(self):
         self.cluster.wait_for_status(
@@ -98,16 +103,14 @@ class Stage:
     @contextlib.contextmanager
     def on_traffic(self, matches, action, what):
         """Calls action(chunk) once, in the middle of a transfer that the body causes. Yields a list for its result."""
-        results, lock = [], threading.Lock()
-        bytes_left = self.random.randrange(1 << 12, 1 << 19)
+        results, bytes_left = [], self.random.randrange(1 << 12, 1 << 19)
 
         def watch(chunk):
             nonlocal bytes_left
             if matches(chunk.sender, chunk.receiver) and len(chunk.data) >= 1024:
-                with lock:
-                    bytes_left -= len(chunk.data)
-                    if bytes_left <= 0 and not results:
-                        results.append(action(chunk))
+                bytes_left -= len(chunk.data)
+                if bytes_left <= 0 and not results:
+                    results.append(action(chunk))
 
         untap = self.network.tap(watch)
         try:
