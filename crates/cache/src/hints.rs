@@ -70,6 +70,8 @@ impl Cache {
 
     /// If nobody holds the line, unmaps it and starts its write-back on this thread's lane. It stays in memory until
     /// its frame is needed. A thread that retires faster than the lenders take its lines waits here.
+    ///
+    /// A line that came back before it had left is not retired again: it is left to age like any other.
     pub fn retire(&self, line: usize) {
         if !self.config.hints || self.fits_locally() || !self.is_watching() {
             return;
@@ -81,6 +83,9 @@ impl Cache {
             self.counters.add(Counter::PrefetchWasted, LINE_BYTES);
             line.requeue(None);
         }
+        if !matches!(state, State::Clean | State::Dirty) || std::mem::replace(&mut line.was_retired, true) {
+            return;
+        }
         drop(line);
         if state == State::Dirty && self.config.pacing && self.is_window_full() {
             let _stall = self.counters.stall();
@@ -89,9 +94,7 @@ impl Cache {
                 if self.lane().is_writing() { self.lane().lock().wait() } else { self.help_writes(&mut patience) }
             }
         }
-        if matches!(state, State::Clean | State::Dirty) {
-            self.evict(id, |line| line.state() == state && is_idle(line));
-        }
+        self.evict(id, |line| line.state() == state && is_idle(line));
     }
 
     /// Makes an object resident: its lines are evicted last, are not cleaned ahead of need, and fault in whole. When

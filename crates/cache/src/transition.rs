@@ -50,6 +50,8 @@ pub(crate) struct Record {
     pub whole_waiters: u32,
     /// It was prefetched, and has not been used since.
     pub is_ahead: bool,
+    /// It has been retired since it was last fetched.
+    pub was_retired: bool,
     pub heat: Heat,
 }
 
@@ -327,6 +329,7 @@ impl LineGuard<'_> {
     }
 
     fn drop_frame(&mut self) {
+        self.was_retired = false;
         if std::mem::take(&mut self.is_ahead) {
             self.cache.counters.add(Counter::PrefetchWasted, LINE_BYTES);
         }

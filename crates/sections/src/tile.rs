@@ -96,9 +96,9 @@ impl Tile {
             self.held.extend(hold);
             return;
         }
-        let cache = job.cache;
+        let (cache, began, returned) = (job.cache, Instant::now(), self.ghosts.contains(&line));
         let share_lines = job.thread_share_bytes() / LINE_BYTES;
-        if self.ghosts.contains(&line) && self.width_lines < share_lines / 2 {
+        if returned && self.width_lines < share_lines / 2 {
             self.width_lines += 1;
         }
         self.held.push_back((line, cache.hold(line)));
@@ -112,8 +112,7 @@ impl Tile {
         self.last = Some((line, step));
 
         let away = matches!(cache.home(line), Home::Lenders { .. } | Home::Unsettled);
-        let began = Instant::now();
-        if sweeping || began - self.arrived_at > WORTHWHILE {
+        if (sweeping && !returned) || began - self.arrived_at > WORTHWHILE {
             self.wasted_lines = 0;
         } else if away {
             self.wasted_lines += 1;
