@@ -46,6 +46,8 @@ pub(crate) struct Connection {
     pub is_queued: bool,
     /// When bytes last came or went.
     pub moved_at: Instant,
+    /// When all that it has received will have crossed a limited link. No later reply may leave before that.
+    pub crossed_at: Instant,
     opened_at: Instant,
     phase: Phase,
 }
@@ -57,7 +59,7 @@ impl Connection {
         let (inbox, mut outbox) = (Inbox::new(now), Outbox::new(state.config.latency));
         outbox.push(buffers.copy(challenge.as_bytes()));
         let phase = Phase::Greeting(challenge);
-        Ok(Self { id, socket, inbox, outbox, is_queued: false, moved_at: now, opened_at: now, phase })
+        Ok(Self { id, socket, inbox, outbox, is_queued: false, moved_at: now, crossed_at: now, opened_at: now, phase })
     }
 
     pub fn job(&self) -> Option<JobId> {

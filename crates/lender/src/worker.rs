@@ -172,7 +172,7 @@ impl Worker {
             Letter::Pulled(id, answer) => {
                 if let Some(connection) = find(&mut self.connections, id) {
                     connection.answer(&answer, &self.buffers);
-                    self.schedule_output(id, self.now);
+                    self.schedule_output(id);
                 }
             }
         }
@@ -186,7 +186,7 @@ impl Worker {
         epoll::add(&self.epoll, &socket, EventData::new_u64(id.slot as u64), flags)?;
         self.connections.insert(Connection::new(id, socket, &self.state, &self.buffers)?);
         self.state.tallies[self.index].opened_connections.add(1);
-        self.schedule_output(id, self.now);
+        self.schedule_output(id);
 
         self.newest.push_back(id);
         if self.newest.len() > MAX_STRANGERS
@@ -233,7 +233,8 @@ impl Worker {
         self.count_busy(started_at);
         let Some(connection) = find(&mut self.connections, id) else { return true };
         if received_bytes > 0 {
-            connection.moved_at = self.now;
+            (connection.moved_at, connection.crossed_at) =
+                (self.now, self.state.inbound.carry(received_bytes, self.now));
         }
         if connection.queue() != Queue::Control {
             self.poll_until = self.now + POLL_AFTER_REQUEST;
@@ -244,15 +245,16 @@ impl Worker {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => self.reject(id, &error),
             Err(_) => self.close(id),
         }
-        self.schedule_output(id, self.state.inbound.carry(received_bytes, self.now));
+        self.schedule_output(id);
         self.send_due();
         self.shed();
         true
     }
 
-    /// Sets the time at which a connection's new output leaves, given when it was ready.
-    fn schedule_output(&mut self, id: ConnectionId, ready_at: Instant) {
+    /// Sets the time at which a connection's new output leaves.
+    fn schedule_output(&mut self, id: ConnectionId) {
         let Some(connection) = find(&mut self.connections, id) else { return };
+        let ready_at = connection.crossed_at;
         let due = |bytes| self.state.outbound.carry(bytes, self.now).max(ready_at) + self.state.config.latency;
         if let Some(due) = connection.outbox.schedule(due) {
             self.departures.push(Reverse((due, id)));

@@ -1,0 +1,43 @@
+//! The stand-ins for a real network. A busy machine only makes things slower, so these hold on any machine.
+
+use std::time::{Duration, Instant};
+
+use farside_lender::Config;
+use farside_wire::data::Shape;
+
+use crate::client::{Client, JOB, SLAB_BYTES, config, frame, start};
+
+#[test]
+fn every_round_trip_takes_at_least_the_latency() {
+    // The first is a few times a bare round trip, so that its absence would show.
+    for latency in [100, 2000].map(Duration::from_micros) {
+        let lender = start(Config { latency, ..config() });
+        let mut client = Client::data(&lender, JOB);
+        for round in 0..200 {
+            let started_at = Instant::now();
+            let _ = if round % 2 == 0 { client.read(0, 8).0 } else { client.write(0, &[1]) };
+            assert!(started_at.elapsed() >= latency);
+        }
+    }
+}
+
+#[test]
+fn the_latency_is_pipelined() {
+    const REQUESTS: u32 = 1000;
+    let latency = Duration::from_millis(200);
+    let lender = start(Config { latency, ..config() });
+    let (mut client, shape, started_at) = (Client::data(&lender, JOB), Shape::range(false, 0, 8), Instant::now());
+    (0..REQUESTS).for_each(|_| client.send(&frame(shape, &[])));
+    (0..REQUESTS).for_each(|_| drop(client.reply(shape).unwrap()));
+    assert!(started_at.elapsed() < latency * REQUESTS / 2, "one after the other they would take minutes");
+}
+
+#[test]
+fn the_bandwidth_limit_holds_both_ways() {
+    let lender = start(Config { bandwidth_bytes_per_s: Some(u64::from(SLAB_BYTES) * 10), ..config() });
+    let (mut client, started_at) = (Client::data(&lender, JOB), Instant::now());
+    client.write(0, &vec![1; SLAB_BYTES as usize]);
+    assert!(started_at.elapsed() >= Duration::from_millis(100));
+    client.read(0, SLAB_BYTES);
+    assert!(started_at.elapsed() >= Duration::from_millis(200));
+}

@@ -1,0 +1,5 @@
+//! A real lender, against a client that is driven by hand.
+
+mod client;
+mod link;
+mod strangers;

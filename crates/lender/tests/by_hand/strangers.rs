@@ -1,0 +1,139 @@
+//! Strangers, broken clients and hostile ones get an error or a closed connection, and the others go on.
+
+use std::io::ErrorKind;
+use std::net::{Shutdown, TcpStream};
+use std::time::Duration;
+
+use farside_lender::{Config, query};
+use farside_wire::data::{Pattern, Shape, Status};
+use farside_wire::handshake::{Role, Verdict};
+use farside_wire::{JobId, Secret, SlabId};
+use fastrand::Rng;
+
+use crate::client::{Client, JOB, SLAB, SLAB_BYTES, config, frame, reserve, secret, start};
+
+const NEIGHBOUR: JobId = JobId(2);
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[test]
+fn only_the_secret_opens_a_connection() {
+    let lender = start(config());
+    let error = query(lender.address(), &Secret::from_bytes(b"a guess"), PATIENCE).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::PermissionDenied);
+
+    let mut stranger = Client(TcpStream::connect(lender.address()).unwrap());
+    stranger.send(&frame(Shape::range(true, 0, 100), &[1; 100]));
+    stranger.wait_for_the_end();
+    let report = query(lender.address(), &secret(), PATIENCE).unwrap();
+    assert_eq!((report.counters.rejected_connections, report.counters.requests, report.copies.len()), (2, 0, 1));
+}
+
+#[test]
+fn a_job_cannot_touch_anothers_slab_and_a_dead_jobs_memory_comes_back_as_zeros() {
+    let lender = start(Config { capacity_bytes: SLAB_BYTES.into(), ..config() });
+    let (mut owner, mut other) = (Client::data(&lender, JOB), Client::data(&lender, NEIGHBOUR));
+    assert_eq!(owner.write(0, &[7; 100]), Status::Done);
+    assert_eq!(other.write(0, &[8; 100]), Status::UnknownSlab);
+    assert_eq!(owner.read(0, 100), (Status::Done, vec![7; 100]));
+    assert_eq!(other.read(0, 100), (Status::UnknownSlab, vec![0; 100]));
+
+    assert!(lender.is_connected(JOB) && lender.jobs() == [JOB]);
+    assert_eq!(lender.reclaim(JOB), u64::from(SLAB_BYTES));
+    assert_eq!(Client::greet(&lender, Role::Control(JOB, 2)).1, Verdict::Reclaimed);
+    reserve(&lender, NEIGHBOUR, SLAB);
+    assert_eq!(other.read(0, 100), (Status::Done, vec![0; 100]));
+    assert_eq!(owner.read(0, 100).0, Status::UnknownSlab);
+}
+
+#[test]
+fn a_damaged_unfinished_or_overreaching_write_changes_nothing() {
+    let lender = start(config());
+    let write = frame(Shape::range(true, 0, SLAB_BYTES), &vec![1; SLAB_BYTES as usize]);
+    let flipped = |index: usize| [&write[..index], &[!write[index]], &write[index + 1..]].concat();
+    for bytes in [flipped(17), flipped(1 << 20), flipped(write.len() - 1), write[..write.len() - 1].to_vec()] {
+        let mut client = Client::data(&lender, JOB);
+        client.send(&bytes);
+        let _ = client.0.shutdown(Shutdown::Write);
+        client.wait_for_the_end();
+    }
+    let mut client = Client::data(&lender, JOB);
+    assert_eq!(client.write(1, &vec![1; SLAB_BYTES as usize]), Status::OutOfRange);
+    assert!(client.read(0, SLAB_BYTES) == (Status::Done, vec![0; SLAB_BYTES as usize]));
+}
+
+#[test]
+fn garbage_and_oversized_frames_close_the_connection() {
+    let lender = start(config());
+    for bytes in [vec![0xff; 1000], frame(Shape::range(true, 0, u32::MAX), &[])] {
+        for role in [Role::Control(JOB, 1), Role::Data(JOB, farside_wire::Class::Prefetch)] {
+            let mut client = Client::connect(&lender, role);
+            client.send(&[bytes.as_slice(), &bytes].concat());
+            client.wait_for_the_end();
+        }
+    }
+    assert_eq!(lender.counters().rejected_connections, 4);
+}
+
+#[test]
+fn no_request_with_right_checksums_leaves_its_slab() {
+    let lender = farside_lender::start(Config { workers: 2, ..config() }).unwrap();
+    [(NEIGHBOUR, SLAB), (JOB, SLAB), (NEIGHBOUR, SlabId(2))]
+        .into_iter()
+        .for_each(|(job, slab)| reserve(&lender, job, slab));
+    let secret_bytes = vec![0xee; SLAB_BYTES as usize];
+    let mut neighbour = Client::data(&lender, NEIGHBOUR);
+    neighbour.write(0, &secret_bytes);
+
+    let (mut client, mut rng, mut statuses) = (Client::data(&lender, JOB), Rng::with_seed(1), Vec::new());
+    let edgy = |rng: &mut Rng| rng.choice([0, 40, SLAB_BYTES - 40, u32::MAX - 40]).unwrap() + rng.u32(..=40);
+    for _ in 0..5000 {
+        let pattern = rng.choice([Pattern::Range, Pattern::Rows, Pattern::Elements]).unwrap();
+        let (is_write, is_masked, fields) = (rng.bool(), rng.bool(), rng.u8(..2));
+        let (offset, stride, count, width) = (edgy(&mut rng), edgy(&mut rng), rng.u32(..5), rng.u32(..9));
+        let shape = Shape { pattern, is_write, is_masked, fields, offset, stride, count, width };
+        if shape.check().is_err() {
+            continue;
+        }
+        let [list_bytes, data_bytes, mask_bytes] = shape.part_bytes();
+        let entry = |_| if fields > 0 { (rng.u32(..2) + width) << 16 | rng.u32(..50) } else { edgy(&mut rng) };
+        let list = (0..list_bytes / 4).map(entry).flat_map(u32::to_le_bytes);
+        client.send(&frame(shape, &list.chain(vec![0x7f; data_bytes + mask_bytes]).collect::<Vec<u8>>()));
+        match client.reply(shape) {
+            Ok((status, data)) => {
+                assert!(!data.contains(&0xee));
+                statuses.push(status);
+            }
+            Err(_) => client = Client::data(&lender, JOB),
+        }
+    }
+    assert!(statuses.contains(&Status::Done) && statuses.contains(&Status::OutOfRange));
+    assert!(neighbour.read(0, SLAB_BYTES).1 == secret_bytes);
+    assert_eq!(lender.reclaim(NEIGHBOUR), 2 * u64::from(SLAB_BYTES));
+}
+
+#[test]
+fn a_client_that_never_reads_is_served_no_further_and_pins_nothing() {
+    let lender = start(Config { capacity_bytes: SLAB_BYTES.into(), ..config() });
+    let mut deaf = Client::data(&lender, JOB);
+    deaf.send(&frame(Shape::range(false, 0, SLAB_BYTES), &[]).repeat(1000));
+    let mut other = Client::data(&lender, JOB);
+    (0..2000).for_each(|_| assert_eq!(other.read(0, 1).0, Status::Done));
+    assert!(lender.counters().served_bytes < 64 << 20, "only what fits in the sockets");
+
+    lender.reclaim(JOB);
+    reserve(&lender, NEIGHBOUR, SLAB);
+}
+
+#[test]
+fn clients_that_stop_in_mid_frame_are_shed_when_they_hold_too_much() {
+    let lender = start(config());
+    let write = frame(Shape::range(true, 0, SLAB_BYTES), &vec![1; SLAB_BYTES as usize]);
+    let mut other = Client::data(&lender, JOB);
+    let mut stalled: Vec<Client> = (0..100).map(|_| Client::data(&lender, JOB)).collect();
+    for client in &mut stalled {
+        client.send(&write[..write.len() - 1]);
+        assert_eq!(other.read(0, 1), (Status::Done, vec![0]));
+    }
+    stalled.remove(0).wait_for_the_end();
+    assert_eq!(other.write(0, &vec![1; SLAB_BYTES as usize]), Status::Done);
+}

@@ -1,0 +1,190 @@
+//! The store on real sockets, while lenders die, fall silent or are drained, and frames are damaged.
+
+mod proxy;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use farside_store::testing::{self, LocalCluster};
+use farside_store::{Channel, Class, Config, Op, Placement, Request, SLAB_UNIT_BYTES, Slab, Store};
+use fastrand::Rng;
+use proxy::Mischief;
+
+const SLAB_BYTES: usize = 2 << 20;
+
+/// Some slabs, and what they should hold.
+struct Heap {
+    channel: Channel,
+    slabs: Vec<(Slab, Vec<u8>)>,
+    rng: Rng,
+}
+
+impl Heap {
+    fn new(store: &Store, slabs: usize) -> Self {
+        let slabs = store.reserve(&vec![SLAB_UNIT_BYTES; slabs], &mut Placement::new(0)).unwrap();
+        let slabs = slabs.into_iter().map(|slab| (slab, vec![0; SLAB_BYTES])).collect();
+        Self { channel: store.channel(), slabs, rng: Rng::with_seed(1) }
+    }
+
+    /// Sends many overlapping writes, calls `meanwhile`, and waits for them.
+    fn write(&mut self, meanwhile: impl FnOnce()) {
+        let mut sources = Vec::new();
+        for token in 0..60 {
+            let (offset, data) = (self.rng.u32(..50_000), vec![self.rng.u8(..); self.rng.usize(..50_000)]);
+            let (slab, contents) = self.rng.choice(&mut self.slabs).unwrap();
+            contents[offset as usize..][..data.len()].copy_from_slice(&data);
+            let op = Op::Write { offset, from: data.as_slice() };
+            // SAFETY: `sources` keeps the data until all writes have completed.
+            unsafe { self.channel.submit(Request { slab: *slab, class: Class::WriteBack, op, token }) };
+            sources.push(data);
+        }
+        self.channel.flush();
+        meanwhile();
+        let mut completions = Vec::new();
+        while self.channel.in_flight() > 0 {
+            self.channel.wait(&mut completions, Duration::MAX);
+        }
+        completions.into_iter().for_each(|completion| completion.result.unwrap());
+    }
+
+    /// Reads what was written, several times so as to meet every copy.
+    fn check(&mut self) {
+        for (slab, contents) in self.slabs.iter().cycle().take(4 * self.slabs.len()) {
+            assert!(testing::read(&mut self.channel, *slab, 0, 100_000).unwrap() == contents[..100_000]);
+        }
+    }
+}
+
+fn eventually(mut is_so: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !is_so() {
+        assert!(Instant::now() < deadline);
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+fn proxied(cluster: &LocalCluster, config: Config) -> (Arc<Store>, Vec<Arc<Mischief>>) {
+    let (store, mut members, mut mischief) = (Store::new(config).unwrap(), cluster.members(), Vec::new());
+    for (member, seed) in members.iter_mut().zip(0..) {
+        let (address, handle) = proxy::start(member.address, seed);
+        member.address = address;
+        mischief.push(handle);
+    }
+    store.set_members(members);
+    (store, mischief)
+}
+
+#[test]
+fn writes_keep_their_order_while_lenders_die_one_after_another() {
+    let mut cluster = LocalCluster::start(6, 20 << 20);
+    let store = cluster.store();
+    let mut heap = Heap::new(&store, 6);
+    for victim in 0..4 {
+        heap.write(|| ());
+        let (lost_bytes, repaired_bytes) = (cluster.lender(victim).counters().used_bytes, store.stats().repaired_bytes);
+        heap.write(|| cluster.kill(victim));
+        heap.check();
+        eventually(|| {
+            store.stats().repaired_bytes >= repaired_bytes + lost_bytes && store.stats().under_replicated_bytes == 0
+        });
+    }
+    eventually(|| cluster.used_bytes() == 12 * SLAB_UNIT_BYTES);
+}
+
+#[test]
+fn damaged_frames_and_cut_connections_cost_only_time() {
+    let cluster = LocalCluster::start(3, 20 << 20);
+    let (store, mischief) = proxied(&cluster, cluster.config());
+    let mut heap = Heap::new(&store, 3);
+    mischief.iter().for_each(|proxy| proxy.sound_bytes.store(1 << 20, Ordering::Relaxed));
+    while mischief.iter().map(|proxy| proxy.accidents.load(Ordering::Relaxed)).sum::<u64>() < 100 {
+        heap.write(|| ());
+        heap.check();
+    }
+}
+
+#[test]
+fn with_no_room_for_repair_writes_wait_for_the_silent_lender_and_reads_do_not() {
+    let mut cluster = LocalCluster::start(2, 4 << 20);
+    let (store, mischief) = proxied(&cluster, cluster.config());
+    let mut heap = Heap::new(&store, 2);
+    heap.write(|| ());
+    mischief[0].is_frozen.store(true, Ordering::Relaxed);
+    heap.check();
+    heap.write(|| {
+        eventually(|| store.stats().under_replicated_bytes > 0);
+        mischief[0].is_frozen.store(false, Ordering::Relaxed);
+    });
+    cluster.kill(1);
+    heap.check();
+}
+
+#[test]
+fn a_failure_names_the_lenders_and_says_what_is_missing() {
+    let mut cluster = LocalCluster::start(2, 2 << 20);
+    let store = cluster.store_with(Config { unreachable_timeout: Duration::from_secs(1), ..cluster.config() });
+    let addresses: Vec<_> = cluster.members().iter().map(|member| member.address).collect();
+    let Heap { mut channel, slabs, .. } = Heap::new(&store, 1);
+    cluster.kill(0);
+    let error = testing::write(&mut channel, slabs[0].0, 0, &[1]).unwrap_err();
+    assert!(error.lacks_second_copy && error.lenders == addresses[..1], "{error}");
+    cluster.kill(1);
+    let error = testing::read(&mut channel, slabs[0].0, 0, 1).unwrap_err();
+    assert!(addresses.iter().all(|address| error.to_string().contains(&address.to_string())), "{error}");
+}
+
+#[test]
+fn a_channel_that_is_left_alone_blames_nobody_and_blocks_no_repair() {
+    let mut cluster = LocalCluster::start(3, 8 << 20);
+    let store = cluster.store();
+    let mut heap = Heap::new(&store, 3);
+    heap.write(|| ());
+    heap.write(|| std::thread::sleep(Duration::from_secs(2)));
+    assert_eq!(store.stats().under_replicated_bytes, 0);
+    heap.write(|| {
+        cluster.kill(0);
+        eventually(|| store.stats().repaired_bytes >= 2 * SLAB_UNIT_BYTES);
+    });
+    std::thread::spawn(move || heap.check()).join().unwrap();
+}
+
+#[test]
+fn a_drained_lender_empties_onto_one_that_joined() {
+    let mut cluster = LocalCluster::start(3, 20 << 20);
+    let (store, mut members) = (cluster.store(), cluster.members());
+    store.set_members(members[..2].to_vec());
+    let mut heap = Heap::new(&store, 5);
+    members[0].draining = true;
+    heap.write(|| store.set_members(members));
+    eventually(|| {
+        heap.write(|| ());
+        cluster.lender(0).counters().used_bytes == 0
+    });
+    cluster.kill(0);
+    cluster.kill(1);
+    heap.check();
+}
+
+#[test]
+fn copies_go_to_different_hosts() {
+    let mut cluster = LocalCluster::start(4, 20 << 20);
+    let (store, mut members) = (cluster.store(), cluster.members());
+    members[3].host = "elsewhere".into();
+    store.set_members(members);
+    let mut heap = Heap::new(&store, 8);
+    heap.write(|| ());
+    (0..3).for_each(|lender| cluster.kill(lender));
+    heap.check();
+}
+
+#[test]
+fn jobs_that_race_for_the_last_memory_are_each_granted_or_refused() {
+    let cluster = LocalCluster::start(4, 20 << 20);
+    let reserve = || cluster.store().reserve(&[SLAB_UNIT_BYTES], &mut Placement::new(1)).is_ok();
+    let granted = std::thread::scope(|scope| {
+        let jobs: Vec<_> = (0..40).map(|_| scope.spawn(reserve)).collect();
+        jobs.into_iter().map(|job| u64::from(job.join().unwrap())).sum::<u64>()
+    });
+    assert!((1..=18).contains(&granted) && cluster.used_bytes() <= 36 * SLAB_UNIT_BYTES, "{granted}");
+}

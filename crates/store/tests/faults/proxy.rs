@@ -1,0 +1,60 @@
+//! Stands between a job and a lender, and mistreats their bytes.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread;
+use std::time::Duration;
+
+#[derive(Default)]
+pub struct Mischief {
+    /// Nothing passes, and nothing is lost.
+    pub is_frozen: AtomicBool,
+    /// Unless zero, about one byte in this many is flipped, or ends its connection.
+    pub sound_bytes: AtomicU64,
+    pub accidents: AtomicU64,
+}
+
+/// Forwards from the returned address to `lender`, for as long as the test's process lives.
+pub fn start(lender: SocketAddr, seed: u64) -> (SocketAddr, Arc<Mischief>) {
+    let (listener, mischief) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<Mischief>::default());
+    let result = (listener.local_addr().unwrap(), Arc::clone(&mischief));
+    thread::spawn(move || {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        for near in listener.incoming().flatten() {
+            let Ok(far) = TcpStream::connect(lender) else { continue };
+            for (from, to) in [(&near, &far), (&far, &near)] {
+                let (from, to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                let (mischief, rng) = (Arc::clone(&mischief), rng.fork());
+                thread::spawn(move || forward(from, to, &mischief, rng));
+            }
+        }
+    });
+    result
+}
+
+fn forward(mut from: TcpStream, mut to: TcpStream, mischief: &Mischief, mut rng: fastrand::Rng) {
+    let _ = to.set_nodelay(true);
+    let mut buffer = vec![0; 64 << 10];
+    // Pieces of odd sizes, so that frames are split everywhere.
+    while let Ok(bytes @ 1..) = from.read(&mut buffer[..1 << rng.u32(2..=16)]) {
+        while mischief.is_frozen.load(Ordering::Relaxed) {
+            thread::sleep(Duration::from_millis(5));
+        }
+        let sound_bytes = mischief.sound_bytes.load(Ordering::Relaxed);
+        if sound_bytes > 0 && rng.u64(..sound_bytes) < bytes as u64 {
+            mischief.accidents.fetch_add(1, Ordering::Relaxed);
+            let victim = rng.usize(..bytes);
+            if rng.bool() {
+                let _ = to.write_all(&buffer[..victim]);
+                break;
+            }
+            buffer[victim] ^= 1 << rng.u8(..8);
+        }
+        if to.write_all(&buffer[..bytes]).is_err() {
+            break;
+        }
+    }
+    let _ = (from.shutdown(Shutdown::Both), to.shutdown(Shutdown::Both));
+}
