@@ -37,6 +37,8 @@ pub struct Cache {
     pub(crate) records: Records,
     pub(crate) lanes: Lanes,
     pub(crate) watching: AtomicBool,
+    /// A line has had to give up its memory.
+    pub(crate) was_short: AtomicBool,
     pub(crate) committed_bytes: AtomicUsize,
     /// What the rest of the process was last measured to use.
     pub(crate) other_bytes: AtomicUsize,
@@ -70,6 +72,7 @@ impl Cache {
             records: Records::new()?,
             lanes: Lanes::new()?,
             watching: AtomicBool::new(false),
+            was_short: AtomicBool::new(false),
             committed_bytes: AtomicUsize::new(0),
             other_bytes: AtomicUsize::new(0),
             space: Box::new(Lock::new(Space::new())),
@@ -129,9 +132,12 @@ impl Cache {
         self.fits_locally() || !self.config.sections
     }
 
+    /// Programs allocate more than they touch, so until memory has once run short a half more is taken to fit.
     #[inline]
     pub(crate) fn fits_locally(&self) -> bool {
-        self.committed_bytes.load(Relaxed) <= self.budget.capacity_bytes()
+        let capacity_bytes = self.budget.capacity_bytes();
+        let hope_bytes = if self.was_short.load(Relaxed) { 0 } else { capacity_bytes / 2 };
+        self.committed_bytes.load(Relaxed) <= capacity_bytes + hope_bytes
     }
 
     /// What the cache has done so far.

@@ -6,11 +6,12 @@
 //! are never written.
 
 use std::ptr;
+use std::sync::atomic::Ordering::Relaxed;
 
 use farside_abi::LINE_BYTES;
 use farside_store::{Class, Op};
 
-use crate::address::{LineId, narrow, page_range};
+use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, narrow, page_range};
 use crate::budget::{Attempts, Frame, SPARSE_SLOTS};
 use crate::cache::Cache;
 use crate::lane::{Patience, Purpose};
@@ -21,6 +22,8 @@ use crate::transition::LineGuard;
 
 /// The most write-back that one lane has in flight: enough to keep two lenders busy while the thread fills a line.
 const MAX_WINDOW_BYTES: usize = 3 * LINE_BYTES;
+/// The unit in which a new line's zeros are left out of its write-back.
+const BLOCK_PAGES: usize = 16;
 const MAX_RESERVE_BYTES: usize = 64 * LINE_BYTES;
 /// How long a prefetch waits for write-backs to free a frame.
 const PREFETCH_PATIENCE_NS: u64 = 2_000_000;
@@ -70,6 +73,9 @@ impl Cache {
             return true;
         }
         let Some(victim) = self.budget.victim(need) else { return false };
+        if !self.was_short.load(Relaxed) {
+            self.was_short.store(true, Relaxed);
+        }
         let is_dirty = matches!(self.line(victim.line).state(), State::Dirty | State::DirtyPages);
         if is_dirty && !self.config.pacing {
             self.clean_everything();
@@ -138,7 +144,10 @@ impl Cache {
             State::WritingLine | State::WritingPages => {
                 let (place, start) =
                     (line.place(), line.frame.as_ref().expect("dirty bytes move into a frame").start());
-                for run in line.pages().dirty.runs() {
+                let is_new = line.machine().backing == Backing::Zero;
+                // SAFETY: only a whole line can be dirty before its first write-back, and it is in its frame.
+                let pages = if is_new { unsafe { written_blocks(start) } } else { line.pages().dirty };
+                for run in pages.runs() {
                     let range = page_range(start, &run);
                     let from = ptr::slice_from_raw_parts(range.start as *const u8, range.len());
                     let op = Op::Write { offset: place.offset + narrow(range.start - start), from };
@@ -175,4 +184,21 @@ impl Cache {
             );
         });
     }
+}
+
+/// The blocks of a line that are not all zeros, as a new slab's are; or, so that there is a write to complete, its first
+/// page. A line that is full of data costs one look at each block.
+///
+/// # Safety
+/// A whole line at `start` is readable, and does not change meanwhile.
+unsafe fn written_blocks(start: usize) -> PageSet {
+    // SAFETY: passed on to the caller.
+    let words = unsafe { std::slice::from_raw_parts(start as *const u64, LINE_BYTES / 8) };
+    let mut pages = PageSet::default();
+    for (first, block) in (0..LINE_PAGES).step_by(BLOCK_PAGES).zip(words.chunks(BLOCK_PAGES * PAGE_BYTES / 8)) {
+        if block.chunks(16).any(|words| words.iter().fold(0, |bits, word| bits | word) != 0) {
+            pages.insert(first..first + BLOCK_PAGES);
+        }
+    }
+    if pages == PageSet::default() { PageSet::from(0..1) } else { pages }
 }

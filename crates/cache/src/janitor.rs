@@ -22,7 +22,7 @@ const THRASHING_PERIODS: u32 = 5;
 /// What is kept free of the budget: for socket buffers, which are the kernel's memory, and for what the rest of the
 /// process may grow by between two measures.
 fn slack_bytes(budget_bytes: usize) -> usize {
-    ((4 << 20) + budget_bytes / 20).min(512 << 20)
+    ((4 << 20) + budget_bytes / 20).min((32 << 20) + budget_bytes / 200)
 }
 
 pub(crate) fn start(cache: &'static Cache) -> io::Result<()> {

@@ -16,6 +16,8 @@ use crate::cache::Cache;
 use crate::protocol::Event;
 use crate::sys;
 
+const MAX_MARGIN_BYTES: usize = 64 << 20;
+
 impl Cache {
     pub(crate) fn is_watching(&self) -> bool {
         self.watching.load(Acquire)
@@ -28,7 +30,7 @@ impl Cache {
             return false;
         }
         // Untouched lines hide what the rest of the process uses from our measure, so that needs a wider margin here.
-        let margin_bytes = self.budget.capacity_bytes() / 16;
+        let margin_bytes = (self.budget.capacity_bytes() / 16).min(MAX_MARGIN_BYTES);
         if self.budget.attempts().charge(bytes + margin_bytes) {
             self.budget.refund(margin_bytes);
             return true;

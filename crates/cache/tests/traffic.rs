@@ -58,6 +58,7 @@ fn only_what_must_move_does() {
     scattered_reads_come_in_pages(cache, &far);
     a_hinted_sweep_takes_no_fault(cache, &far);
     freed_memory_is_not_written(cache);
+    a_sparse_object_is_not_written_whole(cache);
     assert!(support::peak_resident_bytes() <= BUDGET_BYTES);
 }
 
@@ -123,4 +124,15 @@ fn freed_memory_is_not_written(cache: &'static Cache) {
         cache.sync().unwrap();
     });
     assert_eq!(seen.written_bytes, 0);
+}
+
+fn a_sparse_object_is_not_written_whole(cache: &'static Cache) {
+    let sparse = Far::new(cache, 8);
+    let touched = || pages(&sparse).skip(100).step_by(LINE_BYTES / 4096);
+    let seen = traffic(cache, || {
+        touched().for_each(|(word, value)| word.store(value, Relaxed));
+        cache.sync().unwrap();
+    });
+    assert!(seen.written_bytes < LINE_BYTES as u64, "{seen:?}");
+    touched().for_each(check);
 }
