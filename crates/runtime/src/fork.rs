@@ -27,7 +27,7 @@ use rustix::net::SendFlags;
 use rustix::process::{PidfdFlags, PidfdGetfdFlags, Signal};
 
 use crate::descriptors;
-use crate::glibc::say;
+use crate::glibc::say_to;
 use crate::job::JOB;
 use crate::mode::Mode;
 use crate::thread::{Thread, is_far};
@@ -204,8 +204,8 @@ fn end_child(what_it_did: &str) -> ! {
     // This thread's table has no standard error. It borrows the child's.
     let borrowed = rustix::process::pidfd_open(process, PidfdFlags::empty())
         .and_then(|child| rustix::process::pidfd_getfd(child, libc::STDERR_FILENO, PidfdGetfdFlags::empty()));
-    if borrowed.and_then(rustix::stdio::dup2_stderr).is_ok() {
-        say(format_args!(
+    if let Ok(stderr) = borrowed {
+        say_to(stderr, format_args!(
             "a forked child {what_it_did}, and ends here rather than read wrong data. Far memory belongs to one \
              process: use threads, or call `exec` soon after `fork`"
         ));

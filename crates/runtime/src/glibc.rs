@@ -3,6 +3,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{c_int, c_void};
 use std::fmt::Display;
+use std::os::fd::AsFd;
 
 use farside_heap::MIN_ALIGN_BYTES;
 
@@ -44,8 +45,12 @@ pub(crate) fn set_errno(error: c_int) {
 
 /// Writes one line to standard error. It takes no lock, so it is safe in a forked child and beside the program's stdio.
 pub(crate) fn say(message: impl Display) {
+    say_to(rustix::stdio::stderr(), message);
+}
+
+pub(crate) fn say_to(file: impl AsFd, message: impl Display) {
     // There is nobody to tell if that fails.
-    let _ = rustix::io::write(rustix::stdio::stderr(), format!("farside: {message}\n").as_bytes());
+    let _ = rustix::io::write(file, format!("farside: {message}\n").as_bytes());
 }
 
 /// Ends the process at once.
