@@ -205,10 +205,13 @@ fn end_child(what_it_did: &str) -> ! {
     let borrowed = rustix::process::pidfd_open(process, PidfdFlags::empty())
         .and_then(|child| rustix::process::pidfd_getfd(child, libc::STDERR_FILENO, PidfdGetfdFlags::empty()));
     if let Ok(stderr) = borrowed {
-        say_to(stderr, format_args!(
-            "a forked child {what_it_did}, and ends here rather than read wrong data. Far memory belongs to one \
+        say_to(
+            stderr,
+            format_args!(
+                "a forked child {what_it_did}, and ends here rather than read wrong data. Far memory belongs to one \
              process: use threads, or call `exec` soon after `fork`"
-        ));
+            ),
+        );
     }
     loop {
         let _ = rustix::process::kill_process(process, Signal::KILL);
