@@ -5,6 +5,8 @@ fn main() {
     println!("cargo::rustc-cdylib-link-arg=-Wl,-soname,libfarside_runtime.so");
     // A lazily bound call enters the dynamic linker, which is no place to be on the way to serving a fault.
     println!("cargo::rustc-cdylib-link-arg=-Wl,-z,now,-z,nodelete");
+    // Nor must a thread-local variable be looked up there; see `src/thread.rs`.
+    println!("cargo::rustc-cdylib-link-arg=-Wl,--wrap=__tls_get_addr");
     // What other libraries' constructors allocate is to be far too.
     println!("cargo::rustc-cdylib-link-arg=-Wl,-z,initfirst");
 }

@@ -184,10 +184,12 @@ impl Cache {
             }
             let room = reservation.extents.range(next..).next().map_or(limit, |(&start, _)| start) - next;
             let needed = room.min(lines.end - next);
-            // An arena grows by half each time, so that it has few slabs and few round trips.
+            // An arena takes more than it needs, so that it has few slabs and few round trips. One that is striped
+            // narrowly is gathered from, at a request a slab, and takes the most. But the excess is nobody else's to use.
+            let growth_divisor = if reservation.stripe_width == 0 { 8 } else { 2 };
             let width = self.store.stripe_width(reservation.stripe_width).max(1);
             let reserved: usize = reservation.extents.values().map(|extent| extent.lines.len()).sum();
-            let generous = (reserved / 2).min(SLAB_LINES * width).clamp(needed, room);
+            let generous = (reserved / growth_divisor).min(SLAB_LINES * width).clamp(needed, room);
             let mut attempt = |lines: usize, slabs: usize| {
                 let slabs = self.store.reserve(&slab_sizes(lines, slabs), &mut reservation.placement)?;
                 Ok(Extent::new(next..next + lines, slabs))

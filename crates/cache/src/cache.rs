@@ -40,6 +40,7 @@ pub struct Cache {
     /// A line has had to give up its memory.
     pub(crate) was_short: AtomicBool,
     pub(crate) committed_bytes: AtomicUsize,
+    pub(crate) guarded_lines: AtomicUsize,
     /// What the rest of the process was last measured to use.
     pub(crate) other_bytes: AtomicUsize,
     // Boxed, to keep what is written all the time off the cache lines that every look-up reads.
@@ -74,6 +75,7 @@ impl Cache {
             watching: AtomicBool::new(false),
             was_short: AtomicBool::new(false),
             committed_bytes: AtomicUsize::new(0),
+            guarded_lines: AtomicUsize::new(0),
             other_bytes: AtomicUsize::new(0),
             space: Box::new(Lock::new(Space::new())),
             strays: Box::default(),

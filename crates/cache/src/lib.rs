@@ -25,6 +25,7 @@ mod config;
 mod eviction;
 mod extent;
 mod fault;
+mod guard;
 mod hints;
 mod janitor;
 mod lane;

@@ -106,7 +106,7 @@ impl Cache {
         if !line.fire(Event::Snapshot) {
             return Vec::new();
         }
-        let (dirty, place) = (line.pages().dirty, line.place());
+        let (dirty, place) = (line.pages().dirty.without(&line.unreadable), line.place());
         line.mend(dirty);
         let runs: Vec<Range<usize>> = dirty.runs().map(|run| page_range(0, &run)).collect();
         let send = |(index, run): (usize, &Range<usize>)| {

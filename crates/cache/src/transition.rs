@@ -53,6 +53,10 @@ pub(crate) struct Record {
     /// It has been retired since it was last fetched.
     pub was_retired: bool,
     pub heat: Heat,
+    /// The pages that the program has protected.
+    pub guarded: PageSet,
+    /// Those of them that cannot even be read. They are never all of the line.
+    pub unreadable: PageSet,
 }
 
 type Chunk = [Lock<Record>; CHUNK_LINES];
@@ -178,7 +182,7 @@ impl LineGuard<'_> {
                     cache.userfault.set_protected(&range, false);
                 }
                 Effect::MoveOutDirty => {
-                    if !self.move_out(self.pages().dirty) {
+                    if self.is_guarded() || !self.move_out(self.pages().dirty) {
                         return false;
                     }
                 }
@@ -306,6 +310,7 @@ impl LineGuard<'_> {
 
     /// Frees a whole line's bytes, and keeps its huge page for another line if it can.
     fn unmap_whole(&mut self) {
+        self.unguard(0..LINE_PAGES);
         let (cache, frame) = (self.cache, self.cache.budget.slot());
         // SAFETY: the slot is empty, and the line's bytes are dead.
         unsafe {
@@ -356,6 +361,7 @@ impl LineGuard<'_> {
     /// Gives this line's bytes and place to the vacant line `to`, for `realloc`. The line is whole or absent, with
     /// nothing in flight, and the program knows neither address at the moment.
     pub fn relocate(&mut self, to: &mut Self) {
+        self.unguard(0..LINE_PAGES);
         let line = self.line;
         assert!(matches!(line.state, State::Absent | State::Staged | State::Clean | State::Dirty) && line.pins == 0);
         if matches!(line.state, State::Clean | State::Dirty) {

@@ -35,7 +35,7 @@ cases! {
         signals threads_come_and_go far_stacks loading_libraries
         fork_then_exec,
     serial:
-        malloc_family own_allocator
+        malloc_family own_allocator protections
         closing_every_descriptor blocked_signals main_thread_exits_first
         spawning child_reads_its_snapshot late_child_is_never_misled
 }

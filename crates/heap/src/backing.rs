@@ -17,6 +17,17 @@ impl Site {
     pub(crate) const UNPLANNED: Self = Self { label: "unplanned", stripe_width: 0, density: 0.0 };
 }
 
+/// What an object is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// One block or mapping. All of it is committed at once.
+    Block,
+    /// An arena, which commits its lines before it hands them out.
+    Arena,
+    /// A mapping that the program opens piecemeal. It may touch a line that is not committed, and expect a signal.
+    Reservation,
+}
+
 /// A far object that is to be made.
 #[derive(Clone, Copy, Debug)]
 pub struct ObjectRequest {
@@ -24,8 +35,8 @@ pub struct ObjectRequest {
     pub bytes: usize,
     /// The alignment of its start, a power of two. It gets at least a line's.
     pub align_bytes: usize,
-    /// Whether all of it is committed at once, or none.
-    pub committed: bool,
+    /// What it is for.
+    pub purpose: Purpose,
     /// Whom it is for.
     pub site: Site,
 }

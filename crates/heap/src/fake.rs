@@ -6,7 +6,7 @@ use std::ops::Range;
 use farside_abi::{FAR_BASE, LINE_BYTES};
 use parking_lot::Mutex;
 
-use crate::{Backing, Config, Exhausted, Heap, ObjectRequest, PAGE_BYTES};
+use crate::{Backing, Config, Exhausted, Heap, ObjectRequest, PAGE_BYTES, Purpose};
 
 pub(crate) const POOL: Range<usize> = FAR_BASE - (2 << 20)..FAR_BASE;
 
@@ -77,7 +77,7 @@ impl Backing for Fake {
     fn create(&self, request: ObjectRequest) -> Result<usize, Exhausted> {
         let mut state = self.0.lock();
         let start = state.next.next_multiple_of(request.align_bytes);
-        if request.committed {
+        if request.purpose == Purpose::Block {
             state.commit(start..start + request.bytes)?;
         }
         // Room for `resize`, which then never moves.

@@ -8,7 +8,7 @@ use farside_abi::LINE_BYTES;
 use parking_lot::Mutex;
 
 use crate::arena::{Arena, Ground};
-use crate::backing::{Backing, Exhausted, ObjectRequest, Site};
+use crate::backing::{Backing, Exhausted, ObjectRequest, Purpose, Site};
 use crate::class::{Class, MAX_SLOT_BYTES, MIN_ALIGN_BYTES};
 use crate::mappings::Mappings;
 use crate::pages::{Memory, Run};
@@ -235,8 +235,12 @@ impl<B: Backing> Heap<B> {
     fn allocate_object(&self, request: Request) -> Result<usize, Exhausted> {
         let Request { align_bytes, tag, .. } = request;
         let bytes = request.bytes.max(1).next_multiple_of(LINE_BYTES);
-        let object =
-            self.ground.backing.create(ObjectRequest { bytes, align_bytes, committed: true, site: self.site(tag) })?;
+        let object = self.ground.backing.create(ObjectRequest {
+            bytes,
+            align_bytes,
+            purpose: Purpose::Block,
+            site: self.site(tag),
+        })?;
         self.ground.table.set(object, Entry::Object { bytes });
         Ok(object)
     }
@@ -360,7 +364,7 @@ impl<B: Backing> Heap<B> {
 }
 
 fn reserve(backing: &impl Backing, bytes: usize, site: Site) -> Result<Range<usize>, Exhausted> {
-    let start = backing.create(ObjectRequest { bytes, align_bytes: LINE_BYTES, committed: false, site })?;
+    let start = backing.create(ObjectRequest { bytes, align_bytes: LINE_BYTES, purpose: Purpose::Arena, site })?;
     Ok(start..start + bytes)
 }
 

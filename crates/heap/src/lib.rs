@@ -29,7 +29,7 @@ mod spans;
 mod table;
 mod thread_cache;
 
-pub use backing::{Backing, Exhausted, ObjectRequest, Site};
+pub use backing::{Backing, Exhausted, ObjectRequest, Purpose, Site};
 pub use class::MIN_ALIGN_BYTES;
 pub use heap::{Config, Heap, Request};
 pub use mappings::{Access, MappingError};

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use farside_abi::LINE_BYTES;
 
-use crate::backing::{Backing, Exhausted, ObjectRequest};
+use crate::backing::{Backing, Exhausted, ObjectRequest, Purpose};
 use crate::heap::Heap;
 use crate::table::ArenaId;
 use crate::{PAGE_BYTES, Tag};
@@ -94,7 +94,8 @@ impl<B: Backing> Heap<B> {
             self.ground.backing.zero(run.stale);
             (run.range.start, Owner::Arena(arena), false)
         } else {
-            let request = ObjectRequest { bytes, align_bytes: LINE_BYTES, committed, site: self.site(tag) };
+            let purpose = if committed { Purpose::Block } else { Purpose::Reservation };
+            let request = ObjectRequest { bytes, align_bytes: LINE_BYTES, purpose, site: self.site(tag) };
             let start = self.retrying(|| self.ground.backing.create(request))?;
             (start, object_of(start, bytes), committed)
         };

@@ -13,7 +13,7 @@ use farside_abi::LINE_BYTES;
 use crate::backing::{Backing, Exhausted};
 use crate::extents::Extents;
 
-/// An arena commits a quarter of what it uses at a time, within these bounds.
+/// An arena commits a sixteenth of what it uses at a time, within these bounds.
 const MIN_COMMIT_LINES: usize = 4;
 const MAX_COMMIT_LINES: usize = 256;
 
@@ -153,7 +153,7 @@ impl Pages {
     }
 
     fn commit_lines(&self) -> usize {
-        (self.live_bytes / LINE_BYTES / 4).clamp(MIN_COMMIT_LINES, MAX_COMMIT_LINES)
+        (self.live_bytes / LINE_BYTES / 16).clamp(MIN_COMMIT_LINES, MAX_COMMIT_LINES)
     }
 
     fn discard_idle(&mut self, backing: &impl Backing, keep_lines: usize) {

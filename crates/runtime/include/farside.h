@@ -7,6 +7,7 @@ extern "C" {
 #endif
 
 /* Returns 0 once every heap write that happened before the call is on two lenders; else -1, with errno.
+ * The few small blocks that Farside keeps local for good do not depend on any lender, and are not sent.
  * Outside `farside run` there is no far memory, and it returns 0 at once. */
 int farside_sync(void);
 

@@ -6,15 +6,23 @@ use std::ptr;
 
 use farside_abi::LINE_BYTES;
 use farside_cache::{AllocError, Cache, Home, Object, ObjectSpec};
-use farside_heap::{Backing, Exhausted, ObjectRequest};
+use farside_heap::{Backing, Exhausted, ObjectRequest, Purpose};
 use parking_lot::Mutex;
+use rustix::mm::MprotectFlags;
 
 use crate::thread::is_far;
 
 pub(crate) struct FarMemory {
-    cache: &'static Cache,
+    pub(crate) cache: &'static Cache,
     /// By their start. The cache can find only an object that has a committed line.
-    objects: Mutex<HashMap<usize, Object>>,
+    objects: Mutex<HashMap<usize, Entry>>,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    object: Object,
+    /// Its lines are read-only while they are not committed, for a write there would be lost without a word.
+    is_sealed: bool,
 }
 
 impl FarMemory {
@@ -22,18 +30,14 @@ impl FarMemory {
         Self { cache, objects: Mutex::default() }
     }
 
-    fn object(&self, start: usize) -> Object {
-        self.objects.lock()[&start]
-    }
-
     /// Call it before the object's addresses can become another's.
-    fn forget(&self, start: usize) -> Object {
+    fn forget(&self, start: usize) -> Entry {
         self.objects.lock().remove(&start).expect("the heap names only objects that it made")
     }
 
-    fn remember(&self, object: Object) -> usize {
-        let start = object.range().start;
-        self.objects.lock().insert(start, object);
+    fn remember(&self, entry: Entry) -> usize {
+        let start = entry.object.range().start;
+        self.objects.lock().insert(start, entry);
         start
     }
 
@@ -46,12 +50,24 @@ impl FarMemory {
     }
 }
 
+/// It fails only if the process has too many mappings. The lines then keep the protection that they had.
+fn set_writable(lines: Range<usize>, is_writable: bool) -> Result<(), Exhausted> {
+    let protection = if is_writable { MprotectFlags::READ | MprotectFlags::WRITE } else { MprotectFlags::READ };
+    // SAFETY: only lines that are not committed are made read-only, and the cache never writes to those.
+    unsafe { rustix::mm::mprotect(ptr::without_provenance_mut(lines.start), lines.len(), protection) }
+        .map_err(|_| Exhausted("the process has more mappings than `sysctl vm.max_map_count` allows".into()))
+}
+
+fn line_start(address: usize) -> usize {
+    address / LINE_BYTES * LINE_BYTES
+}
+
 fn exhausted(error: AllocError) -> Exhausted {
     Exhausted(error.to_string())
 }
 
 impl Backing for FarMemory {
-    fn create(&self, ObjectRequest { bytes, align_bytes, committed, site }: ObjectRequest) -> Result<usize, Exhausted> {
+    fn create(&self, ObjectRequest { bytes, align_bytes, purpose, site }: ObjectRequest) -> Result<usize, Exhausted> {
         let spec = ObjectSpec {
             address_bytes: bytes,
             align_bytes,
@@ -59,27 +75,53 @@ impl Backing for FarMemory {
             stripe_width: site.stripe_width,
             density: site.density,
         };
-        let object = if committed { self.cache.allocate(spec) } else { self.cache.create(spec) };
-        Ok(self.remember(object.map_err(exhausted)?))
+        let object = if purpose == Purpose::Block { self.cache.allocate(spec) } else { self.cache.create(spec) };
+        let object = object.map_err(exhausted)?;
+        let is_sealed = purpose == Purpose::Reservation;
+        if is_sealed {
+            set_writable(object.range(), false).inspect_err(|_| self.cache.destroy(object))?;
+        }
+        Ok(self.remember(Entry { object, is_sealed }))
     }
 
     fn destroy(&self, object: usize) {
-        self.cache.destroy(self.forget(object));
+        let Entry { object, is_sealed } = self.forget(object);
+        if is_sealed && set_writable(object.range(), true).is_err() {
+            // Its addresses are of no use to another object.
+            return self.cache.decommit(object, object.range());
+        }
+        self.cache.destroy(object);
     }
 
     fn resize(&self, object: usize, bytes: usize, may_move: bool) -> Result<usize, Exhausted> {
-        let object = self.forget(object);
-        let resized = self.cache.resize(object, bytes, may_move);
-        let start = self.remember(object);
+        let entry = self.forget(object);
+        let resized = self.cache.resize(entry.object, bytes, may_move);
+        let start = self.remember(entry);
         resized.map(|()| start).map_err(exhausted)
     }
 
     fn commit(&self, object: usize, range: Range<usize>) -> Result<(), Exhausted> {
-        self.cache.commit(self.object(object), range).map_err(exhausted)
+        let Entry { object, is_sealed } = self.objects.lock()[&object];
+        if !is_sealed {
+            return self.cache.commit(object, range).map_err(exhausted);
+        }
+        // Lines that are committed already may have guard pages, which must stay.
+        let lines = (line_start(range.start)..range.end).step_by(LINE_BYTES);
+        let is_vacant = |line: &usize| self.cache.object_at(*line).is_none();
+        let (first, last) = (lines.clone().find(is_vacant), lines.rev().find(is_vacant));
+        let Some((first, last)) = first.zip(last) else { return Ok(()) };
+        self.cache.commit(object, range).map_err(exhausted)?;
+        set_writable(first..last + LINE_BYTES, true)
     }
 
     fn decommit(&self, object: usize, range: Range<usize>) {
-        self.cache.decommit(self.object(object), range);
+        let Entry { object, is_sealed } = self.objects.lock()[&object];
+        self.cache.decommit(object, range.clone());
+        let lines = range.start.next_multiple_of(LINE_BYTES)..line_start(range.end);
+        if is_sealed && !lines.is_empty() {
+            // Without the seal a stray write is lost, but a correct program makes none.
+            let _ = set_writable(lines, false);
+        }
     }
 
     fn discard(&self, range: Range<usize>) {
@@ -91,7 +133,7 @@ impl Backing for FarMemory {
             return self.zero_part(range);
         }
         let head_end = range.start.next_multiple_of(LINE_BYTES).min(range.end);
-        let tail_start = (range.end / LINE_BYTES * LINE_BYTES).max(head_end);
+        let tail_start = line_start(range.end).max(head_end);
         self.zero_part(range.start..head_end);
         if head_end < tail_start {
             self.cache.discard(head_end..tail_start);

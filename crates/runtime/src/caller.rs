@@ -45,11 +45,7 @@ impl Caller {
 
 /// Finds the code of both. Until then every caller counts as the program.
 pub(crate) fn locate() {
-    unsafe extern "C" {
-        fn __tls_get_addr();
-    }
-
-    unsafe extern "C" fn visit(library: *mut libc::dl_phdr_info, _: usize, _: *mut c_void) -> c_int {
+    unsafe extern "C" fn visit(library: *mut libc::dl_phdr_info, _: usize, linker_function: *mut c_void) -> c_int {
         // SAFETY: `dl_iterate_phdr` describes a loaded library, which has that many headers.
         let (base, headers) = unsafe {
             ((*library).dlpi_addr, std::slice::from_raw_parts((*library).dlpi_phdr, (*library).dlpi_phnum.into()))
@@ -57,7 +53,7 @@ pub(crate) fn locate() {
         for segment in headers.iter().filter(|header| header.p_type == libc::PT_LOAD) {
             #[expect(clippy::cast_possible_truncation, reason = "addresses are 64 bits wide")]
             let (start, bytes) = ((base + segment.p_vaddr) as usize, segment.p_memsz as usize);
-            for (code, member) in [(&RUNTIME, locate as *const ()), (&DYNAMIC_LINKER, __tls_get_addr as *const ())] {
+            for (code, member) in [(&RUNTIME, locate as *const c_void), (&DYNAMIC_LINKER, linker_function)] {
                 if (start..start + bytes).contains(&member.addr()) {
                     code.start.store(start, Relaxed);
                     code.bytes.store(bytes, Relaxed);
@@ -67,8 +63,8 @@ pub(crate) fn locate() {
         0
     }
 
-    // SAFETY: `visit` only reads what it is handed.
-    unsafe { libc::dl_iterate_phdr(Some(visit), std::ptr::null_mut()) };
+    // SAFETY: the name is a C string, and `visit` only reads what it is handed.
+    unsafe { libc::dl_iterate_phdr(Some(visit), libc::dlsym(libc::RTLD_NEXT, c"__tls_get_addr".as_ptr())) };
 }
 
 /// Exports a C function that jumps to `$target` with its [`Caller`] as one more argument, in `$register`.

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::ptr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use farside_abi::FAR_BASE;
@@ -28,6 +28,8 @@ const POOL_UNIT_BYTES: usize = 512 << 10;
 const MAX_POOL_BYTES: usize = 256 << 20;
 /// The heap keeps this fraction of the budget, freed but not discarded, for reuse.
 const IDLE_DIVISOR: usize = 32;
+/// It gives that back too, this often: lenders reclaim whole slabs, so one idle line may hold many.
+const TRIM_PERIOD: Duration = Duration::from_secs(1);
 /// Refusals that come closer together than this are reported as one.
 const REFUSAL_QUIET_SECONDS: u64 = 10;
 
@@ -74,7 +76,13 @@ pub(crate) fn start(settings: Settings, feed: Feed) -> Result<(), Box<dyn Error>
     farside_sections::start(cache, config);
     let config = farside_heap::Config { pool, far: FAR_BASE..2 * FAR_BASE, idle_bytes: budget_bytes / IDLE_DIVISOR };
     let heap = Heap::new(config, FarMemory::new(cache))?;
-    HEAP.get_or_init(|| heap);
+    let heap = HEAP.get_or_init(|| heap);
+    std::thread::Builder::new().name("farside-trim".into()).spawn(|| {
+        loop {
+            std::thread::sleep(TRIM_PERIOD);
+            heap.trim();
+        }
+    })?;
 
     let program = std::env::current_exe().ok().and_then(|path| Some(path.file_name()?.to_string_lossy().into_owned()));
     let job = JOB.get_or_init(|| Job {

@@ -6,12 +6,14 @@
 use std::ffi::{c_int, c_long, c_void};
 use std::ops::Range;
 use std::ptr;
+use std::sync::Once;
 
 use farside_heap::{Access, Backing, Heap, MappingError, PAGE_BYTES};
 use libc::{MAP_ANONYMOUS, MAP_FAILED, MAP_FIXED, MAP_PRIVATE, PROT_NONE, PROT_READ, PROT_WRITE, off_t};
 
 use crate::backing::FarMemory;
 use crate::caller::{Caller, export_with_caller};
+use crate::glibc::say;
 use crate::mode::{HEAP, Mode, profile};
 use crate::thread::{Thread, is_far};
 use crate::{glibc, job};
@@ -20,6 +22,8 @@ type Address = *mut c_void;
 
 /// Smaller mappings are mostly guard pages, signal stacks and the like, and stay local.
 const MIN_FAR_BYTES: usize = 256 << 10;
+/// `PROT_NONE` is enforced on ranges up to this size.
+const MAX_GUARD_BYTES: usize = 64 << 10;
 /// Flags that say nothing of what a mapping means.
 const INDIFFERENT_FLAGS: c_int = libc::MAP_NORESERVE | libc::MAP_POPULATE | libc::MAP_NONBLOCK;
 const READ_WRITE: c_int = PROT_READ | PROT_WRITE;
@@ -122,8 +126,10 @@ fn replace(heap: &Heap<FarMemory>, range: Range<usize>, map: Map) -> Result<(), 
         return Err(libc::EEXIST);
     }
     if !map.may_be_far() {
+        say("refused to map a file, or shared or executable memory, over a far mapping");
         return Err(libc::ENOMEM);
     }
+    heap.backing().cache.unguard(range.clone());
     let replaced = if map.protection == PROT_NONE {
         heap.close(range)
     } else {
@@ -138,6 +144,7 @@ unsafe extern "C" fn munmap_for(address: Address, bytes: usize, caller: Caller) 
             if range.is_empty() {
                 return Err(libc::EINVAL);
             }
+            heap.backing().cache.unguard(range.clone());
             heap.unmap(range);
             Ok(())
         })),
@@ -160,6 +167,10 @@ unsafe extern "C" fn mremap_for(
     caller: Caller,
 ) -> Address {
     let onto_far = flags & libc::MREMAP_FIXED != 0 && is_far(target.addr());
+    if is_inherited(address) {
+        // Pages that the child has not fetched yet would become zeros.
+        return as_address(Err(libc::ENOMEM));
+    }
     let Some(heap) = far_heap(caller).filter(|_| is_far(address.addr()) || onto_far) else {
         // SAFETY: the caller's contract is passed on.
         let moved = unsafe { libc::syscall(libc::SYS_mremap, address, bytes, new_bytes, c_long::from(flags), target) };
@@ -178,6 +189,7 @@ unsafe extern "C" fn mremap_for(
             return Err(libc::EINVAL);
         }
         let new_bytes = new_bytes.checked_next_multiple_of(PAGE_BYTES).ok_or(libc::EINVAL)?;
+        heap.backing().cache.unguard(old.clone());
         heap.remap(old, tag, new_bytes, flags != 0).map_err(|error| match error {
             MappingError::NotMapped => libc::EFAULT,
             MappingError::Exhausted(_) if flags == 0 => libc::ENOMEM,
@@ -191,25 +203,55 @@ unsafe extern "C" fn mprotect_for(address: Address, bytes: usize, protection: c_
         // SAFETY: the caller's contract is passed on.
         return returned_status(unsafe { libc::syscall(libc::SYS_mprotect, address, bytes, c_long::from(protection)) });
     };
-    as_status(emulate(address, bytes, |range| match protection {
-        PROT_NONE | PROT_READ => Ok(()),
-        PROT_WRITE | READ_WRITE => match heap.open(range) {
-            // It is a block from `malloc`, which is committed already.
-            Err(MappingError::NotMapped) => Ok(()),
-            opened => opened.map_err(|error| errno_of(error, bytes)),
-        },
-        _ => Err(libc::EACCES),
+    as_status(emulate(address, bytes, |range| {
+        let cache = heap.backing().cache;
+        // A large range is closed to give its memory up for a while, and not to catch accesses.
+        if protection == PROT_NONE && range.len() > MAX_GUARD_BYTES {
+            return Ok(());
+        }
+        match if protection == PROT_NONE { Ok(()) } else { heap.open(range.clone()) } {
+            // What is not a mapping is a block from `malloc`, which is committed already.
+            Ok(()) | Err(MappingError::NotMapped) => {}
+            Err(error) => return Err(errno_of(error, bytes)),
+        }
+        if matches!(protection, PROT_WRITE | READ_WRITE) {
+            cache.unguard(range);
+            return Ok(());
+        }
+        farside_sections::stop();
+        match (cache.guard(range, protection), protection & libc::PROT_EXEC) {
+            (true, _) => Ok(()),
+            (false, 0) => {
+                static ONCE: Once = Once::new();
+                ONCE.call_once(|| {
+                    say("protected memory has to stay local, and there is too much; some is left writable")
+                });
+                Ok(())
+            }
+            (false, _) => Err(libc::ENOMEM),
+        }
     }))
 }
 
 unsafe extern "C" fn madvise_for(address: Address, bytes: usize, advice: c_int, caller: Caller) -> c_int {
+    if is_inherited(address) && matches!(advice, libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED) {
+        // Pages that were merely dropped would be fetched from the parent again.
+        let flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | libc::MAP_NORESERVE;
+        // SAFETY: the caller has given up the contents.
+        let zeros =
+            unsafe { Map { address, bytes, protection: READ_WRITE, flags, descriptor: -1, offset: 0 }.in_kernel() };
+        return if zeros == MAP_FAILED { -1 } else { 0 };
+    }
     let Some(heap) = far_heap(caller).filter(|_| is_far(address.addr())) else {
         // SAFETY: the caller's contract is passed on.
         return returned_status(unsafe { libc::syscall(libc::SYS_madvise, address, bytes, c_long::from(advice)) });
     };
     as_status(emulate(address, bytes, |range| {
         match advice {
-            libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED => heap.backing().zero(range),
+            libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED => {
+                heap.backing().cache.unguard(range.clone());
+                heap.backing().zero(range);
+            }
             libc::MADV_FREE => heap.backing().discard(range),
             // These promise something that far memory does not do.
             libc::MADV_REMOVE | libc::MADV_WIPEONFORK | MADV_GUARD_INSTALL => return Err(libc::EINVAL),
@@ -217,6 +259,21 @@ unsafe extern "C" fn madvise_for(address: Address, bytes: usize, advice: c_int, 
         }
         Ok(())
     }))
+}
+
+/// A job cannot promise to keep all of its memory local.
+#[unsafe(no_mangle)]
+extern "C" fn mlockall(flags: c_int) -> c_int {
+    if matches!(Mode::get(), Mode::Far | Mode::Forked) {
+        return as_status(Err(libc::ENOMEM));
+    }
+    // SAFETY: it takes no pointer.
+    returned_status(unsafe { libc::syscall(libc::SYS_mlockall, c_long::from(flags)) })
+}
+
+/// Whether this is a job's forked child, and the address is in what was its parent's far memory.
+fn is_inherited(address: Address) -> bool {
+    Mode::get() == Mode::Forked && is_far(address.addr())
 }
 
 /// The heap, if the process is a job and the program is calling.

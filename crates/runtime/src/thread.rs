@@ -1,6 +1,6 @@
 //! Each thread's state: its cache of free slots, its site tag, and whether it is inside the runtime.
 //!
-//! `thread_local!` in a shared library calls the dynamic linker on every access, and that may call `malloc`. So the state
+//! `thread_local!` in a shared library makes a call on every access. For `malloc`'s sake the state
 //! is an initial-exec variable, which stable Rust can declare only in assembly. It is two instructions away.
 
 use std::arch::{asm, global_asm};
@@ -42,6 +42,22 @@ global_asm!(
     ".popsection",
     align = const align_of::<Thread>(),
     bytes = const size_of::<Thread>(),
+);
+
+// Every `thread_local!` of this library comes here, by the linker's `--wrap`. The real function would read the thread's
+// table of modules, which a program with a `malloc` of its own puts in far memory. All our variables lie at fixed distances
+// from the one above. The argument points to a module's number, and then an offset in that module.
+global_asm!(
+    ".globl __wrap___tls_get_addr",
+    ".hidden __wrap___tls_get_addr",
+    ".type __wrap___tls_get_addr, @function",
+    "__wrap___tls_get_addr:",
+    "movq %fs:0, %rax",
+    "addq farside_thread@GOTTPOFF(%rip), %rax",
+    "subq $farside_thread@DTPOFF, %rax",
+    "addq 8(%rdi), %rax",
+    "ret",
+    options(att_syntax),
 );
 
 impl Thread {

@@ -55,13 +55,13 @@ fn enter(nest: &'static Nest, job: &'static Job) -> Option<*mut Window> {
 
 #[unsafe(no_mangle)]
 extern "C" fn farside_enter(nest: &'static Nest) -> *mut Window {
-    let job = Job::current().filter(|job| !job.cache.is_roomy() && !stack_is_far());
+    let job = Job::with_sections().filter(|job| !job.cache.is_roomy() && !stack_is_far());
     job.and_then(|job| enter(nest, job)).unwrap_or(std::ptr::null_mut())
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn farside_resume(nest: &'static Nest) -> *mut Window {
-    Job::current().and_then(|job| enter(nest, job)).unwrap_or_else(|| thread::open_windows(nest))
+    Job::with_sections().and_then(|job| enter(nest, job)).unwrap_or_else(|| thread::open_windows(nest))
 }
 
 #[unsafe(no_mangle)]

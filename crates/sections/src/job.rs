@@ -31,6 +31,7 @@ pub(crate) struct Job {
 
 static JOB: OnceLock<Job> = OnceLock::new();
 static FORKED: AtomicBool = AtomicBool::new(false);
+static STOPPED: AtomicBool = AtomicBool::new(false);
 
 /// Makes rewritten loops run. Until it is called, they all run their original code. Call it on the main thread.
 pub fn start(cache: &'static Cache, config: Config) {
@@ -43,7 +44,18 @@ pub fn start(cache: &'static Cache, config: Config) {
     unsafe { libc::pthread_atfork(None, None, Some(in_child)) };
 }
 
+/// Makes loops run their original code from now on. Look-ahead reads, and buffers write, any far memory that is mapped,
+/// which they must not once the program has protected some of it.
+pub fn stop() {
+    STOPPED.store(true, Relaxed);
+}
+
 impl Job {
+    /// The job, if its loops may use sections.
+    pub fn with_sections() -> Option<&'static Job> {
+        Self::current().filter(|_| !STOPPED.load(Relaxed))
+    }
+
     /// The job, unless this process is not one. A forked child is not: the connections are its parent's.
     pub fn current() -> Option<&'static Job> {
         JOB.get().filter(|_| !FORKED.load(Relaxed))

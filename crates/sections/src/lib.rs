@@ -28,5 +28,5 @@ mod tally;
 mod thread;
 mod tile;
 
-pub use job::{Config, start};
+pub use job::{Config, start, stop};
 pub use tally::{PrefetchStats, SectionStats, prefetch_stats, stats};

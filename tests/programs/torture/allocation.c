@@ -2,6 +2,8 @@
 #include "torture.h"
 
 #include <malloc.h>
+#include <setjmp.h>
+#include <signal.h>
 #include <sys/mman.h>
 
 #define READ_WRITE (PROT_READ | PROT_WRITE)
@@ -105,6 +107,40 @@ CASE(own_allocator) {
     evict_all();
     CHECK(is_filled(base, 40 * MIB + PAGE, 1));
     CHECK(!munmap(base, reserved));
+}
+
+static sigjmp_buf trap;
+
+static void spring_trap(int signal) { siglongjmp(trap, signal); }
+
+static int is_writable(volatile uint8_t *byte) {
+    if (sigsetjmp(trap, 1)) return 0;
+    *byte = *byte;
+    return 1;
+}
+
+CASE(protections) {
+    signal(SIGSEGV, spring_trap);
+    uint8_t *base = mmap(NULL, 32 * MIB, PROT_NONE, ANONYMOUS, -1, 0);
+    CHECK(base != MAP_FAILED && !is_writable(base + 20 * MIB) && !mprotect(base, 16 * MIB, READ_WRITE));
+    uint8_t *guard = base + 3 * MIB, *frozen = base + 4 * MIB - PAGE, *code = base + 5 * MIB;
+    fill(base, 5 * MIB, 1);
+    memcpy(code, "\xb8\x2a\x00\x00\x00\xc3", 6); // mov eax, 42; ret
+    evict_all();
+    CHECK(!mprotect(guard, PAGE, PROT_NONE) && !mprotect(frozen, 2 * PAGE, PROT_READ));
+    CHECK(!mprotect(code, PAGE, PROT_READ | PROT_EXEC));
+    evict_all();
+    CHECK(!farside_sync());
+    CHECK(!is_writable(guard) && is_writable(guard + PAGE) && !is_writable(frozen + PAGE));
+    CHECK(((int (*)(void))code)() == 42);
+    CHECK(!mprotect(guard, PAGE, READ_WRITE) && is_writable(guard));
+    evict_all();
+    CHECK(is_filled(base, 5 * MIB, 1) && !munmap(base, 32 * MIB));
+
+    // The addresses are as good as new.
+    fill(base = allocate(32 * MIB), 32 * MIB, 2);
+    evict_all();
+    CHECK(is_filled(base, 32 * MIB, 2));
 }
 
 static void remap_repeatedly(size_t thread) {

@@ -11,6 +11,12 @@
 #include <string.h>
 #include <unistd.h>
 
+#if __has_include(<farside.h>)
+#include <farside.h>
+#else
+static inline int farside_sync(void) { return 0; }
+#endif
+
 #define KIB ((size_t)1 << 10)
 #define MIB ((size_t)1 << 20)
 #define PAGE (4 * KIB)

@@ -90,6 +90,13 @@ pub(crate) fn populate(range: &Range<usize>) -> io::Result<()> {
     unsafe { advise(range, libc::MADV_POPULATE_WRITE) }
 }
 
+/// # Safety
+/// The cache will not access `range` in a way that `protection` forbids.
+pub(crate) unsafe fn protect(range: &Range<usize>, protection: i32) -> io::Result<()> {
+    // SAFETY: passed on to the caller.
+    checked(unsafe { libc::syscall(libc::SYS_mprotect, range.start, range.len(), protection) }).map(drop)
+}
+
 /// The pages of a line that the kernel has in memory.
 pub(crate) fn resident_pages(line: LineId) -> PageSet {
     let mut flags = [0_u8; LINE_PAGES];

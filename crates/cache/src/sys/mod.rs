@@ -9,7 +9,7 @@ use std::io;
 use std::sync::LazyLock;
 use std::time::Instant;
 
-pub(crate) use memory::{Region, ResidentSize, Zeroable, ZeroedArray, drop_pages, populate, resident_pages};
+pub(crate) use memory::{Region, ResidentSize, Zeroable, ZeroedArray, drop_pages, populate, protect, resident_pages};
 pub use signals::SignalMask;
 pub(crate) use signals::{Guard, Lock, spawn};
 pub use userfault::{Fault, FaultListener, Userfault};
