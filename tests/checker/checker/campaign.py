@@ -1,8 +1,11 @@
 """Deals scenarios out to independent clusters, each in a process of its own, and judges their records."""
 
+import ctypes
 import multiprocessing
+import os
 import random
 import shutil
+import signal
 import time
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from dataclasses import dataclass
@@ -23,6 +26,7 @@ SHORT = [
 ]
 SCENARIOS_A_CLUSTER = 20
 SCENARIOS_A_JOB = 10
+PR_SET_PDEATHSIG = 1
 
 
 @dataclass
@@ -48,6 +52,12 @@ def long_series(seed):
             brief = [name for name in catalogue if name not in lengthy]
             deck += dice.sample(brief, len(brief))
         yield [deck.pop(0) for _ in range(SCENARIOS_A_CLUSTER)]
+
+
+def stand_apart():
+    """Linux shares cores between sessions, so each cluster gets one. It still ends when the checker does."""
+    os.setsid()
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
 
 
 def play(run):
@@ -78,7 +88,7 @@ def play(run):
 def play_all(runs, side_by_side, enough=lambda _: False):
     """Plays runs until there are no more or the verdict so far is enough. Only failed runs leave their files."""
     total, runs, playing, start = Verdict(), iter(runs), {}, time.monotonic()
-    with ProcessPoolExecutor(side_by_side, multiprocessing.get_context("fork")) as pool:
+    with ProcessPoolExecutor(side_by_side, multiprocessing.get_context("fork"), stand_apart) as pool:
         while True:
             while len(playing) < side_by_side and not enough(total) and (run := next(runs, None)):
                 playing[pool.submit(play, run)] = run
