@@ -1,6 +1,7 @@
 //! Tiles: lines mapped in place, fetched ahead of a loop and retired behind it. All of this is hints, so none of it
 //! can change an answer.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -15,11 +16,23 @@ use crate::tally::Tally;
 const GHOST_LINES: usize = 16;
 /// Threads that share a sweep each see it in jumps of about their number.
 const LONGEST_STEP_LINES: usize = 48;
-/// A line that is left sooner than this was not worth fetching whole.
+/// A line that is left after less work than this was not worth fetching whole.
 const WORTHWHILE: Duration = Duration::from_micros(15);
 /// After so many such lines in a row, faults and their small lines are the better way.
 const MOST_WASTED_LINES: u32 = 12;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+thread_local! {
+    /// The processor time that this thread has spent on moving the lines of all its tiles.
+    static MOVING: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// A clock that stands still while this thread moves any tile's lines, or sleeps on a fault. By the wall's clock, two
+/// tiles that thrash would each take the other's waits for work.
+fn worked() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    Duration::try_from(time).unwrap_or_default().saturating_sub(MOVING.get())
+}
 
 /// One thread's place in a tile section.
 pub(crate) struct Tile {
@@ -34,6 +47,8 @@ pub(crate) struct Tile {
     /// The furthest line that has been prefetched.
     frontier: usize,
     arrived_at: Instant,
+    /// What [`worked`] said then.
+    worked: Duration,
     wasted_lines: u32,
 }
 
@@ -49,6 +64,7 @@ impl Tile {
             last: None,
             frontier: 0,
             arrived_at: Instant::now(),
+            worked: Duration::ZERO,
             wasted_lines: 0,
         }
     }
@@ -98,9 +114,10 @@ impl Tile {
         }
         let (cache, began, returned) = (job.cache, Instant::now(), self.ghosts.contains(&line));
         let share_lines = job.thread_share_bytes() / LINE_BYTES;
-        if returned && self.width_lines < share_lines / 2 {
-            self.width_lines += 1;
-        }
+        let is_too_wide = returned && self.width_lines >= share_lines / 2;
+        self.width_lines += usize::from(returned && !is_too_wide);
+        let worked_before = worked();
+        let was_brief = worked_before.saturating_sub(std::mem::replace(&mut self.worked, worked_before)) <= WORTHWHILE;
         self.held.push_back((line, cache.hold(line)));
         while self.held.len() > self.width_lines {
             self.retire_oldest(cache);
@@ -109,10 +126,11 @@ impl Tile {
         let step = self.last.map_or(0, |(last, _)| line.cast_signed() - last.cast_signed()) / LINE_BYTES.cast_signed();
         let steady = self.last.is_some_and(|(_, before)| before.signum() == step.signum());
         let sweeping = step.abs() == 1 || (steady && step.unsigned_abs() <= LONGEST_STEP_LINES);
-        self.last = Some((line, step));
+        // Random jumps often look like a sweep for one step, but seldom repeat it.
+        let repeats = self.last.replace((line, step)).is_some_and(|(_, before)| before == step);
 
         let away = matches!(cache.home(line), Home::Lenders { .. } | Home::Unsettled);
-        if (sweeping && !returned) || began - self.arrived_at > WORTHWHILE {
+        if (sweeping && repeats) || !(was_brief || is_too_wide) {
             self.wasted_lines = 0;
         } else if away {
             self.wasted_lines += 1;
@@ -124,6 +142,7 @@ impl Tile {
         cache.require(line, self.intent);
         // Mapping what has arrived spares the threads that share this sweep a wait.
         cache.lane().poll();
+        MOVING.set(MOVING.get() + worked().saturating_sub(worked_before));
         self.arrived_at = Instant::now();
         self.tally.stalled(self.arrived_at - began);
     }
