@@ -21,6 +21,8 @@ const WORTHWHILE: Duration = Duration::from_micros(15);
 /// After so many such lines in a row, faults and their small lines are the better way.
 const MOST_WASTED_LINES: u32 = 12;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// Where lines are slow to come, the pause before a retry is this many times as long as the wasted ones took.
+const BACK_OFF: u32 = 16;
 
 thread_local! {
     /// The processor time that this thread has spent on moving the lines of all its tiles.
@@ -50,6 +52,8 @@ pub(crate) struct Tile {
     /// What [`worked`] said then.
     worked: Duration,
     wasted_lines: u32,
+    /// When the first of them was asked for.
+    wasting_since: Instant,
 }
 
 impl Tile {
@@ -66,6 +70,7 @@ impl Tile {
             arrived_at: Instant::now(),
             worked: Duration::ZERO,
             wasted_lines: 0,
+            wasting_since: Instant::now(),
         }
     }
 
@@ -98,7 +103,8 @@ impl Tile {
 
     /// Whether it gave up hinting long enough ago to try again.
     pub fn is_due_a_retry(&self) -> bool {
-        self.has_given_up() && self.arrived_at.elapsed() > RETRY_AFTER
+        self.has_given_up()
+            && self.arrived_at.elapsed() > RETRY_AFTER.max((self.arrived_at - self.wasting_since) * BACK_OFF)
     }
 
     /// The line that was retired last. When it changes, earlier ranges may cover a line that has gone.
@@ -129,10 +135,12 @@ impl Tile {
         // Random jumps often look like a sweep for one step, but seldom repeat it.
         let repeats = self.last.replace((line, step)).is_some_and(|(_, before)| before == step);
 
-        let away = matches!(cache.home(line), Home::Lenders { .. } | Home::Unsettled);
         if (sweeping && repeats) || !(was_brief || is_too_wide) {
             self.wasted_lines = 0;
-        } else if away {
+        } else if !matches!(cache.home(line), Home::Mapped) {
+            if self.wasted_lines == 0 {
+                self.wasting_since = began;
+            }
             self.wasted_lines += 1;
         }
         prefetch(cache, line, self.intent, self.tally);
