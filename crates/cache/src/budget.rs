@@ -17,6 +17,7 @@ use crate::sys::{self, Lock, Region};
 
 /// Lines get this much beside what is borrowed, even if the rest of the process leaves them nothing.
 const MIN_LINE_BYTES: usize = 4 * LINE_BYTES;
+const MAX_RESERVE_BYTES: usize = 64 * LINE_BYTES;
 /// A split line's write-back takes a whole slot for a few pages. Eviction has at most half this many in flight.
 pub(crate) const SPARSE_SLOTS: usize = 8192;
 
@@ -45,6 +46,8 @@ struct Ledger {
     borrowed_bytes: usize,
     /// What a starving thread is waiting for. All others leave that much free.
     claimed_bytes: usize,
+    /// How much may be cleaned ahead, in return for memory that was taken.
+    cleaning_credit_bytes: isize,
     /// Frames with a huge page that no line uses. The last one is the warmest.
     pool: Vec<Frame>,
     /// Frames with no memory.
@@ -52,6 +55,14 @@ struct Ledger {
     /// How many frames of the region have been handed out so far.
     slots_made: usize,
     queues: Queues,
+}
+
+impl Ledger {
+    /// Twice what was taken, so that an empty reserve fills again.
+    fn earn_cleaning(&mut self, taken_bytes: usize) {
+        let credit_bytes = self.cleaning_credit_bytes.saturating_add_unsigned(2 * taken_bytes);
+        self.cleaning_credit_bytes = credit_bytes.min(2 * LINE_BYTES.cast_signed());
+    }
 }
 
 pub(crate) struct Budget {
@@ -178,12 +189,23 @@ impl Budget {
         ranks.iter().map(|&rank| ledger.queues.bytes(rank)).sum()
     }
 
-    /// What is free, or can be had without unmapping anything, or soon will be.
-    pub fn reserve_bytes(&self) -> usize {
-        let ledger = self.ledger.lock();
-        let idle =
-            ledger.pool.len() * LINE_BYTES + ledger.queues.bytes(Rank::Spare) + ledger.queues.bytes(Rank::Writing);
-        (self.capacity_bytes() + idle).saturating_sub(ledger.charged_bytes)
+    /// The line to clean ahead of need, if the reserve is low: what is free or spare, or soon will be.
+    ///
+    /// Only taking memory earns such cleaning. Mapping a spare again also lowers the reserve, but if that unmapped
+    /// another line, a working set that just fits would be unmapped and mapped for ever.
+    pub fn victim_ahead(&self) -> Option<Victim> {
+        let (mut ledger, capacity_bytes) = (self.ledger.lock(), self.capacity_bytes());
+        let bytes = |rank| ledger.queues.bytes(rank);
+        let idle_bytes = ledger.pool.len() * LINE_BYTES + bytes(Rank::Spare) + bytes(Rank::Writing);
+        let reserve_bytes = (capacity_bytes + idle_bytes).saturating_sub(ledger.charged_bytes);
+        let unhinted_bytes = reserve_bytes + bytes(Rank::Ordinary) + bytes(Rank::Split);
+        let goal_bytes = (capacity_bytes / 16).min(unhinted_bytes / 4).clamp(LINE_BYTES, MAX_RESERVE_BYTES);
+        if reserve_bytes >= goal_bytes || ledger.cleaning_credit_bytes <= 0 {
+            return None;
+        }
+        let victim = ledger.queues.victim(Need::Cleaning, capacity_bytes, sys::now_ns())?;
+        ledger.cleaning_credit_bytes -= victim.bytes.cast_signed();
+        Some(victim)
     }
 
     pub fn usage(&self, other_bytes: usize) -> Usage {
@@ -208,6 +230,7 @@ impl Attempts<'_> {
         let fits = self.fits(&ledger, bytes);
         if fits {
             ledger.charged_bytes += bytes;
+            ledger.earn_cleaning(bytes);
         } else {
             self.failures += 1;
             if self.failures >= Self::FAILURES_BEFORE_CLAIM && ledger.claimed_bytes == 0 {
@@ -221,6 +244,9 @@ impl Attempts<'_> {
     pub fn frame(&mut self) -> Option<Frame> {
         let mut ledger = self.budget.ledger.lock();
         let pooled = if self.fits(&ledger, 0) { ledger.pool.pop() } else { None };
+        if pooled.is_some() {
+            ledger.earn_cleaning(LINE_BYTES);
+        }
         drop(ledger);
         pooled.or_else(|| {
             let frame = self.charge(LINE_BYTES).then(|| self.budget.slot())?;

@@ -24,7 +24,6 @@ use crate::transition::LineGuard;
 const MAX_WINDOW_BYTES: usize = 3 * LINE_BYTES;
 /// The unit in which a new line's zeros are left out of its write-back.
 const BLOCK_PAGES: usize = 16;
-const MAX_RESERVE_BYTES: usize = 64 * LINE_BYTES;
 /// How long a prefetch waits for write-backs to free a frame.
 const PREFETCH_PATIENCE_NS: u64 = 2_000_000;
 /// How long a demand finds nothing to evict, with no write in flight, before the job is told.
@@ -95,16 +94,11 @@ impl Cache {
     }
 
     /// Refills the reserve by a step or two. Whoever has taken memory calls this, once nobody is waiting for it.
-    pub(crate) fn clean_ahead(&self) -> bool {
-        let goal_bytes = (self.budget.capacity_bytes() / 16).clamp(LINE_BYTES, MAX_RESERVE_BYTES);
-        let step = || {
-            let is_low = self.config.pacing && !self.fits_locally() && self.budget.reserve_bytes() < goal_bytes;
-            is_low
-                && self.is_watching()
-                && !self.is_window_full()
-                && self.budget.victim(Need::Cleaning).is_some_and(|victim| self.evict_victim(victim))
-        };
-        step() && step()
+    pub(crate) fn clean_ahead(&self) {
+        if self.config.pacing && !self.fits_locally() && self.is_watching() {
+            while !self.is_window_full() && self.budget.victim_ahead().is_some_and(|victim| self.evict_victim(victim)) {
+            }
+        }
     }
 
     /// Whether this thread has as much write-back in flight as it may.

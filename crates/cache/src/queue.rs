@@ -71,6 +71,7 @@ pub(crate) struct Standing {
 pub(crate) struct Victim {
     pub since_ns: u64,
     pub line: LineId,
+    pub bytes: usize,
 }
 
 /// Every line that uses memory, by rank and then by age.
@@ -83,11 +84,11 @@ pub(crate) struct Queues {
 impl Queues {
     pub fn update(&mut self, line: LineId, old: Option<Standing>, new: Option<Standing>) {
         if let Some(Standing { rank, since_ns, bytes }) = old {
-            self.lines[rank as usize].remove(&Victim { since_ns, line });
+            self.lines[rank as usize].remove(&Victim { since_ns, line, bytes });
             self.bytes[rank as usize] -= bytes;
         }
         if let Some(Standing { rank, since_ns, bytes }) = new {
-            self.lines[rank as usize].insert(Victim { since_ns, line });
+            self.lines[rank as usize].insert(Victim { since_ns, line, bytes });
             self.bytes[rank as usize] += bytes;
         }
     }

@@ -57,6 +57,7 @@ fn only_what_must_move_does() {
     scans_come_in_lines_and_write_nothing(cache, &far);
     scattered_reads_come_in_pages(cache, &far);
     a_hinted_sweep_takes_no_fault(cache, &far);
+    a_working_set_that_just_fits_comes_to_rest(cache, &far);
     freed_memory_is_not_written(cache);
     a_sparse_object_is_not_written_whole(cache);
     assert!(support::peak_resident_bytes() <= BUDGET_BYTES);
@@ -112,6 +113,15 @@ fn a_hinted_sweep_takes_no_fault(cache: &Cache, far: &Far) {
         cache.sync().unwrap();
     });
     assert_eq!((seen.faults, seen.written_bytes), (0, BYTES));
+}
+
+fn a_working_set_that_just_fits_comes_to_rest(cache: &Cache, far: &Far) {
+    let lines = cache.budget_bytes() / LINE_BYTES - 2;
+    // Every other line, so that this is no stream.
+    let working_set = || pages(far).skip(100).step_by(2 * LINE_BYTES / 4096).take(lines);
+    working_set().for_each(|(word, _)| cache.require(word.as_ptr() as usize, Intent::Read));
+    let faults: Vec<_> = (0..8).map(|_| traffic(cache, || working_set().for_each(check)).faults).collect();
+    assert_eq!(faults.last(), Some(&0), "{faults:?}");
 }
 
 fn freed_memory_is_not_written(cache: &'static Cache) {
