@@ -22,6 +22,8 @@ const DIVIDER: &str = "\n; ---- Output ----\n";
 const TARGET: &str = "target datalayout = \"e-m:e-i64:64-i128:128-n8:16:32:64-S128\"\n\
                       target triple = \"x86_64-unknown-linux-gnu\"\n";
 const COUNT: u64 = 1 << 24;
+/// Enough for a frame, but too few for stretches, which would double each output.
+const USUAL_TRIPS: u64 = 5;
 
 #[test]
 fn outputs_are_as_recorded() {
@@ -112,7 +114,7 @@ fn plan(input: &str) -> Plan {
         for line in definition.lines().skip(1).take_while(|&line| line != "}") {
             let words: Vec<_> = line.split_once("; plan: ").map_or(Vec::new(), |(_, words)| words.split(' ').collect());
             if !line.starts_with(' ') {
-                let trips = after(&words, "trips").map_or(COUNT, |trips| trips[0].parse().unwrap());
+                let trips = after(&words, "trips").map_or(USUAL_TRIPS, |trips| trips[0].parse().unwrap());
                 function.loops.insert(
                     ordinal,
                     LoopPlan { entries: COUNT / trips, iterations: COUNT, nest: words.contains(&"nest") },

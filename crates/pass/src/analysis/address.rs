@@ -1,7 +1,8 @@
 //! Addresses as linear forms: a root, plus values times scales, plus a constant.
 //!
 //! A form looks through extensions and ignores wrapping, so it is a description for choosing sections, not a proof:
-//! compiled loops check every address that they really use. Only [`split_offset`] and [`may_be_far`] are exact.
+//! compiled loops check every address that they really use. Only [`Linear::exactly`], [`split_offset`] and
+//! [`may_be_far`] are exact.
 
 use crate::ir::{Opcode, Unit, Value};
 use std::collections::HashSet;
@@ -18,12 +19,22 @@ pub struct Linear {
     pub terms: Vec<(Value, i64)>,
     /// The rest.
     pub constant: i64,
+    exact: bool,
 }
 
 impl Linear {
     /// The form of a pointer or an integer.
     pub fn of(unit: Unit, value: Value) -> Self {
-        let mut form = Self { root: None, terms: Vec::new(), constant: 0 };
+        Self::new(unit, value, false)
+    }
+
+    /// A form that equals the value modulo 2^64, provided that all its parts are pointers or have 64 bits.
+    pub fn exactly(unit: Unit, value: Value) -> Self {
+        Self::new(unit, value, true)
+    }
+
+    fn new(unit: Unit, value: Value, exact: bool) -> Self {
+        let mut form = Self { root: None, terms: Vec::new(), constant: 0, exact };
         form.add(unit, value, 1, DEPTH_LIMIT);
         form.terms.retain(|&(_, scale)| scale != 0);
         form
@@ -57,7 +68,8 @@ impl Linear {
 
     /// Adds the operands of `value`, if it is linear in them.
     fn add_parts(&mut self, unit: Unit, value: Value, scale: i64, depth: u32) -> bool {
-        if value.ty().lanes().is_some() {
+        let is_word = value.ty().is_pointer() || value.ty().int_bits() == Some(64);
+        if value.ty().lanes().is_some() || self.exact && !is_word {
             return false;
         }
         if value.is_gep() {
@@ -73,6 +85,7 @@ impl Linear {
             (Opcode::LLVMMul, Some(factor)) => &[factor],
             (Opcode::LLVMShl, Some(shift @ 0..=62)) => &[1 << shift],
             (Opcode::LLVMXor, Some(-1)) => &[-1, 1],
+            _ if self.exact => return false,
             (Opcode::LLVMZExt | Opcode::LLVMSExt, _) if value.operand(0).ty().int_bits() >= Some(32) => &[1],
             (Opcode::LLVMFreeze | Opcode::LLVMPtrToInt | Opcode::LLVMIntToPtr, _) => &[1],
             (Opcode::LLVMPHI, _) if value.operands().iter().all(|&operand| operand == value.operand(0)) => &[1],
@@ -107,7 +120,7 @@ impl Linear {
 pub fn split_offset(unit: Unit, mut pointer: Value) -> (Value, i64) {
     let mut offset = 0i64;
     while pointer.is_gep() && pointer.operands()[1..].iter().all(|index| index.as_int().is_some()) {
-        let mut form = Linear { root: None, terms: Vec::new(), constant: offset };
+        let mut form = Linear { root: None, terms: Vec::new(), constant: offset, exact: true };
         form.add_gep(unit, pointer, 1, 0);
         (pointer, offset) = (pointer.operand(0), form.constant);
     }

@@ -2,10 +2,11 @@
 //!
 //! A load from an unchanging address counts as unchanging, whatever the loop stores: compilers reload a vector's base
 //! on every iteration because they cannot prove that, and it nearly always holds. So these answers are predictions,
-//! fit for choosing sections and hints, and never for leaving out a check.
+//! fit for choosing sections and hints, and never for leaving out a check. Those that are called exact are the
+//! exception.
 
 use super::{address::Linear, loops::Loop};
-use crate::ir::{Opcode, Unit, Value};
+use crate::ir::{Opcode, Predicate, Unit, Value};
 
 /// How many instructions deep values are compared and traced.
 const DEPTH_LIMIT: u32 = 6;
@@ -60,4 +61,48 @@ pub fn stride(unit: Unit, around: &Loop, address: &Linear) -> Option<i64> {
         let step = if is_invariant(around, value) { 0 } else { step(unit, around, value)? };
         sum.checked_add(step.checked_mul(scale)?)
     })
+}
+
+/// The constant that each iteration adds to a form from [`Linear::exactly`]. Unlike the above, this is a proof.
+pub fn exact_stride(unit: Unit, around: &Loop, form: &Linear) -> Option<i64> {
+    let exact_step = |phi: Value| {
+        let is_own = phi.is_phi() && phi.block() == Some(around.header);
+        let next = Linear::exactly(unit, is_own.then_some(phi)?.incoming_from(around.latch()?)?);
+        next.parts().eq([(phi, 1)]).then_some(next.constant)
+    };
+    form.parts().try_fold(0i64, |sum, (value, scale)| {
+        let is_word = value.ty().is_pointer() || value.ty().int_bits() == Some(64);
+        let step = if around.defines(is_word.then_some(value)?) { exact_step(value)? } else { 0 };
+        sum.checked_add(step.checked_mul(scale)?)
+    })
+}
+
+/// A latch's test of a rising 64-bit value against a bound from outside the loop. It is exact.
+pub struct Countdown {
+    /// The value that is tested.
+    pub tested: Linear,
+    /// What each iteration adds to it.
+    pub step: u64,
+    /// What it is compared with.
+    pub bound: Value,
+    /// Not equal, or less than.
+    pub goes_on_while: Predicate,
+}
+
+impl Countdown {
+    /// The test at the loop's latch, if it is of this kind.
+    pub fn of(unit: Unit, around: &Loop) -> Option<Self> {
+        use Predicate::*;
+        let branch = around.latch()?.terminator();
+        let test = branch.condition().filter(|_| branch.opcode() == Some(Opcode::LLVMBr))?;
+        let goes_on_while = match (test.predicate()?, branch.successors()[0] == around.header) {
+            (LLVMIntNE, true) | (LLVMIntEQ, false) => LLVMIntNE,
+            (LLVMIntULT, true) | (LLVMIntUGE, false) => LLVMIntULT,
+            (LLVMIntSLT, true) | (LLVMIntSGE, false) => LLVMIntSLT,
+            _ => return None,
+        };
+        let (tested, bound) = (Linear::exactly(unit, test.operand(0)), test.operand(1));
+        let step = u64::try_from(exact_stride(unit, around, &tested)?).ok().filter(|&step| step > 0)?;
+        (!around.defines(bound)).then_some(Self { tested, step, bound, goes_on_while })
+    }
 }

@@ -13,6 +13,8 @@ declare void @farside_look_ahead(ptr, ptr, ptr) nounwind cold
 declare ptr @farside_peek(ptr, ptr) nounwind
 
 declare i64 @llvm.fshr.i64(i64, i64, i64)
+declare i64 @llvm.abs.i64(i64, i1)
+declare i64 @llvm.usub.sat.i64(i64, i64)
 declare i64 @llvm.umin.i64(i64, i64)
 declare void @llvm.memset.p0.i64(ptr, i8, i64, i1)
 declare void @llvm.prefetch.p0(ptr, i32, i32, i32)
@@ -325,6 +327,96 @@ hint:
   call void @farside_expect(ptr %address, i64 %length, i32 %writes)
   br label %done
 done:
+  ret void
+}
+
+; ---- Stretches ----
+
+define linkonce_odr hidden i1 @farside.is_open(ptr %w) alwaysinline nounwind {
+  %span = call i64 @farside.get(ptr %w, i64 8)
+  %open = icmp ne i64 %span, 0
+  ret i1 %open
+}
+
+define linkonce_odr hidden i1 @farside.in_rows(ptr %w, ptr %address, i64 %inverse, i64 %twos) alwaysinline nounwind {
+  %row = call i64 @farside.row(ptr %w, ptr %address, i64 %inverse, i64 %twos)
+  %rows = call i64 @farside.get(ptr %w, i64 8)
+  %hit = icmp ult i64 %row, %rows
+  ret i1 %hit
+}
+
+; How many of %first, %first + %step, ... are below the window's span before the first that is not.
+define linkonce_odr hidden i64 @farside.rows_inside(ptr %w, i64 %first, i64 %step) alwaysinline nounwind {
+  %span = call i64 @farside.get(ptr %w, i64 8)
+  %inside = icmp ult i64 %first, %span
+  %last = sub i64 %span, 1
+  %above = sub i64 %last, %first
+  %down = icmp slt i64 %step, 0
+  %room = select i1 %down, i64 %first, i64 %above
+  %still = icmp eq i64 %step, 0
+  %size = call i64 @llvm.abs.i64(i64 %step, i1 false)
+  %divisor = select i1 %still, i64 1, i64 %size
+  %more = udiv i64 %room, %divisor
+  %count = add i64 %more, 1
+  %steps = select i1 %still, i64 -1, i64 %count
+  %result = select i1 %inside, i64 %steps, i64 0
+  ret i64 %result
+}
+
+; The same for addresses.
+define linkonce_odr hidden i64 @farside.steps_inside(ptr %w, ptr %address, i64 %stride) alwaysinline nounwind {
+  %a = ptrtoint ptr %address to i64
+  %low = call i64 @farside.get(ptr %w, i64 0)
+  %distance = sub i64 %a, %low
+  %steps = call i64 @farside.rows_inside(ptr %w, i64 %distance, i64 %stride)
+  ret i64 %steps
+}
+
+define linkonce_odr hidden ptr @farside.buffered(ptr %w, ptr %address) alwaysinline nounwind {
+  %base = call i64 @farside.get(ptr %w, i64 16)
+  %pointer = call ptr @farside.rebase(ptr %address, i64 %base)
+  ret ptr %pointer
+}
+
+define linkonce_odr hidden i64 @farside.pitch(ptr %w) alwaysinline nounwind {
+  %pitch = call i64 @farside.get(ptr %w, i64 24)
+  ret i64 %pitch
+}
+
+define linkonce_odr hidden ptr @farside.mark(ptr %w, i64 %row) alwaysinline nounwind {
+  %marks = call i64 @farside.get(ptr %w, i64 32)
+  %flag.bits = add i64 %marks, %row
+  %flag = inttoptr i64 %flag.bits to ptr
+  ret ptr %flag
+}
+
+; The iterations that may run before the next look-ahead, the current one included.
+define linkonce_odr hidden i64 @farside.credit(ptr %s) alwaysinline nounwind {
+  %credit = call i64 @farside.get(ptr %s, i64 0)
+  %iterations = add i64 %credit, 1
+  ret i64 %iterations
+}
+
+define linkonce_odr hidden void @farside.spend(ptr %s, i64 %iterations) alwaysinline nounwind {
+  %credit = call i64 @farside.get(ptr %s, i64 0)
+  %left = sub i64 %credit, %iterations
+  call void @farside.set(ptr %s, i64 0, i64 %left)
+  ret void
+}
+
+define linkonce_odr hidden i64 @farside.least(i64 %left, i64 %right) alwaysinline nounwind {
+  %least = call i64 @llvm.umin.i64(i64 %left, i64 %right)
+  ret i64 %least
+}
+
+define linkonce_odr hidden i64 @farside.less(i64 %count, i64 %margin) alwaysinline nounwind {
+  %rest = call i64 @llvm.usub.sat.i64(i64 %count, i64 %margin)
+  ret i64 %rest
+}
+
+define linkonce_odr hidden void @farside.prefetch(ptr %address) alwaysinline nounwind {
+  %defined = freeze ptr %address
+  call void @llvm.prefetch.p0(ptr %defined, i32 0, i32 2, i32 1)
   ret void
 }
 

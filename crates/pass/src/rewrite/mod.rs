@@ -1,10 +1,11 @@
 //! Rewrites the loop nests that a plan names.
 //!
 //! For each nest: [`sections`] groups its accesses, [`checks`] decides what is checked, [`scout`] builds the code that
-//! runs ahead of it, and [`protocol`] versions it and inserts the calls. Only the last step changes the nest.
+//! runs ahead of it, and [`protocol`] versions it and inserts the calls. Then [`stretch`] takes the
+//! checks out of its innermost loops.
 //!
-//! **Invariant:** a plan, and every analysis but [`Effect`](crate::analysis::effects::Effect) and the two exact
-//! functions of [`address`](crate::analysis::address), decides only speed.
+//! **Invariant:** a plan decides only speed. So does every analysis, apart from
+//! [`Effect`](crate::analysis::effects::Effect) and the functions that call themselves exact.
 
 mod advice;
 mod checks;
@@ -16,6 +17,7 @@ mod protocol;
 mod remarks;
 mod scout;
 mod sections;
+mod stretch;
 mod sweeps;
 mod version;
 
@@ -96,15 +98,21 @@ fn left_alone(nest: &Loop, advice: &Advice, obstacle: Obstacle) -> Outcome {
 
 fn rewrite_nest(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines, place: &str) -> Outcome {
     let mut layout = Layout::new(loops, nest, sections::form(loops, nest, advice, defines), defines);
-    let scouts = scout::build(loops, nest, advice, &mut layout);
+    let mut scouts = scout::build(loops, nest, advice, &mut layout);
     let descriptor = descriptor::emit(nest.header.function().unit(), &layout, scouts.len(), place);
     let (barriers, exits) = (protocol::barriers(nest, &layout, defines), nest.exits());
 
+    let stretched = stretch::candidates(loops, nest, &layout, advice, defines);
+
     let frame = Frame::enter(nest, descriptor);
-    frame.check_accesses(nest, &layout);
-    for (number, scout) in scouts.iter().enumerate() {
-        scout.launch(|builder| frame.slot(builder, layout.checks.len() + number));
+    let calls = frame.check_accesses(nest, &layout);
+    let checked = stretch::Checked { loops, layout: &layout, advice, frame: &frame, calls: &calls };
+    for inner in stretched {
+        let scout = scouts.iter_mut().find(|scout| scout.header == inner.header);
+        let head = stretch::add(&checked, inner, scout.as_ref().map(|scout| scout.slot));
+        scout.into_iter().for_each(|scout| scout.header = head);
     }
+    scouts.iter().for_each(|scout| scout.launch(&frame));
     frame.bracket(&barriers, &exits);
     Outcome::Rewritten(layout.sections.iter().filter_map(remarks::section).collect())
 }

@@ -17,6 +17,7 @@ use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::{access::Access, address::split_offset, loops::Loop};
 use crate::ir::{Block, Builder, Function, Opcode, Value};
 use farside_abi::Kind;
+use std::collections::HashMap;
 
 /// A nest that has been given two versions, of which one has a frame.
 pub struct Frame {
@@ -41,8 +42,9 @@ impl Frame {
         slot(builder, builder.load(builder.unit().pointer(), self.holder), index)
     }
 
-    /// Puts each active check before its accesses, and sends buffered ones to their buffers.
-    pub fn check_accesses(&self, nest: &Loop, layout: &Layout) {
+    /// Puts each active check before its accesses, and sends buffered ones to their buffers. Returns each call of a
+    /// fast path, with its check's index.
+    pub fn check_accesses(&self, nest: &Loop, layout: &Layout) -> HashMap<Value, usize> {
         let unit = nest.header.function().unit();
         // Guards of fixed addresses are mostly for variables on some stack, and one test settles that for all of them.
         let fixed_base = |check: &Check| {
@@ -54,12 +56,14 @@ impl Frame {
         let are_far = layout.checks.iter().filter_map(fixed_base).map(|base| call(&entry, "farside.is_far", &[base]));
         let any_far = are_far.reduce(|left, right| entry.binary(Opcode::LLVMOr, left, right));
 
+        let mut calls = HashMap::new();
         for (index, check) in layout.checks.iter().enumerate().filter(|(_, check)| check.active) {
-            if layout.sections[check.section].is_buffered() {
-                self.redirect(index, check, &Shape::new(unit, layout, check));
+            let fast_path = if layout.sections[check.section].is_buffered() {
+                self.redirect(index, check, &Shape::new(unit, layout, check))
             } else {
-                self.announce(index, check, fixed_base(check).and(any_far));
-            }
+                self.announce(index, check, fixed_base(check).and(any_far))
+            };
+            calls.insert(fast_path, index);
         }
         for &(allocator, effect, index) in &layout.allocator_guards {
             let guard = |builder: Builder, block| {
@@ -72,9 +76,10 @@ impl Frame {
                 guard(Builder::after(allocator), allocator);
             }
         }
+        calls
     }
 
-    fn announce(&self, index: usize, check: &Check, only_if: Option<Value>) {
+    fn announce(&self, index: usize, check: &Check, only_if: Option<Value>) -> Value {
         let (access, distance) = check.parts[0];
         let builder = Builder::before(access.instruction);
         let (window, start) = (self.slot(&builder, index), shift(&builder, access.address(), -i64::from(distance)));
@@ -85,10 +90,10 @@ impl Frame {
             }
             Some(condition) => call(&builder, "farside.mapped_if", &[window, start, width, condition]),
             None => call(&builder, "farside.mapped", &[window, start, width]),
-        };
+        }
     }
 
-    fn redirect(&self, index: usize, check: &Check, shape: &Shape) {
+    fn redirect(&self, index: usize, check: &Check, shape: &Shape) -> Value {
         // Loads gather at the first of them, and stores at the last.
         let (anchor, distance) = if check.stores { check.parts[check.parts.len() - 1] } else { check.parts[0] };
         let builder = Builder::before(anchor.instruction);
@@ -106,6 +111,7 @@ impl Frame {
                 instruction.remove_metadata(promise);
             }
         }
+        pointer
     }
 
     /// Leaves the frame on each exit and before each barrier, and resumes it after each barrier. Nothing may be

@@ -57,11 +57,11 @@ loop:
   %first = load i64, ptr %3, align 1
   br label %count
 count:
-  %e = phi i64 [ %first, %loop ], [ %e.next, %edges ]
+  %e = phi i64 [ %first, %loop ], [ %e.next, %edges ], [ %e.next23, %end ]
   %5 = load ptr, ptr %frame, align 8
   %6 = getelementptr i8, ptr %5, i64 384
   %7 = call i1 @farside.look_due(ptr %6)
-  br i1 %7, label %look, label %edges, !prof !0
+  br i1 %7, label %look, label %stretch, !prof !0
 look:
   store ptr %b, ptr %0, align 8
   %8 = getelementptr i8, ptr %0, i64 8
@@ -69,8 +69,8 @@ look:
   %9 = getelementptr i8, ptr %0, i64 16
   store ptr %a, ptr %9, align 8
   call void @farside.look_ahead(ptr %6, ptr @f.scout, ptr %0)
-  br label %edges
-edges:
+  br label %stretch
+checked:
   %at = getelementptr i32, ptr %b, i64 %e
   %10 = load ptr, ptr %frame, align 8
   %11 = getelementptr i8, ptr %10, i64 128
@@ -80,10 +80,15 @@ edges:
   %share.at = getelementptr i32, ptr %a, i64 %wide
   %13 = load ptr, ptr %frame, align 8
   %14 = getelementptr i8, ptr %13, i64 256
-  %15 = call ptr @farside.gather(ptr %14, ptr %share.at, i64 4, i64 4, i64 0, i1 false, i1 false)
+  br label %edges
+edges:
+  %.033 = phi i64 [ %48, %end29 ], [ %e, %checked ]
+  %.032 = phi ptr [ %share.at21, %end29 ], [ %share.at, %checked ]
+  %.0 = phi ptr [ %52, %end29 ], [ %14, %checked ]
+  %15 = call ptr @farside.gather(ptr %.0, ptr %.032, i64 4, i64 4, i64 0, i1 false, i1 false)
   %share = load i32, ptr %15, align 1
   store i32 %share, ptr @result, align 4
-  %e.next = add i64 %e, 1
+  %e.next = add i64 %.033, 1
   %more.edges = icmp ult i64 %e.next, %last
   br i1 %more.edges, label %count, label %latch
 latch:
@@ -93,6 +98,88 @@ latch:
 exit:
   call void @farside.leave(ptr %frame)
   ret void
+stretch:
+  %18 = load ptr, ptr %frame, align 8
+  %19 = getelementptr i8, ptr %18, i64 256
+  %20 = call i1 @farside.is_open(ptr %19)
+  br i1 %20, label %stretch17, label %checked
+stretch17:
+  %21 = load ptr, ptr %frame, align 8
+  %22 = getelementptr i8, ptr %21, i64 128
+  %23 = ptrtoint ptr %b to i64
+  %24 = mul i64 %23, 1
+  %25 = add i64 0, %24
+  %26 = mul i64 %e, 4
+  %27 = add i64 %25, %26
+  %28 = freeze i64 %27
+  %29 = inttoptr i64 %28 to ptr
+  %30 = call i1 @farside.is_far(ptr %29)
+  %31 = call i64 @farside.steps_inside(ptr %22, ptr %29, i64 4)
+  %32 = call ptr @farside.buffered(ptr %22, ptr %29)
+  %33 = call i64 @farside.less(i64 %31, i64 48)
+  %34 = load ptr, ptr %frame, align 8
+  %35 = getelementptr i8, ptr %34, i64 384
+  %36 = call i64 @farside.credit(ptr %35)
+  %37 = mul i64 %e, 1
+  %38 = add i64 1, %37
+  %39 = freeze i64 %38
+  %40 = freeze i64 %last
+  %41 = sub i64 %40, %39
+  %42 = icmp ult i64 %39, %40
+  %43 = select i1 %42, i64 %41, i64 0
+  %44 = udiv i64 %43, 1
+  %45 = add i64 %44, 1
+  %46 = call i64 @farside.least(i64 %33, i64 %36)
+  %length = call i64 @farside.least(i64 %46, i64 %45)
+  %47 = icmp ne i64 %length, 0
+  br i1 %47, label %quick30, label %checked, !prof !1
+quick30:
+  %done = phi i64 [ %61, %quick28 ], [ 0, %stretch17 ]
+  %48 = phi i64 [ %e.next23, %quick28 ], [ %e, %stretch17 ]
+  %49 = mul i64 4, %done
+  %50 = getelementptr i8, ptr %32, i64 %49
+  %index19 = load i32, ptr %50, align 1
+  %wide20 = zext i32 %index19 to i64
+  %share.at21 = getelementptr i32, ptr %a, i64 %wide20
+  %51 = load ptr, ptr %frame, align 8
+  %52 = getelementptr i8, ptr %51, i64 256
+  %53 = select i1 %30, i64 48, i64 0
+  %54 = mul i64 4, %53
+  %55 = getelementptr i8, ptr %32, i64 %54
+  %56 = mul i64 4, %done
+  %57 = getelementptr i8, ptr %55, i64 %56
+  %58 = load i32, ptr %57, align 1
+  %wide25 = zext i32 %58 to i64
+  %share.at26 = getelementptr i32, ptr %a, i64 %wide25
+  call void @farside.prefetch(ptr %share.at26)
+  %59 = call i1 @farside.in_view(ptr %52, ptr %share.at21)
+  br i1 %59, label %quick28, label %end29, !prof !2
+quick28:
+  %60 = freeze ptr %share.at21
+  %share22 = load i32, ptr %60, align 1
+  store i32 %share22, ptr @result, align 4
+  %e.next23 = add i64 %48, 1
+  %more.edges24 = icmp ult i64 %e.next23, %last
+  %61 = add i64 %done, 1
+  %62 = icmp ne i64 %61, %length
+  br i1 %62, label %quick30, label %quick
+quick:
+  br i1 %more.edges24, label %end, label %end27
+end:
+  %63 = load ptr, ptr %frame, align 8
+  %64 = getelementptr i8, ptr %63, i64 384
+  call void @farside.spend(ptr %64, i64 %done)
+  br label %count
+end27:
+  %65 = load ptr, ptr %frame, align 8
+  %66 = getelementptr i8, ptr %65, i64 384
+  call void @farside.spend(ptr %66, i64 %done)
+  br label %latch
+end29:
+  %67 = load ptr, ptr %frame, align 8
+  %68 = getelementptr i8, ptr %67, i64 384
+  call void @farside.spend(ptr %68, i64 %done)
+  br label %edges
 }
 define internal void @f.scout(ptr %frame, ptr %0) #2 {
 entry:

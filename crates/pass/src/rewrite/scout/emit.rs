@@ -50,8 +50,8 @@ struct Emitter<'a> {
     argument_bytes: u64,
 }
 
-/// Writes the scout for a route, whose state is the frame's slot number `own_slot`.
-pub fn scout(loops: &Loops, route: &Route, layout: &Layout, own_slot: usize) -> Scout {
+/// Writes the scout for a route, whose state is the frame's slot number `slot_index`.
+pub fn scout(loops: &Loops, route: &Route, layout: &Layout, slot_index: usize) -> Scout {
     let region = &route.region;
     let owner = region.scouted.header.function();
     let unit = owner.unit();
@@ -63,7 +63,7 @@ pub fn scout(loops: &Loops, route: &Route, layout: &Layout, own_slot: usize) -> 
     Builder::at_end(stop).ret(None);
     let prologue = Builder::before(Builder::at_end(entry).jump(start));
     let frame = function.parameters()[0].named("frame");
-    let own_slot = slot(&prologue, frame, own_slot).named("scout");
+    let own_slot = slot(&prologue, frame, slot_index).named("scout");
     let mut emitter = Emitter {
         unit,
         loops,
@@ -84,6 +84,7 @@ pub fn scout(loops: &Loops, route: &Route, layout: &Layout, own_slot: usize) -> 
     Scout {
         function,
         header: region.scouted.header,
+        slot: slot_index,
         arguments: emitter.arguments,
         argument_bytes: emitter.argument_bytes,
     }

@@ -13,13 +13,17 @@ mod slice;
 use super::advice::Advice;
 use super::checks::Layout;
 use super::fast_paths::{call, shift};
+use super::protocol::Frame;
 use crate::analysis::loops::{Loop, Loops};
 use crate::ir::{Block, Builder, Function, Value};
 
 /// A scout that has been written, but that its loop does not call yet.
 pub struct Scout {
     function: Function,
-    header: Block,
+    /// The block that holds the phis of its loop.
+    pub header: Block,
+    /// Its place in the frame.
+    pub slot: usize,
     /// What the scout starts from, each with its offset among the arguments.
     arguments: Vec<(Value, i64)>,
     argument_bytes: u64,
@@ -36,14 +40,14 @@ pub fn build(loops: &Loops, nest: &Loop, advice: &Advice, layout: &mut Layout) -
 
 impl Scout {
     /// Makes the loop's header count down, and look ahead when its credit has run out.
-    pub fn launch(&self, own_slot: impl Fn(&Builder) -> Value) {
+    pub fn launch(&self, frame: &Frame) {
         let (function, start) = (self.header.function(), self.header.first_insertion_point());
         let arguments = function.add_stack_slot(function.unit().int(64).array(self.argument_bytes / 8));
         let counting = Block::split_before(start, "count");
         let looking = counting.add_after("look");
         let builder = Builder::at_end(counting);
         builder.locate_at(start);
-        let slot = own_slot(&builder);
+        let slot = frame.slot(&builder, self.slot);
         builder
             .branch(call(&builder, "farside.look_due", &[slot]), looking, self.header)
             .set_branch_weights(&[1, 2000]);

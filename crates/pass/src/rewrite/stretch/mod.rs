@@ -1,0 +1,294 @@
+//! Runs an innermost loop in *stretches*: runs of iterations for which its strided accesses are checked all at once.
+//!
+//! ```text
+//! header ── how many iterations stay in their windows? ── none ──► one checked iteration ──► header
+//!                       └─ some ──► the quick copy ── another check misses ──┘ (in mid-iteration)
+//! ```
+//!
+//! The quick copy calls nothing, so no window changes while it runs. An access whose address moves by an exact
+//! stride is inside its window if the stretch's first and last are. Any other access is still tested; where it would
+//! call the runtime, the copy hands the rest of the iteration to the checked loop.
+
+mod prefetch;
+mod track;
+
+use super::advice::Advice;
+use super::checks::Layout;
+use super::fast_paths::call;
+use super::protocol::Frame;
+use crate::analysis::effects::{Defines, Effect};
+use crate::analysis::{induction::Countdown, loops::Loop, loops::Loops};
+use crate::ir::{Block, Builder, Opcode, Predicate, Value};
+use farside_abi::Kind;
+use std::collections::HashMap;
+use track::Track;
+
+/// A longer loop spends too little of its time on checks to be worth a third version.
+const MOST_INSTRUCTIONS: usize = 300;
+/// Nor does one with fewer iterations for each entry.
+const FEWEST_TRIPS: u64 = 6;
+
+/// The innermost loops of a nest that could run in stretches. Ask before the checks are inserted.
+pub fn candidates<'a>(
+    loops: &'a Loops,
+    nest: &Loop,
+    layout: &Layout,
+    advice: &Advice,
+    defines: Defines,
+) -> Vec<&'a Loop> {
+    let is_simple = |instruction: Value| match Effect::of(instruction, defines) {
+        _ if instruction.is_terminator() => matches!(instruction.opcode(), Some(Opcode::LLVMBr | Opcode::LLVMSwitch)),
+        Effect::None => instruction.opcode() != Some(Opcode::LLVMAlloca),
+        Effect::Accesses => !instruction.is_call(),
+        _ => false,
+    };
+    let appends = |inner: &Loop| {
+        let mut cursors = layout.sections.iter().filter(|section| section.kind == Kind::Cursor);
+        cursors.any(|section| section.members.iter().any(|member| inner.defines(member.access.instruction)))
+    };
+    let suits = |inner: &&Loop| {
+        let instructions = inner.instructions();
+        inner.latch().is_some_and(|latch| latch.terminator().opcode() == Some(Opcode::LLVMBr))
+            && advice.runs(inner).trip_count() >= FEWEST_TRIPS
+            && instructions.len() <= MOST_INSTRUCTIONS
+            && instructions.into_iter().all(is_simple)
+            && !appends(inner)
+    };
+    loops.all().iter().filter(|inner| inner.children.is_empty() && nest.contains(inner.header)).filter(suits).collect()
+}
+
+/// A nest whose checks have been inserted.
+pub struct Checked<'a> {
+    pub loops: &'a Loops,
+    pub layout: &'a Layout,
+    pub advice: &'a Advice,
+    pub frame: &'a Frame,
+    /// The call of each active check's fast path, with the check's index.
+    pub calls: &'a HashMap<Value, usize>,
+}
+
+/// The quick copy of a loop, while it is being built.
+struct Quick<'a> {
+    nest: &'a Checked<'a>,
+    inner: &'a Loop,
+    /// The slot of the scout that replays this loop, if one does.
+    scout: Option<usize>,
+    /// By check.
+    tracks: HashMap<usize, Track>,
+    blocks: HashMap<Block, Block>,
+    twins: HashMap<Value, Value>,
+    /// How many iterations of the stretch came before this one.
+    done: Value,
+}
+
+/// Gives a loop its quick copy, if that would spare it any check. Returns the block that now has the loop's phis.
+pub fn add(nest: &Checked, inner: &Loop, scout: Option<usize>) -> Block {
+    let checks: Vec<_> =
+        inner.instructions().into_iter().filter_map(|call| Some((call, *nest.calls.get(&call)?))).collect();
+    let motions: Vec<_> = checks.iter().map(|&(call, index)| track::motion(nest, inner, call, index)).collect();
+    if !motions.iter().flatten().any(|motion| motion.stride != 0) {
+        return inner.header;
+    }
+    let function = inner.header.function();
+    let (unit, originals) = (function.unit(), inner.instructions());
+    let (first, measuring) = (function.add_block("stretch"), function.add_block("stretch"));
+    let builder = Builder::at_end(measuring);
+    builder.locate_at(inner.header.first_insertion_point());
+    let tracks = checks
+        .iter()
+        .zip(motions)
+        .filter_map(|(&(call, index), motion)| Some((index, Track::new(&builder, nest, call, index, &motion?))));
+    let tracks: HashMap<_, _> = tracks.collect();
+    let blocks: HashMap<_, _> = inner.blocks.iter().map(|&block| (block, function.add_block("quick"))).collect();
+    let done = Builder::at_end(blocks[&inner.header]).phi(unit.int(64)).named("done");
+    let mut quick = Quick { nest, inner, scout, tracks, blocks, twins: HashMap::new(), done };
+
+    quick.copy_instructions();
+    let margin = prefetch::insert(&quick, &checks);
+    let mut limits: Vec<_> =
+        checks.iter().filter_map(|(_, index)| Some(quick.tracks.get(index)?.iterations(&builder, margin))).collect();
+    limits.extend(scout.map(|slot| call(&builder, "farside.credit", &[nest.frame.slot(&builder, slot)])));
+    let countdown = Countdown::of(unit, inner);
+    limits.extend(countdown.as_ref().map(|countdown| certain_iterations(&builder, countdown)));
+    let length = limits.into_iter().reduce(|left, right| call(&builder, "farside.least", &[left, right]));
+    let length = length.expect("there is a track").named("length");
+    quick.connect(length, countdown.is_some());
+    let misses = quick.settle_checks(&checks);
+
+    // Only now does the checked loop change, so that all of the above could analyse it.
+    let head = Block::split_before(inner.header.first_insertion_point(), "head");
+    Builder::at_end(head).jump(first);
+    quick.require_residents(&Builder::at_end(first), &checks, measuring);
+    let any = builder.compare(Predicate::LLVMIntNE, length, unit.i64(0));
+    let entry = function.add_block("stretch");
+    builder.branch(any, entry, inner.header).set_branch_weights(&[200, 1]);
+    quick.enter_from(entry, head);
+    for &(check, _) in &misses {
+        let block = check.block().expect("an instruction");
+        Builder::at_end(Block::split_before(check, "checked")).jump(block);
+    }
+    for &(check, miss) in &misses {
+        Builder::at_end(miss).jump(check.block().expect("an instruction"));
+    }
+    if !misses.is_empty() {
+        originals.into_iter().filter(|value| !value.ty().is_void()).for_each(|value| quick.share(value));
+    }
+    head
+}
+
+/// At least so many iterations run before the loop's own count ends it.
+fn certain_iterations(builder: &Builder, countdown: &Countdown) -> Value {
+    let unit = builder.unit();
+    let tested = track::evaluate(builder, &countdown.tested);
+    let bound = builder.freeze(builder.to_i64(countdown.bound));
+    let distance = builder.binary(Opcode::LLVMSub, bound, tested);
+    let distance = builder.select(builder.compare(countdown.goes_on_while, tested, bound), distance, unit.i64(0));
+    let more = builder.binary(Opcode::LLVMUDiv, distance, unit.i64(countdown.step));
+    builder.binary(Opcode::LLVMAdd, more, unit.i64(1))
+}
+
+impl Quick<'_> {
+    fn twin(&self, value: Value) -> Value {
+        self.twins.get(&value).copied().unwrap_or(value)
+    }
+
+    fn copy_instructions(&mut self) {
+        for block in &self.inner.blocks {
+            let builder = Builder::at_end(self.blocks[block]);
+            for original in block.instructions() {
+                let twin = if original.is_phi() { builder.phi(original.ty()) } else { builder.copy(original) };
+                self.twins.insert(original, twin);
+            }
+        }
+        for original in self.inner.instructions() {
+            let twin = self.twins[&original];
+            if !original.is_phi() {
+                original
+                    .operands()
+                    .into_iter()
+                    .enumerate()
+                    .for_each(|(index, used)| twin.set_operand(index, self.twin(used)));
+            } else if original.block() != Some(self.inner.header) {
+                let edges =
+                    original.incoming().into_iter().filter_map(|(value, from)| Some((value, *self.blocks.get(&from)?)));
+                edges.for_each(|(value, from)| twin.add_incoming(self.twin(value), from));
+            }
+        }
+    }
+
+    /// Points the copy's branches at its own blocks, and makes it go round only while the stretch lasts. If the
+    /// stretch is `counted`, it ends no later than the loop would, so the loop's own test waits until then.
+    fn connect(&self, length: Value, counted: bool) {
+        let (header, latch) = (self.inner.header, self.inner.latch().expect("a candidate has one latch"));
+        let stepping = header.function().add_block("step");
+        for &block in &self.inner.blocks {
+            let branch = self.twins[&block.terminator()];
+            for (index, target) in block.successors().into_iter().enumerate() {
+                let target = match self.blocks.get(&target) {
+                    Some(_) if target == header && !counted => stepping,
+                    Some(&own) if target != header => own,
+                    _ => self.leave(block, target),
+                };
+                branch.set_successor(index, target);
+            }
+        }
+        let over = if counted {
+            Builder::at_end(Block::split_before(self.twins[&latch.terminator()], "quick")).jump(stepping);
+            self.blocks[&latch]
+        } else {
+            self.leave(latch, header)
+        };
+        let builder = Builder::at_end(stepping);
+        let done = builder.binary(Opcode::LLVMAdd, self.done, builder.unit().i64(1));
+        let start = self.done.block().expect("an instruction");
+        builder.branch(builder.compare(Predicate::LLVMIntNE, done, length), start, over);
+        self.done.add_incoming(done, stepping);
+        for phi in header.phis() {
+            self.twins[&phi].add_incoming(self.twin(phi.incoming_from(latch).expect("the latch leads here")), stepping);
+        }
+    }
+
+    /// Starts the copy in the state that the checked loop has at `head`.
+    fn enter_from(&self, entry: Block, head: Block) {
+        Builder::at_end(entry).jump(self.done.block().expect("an instruction"));
+        self.done.add_incoming(self.done.ty().zero(), entry);
+        head.phis().into_iter().for_each(|phi| self.twins[&phi].add_incoming(phi, entry));
+    }
+
+    /// A block that ends the stretch. The header has counted one iteration against the scout's credit already.
+    fn end(&self) -> Builder {
+        let builder = Builder::at_end(self.inner.header.function().add_block("end"));
+        if let Some(slot) = self.scout {
+            call(&builder, "farside.spend", &[self.nest.frame.slot(&builder, slot), self.done]);
+        }
+        builder
+    }
+
+    /// A block that ends the stretch, and takes an edge of the checked loop to an exit or to its header.
+    fn leave(&self, from: Block, to: Block) -> Block {
+        let builder = self.end();
+        builder.jump(to);
+        for phi in to.phis() {
+            phi.add_incoming(self.twin(phi.incoming_from(from).expect("the edge exists")), builder.block());
+        }
+        builder.block()
+    }
+
+    /// Replaces each check of the copy by its track, or by a test. Returns the checks that are tested, each with the
+    /// unfinished block that its test leads to on a miss.
+    fn settle_checks(&mut self, checks: &[(Value, usize)]) -> Vec<(Value, Block)> {
+        let mut misses = Vec::new();
+        for &(original, index) in checks {
+            let twin = self.twins[&original];
+            let pointer = if let Some(track) = self.tracks.get(&index) {
+                track.access(&Builder::before(twin), self.done)
+            } else {
+                let (rest, miss) = (twin.block().expect("an instruction"), self.end().block());
+                let builder = Builder::at_end(Block::split_before(twin, "quick"));
+                builder.locate_at(twin);
+                let kind = self.kind(index);
+                builder.branch(track::hits(&builder, kind, twin), rest, miss).set_branch_weights(&[2000, 1]);
+                misses.push((original, miss));
+                // These find their bytes as usual; after the test, the optimiser sees that they cannot miss.
+                if matches!(kind, Kind::Stream | Kind::Fields) {
+                    continue;
+                }
+                // The result must be an instruction of the copy, so that it can be shared like any other.
+                Builder::before(twin).freeze(twin.operand(1))
+            };
+            if !twin.ty().is_void() {
+                twin.replace_uses_with(pointer);
+                self.twins.insert(original, pointer);
+            }
+            twin.erase();
+        }
+        misses
+    }
+
+    fn kind(&self, check: usize) -> Kind {
+        self.nest.layout.sections[self.nest.layout.checks[check].section].kind
+    }
+
+    /// The copy serves gathers and scatters only in place, so it is no use while their objects are not resident.
+    fn require_residents(&self, builder: &Builder, checks: &[(Value, usize)], then: Block) {
+        let random = checks.iter().filter(|&&(_, index)| matches!(self.kind(index), Kind::Gather | Kind::Scatter));
+        let open = random.map(|&(_, index)| call(builder, "farside.is_open", &[self.nest.frame.slot(builder, index)]));
+        match open.reduce(|left, right| builder.binary(Opcode::LLVMAnd, left, right)) {
+            Some(all_open) => builder.branch(all_open, then, self.inner.header),
+            None => builder.jump(then),
+        };
+    }
+
+    /// Lets the checked loop use a value from whichever version computed it last, by way of a stack slot.
+    fn share(&self, value: Value) {
+        let (slot, users) = (self.inner.header.function().add_stack_slot(value.ty()), value.users());
+        for user in users {
+            for index in (0..user.operand_count()).filter(|&index| user.operand(index) == value) {
+                let at = if user.is_phi() { user.incoming()[index].1.terminator() } else { user };
+                user.set_operand(index, Builder::before(at).load(value.ty(), slot));
+            }
+        }
+        Builder::after(value).store(value, slot);
+        Builder::after(self.twins[&value]).store(self.twins[&value], slot);
+    }
+}

@@ -1,0 +1,128 @@
+//! Checks that a stretch makes once: where a strided access starts, and for how long it stays in its window.
+
+use super::Checked;
+use crate::analysis::{address::Linear, induction, loops::Loop};
+use crate::ir::{Builder, Opcode, Value};
+use crate::rewrite::fast_paths::call;
+use farside_abi::Kind;
+
+/// An access that runs in fewer than one in this many iterations might find its window closed, and so would keep
+/// stretches from starting.
+const SELDOM: u64 = 4;
+
+/// An address that moves by exactly `stride` in each iteration.
+pub struct Motion {
+    form: Linear,
+    pub stride: i64,
+}
+
+/// How the address of a check moves, if the check can be made for a whole stretch. `fast_path` is its call.
+pub fn motion(nest: &Checked, inner: &Loop, fast_path: Value, index: usize) -> Option<Motion> {
+    let check = &nest.layout.checks[index];
+    let section = &nest.layout.sections[check.section];
+    let count = nest.advice.wish(&check.parts[0].0).map_or(0, |wish| wish.count);
+    let is_usual = nest.loops.runs_every_iteration(inner, fast_path.block()?)
+        || count >= nest.advice.runs(inner).iterations / SELDOM;
+    let unit = inner.header.function().unit();
+    let form = Linear::exactly(unit, fast_path.operand(1));
+    let stride = induction::exact_stride(unit, inner, &form)?;
+    let fits = match section.kind {
+        Kind::Guard | Kind::Tile | Kind::Stream => true,
+        Kind::Fields => stride == i64::from(section.stride),
+        Kind::Cursor | Kind::Gather | Kind::Scatter => false,
+    };
+    (is_usual && fits).then_some(Motion { form, stride })
+}
+
+/// The value of a form in the current iteration, as an integer.
+pub fn evaluate(builder: &Builder, form: &Linear) -> Value {
+    let constant = |number: i64| builder.unit().i64(number.cast_unsigned());
+    let term = |(value, scale)| builder.binary(Opcode::LLVMMul, builder.to_i64(value), constant(scale));
+    builder.freeze(
+        form.parts().map(term).fold(constant(form.constant), |sum, term| builder.binary(Opcode::LLVMAdd, sum, term)),
+    )
+}
+
+/// Whether a call of a fast path would do without the runtime, and, for a gather or a scatter, stay in place.
+pub fn hits(builder: &Builder, kind: Kind, fast_path: Value) -> Value {
+    let arguments = fast_path.arguments();
+    if kind == Kind::Fields {
+        return call(builder, "farside.in_rows", &arguments[..4]);
+    }
+    let inside = call(builder, "farside.in_view", &arguments[..2]);
+    exemption(builder, kind, fast_path).map_or(inside, |exempt| builder.select(exempt, exempt, inside))
+}
+
+/// Whether a guard of a fixed address need not be made at all.
+fn exemption(builder: &Builder, kind: Kind, fast_path: Value) -> Option<Value> {
+    let far = fast_path.arguments().get(3).copied().filter(|_| kind == Kind::Guard)?;
+    Some(builder.binary(Opcode::LLVMXor, far, far.ty().constant(1)))
+}
+
+/// The places of one access over a stretch.
+pub struct Track {
+    pub kind: Kind,
+    /// Where its bytes are in the first iteration, and how far they move in each.
+    first: Value,
+    pitch: Value,
+    /// The same for the marks of a field that is stored.
+    marks: Option<(Value, Value)>,
+    /// The iterations for which it stays in its window.
+    inside: Value,
+    /// Whether bytes of the window that the loop never reads may be read all the same.
+    is_far: Value,
+}
+
+impl Track {
+    /// Reads the window at the start of a stretch.
+    pub fn new(builder: &Builder, nest: &Checked, fast_path: Value, index: usize, motion: &Motion) -> Self {
+        let (unit, check) = (builder.unit(), &nest.layout.checks[index]);
+        let kind = nest.layout.sections[check.section].kind;
+        let window = nest.frame.slot(builder, index);
+        let address = builder.cast(Opcode::LLVMIntToPtr, evaluate(builder, &motion.form), unit.pointer());
+        let (stride, is_far) = (unit.i64(motion.stride.cast_unsigned()), call(builder, "farside.is_far", &[address]));
+        if kind == Kind::Fields {
+            let direction = unit.i64(motion.stride.signum().cast_unsigned());
+            let row = call(builder, "farside.row", &[window, address, fast_path.operand(2), fast_path.operand(3)]);
+            return Self {
+                kind,
+                first: call(builder, "farside.cell", &[window, row]),
+                pitch: builder.binary(Opcode::LLVMMul, call(builder, "farside.pitch", &[window]), direction),
+                marks: check.stores.then(|| (call(builder, "farside.mark", &[window, row]), direction)),
+                inside: call(builder, "farside.rows_inside", &[window, row, direction]),
+                is_far,
+            };
+        }
+        let inside = call(builder, "farside.steps_inside", &[window, address, stride]);
+        let inside = exemption(builder, kind, fast_path)
+            .map_or(inside, |exempt| builder.select(exempt, unit.i64(u64::MAX), inside));
+        let first = if kind == Kind::Stream { call(builder, "farside.buffered", &[window, address]) } else { address };
+        Self { kind, first, pitch: stride, marks: None, inside, is_far }
+    }
+
+    /// The longest stretch that leaves room to read `margin` iterations ahead.
+    pub fn iterations(&self, builder: &Builder, margin: u64) -> Value {
+        let margin = if self.kind == Kind::Guard { 0 } else { margin };
+        call(builder, "farside.less", &[self.inside, builder.unit().i64(margin)])
+    }
+
+    /// Does what the fast path would in iteration `done`, and returns the pointer that a buffered access must use.
+    pub fn access(&self, builder: &Builder, done: Value) -> Value {
+        if let Some((first, direction)) = self.marks {
+            builder.store(builder.unit().int(8).constant(u64::MAX), step(builder, first, direction, done));
+        }
+        step(builder, self.first, self.pitch, done)
+    }
+
+    /// Where the access's bytes will be `ahead` iterations after iteration `done`; or where they are, if local memory
+    /// might end before that.
+    pub fn later(&self, builder: &Builder, done: Value, ahead: u64) -> Value {
+        let unit = builder.unit();
+        let start = step(builder, self.first, self.pitch, builder.select(self.is_far, unit.i64(ahead), unit.i64(0)));
+        step(builder, start, self.pitch, done)
+    }
+}
+
+fn step(builder: &Builder, first: Value, pitch: Value, steps: Value) -> Value {
+    builder.offset(first, builder.binary(Opcode::LLVMMul, pitch, steps))
+}
