@@ -92,7 +92,8 @@ impl<'a> Choice<'a> {
         match self.shape(access) {
             // A rare load of another field belongs with the loads that it accompanies.
             Shape::Still => {
-                self.deciders().next().filter(|_| buffered).map_or(Pattern::Guard, |hot| self.for_reader(hot))
+                let beside = self.deciders().find(|hot| buffered && hot.outline.within == access.outline.within);
+                beside.map_or(Pattern::Guard, |hot| self.for_reader(hot))
             }
             // Small objects lie in an arena by size, so a walk through them follows several cursors.
             Shape::Sweep { backward, .. } if !buffered || access.layout().is_none() => self.tile(0.0, backward),

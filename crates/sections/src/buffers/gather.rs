@@ -24,6 +24,7 @@ use crate::tally::Tally;
 const MOST_LINES: usize = 32 << 10;
 const FEWEST_LINES: usize = 4 * MAX_WIDTH;
 const MOST_DATA_BYTES: usize = 1 << 20;
+const RUN_GROWTH: usize = 4;
 
 /// A line that the scout has wanted, and its entry in the table.
 #[derive(Clone, Copy)]
@@ -54,6 +55,8 @@ pub(super) struct Gather {
     iterations: usize,
     overflowed: bool,
     fragile: bool,
+    /// The lines that the last miss fetched.
+    last_miss: Range<usize>,
     joined: Box<[u8; MAX_WIDTH]>,
     /// Last, so that it outlives the requests.
     _memory: Buffer,
@@ -96,6 +99,7 @@ impl Gather {
             iterations: 0,
             overflowed: false,
             fragile: false,
+            last_miss: 0..0,
             joined: Box::new([0; MAX_WIDTH]),
             _memory: memory,
         };
@@ -147,6 +151,16 @@ impl Gather {
     fn want_all(&mut self, lines: &Range<usize>) -> Option<bool> {
         let step = self.line_bytes;
         lines.clone().step_by(step).try_fold(true, |arrived, line| Some(arrived & (self.want(line)? != WANTED)))
+    }
+
+    /// A miss that follows on from the last is in a run too long for a window, such as a hub's edges. Each such miss
+    /// wants more of what comes next, and leaves the room that its own store may need.
+    fn read_ahead(&mut self, missed: &Range<usize>, object: &Range<usize>) {
+        let wished = if missed.start == self.last_miss.end { RUN_GROWTH * self.last_miss.len() } else { 0 };
+        let spare_lines = self.room().saturating_sub(missed.len() / self.line_bytes);
+        let lines = (wished.min(object.end - missed.end) / self.line_bytes).min(spare_lines);
+        self.last_miss = missed.start..missed.end + lines * self.line_bytes;
+        self.want_all(&(missed.end..self.last_miss.end));
     }
 
     /// Where a line that has arrived is.
@@ -315,6 +329,7 @@ impl Buffers for Gather {
         let Some(foreseen) = arrived else { return Served::Refused };
         if !foreseen {
             self.tally.missed();
+            self.read_ahead(&lines, object);
             self.send();
             self.receive();
         }
