@@ -1,5 +1,10 @@
 //! Profiles, plans and remarks, and the planner that turns one into the next.
 //!
+//! ```text
+//! Outline (what the code holds) ─┐
+//! Profile (what one run did) ────┴─ plan() ─► Plan ─ the pass ─► Remarks ─ explain() ─► text
+//! ```
+//!
 //! **Invariant:** this crate knows nothing of LLVM. It sees a program as numbered instructions.
 //!
 //! **Invariant:** a plan is advice. Whatever it says, the program computes the same answer.

@@ -168,8 +168,6 @@ pub struct CallPlan {
     pub site: Option<SiteId>,
     /// What it allocates are temporaries, which stay local although a call around it has a site.
     pub temporary: bool,
-    /// It is in a loop, and its callee has hot far accesses that no loop of its own can look ahead for.
-    pub inline: bool,
 }
 
 fn is_share(value: f32) -> bool {

@@ -39,7 +39,7 @@ fn function(outline: &FunctionOutline, rng: &mut SmallRng) -> FunctionPlan {
     for call in &outline.calls {
         let site = rng.random_bool(0.5).then(|| SiteId(rng.random_range(0..SITE_COUNT)));
         let temporary = site.is_none() && rng.random_bool(0.1);
-        planned.calls.insert(call.ordinal, CallPlan { count: 1, site, temporary, inline: false });
+        planned.calls.insert(call.ordinal, CallPlan { count: 1, site, temporary });
     }
 
     let mut previous = None;

@@ -7,12 +7,11 @@
 //! 3. `nests`: which accesses run together, on the same object?
 //! 4. `choice`: which section serves them all?
 //!
-//! Then `twins` and `inlining` see to the loops and accesses that the run did not show in their final form.
+//! Then `twins` sees to the copies of those loops that did not run.
 //!
 //! The profiled input is small, so every test is of a ratio, or of a length that does not grow with the input.
 
 mod choice;
-mod inlining;
 mod nests;
 mod program;
 mod shape;
@@ -39,7 +38,6 @@ pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
     let sites = Sites::new(profile, &program);
     let mut uses = vec![SiteUse::default(); sites.all().len()];
     let mut plan = Plan::default();
-    let mut stranded = Vec::new();
 
     for function in program.functions() {
         let accesses = FarAccess::all(function, &sites);
@@ -55,19 +53,11 @@ pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
                 insert(&mut planned, access, &choice, number);
             }
         }
-        if accesses.iter().any(|access| access.is_hot() && nests.is_stranded(access)) {
-            stranded.push(function);
-        }
         if !planned.accesses.is_empty() || planned.calls.values().any(|call| call.site.is_some() || call.temporary) {
             plan.functions.insert(function.id, planned);
         }
     }
 
-    for (function, call) in inlining::calls_to_inline(&program, stranded) {
-        let planned =
-            plan.functions.entry(function.id).or_insert_with(|| counts(function, &Nests::new(function, &[]), &sites));
-        planned.calls.entry(function.outline.calls[call].ordinal).or_default().inline = true;
-    }
     plan.sites = (sites.all().iter().zip(uses))
         .map(|(site, used)| SitePlan {
             label: site.label.clone(),
@@ -121,7 +111,7 @@ fn counts(function: &Function, nests: &Nests, sites: &Sites) -> FunctionPlan {
     let calls = function.outline.calls.iter().enumerate().map(|(index, outline)| {
         let tag = sites.tag(function.id, index);
         let (site, temporary) = (tag.and_then(Tag::site), tag == Some(Tag::Temporary));
-        (outline.ordinal, CallPlan { count: function.calls(index), site, temporary, inline: false })
+        (outline.ordinal, CallPlan { count: function.calls(index), site, temporary })
     });
     FunctionPlan {
         symbol: function.outline.symbol.clone(),

@@ -12,8 +12,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The iterations for each entry from which a loop is a nest by itself.
 const NEST_ITERATIONS: u64 = 1 << 15;
-/// Below this many, a nest cannot look far enough ahead to be of any use.
-const STRANDED_ITERATIONS: u64 = 64;
 /// Stores that drain more often than once in this many accesses are not worth buffering.
 const ACCESSES_PER_DRAIN: f64 = 256.0;
 /// Two accesses are companions if one found the other in its object this often.
@@ -47,12 +45,6 @@ impl<'a> Nests<'a> {
 
     pub fn is_nest(&self, loop_index: usize) -> bool {
         self.around(Some(loop_index)) == Some(loop_index)
-    }
-
-    /// Whether the access's own function gives it no loop to look ahead in.
-    pub fn is_stranded(&self, access: &FarAccess) -> bool {
-        let short = |outer| self.function.work(outer) / STRANDED_ITERATIONS < self.function.entries(outer);
-        self.function.outline.loops_around(access.outline.within).last().is_none_or(short)
     }
 
     /// The groups that have a hot member.
