@@ -39,11 +39,8 @@ pub const MAX_COLUMNS: usize = 16;
 /// In [`Section::scout`]: no scout feeds this section.
 pub const NO_SCOUT: u32 = u32::MAX;
 
-/// A gather table's entry is `(line address - FAR_BASE) << POSITION_BITS | position`, or zero if it is empty.
-/// Position zero says that the line is mapped.
-pub const POSITION_BITS: u32 = 64 - FAR_BITS;
-/// Linear probing starts at `((line address - FAR_BASE) * HASH_FACTOR) >> shift`, and never wraps round.
-pub const HASH_FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
+/// How many entries ahead of its cursor a trace's bytes are prefetched. So many more than it holds must be readable.
+pub const TRACE_AHEAD: usize = 16;
 
 /// How a section serves its accesses.
 #[repr(u32)]
@@ -149,20 +146,36 @@ pub struct Window {
     pub view: View,
     /// 32: where stores are marked. Fields: a byte for each row. Gather: the distance from a byte to its mark.
     pub marks: usize,
-    /// 40: gather: the hash table. Cursor: an array of [`Append`].
+    /// 40: cursor: an array of [`Append`].
     pub table: usize,
-    /// 48: gather: see [`HASH_FACTOR`]. Cursor: a store uses entry `((address + width - 1) >> shift) & extent`.
+    /// 48: cursor: a store uses entry `((address + width - 1) >> shift) & extent`.
     pub shift: usize,
-    /// 56: gather: the address of position zero. Cursor: the mask above.
+    /// 56: cursor: the mask above.
     pub extent: usize,
     /// 64: for the scout.
     pub peek: View,
-    /// 96: gather: positions below this have arrived.
-    pub arrived: usize,
+    /// 96: gather: a cell that the section's windows share, which points into an array of [`Traced`]. An access hits
+    /// if its line is there or in the next entry, and then moves the cell to it.
+    pub trace: usize,
     /// 104: the runtime's own: the frame that the window is in.
     pub frame: usize,
     /// 112: the runtime's own: the window's index there.
     pub index: usize,
+}
+
+/// One gathered line.
+#[repr(C)]
+#[derive(Clone, Copy, Debug)]
+pub struct Traced {
+    /// Its address.
+    pub line: usize,
+    /// Where its bytes are: the same address, if it is used in place.
+    pub bytes: usize,
+}
+
+impl Traced {
+    /// No address is like this one.
+    pub const VACANT: Self = Self { line: 0x9e37_79b9_7f4a_7c15, bytes: 0 };
 }
 
 /// One cursor of a cursor section: a store to `next` goes to `next + base`, and moves `next` on.

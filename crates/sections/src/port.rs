@@ -3,15 +3,20 @@
 use std::ops::Range;
 use std::ptr::NonNull;
 
-use farside_abi::{Access, View, Window};
+use std::sync::atomic::AtomicPtr;
 
-/// What a window without buffers probes: an empty gather table, or one cursor that matches no far address.
-static NO_TABLE: [u64; 2] = [0; 2];
+use farside_abi::{Access, Traced, View, Window};
+
+/// What a window without buffers looks at: one cursor that matches no far address, and an empty trace.
+static NO_CURSORS: [usize; 2] = [0; 2];
+static NO_TRACE: [Traced; 2] = [Traced::VACANT; 2];
+static NO_TRACE_CURSOR: AtomicPtr<Traced> = AtomicPtr::new(NO_TRACE.as_ptr().cast_mut());
 
 /// Makes every use of a window miss.
 pub(crate) fn close(window: &mut Window) {
     (window.view.span, window.peek.span) = (0, 0);
-    (window.table, window.shift, window.extent) = (NO_TABLE.as_ptr() as usize, 63, 0);
+    (window.table, window.shift, window.extent) = (NO_CURSORS.as_ptr() as usize, 0, 0);
+    window.trace = NO_TRACE_CURSOR.as_ptr() as usize;
 }
 
 /// One access of one frame. It lives no longer than the frame, and on the frame's thread.

@@ -96,7 +96,9 @@ impl Section {
         {
             return true;
         }
-        let bid = (self.spec.density > 0.0).then_some(Bid { density: self.spec.density, needy: self.unbuffered });
+        // A copy of a loop that hardly ran in the profile has a low density, but its object knows better.
+        let density = self.spec.density.max(object.density());
+        let bid = (self.spec.density > 0.0).then_some(Bid { density, needy: self.unbuffered });
         let Some(stay) = job.residents.admit(job.cache, object, bid, job.now()) else { return false };
         let tally = Tally::named(self.spec, "resident");
         tally.set_line(object.committed_bytes());

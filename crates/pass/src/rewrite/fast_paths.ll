@@ -12,6 +12,7 @@ declare ptr @farside_miss(ptr, ptr) nounwind cold
 declare void @farside_look_ahead(ptr, ptr, ptr) nounwind cold
 declare ptr @farside_peek(ptr, ptr) nounwind
 
+declare void @llvm.assume(i1)
 declare i64 @llvm.fshr.i64(i64, i64, i64)
 declare i64 @llvm.abs.i64(i64, i1)
 declare i64 @llvm.usub.sat.i64(i64, i64)
@@ -77,49 +78,42 @@ define linkonce_odr hidden i64 @farside.within(ptr %address, i64 %line, i64 %off
   ret i64 %within
 }
 
-; The position of an access's line in a gather table, or -1 if it is absent or the access straddles two lines.
-define linkonce_odr hidden i64 @farside.position(ptr %w, ptr %address, i64 %width, i64 %line, i64 %within) alwaysinline nounwind {
+; An access's bytes, if its line is at the trace's cursor or just after; else null. Nor may it straddle two lines.
+define linkonce_odr hidden ptr @farside.traced(ptr %w, ptr %address, i64 %width, i64 %line, i64 %within) alwaysinline nounwind {
 entry:
   %end = add i64 %within, %width
   %fits = icmp ule i64 %end, %line
-  br i1 %fits, label %hash, label %absent, !prof !0
-hash:
+  br i1 %fits, label %look, label %absent, !prof !0
+look:
   %a = ptrtoint ptr %address to i64
   %start = sub i64 %a, %within
-  %key = sub i64 %start, u0x100000000000
-  %mixed = mul i64 %key, u0x9e3779b97f4a7c15
-  %shift = call i64 @farside.get(ptr %w, i64 48)
-  %first = lshr i64 %mixed, %shift
-  %table.bits = call i64 @farside.get(ptr %w, i64 40)
-  %table = inttoptr i64 %table.bits to ptr
-  br label %probe
-probe:
-  %index = phi i64 [ %first, %hash ], [ %next, %other ]
-  %place = getelementptr i64, ptr %table, i64 %index
-  %stored = load i64, ptr %place, align 8
-  %stored.key = lshr i64 %stored, 20
-  %same = icmp eq i64 %stored.key, %key
-  br i1 %same, label %found, label %other, !prof !1
-other:
-  %next = add i64 %index, 1
-  %empty = icmp eq i64 %stored, 0
-  br i1 %empty, label %absent, label %probe
+  %cell.bits = call i64 @farside.get(ptr %w, i64 96)
+  %cell = inttoptr i64 %cell.bits to ptr
+  %cursor = load ptr, ptr %cell, align 8
+  %here = load i64, ptr %cursor, align 8
+  %stays = icmp eq i64 %here, %start
+  br i1 %stays, label %found, label %step
+step:
+  %next = getelementptr i8, ptr %cursor, i64 16
+  %there = load i64, ptr %next, align 8
+  %moves = icmp eq i64 %there, %start
+  br i1 %moves, label %move, label %absent, !prof !1
+move:
+  store ptr %next, ptr %cell, align 8
+  %ahead.bits = call i64 @farside.get(ptr %next, i64 264)
+  %ahead = inttoptr i64 %ahead.bits to ptr
+  call void @llvm.prefetch.p0(ptr %ahead, i32 0, i32 3, i32 1)
+  br label %found
 found:
-  %position = and i64 %stored, u0xfffff
-  ret i64 %position
-absent:
-  ret i64 -1
-}
-
-define linkonce_odr hidden ptr @farside.gathered(ptr %w, ptr %address, i64 %position, i64 %line, i64 %within) alwaysinline nounwind {
-  %data = call i64 @farside.get(ptr %w, i64 56)
-  %skip = mul i64 %position, %line
-  %start = add i64 %data, %skip
-  %bytes = add i64 %start, %within
-  %buffered = inttoptr i64 %bytes to ptr
-  %mapped = icmp eq i64 %position, 0
-  %pointer = select i1 %mapped, ptr %address, ptr %buffered
+  %traced = phi ptr [ %cursor, %look ], [ %next, %move ]
+  %bytes = call i64 @farside.get(ptr %traced, i64 8)
+  %pointer.bits = add i64 %bytes, %within
+  %pointer = inttoptr i64 %pointer.bits to ptr
+  %known = icmp ne ptr %pointer, null
+  call void @llvm.assume(i1 %known)
   ret ptr %pointer
+absent:
+  ret ptr null
 }
 
 ; ---- The real loop ----
@@ -259,13 +253,16 @@ fast:
   call void @farside.set(ptr %cursor, i64 0, i64 %end)
   %base = call i64 @farside.get(ptr %cursor, i64 8)
   %pointer = call ptr @farside.rebase(ptr %address, i64 %base)
+  ; No processor follows a thousand cursors by itself.
+  %ahead = getelementptr i8, ptr %pointer, i64 64
+  call void @llvm.prefetch.p0(ptr %ahead, i32 0, i32 2, i32 1)
   ret ptr %pointer
 slow:
   %found = call ptr @farside_miss(ptr %w, ptr %address)
   ret ptr %found
 }
 
-; Gather loads and stores: a guard, then a probe of the window's table. %aligned is the section's.
+; Gather loads and stores: a guard, then a step along the trace. %aligned is the section's.
 define linkonce_odr hidden ptr @farside.gather(ptr %w, ptr %address, i64 %width, i64 %line, i64 %offset, i1 %aligned, i1 %stores) alwaysinline nounwind {
   %resident = call i1 @farside.in_view(ptr %w, ptr %address)
   br i1 %resident, label %direct, label %look
@@ -273,12 +270,11 @@ direct:
   ret ptr %address
 look:
   %within = call i64 @farside.within(ptr %address, i64 %line, i64 %offset, i1 %aligned)
-  %position = call i64 @farside.position(ptr %w, ptr %address, i64 %width, i64 %line, i64 %within)
-  %hit = icmp sge i64 %position, 0
+  %pointer = call ptr @farside.traced(ptr %w, ptr %address, i64 %width, i64 %line, i64 %within)
+  %hit = icmp ne ptr %pointer, null
   br i1 %hit, label %fast, label %slow, !prof !0
 fast:
-  %pointer = call ptr @farside.gathered(ptr %w, ptr %address, i64 %position, i64 %line, i64 %within)
-  %buffered = icmp ne i64 %position, 0
+  %buffered = icmp ne ptr %pointer, %address
   %marked = and i1 %stores, %buffered
   br i1 %marked, label %mark, label %done
 mark:
@@ -515,12 +511,10 @@ direct:
   ret ptr %address
 look:
   %within = call i64 @farside.within(ptr %address, i64 %line, i64 %offset, i1 %aligned)
-  %position = call i64 @farside.position(ptr %w, ptr %address, i64 %width, i64 %line, i64 %within)
-  %arrived = call i64 @farside.get(ptr %w, i64 96)
-  %hit = icmp ult i64 %position, %arrived
+  %pointer = call ptr @farside.traced(ptr %w, ptr %address, i64 %width, i64 %line, i64 %within)
+  %hit = icmp ne ptr %pointer, null
   br i1 %hit, label %fast, label %slow
 fast:
-  %pointer = call ptr @farside.gathered(ptr %w, ptr %address, i64 %position, i64 %line, i64 %within)
   ret ptr %pointer
 slow:
   %found = call ptr @farside_peek(ptr %w, ptr %address)

@@ -41,6 +41,20 @@ impl Member {
     pub fn shares_record(&self, other: &Member) -> bool {
         self.form.same_record(&other.form, induction::are_alike) && self.start().abs_diff(other.start()) < 4096
     }
+
+    /// The same, but for an index that chooses among an element's fields, as in `edges[i].ends[side]`.
+    fn shares_element(&self, other: &Member, nest: &Loop) -> bool {
+        let element = |member: &Member| {
+            let mut element = member.clone();
+            let size = member.form.terms.iter().map(|(_, scale)| scale.unsigned_abs()).max().unwrap_or(0);
+            element
+                .form
+                .terms
+                .retain(|&(value, scale)| scale.unsigned_abs() == size || !induction::is_invariant(nest, value));
+            element
+        };
+        element(self).shares_record(&element(other))
+    }
 }
 
 /// Accesses that share buffers and a policy. The numbers are those of [`farside_abi::Section`].
@@ -206,7 +220,10 @@ fn serve(unit: Unit, loops: &Loops, nest: &Loop, group: Vec<Member>) -> Vec<Sect
         sections = tiles(unfit, Some(obstacle));
     }
     match pattern {
-        Pattern::Stream { .. } => sections.extend(records(fit).map(|record| Section::new(Kind::Stream, record))),
+        Pattern::Stream { .. } => {
+            let cursors = partition(fit, |left, right| left.shares_record(right) || left.shares_element(right, nest));
+            sections.extend(cursors.into_iter().map(|members| Section::new(Kind::Stream, members)));
+        }
         Pattern::Fields { stride } => sections.extend(records(fit).map(|record| fields(unit, loops, record, stride))),
         Pattern::Gather { .. } if fit.iter().any(|member| member.access.writes()) => sections.push(aligned_gather(fit)),
         Pattern::Gather { .. } => {

@@ -12,7 +12,7 @@ use farside_cache::{Buffer, SignalMask};
 use rustc_hash::FxHashMap;
 
 use super::transfer::Transfer;
-use super::{Buffers, Served};
+use super::{Ask, Buffers, Served};
 use crate::job::Job;
 use crate::port::Port;
 use crate::tally::Tally;
@@ -107,7 +107,7 @@ impl Cursors {
         self.level = level;
         let most_lines =
             if self.line_bytes() >= LARGE_LINE_BYTES { MOST_LARGE_LINES } else { self.most_bytes() >> self.shift() };
-        let entries = (8 * most_lines).next_power_of_two().clamp(64, 1 << 16);
+        let entries = (32 * most_lines).next_power_of_two().clamp(64, 1 << 16);
         (self.table, self.owners) = (vec![Append::default(); entries], vec![None; entries]);
         self.free = self.memory.iter().flat_map(|memory| self.buffers_in(memory)).collect();
         self.tally.set_line(self.line_bytes());
@@ -224,7 +224,7 @@ impl Cursors {
 }
 
 impl Buffers for Cursors {
-    fn access(&mut self, port: Port, address: usize, object: &Range<usize>) -> Served {
+    fn access(&mut self, &Ask { port, address, ref object, .. }: &Ask) -> Served {
         let end = address + port.width();
         if end > object.end {
             return Served::Refused;

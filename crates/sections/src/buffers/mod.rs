@@ -3,6 +3,7 @@
 mod by_slab;
 mod cursor;
 mod gather;
+mod lines;
 mod marks;
 mod outbox;
 mod rows;
@@ -10,6 +11,7 @@ mod run;
 mod scatter;
 mod stream;
 mod table;
+mod trace;
 mod transfer;
 
 use std::ops::Range;
@@ -22,15 +24,15 @@ use crate::tally::Tally;
 
 /// The buffers of one section in one frame.
 ///
-/// The frame calls `access` and `peek` only for addresses in an object that the section has claimed, and passes that
-/// object's range; nothing outside it may be buffered. Buffers point their ports' windows at their memory as they
+/// The frame calls `access` and `peek` only for addresses in an object that the section has claimed, and nothing
+/// outside that object may be buffered. Buffers point their ports' windows at their memory as they
 /// please. The frame closes those windows after `clear` and before it drops the buffers.
 pub(crate) trait Buffers {
     /// Serves an access of the real loop. A store writes through the pointer before the next call.
-    fn access(&mut self, port: Port, address: usize, object: &Range<usize>) -> Served;
+    fn access(&mut self, ask: &Ask) -> Served;
 
     /// Serves an access of the scout. `now` says that the real loop is about to make it.
-    fn peek(&mut self, _port: Port, _address: usize, _object: &Range<usize>, _now: bool) -> Peeked {
+    fn peek(&mut self, _ask: &Ask, _now: bool) -> Peeked {
         Peeked::Later
     }
 
@@ -54,12 +56,22 @@ pub(crate) trait Buffers {
     fn begin_window(&mut self, _iterations: usize) {}
 
     /// Queues requests for what the scout's last round wanted. False if it wanted nothing.
-    fn send(&mut self) -> bool {
+    fn send(&mut self, _is_own_scout: bool) -> bool {
         false
     }
 
     /// Waits for what `send` requested.
     fn receive(&mut self) {}
+}
+
+/// An access that has missed.
+pub(crate) struct Ask {
+    pub port: Port,
+    pub address: usize,
+    /// The range of the claimed object that it is in.
+    pub object: Range<usize>,
+    /// Its iteration in the window of the section's scout.
+    pub iteration: u32,
 }
 
 /// The outcome of [`Buffers::access`].
@@ -99,6 +111,7 @@ pub(crate) fn create(job: &'static Job, section: &Section, ports: &[Port]) -> Op
 }
 
 /// A count or an offset for the wire. All are bounded by a buffer's or a slab's size.
+#[inline]
 fn narrow(value: usize) -> u32 {
     u32::try_from(value).expect("buffers and slabs are smaller than 4 GiB")
 }

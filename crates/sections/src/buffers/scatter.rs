@@ -1,12 +1,10 @@
 //! Scatters: random stores that nothing in the nest reads. They are logged, and nothing is fetched.
 
-use std::ops::Range;
-
 use farside_cache::Buffer;
 
 use super::outbox::{Element, Outbox};
 use super::transfer::straddles;
-use super::{Buffers, Served};
+use super::{Ask, Buffers, Served};
 use crate::job::Job;
 use crate::port::Port;
 use crate::tally::Tally;
@@ -47,7 +45,7 @@ impl Scatter {
 }
 
 impl Buffers for Scatter {
-    fn access(&mut self, _: Port, address: usize, _: &Range<usize>) -> Served {
+    fn access(&mut self, &Ask { address, .. }: &Ask) -> Served {
         if straddles(address, self.width) {
             return Served::Refused;
         }

@@ -9,7 +9,7 @@ use farside_cache::{Buffer, Class, Hold, Home, SignalMask};
 use super::rows::{Rows, Shape};
 use super::run::Run;
 use super::transfer::Transfer;
-use super::{Buffers, Peeked, Served, copy};
+use super::{Ask, Buffers, Peeked, Served, copy};
 use crate::job::Job;
 use crate::port::{Port, Side};
 use crate::tally::Tally;
@@ -258,12 +258,12 @@ impl Stream {
 }
 
 impl Buffers for Stream {
-    fn access(&mut self, port: Port, address: usize, object: &Range<usize>) -> Served {
+    fn access(&mut self, &Ask { port, address, ref object, .. }: &Ask) -> Served {
         let served = self.serve(port, Side::Loop, address, |stream, row| stream.move_to(row, object));
         served.map_or(Served::Refused, Served::At)
     }
 
-    fn peek(&mut self, port: Port, address: usize, object: &Range<usize>, now: bool) -> Peeked {
+    fn peek(&mut self, &Ask { port, address, ref object, .. }: &Ask, now: bool) -> Peeked {
         let locate = |stream: &mut Self, row| {
             if now {
                 return stream.move_to(row, object);

@@ -1,33 +1,33 @@
-//! The table that finds a gathered line by its address. Compiled code probes it too: see `farside_abi::POSITION_BITS`.
+//! The table that finds a gathered line by its address: linear probing, with the address and a small number in one word.
 
-use farside_abi::{FAR_BASE, HASH_FACTOR, POSITION_BITS};
+use farside_abi::{FAR_BASE, FAR_BITS};
 
 use super::{span, zero};
 
-/// The position of a line that is used in place.
-pub(super) const MAPPED: usize = 0;
-/// The position of a line that has been wanted, but not yet requested.
-pub(super) const WANTED: usize = (1 << POSITION_BITS) - 1;
+const NUMBER_BITS: u32 = usize::BITS - FAR_BITS;
+const HASH_FACTOR: usize = 0x9e37_79b9_7f4a_7c15;
+/// The number of a line that has been wanted, but not yet requested.
+pub(super) const WANTED: usize = (1 << NUMBER_BITS) - 1;
 /// Probes run on past the end instead of wrapping round. The very last entry stays empty, to stop them.
 const TAIL_ENTRIES: usize = 128;
 const FEWEST_BITS: u32 = 6;
 
 pub(super) struct Table {
-    pub address: usize,
+    address: usize,
     most_bits: u32,
     bits: u32,
     len: usize,
 }
 
 pub(super) enum Probe {
-    Found { index: usize, position: usize },
+    Found { index: usize, number: usize },
     Vacant { index: usize },
     Full,
 }
 
 impl Table {
     fn bits_for(lines: usize) -> u32 {
-        (2 * lines).next_power_of_two().ilog2().max(FEWEST_BITS)
+        (lines * 8 / 5).next_power_of_two().ilog2().max(FEWEST_BITS)
     }
 
     /// The memory that a table of up to `lines` needs.
@@ -51,10 +51,6 @@ impl Table {
         unsafe { zero(self.address, 8 * ((1 << self.bits) + TAIL_ENTRIES)) };
     }
 
-    pub fn shift(&self) -> usize {
-        (u64::BITS - self.bits) as usize
-    }
-
     pub fn len(&self) -> usize {
         self.len
     }
@@ -71,33 +67,42 @@ impl Table {
     }
 
     #[inline]
-    #[expect(clippy::cast_possible_truncation, reason = "addresses have 64 bits")]
     pub fn probe(&mut self, line: usize) -> Probe {
         let key = line - FAR_BASE;
-        let first = key.wrapping_mul(HASH_FACTOR as usize) >> self.shift();
+        let first = self.first_index(line);
         let entries = self.entries();
-        for (index, &entry) in entries[..entries.len() - 1].iter().enumerate().skip(first) {
+        for (index, &entry) in (first..).zip(&entries[first..entries.len() - 1]) {
             if entry == 0 {
                 return Probe::Vacant { index };
             }
-            if entry >> POSITION_BITS == key {
-                return Probe::Found { index, position: entry & WANTED };
+            if entry >> NUMBER_BITS == key {
+                return Probe::Found { index, number: entry & WANTED };
             }
         }
         Probe::Full
     }
 
+    #[inline]
+    fn first_index(&self, line: usize) -> usize {
+        line.wrapping_mul(HASH_FACTOR) >> (usize::BITS - self.bits)
+    }
+
+    #[inline]
+    pub fn prefetch(&self, line: usize) {
+        crate::scout::prefetch(self.address + 8 * self.first_index(line));
+    }
+
     /// Fills the vacant entry that `probe` found.
     #[inline]
     pub fn want(&mut self, index: usize, line: usize) {
-        self.entries()[index] = (line - FAR_BASE) << POSITION_BITS | WANTED;
+        self.entries()[index] = (line - FAR_BASE) << NUMBER_BITS | WANTED;
         self.len += 1;
     }
 
     #[inline]
-    pub fn set_position(&mut self, index: usize, position: usize) {
+    pub fn set(&mut self, index: usize, number: usize) {
         let entry = &mut self.entries()[index];
-        *entry = *entry & !WANTED | position;
+        *entry = *entry & !WANTED | number;
     }
 }
 
@@ -119,10 +124,10 @@ mod tests {
             let mut model = HashMap::new();
             for (next, line) in offsets.into_iter().map(|offset| FAR_BASE + offset * stride).enumerate() {
                 match table.probe(line) {
-                    Probe::Found { position, .. } => prop_assert_eq!(model.get(&line), Some(&position)),
+                    Probe::Found { number, .. } => prop_assert_eq!(model.get(&line), Some(&number)),
                     Probe::Vacant { index } => {
                         table.want(index, line);
-                        table.set_position(index, next);
+                        table.set(index, next);
                         prop_assert_eq!(model.insert(line, next), None);
                     }
                     Probe::Full => prop_assert!(!model.contains_key(&line)),

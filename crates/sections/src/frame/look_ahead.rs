@@ -6,7 +6,7 @@ use farside_abi::{Kind, MAX_WIDTH, Scout, ScoutFunction};
 use farside_cache::SignalMask;
 
 use super::{FAR, Frame};
-use crate::buffers::Peeked;
+use crate::buffers::{Ask, Peeked};
 use crate::port::Side;
 use crate::scout::{Outcome, Pace, Reader, Snapshot, Stride};
 
@@ -70,6 +70,13 @@ impl Scouts {
             let credit = self.slot(scout).credit;
             self.paces[scout].entered(credit);
         }
+    }
+
+    /// Which iteration of its scout's window the real loop is in.
+    #[inline]
+    pub fn iteration(&mut self, scout: usize) -> u32 {
+        let credit = self.slot(scout).credit;
+        self.paces[scout].iteration(credit)
     }
 
     pub fn missed(&mut self, scout: usize) {
@@ -177,8 +184,11 @@ impl Frame {
         }
 
         let _signals = SignalMask::block();
-        let buffers = self.sections.iter_mut().flat_map(|section| &mut section.buffers);
-        let sent = buffers.fold(false, |sent, buffers| buffers.send() | sent);
+        let mut sent = false;
+        for section in self.sections.iter_mut().filter(|section| section.spec.kind == Kind::Gather) {
+            let is_own = section.scout() == Some(scout);
+            sent |= section.buffers.as_mut().is_some_and(|buffers| buffers.send(is_own));
+        }
         self.sections.iter_mut().flat_map(|section| &mut section.buffers).for_each(|buffers| buffers.receive());
         outcome.gathered |= sent;
         sent && unfinished != 0
@@ -194,9 +204,9 @@ impl Frame {
             && let Some(object) = self.claim(section, address)
             && let Some(buffers) = &mut self.sections[section].buffers
         {
-            let now = self.scouts.slot(self.scouts.running).at == 0
-                && !std::mem::replace(&mut self.scouts.anchored[section], true);
-            return match buffers.peek(port, address, &object, now) {
+            let iteration = u32::try_from(self.scouts.slot(self.scouts.running).at).unwrap_or(0);
+            let now = iteration == 0 && !std::mem::replace(&mut self.scouts.anchored[section], true);
+            return match buffers.peek(&Ask { port, address, object, iteration }, now) {
                 Peeked::At(pointer) => pointer,
                 Peeked::Later => 0,
                 Peeked::Full => {

@@ -12,7 +12,7 @@ use farside_cache::Object;
 
 use self::look_ahead::Scouts;
 pub(crate) use self::look_ahead::look_ahead;
-use crate::buffers::Served;
+use crate::buffers::{Ask, Served};
 use crate::claims::{Claim, Claims};
 use crate::job::Job;
 use crate::port::{Port, Side};
@@ -137,6 +137,7 @@ impl Frame {
     pub fn miss(&mut self, index: usize, address: usize) -> usize {
         let port = self.ports[index];
         let section = port.access.section as usize;
+        let iteration = self.sections[section].scout().map_or(0, |scout| self.scouts.iteration(scout));
         if let Some(object) = self.claim(section, address)
             && let Some(buffers) = &mut self.sections[section].buffers
         {
@@ -144,7 +145,7 @@ impl Frame {
                 self.clear(section);
                 self.sections[section].stop_buffering();
             } else {
-                match buffers.access(port, address, &object) {
+                match buffers.access(&Ask { port, address, object, iteration }) {
                     Served::At(pointer) => return pointer,
                     Served::Unforeseen(pointer) => {
                         self.sections[section].scout().into_iter().for_each(|scout| self.scouts.missed(scout));

@@ -10,5 +10,5 @@ pub(crate) use readable::{Readable, Reader, Snapshot};
 #[inline]
 pub(crate) fn prefetch(address: usize) {
     // SAFETY: a prefetch accesses nothing.
-    unsafe { std::arch::x86_64::_mm_prefetch(address as *const i8, std::arch::x86_64::_MM_HINT_T1) }
+    unsafe { std::arch::x86_64::_mm_prefetch(address as *const i8, std::arch::x86_64::_MM_HINT_T0) }
 }

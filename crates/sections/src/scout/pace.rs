@@ -11,7 +11,7 @@ use std::time::Duration;
 
 const FIRST_ITERATIONS: usize = 256;
 const FEWEST_ITERATIONS: usize = 16;
-const MOST_ITERATIONS: usize = 16 << 10;
+const MOST_ITERATIONS: usize = 64 << 10;
 const FAR_FUEL: i64 = 1 << 20;
 const MOST_BACKOFF: u32 = 10;
 /// Misses this close together mean that the loop is not where the scout went.
@@ -19,9 +19,11 @@ const LOST_ITERATIONS: i64 = 3;
 
 const LOCAL_ITERATIONS: usize = 64;
 const LOCAL_FUEL: i64 = 2048;
-const TRIAL_ITERATIONS: usize = 32 << 10;
+const TRIAL_ITERATIONS: usize = 256 << 10;
 /// Between trials, the winner runs this many times as long.
 const TRIALS_APART: usize = 30;
+/// Timings are noisy, and a loop that gains this little is better left alone.
+const WORTHWHILE: f32 = 0.95;
 
 /// What the next look-ahead does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -122,6 +124,13 @@ impl Pace {
         i64::try_from(outcome.visited).unwrap_or(i64::MAX) - 1
     }
 
+    /// The iteration of the window at which `credit` is left.
+    #[inline]
+    pub fn iteration(&self, credit: i64) -> u32 {
+        let left = usize::try_from(credit).unwrap_or(0);
+        u32::try_from(self.last.visited.saturating_sub(left + 1).min(MOST_ITERATIONS)).unwrap_or(0)
+    }
+
     /// The loop is entered again, with `credit` left.
     pub fn entered(&mut self, credit: i64) {
         self.landmark = credit;
@@ -155,7 +164,7 @@ impl Trial {
             }
             (self.iterations, self.stretch, self.began) = (0, (self.stretch + 1) % (2 + TRIALS_APART), now);
         }
-        if self.stretch == 0 || (self.stretch > 1 && self.times[0] <= self.times[1]) {
+        if self.stretch == 0 || (self.stretch > 1 && self.times[0] < self.times[1].mul_f32(WORTHWHILE)) {
             Stride::Scout { iterations: LOCAL_ITERATIONS, past_end: false, fuel: LOCAL_FUEL }
         } else {
             Stride::Rest { iterations: TRIAL_ITERATIONS }

@@ -2,9 +2,7 @@
 
 use std::sync::atomic::AtomicU32;
 
-use farside_abi::{
-    Access, Append, FAR_BASE, HASH_FACTOR, Kind, Nest, POSITION_BITS, Scout, ScoutFunction, Section, View, Window,
-};
+use farside_abi::{Access, Append, Kind, Nest, Scout, ScoutFunction, Section, Traced, View, Window};
 
 unsafe extern "C" {
     fn farside_resume(nest: *const Nest) -> *mut Window;
@@ -81,7 +79,7 @@ impl Loop {
     pub unsafe fn pointer(&self, index: usize, address: usize) -> *mut u8 {
         let (access, window) = (self.accesses[index], self.frame.add(index));
         let (section, width) = (&self.sections[access.section as usize], access.width as usize);
-        let Window { view, marks, table, shift, extent, .. } = *window;
+        let Window { view, marks, table, shift, extent, trace, .. } = *window;
         let in_view = address.wrapping_sub(view.low) < view.span;
         let hit = match section.kind {
             Kind::Guard | Kind::Tile => {
@@ -110,13 +108,11 @@ impl Loop {
                 let line = section.line_bytes as usize;
                 let aligned = self.accesses.iter().any(|other| other.section == access.section && other.stores != 0);
                 let within = if aligned { address % line } else { access.offset as usize };
-                let position = (within + width <= line).then(|| probe(table, shift, address - within)).flatten();
-                position.map(|position| {
-                    let bytes = if position == 0 { address } else { extent + position * line + within };
-                    if position != 0 && access.stores != 0 {
+                let bytes = (within + width <= line).then(|| traced(trace, address - within)).flatten();
+                bytes.map(|bytes| bytes + within).inspect(|&bytes| {
+                    if bytes != address && access.stores != 0 {
                         ((bytes + marks) as *mut u8).write_bytes(u8::MAX, width);
                     }
-                    bytes
                 })
             }
         };
@@ -129,9 +125,9 @@ fn row(view: View, address: usize, stride: usize) -> Option<usize> {
     (distance.is_multiple_of(stride) && distance / stride < view.span).then_some(distance / stride)
 }
 
-unsafe fn probe(table: usize, shift: usize, line: usize) -> Option<usize> {
-    let key = line.wrapping_sub(FAR_BASE);
-    let entries = (key.wrapping_mul(HASH_FACTOR as usize) >> shift..).map(|index| *(table as *const usize).add(index));
-    let entry = entries.take_while(|&entry| entry != 0).find(|entry| entry >> POSITION_BITS == key)?;
-    Some(entry & ((1 << POSITION_BITS) - 1))
+unsafe fn traced(cell: usize, line: usize) -> Option<usize> {
+    let cell = cell as *mut *const Traced;
+    let entry = [*cell, (*cell).add(1)].into_iter().find(|&entry| (*entry).line == line)?;
+    *cell = entry;
+    Some((*entry).bytes)
 }
