@@ -7,7 +7,7 @@
 //! | `farside_resume(*Nest) -> frame` | After such a call, on its unwind edge too. Never null, but maybe another frame. |
 //! | `farside_reach(*Window, address, bytes)` | A guard or a tile missed its window. The access then runs unchanged. |
 //! | `farside_miss(*Window, address) -> pointer` | A buffered access missed. It must use the pointer before any other call. |
-//! | `farside_look_ahead(*Scout, function, arguments)` | A scout's credit ran out. Calls `function(frame, arguments)` in rounds. |
+//! | `farside_look_ahead(*Scout, function, arguments, words, resumes)` | A scout's credit ran out: see [`Scout`]. |
 //! | `farside_peek(*Window, address) -> pointer` | A scout's access missed. Null means: not here yet. |
 //! | `farside_expect(address, bytes, writes)` | An untuned loop is about to sweep this range. |
 //!
@@ -150,32 +150,80 @@ pub struct Window {
     pub table: usize,
     /// 48: cursor: a store uses entry `((address + width - 1) >> shift) & extent`.
     pub shift: usize,
-    /// 56: cursor: the mask above.
+    /// 56: cursor: the mask above. Gather: the line with number `n` is at `extent + n * line_bytes`.
     pub extent: usize,
     /// 64: for the scout.
     pub peek: View,
-    /// 96: gather: a cell that the section's windows share, which points into an array of [`Traced`]. An access hits
-    /// if its line is there or in the next entry, and then moves the cell to it.
+    /// 96: gather: the [`TraceHead`] that the section's windows share.
     pub trace: usize,
     /// 104: the runtime's own: the frame that the window is in.
     pub frame: usize,
     /// 112: the runtime's own: the window's index there.
     pub index: usize,
+    /// 120: gather: the [`Scout`] that feeds it, or any slot if none does.
+    pub scout: usize,
 }
 
-/// One gathered line.
-#[repr(C)]
-#[derive(Clone, Copy, Debug)]
-pub struct Traced {
-    /// Its address.
-    pub line: usize,
-    /// Where its bytes are: the same address, if it is used in place.
-    pub bytes: usize,
-}
+/// One gathered line: its distance from [`FAR_BASE`] in the high bits, and its number in the low ones. Number zero says
+/// that it is used in place.
+#[repr(transparent)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Traced(usize);
 
 impl Traced {
-    /// No address is like this one.
-    pub const VACANT: Self = Self { line: 0x9e37_79b9_7f4a_7c15, bytes: 0 };
+    const NUMBER_BITS: u32 = usize::BITS - FAR_BITS;
+    /// The first far line is never allocated.
+    pub const VACANT: Self = Self(0);
+    /// The largest number.
+    pub const MOST_NUMBER: usize = (1 << Self::NUMBER_BITS) - 1;
+
+    /// For a far address.
+    #[inline]
+    pub fn new(line: usize, number: usize) -> Self {
+        Self(line << Self::NUMBER_BITS | number)
+    }
+
+    /// Its address.
+    #[inline]
+    pub fn line(self) -> usize {
+        FAR_BASE | self.0 >> Self::NUMBER_BITS
+    }
+
+    /// Its number.
+    #[inline]
+    pub fn number(self) -> usize {
+        self.0 & Self::MOST_NUMBER
+    }
+}
+
+/// Where a gather's accesses are in its trace, which is an array of [`Traced`] in the order of their use.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TraceHead {
+    /// 0: an entry. An access hits if its line is there or in the next one, and then moves the cursor to it.
+    pub cursor: usize,
+    /// 8: while this is below `wants_end`, a scout notes a line as a [`Want`] here, if `line - low < span`.
+    pub next_want: usize,
+    /// 16: see above.
+    pub wants_end: usize,
+    /// 24: see above.
+    pub low: usize,
+    /// 32: see above.
+    pub span: usize,
+}
+
+/// A line that a scout has asked for.
+#[repr(C)]
+#[derive(Clone, Copy, Debug)]
+pub struct Want {
+    /// 0: the line, with number zero at first.
+    pub traced: Traced,
+    /// 8: the runtime's own.
+    pub offset: u32,
+    /// 12: the scout's iteration.
+    pub iteration: u16,
+    /// 14: the entry of the trace that it follows.
+    pub after: u16,
 }
 
 /// One cursor of a cursor section: a store to `next` goes to `next + base`, and moves `next` on.
@@ -190,7 +238,8 @@ pub struct Append {
 /// The state of one scout in a frame.
 ///
 /// The scouted loop's header counts `credit` down. When it runs out, the loop spills its live values and calls
-/// `farside_look_ahead`, which runs the scout from that state, starting with the current iteration, once a round.
+/// `farside_look_ahead`, which runs the scout from that state, starting with the current iteration, once a round. If
+/// it `resumes`, the scout leaves its state in its arguments when it reaches its limit, and can go on from there.
 #[repr(C, align(64))]
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Scout {
@@ -198,7 +247,7 @@ pub struct Scout {
     pub credit: i64,
     /// 8: the scout stops before this iteration.
     pub limit: usize,
-    /// 16: the iteration that it is in.
+    /// 16: the iteration that it starts with, and then the one that it is in.
     pub at: usize,
     /// 24: a byte for each iteration, non-zero once a round has got through it.
     pub done: usize,
@@ -210,13 +259,15 @@ pub struct Scout {
     pub past_end: usize,
     /// 56: non-zero if this round has left an iteration unfinished.
     pub unfinished: usize,
-    /// 64: the runtime's own: the frame that the scout is in.
+    /// 64: the iteration before which it reached its limit. Untouched if it returned for another reason.
+    pub stopped: usize,
+    /// 72: the runtime's own: the frame that the scout is in.
     pub frame: usize,
-    /// 72: the runtime's own: the scout's index there.
+    /// 80: the runtime's own: the scout's index there.
     pub index: usize,
 }
 
 /// One round of a scout.
-pub type ScoutFunction = unsafe extern "C" fn(frame: *mut Window, arguments: *const u8);
+pub type ScoutFunction = unsafe extern "C" fn(frame: *mut Window, arguments: *mut u8);
 
 const _: () = assert!(size_of::<Window>() == SLOT_BYTES && size_of::<Scout>() == SLOT_BYTES);

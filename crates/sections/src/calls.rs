@@ -10,6 +10,7 @@ use farside_cache::Intent;
 
 use crate::frame::{self, Frame};
 use crate::job::Job;
+use crate::scout::Launch;
 use crate::thread;
 
 /// The program may be about to read `errno`, and cannot know that we made system calls.
@@ -97,13 +98,21 @@ unsafe extern "C" fn farside_peek(window: *mut Window, address: usize) -> usize 
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn farside_look_ahead(scout: *mut Scout, function: ScoutFunction, arguments: *const u8) {
+unsafe extern "C" fn farside_look_ahead(
+    scout: *mut Scout,
+    function: ScoutFunction,
+    arguments: *const u64,
+    words: usize,
+    resumes: u32,
+) {
     let _errno = KeptErrno::new();
     // SAFETY: compiled code passes its own thread's slot, with that scout's function and arguments.
     unsafe {
         let Scout { frame, index, .. } = *scout;
+        let launch =
+            Launch { function, arguments: std::slice::from_raw_parts(arguments, words), resumes: resumes != 0 };
         match NonNull::new(frame as *mut Frame) {
-            Some(frame) => thread::with_reader(|reader| frame::look_ahead(frame, reader, index, function, arguments)),
+            Some(frame) => thread::with_reader(|reader| frame::look_ahead(frame, reader, index, launch)),
             None => (*scout).credit = i64::MAX,
         }
     }

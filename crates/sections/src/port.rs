@@ -3,20 +3,22 @@
 use std::ops::Range;
 use std::ptr::NonNull;
 
-use std::sync::atomic::AtomicPtr;
-
 use farside_abi::{Access, Traced, View, Window};
 
 /// What a window without buffers looks at: one cursor that matches no far address, and an empty trace.
 static NO_CURSORS: [usize; 2] = [0; 2];
 static NO_TRACE: [Traced; 2] = [Traced::VACANT; 2];
-static NO_TRACE_CURSOR: AtomicPtr<Traced> = AtomicPtr::new(NO_TRACE.as_ptr().cast_mut());
+/// A [`farside_abi::TraceHead`]. Its cursor never moves, as the next entry matches only what this one does.
+static NO_TRACE_HEAD: NoTraceHead = NoTraceHead(&NO_TRACE, [0; 4]);
+
+#[repr(C)]
+struct NoTraceHead(&'static [Traced; 2], [usize; 4]);
 
 /// Makes every use of a window miss.
 pub(crate) fn close(window: &mut Window) {
     (window.view.span, window.peek.span) = (0, 0);
     (window.table, window.shift, window.extent) = (NO_CURSORS.as_ptr() as usize, 0, 0);
-    window.trace = NO_TRACE_CURSOR.as_ptr() as usize;
+    window.trace = (&raw const NO_TRACE_HEAD) as usize;
 }
 
 /// One access of one frame. It lives no longer than the frame, and on the frame's thread.

@@ -9,7 +9,7 @@ declare void @farside_leave(ptr) nounwind
 declare void @farside_expect(ptr, i64, i32) nounwind
 declare void @farside_reach(ptr, ptr, i64) nounwind cold
 declare ptr @farside_miss(ptr, ptr) nounwind cold
-declare void @farside_look_ahead(ptr, ptr, ptr) nounwind cold
+declare void @farside_look_ahead(ptr, ptr, ptr, i64, i32) nounwind cold
 declare ptr @farside_peek(ptr, ptr) nounwind
 
 declare void @llvm.assume(i1)
@@ -78,6 +78,45 @@ define linkonce_odr hidden i64 @farside.within(ptr %address, i64 %line, i64 %off
   ret i64 %within
 }
 
+define linkonce_odr hidden ptr @farside.numbered(i64 %data, i64 %traced, i64 %line) alwaysinline nounwind {
+  %number = and i64 %traced, u0xfffff
+  %skip = mul i64 %number, %line
+  %bytes = add i64 %data, %skip
+  %pointer = inttoptr i64 %bytes to ptr
+  ret ptr %pointer
+}
+
+; Notes that the scout wants the line at %start, if the runtime need not be asked.
+define linkonce_odr hidden i1 @farside.note(ptr %w, i64 %start) alwaysinline nounwind {
+  %head.bits = call i64 @farside.get(ptr %w, i64 96)
+  %head = inttoptr i64 %head.bits to ptr
+  %next = call i64 @farside.get(ptr %head, i64 8)
+  %end = call i64 @farside.get(ptr %head, i64 16)
+  %room = icmp ult i64 %next, %end
+  br i1 %room, label %check, label %refuse
+check:
+  %low = call i64 @farside.get(ptr %head, i64 24)
+  %span = call i64 @farside.get(ptr %head, i64 32)
+  %distance = sub i64 %start, %low
+  %claimed = icmp ult i64 %distance, %span
+  br i1 %claimed, label %note, label %refuse, !prof !0
+note:
+  %scout.bits = call i64 @farside.get(ptr %w, i64 120)
+  %scout = inttoptr i64 %scout.bits to ptr
+  %at = call i64 @farside.get(ptr %scout, i64 16)
+  %iteration = and i64 %at, u0xffff
+  %rest = shl i64 %iteration, 32
+  %traced = shl i64 %start, 20
+  %want = inttoptr i64 %next to ptr
+  call void @farside.set(ptr %want, i64 0, i64 %traced)
+  call void @farside.set(ptr %want, i64 8, i64 %rest)
+  %after = add i64 %next, 16
+  call void @farside.set(ptr %head, i64 8, i64 %after)
+  ret i1 true
+refuse:
+  ret i1 false
+}
+
 ; An access's bytes, if its line is at the trace's cursor or just after; else null. Nor may it straddle two lines.
 define linkonce_odr hidden ptr @farside.traced(ptr %w, ptr %address, i64 %width, i64 %line, i64 %within) alwaysinline nounwind {
 entry:
@@ -87,28 +126,34 @@ entry:
 look:
   %a = ptrtoint ptr %address to i64
   %start = sub i64 %a, %within
-  %cell.bits = call i64 @farside.get(ptr %w, i64 96)
-  %cell = inttoptr i64 %cell.bits to ptr
-  %cursor = load ptr, ptr %cell, align 8
+  %key = sub i64 %start, u0x100000000000
+  %head.bits = call i64 @farside.get(ptr %w, i64 96)
+  %head = inttoptr i64 %head.bits to ptr
+  %cursor = load ptr, ptr %head, align 8
+  %data = call i64 @farside.get(ptr %w, i64 56)
   %here = load i64, ptr %cursor, align 8
-  %stays = icmp eq i64 %here, %start
+  %here.key = lshr i64 %here, 20
+  %stays = icmp eq i64 %here.key, %key
   br i1 %stays, label %found, label %step
 step:
-  %next = getelementptr i8, ptr %cursor, i64 16
+  %next = getelementptr i8, ptr %cursor, i64 8
   %there = load i64, ptr %next, align 8
-  %moves = icmp eq i64 %there, %start
+  %there.key = lshr i64 %there, 20
+  %moves = icmp eq i64 %there.key, %key
   br i1 %moves, label %move, label %absent, !prof !1
 move:
-  store ptr %next, ptr %cell, align 8
-  %ahead.bits = call i64 @farside.get(ptr %next, i64 264)
-  %ahead = inttoptr i64 %ahead.bits to ptr
+  store ptr %next, ptr %head, align 8
+  %later = call i64 @farside.get(ptr %next, i64 128)
+  %ahead = call ptr @farside.numbered(i64 %data, i64 %later, i64 %line)
   call void @llvm.prefetch.p0(ptr %ahead, i32 0, i32 3, i32 1)
   br label %found
 found:
-  %traced = phi ptr [ %cursor, %look ], [ %next, %move ]
-  %bytes = call i64 @farside.get(ptr %traced, i64 8)
-  %pointer.bits = add i64 %bytes, %within
-  %pointer = inttoptr i64 %pointer.bits to ptr
+  %traced = phi i64 [ %here, %look ], [ %there, %move ]
+  %bytes = call ptr @farside.numbered(i64 %data, i64 %traced, i64 %line)
+  %buffered = getelementptr i8, ptr %bytes, i64 %within
+  %number = and i64 %traced, u0xfffff
+  %in_place = icmp eq i64 %number, 0
+  %pointer = select i1 %in_place, ptr %address, ptr %buffered, !prof !3
   %known = icmp ne ptr %pointer, null
   call void @llvm.assume(i1 %known)
   ret ptr %pointer
@@ -300,7 +345,7 @@ log:
   ret ptr %found
 }
 
-; In a scouted loop's header. If true, spill the scout's arguments and call farside_look_ahead(%s, scout, arguments).
+; In a scouted loop's header. If true, spill the scout's arguments and look ahead.
 define linkonce_odr hidden i1 @farside.look_due(ptr %s) alwaysinline nounwind {
   %credit = call i64 @farside.get(ptr %s, i64 0)
   %left = sub i64 %credit, 1
@@ -309,8 +354,8 @@ define linkonce_odr hidden i1 @farside.look_due(ptr %s) alwaysinline nounwind {
   ret i1 %due
 }
 
-define linkonce_odr hidden void @farside.look_ahead(ptr %s, ptr %scout, ptr %arguments) alwaysinline nounwind {
-  call void @farside_look_ahead(ptr %s, ptr %scout, ptr %arguments)
+define linkonce_odr hidden void @farside.look_ahead(ptr %s, ptr %scout, ptr %arguments, i64 %words, i32 %resumes) alwaysinline nounwind {
+  call void @farside_look_ahead(ptr %s, ptr %scout, ptr %arguments, i64 %words, i32 %resumes)
   ret void
 }
 
@@ -418,7 +463,7 @@ define linkonce_odr hidden void @farside.prefetch(ptr %address) alwaysinline nou
 
 ; ---- The scout ----
 
-; Begins iteration %i, counted from zero. Returns 0 to run it, 1 if it may be skipped, 2 to return from the scout.
+; Begins iteration %i, counted from `farside.scout.first`. Returns 0 to run it, 1 if it may be skipped, 2 to return from the scout.
 define linkonce_odr hidden i8 @farside.scout.begin(ptr %s, i64 %i) alwaysinline nounwind {
   %limit = call i64 @farside.get(ptr %s, i64 8)
   %more = icmp ult i64 %i, %limit
@@ -433,7 +478,13 @@ visit:
   %skip = and i8 %finished, 1
   ret i8 %skip
 stop:
+  call void @farside.set(ptr %s, i64 64, i64 %i)
   ret i8 2
+}
+
+define linkonce_odr hidden i64 @farside.scout.first(ptr %s) alwaysinline nounwind {
+  %first = call i64 @farside.get(ptr %s, i64 16)
+  ret i64 %first
 }
 
 ; A value that the current iteration needs has not arrived: a later round must run it again.
@@ -513,9 +564,16 @@ look:
   %within = call i64 @farside.within(ptr %address, i64 %line, i64 %offset, i1 %aligned)
   %pointer = call ptr @farside.traced(ptr %w, ptr %address, i64 %width, i64 %line, i64 %within)
   %hit = icmp ne ptr %pointer, null
-  br i1 %hit, label %fast, label %slow
+  br i1 %hit, label %fast, label %wanted
 fast:
   ret ptr %pointer
+wanted:
+  %a = ptrtoint ptr %address to i64
+  %start = sub i64 %a, %offset
+  %noted = call i1 @farside.note(ptr %w, i64 %start)
+  br i1 %noted, label %later, label %slow
+later:
+  ret ptr null
 slow:
   %found = call ptr @farside_peek(ptr %w, ptr %address)
   ret ptr %found
@@ -523,12 +581,19 @@ slow:
 
 ; An access whose value the scout does not need: a gathered load or store (one for each record is enough if the section
 ; is read-only), a scattered store, or a random tile's access. If it is resident, the processor prefetches it.
-define linkonce_odr hidden void @farside.want(ptr %w, ptr %address) alwaysinline nounwind {
+define linkonce_odr hidden void @farside.want(ptr %w, ptr %address, i64 %offset) alwaysinline nounwind {
   %view = getelementptr i8, ptr %w, i64 64
   %resident = call i1 @farside.in_view(ptr %view, ptr %address)
-  br i1 %resident, label %direct, label %slow
+  br i1 %resident, label %direct, label %wanted
 direct:
   call void @llvm.prefetch.p0(ptr %address, i32 0, i32 2, i32 1)
+  ret void
+wanted:
+  %a = ptrtoint ptr %address to i64
+  %start = sub i64 %a, %offset
+  %noted = call i1 @farside.note(ptr %w, i64 %start)
+  br i1 %noted, label %done, label %slow
+done:
   ret void
 slow:
   call ptr @farside_peek(ptr %w, ptr %address)
@@ -538,3 +603,4 @@ slow:
 !0 = !{!"branch_weights", i32 2000, i32 1}
 !1 = !{!"branch_weights", i32 8, i32 1}
 !2 = !{!"branch_weights", i32 1, i32 2000}
+!3 = !{!"branch_weights", i32 1, i32 8}

@@ -1,21 +1,20 @@
 //! The bytes of a gather's lines. Wants are sorted by slab, which gives each a position, and a reply lands at its
 //! positions without being looked at. If the gather stores, each byte has a mark, and marked bytes drain.
 
-use farside_abi::LINE_BYTES;
+use farside_abi::{Traced, Want};
 use farside_cache::{Class, Home, Op, Slab};
 
 use super::by_slab::BySlab;
 use super::outbox::{Element, Outbox};
-use super::trace::Want;
 use super::transfer::{Settled, Transfer, settled, straddles};
 use super::{marks, narrow, span, zero};
 use crate::job::Job;
 use crate::tally::Tally;
 
-/// In [`Want::place`]: the line is not to be fetched for this want.
-pub(super) const ELSEWHERE: usize = 1;
-/// In [`Want::place`], for a moment: the rest is a slab and an offset.
-const LOCATED: usize = 1 << 63;
+/// As a want's number: the line is not to be fetched for this want.
+pub(super) const ELSEWHERE: usize = Traced::MOST_NUMBER;
+/// As a want's offset: it is in no slab's request.
+const ALONE: u32 = u32::MAX;
 
 pub(super) struct Lines {
     line_bytes: usize,
@@ -72,39 +71,40 @@ impl Lines {
         self.capacity * self.line_bytes
     }
 
-    /// A small number, never zero unless the line is used in place, that `place_of` turns back into `place`.
-    #[inline]
-    pub fn number_of(&self, line: usize, place: usize) -> usize {
-        if place == line { 0 } else { (narrow(place - self.data) / narrow(self.line_bytes)) as usize + 1 }
+    /// Where the line with number zero would be, if that number did not mean a line in place.
+    pub fn place_zero(&self) -> usize {
+        self.data - self.line_bytes
     }
 
     #[inline]
-    pub fn place_of(&self, line: usize, number: usize) -> usize {
-        if number == 0 { line } else { self.data + (number - 1) * self.line_bytes }
+    pub fn place_of(&self, traced: Traced) -> usize {
+        if traced.number() == 0 { traced.line() } else { self.place_zero() + traced.number() * self.line_bytes }
     }
 
-    /// Queues requests for every want that is not `ELSEWHERE`, and sets its place. There is room for them.
+    /// Queues requests for every want that is not `ELSEWHERE`, and gives it its number. There is room for them.
     pub fn request(&mut self, wants: &mut [Want]) {
         assert!(self.used + wants.len() <= self.capacity, "a gather wants no more than it has room for");
         // A line that comes back must have what was stored to it.
-        self.stores.iter_mut().for_each(|(outbox, _)| outbox.wait());
+        self.finish_drains();
         let (cache, line_bytes, first) = (self.transfer.cache, self.line_bytes, self.used);
-        for want in wants.iter_mut().filter(|want| want.place != ELSEWHERE) {
-            want.place = match cache.home(want.line) {
-                Home::Lenders { slab, offset } if want.line % LINE_BYTES + line_bytes <= LINE_BYTES => {
+        // Until it has its position, a want's number is its slab.
+        for want in wants.iter_mut() {
+            let line = want.traced.line();
+            (want.traced, want.offset) = match cache.home(line) {
+                _ if want.traced.number() == ELSEWHERE => (want.traced, ALONE),
+                Home::Lenders { slab, offset } if !straddles(line, line_bytes) && (slab.0 as usize) < ELSEWHERE => {
                     self.by_slab.count(slab);
-                    LOCATED | (slab.0 as usize) << 32 | offset as usize
+                    (Traced::new(line, slab.0 as usize), offset)
                 }
-                _ => self.request_alone(want.line),
+                _ => (self.request_alone(line), ALONE),
             };
         }
         self.used = self.by_slab.assign(self.used);
-        for want in wants.iter_mut().filter(|want| want.place >= LOCATED) {
-            let (slab, offset) = (Slab(narrow((want.place - LOCATED) >> 32)), narrow(want.place & 0xffff_ffff));
-            let position = self.by_slab.position(slab);
+        for want in wants.iter_mut().filter(|want| want.offset != ALONE) {
+            let position = self.by_slab.position(Slab(narrow(want.traced.number())));
             // SAFETY: the position is below the capacity.
-            unsafe { self.offsets.add(position).write(offset) };
-            want.place = self.occupy(position, want.line);
+            unsafe { self.offsets.add(position).write(want.offset) };
+            want.traced = self.occupy(position, want.traced.line());
         }
         if self.stores.is_some() {
             // SAFETY: every position has its marks.
@@ -119,26 +119,32 @@ impl Lines {
         }
     }
 
-    /// Deals with a line that is not plainly on the lenders, and returns its place.
+    /// Deals with a line that is not plainly on the lenders.
     #[inline(never)]
-    fn request_alone(&mut self, line: usize) -> usize {
+    fn request_alone(&mut self, line: usize) -> Traced {
         if !straddles(line, self.line_bytes) && settled(self.transfer.cache, line) == Settled::Mapped {
-            return line;
+            crate::scout::prefetch(line);
+            return Traced::new(line, 0);
         }
         self.used += 1;
-        let place = self.occupy(self.used - 1, line);
+        let traced = self.occupy(self.used - 1, line);
+        let place = self.place_of(traced);
         // SAFETY: the position is this line's until the window ends.
         self.fragile |= unsafe { self.transfer.fetch(line..line + self.line_bytes, place, Class::Demand) };
-        place
+        traced
     }
 
     #[inline]
-    fn occupy(&mut self, position: usize, line: usize) -> usize {
+    fn occupy(&mut self, position: usize, line: usize) -> Traced {
         if let Some((_, addresses)) = self.stores {
             // SAFETY: the position is below the capacity.
             unsafe { addresses.add(position).write(line) };
         }
-        self.data + position * self.line_bytes
+        Traced::new(line, position + 1)
+    }
+
+    pub fn has_arrived(&self) -> bool {
+        self.transfer.is_done()
     }
 
     /// Waits for what was requested.
@@ -168,8 +174,9 @@ impl Lines {
         self.stores.iter_mut().for_each(|(outbox, _)| outbox.wait());
     }
 
-    /// Forgets every line. They have arrived, and have been drained.
+    /// Forgets every line. They have been drained.
     pub fn clear(&mut self) {
+        self.wait();
         (self.used, self.fragile) = (0, false);
     }
 }

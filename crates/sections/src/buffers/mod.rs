@@ -9,6 +9,7 @@ mod outbox;
 mod rows;
 mod run;
 mod scatter;
+mod space;
 mod stream;
 mod table;
 mod trace;
@@ -60,7 +61,20 @@ pub(crate) trait Buffers {
         false
     }
 
-    /// Waits for what `send` requested.
+    /// Turns its windows, and the calls of a scout, to a second set of buffers, or back. False if it can have none.
+    fn face_ahead(&mut self, _ahead: bool) -> bool {
+        true
+    }
+
+    /// Makes the second set the real loop's.
+    fn promote(&mut self) {}
+
+    /// Whether what `send` requested is there.
+    fn has_arrived(&self) -> bool {
+        true
+    }
+
+    /// Waits for that.
     fn receive(&mut self) {}
 }
 
@@ -71,7 +85,7 @@ pub(crate) struct Ask {
     /// The range of the claimed object that it is in.
     pub object: Range<usize>,
     /// Its iteration in the window of the section's scout.
-    pub iteration: u32,
+    pub iteration: u16,
 }
 
 /// The outcome of [`Buffers::access`].

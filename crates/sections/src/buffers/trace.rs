@@ -4,7 +4,7 @@
 //! hot loop reads memory in order, where a hash table would cost it a cache miss for each access. This file finds the
 //! place again when the loop strays from what its scout did.
 
-use farside_abi::{TRACE_AHEAD, Traced};
+use farside_abi::{TRACE_AHEAD, TraceHead, Traced, Want};
 
 use super::span;
 
@@ -12,24 +12,15 @@ use super::span;
 const NEAR_ENTRIES: usize = 8;
 /// The same, once the loop is known to have strayed.
 const FAR_ENTRIES: usize = 64;
-
-/// A line that the scout has asked for.
-#[derive(Clone, Copy)]
-pub(super) struct Want {
-    pub line: usize,
-    /// In the end, where its bytes will be.
-    pub place: usize,
-    pub iteration: u32,
-    /// The entry of the trace that it follows.
-    pub after: u32,
-}
+/// A scout that has skipped iterations catches up in leaps of this many entries.
+const LEAP_ENTRIES: usize = 16;
+const HEAD_BYTES: usize = 64;
 
 pub(super) struct Trace {
-    /// The cell that compiled code keeps the cursor in.
-    cursor: *mut usize,
+    pub head: *mut TraceHead,
     /// Entries `1..=len`, with vacant ones before and after.
     entries: *mut [Traced],
-    iterations: *mut [u32],
+    iterations: *mut [u16],
     len: usize,
 }
 
@@ -40,28 +31,31 @@ impl Trace {
 
     /// The memory that a trace of up to `capacity` lines needs.
     pub fn bytes_for(capacity: usize) -> usize {
-        (size_of::<Traced>() + Self::slots(capacity) * (size_of::<Traced>() + 4)).next_multiple_of(64)
+        (HEAD_BYTES + Self::slots(capacity) * (size_of::<Traced>() + 2)).next_multiple_of(64)
     }
 
     /// # Safety
     ///
-    /// The trace must own `bytes_for(capacity)` at `address`, aligned to sixteen.
+    /// The trace must own `bytes_for(capacity)` at `address`, aligned to eight.
     pub unsafe fn new(address: usize, capacity: usize) -> Self {
-        let (first, slots) = (address + size_of::<Traced>(), Self::slots(capacity));
+        let (first, slots) = (address + HEAD_BYTES, Self::slots(capacity));
         let iterations = span(first + slots * size_of::<Traced>(), slots);
-        let mut trace = Self { cursor: address as *mut usize, entries: span(first, slots), iterations, len: 0 };
+        let mut trace = Self { head: address as *mut TraceHead, entries: span(first, slots), iterations, len: 0 };
+        *trace.head() = TraceHead::default();
         trace.clear();
         trace
     }
 
     #[inline]
-    fn parts(&mut self) -> (&mut [Traced], &mut [u32]) {
-        // SAFETY: the trace owns both, and compiled code is not running.
-        unsafe { (&mut *self.entries, &mut *self.iterations) }
+    pub fn head(&mut self) -> &mut TraceHead {
+        // SAFETY: the trace owns it, and compiled code is not running.
+        unsafe { &mut *self.head }
     }
 
-    pub fn cursor_cell(&self) -> usize {
-        self.cursor as usize
+    #[inline]
+    fn parts(&mut self) -> (&mut [Traced], &mut [u16]) {
+        // SAFETY: as above.
+        unsafe { (&mut *self.entries, &mut *self.iterations) }
     }
 
     pub fn len(&self) -> usize {
@@ -69,15 +63,13 @@ impl Trace {
     }
 
     #[inline]
-    pub fn cursor(&self) -> usize {
-        // SAFETY: the cell is ours.
-        (unsafe { *self.cursor } - self.entries.addr()) / size_of::<Traced>()
+    pub fn cursor(&mut self) -> usize {
+        ((self.head().cursor - self.entries.addr()) / size_of::<Traced>()).min(self.len)
     }
 
     #[inline]
     pub fn set_cursor(&mut self, entry: usize) {
-        // SAFETY: as above.
-        unsafe { *self.cursor = self.entries.addr() + entry * size_of::<Traced>() };
+        self.head().cursor = self.entries.addr() + entry * size_of::<Traced>();
     }
 
     /// Makes every access miss until the cursor is set again.
@@ -96,89 +88,95 @@ impl Trace {
         self.len = len;
         let (entries, iterations) = self.parts();
         entries[len + 1..len + 3].fill(Traced::VACANT);
-        iterations[len + 1] = u32::MAX;
+        iterations[len + 1..=len + LEAP_ENTRIES].fill(u16::MAX);
     }
 
     /// Finds a line for the scout, which may have skipped iterations. The cursor never moves back.
     #[inline]
-    pub fn find_ahead(&mut self, line: usize, iteration: u32) -> Option<usize> {
-        if self.len == 0 {
-            return None;
-        }
-        let mut cursor = self.cursor();
+    pub fn find_ahead(&mut self, line: usize, iteration: u16) -> Option<Traced> {
+        let (len, mut cursor) = (self.len, self.cursor());
         let (entries, iterations) = self.parts();
-        while iterations[cursor + 1] < iteration {
-            cursor += 1;
+        while iterations[cursor + LEAP_ENTRIES] < iteration {
+            cursor += LEAP_ENTRIES;
         }
-        let own = (cursor + 1..cursor + NEAR_ENTRIES).take_while(|&entry| iterations[entry] == iteration);
-        let mut near = own.chain((cursor.saturating_sub(2)..=cursor).rev());
-        let found = near.find(|&entry| entries[entry].line == line);
-        let place = found.map(|entry| entries[entry].bytes);
+        cursor += iterations[cursor + 1..][..LEAP_ENTRIES].iter().filter(|&&other| other < iteration).count();
+        let own = (cursor + 1..=len.min(cursor + NEAR_ENTRIES)).take_while(|&entry| iterations[entry] <= iteration);
+        let mut near = own.chain((cursor.saturating_sub(2).max(1)..=cursor).rev());
+        let found = near.find(|&entry| entries[entry].line() == line);
+        let traced = found.map(|entry| entries[entry]);
         self.set_cursor(found.map_or(cursor, |entry| entry.max(cursor)));
-        place
+        traced
     }
 
     /// Finds a line for the real loop, which is in `iteration` of the window.
-    pub fn find(&mut self, line: usize, iteration: u32) -> Option<usize> {
+    pub fn find(&mut self, line: usize, iteration: u16) -> Option<Traced> {
         let (len, cursor) = (self.len, self.cursor());
         let (entries, iterations) = self.parts();
         let search = |from: usize, reach: usize| {
             let mut near = (from..=(from + reach).min(len)).chain((from.saturating_sub(NEAR_ENTRIES)..from).rev());
-            near.find(|&entry| entries[entry].line == line)
+            near.find(|&entry| entries[entry].line() == line)
         };
         let is_in_step = iterations[cursor] <= iteration && iteration <= iterations[cursor + 1].saturating_add(1);
         let found = match search(cursor, NEAR_ENTRIES) {
-            Some(entry) if iterations[entry] <= iteration + 1 => Some(entry),
-            None if is_in_step && iterations[(cursor + NEAR_ENTRIES).min(len + 1)] > iteration => return None,
+            Some(entry) if iterations[entry] <= iteration.saturating_add(1) => Some(entry),
+            None if is_in_step && iterations[cursor + NEAR_ENTRIES] > iteration => return None,
             _ => search(iterations[..=len].partition_point(|&other| other < iteration), FAR_ENTRIES),
         }?;
-        let place = entries[found].bytes;
+        let traced = entries[found];
         self.set_cursor(found);
-        Some(place)
+        Some(traced)
     }
 
-    /// Puts wants in their places. They are in order, and there is room.
+    /// Puts wants in their places. There is room.
     pub fn merge(&mut self, wants: &[Want]) {
         let (mut old, len) = (self.len, self.len + wants.len());
         let (entries, iterations) = self.parts();
+        if old == 0 {
+            entries[1..].iter_mut().zip(wants).for_each(|(entry, want)| *entry = want.traced);
+            iterations[1..].iter_mut().zip(wants).for_each(|(iteration, want)| *iteration = want.iteration);
+            return self.end_at(len);
+        }
         for (earlier, want) in wants.iter().enumerate().rev() {
-            while old > want.after as usize {
+            while old > want.after.into() {
                 (entries[old + earlier + 1], iterations[old + earlier + 1]) = (entries[old], iterations[old]);
                 old -= 1;
             }
-            entries[old + earlier + 1] = Traced { line: want.line, bytes: want.place };
-            iterations[old + earlier + 1] = want.iteration;
+            (entries[old + earlier + 1], iterations[old + earlier + 1]) = (want.traced, want.iteration);
         }
         self.end_at(len);
     }
 }
 
+const _: () = assert!(size_of::<TraceHead>() <= HEAD_BYTES && LEAP_ENTRIES <= TRACE_AHEAD);
+
 #[cfg(test)]
 mod tests {
+    use farside_abi::FAR_BASE;
+
     use super::*;
 
     #[test]
     fn later_rounds_fall_into_their_iterations() {
-        let mut memory = vec![0u128; Trace::bytes_for(400) / 16];
+        let mut memory = vec![0u64; Trace::bytes_for(400) / 8];
         // SAFETY: `memory` outlives the trace.
         let mut trace = unsafe { Trace::new(memory.as_mut_ptr() as usize, 400) };
-        let line = |iteration: u32, round: u32| (10 * iteration + round + 1) as usize;
+        let line = |iteration: u16, round: u16| FAR_BASE + usize::from(10 * iteration + round + 1);
         // Iteration `i` follows a chain of `i % 3 + 1` lines, one more in each round.
         for round in 0..3 {
             let mut wants = Vec::new();
             for iteration in (0..100).filter(|iteration| iteration % 3 >= round) {
                 (0..round).for_each(|hop| assert!(trace.find_ahead(line(iteration, hop), iteration).is_some()));
-                let line = line(iteration, round);
-                assert_eq!(trace.find_ahead(line, iteration), None);
-                wants.push(Want { line, place: 2 * line, iteration, after: u32::try_from(trace.cursor()).unwrap() });
+                assert_eq!(trace.find_ahead(line(iteration, round), iteration), None);
+                let (traced, after) = (Traced::new(line(iteration, round), 7), u16::try_from(trace.cursor()).unwrap());
+                wants.push(Want { traced, offset: 0, iteration, after });
             }
             trace.merge(&wants);
             trace.set_cursor(0);
         }
         let chains = (0..100).flat_map(|iteration| (0..=iteration % 3).map(move |round| line(iteration, round)));
-        assert!(trace.parts().0[1..].iter().zip(chains).all(|(entry, line)| entry.line == line));
-        assert_eq!(trace.find(line(80, 2), 80), Some(2 * line(80, 2)));
-        assert_eq!(trace.find(line(4, 1), 4), Some(2 * line(4, 1)));
+        assert!(trace.parts().0[1..].iter().zip(chains).all(|(entry, line)| entry.line() == line));
+        assert_eq!(trace.find(line(80, 2), 80), Some(Traced::new(line(80, 2), 7)));
+        assert_eq!(trace.find(line(4, 1), 4), Some(Traced::new(line(4, 1), 7)));
         assert_eq!(trace.find(line(4, 2), 4), None);
     }
 }

@@ -2,6 +2,8 @@
 //! place, and keeps the two apart.
 
 mod look_ahead;
+mod peek;
+mod scouts;
 
 use std::ops::Range;
 use std::ptr::NonNull;
@@ -10,8 +12,8 @@ use std::time::Duration;
 use farside_abi::{FAR_BASE, FAR_BITS, Kind, LINE_BYTES, Nest, Window};
 use farside_cache::Object;
 
-use self::look_ahead::Scouts;
 pub(crate) use self::look_ahead::look_ahead;
+use self::scouts::Scouts;
 use crate::buffers::{Ask, Served};
 use crate::claims::{Claim, Claims};
 use crate::job::Job;
@@ -40,6 +42,7 @@ pub(crate) struct Frame {
     quarrels: Vec<Quarrel>,
     needs_renewal: bool,
     scouts: Scouts,
+    iterations_since_bid: usize,
 }
 
 /// Slots for a nest that belong to no frame: every access misses, and runs in place.
@@ -69,7 +72,7 @@ impl Frame {
         let members =
             |section: usize| ports.iter().copied().filter(|port| port.access.section as usize == section).collect();
         let sections = specs.iter().enumerate().map(|(index, spec)| Section::new(spec, members(index))).collect();
-        let scout_slots = (1 + accesses.len()..count).map(|index| slot(index).cast()).collect();
+        let scout_slots = (1 + accesses.len()..count).map(|index| slot(index).cast());
         // SAFETY: those slots are the scouts' alone.
         let scouts = unsafe { Scouts::new(scout_slots, ports.len(), specs.len()) };
 
@@ -82,6 +85,7 @@ impl Frame {
             quarrels: Vec::new(),
             needs_renewal: false,
             scouts,
+            iterations_since_bid: 0,
         };
         let frame = Box::leak(Box::new(frame));
         let address = std::ptr::from_mut(frame) as usize;
@@ -89,7 +93,11 @@ impl Frame {
         unsafe { slot(0).as_mut().frame = address };
         for (index, port) in frame.ports.iter().enumerate() {
             port.close();
-            port.edit(|window| (window.frame, window.index) = (address, index));
+            let scout =
+                frame.sections[port.access.section as usize].scout().map_or(0, |scout| 1 + accesses.len() + scout);
+            port.edit(|window| {
+                (window.frame, window.index, window.scout) = (address, index, slot(scout).as_ptr() as usize)
+            });
         }
         frame.scouts.adopt(address);
         NonNull::from(frame)
@@ -137,7 +145,7 @@ impl Frame {
     pub fn miss(&mut self, index: usize, address: usize) -> usize {
         let port = self.ports[index];
         let section = port.access.section as usize;
-        let iteration = self.sections[section].scout().map_or(0, |scout| self.scouts.iteration(scout));
+        let iteration = self.sections[section].scout().map_or(0, |scout| self.scouts.leads[scout].iteration());
         if let Some(object) = self.claim(section, address)
             && let Some(buffers) = &mut self.sections[section].buffers
         {
@@ -148,7 +156,7 @@ impl Frame {
                 match buffers.access(&Ask { port, address, object, iteration }) {
                     Served::At(pointer) => return pointer,
                     Served::Unforeseen(pointer) => {
-                        self.sections[section].scout().into_iter().for_each(|scout| self.scouts.missed(scout));
+                        self.sections[section].scout().into_iter().for_each(|scout| self.scouts.leads[scout].missed());
                         return pointer;
                     }
                     Served::Refused => {}
@@ -228,7 +236,7 @@ impl Frame {
         section.clear();
         self.claims.remove(index);
         if let Some(scout) = section.scout().filter(|_| section.spec.kind == Kind::Gather) {
-            self.scouts.give_up(scout);
+            self.scouts.leads[scout].give_up();
         }
     }
 

@@ -2,9 +2,11 @@
 
 mod pace;
 mod readable;
+mod walk;
 
 pub(crate) use pace::{Outcome, Pace, Stride};
 pub(crate) use readable::{Readable, Reader, Snapshot};
+pub(crate) use walk::{Launch, Phase, Walk};
 
 /// Asks the processor to start loading an address. It never faults.
 #[inline]

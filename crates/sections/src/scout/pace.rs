@@ -11,7 +11,7 @@ use std::time::Duration;
 
 const FIRST_ITERATIONS: usize = 256;
 const FEWEST_ITERATIONS: usize = 16;
-const MOST_ITERATIONS: usize = 64 << 10;
+const MOST_ITERATIONS: usize = 32 << 10;
 const FAR_FUEL: i64 = 1 << 20;
 const MOST_BACKOFF: u32 = 10;
 /// Misses this close together mean that the loop is not where the scout went.
@@ -76,8 +76,6 @@ struct Trial {
 }
 
 impl Pace {
-    pub const MOST_ITERATIONS: usize = MOST_ITERATIONS;
-
     pub fn new() -> Self {
         Self {
             iterations: FIRST_ITERATIONS,
@@ -124,31 +122,34 @@ impl Pace {
         i64::try_from(outcome.visited).unwrap_or(i64::MAX) - 1
     }
 
-    /// The iteration of the window at which `credit` is left.
+    /// The length of the real loop's window.
+    pub fn window_iterations(&self) -> usize {
+        self.last.visited
+    }
+
+    /// The iteration of the window after which `left` more remain.
     #[inline]
-    pub fn iteration(&self, credit: i64) -> u32 {
-        let left = usize::try_from(credit).unwrap_or(0);
-        u32::try_from(self.last.visited.saturating_sub(left + 1).min(MOST_ITERATIONS)).unwrap_or(0)
+    pub fn iteration(&self, left: i64) -> u16 {
+        u16::try_from(self.last.visited.saturating_sub(usize::try_from(left).unwrap_or(0) + 1)).unwrap_or(0)
     }
 
-    /// The loop is entered again, with `credit` left.
-    pub fn entered(&mut self, credit: i64) {
-        self.landmark = credit;
+    /// The loop is entered again, with `left` iterations of its window.
+    pub fn entered(&mut self, left: i64) {
+        self.landmark = left;
     }
 
-    /// An access was not foreseen. Returns the credit to go on with.
-    pub fn missed(&mut self, credit: i64) -> i64 {
-        let since = std::mem::replace(&mut self.landmark, credit).saturating_sub(credit);
-        if (1..=LOST_ITERATIONS).contains(&since) || !self.last.gathered { self.give_up(credit) } else { credit }
+    /// An access was not foreseen. True if the rest of the window is unlikely to be of use.
+    pub fn is_lost(&mut self, left: i64) -> bool {
+        let since = std::mem::replace(&mut self.landmark, left).saturating_sub(left);
+        (1..=LOST_ITERATIONS).contains(&since) || !self.last.gathered
     }
 
-    /// The rest of the window is of no use. Returns the credit to go on with.
-    pub fn give_up(&mut self, credit: i64) -> i64 {
-        if let Ok(left @ 1..) = usize::try_from(credit) {
+    /// The last `left` iterations of the window will not be used.
+    pub fn give_up(&mut self, left: i64) {
+        if let Ok(left @ 1..) = usize::try_from(left) {
             self.used = Some(self.last.visited.saturating_sub(left));
         }
         self.last.gathered = true;
-        0
     }
 }
 
@@ -193,8 +194,9 @@ mod tests {
                     credit = pace.finish(Outcome { visited, end, full: false, gathered: true });
                     (looks, scouted, lost) = (looks + 1, scouted + visited, false);
                 }
-                if lost {
-                    credit = pace.missed(credit);
+                if lost && pace.is_lost(credit) {
+                    pace.give_up(credit);
+                    credit = 0;
                 }
             }
         }

@@ -1,8 +1,9 @@
 //! What the pass emits, written by hand: a nest's description, and the fast paths of `fast_paths.ll`.
 
+use std::ops::Range;
 use std::sync::atomic::AtomicU32;
 
-use farside_abi::{Access, Append, Kind, Nest, Scout, ScoutFunction, Section, Traced, View, Window};
+use farside_abi::{Access, Append, Kind, Nest, Scout, ScoutFunction, Section, TraceHead, Traced, View, Window};
 
 unsafe extern "C" {
     fn farside_resume(nest: *const Nest) -> *mut Window;
@@ -10,7 +11,13 @@ unsafe extern "C" {
     fn farside_reach(window: *mut Window, address: usize, bytes: usize);
     fn farside_miss(window: *mut Window, address: usize) -> usize;
     fn farside_peek(window: *mut Window, address: usize) -> usize;
-    fn farside_look_ahead(scout: *mut Scout, function: ScoutFunction, arguments: *const u8);
+    fn farside_look_ahead(
+        scout: *mut Scout,
+        function: ScoutFunction,
+        arguments: *const u64,
+        words: usize,
+        resumes: u32,
+    );
 }
 
 /// A rewritten loop with one scout.
@@ -51,20 +58,27 @@ impl Loop {
         let scout = self.frame.add(self.accesses.len()).cast::<Scout>();
         (*scout).credit -= 1;
         if (*scout).credit < 0 {
-            farside_look_ahead(scout, Self::scout, std::ptr::from_ref(&(self, ahead)).cast());
+            let Range { start, end } = ahead.as_ptr_range();
+            let arguments = [self.nest as *const Nest as u64, start as u64, end as u64];
+            farside_look_ahead(scout, Self::scout, arguments.as_ptr(), arguments.len(), 1);
         }
     }
 
-    unsafe extern "C" fn scout(frame: *mut Window, arguments: *const u8) {
-        let (this, ahead) = *arguments.cast::<(&Loop, &[Step])>();
-        let scout = frame.add(this.accesses.len()).cast::<Scout>();
-        for (at, &(access, address)) in ahead.iter().enumerate() {
-            if at >= (*scout).limit {
+    unsafe extern "C" fn scout(frame: *mut Window, arguments: *mut u8) {
+        let [nest, step, end] = &mut *arguments.cast::<[usize; 3]>();
+        let nest = &*(*nest as *const Nest);
+        let scout = frame.add(nest.access_count as usize).cast::<Scout>();
+        for at in (*scout).at.. {
+            if *step == *end {
                 return;
             }
-            (*scout).at = at;
-            let (Access { section, stores, width, .. }, window) = (this.accesses[access], frame.add(access));
-            if stores == 0 || this.sections[section as usize].kind == Kind::Gather {
+            if at >= (*scout).limit {
+                return (*scout).stopped = at;
+            }
+            let (access, address) = *(*step as *const Step);
+            ((*scout).at, *step) = (at, *step + size_of::<Step>());
+            let (Access { section, stores, width, .. }, window) = (*nest.accesses.add(access), frame.add(access));
+            if stores == 0 || (*nest.sections.add(section as usize)).kind == Kind::Gather {
                 match farside_peek(window, address) {
                     0 => (*scout).unfinished = 1,
                     bytes => drop(std::hint::black_box(
@@ -109,7 +123,10 @@ impl Loop {
                 let aligned = self.accesses.iter().any(|other| other.section == access.section && other.stores != 0);
                 let within = if aligned { address % line } else { access.offset as usize };
                 let bytes = (within + width <= line).then(|| traced(trace, address - within)).flatten();
-                bytes.map(|bytes| bytes + within).inspect(|&bytes| {
+                let place = |traced: Traced| {
+                    if traced.number() == 0 { address } else { extent + traced.number() * line + within }
+                };
+                bytes.map(place).inspect(|&bytes| {
                     if bytes != address && access.stores != 0 {
                         ((bytes + marks) as *mut u8).write_bytes(u8::MAX, width);
                     }
@@ -125,9 +142,11 @@ fn row(view: View, address: usize, stride: usize) -> Option<usize> {
     (distance.is_multiple_of(stride) && distance / stride < view.span).then_some(distance / stride)
 }
 
-unsafe fn traced(cell: usize, line: usize) -> Option<usize> {
-    let cell = cell as *mut *const Traced;
-    let entry = [*cell, (*cell).add(1)].into_iter().find(|&entry| (*entry).line == line)?;
-    *cell = entry;
-    Some((*entry).bytes)
+unsafe fn traced(head: usize, line: usize) -> Option<Traced> {
+    let cursor = &raw mut (*(head as *mut TraceHead)).cursor;
+    let step = (0..2).find(|&step| (*(*cursor as *const Traced).add(step)).line() == line)?;
+    if step > 0 {
+        *cursor += size_of::<Traced>();
+    }
+    Some(*(*cursor as *const Traced))
 }

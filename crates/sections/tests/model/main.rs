@@ -175,12 +175,13 @@ fn sections_are_invisible() {
         // A frame keeps its buffers over the turns, while its bytes go to the other threads and come back.
         let own_steps = random_steps(&nest, &memory, thread, &mut rng);
         for turn in 0..=THREADS {
+            // A scout may outlive its loop, and so must what it reads.
             let steps = if turn % THREADS == 0 {
                 own_steps.clone()
             } else {
                 random_steps(&nest, &memory, (thread + turn) % THREADS, &mut rng)
             };
-            unsafe { run(&mut nest, &steps, &memory, &mut rng) };
+            unsafe { run(&mut nest, steps.leak(), &memory, &mut rng) };
             barrier.wait();
         }
     };

@@ -80,8 +80,9 @@ pub fn scout(loops: &Loops, route: &Route, layout: &Layout, slot_index: usize) -
         arguments: Vec::new(),
         argument_bytes: 0,
     };
-    emitter.emit(start);
+    let resumes = emitter.emit(start);
     Scout {
+        resumes,
         function,
         header: region.scouted.header,
         slot: slot_index,
@@ -91,7 +92,8 @@ pub fn scout(loops: &Loops, route: &Route, layout: &Layout, slot_index: usize) -
 }
 
 impl<'a> Emitter<'a> {
-    fn emit(&mut self, start: Block) {
+    /// Returns whether the scout can resume.
+    fn emit(&mut self, start: Block) -> bool {
         let builder = Builder::at_end(start);
         let main = self.route.slice();
         self.compute_fixed(&builder, &main);
@@ -118,14 +120,29 @@ impl<'a> Emitter<'a> {
 
         let next = self.function.add_block("next");
         let count = self.prologue.alloca(self.unit.int(64));
-        builder.store(self.unit.i64(0), count);
+        builder.store(call(&builder, "farside.scout.first", &[self.own_slot]), count);
         builder.jump(next);
-        self.begin_iteration(next, count, &copies);
+        let pause = self.function.add_block("pause");
+        self.begin_iteration(next, pause, count, &copies);
         for (index, copy) in copies.iter().enumerate() {
             for &block in self.region.blocks.iter().filter(|&&block| copy.slice.scope.contains(block)) {
                 self.emit_block(block, index, &copies, next);
             }
         }
+        self.leave_state(pause);
+        // Variables in memory would be read afresh, as the real loop has them.
+        copies.iter().all(|copy| copy.saved.is_empty())
+    }
+
+    /// Writes the loop's state back to the arguments, so that the scout can go on from where it has stopped.
+    fn leave_state(&self, pause: Block) {
+        let (builder, header) = (Builder::at_end(pause), self.region.scouted.header);
+        for &(phi, offset) in self.arguments.iter().filter(|(value, _)| value.is_phi() && value.block() == Some(header))
+        {
+            let state = builder.freeze(builder.load(phi.ty(), self.slots[&phi]));
+            builder.store(state, shift(&builder, self.function.parameters()[1], offset)).aligned(8);
+        }
+        builder.jump(self.stop);
     }
 
     fn add_copy(&self, slice: Slice<'a>, name: &str) -> Copy<'a> {
@@ -152,7 +169,7 @@ impl<'a> Emitter<'a> {
         }
     }
 
-    fn begin_iteration(&self, next: Block, count: Value, copies: &[Copy]) {
+    fn begin_iteration(&self, next: Block, pause: Block, count: Value, copies: &[Copy]) {
         let (builder, header) = (Builder::at_end(next), self.region.scouted.header);
         let number = builder.load(self.unit.int(64), count);
         builder.store(builder.binary(Opcode::LLVMAdd, number, self.unit.i64(1)), count);
@@ -161,7 +178,7 @@ impl<'a> Emitter<'a> {
         let other = next.add_after("other");
         builder.branch(is(RUN), copies[0].blocks[&header], other);
         builder.move_to_end(other);
-        builder.branch(is(SKIP), copies[1].blocks[&header], self.stop);
+        builder.branch(is(SKIP), copies[1].blocks[&header], pause);
     }
 
     fn emit_block(&mut self, block: Block, index: usize, copies: &[Copy], next: Block) {
@@ -182,7 +199,8 @@ impl<'a> Emitter<'a> {
                 if !self.is_asked_for(target, &copy.slice, &mut wanted) {
                     let address = self.read(&builder, target.address());
                     let (window, start, _) = self.locate(&builder, target, address);
-                    call(&builder, "farside.want", &[window, start]);
+                    let check = &self.layout.checks[self.layout.place(target).expect("windows were reserved").0];
+                    call(&builder, "farside.want", &[window, start, self.unit.i64(check.offset.into())]);
                 }
             }
         }

@@ -27,6 +27,8 @@ pub struct Scout {
     /// What the scout starts from, each with its offset among the arguments.
     arguments: Vec<(Value, i64)>,
     argument_bytes: u64,
+    /// It leaves its state in its arguments.
+    resumes: bool,
 }
 
 /// Writes the scouts of a nest, and notes in the layout which sections they feed and which windows they use.
@@ -55,7 +57,9 @@ impl Scout {
         for &(value, offset) in &self.arguments {
             builder.store(value, shift(&builder, arguments, offset)).aligned(8);
         }
-        call(&builder, "farside.look_ahead", &[slot, self.function.as_value(), arguments]);
+        let (words, resumes) =
+            (function.unit().i64(self.argument_bytes / 8), function.unit().int(32).constant(self.resumes.into()));
+        call(&builder, "farside.look_ahead", &[slot, self.function.as_value(), arguments, words, resumes]);
         builder.jump(self.header);
     }
 }

@@ -1,0 +1,70 @@
+//! The accesses of a running scout.
+
+use farside_abi::{Kind, MAX_WIDTH};
+
+use super::{FAR, Frame};
+use crate::buffers::{Ask, Peeked};
+use crate::port::Side;
+
+/// What a scout reads where there is nothing.
+static ZEROS: [u8; MAX_WIDTH] = [0; MAX_WIDTH];
+
+impl Frame {
+    /// Serves an access of the running scout. Zero means that it must do without.
+    #[inline]
+    pub fn peek(&mut self, index: usize, address: usize) -> usize {
+        let port = self.ports[index];
+        let section = port.access.section as usize;
+        let may_claim = matches!(self.sections[section].spec.kind, Kind::Gather | Kind::Stream | Kind::Fields);
+        if may_claim
+            && let Some(object) = self.claim(section, address)
+            && let Some(buffers) = &mut self.sections[section].buffers
+        {
+            let (iteration, now) = self.scouts.peeking(section);
+            return match buffers.peek(&Ask { port, address, object, iteration }, now) {
+                Peeked::At(pointer) => pointer,
+                Peeked::Later => 0,
+                Peeked::Full => {
+                    self.scouts.stop();
+                    0
+                }
+            };
+        }
+        self.peek_in_place(index, address)
+    }
+
+    /// A scout may read what claims forbid the loop to: a stale value only makes a wrong prediction.
+    fn peek_in_place(&mut self, index: usize, address: usize) -> usize {
+        let (job, port) = (self.job, self.ports[index]);
+        let section = &mut self.sections[port.access.section as usize];
+        let in_place = |range: std::ops::Range<usize>| (range.start, range);
+        let (first_byte, range) = if let Some(object) = job.cache.object_at(address) {
+            let is_sweep = section.spec.density == 0.0 && !port.stores() && section.spec.kind != Kind::Guard;
+            if is_sweep && self.claims.rivals(&(address..address + 1), false).next().is_none() {
+                in_place(section.reach(job, object, address..address + port.width()))
+            } else {
+                if section.spec.kind != Kind::Guard {
+                    section.reside(job, object);
+                }
+                in_place(object.range())
+            }
+        } else if FAR.contains(&address) {
+            (0, 0..0)
+        } else if let Some(range) = job.readable.around(address) {
+            in_place(range)
+        } else if section.spec.kind == Kind::Gather {
+            // Its view has no room for a translation.
+            (0, 0..0)
+        } else {
+            let (range, copy) = self.scouts.snapshot(index).take(address);
+            (copy, range)
+        };
+        self.needs_renewal |= section.needs_renewal();
+        if !range.contains(&address) || range.end - address < port.width() {
+            port.edit(|window| window.peek.span = 0);
+            return if section.spec.kind == Kind::Gather { 0 } else { ZEROS.as_ptr() as usize };
+        }
+        section.open(port, Side::Scout, &range, first_byte, address);
+        first_byte + (address - range.start)
+    }
+}

@@ -1,0 +1,158 @@
+//! The state of a frame's scouts.
+
+use std::ptr::NonNull;
+
+use farside_abi::Scout;
+
+use crate::scout::{Outcome, Pace, Snapshot, Walk};
+
+/// One scout, and the real loop's place behind it.
+pub(super) struct Lead {
+    slot: NonNull<Scout>,
+    pub pace: Pace,
+    pub walk: Walk,
+    /// The walk is for the window after the real loop's.
+    pub is_ahead: bool,
+    /// It has got further since the loop last asked for credit.
+    pub has_moved: bool,
+    /// Iterations of the real loop's window that it has not been given credit for yet, and how many it gets at a time.
+    pub withheld: i64,
+    instalment: i64,
+}
+
+pub(super) struct Scouts {
+    pub leads: Vec<Lead>,
+    /// The scout that is running, and whether it has run out of room.
+    running: usize,
+    full: bool,
+    /// By section: whether the stream knows where the real loop is. A window's first peek tells it.
+    anchored: Vec<bool>,
+    /// By access.
+    snapshots: Vec<Option<Snapshot>>,
+    /// The epoch of the stacks that scouts' views cover; `None` if one covers a snapshot, which goes stale.
+    epoch: Option<u64>,
+}
+
+impl Lead {
+    #[inline]
+    pub fn slot(&mut self) -> &mut Scout {
+        // SAFETY: compiled code is not running while the runtime is.
+        unsafe { self.slot.as_mut() }
+    }
+
+    /// The iterations that are left of the real loop's window.
+    #[inline]
+    fn left(&mut self) -> i64 {
+        self.slot().credit + self.withheld
+    }
+
+    /// Starts the real loop on a window, which it gets in `instalments`. Its first iteration has begun already.
+    pub fn open(&mut self, outcome: Outcome, instalments: i64) {
+        self.withheld = self.pace.finish(outcome) + 1;
+        self.instalment = (self.withheld / instalments).max(1);
+        self.pay();
+    }
+
+    /// Gives the real loop its next instalment.
+    pub fn pay(&mut self) {
+        let iterations = self.instalment.min(self.withheld);
+        self.withheld -= iterations;
+        self.slot().credit = iterations - 1;
+    }
+
+    /// Which iteration of its window the real loop is in.
+    #[inline]
+    pub fn iteration(&mut self) -> u16 {
+        let left = self.left();
+        self.pace.iteration(left)
+    }
+
+    /// An access was not foreseen.
+    pub fn missed(&mut self) {
+        let left = self.left();
+        if self.pace.is_lost(left) {
+            self.give_up();
+        }
+    }
+
+    /// Makes the loop look ahead afresh at its next iteration.
+    pub fn give_up(&mut self) {
+        let left = self.left();
+        self.pace.give_up(left);
+        (self.slot().credit, self.withheld, self.is_ahead) = (0, 0, false);
+    }
+}
+
+impl Scouts {
+    /// # Safety
+    ///
+    /// The slots must outlive this, and be used by one thread only.
+    pub unsafe fn new(slots: impl Iterator<Item = NonNull<Scout>>, accesses: usize, sections: usize) -> Self {
+        let lead = |slot| Lead {
+            slot,
+            pace: Pace::new(),
+            walk: Walk::new(),
+            is_ahead: false,
+            has_moved: false,
+            withheld: 0,
+            instalment: 0,
+        };
+        let snapshots = std::iter::repeat_with(|| None).take(accesses).collect();
+        Self {
+            leads: slots.map(lead).collect(),
+            running: 0,
+            full: false,
+            anchored: vec![false; sections],
+            snapshots,
+            epoch: None,
+        }
+    }
+
+    pub fn adopt(&mut self, frame: usize) {
+        self.leads
+            .iter_mut()
+            .enumerate()
+            .for_each(|(index, lead)| *lead.slot() = Scout { frame, index, ..Scout::default() });
+    }
+
+    #[inline]
+    pub fn entered(&mut self) {
+        for lead in &mut self.leads {
+            let left = lead.left();
+            lead.pace.entered(left);
+        }
+    }
+
+    /// A scout is about to run, from where the real loop is if `from_loop`. True if its views are out of date.
+    pub fn start(&mut self, scout: usize, from_loop: bool, epoch: u64) -> bool {
+        (self.running, self.full) = (scout, false);
+        self.anchored.fill(!from_loop);
+        self.epoch.replace(epoch) != Some(epoch)
+    }
+
+    /// The running scout's iteration, and whether the real loop is about to make this very access to `section`.
+    #[inline]
+    pub fn peeking(&mut self, section: usize) -> (u16, bool) {
+        let at = self.leads[self.running].slot().at;
+        (u16::try_from(at).unwrap_or(u16::MAX), at == 0 && !std::mem::replace(&mut self.anchored[section], true))
+    }
+
+    /// Makes the running scout return, as there is no room for what it wants.
+    pub fn stop(&mut self) {
+        self.full = true;
+        let slot = self.leads[self.running].slot();
+        (slot.limit, slot.fuel) = (0, 0);
+    }
+
+    /// The running scout has returned. True if its round is over.
+    pub fn returned(&mut self) -> bool {
+        let lead = &mut self.leads[self.running];
+        let slot = *lead.slot();
+        lead.walk.absorb(&slot, self.full)
+    }
+
+    pub fn snapshot(&mut self, access: usize) -> &mut Snapshot {
+        self.epoch = None;
+        self.snapshots[access].get_or_insert_with(Snapshot::new)
+    }
+}
