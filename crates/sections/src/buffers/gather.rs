@@ -19,6 +19,8 @@ use crate::job::Job;
 use crate::port::Port;
 use crate::tally::Tally;
 
+const RUN_GROWTH: usize = 4;
+
 pub(super) struct Gather {
     job: &'static Job,
     tally: &'static Tally,
@@ -28,6 +30,8 @@ pub(super) struct Gather {
     space: Space,
     other: Option<Space>,
     faces_ahead: bool,
+    /// The lines that the last miss fetched.
+    last_miss: Range<usize>,
     /// For an access that straddles lines.
     joined: Box<[u8; MAX_WIDTH]>,
     /// The bytes that a store has left in `joined`, and the trace's cursor before that. Until they are committed the
@@ -55,6 +59,7 @@ impl Gather {
             space,
             other: None,
             faces_ahead: false,
+            last_miss: 0..0,
             joined,
             uncommitted: None,
         };
@@ -84,15 +89,21 @@ impl Gather {
     }
 
     /// Fetches lines that nobody foresaw. To make room, it may end the window.
+    ///
+    /// A miss that follows on from the last is in a run too long for a window, such as a hub's edges. Each such miss
+    /// fetches more of what comes next.
     #[cold]
-    fn fetch_now(&mut self, lines: &Range<usize>) {
+    fn fetch_now(&mut self, missed: &Range<usize>, object: &Range<usize>) {
         self.tally.missed();
-        let lines = lines.clone().step_by(self.shape.line_bytes);
-        if !self.space.fetch(lines.clone()) {
+        let line_bytes = self.shape.line_bytes;
+        if self.space.fetch_room() < missed.len() / line_bytes {
             self.space.lines.drain();
             self.space.empty(self.space.capacity);
-            self.space.fetch(lines);
         }
+        let wished_bytes = if missed.start == self.last_miss.end { RUN_GROWTH * self.last_miss.len() } else { 0 };
+        let lines = (missed.len() + wished_bytes).min(object.end - missed.start) / line_bytes;
+        self.last_miss = missed.start..missed.start + lines.min(self.space.fetch_room()) * line_bytes;
+        self.space.fetch(self.last_miss.clone().step_by(line_bytes));
     }
 
     /// The parts of `bytes` that lie in each line, with that line.
@@ -155,7 +166,7 @@ impl Buffers for Gather {
         let find = |space: &mut Space, line| space.find(line, ask.iteration);
         let foreseen = self.assemble(ask, &lines, find);
         let fetched = foreseen.or_else(|| {
-            self.fetch_now(&lines);
+            self.fetch_now(&lines, &ask.object);
             self.assemble(ask, &lines, find)
         });
         let Some(place) = fetched else { return Served::Refused };

@@ -175,17 +175,17 @@ impl Space {
         !wants.is_empty()
     }
 
-    /// Fetches lines that nobody foresaw. False if there is no room.
-    pub fn fetch(&mut self, lines: impl Iterator<Item = usize>) -> bool {
+    /// How many lines `fetch` has room for.
+    pub fn fetch_room(&self) -> usize {
+        self.room.min(self.table.room())
+    }
+
+    /// Fetches lines that nobody foresaw.
+    pub fn fetch(&mut self, lines: impl Iterator<Item = usize>) {
         let want = |line| Want { traced: Traced::new(line, 0), offset: 0, iteration: 0, after: 0 };
-        let mut wants: Vec<Want> = lines.map(want).collect();
-        let fits = wants.len() <= self.room.min(self.table.room());
-        if fits {
-            self.request_by_table(&mut wants);
-            self.lines.wait();
-            self.begin_round();
-        }
-        fits
+        self.request_by_table(&mut lines.map(want).collect::<Vec<_>>());
+        self.lines.wait();
+        self.begin_round();
     }
 
     /// Requests the wanted lines that the table lacks, and enters them there.
