@@ -5,9 +5,9 @@ use std::net::TcpStream;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use farside_wire::JobId;
 use farside_wire::control::{self, Answer, Command, MAX_MESSAGE_BYTES};
 use farside_wire::handshake::{Challenge, Hello, Role, Verdict, Welcome};
+use farside_wire::{Class, JobId};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::buffers::Buffers;
@@ -16,6 +16,7 @@ use crate::ledger::Step;
 use crate::mailbox::ConnectionId;
 use crate::outbox::Outbox;
 use crate::pull;
+use crate::relay::Relay;
 use crate::scheduler::Queue;
 use crate::service::{Service, Turn};
 use crate::state::State;
@@ -73,6 +74,13 @@ impl Connection {
         match &self.phase {
             Phase::Data(service) => Queue::Data(service.job, service.class),
             _ => Queue::Control,
+        }
+    }
+
+    pub fn relay(&mut self) -> Option<&mut Relay> {
+        match &mut self.phase {
+            Phase::Data(service) => service.relay.as_deref_mut(),
+            _ => None,
         }
     }
 
@@ -140,7 +148,11 @@ impl Connection {
             return Ok(false);
         };
         let (verdict, phase) = match role {
-            Role::Data(job, class) => (Verdict::Accepted, Phase::Data(Service::new(job, class))),
+            Role::Data(job, class) => (Verdict::Accepted, Phase::Data(Service::new(job, class, None))),
+            Role::Relay(job, tail, address) => {
+                let relay = Relay::connect(job, tail, address)?;
+                (Verdict::Accepted, Phase::Data(Service::new(job, Class::WriteBack, Some(relay))))
+            }
             Role::Control(job, session) if state.ledger.write().open_session(job, session) => {
                 (Verdict::Accepted, Phase::Control { job, session })
             }

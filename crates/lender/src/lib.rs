@@ -1,8 +1,8 @@
 //! A daemon that lends committed memory to jobs.
 //!
 //! A lender is passive: it keeps copies of slabs, checks each request against its copy's epoch, and copies a slab
-//! from another lender when the slab's job tells it to. It knows nothing of the directory, nor of where a slab's
-//! other copy is.
+//! from another lender when the slab's job tells it to. It knows nothing of the directory, and of a slab's
+//! other copy only what a job tells it for one pull or one relayed connection.
 //!
 //! The decisions have no sockets and no clock in them: the [`ledger`] (capacity, ownership, fencing), the
 //! [`credits`] and the scheduler. Each worker thread drives them from an event loop over its share of the connections.
@@ -21,6 +21,7 @@ mod mailbox;
 mod memory;
 mod outbox;
 mod pull;
+mod relay;
 mod report;
 mod scheduler;
 mod service;

@@ -21,6 +21,7 @@ use crate::inbox::{BATCH_BYTES, Inbox};
 use crate::ledger::WritePermit;
 use crate::memory::Region;
 use crate::outbox::Outbox;
+use crate::relay::Relay;
 use crate::state::{State, Tally};
 
 /// A row or an element costs a cache miss, which takes about as long as copying this many bytes.
@@ -38,6 +39,7 @@ pub(crate) struct Turn<'a> {
     /// The work that may still be done, in bytes copied or their like.
     pub work_bytes: usize,
     pub received_bytes: usize,
+    pub relayed_bytes: usize,
 }
 
 impl Turn<'_> {
@@ -67,13 +69,14 @@ struct Task {
 pub(crate) struct Service {
     pub job: JobId,
     pub class: Class,
+    pub relay: Option<Box<Relay>>,
     mark: Mark,
     task: Option<Task>,
 }
 
 impl Service {
-    pub fn new(job: JobId, class: Class) -> Self {
-        Self { job, class, mark: Mark::default(), task: None }
+    pub fn new(job: JobId, class: Class, relay: Option<Relay>) -> Self {
+        Self { job, class, relay: relay.map(Box::new), mark: Mark::default(), task: None }
     }
 
     /// Does one step of work. False if there is none until more bytes arrive.
@@ -84,6 +87,16 @@ impl Service {
         outbox: &mut Outbox,
         turn: &mut Turn<'_>,
     ) -> io::Result<bool> {
+        if let Some(relay) = &mut self.relay {
+            relay.listen(&turn.state.config.secret)?;
+            turn.relayed_bytes += relay.pass_on(inbox.bytes())?;
+            if relay.ready_bytes() > 0 {
+                let mut replies = turn.buffers.take(relay.ready_bytes());
+                relay.take_ready(&mut replies);
+                outbox.push(replies);
+                return Ok(true);
+            }
+        }
         let task = match &mut self.task {
             Some(task) => task,
             None => match Header::read_from_prefix(inbox.bytes()) {
@@ -94,6 +107,11 @@ impl Service {
         let shape = task.request.shape;
         if !task.has_begun && !task.check_arrival(inbox.bytes())? {
             return receive(socket, inbox, shape.request_bytes(), turn);
+        }
+        match &self.relay {
+            Some(_) if !shape.is_write => return Err(FrameError::Malformed.into()),
+            Some(relay) if !relay.releases(shape.request_bytes()) => return Ok(false),
+            _ => {}
         }
         let body = Body::parse(&shape, &inbox.bytes()[HEADER_BYTES..])?;
         if !task.has_begun {
@@ -110,9 +128,14 @@ impl Service {
         let Some(mut piece) = piece else { return Ok(true) };
         if end == shape.count as usize {
             let credit_bytes = turn.credits.grant(self.job, &mut self.mark);
-            task.end(credit_bytes, &mut piece, turn);
+            let trailer = task.end(credit_bytes, turn);
             inbox.consume(shape.request_bytes());
             self.task = None;
+            if let Some(relay) = &mut self.relay {
+                relay.handle_done(shape.request_bytes(), trailer);
+                return Ok(true);
+            }
+            trailer.write_to_suffix(&mut piece).expect("the last piece has room");
         }
         outbox.push(piece);
         Ok(true)
@@ -222,10 +245,9 @@ impl Task {
         Some(piece)
     }
 
-    fn end(&self, credit_bytes: u32, last_piece: &mut [u8], turn: &mut Turn<'_>) {
+    fn end(&self, credit_bytes: u32, turn: &mut Turn<'_>) -> Trailer {
         let Request { tag, shape, .. } = self.request;
         let reply = Reply { tag, status: self.status, credit_bytes, delay_us: turn.credits.delay_us() };
-        Trailer::new(&reply, self.checksum).write_to_suffix(last_piece).expect("the last piece has room");
         turn.spend(REQUEST_WORK_BYTES);
         let tally = turn.tally();
         tally.requests.add(1);
@@ -235,5 +257,6 @@ impl Task {
         } else {
             turn.state.ledger.read().count_served(moved_bytes);
         }
+        Trailer::new(&reply, self.checksum)
     }
 }

@@ -47,6 +47,8 @@ const MAX_STRANGERS: usize = 4096;
 
 const LISTENER: u64 = u64::MAX;
 const BELL: u64 = u64::MAX - 1;
+/// Any other token is a connection's slot, with this bit set for the socket of its relay.
+const RELAY: u64 = 1 << 32;
 
 /// Starts worker `index`. The one that is given the listener deals new connections to all.
 pub(crate) fn spawn(state: Arc<State>, index: usize, listener: Option<TcpListener>) -> io::Result<JoinHandle<()>> {
@@ -136,16 +138,21 @@ impl Worker {
         match token {
             LISTENER => self.accept(),
             BELL => self.state.mailboxes[self.index].collect().into_iter().for_each(|letter| self.read(letter)),
-            slot => {
-                let Some(connection) = usize::try_from(slot).ok().and_then(|s| self.connections.get_mut(s)) else {
-                    return;
-                };
+            _ => {
+                let slot = usize::try_from(token & !RELAY).expect("a slot");
+                let Some(connection) = self.connections.get_mut(slot) else { return };
                 let id = connection.id;
                 let has_hung_up = flags.intersects(EventFlags::RDHUP | EventFlags::HUP | EventFlags::ERR);
-                if flags.contains(EventFlags::OUT) || has_hung_up {
+                let is_readable = flags.contains(EventFlags::IN) || has_hung_up;
+                let is_writable = flags.contains(EventFlags::OUT) || has_hung_up;
+                if let Some(relay) = connection.relay().filter(|_| token & RELAY != 0) {
+                    relay.handle_ready(is_readable, is_writable);
+                    return self.enqueue(id);
+                }
+                if is_writable {
                     connection.outbox.handle_writable();
                 }
-                if flags.contains(EventFlags::IN) || has_hung_up {
+                if is_readable {
                     connection.inbox.handle_readable(since, has_hung_up);
                     self.enqueue(id);
                 }
@@ -182,8 +189,7 @@ impl Worker {
         self.serial += 1;
         let id = ConnectionId { slot: self.connections.vacant_key(), serial: self.serial };
         socket.set_nonblocking(true)?;
-        let flags = EventFlags::IN | EventFlags::OUT | EventFlags::RDHUP | EventFlags::ET;
-        epoll::add(&self.epoll, &socket, EventData::new_u64(id.slot as u64), flags)?;
+        watch(&self.epoll, &socket, id.slot as u64)?;
         self.connections.insert(Connection::new(id, socket, &self.state, &self.buffers)?);
         self.state.tallies[self.index].opened_connections.add(1);
         self.schedule_output(id);
@@ -207,7 +213,8 @@ impl Worker {
 
     /// When the limited link has room again for this class's bytes, if it has none now.
     fn closed_until(state: &State, class: Class, now: Instant) -> Option<Instant> {
-        if class == Class::WriteBack { &state.inbound } else { &state.outbound }.closed_until(now)
+        // Writes come in, and those that are relayed go out too.
+        state.inbound.closed_until(now).filter(|_| class == Class::WriteBack).max(state.outbound.closed_until(now))
     }
 
     /// False if no connection could use a turn.
@@ -226,9 +233,14 @@ impl Worker {
             started_at,
             work_bytes: self.turn_bytes,
             received_bytes: 0,
+            relayed_bytes: 0,
         };
-        let result = connection.take_turn(&mut turn);
-        let received_bytes = turn.received_bytes;
+        let had_relay = connection.relay().is_some();
+        let mut result = connection.take_turn(&mut turn);
+        if let Some(relay) = connection.relay().filter(|_| !had_relay) {
+            result = watch(&self.epoll, &relay.socket, id.slot as u64 | RELAY).and(result);
+        }
+        let Turn { received_bytes, relayed_bytes, .. } = turn;
         self.now = Instant::now();
         self.count_busy(started_at);
         let Some(connection) = find(&mut self.connections, id) else { return true };
@@ -236,6 +248,7 @@ impl Worker {
             (connection.moved_at, connection.crossed_at) =
                 (self.now, self.state.inbound.carry(received_bytes, self.now));
         }
+        connection.crossed_at = connection.crossed_at.max(self.state.outbound.carry(relayed_bytes, self.now));
         if connection.queue() != Queue::Control {
             self.poll_until = self.now + POLL_AFTER_REQUEST;
         }
@@ -345,6 +358,11 @@ impl Worker {
             self.state.tallies[self.index].closed_connections.add(1);
         }
     }
+}
+
+fn watch(epoll: &OwnedFd, socket: &TcpStream, token: u64) -> io::Result<()> {
+    let flags = EventFlags::IN | EventFlags::OUT | EventFlags::RDHUP | EventFlags::ET;
+    Ok(epoll::add(epoll, socket, EventData::new_u64(token), flags)?)
 }
 
 fn find(connections: &mut Slab<Connection>, id: ConnectionId) -> Option<&mut Connection> {

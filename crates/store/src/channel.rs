@@ -1,12 +1,13 @@
 //! One thread's connections to the lenders. The thread that calls does the socket work; there is no other.
 
+use std::collections::hash_map::Entry;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use farside_wire::Class;
-use farside_wire::handshake::Role;
+use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags};
 
 use crate::clock::Clock;
@@ -39,8 +40,7 @@ enum Appetite {
 pub struct Channel {
     control: Arc<Control>,
     requests: Dispatcher<Transfer>,
-    /// By [`LinkId::index`].
-    links: Vec<Option<Link>>,
+    links: FxHashMap<LinkId, Link>,
     clock: Clock,
     // Scratch space, kept so that pumping allocates nothing.
     order: Vec<LinkId>,
@@ -142,7 +142,7 @@ impl Channel {
         }
         self.requests.handle_time(self.clock.look(sleep));
         while let Some(id) = self.requests.poll_abandoned() {
-            self.close(id);
+            self.links.remove(&id);
         }
         self.flush();
         has_news
@@ -153,7 +153,7 @@ impl Channel {
         self.order.clear();
         self.readable.clear();
         for &id in self.requests.busy_links() {
-            if let Some(Some(link)) = self.links.get(id.index()) {
+            if let Some(link) = self.links.get(&id) {
                 // SAFETY: the list is emptied below, and no link is closed before that.
                 let fd = unsafe { BorrowedFd::borrow_raw(link.socket.as_fd().as_raw_fd()) };
                 self.sockets.push(socket::interest(fd, link.is_blocked));
@@ -164,7 +164,7 @@ impl Channel {
         let mut has_news = false;
         for (&id, events) in self.order.iter().zip(self.sockets.drain(..).map(|socket| socket.revents())) {
             has_news |= !events.is_empty();
-            if let Some(link) = self.links[id.index()].as_mut().filter(|_| events.contains(PollFlags::OUT)) {
+            if let Some(link) = self.links.get_mut(&id).filter(|_| events.contains(PollFlags::OUT)) {
                 link.is_blocked = false;
             }
             if socket::is_readable(events) {
@@ -178,14 +178,11 @@ impl Channel {
 
     /// True if there is more to send.
     fn send(&mut self, id: LinkId) -> Result<bool, Loss> {
-        if id.index() >= self.links.len() {
-            self.links.resize_with(id.index() + 1, || None);
-        }
-        let link = match &mut self.links[id.index()] {
-            Some(link) => link,
-            closed => {
-                let role = Role::Data(self.control.shared.config.job, id.class);
-                closed.insert(Link::new(id, Socket::connect(self.requests.contact(id.peer), role)?))
+        let link = match self.links.entry(id) {
+            Entry::Occupied(open) => open.into_mut(),
+            Entry::Vacant(closed) => {
+                let (contact, role) = self.requests.destination(id, self.control.shared.config.job);
+                closed.insert(Link::new(id, Socket::connect(contact, role)?))
             }
         };
         if link.can_send(&self.requests) {
@@ -196,7 +193,7 @@ impl Channel {
 
     /// True if there may be more to receive.
     fn receive(&mut self, id: LinkId) -> Result<bool, Loss> {
-        match &mut self.links[id.index()] {
+        match self.links.get_mut(&id) {
             Some(link) if link.socket.is_open() => link.receive(&mut self.requests),
             Some(link) => link.socket.shake(&self.control.shared.config.secret).map(|()| false),
             None => Ok(false),
@@ -205,15 +202,9 @@ impl Channel {
 
     /// Gives up a connection. Always false, as there is nothing more to do on it.
     fn lose(&mut self, id: LinkId) -> bool {
-        self.close(id);
+        self.links.remove(&id);
         self.requests.handle_loss(id);
         false
-    }
-
-    fn close(&mut self, id: LinkId) {
-        if let Some(link) = self.links.get_mut(id.index()) {
-            *link = None;
-        }
     }
 
     fn hand_out(&mut self, completions: &mut Vec<Completion>) {

@@ -17,6 +17,9 @@ const SLICES_PER_SEND: usize = 256;
 const SLICES_PER_FRAME: usize = 5;
 const REPLIES_PER_RECEIVE: usize = 64;
 
+/// The end of a reply. Only a relay uses both.
+type Trailers = [Trailer; 2];
+
 pub(crate) struct Link {
     pub socket: Socket,
     /// The socket is full.
@@ -25,16 +28,16 @@ pub(crate) struct Link {
     /// How many of the link's requests are wholly sent, and how much of the next.
     sent_requests: usize,
     sent_bytes: usize,
-    /// How much of the oldest request's reply has come, the checksum of its data so far, and its trailer so far.
+    /// How much of the oldest request's reply has come, the checksum of its data so far, and its trailers so far.
     received_bytes: usize,
     checksum: Checksum,
-    trailer: Trailer,
+    trailers: Trailers,
 }
 
 impl Link {
     pub fn new(id: LinkId, socket: Socket) -> Self {
-        let (is_blocked, sent_requests, sent_bytes, received_bytes, checksum, trailer) = Default::default();
-        Self { socket, is_blocked, id, sent_requests, sent_bytes, received_bytes, checksum, trailer }
+        let (is_blocked, sent_requests, sent_bytes, received_bytes, checksum, trailers) = Default::default();
+        Self { socket, is_blocked, id, sent_requests, sent_bytes, received_bytes, checksum, trailers }
     }
 
     pub fn can_send(&self, requests: &Dispatcher<Transfer>) -> bool {
@@ -76,8 +79,8 @@ impl Link {
             // Nothing is due, so this is the connection's end, or garbage.
             return Err(Loss::Broken);
         }
-        let mut trailers = ArrayVec::<Trailer, REPLIES_PER_RECEIVE>::new();
-        trailers.extend(std::iter::repeat_n(self.trailer, self.sent_requests.min(REPLIES_PER_RECEIVE)));
+        let mut trailers = ArrayVec::<Trailers, REPLIES_PER_RECEIVE>::new();
+        trailers.extend(std::iter::repeat_n(self.trailers, self.sent_requests.min(REPLIES_PER_RECEIVE)));
         let mut slices = ArrayVec::<IoSliceMut<'_>, { 2 * REPLIES_PER_RECEIVE }>::new();
         let (mut asked_bytes, mut start) = (0, self.received_bytes);
         for (place, trailer) in trailers.iter_mut().enumerate() {
@@ -90,8 +93,8 @@ impl Link {
                 asked_bytes += data_bytes;
             }
             if data_start + data_bytes == into.len() {
-                slices.push(IoSliceMut::new(&mut trailer.as_mut_bytes()[trailer_start..]));
-                asked_bytes += TRAILER_BYTES - trailer_start;
+                slices.push(IoSliceMut::new(&mut trailer.as_mut_bytes()[trailer_start..self.trailer_bytes()]));
+                asked_bytes += self.trailer_bytes() - trailer_start;
             }
             if asked_bytes >= PIECE_BYTES {
                 break;
@@ -104,16 +107,20 @@ impl Link {
         Ok(bytes == asked_bytes && self.sent_requests > 0)
     }
 
+    fn trailer_bytes(&self) -> usize {
+        self.id.peers().count() * TRAILER_BYTES
+    }
+
     /// Accounts for bytes that have arrived in the oldest requests' memory and in `trailers`.
     fn absorb(
         &mut self,
         mut bytes: usize,
-        trailers: &[Trailer],
+        trailers: &[Trailers],
         requests: &mut Dispatcher<Transfer>,
     ) -> Result<(), Loss> {
         for trailer in trailers {
             let Transfer { into, header, .. } = *requests.payload(self.id, 0);
-            let reply_bytes = into.len() + TRAILER_BYTES;
+            let reply_bytes = into.len() + self.trailer_bytes();
             let (start, end) = (self.received_bytes, reply_bytes.min(self.received_bytes + bytes));
             bytes -= end - start;
             if start < into.len() {
@@ -121,12 +128,14 @@ impl Link {
                 self.checksum.add(unsafe { &(&*into)[start..end.min(into.len())] });
             }
             if end < reply_bytes {
-                (self.received_bytes, self.trailer) = (end, *trailer);
+                (self.received_bytes, self.trailers) = (end, *trailer);
                 break;
             }
-            let reply = trailer.decode(header.tag(), std::mem::take(&mut self.checksum))?;
+            let checksum = std::mem::take(&mut self.checksum);
+            let replies = self.id.peers().zip(trailer).map(|(_, trailer)| trailer.decode(header.tag(), checksum));
+            let replies: ArrayVec<_, 2> = replies.collect::<Result<_, _>>()?;
             (self.received_bytes, self.sent_requests) = (0, self.sent_requests - 1);
-            requests.handle_reply(self.id, &reply);
+            requests.handle_replies(self.id, &replies);
         }
         Ok(())
     }

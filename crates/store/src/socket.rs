@@ -4,14 +4,13 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
-use farside_wire::handshake::{Challenge, Hello, Role, Verdict, Welcome};
+use farside_wire::handshake::{Caller, Next, Role, Verdict};
 use farside_wire::{FrameError, LenderId, Secret, tcp};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::net::{RecvAncillaryBuffer, RecvFlags, SendAncillaryBuffer, SendFlags, recvmsg, sendmsg};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use socket2::{Domain, SockRef, Type};
-use zerocopy::{FromZeros, IntoBytes};
+use zerocopy::IntoBytes;
 
 use crate::protocol::{Contact, Loss};
 
@@ -27,43 +26,25 @@ impl From<FrameError> for Loss {
     }
 }
 
-struct Handshake {
-    role: Role,
-    lender: LenderId,
-    challenge: Challenge,
-    /// Once it has been sent.
-    hello: Option<Hello>,
-    welcome: Welcome,
-    received_bytes: usize,
-}
-
 pub(crate) struct Socket {
     socket: socket2::Socket,
-    handshake: Option<Box<Handshake>>,
+    lender: LenderId,
+    handshake: Option<Box<Caller>>,
 }
 
 impl Socket {
     pub fn connect(contact: &Contact, role: Role) -> Result<Self, Loss> {
-        let create = || socket2::Socket::new(Domain::for_address(contact.address), Type::STREAM.nonblocking(), None);
-        let socket = create().or_else(|error| {
+        let socket = match tcp::connect(contact.address) {
             // The program's soft limit on files was not meant for these.
-            if Errno::from_io_error(&error) == Some(Errno::MFILE) {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::MFILE) => {
                 let files = getrlimit(Resource::Nofile);
-                setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+                setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).map_err(io::Error::from)?;
+                tcp::connect(contact.address)?
             }
-            create()
-        })?;
-        let socket = farside_shelter::shelter(socket);
-        tcp::tune(SockRef::from(&socket))?;
-        // What an abandoned connection has not yet sent is of no use to anyone.
-        socket.set_linger(Some(Duration::ZERO))?;
-        match socket.connect(&contact.address.into()) {
-            Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => return Err(error.into()),
-            _ => {}
-        }
-        let (challenge, welcome) = (Challenge::new_zeroed(), Welcome::new_zeroed());
-        let handshake = Handshake { role, lender: contact.id, challenge, hello: None, welcome, received_bytes: 0 };
-        Ok(Self { socket, handshake: Some(Box::new(handshake)) })
+            result => result?,
+        };
+        let handshake = Some(Box::new(Caller::new(role)));
+        Ok(Self { socket: farside_shelter::shelter(socket), lender: contact.id, handshake })
     }
 
     /// Whether the handshake is done.
@@ -73,21 +54,16 @@ impl Socket {
 
     /// Goes on with the handshake, when the socket is readable. The lender speaks first.
     pub fn shake(&mut self, secret: &Secret) -> Result<(), Loss> {
-        let Some(mut shake) = self.handshake.take() else { return Ok(()) };
-        let message = if shake.hello.is_some() { shake.welcome.as_mut_bytes() } else { shake.challenge.as_mut_bytes() };
-        shake.received_bytes += self.receive(&mut [IoSliceMut::new(&mut message[shake.received_bytes..])])?;
-        if shake.received_bytes == message.len() {
-            if let Some(hello) = &shake.hello {
-                let proved = shake.challenge.verify(secret, hello, &shake.welcome).map_err(io::Error::from)?;
-                return if proved == (shake.lender, Verdict::Accepted) { Ok(()) } else { Err(Loss::Gone) };
-            }
-            let hello = shake.challenge.answer(secret, shake.role)?;
-            if self.send(&[IoSlice::new(hello.as_bytes())])? < size_of::<Hello>() {
+        let Some(mut caller) = self.handshake.take() else { return Ok(()) };
+        let bytes = self.receive(&mut [IoSliceMut::new(caller.space())])?;
+        match caller.handle_received(bytes, secret)? {
+            Next::Proceed(lender, Verdict::Accepted) if lender == self.lender => return Ok(()),
+            Next::Proceed(..) => return Err(Loss::Gone),
+            Next::Send(hello) if self.send(&[IoSlice::new(hello.as_bytes())])? < size_of_val(&hello) => {
                 return Err(Loss::Broken);
             }
-            (shake.hello, shake.received_bytes) = (Some(hello), 0);
+            Next::Send(_) | Next::Receive => self.handshake = Some(caller),
         }
-        self.handshake = Some(shake);
         Ok(())
     }
 

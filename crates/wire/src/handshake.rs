@@ -5,8 +5,9 @@
 //! a caller believes a lender's id or verdict only after the lender's proof.
 
 use std::io;
+use std::net::{Ipv6Addr, SocketAddr};
 
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use crate::{Class, JobId, LenderId, Secret, random_bytes};
 
@@ -19,6 +20,9 @@ pub const VERSION: u16 = 1;
 pub enum Role {
     /// Reads and writes of one job's slabs, served with the class's priority.
     Data(JobId, Class),
+    /// Writes of one job, which the lender applies and also passes on to this lender, at this address. Each is
+    /// answered by two trailers: its own, then the other's.
+    Relay(JobId, LenderId, SocketAddr),
     /// One job's commands. A higher session number fences all of that job's earlier sessions.
     Control(JobId, u64),
     /// Receives one report.
@@ -82,8 +86,10 @@ pub struct Hello {
 struct Claim {
     role: u64,
     job: u64,
-    /// The class of a data connection, or the session of a control connection.
+    /// The class of a data connection, the session of a control connection, or the lender to relay to.
     detail: u64,
+    relay_ip: [u8; 16],
+    relay_port: u64,
     nonce: [u8; 16],
 }
 
@@ -109,12 +115,18 @@ impl Challenge {
         if self.version != VERSION {
             return Err(HandshakeError::Version(self.version).into());
         }
+        let (ip, port) = match role {
+            Role::Relay(.., SocketAddr::V4(address)) => (address.ip().to_ipv6_mapped(), address.port()),
+            Role::Relay(.., SocketAddr::V6(address)) => (*address.ip(), address.port()),
+            _ => (Ipv6Addr::UNSPECIFIED, 0),
+        };
         let (role, job, detail) = match role {
             Role::Data(job, class) => (1, job.0, class as u64),
             Role::Control(job, session) => (2, job.0, session),
             Role::Observer => (3, 0, 0),
+            Role::Relay(job, tail, _) => (4, job.0, tail.0),
         };
-        let claim = Claim { role, job, detail, nonce: random_bytes()? };
+        let claim = Claim { role, job, detail, relay_ip: ip.octets(), relay_port: port.into(), nonce: random_bytes()? };
         Ok(Hello { claim, proof: self.hello_proof(secret, &claim).into() })
     }
 
@@ -123,11 +135,15 @@ impl Challenge {
         if self.hello_proof(secret, &hello.claim) != hello.proof {
             return Err(HandshakeError::WrongSecret);
         }
-        let Claim { role, job, detail, .. } = hello.claim;
+        let Claim { role, job, detail, relay_ip, relay_port, .. } = hello.claim;
         match role {
             1 => Class::from_code(detail).map(|class| Role::Data(JobId(job), class)).ok_or(HandshakeError::Stranger),
             2 => Ok(Role::Control(JobId(job), detail)),
             3 => Ok(Role::Observer),
+            4 => {
+                let port = u16::try_from(relay_port).map_err(|_| HandshakeError::Stranger)?;
+                Ok(Role::Relay(JobId(job), LenderId(detail), (Ipv6Addr::from(relay_ip).to_canonical(), port).into()))
+            }
             _ => Err(HandshakeError::Stranger),
         }
     }
@@ -164,6 +180,61 @@ impl Challenge {
 impl Welcome {
     /// The reply to an answer that failed its check. It proves nothing, so a stranger learns nothing from it.
     pub const REJECTED: Self = Self { verdict: 0, proof: [0; 32] };
+}
+
+/// The caller's side of a handshake, for a socket that delivers its bytes in any pieces.
+#[derive(Debug)]
+pub struct Caller {
+    role: Role,
+    challenge: Challenge,
+    /// Once it has been sent.
+    hello: Option<Hello>,
+    welcome: Welcome,
+    received_bytes: usize,
+}
+
+/// What a [`Caller`] does next.
+#[derive(Debug)]
+pub enum Next {
+    /// Receive more.
+    Receive,
+    /// Send this, then receive more.
+    Send(Hello),
+    /// The handshake is done. The lender has proved who it is.
+    Proceed(LenderId, Verdict),
+}
+
+impl Caller {
+    /// Starts by receiving: the lender speaks first.
+    pub fn new(role: Role) -> Self {
+        Self {
+            role,
+            challenge: Challenge::new_zeroed(),
+            hello: None,
+            welcome: Welcome::new_zeroed(),
+            received_bytes: 0,
+        }
+    }
+
+    /// Where the next bytes from the lender go. No more than this may be taken from the socket.
+    pub fn space(&mut self) -> &mut [u8] {
+        let message = if self.hello.is_some() { self.welcome.as_mut_bytes() } else { self.challenge.as_mut_bytes() };
+        &mut message[self.received_bytes..]
+    }
+
+    /// So many bytes were put in [`Self::space`].
+    pub fn handle_received(&mut self, bytes: usize, secret: &Secret) -> io::Result<Next> {
+        self.received_bytes += bytes;
+        if !self.space().is_empty() {
+            return Ok(Next::Receive);
+        }
+        if let Some(hello) = &self.hello {
+            let (lender, verdict) = self.challenge.verify(secret, hello, &self.welcome)?;
+            return Ok(Next::Proceed(lender, verdict));
+        }
+        self.received_bytes = 0;
+        Ok(Next::Send(*self.hello.insert(self.challenge.answer(secret, self.role)?)))
+    }
 }
 
 #[cfg(test)]

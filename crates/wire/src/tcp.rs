@@ -1,9 +1,12 @@
-//! The socket options that both ends of a connection use.
+//! How both ends set up their sockets.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::OnceLock;
+use std::time::Duration;
 
-use socket2::SockRef;
+use rustix::io::Errno;
+use socket2::{Domain, SockRef, Socket, Type};
 
 /// Enough for a few whole lines to wait in the socket, so that neither end has to attend to the other.
 const BUFFER_BYTES: usize = 4 << 20;
@@ -24,6 +27,18 @@ pub fn tune(socket: SockRef<'_>) -> io::Result<()> {
         socket.set_send_buffer_size(BUFFER_BYTES)?;
     }
     Ok(())
+}
+
+/// Starts to connect. The socket never blocks, and drops what it has not sent when it is closed: an abandoned
+/// connection's requests are of no use to anyone.
+pub fn connect(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    tune(SockRef::from(&socket))?;
+    socket.set_linger(Some(Duration::ZERO))?;
+    match socket.connect(&address.into()) {
+        Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
+        _ => Ok(socket),
+    }
 }
 
 fn allows_large_buffers(limit: &str) -> bool {

@@ -35,18 +35,27 @@ struct Load {
     count: u32,
     /// Requests in flight.
     depth: usize,
+    /// Demanded writes are sent to both lenders directly, and others are relayed.
+    class: Class,
     /// Whether all of those are waited for before any more are submitted.
     is_blocking: bool,
 }
 
 const fn load(name: &'static str, kind: Kind, count: u32, depth: usize) -> Load {
-    Load { name, kind, count, depth, is_blocking: false }
+    Load { name, kind, count, depth, class: Class::Prefetch, is_blocking: false }
 }
 
-const LOADS: [Load; 13] = [
-    load("write, 256 KiB", Kind::Write, 256 << 10, 4),
-    load("write, 2 MiB", Kind::Write, 2 << 20, 3),
-    load("write, 16 KiB", Kind::Write, 16 << 10, 64),
+const fn round(name: &'static str, kind: Kind, count: u32, depth: usize) -> Load {
+    Load { class: Class::Demand, is_blocking: true, ..load(name, kind, count, depth) }
+}
+
+const LOADS: [Load; 19] = [
+    load("write, 256 KiB", Kind::Write, 256 << 10, 8),
+    Load { class: Class::Demand, ..load("write, 256 KiB, direct", Kind::Write, 256 << 10, 8) },
+    load("write, 2 MiB", Kind::Write, 2 << 20, 4),
+    Load { class: Class::Demand, ..load("write, 2 MiB, direct", Kind::Write, 2 << 20, 4) },
+    load("write, 16 KiB", Kind::Write, 16 << 10, 128),
+    Load { class: Class::Demand, ..load("write, 16 KiB, direct", Kind::Write, 16 << 10, 128) },
     load("read, 256 KiB", Kind::Read, 256 << 10, 4),
     load("read, 2 MiB", Kind::Read, 2 << 20, 4),
     load("fields, 16 B of 128, 4,096 rows", Kind::Fields, 4096, 8),
@@ -54,9 +63,12 @@ const LOADS: [Load; 13] = [
     load("gather, 4,096 of 64 B", Kind::Gather(64), 4096, 8),
     load("gather, 512 of 8 B", Kind::Gather(8), 512, 16),
     load("scatter, 4,096 of 8 B", Kind::Scatter(8), 4096, 8),
-    Load { is_blocking: true, ..load("round, 1 element", Kind::Gather(8), 1, 1) },
-    Load { is_blocking: true, ..load("round, 2 x 500 of 8 B", Kind::Gather(8), 500, 2) },
-    Load { is_blocking: true, ..load("round, 4 x 500 of 8 B", Kind::Gather(8), 500, 4) },
+    Load { class: Class::Demand, ..load("scatter, 4,096 of 8 B, direct", Kind::Scatter(8), 4096, 8) },
+    Load { class: Class::WriteBack, ..round("round, write of 4 KiB", Kind::Write, 4096, 1) },
+    round("round, write of 4 KiB, direct", Kind::Write, 4096, 1),
+    round("round, 1 element", Kind::Gather(8), 1, 1),
+    round("round, 2 x 500 of 8 B", Kind::Gather(8), 500, 2),
+    round("round, 4 x 500 of 8 B", Kind::Gather(8), 500, 4),
 ];
 
 /// Makes a load's requests, each in its own part of the memory.
@@ -100,7 +112,7 @@ impl<'a> Source<'a> {
             Kind::Gather(width) => Op::Gather { width, offsets: random(), into },
             Kind::Scatter(width) => Op::Scatter { width, offsets: random(), from: into, mask: None },
         };
-        Request { slab, class: if self.load.is_blocking { Class::Demand } else { Class::Prefetch }, op, token }
+        Request { slab, class: self.load.class, op, token }
     }
 
     /// Returns the client's time.

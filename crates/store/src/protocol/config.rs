@@ -17,11 +17,13 @@ pub struct Config {
     pub credits: bool,
     /// Whether reads go to the less busy copy, and hot slabs get more copies.
     pub balancing: bool,
+    /// Whether a write that is not urgent is sent to one lender, which passes it on, rather than to both.
+    pub relays: bool,
 }
 
 impl Config {
     /// Every defence on, and a minute's patience.
     pub fn new(job: JobId, secret: Secret) -> Self {
-        Self { job, secret, unreachable_timeout: Duration::from_secs(60), credits: true, balancing: true }
+        Self { job, secret, unreachable_timeout: Duration::from_secs(60), credits: true, balancing: true, relays: true }
     }
 }

@@ -58,7 +58,7 @@ impl Control {
                     }
                     ToJob::Welcome(_) => Loss::Gone,
                     ToJob::End(loss) => loss,
-                    ToJob::Reply(..) => unreachable!("a reply on a control connection"),
+                    ToJob::Replies(..) => unreachable!("a reply on a control connection"),
                 };
                 self.coordinator.handle_loss(peer, loss);
                 break;
@@ -136,17 +136,20 @@ impl Channel {
             && let Some(message) = network.receive_at_job(link.connection)
         {
             match message {
-                ToJob::Welcome(lender) if lender == self.dispatcher.contact(id.peer).id => {
+                ToJob::Welcome(lender) if lender == self.dispatcher.destination(id, JOB).0.id => {
                     link.is_open = true;
                     self.dispatcher.handle_progress(id);
                 }
-                ToJob::Reply(reply, cells) => {
+                ToJob::Replies(replies, cells) => {
                     let frame = *self.dispatcher.payload(id, 0);
-                    assert_eq!(frame.tag, reply.tag, "a request was changed or reordered while on a link");
+                    assert!(
+                        replies.iter().all(|reply| reply.tag == frame.tag),
+                        "a request was changed or reordered while on a link"
+                    );
                     self.received.insert(frame.token, cells);
                     (link.sent, link.sent_bytes) = (link.sent - 1, link.sent_bytes - u64::from(frame.bytes));
-                    link.most_credit_bytes = link.most_credit_bytes.max(reply.credit_bytes.into());
-                    self.dispatcher.handle_reply(id, &reply);
+                    link.most_credit_bytes = link.most_credit_bytes.max(replies[0].credit_bytes.into());
+                    self.dispatcher.handle_replies(id, &replies);
                 }
                 ToJob::Welcome(_) | ToJob::End(_) => return false,
                 ToJob::Answer(_) => unreachable!("an answer on a data connection"),
@@ -157,7 +160,8 @@ impl Channel {
 
     fn send(&mut self, id: LinkId, network: &mut Network) {
         let link = self.links.entry(id).or_insert_with(|| {
-            let connection = network.connect(self.dispatcher.contact(id.peer).address, Role::Data(JOB, id.class));
+            let (contact, role) = self.dispatcher.destination(id, JOB);
+            let connection = network.connect(contact.address, role);
             Link { connection, is_open: false, sent: 0, sent_bytes: 0, most_credit_bytes: FIRST_CREDIT_BYTES }
         });
         while link.is_open && link.sent < self.dispatcher.admitted(id) {

@@ -1,7 +1,7 @@
 //! A lender's machine: the shipped ledger and credits, with writes and pulls that take their time.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use farside_lender::ledger::{Ledger, Replica, Step, WritePermit};
 use farside_wire::control::{Outcome, Pull};
 use farside_wire::data::{Reply, Status};
 use farside_wire::handshake::Role;
-use farside_wire::{Member, SlabId};
+use farside_wire::{Class, LenderId, Member, SlabId};
 
 use super::model::{CELLS, Cells, Frame};
 use super::network::{JOB, Network, ToJob, ToLender};
@@ -18,11 +18,22 @@ use crate::protocol::Loss;
 
 pub type Memory = Cell<Cells>;
 
+struct Relay {
+    connection: u64,
+    tail: LenderId,
+    is_open: bool,
+    /// This lender's replies, until the tail's have come.
+    own: VecDeque<Reply>,
+}
+
 struct Accepted {
     role: Role,
+    relay: Option<Relay>,
     mark: Mark,
     /// A write that was admitted, and is not yet applied.
     applying: Option<(WritePermit<Memory>, Frame)>,
+    /// Its worker may be kept from running until then, while the lender's other workers go on.
+    applied_at: Duration,
 }
 
 struct Pulling {
@@ -65,7 +76,7 @@ impl Lender {
     pub fn serve(&mut self, id: u64, network: &mut Network) {
         self.credits.handle_time(network.now);
         loop {
-            if self.is_applying(id) && network.one_in(8) {
+            if self.is_applying(id) && network.now < self.accepted[&id].applied_at {
                 return;
             }
             if let Some((permit, frame)) = self.accepted.get_mut(&id).and_then(|accepted| accepted.applying.take()) {
@@ -73,10 +84,10 @@ impl Lender {
                 memory.update(|cells| std::array::from_fn(|cell| writes[cell].unwrap_or(cells[cell])));
                 self.reply(id, &frame, Ok(Cells::default()), network);
             }
-            let connection = &network.connections[&id];
-            if network.now < connection.stalled_until.max(network.outages[self.machine].from_job) {
+            if !self.hear_tail(id, network) || !network.is_up(id, |outage| outage.from_job) {
                 return;
             }
+            let connection = &network.connections[&id];
             let is_late = connection.is_abandoned;
             match (connection.to_lender.peek(network.now), self.accepted.get(&id).map(|accepted| accepted.role)) {
                 (None, _) => return,
@@ -84,7 +95,16 @@ impl Lender {
                     if let Role::Control(job, session) = role {
                         assert!(self.ledger.open_session(job, session));
                     }
-                    self.accepted.insert(id, Accepted { role, mark: Mark::default(), applying: None });
+                    let mut relay = None;
+                    if let Role::Relay(job, tail, address) = role {
+                        let connection = network.connect(address, Role::Data(job, Class::WriteBack));
+                        network.connections.get_mut(&connection).unwrap().relay_machine = Some(self.machine);
+                        relay = Some(Relay { connection, tail, is_open: false, own: VecDeque::new() });
+                    }
+                    self.accepted.insert(
+                        id,
+                        Accepted { role, relay, mark: Mark::default(), applying: None, applied_at: network.now },
+                    );
                     network.send_to_job(id, ToJob::Welcome(self.member.id));
                 }
                 (Some(&ToLender::Command(command)), Some(Role::Control(job, session))) => {
@@ -104,12 +124,48 @@ impl Lender {
                     }
                     assert!(self.ledger.used_bytes() <= self.member.capacity_bytes, "a lender is overcommitted");
                 }
+                (Some(ToLender::Request(_)), _) if network.now < network.outages[self.machine].damages_requests => {
+                    network.cut(id, Loss::Broken);
+                    self.forget(id, network);
+                }
                 (Some(&ToLender::Request(frame)), Some(Role::Data(..))) => self.begin(id, frame, is_late, network),
+                (Some(&ToLender::Request(frame)), Some(Role::Relay(..))) => {
+                    let relay = self.accepted[&id].relay.as_ref().unwrap();
+                    network.send_to_lender(relay.connection, ToLender::Request(frame));
+                    network.count("write relayed");
+                    self.begin(id, frame, is_late, network);
+                }
                 // It was meant for an earlier lender on this machine.
                 (Some(_), _) => network.cut(id, Loss::Broken),
             }
             network.connections.get_mut(&id).unwrap().to_lender.receive(network.now);
         }
+    }
+
+    /// Closes what belongs to a connection that has ended.
+    pub fn forget(&mut self, id: u64, network: &mut Network) {
+        if let Some(relay) = self.accepted.remove(&id).and_then(|accepted| accepted.relay) {
+            network.abandon(relay.connection);
+        }
+    }
+
+    /// Takes what a relay's tail has said. False while requests cannot be passed on.
+    fn hear_tail(&mut self, id: u64, network: &mut Network) -> bool {
+        let Some(relay) = self.accepted.get_mut(&id).and_then(|accepted| accepted.relay.as_mut()) else { return true };
+        while let Some(message) = network.receive_at_job(relay.connection) {
+            match message {
+                ToJob::Welcome(lender) if lender == relay.tail => relay.is_open = true,
+                ToJob::Replies(tail, cells) => {
+                    network.send_to_job(id, ToJob::Replies(vec![relay.own.pop_front().unwrap(), tail[0]], cells));
+                }
+                _ => {
+                    network.cut(id, Loss::Broken);
+                    self.forget(id, network);
+                    return false;
+                }
+            }
+        }
+        relay.is_open
     }
 
     fn begin(&mut self, id: u64, frame: Frame, is_late: bool, network: &mut Network) {
@@ -120,9 +176,15 @@ impl Lender {
             return self.reply(id, &frame, cells, network);
         }
         match self.ledger.admit_write(JOB, frame.slab, frame.epoch) {
-            Ok(permit) => self.accepted.get_mut(&id).unwrap().applying = Some((permit, frame)),
-            Err(_) if is_late => network.count("late write refused"),
-            Err(status) => self.reply(id, &frame, Err(status), network),
+            Ok(permit) => {
+                let accepted = self.accepted.get_mut(&id).unwrap();
+                accepted.applying = Some((permit, frame));
+                accepted.applied_at = if network.one_in(300) { network.later() } else { network.now };
+            }
+            Err(status) => {
+                network.count(if is_late { "late write refused" } else { "write refused" });
+                self.reply(id, &frame, Err(status), network);
+            }
         }
     }
 
@@ -130,7 +192,10 @@ impl Lender {
         let credit_bytes = self.credits.grant(JOB, &mut self.accepted.get_mut(&id).unwrap().mark);
         let (status, delay_us) = (result.err().unwrap_or(Status::Done), self.credits.delay_us());
         let reply = Reply { tag: frame.tag, status, credit_bytes, delay_us };
-        network.send_to_job(id, ToJob::Reply(reply, result.unwrap_or_default()));
+        match &mut self.accepted.get_mut(&id).unwrap().relay {
+            Some(relay) => relay.own.push_back(reply),
+            None => network.send_to_job(id, ToJob::Replies(vec![reply], result.unwrap_or_default())),
+        }
     }
 }
 

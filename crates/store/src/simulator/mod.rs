@@ -58,6 +58,7 @@ fn a_thousand_seeds_lose_nothing() {
         "pull failed",
         "reservation refused",
         "unreachable",
+        "write relayed",
     ];
     for event in rare_events {
         assert!(tally.contains_key(event), "the seeds never got to \"{event}\": {tally:#?}");

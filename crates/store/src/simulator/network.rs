@@ -25,7 +25,7 @@ pub enum ToLender {
 pub enum ToJob {
     Welcome(LenderId),
     Answer(Answer),
-    Reply(Reply, Cells),
+    Replies(Vec<Reply>, Cells),
     End(Loss),
 }
 
@@ -63,7 +63,9 @@ pub struct Connection {
     pub stalled_until: Duration,
     /// What is sent from now on is lost.
     pub is_cut: bool,
-    /// The job has closed its end.
+    /// The caller is no job but a lender that relays, on this machine.
+    pub relay_machine: Option<usize>,
+    /// The caller has closed its end.
     pub is_abandoned: bool,
 }
 
@@ -73,6 +75,8 @@ pub struct Outage {
     pub from_job: Duration,
     pub to_job: Duration,
     pub from_lenders: Duration,
+    /// Commands get through, but every request arrives damaged.
+    pub damages_requests: Duration,
 }
 
 /// The network, with the clock and the dice that everything shares.
@@ -115,8 +119,15 @@ impl Network {
 
     pub fn connect(&mut self, address: SocketAddr, role: Role) -> u64 {
         let (to_lender, to_job, machine) = (Pipe(VecDeque::new()), Pipe(VecDeque::new()), address.port().into());
-        let connection =
-            Connection { machine, to_lender, to_job, stalled_until: self.now, is_cut: false, is_abandoned: false };
+        let connection = Connection {
+            machine,
+            to_lender,
+            to_job,
+            stalled_until: self.now,
+            is_cut: false,
+            relay_machine: None,
+            is_abandoned: false,
+        };
         self.last_connection += 1;
         self.connections.insert(self.last_connection, connection);
         self.send_to_lender(self.last_connection, ToLender::Hello(role));
@@ -138,9 +149,18 @@ impl Network {
     }
 
     pub fn receive_at_job(&mut self, id: u64) -> Option<ToJob> {
-        let connection = self.connections.get_mut(&id)?;
-        let is_up = self.now >= connection.stalled_until.max(self.outages[connection.machine].to_job);
-        if is_up { connection.to_job.receive(self.now) } else { None }
+        if self.is_up(id, |outage| outage.to_job) {
+            self.connections.get_mut(&id)?.to_job.receive(self.now)
+        } else {
+            None
+        }
+    }
+
+    /// Whether messages get through on a connection, in the direction whose outages `direction` picks.
+    pub fn is_up(&self, id: u64, direction: fn(&Outage) -> Duration) -> bool {
+        let Connection { machine, relay_machine, stalled_until, .. } = self.connections[&id];
+        let between = |other: usize| self.outages[machine].from_lenders.max(self.outages[other].from_lenders);
+        self.now >= stalled_until.max(relay_machine.map_or(direction(&self.outages[machine]), between))
     }
 
     /// Breaks a connection. The job hears of that at once, while the lender may still get some of what was sent.

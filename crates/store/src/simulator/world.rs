@@ -58,6 +58,7 @@ impl World {
             unreachable_timeout: if is_reckless { Duration::from_secs(1) } else { Duration::MAX },
             credits: !network.one_in(8),
             balancing: !network.one_in(8),
+            relays: !network.one_in(4),
             ..Config::new(JOB, Secret::from_bytes(b""))
         };
         let (view, rng) = (Arc::default(), &mut network.rng);
@@ -143,6 +144,7 @@ impl World {
                 && (!lender.is_alive || connection.to_lender.is_empty())
                 && !lender.is_applying(id)
             {
+                lenders.iter_mut().for_each(|lender| lender.forget(id, network));
                 network.connections.remove(&id);
             }
         }
@@ -300,7 +302,7 @@ impl World {
         let connection = self.network.rng.choice(self.network.connections.keys()).copied();
         let is_vacant = !self.lenders.iter().any(|lender| lender.machine == machine && lender.is_alive);
         self.network.count("fault");
-        match self.network.rng.u32(..20) {
+        match self.network.rng.u32(..21) {
             0 | 1 if self.is_reckless || self.is_repaired() => {
                 self.lenders[index].is_alive = false;
                 self.network.count("crash");
@@ -340,6 +342,7 @@ impl World {
                 self.lenders[index].ledger.open_session(RIVAL, 1);
                 self.lenders[index].ledger.handle_command(RIVAL, 1, command, |_| Some(Memory::default()));
             }
+            19 => self.network.outages[machine].damages_requests = until,
             _ => self.announce(),
         }
     }

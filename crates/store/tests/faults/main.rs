@@ -94,8 +94,12 @@ fn writes_keep_their_order_while_lenders_die_one_after_another() {
 
 #[test]
 fn damaged_frames_and_cut_connections_cost_only_time() {
+    [true, false].into_iter().for_each(survives_damage);
+}
+
+fn survives_damage(relays: bool) {
     let cluster = LocalCluster::start(3, 20 << 20);
-    let (store, mischief) = proxied(&cluster, cluster.config());
+    let (store, mischief) = proxied(&cluster, Config { relays, ..cluster.config() });
     let mut heap = Heap::new(&store, 3);
     mischief.iter().for_each(|proxy| proxy.sound_bytes.store(1 << 20, Ordering::Relaxed));
     while mischief.iter().map(|proxy| proxy.accidents.load(Ordering::Relaxed)).sum::<u64>() < 100 {

@@ -14,14 +14,35 @@ const BYTES_PER_US: u64 = 1 << 10;
 /// How long a lender is the last choice after it failed a request.
 const SHUN_FOR: Duration = Duration::from_secs(1);
 
-pub(super) struct Lender {
-    pub contact: Contact,
+/// How long two lenders are written to directly after their relay failed. They may be unable to reach each other.
+const SHUN_RELAY_FOR: Duration = Duration::from_secs(60);
+
+struct Relay {
+    tail: Peer,
+    queue: Queue,
+    shunned_until: Duration,
+}
+
+struct Lender {
+    contact: Contact,
     /// By class.
     queues: [Queue; 3],
+    relays: Vec<Relay>,
     /// By class, the last batch that had a request for it.
     batches: [u64; 3],
     delay_us: u16,
     shunned_until: Duration,
+}
+
+impl Lender {
+    /// Where its relay to `tail` is, or would go.
+    fn relay_index(&self, tail: Peer) -> usize {
+        self.relays.iter().take_while(|relay| relay.tail != tail).count()
+    }
+
+    fn queued_bytes(&self) -> u64 {
+        self.queues.iter().chain(self.relays.iter().map(|relay| &relay.queue)).map(Queue::queued_bytes).sum()
+    }
 }
 
 pub(super) struct Lenders {
@@ -30,6 +51,8 @@ pub(super) struct Lenders {
     busy: Vec<LinkId>,
     obeys_credit: bool,
     balances: bool,
+    /// Which of two lenders relays to the other. Channels differ in this, so that the work is shared.
+    relays_upwards: bool,
     /// Counts sends: all requests of one batch to one link leave with one system call.
     batch: u64,
     rng: fastrand::Rng,
@@ -42,6 +65,7 @@ impl Lenders {
             busy: Vec::new(),
             obeys_credit,
             balances,
+            relays_upwards: seed.is_multiple_of(2),
             batch: 1,
             rng: fastrand::Rng::with_seed(seed),
         }
@@ -56,7 +80,14 @@ impl Lenders {
                 }
             } else {
                 let queues = Class::ALL.map(|_| Queue::new(self.obeys_credit));
-                self.all.push(Lender { contact, queues, batches: [0; 3], delay_us: 0, shunned_until: Duration::ZERO });
+                self.all.push(Lender {
+                    contact,
+                    queues,
+                    relays: Vec::new(),
+                    batches: [0; 3],
+                    delay_us: 0,
+                    shunned_until: Duration::ZERO,
+                });
             }
         }
     }
@@ -70,11 +101,40 @@ impl Lenders {
     }
 
     pub fn queue(&self, link: LinkId) -> &Queue {
-        &self.all[link.peer.index()].queues[link.class as usize]
+        let lender = &self.all[link.peer.index()];
+        link.tail.map_or(&lender.queues[link.class as usize], |tail| &lender.relays[lender.relay_index(tail)].queue)
     }
 
     pub fn queue_mut(&mut self, link: LinkId) -> &mut Queue {
-        &mut self.all[link.peer.index()].queues[link.class as usize]
+        let lender = &mut self.all[link.peer.index()];
+        match link.tail.map(|tail| lender.relay_index(tail)) {
+            Some(index) => &mut lender.relays[index].queue,
+            None => &mut lender.queues[link.class as usize],
+        }
+    }
+
+    /// The link on which one of the two lenders relays to the other, unless that has failed lately.
+    pub fn relay(&mut self, pair: [Peer; 2], now: Duration) -> Option<LinkId> {
+        let [peer, tail] = if (pair[0] < pair[1]) == self.relays_upwards { pair } else { [pair[1], pair[0]] };
+        let lender = &mut self.all[peer.index()];
+        let index = lender.relay_index(tail);
+        if index == lender.relays.len() {
+            lender.relays.push(Relay { tail, queue: Queue::new(self.obeys_credit), shunned_until: Duration::ZERO });
+        }
+        (now >= lender.relays[index].shunned_until).then_some(LinkId {
+            class: Class::WriteBack,
+            peer,
+            tail: Some(tail),
+        })
+    }
+
+    /// Every link that depends on the lender.
+    pub fn links_through(&self, through: Peer) -> Vec<LinkId> {
+        let relays = (0..).map(Peer).zip(&self.all).flat_map(|(peer, lender)| {
+            lender.relays.iter().map(move |relay| LinkId { class: Class::WriteBack, peer, tail: Some(relay.tail) })
+        });
+        let direct = Class::ALL.map(|class| LinkId::direct(class, through));
+        relays.filter(|link| link.peers().any(|peer| peer == through)).chain(direct).collect()
     }
 
     pub fn push(&mut self, link: LinkId, slot: usize, bytes: u64) {
@@ -107,15 +167,20 @@ impl Lenders {
         self.all[peer.index()].shunned_until = now + SHUN_FOR;
     }
 
+    pub fn shun_relay(&mut self, peer: Peer, tail: Peer, now: Duration) {
+        let lender = &mut self.all[peer.index()];
+        let index = lender.relay_index(tail);
+        lender.relays[index].shunned_until = now + SHUN_RELAY_FOR;
+    }
+
     /// The copy to read from, if any is up: the one that should answer first, counting the cost of asking.
     pub fn choose(&mut self, copies: &[Peer], class: Class, now: Duration) -> Option<Peer> {
         let first = if self.balances { self.rng.usize(..copies.len()) } else { 0 };
         let in_turn = copies[first..].iter().chain(&copies[..first]).copied();
         let chosen = in_turn.filter(|&peer| self.contact(peer).is_up).min_by_key(|peer| {
             let lender = &self.all[peer.index()];
-            let queued_bytes: u64 = lender.queues.iter().map(Queue::queued_bytes).sum();
             let send_bytes = if lender.batches[class as usize] == self.batch { 0 } else { SEND_COST_BYTES };
-            let cost_bytes = queued_bytes + send_bytes + u64::from(lender.delay_us) * BYTES_PER_US;
+            let cost_bytes = lender.queued_bytes() + send_bytes + u64::from(lender.delay_us) * BYTES_PER_US;
             (lender.shunned_until.saturating_sub(now), if self.balances { cost_bytes } else { 0 })
         });
         // A lender that is passed over sends no news of its delay, so the old news must fade.

@@ -17,16 +17,22 @@ const ABANDON_AFTER_PATIENCES: u32 = 4;
 const MAX_DOUBLINGS: u32 = 4;
 
 /// A connection: each class has its own to each lender, so that an urgent reply never queues behind a large one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct LinkId {
     pub class: Class,
     pub peer: Peer,
+    /// The lender to which `peer` relays the link's writes, and which answers through it.
+    pub tail: Option<Peer>,
 }
 
 impl LinkId {
-    /// A dense number.
-    pub fn index(self) -> usize {
-        self.peer.index() * Class::ALL.len() + self.class as usize
+    pub fn direct(class: Class, peer: Peer) -> Self {
+        Self { class, peer, tail: None }
+    }
+
+    /// The lenders that answer each request, in the order in which their trailers come.
+    pub fn peers(self) -> impl Iterator<Item = Peer> {
+        std::iter::once(self.peer).chain(self.tail)
     }
 }
 

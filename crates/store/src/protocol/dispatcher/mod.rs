@@ -4,8 +4,9 @@
 //! of the connection, and only then completes or is parked for another try. So no socket still refers to the memory of
 //! a request that has completed.
 //!
-//! All writes to a lender share one link, and so arrive in order. If one fails, it and every later write to its slab
-//! are parked, and go again in their first order once the slab is in a later epoch.
+//! A write goes either to each copy directly, or to one of two, which relays it. All writes to a slab that are in
+//! flight together take the same links, and so arrive in order. If one fails, it and every later write to its slab are
+//! parked, and go again in their first order once the slab is in a later epoch.
 
 mod lenders;
 mod links;
@@ -14,8 +15,10 @@ mod routes;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrayvec::ArrayVec;
 use farside_wire::data::{Reply, Status};
-use farside_wire::{Class, Epoch, SlabId};
+use farside_wire::handshake::Role;
+use farside_wire::{Class, Epoch, JobId, SlabId};
 use lenders::Lenders;
 #[cfg(test)]
 pub(crate) use links::FIRST_CREDIT_BYTES;
@@ -26,7 +29,7 @@ use rustc_hash::FxHashMap;
 
 use super::config::Config;
 use super::outcome::{Completion, Traffic, Unreachable};
-use super::view::{Contact, Notice, Peer, Route, Slab, View, Writing};
+use super::view::{Contact, MAX_COPIES, Notice, Peer, Route, Slab, View, Writing};
 
 /// How often timers are looked at.
 const CHECK_PERIOD: Duration = Duration::from_millis(1);
@@ -68,6 +71,8 @@ struct Writes {
     on_links: usize,
     /// Of those on links.
     epoch: Epoch,
+    /// The link that those are on, if they are relayed.
+    relay: Option<LinkId>,
     parked: usize,
     /// A write of this epoch failed, so none may be sent until a later one.
     failed_in: Option<Epoch>,
@@ -91,6 +96,7 @@ pub(crate) struct Dispatcher<P> {
     unreachable_timeout: Duration,
     separates_classes: bool,
     balances: bool,
+    relays: bool,
     routes: Routes,
     lenders: Lenders,
     pending: slab::Slab<Pending<P>>,
@@ -121,6 +127,7 @@ impl<P: Payload> Dispatcher<P> {
             unreachable_timeout: config.unreachable_timeout,
             separates_classes: config.credits,
             balances: config.balancing,
+            relays: config.relays,
             routes: Routes::default(),
             lenders: Lenders::new(config.credits, config.balancing, seed),
             pending: slab::Slab::new(),
@@ -148,11 +155,7 @@ impl<P: Payload> Dispatcher<P> {
         if self.balances {
             self.notices.extend(self.routes.count(id, is_write, payload.bytes()));
         }
-        let class = match (is_write, self.separates_classes) {
-            (true, _) => Class::WriteBack,
-            (false, true) => class,
-            (false, false) => Class::Demand,
-        };
+        let class = if self.separates_classes || is_write { class } else { Class::Demand };
         self.serial += 1;
         let (epoch, links, has_failed, failures, first_parked_at, next_try_at) = Default::default();
         let serial = self.serial;
@@ -175,24 +178,30 @@ impl<P: Payload> Dispatcher<P> {
         }
     }
 
-    /// The reply to the link's oldest request has arrived, undamaged.
+    /// The link's oldest request has been answered by each of the link's lenders, and nothing was damaged.
     ///
     /// # Panics
     /// If a write reached past its slab's end: the caller's idea of its own memory is then wrong.
-    pub fn handle_reply(&mut self, link: LinkId, reply: &Reply) {
-        let slot = self.lenders.pop(link, reply.credit_bytes, reply.delay_us);
+    pub fn handle_replies(&mut self, link: LinkId, replies: &[Reply]) {
+        assert_eq!(replies.len(), link.peers().count());
+        let credit_bytes = replies.iter().map(|reply| reply.credit_bytes).min().unwrap_or(0);
+        let slot = self.lenders.pop(link, credit_bytes, replies[0].delay_us);
         let request = &self.pending[slot];
-        let is_done = match (reply.status, request.payload.is_write()) {
+        let is_done = replies.iter().all(|reply| match (reply.status, request.payload.is_write()) {
             (Status::OutOfRange, true) => panic!("a write reached past the end of {:?}", Slab::of(request.id)),
             // A speculative read may find its handle reused for a smaller slab. Nobody will look at its result.
             (Status::Done | Status::OutOfRange, _) => true,
             (Status::UnknownSlab | Status::WrongEpoch, _) => false,
-        };
-        if !is_done && !request.payload.is_write() {
+        });
+        if is_done {
+            let bytes = request.payload.bytes().into();
+            let (fetched_bytes, written_bytes) = if request.payload.is_write() { (0, bytes) } else { (bytes, 0) };
+            self.traffic.extend(link.peers().map(|peer| (peer, Traffic { fetched_bytes, written_bytes })));
+        } else if !request.payload.is_write() {
             // Usually the route has moved on, and this is ignored. If not, a fence finds out what the lender has.
             self.notices.push(Notice::Fence(request.id, request.epoch));
         }
-        self.leave_link(link.peer, slot, is_done);
+        self.leave_link(slot, is_done);
     }
 
     /// Bytes of the link's oldest request, or of its reply, have moved.
@@ -202,8 +211,10 @@ impl<P: Payload> Dispatcher<P> {
 
     /// The link's connection is closed. Requests that come later will need a new one.
     pub fn handle_loss(&mut self, link: LinkId) {
-        self.lenders.shun(link.peer, self.now);
-        self.notices.push(Notice::Quiet(link.peer));
+        if let Some(tail) = link.tail {
+            self.lenders.shun_relay(link.peer, tail, self.now);
+        }
+        self.doubt(link);
         self.clear(link);
     }
 
@@ -219,7 +230,7 @@ impl<P: Payload> Dispatcher<P> {
         self.now = now;
         self.follow_view();
         while let Some(peer) = self.gone_down.pop() {
-            for link in Class::ALL.map(|class| LinkId { class, peer }) {
+            for link in self.lenders.links_through(peer) {
                 self.abandoned.push(link);
                 self.clear(link);
             }
@@ -265,8 +276,11 @@ impl<P: Payload> Dispatcher<P> {
         self.lenders.busy()
     }
 
-    pub fn contact(&self, peer: Peer) -> &Contact {
-        self.lenders.contact(peer)
+    /// Whom the link's connection goes to, and as what.
+    pub fn destination(&self, link: LinkId, job: JobId) -> (&Contact, Role) {
+        let tail = link.tail.map(|tail| self.lenders.contact(tail));
+        let role = tail.map_or(Role::Data(job, link.class), |tail| Role::Relay(job, tail.id, tail.address));
+        (self.lenders.contact(link.peer), role)
     }
 
     /// How many of the link's requests, from the oldest on, have the credit to be sent.
@@ -305,11 +319,12 @@ impl<P: Payload> Dispatcher<P> {
 
     fn try_send(&mut self, slot: usize) -> Try {
         let id = self.pending[slot].id;
-        let Some(Route { epoch, mut copies, writing, .. }) = self.route(Slab::of(id)).filter(|r| r.id == id).cloned()
+        let Some(Route { epoch, copies, writing, .. }) = self.route(Slab::of(id)).filter(|r| r.id == id).cloned()
         else {
             return Try::Released;
         };
         let request = &mut self.pending[slot];
+        let mut links = ArrayVec::<LinkId, MAX_COPIES>::new();
         if request.payload.is_write() {
             let writes = self.writes.get_mut(&id).expect("an incomplete write is counted");
             let is_fenced = writes.failed_in.is_none_or(|failed| epoch > failed);
@@ -318,34 +333,41 @@ impl<P: Payload> Dispatcher<P> {
             if !(writing == Writing::Open && are_up && is_fenced && is_in_step) {
                 return if writing == Writing::Stuck { Try::Stuck } else { Try::Waiting };
             }
+            if writes.on_links == 0 {
+                // A relay spares the job a send, and costs the write a hop.
+                let pair = <[Peer; 2]>::try_from(&copies[..]).ok();
+                let pair = pair.filter(|_| self.relays && request.class != Class::Demand);
+                writes.relay = pair.and_then(|pair| self.lenders.relay(pair, self.now));
+            }
             (writes.on_links, writes.epoch, writes.failed_in) = (writes.on_links + 1, epoch, None);
+            match writes.relay {
+                Some(relay) => links.push(relay),
+                None => links.extend(copies.iter().map(|&peer| LinkId::direct(Class::WriteBack, peer))),
+            }
         } else {
             let Some(peer) = self.lenders.choose(&copies, request.class, self.now) else { return Try::Stuck };
-            copies.clear();
-            copies.push(peer);
+            links.push(LinkId::direct(request.class, peer));
         }
         self.tag = self.tag.wrapping_add(1);
         request.payload.stamp(id, epoch, self.tag);
-        (request.epoch, request.links, request.has_failed) = (epoch, copies.len(), false);
-        for peer in copies {
-            self.lenders.push(LinkId { class: request.class, peer }, slot, request.payload.bytes().into());
+        (request.epoch, request.links, request.has_failed) = (epoch, links.len(), false);
+        for link in links {
+            self.lenders.push(link, slot, request.payload.bytes().into());
         }
         Try::Sent
     }
 
     fn clear(&mut self, link: LinkId) {
         for slot in self.lenders.clear(link) {
-            self.leave_link(link.peer, slot, false);
+            self.leave_link(slot, false);
         }
     }
 
-    fn leave_link(&mut self, peer: Peer, slot: usize, is_done: bool) {
+    fn leave_link(&mut self, slot: usize, is_done: bool) {
         let request = &mut self.pending[slot];
         request.links -= 1;
         request.has_failed |= !is_done;
-        let done_bytes = if is_done { request.payload.bytes().into() } else { 0 };
         if request.payload.is_write() {
-            self.traffic.push((peer, Traffic { fetched_bytes: 0, written_bytes: done_bytes }));
             let writes = self.writes.get_mut(&request.id).expect("an incomplete write is counted");
             if !is_done && writes.failed_in.replace(request.epoch).is_none() {
                 self.notices.push(Notice::Fence(request.id, request.epoch));
@@ -356,8 +378,6 @@ impl<P: Payload> Dispatcher<P> {
                 request.has_failed |= writes.failed_in.is_some();
                 self.is_stirred |= writes.parked > 0;
             }
-        } else {
-            self.traffic.push((peer, Traffic { fetched_bytes: done_bytes, written_bytes: 0 }));
         }
         if request.links == 0 && request.has_failed {
             request.failures += 1;
@@ -447,16 +467,20 @@ impl<P: Payload> Dispatcher<P> {
         self.completions.push(Completion { token, result });
     }
 
+    fn doubt(&mut self, link: LinkId) {
+        for peer in link.peers() {
+            self.lenders.shun(peer, self.now);
+            self.notices.push(Notice::Quiet(peer));
+        }
+    }
+
     fn judge_silences(&mut self) {
         // Backwards, as losing a link takes it off the list.
         for index in (0..self.lenders.busy().len()).rev() {
             let link = self.lenders.busy()[index];
             match self.lenders.queue_mut(link).judge_silence(self.now, self.patience) {
                 Silence::Tolerable => {}
-                Silence::Probe => {
-                    self.lenders.shun(link.peer, self.now);
-                    self.notices.push(Notice::Quiet(link.peer));
-                }
+                Silence::Probe => self.doubt(link),
                 Silence::Abandon => {
                     self.abandoned.push(link);
                     self.handle_loss(link);
