@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use farside_wire::Class;
+use farside_wire::{Class, Spinner};
 use rustix::buffer::spare_capacity;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -34,9 +34,6 @@ const TURN_BYTES: usize = 128 << 10;
 /// On a limited link a turn is a 4,000th of a second's worth, but not less than this.
 const MIN_TURN_BYTES: usize = 16 << 10;
 const POLL_AFTER_REQUEST: Duration = Duration::from_millis(4);
-/// A yield that takes this long has let another busy thread run.
-const CROWDED_YIELD: Duration = Duration::from_micros(500);
-const REST_WHEN_CROWDED: Duration = Duration::from_millis(20);
 /// Waits shorter than this are spun, as a sleep would overshoot them by much.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(60);
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
@@ -80,7 +77,7 @@ struct Worker {
     started_at: Instant,
     now: Instant,
     poll_until: Instant,
-    crowded_until: Instant,
+    spinner: Spinner,
     sweep_at: Instant,
 }
 
@@ -105,7 +102,7 @@ impl Worker {
             started_at: now,
             now,
             poll_until: now,
-            crowded_until: now,
+            spinner: Spinner::default(),
             sweep_at: now,
         }
     }
@@ -314,15 +311,7 @@ impl Worker {
         if sleep < SHORTEST_SLEEP || self.state.pool.scrub_one() {
             return Duration::ZERO;
         }
-        if self.now >= self.poll_until || self.now < self.crowded_until {
-            return sleep;
-        }
-        std::thread::yield_now();
-        let back_at = Instant::now();
-        if back_at - self.now > CROWDED_YIELD {
-            self.crowded_until = back_at + REST_WHEN_CROWDED;
-        }
-        Duration::ZERO
+        if self.now < self.poll_until && self.spinner.pause(self.now) { Duration::ZERO } else { sleep }
     }
 
     /// Keeps the buffers bounded. A client that is cut off only has to connect again and repeat its requests.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use farside_wire::Class;
+use farside_wire::{Class, Spinner};
 use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags};
 
@@ -42,6 +42,7 @@ pub struct Channel {
     requests: Dispatcher<Transfer>,
     links: FxHashMap<LinkId, Link>,
     clock: Clock,
+    spinner: Spinner,
     // Scratch space, kept so that pumping allocates nothing.
     order: Vec<LinkId>,
     sockets: Vec<PollFd<'static>>,
@@ -53,8 +54,8 @@ impl Channel {
         let shared = &control.shared;
         let seed = shared.seed.fetch_add(1, Ordering::Relaxed);
         let requests = Dispatcher::new(Arc::clone(&shared.view), &shared.config, seed);
-        let (links, order, sockets, readable) = Default::default();
-        Self { control, requests, links, clock: Clock::new(), order, sockets, readable }
+        let (links, spinner, order, sockets, readable) = Default::default();
+        Self { control, requests, links, clock: Clock::new(), spinner, order, sockets, readable }
     }
 
     /// Queues a request. It makes no system call.
@@ -111,9 +112,7 @@ impl Channel {
             sleep = Duration::ZERO;
             if was_active {
                 active_at = now;
-            } else if now - active_at < SPIN {
-                std::thread::yield_now();
-            } else {
+            } else if now - active_at >= SPIN || !self.spinner.pause(now) {
                 sleep = left.min(if self.requests.has_parked() { PARKED_NAP } else { NAP });
             }
         }
