@@ -10,11 +10,13 @@ pub fn name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
-/// The memory that could be committed now without swapping, if the kernel tells.
+/// The memory that could be committed now without swapping, if the kernel tells; in a container, at most its limit.
 pub fn available_bytes() -> Option<u64> {
     let meminfo = std::fs::read_to_string("/proc/meminfo").ok()?;
     let line = meminfo.lines().find_map(|line| line.strip_prefix("MemAvailable:"))?;
-    Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
+    let available_bytes = line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10;
+    let limit = std::fs::read_to_string("/sys/fs/cgroup/memory.max").unwrap_or_default();
+    Some(available_bytes.min(limit.trim().parse().unwrap_or(u64::MAX)))
 }
 
 /// Raises the soft limit on descriptors, for each of a job's threads has its own connection to each lender that it uses.

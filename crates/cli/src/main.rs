@@ -76,7 +76,9 @@ struct HandedOn {
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    variables::warn_of_unknown();
+    if !matches!(&command, Command::Playground(options) if options.is_for_keeper()) {
+        variables::warn_of_unknown();
+    }
     let failure = if matches!(command, Command::Run(_)) { farside_launch::EXIT_REFUSED } else { 1 };
     let status = execute(command).unwrap_or_else(|error| {
         // The reader of `farside status | head -1` has all that it wanted.

@@ -33,7 +33,7 @@ fn it_runs_a_command_passes_on_its_status_and_stops_what_that_left() {
 #[test]
 fn no_signal_leaves_anything_behind() {
     for signal in [Signal::INT, Signal::TERM, Signal::HUP, Signal::KILL] {
-        for script in [None, Some("echo is ready; exec sleep 1000")] {
+        for script in [None, Some("setsid sleep 1000 & echo is ready; exec sleep 1000")] {
             let folder = scratch();
             let running = playground(folder.path(), 2, script).start();
             running.wait_for_output("is ready");
@@ -43,6 +43,15 @@ fn no_signal_leaves_anything_behind() {
             wait_until("a killed playground's processes and files to go", || is_clean(folder.path()));
         }
     }
+}
+
+#[test]
+fn a_kill_of_its_whole_process_group_leaves_nothing_behind() {
+    let folder = scratch();
+    let running = playground(folder.path(), 2, Some("sleep 1000 & echo is ready; wait")).start();
+    running.wait_for_output("is ready");
+    drop(running);
+    wait_until("its processes and files to go", || is_clean(folder.path()));
 }
 
 #[test]

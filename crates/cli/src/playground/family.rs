@@ -1,26 +1,26 @@
-//! The playground's processes and its folder, none of which outlive it.
+//! The playground's processes, none of which outlive it.
 //!
-//! When it ends in good order, it kills and reaps every descendant; orphans are its children, for it is their subreaper.
-//! When it is killed, the kernel kills its children, and a janitor that was waiting on a pipe removes the folder.
+//! The head of a family adopts all orphans below it, and kills and reaps every descendant as it ends. A head that is
+//! killed can do nothing, so the playground is two of them: the process that the user started, and below it a *keeper*,
+//! which starts everything else. Whichever survives the other clears up. If both are killed at once, the kernel kills
+//! the keeper's children.
 
 use std::io;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
-use std::process::{Child, Command, Stdio};
-use std::time::Duration;
+use std::process::Command;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::process::{self, Pid, Signal, WaitOptions};
 use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::backend::SignalDelivery;
 use signal_hook::iterator::exfiltrator::SignalOnly;
-use tempfile::TempDir;
 
-/// The second attempt is for files that a dying etcd created meanwhile.
-const JANITOR_SCRIPT: &str = r#"read -r _; rm -rf -- "$1" || { sleep 1; rm -rf -- "$1"; }"#;
+/// What a keeper gets from the kernel when the process above it has been killed.
+const ORPHANED: Signal = Signal::USR1;
 
 pub enum Event {
     /// The playground was told to stop.
@@ -31,26 +31,36 @@ pub enum Event {
 
 pub struct Family {
     signals: SignalDelivery<UnixStream, SignalOnly>,
-    folder: TempDir,
-    _janitor: Child,
 }
 
 impl Family {
     /// Makes this process the head of a family.
     pub fn found() -> Result<Self> {
         let (read, write) = UnixStream::pair()?;
-        let signals = SignalDelivery::with_pipe(read, write, SignalOnly, [SIGINT, SIGTERM, SIGHUP, SIGCHLD])?;
+        let heeded =
+            [SIGINT, SIGTERM, SIGCHLD, ORPHANED.as_raw()].into_iter().chain((!ignores_hangups()).then_some(SIGHUP));
+        let signals = SignalDelivery::with_pipe(read, write, SignalOnly, heeded)?;
         process::set_child_subreaper(Some(process::getpid()))?;
-        let folder = TempDir::with_prefix("farside-playground-").context("cannot make a temporary folder")?;
-        let mut janitor = Command::new("/bin/sh");
-        janitor.args(["-c", JANITOR_SCRIPT, "janitor"]).arg(folder.path()).process_group(0);
-        let janitor = janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
-        Ok(Self { signals, folder, _janitor: janitor })
+        Ok(Self { signals })
     }
 
-    /// A private folder.
-    pub fn folder(&self) -> &Path {
-        self.folder.path()
+    /// Passes signals on to `child` until it ends, or has outstayed the first of them by `patience`. Returns a status.
+    pub fn attend(&mut self, child: Pid, patience: Duration) -> Result<i32> {
+        let mut stopping: Option<(i32, Instant)> = None;
+        loop {
+            let rest = stopping.map(|(_, since)| patience.saturating_sub(since.elapsed()));
+            match (self.next_event(rest)?, stopping) {
+                (Some(Event::Ended(pid, status)), _) if pid == child => return Ok(status),
+                (Some(Event::Signalled(signal)), _) if signal == ORPHANED.as_raw() => return Ok(128 + signal),
+                (Some(Event::Signalled(signal)), None) => {
+                    // It fails only for a child that has changed its user, and that one is left to itself.
+                    let _ = process::kill_process(child, Signal::from_named_raw(signal).unwrap_or(Signal::TERM));
+                    stopping = Some((signal, Instant::now()));
+                }
+                (None, Some((signal, _))) => return Ok(128 + signal),
+                _ => {}
+            }
+        }
     }
 
     /// Waits for the next event, for at most `patience` between wake-ups.
@@ -91,19 +101,31 @@ impl Drop for Family {
 
 /// Starts a child that dies with the calling thread.
 pub fn spawn(command: &mut Command) -> io::Result<Pid> {
+    spawn_bound(command, Signal::KILL)
+}
+
+/// Starts a keeper, which outlives the calling thread only to clear up.
+pub fn spawn_keeper(command: &mut Command) -> io::Result<Pid> {
+    spawn_bound(command, ORPHANED)
+}
+
+fn spawn_bound(command: &mut Command, at_our_death: Signal) -> io::Result<Pid> {
     let parent = process::getpid();
     let bind = move || {
-        process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        process::set_parent_process_death_signal(Some(at_our_death))?;
         if process::getppid() == Some(parent) { Ok(()) } else { Err(Errno::SRCH.into()) }
     };
     // SAFETY: the closure makes two system calls, and neither allocates nor locks.
     Ok(Pid::from_child(&unsafe { command.pre_exec(bind) }.spawn()?))
 }
 
-/// Passes a signal on to a child that has not been reaped.
-pub fn signal(child: Pid, signal: i32) {
-    // It fails only for a child that has changed its user, and that one is left to itself.
-    let _ = process::kill_process(child, Signal::from_named_raw(signal).unwrap_or(Signal::TERM));
+/// Whether this process was started by `nohup`.
+fn ignores_hangups() -> bool {
+    // SAFETY: all zeros are a valid `sigaction`, and with no new action the call only reads the old one.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(SIGHUP, std::ptr::null(), &raw mut action) == 0 && action.sa_sigaction == libc::SIG_IGN
+    }
 }
 
 /// Those whose `/proc/PID/stat` names this process as their parent.

@@ -1,6 +1,7 @@
 //! `farside playground`: etcd and lenders on loopback, each a process of its own.
 
 mod family;
+mod folder;
 
 use std::ffi::OsString;
 use std::fs::File;
@@ -21,12 +22,15 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use crate::values::{self, show_size};
 use crate::{lend, variables};
 use family::{Event, Family};
+use folder::Folder;
 
 /// Committing hundreds of gigabytes takes minutes.
 const START_TIMEOUT: Duration = Duration::from_secs(600);
 const START_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How long a command has to end by itself once the playground was told to stop.
 const COMMAND_STOP_TIME: Duration = Duration::from_secs(3);
+/// Likewise for the keeper, which also has to wait for the lenders to give their memory back.
+const KEEPER_STOP_TIME: Duration = Duration::from_secs(60);
 
 const EXAMPLES: &str = "\
 Examples:
@@ -48,23 +52,44 @@ pub struct Options {
     /// Limit each lender's traffic each way: 10Gbit/s, 500MiB/s
     #[arg(long, value_name = "RATE", value_parser = values::rate)]
     bandwidth: Option<u64>,
+    /// Be the keeper, and use this folder
+    #[arg(long, hide = true)]
+    keeper_in: Option<PathBuf>,
     /// Run this in the cluster's environment, then stop everything and exit with its status
     #[arg(last = true)]
     command: Vec<OsString>,
 }
 
+impl Options {
+    /// Whether these are the options that a playground passed on to its keeper.
+    pub fn is_for_keeper(&self) -> bool {
+        self.keeper_in.is_some()
+    }
+}
+
 /// Returns the exit status.
 pub fn run(options: &Options) -> Result<i32> {
+    if let Some(folder) = &options.keeper_in {
+        return keep(options, folder);
+    }
     lend::check_capacity(options.capacity, options.lenders.get())?;
+    let folder = Folder::new()?;
     let mut family = Family::found()?;
-    let secret_file = write_secret(family.folder())?;
-    let etcd = LocalEtcd::start(family.folder()).map_err(|error| match error.kind() {
+    let mut keeper = Command::new(std::env::current_exe()?);
+    keeper.args(["playground", "--keeper-in"]).arg(folder.path()).args(std::env::args_os().skip(2));
+    family.attend(family::spawn_keeper(&mut keeper)?, KEEPER_STOP_TIME)
+}
+
+fn keep(options: &Options, folder: &Path) -> Result<i32> {
+    let mut family = Family::found()?;
+    let secret_file = write_secret(folder)?;
+    let etcd = LocalEtcd::start(folder).map_err(|error| match error.kind() {
         ErrorKind::NotFound => anyhow!("etcd is not on the PATH. Install it: sudo apt-get install etcd-server"),
         _ => anyhow!("cannot start etcd: {error}"),
     })?;
     let environment = Environment { cluster: etcd.address().to_string(), secret_file };
 
-    let lenders = start_lenders(options, &environment, family.folder())?;
+    let lenders = start_lenders(options, &environment, folder)?;
     if let Some(signal) = wait_for_lenders(&lenders, &etcd, &mut family)? {
         return Ok(128 + signal);
     }
@@ -152,23 +177,11 @@ fn wait_for_lenders(lenders: &[(Pid, PathBuf)], etcd: &LocalEtcd, family: &mut F
 }
 
 fn run_command(command: &mut Command, family: &mut Family) -> Result<i32> {
-    let child = match family::spawn(command) {
-        Ok(child) => child,
+    match family::spawn(command) {
+        Ok(child) => family.attend(child, COMMAND_STOP_TIME),
         Err(error) => {
             eprintln!("farside: cannot run {}: {error}", command.get_program().display());
-            return Ok(if error.kind() == ErrorKind::NotFound { 127 } else { 126 });
-        }
-    };
-    let mut stopping = None;
-    loop {
-        match (family.next_event(stopping.map(|_| COMMAND_STOP_TIME))?, stopping) {
-            (Some(Event::Ended(pid, status)), _) if pid == child => return Ok(status),
-            (Some(Event::Signalled(signal)), None) => {
-                family::signal(child, signal);
-                stopping = Some(signal);
-            }
-            (Some(Event::Signalled(_)) | None, Some(signal)) => return Ok(128 + signal),
-            (Some(Event::Ended(..)) | None, _) => {}
+            Ok(if error.kind() == ErrorKind::NotFound { 127 } else { 126 })
         }
     }
 }

@@ -70,8 +70,9 @@ fn summary(html: &mut String, stats: &Stats) -> std::fmt::Result {
     }
     writeln!(html, "</dl>")?;
     if stats.fault_bytes > stats.fetched_bytes / 4 {
-        let advice = "<code>farside tune</code> the program on a typical input; \
-                      <code>farside explain</code> then says why a loop was left alone.";
+        let advice = "Either the program needs <code>farside tune</code> on a typical input, or \
+                      <code>farside explain</code> names a loop that was left alone, or data that it uses over and \
+                      over needs more <code>--local-memory</code>.";
         writeln!(html, "<p class=\"advice\">{by_faults} of the reads came by page faults, the slow way. {advice}</p>")?;
     }
     Ok(())

@@ -1,0 +1,34 @@
+//! A temporary folder that goes however its owner ends: a janitor waits on a pipe, and removes it when that closes.
+
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result};
+use tempfile::TempDir;
+
+/// The second attempt is for files that a dying etcd created meanwhile.
+const JANITOR_SCRIPT: &str = r#"read -r _; rm -rf -- "$1" || { sleep 1; rm -rf -- "$1"; }"#;
+
+pub struct Folder {
+    folder: TempDir,
+    _janitor: Child,
+}
+
+impl Folder {
+    /// Makes a folder that only this user can enter.
+    pub fn new() -> Result<Self> {
+        let mut builder = tempfile::Builder::new();
+        builder.prefix("farside-playground-").permissions(PermissionsExt::from_mode(0o700));
+        let folder = builder.tempdir().context("cannot make a temporary folder")?;
+        let mut janitor = Command::new("/bin/sh");
+        janitor.args(["-c", JANITOR_SCRIPT, "janitor"]).arg(folder.path()).process_group(0);
+        let janitor = janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+        Ok(Self { folder, _janitor: janitor })
+    }
+
+    pub fn path(&self) -> &Path {
+        self.folder.path()
+    }
+}
