@@ -11,7 +11,7 @@ sections' look-ups take no lock and run between any two of them.
 `protocol.rs` is a pure function from a state and an event to the next state and an ordered list of effects. The cache
 carries the list out under the line's lock. The model check (`stateright`) runs the same function, one effect a step,
 against a program, a device, a section and a network. Its cache is a demon that fires any event allowed, so no policy
-has to be modelled, and policies can change without a new proof. It has 266,658 states and takes about 3 s. A second
+has to be modelled, and policies can change without a new proof. It has 301,030 states and takes about 3 s. A second
 test plants eleven mistakes, one at a time, and requires a counterexample for each.
 
 `shuttle` or `loom` on the real code would need the kernel's page tables mocked, and could not be exhaustive.

@@ -9,7 +9,7 @@ use std::ptr;
 use std::sync::atomic::Ordering::Relaxed;
 
 use farside_abi::LINE_BYTES;
-use farside_store::{Class, Op};
+use farside_store::{Class, Op, Unreachable};
 
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, narrow, page_range};
 use crate::budget::{Attempts, Frame, SPARSE_SLOTS};
@@ -160,13 +160,22 @@ impl Cache {
         true
     }
 
-    /// Takes in one completed part of a line's write-back.
-    pub(crate) fn written(&self, id: LineId) {
+    /// Takes in one completed part of a line's write-back. A failure ends the job, unless a sync reports it.
+    pub(crate) fn written(&self, id: LineId, result: Result<(), Unreachable>) {
         let mut line = self.line(id);
         line.writes -= 1;
-        if line.writes == 0 {
-            line.must(Event::Written);
+        if let Err(error) = result {
+            line.failure = Some(Box::new(error));
         }
+        if line.writes > 0 {
+            return;
+        }
+        let Some(error) = line.failure.take() else { return line.must(Event::Written) };
+        let sent_ns = line.standing().map_or(0, |standing| standing.since_ns);
+        if !self.fail_syncs(&error, sent_ns) {
+            self.end_job(&error);
+        }
+        line.must(Event::WriteFailed);
     }
 
     fn say_stuck(&self) {

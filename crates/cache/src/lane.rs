@@ -95,7 +95,7 @@ impl Ticket {
                 guard.wait();
             }
         } else {
-            lane.nudge();
+            lane.tend();
             if !self.is_done() {
                 patience.pause();
             }
@@ -140,7 +140,7 @@ impl Patience {
 
 struct Token {
     slot: &'static Slot,
-    request: Option<(Request, Purpose)>,
+    purpose: Option<Purpose>,
 }
 
 struct Inner {
@@ -148,8 +148,6 @@ struct Inner {
     tokens: Vec<Token>,
     free_tokens: Vec<usize>,
     completions: Vec<Completion>,
-    /// Write-backs whose failure a sync has reported. They are sent again when somebody waits for this lane.
-    failed: Vec<Request>,
 }
 
 /// One thread's way to the lenders.
@@ -253,16 +251,6 @@ impl Lane {
             guard.poll();
         }
     }
-
-    /// Like `tend`, for a thread that cannot go on without one of the lane's requests.
-    fn nudge(&'static self) {
-        if let Some(inner) = self.inner.try_lock() {
-            let mut guard = LaneGuard { lane: self, inner };
-            guard.retry_failed();
-            guard.flush();
-            guard.poll();
-        }
-    }
 }
 
 /// A locked lane.
@@ -295,7 +283,6 @@ impl LaneGuard {
 
     /// Sends what is queued, and waits a moment for a completion.
     pub(crate) fn wait(&mut self) {
-        self.retry_failed();
         let Inner { channel, completions, .. } = &mut *self.inner;
         channel.flush();
         channel.wait(completions, SLEEP);
@@ -308,7 +295,7 @@ impl LaneGuard {
         let (lane, inner) = (self.lane, &mut *self.inner);
         let index = inner.free_tokens.pop().unwrap_or_else(|| {
             let slot = Box::leak(Box::new(Slot { completed: AtomicU64::new(0), lane }));
-            inner.tokens.push(Token { slot, request: None });
+            inner.tokens.push(Token { slot, purpose: None });
             inner.tokens.len() - 1
         });
         lane.requests.fetch_add(1, Relaxed);
@@ -319,7 +306,7 @@ impl LaneGuard {
             lane.write_back_bytes.fetch_add(bytes, Relaxed);
         }
         let request = Request { slab, class, op, token: index as u64 };
-        inner.tokens[index].request = Some((request, purpose));
+        inner.tokens[index].purpose = Some(purpose);
         // SAFETY: passed on to the caller.
         unsafe { inner.channel.submit(request) };
         inner.tokens[index].ticket()
@@ -327,16 +314,8 @@ impl LaneGuard {
 
     /// The writes that are in flight now.
     pub(crate) fn writes(&self) -> impl Iterator<Item = Ticket> {
-        let is_write = |token: &&Token| token.request.as_ref().is_some_and(|(_, purpose)| purpose.is_write());
+        let is_write = |token: &&Token| token.purpose.as_ref().is_some_and(Purpose::is_write);
         self.inner.tokens.iter().filter(is_write).map(Token::ticket)
-    }
-
-    fn retry_failed(&mut self) {
-        let Inner { channel, failed, .. } = &mut *self.inner;
-        for request in failed.drain(..) {
-            // SAFETY: its ticket is not done, so its memory is still as it was.
-            unsafe { channel.submit(request) };
-        }
     }
 
     fn complete_all(&mut self) {
@@ -350,15 +329,12 @@ impl LaneGuard {
         let (cache, lane, inner) = (Cache::get(), self.lane, &mut *self.inner);
         let index = usize::try_from(token).expect("a token is an index");
         let token = &mut inner.tokens[index];
-        if let Err(error) = result {
-            match &token.request {
-                Some((request, purpose)) if purpose.is_write() && cache.fail_syncs(&error) => {
-                    return inner.failed.push(*request);
-                }
-                _ => cache.end_job(&error),
-            }
+        let purpose = token.purpose.take().expect("a request completes once");
+        if let Err(error) = &result
+            && !matches!(purpose, Purpose::WriteBack(..))
+        {
+            cache.end_job(error);
         }
-        let (_, purpose) = token.request.take().expect("a request completes once");
         if purpose.is_write() {
             lane.writes.fetch_sub(1, Relaxed);
         }
@@ -366,7 +342,7 @@ impl LaneGuard {
             Purpose::Read => {}
             Purpose::Fetch(line, frame) => cache.fetched(line, frame, token.ticket()),
             Purpose::WriteBack(line, bytes) => {
-                cache.written(line);
+                cache.written(line, result);
                 lane.write_back_bytes.fetch_sub(bytes, Relaxed);
             }
             Purpose::Drain(lines) => lines.into_iter().for_each(|line| cache.line(line).must(Event::Unpin)),
@@ -436,7 +412,7 @@ impl Cache {
 
     fn new_lane(&self) -> Lane {
         let channel = self.store.channel();
-        let inner = Inner { channel, tokens: vec![], free_tokens: vec![], completions: vec![], failed: vec![] };
+        let inner = Inner { channel, tokens: vec![], free_tokens: vec![], completions: vec![] };
         Lane {
             inner: Lock::new(inner),
             has_thread: AtomicBool::new(false),
@@ -450,7 +426,7 @@ impl Cache {
 
     /// Moves everyone's writes along, for a thread that needs one of them to complete and does not know which.
     pub(crate) fn help_writes(&self, patience: &mut Patience) {
-        self.lanes.iter().filter(|lane| lane.is_writing()).for_each(Lane::nudge);
+        self.lanes.iter().filter(|lane| lane.is_writing()).for_each(Lane::tend);
         patience.pause();
     }
 

@@ -113,6 +113,8 @@ pub enum Event {
     Evict,
     /// All of its write-back is on two lenders.
     Written,
+    /// Its write-back has failed, and may have reached the lenders in any part.
+    WriteFailed,
     /// A drain is sent.
     Pin,
     /// A copy of its dirty bytes is sent, because they cannot be moved.
@@ -225,6 +227,12 @@ impl Line {
             (DirtyPages, Event::Evict) if unpinned => (new_epoch(to(WritingPages)), &[MoveOutDirty, Unmap, Publish]),
             (WritingLine, Event::Written) => (Self { backing: Backing::Stored, ..to(Staged) }, &[Publish]),
             (WritingPages, Event::Written) => (to(Absent), &[DropFrame, Publish]),
+
+            (WritingLine, Event::WriteFailed) => {
+                let backing = if stored { Backing::Stored } else { Backing::Stale };
+                (Self { backing, ..to(Dirty) }, &[Publish, MoveIn])
+            }
+            (WritingPages, Event::WriteFailed) => (to(DirtyPages), &[Publish, MoveIn, Publish]),
 
             (_, Event::Pin) if self.backing == Backing::Stale => return None,
             (Absent, Event::Pin) if stored => (pinned(Absent), &[]),

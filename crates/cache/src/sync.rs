@@ -14,13 +14,23 @@ use crate::cache::Cache;
 use crate::lane::{Patience, Purpose, Ticket};
 use crate::protocol::{Event, State};
 use crate::queue::Need;
+use crate::sys;
 use crate::transition::LineGuard;
 
-/// The syncs in progress, and the failure that they are to report.
+/// The syncs in progress, and the failures that they are to report.
 #[derive(Default)]
 pub(crate) struct Syncs {
     running: usize,
-    failure: Option<Unreachable>,
+    /// The latest failed write-back, and when it failed.
+    failure: Option<(Unreachable, u64)>,
+    /// When a sync last returned an error.
+    reported_ns: u64,
+}
+
+impl Syncs {
+    fn failure_since(&self, since_ns: u64) -> Option<Unreachable> {
+        self.failure.as_ref().filter(|(_, failed_ns)| *failed_ns >= since_ns).map(|(error, _)| error.clone())
+    }
 }
 
 fn is_dirty(line: &LineGuard) -> bool {
@@ -28,44 +38,32 @@ fn is_dirty(line: &LineGuard) -> bool {
 }
 
 impl Cache {
-    /// Returns once every write that happened before the call is on two lenders. If it fails, the writes are still
-    /// in local memory, and are sent again by the next sync or when their room is needed.
+    /// Returns once every write that happened before the call is on two lenders. If it fails, the lines that it could
+    /// not save are dirty again, and the job may go on until it needs their room.
     pub fn sync(&self) -> Result<(), Unreachable> {
         let _stall = self.counters.stall();
+        let since_ns = sys::now_ns();
         self.syncs.lock().running += 1;
-        let result = self.send_dirty_lines().and_then(|()| {
-            let writes: Vec<_> = self.lanes.iter().flat_map(|lane| lane.lock().writes().collect::<Vec<_>>()).collect();
-            writes.into_iter().try_for_each(|ticket| self.await_write(ticket))
-        });
+        self.send_dirty_lines(since_ns);
+        let writes: Vec<_> = self.lanes.iter().flat_map(|lane| lane.lock().writes().collect::<Vec<_>>()).collect();
+        writes.into_iter().for_each(Ticket::finish);
         let mut syncs = self.syncs.lock();
         syncs.running -= 1;
-        if syncs.running == 0 {
-            syncs.failure = None;
-        }
-        result
+        let Some(error) = syncs.failure_since(since_ns) else { return Ok(()) };
+        syncs.reported_ns = sys::now_ns();
+        Err(error)
     }
 
-    /// Hands a write's failure to the running syncs. Returns false if there is none to report it.
-    pub(crate) fn fail_syncs(&self, error: &Unreachable) -> bool {
+    /// Hands the failure of a write-back to the running syncs. Returns false if the program would not hear of it, as
+    /// no sync is running and none has failed since the write was sent.
+    pub(crate) fn fail_syncs(&self, error: &Unreachable, sent_ns: u64) -> bool {
         let mut syncs = self.syncs.lock();
-        syncs.failure = (syncs.running > 0).then(|| error.clone());
-        syncs.running > 0
+        syncs.failure = Some((error.clone(), sys::now_ns()));
+        syncs.running > 0 || sent_ns < syncs.reported_ns
     }
 
-    fn check_failure(&self) -> Result<(), Unreachable> {
-        self.syncs.lock().failure.clone().map_or(Ok(()), Err)
-    }
-
-    fn await_write(&self, ticket: Ticket) -> Result<(), Unreachable> {
-        let mut patience = Patience::default();
-        while !ticket.is_done() {
-            self.check_failure()?;
-            ticket.pump(&mut patience);
-        }
-        Ok(())
-    }
-
-    fn send_dirty_lines(&self) -> Result<(), Unreachable> {
+    /// Gives up at the first failure since `since_ns`.
+    fn send_dirty_lines(&self, since_ns: u64) {
         // No line moves to another address while the space is held.
         let space = self.space.lock();
         self.watch(&space);
@@ -73,31 +71,29 @@ impl Cache {
             self.line(id).fire(Event::Audit);
             let mut patience = Patience::default();
             while is_dirty(&self.line(id)) {
-                self.check_failure()?;
-                if self.is_window_full() {
-                    self.help_writes(&mut patience);
-                } else if self.evict(id, is_dirty) || self.send_snapshot(id)? {
-                    break;
-                } else {
-                    self.help_writes(&mut patience);
+                let is_window_full = self.is_window_full();
+                if self.syncs.lock().failure_since(since_ns).is_some() {
+                    return;
                 }
+                if !is_window_full && (self.evict(id, is_dirty) || self.send_snapshot(id)) {
+                    break;
+                }
+                self.help_writes(&mut patience);
             }
         }
-        Ok(())
     }
 
     /// Saves a copy of a line whose dirty pages cannot be moved. It stays dirty. Returns false if it is not, or if an
     /// earlier copy is still in flight.
-    fn send_snapshot(&self, id: LineId) -> Result<bool, Unreachable> {
+    fn send_snapshot(&self, id: LineId) -> bool {
         if !is_dirty(&self.line(id)) {
-            return Ok(false);
+            return false;
         }
         let frame = self.take_frame(Need::Demand).expect("a demand is never declined");
         let tickets = self.snapshot(id, &frame);
-        // After a failure the requests still own the frame, and it is lost to the budget.
-        tickets.iter().try_for_each(|&ticket| self.await_write(ticket))?;
+        tickets.iter().copied().for_each(Ticket::finish);
         self.budget.recycle(frame);
-        Ok(!tickets.is_empty())
+        !tickets.is_empty()
     }
 
     fn snapshot(&self, id: LineId, frame: &Frame) -> Vec<Ticket> {

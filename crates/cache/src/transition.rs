@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use farside_abi::LINE_BYTES;
+use farside_store::Unreachable;
 
 use crate::address::{FAR_LINES, LINE_PAGES, LineId, PAGE_BYTES, PageSet, page_range};
 use crate::budget::Frame;
@@ -43,6 +44,8 @@ pub(crate) struct Record {
     pub ticket: Ticket,
     /// How many requests of its write-back are in flight.
     pub writes: u32,
+    /// Why one of them failed.
+    pub failure: Option<Box<Unreachable>>,
     pub holds: u32,
     /// Threads that are waiting to map some of it. It takes no drain meanwhile, or they might wait for ever.
     pub waiters: u32,
@@ -250,9 +253,17 @@ impl LineGuard<'_> {
     }
 
     fn move_in(&mut self) {
-        let frame = self.frame.take().expect("a staged line has a frame");
-        // SAFETY: nothing of a staged line is mapped.
-        unsafe { self.cache.move_or_copy(&frame.range(), self.id.start()) };
+        let frame = self.frame.take().expect("the line is in a frame");
+        let split = self.record.pages.as_mut().map(|split| {
+            split.mapped = split.dirty;
+            split.dirty
+        });
+        for run in split.unwrap_or(PageSet::ALL).runs() {
+            // SAFETY: nothing of a line is mapped while it is in a frame.
+            unsafe {
+                self.cache.move_or_copy(&page_range(frame.start(), &run), page_range(self.id.start(), &run).start)
+            };
+        }
         self.cache.budget.return_slot(frame);
     }
 

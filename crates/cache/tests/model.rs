@@ -153,6 +153,7 @@ impl World {
         when(self.untouched && self.device.is_none(), Event::Reclaim, None);
         when(self.fetched.is_some(), Event::Fetched, None);
         when(applied(self.write_back), Event::Written, None);
+        when(self.write_back.is_some(), Event::WriteFailed, None);
         when(applied(self.pin.map(|pin| pin.1)), Event::Unpin, None);
         when(self.pin.is_none(), Event::Snapshot, None);
         when(is_whole, Event::Write, None);
@@ -234,9 +235,11 @@ impl World {
         match event {
             Event::Release => self.move_in(),
             Event::Evict if matches!(next.state, State::WritingLine | State::WritingPages) => {
-                self.write_back = Some(Write { values: self.frame, applied: false });
+                let is_needed = |value: &u8| *value != 0 || next.backing != Backing::Zero;
+                let values = self.frame.map(|value| value.filter(is_needed));
+                self.write_back = Some(Write { values, applied: false });
             }
-            Event::Written => self.write_back = None,
+            Event::Written | Event::WriteFailed => self.write_back = None,
             Event::Pin => {
                 self.writes += 1;
                 let values = std::array::from_fn(|index| (Some(index) == page).then_some(self.writes));
@@ -402,7 +405,10 @@ impl Model for Protocol {
                 is_unsaved || world.transition.is_some() || (0..PAGES).all(|page| world.is_current(page, saved[page]))
             }),
             Property::always("bytes that are being sent do not change", |_, world: &World| {
-                world.transition.is_some() || world.write_back.is_none_or(|write| write.values == world.frame)
+                let is_in_frame = |write: Write| {
+                    write.values.iter().zip(world.frame).all(|(sent, now)| sent.is_none() || *sent == now)
+                };
+                world.transition.is_some() || world.write_back.is_none_or(is_in_frame)
             }),
             Property::always("two writes are never in flight to one line", |_, world: &World| {
                 world.write_back.is_none() || world.pin.is_none()

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farside_e2e::{Cluster, Program, Run, Running, command};
+use farside_e2e::{Cluster, Ledger, Program, Run, Running, command, wait_until};
 use farside_launch::EXIT_UNREACHABLE;
 
 const BUDGET: [&str; 2] = ["--local-memory", "48MiB"];
@@ -58,4 +58,18 @@ fn a_job_whose_both_copies_are_gone_ends_and_names_the_lenders() {
     let outcome = job.finish();
     outcome.failure(EXIT_UNREACHABLE, &[&cluster.address(1).to_string()]);
     assert_eq!(outcome.stdout, "");
+}
+
+#[test]
+fn a_sync_that_cannot_save_fails_and_loses_nothing() {
+    let cluster = Cluster::start(2, "256MiB");
+    let mut ledger = Ledger::start(&cluster, &["--unreachable-timeout", "2s"]);
+    ledger.run(&["allocate 16"]);
+    (0..2).for_each(|lender| cluster.pause(lender));
+    assert_eq!(ledger.ask("write"), "sync failed");
+    ledger.run(&["check"]);
+    (0..2).for_each(|lender| cluster.resume(lender));
+    wait_until("a sync succeeds", || ledger.ask("write") == "ok");
+    // This pushes the first block out.
+    ledger.run(&["allocate 96", "write", "check"]);
 }
