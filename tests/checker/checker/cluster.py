@@ -14,7 +14,7 @@ from .record import Broken
 
 LENDERS = 6
 MEMBERS = 3
-CAPACITY_MIB = 160
+CAPACITY_MIB = 224  # Any four lenders have room for the two largest jobs.
 JOB_GRACE_SECONDS = 40  # Longer than any pause or partition of a job here.
 STATUS_KEYS = ["address", "pid", "capacity_bytes", "used_bytes"]
 

@@ -5,7 +5,7 @@ saw, the sum of their versions, and how many were not that cell's at all. So one
 make up for it, and a torn, zeroed or misplaced cell does not decode.
 
 Conditions in the record:
-  isolated   the jobs can reach at most one lender
+  isolated   the jobs can reach at most one lender, even by way of another
   troubled   more than the one failure that the promises cover, or no room: a sync or an allocation may be refused
   lost       both copies of some data are gone for good
 """

@@ -87,9 +87,9 @@ def during_repair(fault, stage):
 
     lender = stage.victim()
     with stage.record.condition("troubled"):
-        with stage.on_traffic(between_lenders, strike, "repair") as cures:
+        with stage.on_copying(between_lenders, strike) as cures:
             restart = faults.kill(stage, lender)
-            asked = stage.ask_all(lambda job: job.sweep("write_field"))
+        asked = stage.ask_all(lambda job: job.sweep("write_field"))
         stage.linger(0.1, 0.5, 2)
         cures[0]()
         stage.wait(asked)
@@ -138,7 +138,7 @@ def stale_copy_returns(stage):
         stage.settle()
 
 
-def away_from_jobs(stage, but=None):
+def away_from_jobs(stage, but):
     away = {lender.name for lender in stage.cluster.lenders if lender is not but}
     return lambda *ends: "job" in ends and not away.isdisjoint(ends)
 
@@ -164,12 +164,13 @@ def both_copies_away(stage):
 def sync_with_one_lender(stage):
     """With one lender in reach no write can be on two, so no sync may say so."""
     reachable = stage.victim()
+    others = {lender.name for lender in stage.cluster.lenders} - {reachable.name}
     block = stage.random.randrange(Shape.blocks)
     with stage.record.condition("troubled"):
         with stage.quiet():
             # Fetched beforehand, so that the write itself need not wait.
             stage.wait(stage.ask_all(lambda _: [Operation(0, "poke", 0, block, 1)]))
-            heal = faults.hold(stage, "one lender in reach", reachable.name, away_from_jobs(stage, but=reachable))
+            heal = faults.hold(stage, "one lender in reach", reachable.name, lambda *ends: not others.isdisjoint(ends))
             with stage.record.condition("isolated"):
                 name = stage.random.choice(["poke", "poke", "write", "scatter"])
                 asked = stage.ask_all(lambda _: [Operation(0, name, 0, block, 1), *SYNC])
@@ -247,7 +248,7 @@ def drain(with_kill, stage):
     """A drained lender can go together with any other. While it drains, any other can go."""
     leaving, other = stage.random.sample(stage.cluster.holders()[:4], 2)
     if with_kill:
-        with stage.on_traffic(between_lenders, lambda _: faults.kill(stage, other), "move") as restarts:
+        with stage.on_copying(between_lenders, lambda _: faults.kill(stage, other)) as restarts:
             draining = stage.cluster.drain(leaving)
     else:
         draining, restarts = stage.cluster.drain(leaving), []

@@ -119,6 +119,14 @@ class Stage:
         finally:
             untap()
 
+    @contextlib.contextmanager
+    def on_copying(self, matches, action):
+        """Lenders also pass writes on to each other. With none left to pass on, what they send is a copy."""
+        with self.quiet():
+            self.sync()
+            with self.on_traffic(matches, action, "copying between lenders") as results:
+                yield results
+
     def check_jobs(self):
         for job in self.jobs:
             if job.ended.is_set():
