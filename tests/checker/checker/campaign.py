@@ -23,6 +23,7 @@ SHORT = [
     ["mute", "slow", "half-written-during-write-back", "second-fault-after-repair", "both-copies-away"],
     ["hidden", "half-silent", "pause-during-repair", "job-cut-off", "kill-while-etcd-is-away"],
     ["lenders-full-during-repair", "etcd-empty-disk", "both-copies-lost"],
+    ["apart", "apart-during-write-back", "kill-during-drain", "strangers"],
 ]
 SCENARIOS_A_CLUSTER = 20
 SCENARIOS_A_JOB = 10

@@ -53,6 +53,15 @@ def hidden_from_jobs(stage, lender):
     return hold(stage, "partition from the jobs only", lender.name, lambda *ends: {*ends} == {lender.name, "job"})
 
 
+def apart_from_lenders(stage, lender):
+    """Jobs reach it, but it can neither pass a write on nor take part in a repair."""
+
+    def matches(*ends):
+        return lender.name in ends and all(map(is_lender, ends))
+
+    return hold(stage, "partition from the other lenders only", lender.name, matches)
+
+
 def slow(stage, lender):
     longest_seconds, delays = stage.random.choice([0.005, 0.03, 0.2, 2]), random.Random(stage.random.random())
     until = time.monotonic() + 4  # It costs time for as long as it lasts, so it must end by itself.
@@ -125,6 +134,7 @@ ON_A_LENDER = {
     "deaf": deaf,
     "mute": mute,
     "hidden": hidden_from_jobs,
+    "apart": apart_from_lenders,
     "slow": slow,
     "cut": damage("cut connection", cut),
     "half-written": damage("half-written connection", write_half),
