@@ -7,6 +7,8 @@ fn main() {
     println!("cargo::rustc-cdylib-link-arg=-Wl,-z,now,-z,nodelete");
     // Nor must a thread-local variable be looked up there; see `src/thread.rs`.
     println!("cargo::rustc-cdylib-link-arg=-Wl,--wrap=__tls_get_addr");
+    // The standard library calls `malloc` by name here and there. That must be ours, even if the program has its own.
+    println!("cargo::rustc-cdylib-link-arg=-Wl,-Bsymbolic-functions");
     // What other libraries' constructors allocate is to be far too.
     println!("cargo::rustc-cdylib-link-arg=-Wl,-z,initfirst");
 }

@@ -39,6 +39,11 @@ const TICK: Duration = Duration::from_millis(10);
 /// How long the parent waits for a child that says nothing at all, as when it has been stopped.
 const PARENT_PATIENCE: Duration = Duration::from_secs(10);
 
+/// The stack size of the child's thread, and of one thread that the job always has. glibc gives a new thread the stack
+/// and tables that a thread of that size left behind. Otherwise it would call `calloc`, and a program's own allocator
+/// would touch far memory before there is a thread to fetch it.
+pub(crate) const HEIRLOOM_STACK_BYTES: usize = 332 << 10;
+
 thread_local! {
     /// The parent's and the child's end of the socket for the fork that this thread is making.
     static SOCKETS: Cell<Option<(UnixStream, UnixStream)>> = const { Cell::new(None) };
@@ -112,11 +117,12 @@ extern "C" fn in_child() {
         let (ready, is_ready) = mpsc::sync_channel::<()>(0);
         let descriptor = socket.as_raw_fd();
         // If the thread cannot start, the far range stays unmapped, and touching it is a segmentation fault.
-        let _ = std::thread::Builder::new().name("farside-fork".into()).spawn(move || {
-            let pager = Pager::new(descriptor);
-            drop(ready);
-            pager.map(Pager::run)
-        });
+        let _ =
+            std::thread::Builder::new().name("farside-fork".into()).stack_size(HEIRLOOM_STACK_BYTES).spawn(move || {
+                let pager = Pager::new(descriptor);
+                drop(ready);
+                pager.map(Pager::run)
+            });
         let _ = is_ready.recv();
     });
 }

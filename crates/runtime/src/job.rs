@@ -17,6 +17,7 @@ use farside_store::Store;
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 
 use crate::backing::FarMemory;
+use crate::fork::HEIRLOOM_STACK_BYTES;
 use crate::glibc::say;
 use crate::mode::{HEAP, Mode};
 use crate::stats::Timeline;
@@ -77,7 +78,7 @@ pub(crate) fn start(settings: Settings, feed: Feed) -> Result<(), Box<dyn Error>
     let config = farside_heap::Config { pool, far: FAR_BASE..2 * FAR_BASE, idle_bytes: budget_bytes / IDLE_DIVISOR };
     let heap = Heap::new(config, FarMemory::new(cache))?;
     let heap = HEAP.get_or_init(|| heap);
-    std::thread::Builder::new().name("farside-trim".into()).spawn(|| {
+    std::thread::Builder::new().name("farside-trim".into()).stack_size(HEIRLOOM_STACK_BYTES).spawn(|| {
         loop {
             std::thread::sleep(TRIM_PERIOD);
             heap.trim();

@@ -7,7 +7,7 @@ use farside_launch::EXIT_REFUSED;
 use crate::glibc::{exit_now, say};
 use crate::mode::Mode;
 use crate::thread::Thread;
-use crate::{caller, descriptors, fork, job, pthread};
+use crate::{caller, descriptors, destructors, fork, job, pthread};
 
 type Strings = *mut *mut c_char;
 
@@ -22,7 +22,7 @@ static START: extern "C" fn(c_int, Strings, Strings) = start;
 
 #[used]
 #[unsafe(link_section = ".fini_array")]
-static FINISH: extern "C" fn() = finish;
+static EXIT: extern "C" fn() = exit;
 
 extern "C" fn start(_: c_int, _: Strings, environment: Strings) {
     // SAFETY: there is only this thread. We start first, before even glibc's constructor, which will store the same.
@@ -32,6 +32,7 @@ extern "C" fn start(_: c_int, _: Strings, environment: Strings) {
         }
     }
     caller::locate();
+    destructors::prepare();
     Thread::current().inside(|| {
         if let Err(error) = choose_mode() {
             say(format_args!("cannot start the job: {error}"));
@@ -42,15 +43,21 @@ extern "C" fn start(_: c_int, _: Strings, environment: Strings) {
 
 fn choose_mode() -> Result<(), Box<dyn std::error::Error>> {
     if let Some((settings, feed)) = farside_launch::inherit()? {
+        // Before any thread starts: that calls `calloc`, and a program's own allocator may then register its handlers.
+        fork::watch()?;
         descriptors::open_shelter();
         job::start(settings, feed.sheltered())?;
-        fork::watch()?;
         pthread::end_with_the_last_thread();
     } else if farside_profiler::start() {
         Mode::Profiling.set();
     }
     at_quick_exit(finish);
     Ok(())
+}
+
+extern "C" fn exit() {
+    destructors::run();
+    finish();
 }
 
 extern "C" fn finish() {

@@ -15,7 +15,6 @@ use crate::thread::{ExitKey, Thread, is_far};
 
 type Routine = unsafe extern "C" fn(*mut c_void) -> *mut c_void;
 type Create = unsafe extern "C" fn(*mut pthread_t, *const pthread_attr_t, Routine, *mut c_void) -> c_int;
-type Destructor = unsafe extern "C" fn(*mut c_void);
 
 const LAST_THREAD_POLL: Duration = Duration::from_millis(20);
 
@@ -70,18 +69,6 @@ unsafe extern "C" fn pthread_attr_setstack(attributes: *mut pthread_attr_t, stac
             next!(c"pthread_attr_setstack" as SetStack)(attributes, stack, bytes)
         }
     }
-}
-
-/// The first use of a `thread_local!` allocates here, and the runtime's may come while it holds a lock.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn __cxa_thread_atexit_impl(
-    destructor: Destructor,
-    object: *mut c_void,
-    library: *mut c_void,
-) -> c_int {
-    type Register = unsafe extern "C" fn(Destructor, *mut c_void, *mut c_void) -> c_int;
-    // SAFETY: the caller's contract is passed on.
-    Thread::current().inside(|| unsafe { next!(c"__cxa_thread_atexit_impl" as Register)(destructor, object, library) })
 }
 
 /// After `pthread_exit` on the main thread, a process ends with its last thread. Ours must not count.

@@ -95,20 +95,26 @@ impl Thread {
         quick(unsafe { self.cache.get()?.as_mut() })
     }
 
+    /// Runs `work` such that whatever it allocates is local.
+    pub(crate) fn locally<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (cache, was_inside) = (self.cache.take(), self.is_inside.replace(true));
+        let result = work();
+        self.is_inside.set(was_inside);
+        self.cache.set(cache);
+        result
+    }
+
     /// Runs `work` inside the runtime: what libc allocates for it is local, it is not cancelled half way, and it leaves
     /// `errno` alone. A thread on a far stack, as a coroutine's may be, moves off it, for `work` may take locks that a
     /// fault needs.
     pub(crate) fn inside<T>(&self, work: impl FnOnce() -> T) -> T {
-        let (errno, cache, was_inside) = (glibc::errno(), self.cache.take(), self.is_inside.replace(true));
-        let mut cancel_state = 0;
+        let (errno, mut cancel_state) = (glibc::errno(), 0);
         // SAFETY: it writes one integer.
         unsafe { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &raw mut cancel_state) };
         let is_stack_far = is_far((&raw const cancel_state).addr());
-        let result = if is_stack_far { stacker::grow(LOCAL_STACK_BYTES, work) } else { work() };
+        let result = self.locally(|| if is_stack_far { stacker::grow(LOCAL_STACK_BYTES, work) } else { work() });
         // SAFETY: the old state may be null.
         unsafe { pthread_setcancelstate(cancel_state, ptr::null_mut()) };
-        self.is_inside.set(was_inside);
-        self.cache.set(cache);
         glibc::set_errno(errno);
         result
     }

@@ -56,6 +56,7 @@ static void fork_and_exec(size_t thread) {
 
 CASE(fork_then_exec) {
     shared_command = far_command();
+    CHECK(fopen("/dev/null", "r") && tmpfile()); // `fork` itself touches every open stream.
     under_pressure(fork_and_exec);
 }
 
