@@ -2,8 +2,8 @@
 //
 //   storm SECTION_MB THREADS live|freed
 //
-// The next phase scores a table that is on the lenders, three times over. It prints the bytes scored in each tenth of a
-// second and its longest pause, which are its own measurements, and then checks every answer.
+// The next phase scores a table three times over. The table is a quarter larger than the section, so it never fits. The
+// program prints the bytes scored in each tenth of a second and its longest pause, and checks every answer.
 #include <pthread.h>
 #include <stdatomic.h>
 #include <stdint.h>
@@ -15,14 +15,14 @@
 enum { BLOCK_WORDS = 32768, PASSES = 3, MAX_THREADS = 64, MAX_TICKS = 36000 };
 static const double TICK_SECONDS = 0.1;
 
-static size_t threads, share_words;
+static size_t threads, section_words, table_words; // each thread's share
 static uint64_t *table, *section;
 static double phase_start;
 static _Atomic uint64_t tick_bytes[MAX_TICKS];
 
 static struct worker {
     pthread_t thread;
-    size_t first;
+    size_t index;
     uint64_t expected, score, wrong_words;
     double longest_seconds, finished_seconds;
 } workers[MAX_THREADS];
@@ -44,7 +44,9 @@ static uint64_t score(uint64_t word) { return mix(mix(mix(mix(word)))); }
 static void *fill_table(void *argument) {
     struct worker *worker = argument;
     uint64_t *words = table, expected = 0;
-    for (size_t i = worker->first, end = i + share_words; i < end; i++) expected += score(words[i] = mix(i));
+    for (size_t i = worker->index * table_words, end = i + table_words; i < end; i++) {
+        expected += score(words[i] = mix(i));
+    }
     worker->expected = PASSES * expected;
     return NULL;
 }
@@ -53,17 +55,17 @@ static void *fill_table(void *argument) {
 static void *fill_section(void *argument) {
     struct worker *worker = argument;
     void *(*volatile fill)(void *, int, size_t) = memset;
-    fill(section + worker->first, 0x5a, share_words * 8);
+    fill(section + worker->index * section_words, 0x5a, section_words * 8);
     return NULL;
 }
 
 static void *score_table(void *argument) {
     struct worker *worker = argument;
-    const uint64_t *words = table + worker->first;
+    const uint64_t *words = table + worker->index * table_words;
     double before = now();
-    for (size_t done = 0; done < PASSES * share_words; done += BLOCK_WORDS) {
+    for (size_t done = 0; done < PASSES * table_words; done += BLOCK_WORDS) {
         uint64_t sum = 0;
-        for (size_t i = done % share_words, end = i + BLOCK_WORDS; i < end; i++) sum += score(words[i]);
+        for (size_t i = done % table_words, end = i + BLOCK_WORDS; i < end; i++) sum += score(words[i]);
         worker->score += sum;
         double after = now();
         if (after - before > worker->longest_seconds) worker->longest_seconds = after - before;
@@ -77,8 +79,8 @@ static void *score_table(void *argument) {
 
 static void *check_section(void *argument) {
     struct worker *worker = argument;
-    uint64_t *words = section, wrong = 0;
-    for (size_t i = worker->first, end = i + share_words; i < end; i++) wrong += words[i] != 0x5a5a5a5a5a5a5a5au;
+    uint64_t *words = section + worker->index * section_words, wrong = 0;
+    for (size_t i = 0, end = section_words; i < end; i++) wrong += words[i] != 0x5a5a5a5a5a5a5a5au;
     worker->wrong_words = wrong;
     return NULL;
 }
@@ -93,10 +95,11 @@ int main(int count, char **arguments) {
         return fputs("usage: storm SECTION_MB THREADS live|freed\n", stderr), 2;
     }
     int freed = !strcmp(arguments[3], "freed");
-    share_words = ((size_t)atoi(arguments[1]) << 20) / 8 / threads / BLOCK_WORDS * BLOCK_WORDS;
-    for (size_t t = 0; t < threads; t++) workers[t].first = t * share_words;
-    table = malloc(threads * share_words * 8);
-    section = malloc(threads * share_words * 8);
+    section_words = ((size_t)atoi(arguments[1]) << 20) / 8 / threads;
+    table_words = section_words * 5 / 4 / BLOCK_WORDS * BLOCK_WORDS;
+    for (size_t t = 0; t < threads; t++) workers[t].index = t;
+    table = malloc(threads * table_words * 8);
+    section = malloc(threads * section_words * 8);
     if (!table || !section) return perror("malloc"), 1;
 
     in_parallel(fill_table);
