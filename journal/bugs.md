@@ -5,3 +5,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - A direct read was lost if the kernel pinned its pages between a clean line's move and its protection. Found by the cache's `direct_reads_into_far_memory_survive_eviction` (8 runs in 200). "Believe a clean line only when it leaves: a device may have pinned it before it was protected"
 - A wrongly planned tile wrote back and remapped a line for every row, for minutes. Found by the checker, with a random plan. "Stop retiring a line that comes straight back, and time a tile's stay without its retirements"
 - Mapping a spare line again made the cleaner unmap another, so a working set that just fitted was remapped for ever (55,000 faults in join). Found in a profile of join. "Clean ahead only in return for memory that was taken"
+- A few idle lines kept an arena's largest slabs on the lenders for ever. Found by `lenders_get_freed_memory_back_while_the_job_runs`. "Enforce the program's protections, trim arenas each second, and keep thread-locals off the dynamic linker"
+- An arena's reserve for growth made the lenders refuse an allocation that fitted. Found by the torture suite. "Enforce the program's protections, trim arenas each second, and keep thread-locals off the dynamic linker"
+- A forked child that was ended closed its standard error before it said why. Found by reading the torture suite's output. "Let a forked child's last words reach its standard error"
+- Under a program's own jemalloc, the runtime's `mmap` called back into it and deadlocked, and forked children crashed. Found by the torture suite, linked with jemalloc. "Work under a program's own malloc, and keep open streams local for fork"
