@@ -9,3 +9,5 @@ One line each: what, how it was found, and the subject of the commit that mended
 - An arena's reserve for growth made the lenders refuse an allocation that fitted. Found by the torture suite. "Enforce the program's protections, trim arenas each second, and keep thread-locals off the dynamic linker"
 - A forked child that was ended closed its standard error before it said why. Found by reading the torture suite's output. "Let a forked child's last words reach its standard error"
 - Under a program's own jemalloc, the runtime's `mmap` called back into it and deadlocked, and forked children crashed. Found by the torture suite, linked with jemalloc. "Work under a program's own malloc, and keep open streams local for fork"
+- `make build` failed on a fresh Debian, whose `protoc` comes without protobuf's own definitions. Found in a bootstrapped root. "Install protobuf's own definitions, without which a fresh Debian cannot build"
+- What a playground's command had started outlived a `SIGKILL` of the playground. Found in review; its test now starts such a process. "Clear up all that a killed playground's command started; add the guide to limits"
