@@ -15,11 +15,11 @@ use zerocopy::little_endian::U32;
 use crate::memory::Region;
 
 /// How many elements ahead a gather or scatter prefetches.
-const ELEMENTS_AHEAD: usize = 32;
+const ELEMENTS_AHEAD: usize = 64;
 /// Rows are packed in blocks that stay in the first-level cache from their first field to their last.
 const BLOCK_ROWS: usize = 16;
 /// How many rows ahead a strided loop prefetches.
-const ROWS_AHEAD: usize = 64;
+const ROWS_AHEAD: usize = 128;
 const CACHE_LINE_BYTES: usize = 64;
 
 /// Calls an `#[inline(always)]` function with its first argument, a width, as a constant where that is common.
