@@ -11,3 +11,6 @@ One line each: what, how it was found, and the subject of the commit that mended
 - Under a program's own jemalloc, the runtime's `mmap` called back into it and deadlocked, and forked children crashed. Found by the torture suite, linked with jemalloc. "Work under a program's own malloc, and keep open streams local for fork"
 - `make build` failed on a fresh Debian, whose `protoc` comes without protobuf's own definitions. Found in a bootstrapped root. "Install protobuf's own definitions, without which a fresh Debian cannot build"
 - What a playground's command had started outlived a `SIGKILL` of the playground. Found in review; its test now starts such a process. "Clear up all that a killed playground's command started; add the guide to limits"
+- On a link of limited bandwidth, a write could be acknowledged before its bytes had crossed. Found by the lender's `the_bandwidth_limit_holds_both_ways`. "Hold a reply until its request has crossed a limited link"
+- A narrow object filled its two lenders and stranded the third's memory: 10 slabs granted of a possible 13. Found by the store's `a_full_cluster_refuses_and_accepts_again_with_zeros`. "Add the wire protocol, the lender and the two-copy store"
+- On crowded cores a blocking read took 40 ms, as each yield gave away a time slice. Found by the checker. "Stop yielding on a shared core, at both ends"

@@ -146,6 +146,10 @@ impl Worker {
                     relay.handle_ready(is_readable, is_writable);
                     return self.enqueue(id);
                 }
+                // A relay that is waiting for its tail reads no further, and so would never find the end.
+                if has_hung_up && connection.relay().is_some() {
+                    return self.close(id);
+                }
                 if is_writable {
                     connection.outbox.handle_writable();
                 }

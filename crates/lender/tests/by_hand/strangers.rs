@@ -1,13 +1,13 @@
 //! Strangers, broken clients and hostile ones get an error or a closed connection, and the others go on.
 
 use std::io::ErrorKind;
-use std::net::{Shutdown, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::time::Duration;
 
 use farside_lender::{Config, query};
 use farside_wire::data::{Pattern, Shape, Status};
 use farside_wire::handshake::{Role, Verdict};
-use farside_wire::{JobId, Secret, SlabId};
+use farside_wire::{JobId, LenderId, Secret, SlabId};
 use fastrand::Rng;
 
 use crate::client::{Client, JOB, SLAB, SLAB_BYTES, config, frame, reserve, secret, start};
@@ -136,4 +136,14 @@ fn clients_that_stop_in_mid_frame_are_shed_when_they_hold_too_much() {
     }
     stalled.remove(0).wait_for_the_end();
     assert_eq!(other.write(0, &vec![1; SLAB_BYTES as usize]), Status::Done);
+}
+
+#[test]
+fn a_relay_to_a_silent_lender_acknowledges_nothing_and_ends_with_its_client() {
+    let (lender, silent) = (start(config()), TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut client = Client::connect(&lender, Role::Relay(JOB, LenderId(0), silent.local_addr().unwrap()));
+    client.send(&frame(Shape::range(true, 0, 100), &[1; 100]));
+    assert_eq!(Client::data(&lender, JOB).read(0, 100), (Status::Done, vec![0; 100]));
+    client.0.shutdown(Shutdown::Write).unwrap();
+    assert!(client.receive::<u8>().is_err());
 }

@@ -17,8 +17,10 @@ use crate::protocol::view::{MAX_COPIES, Peer, Slab};
 const PERIOD: Duration = Duration::from_millis(250);
 /// A lender that serves this many times the mean is hot.
 const HOT_FACTOR: u64 = 5;
-/// Unless it served less than this in a period.
+/// Lenders are compared only when one has served this much since they last were.
 const MIN_HOT_BYTES: u64 = 1 << 20;
+/// Lenders are asked what they serve until no slab that could spread has been read for this many periods.
+const LULL_PERIODS: u32 = 8;
 /// A slab that is not read for this many periods has cooled.
 const COOL_PERIODS: u32 = 40;
 /// Extra copies go when a lender of their slab has less than one part in this many free.
@@ -36,7 +38,7 @@ struct Reads {
 #[derive(Default)]
 pub(super) struct Heat {
     reads: BTreeMap<SlabId, Reads>,
-    /// What each lender had served a period ago, if the lenders were being asked then.
+    /// What each lender had served when they were last compared, unless asking them has stopped since.
     served_bytes: BTreeMap<Peer, u64>,
     is_asking: bool,
     period_ends: Duration,
@@ -71,7 +73,7 @@ impl Heat {
                 changed.extend((std::mem::replace(&mut slab.wanted, 2) != 2).then_some(Slab::of(id)));
                 return false;
             }
-            if period_bytes > 0 && reads.bytes >= slab.bytes {
+            if reads.idle_periods < LULL_PERIODS && reads.bytes >= slab.bytes {
                 let is_on_hot_lender = slab.copies.iter().any(|peer| hot.contains(peer));
                 eligible.push((id, if is_on_hot_lender { period_bytes / slab.copies.len() as u64 } else { 0 }));
             }
@@ -96,12 +98,17 @@ impl Heat {
 
     fn hot_lenders(&mut self, peers: &Peers) -> Vec<Peer> {
         let asked = peers.iter().filter(|(_, lender)| self.is_asking && lender.takes_copies());
-        let served = asked.filter_map(|(peer, lender)| Some((peer, lender.served_bytes?))).collect();
-        let before = std::mem::replace(&mut self.served_bytes, served);
-        let gain = |(&peer, &bytes): (&Peer, &u64)| Some((peer, bytes.saturating_sub(*before.get(&peer)?)));
-        let gains: Vec<(Peer, u64)> = self.served_bytes.iter().filter_map(gain).collect();
-        let mean_bytes = gains.iter().map(|&(_, bytes)| bytes).sum::<u64>() / gains.len().max(1) as u64;
-        let hot_bytes = MIN_HOT_BYTES.max(HOT_FACTOR * mean_bytes);
-        gains.into_iter().filter(|&(_, bytes)| bytes > hot_bytes).map(|(peer, _)| peer).collect()
+        let served: BTreeMap<_, _> = asked.filter_map(|(peer, lender)| Some((peer, lender.served_bytes?))).collect();
+        self.served_bytes.retain(|peer, _| served.contains_key(peer));
+        let gain = |(&peer, &bytes): (&Peer, &u64)| {
+            (peer, bytes.saturating_sub(*self.served_bytes.entry(peer).or_insert(bytes)))
+        };
+        let gains: Vec<(Peer, u64)> = served.iter().map(gain).collect();
+        if gains.iter().all(|&(_, bytes)| bytes < MIN_HOT_BYTES) {
+            return Vec::new();
+        }
+        self.served_bytes = served;
+        let mean_bytes = gains.iter().map(|&(_, bytes)| bytes).sum::<u64>() / gains.len() as u64;
+        gains.into_iter().filter(|&(_, bytes)| bytes > HOT_FACTOR * mean_bytes).map(|(peer, _)| peer).collect()
     }
 }

@@ -112,6 +112,10 @@ impl Coordinator {
     }
 
     pub fn handle_answer(&mut self, peer: Peer, answer: &Answer) {
+        // An earlier answer of the same batch may have ended the session.
+        if !self.peers[peer].has_session {
+            return;
+        }
         if self.peers.handle_answer(peer, answer) {
             self.unsettle(|replicas| replicas.copies.contains(&peer));
         }

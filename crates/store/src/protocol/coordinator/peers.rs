@@ -74,7 +74,7 @@ pub(super) struct Lender {
     copies: usize,
     /// Copies to drop that it has not confirmed dropping, oldest first.
     frees: VecDeque<SlabId>,
-    has_session: bool,
+    pub has_session: bool,
     /// Sessions lost since its last answer.
     strikes: u32,
     was_refused: bool,

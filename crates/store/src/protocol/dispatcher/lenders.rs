@@ -174,10 +174,12 @@ impl Lenders {
     }
 
     /// The copy to read from, if any is up: the one that should answer first, counting the cost of asking.
+    ///
+    /// Only two copies are compared. News of delays is old, and all would flock to the best of a hot slab's many.
     pub fn choose(&mut self, copies: &[Peer], class: Class, now: Duration) -> Option<Peer> {
         let first = if self.balances { self.rng.usize(..copies.len()) } else { 0 };
         let in_turn = copies[first..].iter().chain(&copies[..first]).copied();
-        let chosen = in_turn.filter(|&peer| self.contact(peer).is_up).min_by_key(|peer| {
+        let chosen = in_turn.filter(|&peer| self.contact(peer).is_up).take(2).min_by_key(|peer| {
             let lender = &self.all[peer.index()];
             let send_bytes = if lender.batches[class as usize] == self.batch { 0 } else { SEND_COST_BYTES };
             let cost_bytes = lender.queued_bytes() + send_bytes + u64::from(lender.delay_us) * BYTES_PER_US;

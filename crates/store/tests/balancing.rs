@@ -1,0 +1,30 @@
+//! A hot slab spreads over more lenders, and gathers again when it is written.
+
+use std::time::{Duration, Instant};
+
+use farside_store::testing::{self, LocalCluster};
+use farside_store::{Placement, SLAB_UNIT_BYTES};
+
+const LENDERS: usize = 32;
+const READ_BYTES: usize = 256 << 10;
+
+#[test]
+fn a_hot_slab_gets_more_copies_until_it_is_written() {
+    let cluster = LocalCluster::start(LENDERS, 4 * SLAB_UNIT_BYTES);
+    let store = cluster.store();
+    let slab = store.reserve(&[SLAB_UNIT_BYTES], &mut Placement::new(1)).unwrap()[0];
+    let mut channel = store.channel();
+    let deadline = Instant::now() + Duration::from_secs(120);
+    let serving = || (0..LENDERS).filter(|&index| cluster.lender(index).counters().served_bytes > 0).count();
+
+    testing::write(&mut channel, slab, 0, &vec![1; READ_BYTES]).unwrap();
+    while serving() < 6 {
+        assert!(testing::read(&mut channel, slab, 0, READ_BYTES).unwrap() == vec![1; READ_BYTES]);
+        assert!(Instant::now() < deadline);
+    }
+    for value in (2..=u8::MAX).cycle().take_while(|_| cluster.used_bytes() > 2 * SLAB_UNIT_BYTES) {
+        testing::write(&mut channel, slab, 0, &vec![value; READ_BYTES]).unwrap();
+        assert!(testing::read(&mut channel, slab, 0, READ_BYTES).unwrap() == vec![value; READ_BYTES]);
+        assert!(Instant::now() < deadline);
+    }
+}
