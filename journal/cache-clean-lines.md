@@ -42,3 +42,10 @@ For the same reason dirty pages are never cleaned in place, by protecting and se
 
 The price is that a sync must audit every clean mapped line, at about 8 GB/s, since a pin may last for ever (an
 `io_uring` buffer). A line that cannot be moved at all is saved by sending a copy, and stays dirty.
+
+## What it costs
+
+In an untuned scan the two passes were 22% of the job's processor time, as much as receiving the bytes. Both were cold.
+Taking the first as a fetch completes, and keeping it while the line stays clean, brought a scan of 2 GiB on 4 threads
+from 2.62 to 2.30 processor-seconds (medians of 9, alternating, busy machine). Streams and gathers never map their lines,
+and pay none of this.

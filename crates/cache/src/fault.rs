@@ -226,7 +226,7 @@ impl Handler {
         }
         let requested = walk(1)
             .take(2 * window - 1)
-            .take_while(|&line| cache.fetch_ahead(line, Cause::Fault) != Ahead::Declined)
+            .take_while(|&line| cache.fetch_ahead(line, access.intent, Cause::Fault) != Ahead::Declined)
             .count();
         for id in walk(1).take(requested.min(window - 1)) {
             let Some((machine, ticket)) = cache.line_at(id.start()).map(|line| (line.machine(), line.ticket)) else {

@@ -31,12 +31,10 @@ impl Drop for Hold {
 impl Cache {
     /// Starts to fetch a line on this thread's lane. Returns whether this call did: it does not if the line is
     /// local, zeros or in flight, or if there is no room.
-    ///
-    /// The intent does not matter yet: a line is fetched the same way for either, and mapped by `require`.
-    pub fn prefetch(&self, line: usize, _intent: Intent) -> bool {
+    pub fn prefetch(&self, line: usize, intent: Intent) -> bool {
         let Some(id) = LineId::of(line).filter(|_| self.config.prefetch) else { return false };
         let _mask = SignalMask::block();
-        let started = self.fetch_ahead(id, Cause::Hint) == Ahead::Started;
+        let started = self.fetch_ahead(id, intent, Cause::Hint) == Ahead::Started;
         if started {
             self.clean_ahead();
         }

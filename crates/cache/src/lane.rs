@@ -33,7 +33,7 @@ pub(crate) enum Purpose {
     /// Nothing.
     Read,
     /// Stage the line, unless it has gone another way meanwhile.
-    Fetch(LineId, Frame),
+    Fetch(LineId, Frame, Intent),
     /// Count one part of the line's write-back, of so many bytes.
     WriteBack(LineId, usize),
     /// Unpin the lines.
@@ -340,7 +340,7 @@ impl LaneGuard {
         }
         match purpose {
             Purpose::Read => {}
-            Purpose::Fetch(line, frame) => cache.fetched(line, frame, token.ticket()),
+            Purpose::Fetch(line, frame, intent) => cache.fetched(line, frame, intent, token.ticket()),
             Purpose::WriteBack(line, bytes) => {
                 cache.written(line, result);
                 lane.write_back_bytes.fetch_sub(bytes, Relaxed);

@@ -93,7 +93,7 @@ impl Cache {
                 State::Absent => {
                     let frame = self.take_frame(Need::Demand).expect("a demand is never declined");
                     if machine.backing == Backing::Stored {
-                        self.fetch(id, frame, Class::Demand, cause);
+                        self.fetch(id, frame, Class::Demand, intent, cause);
                     } else {
                         self.stage_zeros(id, frame);
                     }
@@ -112,7 +112,7 @@ impl Cache {
     }
 
     /// Starts to fetch a line that nobody needs yet.
-    pub(crate) fn fetch_ahead(&self, id: LineId, cause: Cause) -> Ahead {
+    pub(crate) fn fetch_ahead(&self, id: LineId, intent: Intent, cause: Cause) -> Ahead {
         let Some(mut line) = self.line_at(id.start()) else { return Ahead::Needless };
         match line.state() {
             State::Staged | State::Clean | State::Dirty => {
@@ -136,11 +136,11 @@ impl Cache {
             return Ahead::Declined;
         }
         let Some(frame) = self.take_frame(Need::Prefetch) else { return Ahead::Declined };
-        if self.fetch(id, frame, Class::Prefetch, cause) { Ahead::Started } else { Ahead::Needless }
+        if self.fetch(id, frame, Class::Prefetch, intent, cause) { Ahead::Started } else { Ahead::Needless }
     }
 
     /// Requests a line into `frame`, unless it has gone another way since the caller looked.
-    fn fetch(&self, id: LineId, frame: Frame, class: Class, cause: Cause) -> bool {
+    fn fetch(&self, id: LineId, frame: Frame, class: Class, intent: Intent, cause: Cause) -> bool {
         let mut lane = self.lane().lock();
         let mut line = self.line(id);
         if !line.fire(Event::Fetch) {
@@ -151,7 +151,7 @@ impl Cache {
         let op = Op::Read { offset: place.offset, into };
         line.is_ahead = class == Class::Prefetch;
         // SAFETY: the frame belongs to the request until it completes.
-        line.ticket = unsafe { lane.submit(place.slab, class, op, Purpose::Fetch(id, frame)) };
+        line.ticket = unsafe { lane.submit(place.slab, class, op, Purpose::Fetch(id, frame, intent)) };
         drop(line);
         lane.flush();
         self.counters.add(if cause == Cause::Fault { Counter::FaultBytes } else { Counter::LineBytes }, LINE_BYTES);
@@ -159,11 +159,14 @@ impl Cache {
     }
 
     /// Takes in a completed fetch.
-    pub(crate) fn fetched(&self, id: LineId, frame: Frame, ticket: Ticket) {
+    pub(crate) fn fetched(&self, id: LineId, frame: Frame, intent: Intent, ticket: Ticket) {
         let mut line = self.line(id);
         if line.state() == State::Fetching && line.ticket == ticket {
             line.frame = Some(frame);
             line.must(Event::Fetched);
+            if intent == Intent::Read {
+                line.take_fingerprint();
+            }
         } else {
             self.budget.recycle(frame);
         }

@@ -36,8 +36,8 @@ pub(crate) struct Record {
     place: Option<Place>,
     standing: Option<Standing>,
     pages: Option<Box<Pages>>,
-    /// Of the bytes that a clean line was mapped with.
-    fingerprint: u64,
+    /// Of its bytes, while it is clean or staged. A clean line always has one.
+    fingerprint: Option<u64>,
     /// Its bytes, while it is staged or being written back.
     pub frame: Option<Frame>,
     /// Its latest fetch or write-back.
@@ -166,8 +166,7 @@ impl LineGuard<'_> {
                 Effect::Bump => self.bump(),
                 Effect::MoveIn => self.move_in(),
                 Effect::MoveInChecked => {
-                    // SAFETY: a staged line's frame is full, and nobody else knows it.
-                    self.fingerprint = unsafe { fingerprint_of(self.frame.as_ref().expect("staged").start()) };
+                    self.take_fingerprint();
                     self.move_in();
                 }
                 Effect::Protect => cache.userfault.set_protected(&range, true),
@@ -198,7 +197,15 @@ impl LineGuard<'_> {
         true
     }
 
+    /// Makes sure that a staged line has a fingerprint. That costs a third as much just after its bytes have arrived.
+    pub fn take_fingerprint(&mut self) {
+        let start = self.frame.as_ref().expect("a staged line has a frame").start();
+        // SAFETY: a staged line's frame is full, and nobody else knows it.
+        self.fingerprint.get_or_insert_with(|| unsafe { fingerprint_of(start) });
+    }
+
     fn publish(&mut self, next: Line) {
+        self.fingerprint.take_if(|_| !matches!(next.state, State::Staged | State::Clean));
         self.line = next;
         let place = self.place.filter(|_| next.state != State::Vacant);
         self.cache.table.publish(self.id, Summary::new(place, next.home()));
@@ -305,7 +312,8 @@ impl LineGuard<'_> {
             return false;
         }
         // SAFETY: the line is in its frame, which nobody else knows.
-        let is_clean = unsafe { fingerprint_of(self.frame.as_ref().expect("moved out").start()) } == self.fingerprint;
+        let is_clean =
+            Some(unsafe { fingerprint_of(self.frame.as_ref().expect("moved out").start()) }) == self.fingerprint;
         if !is_clean {
             self.move_in();
         }
@@ -316,7 +324,7 @@ impl LineGuard<'_> {
         self.mend(PageSet::ALL);
         // SAFETY: the line is mapped, without holes, and stays so while it is locked. If it is still clean it is
         // write-protected; a device's write that races with the reading came after the sync began.
-        self.state() == State::Clean && unsafe { fingerprint_of(self.id.start()) } == self.fingerprint
+        self.state() == State::Clean && Some(unsafe { fingerprint_of(self.id.start()) }) == self.fingerprint
     }
 
     /// Frees a whole line's bytes, and keeps its huge page for another line if it can.
