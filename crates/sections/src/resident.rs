@@ -13,6 +13,8 @@ use crate::tally::Tally;
 
 /// The rest of the budget is for buffers, tiles and the fallback.
 const RESIDENT_PERCENT: usize = 72;
+/// The same, for an object whose loop would otherwise fault on nearly every access.
+const NEEDY_PERCENT: usize = 86;
 /// A resident that no loop has used for this long gives way to anyone.
 const STALE_MS: u64 = 100;
 /// The same, for a loop that has no other way to run.
@@ -55,6 +57,11 @@ impl Stay {
         millis(now).saturating_sub(self.used_ms.load(Relaxed))
     }
 
+    /// Whether the object is still small enough to be resident, if it were the only one.
+    pub fn fits(&self, cache: &Cache) -> bool {
+        self.object.committed_bytes() <= room_bytes(cache, self.bid.needy)
+    }
+
     fn yields_to(&self, bid: Bid, now: Duration) -> bool {
         let idle_ms = self.idle_ms(now);
         match (bid.needy, self.bid.needy) {
@@ -80,7 +87,7 @@ impl Residents {
             let is_there = stay.object.is_kept() && stay.object.range() == stay.range;
             // A frame that holds the stay may be in one long loop, which has no occasion to renew it.
             let is_wanted = Arc::strong_count(stay) > 1 || stay.idle_ms(now) < FORGOTTEN_MS;
-            let lasts = is_there && is_wanted && fits(cache, stay.object);
+            let lasts = is_there && is_wanted && stay.fits(cache);
             if is_there && !lasts {
                 cache.keep(stay.object, false);
             }
@@ -90,7 +97,7 @@ impl Residents {
     }
     /// The object's stay, if it has one or `bid` wins it one.
     pub fn admit(&self, cache: &Cache, object: Object, bid: Option<Bid>, now: Duration) -> Option<Arc<Stay>> {
-        if !object.is_kept() && (bid.is_none() || !fits(cache, object)) {
+        if !object.is_kept() && bid.is_none_or(|bid| object.committed_bytes() > room_bytes(cache, bid.needy)) {
             return None;
         }
         let mut stays = self.0.lock();
@@ -104,7 +111,7 @@ impl Residents {
         let bytes = |stay: &Arc<Stay>| stay.object.committed_bytes();
         let staying_bytes: usize = stays.iter().filter(|stay| !stay.yields_to(bid, now)).map(bytes).sum();
         let Some(spare_bytes) =
-            room_bytes(cache).checked_sub(object.committed_bytes()).filter(|&spare| staying_bytes <= spare)
+            room_bytes(cache, bid.needy).checked_sub(object.committed_bytes()).filter(|&spare| staying_bytes <= spare)
         else {
             cache.keep(object, false);
             return None;
@@ -141,13 +148,8 @@ pub(crate) fn load(cache: &Cache, object: Object, intent: Intent, tally: &Tally)
     mine.into_iter().chain(lines).for_each(|line| cache.require(line, intent));
 }
 
-fn room_bytes(cache: &Cache) -> usize {
-    cache.budget_bytes() / 100 * RESIDENT_PERCENT
-}
-
-/// Whether an object is small enough to be resident, if it were the only one.
-pub(crate) fn fits(cache: &Cache, object: Object) -> bool {
-    object.committed_bytes() <= room_bytes(cache)
+fn room_bytes(cache: &Cache, needy: bool) -> usize {
+    cache.budget_bytes() / 100 * if needy { NEEDY_PERCENT } else { RESIDENT_PERCENT }
 }
 
 fn millis(time: Duration) -> u64 {

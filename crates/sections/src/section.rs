@@ -90,10 +90,7 @@ impl Section {
 
     /// Whether `object` is resident, if need be by making it so.
     pub fn reside(&mut self, job: &Job, object: Object) -> bool {
-        if self.stays.iter().any(|stay| stay.range == object.range())
-            && object.is_kept()
-            && resident::fits(job.cache, object)
-        {
+        if self.stays.iter().any(|stay| stay.range == object.range() && stay.fits(job.cache)) && object.is_kept() {
             return true;
         }
         // A copy of a loop that hardly ran in the profile has a low density, but its object knows better.
@@ -117,7 +114,7 @@ impl Section {
     /// has given up gets another chance.
     pub fn renew(&mut self, cache: &Cache, now: Duration) {
         let before = self.stays.len();
-        self.stays.retain(|stay| stay.renew(now) && resident::fits(cache, stay.object));
+        self.stays.retain(|stay| stay.renew(now) && stay.fits(cache));
         if self.tile.take_if(|tile| tile.is_due_a_retry()).is_some() || self.stays.len() < before {
             self.ports.iter().for_each(|port| port.close_views());
         }

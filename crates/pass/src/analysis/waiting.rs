@@ -7,7 +7,7 @@
 
 use super::access::Access;
 use super::loops::{Loop, Loops};
-use crate::ir::{Block, Opcode, Ordering, Value};
+use crate::ir::{Opcode, Ordering, Value};
 use std::collections::HashSet;
 
 /// Whether `store` is a relaxed atomic store that no part of `nest` can be waiting for an answer to.
@@ -33,7 +33,7 @@ fn steers(nest: &Loop, value: Value) -> bool {
     while let Some(value) = pending.pop() {
         for user in value.users().into_iter().filter(|&user| nest.defines(user)) {
             let is_harmless = match user.opcode() {
-                Some(Opcode::LLVMBr) => user.successors().into_iter().any(|next| !nest.contains(next) && fails(next)),
+                Some(Opcode::LLVMBr) => user.successors().into_iter().any(|next| !nest.contains(next) && next.fails()),
                 Some(Opcode::LLVMStore) => user.operand(0) != value,
                 Some(Opcode::LLVMAtomicRMW | Opcode::LLVMAtomicCmpXchg) => false,
                 _ => !user.is_call() && !user.is_terminator(),
@@ -45,14 +45,4 @@ fn steers(nest: &Loop, value: Value) -> bool {
         }
     }
     false
-}
-
-/// Whether a block leads straight to a call that does not return.
-fn fails(block: Block) -> bool {
-    let straight_on = |block: &Block| match (block.terminator().opcode(), &block.successors()[..]) {
-        (Some(Opcode::LLVMBr), &[next]) | (Some(Opcode::LLVMInvoke), &[next, _]) => Some(next),
-        _ => None,
-    };
-    let mut path = std::iter::successors(Some(block), straight_on).take(4);
-    path.any(|block| block.terminator().opcode() == Some(Opcode::LLVMUnreachable))
 }

@@ -61,6 +61,16 @@ impl Block {
         self.as_value().users().into_iter().filter_map(Value::block).collect()
     }
 
+    /// Whether this block leads straight to a call that does not return, as after a failed bounds check.
+    pub fn fails(self) -> bool {
+        let straight_on = |block: &Block| match (block.terminator().opcode(), &block.successors()[..]) {
+            (Some(Opcode::LLVMBr), &[next]) | (Some(Opcode::LLVMInvoke), &[next, _]) => Some(next),
+            _ => None,
+        };
+        let mut path = std::iter::successors(Some(self), straight_on).take(6);
+        path.any(|block| block.terminator().opcode() == Some(Opcode::LLVMUnreachable))
+    }
+
     /// Adds an empty block directly after this one.
     pub fn add_after(self, name: &str) -> Block {
         let block = self.function().add_block(name);

@@ -7,12 +7,15 @@
 use super::advice::Advice;
 use crate::analysis::loops::{Loop, Loops};
 use crate::ir::{Block, Opcode, Value};
-use farside_plan::Obstacle;
+use farside_plan::{Obstacle, Pattern};
 
 /// With fewer iterations for each entry than this, a nest has nothing to look ahead in.
 const BRIEF_RUN: u64 = 64;
 /// With fewer than this, faults are cheaper than frames.
 const SHORT_RUN: u64 = 4;
+/// The same for a nest that would only hint which lines it uses. So short a run nearly always stays in lines that its
+/// caller has brought in, and its own tiles would retire them from under that caller.
+const SHORT_HINTING_RUN: u64 = 128;
 
 /// The headers of disjoint loops that hold the planned accesses.
 pub fn choose(loops: &Loops, advice: &Advice) -> Vec<Block> {
@@ -42,8 +45,11 @@ pub fn obstacle(loops: &Loops, nest: &Loop, advice: &Advice) -> Option<Obstacle>
     if let Some(what) = unsupported(nest) {
         return Some(Obstacle::Unsupported { what: what.into() });
     }
-    let moves_ranges = advice.wishes_in(&nest.blocks).iter().any(|(access, _)| access.bytes().is_none());
-    let is_short = advice.runs(nest).entries > 0 && advice.work_per_entry(loops, nest) < SHORT_RUN;
+    let wishes = advice.wishes_in(&nest.blocks);
+    let moves_ranges = wishes.iter().any(|(access, _)| access.bytes().is_none());
+    let only_hints = wishes.iter().all(|(_, wish)| matches!(wish.pattern, Pattern::Tile { random: false, .. }));
+    let least = if only_hints { SHORT_HINTING_RUN } else { SHORT_RUN };
+    let is_short = advice.runs(nest).entries > 0 && advice.work_per_entry(loops, nest) < least;
     (is_short && !moves_ranges).then_some(Obstacle::ShortLoop)
 }
 

@@ -8,13 +8,15 @@ use super::advice::{Advice, Wish};
 use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::waiting::may_be_delayed;
 use crate::analysis::{access::Access, address::Linear, induction, loops::Loop, loops::Loops};
-use crate::ir::{Function, Unit};
+use crate::ir::{Function, Opcode, Unit, Value};
 use farside_abi::{Kind, MAX_COLUMNS, MAX_WIDTH};
 use farside_plan::{Obstacle, Pattern};
 use std::mem::discriminant;
 
 /// Fields of a gathered record that are further apart than this are fetched separately.
 const GATHER_GAP_BYTES: i64 = 64;
+/// The largest node of a list or a tree that is fetched whole.
+const NODE_BYTES: i64 = 64;
 /// Accesses between two synchronisations below which a buffer that has to drain, or to start again, is not worth it.
 const QUIET_RUN: u64 = 64;
 
@@ -227,7 +229,14 @@ fn serve(unit: Unit, loops: &Loops, nest: &Loop, group: Vec<Member>) -> Vec<Sect
         Pattern::Fields { stride } => sections.extend(records(fit).map(|record| fields(unit, loops, record, stride))),
         Pattern::Gather { .. } if fit.iter().any(|member| member.access.writes()) => sections.push(aligned_gather(fit)),
         Pattern::Gather { .. } => {
-            let (scans, lookups): (Vec<_>, Vec<_>) = records(fit).partition(|record| is_scan(unit, loops, record));
+            let (scans, others): (Vec<_>, Vec<_>) = records(fit).partition(|record| is_scan(unit, loops, record));
+            let (mut nodes, mut lookups): (Vec<_>, Vec<_>) =
+                others.into_iter().partition(|record| is_node(loops, record));
+            if nodes.len() > 1 {
+                sections.push(node_gather(nodes.concat()));
+            } else {
+                lookups.append(&mut nodes);
+            }
             sections.extend(lookups.into_iter().flat_map(record_gathers));
             sections.extend((!scans.is_empty()).then(|| aligned_gather(scans.concat())));
         }
@@ -322,6 +331,28 @@ fn is_scan(unit: Unit, loops: &Loops, record: &[Member]) -> bool {
         record.iter().map(Member::end).max().unwrap_or(0).abs_diff(record.iter().map(Member::start).min().unwrap_or(0));
     let runs_on = |member: &Member| matches!(member.wish.pattern, Pattern::Gather { line_bytes, .. } if u64::from(line_bytes) >= 4 * span);
     !is_constant && record.iter().any(runs_on)
+}
+
+/// Whether a record is at the start of whatever a pointer that the loop has found points to.
+fn is_node(loops: &Loops, record: &[Member]) -> bool {
+    let Member { form, access, .. } = &record[0];
+    let is_found = |root| {
+        let mut around = access.instruction.block().into_iter().flat_map(|block| loops.around(block));
+        around.any(|around| !induction::is_invariant(around, root))
+    };
+    let picks_field = |&(term, _): &(Value, i64)| {
+        term.opcode() == Some(Opcode::LLVMSelect) && term.operands()[1..].iter().all(|arm| arm.as_int().is_some())
+    };
+    form.root.is_some_and(is_found)
+        && form.terms.iter().all(picks_field)
+        && record.iter().all(|member| member.start() >= 0 && member.end() <= NODE_BYTES)
+}
+
+/// A walk reads a node's link, key and value at different places in its code. One line for all saves a round for each.
+fn node_gather(members: Vec<Member>) -> Section {
+    let end = members.iter().map(Member::end).max().and_then(|end| u32::try_from(end).ok()).unwrap_or(1);
+    let section = aligned_gather(members);
+    Section { line_bytes: section.line_bytes.max(end.next_power_of_two()), ..section }
 }
 
 /// One gather for each cluster of a record's fields.

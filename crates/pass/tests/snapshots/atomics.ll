@@ -56,7 +56,7 @@ look:
   store ptr %c, ptr %6, align 8
   %7 = getelementptr i8, ptr %0, i64 24
   store i64 %n, ptr %7, align 8
-  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0)
+  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0, i64 4, i32 1)
   br label %loop
 loop:
   %to = getelementptr i64, ptr %a, i64 %i
@@ -89,7 +89,7 @@ exit:
   call void @farside.leave(ptr %frame)
   ret void
 }
-define internal void @f.scout(ptr %frame, ptr %0) #2 {
+define internal void @f.scout(ptr %frame, ptr %0) #3 {
 entry:
   %scout = getelementptr i8, ptr %frame, i64 384
   %1 = load ptr, ptr %0, align 8
@@ -99,36 +99,40 @@ entry:
   %5 = load ptr, ptr %4, align 8
   %6 = getelementptr i8, ptr %0, i64 24
   %7 = load i64, ptr %6, align 8
+  %8 = call i64 @farside.scout.first(ptr %scout)
   br label %next
-stop:
-  ret void
 run:
-  %8 = getelementptr i32, ptr %1, i64 %.012
-  %9 = getelementptr i8, ptr %frame, i64 128
-  %10 = freeze ptr %8
-  %11 = call ptr @farside.peek(ptr %9, ptr %10)
-  %12 = icmp eq ptr %11, null
-  br i1 %12, label %abandon, label %found
+  %9 = getelementptr i32, ptr %1, i64 %.012
+  %10 = getelementptr i8, ptr %frame, i64 128
+  %11 = freeze ptr %9
+  %12 = call ptr @farside.peek(ptr %10, ptr %11)
+  %13 = icmp eq ptr %12, null
+  br i1 %13, label %abandon, label %found
 found:
-  %13 = load i32, ptr %11, align 1
-  %14 = zext i32 %13 to i64
-  %15 = getelementptr i64, ptr %5, i64 %14
-  %16 = getelementptr i8, ptr %frame, i64 256
-  %17 = freeze ptr %15
-  call void @farside.want(ptr %16, ptr %17)
-  %18 = add i64 %.012, 1
-  %19 = icmp ult i64 %18, %7
-  %20 = freeze i1 %19
-  br i1 %20, label %edge6, label %end, !prof !1
+  %14 = load i32, ptr %12, align 1
+  %15 = zext i32 %14 to i64
+  %16 = getelementptr i64, ptr %5, i64 %15
+  %17 = getelementptr i8, ptr %frame, i64 256
+  %18 = freeze ptr %16
+  call void @farside.want(ptr %17, ptr %18, i64 0)
+  %19 = add i64 %.012, 1
+  %20 = icmp ult i64 %19, %7
+  %21 = freeze i1 %20
+  br i1 %21, label %edge6, label %end, !prof !1
 next:
-  %.012 = phi i64 [ %3, %entry ], [ %23, %edge11 ], [ %18, %edge6 ]
-  %.0 = phi i64 [ 0, %entry ], [ %21, %edge11 ], [ %21, %edge6 ]
-  %21 = add i64 %.0, 1
-  %22 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
-  switch i8 %22, label %stop [
+  %.012 = phi i64 [ %3, %entry ], [ %26, %edge11 ], [ %19, %edge6 ]
+  %.0 = phi i64 [ %8, %entry ], [ %22, %edge11 ], [ %22, %edge6 ]
+  %22 = add i64 %.0, 1
+  %23 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
+  switch i8 %23, label %pause [
     i8 0, label %run
     i8 1, label %edge7
   ]
+pause:
+  %24 = freeze i64 %.012
+  %25 = getelementptr i8, ptr %0, i64 8
+  store i64 %24, ptr %25, align 8
+  ret void
 abandon:
   call void @farside.scout.abandon(ptr %scout)
   br label %edge7
@@ -138,10 +142,10 @@ end:
 edge6:
   br label %next
 edge7:
-  %23 = add i64 %.012, 1
-  %24 = icmp ult i64 %23, %7
-  %25 = freeze i1 %24
-  br i1 %25, label %edge11, label %end9, !prof !1
+  %26 = add i64 %.012, 1
+  %27 = icmp ult i64 %26, %7
+  %28 = freeze i1 %27
+  br i1 %28, label %edge11, label %end9, !prof !1
 end9:
   call void @farside.scout.end(ptr %scout)
   br label %edge11

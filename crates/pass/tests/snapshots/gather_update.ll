@@ -46,7 +46,7 @@ look:
   store ptr %a, ptr %6, align 8
   %7 = getelementptr i8, ptr %0, i64 24
   store i64 %n, ptr %7, align 8
-  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0)
+  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0, i64 4, i32 1)
   br label %loop
 loop:
   %at = getelementptr i32, ptr %b, i64 %i
@@ -71,7 +71,7 @@ exit:
   call void @farside.leave(ptr %frame)
   ret void
 }
-define internal void @f.scout(ptr %frame, ptr %0) #2 {
+define internal void @f.scout(ptr %frame, ptr %0) #4 {
 entry:
   %scout = getelementptr i8, ptr %frame, i64 384
   %1 = load ptr, ptr %0, align 8
@@ -81,43 +81,47 @@ entry:
   %5 = load ptr, ptr %4, align 8
   %6 = getelementptr i8, ptr %0, i64 24
   %7 = load i64, ptr %6, align 8
+  %8 = call i64 @farside.scout.first(ptr %scout)
   br label %next
-stop:
-  ret void
 skip:
-  %8 = add i64 %.04, 1
-  %9 = icmp ult i64 %8, %7
-  %10 = freeze i1 %9
-  br i1 %10, label %edge3, label %end1, !prof !1
+  %9 = add i64 %.04, 1
+  %10 = icmp ult i64 %9, %7
+  %11 = freeze i1 %10
+  br i1 %11, label %edge3, label %end1, !prof !1
 run:
-  %11 = getelementptr i32, ptr %1, i64 %.04
-  %12 = freeze ptr %11
-  %13 = call ptr @farside.peek(ptr %frame, ptr %12)
-  %14 = icmp eq ptr %13, null
-  br i1 %14, label %abandon, label %found
+  %12 = getelementptr i32, ptr %1, i64 %.04
+  %13 = freeze ptr %12
+  %14 = call ptr @farside.peek(ptr %frame, ptr %13)
+  %15 = icmp eq ptr %14, null
+  br i1 %15, label %abandon, label %found
 found:
-  %15 = load i32, ptr %13, align 1
-  %16 = zext i32 %15 to i64
-  %17 = getelementptr i64, ptr %5, i64 %16
-  %18 = getelementptr i8, ptr %frame, i64 128
-  %19 = freeze ptr %17
-  call void @farside.want(ptr %18, ptr %19)
-  %20 = getelementptr i8, ptr %frame, i64 256
-  %21 = freeze ptr %17
-  call void @farside.want(ptr %20, ptr %21)
-  %22 = add i64 %.04, 1
-  %23 = icmp ult i64 %22, %7
-  %24 = freeze i1 %23
-  br i1 %24, label %edge, label %end, !prof !1
+  %16 = load i32, ptr %14, align 1
+  %17 = zext i32 %16 to i64
+  %18 = getelementptr i64, ptr %5, i64 %17
+  %19 = getelementptr i8, ptr %frame, i64 128
+  %20 = freeze ptr %18
+  call void @farside.want(ptr %19, ptr %20, i64 0)
+  %21 = getelementptr i8, ptr %frame, i64 256
+  %22 = freeze ptr %18
+  call void @farside.want(ptr %21, ptr %22, i64 0)
+  %23 = add i64 %.04, 1
+  %24 = icmp ult i64 %23, %7
+  %25 = freeze i1 %24
+  br i1 %25, label %edge, label %end, !prof !1
 next:
-  %.04 = phi i64 [ %3, %entry ], [ %8, %edge3 ], [ %22, %edge ]
-  %.0 = phi i64 [ 0, %entry ], [ %25, %edge3 ], [ %25, %edge ]
-  %25 = add i64 %.0, 1
-  %26 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
-  switch i8 %26, label %stop [
+  %.04 = phi i64 [ %3, %entry ], [ %9, %edge3 ], [ %23, %edge ]
+  %.0 = phi i64 [ %8, %entry ], [ %26, %edge3 ], [ %26, %edge ]
+  %26 = add i64 %.0, 1
+  %27 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
+  switch i8 %27, label %pause [
     i8 0, label %run
     i8 1, label %skip
   ]
+pause:
+  %28 = freeze i64 %.04
+  %29 = getelementptr i8, ptr %0, i64 8
+  store i64 %28, ptr %29, align 8
+  ret void
 abandon:
   call void @farside.scout.abandon(ptr %scout)
   br label %skip

@@ -44,7 +44,7 @@ look:
   store ptr %a, ptr %6, align 8
   %7 = getelementptr i8, ptr %0, i64 24
   store i64 %n, ptr %7, align 8
-  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0)
+  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0, i64 4, i32 1)
   br label %loop
 loop:
   %at = getelementptr i32, ptr %b, i64 %i
@@ -64,7 +64,7 @@ exit:
   call void @farside.leave(ptr %frame)
   ret void
 }
-define internal void @f.scout(ptr %frame, ptr %0) #2 {
+define internal void @f.scout(ptr %frame, ptr %0) #3 {
 entry:
   %scout = getelementptr i8, ptr %frame, i64 256
   %1 = load ptr, ptr %0, align 8
@@ -74,40 +74,44 @@ entry:
   %5 = load ptr, ptr %4, align 8
   %6 = getelementptr i8, ptr %0, i64 24
   %7 = load i64, ptr %6, align 8
+  %8 = call i64 @farside.scout.first(ptr %scout)
   br label %next
-stop:
-  ret void
 skip:
-  %8 = add i64 %.04, 1
-  %9 = icmp ult i64 %8, %7
-  %10 = freeze i1 %9
-  br i1 %10, label %edge3, label %end1, !prof !1
+  %9 = add i64 %.04, 1
+  %10 = icmp ult i64 %9, %7
+  %11 = freeze i1 %10
+  br i1 %11, label %edge3, label %end1, !prof !1
 run:
-  %11 = getelementptr i32, ptr %1, i64 %.04
-  %12 = freeze ptr %11
-  %13 = call ptr @farside.peek(ptr %frame, ptr %12)
-  %14 = icmp eq ptr %13, null
-  br i1 %14, label %abandon, label %found
+  %12 = getelementptr i32, ptr %1, i64 %.04
+  %13 = freeze ptr %12
+  %14 = call ptr @farside.peek(ptr %frame, ptr %13)
+  %15 = icmp eq ptr %14, null
+  br i1 %15, label %abandon, label %found
 found:
-  %15 = load i32, ptr %13, align 1
-  %16 = zext i32 %15 to i64
-  %17 = getelementptr i64, ptr %5, i64 %16
-  %18 = getelementptr i8, ptr %frame, i64 128
-  %19 = freeze ptr %17
-  call void @farside.want(ptr %18, ptr %19)
-  %20 = add i64 %.04, 1
-  %21 = icmp ult i64 %20, %7
-  %22 = freeze i1 %21
-  br i1 %22, label %edge, label %end, !prof !1
+  %16 = load i32, ptr %14, align 1
+  %17 = zext i32 %16 to i64
+  %18 = getelementptr i64, ptr %5, i64 %17
+  %19 = getelementptr i8, ptr %frame, i64 128
+  %20 = freeze ptr %18
+  call void @farside.want(ptr %19, ptr %20, i64 0)
+  %21 = add i64 %.04, 1
+  %22 = icmp ult i64 %21, %7
+  %23 = freeze i1 %22
+  br i1 %23, label %edge, label %end, !prof !1
 next:
-  %.04 = phi i64 [ %3, %entry ], [ %8, %edge3 ], [ %20, %edge ]
-  %.0 = phi i64 [ 0, %entry ], [ %23, %edge3 ], [ %23, %edge ]
-  %23 = add i64 %.0, 1
-  %24 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
-  switch i8 %24, label %stop [
+  %.04 = phi i64 [ %3, %entry ], [ %9, %edge3 ], [ %21, %edge ]
+  %.0 = phi i64 [ %8, %entry ], [ %24, %edge3 ], [ %24, %edge ]
+  %24 = add i64 %.0, 1
+  %25 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
+  switch i8 %25, label %pause [
     i8 0, label %run
     i8 1, label %skip
   ]
+pause:
+  %26 = freeze i64 %.04
+  %27 = getelementptr i8, ptr %0, i64 8
+  store i64 %26, ptr %27, align 8
+  ret void
 abandon:
   call void @farside.scout.abandon(ptr %scout)
   br label %skip

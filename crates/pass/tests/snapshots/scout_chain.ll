@@ -59,7 +59,7 @@ look:
   store i64 %n, ptr %6, align 8
   %7 = getelementptr i8, ptr %0, i64 24
   store ptr %a, ptr %7, align 8
-  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0)
+  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0, i64 4, i32 1)
   br label %loop
 loop:
   %at = getelementptr i64, ptr %b, i64 %i
@@ -93,7 +93,7 @@ exit:
   call void @farside.leave(ptr %frame)
   ret void
 }
-define internal void @f.scout(ptr %frame, ptr %0) #2 {
+define internal void @f.scout(ptr %frame, ptr %0) #4 {
 entry:
   %scout = getelementptr i8, ptr %frame, i64 384
   %1 = load ptr, ptr %0, align 8
@@ -103,54 +103,60 @@ entry:
   %5 = load i64, ptr %4, align 8
   %6 = getelementptr i8, ptr %0, i64 24
   %7 = load ptr, ptr %6, align 8
+  %8 = call i64 @farside.scout.first(ptr %scout)
   br label %next
 stop:
   ret void
 run:
-  %8 = getelementptr i64, ptr %1, i64 %.022
-  %9 = freeze ptr %8
-  %10 = call ptr @farside.peek(ptr %frame, ptr %9)
-  %11 = icmp eq ptr %10, null
-  br i1 %11, label %abandon, label %found
+  %9 = getelementptr i64, ptr %1, i64 %.022
+  %10 = freeze ptr %9
+  %11 = call ptr @farside.peek(ptr %frame, ptr %10)
+  %12 = icmp eq ptr %11, null
+  br i1 %12, label %abandon, label %found
 found:
-  %12 = load i64, ptr %10, align 1
-  %13 = freeze i64 %5
-  %14 = icmp ugt i64 %13, 0
-  %15 = select i1 %14, i64 %13, i64 1
-  %16 = urem i64 %12, %15
-  %17 = getelementptr ptr, ptr %7, i64 %16
+  %13 = load i64, ptr %11, align 1
+  %14 = freeze i64 %5
+  %15 = icmp ugt i64 %14, 0
+  %16 = select i1 %15, i64 %14, i64 1
+  %17 = urem i64 %13, %16
+  %18 = getelementptr ptr, ptr %7, i64 %17
   br label %run4
 run4:
-  %.023 = phi ptr [ %17, %found ], [ %22, %edge14 ]
-  %18 = getelementptr i8, ptr %frame, i64 128
-  %19 = freeze ptr %.023
-  %20 = call ptr @farside.peek_gather(ptr %18, ptr %19, i64 8, i64 8, i64 0, i1 false)
-  %21 = icmp eq ptr %20, null
-  br i1 %21, label %abandon7, label %found8
+  %.023 = phi ptr [ %18, %found ], [ %23, %edge14 ]
+  %19 = getelementptr i8, ptr %frame, i64 128
+  %20 = freeze ptr %.023
+  %21 = call ptr @farside.peek_gather(ptr %19, ptr %20, i64 8, i64 8, i64 0, i1 false)
+  %22 = icmp eq ptr %21, null
+  br i1 %22, label %abandon7, label %found8
 found8:
-  %22 = load ptr, ptr %20, align 1
-  %23 = icmp eq ptr %22, null
-  %24 = freeze i1 %23
-  br i1 %24, label %run6, label %edge10
+  %23 = load ptr, ptr %21, align 1
+  %24 = icmp eq ptr %23, null
+  %25 = freeze i1 %24
+  br i1 %25, label %run6, label %edge10
 found12:
-  %25 = load i64, ptr %36, align 1
-  %26 = icmp eq i64 %25, %12
-  %27 = freeze i1 %26
-  br i1 %27, label %run6, label %edge14
+  %26 = load i64, ptr %39, align 1
+  %27 = icmp eq i64 %26, %13
+  %28 = freeze i1 %27
+  br i1 %28, label %run6, label %edge14
 run6:
-  %28 = add i64 %.022, 1
-  %29 = icmp ult i64 %28, %5
-  %30 = freeze i1 %29
-  br i1 %30, label %edge15, label %end, !prof !1
+  %29 = add i64 %.022, 1
+  %30 = icmp ult i64 %29, %5
+  %31 = freeze i1 %30
+  br i1 %31, label %edge15, label %end, !prof !1
 next:
-  %.022 = phi i64 [ %3, %entry ], [ %39, %edge21 ], [ %28, %edge15 ]
-  %.0 = phi i64 [ 0, %entry ], [ %31, %edge21 ], [ %31, %edge15 ]
-  %31 = add i64 %.0, 1
-  %32 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
-  switch i8 %32, label %stop [
+  %.022 = phi i64 [ %3, %entry ], [ %42, %edge21 ], [ %29, %edge15 ]
+  %.0 = phi i64 [ %8, %entry ], [ %32, %edge21 ], [ %32, %edge15 ]
+  %32 = add i64 %.0, 1
+  %33 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
+  switch i8 %33, label %pause [
     i8 0, label %run
     i8 1, label %edge17
   ]
+pause:
+  %34 = freeze i64 %.022
+  %35 = getelementptr i8, ptr %0, i64 8
+  store i64 %34, ptr %35, align 8
+  br label %stop
 abandon:
   call void @farside.scout.abandon(ptr %scout)
   br label %edge17
@@ -158,28 +164,28 @@ abandon7:
   call void @farside.scout.abandon(ptr %scout)
   br label %edge17
 edge10:
-  %33 = getelementptr i8, ptr %22, i64 8
-  %34 = getelementptr i8, ptr %frame, i64 256
-  %35 = freeze ptr %33
-  %36 = call ptr @farside.peek_gather(ptr %34, ptr %35, i64 8, i64 8, i64 0, i1 false)
-  %37 = icmp eq ptr %36, null
-  br i1 %37, label %abandon11, label %found12
+  %36 = getelementptr i8, ptr %23, i64 8
+  %37 = getelementptr i8, ptr %frame, i64 256
+  %38 = freeze ptr %36
+  %39 = call ptr @farside.peek_gather(ptr %37, ptr %38, i64 8, i64 8, i64 0, i1 false)
+  %40 = icmp eq ptr %39, null
+  br i1 %40, label %abandon11, label %found12
 abandon11:
   call void @farside.scout.abandon(ptr %scout)
   br label %edge17
 edge14:
-  %38 = call i1 @farside.scout.fuel(ptr %scout)
-  br i1 %38, label %run4, label %stop
+  %41 = call i1 @farside.scout.fuel(ptr %scout)
+  br i1 %41, label %run4, label %stop
 end:
   call void @farside.scout.end(ptr %scout)
   br label %edge15
 edge15:
   br label %next
 edge17:
-  %39 = add i64 %.022, 1
-  %40 = icmp ult i64 %39, %5
-  %41 = freeze i1 %40
-  br i1 %41, label %edge21, label %end19, !prof !1
+  %42 = add i64 %.022, 1
+  %43 = icmp ult i64 %42, %5
+  %44 = freeze i1 %43
+  br i1 %44, label %edge21, label %end19, !prof !1
 end19:
   call void @farside.scout.end(ptr %scout)
   br label %edge21

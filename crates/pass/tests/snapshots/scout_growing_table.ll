@@ -58,7 +58,7 @@ look:
   store ptr %base, ptr %6, align 8
   %7 = getelementptr i8, ptr %0, i64 24
   store i64 %n, ptr %7, align 8
-  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0)
+  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0, i64 4, i32 1)
   br label %loop
 loop:
   %at = getelementptr i32, ptr %b, i64 %i
@@ -88,7 +88,7 @@ exit:
   call void @farside.leave(ptr %frame)
   ret void
 }
-define internal void @f.scout(ptr %frame, ptr %0) #2 {
+define internal void @f.scout(ptr %frame, ptr %0) #4 {
 entry:
   %scout = getelementptr i8, ptr %frame, i64 256
   %1 = load ptr, ptr %0, align 8
@@ -98,35 +98,42 @@ entry:
   %5 = load ptr, ptr %4, align 8
   %6 = getelementptr i8, ptr %0, i64 24
   %7 = load i64, ptr %6, align 8
+  %8 = call i64 @farside.scout.first(ptr %scout)
   br label %next
-stop:
-  ret void
 run:
-  %8 = getelementptr i32, ptr %1, i64 %.08
-  %9 = freeze ptr %8
-  %10 = call ptr @farside.peek(ptr %frame, ptr %9)
-  %11 = icmp eq ptr %10, null
-  br i1 %11, label %abandon, label %found
+  %9 = getelementptr i32, ptr %1, i64 %.08
+  %10 = freeze ptr %9
+  %11 = call ptr @farside.peek(ptr %frame, ptr %10)
+  %12 = icmp eq ptr %11, null
+  br i1 %12, label %abandon, label %found
 found:
-  %12 = load i32, ptr %10, align 1
-  %13 = zext i32 %12 to i64
-  %14 = getelementptr i64, ptr %5, i64 %13
-  %15 = getelementptr i8, ptr %frame, i64 128
-  %16 = freeze ptr %14
-  call void @farside.want(ptr %15, ptr %16)
-  %17 = add i64 %.08, 1
-  %18 = icmp ult i64 %17, %7
-  %19 = freeze i1 %18
-  br i1 %19, label %edge3, label %end, !prof !1
+  %13 = load i32, ptr %11, align 1
+  %14 = zext i32 %13 to i64
+  %15 = getelementptr i64, ptr %5, i64 %14
+  %16 = getelementptr i8, ptr %frame, i64 128
+  %17 = freeze ptr %15
+  call void @farside.want(ptr %16, ptr %17, i64 0)
+  %18 = add i64 %.08, 1
+  %19 = icmp ult i64 %18, %7
+  %20 = freeze i1 %19
+  br i1 %20, label %edge3, label %end, !prof !1
 next:
-  %.08 = phi i64 [ %3, %entry ], [ %22, %edge7 ], [ %17, %edge3 ]
-  %.0 = phi i64 [ 0, %entry ], [ %20, %edge7 ], [ %20, %edge3 ]
-  %20 = add i64 %.0, 1
-  %21 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
-  switch i8 %21, label %stop [
+  %.08 = phi i64 [ %3, %entry ], [ %27, %edge7 ], [ %18, %edge3 ]
+  %.0 = phi i64 [ %8, %entry ], [ %21, %edge7 ], [ %21, %edge3 ]
+  %21 = add i64 %.0, 1
+  %22 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
+  switch i8 %22, label %pause [
     i8 0, label %run
     i8 1, label %edge4
   ]
+pause:
+  %23 = freeze i64 %.08
+  %24 = getelementptr i8, ptr %0, i64 8
+  store i64 %23, ptr %24, align 8
+  %25 = freeze ptr %5
+  %26 = getelementptr i8, ptr %0, i64 16
+  store ptr %25, ptr %26, align 8
+  ret void
 abandon:
   call void @farside.scout.abandon(ptr %scout)
   br label %edge4
@@ -136,10 +143,10 @@ end:
 edge3:
   br label %next
 edge4:
-  %22 = add i64 %.08, 1
-  %23 = icmp ult i64 %22, %7
-  %24 = freeze i1 %23
-  br i1 %24, label %edge7, label %end5, !prof !1
+  %27 = add i64 %.08, 1
+  %28 = icmp ult i64 %27, %7
+  %29 = freeze i1 %28
+  br i1 %29, label %edge7, label %end5, !prof !1
 end5:
   call void @farside.scout.end(ptr %scout)
   br label %edge7

@@ -68,7 +68,7 @@ look:
   store i64 %e, ptr %8, align 8
   %9 = getelementptr i8, ptr %0, i64 16
   store ptr %a, ptr %9, align 8
-  call void @farside.look_ahead(ptr %6, ptr @f.scout, ptr %0)
+  call void @farside.look_ahead(ptr %6, ptr @f.scout, ptr %0, i64 3, i32 1)
   br label %stretch
 checked:
   %at = getelementptr i32, ptr %b, i64 %e
@@ -181,7 +181,7 @@ end29:
   call void @farside.spend(ptr %68, i64 %done)
   br label %edges
 }
-define internal void @f.scout(ptr %frame, ptr %0) #2 {
+define internal void @f.scout(ptr %frame, ptr %0) #4 {
 entry:
   %scout = getelementptr i8, ptr %frame, i64 384
   %1 = load ptr, ptr %0, align 8
@@ -189,37 +189,41 @@ entry:
   %3 = load i64, ptr %2, align 8
   %4 = getelementptr i8, ptr %0, i64 16
   %5 = load ptr, ptr %4, align 8
+  %6 = call i64 @farside.scout.first(ptr %scout)
   br label %next
-stop:
-  ret void
 skip:
-  %6 = add i64 %.02, 1
+  %7 = add i64 %.02, 1
   br label %next
 run:
-  %7 = getelementptr i32, ptr %1, i64 %.02
-  %8 = getelementptr i8, ptr %frame, i64 128
-  %9 = freeze ptr %7
-  %10 = call ptr @farside.peek(ptr %8, ptr %9)
-  %11 = icmp eq ptr %10, null
-  br i1 %11, label %abandon, label %found
+  %8 = getelementptr i32, ptr %1, i64 %.02
+  %9 = getelementptr i8, ptr %frame, i64 128
+  %10 = freeze ptr %8
+  %11 = call ptr @farside.peek(ptr %9, ptr %10)
+  %12 = icmp eq ptr %11, null
+  br i1 %12, label %abandon, label %found
 found:
-  %12 = load i32, ptr %10, align 1
-  %13 = zext i32 %12 to i64
-  %14 = getelementptr i32, ptr %5, i64 %13
-  %15 = getelementptr i8, ptr %frame, i64 256
-  %16 = freeze ptr %14
-  call void @farside.want(ptr %15, ptr %16)
-  %17 = add i64 %.02, 1
+  %13 = load i32, ptr %11, align 1
+  %14 = zext i32 %13 to i64
+  %15 = getelementptr i32, ptr %5, i64 %14
+  %16 = getelementptr i8, ptr %frame, i64 256
+  %17 = freeze ptr %15
+  call void @farside.want(ptr %16, ptr %17, i64 0)
+  %18 = add i64 %.02, 1
   br label %next
 next:
-  %.02 = phi i64 [ %3, %entry ], [ %6, %skip ], [ %17, %found ]
-  %.0 = phi i64 [ 0, %entry ], [ %18, %skip ], [ %18, %found ]
-  %18 = add i64 %.0, 1
-  %19 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
-  switch i8 %19, label %stop [
+  %.02 = phi i64 [ %3, %entry ], [ %7, %skip ], [ %18, %found ]
+  %.0 = phi i64 [ %6, %entry ], [ %19, %skip ], [ %19, %found ]
+  %19 = add i64 %.0, 1
+  %20 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
+  switch i8 %20, label %pause [
     i8 0, label %run
     i8 1, label %skip
   ]
+pause:
+  %21 = freeze i64 %.02
+  %22 = getelementptr i8, ptr %0, i64 8
+  store i64 %21, ptr %22, align 8
+  ret void
 abandon:
   call void @farside.scout.abandon(ptr %scout)
   br label %skip

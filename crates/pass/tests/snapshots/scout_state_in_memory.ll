@@ -52,7 +52,7 @@ look:
   store i64 %i, ptr %7, align 8
   %8 = getelementptr i8, ptr %0, i64 24
   store i64 %n, ptr %8, align 8
-  call void @farside.look_ahead(ptr %4, ptr @f.scout, ptr %0)
+  call void @farside.look_ahead(ptr %4, ptr @f.scout, ptr %0, i64 4, i32 0)
   br label %loop
 loop:
   %at = load ptr, ptr %b, align 8
@@ -77,7 +77,7 @@ exit:
   call void @farside.leave(ptr %frame)
   ret void
 }
-define internal void @f.scout(ptr %frame, ptr %0) #2 {
+define internal void @f.scout(ptr %frame, ptr %0) #4 {
 entry:
   %scout = getelementptr i8, ptr %frame, i64 512
   %1 = load ptr, ptr %0, align 8
@@ -94,42 +94,48 @@ entry:
   br i1 %11, label %stop, label %found
 found:
   %12 = load ptr, ptr %10, align 1
+  %13 = call i64 @farside.scout.first(ptr %scout)
   br label %next
 stop:
   ret void
 skip:
-  %13 = getelementptr i8, ptr %.1, i64 8
-  %14 = add i64 %.05, 1
-  %15 = icmp ult i64 %14, %7
-  %16 = freeze i1 %15
-  br i1 %16, label %edge4, label %end2, !prof !1
+  %14 = getelementptr i8, ptr %.1, i64 8
+  %15 = add i64 %.05, 1
+  %16 = icmp ult i64 %15, %7
+  %17 = freeze i1 %16
+  br i1 %17, label %edge4, label %end2, !prof !1
 run:
-  %17 = getelementptr i8, ptr %.1, i64 8
-  %18 = getelementptr i8, ptr %frame, i64 128
-  %19 = freeze ptr %.1
-  %20 = call ptr @farside.peek(ptr %18, ptr %19)
-  %21 = icmp eq ptr %20, null
-  br i1 %21, label %abandon, label %found1
+  %18 = getelementptr i8, ptr %.1, i64 8
+  %19 = getelementptr i8, ptr %frame, i64 128
+  %20 = freeze ptr %.1
+  %21 = call ptr @farside.peek(ptr %19, ptr %20)
+  %22 = icmp eq ptr %21, null
+  br i1 %22, label %abandon, label %found1
 found1:
-  %22 = load i64, ptr %20, align 1
-  %23 = getelementptr i64, ptr %3, i64 %22
-  %24 = getelementptr i8, ptr %frame, i64 256
-  %25 = freeze ptr %23
-  call void @farside.want(ptr %24, ptr %25)
-  %26 = add i64 %.05, 1
-  %27 = icmp ult i64 %26, %7
-  %28 = freeze i1 %27
-  br i1 %28, label %edge, label %end, !prof !1
+  %23 = load i64, ptr %21, align 1
+  %24 = getelementptr i64, ptr %3, i64 %23
+  %25 = getelementptr i8, ptr %frame, i64 256
+  %26 = freeze ptr %24
+  call void @farside.want(ptr %25, ptr %26, i64 0)
+  %27 = add i64 %.05, 1
+  %28 = icmp ult i64 %27, %7
+  %29 = freeze i1 %28
+  br i1 %29, label %edge, label %end, !prof !1
 next:
-  %.06 = phi i64 [ 0, %found ], [ %29, %edge4 ], [ %29, %edge ]
-  %.05 = phi i64 [ %5, %found ], [ %14, %edge4 ], [ %26, %edge ]
-  %.1 = phi ptr [ %12, %found ], [ %13, %edge4 ], [ %17, %edge ]
-  %29 = add i64 %.06, 1
-  %30 = call i8 @farside.scout.begin(ptr %scout, i64 %.06)
-  switch i8 %30, label %stop [
+  %.06 = phi i64 [ %13, %found ], [ %30, %edge4 ], [ %30, %edge ]
+  %.05 = phi i64 [ %5, %found ], [ %15, %edge4 ], [ %27, %edge ]
+  %.1 = phi ptr [ %12, %found ], [ %14, %edge4 ], [ %18, %edge ]
+  %30 = add i64 %.06, 1
+  %31 = call i8 @farside.scout.begin(ptr %scout, i64 %.06)
+  switch i8 %31, label %pause [
     i8 0, label %run
     i8 1, label %skip
   ]
+pause:
+  %32 = freeze i64 %.05
+  %33 = getelementptr i8, ptr %0, i64 16
+  store i64 %32, ptr %33, align 8
+  br label %stop
 abandon:
   call void @farside.scout.abandon(ptr %scout)
   br label %skip

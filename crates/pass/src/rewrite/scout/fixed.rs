@@ -5,7 +5,7 @@
 //! loop does store to, such as an iterator's position, is a *cell*, of which the scout keeps a copy of its own.
 
 use super::region::Region;
-use crate::analysis::{access::Access, address::split_offset, induction::are_alike};
+use crate::analysis::{access::Access, address::split_offset, cfg::Cfg, induction::are_alike};
 use crate::ir::{Opcode, Type, Value};
 use std::collections::{HashMap, HashSet};
 
@@ -22,7 +22,7 @@ pub struct Cell {
 pub struct Fixed {
     /// Instructions of the loop, each after those that it uses.
     pub values: Vec<Value>,
-    /// Reloads, and phis of reloads, with the fixed value that each stands for.
+    /// Reloads, and phis of reloads, with the value that each stands for.
     pub aliases: HashMap<Value, Value>,
     members: HashSet<Value>,
     cells: HashMap<Value, Cell>,
@@ -31,7 +31,7 @@ pub struct Fixed {
 
 impl Fixed {
     /// A load that `is_gathered` is never fixed, for it may take a round to arrive.
-    pub fn find(region: &Region, is_gathered: impl Fn(Value) -> bool) -> Self {
+    pub fn find(cfg: &Cfg, region: &Region, is_gathered: impl Fn(Value) -> bool) -> Self {
         let mut fixed = Self::default();
         let mut instructions = region.instructions();
         let stored: Vec<_> =
@@ -72,6 +72,7 @@ impl Fixed {
             }
         }
         fixed.find_cells(region, &instructions);
+        fixed.forward_stores(cfg, &instructions);
         fixed
     }
 
@@ -97,6 +98,18 @@ impl Fixed {
             self.cells.insert(instruction, cell);
             if instruction.is_store() && region.is_known(instruction.operand(0)) {
                 self.stores.entry(cell).or_default().push(instruction);
+            }
+        }
+    }
+
+    /// A load that always comes after its cell's only store has that store's value.
+    fn forward_stores(&mut self, cfg: &Cfg, instructions: &[Value]) {
+        for (place, &load) in instructions.iter().enumerate().filter(|(_, load)| load.is_load()) {
+            let Some(&[store]) = self.cell(load).map(|cell| self.stores_to(&cell)) else { continue };
+            let dominates = store.block().zip(load.block()).is_some_and(|(first, then)| cfg.dominates(first, then));
+            if dominates && instructions[..place].contains(&store) {
+                self.aliases.insert(load, store.operand(0));
+                self.cells.remove(&load);
             }
         }
     }

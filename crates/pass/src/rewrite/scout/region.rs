@@ -5,7 +5,7 @@
 //! it looks for. All of this is guesswork, and costs at worst a wrong prediction.
 
 use super::fixed::Fixed;
-use crate::analysis::{access::Access, loops::Loop};
+use crate::analysis::{access::Access, cfg::Cfg, effects::Effect, loops::Loop};
 use crate::ir::{Block, Function, Opcode, Value};
 use crate::rewrite::advice::Advice;
 use petgraph::{algo::dominators, graph::DiGraph};
@@ -34,6 +34,7 @@ pub struct Region<'a> {
 impl<'a> Region<'a> {
     /// `sought` are the accesses worth predicting, and the scout may not load what `is_barred`.
     pub fn new(
+        cfg: &Cfg,
         scouted: &'a Loop,
         advice: &Advice,
         sought: &[Value],
@@ -46,7 +47,8 @@ impl<'a> Region<'a> {
             call.is_call()
                 && !call.callee().is_some_and(Function::is_intrinsic)
                 && advice.call_count(call) < rare_count
-                && Access::of(call).is_empty()
+                // Moving on to a queue's next block frees the last; that is rare, but no detour.
+                && !matches!(Effect::of(call, &|_| false), Effect::Accesses | Effect::Allocator { frees: true, fills: false })
         };
         let is_rare = |block: Block| block.instructions().into_iter().any(is_rare_call);
         let mut region = Self {
@@ -70,11 +72,11 @@ impl<'a> Region<'a> {
             region.try_edges(block, Vec::new(), &sought);
         }
         region.find_aliases();
-        region.find_unknowns(is_barred);
+        region.find_unknowns(cfg, is_barred);
         region.guess_branches(&sought);
         region.find_aliases();
         region.find_control();
-        region.fixed = Fixed::find(&region, is_gathered);
+        region.fixed = Fixed::find(cfg, &region, is_gathered);
         region.aliases.extend(region.fixed.aliases.drain());
         region.find_aliases();
         (!region.blocks.is_empty()).then_some(region)
@@ -177,7 +179,7 @@ impl<'a> Region<'a> {
         }
     }
 
-    fn find_unknowns(&mut self, is_barred: impl Fn(Value) -> bool) {
+    fn find_unknowns(&mut self, cfg: &Cfg, is_barred: impl Fn(Value) -> bool) {
         let mut values = self.instructions();
         values.retain(|&value| !value.ty().is_void() && self.resolve(value) == value && !is_comparison(value));
         self.unknown.extend(values.iter().filter(|&&value| !is_replayable(value) || is_barred(value)));
@@ -186,7 +188,10 @@ impl<'a> Region<'a> {
             for &value in &values {
                 let is_known = match value.opcode() {
                     // Where only some paths bring a value, the scout takes zero on the others.
-                    Some(Opcode::LLVMPHI) => self.incoming(value).iter().any(|&(value, _)| self.is_known(value)),
+                    Some(Opcode::LLVMPHI) => self.incoming(value).into_iter().any(|(incoming, from)| {
+                        let block = value.block().expect("an instruction");
+                        self.is_known(incoming) && (block == self.scouted.header || !cfg.dominates(block, from))
+                    }),
                     Some(Opcode::LLVMAtomicRMW) => self.is_known(value.operand(0)),
                     _ => value.operands().into_iter().all(|operand| self.is_known(operand)),
                 };

@@ -13,6 +13,8 @@ use farside_plan::Obstacle;
 
 /// Accesses for each entry from which a loop is worth scouting by itself.
 const FULL_WINDOW: u64 = 512;
+/// An access that ran this many times less often than its section's hottest is left to miss.
+const SELDOM: u64 = 1024;
 
 /// One scout's loop and purpose.
 pub struct Route<'a> {
@@ -67,6 +69,12 @@ fn section_of(layout: &Layout, load: Value) -> Option<&Section> {
     Some(&layout.sections[layout.section_of(&access)?])
 }
 
+/// A section's accesses, apart from those on rare paths.
+fn usual_accesses(section: &Section) -> impl Iterator<Item = Access> {
+    let least = section.hottest().map_or(0, |hottest| hottest.wish.count / SELDOM);
+    section.members.iter().filter(move |member| member.wish.count >= least).map(|member| member.access)
+}
+
 fn block_of(instruction: Value) -> Block {
     instruction.block().expect("an instruction")
 }
@@ -114,19 +122,14 @@ impl<'a> Chooser<'a, '_> {
     /// The loop from which to predict a section's hottest access, and whether it runs on from one entry to the next.
     fn loop_for(&self, section: &Section) -> Option<(&'a Loop, bool)> {
         let hottest = section.hottest().filter(|_| section.wants_scout())?;
-        let sought: Vec<_> = (self.layout.sections.iter().filter(|section| section.wants_scout()))
-            .flat_map(|section| section.members.iter().map(|member| member.access.instruction))
-            .collect();
+        let random = self.layout.sections.iter().filter(|section| section.wants_scout());
+        let sought: Vec<_> = random.flat_map(usual_accesses).map(|access| access.instruction).collect();
         let mut best = None;
         for around in self.loops.around(block_of(hottest.access.instruction)) {
             if !self.nest.contains(around.header) {
                 break;
             }
-            let Some(region) =
-                Region::new(around, self.advice, &sought, |load| is_gathered(self.layout, load), |_| false)
-            else {
-                continue;
-            };
+            let Some(region) = self.region(around, &sought, |_| false) else { continue };
             let Some(slice) = self.predict(&region, &hottest.access) else { continue };
             if hottest.wish.count / self.advice.runs(around).entries.max(1) >= FULL_WINDOW {
                 return Some((around, false));
@@ -140,19 +143,40 @@ impl<'a> Chooser<'a, '_> {
     }
 
     fn route(&self, scouted: &'a Loop, fed: &[usize], runs_on: bool) -> Option<Route<'a>> {
-        let members = fed.iter().flat_map(|&index| &self.layout.sections[index].members);
-        let mut targets: Vec<_> = members.map(|member| member.access).collect();
+        let mut targets: Vec<_> = fed.iter().flat_map(|&index| usual_accesses(&self.layout.sections[index])).collect();
         let sought: Vec<_> = targets.iter().map(|target| target.instruction).collect();
         if sought.is_empty() {
             return None;
         }
         // A gather's window belongs to one scout.
-        let is_barred = |load| !sought.contains(&load) && is_gathered(self.layout, load);
-        let region = Region::new(scouted, self.advice, &sought, |load| is_gathered(self.layout, load), is_barred)?;
+        let is_foreign = |load: Value| {
+            let section = Access::of(load).first().and_then(|access| self.layout.section_of(access));
+            is_gathered(self.layout, load) && !section.is_some_and(|section| fed.contains(&section))
+        };
+        let region = self.region(scouted, &sought, is_foreign)?;
         targets.retain(|target| self.predict(&region, target).is_some());
         let exits = region.blocks.iter().map(|block| block.terminator());
         let ends = exits.filter(|&branch| !runs_on && self.is_counted_exit(&region, branch)).collect();
         (!targets.is_empty()).then_some(Route { region, targets, ends })
+    }
+
+    /// A loop's region, without whatever state it carries that depends on gathered values. A count of matches, say,
+    /// cannot be known far ahead; but a branch on it can be guessed.
+    fn region(&self, scouted: &'a Loop, sought: &[Value], is_foreign: impl Fn(Value) -> bool) -> Option<Region<'a>> {
+        let without = |stuck: &[Value]| {
+            let is_barred = |value| is_foreign(value) || stuck.contains(&value);
+            Region::new(&self.loops.cfg, scouted, self.advice, sought, |load| is_gathered(self.layout, load), is_barred)
+        };
+        let whole = without(&[])?;
+        let is_stuck = |&state: &Value| {
+            let mut slice = Slice::new(&whole, scouted);
+            slice.demand(state, scouted.header);
+            waits(self.layout, &slice.carried_by(scouted))
+        };
+        let variables =
+            whole.instructions().into_iter().filter(|&load| load.is_load() && whole.fixed.cell(load).is_some());
+        let stuck: Vec<_> = scouted.header.phis().into_iter().chain(variables).filter(is_stuck).collect();
+        if stuck.is_empty() { Some(whole) } else { without(&stuck) }
     }
 
     /// The slice for one address, if it can be computed for many iterations at once.
@@ -220,18 +244,6 @@ impl<'a> Chooser<'a, '_> {
         };
         let mut slice = Slice::new(region, scouted);
         slice.demand(condition, block);
-        region.is_known(condition)
-            && region.deciders(block).is_empty()
-            && !is_dead_end(exit)
-            && !waits(self.layout, &slice)
+        region.is_known(condition) && region.deciders(block).is_empty() && !exit.fails() && !waits(self.layout, &slice)
     }
-}
-
-/// Whether control soon stops here, as after a failed bounds check.
-fn is_dead_end(exit: Block) -> bool {
-    let next =
-        |block: &Block| block.terminator().condition().is_none().then(|| block.successors().first().copied()).flatten();
-    std::iter::successors(Some(exit), next)
-        .take(6)
-        .any(|block| block.terminator().opcode() == Some(Opcode::LLVMUnreachable))
 }
