@@ -26,3 +26,119 @@ latch:
 exit:
   ret void
 }
+
+; ---- Output ----
+; Stream [4]
+; Gather [9] of [(0, 8)]
+; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
+; @farside.accesses: (0, 0, 4, 0, 0, 0) (1, 0, 8, 0, 0, 0)
+define void @f(ptr %a, ptr %b, i64 %n) #0 {
+choose:
+  %0 = alloca [4 x i64], align 8
+  %frame = alloca ptr, align 8
+  store ptr null, ptr %frame, align 8
+  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest)
+  br i1 %1, label %plain1, label %count
+count:
+  %i = phi i64 [ %next, %latch ], [ 0, %choose ]
+  %best = phi i64 [ %best.next, %latch ], [ 0, %choose ]
+  %2 = load ptr, ptr %frame, align 8
+  %3 = getelementptr i8, ptr %2, i64 256
+  %4 = call i1 @farside.look_due(ptr %3)
+  br i1 %4, label %look12, label %loop, !prof !0
+look12:
+  store ptr %b, ptr %0, align 8
+  %5 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %5, align 8
+  %6 = getelementptr i8, ptr %0, i64 16
+  store ptr %a, ptr %6, align 8
+  %7 = getelementptr i8, ptr %0, i64 24
+  store i64 %n, ptr %7, align 8
+  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0, i64 4, i32 1)
+  br label %loop
+loop:
+  %at = getelementptr i32, ptr %b, i64 %i
+  %8 = load ptr, ptr %frame, align 8
+  %9 = call ptr @farside.stream(ptr %8, ptr %at)
+  %index = load i32, ptr %9, align 1
+  %wide = zext i32 %index to i64
+  %better = icmp ult i64 %best, %wide
+  br i1 %better, label %look, label %latch
+look:
+  %place = getelementptr i64, ptr %a, i64 %wide
+  %10 = load ptr, ptr %frame, align 8
+  %11 = getelementptr i8, ptr %10, i64 128
+  %12 = call ptr @farside.gather(ptr %11, ptr %place, i64 8, i64 8, i64 0, i1 false, i1 false)
+  %value = load i64, ptr %12, align 1
+  br label %latch
+latch:
+  %best.next = phi i64 [ %best, %loop ], [ %value, %look ]
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %count, label %exit
+exit:
+  call void @farside.leave(ptr %frame)
+  ret void
+}
+define internal void @f.scout(ptr %frame, ptr %0) #4 {
+entry:
+  %scout = getelementptr i8, ptr %frame, i64 256
+  %1 = load ptr, ptr %0, align 8
+  %2 = getelementptr i8, ptr %0, i64 8
+  %3 = load i64, ptr %2, align 8
+  %4 = getelementptr i8, ptr %0, i64 16
+  %5 = load ptr, ptr %4, align 8
+  %6 = getelementptr i8, ptr %0, i64 24
+  %7 = load i64, ptr %6, align 8
+  %8 = call i64 @farside.scout.first(ptr %scout)
+  br label %next
+run:
+  %9 = getelementptr i32, ptr %1, i64 %.012
+  %10 = freeze ptr %9
+  %11 = call ptr @farside.peek(ptr %frame, ptr %10)
+  %12 = icmp eq ptr %11, null
+  br i1 %12, label %abandon, label %found
+found:
+  %13 = load i32, ptr %11, align 1
+  %14 = zext i32 %13 to i64
+  %15 = getelementptr i64, ptr %5, i64 %14
+  %16 = getelementptr i8, ptr %frame, i64 128
+  %17 = freeze ptr %15
+  call void @farside.want(ptr %16, ptr %17, i64 0)
+  %18 = add i64 %.012, 1
+  %19 = icmp ult i64 %18, %7
+  %20 = freeze i1 %19
+  br i1 %20, label %edge6, label %end, !prof !1
+next:
+  %.012 = phi i64 [ %3, %entry ], [ %25, %edge11 ], [ %18, %edge6 ]
+  %.0 = phi i64 [ %8, %entry ], [ %21, %edge11 ], [ %21, %edge6 ]
+  %21 = add i64 %.0, 1
+  %22 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
+  switch i8 %22, label %pause [
+    i8 0, label %run
+    i8 1, label %edge8
+  ]
+pause:
+  %23 = freeze i64 %.012
+  %24 = getelementptr i8, ptr %0, i64 8
+  store i64 %23, ptr %24, align 8
+  ret void
+abandon:
+  call void @farside.scout.abandon(ptr %scout)
+  br label %edge8
+end:
+  call void @farside.scout.end(ptr %scout)
+  br label %edge6
+edge6:
+  br label %next
+edge8:
+  %25 = add i64 %.012, 1
+  %26 = icmp ult i64 %25, %7
+  %27 = freeze i1 %26
+  br i1 %27, label %edge11, label %end9, !prof !1
+end9:
+  call void @farside.scout.end(ptr %scout)
+  br label %edge11
+edge11:
+  br label %next
+}
