@@ -1,0 +1,48 @@
+//! Every job and every program of the corpus can be tuned on one input, and is then right on another that does not fit.
+
+use farside_e2e::{Cluster, Program, Run, command};
+
+const SMALL: [&str; 6] = ["--mb", "16", "--threads", "2", "--seed", "0"];
+const LARGE: [&str; 6] = ["--mb", "64", "--threads", "3", "--seed", "7"];
+const SWITCHES: [&str; 7] = ["prefetch", "hints", "fields", "sections", "credits", "pacing", "balancing"];
+
+/// Runs the tuned program locally, then on far memory once with each of `options`.
+fn check(folder: &str, name: &str, options: &[String]) {
+    let program = Program::make(folder, name);
+    let (tuned, expected) = (program.tune(&SMALL), program.stock_output(&LARGE));
+    let explanation = command("farside").arg("explain").arg(&tuned).success();
+    assert!(!explanation.contains("Rewritten loops: 0"), "{explanation}");
+    assert_eq!(command(&tuned).args(LARGE).success(), expected);
+
+    let cluster = Cluster::start(4, "256MiB");
+    for option in options {
+        let options: Vec<_> = ["--local-memory=48MiB"].into_iter().chain(option.split_whitespace()).collect();
+        assert_eq!(cluster.run(&options, &tuned).args(LARGE).finish().success_within(48), expected, "{option}");
+    }
+}
+
+macro_rules! programs {
+    ($folder:literal: $($(#[$attribute:meta])? $name:ident),+) => {$(
+        #[test]
+        $(#[$attribute])?
+        fn $name() {
+            check($folder, stringify!($name), &[String::new()]);
+        }
+    )+};
+}
+
+programs!("bench/jobs": join, rollup, pagerank, graph_rank, #[ignore = "tuning polars takes minutes"] polars_join);
+programs!("bench/corpus": asof_join, bfs, chained_join, merge_join, record_sort, url_counts);
+programs!("bench/corpus": group_by, mutual_friends, push_rank, user_visits);
+
+#[test]
+fn switches_change_only_the_speed() {
+    let all = SWITCHES.join(",");
+    let options: Vec<_> = SWITCHES.iter().chain([&&*all]).map(|switches| format!("--without={switches}")).collect();
+    std::thread::scope(|scope| {
+        let options = &options;
+        for name in ["join", "rollup", "pagerank"] {
+            scope.spawn(move || check("bench/jobs", name, options));
+        }
+    });
+}
