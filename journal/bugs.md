@@ -14,3 +14,5 @@ One line each: what, how it was found, and the subject of the commit that mended
 - On a link of limited bandwidth, a write could be acknowledged before its bytes had crossed. Found by the lender's `the_bandwidth_limit_holds_both_ways`. "Hold a reply until its request has crossed a limited link"
 - A narrow object filled its two lenders and stranded the third's memory: 10 slabs granted of a possible 13. Found by the store's `a_full_cluster_refuses_and_accepts_again_with_zeros`. "Add the wire protocol, the lender and the two-copy store"
 - On crowded cores a blocking read took 40 ms, as each yield gave away a time slice. Found by the checker. "Stop yielding on a shared core, at both ends"
+- A relinked program lost its `-mcmodel`, so one with a huge static array could not be tuned. Found by the build tests. "Honour -mcmodel when relinking, build the profiled program faster, and fuzz flags in far memory"
+- Two thrashing tiles each took the other's waits for work, and never gave up. Found by the differential fuzzer. "Let a tile that thrashes notice it: count only the thread's own work, and back off longer after more waste"

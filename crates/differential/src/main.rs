@@ -14,6 +14,7 @@ mod trial;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::Parser;
@@ -31,6 +32,9 @@ struct Options {
     /// How many programs to try. Fewer than 16 need not use every kind of section
     #[arg(long, default_value_t = 100)]
     count: u64,
+    /// Start no more programs after this long
+    #[arg(long, value_parser = humantime::parse_duration)]
+    time_limit: Option<Duration>,
     /// How many to try at once; each may take 512 MiB of the lenders
     #[arg(long, default_value_t = 4)]
     workers: usize,
@@ -46,8 +50,9 @@ fn main() -> Result<ExitCode> {
     let options = Options::parse();
     std::env::var_os("FARSIDE_CLUSTER").context("there is no cluster; run this under `farside playground --`")?;
     let bench = Bench::new(&options.folder)?;
-    let failures = AtomicU64::new(0);
+    let (start, tried, failures) = (Instant::now(), AtomicU64::new(0), AtomicU64::new(0));
     let try_seed = |seed| {
+        tried.fetch_add(1, Ordering::Relaxed);
         bench.try_seed(seed).unwrap_or_else(|error| {
             println!("seed {seed}: {error:#}");
             failures.fetch_add(1, Ordering::Relaxed);
@@ -55,13 +60,14 @@ fn main() -> Result<ExitCode> {
         })
     };
 
-    let seeds = options.first..options.first + options.count;
+    let has_time = |_: &u64| options.time_limit.is_none_or(|limit| start.elapsed() < limit);
+    let seeds = (options.first..options.first + options.count).take_while(has_time);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.workers).build()?;
     let coverage = pool.install(|| seeds.par_bridge().map(try_seed).reduce(Coverage::default, Coverage::merge));
 
-    let failures = failures.into_inner();
-    println!("{coverage}\n{} programs, {failures} failures", options.count);
-    let gaps = if options.count < PROGRAMS_FOR_COVERAGE { Vec::new() } else { coverage.gaps() };
+    let (tried, failures) = (tried.into_inner(), failures.into_inner());
+    println!("{coverage}\n{tried} programs, {failures} failures");
+    let gaps = if tried < PROGRAMS_FOR_COVERAGE { Vec::new() } else { coverage.gaps() };
     gaps.iter().for_each(|kind| println!("no {kind} section ever ran"));
     Ok(if failures == 0 && gaps.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

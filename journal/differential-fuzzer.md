@@ -1,0 +1,45 @@
+# A differential fuzzer for the compiler and the sections
+
+Promise 3 says that prefetches, hints and field selection never change a result. The pass and the sections make that
+true between them, by guards, claims and versions, and a hand-written test covers only the conflicts that its author
+thought of. `crates/differential` generates programs, and lets the stock compiler say what is right.
+
+## The programs
+
+A general generator such as Csmith makes single-threaded programs with small variables, which would never reach far
+memory. Ours makes a few arrays of up to 40 MB and gives each a *role* in each phase: shared, owned in blocks, owned
+record by record, owned apart from a key that anyone reads, added to atomically, or added to under a lock. A statement
+asks for a role that allows what it does, so a program is race-free by construction, and ownership moves between threads
+at four kinds of barrier. Pointers alias where the compiler cannot see it. Loops stride, append, jump, probe, chase,
+copy, call code that was not recompiled, grow vectors and hash tables, and leave by `break`, `longjmp` or a panic.
+
+Every variable is a wrapping 64-bit integer, so one generator writes both C and Rust, with a small table of differences.
+To check the generator itself, the C programs among its first 150 seeds ran under AddressSanitizer,
+UndefinedBehaviorSanitizer and ThreadSanitizer, and printed the stock build's output. Reports were looked at, and there
+were none, for the programs without a barrier made of fences, which ThreadSanitizer does not model.
+
+## The plans
+
+Each program is tuned three times. A **true profile** makes the sections that users get. A **misleading profile** comes
+from the same program with its aliases separated and its scattered indices put in order, so that the plan is coherent
+and wrong. A **random plan** reaches combinations that the planner never makes. One program in four also runs untuned,
+and one run in six has a `--without` switch.
+
+Agreement means little if no buffer was used, since a small object simply becomes resident. So the fuzzer counts the
+sections that the pass made and those that moved bytes, and fails if any kind moved none. From its first 40 programs:
+
+| Section | Made | Moved bytes |
+|---|---|---|
+| tile | 1,634 | 306 |
+| stream | 478 | 85 |
+| fields | 691 | 213 |
+| cursor | 86 | 16 |
+| gather | 887 | 101 |
+| scatter | 66 | 9 |
+
+## What it found
+
+- Random accesses under a sweep's tile moved up to 63 GB for a few thousand iterations. A tile gives up when it leaves
+  lines too soon, but it counted its neighbours' waits as work, and took two jumps in one direction for a sweep.
+- Three runs passed the five-minute limit on a machine with a load of 200, where a fault took about 25 ms because waiters
+  yielded whole time slices. The limit stayed; once waiters slept on a shared core, those seeds passed under the same load.
