@@ -9,7 +9,7 @@ use arrayvec::ArrayVec;
 use farside_wire::{Epoch, LenderId, SlabId};
 
 /// The most copies of one slab. More than two are for slabs that are hot, or on the move.
-pub(crate) const MAX_COPIES: usize = 12;
+pub(crate) const MAX_COPIES: usize = 16;
 
 /// A handle to a reserved slab. Handles are dense, and reused after a release.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
