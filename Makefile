@@ -43,7 +43,8 @@ bench: build userfaultfd
 	$(WITH_RUST) bench/slowdown $(BENCH)
 
 # The tools find each other, the runtime and the header beside their own files, so all lie in one folder.
-install: build
+# Under sudo it builds nothing, for that would leave files of root's in target/: run `make build` first.
+install: $(if $(SUDO_USER),,build)
 	install -d $(HOME_OF_TOOLS)/include $(DESTDIR)$(PREFIX)/bin $(dir $(COMPLETIONS))
 	install $(addprefix $(TOOLS)/,$(PROGRAMS) libfarside_runtime.so) $(HOME_OF_TOOLS)
 	install -m 644 crates/runtime/include/*.h $(HOME_OF_TOOLS)/include
