@@ -16,3 +16,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - On crowded cores a blocking read took 40 ms, as each yield gave away a time slice. Found by the checker. "Stop yielding on a shared core, at both ends"
 - A relinked program lost its `-mcmodel`, so one with a huge static array could not be tuned. Found by the build tests. "Honour -mcmodel when relinking, build the profiled program faster, and fuzz flags in far memory"
 - Two thrashing tiles each took the other's waits for work, and never gave up. Found by the differential fuzzer. "Let a tile that thrashes notice it: count only the thread's own work, and back off longer after more waste"
+- A profiled program with an indirect function (`target_clones`) crashed in the loader, as its resolver called the profiler before it was bound. Found by the build tests. "Leave the resolvers of indirect functions out of the profile"

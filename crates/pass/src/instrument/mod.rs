@@ -8,8 +8,10 @@ mod survey;
 
 pub use sites::{mark_sites, tag_sites};
 
+use crate::ir::{Function, Value};
 use crate::module::Module;
 use farside_plan::Outline;
+use std::collections::HashSet;
 use survey::Survey;
 
 /// Makes every function report to the profiler, and returns the key to what it will report.
@@ -18,7 +20,9 @@ use survey::Survey;
 pub fn instrument(module: &Module) -> Outline {
     let mut outline = Outline::default();
     let mut files = survey::Files::default();
-    for function in module.unit().definitions().into_iter().filter(|function| function.attribute("naked").is_none()) {
+    let too_early = run_by_the_loader(module);
+    let can_report = |function: &Function| function.attribute("naked").is_none() && !too_early.contains(function);
+    for function in module.unit().definitions().into_iter().filter(can_report) {
         let survey = Survey::new(function, &mut files);
         if !survey.is_empty() {
             probes::insert(function, &survey);
@@ -26,6 +30,17 @@ pub fn instrument(module: &Module) -> Outline {
         }
     }
     outline
+}
+
+/// Resolvers and what they call. They run before the program has been bound to the profiler.
+fn run_by_the_loader(module: &Module) -> HashSet<Function> {
+    let (mut found, mut pending) = (HashSet::new(), module.unit().resolvers());
+    while let Some(function) = pending.pop() {
+        if found.insert(function) {
+            pending.extend(function.instructions().into_iter().filter_map(Value::callee));
+        }
+    }
+    found
 }
 
 #[cfg(test)]

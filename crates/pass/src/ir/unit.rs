@@ -54,6 +54,12 @@ impl Unit {
         self.functions().into_iter().filter(|function| function.is_defined()).collect()
     }
 
+    /// The functions that the loader calls to choose the bodies of indirect functions.
+    pub fn resolvers(self) -> Vec<Function> {
+        let indirect = list(ffi!(LLVMGetFirstGlobalIFunc(self.0)), LLVMGetNextGlobalIFunc);
+        indirect.filter_map(|function| Value(ffi!(LLVMGetGlobalIFuncResolver(function))).as_function()).collect()
+    }
+
     /// The function of this name.
     pub fn function(self, name: &str) -> Option<Function> {
         let function = ffi!(LLVMGetNamedFunctionWithLength(self.0, name.as_ptr().cast(), name.len()));
