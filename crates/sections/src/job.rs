@@ -26,6 +26,8 @@ pub(crate) struct Job {
     pub config: Config,
     pub residents: Residents,
     pub readable: Readable,
+    /// Makes the calling thread's frames give their memory back, except the one that it is in.
+    rest_other_frames: fn(),
     started: Instant,
 }
 
@@ -33,13 +35,19 @@ static JOB: OnceLock<Job> = OnceLock::new();
 static FORKED: AtomicBool = AtomicBool::new(false);
 static STOPPED: AtomicBool = AtomicBool::new(false);
 
-/// Makes rewritten loops run. Until it is called, they all run their original code. Call it on the main thread.
-pub fn start(cache: &'static Cache, config: Config) {
+pub(crate) fn start(cache: &'static Cache, config: Config, rest_other_frames: fn()) {
     extern "C" fn in_child() {
         FORKED.store(true, Relaxed);
     }
     let readable = Readable::new(config.local_pool.clone());
-    JOB.get_or_init(|| Job { cache, config, residents: Residents::default(), readable, started: Instant::now() });
+    JOB.get_or_init(|| Job {
+        cache,
+        config,
+        residents: Residents::default(),
+        readable,
+        rest_other_frames,
+        started: Instant::now(),
+    });
     // SAFETY: the handler is async-signal-safe.
     unsafe { libc::pthread_atfork(None, None, Some(in_child)) };
 }
@@ -66,6 +74,10 @@ impl Job {
         /// The first threads to arrive must not take what their colleagues are about to need.
         const FEWEST_THREADS: usize = 4;
         self.cache.budget_bytes() / self.readable.thread_count().max(FEWEST_THREADS)
+    }
+
+    pub fn rest_other_frames(&self) {
+        (self.rest_other_frames)()
     }
 
     /// Time since the job's start.

@@ -28,5 +28,10 @@ mod tally;
 mod thread;
 mod tile;
 
-pub use job::{Config, start, stop};
+pub use job::{Config, stop};
 pub use tally::{PrefetchStats, SectionStats, prefetch_stats, stats};
+
+/// Makes rewritten loops run. Until it is called, they all run their original code. Call it on the main thread.
+pub fn start(cache: &'static farside_cache::Cache, config: Config) {
+    job::start(cache, config, thread::rest_other_frames);
+}

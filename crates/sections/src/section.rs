@@ -17,6 +17,8 @@ use crate::tile::Tile;
 /// The rows of a fields section's view in place: its stores still mark their rows, if only in scrap memory.
 const SCRAP_ROWS: usize = 16 << 10;
 
+const FIRST_PAUSE: Duration = Duration::from_millis(200);
+
 pub(crate) struct Section {
     pub spec: &'static farside_abi::Section,
     pub ports: Vec<Port>,
@@ -26,6 +28,8 @@ pub(crate) struct Section {
     pub claimed: Range<usize>,
     /// Buffers have been tried, and do not suit it.
     unbuffered: bool,
+    buffer_again_at: Option<Duration>,
+    pause: Duration,
     tile: Option<Tile>,
     stays: Vec<Arc<Stay>>,
     scrap: Vec<u8>,
@@ -40,6 +44,8 @@ impl Section {
             buffers: None,
             claimed: 0..0,
             unbuffered: matches!(spec.kind, Kind::Guard | Kind::Tile),
+            buffer_again_at: None,
+            pause: Duration::ZERO,
             tile: None,
             stays: Vec::new(),
             scrap: Vec::new(),
@@ -63,7 +69,7 @@ impl Section {
         if self.buffers.is_none() && !self.unbuffered {
             self.buffers = buffers::create(job, self.spec, &self.ports);
             if self.buffers.is_none() {
-                self.stop_buffering();
+                self.stop_buffering(job.now());
             }
         }
         !self.unbuffered
@@ -76,8 +82,10 @@ impl Section {
         self.claimed = 0..0;
     }
 
-    /// Works in place from now on. It has been cleared.
-    pub fn stop_buffering(&mut self) {
+    /// Works in place for a while, which doubles each time. It has been cleared.
+    pub fn stop_buffering(&mut self, now: Duration) {
+        self.pause = (2 * self.pause).max(FIRST_PAUSE);
+        self.buffer_again_at = Some(now + self.pause);
         self.ports.iter().for_each(|port| port.close());
         (self.buffers, self.unbuffered) = (None, true);
     }
@@ -107,12 +115,16 @@ impl Section {
 
     /// Whether it has views that `renew` may close.
     pub fn needs_renewal(&self) -> bool {
-        !self.stays.is_empty() || self.tile.as_ref().is_some_and(Tile::has_given_up)
+        !self.stays.is_empty() || self.buffer_again_at.is_some() || self.tile.as_ref().is_some_and(Tile::has_given_up)
     }
 
     /// Notes that its residents are in use, and stops relying on those that are resident no more. A tile that
     /// has given up gets another chance.
     pub fn renew(&mut self, cache: &Cache, now: Duration) {
+        if self.buffer_again_at.take_if(|at| *at < now).is_some() {
+            self.unbuffered = false;
+            self.ports.iter().for_each(|port| port.close_views());
+        }
         let before = self.stays.len();
         self.stays.retain(|stay| stay.renew(now) && stay.fits(cache));
         if self.tile.take_if(|tile| tile.is_due_a_retry()).is_some() || self.stays.len() < before {

@@ -17,7 +17,7 @@ use crate::job::Job;
 use crate::scout::Reader;
 
 /// Nests that take turns more quickly than this are parts of one phase.
-const TURN: Duration = Duration::from_millis(10);
+const TURN: Duration = Duration::from_millis(100);
 
 struct Known {
     frame: NonNull<Frame>,
@@ -70,6 +70,17 @@ pub(crate) fn leave() {
 pub(crate) fn with_reader(scout: impl FnOnce(&Reader)) {
     // SAFETY: only `enter` changes the frames, and it cannot while the thread is inside.
     THREAD.with(|thread| unsafe { &*thread.0.get() }.iter().next().map(|frames| scout(&frames.reader)));
+}
+
+/// Makes the frames of a thread that is inside a nest give their memory back, except that nest's.
+pub(crate) fn rest_other_frames() {
+    THREAD.with(|thread| {
+        // SAFETY: as above.
+        let Some(Frames { known, awake, .. }) = (unsafe { &*thread.0.get() }) else { return };
+        let others = awake.iter().rev().skip(1).flat_map(|&other| &known[other]);
+        // SAFETY: only the current frame is borrowed.
+        others.for_each(|other| unsafe { (*other.frame.as_ptr()).rest() });
+    });
 }
 
 /// Windows for a nest that is resumed where it can have no frame. They are never freed.

@@ -8,9 +8,10 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use farside_abi::{Append, MAX_WIDTH};
-use farside_cache::{Buffer, SignalMask};
+use farside_cache::SignalMask;
 use rustc_hash::FxHashMap;
 
+use super::loan::Loan;
 use super::transfer::Transfer;
 use super::{Ask, Buffers, Served};
 use crate::job::Job;
@@ -63,7 +64,7 @@ pub(super) struct Cursors {
     /// Lines in a row whose few cursors did not append: they skipped padding, or went backwards.
     ragged_lines: u32,
     /// Last, so that it outlives the requests.
-    memory: Vec<Buffer>,
+    memory: Vec<Loan>,
 }
 
 impl Cursors {
@@ -121,18 +122,18 @@ impl Cursors {
             .for_each(|port| port.edit(|window| (window.table, window.shift, window.extent) = (table, shift, mask)));
     }
 
-    fn buffers_in(&self, memory: &Buffer) -> impl Iterator<Item = usize> + use<> {
-        let (first, pitch) = (memory.as_ptr() as usize, self.line_bytes() + MAX_WIDTH);
+    fn buffers_in(&self, memory: &Loan) -> impl Iterator<Item = usize> + use<> {
+        let (first, pitch) = (memory.address(), self.line_bytes() + MAX_WIDTH);
         (0..memory.bytes() / pitch).rev().map(move |place| first + place * pitch)
     }
 
     fn grow(&mut self) -> bool {
         let step_bytes = (self.most_bytes() / 4).clamp(4 * (self.line_bytes() + MAX_WIDTH), 2 << 20);
-        let held_bytes: usize = self.memory.iter().map(Buffer::bytes).sum();
+        let held_bytes: usize = self.memory.iter().map(Loan::bytes).sum();
         if held_bytes > 0 && held_bytes + step_bytes > self.most_bytes() {
             return false;
         }
-        let Some(memory) = self.job.cache.borrow(step_bytes) else { return false };
+        let Some(memory) = Loan::new(self.job, step_bytes) else { return false };
         self.free.extend(self.buffers_in(&memory));
         self.memory.push(memory);
         true

@@ -11,15 +11,18 @@
 
 use std::ops::Range;
 
-use farside_abi::{MAX_WIDTH, Section};
+use farside_abi::{LINE_BYTES, MAX_WIDTH, Section};
 
 use super::space::{FEWEST_LINES, Full, Shape, Space};
-use super::{Ask, Buffers, Peeked, Served, copy};
+use super::{Ask, Buffers, Peeked, Served, copy, narrow};
 use crate::job::Job;
 use crate::port::Port;
 use crate::tally::Tally;
 
 const RUN_GROWTH: usize = 4;
+/// Misses that keep to a few whole lines cost more than fetching those lines would.
+const MISSED_LINES: usize = 8;
+const MOST_NEARBY_MISSES: u32 = 256;
 
 pub(super) struct Gather {
     job: &'static Job,
@@ -32,6 +35,9 @@ pub(super) struct Gather {
     faces_ahead: bool,
     /// The lines that the last miss fetched.
     last_miss: Range<usize>,
+    /// The last whole lines that misses fell in, and how many more misses than requests for many have fallen there.
+    missed_lines: [usize; MISSED_LINES],
+    nearby_misses: u32,
     /// For an access that straddles lines.
     joined: Box<[u8; MAX_WIDTH]>,
     /// The bytes that a store has left in `joined`, and the trace's cursor before that. Until they are committed the
@@ -60,6 +66,8 @@ impl Gather {
             other: None,
             faces_ahead: false,
             last_miss: 0..0,
+            missed_lines: [0; MISSED_LINES],
+            nearby_misses: 0,
             joined,
             uncommitted: None,
         };
@@ -95,6 +103,11 @@ impl Gather {
     #[cold]
     fn fetch_now(&mut self, missed: &Range<usize>, object: &Range<usize>) {
         self.tally.missed();
+        let line = missed.start / LINE_BYTES;
+        let is_nearby = self.missed_lines.contains(&line);
+        self.missed_lines.rotate_left(usize::from(!is_nearby));
+        self.missed_lines[MISSED_LINES - 1] = if is_nearby { self.missed_lines[MISSED_LINES - 1] } else { line };
+        self.nearby_misses = if is_nearby { self.nearby_misses + 1 } else { self.nearby_misses.saturating_sub(8) };
         let line_bytes = self.shape.line_bytes;
         if self.space.fetch_room() < missed.len() / line_bytes {
             self.space.lines.drain();
@@ -209,6 +222,10 @@ impl Buffers for Gather {
         self.space.lines.fragile || self.other.as_ref().is_some_and(|other| other.lines.fragile)
     }
 
+    fn prefers_tile(&self) -> bool {
+        self.nearby_misses >= MOST_NEARBY_MISSES
+    }
+
     fn begin_window(&mut self, iterations: usize) {
         self.commit();
         self.space.lines.drain();
@@ -244,7 +261,10 @@ impl Buffers for Gather {
     }
 
     fn send(&mut self, is_own_scout: bool) -> bool {
-        self.space.request(is_own_scout)
+        let before = self.space.used();
+        let sent = self.space.request(is_own_scout);
+        self.nearby_misses = self.nearby_misses.saturating_sub(narrow((self.space.used() - before) / 16));
+        sent
     }
 
     fn has_arrived(&self) -> bool {

@@ -2,7 +2,7 @@
 //! positions without being looked at. If the gather stores, each byte has a mark, and marked bytes drain.
 
 use farside_abi::{Traced, Want};
-use farside_cache::{Class, Home, Op, Slab};
+use farside_cache::{Class, Home, Op, SignalMask};
 
 use super::by_slab::BySlab;
 use super::outbox::{Element, Outbox};
@@ -87,29 +87,45 @@ impl Lines {
         // A line that comes back must have what was stored to it.
         self.finish_drains();
         let (cache, line_bytes, first) = (self.transfer.cache, self.line_bytes, self.used);
-        // Until it has its position, a want's number is its slab.
-        for want in wants.iter_mut() {
-            let line = want.traced.line();
-            (want.traced, want.offset) = match cache.home(line) {
-                _ if want.traced.number() == ELSEWHERE => (want.traced, ALONE),
-                Home::Lenders { slab, offset } if !straddles(line, line_bytes) && (slab.0 as usize) < ELSEWHERE => {
-                    self.by_slab.count(slab);
-                    (Traced::new(line, slab.0 as usize), offset)
+        // Until it has its position, a want's number is its slab. The inner loop makes no call, and so stays in registers.
+        let mut rest = &mut *wants;
+        loop {
+            let cells = self.by_slab.cells();
+            let stop = rest.iter_mut().position(|want| {
+                let line = want.traced.line();
+                want.offset = ALONE;
+                match cache.home(line) {
+                    _ if want.traced.number() == ELSEWHERE => false,
+                    Home::Lenders { slab, offset }
+                        if !straddles(line, line_bytes) && BySlab::count_again(cells, slab) =>
+                    {
+                        (want.traced, want.offset) = (Traced::new(line, slab.0 as usize), offset);
+                        false
+                    }
+                    _ => true,
                 }
-                _ => (self.request_alone(line), ALONE),
-            };
+            });
+            let Some((want, later)) = stop.and_then(|stop| rest[stop..].split_first_mut()) else { break };
+            self.locate(want);
+            rest = later;
         }
         self.used = self.by_slab.assign(self.used);
+        let (cells, offsets, addresses) =
+            (self.by_slab.cells(), self.offsets, self.stores.as_ref().map(|stores| stores.1));
         for want in wants.iter_mut().filter(|want| want.offset != ALONE) {
-            let position = self.by_slab.position(Slab(narrow(want.traced.number())));
+            let (line, position) = (want.traced.line(), BySlab::take_position(cells, want.traced.number()));
             // SAFETY: the position is below the capacity.
-            unsafe { self.offsets.add(position).write(want.offset) };
-            want.traced = self.occupy(position, want.traced.line());
+            unsafe {
+                offsets.add(position).write(want.offset);
+                addresses.into_iter().for_each(|addresses| addresses.add(position).write(line));
+            }
+            want.traced = Traced::new(line, position + 1);
         }
         if self.stores.is_some() {
             // SAFETY: every position has its marks.
             unsafe { zero(self.data + first * line_bytes + self.marks_distance(), (self.used - first) * line_bytes) };
         }
+        let _signals = SignalMask::block();
         for (slab, positions) in self.by_slab.finish() {
             let (offsets, bytes) = (self.offsets.wrapping_add(positions.start), positions.len() * line_bytes);
             let into = span(self.data + positions.start * line_bytes, bytes);
@@ -119,28 +135,28 @@ impl Lines {
         }
     }
 
-    /// Deals with a line that is not plainly on the lenders.
+    /// Deals with a want that is the first of its slab, or that is not plainly on the lenders.
     #[inline(never)]
-    fn request_alone(&mut self, line: usize) -> Traced {
-        if !straddles(line, self.line_bytes) && settled(self.transfer.cache, line) == Settled::Mapped {
-            crate::scout::prefetch(line);
-            return Traced::new(line, 0);
+    fn locate(&mut self, want: &mut Want) {
+        let line = want.traced.line();
+        match settled(self.transfer.cache, line) {
+            _ if straddles(line, self.line_bytes) => {}
+            Settled::Lenders { slab, offset } if (slab.0 as usize) < ELSEWHERE => {
+                self.by_slab.count(slab);
+                return (want.traced, want.offset) = (Traced::new(line, slab.0 as usize), offset);
+            }
+            Settled::Mapped => return crate::scout::prefetch(line),
+            Settled::Lenders { .. } | Settled::Zero => {}
         }
-        self.used += 1;
-        let traced = self.occupy(self.used - 1, line);
-        let place = self.place_of(traced);
-        // SAFETY: the position is this line's until the window ends.
-        self.fragile |= unsafe { self.transfer.fetch(line..line + self.line_bytes, place, Class::Demand) };
-        traced
-    }
-
-    #[inline]
-    fn occupy(&mut self, position: usize, line: usize) -> Traced {
         if let Some((_, addresses)) = self.stores {
             // SAFETY: the position is below the capacity.
-            unsafe { addresses.add(position).write(line) };
+            unsafe { addresses.add(self.used).write(line) };
         }
-        Traced::new(line, position + 1)
+        self.used += 1;
+        want.traced = Traced::new(line, self.used);
+        let place = self.place_of(want.traced);
+        // SAFETY: the position is this line's until the window ends.
+        self.fragile |= unsafe { self.transfer.fetch(line..line + self.line_bytes, place, Class::Demand) };
     }
 
     pub fn has_arrived(&self) -> bool {

@@ -4,6 +4,7 @@ mod by_slab;
 mod cursor;
 mod gather;
 mod lines;
+mod loan;
 mod marks;
 mod outbox;
 mod rows;

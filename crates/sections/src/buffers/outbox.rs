@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use farside_abi::LINE_BYTES;
-use farside_cache::{Buffer, Op, SignalMask, Slab};
+use farside_cache::{Op, SignalMask, Slab};
 
 use super::by_slab::BySlab;
+use super::loan::Loan;
 use super::transfer::{MOST_TRIES, Settled, Transfer, settled};
 use super::{copy, marks, narrow, span};
 use crate::job::Job;
@@ -32,7 +33,7 @@ pub(super) struct Outbox {
     /// By slab and then by line in it: the line's address.
     lines: Vec<Vec<usize>>,
     /// Last, so that it outlives the requests.
-    _memory: Buffer,
+    _memory: Loan,
 }
 
 impl Outbox {
@@ -44,8 +45,8 @@ impl Outbox {
         tally: &'static Tally,
     ) -> Option<Self> {
         let marks_bytes = if marks_distance.is_some() { capacity * width } else { 0 };
-        let memory = job.cache.borrow(capacity * (4 + width) + 2 * marks_bytes)?;
-        let offsets = memory.as_ptr() as usize;
+        let memory = Loan::new(job, capacity * (4 + width) + 2 * marks_bytes)?;
+        let offsets = memory.address();
         let data = offsets + 4 * capacity;
         let marks = data + capacity * width;
         Some(Self {

@@ -1,7 +1,6 @@
 //! Scatters: random stores that nothing in the nest reads. They are logged, and nothing is fetched.
 
-use farside_cache::Buffer;
-
+use super::loan::Loan;
 use super::outbox::{Element, Outbox};
 use super::transfer::straddles;
 use super::{Ask, Buffers, Served};
@@ -18,7 +17,7 @@ pub(super) struct Scatter {
     width: usize,
     capacity: usize,
     addresses: Vec<usize>,
-    log: Buffer,
+    log: Loan,
 }
 
 impl Scatter {
@@ -30,12 +29,12 @@ impl Scatter {
         let capacity =
             (job.thread_share_bytes() / 8 / (2 * width + 40)).min(MOST_LOG_BYTES / width).clamp(64, MOST_ELEMENTS);
         tally.set_line(width);
-        let (outbox, log) = (Outbox::new(job, capacity, width, None, tally)?, job.cache.borrow(capacity * width)?);
+        let (outbox, log) = (Outbox::new(job, capacity, width, None, tally)?, Loan::new(job, capacity * width)?);
         Some(Self { outbox, width, capacity, addresses: Vec::with_capacity(capacity), log })
     }
 
     fn send(&mut self) {
-        let (log, width) = (self.log.as_ptr() as usize, self.width);
+        let (log, width) = (self.log.address(), self.width);
         let elements =
             self.addresses.iter().enumerate().map(|(place, &address)| Element { address, data: log + place * width });
         // SAFETY: the log holds at most `capacity` of the program's stores.
@@ -53,7 +52,7 @@ impl Buffers for Scatter {
             self.send();
         }
         self.addresses.push(address);
-        Served::At(self.log.as_ptr() as usize + (self.addresses.len() - 1) * self.width)
+        Served::At(self.log.address() + (self.addresses.len() - 1) * self.width)
     }
 
     fn release(&mut self) {

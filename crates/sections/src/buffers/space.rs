@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use farside_abi::{MAX_WIDTH, Traced, Want};
-use farside_cache::Buffer;
 
 use super::lines::{ELSEWHERE, Lines};
+use super::loan::Loan;
 use super::span;
 use super::table::Table;
 use super::trace::Trace;
@@ -41,7 +41,7 @@ pub(super) struct Space {
     pub iterations: usize,
     pub overflowed: bool,
     /// Last, so that it outlives the requests.
-    _memory: Buffer,
+    _memory: Loan,
 }
 
 /// There is no room to want another line.
@@ -66,8 +66,8 @@ impl Space {
         let table = Trace::bytes_for(capacity);
         let wants = table + Table::bytes_for(shape.table_lines(capacity));
         let lines = wants + capacity * size_of::<Want>();
-        let memory = job.cache.borrow(lines + Lines::bytes_for(capacity, shape.line_bytes, shape.stores))?;
-        let start = memory.as_ptr() as usize;
+        let memory = Loan::new(job, lines + Lines::bytes_for(capacity, shape.line_bytes, shape.stores))?;
+        let start = memory.address();
         // SAFETY: each part has its own bytes of `memory`, which is dropped last.
         let mut space = unsafe {
             Self {

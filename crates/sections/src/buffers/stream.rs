@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use farside_abi::{LINE_BYTES, MAX_WIDTH};
-use farside_cache::{Buffer, Class, Hold, Home, SignalMask};
+use farside_cache::{Class, Hold, Home, SignalMask};
 
+use super::loan::Loan;
 use super::rows::{Rows, Shape};
 use super::run::Run;
 use super::transfer::Transfer;
@@ -56,7 +57,7 @@ pub(super) struct Stream {
     /// For an access that straddles two lines.
     joined: Box<[u8; MAX_WIDTH]>,
     /// Last, so that it outlives the lines' requests.
-    _memory: Buffer,
+    _memory: Loan,
 }
 
 impl Stream {
@@ -68,7 +69,7 @@ impl Stream {
         if fewest_rows == 0 {
             return None;
         }
-        let memory = job.cache.borrow(slots * slot_bytes)?;
+        let memory = Loan::new(job, slots * slot_bytes)?;
         tally.set_line(most_rows.min(LINE_BYTES / shape.stride) * shape.row_bytes);
         Some(Self {
             job,
@@ -78,7 +79,7 @@ impl Stream {
             lines: VecDeque::new(),
             reached_lines: 0,
             leaving: VecDeque::new(),
-            free_slots: (0..slots).map(|slot| memory.as_ptr() as usize + slot * slot_bytes).collect(),
+            free_slots: (0..slots).map(|slot| memory.address() + slot * slot_bytes).collect(),
             frontier: 0,
             object: 0..0,
             backwards: shape.backwards,

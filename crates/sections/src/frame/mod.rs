@@ -136,6 +136,7 @@ impl Frame {
             self.clear(section);
             self.sections[section].rest();
         }
+        self.scouts.leads.iter_mut().for_each(|lead| lead.pace.start_again());
         self.quarrels.clear();
         self.needs_renewal = false;
     }
@@ -151,7 +152,7 @@ impl Frame {
         {
             if buffers.prefers_tile() {
                 self.clear(section);
-                self.sections[section].stop_buffering();
+                self.sections[section].stop_buffering(self.job.now());
             } else {
                 match buffers.access(&Ask { port, address, object, iteration }) {
                     Served::At(pointer) => return pointer,

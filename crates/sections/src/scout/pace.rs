@@ -89,6 +89,12 @@ impl Pace {
         }
     }
 
+    /// The buffers have gone, and will be small at first.
+    pub fn start_again(&mut self) {
+        (self.iterations, self.ceiling, self.used) = (FIRST_ITERATIONS, MOST_ITERATIONS, None);
+        self.last = Outcome { gathered: true, ..Outcome::default() };
+    }
+
     pub fn next(&mut self, now: impl FnOnce() -> Duration) -> Stride {
         let given_up = self.used.take();
         if !self.last.gathered {
