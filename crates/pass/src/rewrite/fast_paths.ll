@@ -144,7 +144,13 @@ step:
 move:
   store ptr %next, ptr %head, align 8
   %later = call i64 @farside.get(ptr %next, i64 128)
-  %ahead = call ptr @farside.numbered(i64 %data, i64 %later, i64 %line)
+  %later.bytes = call ptr @farside.numbered(i64 %data, i64 %later, i64 %line)
+  %later.key = lshr i64 %later, 20
+  %later.line = or i64 %later.key, u0x100000000000
+  %later.place = inttoptr i64 %later.line to ptr
+  %later.number = and i64 %later, u0xfffff
+  %later.in_place = icmp eq i64 %later.number, 0
+  %ahead = select i1 %later.in_place, ptr %later.place, ptr %later.bytes
   call void @llvm.prefetch.p0(ptr %ahead, i32 0, i32 3, i32 1)
   br label %found
 found:
@@ -474,9 +480,13 @@ visit:
   %flag.bits = add i64 %done, %i
   %flag = inttoptr i64 %flag.bits to ptr
   %finished = load i8, ptr %flag
+  %fresh = icmp eq i8 %finished, 0
+  br i1 %fresh, label %run, label %skip
+run:
   store i8 1, ptr %flag
-  %skip = and i8 %finished, 1
-  ret i8 %skip
+  ret i8 0
+skip:
+  ret i8 1
 stop:
   call void @farside.set(ptr %s, i64 64, i64 %i)
   ret i8 2

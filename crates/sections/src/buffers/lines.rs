@@ -96,6 +96,7 @@ impl Lines {
                 want.offset = ALONE;
                 match cache.home(line) {
                     _ if want.traced.number() == ELSEWHERE => false,
+                    Home::Mapped => straddles(line, line_bytes),
                     Home::Lenders { slab, offset }
                         if !straddles(line, line_bytes) && BySlab::count_again(cells, slab) =>
                     {
@@ -145,7 +146,7 @@ impl Lines {
                 self.by_slab.count(slab);
                 return (want.traced, want.offset) = (Traced::new(line, slab.0 as usize), offset);
             }
-            Settled::Mapped => return crate::scout::prefetch(line),
+            Settled::Mapped => return,
             Settled::Lenders { .. } | Settled::Zero => {}
         }
         if let Some((_, addresses)) = self.stores {

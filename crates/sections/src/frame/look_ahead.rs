@@ -233,7 +233,8 @@ impl Frame {
         self.renew();
         let claims = self.claims.iter().filter(|claim| self.sections[claim.section].spec.kind == Kind::Gather);
         for (section, object) in claims.map(|claim| (claim.section, claim.object)).collect::<Vec<_>>() {
-            if self.sections[section].reside(self.job, object) {
+            if !object.is_kept() && self.sections[section].reside(self.job, object) {
+                self.sections.iter_mut().for_each(|section| section.traces_residents = false);
                 self.clear(section);
             }
         }

@@ -204,10 +204,15 @@ impl Frame {
         let is_contested = |quarrel: &Quarrel| quarrel.start == range.start && quarrel.count >= MOST_QUARRELS;
         if !range.contains(&address)
             || self.quarrels.iter().any(is_contested)
-            || section.reside(self.job, object)
+            || (section.reside(self.job, object) && !section.traces_residents)
             || !section.prepare_buffers(self.job)
         {
             return None;
+        }
+        if let Some(scout) = section.scout().filter(|_| section.spec.kind == Kind::Gather) {
+            let beside =
+                |other: &&mut Section| other.scout() == Some(scout) && other.spec.kind == Kind::Gather && !other.writes;
+            self.sections.iter_mut().filter(beside).for_each(|other| other.traces_residents = true);
         }
         self.make_way(&range, writes, Some(index));
         // Windows in place may cover the object.

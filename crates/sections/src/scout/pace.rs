@@ -11,7 +11,7 @@ use std::time::Duration;
 
 const FIRST_ITERATIONS: usize = 256;
 const FEWEST_ITERATIONS: usize = 16;
-const MOST_ITERATIONS: usize = 32 << 10;
+const MOST_ITERATIONS: usize = 16 << 10;
 const FAR_FUEL: i64 = 1 << 20;
 const MOST_BACKOFF: u32 = 10;
 /// Misses this close together mean that the loop is not where the scout went.
