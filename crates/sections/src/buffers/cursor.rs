@@ -7,11 +7,11 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use farside_abi::{Append, MAX_WIDTH};
+use farside_abi::MAX_WIDTH;
 use farside_cache::SignalMask;
 use rustc_hash::FxHashMap;
 
-use super::loan::Loan;
+use super::loan::{Array, Loan};
 use super::transfer::Transfer;
 use super::{Ask, Buffers, Served};
 use crate::job::Job;
@@ -23,6 +23,9 @@ const SHIFTS: [u32; 7] = [18, 16, 14, 13, 12, 11, 10];
 /// Above 16 KiB, larger lines save little, so they are not worth more memory than this.
 const MOST_LARGE_LINES: usize = 48;
 const LARGE_LINE_BYTES: usize = 32 << 10;
+/// The table is sparse, as two cursors that share an entry take it from each other at every store.
+const ENTRIES_PER_LINE: usize = 16;
+const FEWEST_ENTRIES: usize = 1024;
 const MOST_EXTENTS: usize = 64;
 /// Sends carry about this much, whatever the size of a line.
 const BATCH_BYTES: usize = 1 << 20;
@@ -51,9 +54,10 @@ pub(super) struct Cursors {
     level: usize,
     /// By their number: their address shifted down.
     open: FxHashMap<usize, Line>,
-    table: Vec<Append>,
-    /// For each entry of the table: the line and the extent that it stands for.
-    owners: Vec<Option<(usize, usize)>>,
+    /// Each entry is a [`farside_abi::Append`].
+    table: Array<[usize; 2]>,
+    /// For each entry of the table: the line and the extent that it stands for, or zeros.
+    owners: Array<[usize; 2]>,
     /// A line whose last store runs into the next one. It must drain before that is written again.
     overhanging: Option<usize>,
     filling: Batch,
@@ -76,8 +80,8 @@ impl Cursors {
             ports: ports.to_vec(),
             level,
             open: FxHashMap::default(),
-            table: Vec::new(),
-            owners: Vec::new(),
+            table: Array::new(job, FEWEST_ENTRIES)?,
+            owners: Array::new(job, FEWEST_ENTRIES)?,
             overhanging: None,
             filling: Batch { transfer: Transfer::new(job.cache, tally), buffers: Vec::new() },
             sent: VecDeque::new(),
@@ -106,10 +110,13 @@ impl Cursors {
     /// No line is open or in flight.
     fn set_level(&mut self, level: usize) {
         self.level = level;
-        let most_lines =
-            if self.line_bytes() >= LARGE_LINE_BYTES { MOST_LARGE_LINES } else { self.most_bytes() >> self.shift() };
-        let entries = (32 * most_lines).next_power_of_two().clamp(64, 1 << 16);
-        (self.table, self.owners) = (vec![Append::default(); entries], vec![None; entries]);
+        let lines = if self.line_bytes() >= LARGE_LINE_BYTES { 0 } else { self.most_bytes() >> self.shift().max(13) };
+        let entries = (ENTRIES_PER_LINE * lines).next_power_of_two();
+        if entries > self.table.len()
+            && let Some((table, owners)) = Array::new(self.job, entries).zip(Array::new(self.job, entries))
+        {
+            (self.table, self.owners) = (table, owners);
+        }
         self.free = self.memory.iter().flat_map(|memory| self.buffers_in(memory)).collect();
         self.tally.set_line(self.line_bytes());
         self.open_windows();
@@ -141,15 +148,15 @@ impl Cursors {
 
     /// Takes a table entry from its extent, which learns where it ends.
     fn vacate(&mut self, entry: usize) {
-        let Some((line, extent)) = self.owners[entry].take() else { return };
-        let end = std::mem::take(&mut self.table[entry]).next;
+        let [line @ (1..), extent] = std::mem::take(&mut self.owners[entry]) else { return };
+        let [end, _] = std::mem::take(&mut self.table[entry]);
         self.open.get_mut(&line).expect("a line leaves the table as it closes").extents[extent].end = end;
     }
 
     /// Brings a line's extents up to date.
     fn update(&mut self, line: usize) {
         let entry = line & (self.table.len() - 1);
-        if self.owners[entry].is_some_and(|(owner, _)| owner == line) {
+        if self.owners[entry][0] == line {
             self.vacate(entry);
         }
     }
@@ -264,7 +271,7 @@ impl Buffers for Cursors {
         open.extents[extent].end = end;
         let base = open.buffer.wrapping_sub(start);
         if !overhangs {
-            (self.table[entry], self.owners[entry]) = (Append { next: end, base }, Some((line, extent)));
+            (self.table[entry], self.owners[entry]) = ([end, base], [line, extent]);
         }
         Served::At(address.wrapping_add(base))
     }

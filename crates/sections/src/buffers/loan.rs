@@ -1,9 +1,13 @@
 //! Memory that a thread's buffers have borrowed from the budget.
 
 use std::cell::Cell;
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut};
 
 use farside_cache::Buffer;
+use zerocopy::FromZeros;
 
+use super::span;
 use crate::job::Job;
 
 /// A thread that would hold more than this share of its part of the budget first empties its other frames.
@@ -41,5 +45,32 @@ impl Loan {
 impl Drop for Loan {
     fn drop(&mut self) {
         HELD_BYTES.set(HELD_BYTES.get() - self.bytes());
+    }
+}
+
+/// An array that is charged to the budget, as a vector would not be. It starts as zeros.
+pub(super) struct Array<T>(Loan, usize, PhantomData<T>);
+
+impl<T: FromZeros + Copy> Array<T> {
+    pub fn new(job: &Job, len: usize) -> Option<Self> {
+        Some(Self(Loan::new(job, len * size_of::<T>())?, len, PhantomData))
+    }
+}
+
+impl<T> Deref for Array<T> {
+    type Target = [T];
+
+    #[inline]
+    fn deref(&self) -> &[T] {
+        // SAFETY: the loan is zeroed, aligned to a page, and holds so many.
+        unsafe { &*span(self.0.address(), self.1) }
+    }
+}
+
+impl<T> DerefMut for Array<T> {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [T] {
+        // SAFETY: as above.
+        unsafe { &mut *span(self.0.address(), self.1) }
     }
 }

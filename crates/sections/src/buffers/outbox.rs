@@ -6,11 +6,13 @@ use farside_abi::LINE_BYTES;
 use farside_cache::{Op, SignalMask, Slab};
 
 use super::by_slab::BySlab;
-use super::loan::Loan;
+use super::loan::{Array, Loan};
 use super::transfer::{MOST_TRIES, Settled, Transfer, settled};
 use super::{copy, marks, narrow, span};
 use crate::job::Job;
 use crate::tally::Tally;
+
+const UNALLOCATED: [u32; 2] = [u32::MAX; 2];
 
 /// One element to store. It lies within one line.
 #[derive(Clone, Copy)]
@@ -26,6 +28,8 @@ pub(super) struct Outbox {
     /// From an element's bytes to their marks, if only marked bytes are stored.
     marks_distance: Option<usize>,
     by_slab: BySlab,
+    /// Each element's slab and offset, between the two passes of the sort.
+    places: Array<[u32; 2]>,
     offsets: usize,
     data: usize,
     marks: usize,
@@ -54,6 +58,7 @@ impl Outbox {
             width,
             marks_distance,
             by_slab: BySlab::default(),
+            places: Array::new(job, capacity)?,
             offsets,
             data,
             marks,
@@ -72,11 +77,19 @@ impl Outbox {
         let (cache, width) = (self.transfer.cache, self.width);
         let _signals = SignalMask::block();
         self.transfer.wait();
-        let placed = elements.filter_map(|element| Some((element, cache.place(element.address)?)));
-        let placed: Vec<(Element, (Slab, u32))> = placed.collect();
-        placed.iter().for_each(|(_, (slab, _))| self.by_slab.count(*slab));
+        for (element, place) in elements.clone().zip(self.places.iter_mut()) {
+            *place = cache.place(element.address).map_or(UNALLOCATED, |(slab, offset)| {
+                self.by_slab.count(slab);
+                [slab.0, offset]
+            });
+        }
         self.by_slab.assign(0);
-        for (element, (slab, offset)) in placed {
+        for (index, element) in elements.enumerate() {
+            let place @ [slab, offset] = self.places[index];
+            if place == UNALLOCATED {
+                continue;
+            }
+            let slab = Slab(slab);
             let position = self.by_slab.position(slab);
             self.note_line(slab, offset, element.address);
             // SAFETY: the position is below the capacity.

@@ -1,6 +1,6 @@
 //! Scatters: random stores that nothing in the nest reads. They are logged, and nothing is fetched.
 
-use super::loan::Loan;
+use super::loan::{Array, Loan};
 use super::outbox::{Element, Outbox};
 use super::transfer::straddles;
 use super::{Ask, Buffers, Served};
@@ -15,8 +15,8 @@ const MOST_LOG_BYTES: usize = 1 << 20;
 pub(super) struct Scatter {
     outbox: Outbox,
     width: usize,
-    capacity: usize,
-    addresses: Vec<usize>,
+    addresses: Array<usize>,
+    len: usize,
     log: Loan,
 }
 
@@ -30,16 +30,18 @@ impl Scatter {
             (job.thread_share_bytes() / 8 / (2 * width + 40)).min(MOST_LOG_BYTES / width).clamp(64, MOST_ELEMENTS);
         tally.set_line(width);
         let (outbox, log) = (Outbox::new(job, capacity, width, None, tally)?, Loan::new(job, capacity * width)?);
-        Some(Self { outbox, width, capacity, addresses: Vec::with_capacity(capacity), log })
+        Some(Self { outbox, width, addresses: Array::new(job, capacity)?, len: 0, log })
     }
 
     fn send(&mut self) {
         let (log, width) = (self.log.address(), self.width);
-        let elements =
-            self.addresses.iter().enumerate().map(|(place, &address)| Element { address, data: log + place * width });
+        let elements = self.addresses[..self.len]
+            .iter()
+            .enumerate()
+            .map(|(place, &address)| Element { address, data: log + place * width });
         // SAFETY: the log holds at most `capacity` of the program's stores.
         unsafe { self.outbox.send(elements) };
-        self.addresses.clear();
+        self.len = 0;
     }
 }
 
@@ -48,15 +50,16 @@ impl Buffers for Scatter {
         if straddles(address, self.width) {
             return Served::Refused;
         }
-        if self.addresses.len() == self.capacity {
+        if self.len == self.addresses.len() {
             self.send();
         }
-        self.addresses.push(address);
-        Served::At(self.log.address() + (self.addresses.len() - 1) * self.width)
+        self.addresses[self.len] = address;
+        self.len += 1;
+        Served::At(self.log.address() + (self.len - 1) * self.width)
     }
 
     fn release(&mut self) {
-        if !self.addresses.is_empty() {
+        if self.len > 0 {
             self.send();
         }
         self.outbox.wait();
