@@ -17,3 +17,6 @@ One line each: what, how it was found, and the subject of the commit that mended
 - A relinked program lost its `-mcmodel`, so one with a huge static array could not be tuned. Found by the build tests. "Honour -mcmodel when relinking, build the profiled program faster, and fuzz flags in far memory"
 - Two thrashing tiles each took the other's waits for work, and never gave up. Found by the differential fuzzer. "Let a tile that thrashes notice it: count only the thread's own work, and back off longer after more waste"
 - A profiled program with an indirect function (`target_clones`) crashed in the loader, as its resolver called the profiler before it was bound. Found by the build tests. "Leave the resolvers of indirect functions out of the profile"
+- **Open.** Under a random plan, with threads that last one round, a job reached 52.5 MiB resident at `--local-memory 48MiB`; no fault is needed. Found by the checker: `check long`, seed 1014, `rust.random`.
+- **Open.** A gather whose scout predicts nothing pays a round trip for every access and never gives up, so a wrong plan turns seconds into many minutes. Found by the checker: `check long`, `read_tile` in `rust.random`.
+- **Open.** A wrongly planned tile over 64 cursors still thrashes for minutes when other threads are at work too. Found by the checker: `check long`, `partition` in `c.random`.
