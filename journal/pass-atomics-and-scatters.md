@@ -10,7 +10,7 @@ two programs made them random tiles instead.
   it arrives whole and arrives in the end. Only 4- and 8-byte stores qualify, which drain as single moves. And the nest must not be able
   to wait for an answer: `analysis/waiting.rs` requires that what it reads from other threads only chooses addresses or makes it fail.
 
-With both, neither program takes a single fault at 1 GiB with 8% local.
+With both, neither program fetches as much as a megabyte by faults, at 1 GiB with 8% local.
 
 ## A hub's edges
 

@@ -41,7 +41,7 @@ shows its 128-byte stride), and the ranges in use. A histogram of strides in tim
 - **"An access has one pattern."** polars has one `take` loop, which runs with sorted indices for one side of the join and random
   ones for the other. The average looked like a moving range of 0.7% of the heap, which is a tile, and would have thrashed. Bursts
   that mostly jump are now summed apart, and decide alone once they are 1/64 of the whole.
-- **"A rare access is as good a witness as a busy one."** In `std::sort` the choice of a pivot runs 100 times less often than the
+- **"A rare access is as good a witness as a busy one."** In `std::sort` moving a pivot runs some 300 times less often than the
   partition, so its bursts last long enough to cover 13 MB, and it looked random. Within a group the busier access now decides.
 - **"A range that moves is a tile."** A table for each thread also moves, whenever it grows. A range must now be small
   against its site even when every thread has one.

@@ -19,17 +19,26 @@ use farside_plan::{Document, PROFILE_VARIABLE, Profile};
 use heap::Heap;
 use std::path::PathBuf;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use thread::Thread;
 
 /// The run that is being recorded.
 struct Recording {
     heap: Heap,
     path: PathBuf,
-    /// A forked child inherits all this, and must not overwrite its parent's profile.
-    process: u32,
 }
 
 static RECORDING: OnceLock<Recording> = OnceLock::new();
+/// A forked child records nothing: the profile is its parent's, and threads that it lacks may hold the locks.
+static FORKED: AtomicBool = AtomicBool::new(false);
+
+extern "C" fn in_forked_child() {
+    FORKED.store(true, Relaxed);
+}
+
+fn recording() -> Option<&'static Recording> {
+    RECORDING.get().filter(|_| !FORKED.load(Relaxed))
+}
 
 /// Starts recording if the environment asks for it, and says whether it did. Call it before any thread starts.
 pub fn start() -> bool {
@@ -37,7 +46,9 @@ pub fn start() -> bool {
     let path = std::path::absolute(&path).unwrap_or_else(|_| path.into());
     // SAFETY: no other thread exists yet. Without the variable, programs that this one starts record nothing.
     unsafe { std::env::remove_var(PROFILE_VARIABLE) };
-    RECORDING.get_or_init(|| Recording { heap: Heap::new(), path, process: std::process::id() });
+    RECORDING.get_or_init(|| Recording { heap: Heap::new(), path });
+    // SAFETY: the handler only stores to an atomic.
+    unsafe { libc::pthread_atfork(None, None, Some(in_forked_child)) };
     true
 }
 
@@ -63,7 +74,7 @@ pub fn on_unmap(address: usize, _bytes: usize) {
 
 /// Writes the profile. Other threads may still be running; what they do from now on is left out.
 pub fn finish() {
-    let Some(recording) = RECORDING.get().filter(|recording| recording.process == std::process::id()) else { return };
+    let Some(recording) = recording() else { return };
     with_heap(|heap| {
         let profile = Profile { functions: thread::collect(heap), ..heap.profile() };
         if let Err(error) = std::fs::write(&recording.path, profile.to_bytes()) {
@@ -74,7 +85,7 @@ pub fn finish() {
 
 /// Runs `work` if a profile is being recorded, unless the profiler's own work has led here.
 fn with_heap(work: impl FnOnce(&'static Heap)) {
-    if let Some(recording) = RECORDING.get()
+    if let Some(recording) = recording()
         && let Some(_inside) = thread::Inside::enter()
     {
         work(&recording.heap);

@@ -109,7 +109,7 @@ impl Sampler {
             let touches_each = burst.motion.touches / f64::from(self.comparisons.max(1));
             burst.companions =
                 self.companions.iter().map(|(&other, &n)| (other, f64::from(n) * touches_each)).collect();
-            self.total.absorb(&burst, (count - self.began_after) as f64 / f64::from(self.length));
+            self.total.absorb(&burst, count.saturating_sub(self.began_after) as f64 / f64::from(self.length));
         }
         self.samples.clear();
         self.companions.clear();

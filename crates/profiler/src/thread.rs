@@ -134,7 +134,9 @@ impl Thread {
                 counters: &counters[..function.counter_count as usize],
                 samplers: Mutex::new((0..function.probe_count).map(|_| None).collect()),
             }));
-            RECORDS.lock().push(record);
+            if crate::recording().is_some() {
+                RECORDS.lock().push(record);
+            }
             record
         })
     }

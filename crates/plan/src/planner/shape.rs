@@ -14,6 +14,8 @@ const JUMPING_SHARE: f64 = 1.0 / 64.0;
 /// A sweep takes this share of its steps in one direction, in runs of at least this length.
 const SWEEP_SHARE: f64 = 0.85;
 const SWEEP_RUN_BYTES: f64 = 2048.0;
+/// Unless it keeps to a small range, it comes back to less than this share of its addresses.
+const RETURN_SHARE: f64 = 0.4;
 /// Cursors append at this share of their moves, and are rarely out of order.
 const APPEND_SHARE: f64 = 0.6;
 const DISORDER_SHARE: f64 = 0.15;
@@ -125,15 +127,17 @@ impl<'a> FarAccess<'a> {
         let (steps, bytes) =
             if backward { (motion.backward, motion.backward_bytes) } else { (motion.forward, motion.forward_bytes) };
         let run_bytes = bytes / (moves - steps).max(1.0);
-        if steps >= SWEEP_SHARE * moves && run_bytes >= SWEEP_RUN_BYTES {
-            return Shape::Sweep { backward, step_bytes: bytes / steps, run_bytes };
-        }
 
         let [cursors, ranges, range_bytes] =
             [motion.cursors, motion.ranges, motion.range_bytes].map(|sum| sum / motion.touches);
         // A table for each thread is as much in use, all at once, as one that they share.
         let compact = ranges <= TILE_RANGES
             && range_bytes * f64::from(self.profile.threads.min(MOST_THREADS)) <= self.site_bytes * TILE_SITE_SHARE;
+        // Scans of a tree's nodes step forward too, but come back to its top all the time.
+        let returns = motion.disorders - motion.repeats > RETURN_SHARE * moves && !backward && !compact;
+        if steps >= SWEEP_SHARE * moves && run_bytes >= SWEEP_RUN_BYTES && !returns {
+            return Shape::Sweep { backward, step_bytes: bytes / steps, run_bytes };
+        }
         let tiny = range_bytes <= TINY_SHARE * heap_bytes;
         let moves_on = range_bytes <= MODEST_SHARE * heap_bytes && motion.revisits * 2.0 < motion.compared;
         let in_runs = steps >= RUN_SHARE * moves;
