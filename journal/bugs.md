@@ -20,3 +20,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** Under a random plan, with threads that last one round, a job reached 52.5 MiB resident at `--local-memory 48MiB`; no fault is needed. Found by the checker: `check long`, seed 1014, `rust.random`.
 - **Open.** A gather whose scout predicts nothing pays a round trip for every access and never gives up, so a wrong plan turns seconds into many minutes. Found by the checker: `check long`, `read_tile` in `rust.random`.
 - **Open.** A wrongly planned tile over 64 cursors still thrashes for minutes when other threads are at work too. Found by the checker: `check long`, `partition` in `c.random`.
+- **Open.** Under a random plan, replacing a list of 32,768 small objects took one thread 58 s and another over 120 s, on crowded cores; the cause is not known. Found by the checker: `check long`, seed 1053, `build_list` in `rust.random`.
