@@ -20,6 +20,11 @@ What keeps that cheap:
 - **Guards of fixed addresses share one test,** made before the loop: is any of them far at all? The partition loop has five.
 - **Without buffers there are no guards,** and one hint for each record.
 
+**Records that are cleared and then set.** Rollup's generators were tiles, and a profile put 3.6 CPU-seconds on zeroing, mapping and unmapping
+their lines. Each record is now one append. But a reload of a captured variable sits between the stores, and neither order of its guard and
+the append is safe: a guard before is undone by the append's claim, and one after would drain half a record. Staging the record on the
+stack has the same problem. So such a load gets no guard, and the nest runs untouched if its fixed address is far.
+
 **What O3 may assume afterwards.** Alias metadata stays: it relates two of the program's accesses, and those meet in a buffer only if they
 have one address, or a runtime call lies between them. What goes is the function's `memory(...)`, `captures` and `readonly`, and it
 becomes `noinline`, so that what its callers were told stays true from where they stand.

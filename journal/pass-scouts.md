@@ -24,6 +24,8 @@ else that its addresses depend on changes between entries.
 | `bfs` | Its gathers of offsets had none until reloaded bases, and phis of them, stopped counting as state that depends on gathered values. | `scout/fixed.rs` computes them once, before the first iteration. |
 | `asof_join` | libstdc++'s `std::advance` leaves an `llvm.is.constant` in the address of a binary search. | Canonicalisation settles those. |
 | `bfs`, `mutual_friends` | Each element of a short list was a line of its own. | A read-only gather that walks on from its random address uses aligned lines. |
+| a probe of `std::unordered_map` that pushes its matches | The load of the row is repeated on the vector's growth path, and which copy runs depends on the count of matches. | State that depends on gathered values is unknown, and a branch on it is guessed. |
+| a search from a `std::queue` | The queue's position is stored, and reloaded after a loop that depends on gathered values. | A load after its cell's only store takes that store's value. |
 
 **What a scout cannot do.** It calls nothing, so a hash computed in a shared library (`std::hash<std::string>`) hides the address. It
 cannot run ahead of a linked list. And it does not help a loop that takes a lock, or calls `realloc`, for each random update: the store must

@@ -20,5 +20,7 @@ direction and no more:
 | checked loop | 5,878 | 2,287 |
 | stretches | 5,040 | 600 |
 
-**Left out.** Loops that append have no stretches: a cursor's entry changes with every store. Nor do loops whose bases are reloaded in each
-iteration, such as pagerank's partition, as their strides cannot be proved.
+**Appends.** A loop with one cursor that moves by its own width gets stretches too: the entry is read when the stretch starts, and moved
+on when it ends. Pagerank's edge generator is vectorised again that way.
+
+**Left out.** Loops whose bases are reloaded in each iteration, such as pagerank's partition, have no stretches: their strides cannot be proved.

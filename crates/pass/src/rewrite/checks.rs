@@ -90,6 +90,11 @@ impl Layout {
         self.sections.iter().any(|section| section.is_buffered() && section.stores())
     }
 
+    /// The pointers that get no guard, because the nest runs untouched if any of them is far.
+    pub fn local_pointers(&self) -> Vec<Value> {
+        self.sections.iter().flat_map(|section| &section.fill).flatten().copied().collect()
+    }
+
     /// The check of an access, and the access's distance from the first byte that is checked.
     pub fn place(&self, access: &Access) -> Option<(usize, u32)> {
         self.places.get(&key(access)).copied()
@@ -119,6 +124,7 @@ impl Layout {
     fn lay_out_block(&mut self, block: Block, planned: &HashMap<(Value, usize), usize>, defines: Defines) {
         let unit = block.function().unit();
         let (guards_stores, guards_loads) = (self.buffers(), self.buffers_stores());
+        let local = self.local_pointers();
         let mut open: Vec<Run> = Vec::new();
         for instruction in block.instructions() {
             let effect = Effect::of(instruction, defines);
@@ -145,15 +151,30 @@ impl Layout {
                 });
             }
             for access in Access::of(instruction) {
-                let is_guarded = access.may_be_far() && if access.writes() { guards_stores } else { guards_loads };
-                let section = planned.get(&key(&access)).copied().or(is_guarded.then(|| self.guards()));
-                self.extend(unit, &mut open, access, section);
+                let may_be_far = access.may_be_far() && !local.contains(&split_offset(unit, access.address()).0);
+                let is_guarded = may_be_far && if access.writes() { guards_stores } else { guards_loads };
+                match planned.get(&key(&access)).copied().or(is_guarded.then(|| self.guards())) {
+                    Some(section) if self.sections[section].fill.is_some() => {
+                        self.close(&mut open, |_, _| true);
+                        self.add_fill(unit, section, &access);
+                    }
+                    section => self.extend(unit, &mut open, access, section),
+                }
             }
             if effect != Effect::Accesses || instruction.is_call() {
                 self.close(&mut open, |_, _| true);
             }
         }
         self.close(&mut open, |_, _| true);
+    }
+
+    /// Gives all of a section's members one check, when the first of them is met.
+    fn add_fill(&mut self, unit: Unit, section: usize, access: &Access) {
+        if self.place(access).is_none() {
+            let part = |member: &Member| (member.access, split_offset(unit, member.access.address()).1);
+            let parts = self.sections[section].members.iter().map(part).collect();
+            self.add_check(&Run { section, base: split_offset(unit, access.address()).0, parts }, true);
+        }
     }
 
     /// Ends the runs that cannot go on past `access`, and adds it to one, if it has a section.

@@ -170,7 +170,11 @@ absent:
 ; ---- The real loop ----
 
 ; %holder is a stack slot with the nest's frame, or with null while the frame is left. True: run the original loop.
-define linkonce_odr hidden i1 @farside.enter(ptr %holder, ptr %nest) alwaysinline nounwind {
+define linkonce_odr hidden i1 @farside.enter(ptr %holder, ptr %nest, i1 %declines) alwaysinline nounwind {
+  br i1 %declines, label %decline, label %ask, !prof !2
+decline:
+  ret i1 true
+ask:
   %frame = call ptr @farside_enter(ptr %nest)
   store ptr %frame, ptr %holder
   %plain = icmp eq ptr %frame, null
@@ -289,14 +293,7 @@ direct:
 look:
   %a = ptrtoint ptr %address to i64
   %end = add i64 %a, %width
-  %last = sub i64 %end, 1
-  %shift = call i64 @farside.get(ptr %w, i64 48)
-  %mask = call i64 @farside.get(ptr %w, i64 56)
-  %line = lshr i64 %last, %shift
-  %index = and i64 %line, %mask
-  %table.bits = call i64 @farside.get(ptr %w, i64 40)
-  %table = inttoptr i64 %table.bits to ptr
-  %cursor = getelementptr [2 x i64], ptr %table, i64 %index
+  %cursor = call ptr @farside.cursor(ptr %w, ptr %address, i64 %width)
   %next = call i64 @farside.get(ptr %cursor, i64 0)
   %hit = icmp eq i64 %next, %a
   br i1 %hit, label %fast, label %slow, !prof !0
@@ -435,6 +432,56 @@ define linkonce_odr hidden ptr @farside.mark(ptr %w, i64 %row) alwaysinline noun
   %flag.bits = add i64 %marks, %row
   %flag = inttoptr i64 %flag.bits to ptr
   ret ptr %flag
+}
+
+; The table's entry for an append.
+define linkonce_odr hidden ptr @farside.cursor(ptr %w, ptr %address, i64 %width) alwaysinline nounwind {
+  %a = ptrtoint ptr %address to i64
+  %end = add i64 %a, %width
+  %last = sub i64 %end, 1
+  %shift = call i64 @farside.get(ptr %w, i64 48)
+  %mask = call i64 @farside.get(ptr %w, i64 56)
+  %line = lshr i64 %last, %shift
+  %index = and i64 %line, %mask
+  %table.bits = call i64 @farside.get(ptr %w, i64 40)
+  %table = inttoptr i64 %table.bits to ptr
+  %cursor = getelementptr [2 x i64], ptr %table, i64 %index
+  ret ptr %cursor
+}
+
+; How many appends in a row, from %address on, this entry would serve.
+define linkonce_odr hidden i64 @farside.appends_inside(ptr %w, ptr %cursor, ptr %address, i64 %width) alwaysinline nounwind {
+  %a = ptrtoint ptr %address to i64
+  %next = call i64 @farside.get(ptr %cursor, i64 0)
+  %hit = icmp eq i64 %next, %a
+  %end = add i64 %a, %width
+  %last = sub i64 %end, 1
+  %shift = call i64 @farside.get(ptr %w, i64 48)
+  %line = shl i64 1, %shift
+  %low_bits = sub i64 %line, 1
+  %line.last = or i64 %last, %low_bits
+  %room = sub i64 %line.last, %last
+  %more = udiv i64 %room, %width
+  %count = add i64 %more, 1
+  %result = select i1 %hit, i64 %count, i64 0
+  ret i64 %result
+}
+
+define linkonce_odr hidden ptr @farside.appended(ptr %cursor, ptr %address) alwaysinline nounwind {
+  %base = call i64 @farside.get(ptr %cursor, i64 8)
+  %pointer = call ptr @farside.rebase(ptr %address, i64 %base)
+  ret ptr %pointer
+}
+
+; Moves an entry on to %next, unless the appends were made in place.
+define linkonce_odr hidden void @farside.advance(ptr %cursor, ptr %next, i1 %in_place) alwaysinline nounwind {
+  br i1 %in_place, label %done, label %move
+move:
+  %end = ptrtoint ptr %next to i64
+  call void @farside.set(ptr %cursor, i64 0, i64 %end)
+  br label %done
+done:
+  ret void
 }
 
 ; The iterations that may run before the next look-ahead, the current one included.

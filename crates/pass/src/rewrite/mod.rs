@@ -12,6 +12,7 @@ mod checks;
 mod copies;
 mod descriptor;
 mod fast_paths;
+mod fills;
 mod nests;
 mod protocol;
 mod remarks;
@@ -102,9 +103,9 @@ fn rewrite_nest(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines, p
     let descriptor = descriptor::emit(nest.header.function().unit(), &layout, scouts.len(), place);
     let (barriers, exits) = (protocol::barriers(nest, &layout, defines), nest.exits());
 
-    let stretched = stretch::candidates(loops, nest, &layout, advice, defines);
+    let stretched = stretch::candidates(loops, nest, advice, defines);
 
-    let frame = Frame::enter(nest, descriptor);
+    let frame = Frame::enter(nest, &layout, descriptor);
     let calls = frame.check_accesses(nest, &layout);
     let checked = stretch::Checked { loops, layout: &layout, advice, frame: &frame, calls: &calls };
     for inner in stretched {

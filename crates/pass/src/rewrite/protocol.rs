@@ -28,12 +28,15 @@ pub struct Frame {
 
 impl Frame {
     /// Versions the nest, and enters the frame before it.
-    pub fn enter(nest: &Loop, descriptor: Value) -> Self {
+    pub fn enter(nest: &Loop, layout: &Layout, descriptor: Value) -> Self {
         let function = nest.header.function();
         let null = function.unit().pointer().zero();
         let holder = function.add_stack_slot(null.ty()).named("frame");
         Builder::after(holder).store(null, holder);
-        version::duplicate(nest, |builder| call(builder, "farside.enter", &[holder, descriptor]));
+        version::duplicate(nest, |builder| {
+            let declines = any_far(builder, layout.local_pointers()).unwrap_or(function.unit().int(1).zero());
+            call(builder, "farside.enter", &[holder, descriptor, declines])
+        });
         Self { holder, descriptor }
     }
 
@@ -53,13 +56,13 @@ impl Frame {
             (is_guard && check.active && check.width > 0 && !nest.defines(base)).then_some(base)
         };
         let entry = Builder::before(nest.preheader.expect("a nest has a preheader").terminator());
-        let are_far = layout.checks.iter().filter_map(fixed_base).map(|base| call(&entry, "farside.is_far", &[base]));
-        let any_far = are_far.reduce(|left, right| entry.binary(Opcode::LLVMOr, left, right));
+        let any_far = any_far(&entry, layout.checks.iter().filter_map(fixed_base).collect());
 
         let mut calls = HashMap::new();
         for (index, check) in layout.checks.iter().enumerate().filter(|(_, check)| check.active) {
             let fast_path = if layout.sections[check.section].is_buffered() {
-                self.redirect(index, check, &Shape::new(unit, layout, check))
+                let is_fill = layout.sections[check.section].fill.is_some();
+                self.redirect(index, check, &Shape::new(unit, layout, check), is_fill)
             } else {
                 self.announce(index, check, fixed_base(check).and(any_far))
             };
@@ -93,18 +96,21 @@ impl Frame {
         }
     }
 
-    fn redirect(&self, index: usize, check: &Check, shape: &Shape) -> Value {
-        // Loads gather at the first of them, and stores at the last.
-        let (anchor, distance) = if check.stores { check.parts[check.parts.len() - 1] } else { check.parts[0] };
+    fn redirect(&self, index: usize, check: &Check, shape: &Shape, is_fill: bool) -> Value {
+        // Loads gather at the first of them, and stores at the last. Those of a fill stay where they are.
+        let (anchor, distance) =
+            if check.stores && !is_fill { check.parts[check.parts.len() - 1] } else { check.parts[0] };
         let builder = Builder::before(anchor.instruction);
         let start = shift(&builder, anchor.address(), -i64::from(distance));
         let pointer = shape.redirect(&builder, self.slot(&builder, index), start);
         for &(access @ Access { instruction, operand, .. }, distance) in &check.parts {
             instruction.set_operand(operand, shift(&builder, pointer, distance.into()));
-            if instruction != anchor.instruction {
+            if instruction != anchor.instruction && !is_fill {
                 builder.adopt(instruction);
             }
-            if !access.is_atomic() {
+            if instruction.is_call() {
+                instruction.remove_call_attribute("align");
+            } else if !access.is_atomic() {
                 instruction.aligned(1);
             }
             for promise in ["invariant.load", "invariant.group", "nontemporal"] {
@@ -132,6 +138,12 @@ impl Frame {
             call(&Builder::before(exit.first_insertion_point()), "farside.leave", &[self.holder]);
         }
     }
+}
+
+/// Whether any of these pointers is far, if there are any.
+fn any_far(builder: &Builder, pointers: Vec<Value>) -> Option<Value> {
+    let are_far = pointers.into_iter().map(|pointer| call(builder, "farside.is_far", &[pointer]));
+    are_far.reduce(|left, right| builder.binary(Opcode::LLVMOr, left, right))
 }
 
 /// The instructions of a nest that must run without its frame.

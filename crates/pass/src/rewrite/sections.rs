@@ -5,6 +5,7 @@
 //! [`Kind`] are about shapes, and the runtime checks addresses.
 
 use super::advice::{Advice, Wish};
+use super::fills;
 use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::waiting::may_be_delayed;
 use crate::analysis::{access::Access, address::Linear, induction, loops::Loop, loops::Loops};
@@ -70,6 +71,8 @@ pub struct Section {
     pub density: f32,
     /// Fields and read-only gathers: the offset and the width of each selected range.
     pub columns: Vec<(u32, u32)>,
+    /// Cursors whose members are one append: the pointers that must not be far. See [`fills`].
+    pub fill: Option<Vec<Value>>,
     pub scout: Option<u32>,
     pub obstacle: Option<Obstacle>,
 }
@@ -90,6 +93,7 @@ impl Section {
             range_share: 0.0,
             density,
             columns,
+            fill: None,
             scout,
             obstacle,
         }
@@ -155,6 +159,14 @@ pub fn form(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Ve
     };
     let groups = partition(members.collect(), same_purpose);
     let mut sections: Vec<_> = groups.into_iter().flat_map(|group| serve(unit, loops, nest, group)).collect();
+    let objects: Vec<_> = sections.iter().map(|section| section.members[0].wish.object).collect();
+    for (section, object) in sections.iter_mut().zip(&objects) {
+        let is_alone = objects.iter().filter(|&other| other == object).count() == 1;
+        if let Some(local) = fills::recognise(loops, nest, advice, section, defines).filter(|_| is_alone) {
+            *section =
+                Section { fill: Some(local), ..Section::new(Kind::Cursor, std::mem::take(&mut section.members)) };
+        }
+    }
     if let Some((count, obstacle)) = most_frequent_barrier(loops, nest, advice, defines) {
         for section in &mut sections {
             let accesses = section.hottest().map_or(0, |member| member.wish.count);

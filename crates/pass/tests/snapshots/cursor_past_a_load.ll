@@ -8,7 +8,8 @@ loop:
   %i = phi i64 [ 0, %entry ], [ %next, %loop ]
   %pair = getelementptr [2 x i64], ptr %a, i64 %i
   store i64 %i, ptr %pair ; plan: cursor in pairs
-  %other = load i64, ptr %b
+  %other.at = getelementptr i64, ptr %b, i64 %i
+  %other = load i64, ptr %other.at
   %second = getelementptr i8, ptr %pair, i64 8
   store i64 %other, ptr %second ; plan: cursor in pairs
   %next = add i64 %i, 1
@@ -21,31 +22,23 @@ exit:
 ; ---- Output ----
 ; Cursor [3, 6]
 ; @farside.sections: (4, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
-; @farside.accesses: (0, 1, 8, 0, 0, 0) (1, 0, 8, 0, 0, 0) (0, 1, 8, 0, 0, 0)
+; @farside.accesses: (0, 1, 16, 0, 0, 0)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %0 = call i1 @farside.enter(ptr %frame, ptr @farside.nest)
-  br i1 %0, label %plain1, label %entry
-entry:
-  %1 = call i1 @farside.is_far(ptr %b)
-  br label %loop
+  %0 = call i1 @farside.is_far(ptr %b)
+  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 %0)
+  br i1 %1, label %plain1, label %loop
 loop:
-  %i = phi i64 [ 0, %entry ], [ %next, %loop ]
+  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
   %pair = getelementptr [2 x i64], ptr %a, i64 %i
   %2 = load ptr, ptr %frame, align 8
-  %3 = call ptr @farside.append(ptr %2, ptr %pair, i64 8)
+  %3 = call ptr @farside.append(ptr %2, ptr %pair, i64 16)
+  %4 = getelementptr i8, ptr %3, i64 8
   store i64 %i, ptr %3, align 1
-  %4 = load ptr, ptr %frame, align 8
-  %5 = getelementptr i8, ptr %4, i64 128
-  call void @farside.mapped_if(ptr %5, ptr %b, i64 8, i1 %1)
   %other = load i64, ptr %b, align 8
-  %second = getelementptr i8, ptr %pair, i64 8
-  %6 = load ptr, ptr %frame, align 8
-  %7 = getelementptr i8, ptr %6, i64 256
-  %8 = call ptr @farside.append(ptr %7, ptr %second, i64 8)
-  store i64 %other, ptr %8, align 1
+  store i64 %other, ptr %4, align 1
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
   br i1 %more, label %loop, label %exit

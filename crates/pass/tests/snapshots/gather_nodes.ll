@@ -31,7 +31,7 @@ choose:
   %0 = alloca [3 x i64], align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest)
+  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
   br i1 %1, label %plain1, label %count
 count:
   %i = phi i64 [ %next, %loop ], [ 0, %choose ]

@@ -27,7 +27,7 @@ define void @f(ptr %a, ptr %b, i64 %n) #1 {
 choose:
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %0 = call i1 @farside.enter(ptr %frame, ptr @farside.nest)
+  %0 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
   br i1 %0, label %plain1, label %loop
 loop:
   %i = phi i64 [ %next, %loop ], [ 0, %choose ]

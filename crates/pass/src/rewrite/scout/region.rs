@@ -269,10 +269,7 @@ fn is_replayable(value: Value) -> bool {
     use Opcode::*;
     match value.opcode() {
         Some(LLVMLoad | LLVMAtomicRMW) => {
-            let fits = |access: &Access| {
-                access.bytes().is_some_and(|bytes| (1..=farside_abi::MAX_WIDTH as u64).contains(&bytes))
-            };
-            !value.is_volatile() && Access::of(value).first().is_some_and(fits)
+            !value.is_volatile() && Access::of(value).first().is_some_and(Access::is_narrow)
         }
         Some(LLVMUDiv | LLVMSDiv | LLVMURem | LLVMSRem) => value.ty().int_bits().is_some(),
         Some(LLVMCall) => value.callee().is_some_and(|callee| {

@@ -17,7 +17,7 @@ use super::checks::Layout;
 use super::fast_paths::call;
 use super::protocol::Frame;
 use crate::analysis::effects::{Defines, Effect};
-use crate::analysis::{induction::Countdown, loops::Loop, loops::Loops};
+use crate::analysis::{access::Access, induction::Countdown, loops::Loop, loops::Loops};
 use crate::ir::{Block, Builder, Opcode, Predicate, Value};
 use farside_abi::Kind;
 use std::collections::HashMap;
@@ -29,22 +29,12 @@ const MOST_INSTRUCTIONS: usize = 300;
 const FEWEST_TRIPS: u64 = 6;
 
 /// The innermost loops of a nest that could run in stretches. Ask before the checks are inserted.
-pub fn candidates<'a>(
-    loops: &'a Loops,
-    nest: &Loop,
-    layout: &Layout,
-    advice: &Advice,
-    defines: Defines,
-) -> Vec<&'a Loop> {
+pub fn candidates<'a>(loops: &'a Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Vec<&'a Loop> {
     let is_simple = |instruction: Value| match Effect::of(instruction, defines) {
         _ if instruction.is_terminator() => matches!(instruction.opcode(), Some(Opcode::LLVMBr | Opcode::LLVMSwitch)),
         Effect::None => instruction.opcode() != Some(Opcode::LLVMAlloca),
-        Effect::Accesses => !instruction.is_call(),
+        Effect::Accesses => Access::of(instruction).iter().all(Access::is_narrow),
         _ => false,
-    };
-    let appends = |inner: &Loop| {
-        let mut cursors = layout.sections.iter().filter(|section| section.kind == Kind::Cursor);
-        cursors.any(|section| section.members.iter().any(|member| inner.defines(member.access.instruction)))
     };
     let suits = |inner: &&Loop| {
         let instructions = inner.instructions();
@@ -52,7 +42,6 @@ pub fn candidates<'a>(
             && advice.runs(inner).trip_count() >= FEWEST_TRIPS
             && instructions.len() <= MOST_INSTRUCTIONS
             && instructions.into_iter().all(is_simple)
-            && !appends(inner)
     };
     loops.all().iter().filter(|inner| inner.children.is_empty() && nest.contains(inner.header)).filter(suits).collect()
 }
@@ -73,6 +62,8 @@ struct Quick<'a> {
     inner: &'a Loop,
     /// The slot of the scout that replays this loop, if one does.
     scout: Option<usize>,
+    /// The calls of the loop's checks, in order, each with its check's index.
+    checks: &'a [(Value, usize)],
     /// By check.
     tracks: HashMap<usize, Track>,
     blocks: HashMap<Block, Block>,
@@ -86,7 +77,13 @@ pub fn add(nest: &Checked, inner: &Loop, scout: Option<usize>) -> Block {
     let checks: Vec<_> =
         inner.instructions().into_iter().filter_map(|call| Some((call, *nest.calls.get(&call)?))).collect();
     let motions: Vec<_> = checks.iter().map(|&(call, index)| track::motion(nest, inner, call, index)).collect();
-    if !motions.iter().flatten().any(|motion| motion.stride != 0) {
+    // An append has no test that the copy could make instead, and two could share an entry of their section's table.
+    let can_run = |(&(_, index), motion): (&(Value, usize), &Option<_>)| {
+        let section = nest.layout.checks[index].section;
+        let sharing = checks.iter().filter(|&&(_, other)| nest.layout.checks[other].section == section);
+        nest.layout.sections[section].kind != Kind::Cursor || motion.is_some() && sharing.count() == 1
+    };
+    if !motions.iter().flatten().any(|motion| motion.stride != 0) || !checks.iter().zip(&motions).all(can_run) {
         return inner.header;
     }
     let function = inner.header.function();
@@ -101,10 +98,10 @@ pub fn add(nest: &Checked, inner: &Loop, scout: Option<usize>) -> Block {
     let tracks: HashMap<_, _> = tracks.collect();
     let blocks: HashMap<_, _> = inner.blocks.iter().map(|&block| (block, function.add_block("quick"))).collect();
     let done = Builder::at_end(blocks[&inner.header]).phi(unit.int(64)).named("done");
-    let mut quick = Quick { nest, inner, scout, tracks, blocks, twins: HashMap::new(), done };
+    let mut quick = Quick { nest, inner, scout, checks: &checks, tracks, blocks, twins: HashMap::new(), done };
 
     quick.copy_instructions();
-    let margin = prefetch::insert(&quick, &checks);
+    let margin = prefetch::insert(&quick);
     let mut limits: Vec<_> =
         checks.iter().filter_map(|(_, index)| Some(quick.tracks.get(index)?.iterations(&builder, margin))).collect();
     limits.extend(scout.map(|slot| call(&builder, "farside.credit", &[nest.frame.slot(&builder, slot)])));
@@ -113,12 +110,12 @@ pub fn add(nest: &Checked, inner: &Loop, scout: Option<usize>) -> Block {
     let length = limits.into_iter().reduce(|left, right| call(&builder, "farside.least", &[left, right]));
     let length = length.expect("there is a track").named("length");
     quick.connect(length, countdown.is_some());
-    let misses = quick.settle_checks(&checks);
+    let misses = quick.settle_checks();
 
     // Only now does the checked loop change, so that all of the above could analyse it.
     let head = Block::split_before(inner.header.first_insertion_point(), "head");
     Builder::at_end(head).jump(first);
-    quick.require_residents(&Builder::at_end(first), &checks, measuring);
+    quick.require_residents(&Builder::at_end(first), measuring);
     let any = builder.compare(Predicate::LLVMIntNE, length, unit.i64(0));
     let entry = function.add_block("stretch");
     builder.branch(any, entry, inner.header).set_branch_weights(&[200, 1]);
@@ -215,18 +212,30 @@ impl Quick<'_> {
         head.phis().into_iter().for_each(|phi| self.twins[&phi].add_incoming(phi, entry));
     }
 
-    /// A block that ends the stretch. The header has counted one iteration against the scout's credit already.
-    fn end(&self) -> Builder {
+    /// A block that ends the stretch just before the checked loop's instruction `at`. The header has counted one
+    /// iteration against the scout's credit already.
+    fn end(&self, at: Value) -> Builder {
         let builder = Builder::at_end(self.inner.header.function().add_block("end"));
         if let Some(slot) = self.scout {
             call(&builder, "farside.spend", &[self.nest.frame.slot(&builder, slot), self.done]);
+        }
+        let last = at.block().expect("an instruction");
+        for (fast_path, track) in self.checks.iter().filter_map(|(call, index)| Some((*call, self.tracks.get(index)?)))
+        {
+            track.finish(&builder, || {
+                let block = fast_path.block().expect("an instruction");
+                let comes_first =
+                    || last.instructions().into_iter().take_while(|&one| one != at).any(|one| one == fast_path);
+                let has_run = if block == last { comes_first() } else { self.nest.loops.cfg.dominates(block, last) };
+                builder.binary(Opcode::LLVMAdd, self.done, builder.unit().i64(has_run.into()))
+            });
         }
         builder
     }
 
     /// A block that ends the stretch, and takes an edge of the checked loop to an exit or to its header.
     fn leave(&self, from: Block, to: Block) -> Block {
-        let builder = self.end();
+        let builder = self.end(from.terminator());
         builder.jump(to);
         for phi in to.phis() {
             phi.add_incoming(self.twin(phi.incoming_from(from).expect("the edge exists")), builder.block());
@@ -236,14 +245,14 @@ impl Quick<'_> {
 
     /// Replaces each check of the copy by its track, or by a test. Returns the checks that are tested, each with the
     /// unfinished block that its test leads to on a miss.
-    fn settle_checks(&mut self, checks: &[(Value, usize)]) -> Vec<(Value, Block)> {
+    fn settle_checks(&mut self) -> Vec<(Value, Block)> {
         let mut misses = Vec::new();
-        for &(original, index) in checks {
+        for &(original, index) in self.checks {
             let twin = self.twins[&original];
             let pointer = if let Some(track) = self.tracks.get(&index) {
                 track.access(&Builder::before(twin), self.done)
             } else {
-                let (rest, miss) = (twin.block().expect("an instruction"), self.end().block());
+                let (rest, miss) = (twin.block().expect("an instruction"), self.end(original).block());
                 let builder = Builder::at_end(Block::split_before(twin, "quick"));
                 builder.locate_at(twin);
                 let kind = self.kind(index);
@@ -270,8 +279,8 @@ impl Quick<'_> {
     }
 
     /// The copy serves gathers and scatters only in place, so it is no use while their objects are not resident.
-    fn require_residents(&self, builder: &Builder, checks: &[(Value, usize)], then: Block) {
-        let random = checks.iter().filter(|&&(_, index)| matches!(self.kind(index), Kind::Gather | Kind::Scatter));
+    fn require_residents(&self, builder: &Builder, then: Block) {
+        let random = self.checks.iter().filter(|&&(_, index)| matches!(self.kind(index), Kind::Gather | Kind::Scatter));
         let open = random.map(|&(_, index)| call(builder, "farside.is_open", &[self.nest.frame.slot(builder, index)]));
         match open.reduce(|left, right| builder.binary(Opcode::LLVMAnd, left, right)) {
             Some(all_open) => builder.branch(all_open, then, self.inner.header),

@@ -15,10 +15,10 @@ const AHEAD: u64 = 48;
 const DEPTH_LIMIT: u32 = 12;
 
 /// Adds the prefetches to the copy. Returns how many iterations ahead they read.
-pub fn insert(quick: &Quick, checks: &[(Value, usize)]) -> u64 {
+pub fn insert(quick: &Quick) -> u64 {
     let layout = quick.nest.layout;
     let mut seen = Vec::new();
-    for &(fast_path, index) in checks {
+    for &(fast_path, index) in quick.checks {
         let (address, is_random) = (fast_path.operand(1), layout.sections[layout.checks[index].section].wants_scout());
         if is_random && !seen.contains(&address) && depends_on_tracks(quick, address, DEPTH_LIMIT) == Some(true) {
             let builder = Builder::before(quick.twin(fast_path));

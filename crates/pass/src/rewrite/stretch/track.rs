@@ -2,7 +2,7 @@
 
 use super::Checked;
 use crate::analysis::{address::Linear, induction, loops::Loop};
-use crate::ir::{Builder, Opcode, Value};
+use crate::ir::{Block, Builder, Opcode, Value};
 use crate::rewrite::fast_paths::call;
 use farside_abi::Kind;
 
@@ -21,15 +21,25 @@ pub fn motion(nest: &Checked, inner: &Loop, fast_path: Value, index: usize) -> O
     let check = &nest.layout.checks[index];
     let section = &nest.layout.sections[check.section];
     let count = nest.advice.wish(&check.parts[0].0).map_or(0, |wish| wish.count);
-    let is_usual = nest.loops.runs_every_iteration(inner, fast_path.block()?)
-        || count >= nest.advice.runs(inner).iterations / SELDOM;
+    let is_certain = nest.loops.runs_every_iteration(inner, fast_path.block()?);
+    let is_usual = is_certain || count >= nest.advice.runs(inner).iterations / SELDOM;
     let unit = inner.header.function().unit();
     let form = Linear::exactly(unit, fast_path.operand(1));
     let stride = induction::exact_stride(unit, inner, &form)?;
     let fits = match section.kind {
         Kind::Guard | Kind::Tile | Kind::Stream => true,
         Kind::Fields => stride == i64::from(section.stride),
-        Kind::Cursor | Kind::Gather | Kind::Scatter => false,
+        // The entry is moved on when the stretch ends, so it must be plain how many appends there were by then.
+        Kind::Cursor => {
+            let cfg = &nest.loops.cfg;
+            let goes_forward = |from: Block| {
+                from.successors()
+                    .into_iter()
+                    .all(|to| to == inner.header || !inner.contains(to) || cfg.position(to) > cfg.position(from))
+            };
+            stride == i64::from(check.width) && is_certain && inner.blocks.iter().copied().all(goes_forward)
+        }
+        Kind::Gather | Kind::Scatter => false,
     };
     (is_usual && fits).then_some(Motion { form, stride })
 }
@@ -67,6 +77,8 @@ pub struct Track {
     pitch: Value,
     /// The same for the marks of a field that is stored.
     marks: Option<(Value, Value)>,
+    /// For appends: their entry in the table, their first address, and whether they are made in place instead.
+    cursor: Option<(Value, Value, Value)>,
     /// The iterations for which it stays in its window.
     inside: Value,
     /// Whether bytes of the window that the loop never reads may be read all the same.
@@ -89,20 +101,29 @@ impl Track {
                 first: call(builder, "farside.cell", &[window, row]),
                 pitch: builder.binary(Opcode::LLVMMul, call(builder, "farside.pitch", &[window]), direction),
                 marks: check.stores.then(|| (call(builder, "farside.mark", &[window, row]), direction)),
+                cursor: None,
                 inside: call(builder, "farside.rows_inside", &[window, row, direction]),
                 is_far,
             };
         }
         let inside = call(builder, "farside.steps_inside", &[window, address, stride]);
+        if kind == Kind::Cursor {
+            let in_place = call(builder, "farside.in_view", &[window, address]);
+            let entry = call(builder, "farside.cursor", &[window, address, stride]);
+            let buffered = call(builder, "farside.appends_inside", &[window, entry, address, stride]);
+            let first = builder.select(in_place, address, call(builder, "farside.appended", &[entry, address]));
+            let (inside, cursor) = (builder.select(in_place, inside, buffered), Some((entry, address, in_place)));
+            return Self { kind, first, pitch: stride, marks: None, cursor, inside, is_far };
+        }
         let inside = exemption(builder, kind, fast_path)
             .map_or(inside, |exempt| builder.select(exempt, unit.i64(u64::MAX), inside));
         let first = if kind == Kind::Stream { call(builder, "farside.buffered", &[window, address]) } else { address };
-        Self { kind, first, pitch: stride, marks: None, inside, is_far }
+        Self { kind, first, pitch: stride, marks: None, cursor: None, inside, is_far }
     }
 
     /// The longest stretch that leaves room to read `margin` iterations ahead.
     pub fn iterations(&self, builder: &Builder, margin: u64) -> Value {
-        let margin = if self.kind == Kind::Guard { 0 } else { margin };
+        let margin = if matches!(self.kind, Kind::Guard | Kind::Cursor) { 0 } else { margin };
         call(builder, "farside.less", &[self.inside, builder.unit().i64(margin)])
     }
 
@@ -112,6 +133,13 @@ impl Track {
             builder.store(builder.unit().int(8).constant(u64::MAX), step(builder, first, direction, done));
         }
         step(builder, self.first, self.pitch, done)
+    }
+
+    /// Tells a cursor how many `appends` the stretch has made.
+    pub fn finish(&self, builder: &Builder, appends: impl FnOnce() -> Value) {
+        if let Some((entry, address, in_place)) = self.cursor {
+            call(builder, "farside.advance", &[entry, step(builder, address, self.pitch, appends()), in_place]);
+        }
     }
 
     /// Where the access's bytes will be `ahead` iterations after iteration `done`; or where they are, if local memory
