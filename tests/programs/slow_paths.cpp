@@ -41,6 +41,15 @@ uint64_t mix(uint64_t x) {
     return count - 1;
 }
 
+// The stamp is reloaded between a record's stores, for it may be one of them.
+[[gnu::noinline]] void build(uint64_t *rows, size_t count, const uint64_t *stamp) {
+    for (size_t i = 0; i < count; i++) {
+        uint64_t *row = rows + 8 * i;
+        memset(row, 1, 8 * sizeof *row);
+        row[2] = *stamp + i;
+    }
+}
+
 // Its hook may read what it has written, change what it is about to read, or throw.
 using Hook = void (*)(uint64_t *to, uint64_t *from, size_t i);
 
@@ -101,6 +110,10 @@ int main(int, char **argv) {
     size_t last = copy_until(b.data(), a.data(), kRows, cruel ? a[kRows / 2 + 17] : 0);
     printf("stopped %zu at %" PRIu64 "\n", last, b[last]);
     report("early exit", b);
+
+    uint64_t stamp = 9;
+    build(b.data(), kRows / 8, cruel ? &b[kRows / 2 + 1] : &stamp);
+    report("records", b);
 
     visit(b.data(), a.data(), kRows, cruel ? meddle : ignore);
     report("calls", b);

@@ -14,6 +14,7 @@ fn loops_tuned_on_a_kind_input_survive_a_cruel_one() {
         ("stream", "to[i] = from[i] * 3"),
         ("cursor", "to[i] = from[i] + 5"),
         ("cursor", "to[i] = from[i] ^ i"),
+        ("cursor", "row[2] = *stamp + i"),
         ("cursor", "to[i] = mix(i)"),
         ("stream", "sum += from[i]"),
         ("gather", "counts[key] += i"),

@@ -34,24 +34,84 @@ choose:
   store ptr null, ptr %frame, align 8
   %0 = call i1 @farside.is_far(ptr %b)
   %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 %0)
-  br i1 %1, label %plain1, label %loop
+  br i1 %1, label %plain1, label %head
+head:
+  %i = phi i64 [ %next13, %end ], [ %next, %loop ], [ 0, %choose ]
+  %2 = load ptr, ptr %frame, align 8
+  %3 = ptrtoint ptr %a to i64
+  %4 = mul i64 %3, 1
+  %5 = add i64 0, %4
+  %6 = mul i64 %i, 32
+  %7 = add i64 %5, %6
+  %8 = freeze i64 %7
+  %9 = inttoptr i64 %8 to ptr
+  %10 = call i1 @farside.is_far(ptr %9)
+  %11 = call i64 @farside.steps_inside(ptr %2, ptr %9, i64 32)
+  %12 = call i1 @farside.in_view(ptr %2, ptr %9)
+  %13 = call ptr @farside.cursor(ptr %2, ptr %9, i64 32)
+  %14 = call i64 @farside.appends_inside(ptr %2, ptr %13, ptr %9, i64 32)
+  %15 = call ptr @farside.appended(ptr %13, ptr %9)
+  %16 = select i1 %12, ptr %9, ptr %15
+  %17 = select i1 %12, i64 %11, i64 %14
+  %18 = call i64 @farside.less(i64 %17, i64 0)
+  %19 = mul i64 %i, 1
+  %20 = add i64 1, %19
+  %21 = freeze i64 %20
+  %22 = freeze i64 %n
+  %23 = sub i64 %22, %21
+  %24 = icmp ult i64 %21, %22
+  %25 = select i1 %24, i64 %23, i64 0
+  %26 = udiv i64 %25, 1
+  %27 = add i64 %26, 1
+  %length = call i64 @farside.least(i64 %18, i64 %27)
+  %28 = icmp ne i64 %length, 0
+  br i1 %28, label %quick16, label %loop, !prof !0
 loop:
-  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
   %row = getelementptr [32 x i8], ptr %a, i64 %i
   %rest = getelementptr i8, ptr %row, i64 8
-  %2 = getelementptr i8, ptr %rest, i64 -8
-  %3 = load ptr, ptr %frame, align 8
-  %4 = call ptr @farside.append(ptr %3, ptr %2, i64 32)
-  %5 = getelementptr i8, ptr %4, i64 8
-  %6 = getelementptr i8, ptr %4, i64 16
-  call void @llvm.memset.p0.i64(ptr %5, i8 0, i64 24, i1 false)
-  store i8 1, ptr %6, align 1
+  %29 = getelementptr i8, ptr %rest, i64 -8
+  %30 = load ptr, ptr %frame, align 8
+  %31 = call ptr @farside.append(ptr %30, ptr %29, i64 32)
+  %32 = getelementptr i8, ptr %31, i64 8
+  %33 = getelementptr i8, ptr %31, i64 16
+  call void @llvm.memset.p0.i64(ptr %32, i8 0, i64 24, i1 false)
+  store i8 1, ptr %33, align 1
   %id = load i64, ptr %b, align 8
-  store i64 %id, ptr %4, align 1
+  store i64 %id, ptr %31, align 1
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %loop, label %exit
+  br i1 %more, label %head, label %exit
 exit:
   call void @farside.leave(ptr %frame)
   ret void
+quick16:
+  %done = phi i64 [ %40, %quick16 ], [ 0, %head ]
+  %35 = phi i64 [ %next13, %quick16 ], [ %i, %head ]
+  %36 = mul i64 32, %done
+  %37 = getelementptr i8, ptr %16, i64 %36
+  %38 = getelementptr i8, ptr %37, i64 8
+  %39 = getelementptr i8, ptr %37, i64 16
+  call void @llvm.memset.p0.i64(ptr %38, i8 0, i64 24, i1 false)
+  store i8 1, ptr %39, align 1
+  %id12 = load i64, ptr %b, align 8
+  store i64 %id12, ptr %37, align 1
+  %next13 = add i64 %35, 1
+  %more14 = icmp ult i64 %next13, %n
+  %40 = add i64 %done, 1
+  %41 = icmp ne i64 %40, %length
+  br i1 %41, label %quick16, label %quick
+quick:
+  br i1 %more14, label %end, label %end15
+end:
+  %42 = add i64 %done, 1
+  %43 = mul i64 32, %42
+  %44 = getelementptr i8, ptr %9, i64 %43
+  call void @farside.advance(ptr %13, ptr %44, i1 %12)
+  br label %head
+end15:
+  %45 = add i64 %done, 1
+  %46 = mul i64 32, %45
+  %47 = getelementptr i8, ptr %9, i64 %46
+  call void @farside.advance(ptr %13, ptr %47, i1 %12)
+  br label %exit
 }

@@ -31,13 +31,37 @@ choose:
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
   %0 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %0, label %plain1, label %loop
+  br i1 %0, label %plain1, label %head
+head:
+  %i = phi i64 [ 0, %choose ], [ %next, %loop ], [ %next15, %quick ]
+  %1 = load ptr, ptr %frame, align 8
+  %2 = ptrtoint ptr %a to i64
+  %3 = mul i64 %2, 1
+  %4 = add i64 8, %3
+  %5 = mul i64 %i, 32
+  %6 = add i64 %4, %5
+  %7 = freeze i64 %6
+  %8 = inttoptr i64 %7 to ptr
+  %9 = call i1 @farside.is_far(ptr %8)
+  %10 = call i64 @farside.steps_inside(ptr %1, ptr %8, i64 32)
+  %11 = call i64 @farside.less(i64 %10, i64 0)
+  %12 = mul i64 %i, 1
+  %13 = add i64 1, %12
+  %14 = freeze i64 %13
+  %15 = freeze i64 %n
+  %16 = sub i64 %15, %14
+  %17 = icmp ult i64 %14, %15
+  %18 = select i1 %17, i64 %16, i64 0
+  %19 = udiv i64 %18, 1
+  %20 = add i64 %19, 1
+  %length = call i64 @farside.least(i64 %11, i64 %20)
+  %21 = icmp ne i64 %length, 0
+  br i1 %21, label %quick18, label %loop, !prof !0
 loop:
-  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
   %row = getelementptr [32 x i8], ptr %a, i64 %i
   %rest = getelementptr i8, ptr %row, i64 8
-  %1 = load ptr, ptr %frame, align 8
-  call void @farside.mapped(ptr %1, ptr %rest, i64 24)
+  %22 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %22, ptr %rest, i64 24)
   call void @llvm.memset.p0.i64(ptr align 8 %rest, i8 0, i64 24, i1 false)
   %flag = getelementptr i8, ptr %row, i64 16
   store i8 1, ptr %flag, align 1
@@ -46,8 +70,26 @@ loop:
   store i64 %id, ptr %row, align 8
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %loop, label %exit
+  br i1 %more, label %head, label %exit
 exit:
   call void @farside.leave(ptr %frame)
   ret void
+quick18:
+  %done = phi i64 [ %25, %quick18 ], [ 0, %head ]
+  %24 = phi i64 [ %next15, %quick18 ], [ %i, %head ]
+  %row10 = getelementptr [32 x i8], ptr %a, i64 %24
+  %rest11 = getelementptr i8, ptr %row10, i64 8
+  call void @llvm.memset.p0.i64(ptr align 8 %rest11, i8 0, i64 24, i1 false)
+  %flag12 = getelementptr i8, ptr %row10, i64 16
+  store i8 1, ptr %flag12, align 1
+  %id.at13 = getelementptr i64, ptr %b, i64 %24
+  %id14 = load i64, ptr %id.at13, align 8
+  store i64 %id14, ptr %row10, align 8
+  %next15 = add i64 %24, 1
+  %more16 = icmp ult i64 %next15, %n
+  %25 = add i64 %done, 1
+  %26 = icmp ne i64 %25, %length
+  br i1 %26, label %quick18, label %quick
+quick:
+  br i1 %more16, label %head, label %exit
 }
