@@ -24,7 +24,8 @@ Measured on a busy machine, 4 threads, untuned:
 | Fill 2 GiB, then sum it three times | 328 MiB | 2,300 for 4,096 lines | 6.47 GB for 6.44 read | 0.85-0.95 s a sum |
 | 40,000 random reads of 1 GiB | 82 MiB | 35,000 | 5.4 KB a fault | 1.8 s, so 180 µs a read in each thread |
 
-A job that takes 2,000 such page faults a second for five seconds is told so, once.
+A job that takes 2,000 such page faults a second for five seconds, or a twelfth as many whole lines outside any stream, is
+told so, once.
 
 ## Several plain handlers, not one asynchronous one
 

@@ -17,7 +17,7 @@ use crate::lane::Patience;
 use crate::mapping::{Ahead, Cause, Waiter};
 use crate::protocol::{Backing, Event, Intent, State};
 use crate::queue::Need;
-use crate::readahead::{self, Direction, MAX_RUN_PAGES};
+use crate::readahead::{self, Direction, HOT_FAULTS, MAX_RUN_PAGES};
 use crate::stats::Counter;
 use crate::sys::{self, Fault};
 use crate::table::Home;
@@ -130,6 +130,9 @@ impl Handler {
             let machine = line.machine();
             if may_go_whole && self.goes_whole(&mut line, access, waiter.is_none()) {
                 drop(line);
+                if machine.may_fetch_pages() && access.stream(EDGE_PAGES).is_none() {
+                    cache.counters.add(Counter::Scattered, HOT_FAULTS as usize);
+                }
                 if cache.map_whole(access.line, access.intent, Cause::Fault) {
                     return true;
                 }
@@ -193,6 +196,7 @@ impl Handler {
         // SAFETY: the buffer is ours, and we wait for the ticket before we look at it.
         unsafe { cache.lane().read(place.slab, Class::Demand, op) }.finish();
         cache.counters.add(Counter::FaultBytes, range.len());
+        cache.counters.add(Counter::Scattered, usize::from(run.len() == 1));
         cache.charge(range.len());
 
         let mut line = cache.line(access.line);

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use crate::cache::Cache;
 use crate::queue::Need;
+use crate::stats::Counter;
 use crate::sys::{self, ResidentSize};
 
 const TICK: Duration = Duration::from_millis(5);
@@ -15,7 +16,7 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// Ticks before a lane that is only reading counts as untended. Its own thread would rather receive the bytes itself,
 /// into its own processor cache.
 const READ_TICKS: u32 = 8;
-/// A job thrashes if it takes this many single-page faults in each of so many periods in a row.
+/// A job thrashes if it takes this many scattered faults in each of so many periods in a row.
 const THRASHING_FAULTS: u64 = 2000;
 const THRASHING_PERIODS: u32 = 5;
 
@@ -32,7 +33,7 @@ pub(crate) fn start(cache: &'static Cache) -> io::Result<()> {
         period_start: Instant::now(),
         other_bytes: [0; 2],
         quiet_ticks: Vec::new(),
-        page_faults: 0,
+        scattered_faults: 0,
         thrashing_periods: 0,
     };
     janitor.measure();
@@ -53,7 +54,7 @@ struct Janitor {
     /// For each lane, how long it has had requests in flight without being polled.
     quiet_ticks: Vec<u32>,
     /// The count at the start of this period.
-    page_faults: u64,
+    scattered_faults: u64,
     thrashing_periods: u32,
 }
 
@@ -106,16 +107,15 @@ impl Janitor {
     }
 
     fn notice_thrashing(&mut self) {
-        let total = self.cache.page_faults.load(Relaxed);
-        let faults = total - std::mem::replace(&mut self.page_faults, total);
+        let total = self.cache.counters.get(Counter::Scattered);
+        let faults = total - std::mem::replace(&mut self.scattered_faults, total);
         if self.thrashing_periods < THRASHING_PERIODS {
             self.thrashing_periods = if faults >= THRASHING_FAULTS { self.thrashing_periods + 1 } else { 0 };
             if self.thrashing_periods == THRASHING_PERIODS {
-                sys::say(format_args!(
-                    "this job is thrashing: it waits for {faults} scattered page faults a second. Tune it with `farside \
-                     tune`; if it is tuned, `farside explain` names the loops that were left alone. More \
-                     --local-memory helps too"
-                ));
+                sys::say(
+                    "this job is thrashing: it keeps waiting for scattered page faults. Tune it with `farside tune`; if \
+                     it is tuned, `farside explain` names the loops that were left alone. More --local-memory helps too",
+                );
             }
         }
     }

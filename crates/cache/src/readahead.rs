@@ -13,7 +13,7 @@ pub(crate) const MAX_RUN_PAGES: usize = 32;
 /// A stream that has come this far without a gap gets its next line whole.
 const WHOLE_LINE_PAGES: usize = LINE_PAGES / 2;
 /// A line costs about as much as this many faults.
-const HOT_FAULTS: u32 = 12;
+pub(crate) const HOT_FAULTS: u32 = 12;
 
 /// The way that a stream goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -56,6 +56,8 @@ pub struct Usage {
 #[derive(Clone, Copy)]
 pub(crate) enum Counter {
     Faults,
+    /// What faults outside any stream have fetched, in page fetches: a line counts as several.
+    Scattered,
     FaultBytes,
     LineBytes,
     PrefetchUsed,
