@@ -44,6 +44,6 @@ shared buffer. So a class of millions stops at half, and the next size still fin
 - We kept a few freed lines for reuse, and expected lenders to get all the rest back. But lenders reclaim whole slabs,
   and lines are striped over them, so the last few lines held the newest and largest slabs. A job that had freed 256 MiB
   never got down to 32 MiB. Now a thread trims the arenas each second.
-- The heap committed a quarter ahead, and the cache reserved a half ahead. With about 280 MiB live, a cluster that holds
+- The heap committed a quarter ahead, and the cache reserved a half ahead. With what we reckon was 280 MiB live, a cluster that holds
   two copies of 384 MiB refused an allocation. It is now a sixteenth and an eighth. Only an arena that is striped
   narrowly still grows by half, as a gather costs a request for each slab.

@@ -31,7 +31,7 @@ data, and then reads it for the first time.
 ## What we had not foreseen
 
 - glibc's `fork` resets the lock of every open stream before it calls any handler. So `FILE`s are allocated locally.
-- With jemalloc linked in, its fork handlers ran before ours, `pthread_create` in the child called its `calloc`, and
-  Rust's standard library called its `malloc` by name. Each touched far memory before the pager was there. We now register
-  first, inherit the stack of one of the job's threads, and bind our own calls to our own `malloc`. A program with its
-  own `malloc` and an open stream in far memory still loses its child to a segmentation fault.
+- With jemalloc linked in, children crashed: Rust's standard library calls `malloc` by name when it starts a thread, and
+  that touched far memory before the pager was there. jemalloc's fork handlers and `pthread_create`'s `calloc` could do
+  the same. So we bind our own calls to our own `malloc`, register first, and inherit the stack of one of the job's
+  threads. A program with its own `malloc` and an open stream in far memory still loses its child to a segmentation fault.
