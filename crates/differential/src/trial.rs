@@ -14,6 +14,9 @@ use crate::generate::{self, Dialect, pick};
 /// Turns a hang into a failure. A bad plan may be slow, so it is generous.
 const PATIENCE_SECONDS: &str = "300";
 
+/// The one thing that may be said on standard error: it is true of any job under a bad enough plan.
+const THRASHING: &str = "farside: this job is thrashing";
+
 /// What is shared by all trials.
 pub struct Bench {
     folder: PathBuf,
@@ -62,7 +65,8 @@ impl Bench {
         command.args(["--kill-after=5", PATIENCE_SECONDS, "sh", "-c", line]).current_dir(folder).env("PATH", path);
         let output = command.output().context("cannot start `timeout`")?;
         let complaint = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success() && complaint.is_empty(), "`{line}` ended with {}\n{complaint}", output.status);
+        let is_quiet = complaint.lines().all(|line| line.starts_with(THRASHING));
+        ensure!(output.status.success() && is_quiet, "`{line}` ended with {}\n{complaint}", output.status);
         Ok(String::from_utf8_lossy(&output.stdout).into_owned())
     }
 }
