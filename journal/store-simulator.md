@@ -7,7 +7,8 @@ A seed has six seconds of crashes, restarts, pauses, one-way partitions, partiti
 connections, messages that arrive seconds after their connection was closed, channels and whole jobs that stop, drains, joins, and a rival
 that fills the lenders. One seed in five crashes lenders without waiting for repair; requests may then fail, but not lie.
 
-**It found no bug**, in 100,000 seeds before writes were relayed. That proves little by itself, so seven bugs
+**It found no bug**, in 100,000 seeds before writes were relayed, or in 100,000 with relays and the harsher faults below
+(4 million faults, 76 million reads and writes checked). That proves little by itself, so seven bugs
 were [planted](../tests/plants/README.md), and at first the thousand seeds of the short form missed three:
 
 | Missed | Why | Now |
