@@ -40,7 +40,14 @@ impl<'a> Choice<'a> {
     }
 
     pub fn pattern(&self, access: &FarAccess) -> Pattern {
-        self.shared.unwrap_or_else(|| self.for_reader(access))
+        let Some(shared) = self.shared else { return self.for_reader(access) };
+        let fits = match shared {
+            Pattern::Guard | Pattern::Tile { .. } => true,
+            Pattern::Cursor { .. } | Pattern::Scatter => !access.outline.kind.reads() && can_buffer(access),
+            _ => can_buffer(access),
+        };
+        // A rare misfit, such as the copy of a merge's tail, only makes the buffers drain when it runs.
+        if fits || self.deciders().any(|decider| decider.index == access.index) { shared } else { Pattern::Guard }
     }
 
     /// Why the access is random and yet not buffered, if it is.
@@ -119,7 +126,10 @@ impl<'a> Choice<'a> {
 
     fn for_writers(&self) -> Pattern {
         let buffered = !self.group.drains_often && self.deciders().all(can_buffer);
-        let reads = self.deciders().any(|access| access.outline.kind.reads());
+        // Even a load that never moves would drain a write-only buffer each time.
+        let least_touches = SAY_SHARE * self.deciders().map(|access| access.touches).fold(0.0, f64::max);
+        let reads = self.deciders().any(|access| access.outline.kind.reads())
+            || self.group.members.iter().any(|access| access.outline.kind.reads() && access.touches >= least_touches);
         let (mut random_bytes, mut cursors, mut backward) = (0.0, 1, true);
         for access in self.deciders() {
             match self.shape(access) {
@@ -155,15 +165,16 @@ impl<'a> Choice<'a> {
     /// Whether the group's stores write each byte of an array once, from the first to the last.
     fn fills_in_order(&self) -> bool {
         let Some(record) = record(self.deciders()) else { return false };
+        // The stores may take turns, as in a merge, so it is their sum that must match the distance that each travels.
+        let stored_bytes: f64 = self.deciders().map(|access| access.touches * access.width()).sum();
         let appends = |access: &FarAccess| match access.shape {
             Shape::Sweep { backward: false, step_bytes, .. } => {
-                step_bytes < 1.5 * f64::from(record.stride) && access.moves() > 0.99 * access.touches
+                (0.7..1.3).contains(&(stored_bytes / (access.touches * step_bytes)))
+                    && access.moves() > 0.99 * access.touches
             }
             _ => false,
         };
-        !record.ragged
-            && record.used_bytes == u64::from(record.stride)
-            && self.deciders().all(|access| appends(access) && !access.outline.kind.is_bulk())
+        !record.ragged && record.used_bytes == u64::from(record.stride) && self.deciders().all(appends)
     }
 
     fn fields(&self) -> Option<Pattern> {

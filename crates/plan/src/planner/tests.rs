@@ -154,6 +154,14 @@ fn only_what_is_written_whole_and_not_read_gets_cursors() {
 }
 
 #[test]
+fn stores_that_take_turns_share_a_cursor_and_a_rare_load_does_not_spoil_it() {
+    let rare = Motion { touches: 10.0, ..Motion::default() };
+    let merge = Case::new().word(Store, 0, sweep(16)).word(Store, 0, sweep(16)).word(Load, 0, rare);
+    assert_eq!(merge.patterns(), [Pattern::Cursor { count: 1 }, Pattern::Cursor { count: 1 }, Pattern::Guard]);
+    assert_eq!(Case::new().word(Store, 0, sweep(16)).patterns(), [Pattern::SWEEP]);
+}
+
+#[test]
 fn two_objects_of_one_site_are_planned_apart() {
     let mut pass = Case::new().word(Load, 0, sweep(8)).word(Store, 0, appends(256.0));
     pass.function().accesses.values_mut().for_each(|access| access.companions.clear());
