@@ -13,6 +13,7 @@ mod copies;
 mod descriptor;
 mod fast_paths;
 mod fills;
+mod gathers;
 mod nests;
 mod protocol;
 mod remarks;

@@ -5,19 +5,15 @@
 //! [`Kind`] are about shapes, and the runtime checks addresses.
 
 use super::advice::{Advice, Wish};
-use super::fills;
+use super::{fills, gathers};
 use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::waiting::may_be_delayed;
 use crate::analysis::{access::Access, address::Linear, induction, loops::Loop, loops::Loops};
-use crate::ir::{Function, Opcode, Unit, Value};
+use crate::ir::{Function, Unit, Value};
 use farside_abi::{Kind, MAX_COLUMNS, MAX_WIDTH};
 use farside_plan::{Obstacle, Pattern};
 use std::mem::discriminant;
 
-/// Fields of a gathered record that are further apart than this are fetched separately.
-const GATHER_GAP_BYTES: i64 = 64;
-/// The largest node of a list or a tree that is fetched whole.
-const NODE_BYTES: i64 = 64;
 /// Accesses between two synchronisations below which a buffer that has to drain, or to start again, is not worth it.
 const QUIET_RUN: u64 = 64;
 
@@ -32,11 +28,13 @@ pub struct Member {
 }
 
 impl Member {
-    fn start(&self) -> i64 {
+    /// Where it starts in its record.
+    pub fn start(&self) -> i64 {
         self.form.constant
     }
 
-    fn end(&self) -> i64 {
+    /// Where it ends in its record.
+    pub fn end(&self) -> i64 {
         self.start().saturating_add_unsigned(self.access.bytes().unwrap_or(0))
     }
 
@@ -239,19 +237,10 @@ fn serve(unit: Unit, loops: &Loops, nest: &Loop, group: Vec<Member>) -> Vec<Sect
             sections.extend(cursors.into_iter().map(|members| Section::new(Kind::Stream, members)));
         }
         Pattern::Fields { stride } => sections.extend(records(fit).map(|record| fields(unit, loops, record, stride))),
-        Pattern::Gather { .. } if fit.iter().any(|member| member.access.writes()) => sections.push(aligned_gather(fit)),
-        Pattern::Gather { .. } => {
-            let (scans, others): (Vec<_>, Vec<_>) = records(fit).partition(|record| is_scan(unit, loops, record));
-            let (mut nodes, mut lookups): (Vec<_>, Vec<_>) =
-                others.into_iter().partition(|record| is_node(loops, record));
-            if nodes.len() > 1 {
-                sections.push(node_gather(nodes.concat()));
-            } else {
-                lookups.append(&mut nodes);
-            }
-            sections.extend(lookups.into_iter().flat_map(record_gathers));
-            sections.extend((!scans.is_empty()).then(|| aligned_gather(scans.concat())));
+        Pattern::Gather { .. } if fit.iter().any(|member| member.access.writes()) => {
+            sections.push(gathers::aligned(fit))
         }
+        Pattern::Gather { .. } => sections.extend(gathers::for_loads(unit, loops, records(fit).collect())),
         Pattern::Cursor { .. } if records(fit.clone()).any(|record| has_holes(&record)) => {
             sections.extend(tiles(
                 fit,
@@ -295,7 +284,7 @@ fn has_holes(record: &[Member]) -> bool {
 }
 
 /// Sets each member's offset, and returns the bytes from the record's first selected byte to its last.
-fn measure(record: &mut [Member]) -> u32 {
+pub fn measure(record: &mut [Member]) -> u32 {
     let first = record.iter().map(Member::start).min().unwrap_or(0);
     let distance = |to: i64| u32::try_from(to.abs_diff(first)).expect("a record's fields are near one another");
     record.iter_mut().for_each(|member| member.offset = distance(member.start()));
@@ -332,71 +321,4 @@ fn columns(record: &[Member]) -> Option<Vec<(u32, u32)>> {
     let fits = joined.len() <= MAX_COLUMNS && joined.iter().all(|(start, end)| (end - start) as usize <= MAX_WIDTH);
     let legal = fits && stored.iter().all(|store| joined.contains(store));
     legal.then(|| joined.into_iter().map(|(start, end)| (start, end - start)).collect())
-}
-
-/// Whether a loop goes on from each random address to the records after it, as along a short list.
-fn is_scan(unit: Unit, loops: &Loops, record: &[Member]) -> bool {
-    let block = record[0].access.instruction.block().expect("an instruction");
-    let is_constant =
-        loops.innermost(block).is_none_or(|around| induction::stride(unit, around, &record[0].form) == Some(0));
-    let span =
-        record.iter().map(Member::end).max().unwrap_or(0).abs_diff(record.iter().map(Member::start).min().unwrap_or(0));
-    let runs_on = |member: &Member| matches!(member.wish.pattern, Pattern::Gather { line_bytes, .. } if u64::from(line_bytes) >= 4 * span);
-    !is_constant && record.iter().any(runs_on)
-}
-
-/// Whether a record is at the start of whatever a pointer that the loop has found points to.
-fn is_node(loops: &Loops, record: &[Member]) -> bool {
-    let Member { form, access, .. } = &record[0];
-    let is_found = |root| {
-        let mut around = access.instruction.block().into_iter().flat_map(|block| loops.around(block));
-        around.any(|around| !induction::is_invariant(around, root))
-    };
-    let picks_field = |&(term, _): &(Value, i64)| {
-        term.opcode() == Some(Opcode::LLVMSelect) && term.operands()[1..].iter().all(|arm| arm.as_int().is_some())
-    };
-    form.root.is_some_and(is_found)
-        && form.terms.iter().all(picks_field)
-        && record.iter().all(|member| member.start() >= 0 && member.end() <= NODE_BYTES)
-}
-
-/// A walk reads a node's link, key and value at different places in its code. One line for all saves a round for each.
-fn node_gather(members: Vec<Member>) -> Section {
-    let end = members.iter().map(Member::end).max().and_then(|end| u32::try_from(end).ok()).unwrap_or(1);
-    let section = aligned_gather(members);
-    Section { line_bytes: section.line_bytes.max(end.next_power_of_two()), ..section }
-}
-
-/// One gather for each cluster of a record's fields.
-fn record_gathers(mut record: Vec<Member>) -> Vec<Section> {
-    record.sort_by_key(Member::start);
-    let mut clusters: Vec<Vec<Member>> = Vec::new();
-    for member in record {
-        let is_near = |cluster: &&mut Vec<Member>| {
-            member.end().abs_diff(cluster[0].start()) <= MAX_WIDTH as u64
-                && cluster.iter().any(|other| member.start() <= other.end().saturating_add(GATHER_GAP_BYTES))
-        };
-        match clusters.last_mut().filter(is_near) {
-            Some(cluster) => cluster.push(member),
-            None => clusters.push(vec![member]),
-        }
-    }
-    let gather = |mut cluster: Vec<Member>| {
-        let line_bytes = measure(&mut cluster);
-        Section { line_bytes, columns: vec![(0, line_bytes)], ..Section::new(Kind::Gather, cluster) }
-    };
-    clusters.into_iter().map(gather).collect()
-}
-
-/// With aligned lines, neighbouring addresses share a line, and a load finds the byte that a store has changed.
-fn aligned_gather(members: Vec<Member>) -> Section {
-    let line = |member: &Member| {
-        let planned = if let Pattern::Gather { line_bytes, .. } = member.wish.pattern { line_bytes } else { 1 };
-        let width = member.access.bytes().unwrap_or(1).next_power_of_two();
-        // An access that straddles two lines takes the slow path, so one that may be misaligned needs a longer line.
-        let room = if u64::from(member.access.instruction.alignment()) < width { width * 4 } else { width };
-        room.max(planned.into()).min(MAX_WIDTH as u64)
-    };
-    let line_bytes = members.iter().map(line).max().and_then(|bytes| u32::try_from(bytes).ok()).unwrap_or(1);
-    Section { line_bytes, aligned: true, ..Section::new(Kind::Gather, members) }
 }

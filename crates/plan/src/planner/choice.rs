@@ -96,6 +96,20 @@ impl<'a> Choice<'a> {
 
     fn for_reader(&self, access: &FarAccess) -> Pattern {
         let buffered = can_buffer(access);
+        // A tile beside a busier gather strays now and then, and each time it maps a whole line.
+        let gathered = self.deciders().filter(|other| can_buffer(other) && other.moves() > 4.0 * access.moves());
+        let gathered = gathered.filter_map(|other| match self.shape(other) {
+            Shape::Random { run_bytes } if buffered => Some(line_bytes(run_bytes)),
+            _ => None,
+        });
+        let would_tile = match self.shape(access) {
+            Shape::Cursors { .. } | Shape::Wander { .. } => true,
+            Shape::Sweep { .. } => access.layout().is_none(),
+            Shape::Still | Shape::Random { .. } => false,
+        };
+        if let Some(line_bytes) = gathered.max().filter(|_| would_tile) {
+            return Pattern::Gather { writes: false, line_bytes };
+        }
         match self.shape(access) {
             // A rare load of another field belongs with the loads that it accompanies.
             Shape::Still => {

@@ -1,0 +1,100 @@
+//! Chooses the lines that gathers fetch.
+//!
+//! A line that is exactly a record's fields moves the fewest bytes. But each new line that an iteration depends on
+//! costs its scout a round, so loads that stay near one another share aligned lines instead.
+
+use super::sections::{Member, Section, measure};
+use crate::analysis::{induction, loops::Loops};
+use crate::ir::{Opcode, Unit, Value};
+use farside_abi::{Kind, MAX_WIDTH};
+use farside_plan::Pattern;
+
+/// Fields of a gathered record that are further apart than this are fetched separately.
+const GATHER_GAP_BYTES: i64 = 64;
+/// The largest node of a list or a tree that is fetched whole.
+const NODE_BYTES: i64 = 64;
+
+/// The sections for the records of one object, which the nest only reads.
+pub fn for_loads(unit: Unit, loops: &Loops, records: Vec<Vec<Member>>) -> Vec<Section> {
+    let (scans, others): (Vec<_>, Vec<_>) = records.into_iter().partition(|record| is_scan(unit, loops, record));
+    let count = |records: &[Vec<Member>]| records.iter().flatten().map(|member| member.wish.count).sum::<u64>();
+    // Lists that are mostly scanned are in the scans' lines anyway, for whoever else looks at them.
+    if count(&scans) / 4 > count(&others) {
+        return vec![aligned([scans, others].concat().concat())];
+    }
+    let (mut nodes, mut lookups): (Vec<_>, Vec<_>) = others.into_iter().partition(|record| is_node(loops, record));
+    if nodes.len() == 1 {
+        lookups.append(&mut nodes);
+    }
+    let mut sections: Vec<_> = lookups.into_iter().flat_map(record_gathers).collect();
+    sections.extend((!nodes.is_empty()).then(|| node_gather(nodes.concat())));
+    sections.extend((!scans.is_empty()).then(|| aligned(scans.concat())));
+    sections
+}
+
+/// Whether a loop goes on from each random address to the records after it, as along a short list.
+fn is_scan(unit: Unit, loops: &Loops, record: &[Member]) -> bool {
+    let block = record[0].access.instruction.block().expect("an instruction");
+    let is_constant =
+        loops.innermost(block).is_none_or(|around| induction::stride(unit, around, &record[0].form) == Some(0));
+    let span =
+        record.iter().map(Member::end).max().unwrap_or(0).abs_diff(record.iter().map(Member::start).min().unwrap_or(0));
+    let runs_on = |member: &Member| matches!(member.wish.pattern, Pattern::Gather { line_bytes, .. } if u64::from(line_bytes) >= 4 * span);
+    !is_constant && record.iter().any(runs_on)
+}
+
+/// Whether a record is at the start of whatever a pointer that the loop has found points to.
+fn is_node(loops: &Loops, record: &[Member]) -> bool {
+    let Member { form, access, .. } = &record[0];
+    let is_found = |root| {
+        let mut around = access.instruction.block().into_iter().flat_map(|block| loops.around(block));
+        around.any(|around| !induction::is_invariant(around, root))
+    };
+    let picks_field = |&(term, _): &(Value, i64)| {
+        term.opcode() == Some(Opcode::LLVMSelect) && term.operands()[1..].iter().all(|arm| arm.as_int().is_some())
+    };
+    form.root.is_some_and(is_found)
+        && form.terms.iter().all(picks_field)
+        && record.iter().all(|member| member.start() >= 0 && member.end() <= NODE_BYTES)
+}
+
+/// A walk reads a node's link, key and value at different places in its code. One line for all saves a round for each.
+fn node_gather(members: Vec<Member>) -> Section {
+    let end = members.iter().map(Member::end).max().and_then(|end| u32::try_from(end).ok()).unwrap_or(1);
+    let section = aligned(members);
+    Section { line_bytes: section.line_bytes.max(end.next_power_of_two()), ..section }
+}
+
+/// One gather for each cluster of a record's fields.
+fn record_gathers(mut record: Vec<Member>) -> Vec<Section> {
+    record.sort_by_key(Member::start);
+    let mut clusters: Vec<Vec<Member>> = Vec::new();
+    for member in record {
+        let is_near = |cluster: &&mut Vec<Member>| {
+            member.end().abs_diff(cluster[0].start()) <= MAX_WIDTH as u64
+                && cluster.iter().any(|other| member.start() <= other.end().saturating_add(GATHER_GAP_BYTES))
+        };
+        match clusters.last_mut().filter(is_near) {
+            Some(cluster) => cluster.push(member),
+            None => clusters.push(vec![member]),
+        }
+    }
+    let gather = |mut cluster: Vec<Member>| {
+        let line_bytes = measure(&mut cluster);
+        Section { line_bytes, columns: vec![(0, line_bytes)], ..Section::new(Kind::Gather, cluster) }
+    };
+    clusters.into_iter().map(gather).collect()
+}
+
+/// With aligned lines, neighbouring addresses share a line, and a load finds the byte that a store has changed.
+pub fn aligned(members: Vec<Member>) -> Section {
+    let line = |member: &Member| {
+        let planned = if let Pattern::Gather { line_bytes, .. } = member.wish.pattern { line_bytes } else { 1 };
+        let width = member.access.bytes().unwrap_or(1).next_power_of_two();
+        // An access that straddles two lines takes the slow path, so one that may be misaligned needs a longer line.
+        let room = if u64::from(member.access.instruction.alignment()) < width { width * 4 } else { width };
+        room.max(planned.into()).min(MAX_WIDTH as u64)
+    };
+    let line_bytes = members.iter().map(line).max().and_then(|bytes| u32::try_from(bytes).ok()).unwrap_or(1);
+    Section { line_bytes, aligned: true, ..Section::new(Kind::Gather, members) }
+}
