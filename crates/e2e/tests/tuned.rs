@@ -32,8 +32,21 @@ macro_rules! programs {
 }
 
 programs!("bench/jobs": join, rollup, pagerank, graph_rank, #[ignore = "tuning polars takes minutes"] polars_join);
-programs!("bench/corpus": asof_join, bfs, chained_join, merge_join, record_sort, url_counts);
-programs!("bench/corpus": group_by, mutual_friends, push_rank, user_visits);
+programs!("bench/corpus": asof_join, bfs, chained_join, merge_join, push_rank, record_sort, user_visits);
+
+/// In so small a budget these run on page faults, for minutes.
+const THRASHERS: [&str; 3] = ["group_by", "mutual_friends", "url_counts"];
+
+#[test]
+fn the_thrashers_locally() {
+    THRASHERS.iter().for_each(|name| check("bench/corpus", name, &[]));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn the_thrashers_on_far_memory() {
+    THRASHERS.iter().for_each(|name| check("bench/corpus", name, &[String::new()]));
+}
 
 #[test]
 fn switches_change_only_the_speed() {
