@@ -23,3 +23,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** Under a random plan, replacing a list of 32,768 small objects took one thread 58 s and another over 120 s, on crowded cores; the cause is not known. Found by the checker: `check long`, seed 1053, `build_list` in `rust.random`.
 - The pass called the runtime's functions by declarations that LLVM's linker had dropped as unused, so no nest could be rewritten. Found by the first tuning of the core jobs. "Reach the runtime only through fast paths, and hint the sweeps of untuned loops"
 - A tile on an arena that the same nest gathered from mapped a whole line for each stray load. Found by running `mutual_friends`. "Let loads join a busier gather of their object, and share the lines of its scans"
+- A new-handler ran while the loop that had called `operator new` still held buffered stores. Found by reading which calls the pass trusts. "Empty a loop's buffers before a refused allocation returns"

@@ -6,7 +6,7 @@
 #include <cinttypes>
 #include <cstdio>
 #include <cstring>
-#include <stdexcept>
+#include <new>
 #include <thread>
 #include <vector>
 
@@ -71,6 +71,24 @@ void fail(uint64_t *to, uint64_t *, size_t i) {
     if (i > 3 * kSeldom) throw to[i];
 }
 
+const uint64_t *watched;
+void *volatile kept;
+
+// A refused allocation runs the new-handler, which must see what the loop has stored.
+[[gnu::noinline]] void allocate(uint64_t *to, size_t count, size_t bytes) {
+    watched = to + 999;
+    std::set_new_handler([] { throw *watched; });
+    try {
+        for (size_t i = 0; i < count; i++) {
+            to[i] = mix(~i);
+            if (i % kSeldom == 1000) kept = operator new(bytes);
+        }
+    } catch (uint64_t seen) {
+        printf("refused %" PRIu64 "\n", seen);
+    }
+    std::set_new_handler(nullptr);
+}
+
 [[gnu::noinline]] void produce(uint64_t *to, size_t count, std::atomic<size_t> &ready) {
     for (size_t i = 0; i < count; i++) {
         to[i] = mix(i);
@@ -124,6 +142,8 @@ int main(int, char **argv) {
         printf("caught %" PRIu64 "\n", seen);
     }
     report("unwinding", a);
+
+    allocate(b.data(), kRows, cruel ? size_t{1} << 50 : 8);
 
     std::atomic<size_t> ready{0};
     std::thread producer([&] { produce(a.data(), kRows, ready); });

@@ -1,5 +1,5 @@
 //! Buffered loops stay right when a run breaks what the profile saw: arguments alias, a loop ends early, a call
-//! reads, writes or throws, another thread synchronises, a table grows.
+//! reads, writes or throws, an allocation is refused, another thread synchronises, a table grows.
 
 use farside_e2e::{Cluster, Program, Run, command};
 
@@ -15,6 +15,7 @@ fn loops_tuned_on_a_kind_input_survive_a_cruel_one() {
         ("cursor", "to[i] = from[i] + 5"),
         ("cursor", "to[i] = from[i] ^ i"),
         ("cursor", "row[2] = *stamp + i"),
+        ("cursor", "to[i] = mix(~i)"),
         ("cursor", "to[i] = mix(i)"),
         ("stream", "sum += from[i]"),
         ("gather", "counts[key] += i"),

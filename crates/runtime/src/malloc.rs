@@ -105,6 +105,9 @@ fn noted(block: Block, bytes: usize) -> Block {
 fn block_or_null(bytes: usize, allocated: Result<usize, Exhausted>) -> Block {
     ptr::with_exposed_provenance_mut(allocated.unwrap_or_else(|why| {
         job::report_refusal(bytes, &why);
+        // A rewritten loop keeps its buffers over `operator new`, which is about to run the program's new-handler.
+        // SAFETY: only the program's own allocations reach the heap.
+        unsafe { farside_sections::empty_buffers() };
         glibc::set_errno(libc::ENOMEM);
         0
     }))

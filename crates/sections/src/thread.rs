@@ -83,6 +83,24 @@ pub(crate) fn rest_other_frames() {
     });
 }
 
+/// Drains and forgets the buffers of the nest that this thread is in, if it is in one.
+///
+/// # Safety
+///
+/// The caller is the program, in an allocation: no call into the frame is under way.
+pub unsafe fn empty_buffers() {
+    if !INSIDE.get() || Job::current().is_none() {
+        return;
+    }
+    let _ = THREAD.try_with(|thread| {
+        // SAFETY: only `enter` changes the frames, and it cannot while the thread is inside.
+        let Some(Frames { known, awake, .. }) = (unsafe { &*thread.0.get() }) else { return };
+        let current = awake.last().into_iter().flat_map(|&current| &known[current]);
+        // SAFETY: the caller's.
+        current.for_each(|current| unsafe { (*current.frame.as_ptr()).rest() });
+    });
+}
+
 /// Windows for a nest that is resumed where it can have no frame. They are never freed.
 pub(crate) fn open_windows(nest: &Nest) -> *mut Window {
     thread_local! {
