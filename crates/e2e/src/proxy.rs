@@ -5,6 +5,8 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Condvar, Mutex};
 use std::thread;
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
 #[derive(Default)]
 struct State {
     target: Option<SocketAddr>,
@@ -42,6 +44,9 @@ pub struct Proxy {
 impl Proxy {
     /// Listens on a free port. Connections wait until there is a target.
     pub fn listen() -> Self {
+        // Each connection of each job costs the test two descriptors, and the usual soft limit is 1,024.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let proxy = Self { address: listener.local_addr().unwrap(), gate: Arc::default() };
         let gate = Arc::clone(&proxy.gate);
