@@ -6,7 +6,7 @@ use farside_abi::{Kind, SLOT_BYTES};
 
 /// Adds the fast paths to a module. LLVM's optimiser inlines those that are used, and drops them all.
 pub fn link(unit: Unit) {
-    unit.link_text(include_str!("fast_paths.ll"));
+    unit.link_text(concat!(include_str!("fast_paths.ll"), include_str!("stretch/pieces.ll")));
 }
 
 /// Calls a function that `fast_paths.ll` defines.
