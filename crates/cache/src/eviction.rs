@@ -131,8 +131,12 @@ impl Cache {
     pub(crate) fn evict(&self, id: LineId, agreed: impl FnOnce(&LineGuard) -> bool) -> bool {
         let mut lane = self.lane().lock();
         let mut line = self.line(id);
+        let was_whole = matches!(line.state(), State::Clean | State::Dirty);
         if !agreed(&line) || !line.fire(Event::Evict) {
             return false;
+        }
+        if was_whole {
+            line.was_squeezed = line.is_wanted();
         }
         match line.state() {
             State::WritingLine | State::WritingPages => {
