@@ -64,7 +64,7 @@ def stand_apart():
 def play(run):
     run.folder.mkdir(parents=True)
     log, catalogue = record.Record(run.folder / "record.jsonl"), scenarios.catalogue()[0]
-    stage = Stage(run.tools / "farside", run.programs, run.folder, log, run.seed)
+    stage = Stage(run.tools / "farside", run.programs, run.folder, log, run.seed, scenarios.lenders_lost(run.names))
     try:
         stage.cluster.start()
         for index, name in enumerate(run.names, 1):

@@ -14,7 +14,9 @@ from .record import Broken
 
 LENDERS = 6
 MEMBERS = 3
-CAPACITY_MIB = 224  # Any four lenders have room for the two largest jobs.
+# For each lender, by how many are to be lost at once. The rest have room for the two largest jobs and little more, so
+# that wasted room shows as a refusal.
+CAPACITY_MIB = {1: 160, 2: 224}
 JOB_GRACE_SECONDS = 40  # Longer than any pause or partition of a job here.
 STATUS_KEYS = ["address", "pid", "capacity_bytes", "used_bytes"]
 
@@ -57,8 +59,9 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, farside, folder, record):
+    def __init__(self, farside, folder, record, lenders_lost):
         self.farside, self.folder, self.record = farside, folder, record
+        self.capacity_mib = CAPACITY_MIB[lenders_lost]
         pid = os.getpid()
         self.host = f"127.{64 + (pid >> 16)}.{pid >> 8 & 255}.{pid & 255}"
         self.secret = folder / "secret"
@@ -82,7 +85,7 @@ class Cluster:
     def lender(self, index):
         name = f"lender{index}"
         self.network.forward((self.host, ADVERTISED_PORT + index), (self.host, LENDER_PORT + index), name)
-        command = [self.farside, "lend", "--capacity", f"{CAPACITY_MIB}MiB", "--host", name, "--threads", 2]
+        command = [self.farside, "lend", "--capacity", f"{self.capacity_mib}MiB", "--host", name, "--threads", 2]
         command += ["--listen", f"{self.host}:{LENDER_PORT + index}", "--advertise", self.addresses()[index]]
         command += ["--job-grace", f"{JOB_GRACE_SECONDS}s"]
         return Node(name, command, self.environment(name, index), self.folder / f"{name}.log")
@@ -102,7 +105,7 @@ class Cluster:
         return next(node for node in self.lenders if node.name == name)
 
     def start(self):
-        self.record.write("cluster", capacity_bytes=LENDERS * CAPACITY_MIB << 20)
+        self.record.write("cluster", capacity_bytes=LENDERS * self.capacity_mib << 20)
         (self.folder / "disks").mkdir()
         for member in self.members:
             member.start()

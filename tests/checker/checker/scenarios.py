@@ -22,6 +22,11 @@ SILENCES = ["pause", "partition", "deaf", "mute", "hidden"]
 PASSING = [name for name in ON_A_LENDER if name != "kill"]
 
 
+def lenders_lost(names):
+    """The most lenders that these scenarios do without at once, while allowing no refusal."""
+    return 1 if {"second-fault-after-repair", "kill-after-drain", "kill-during-drain"}.isdisjoint(names) else 2
+
+
 def live_with(stage, cure):
     """Either the fault is over before it may have been noticed, or the jobs must do everything while it lasts."""
     if stage.random.random() < 0.3:
@@ -83,13 +88,13 @@ def during_repair(fault, stage):
 
     def strike(chunk):
         stage.record.write("moment", name="during repair")
+        asked.extend(stage.ask_all(lambda job: job.sweep("write_field")))  # At once, to race with the copying.
         return fault(stage, stage.cluster.named(stage.random.choice([chunk.sender, chunk.receiver])))
 
-    lender = stage.victim()
+    lender, asked = stage.victim(), []
     with stage.record.condition("troubled"):
         with stage.on_copying(between_lenders, strike) as cures:
             restart = faults.kill(stage, lender)
-        asked = stage.ask_all(lambda job: job.sweep("write_field"))
         stage.linger(0.1, 0.5, 2)
         cures[0]()
         stage.wait(asked)
