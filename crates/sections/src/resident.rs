@@ -125,6 +125,10 @@ impl Residents {
         }
 
         cache.keep(object, true);
+        // Without hints nothing can be kept, and a stay would load the whole object again at every miss.
+        if !object.is_kept() {
+            return None;
+        }
         let (used_ms, ended) = (AtomicU64::new(millis(now)), AtomicBool::new(false));
         stays.push(Arc::new(Stay { object, range: object.range(), bid, used_ms, ended }));
         stays.last().cloned()
