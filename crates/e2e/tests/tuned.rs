@@ -21,6 +21,14 @@ fn check(folder: &str, name: &str, options: &[String]) {
     }
 }
 
+fn check_all(folder: &str, names: &[&str], options: &[String]) {
+    std::thread::scope(|scope| {
+        for name in names {
+            scope.spawn(move || check(folder, name, options));
+        }
+    });
+}
+
 macro_rules! programs {
     ($folder:literal: $($(#[$attribute:meta])? $name:ident),+) => {$(
         #[test]
@@ -39,23 +47,18 @@ const THRASHERS: [&str; 3] = ["group_by", "mutual_friends", "url_counts"];
 
 #[test]
 fn the_thrashers_locally() {
-    THRASHERS.iter().for_each(|name| check("bench/corpus", name, &[]));
+    check_all("bench/corpus", &THRASHERS, &[]);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn the_thrashers_on_far_memory() {
-    THRASHERS.iter().for_each(|name| check("bench/corpus", name, &[String::new()]));
+    check_all("bench/corpus", &THRASHERS, &[String::new()]);
 }
 
 #[test]
 fn switches_change_only_the_speed() {
     let all = SWITCHES.join(",");
     let options: Vec<_> = SWITCHES.iter().chain([&&*all]).map(|switches| format!("--without={switches}")).collect();
-    std::thread::scope(|scope| {
-        let options = &options;
-        for name in ["join", "rollup", "pagerank"] {
-            scope.spawn(move || check("bench/jobs", name, options));
-        }
-    });
+    check_all("bench/jobs", &["join", "rollup", "pagerank"], &options);
 }
