@@ -15,6 +15,8 @@ use crate::tally::Tally;
 const RESIDENT_PERCENT: usize = 72;
 /// The same, for an object whose loop would otherwise fault on nearly every access.
 const NEEDY_PERCENT: usize = 86;
+/// Residents and buffers together. Beyond that the cache would evict resident lines, each of which faults in whole.
+const WITH_BUFFERS_PERCENT: usize = 95;
 /// A resident that no loop has used for this long gives way to anyone.
 const STALE_MS: u64 = 100;
 /// The same, for a loop that has no other way to run.
@@ -62,6 +64,15 @@ impl Stay {
         self.object.committed_bytes() <= room_bytes(cache, self.bid.needy)
     }
 
+    fn bytes(&self) -> usize {
+        self.object.committed_bytes()
+    }
+
+    fn end(&self, cache: &Cache) {
+        self.ended.store(true, Relaxed);
+        cache.keep(self.object, false);
+    }
+
     fn yields_to(&self, bid: Bid, now: Duration) -> bool {
         let idle_ms = self.idle_ms(now);
         match (bid.needy, self.bid.needy) {
@@ -77,9 +88,9 @@ impl Stay {
 pub(crate) struct Residents(Mutex<Vec<Arc<Stay>>>);
 
 impl Residents {
-    /// Ends the stays of objects that have outgrown the budget, or that no loop has used for a long time.
+    /// Ends the stays of objects that the budget can no longer hold, or that no loop has used for a long time.
     pub fn expire(&self, cache: &Cache, now: Duration) {
-        self.0.try_lock().iter_mut().for_each(|stays| Self::prune(stays, cache, now));
+        Self::prune(&mut self.0.lock(), cache, now);
     }
 
     fn prune(stays: &mut Vec<Arc<Stay>>, cache: &Cache, now: Duration) {
@@ -94,7 +105,12 @@ impl Residents {
             stay.ended.store(!lasts, Relaxed);
             lasts
         });
+        while !stays.is_empty() && stays.iter().map(|stay| stay.bytes()).sum::<usize>() > unborrowed_bytes(cache) {
+            stays.sort_by_cached_key(|stay| stay.used_ms.load(Relaxed));
+            stays.remove(0).end(cache);
+        }
     }
+
     /// The object's stay, if it has one or `bid` wins it one.
     pub fn admit(&self, cache: &Cache, object: Object, bid: Option<Bid>, now: Duration) -> Option<Arc<Stay>> {
         if !object.is_kept() && bid.is_none_or(|bid| object.committed_bytes() > room_bytes(cache, bid.needy)) {
@@ -108,20 +124,20 @@ impl Residents {
         }
 
         let bid = bid.unwrap_or(Bid { density: object.density(), needy: false });
-        let bytes = |stay: &Arc<Stay>| stay.object.committed_bytes();
+        let bytes = |stay: &Arc<Stay>| stay.bytes();
         let staying_bytes: usize = stays.iter().filter(|stay| !stay.yields_to(bid, now)).map(bytes).sum();
+        let room_bytes = room_bytes(cache, bid.needy).min(unborrowed_bytes(cache));
         let Some(spare_bytes) =
-            room_bytes(cache, bid.needy).checked_sub(object.committed_bytes()).filter(|&spare| staying_bytes <= spare)
+            room_bytes.checked_sub(object.committed_bytes()).filter(|&spare| staying_bytes <= spare)
         else {
             cache.keep(object, false);
             return None;
         };
-        stays.sort_by_key(|stay| stay.used_ms.load(Relaxed));
+        // Other threads renew stays meanwhile, and a sort may panic if its keys change.
+        stays.sort_by_cached_key(|stay| stay.used_ms.load(Relaxed));
         while stays.iter().map(bytes).sum::<usize>() > spare_bytes {
             let leaving = stays.iter().position(|stay| stay.yields_to(bid, now))?;
-            let leaving = stays.remove(leaving);
-            leaving.ended.store(true, Relaxed);
-            cache.keep(leaving.object, false);
+            stays.remove(leaving).end(cache);
         }
 
         cache.keep(object, true);
@@ -154,6 +170,11 @@ pub(crate) fn load(cache: &Cache, object: Object, intent: Intent, tally: &Tally)
 
 fn room_bytes(cache: &Cache, needy: bool) -> usize {
     cache.budget_bytes() / 100 * if needy { NEEDY_PERCENT } else { RESIDENT_PERCENT }
+}
+
+/// What buffers leave to residents.
+fn unborrowed_bytes(cache: &Cache) -> usize {
+    (cache.budget_bytes() / 100 * WITH_BUFFERS_PERCENT).saturating_sub(cache.usage().buffer_bytes)
 }
 
 fn millis(time: Duration) -> u64 {

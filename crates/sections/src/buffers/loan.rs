@@ -29,6 +29,7 @@ impl Loan {
             job.cache.borrow(bytes)
         })?;
         HELD_BYTES.set(HELD_BYTES.get() + buffer.bytes());
+        job.residents.expire(job.cache, job.now());
         Some(Self(buffer))
     }
 
