@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use farside_abi::{Kind, NO_SCOUT};
+use farside_abi::{Kind, LINE_BYTES, NO_SCOUT};
 use farside_cache::{Cache, Intent, Object};
 
 use crate::buffers::{self, Buffers};
@@ -31,6 +31,8 @@ pub(crate) struct Section {
     pub traces_residents: bool,
     /// Buffers have been tried, and do not suit it.
     unbuffered: bool,
+    /// It could get no buffers, though they may suit it. It asks again even in the middle of a loop.
+    pub is_starved: bool,
     buffer_again_at: Option<Duration>,
     pause: Duration,
     tile: Option<Tile>,
@@ -48,6 +50,7 @@ impl Section {
             claimed: 0..0,
             traces_residents: false,
             unbuffered: matches!(spec.kind, Kind::Guard | Kind::Tile),
+            is_starved: false,
             buffer_again_at: None,
             pause: Duration::ZERO,
             tile: None,
@@ -74,6 +77,7 @@ impl Section {
             self.buffers = buffers::create(job, self.spec, &self.ports);
             if self.buffers.is_none() {
                 self.stop_buffering(job.now());
+                self.is_starved = true;
             }
         }
         !self.unbuffered
@@ -126,7 +130,7 @@ impl Section {
     /// has given up gets another chance.
     pub fn renew(&mut self, cache: &Cache, now: Duration) {
         if self.buffer_again_at.take_if(|at| *at < now).is_some() {
-            self.unbuffered = false;
+            (self.unbuffered, self.is_starved) = (false, false);
             self.ports.iter().for_each(|port| port.close_views());
         }
         let before = self.stays.len();
@@ -144,12 +148,13 @@ impl Section {
         let (intent, spec) = (self.intent(), self.spec);
         let tile =
             self.tile.get_or_insert_with(|| Tile::new(intent, spec.range_share > 0.0, Tally::named(spec, "tile")));
-        let retired = tile.last_retired();
+        let (retired, line) = (tile.last_retired(), bytes.start & !(LINE_BYTES - 1));
         let range = tile.reach(job, &object.range(), bytes);
         if tile.last_retired() != retired {
             self.ports.iter().for_each(|port| port.close_views());
         }
-        range
+        // A view of the whole object would never miss again.
+        if self.is_starved && tile.has_given_up() { line..line + LINE_BYTES } else { range }
     }
 
     /// Lets a port use `range`, which holds `address`, at `first_byte` without a call.

@@ -146,6 +146,9 @@ impl Frame {
     pub fn miss(&mut self, index: usize, address: usize) -> usize {
         let port = self.ports[index];
         let section = port.access.section as usize;
+        if self.sections[section].is_starved {
+            self.sections[section].renew(self.job.cache, self.job.now());
+        }
         let iteration = self.sections[section].scout().map_or(0, |scout| self.scouts.leads[scout].iteration());
         if let Some(object) = self.claim(section, address)
             && let Some(buffers) = &mut self.sections[section].buffers
