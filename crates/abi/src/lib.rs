@@ -38,6 +38,8 @@ pub const MAX_WIDTH: usize = 256;
 pub const MAX_COLUMNS: usize = 16;
 /// In [`Section::scout`]: no scout feeds this section.
 pub const NO_SCOUT: u32 = u32::MAX;
+/// In [`Access::stores`]: other threads may store to the same address at the same time, without a race.
+pub const ATOMIC_STORE: u32 = 2;
 
 /// How many entries ahead of its cursor a trace's bytes are prefetched. So many more than it holds must be readable.
 pub const TRACE_AHEAD: usize = 16;
@@ -60,7 +62,7 @@ pub enum Kind {
     /// Positional buffers that a scout fills. Plain loads and stores. Unless it is [`Section::aligned`], a section only
     /// loads, and is one record: its line starts at `address - offset` and holds every access.
     Gather = 5,
-    /// A log of stores. Plain stores of one width.
+    /// A log of stores. Plain or relaxed atomic stores of one width.
     Scatter = 6,
 }
 
@@ -111,7 +113,7 @@ pub struct Section {
 pub struct Access {
     /// Its index in [`Nest::sections`].
     pub section: u32,
-    /// Non-zero if it may write.
+    /// Non-zero if it may write. In a scatter, [`ATOMIC_STORE`] if it is atomic.
     pub stores: u32,
     /// Its bytes; zero for a range whose length is known only at run time.
     pub width: u32,

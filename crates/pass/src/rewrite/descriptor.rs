@@ -4,7 +4,7 @@ use super::checks::{Check, Layout};
 use super::sections::Section;
 use crate::analysis::numbering::location;
 use crate::ir::{Unit, Value};
-use farside_abi::{Kind, NO_SCOUT};
+use farside_abi::{ATOMIC_STORE, Kind, NO_SCOUT};
 
 /// Emits a [`farside_abi::Nest`], and returns its address. Sections without accesses of their own are labelled `place`.
 pub fn emit(unit: Unit, layout: &Layout, scout_count: usize, place: &str) -> Value {
@@ -40,6 +40,8 @@ fn access(unit: Unit, layout: &Layout, check: &Check) -> Value {
     let holds = |&&(start, width): &&(u32, u32)| (start..start + width).contains(&check.offset);
     let column = section.columns.iter().find(holds).filter(|_| section.kind == Kind::Fields);
     let (column_offset, column_width) = column.copied().unwrap_or_default();
-    let numbers = [check.stores.into(), check.width, check.offset, column_offset, column_width].map(|n| unit.i32(n));
+    let is_atomic = section.kind == Kind::Scatter && check.parts.iter().any(|(access, _)| access.is_atomic());
+    let stores = if is_atomic { ATOMIC_STORE } else { check.stores.into() };
+    let numbers = [stores, check.width, check.offset, column_offset, column_width].map(|n| unit.i32(n));
     unit.constant_struct(&[&[index(unit, check.section)][..], &numbers].concat())
 }

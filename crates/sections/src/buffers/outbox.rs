@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use farside_abi::LINE_BYTES;
-use farside_cache::{Op, SignalMask, Slab};
+use farside_cache::{Op, SignalMask, Slab, Ticket};
+use parking_lot::Mutex;
 
 use super::by_slab::BySlab;
 use super::loan::{Array, Loan};
@@ -14,6 +15,10 @@ use crate::tally::Tally;
 
 const UNALLOCATED: [u32; 2] = [u32::MAX; 2];
 
+/// By slab, modulo their number: the last write of atomic stores. Two threads may store to one address, and if both
+/// writes were in flight, the slab's copies could apply them in different orders and disagree from then on.
+static TURNS: [Mutex<Ticket>; 64] = [const { Mutex::new(Ticket::DONE) }; 64];
+
 /// One element to store. It lies within one line.
 #[derive(Clone, Copy)]
 pub(super) struct Element {
@@ -23,6 +28,8 @@ pub(super) struct Element {
 }
 
 pub(super) struct Outbox {
+    /// Its stores are atomic: see [`TURNS`].
+    pub takes_turns: bool,
     transfer: Transfer,
     width: usize,
     /// From an element's bytes to their marks, if only marked bytes are stored.
@@ -54,6 +61,7 @@ impl Outbox {
         let data = offsets + 4 * capacity;
         let marks = data + capacity * width;
         Some(Self {
+            takes_turns: false,
             transfer: Transfer::new(job.cache, tally),
             width,
             marks_distance,
@@ -150,8 +158,11 @@ impl Outbox {
             let offsets = span(self.offsets + 4 * positions.start, positions.len());
             let op = Op::Scatter { width: narrow(self.width), offsets, from: span(self.data + skip, bytes), mask };
             let touched: Vec<usize> = lines.iter().copied().filter(|&line| line != 0).collect();
+            let turn = self.takes_turns.then(|| TURNS[slab.0 as usize % TURNS.len()].lock());
+            turn.iter().for_each(|last| last.wait());
             // SAFETY: `send` waits before it uses the memory again.
             if unsafe { self.transfer.write(slab, &touched, op, bytes) } {
+                turn.into_iter().for_each(|mut last| *last = self.transfer.last());
                 return;
             }
             tries += 1;

@@ -1,5 +1,7 @@
 //! Scatters: random stores that nothing in the nest reads. They are logged, and nothing is fetched.
 
+use farside_abi::ATOMIC_STORE;
+
 use super::loan::{Array, Loan};
 use super::outbox::{Element, Outbox};
 use super::transfer::straddles;
@@ -29,7 +31,8 @@ impl Scatter {
         let capacity =
             (job.thread_share_bytes() / 8 / (2 * width + 40)).min(MOST_LOG_BYTES / width).clamp(64, MOST_ELEMENTS);
         tally.set_line(width);
-        let (outbox, log) = (Outbox::new(job, capacity, width, None, tally)?, Loan::new(job, capacity * width)?);
+        let (mut outbox, log) = (Outbox::new(job, capacity, width, None, tally)?, Loan::new(job, capacity * width)?);
+        outbox.takes_turns = ports.iter().any(|port| port.access.stores == ATOMIC_STORE);
         Some(Self { outbox, width, addresses: Array::new(job, capacity)?, len: 0, log })
     }
 
