@@ -261,6 +261,7 @@ impl Buffers for Gather {
     }
 
     fn send(&mut self, is_own_scout: bool) -> bool {
+        self.commit();
         let before = self.space.used();
         let sent = self.space.request(is_own_scout);
         self.nearby_misses = self.nearby_misses.saturating_sub(narrow((self.space.used() - before) / 16));
