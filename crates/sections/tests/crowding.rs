@@ -1,0 +1,116 @@
+//! Sections that are short of memory, or that store to the same addresses.
+#![allow(unsafe_op_in_unsafe_fn, clippy::undocumented_unsafe_blocks, clippy::cast_possible_truncation)]
+
+#[expect(dead_code, reason = "these loops have no scouts")]
+#[path = "model/compiled.rs"]
+mod compiled;
+
+use std::sync::{Barrier, LazyLock};
+use std::time::{Duration, Instant};
+
+use compiled::Loop;
+use farside_abi::{ATOMIC_STORE, Access, Kind, LINE_BYTES, NO_SCOUT, Section};
+use farside_cache::{Cache, Class, Object, ObjectSpec, Op};
+use farside_store::testing::LocalCluster;
+use parking_lot::Mutex;
+
+/// The tests take turns at the one budget.
+static CACHE: LazyLock<Mutex<&'static Cache>> = LazyLock::new(|| {
+    let cluster = Box::leak(Box::new(LocalCluster::start(2, 512 << 20)));
+    let statm = std::fs::read_to_string("/proc/self/statm").unwrap();
+    let resident_bytes = 4096 * statm.split(' ').nth(1).unwrap().parse::<usize>().unwrap();
+    let cache = Cache::start(farside_cache::Config::new(resident_bytes + (128 << 20)), cluster.store()).unwrap();
+    farside_sections::start(cache, farside_sections::Config { prefetch: true, fields: true, local_pool: 0..0 });
+    // More than the budget, so that lines start as zeros on the lenders.
+    allocate(cache, 160 << 20);
+    Mutex::new(cache)
+});
+
+fn allocate(cache: &Cache, bytes: usize) -> Object {
+    let address_bytes = bytes.next_multiple_of(LINE_BYTES);
+    let spec = ObjectSpec { address_bytes, align_bytes: LINE_BYTES, site: "crowding", stripe_width: 0, density: 0.0 };
+    cache.allocate(spec).unwrap()
+}
+
+/// A loop with one access, of eight bytes.
+fn simple_loop(kind: Kind, stores: u32, density: f32) -> Loop {
+    let site = c"crowding".as_ptr();
+    Loop::new(
+        vec![Section { kind, scout: NO_SCOUT, stride: 0, line_bytes: 8, aligned: 0, range_share: 0.0, density, site }],
+        vec![Access { section: 0, stores, width: 8, offset: 0, column_offset: 0, column_width: 0 }],
+    )
+}
+
+#[test]
+fn residents_and_buffers_fit_the_budget_together() {
+    let cache = CACHE.lock();
+    let object = allocate(&cache, cache.budget_bytes() / 100 * 60);
+    let run = |kind, density| unsafe {
+        let mut nest = simple_loop(kind, 0, density);
+        nest.enter();
+        nest.pointer(0, object.range().start);
+        nest.leave();
+        object.is_kept()
+    };
+    assert!(run(Kind::Tile, 1.0));
+    let borrowed = cache.borrow(cache.budget_bytes() / 100 * 45).unwrap();
+    assert!(!run(Kind::Tile, 1.0));
+    drop(borrowed);
+    assert!(run(Kind::Tile, 1.0));
+    cache.keep(object, false);
+}
+
+#[test]
+fn cursors_that_were_refused_buffers_get_them_in_the_same_loop() {
+    const CURSORS: usize = 40;
+    let cache = CACHE.lock();
+    let start = allocate(&cache, CURSORS * LINE_BYTES).range().start;
+    let mut nest = simple_loop(Kind::Cursor, 1, 0.0);
+    let mut addresses = std::iter::repeat_with(|| start + fastrand::usize(..CURSORS) * LINE_BYTES);
+    let borrowed: Vec<_> = std::iter::from_fn(|| cache.borrow(16 << 10)).collect();
+    unsafe {
+        nest.enter();
+        let is_buffered = |address| nest.pointer(0, address) as usize != address;
+        addresses.by_ref().take(200).for_each(|address| _ = is_buffered(address));
+        drop(borrowed);
+        let deadline = Instant::now() + Duration::from_secs(60);
+        assert!(addresses.take_while(|_| Instant::now() < deadline).any(is_buffered));
+        nest.leave();
+    }
+}
+
+#[test]
+fn both_copies_agree_after_threads_scatter_atomically_to_the_same_words() {
+    const THREADS: u64 = 4;
+    const WORDS: usize = 4096;
+    let turn = CACHE.lock();
+    let cache = *turn;
+    let start = allocate(cache, LINE_BYTES).range().start;
+    let (slab, offset) = cache.place(start).unwrap();
+    // Each read picks a copy for itself.
+    let read = || {
+        let mut bytes = vec![0u8; 8 * WORDS];
+        unsafe { cache.lane().read(slab, Class::Demand, Op::Read { offset, into: &raw mut bytes[..] }) }.wait();
+        bytes
+    };
+    let barrier = Barrier::new(THREADS as usize);
+    let disagreements = |thread: u64| {
+        let mut nest = simple_loop(Kind::Scatter, ATOMIC_STORE, 0.0);
+        let disagree = |round: &u64| unsafe {
+            nest.enter();
+            (0..WORDS).for_each(|word| nest.pointer(0, start + 8 * word).cast::<u64>().write(round * THREADS + thread));
+            barrier.wait();
+            nest.leave();
+            barrier.wait();
+            let first = read();
+            let differs = (0..4).any(|_| read() != first);
+            barrier.wait();
+            differs
+        };
+        (0..100).filter(disagree).count()
+    };
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..THREADS).map(|thread| scope.spawn(move || disagreements(thread))).collect();
+        threads.into_iter().for_each(|thread| assert_eq!(thread.join().unwrap(), 0));
+    });
+}
