@@ -17,6 +17,10 @@ One line each: what, how it was found, and the subject of the commit that mended
 - A relinked program lost its `-mcmodel`, so one with a huge static array could not be tuned. Found by the build tests. "Honour -mcmodel when relinking, build the profiled program faster, and fuzz flags in far memory"
 - Two thrashing tiles each took the other's waits for work, and never gave up. Found by the differential fuzzer. "Let a tile that thrashes notice it: count only the thread's own work, and back off longer after more waste"
 - A profiled program with an indirect function (`target_clones`) crashed in the loader, as its resolver called the profiler before it was bound. Found by the build tests. "Leave the resolvers of indirect functions out of the profile"
+- Two threads' relaxed atomic stores to one word could reach a slab's copies in different orders, after which reads of it alternated. Found in review, and reproduced by `both_copies_agree_after_threads_scatter_atomically_to_the_same_words`. "Send atomic scatters to a slab one at a time, so that its copies agree"
+- Cursors that were once refused a loan faulted for the rest of their loop, however long. Found in review of a pagerank run that never finished; that run was not reproduced. "Let a section that was refused its buffers ask again in the middle of a loop"
+- Residents and buffers together could exceed the budget, so that resident lines were evicted and faulted in whole. Found in the same review. "Count buffers against the residents' room, and end a stay that no longer fits beside them"
+- A gather's round could move its cursor while a straddling store still waited to enter its lines. Found in review; never seen to happen. "Commit a straddling store before a round moves its gather's cursor"
 - **Open.** Under a random plan, with threads that last one round, a job reached 52.5 MiB resident at `--local-memory 48MiB`; no fault is needed. Found by the checker: `check long`, seed 1014, `rust.random`.
 - **Open.** A gather whose scout predicts nothing pays a round trip for every access and never gives up, so a wrong plan turns seconds into many minutes. Found by the checker: `check long`, `read_tile` in `rust.random`.
 - **Open.** A wrongly planned tile over 64 cursors still thrashes for minutes when other threads are at work too. Found by the checker: `check long`, `partition` in `c.random`.

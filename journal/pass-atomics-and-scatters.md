@@ -12,6 +12,9 @@ two programs made them random tiles instead.
 
 With both, neither program fetches as much as a megabyte by faults, at 1 GiB with 8% local.
 
+We had missed a third condition. Two threads may store to one word without a race, and a slab's copies could apply their logs in different
+orders. So logs of atomic stores go to a slab one at a time. The figures above were taken before that.
+
 ## A hub's edges
 
 `bfs` gathers each frontier vertex's edges in 128-byte lines. A hub has more lines than a window holds, and each of the rest was a round
