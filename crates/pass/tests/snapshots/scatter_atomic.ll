@@ -1,0 +1,129 @@
+; Relaxed stores may scatter, but the runtime must know that they are atomic.
+; holds: farside.scatter
+; holds: (1, 2, 8, 0, 0, 0)
+
+define void @f(ptr %a, ptr %b, i64 %n) {
+entry:
+  br label %loop
+loop:
+  %i = phi i64 [ 0, %entry ], [ %next, %loop ]
+  %at = getelementptr i32, ptr %b, i64 %i
+  %index = load i32, ptr %at ; plan: stream
+  %wide = zext i32 %index to i64
+  %place = getelementptr i64, ptr %a, i64 %wide
+  store atomic i64 %i, ptr %place monotonic, align 8 ; plan: scatter
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %loop, label %exit
+exit:
+  ret void
+}
+
+; ---- Output ----
+; Stream [3]
+; Scatter [6]
+; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (6, 0, 0, 0, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
+; @farside.accesses: (0, 0, 4, 0, 0, 0) (1, 2, 8, 0, 0, 0)
+define void @f(ptr %a, ptr %b, i64 %n) #0 {
+choose:
+  %0 = alloca [4 x i64], align 8
+  %frame = alloca ptr, align 8
+  store ptr null, ptr %frame, align 8
+  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  br i1 %1, label %plain1, label %count
+count:
+  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
+  %2 = load ptr, ptr %frame, align 8
+  %3 = getelementptr i8, ptr %2, i64 256
+  %4 = call i1 @farside.look_due(ptr %3)
+  br i1 %4, label %look, label %loop, !prof !0
+look:
+  store ptr %b, ptr %0, align 8
+  %5 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %5, align 8
+  %6 = getelementptr i8, ptr %0, i64 16
+  store ptr %a, ptr %6, align 8
+  %7 = getelementptr i8, ptr %0, i64 24
+  store i64 %n, ptr %7, align 8
+  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0, i64 4, i32 1)
+  br label %loop
+loop:
+  %at = getelementptr i32, ptr %b, i64 %i
+  %8 = load ptr, ptr %frame, align 8
+  %9 = call ptr @farside.stream(ptr %8, ptr %at)
+  %index = load i32, ptr %9, align 1
+  %wide = zext i32 %index to i64
+  %place = getelementptr i64, ptr %a, i64 %wide
+  %10 = load ptr, ptr %frame, align 8
+  %11 = getelementptr i8, ptr %10, i64 128
+  %12 = call ptr @farside.scatter(ptr %11, ptr %place)
+  store atomic i64 %i, ptr %12 monotonic, align 8
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %count, label %exit
+exit:
+  call void @farside.leave(ptr %frame)
+  ret void
+}
+define internal void @f.scout(ptr %frame, ptr %0) #3 {
+entry:
+  %scout = getelementptr i8, ptr %frame, i64 256
+  %1 = load ptr, ptr %0, align 8
+  %2 = getelementptr i8, ptr %0, i64 8
+  %3 = load i64, ptr %2, align 8
+  %4 = getelementptr i8, ptr %0, i64 16
+  %5 = load ptr, ptr %4, align 8
+  %6 = getelementptr i8, ptr %0, i64 24
+  %7 = load i64, ptr %6, align 8
+  %8 = call i64 @farside.scout.first(ptr %scout)
+  br label %next
+skip:
+  %9 = add i64 %.04, 1
+  %10 = icmp ult i64 %9, %7
+  %11 = freeze i1 %10
+  br i1 %11, label %edge3, label %end1, !prof !1
+run:
+  %12 = getelementptr i32, ptr %1, i64 %.04
+  %13 = freeze ptr %12
+  %14 = call ptr @farside.peek(ptr %frame, ptr %13)
+  %15 = icmp eq ptr %14, null
+  br i1 %15, label %abandon, label %found
+found:
+  %16 = load i32, ptr %14, align 1
+  %17 = zext i32 %16 to i64
+  %18 = getelementptr i64, ptr %5, i64 %17
+  %19 = getelementptr i8, ptr %frame, i64 128
+  %20 = freeze ptr %18
+  call void @farside.want(ptr %19, ptr %20, i64 0)
+  %21 = add i64 %.04, 1
+  %22 = icmp ult i64 %21, %7
+  %23 = freeze i1 %22
+  br i1 %23, label %edge, label %end, !prof !1
+next:
+  %.04 = phi i64 [ %3, %entry ], [ %9, %edge3 ], [ %21, %edge ]
+  %.0 = phi i64 [ %8, %entry ], [ %24, %edge3 ], [ %24, %edge ]
+  %24 = add i64 %.0, 1
+  %25 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
+  switch i8 %25, label %pause [
+    i8 0, label %run
+    i8 1, label %skip
+  ]
+pause:
+  %26 = freeze i64 %.04
+  %27 = getelementptr i8, ptr %0, i64 8
+  store i64 %26, ptr %27, align 8
+  ret void
+abandon:
+  call void @farside.scout.abandon(ptr %scout)
+  br label %skip
+end:
+  call void @farside.scout.end(ptr %scout)
+  br label %edge
+edge:
+  br label %next
+end1:
+  call void @farside.scout.end(ptr %scout)
+  br label %edge3
+edge3:
+  br label %next
+}
