@@ -2,7 +2,7 @@
 # make demo      the nightly jobs on a local cluster, with their slowdowns
 # make test      formatting, lints and every test
 # make soak      the long checks
-# make bench     the main job at full size (16 cores and 32 GiB); BENCH='--mb 1024 join' passes options on
+# make bench     measures, and writes docs/performance.md (hours; 16 cores, 32 GiB); BENCH='headline --runs 3' does a part
 # make install   the tools, under PREFIX; `make uninstall` removes them
 #
 # Each first installs what is missing, and says so.
@@ -40,7 +40,7 @@ soak: build userfaultfd
 	$(WITH_RUST) tests/checker/check long
 
 bench: build userfaultfd
-	$(WITH_RUST) bench/slowdown $(BENCH)
+	$(WITH_RUST) bench/publish $(BENCH)
 
 # The tools find each other, the runtime and the header beside their own files, so all lie in one folder.
 # Under sudo it builds nothing, for that would leave files of root's in target/: run `make build` first.
