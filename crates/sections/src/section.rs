@@ -17,7 +17,8 @@ use crate::tile::Tile;
 /// The rows of a fields section's view in place: its stores still mark their rows, if only in scrap memory.
 const SCRAP_ROWS: usize = 16 << 10;
 
-const FIRST_PAUSE: Duration = Duration::from_millis(200);
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 
 pub(crate) struct Section {
     pub spec: &'static farside_abi::Section,
@@ -90,9 +91,9 @@ impl Section {
         self.claimed = 0..0;
     }
 
-    /// Works in place for a while, which doubles each time. It has been cleared.
+    /// Works in place for a while, which grows each time. It has been cleared.
     pub fn stop_buffering(&mut self, now: Duration) {
-        self.pause = (2 * self.pause).max(FIRST_PAUSE);
+        self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
         self.buffer_again_at = Some(now + self.pause);
         self.ports.iter().for_each(|port| port.close());
         (self.buffers, self.unbuffered) = (None, true);

@@ -29,7 +29,8 @@ const FEWEST_ENTRIES: usize = 1024;
 const MOST_EXTENTS: usize = 64;
 /// Sends carry about this much, whatever the size of a line.
 const BATCH_BYTES: usize = 1 << 20;
-const MOST_BATCHES: usize = 3;
+/// One cursor writes to one pair of lenders for a whole line, so it takes several lines' worth to keep a few busy.
+const MOST_SENT_BYTES: usize = 5 << 20;
 /// A release costs a round trip. With less than this between them, a tile is quicker.
 const SHORT_STAY_BYTES: usize = 256 << 10;
 const MOST_SHORT_STAYS: u32 = 8;
@@ -196,10 +197,16 @@ impl Cursors {
         }
         let next = Batch { transfer: Transfer::new(self.job.cache, self.tally), buffers: Vec::new() };
         self.sent.push_back(std::mem::replace(&mut self.filling, next));
-        self.job.cache.lane().flush();
-        while self.sent.len() > MOST_BATCHES || self.sent.front().is_some_and(|batch| batch.transfer.is_done()) {
+        self.job.cache.lane().poll();
+        while self.sent_bytes() > MOST_SENT_BYTES.min(self.most_bytes() / 4)
+            || self.sent.front().is_some_and(|batch| batch.transfer.is_done())
+        {
             self.finish_batch();
         }
+    }
+
+    fn sent_bytes(&self) -> usize {
+        self.sent.iter().map(|batch| batch.buffers.len() << self.shift()).sum()
     }
 
     fn finish_batch(&mut self) -> bool {

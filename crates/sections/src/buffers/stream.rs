@@ -18,7 +18,7 @@ use crate::tally::Tally;
 /// One line behind the cursor, one under it, and enough ahead to keep several lenders busy.
 const SLOTS: usize = 8;
 /// Written lines keep their slots until they are acknowledged.
-const DRAINING_SLOTS: usize = 4;
+const DRAINING_SLOTS: usize = 8;
 const LARGEST_SLOT_BYTES: usize = 256 << 10;
 const SMALLEST_LINE_BYTES: usize = 16 << 10;
 /// A stream starts a little before its first byte, for loops that look at their neighbours.
@@ -26,7 +26,8 @@ const START_BYTES: usize = 4096;
 /// Short runs that lie close together are several threads' turns at one sweep, or a walk inside a tile.
 const NEARBY_BYTES: usize = 32 << 20;
 const SHORT_RUN_BYTES: usize = 1 << 20;
-const MOST_SHORT_RUNS: u32 = 6;
+/// Threads that steal the last of each other's work make a few short runs too.
+const MOST_SHORT_RUNS: u32 = 24;
 
 struct Line {
     rows: Rows,
