@@ -88,8 +88,11 @@ impl Summary {
         const ZERO: u64 = Whereabouts::Zero as u64;
         const LENDERS: u64 = Whereabouts::Lenders as u64;
         const MAPPED: u64 = Whereabouts::Mapped as u64;
-        match self.0 & 3 {
-            LENDERS => Home::Lenders { slab: self.unpack().slab, offset: self.unpack().offset_of(address) },
+        // Not a `match`: that becomes a jump table, whose indirect branch cost a gather a fifth of its sorting time.
+        if self.0 & 3 == LENDERS {
+            return Home::Lenders { slab: self.unpack().slab, offset: self.unpack().offset_of(address) };
+        }
+        match std::hint::black_box(self.0) & 3 {
             MAPPED => Home::Mapped,
             ZERO => Home::Zero,
             _ => Home::Unsettled,
