@@ -29,7 +29,7 @@ under three cores; with a session each, twelve made 1,248 faults in about a quar
 ## Where the checker itself was wrong
 
 - A drain and a kill together left four lenders of 160 MiB for 544 MiB of slabs and the load's scratch tables. The
-  refusals that it reported were right. Lenders now have 224 MiB.
+  refusals that it reported were right. Lenders now have 224 MiB where two of them go ([review](checker-review.md)).
 - It took any traffic between lenders for repair, and a job that reaches one lender for isolated. Both stopped being true
   when lenders began to relay writes. It now holds writes until it has seen the copy, and cuts the links between lenders too.
 - Stopping a job does not stop its lease, which another process renews. `job-given-up` has to cut it off from etcd as well.
