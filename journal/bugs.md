@@ -30,3 +30,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - A new-handler ran while the loop that had called `operator new` still held buffered stores. Found by reading which calls the pass trusts. "Empty a loop's buffers before a refused allocation returns"
 - The tests' proxies ran out of descriptors under an ordinary user's limit of 1,024, and a live job was then taken for dead. Found by `make test` in a bootstrapped root. "Give the tests' proxies enough descriptors, and never take an error for a death"
 - Under `--without hints`, each miss on a would-be resident loaded the whole object again. Found by the differential fuzzer, as runs that passed its time limit. "Admit no resident that the cache will not keep"
+- Two would-be residents were loaded over and over, for minutes. Found by the differential fuzzer on a busy machine. "Stop fetching a resident that keeps being displaced"

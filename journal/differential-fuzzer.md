@@ -39,7 +39,27 @@ sections that the pass made and those that moved bytes, and fails if any kind mo
 
 ## What it found
 
+No wrong answer, in 12,217 programs on 24 machines of 8 cores. That took three campaigns, on successive versions. The
+middle one, of 5,160 programs, made and ran these sections:
+
+| | tile | stream | fields | cursor | gather | scatter |
+|---|---|---|---|---|---|---|
+| Made | 221,107 | 61,598 | 105,794 | 7,622 | 125,496 | 10,576 |
+| Moved bytes | 51,521 | 12,673 | 28,365 | 2,890 | 18,285 | 1,374 |
+
+Sixteen programs take about 20 s on 8 idle cores. What it did find was cliffs in speed:
+
 - Random accesses under a sweep's tile moved up to 63 GB for a few thousand iterations. A tile gives up when it leaves
   lines too soon, but it counted its neighbours' waits as work, and took two jumps in one direction for a sweep.
 - Three runs passed the five-minute limit on a machine with a load of 200, where a fault took about 25 ms because waiters
   yielded whole time slices. The limit stayed; once waiters slept on a shared core, those seeds passed under the same load.
+- Under `--without hints` nothing can be kept, so each miss on a would-be resident loaded the whole object again.
+- On a busy machine, two would-be residents were loaded over and over for five minutes, which moved 200 GB. A section now
+  does without an object that it has fetched eight times in one phase. The run depends on timing, and did not recur
+  even before that mend, so the mend rests on the run's statistics.
+- **Still open.** Thirteen of the programs had a run that passed the limit, with eight or nine running on each machine.
+  Eleven were tried again after the mend for hints, and ended with the right answer; but under its random plan seed 106030
+  fetched 111 GB into a tile, in 90 s on an idle machine. Seeds 103205 and 206002 were not tried again. So `make soak`
+  may fail on time, about once in a thousand programs.
+- The first campaign also stopped 42 programs at the runtime's new warning of thrashing, as the fuzzer took any word on
+  standard error for a failure. It now lets that one line pass.

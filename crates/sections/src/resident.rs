@@ -152,7 +152,9 @@ impl Residents {
 }
 
 /// Maps all of a resident object. Threads that call this together share the work, as each skips what is under way.
-pub(crate) fn load(cache: &Cache, object: Object, intent: Intent, tally: &Tally) {
+///
+/// Returns whether this thread fetched any of it.
+pub(crate) fn load(cache: &Cache, object: Object, intent: Intent, tally: &Tally) -> bool {
     const AHEAD_LINES: usize = 3;
     let committed = object.range().step_by(LINE_BYTES).filter(|&line| cache.place(line).is_some());
     let lines: Vec<usize> = committed.take(object.committed_bytes() / LINE_BYTES).collect();
@@ -165,7 +167,9 @@ pub(crate) fn load(cache: &Cache, object: Object, intent: Intent, tally: &Tally)
             mine.pop_front().into_iter().for_each(|line| cache.require(line, intent));
         }
     }
+    let fetched = !mine.is_empty();
     mine.into_iter().chain(lines).for_each(|line| cache.require(line, intent));
+    fetched
 }
 
 fn room_bytes(cache: &Cache, needy: bool) -> usize {

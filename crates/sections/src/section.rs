@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use farside_abi::{Kind, LINE_BYTES, NO_SCOUT};
 use farside_cache::{Cache, Intent, Object};
+use rustc_hash::FxHashMap;
 
 use crate::buffers::{self, Buffers};
 use crate::job::Job;
@@ -19,6 +20,10 @@ const SCRAP_ROWS: usize = 16 << 10;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+
+/// Loading an object takes so long that its rivals look idle, so two of them can take each other's place for ever.
+/// A section that has fetched one this often in one phase does without.
+const MOST_LOADS: u32 = 8;
 
 pub(crate) struct Section {
     pub spec: &'static farside_abi::Section,
@@ -38,6 +43,8 @@ pub(crate) struct Section {
     pause: Duration,
     tile: Option<Tile>,
     stays: Vec<Arc<Stay>>,
+    /// How often it has fetched each resident, by the object's start.
+    loads: FxHashMap<usize, u32>,
     scrap: Vec<u8>,
 }
 
@@ -56,6 +63,7 @@ impl Section {
             pause: Duration::ZERO,
             tile: None,
             stays: Vec::new(),
+            loads: FxHashMap::default(),
             scrap: Vec::new(),
         }
     }
@@ -110,13 +118,18 @@ impl Section {
         if self.stays.iter().any(|stay| stay.range == object.range() && stay.fits(job.cache)) && object.is_kept() {
             return true;
         }
+        if self.loads.get(&object.range().start).is_some_and(|&loads| loads >= MOST_LOADS) {
+            return false;
+        }
         // A copy of a loop that hardly ran in the profile has a low density, but its object knows better.
         let density = self.spec.density.max(object.density());
         let bid = (self.spec.density > 0.0).then_some(Bid { density, needy: self.unbuffered });
         let Some(stay) = job.residents.admit(job.cache, object, bid, job.now()) else { return false };
         let tally = Tally::named(self.spec, "resident");
         tally.set_line(object.committed_bytes());
-        resident::load(job.cache, object, self.intent(), tally);
+        if resident::load(job.cache, object, self.intent(), tally) {
+            *self.loads.entry(object.range().start).or_default() += 1;
+        }
         self.stays.retain(|old| old.range != stay.range);
         self.stays.push(stay);
         true
