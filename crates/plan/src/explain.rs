@@ -223,8 +223,11 @@ fn describe(obstacle: &Obstacle) -> (String, &'static str) {
             "Give it thousands of elements at a time, or let the loop around it inline it.",
         ),
         Obstacle::OpaqueCall { callee } => {
-            let callee =
-                if callee.is_empty() { "a function through a pointer".to_owned() } else { format!("`{callee}`") };
+            let callee = if callee.is_empty() {
+                "a function through a pointer".to_owned()
+            } else {
+                format!("`{}`", demangle(callee))
+            };
             let advice =
                 "Move the call out of the loop, make it rare, or build the callee with Farside so that it is inlined.";
             return (format!("the loop often calls {callee}, which might touch any memory"), advice);
@@ -253,4 +256,23 @@ fn describe(obstacle: &Obstacle) -> (String, &'static str) {
         }
     };
     (reason.to_owned(), advice)
+}
+
+/// A symbol as its Rust or C++ source spells it.
+fn demangle(symbol: &str) -> String {
+    let cpp =
+        || cpp_demangle::Symbol::new(symbol).ok()?.demangle(&cpp_demangle::DemangleOptions::new().no_params()).ok();
+    // A C++ name may pass for a Rust one, which then prints the same way.
+    let rust = rustc_demangle::try_demangle(symbol).ok().map(|name| format!("{name:#}"));
+    rust.or_else(|| symbol.starts_with("_Z").then(cpp)?).unwrap_or_else(|| symbol.to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn callees_are_named_as_in_their_source() {
+        let names =
+            ["_ZN5lists13List$LT$T$GT$7reserve17h146777d2082f2f86E", "_ZN5Table4growEm", "f"].map(super::demangle);
+        assert_eq!(names, ["lists::List<T>::reserve", "Table::grow", "f"]);
+    }
 }
