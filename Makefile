@@ -38,6 +38,7 @@ test: build lint userfaultfd
 soak: build userfaultfd
 	$(WITH_RUST) cargo test --workspace --no-fail-fast --tests -- --ignored
 	$(WITH_RUST) tests/checker/check long
+	$(WITH_RUST) tests/plants/check
 
 bench: build userfaultfd
 	$(WITH_RUST) bench/publish $(BENCH)

@@ -159,6 +159,21 @@ fn drains_and_buffered_loads_race_with_faults() {
 }
 
 #[test]
+fn a_prefetch_that_a_drain_has_overtaken_is_dropped() {
+    let mut prefetches = 0;
+    while prefetches < 20 {
+        let far = Far::new(*CACHE, 1);
+        let (line, word) = (far.range().start, &far.words()[0]);
+        buffered_store(word, 1);
+        prefetches += u32::from(CACHE.prefetch(line, Intent::Read));
+        // This thread leaves the reply on its lane until another has written, and then takes it in.
+        thread::scope(|scope| scope.spawn(|| buffered_store(word, 2)).join().unwrap());
+        assert_eq!(stored_word(line), 2);
+        assert_eq!(word.load(Relaxed), 2, "a late prefetch brought the old value back");
+    }
+}
+
+#[test]
 fn freed_lines_come_back_as_zeros_whatever_was_in_flight() {
     let work = |_| {
         for round in 1..=12 {
