@@ -20,5 +20,8 @@ hand each thread a long contiguous range, where we had expected interleaved chun
 
 **Not understood.** pagerank's partitioning loop costs about the same as the stock one on the Xeon (4.8 against 4.4 CPU
 seconds), but 16 ns an edge on the EPYC, where the same instructions alone take 3.7 ns. Two thirds of the samples are on
-the table's load and the prefetch. We suspected disabled store bypass, and lenders polling on sibling threads; tests of
-both showed nothing. This loop is half of what pagerank loses there.
+the table's load and the prefetch. We suspected disabled store bypass, lenders polling on sibling threads, the prefetch
+itself, and evenly spaced cursors sharing cache sets in the table. Tests of the first two showed nothing; without the
+prefetch, with another hint, and with a hashed table the build took 5.9, 6.3 and 6.7 s, all within the noise, so the table
+stays indexed by low bits. This loop is a third of what pagerank loses there. The inline prefetch in its last phase does
+pay: 6.0 s with it, 9.2 s with the scout alone.
