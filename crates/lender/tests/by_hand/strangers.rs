@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind;
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use farside_lender::{Config, query};
 use farside_wire::data::{Pattern, Shape, Status};
@@ -122,6 +122,30 @@ fn a_client_that_never_reads_is_served_no_further_and_pins_nothing() {
 
     lender.reclaim(JOB);
     reserve(&lender, NEIGHBOUR, SLAB);
+}
+
+#[test]
+fn clients_that_never_read_are_shed_when_they_hold_too_much() {
+    const CLIENTS: u64 = 100;
+    // Each holds a whole reply in the lender's memory, and this many fill 128 MiB.
+    const MOST_KEPT: u64 = 64;
+    let lender = start(config());
+    let (stride, width) = (1024, 1024);
+    let rows =
+        Shape { pattern: Pattern::Rows, fields: 1, stride, width, ..Shape::range(false, 0, SLAB_BYTES / stride) };
+    let requests = frame(rows, &(width << 16).to_le_bytes()).repeat(100);
+    let mut other = Client::data(&lender, JOB);
+    let mut deaf: Vec<Client> = (0..CLIENTS).map(|_| Client::data(&lender, JOB)).collect();
+    other.send(&requests[..rows.request_bytes()]);
+    assert_eq!(other.reply(rows).unwrap().0, Status::Done, "the request itself is good");
+
+    deaf.iter_mut().for_each(|client| client.send(&requests));
+    let began = Instant::now();
+    while lender.counters().rejected_connections < CLIENTS - MOST_KEPT {
+        assert!(began.elapsed() < PATIENCE, "{:?}", lender.counters());
+        assert_eq!(other.read(0, 1), (Status::Done, vec![0]));
+    }
+    assert_eq!(other.write(0, &vec![1; SLAB_BYTES as usize]), Status::Done);
 }
 
 #[test]
