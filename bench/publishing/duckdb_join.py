@@ -31,7 +31,7 @@ QUERY = """
 def generate(database, mb, seed):
     orders = (mb << 20) // BYTES_PER_ORDER
     database.execute(f"""
-        CREATE MACRO bits(stream, position) AS hash(xor(position::UBIGINT, hash({seed} * 8 + stream)));
+        CREATE MACRO bits(stream, position) AS hash(xor(position::UBIGINT, hash({seed * 8}::UBIGINT + stream)));
         CREATE MACRO zipf(uniform) AS
             floor(pow(1 + uniform * ({orders**0.1} - 1), 10))::UBIGINT * 2654435761::UBIGINT % {orders};
         CREATE TABLE orders AS SELECT

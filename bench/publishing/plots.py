@@ -7,6 +7,8 @@ import matplotlib
 from matplotlib.figure import Figure
 from matplotlib.ticker import LogLocator, NullFormatter, StrMethodFormatter
 
+from measure import JOBS
+
 MARK = 1.5
 # Okabe and Ito's palette, which the colour-blind can tell apart.
 COLOURS = ["#0072b2", "#e69f00", "#009e73", "#cc79a7", "#56b4e9", "#d55e00"]
@@ -25,7 +27,9 @@ matplotlib.rcParams.update(
 
 
 def jobs_of(cases):
-    return list(dict.fromkeys(job for results in cases.values() for job in results))
+    """In one order everywhere, so that a job keeps its column and its colour."""
+    jobs = {job for results in cases.values() for job in results}
+    return [job for job in JOBS if job in jobs] + sorted(jobs - set(JOBS))
 
 
 def series(cases, job):
@@ -41,7 +45,7 @@ def highest(cases):
 
 def finish(figure, axis, path):
     axis.set_major_formatter(StrMethodFormatter("{x:g}x"))
-    axis.set_label_text("Slowdown against all-local (lower is better)")
+    axis.set_label_text("Slowdown against all-local")
     axis.grid(True)
     figure.legend(loc="outside upper center", ncols=6)
     figure.savefig(path, metadata={"Date": None, "Creator": None})
