@@ -29,6 +29,8 @@ One line each: what, how it was found, and the subject of the commit that mended
 - A tile on an arena that the same nest gathered from mapped a whole line for each stray load. Found by running `mutual_friends`. "Let loads join a busier gather of their object, and share the lines of its scans"
 - A new-handler ran while the loop that had called `operator new` still held buffered stores. Found by reading which calls the pass trusts. "Empty a loop's buffers before a refused allocation returns"
 - The tests' proxies ran out of descriptors under an ordinary user's limit of 1,024, and a live job was then taken for dead. Found by `make test` in a bootstrapped root. "Give the tests' proxies enough descriptors, and never take an error for a death"
+  Checked by someone who did not write it: as strict as before. No workload, timing, seed or assertion changed, and an error can no longer satisfy a wait for a death. Jobs that start after a proxy inherit the raised limit, so these tests say nothing of a job under 1,024 descriptors.
+- The test that freed memory is not written gave up its lines' residency just before the free, so a late fault handler could rightly clean one while it was alive. Found by `make test` on a loaded machine; with both delays injected it failed 3 runs of 3, and the mended test none. "Keep the lines resident until the free, in the test that freed memory is not written"
 - Under `--without hints`, each miss on a would-be resident loaded the whole object again. Found by the differential fuzzer, as runs that passed its time limit. "Admit no resident that the cache will not keep"
 - Two would-be residents were loaded over and over, for minutes. Found by the differential fuzzer on a busy machine. "Stop fetching a resident that keeps being displaced"
 - No test showed that a lender closes on clients that never read. `clients_that_stop_in_mid_frame…`, made harsher by its author after it hung, was checked by someone else: it is strict (100 clients, 200 MiB, a neighbour served throughout), but its clients stop sending, not reading, and `a_client_that_never_reads…` shows only that one is bounded and harmless. The lender passes the new test unchanged; a deaf client is closed once buffers pass 128 MiB, and until then only parked. Found in review. "Test that a lender sheds clients that never read"

@@ -127,9 +127,9 @@ fn a_working_set_that_just_fits_comes_to_rest(cache: &Cache, far: &Far) {
 fn freed_memory_is_not_written(cache: &'static Cache) {
     let seen = traffic(cache, || {
         let dead = Far::new(cache, 24);
+        // Kept until it is freed: any other dirty line may rightly be cleaned while it is still alive.
         cache.keep(dead.object, true);
         fill(&dead);
-        cache.keep(dead.object, false);
         drop(dead);
         cache.sync().unwrap();
     });
