@@ -136,7 +136,7 @@ impl Cache {
             return false;
         }
         if was_whole {
-            line.was_squeezed = line.is_wanted();
+            line.was_squeezed = line.holds > 0;
         }
         match line.state() {
             State::WritingLine | State::WritingPages => {

@@ -174,7 +174,8 @@ impl Handler {
         matches!(line.state(), State::Fetching | State::Staged | State::WritingLine)
             || line.machine().backing != Backing::Stored
             || line.whole_waiters > 0
-            || line.is_wanted() && !line.was_squeezed
+            || line.holds > 0 && !line.was_squeezed
+            || line.is_kept()
             || cache.fits_locally()
             || access.stream(0).is_some()
             || is_first_look && line.heat.is_hot_after(cache.page_faults.fetch_add(1, Relaxed), frames)

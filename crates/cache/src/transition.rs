@@ -55,7 +55,7 @@ pub(crate) struct Record {
     pub is_ahead: bool,
     /// It has been retired since it was last fetched.
     pub was_retired: bool,
-    /// When it was last mapped whole, it was evicted although it was held or kept: the hints want more than there is.
+    /// When it was last mapped whole, it was evicted although it was held: the tiles want more than there is.
     pub was_squeezed: bool,
     pub heat: Heat,
     /// The pages that the program has protected.
@@ -128,11 +128,6 @@ impl LineGuard<'_> {
 
     pub fn is_kept(&self) -> bool {
         self.place.is_some_and(|place| self.cache.objects.get(place.object).is_kept())
-    }
-
-    /// Whether a hint says that all of it is in use.
-    pub fn is_wanted(&self) -> bool {
-        self.holds > 0 || self.is_kept()
     }
 
     /// Which pages are mapped and which are dirty, whether the line is whole or split.
