@@ -80,6 +80,12 @@ impl Job {
         (self.rest_other_frames)()
     }
 
+    /// Whether every thread can have a few tiles of whole lines, and leave the residents alone.
+    pub fn has_room_for_tiles(&self) -> bool {
+        const FEWEST_LINES: usize = 16;
+        self.thread_share_bytes() >= FEWEST_LINES * farside_abi::LINE_BYTES
+    }
+
     /// Time since the job's start.
     pub fn now(&self) -> Duration {
         self.started.elapsed()

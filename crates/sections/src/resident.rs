@@ -11,8 +11,9 @@ use parking_lot::Mutex;
 
 use crate::tally::Tally;
 
-/// The rest of the budget is for buffers, tiles and the fallback.
-const RESIDENT_PERCENT: usize = 72;
+/// The rest of the budget is for buffers, tiles and the fallback. An object that could be gathered instead gains too
+/// little by staying to be worth squeezing them.
+const RESIDENT_PERCENT: usize = 55;
 /// The same, for an object whose loop would otherwise fault on nearly every access.
 const NEEDY_PERCENT: usize = 86;
 /// Residents and buffers together. Beyond that the cache would evict resident lines, each of which faults in whole.
@@ -105,8 +106,11 @@ impl Residents {
             stay.ended.store(!lasts, Relaxed);
             lasts
         });
-        while !stays.is_empty() && stays.iter().map(|stay| stay.bytes()).sum::<usize>() > unborrowed_bytes(cache) {
-            stays.sort_by_cached_key(|stay| stay.used_ms.load(Relaxed));
+        stays.sort_by_cached_key(|stay| (stay.bid.needy, stay.used_ms.load(Relaxed)));
+        while let Some(first) = stays.first()
+            && stays.iter().map(|stay| stay.bytes()).sum::<usize>()
+                > room_bytes(cache, first.bid.needy).min(unborrowed_bytes(cache))
+        {
             stays.remove(0).end(cache);
         }
     }

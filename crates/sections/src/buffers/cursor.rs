@@ -285,10 +285,11 @@ impl Buffers for Cursors {
 
     fn release(&mut self) {
         let cursors = self.open.len();
+        let short_bytes = if self.job.has_room_for_tiles() { SHORT_STAY_BYTES } else { SHORT_STAY_BYTES / 32 };
         self.drain_all();
         match std::mem::take(&mut self.stay_bytes) {
             0 => {}
-            1..SHORT_STAY_BYTES if cursors <= FEW_CURSORS => self.short_stays += 1,
+            bytes if bytes < short_bytes && cursors <= FEW_CURSORS => self.short_stays += 1,
             _ => self.short_stays = 0,
         }
     }

@@ -161,7 +161,11 @@ impl Stream {
         let jumped = !self.lines.is_empty() || self.shape.writes();
         self.clear();
         let run_bytes = self.run.restart() * self.shape.row_bytes;
-        let is_short = if self.shape.is_whole() && nearby { SHORT_RUN_BYTES } else { SMALLEST_LINE_BYTES + 1 };
+        let is_short = if self.shape.is_whole() && nearby && self.job.has_room_for_tiles() {
+            SHORT_RUN_BYTES
+        } else {
+            SMALLEST_LINE_BYTES + 1
+        };
         self.short_runs = if run_bytes < is_short { self.short_runs + u32::from(jumped) } else { 0 };
 
         self.object = object.clone();
