@@ -74,13 +74,15 @@ impl Stay {
         cache.keep(self.object, false);
     }
 
-    fn yields_to(&self, bid: Bid, now: Duration) -> bool {
+    fn yields_to(self: &Arc<Self>, bid: Bid, now: Duration) -> bool {
         let idle_ms = self.idle_ms(now);
+        // On a slow machine, a loop that is using it may not have renewed it for a while. Its frame holds it, though.
+        let is_stale = idle_ms > if Arc::strong_count(self) > 1 { FORGOTTEN_MS } else { STALE_MS };
         match (bid.needy, self.bid.needy) {
             (true, false) => true,
             (true, true) => idle_ms > STALE_FOR_NEEDY_MS,
-            (false, true) => idle_ms > STALE_MS,
-            (false, false) => idle_ms > STALE_MS || bid.density > DENSER * self.bid.density,
+            (false, true) => is_stale,
+            (false, false) => is_stale || bid.density > DENSER * self.bid.density,
         }
     }
 }

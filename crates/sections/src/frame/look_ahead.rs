@@ -20,7 +20,7 @@ const FEWEST_AHEAD_ITERATIONS: usize = 4096;
 /// About a round trip's worth.
 const SLICE_ITERATIONS: usize = 4096;
 /// Now and then residents are renewed, and an object that is being gathered gets another chance to become one.
-const ITERATIONS_BETWEEN_BIDS: usize = 1 << 20;
+const ITERATIONS_BETWEEN_BIDS: usize = 1 << 18;
 
 /// A frame while its scouts run. They call back into it, so it is borrowed only between their runs.
 struct Scouting<'a> {
