@@ -19,8 +19,12 @@ const INSTALMENTS: i64 = 10;
 const FEWEST_AHEAD_ITERATIONS: usize = 4096;
 /// About a round trip's worth.
 const SLICE_ITERATIONS: usize = 4096;
-/// Now and then residents are renewed, and an object that is being gathered gets another chance to become one.
-const ITERATIONS_BETWEEN_BIDS: usize = 1 << 18;
+/// A loop that has not renewed its residents looks idle. And until it does, it faults on one that has left.
+const ITERATIONS_BETWEEN_RENEWALS: i64 = 4096;
+/// A loop that runs without its scout still calls this often in a window, for the sake of those renewals.
+const RESTING_INSTALMENTS: i64 = 32;
+/// Now and then an object that is being gathered gets another chance to become one.
+const ITERATIONS_BETWEEN_BIDS: usize = 1 << 20;
 
 /// A frame while its scouts run. They call back into it, so it is borrowed only between their runs.
 struct Scouting<'a> {
@@ -35,6 +39,7 @@ struct Scouting<'a> {
 /// `launch` must be of this scout of this frame, and nothing may borrow the frame.
 pub(crate) unsafe fn look_ahead(frame: NonNull<Frame>, reader: &Reader, scout: usize, launch: Launch) {
     let mut scouting = Scouting { frame, reader };
+    scouting.frame().renew_if_due(scout);
     let lead = &mut scouting.frame().scouts.leads[scout];
     if lead.withheld == 0 {
         return scouting.next_window(scout, launch);
@@ -60,7 +65,8 @@ impl Scouting<'_> {
         } else {
             match frame.stride(scout) {
                 Stride::Rest { iterations } => {
-                    return frame.scouts.leads[scout].open(Outcome { visited: iterations, ..Outcome::default() }, 1);
+                    return frame.scouts.leads[scout]
+                        .open(Outcome { visited: iterations, ..Outcome::default() }, RESTING_INSTALMENTS);
                 }
                 Stride::Scout { iterations, past_end, fuel } => {
                     frame.fed_by(scout).for_each(|buffers| buffers.begin_window(iterations));
@@ -224,13 +230,21 @@ impl Frame {
         sent
     }
 
+    #[inline]
+    fn renew_if_due(&mut self, scout: usize) {
+        self.iterations_since_renewal += self.scouts.leads[scout].instalment;
+        if self.iterations_since_renewal >= ITERATIONS_BETWEEN_RENEWALS {
+            self.iterations_since_renewal = 0;
+            self.renew();
+        }
+    }
+
     fn bid_again(&mut self, scout: usize) {
         self.iterations_since_bid += self.scouts.leads[scout].pace.window_iterations();
         if self.iterations_since_bid < ITERATIONS_BETWEEN_BIDS {
             return;
         }
         self.iterations_since_bid = 0;
-        self.renew();
         let claims = self.claims.iter().filter(|claim| self.sections[claim.section].spec.kind == Kind::Gather);
         for (section, object) in claims.map(|claim| (claim.section, claim.object)).collect::<Vec<_>>() {
             if !object.is_kept() && self.sections[section].reside(self.job, object) {

@@ -43,6 +43,7 @@ pub(crate) struct Frame {
     needs_renewal: bool,
     scouts: Scouts,
     iterations_since_bid: usize,
+    iterations_since_renewal: i64,
 }
 
 /// Slots for a nest that belong to no frame: every access misses, and runs in place.
@@ -86,6 +87,7 @@ impl Frame {
             needs_renewal: false,
             scouts,
             iterations_since_bid: 0,
+            iterations_since_renewal: 0,
         };
         let frame = Box::leak(Box::new(frame));
         let address = std::ptr::from_mut(frame) as usize;

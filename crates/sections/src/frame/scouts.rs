@@ -17,7 +17,7 @@ pub(super) struct Lead {
     pub has_moved: bool,
     /// Iterations of the real loop's window that it has not been given credit for yet, and how many it gets at a time.
     pub withheld: i64,
-    instalment: i64,
+    pub instalment: i64,
 }
 
 pub(super) struct Scouts {
