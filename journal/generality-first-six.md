@@ -19,3 +19,16 @@ tile it fetched 5.0 GB at 2 GiB, only to overwrite them. Now it is the stores' s
 
 **`bfs`** spends its excess in the search, 5 to 6 times all-local. Work comes in chunks of 64 vertices, and a thread cannot know its
 next chunk, so each costs a round trip; and at 1 GiB a quarter of all samples were in the rewritten loop itself.
+
+## polars: a miss
+
+Tuning takes 6 min 8 s on 12 cores. The plan is as one would write it by hand: streams, cursors, and gathers for the probe and for `take`.
+At 1 GiB with 400 MiB local the output is right. With 8% local the job did not finish in 170 s, against about 3 s all-local.
+
+The group-by is the reason. It pushes each row's number onto its group's own small vector: random stores to 19% of the peak. They cannot
+scatter, because one push in twelve calls a growth function that is marked as never to be inlined. That call drains the buffers, and
+copies the old vector through the fallback. So the stores fault. Serving it would take a scout for the copy inside that call, and
+buffers that survive the call; neither is built.
+
+Before the group-by, the join phase took 5.1 to 6.5 s at 1 GiB with 8% local (1.5 to 2.5 s all-local) with an earlier runtime, and 75 s
+with a later one, which fell back to faults there.
