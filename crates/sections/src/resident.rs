@@ -132,7 +132,9 @@ impl Residents {
         let bid = bid.unwrap_or(Bid { density: object.density(), needy: false });
         let bytes = |stay: &Arc<Stay>| stay.bytes();
         let staying_bytes: usize = stays.iter().filter(|stay| !stay.yields_to(bid, now)).map(bytes).sum();
-        let room_bytes = room_bytes(cache, bid.needy).min(unborrowed_bytes(cache));
+        // Buffers come and go, and an object that only just fitted beside them would have to be fetched again and again.
+        let beside_buffers = if bid.needy { unborrowed_bytes(cache) } else { unborrowed_bytes(cache) / 3 * 2 };
+        let room_bytes = room_bytes(cache, bid.needy).min(beside_buffers);
         let Some(spare_bytes) =
             room_bytes.checked_sub(object.committed_bytes()).filter(|&spare| staying_bytes <= spare)
         else {

@@ -1,8 +1,9 @@
 //! The bytes of a gather's lines. Wants are sorted by slab, which gives each a position, and a reply lands at its
 //! positions without being looked at. If the gather stores, each byte has a mark, and marked bytes drain.
 
-use farside_abi::{Traced, Want};
-use farside_cache::{Class, Home, Op, SignalMask};
+use farside_abi::{LINE_BYTES, Traced, Want};
+use farside_cache::{Class, Home, Object, Op, SignalMask};
+use rustc_hash::FxHashSet;
 
 use super::by_slab::BySlab;
 use super::outbox::{Element, Outbox};
@@ -26,6 +27,8 @@ pub(super) struct Lines {
     data: usize,
     /// If the gather stores: its way out, and the address of the line at each position.
     stores: Option<(Outbox, *mut usize)>,
+    /// The whole lines that it has sent home, by their number.
+    retired: FxHashSet<usize>,
     /// Some line was copied from a mapped one.
     pub fragile: bool,
 }
@@ -58,6 +61,7 @@ impl Lines {
             offsets: address as *mut u32,
             data,
             stores: if stores { Some((outbox()?, (data + 2 * data_bytes) as *mut usize)) } else { None },
+            retired: FxHashSet::default(),
             fragile: false,
         })
     }
@@ -96,7 +100,7 @@ impl Lines {
                 want.offset = ALONE;
                 match cache.home(line) {
                     _ if want.traced.number() == ELSEWHERE => false,
-                    Home::Mapped => straddles(line, line_bytes),
+                    Home::Mapped => straddles(line, line_bytes) || !cache.object_at(line).is_some_and(Object::is_kept),
                     Home::Lenders { slab, offset }
                         if !straddles(line, line_bytes) && BySlab::count_again(cells, slab) =>
                     {
@@ -139,8 +143,14 @@ impl Lines {
     /// Deals with a want that is the first of its slab, or that is not plainly on the lenders.
     #[inline(never)]
     fn locate(&mut self, want: &mut Want) {
-        let line = want.traced.line();
-        match settled(self.transfer.cache, line) {
+        let (cache, line) = (self.transfer.cache, want.traced.line());
+        // A line that merely happens to be mapped may be evicted before the loop gets there. Its faults would map it
+        // again, and so on for ever. If it comes back all the same, somebody else is using it.
+        let is_stray = cache.home(line) == Home::Mapped && !cache.object_at(line).is_some_and(Object::is_kept);
+        if is_stray && self.retired.insert(line / LINE_BYTES) {
+            cache.retire(line);
+        }
+        match settled(cache, line) {
             _ if straddles(line, self.line_bytes) => {}
             Settled::Lenders { slab, offset } if (slab.0 as usize) < ELSEWHERE => {
                 self.by_slab.count(slab);
