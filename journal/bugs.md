@@ -34,3 +34,5 @@ One line each: what, how it was found, and the subject of the commit that mended
 - Under `--without hints`, each miss on a would-be resident loaded the whole object again. Found by the differential fuzzer, as runs that passed its time limit. "Admit no resident that the cache will not keep"
 - Two would-be residents were loaded over and over, for minutes. Found by the differential fuzzer on a busy machine. "Stop fetching a resident that keeps being displaced"
 - No test showed that a lender closes on clients that never read. `clients_that_stop_in_mid_frame…`, made harsher by its author after it hung, was checked by someone else: it is strict (100 clients, 200 MiB, a neighbour served throughout), but its clients stop sending, not reading, and `a_client_that_never_reads…` shows only that one is bounded and harmless. The lender passes the new test unchanged; a deaf client is closed once buffers pass 128 MiB, and until then only parked. Found in review. "Test that a lender sheds clients that never read"
+- `join` thrashed in about half of its runs: its gathers used lines in place that their own faults kept mapping again. Found by the benchmark, and traced in review. "Gather from the lenders, not from lines that happen to be mapped"
+- A slow loop lost its residents to another bid, as it had not renewed them for 100 ms. Found with the same runs. "Never take a resident from a loop that is only slow"

@@ -28,7 +28,7 @@ fn start_member(config: &Path, host: &str) -> Running {
 }
 
 #[test]
-fn the_deployed_cluster_runs_jobs_outlives_each_member_of_etcd_and_turns_strangers_away() {
+fn the_deployment_serves_jobs_outlives_each_member_of_etcd_and_turns_strangers_away() {
     let folder = scratch();
     let (config, hosts) = (folder.path().join("config"), [1, 2, 3].map(machine));
     command(root().join("deploy/make-config")).arg(&config).args(&hosts).success();
