@@ -33,6 +33,12 @@ impl Ledger {
     #[track_caller]
     pub fn ask(&mut self, command: &str) -> String {
         self.begin(command);
+        self.answer()
+    }
+
+    /// Waits for the answer to the latest command.
+    #[track_caller]
+    pub fn answer(&self) -> String {
         let number = format!("#{} ", self.commands);
         self.process.wait_for_output(&number);
         self.process.stdout().lines().find_map(|line| line.strip_prefix(&number)).unwrap().to_owned()

@@ -1,0 +1,49 @@
+//! Many jobs on one cluster. `bench/fleet` has the loads that need a large machine.
+
+use farside_e2e::{Cluster, Ledger, Run, wait_until};
+
+const JOBS: usize = 40;
+const MIB: u64 = 1 << 20;
+
+#[test]
+fn forty_jobs_that_allocate_at_once_in_a_nearly_full_cluster_are_each_granted_or_refused() {
+    let cluster = Cluster::start(6, "128MiB");
+    let mut first = Ledger::start(&cluster, &[]);
+    first.run(&["allocate 240", "write"]);
+    let mut jobs: Vec<_> = (0..JOBS).map(|_| Ledger::start(&cluster, &[])).collect();
+    jobs.iter_mut().for_each(|job| job.run(&["check"]));
+
+    jobs.iter_mut().for_each(|job| job.begin("allocate 16"));
+    let answers: Vec<_> = jobs.iter().map(Ledger::answer).collect();
+    let granted = answers.iter().filter(|&answer| answer == "ok").count() as u64;
+    assert!(answers.iter().any(|answer| answer == "refused"), "{answers:?}");
+
+    jobs.iter_mut().for_each(|job| job.run(&["write"]));
+    let status = cluster.status();
+    assert!(status.used_bytes() >= 2 * (240 + 16 * granted) * MIB, "all that was granted has two copies");
+    assert!(status.lenders.iter().all(|lender| lender.used_bytes <= lender.capacity_bytes / 10 * 9 + 2 * MIB));
+    first.run(&["check"]);
+    for mut job in jobs {
+        job.run(&["check"]);
+        job.finish().success();
+    }
+    // Those who were refused have kept nothing.
+    wait_until("the memory to come back", || first.ask("allocate 64") == "ok");
+}
+
+#[test]
+fn lenders_join_and_all_the_old_ones_are_drained_under_several_busy_jobs() {
+    let mut cluster = Cluster::start(3, "256MiB");
+    let mut jobs: Vec<_> = (0..3).map(|_| Ledger::filled(&cluster, &[])).collect();
+    jobs.iter_mut().for_each(|job| job.begin("churn"));
+    for old in 0..3 {
+        cluster.add_lender();
+        cluster.farside(&["drain", &cluster.address(old).to_string()]).success();
+        assert_eq!(cluster.status().under_replicated_bytes, 0);
+    }
+    (0..3).for_each(|old| cluster.kill(old));
+    for mut job in jobs {
+        job.run(&["check", "write", "check"]);
+        job.finish().success();
+    }
+}

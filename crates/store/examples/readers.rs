@@ -1,0 +1,168 @@
+//! One job's worth of reading threads, for `bench/fleet`. Every word that they read is checked.
+//!
+//! `readers NUMBER THREADS SLABS credits|balancing|nothing` switches off the defence named. Its first line of input is
+//! `farside status --json`, and each further line a [`Load`]. It answers each with a line of JSON.
+
+use std::io::stdin;
+use std::time::{Duration, Instant};
+
+use farside_store::{
+    Channel, Class, Config, JobId, Member, Op, Placement, Request, SLAB_UNIT_BYTES, Secret, Slab, Store, testing,
+};
+use farside_wire::{LenderId, random_bytes};
+use fastrand::Rng;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use zerocopy::IntoBytes;
+
+const WORD_BYTES: u32 = 8;
+/// Between one demand read and the next.
+const DEMAND_GAP: Duration = Duration::from_millis(50);
+
+#[derive(Deserialize)]
+struct Load {
+    seconds: u64,
+    /// The prefetches that each thread wants in flight, beside one demand read.
+    depth: usize,
+    read_bytes: u32,
+    /// The share of reads that go to the hot slab. The others are spread evenly.
+    hot_share: f64,
+}
+
+struct Table {
+    number: u64,
+    slabs: Vec<Slab>,
+    /// Every job has this one on the same two lenders.
+    hot: Option<Slab>,
+}
+
+impl Table {
+    fn words(&self, slab: Slab, offset: u32) -> impl Iterator<Item = u64> {
+        let first = self.number << 48 | u64::from(slab.0) << 32 | u64::from(offset / WORD_BYTES);
+        (first..).map(|word| word.wrapping_mul(0x9e37_79b9_7f4a_7c15))
+    }
+
+    fn fill(&self, channel: &mut Channel, slab: Slab) {
+        let count = usize::try_from(SLAB_UNIT_BYTES).unwrap() / size_of::<u64>();
+        let words: Vec<u64> = self.words(slab, 0).take(count).collect();
+        testing::write(channel, slab, 0, words.as_bytes()).unwrap();
+    }
+
+    fn pick(&self, load: &Load, rng: &mut Rng) -> (Slab, u32) {
+        let hot = self.hot.filter(|_| rng.f64() < load.hot_share);
+        let reads = u32::try_from(SLAB_UNIT_BYTES).unwrap() / load.read_bytes;
+        (hot.unwrap_or_else(|| self.slabs[rng.usize(..self.slabs.len())]), rng.u32(..reads) * load.read_bytes)
+    }
+}
+
+/// What one thread saw before the load's time was up.
+struct Tally {
+    bytes_by_second: Vec<u64>,
+    demand_seconds: Vec<f64>,
+}
+
+/// Token 0 is the demand read, and the others are the prefetches.
+fn read(channel: &mut Channel, table: &Table, load: &Load, started_at: Instant) -> Tally {
+    let mut rng = Rng::with_seed(u64::from_le_bytes(random_bytes().unwrap()));
+    let mut tally = Tally { bytes_by_second: (0..load.seconds).map(|_| 0).collect(), demand_seconds: Vec::new() };
+    let mut buffers = vec![vec![0_u64; (load.read_bytes / WORD_BYTES) as usize]; load.depth + 1];
+    let mut places = vec![(table.slabs[0], 0); buffers.len()];
+    let (mut idle, mut completions) = ((1..buffers.len()).collect::<Vec<_>>(), Vec::new());
+    let (mut demand_due, mut demanded_at) = (Some(started_at + DEMAND_GAP.mul_f64(rng.f64())), started_at);
+    let ends_at = started_at + Duration::from_secs(load.seconds);
+
+    while Instant::now() < ends_at || channel.in_flight() > 0 {
+        let now = Instant::now();
+        if demand_due.take_if(|due| *due <= now).is_some() {
+            demanded_at = now;
+            idle.push(0);
+        }
+        for index in idle.drain(..).filter(|_| now < ends_at) {
+            let (slab, offset) = table.pick(load, &mut rng);
+            places[index] = (slab, offset);
+            let class = if index == 0 { Class::Demand } else { Class::Prefetch };
+            let op = Op::Read { offset, into: buffers[index].as_mut_bytes() };
+            // SAFETY: the buffer is left alone until its completion, and the loop ends only when all have completed.
+            unsafe { channel.submit(Request { slab, class, op, token: index as u64 }) };
+        }
+        let pause = demand_due.map_or(DEMAND_GAP, |due| due.saturating_duration_since(now));
+        if channel.in_flight() == 0 {
+            std::thread::sleep(pause);
+            continue;
+        }
+        channel.wait(&mut completions, pause);
+        let second = usize::try_from(started_at.elapsed().as_secs()).unwrap();
+        for completion in completions.drain(..) {
+            completion.result.unwrap();
+            let index = usize::try_from(completion.token).unwrap();
+            let (slab, offset) = places[index];
+            assert!(buffers[index].iter().zip(table.words(slab, offset)).all(|(&a, b)| a == b), "WRONG DATA");
+            if let Some(bytes) = tally.bytes_by_second.get_mut(second) {
+                *bytes += u64::from(load.read_bytes);
+            }
+            if index == 0 {
+                tally.demand_seconds.push(demanded_at.elapsed().as_secs_f64());
+                demand_due = Some(Instant::now() + DEMAND_GAP);
+            } else {
+                idle.push(index);
+            }
+        }
+    }
+    tally
+}
+
+fn members(status: &str) -> Vec<Member> {
+    let member = |lender: &Value| {
+        Some(Member {
+            id: LenderId(u64::from_str_radix(lender["id"].as_str()?, 16).ok()?),
+            address: lender["address"].as_str()?.parse().ok()?,
+            host: lender["host"].as_str()?.to_owned(),
+            capacity_bytes: lender["capacity_bytes"].as_u64()?,
+            draining: false,
+        })
+    };
+    let status: Value = serde_json::from_str(status).unwrap();
+    status["lenders"].as_array().unwrap().iter().map(|lender| member(lender).unwrap()).collect()
+}
+
+fn main() {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let [number, threads, slabs, without] = arguments.try_into().expect("NUMBER THREADS SLABS DEFENCE");
+    let (number, threads, slabs): (u64, usize, usize) =
+        (number.parse().unwrap(), threads.parse().unwrap(), slabs.parse().unwrap());
+    let secret = Secret::from_bytes(&std::fs::read(std::env::var_os("FARSIDE_SECRET_FILE").unwrap()).unwrap());
+    let (credits, balancing) = (without != "credits", without != "balancing");
+    let store = Store::new(Config { credits, balancing, ..Config::new(JobId(number), secret) }).unwrap();
+
+    let mut lines = stdin().lines().map(Result::unwrap);
+    let members = members(&lines.next().unwrap());
+    let reserve = |members: &[Member], count| {
+        store.set_members(members.to_vec());
+        store.reserve(&vec![SLAB_UNIT_BYTES; count], &mut Placement::new(count)).unwrap()
+    };
+    let mut table = Table { number, slabs: reserve(&members, slabs), hot: None };
+    let mut channels: Vec<Channel> = (0..threads).map(|_| store.channel()).collect();
+    for &slab in &table.slabs {
+        table.fill(&mut channels[0], slab);
+    }
+    println!("{{}}");
+
+    for line in lines {
+        let load: Load = serde_json::from_str(&line).unwrap();
+        if load.hot_share > 0.0 && table.hot.is_none() {
+            let slab = reserve(&members[..2], 1)[0];
+            store.set_members(members.clone());
+            table.fill(&mut channels[0], slab);
+            table.hot = Some(slab);
+        }
+        let (table, load, started_at) = (&table, &load, Instant::now());
+        let tallies: Vec<Tally> = std::thread::scope(|scope| {
+            let threads =
+                channels.iter_mut().map(|channel| scope.spawn(move || read(channel, table, load, started_at)));
+            threads.collect::<Vec<_>>().into_iter().map(|thread| thread.join().unwrap()).collect()
+        });
+        let bytes: Vec<_> = tallies.iter().map(|tally| &tally.bytes_by_second).collect();
+        let demands: Vec<_> = tallies.iter().flat_map(|tally| &tally.demand_seconds).collect();
+        println!("{}", json!({ "bytes_by_second": bytes, "demand_seconds": demands }));
+    }
+}
