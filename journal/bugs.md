@@ -36,3 +36,6 @@ One line each: what, how it was found, and the subject of the commit that mended
 - No test showed that a lender closes on clients that never read. `clients_that_stop_in_mid_frame…`, made harsher by its author after it hung, was checked by someone else: it is strict (100 clients, 200 MiB, a neighbour served throughout), but its clients stop sending, not reading, and `a_client_that_never_reads…` shows only that one is bounded and harmless. The lender passes the new test unchanged; a deaf client is closed once buffers pass 128 MiB, and until then only parked. Found in review. "Test that a lender sheds clients that never read"
 - `join` thrashed in about half of its runs: its gathers used lines in place that their own faults kept mapping again. Found by the benchmark, and traced in review. "Gather from the lenders, not from lines that happen to be mapped"
 - A slow loop lost its residents to another bid, as it had not renewed them for 100 ms. Found with the same runs. "Never take a resident from a loop that is only slow"
+- **Open.** The tuned join thrashes in its probe with 16 threads and 128 MiB local, at `--mb` 384 and 512 but not at 256. Found by `bench/fleet/mixed`; `--jobs 3 --lenders 12` is enough.
+- **Open.** Forty jobs that each wrote 2 MiB at once to one healthy lender on a 50 Mbit/s link, on crowded cores, ended with `Unreachable`. Probably each connection is abandoned before its turn is over, and starts again. Found by filling the tables of `bench/fleet/hot`, which now writes 128 KiB at a time.
+- **Open.** Streams fetch past the ends of short chunks: with 16 threads at 256 MB the join drops about two thirds of what it prefetches, and the rollup 13%. The mark is 1%. Found by `bench/fleet/mixed`.
