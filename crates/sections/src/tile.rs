@@ -171,6 +171,8 @@ impl Tile {
         let Some((line, hold)) = self.held.pop_front() else { return };
         drop(hold);
         cache.retire(line);
+        // A line counts once, or a few that come back often would crowd out the rest, whose return then passes for progress.
+        self.ghosts.retain(|&ghost| ghost != line);
         if self.ghosts.len() == GHOST_LINES {
             self.ghosts.pop_front();
         }
