@@ -83,6 +83,18 @@ def between_lenders(sender, receiver):
     return is_lender(sender) and is_lender(receiver)
 
 
+def kill_until_repair(stage, lender, struck):
+    """A lender may hold only third copies, and its death then needs no repair. If `farside status` says so, another dies."""
+    restarts = [faults.kill(stage, lender)]
+    deadline = time.monotonic() + 5
+    while not struck and time.monotonic() < deadline:
+        time.sleep(0.05)
+    if not struck and (status := stage.cluster.status()) and not status["under_replicated_bytes"] and not struck:
+        stage.record.write("moment", name="a death that needed no repair")
+        restarts += kill_until_repair(stage, stage.victim(), struck)
+    return restarts
+
+
 def during_repair(fault, stage):
     """The second fault may hide the last copy, so it is one that passes."""
 
@@ -94,11 +106,12 @@ def during_repair(fault, stage):
     lender, asked = stage.victim(), []
     with stage.record.condition("troubled"):
         with stage.on_copying(between_lenders, strike) as cures:
-            restart = faults.kill(stage, lender)
+            restarts = kill_until_repair(stage, lender, cures)
         stage.linger(0.1, 0.5, 2)
         cures[0]()
         stage.wait(asked)
-        restart()
+        for restart in restarts:
+            restart()
         stage.settle()
     stage.read_back()
 
@@ -173,8 +186,8 @@ def sync_with_one_lender(stage):
     block = stage.random.randrange(Shape.blocks)
     with stage.record.condition("troubled"):
         with stage.quiet():
-            # Fetched beforehand, so that the write itself need not wait.
-            stage.wait(stage.ask_all(lambda _: [Operation(0, "poke", 0, block, 1)]))
+            # Fetched beforehand, so that the write need not wait, and all else saved, so that only it can hold the sync up.
+            stage.wait(stage.ask_all(lambda _: [Operation(0, "poke", 0, block, 1), *SYNC]))
             heal = faults.hold(stage, "one lender in reach", reachable.name, lambda *ends: not others.isdisjoint(ends))
             with stage.record.condition("isolated"):
                 name = stage.random.choice(["poke", "poke", "write", "scatter"])
