@@ -171,7 +171,7 @@ impl Tile {
         let Some((line, hold)) = self.held.pop_front() else { return };
         drop(hold);
         cache.retire(line);
-        // A line counts once, or a few that come back often would crowd out the rest, whose return then passes for progress.
+        // Each counts once, or the frequent would crowd out the rest, whose return would then pass for progress.
         self.ghosts.retain(|&ghost| ghost != line);
         if self.ghosts.len() == GHOST_LINES {
             self.ghosts.pop_front();
