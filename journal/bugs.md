@@ -39,3 +39,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** The tuned join thrashes in its probe with 16 threads and 128 MiB local, at `--mb` 384 and 512 but not at 256. Found by `bench/fleet/mixed`; `--jobs 3 --lenders 12` is enough.
 - **Open.** Forty jobs that each wrote 2 MiB at once to one healthy lender on a 50 Mbit/s link, on crowded cores, ended with `Unreachable`. Probably each connection is abandoned before its turn is over, and starts again. Found by filling the tables of `bench/fleet/hot`, which now writes 128 KiB at a time.
 - **Open.** Streams fetch past the ends of short chunks: with 16 threads at 256 MB the join drops about two thirds of what it prefetches, and the rollup 13%. The mark is 1%. Found by `bench/fleet/mixed`.
+- **Open.** On 045ce02, `join` at 1 GiB in 82 MiB still thrashes in its probe, on a busy machine; the cause is not known. Found while measuring [the techniques](what-each-technique-is-worth.md).
