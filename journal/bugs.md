@@ -21,10 +21,11 @@ One line each: what, how it was found, and the subject of the commit that mended
 - Cursors that were once refused a loan faulted for the rest of their loop, however long. Found in review of a pagerank run that never finished; that run was not reproduced. "Let a section that was refused its buffers ask again in the middle of a loop"
 - Residents and buffers together could exceed the budget, so that resident lines were evicted and faulted in whole. Found in the same review. "Count buffers against the residents' room, and end a stay that no longer fits beside them"
 - A gather's round could move its cursor while a straddling store still waited to enter its lines. Found in review; never seen to happen. "Commit a straddling store before a round moves its gather's cursor"
-- **Open.** Under a random plan, with threads that last one round, a job reached 52.5 MiB resident at `--local-memory 48MiB`; no fault is needed. Found by the checker: `check long`, seed 1014, `rust.random`.
-- **Open.** A gather whose scout predicts nothing pays a round trip for every access and never gives up, so a wrong plan turns seconds into many minutes. Found by the checker: `check long`, `read_tile` in `rust.random`.
-- **Open.** A wrongly planned tile over 64 cursors still thrashes for minutes when other threads are at work too. Found by the checker: `check long`, `partition` in `c.random`.
-- **Open.** Under a random plan, replacing a list of 32,768 small objects took one thread 58 s and another over 120 s, on crowded cores; the cause is not known. Found by the checker: `check long`, seed 1053, `build_list` in `rust.random`.
+- Under a random plan, with threads that last one round, a job reached 52.5 MiB resident at `--local-memory 48MiB`; no fault is needed. Found by the checker: `check long`, seed 1014, `rust.random`. "Charge the cursors' table and the scatter's lists to the budget"
+- A gather whose scout predicted nothing paid a round trip for every access and never gave up. Found by the checker: `check long`, `read_tile` in `rust.random`. "Bound each thread's loans, try buffers again after a pause, and let a blind gather give up"
+- A held line that was evicted all the same came back whole at every fault, unseen by its tile. Found by the sections' model test, which ran for over four minutes. "Fault a line in by pages once it has been evicted against a hint"
+- **Open.** Wrongly planned tiles over 64 cursors still thrash for over two minutes, which the checker reports as a hang, so `make soak` fails. "Remember each retired line once, so that a tile over many cursors notices that it thrashes" removed one cause, but 7 hangs in 1,800 faults remained. Found by the checker: `check long`, seeds 1006, 2002 and 3002, `partition` in `c.random` and `rust.random`.
+- **Open.** Under a random plan, replacing a list of 32,768 small objects took one thread 58 s and another over 120 s, on crowded cores; the cause is not known. Found by the checker: `check long`, seed 1053, `build_list` in `rust.random`. It did not recur in 4,576 faults on machines that ran nothing else.
 - The pass called the runtime's functions by declarations that LLVM's linker had dropped as unused, so no nest could be rewritten. Found by the first tuning of the core jobs. "Reach the runtime only through fast paths, and hint the sweeps of untuned loops"
 - A tile on an arena that the same nest gathered from mapped a whole line for each stray load. Found by running `mutual_friends`. "Let loads join a busier gather of their object, and share the lines of its scans"
 - A new-handler ran while the loop that had called `operator new` still held buffered stores. Found by reading which calls the pass trusts. "Empty a loop's buffers before a refused allocation returns"
@@ -40,3 +41,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** Forty jobs that each wrote 2 MiB at once to one healthy lender on a 50 Mbit/s link, on crowded cores, ended with `Unreachable`. Probably each connection is abandoned before its turn is over, and starts again. Found by filling the tables of `bench/fleet/hot`, which now writes 128 KiB at a time.
 - **Open.** Streams fetch past the ends of short chunks: with 16 threads at 256 MB the join drops about two thirds of what it prefetches, and the rollup 13%. The mark is 1%. Found by `bench/fleet/mixed`.
 - **Open.** On 045ce02, `join` at 1 GiB in 82 MiB still thrashes in its probe, on a busy machine; the cause is not known. Found while measuring [the techniques](what-each-technique-is-worth.md).
+- **Open.** Tuned `join` can thrash in its probe: at 1 GiB in 82 MiB in 3 runs of 4, and at 512 MiB in 128 MiB 2 runs of 39 had not ended after 79 and 119 s. Found by the runs on [separate machines](checker-separate-machines.md).

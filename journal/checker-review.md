@@ -7,11 +7,19 @@ neither. This is the review of "Checker: leave room for two lenders to go, and t
 | Change | Was the old test wrong? | As strict? | Now |
 |---|---|---|---|
 | Lenders of 224 MiB, not 160 | Yes, in the three scenarios that do without two lenders. Two Rust jobs hold 512-548 MiB of slabs, four lenders offer 576, and a scratch table that is resized needs up to 32 more. | **No.** Every other scenario gained 40% too, so wasted room could no longer show as a refusal. | 160 MiB again, unless a cluster plays one of the three. |
-| `isolated` also cuts the links between lenders | Yes. Through a relay, a job that reaches one lender can put a write on two, and its sync is then honest. | Yes. The judge's rule is unchanged. | Kept. |
+| `isolated` also cuts the links between lenders | Yes. Through a relay, a job that reaches one lender can put a write on two, and its sync is then honest. | Yes: the judge's rule is unchanged. But the scenario is weak; see below. | Kept. |
 | The load is held until a copy is seen | Yes. A relayed write passed for repair, so the second fault could miss the repair. | **Nearly.** Writes began up to 50 ms after the strike, and no longer raced with the start of the copy. Writes in flight at a first fault remain in `kill-during-write-back`. | The strike itself starts the writes. |
 | The new fault `apart` | | Stricter: it only adds. | Kept. |
 
 No seed, limit or patience was changed.
+
+`sync-with-one-lender` missed the planted acknowledgement after one copy in six clusters, and in six more once it saved
+all else first. Why is not known. The simulator catches that plant, and so do the checker's other scenarios, as stale reads.
+
+Holding the load had one more effect. Four times in 2,776 faults a kill was followed by no copying, which the checker
+reported. In the case that was examined, the other lenders still held the full 544 MiB of two copies: the dead one had only third
+copies. The scenario now kills another lender if `farside status` shows nothing to repair, which happened at least twice in
+the next 1,800 faults. **That change has not had its own review.**
 
 Played again at 160 MiB, `kill-during-drain` failed in one cluster of four, in another way: the drain was left with
 28 MiB to move, while the four other lenders had about 16 MiB each outside their slack. A slab moves whole, and a drain
@@ -19,3 +27,6 @@ may not use the slack. It said so and lost nothing.
 
 The review also showed that the Rust client holds 128 MiB of slabs for a table of 80 and its small objects, and the C client 100.
 [Sizing](../docs/sizing.md) now warns that a small job needs more than the formula says.
+
+"Give the tests' proxies enough descriptors, and never take an error for a death" was read too. It changes no workload or
+assertion, and turns an error that passed for a death into a failure, so it is stricter.
