@@ -178,7 +178,9 @@ impl Handler {
             || line.is_kept()
             || cache.fits_locally()
             || access.stream(0).is_some()
-            || is_first_look && line.heat.is_hot_after(cache.page_faults.fetch_add(1, Relaxed), frames)
+            || is_first_look
+                && !cache.objects.get(line.place().object).is_gathered()
+                && line.heat.is_hot_after(cache.page_faults.fetch_add(1, Relaxed), frames)
     }
 
     /// Fetches and maps the page and perhaps its neighbours. Returns false if the line changed meanwhile.

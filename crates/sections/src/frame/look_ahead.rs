@@ -236,6 +236,8 @@ impl Frame {
         if self.iterations_since_renewal >= ITERATIONS_BETWEEN_RENEWALS {
             self.iterations_since_renewal = 0;
             self.renew();
+            let gathered = self.claims.iter().filter(|claim| self.sections[claim.section].spec.kind == Kind::Gather);
+            gathered.for_each(|claim| claim.object.note_gather());
         }
     }
 
