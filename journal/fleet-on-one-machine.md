@@ -10,13 +10,15 @@ run with forty jobs**, for lack of memory, and its joins would not pass.
 | `--mb` | Right | Busiest lender, over the mean | Highest peak | Connections | The others |
 |---|---|---|---|---|---|
 | 192 | 40 | 1.42x | 119 MiB | 36,000 | |
-| 256 | 38 | 1.50x | 120 MiB | 45,000 | Two pageranks were refused memory, and said so. |
+| 256 | 40 | 1.81x | 118 MiB | 51,000 | |
+| 256, in a smaller cluster | 38 | 1.50x | 120 MiB | 45,000 | Two pageranks were refused memory, and said so. |
 | 384 | 26 | 1.67x | 122 MiB | 73,000 | All 14 joins thrashed, and were stopped after eight minutes. |
 
-No job printed a wrong answer.
+No job printed a wrong answer. The last two rows are from before several changes to residency. At 256 MB the lenders served 48 GB before
+those and 166 GB after, which has not been explained.
 
 - **A wrong guess:** that 2.25 times the peaks is room enough. The jobs allocate up to 8% more than `--mb`, and started together they all
-  peak together. The runs at 192 and 384 had 2.7 times.
+  peak together. The other runs had 2.7 times.
 - **The join thrashes** in its probe, on page faults. It did so at 512 MB too, among only three jobs. The cause is not known.
 - **35% of prefetched bytes went unused** at 256 MB, against a mark of 1%. Sixteen threads cut small tables into short chunks, and a stream
   runs on past the end of each.
