@@ -1,6 +1,7 @@
 //! A one-member etcd on loopback, for the playground and for tests.
 
 use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpListener};
 use std::os::unix::process::CommandExt;
@@ -93,8 +94,12 @@ impl Drop for LocalEtcd {
     }
 }
 
+/// Two ports on a loopback address that is drawn at random. A port stays free for a while before etcd binds it, so on a
+/// shared address two clusters could get the same one, and the slower would take the other's etcd for its own.
 fn free_addresses() -> io::Result<(SocketAddr, SocketAddr)> {
-    let (first, second) = (TcpListener::bind("127.0.0.1:0")?, TcpListener::bind("127.0.0.1:0")?);
+    let [b, c, d, ..] = RandomState::new().hash_one(()).to_le_bytes().map(|byte| byte.clamp(1, 254));
+    let any_port = SocketAddr::from(([127, b, c, d], 0));
+    let (first, second) = (TcpListener::bind(any_port)?, TcpListener::bind(any_port)?);
     Ok((first.local_addr()?, second.local_addr()?))
 }
 
