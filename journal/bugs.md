@@ -44,3 +44,5 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** Tuned `join` can thrash in its probe: at 1 GiB in 82 MiB in 3 runs of 4, and at 512 MiB in 128 MiB 2 runs of 39 had not ended after 79 and 119 s. Found by the runs on [separate machines](checker-separate-machines.md).
 - The checker's "kill another lender if the first held only third copies" was read by someone who did not write it: it only adds kills, and still fails unless a repair is seen.
 - A local etcd counted as started once any etcd answered on its port, so two clusters that start together could share one. Found by reading, after `synced_data_survives_a_kill…` lost its etcd in the second in which four other tests ended; that this was the cause is inferred, not reproduced. The test is unchanged. "Give each local etcd a loopback address of its own"
+- The torture test's lenders had room for 345 MiB, and `libc_strings` holds 312 to 318 MiB before its arenas' reserves, so an allocation was rightly refused in 1 run of 16. The lenders are larger now; the cases, the cap and the assertions are the same. Found by `make test`. "Give the torture cases lenders that hold them"
+- **Open.** After one end-to-end test fails with `RUST_BACKTRACE=1`, others of its file may be reported as over the cap. Probably the backtrace grows the test process, whose size its children inherit as their peak. It cannot hide a failure.

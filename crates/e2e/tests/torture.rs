@@ -13,8 +13,8 @@ fn torture(case: &str, threads: u32, budget_mib: u64, allocator: &[&str]) {
     let parts = parts.each_ref().map(|part| part.to_str().unwrap());
     let program = Program::compile("torture/main.c", &[&parts, allocator].concat());
 
-    // jemalloc maps much more than it uses.
-    let lender_mib = if allocator.is_empty() { 64 * threads } else { 256 * threads };
+    // `libc_strings` holds over 300 MiB with four threads, and jemalloc maps much more than it uses.
+    let lender_mib = if allocator.is_empty() { 128 + 64 * threads } else { 256 * threads };
     let cluster = Cluster::start(3, &format!("{lender_mib}MiB"));
     let mut job = cluster.run(&["--local-memory", &format!("{budget_mib}MiB")], &program.far);
     let outcome = job.args([case, &threads.to_string(), &budget_mib.to_string()]).finish();
