@@ -26,7 +26,7 @@ regression from the changes to [residents](sections-residents.md) is not ruled o
 | Job | Phase | All-local | Far | Why |
 |---|---|---|---|---|
 | `join` | probe | 8.7 s | 16.9 s | Instructions, not waiting: [three replays of each row](sections-gathers.md), the sort, and seven rounds of sends a window. |
-| `pagerank` | build | 1.8 s | 6.4 s | It moves 10 GB in and 7.5 GB out, at 0.21 and 0.36 s/GB: 1.2 s over four threads. [The partitioning loop](sections-streams-and-cursors.md) loses about as much again, for a reason that we have not found. |
+| `pagerank` | build | 1.8 s | 6.4 s | It moves 9.6 GB in and 5.4 GB out, at 0.21 and 0.36 s/GB: 1.0 s over four threads. [The partitioning loop](sections-streams-and-cursors.md) loses about 1.5 s, for a reason that we have not found; tiles' mapping and checks are the rest. |
 
 **Next,** in order of what each should give: keep a scout's state between rounds; stripe a table that takes many rounds over
 fewer lenders; find the partitioning loop's cost with hardware counters; release without waiting, so that short chunks can use
