@@ -16,7 +16,7 @@ The study had warned that hashing costs 2-3x. We guessed that a table of a few h
 exempt. It did not: the probe took 23.6 s against 8.9 s on the Xeon, and in the scout's and the loop's profiles the table's
 loads were the largest items, 36% and 29%. Each is followed by a branch that depends on it, in each of four passes.
 
-## 2. A trace, and long blocking windows
+## 2. A trace, and long blocking windows (commit a9ef94f)
 
 Lines are kept in the order in which the loop will use them, and an access looks at the cursor and the next entry. Later
 rounds are merged in by iteration; a few stragglers go to a small table instead. Windows grew to 65,536 iterations, to pay

@@ -21,4 +21,8 @@ were mixed up in that, and we blamed a fifth, an unplanned copy of the loop, whi
    in place again. That fed itself for ever: 3.1 GB by faults in a 512 MB job. A gather now sends such a line home,
    once, and fetches from the lenders: 0.01 GB.
 
+A line that comes back can start that cycle again, so faults also no longer map a line whole while its object is being
+gathered. The evidence for this second mend is thin: `join` at 1 GiB in 82 MiB fetched up to 1.16 GB by faults in four runs
+without it, and up to 0.02 GB in four with it.
+
 The lesson of the last is general. A fallback that *adapts* must not be able to undo the decision that sent work to it.
