@@ -1,13 +1,14 @@
 //! `farside doctor`: checks what jobs, the compiler and the cluster need, and gives the cure for each failure.
 
-use std::io::Write;
+use std::io::{self, Write};
+use std::net::SocketAddr;
 use std::process::Command;
-use std::time::Instant;
 
 use anyhow::Result;
 use farside_directory::LenderRecord;
 use farside_launch::RUNTIME_LIBRARY;
-use farside_wire::Secret;
+use farside_lender::Report;
+use farside_wire::Member;
 
 use crate::cluster::{self, ClusterOptions};
 use crate::values::show_size;
@@ -60,7 +61,7 @@ impl Examination {
             Failure(text) => ("FAIL", text),
             Skipped(text) => ("-", text),
         };
-        Ok(writeln!(std::io::stdout(), "{mark:<5} {subject:<12} {text}")?)
+        Ok(writeln!(io::stdout(), "{mark:<5} {subject:<12} {text}")?)
     }
 }
 
@@ -159,42 +160,54 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
         Ok(roster) => roster,
         Err(error) => return examination.note("etcd", Failure(format!("{error:#}"))),
     };
-    examination.note("etcd", Good(format!("answers, and lists {} lenders", roster.len())))?;
+    let manner = if options.cluster()?.tls.is_some() { "under TLS" } else { "in the clear" };
+    examination.note("etcd", Good(format!("answers {manner}, and lists {} lenders", roster.len())))?;
     let secret = match cluster::secret() {
         Ok(secret) => secret,
         Err(error) => return examination.note("secret", Failure(format!("{error:#}"))),
     };
-    let findings: Vec<_> = std::thread::scope(|scope| {
-        let asking: Vec<_> = roster.iter().map(|record| scope.spawn(|| lender(record, &secret))).collect();
-        asking.into_iter().map(|thread| thread.join().expect("a query does not panic")).collect()
-    });
-    let usable = roster
-        .iter()
-        .zip(&findings)
-        .filter(|(record, finding)| !record.member.draining && !matches!(finding, Failure(_)));
-    let hosts: Vec<_> = usable.map(|(record, _)| record.member.host.as_str()).collect();
-    for finding in findings {
-        examination.note("lender", finding)?;
+    let answers = cluster::query_all(roster.iter().map(|record| &record.member), &secret);
+    let (mut hosts, mut in_the_clear) = (Vec::new(), Vec::new());
+    for (LenderRecord { member, .. }, answer) in roster.iter().zip(&answers) {
+        examination.note("lender", lender(member, answer))?;
+        let Ok(report) = answer else { continue };
+        hosts.extend((!member.draining).then_some(member.host.as_str()));
+        in_the_clear.extend((!report.tls).then_some(member.address));
     }
+    examination.note("TLS", encryption(answers.iter().flatten().count(), &in_the_clear))?;
     examination.note("two copies", placement(&hosts))
 }
 
-fn lender(LenderRecord { member, .. }: &LenderRecord, secret: &Secret) -> Finding {
-    let (address, start) = (member.address, Instant::now());
-    match cluster::query(member, secret, cluster::QUERY_TIMEOUT) {
+fn lender(member: &Member, answer: &io::Result<Report>) -> Finding {
+    let address = member.address;
+    match answer {
         Ok(report) => {
-            let counters = report.counters;
+            let counters = &report.counters;
             let free_bytes = (counters.capacity_bytes - counters.slack_bytes).saturating_sub(counters.used_bytes);
-            let text = format!("{address} has {} free, and answered in {:.1?}", show_size(free_bytes), start.elapsed());
+            let text = format!("{address} answers, and has {} free", show_size(free_bytes));
             if free_bytes == 0 { Warning(format!("{text}. Add lenders, or end jobs")) } else { Good(text) }
         }
-        Err(error) => Failure(cluster::rejection(member, &error).unwrap_or_else(|| {
+        Err(error) => Failure(cluster::rejection(member, error).unwrap_or_else(|| {
             format!(
                 "{address} does not answer ({error}). Restart it on {}, or check its --advertise and the firewall; \
                  if it has gone for good: farside drain --forget {address}",
                 member.host
             )
         })),
+    }
+}
+
+/// A cluster may do without TLS. One that has it on only some lenders was surely not meant to.
+fn encryption(lenders: usize, in_the_clear: &[SocketAddr]) -> Finding {
+    match in_the_clear {
+        _ if in_the_clear.len() == lenders => {
+            Skipped("off, so heaps cross the network in the clear; `farside lend --tls` encrypts them".into())
+        }
+        [] => Good("every connection to a lender is encrypted".into()),
+        [first, ..] => Failure(format!(
+            "{} of {lenders} lenders take heaps in the clear, such as {first}. Drain each, and restart it with --tls",
+            in_the_clear.len()
+        )),
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use farside_directory::{Directory, JobRecord, LenderRecord};
 use farside_lender::{Counters, Report};
-use farside_wire::Secret;
+use farside_wire::{Member, Secret};
 use serde::Serialize;
 
 use crate::cluster::{self, ClusterOptions};
@@ -70,6 +70,8 @@ struct LenderStatus {
     pid: u32,
     up: bool,
     draining: bool,
+    /// Whether it is up, and its connections are encrypted.
+    tls: bool,
     /// Why it is not up.
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
@@ -115,7 +117,8 @@ impl LenderStatus {
             Err(_) => Counters { capacity_bytes: member.capacity_bytes, ..Counters::default() },
         };
         let (id, up, error) = (member.id.to_string(), answer.is_ok(), answer.as_ref().err().map(ToString::to_string));
-        Self { address: member.address, id, host: member.host, pid, up, draining: member.draining, error, counters }
+        let (Member { address, host, draining, .. }, tls) = (member, answer.as_ref().is_ok_and(|report| report.tls));
+        Self { address, id, host, pid, up, draining, tls, error, counters }
     }
 
     fn row(&self) -> [String; 8] {

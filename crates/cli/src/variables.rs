@@ -10,6 +10,8 @@ pub const ETCD_CA_FILE: &str = "FARSIDE_ETCD_CA_FILE";
 pub const ETCD_CERT_FILE: &str = "FARSIDE_ETCD_CERT_FILE";
 /// That certificate's private key.
 pub const ETCD_KEY_FILE: &str = "FARSIDE_ETCD_KEY_FILE";
+/// Whether a lender encrypts its connections.
+pub const TLS: &str = "FARSIDE_TLS";
 /// How much a lender logs.
 pub const LOG: &str = "FARSIDE_LOG";
 
@@ -17,7 +19,7 @@ pub const LOG: &str = "FARSIDE_LOG";
 const INTERNAL: &[&str] =
     &[farside_launch::HANDOVER_VARIABLE, "FARSIDE_PROFILE", "FARSIDE_INNER_RUSTC_WRAPPER", "FARSIDE_USER_LTO"];
 
-const KNOWN: &[&str] = &[CLUSTER, SECRET_FILE, ETCD_CA_FILE, ETCD_CERT_FILE, ETCD_KEY_FILE, LOG];
+const KNOWN: &[&str] = &[CLUSTER, SECRET_FILE, ETCD_CA_FILE, ETCD_CERT_FILE, ETCD_KEY_FILE, TLS, LOG];
 
 /// Says on standard error which `FARSIDE_` variables are set to no effect.
 pub fn warn_of_unknown() {

@@ -1,5 +1,5 @@
-//! The cluster of `docs/cluster.md`, made from the files in `deploy/`: three members of etcd behind TLS, and lenders
-//! started by their unit's command line. Each "machine" is a loopback address.
+//! The cluster of `docs/cluster.md`, made from the files in `deploy/`: three members of etcd, and lenders started by
+//! their unit's command line, all behind TLS. Each "machine" is a loopback address.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -50,7 +50,8 @@ fn the_deployment_serves_jobs_outlives_each_member_of_etcd_and_turns_strangers_a
             .start()
     });
     lenders.iter().for_each(|lender| lender.wait_for_output("\"lending\""));
-    configured("farside").arg("doctor").success();
+    let findings = configured("farside").arg("doctor").success();
+    assert!(findings.contains("answers under TLS") && findings.contains("is encrypted"), "{findings}");
 
     let mut job = configured("farside")
         .args(["run", "--local-memory=48MiB"])

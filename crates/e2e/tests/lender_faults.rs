@@ -40,6 +40,19 @@ fn synced_data_survives_a_partition_and_another_after_repair() {
 }
 
 #[test]
+fn under_tls_synced_data_survives_a_kill_a_pause_and_a_partition() {
+    let cluster = Cluster::with_options(5, &["--capacity=128MiB", "--tls"], true);
+    let mut ledger = Ledger::filled(&cluster, &[]);
+    for (victim, strike) in [Cluster::kill, Cluster::pause, Cluster::partition].into_iter().enumerate() {
+        ledger.begin("churn");
+        strike(&cluster, victim);
+        ledger.run(&["check", "write", "check"]);
+        cluster.wait_for_repair();
+    }
+    ledger.finish().success();
+}
+
+#[test]
 fn an_idle_job_repairs_too() {
     let cluster = Cluster::start(3, "128MiB");
     let mut ledger = Ledger::filled(&cluster, &[]);

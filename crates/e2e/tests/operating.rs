@@ -75,6 +75,17 @@ fn the_doctor_names_a_dead_lender_until_it_is_forgotten() {
 }
 
 #[test]
+fn the_doctor_names_a_lender_that_was_left_without_tls_and_jobs_run_meanwhile() {
+    let cluster = Cluster::with_options(2, &["--capacity=128MiB", "--tls"], false);
+    assert!(cluster.farside(&["doctor"]).success().contains("every connection to a lender is encrypted"));
+    let careless = cluster.farside(&["lend", "--capacity=128MiB", "--listen=127.0.0.1:0"]).start();
+    careless.wait_for_output("lending");
+    let outcome = cluster.farside(&["doctor"]).finish();
+    assert!(outcome.status == 1 && outcome.stdout.contains("1 of 3 lenders take heaps in the clear"), "{outcome:#?}");
+    Ledger::filled(&cluster, &[]).run(&["check"]);
+}
+
+#[test]
 fn a_watch_follows_the_cluster_and_outlives_etcd() {
     let mut cluster = Cluster::start(2, "8MiB");
     let watch = cluster.farside(&["status", "--watch"]).start();

@@ -5,6 +5,7 @@ use std::net::TcpStream;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use farside_transport::Stream;
 use farside_wire::control::{self, Answer, Command, MAX_MESSAGE_BYTES};
 use farside_wire::handshake::{Challenge, Hello, Role, Verdict, Welcome};
 use farside_wire::{Class, JobId};
@@ -40,7 +41,7 @@ enum Phase {
 
 pub(crate) struct Connection {
     pub id: ConnectionId,
-    pub socket: TcpStream,
+    pub socket: Stream,
     pub inbox: Inbox,
     pub outbox: Outbox,
     /// It is waiting in the scheduler.
@@ -56,9 +57,13 @@ pub(crate) struct Connection {
 impl Connection {
     pub fn new(id: ConnectionId, socket: TcpStream, state: &State, buffers: &Rc<Buffers>) -> io::Result<Self> {
         let now = Instant::now();
-        let challenge = Challenge::new(state.id)?;
+        let challenge = Challenge::new(state.id, state.config.tls)?;
         let (inbox, mut outbox) = (Inbox::new(now), Outbox::new(state.config.latency));
-        outbox.push(buffers.copy(challenge.as_bytes()));
+        let mut socket = Stream::new(socket);
+        match challenge.tls_key(&state.config.secret) {
+            Some(key) => socket.demand_tls(challenge.as_bytes(), &key)?,
+            None => outbox.push(buffers.copy(challenge.as_bytes())),
+        }
         let phase = Phase::Greeting(challenge);
         Ok(Self { id, socket, inbox, outbox, is_queued: false, moved_at: now, crossed_at: now, opened_at: now, phase })
     }
@@ -104,7 +109,7 @@ impl Connection {
                 return Ok(false);
             }
             let has_worked = match &mut self.phase {
-                Phase::Data(service) => service.step(&self.socket, &mut self.inbox, &mut self.outbox, turn)?,
+                Phase::Data(service) => service.step(&mut self.socket, &mut self.inbox, &mut self.outbox, turn)?,
                 &mut Phase::Greeting(challenge) => self.greet(&challenge, turn)?,
                 &mut Phase::Control { job, session } => self.obey(job, session, turn)?,
                 Phase::Leaving => false,
@@ -137,7 +142,7 @@ impl Connection {
     fn greet(&mut self, challenge: &Challenge, turn: &mut Turn<'_>) -> io::Result<bool> {
         const HELLO_BYTES: usize = size_of::<Hello>();
         let Ok((hello, _)) = Hello::read_from_prefix(self.inbox.bytes()) else {
-            return Ok(self.inbox.fill(&self.socket, turn.buffers, HELLO_BYTES, 0, usize::MAX)? > 0);
+            return Ok(self.inbox.fill(&mut self.socket, turn.buffers, HELLO_BYTES, 0, usize::MAX)? > 0);
         };
         self.inbox.consume(HELLO_BYTES);
         let (state, secret) = (turn.state, &turn.state.config.secret);
@@ -175,7 +180,13 @@ impl Connection {
     fn obey(&mut self, job: JobId, session: u64, turn: &mut Turn<'_>) -> io::Result<bool> {
         let Some((command, frame_bytes)) = control::decode::<Command>(self.inbox.bytes(), MAX_MESSAGE_BYTES)? else {
             let frame_bytes = self.inbox.bytes().len() + MAX_MESSAGE_BYTES;
-            return Ok(self.inbox.fill(&self.socket, turn.buffers, frame_bytes, COMMAND_BATCH_BYTES, usize::MAX)? > 0);
+            return Ok(self.inbox.fill(
+                &mut self.socket,
+                turn.buffers,
+                frame_bytes,
+                COMMAND_BATCH_BYTES,
+                usize::MAX,
+            )? > 0);
         };
         let state = turn.state;
         let step = state.ledger.write().handle_command(job, session, command, |bytes| state.pool.allocate(bytes));

@@ -1,11 +1,12 @@
 //! Blocking connections to a lender, for those who have a thread to spare: a pull, and a query.
 
-use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::io::{self, Read};
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use farside_wire::handshake::{Challenge, Role, Welcome};
-use farside_wire::{LenderId, Secret, tcp};
+use farside_transport::{Stream, tcp};
+use farside_wire::handshake::{Caller, Role};
+use farside_wire::{LenderId, Secret};
 use socket2::{Domain, SockRef, Socket, Type};
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -15,28 +16,25 @@ pub(crate) fn dial(
     secret: &Secret,
     role: Role,
     timeout: Duration,
-) -> io::Result<(TcpStream, LenderId)> {
+) -> io::Result<(Stream, LenderId)> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     tcp::tune(SockRef::from(&socket))?;
     socket.connect_timeout(&address.into(), timeout)?;
     socket.set_read_timeout(Some(timeout))?;
     socket.set_write_timeout(Some(timeout))?;
-    let mut stream = TcpStream::from(socket);
-
-    let challenge: Challenge = receive(&mut stream)?;
-    let hello = challenge.answer(secret, role)?;
-    stream.write_all(hello.as_bytes())?;
-    let welcome: Welcome = receive(&mut stream)?;
-    let (lender, _) = challenge.verify(secret, &hello, &welcome)?;
+    let mut stream = Stream::new(socket);
+    let (lender, _) = stream.shake(&mut Caller::new(role), secret).map_err(name_silence)?;
     Ok((stream, lender))
 }
 
 /// Reads one message of a fixed size.
-pub(crate) fn receive<T: FromBytes + IntoBytes>(stream: &mut TcpStream) -> io::Result<T> {
+pub(crate) fn receive<T: FromBytes + IntoBytes>(stream: &mut Stream) -> io::Result<T> {
     let mut message = T::new_zeroed();
-    stream.read_exact(message.as_mut_bytes()).map_err(|error| match error.kind() {
-        io::ErrorKind::WouldBlock => io::ErrorKind::TimedOut.into(),
-        _ => error,
-    })?;
+    stream.read_exact(message.as_mut_bytes()).map_err(name_silence)?;
     Ok(message)
+}
+
+/// The kernel reports a blocking socket's timeout as "would block", which tells a person nothing.
+fn name_silence(error: io::Error) -> io::Error {
+    if error.kind() == io::ErrorKind::WouldBlock { io::ErrorKind::TimedOut.into() } else { error }
 }

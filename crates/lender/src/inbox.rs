@@ -4,10 +4,10 @@
 //! fills its own socket, not the lender's memory.
 
 use std::io::{self, Read};
-use std::net::TcpStream;
 use std::rc::Rc;
 use std::time::Instant;
 
+use farside_transport::Stream;
 use farside_wire::data::HEADER_BYTES;
 
 use crate::buffers::{Buffer, Buffers};
@@ -56,7 +56,7 @@ impl Inbox {
     /// Returns how many came: none if the socket is empty.
     pub fn fill(
         &mut self,
-        mut socket: &TcpStream,
+        socket: &mut Stream,
         buffers: &Rc<Buffers>,
         frame_bytes: usize,
         room_bytes: usize,

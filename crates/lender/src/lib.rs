@@ -36,7 +36,8 @@ use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use farside_wire::{JobId, LenderId, Member, Secret, tcp};
+use farside_transport::tcp;
+use farside_wire::{JobId, LenderId, Member, Secret};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
@@ -49,10 +50,18 @@ const KEEPALIVE_IDLE: Duration = Duration::from_secs(60);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Config {
-    /// One worker on a free loopback port, with no added latency and no bandwidth limit.
+    /// One worker on a free loopback port, with no TLS, no added latency and no bandwidth limit.
     pub fn new(capacity_bytes: u64, secret: Secret) -> Self {
         let listen = SocketAddr::from(([127, 0, 0, 1], 0));
-        Self { listen, capacity_bytes, secret, latency: Duration::ZERO, bandwidth_bytes_per_s: None, workers: 1 }
+        Self {
+            listen,
+            capacity_bytes,
+            secret,
+            tls: false,
+            latency: Duration::ZERO,
+            bandwidth_bytes_per_s: None,
+            workers: 1,
+        }
     }
 }
 

@@ -4,12 +4,10 @@
 //! meanwhile, so the delay adds to every round trip and takes nothing from throughput, like a cable's.
 
 use std::collections::VecDeque;
-use std::io::{self, IoSlice};
-use std::net::TcpStream;
+use std::io::{self, IoSlice, Write};
 use std::time::{Duration, Instant};
 
-use rustix::io::Errno;
-use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
+use farside_transport::Stream;
 
 use crate::buffers::Buffer;
 
@@ -66,7 +64,7 @@ impl Outbox {
     }
 
     /// Sends what is due, as far as the socket takes it. True if it took any.
-    pub fn send(&mut self, socket: &TcpStream, now: Instant) -> io::Result<bool> {
+    pub fn send(&mut self, socket: &mut Stream, now: Instant) -> io::Result<bool> {
         let unsent_before = self.unsent_bytes;
         while !self.is_blocked {
             let due = self.pieces.iter().take_while(|(_, due)| due.is_some_and(|due| due <= now));
@@ -76,10 +74,10 @@ impl Outbox {
                 break;
             }
             slices[0].advance(self.front_sent_bytes);
-            match sendmsg(socket, &slices[..count], &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL) {
+            match socket.write_vectored(&slices[..count]) {
                 Ok(bytes) => self.advance(bytes),
-                Err(Errno::AGAIN) => self.is_blocked = true,
-                Err(error) => return Err(error.into()),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_blocked = true,
+                Err(error) => return Err(error),
             }
         }
         Ok(self.unsent_bytes < unsent_before)

@@ -6,18 +6,19 @@
 
 use std::collections::VecDeque;
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::SocketAddr;
 
+use farside_transport::{Stream, tcp};
 use farside_wire::data::{TRAILER_BYTES, Trailer};
-use farside_wire::handshake::{Caller, Next, Role};
-use farside_wire::{Class, JobId, LenderId, Secret, tcp};
+use farside_wire::handshake::{Caller, Role};
+use farside_wire::{Class, JobId, LenderId, Secret};
 use zerocopy::IntoBytes;
 
 /// The most writes that either lender may be ahead of the other.
 const MAX_UNPAIRED: usize = 256;
 
 pub(crate) struct Relay {
-    pub socket: TcpStream,
+    pub socket: Stream,
     tail: LenderId,
     handshake: Option<Caller>,
     // Readiness is edge-triggered, so it is remembered here.
@@ -33,7 +34,7 @@ impl Relay {
     pub fn connect(job: JobId, tail: LenderId, address: SocketAddr) -> io::Result<Self> {
         let handshake = Some(Caller::new(Role::Data(job, Class::WriteBack)));
         let (is_readable, is_writable, passed_bytes, own_trailers, tail_trailers) = Default::default();
-        let socket = tcp::connect(address)?.into();
+        let socket = Stream::new(tcp::connect(address)?);
         Ok(Self { socket, tail, handshake, is_readable, is_writable, passed_bytes, own_trailers, tail_trailers })
     }
 
@@ -45,21 +46,26 @@ impl Relay {
     /// Takes what the tail has said.
     pub fn listen(&mut self, secret: &Secret) -> io::Result<()> {
         while self.is_readable && self.tail_trailers.len() < MAX_UNPAIRED * TRAILER_BYTES {
-            let mut trailers = [0; MAX_UNPAIRED * TRAILER_BYTES];
-            let space = self.handshake.as_mut().map_or(&mut trailers[..], Caller::space);
-            let bytes = match (&self.socket).read(space) {
-                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
+            match self.receive(secret) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_readable = false,
                 result => result?,
-            };
-            self.is_readable = bytes > 0;
-            match self.handshake.as_mut().map(|caller| caller.handle_received(bytes, secret)).transpose()? {
-                None => self.tail_trailers.extend_from_slice(&trailers[..bytes]),
-                Some(Next::Receive) => {}
-                Some(Next::Send(hello)) => (&self.socket).write_all(hello.as_bytes())?,
-                Some(Next::Proceed(lender, _)) if lender == self.tail => self.handshake = None,
-                Some(Next::Proceed(..)) => return Err(io::ErrorKind::NotFound.into()),
             }
+        }
+        Ok(())
+    }
+
+    fn receive(&mut self, secret: &Secret) -> io::Result<()> {
+        if let Some(caller) = &mut self.handshake {
+            let (lender, _) = self.socket.shake(caller, secret)?;
+            if lender != self.tail {
+                return Err(io::ErrorKind::NotFound.into());
+            }
+            self.handshake = None;
+        }
+        let mut trailers = [0; MAX_UNPAIRED * TRAILER_BYTES];
+        match self.socket.read(&mut trailers)? {
+            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            bytes => self.tail_trailers.extend_from_slice(&trailers[..bytes]),
         }
         Ok(())
     }
@@ -68,7 +74,7 @@ impl Relay {
     pub fn pass_on(&mut self, inbox: &[u8]) -> io::Result<usize> {
         let passed_before = self.passed_bytes;
         while self.is_writable && self.handshake.is_none() && self.passed_bytes < inbox.len() {
-            match (&self.socket).write(&inbox[self.passed_bytes..]) {
+            match self.socket.write(&inbox[self.passed_bytes..]) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_writable = false,
                 result => self.passed_bytes += result?,
             }

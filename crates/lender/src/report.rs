@@ -44,6 +44,8 @@ pub struct Counters {
 pub struct Report {
     /// Who answered.
     pub id: LenderId,
+    /// Whether connections to it are encrypted.
+    pub tls: bool,
     /// Its counters.
     pub counters: Counters,
     /// Its copies.
@@ -104,6 +106,7 @@ mod tests {
     fn a_stale_copy_is_no_second_copy() {
         let report = |copies: &[(u64, u32)]| Report {
             id: LenderId(0),
+            tls: false,
             counters: Counters::default(),
             copies: Vec::from_iter(copies.iter().map(|&(slab, epoch)| CopyReport {
                 job: JobId(1),

@@ -4,12 +4,12 @@
 //! not at all. A large request takes several turns, between which more urgent connections are served.
 
 use std::io;
-use std::net::TcpStream;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
 
+use farside_transport::Stream;
 use farside_wire::data::{Body, HEADER_BYTES, Header, Pattern, Reply, Request, Status, TRAILER_BYTES, Trailer};
 use farside_wire::{Checksum, Class, FrameError, JobId};
 use zerocopy::{FromBytes, IntoBytes};
@@ -82,7 +82,7 @@ impl Service {
     /// Does one step of work. False if there is none until more bytes arrive.
     pub fn step(
         &mut self,
-        socket: &TcpStream,
+        socket: &mut Stream,
         inbox: &mut Inbox,
         outbox: &mut Outbox,
         turn: &mut Turn<'_>,
@@ -157,7 +157,7 @@ impl Service {
     }
 }
 
-fn receive(socket: &TcpStream, inbox: &mut Inbox, frame_bytes: usize, turn: &mut Turn<'_>) -> io::Result<bool> {
+fn receive(socket: &mut Stream, inbox: &mut Inbox, frame_bytes: usize, turn: &mut Turn<'_>) -> io::Result<bool> {
     let bytes = inbox.fill(socket, turn.buffers, frame_bytes, BATCH_BYTES, turn.work_bytes + BATCH_BYTES)?;
     turn.received_bytes += bytes;
     // Small requests are served in the turn in which they arrive.

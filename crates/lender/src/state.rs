@@ -28,6 +28,8 @@ pub struct Config {
     pub capacity_bytes: u64,
     /// What every connection must prove that it knows.
     pub secret: Secret,
+    /// Whether every connection to this lender is encrypted.
+    pub tls: bool,
     /// Added to every round trip, pipelined.
     pub latency: Duration,
     /// Stands in for a real link: the most bytes a second, each way.
@@ -131,6 +133,6 @@ impl State {
         let ledger = self.ledger.read();
         let copies = ledger.complete_copies();
         let copies = copies.map(|(job, slab, copy)| CopyReport { job, slab, epoch: copy.epoch(), bytes: copy.bytes() });
-        Report { id: self.id, counters, copies: copies.collect() }
+        Report { id: self.id, tls: self.config.tls, counters, copies: copies.collect() }
     }
 }

@@ -7,14 +7,15 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::io;
 use std::net::{TcpListener, TcpStream};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use farside_wire::{Class, Spinner};
+use farside_transport::Spinner;
+use farside_wire::Class;
 use rustix::buffer::spare_capacity;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -287,7 +288,7 @@ impl Worker {
     fn send(&mut self, id: ConnectionId) {
         let Some(connection) = find(&mut self.connections, id) else { return };
         let was_full = connection.outbox.is_full();
-        match connection.outbox.send(&connection.socket, self.now) {
+        match connection.outbox.send(&mut connection.socket, self.now) {
             Ok(false) => {}
             Ok(true) if !connection.is_finished() => {
                 let started_at = std::mem::replace(&mut self.now, Instant::now());
@@ -339,7 +340,7 @@ impl Worker {
 
     fn reject(&mut self, id: ConnectionId, reason: &dyn std::fmt::Display) {
         if let Some(connection) = find(&mut self.connections, id) {
-            tracing::debug!(peer = ?connection.socket.peer_addr().ok(), %reason, "closing a connection");
+            tracing::debug!(peer = ?connection.socket.peer(), %reason, "closing a connection");
             self.state.tallies[self.index].rejected_connections.add(1);
             self.close(id);
         }
@@ -353,7 +354,7 @@ impl Worker {
     }
 }
 
-fn watch(epoll: &OwnedFd, socket: &TcpStream, token: u64) -> io::Result<()> {
+fn watch(epoll: &OwnedFd, socket: impl AsFd, token: u64) -> io::Result<()> {
     let flags = EventFlags::IN | EventFlags::OUT | EventFlags::RDHUP | EventFlags::ET;
     Ok(epoll::add(epoll, socket, EventData::new_u64(token), flags)?)
 }

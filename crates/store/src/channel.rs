@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use farside_wire::{Class, Spinner};
+use farside_transport::Spinner;
+use farside_wire::Class;
 use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags};
 
@@ -148,7 +149,7 @@ impl Channel {
     }
 
     /// Lists the readable links, the most urgent first. One system call serves for all.
-    fn look(&mut self, sleep: Duration) -> bool {
+    fn look(&mut self, mut sleep: Duration) -> bool {
         self.order.clear();
         self.readable.clear();
         for &id in self.requests.busy_links() {
@@ -157,16 +158,19 @@ impl Channel {
                 let fd = unsafe { BorrowedFd::borrow_raw(link.socket.as_fd().as_raw_fd()) };
                 self.sockets.push(socket::interest(fd, link.is_blocked));
                 self.order.push(id);
+                if link.socket.has_input() {
+                    sleep = Duration::ZERO;
+                }
             }
         }
         socket::wait(&mut self.sockets, sleep);
         let mut has_news = false;
         for (&id, events) in self.order.iter().zip(self.sockets.drain(..).map(|socket| socket.revents())) {
-            has_news |= !events.is_empty();
-            if let Some(link) = self.links.get_mut(&id).filter(|_| events.contains(PollFlags::OUT)) {
-                link.is_blocked = false;
-            }
-            if socket::is_readable(events) {
+            let Some(link) = self.links.get_mut(&id) else { continue };
+            let is_readable = socket::is_readable(events) || link.socket.has_input();
+            has_news |= is_readable || !events.is_empty();
+            link.is_blocked &= !events.contains(PollFlags::OUT);
+            if is_readable {
                 self.requests.handle_progress(id);
                 self.readable.push((id.class != Class::Demand, self.requests.seniority(id), id));
             }

@@ -206,9 +206,11 @@ impl Driver {
         let sockets =
             self.sessions.values().map(|session| socket::interest(session.socket.as_fd(), is_blocked(session)));
         let mut sockets: Vec<_> = sockets.chain([socket::interest(self.shared.bell.as_fd(), false)]).collect();
-        socket::wait(&mut sockets, timeout);
-        let events = self.sessions.keys().zip(&sockets);
-        events.filter(|(_, socket)| socket::is_readable(socket.revents())).map(|(&peer, _)| peer).collect()
+        let has_input = |session: &Session| session.socket.has_input();
+        socket::wait(&mut sockets, if self.sessions.values().any(has_input) { Duration::ZERO } else { timeout });
+        let events = self.sessions.iter().zip(&sockets);
+        let readable = events.filter(|((_, session), fd)| socket::is_readable(fd.revents()) || has_input(session));
+        readable.map(|((&peer, _), _)| peer).collect()
     }
 
     fn receive(&mut self, peer: Peer) -> Result<(), Loss> {

@@ -1,22 +1,21 @@
 //! A connection to a lender that never blocks, from `connect` through the handshake.
 
-use std::io::{self, IoSlice, IoSliceMut};
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
-use farside_wire::handshake::{Caller, Next, Role, Verdict};
-use farside_wire::{FrameError, LenderId, Secret, tcp};
+use farside_transport::{Stream, tcp};
+use farside_wire::handshake::{Caller, Role, Verdict};
+use farside_wire::{FrameError, LenderId, Secret};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
-use rustix::net::{RecvAncillaryBuffer, RecvFlags, SendAncillaryBuffer, SendFlags, recvmsg, sendmsg};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use zerocopy::IntoBytes;
 
 use crate::protocol::{Contact, Loss};
 
 impl From<io::Error> for Loss {
     fn from(error: io::Error) -> Self {
-        if error.kind() == io::ErrorKind::ConnectionRefused { Self::Refused } else { Self::Broken }
+        if error.kind() == ErrorKind::ConnectionRefused { Self::Refused } else { Self::Broken }
     }
 }
 
@@ -27,7 +26,7 @@ impl From<FrameError> for Loss {
 }
 
 pub(crate) struct Socket {
-    socket: socket2::Socket,
+    stream: Stream,
     lender: LenderId,
     handshake: Option<Box<Caller>>,
 }
@@ -44,7 +43,7 @@ impl Socket {
             result => result?,
         };
         let handshake = Some(Box::new(Caller::new(role)));
-        Ok(Self { socket: farside_shelter::shelter(socket), lender: contact.id, handshake })
+        Ok(Self { stream: Stream::new(farside_shelter::shelter(socket)), lender: contact.id, handshake })
     }
 
     /// Whether the handshake is done.
@@ -54,40 +53,46 @@ impl Socket {
 
     /// Goes on with the handshake, when the socket is readable. The lender speaks first.
     pub fn shake(&mut self, secret: &Secret) -> Result<(), Loss> {
-        let Some(mut caller) = self.handshake.take() else { return Ok(()) };
-        let bytes = self.receive(&mut [IoSliceMut::new(caller.space())])?;
-        match caller.handle_received(bytes, secret)? {
-            Next::Proceed(lender, Verdict::Accepted) if lender == self.lender => return Ok(()),
-            Next::Proceed(..) => return Err(Loss::Gone),
-            Next::Send(hello) if self.send(&[IoSlice::new(hello.as_bytes())])? < size_of_val(&hello) => {
-                return Err(Loss::Broken);
-            }
-            Next::Send(_) | Next::Receive => self.handshake = Some(caller),
+        let Some(caller) = &mut self.handshake else { return Ok(()) };
+        match self.stream.shake(caller, secret) {
+            Ok((lender, Verdict::Accepted)) if lender == self.lender => self.handshake = None,
+            Ok(_) => return Err(Loss::Gone),
+            Err(error) if is_transient(&error) => {}
+            Err(error) => return Err(error.into()),
         }
         Ok(())
     }
 
-    /// Returns how much the socket took.
-    pub fn send(&self, pieces: &[IoSlice<'_>]) -> Result<usize, Loss> {
-        match sendmsg(&self.socket, pieces, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL) {
-            Err(Errno::AGAIN | Errno::INTR) => Ok(0),
-            result => Ok(result.map_err(io::Error::from)?),
+    /// Returns how much the socket took. The next call has to start with the rest.
+    pub fn send(&mut self, pieces: &[IoSlice<'_>]) -> Result<usize, Loss> {
+        match self.stream.write_vectored(pieces) {
+            Err(error) if is_transient(&error) => Ok(0),
+            result => Ok(result?),
         }
     }
 
     /// Returns how much the socket had.
-    pub fn receive(&self, pieces: &mut [IoSliceMut<'_>]) -> Result<usize, Loss> {
-        match recvmsg(&self.socket, pieces, &mut RecvAncillaryBuffer::default(), RecvFlags::empty()) {
-            Ok(message) if message.bytes == 0 => Err(Loss::Broken),
-            Err(Errno::AGAIN | Errno::INTR) => Ok(0),
-            result => Ok(result.map_err(io::Error::from)?.bytes),
+    pub fn receive(&mut self, pieces: &mut [IoSliceMut<'_>]) -> Result<usize, Loss> {
+        match self.stream.read_vectored(pieces) {
+            Ok(0) => Err(Loss::Broken),
+            Err(error) if is_transient(&error) => Ok(0),
+            result => Ok(result?),
         }
     }
+
+    /// Whether it is readable, whatever [`wait`] says.
+    pub fn has_input(&self) -> bool {
+        self.stream.has_input()
+    }
+}
+
+fn is_transient(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted)
 }
 
 impl AsFd for Socket {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
+        self.stream.as_fd()
     }
 }
 

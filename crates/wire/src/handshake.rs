@@ -3,6 +3,9 @@
 //! Each end proves the secret with a keyed hash of everything said so far, the other end's nonce included. So the
 //! secret never crosses the wire, a recorded handshake is useless, and a damaged one fails rather than misleads:
 //! a caller believes a lender's id or verdict only after the lender's proof.
+//!
+//! A challenge may ask for TLS, and then everything after it is encrypted. The proofs cover that request, so whoever
+//! strips it out on the way gets a failed handshake, and not a connection in the clear.
 
 use std::io;
 use std::net::{Ipv6Addr, SocketAddr};
@@ -13,7 +16,7 @@ use crate::{Class, JobId, LenderId, Secret, random_bytes};
 
 const MAGIC: [u8; 6] = *b"farsid";
 /// Changes whenever old and new peers could misunderstand each other.
-pub const VERSION: u16 = 1;
+pub const VERSION: u16 = 2;
 
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +73,18 @@ pub struct Challenge {
     magic: [u8; 6],
     version: u16,
     lender: u64,
-    nonce: [u8; 16],
+    asks_for_tls: u8,
+    nonce: [u8; 15],
+}
+
+/// What both ends of one connection prove in TLS's handshake that they know.
+pub struct TlsKey([u8; 32]);
+
+impl TlsKey {
+    /// It is as secret as the cluster's secret, for as long as the handshake lasts.
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        &self.0
+    }
 }
 
 /// The caller says who it is.
@@ -103,8 +117,14 @@ pub struct Welcome {
 
 impl Challenge {
     /// A challenge with a fresh nonce.
-    pub fn new(lender: LenderId) -> io::Result<Self> {
-        Ok(Self { magic: MAGIC, version: VERSION, lender: lender.0, nonce: random_bytes()? })
+    pub fn new(lender: LenderId, asks_for_tls: bool) -> io::Result<Self> {
+        let asks_for_tls = asks_for_tls.into();
+        Ok(Self { magic: MAGIC, version: VERSION, lender: lender.0, asks_for_tls, nonce: random_bytes()? })
+    }
+
+    /// The key for this connection, if it is to be encrypted.
+    pub fn tls_key(&self, secret: &Secret) -> Option<TlsKey> {
+        (self.asks_for_tls != 0).then(|| TlsKey(secret.prove(&[b"tls", self.as_bytes()]).into()))
     }
 
     /// The caller's answer.
@@ -194,12 +214,11 @@ pub struct Caller {
 }
 
 /// What a [`Caller`] does next.
-#[derive(Debug)]
 pub enum Next {
     /// Receive more.
     Receive,
-    /// Send this, then receive more.
-    Send(Hello),
+    /// Start TLS if there is a key, send this, then receive more.
+    Send(Hello, Option<TlsKey>),
     /// The handshake is done. The lender has proved who it is.
     Proceed(LenderId, Verdict),
 }
@@ -233,7 +252,8 @@ impl Caller {
             return Ok(Next::Proceed(lender, verdict));
         }
         self.received_bytes = 0;
-        Ok(Next::Send(*self.hello.insert(self.challenge.answer(secret, self.role)?)))
+        let hello = *self.hello.insert(self.challenge.answer(secret, self.role)?);
+        Ok(Next::Send(hello, self.challenge.tls_key(secret)))
     }
 }
 
@@ -246,7 +266,7 @@ mod tests {
     #[test]
     fn both_ends_prove_the_secret() {
         let (secret, other) = (Secret::from_bytes(b"one"), Secret::from_bytes(b"two"));
-        let challenge = Challenge::new(LenderId(3)).unwrap();
+        let challenge = Challenge::new(LenderId(3), false).unwrap();
         let hello = challenge.answer(&secret, ROLE).unwrap();
         assert_eq!(challenge.check(&secret, &hello), Ok(ROLE));
         assert_eq!(challenge.check(&other, &hello), Err(HandshakeError::WrongSecret));
@@ -259,11 +279,19 @@ mod tests {
     }
 
     #[test]
+    fn the_request_for_tls_cannot_be_stripped() {
+        let secret = Secret::from_bytes(b"one");
+        let challenge = Challenge::new(LenderId(3), true).unwrap();
+        let hello = Challenge { asks_for_tls: 0, ..challenge }.answer(&secret, ROLE).unwrap();
+        assert_eq!(challenge.check(&secret, &hello), Err(HandshakeError::WrongSecret));
+    }
+
+    #[test]
     fn a_recorded_or_altered_hello_is_useless() {
         let secret = Secret::from_bytes(b"one");
-        let challenge = Challenge::new(LenderId(3)).unwrap();
+        let challenge = Challenge::new(LenderId(3), false).unwrap();
         let hello = challenge.answer(&secret, ROLE).unwrap();
-        assert!(Challenge::new(LenderId(3)).unwrap().check(&secret, &hello).is_err());
+        assert!(Challenge::new(LenderId(3), false).unwrap().check(&secret, &hello).is_err());
         for index in 0..size_of::<Hello>() {
             let mut altered = hello;
             altered.as_mut_bytes()[index] ^= 1;

@@ -2,8 +2,7 @@
 //!
 //! A connection opens with a [`handshake`], which proves the cluster's secret both ways and fixes the connection's
 //! job and role. After that it carries either [`data`] frames, which read and write slabs, or [`control`] messages,
-//! which create, fence, copy and free them. Every frame has a [`Checksum`]. Both ends also set up their sockets
-//! ([`tcp`]) and wait on them ([`Spinner`]) in the same way.
+//! which create, fence, copy and free them. Every frame has a [`Checksum`].
 //!
 //! Invariant: nothing here reads or writes a socket, and no input, however hostile, makes a decoder panic.
 
@@ -17,14 +16,11 @@ mod fields;
 pub mod handshake;
 mod ids;
 mod secret;
-mod spin;
-pub mod tcp;
 
 pub use checksum::Checksum;
 pub use fields::{Field, Fields, MAX_FIELDS};
 pub use ids::{Class, Epoch, JobId, LenderId, Member, SlabId};
 pub use secret::{Secret, random_bytes};
-pub use spin::Spinner;
 
 /// A slab's size is a multiple of this.
 pub const SLAB_UNIT_BYTES: u64 = 2 << 20;

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use clap::builder::BoolishValueParser;
 use farside_directory::{Directory, LenderRecord, Registration};
 use farside_lender::{Config, Lender};
 use farside_wire::{Member, SLAB_UNIT_BYTES};
@@ -51,6 +52,9 @@ pub struct Options {
     advertise: Option<SocketAddr>,
     #[command(flatten)]
     cluster: ClusterOptions,
+    /// Encrypt every connection to this lender. Callers follow by themselves, and the secret serves as the certificate
+    #[arg(long, env = variables::TLS, value_parser = BoolishValueParser::new())]
+    tls: bool,
     /// What fails together, such as a machine or a rack; a slab's copies avoid sharing it [default: the host's name]
     #[arg(long, value_name = "NAME")]
     host: Option<String>,
@@ -90,6 +94,7 @@ pub fn run(options: &Options) -> Result<()> {
 
     let config = Config {
         listen,
+        tls: options.tls,
         latency: options.latency,
         bandwidth_bytes_per_s: options.bandwidth,
         workers: options.threads.map_or_else(farside_lender::default_workers, NonZeroUsize::get),
@@ -97,7 +102,7 @@ pub fn run(options: &Options) -> Result<()> {
     };
     let lending = || format!("cannot lend {} at {listen}", show_size(options.capacity));
     let lender = Arc::new(farside_lender::start(config).with_context(lending)?);
-    tracing::info!(address = %lender.address(), "listening");
+    tracing::info!(address = %lender.address(), tls = options.tls, "listening");
     if let Some(address) = options.metrics {
         let lender = Arc::clone(&lender);
         let address = metrics::serve(address, move || Some(LenderMetrics(lender.counters())))?;

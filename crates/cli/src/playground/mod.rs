@@ -52,6 +52,9 @@ pub struct Options {
     /// Limit each lender's traffic each way: 10Gbit/s, 500MiB/s
     #[arg(long, value_name = "RATE", value_parser = values::rate)]
     bandwidth: Option<u64>,
+    /// Encrypt the connections to the lenders
+    #[arg(long)]
+    tls: bool,
     /// Be the keeper, and use this folder
     #[arg(long, hide = true)]
     keeper_in: Option<PathBuf>,
@@ -137,6 +140,7 @@ fn start_lenders(options: &Options, environment: &Environment, folder: &Path) ->
         command.args(["lend", "--listen=127.0.0.1:0"]).arg(format!("--capacity={}", options.capacity));
         command.arg(format!("--latency={}ns", options.latency.as_nanos()));
         command.args(options.bandwidth.map(|rate| format!("--bandwidth={rate}")));
+        command.args(options.tls.then_some("--tls"));
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(&log)?).process_group(0);
         match own_cores(&cores, index, options.lenders.get()) {
             // SAFETY: the closure makes one system call, and neither allocates nor locks.

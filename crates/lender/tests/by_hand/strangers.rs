@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 
 use farside_lender::{Config, query};
 use farside_wire::data::{Pattern, Shape, Status};
-use farside_wire::handshake::{Role, Verdict};
+use farside_wire::handshake::{Challenge, Role, Verdict, Welcome};
 use farside_wire::{JobId, LenderId, Secret, SlabId};
 use fastrand::Rng;
+use zerocopy::IntoBytes;
 
 use crate::client::{Client, JOB, SLAB, SLAB_BYTES, config, frame, reserve, secret, start};
 
@@ -26,6 +27,24 @@ fn only_the_secret_opens_a_connection() {
     stranger.wait_for_the_end();
     let report = query(lender.address(), &secret(), PATIENCE).unwrap();
     assert_eq!((report.counters.rejected_connections, report.counters.requests, report.copies.len()), (2, 0, 1));
+}
+
+#[test]
+fn a_lender_that_asks_for_tls_serves_nobody_in_the_clear_or_with_another_secret() {
+    let lender = farside_lender::start(Config { tls: true, ..config() }).unwrap();
+    let error = query(lender.address(), &Secret::from_bytes(b"a guess"), PATIENCE).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::PermissionDenied);
+
+    let mut client = Client(TcpStream::connect(lender.address()).unwrap());
+    let hello = client.receive::<Challenge>().unwrap().answer(&secret(), Role::Observer).unwrap();
+    client.send(hello.as_bytes());
+    assert!(client.receive::<Welcome>().is_err());
+
+    let mut endless = Client(TcpStream::connect(lender.address()).unwrap());
+    endless.send(&[b"\x16\x03\x01\x40\x00\x01\x00\xff\x00".as_slice(), &[0; 8 << 10]].concat());
+    endless.wait_for_the_end();
+    let report = query(lender.address(), &secret(), PATIENCE).unwrap();
+    assert!(report.tls && report.counters.rejected_connections == 2, "{report:?}");
 }
 
 #[test]

@@ -11,11 +11,16 @@ use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 pub const LENDER_FLAG: &str = "--lender";
+pub const TLS_FLAG: &str = "--tls";
 const CAPACITY_BYTES: u64 = 1536 << 20;
 const LATENCY: Duration = Duration::from_micros(20);
 
 fn secret() -> Secret {
     Secret::from_bytes(b"only for the benchmark")
+}
+
+fn wants_tls() -> bool {
+    std::env::args().any(|word| word == TLS_FLAG)
 }
 
 pub fn cores() -> Vec<usize> {
@@ -31,8 +36,9 @@ fn pin(core: usize) {
 
 /// The child's side: lends until its parent has gone.
 pub fn lend() {
-    let config = farside_lender::Config { latency: LATENCY, ..farside_lender::Config::new(CAPACITY_BYTES, secret()) };
-    let lender = farside_lender::start(config).unwrap();
+    let config = farside_lender::Config::new(CAPACITY_BYTES, secret());
+    let lender =
+        farside_lender::start(farside_lender::Config { latency: LATENCY, tls: wants_tls(), ..config }).unwrap();
     println!("{}", serde_json::to_string(&lender.member("localhost")).unwrap());
     std::io::stdin().lines().for_each(drop);
 }
@@ -49,7 +55,8 @@ impl Cluster {
         let spawn = |&core| {
             pin(core);
             let mut command = Command::new(std::env::current_exe().unwrap());
-            command.arg(LENDER_FLAG).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()
+            command.arg(LENDER_FLAG).args(wants_tls().then_some(TLS_FLAG));
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()
         };
         let others = &cores[usize::from(cores.len() > 1)..];
         let mut children: Vec<Child> = others.iter().cycle().take(lenders).map(spawn).collect();

@@ -3,6 +3,7 @@
 //! ```sh
 //! cargo bench -p farside-store             # everything
 //! cargo bench -p farside-store -- gather   # the rows whose names contain a word
+//! cargo bench -p farside-store -- --tls    # the same under TLS
 //! ```
 //!
 //! Lenders are processes of their own, with 20 µs of latency. The client takes the first of the cores that it is
@@ -13,7 +14,8 @@ mod costs;
 mod faults;
 
 fn main() {
-    let words: Vec<String> = std::env::args().skip(1).filter(|word| word != "--bench").collect();
+    let words: Vec<String> =
+        std::env::args().skip(1).filter(|word| word != "--bench" && word != cluster::TLS_FLAG).collect();
     if words == [cluster::LENDER_FLAG] {
         return cluster::lend();
     }

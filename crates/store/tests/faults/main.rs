@@ -1,6 +1,7 @@
 //! The store on real sockets, while lenders die, fall silent or are drained, and frames are damaged.
 
 mod proxy;
+mod tls;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -77,7 +78,10 @@ fn proxied(cluster: &LocalCluster, config: Config) -> (Arc<Store>, Vec<Arc<Misch
 
 #[test]
 fn writes_keep_their_order_while_lenders_die_one_after_another() {
-    let mut cluster = LocalCluster::start(6, 20 << 20);
+    survives_deaths(LocalCluster::start(6, 20 << 20));
+}
+
+fn survives_deaths(mut cluster: LocalCluster) {
     let store = cluster.store();
     let mut heap = Heap::new(&store, 6);
     for victim in 0..4 {
@@ -94,12 +98,11 @@ fn writes_keep_their_order_while_lenders_die_one_after_another() {
 
 #[test]
 fn damaged_frames_and_cut_connections_cost_only_time() {
-    [true, false].into_iter().for_each(survives_damage);
+    [true, false].into_iter().for_each(|relays| survives_damage(&LocalCluster::start(3, 20 << 20), relays));
 }
 
-fn survives_damage(relays: bool) {
-    let cluster = LocalCluster::start(3, 20 << 20);
-    let (store, mischief) = proxied(&cluster, Config { relays, ..cluster.config() });
+fn survives_damage(cluster: &LocalCluster, relays: bool) {
+    let (store, mischief) = proxied(cluster, Config { relays, ..cluster.config() });
     let mut heap = Heap::new(&store, 3);
     mischief.iter().for_each(|proxy| proxy.sound_bytes.store(1 << 20, Ordering::Relaxed));
     while mischief.iter().map(|proxy| proxy.accidents.load(Ordering::Relaxed)).sum::<u64>() < 100 {

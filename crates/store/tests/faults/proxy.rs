@@ -14,6 +14,8 @@ pub struct Mischief {
     /// Unless zero, about one byte in this many is flipped, or ends its connection.
     pub sound_bytes: AtomicU64,
     pub accidents: AtomicU64,
+    /// A long run of one byte has passed, as the tests' data has and cipher text has not.
+    pub has_overheard: AtomicBool,
 }
 
 /// Forwards from the returned address to `lender`, for as long as the test's process lives.
@@ -41,6 +43,9 @@ fn forward(mut from: TcpStream, mut to: TcpStream, mischief: &Mischief, mut rng:
     while let Ok(bytes @ 1..) = from.read(&mut buffer[..1 << rng.u32(2..=16)]) {
         while mischief.is_frozen.load(Ordering::Relaxed) {
             thread::sleep(Duration::from_millis(5));
+        }
+        if buffer[..bytes].chunks_exact(64).any(|run| run.iter().all(|&byte| byte == run[0])) {
+            mischief.has_overheard.store(true, Ordering::Relaxed);
         }
         let sound_bytes = mischief.sound_bytes.load(Ordering::Relaxed);
         if sound_bytes > 0 && rng.u64(..sound_bytes) < bytes as u64 {

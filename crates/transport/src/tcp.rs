@@ -1,11 +1,12 @@
-//! How both ends set up their sockets.
+//! How both ends set up their sockets, and the system calls that move their bytes.
 
-use std::io;
+use std::io::{self, IoSlice, IoSliceMut};
 use std::net::SocketAddr;
 use std::sync::OnceLock;
 use std::time::Duration;
 
 use rustix::io::Errno;
+use rustix::net::{RecvAncillaryBuffer, RecvFlags, SendAncillaryBuffer, SendFlags, recvmsg, sendmsg};
 use socket2::{Domain, SockRef, Socket, Type};
 
 /// Enough for a few whole lines to wait in the socket, so that neither end has to attend to the other.
@@ -39,6 +40,23 @@ pub fn connect(address: SocketAddr) -> io::Result<Socket> {
         Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
         _ => Ok(socket),
     }
+}
+
+pub(crate) fn send(socket: &Socket, pieces: &[IoSlice<'_>]) -> io::Result<usize> {
+    Ok(sendmsg(socket, pieces, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?)
+}
+
+/// Sends part of a handshake. All of those together fit in any socket's buffer, so there is no need to wait for room.
+pub(crate) fn send_opening(socket: &Socket, message: &[u8]) -> io::Result<()> {
+    match send(socket, &[IoSlice::new(message)]) {
+        Ok(bytes) if bytes == message.len() => Ok(()),
+        Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
+        _ => Err(io::ErrorKind::WriteZero.into()),
+    }
+}
+
+pub(crate) fn receive(socket: &Socket, pieces: &mut [IoSliceMut<'_>]) -> io::Result<usize> {
+    Ok(recvmsg(socket, pieces, &mut RecvAncillaryBuffer::default(), RecvFlags::empty())?.bytes)
 }
 
 fn allows_large_buffers(limit: &str) -> bool {
