@@ -4,12 +4,12 @@ CC       = clang-22
 CXX      = clang++-22
 CARGO    = cargo
 CFLAGS   = -O3 -Wall -Wextra
-CXXFLAGS = $(CFLAGS)
+CXXFLAGS = $(CFLAGS) -Wno-deprecated-declarations # of libstdc++ 12, in its own stable_sort
 OUT      = target
 
-C_JOBS    = bfs chained_join record_sort
-CXX_JOBS  = asof_join merge_join url_counts
-RUST_JOBS = group_by mutual_friends push_rank user_visits
+C_JOBS    = bfs chained_join linear_join record_sort triangles
+CXX_JOBS  = asof_join filter_sort merge_join order_totals shortest_paths star_join url_counts
+RUST_JOBS = group_by map_join mutual_friends push_rank random_walks user_visits
 
 # Jobs always rebuild, so that a change of compiler takes effect.
 .PHONY: all $(C_JOBS) $(CXX_JOBS) $(RUST_JOBS)
