@@ -17,7 +17,7 @@ COMPLETIONS = $(DESTDIR)$(PREFIX)/share/bash-completion/completions/farside
 # Runs a command with a rustc whose LLVM the pass can read.
 WITH_RUST = scripts/with-rust
 
-.PHONY: build demo test lint soak bench install uninstall clean prerequisites userfaultfd
+.PHONY: build demo test lint soak bench install uninstall clean prerequisites browser userfaultfd
 
 build: prerequisites
 	$(WITH_RUST) cargo build --release --workspace --exclude farside-e2e --target-dir target
@@ -30,7 +30,7 @@ lint: prerequisites
 	$(WITH_RUST) cargo fmt --all --check
 	$(WITH_RUST) cargo clippy --workspace --all-targets -- -D warnings
 
-test: build lint userfaultfd
+test: build lint userfaultfd browser
 	$(WITH_RUST) cargo test --workspace --no-fail-fast
 	python3 tests/checker/test_judge.py
 	$(WITH_RUST) tests/checker/check short
@@ -62,6 +62,9 @@ clean:
 
 prerequisites:
 	@scripts/prerequisites
+
+browser: prerequisites
+	@scripts/prerequisites --browser
 
 userfaultfd:
 	@scripts/allow-userfaultfd

@@ -37,7 +37,7 @@ groups:
         expr: increase(farside_lender_rejected_connections_total[10m]) > 10
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is turning connections away: a wrong secret, another version, or a scan."
+          summary: "{{ $labels.instance }} is turning connections away: a wrong secret, damaged frames, or a scan."
       - alert: FarsideJobLivesOnFaults
         expr: |
           rate(farside_job_fault_bytes_total[5m]) > 0.5 * rate(farside_job_fetched_bytes_total[5m])

@@ -101,8 +101,13 @@ pub fn query(member: &Member, secret: &Secret, timeout: Duration) -> io::Result<
 
 /// Asks all lenders at once, and returns their answers in the same order.
 pub fn query_all<'a>(members: impl Iterator<Item = &'a Member>, secret: &Secret) -> Vec<io::Result<Report>> {
+    ask_all(members, |member| query(member, secret, QUERY_TIMEOUT))
+}
+
+/// The same for any question.
+pub fn ask_all<'a, T: Send>(members: impl Iterator<Item = &'a Member>, ask: impl Fn(&Member) -> T + Sync) -> Vec<T> {
     std::thread::scope(|scope| {
-        let asking: Vec<_> = members.map(|member| scope.spawn(move || query(member, secret, QUERY_TIMEOUT))).collect();
+        let asking: Vec<_> = members.map(|member| scope.spawn(|| ask(member))).collect();
         asking.into_iter().map(|thread| thread.join().expect("a query does not panic")).collect()
     })
 }

@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use farside_directory::LenderRecord;
@@ -166,11 +167,14 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
         Ok(secret) => secret,
         Err(error) => return examination.note("secret", Failure(format!("{error:#}"))),
     };
-    let answers = cluster::query_all(roster.iter().map(|record| &record.member), &secret);
+    let answers = cluster::ask_all(roster.iter().map(|record| &record.member), |member| {
+        let start = Instant::now();
+        cluster::query(member, &secret, cluster::QUERY_TIMEOUT).map(|report| (report, start.elapsed()))
+    });
     let (mut hosts, mut in_the_clear) = (Vec::new(), Vec::new());
     for (LenderRecord { member, .. }, answer) in roster.iter().zip(&answers) {
         examination.note("lender", lender(member, answer))?;
-        let Ok(report) = answer else { continue };
+        let Ok((report, _)) = answer else { continue };
         hosts.extend((!member.draining).then_some(member.host.as_str()));
         in_the_clear.extend((!report.tls).then_some(member.address));
     }
@@ -178,13 +182,13 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
     examination.note("two copies", placement(&hosts))
 }
 
-fn lender(member: &Member, answer: &io::Result<Report>) -> Finding {
+fn lender(member: &Member, answer: &io::Result<(Report, Duration)>) -> Finding {
     let address = member.address;
     match answer {
-        Ok(report) => {
+        Ok((report, took)) => {
             let counters = &report.counters;
             let free_bytes = (counters.capacity_bytes - counters.slack_bytes).saturating_sub(counters.used_bytes);
-            let text = format!("{address} answers, and has {} free", show_size(free_bytes));
+            let text = format!("{address} has {} free, and answered in {took:.1?}", show_size(free_bytes));
             if free_bytes == 0 { Warning(format!("{text}. Add lenders, or end jobs")) } else { Good(text) }
         }
         Err(error) => Failure(cluster::rejection(member, error).unwrap_or_else(|| {

@@ -1,8 +1,12 @@
 //! `farside run`: what it passes on, and what it refuses.
 
+use std::io::Write;
+use std::net::TcpListener;
 use std::path::PathBuf;
 
+use farside_directory::{Directory, LenderRecord};
 use farside_e2e::{Cluster, Program, Run, Signal, command, scratch};
+use farside_wire::{LenderId, Member};
 
 const BUDGET: [&str; 2] = ["--local-memory", "48MiB"];
 const REFUSED: i32 = farside_launch::EXIT_REFUSED;
@@ -75,6 +79,26 @@ fn a_cluster_that_cannot_serve_is_refused_with_the_cure() {
     cluster.kill(0);
     cluster.kill(1);
     run(&cluster).finish().failure(REFUSED, &["lenders answers", "farside doctor"]);
+}
+
+/// A lender of any version begins with the same six bytes, and then its version.
+#[test]
+fn lenders_of_another_version_are_refused_with_the_cure() {
+    let cluster = Cluster::start(0, "64MiB");
+    let directory = Directory::new(cluster.etcd.cluster()).unwrap();
+    let _leases = [1, 2].map(|id| {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (id, address, host) = (LenderId(id), listener.local_addr().unwrap(), "elsewhere".into());
+        let challenge = [b"farsid".as_slice(), &999_u16.to_le_bytes(), &[0; 24]].concat();
+        std::thread::spawn(move || listener.incoming().flatten().for_each(|mut to| drop(to.write_all(&challenge))));
+        let member = Member { id, address, host, capacity_bytes: 1 << 30, draining: false };
+        directory.register_lender(&LenderRecord { member, pid: 1 }).unwrap()
+    });
+    let words = ["protocol version 999", "Install the same Farside"];
+    cluster.run(&BUDGET, citizen()).finish().failure(REFUSED, &words);
+    cluster.farside(&["status"]).finish().failure(1, &words);
+    let doctor = cluster.farside(&["doctor"]).finish();
+    assert!(doctor.status == 1 && words.iter().all(|word| doctor.stdout.contains(word)), "{doctor:#?}");
 }
 
 #[test]

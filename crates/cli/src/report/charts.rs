@@ -8,9 +8,10 @@ const WIDTH: f64 = 960.0;
 const HEIGHT: f64 = 280.0;
 const LEFT: f64 = 84.0;
 const RIGHT: f64 = 24.0;
-const TOP: f64 = 20.0;
+const TOP: f64 = 24.0;
 const BOTTOM: f64 = 28.0;
-const TICKS: u32 = 4;
+/// An axis has at most this many steps.
+const STEPS: f64 = 8.0;
 
 /// One layer of a stack, with a value for each time.
 pub struct Band {
@@ -29,7 +30,7 @@ pub fn legend(html: &mut String, names: impl Iterator<Item = String>) -> Result 
 
 /// A horizontal bar of several parts, which is full at `scale`.
 pub fn bar(html: &mut String, parts: &[f64], scale: f64) -> Result {
-    html.push_str("<div class=\"bar\">");
+    html.push_str("<div class=\"bar\" aria-hidden=\"true\">");
     for (index, part) in parts.iter().enumerate() {
         write!(html, "<i class=\"c{index}\" style=\"width:{:.2}%\"></i>", 100.0 * part / scale.max(f64::MIN_POSITIVE))?;
     }
@@ -51,24 +52,18 @@ pub fn stacked_areas(html: &mut String, times: &[f64], bands: &[Band], limit_byt
         html,
         "<svg viewBox=\"0 0 {WIDTH} {HEIGHT}\" role=\"img\" aria-label=\"Local memory by use, over time\">"
     )?;
-    for tick in 0..=TICKS {
-        let (bytes, seconds) =
-            (limit_bytes / u64::from(TICKS) * u64::from(tick), end_seconds * f64::from(tick) / f64::from(TICKS));
-        let (level, class) = (y(bytes as f64), if tick == TICKS { "limit" } else { "grid" });
-        write!(html, "<path class=\"{class}\" d=\"M{left} {level:.1}H{right}\"/>")?;
-        write!(
-            html,
-            "<text x=\"{}\" y=\"{:.1}\" text-anchor=\"end\">{}</text>",
-            left - 8.0,
-            level + 4.0,
-            show_size(bytes)
-        )?;
-        writeln!(
-            html,
-            "<text x=\"{:.1}\" y=\"{}\" text-anchor=\"middle\">{seconds:.1} s</text>",
-            x(seconds),
-            HEIGHT - 8.0
-        )?;
+    let bytes_step = ((top_bytes / STEPS).log2().ceil()).exp2().max(1.0);
+    for bytes in ticks(bytes_step, top_bytes) {
+        let (level, label) = (y(bytes), show_round_size(bytes));
+        write!(html, "<path class=\"grid\" d=\"M{left} {level:.1}H{right}\"/>")?;
+        text(html, left - 8.0, level + 4.0, "end", &label)?;
+    }
+    let (unit, unit_seconds) = if end_seconds < 600.0 { ("s", 1.0) } else { ("min", 60.0) };
+    let step = round_step(end_seconds / unit_seconds / STEPS);
+    for time in ticks(step, end_seconds / unit_seconds) {
+        // Rounded, as a multiple of a tenth is not exact.
+        let label = format!("{} {unit}", (time * 1e6).round() / 1e6);
+        text(html, x(time * unit_seconds), HEIGHT - 8.0, "middle", &label)?;
     }
     for (layer, band) in bands.iter().enumerate() {
         write!(html, "<polygon class=\"c{layer}\" points=\"")?;
@@ -78,5 +73,28 @@ pub fn stacked_areas(html: &mut String, times: &[f64], bands: &[Band], limit_byt
         }
         writeln!(html, "\"><title>{}</title></polygon>", band.name)?;
     }
+    let level = y(limit_bytes as f64);
+    write!(html, "<path class=\"limit\" d=\"M{left} {level:.1}H{right}\"/>")?;
+    text(html, right, level - 6.0, "end", &format!("--local-memory {}", show_size(limit_bytes)))?;
     writeln!(html, "</svg>")
+}
+
+fn text(html: &mut String, x: f64, y: f64, anchor: &str, text: &str) -> Result {
+    writeln!(html, "<text x=\"{x:.1}\" y=\"{y:.1}\" text-anchor=\"{anchor}\">{text}</text>")
+}
+
+/// The multiples of `step`, from zero up to `end`.
+fn ticks(step: f64, end: f64) -> impl Iterator<Item = f64> {
+    (0_u32..).map(move |index| f64::from(index) * step).take_while(move |&tick| tick <= end)
+}
+
+/// The next of 1, 2, 5, 10, 20 and so on, or of their fractions.
+fn round_step(least: f64) -> f64 {
+    let decade = 10_f64.powf(least.log10().floor());
+    [1.0, 2.0, 5.0].into_iter().map(|factor| factor * decade).find(|&step| step >= least).unwrap_or(10.0 * decade)
+}
+
+#[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a tick is a whole number of bytes")]
+fn show_round_size(bytes: f64) -> String {
+    show_size(bytes as u64).replace(".0 ", " ")
 }

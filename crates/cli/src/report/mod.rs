@@ -1,6 +1,8 @@
 //! `farside report`: one run's statistics as an HTML page that needs no script, no network and no other file.
 
+mod advice;
 mod charts;
+mod figures;
 
 use std::cmp::Reverse;
 use std::fmt::Write;
@@ -11,8 +13,21 @@ use farside_launch::{BudgetSample, Stats};
 
 use crate::values::show_size;
 use charts::{Band, bar, legend, stacked_areas};
+use figures::{escape, percent, show_time};
 
 const STYLE: &str = include_str!("style.css");
+
+/// For a reader who has not read ARCHITECTURE.md. Only the kinds that a run used are shown.
+const KINDS: [(&str, &str); 8] = [
+    ("resident", "kept local while it is in use"),
+    ("tile", "a moving range, mapped ahead of the loop"),
+    ("stream", "read in order, ahead of the loop"),
+    ("fields", "only the used columns of each row move"),
+    ("cursor", "appended to, so nothing is fetched"),
+    ("gather", "random reads, fetched thousands at a time"),
+    ("scatter", "random writes, sent thousands at a time"),
+    ("fallback", "page faults, for all that no tuned loop asked for"),
+];
 
 const EXAMPLES: &str = "\
 Example:
@@ -55,25 +70,23 @@ fn page(stats: &Stats) -> Result<String, std::fmt::Error> {
 
 fn summary(html: &mut String, stats: &Stats) -> std::fmt::Result {
     let (local, far) = (show_size(stats.local_memory_bytes), show_size(stats.peak_far_bytes));
-    let by_faults = percent(stats.fault_bytes, stats.fetched_bytes);
+    let by_faults = percent(stats.fault_bytes as f64, stats.fetched_bytes as f64);
     let (longest, p99) = (show_time(stats.stall_max_seconds), show_time(stats.stall_p99_seconds));
     let figures = [
         ("Run time", show_time(stats.elapsed_seconds), "from start to exit".to_owned()),
         ("Local memory", local, format!("for a peak of {far}")),
         ("Read", show_size(stats.fetched_bytes), format!("{by_faults} of it by faults")),
         ("Written", show_size(stats.written_bytes), "counting both copies".to_owned()),
-        ("Stalled, all threads", show_time(stats.stall_seconds), format!("p99 {p99}, longest {longest}")),
+        ("Stalled, all threads", show_time(stats.stall_seconds), format!("p99 {p99}<br>longest {longest}")),
     ];
     html.push_str("<dl>");
     for (name, figure, note) in figures {
         writeln!(html, "<div><dt>{name}</dt><dd><b>{figure}</b>{note}</dd></div>")?;
     }
     writeln!(html, "</dl>")?;
-    if stats.fault_bytes > stats.fetched_bytes / 4 {
-        let advice = "Either the program needs <code>farside tune</code> on a typical input, or \
-                      <code>farside explain</code> names a loop that was left alone, or data that it uses over and \
-                      over needs more <code>--local-memory</code>.";
-        writeln!(html, "<p class=\"advice\">{by_faults} of the reads came by page faults, the slow way. {advice}</p>")?;
+    let advice = advice::advise(stats);
+    if !advice.is_empty() {
+        writeln!(html, "<ul class=\"advice\"><li>{}</ul>", advice.join("\n<li>"))?;
     }
     Ok(())
 }
@@ -93,7 +106,9 @@ fn budget(html: &mut String, stats: &Stats) -> std::fmt::Result {
     ];
     let times: Vec<_> = stats.budget.iter().map(|sample| sample.at_seconds).collect();
     legend(html, bands.iter().map(|band| band.name.to_owned()))?;
-    stacked_areas(html, &times, &bands, stats.local_memory_bytes)
+    html.push_str("<div class=\"scroll\">");
+    stacked_areas(html, &times, &bands, stats.local_memory_bytes)?;
+    writeln!(html, "</div>")
 }
 
 fn sections(html: &mut String, stats: &Stats) -> std::fmt::Result {
@@ -103,18 +118,29 @@ fn sections(html: &mut String, stats: &Stats) -> std::fmt::Result {
     let Some(longest) = sections.first().map(|section| section.stall_seconds) else {
         return writeln!(html, "<p>No section was used.</p>");
     };
-    let header = "<th>Source<th>Section<th class=n>Line<th class=n>Read<th class=n>Written<th class=n>Misses\
+    let header = "<th>Source<th>Section<th class=n>Line size<th class=n>Read<th class=n>Written<th class=n>Misses\
                   <th class=n>Stalled<th class=plot>";
-    writeln!(html, "<table><tr>{header}")?;
-    for section in sections {
+    writeln!(html, "<div class=\"scroll\"><table><tr>{header}")?;
+    for section in &sections {
         write!(html, "<tr><td><code>{}</code><td>{}", escape(&section.site), escape(&section.kind))?;
         for bytes in [section.line_bytes, section.fetched_bytes, section.written_bytes] {
-            write!(html, "<td class=n>{}", show_size(bytes))?;
+            cell(html, (bytes > 0).then(|| show_size(bytes)))?;
         }
-        write!(html, "<td class=n>{}<td class=n>{}<td>", section.misses, show_time(section.stall_seconds))?;
+        cell(html, (section.misses > 0).then(|| section.misses.to_string()))?;
+        cell(html, (section.stall_seconds > 0.0).then(|| show_time(section.stall_seconds)))?;
+        html.push_str("<td>");
         bar(html, &[section.stall_seconds], longest)?;
     }
-    writeln!(html, "</table>")
+    html.push_str("</table></div><p class=\"note\">");
+    for (kind, meaning) in KINDS.iter().filter(|(kind, _)| sections.iter().any(|section| section.kind == *kind)) {
+        writeln!(html, "<b>{kind}</b>: {meaning}.")?;
+    }
+    writeln!(html, "A <b>miss</b> is an access that was not foreseen.</p>")
+}
+
+/// Zeros are left out, so that the eye finds the rest.
+fn cell(html: &mut String, figure: Option<String>) -> std::fmt::Result {
+    write!(html, "<td class=n>{}", figure.as_deref().unwrap_or("·"))
 }
 
 fn prefetches(html: &mut String, stats: &Stats) -> std::fmt::Result {
@@ -126,11 +152,15 @@ fn prefetches(html: &mut String, stats: &Stats) -> std::fmt::Result {
     if total == 0 {
         return writeln!(html, "<p>Nothing was prefetched.</p>");
     }
+    html.push_str("<div class=\"fates\">");
     legend(
         html,
-        parts.iter().map(|&(name, bytes)| format!("{name}: {} ({})", show_size(bytes), percent(bytes, total))),
+        parts
+            .iter()
+            .map(|&(name, bytes)| format!("{name}: {} ({})", show_size(bytes), percent(bytes as f64, total as f64))),
     )?;
-    bar(html, &parts.map(|(_, bytes)| bytes as f64), total as f64)
+    bar(html, &parts.map(|(_, bytes)| bytes as f64), total as f64)?;
+    writeln!(html, "</div>")
 }
 
 fn lenders(html: &mut String, stats: &Stats) -> std::fmt::Result {
@@ -140,29 +170,16 @@ fn lenders(html: &mut String, stats: &Stats) -> std::fmt::Result {
     lenders.sort_by_key(|&(bytes, _)| Reverse(bytes));
     let Some(&(most_bytes, _)) = lenders.first() else { return writeln!(html, "<p>No lender was used.</p>") };
     legend(html, ["read", "written"].map(str::to_owned).into_iter())?;
-    writeln!(html, "<table><tr><th>Lender<th class=n>Read<th class=n>Written<th class=\"plot wide\">")?;
+    writeln!(
+        html,
+        "<div class=\"scroll\"><table><tr><th>Lender<th class=n>Read<th class=n>Written<th class=\"plot wide\">"
+    )?;
     for (_, lender) in lenders {
         let (read, written) = (show_size(lender.fetched_bytes), show_size(lender.written_bytes));
         write!(html, "<tr><td><code>{}</code><td class=n>{read}<td class=n>{written}<td>", escape(&lender.address))?;
         bar(html, &[lender.fetched_bytes as f64, lender.written_bytes as f64], most_bytes as f64)?;
     }
-    writeln!(html, "</table>")
-}
-
-fn percent(part: u64, whole: u64) -> String {
-    format!("{:.1}%", 100.0 * part as f64 / whole.max(1) as f64)
-}
-
-fn show_time(seconds: f64) -> String {
-    match seconds {
-        ..1e-3 => format!("{:.0} µs", seconds * 1e6),
-        ..1.0 => format!("{:.1} ms", seconds * 1e3),
-        _ => format!("{seconds:.1} s"),
-    }
-}
-
-fn escape(text: &str) -> String {
-    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;")
+    writeln!(html, "</table></div>")
 }
 
 #[cfg(test)]

@@ -44,7 +44,7 @@ fn a_lender_that_asks_for_tls_serves_nobody_in_the_clear_or_with_another_secret(
     endless.send(&[b"\x16\x03\x01\x40\x00\x01\x00\xff\x00".as_slice(), &[0; 8 << 10]].concat());
     endless.wait_for_the_end();
     let report = query(lender.address(), &secret(), PATIENCE).unwrap();
-    assert!(report.tls && report.counters.rejected_connections == 2, "{report:?}");
+    assert!(report.tls && report.counters.rejected_connections == 3, "{report:?}");
 }
 
 #[test]

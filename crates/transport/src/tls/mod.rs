@@ -105,10 +105,16 @@ impl Tunnel {
         while !self.has_input() && !self.incoming.is_empty() {
             let was_handshaking = self.tls.is_handshaking();
             let bytes = self.tls.read_tls(&mut self.incoming)?;
-            self.tls.process_new_packets().map_err(|error| match error {
-                rustls::Error::InvalidCertificate(_) => HandshakeError::WrongSecret.into(),
-                error => io::Error::new(ErrorKind::InvalidData, error),
-            })?;
+            if let Err(error) = self.tls.process_new_packets() {
+                if was_handshaking {
+                    // The alert lets a lender count a caller with another secret. The connection ends in any case.
+                    let _ = tcp::send_opening(socket, &self.take_output()?);
+                }
+                return Err(match error {
+                    rustls::Error::InvalidCertificate(_) => HandshakeError::WrongSecret.into(),
+                    error => io::Error::new(ErrorKind::InvalidData, error),
+                });
+            }
             if self.tls.is_handshaking() {
                 self.handshake_bytes += bytes;
                 if self.handshake_bytes > MAX_HANDSHAKE_BYTES {

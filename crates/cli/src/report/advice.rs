@@ -1,0 +1,67 @@
+//! What stands out in a run, and what to do about it. `docs/slow-jobs.md` says the same at more length.
+
+use farside_launch::{PrefetchStats, Stats};
+
+use super::figures::{escape, percent};
+
+/// A run whose threads together waited for less than this share of its time needs no advice.
+const HARMLESS_STALL_SHARE: f64 = 0.1;
+/// More than this share of the reads by faults, or of the prefetches late or wasted, is worth a word.
+const NOTABLE_SHARE: f64 = 0.25;
+/// A job that reads its heap this many times over is probably short of local memory.
+const MANY_PASSES: u64 = 20;
+
+/// Sentences in HTML, the most useful first.
+pub fn advise(stats: &Stats) -> Vec<String> {
+    if stats.stall_seconds <= HARMLESS_STALL_SHARE * stats.elapsed_seconds {
+        return Vec::new();
+    }
+    let notable = |part: u64, whole: f64| (part as f64 > NOTABLE_SHARE * whole).then(|| percent(part as f64, whole));
+    let PrefetchStats { used_bytes, late_bytes, wasted_bytes } = stats.prefetch;
+    let prefetched_bytes = used_bytes as f64 + late_bytes as f64 + wasted_bytes as f64;
+    let passes = stats.fetched_bytes.checked_div(stats.peak_far_bytes).filter(|&passes| passes >= MANY_PASSES);
+    let sentences = [
+        notable(stats.fault_bytes, stats.fetched_bytes as f64).map(|share| {
+            format!(
+                "{share} of the reads came by page faults, the slow way. Run <code>farside tune</code> on a typical \
+                 input; if that was done, <code>farside explain</code> says which loop was left alone, and why."
+            )
+        }),
+        passes.map(|passes| {
+            format!(
+                "The job read {passes} times its peak size. If its work does not call for that, something that it uses \
+                 over and over does not fit: raise <code>--local-memory</code>."
+            )
+        }),
+        worst_section(stats),
+        notable(wasted_bytes, prefetched_bytes).map(|share| {
+            format!("{share} of the prefetched bytes were never used. Tuning on an input more like this one may help.")
+        }),
+        notable(late_bytes, prefetched_bytes).map(|share| {
+            format!("{share} of the prefetched bytes came late. The lenders' cores or the link are the limit.")
+        }),
+    ];
+    sentences.into_iter().flatten().collect()
+}
+
+/// The section that has most of the stalls, if one has. The fallback has no source line to point at.
+fn worst_section(stats: &Stats) -> Option<String> {
+    let mut planned = stats.sections.iter().filter(|section| section.kind != "fallback");
+    let worst = planned.find(|section| section.stall_seconds > stats.stall_seconds / 2.0)?;
+    let (share, kind, site) =
+        (percent(worst.stall_seconds, stats.stall_seconds), escape(&worst.kind), escape(&worst.site));
+    Some(format!("{share} of the waiting was in one place, the {kind} at <code>{site}</code>."))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn faults_are_mentioned_only_if_the_job_waited() {
+        let stats = Stats { fetched_bytes: 100, fault_bytes: 90, elapsed_seconds: 10.0, ..Stats::default() };
+        assert_eq!(advise(&stats), [""; 0]);
+        let advice = advise(&Stats { stall_seconds: 5.0, ..stats });
+        assert!(matches!(&advice[..], [only] if only.starts_with("90.0% of the reads came by page faults")));
+    }
+}
