@@ -23,10 +23,17 @@ pub mod profile;
 use std::ffi::c_char;
 use std::sync::atomic::AtomicU32;
 
+/// The file name and soname of the library that every program built with Farside's compilers depends on.
+pub const RUNTIME_LIBRARY: &str = "libfarside_runtime.so";
+/// The LLVM that the pass links. It cannot read the bitcode of a later one.
+pub const LLVM_MAJOR: u32 = 22;
+
 /// The first far address. It is fixed, so that compiled code can treat it as a constant.
 pub const FAR_BASE: usize = 1 << FAR_BITS;
-/// Far addresses are `FAR_BASE..FAR_BASE + (1 << FAR_BITS)`.
+/// The width of an offset in [`FAR_RANGE`].
 pub const FAR_BITS: u32 = 44;
+/// All far addresses.
+pub const FAR_RANGE: std::ops::Range<usize> = FAR_BASE..FAR_BASE + (1 << FAR_BITS);
 /// The largest line, a huge page. It is also the unit in which objects are striped over lenders.
 pub const LINE_BYTES: usize = 2 << 20;
 

@@ -4,11 +4,12 @@ use std::ops::Range;
 
 use parking_lot::Mutex;
 
+use crate::GRANULE_BYTES;
 use crate::backing::{Backing, Exhausted};
 use crate::class::Class;
 use crate::pages::{Memory, Pages, Run};
 use crate::spans::Spans;
-use crate::table::{ArenaId, Entry, GRANULE_BYTES, Table};
+use crate::table::{ArenaId, Entry, Table, invalid_block};
 
 /// Far spans are this large, so that there are few of them. The pool is small, and its spans are a granule.
 const FAR_SPAN_BYTES: usize = 64 << 10;
@@ -67,7 +68,7 @@ impl Arena {
     /// Takes back slots of the span at `span`.
     pub(crate) fn give_slots(&self, ground: &Ground<impl Backing>, class: Class, span: usize, slots: &[usize]) {
         let mut spans = self.classes[class.index()].lock();
-        let Ok(is_empty) = spans.give(span, slots) else { crate::heap::invalid_block(slots[0]) };
+        let Ok(is_empty) = spans.give(span, slots) else { invalid_block(slots[0]) };
         if is_empty {
             let range = span..span + spans.span_bytes();
             drop(spans);

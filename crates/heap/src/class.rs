@@ -1,6 +1,6 @@
 //! Size classes: steps of 16 bytes up to 128, then four to each doubling.
 
-use crate::table::GRANULE_BYTES;
+use crate::GRANULE_BYTES;
 
 /// The alignment of every block, as C's `max_align_t` demands.
 pub const MIN_ALIGN_BYTES: usize = 16;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use farside_abi::{FAR_BASE, LINE_BYTES};
+use farside_abi::{FAR_BASE, FAR_RANGE, LINE_BYTES};
 use parking_lot::Mutex;
 
 use crate::{Backing, Config, Exhausted, Heap, ObjectRequest, PAGE_BYTES, Purpose};
@@ -25,7 +25,7 @@ pub(crate) struct Fake(pub(crate) Mutex<State>);
 
 pub(crate) fn heap(capacity_bytes: usize) -> Heap<Fake> {
     let state = State { capacity_lines: capacity_bytes / LINE_BYTES, next: FAR_BASE + LINE_BYTES, ..State::default() };
-    let config = Config { pool: POOL, far: FAR_BASE..2 * FAR_BASE, idle_bytes: LINE_BYTES };
+    let config = Config { pool: POOL, far: FAR_RANGE, idle_bytes: LINE_BYTES };
     Heap::new(config, Fake(Mutex::new(state))).unwrap()
 }
 

@@ -23,7 +23,6 @@ mod extents;
 #[cfg(test)]
 mod fake;
 mod heap;
-mod mappings;
 mod pages;
 mod spans;
 mod table;
@@ -31,12 +30,13 @@ mod thread_cache;
 
 pub use backing::{Backing, Exhausted, ObjectRequest, Purpose, Site};
 pub use class::MIN_ALIGN_BYTES;
-pub use heap::{Config, Heap, Request};
-pub use mappings::{Access, MappingError};
+pub use heap::{Access, Config, Heap, MappingError, Request};
 pub use thread_cache::ThreadCache;
 
 /// The unit of runs and mappings.
 pub const PAGE_BYTES: usize = 4096;
+/// The unit of spans, and of the table that says what an address is.
+const GRANULE_BYTES: usize = 16 << 10;
 
 /// A planned allocation site: one more than its index in the table of sites, or 0 for none.
 pub type Tag = u32;

@@ -9,10 +9,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use memmap2::{MmapOptions, MmapRaw};
 
-use crate::PAGE_BYTES;
 use crate::class::Class;
-
-pub(crate) const GRANULE_BYTES: usize = 16 << 10;
+use crate::{GRANULE_BYTES, PAGE_BYTES};
 
 /// Names an arena: the pool, the general one, then one for each site.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,6 +105,13 @@ impl Table {
     pub(crate) fn set(&self, address: usize, entry: Entry) {
         self.word(address).expect("the heap's blocks are inside its table").store(entry.pack(), Relaxed);
     }
+}
+
+/// The program has corrupted its heap, so nothing that it goes on to do can be trusted.
+#[cold]
+pub(crate) fn invalid_block(address: usize) -> ! {
+    eprintln!("farside: the program freed memory twice, or memory that it had not allocated, near {address:#x}");
+    std::process::abort()
 }
 
 #[cfg(test)]

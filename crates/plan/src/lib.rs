@@ -19,6 +19,7 @@ mod planner;
 mod profile;
 mod random;
 mod remark;
+mod report;
 
 pub use document::{Document, FormatError};
 pub use explain::{explain, summary};
@@ -31,4 +32,5 @@ pub use profile::{
     AccessProfile, Context, ContextId, FunctionProfile, Layout, Motion, PROFILE_VARIABLE, Profile, Snapshot,
 };
 pub use random::random_plan;
-pub use remark::{Obstacle, Outcome, Remark, Report, SectionKind, SectionRemark};
+pub use remark::{Obstacle, Outcome, Remark, SectionKind, SectionRemark};
+pub use report::Report;

@@ -1,30 +1,7 @@
 //! What the pass made of a plan, and why: the material of `farside explain`.
 
-use crate::document::Document;
-use crate::{FunctionId, Location, Ordinal, Plan};
+use crate::{FunctionId, Location, Ordinal};
 use serde::{Deserialize, Serialize};
-
-/// Everything that a tuned program knows about its own tuning.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Report {
-    /// What was asked for.
-    pub plan: Plan,
-    /// What was done.
-    pub remarks: Vec<Remark>,
-}
-
-impl Report {
-    /// The ELF section in which a tuned program carries its report.
-    pub const ELF_SECTION: &str = ".farside.report";
-}
-
-impl Document for Report {
-    const KIND: &'static str = "report";
-
-    fn validate(&self) -> Result<(), String> {
-        self.plan.validate()
-    }
-}
 
 /// The fate of one loop nest, or of a function's planned accesses outside any loop.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 
 use crate::heap::{CallStack, Heap};
 use crate::probe::{Probe, Sampler, bump};
+use crate::recording::{Inside, recording, with_heap};
 use farside_abi::profile::{Descriptor, STACK_DEPTH, ShadowStack, Tally};
 use farside_plan::{ContextId, FunctionId, FunctionProfile};
 use parking_lot::Mutex;
@@ -23,24 +24,7 @@ static NEXT_SLOT: AtomicU32 = AtomicU32::new(1);
 
 thread_local! {
     static CURRENT: Cell<Option<&'static Thread>> = const { Cell::new(None) };
-    static INSIDE: Cell<bool> = const { Cell::new(false) };
     static LEASE: Lease = const { Lease };
-}
-
-/// Marks this thread as inside the profiler, so that the profiler's own allocations are not recorded.
-pub struct Inside(());
-
-impl Inside {
-    /// `None` if it is inside already.
-    pub fn enter() -> Option<Self> {
-        (!INSIDE.replace(true)).then(|| Self(()))
-    }
-}
-
-impl Drop for Inside {
-    fn drop(&mut self) {
-        INSIDE.set(false);
-    }
 }
 
 /// Hands the thread's records on when it exits.
@@ -134,7 +118,7 @@ impl Thread {
                 counters: &counters[..function.counter_count as usize],
                 samplers: Mutex::new((0..function.probe_count).map(|_| None).collect()),
             }));
-            if crate::recording().is_some() {
+            if recording().is_some() {
                 RECORDS.lock().push(record);
             }
             record
@@ -145,7 +129,7 @@ impl Thread {
 impl Record {
     #[cold]
     fn sample(&self, index: usize) {
-        crate::with_heap(|heap| self.samplers.lock()[index].get_or_insert_default().sample(&self.probes, index, heap));
+        with_heap(|heap| self.samplers.lock()[index].get_or_insert_default().sample(&self.probes, index, heap));
     }
 
     fn add_to(&self, profile: &mut FunctionProfile, heap: &Heap) {

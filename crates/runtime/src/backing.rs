@@ -10,8 +10,6 @@ use farside_heap::{Backing, Exhausted, ObjectRequest, Purpose};
 use parking_lot::Mutex;
 use rustix::mm::MprotectFlags;
 
-use crate::thread::is_far;
-
 pub(crate) struct FarMemory {
     pub(crate) cache: &'static Cache,
     /// By their start. The cache can find only an object that has a committed line.
@@ -146,4 +144,8 @@ impl Backing for FarMemory {
         // SAFETY: the heap copies only between two distinct blocks, both at least that long.
         unsafe { ptr::copy_nonoverlapping(source, target, from.len()) };
     }
+}
+
+pub(crate) fn is_far(address: usize) -> bool {
+    farside_abi::FAR_RANGE.contains(&address)
 }

@@ -17,7 +17,7 @@ use std::ptr;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use farside_abi::FAR_BASE;
+use farside_abi::{FAR_BASE, FAR_RANGE};
 use farside_cache::{SignalMask, Userfault};
 use farside_heap::PAGE_BYTES;
 use farside_shelter::shelter;
@@ -26,11 +26,12 @@ use rustix::mm::{Advice, MapFlags, ProtFlags};
 use rustix::net::SendFlags;
 use rustix::process::{PidfdFlags, PidfdGetfdFlags, Signal};
 
+use crate::backing::is_far;
 use crate::descriptors;
 use crate::glibc::say_to;
 use crate::job::JOB;
 use crate::mode::Mode;
-use crate::thread::{Thread, is_far};
+use crate::thread::{HEIRLOOM_STACK_BYTES, Thread};
 
 /// The child lets its parent go after this many ticks without a fault, not counting those in which it waited for a core
 /// or a disk. A busy machine therefore does not end a child on its way to `exec`.
@@ -38,11 +39,6 @@ const IDLE_TICKS: u32 = 25;
 const TICK: Duration = Duration::from_millis(10);
 /// How long the parent waits for a child that says nothing at all, as when it has been stopped.
 const PARENT_PATIENCE: Duration = Duration::from_secs(10);
-
-/// The stack size of the child's thread, and of one thread that the job always has. glibc gives a new thread the stack
-/// and tables that a thread of that size left behind. Otherwise it would call `calloc`, and a program's own allocator
-/// would touch far memory before there is a thread to fetch it.
-pub(crate) const HEIRLOOM_STACK_BYTES: usize = 332 << 10;
 
 thread_local! {
     /// The parent's and the child's end of the socket for the fork that this thread is making.
@@ -146,13 +142,13 @@ impl Pager {
         unsafe {
             rustix::mm::mmap_anonymous(
                 start,
-                FAR_BASE,
+                FAR_RANGE.len(),
                 ProtFlags::READ | ProtFlags::WRITE,
                 flags | MapFlags::FIXED_NOREPLACE,
             )?;
-            let withheld = rustix::mm::madvise(start, FAR_BASE, Advice::LinuxDontFork).map_err(io::Error::from);
-            if let Err(error) = withheld.and_then(|()| userfault.watch(&(FAR_BASE..2 * FAR_BASE))) {
-                rustix::mm::munmap(start, FAR_BASE)?;
+            let withheld = rustix::mm::madvise(start, FAR_RANGE.len(), Advice::LinuxDontFork).map_err(io::Error::from);
+            if let Err(error) = withheld.and_then(|()| userfault.watch(&FAR_RANGE)) {
+                rustix::mm::munmap(start, FAR_RANGE.len())?;
                 return Err(error);
             }
         }

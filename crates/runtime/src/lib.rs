@@ -23,6 +23,5 @@ mod mmap;
 mod mode;
 mod process;
 mod pthread;
-mod stats;
 mod stdio;
 mod thread;

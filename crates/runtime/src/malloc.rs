@@ -12,8 +12,8 @@ use crate::backing::FarMemory;
 use crate::caller::{Caller, export_with_caller};
 use crate::glibc::{self, next};
 use crate::job;
-use crate::mode::{HEAP, Mode, heap_of, profile};
-use crate::thread::Thread;
+use crate::mode::{HEAP, Mode, heap_of};
+use crate::thread::{Thread, profile};
 
 type Block = *mut c_void;
 

@@ -12,10 +12,11 @@ use farside_heap::{Access, Backing, Heap, MappingError, PAGE_BYTES};
 use libc::{MAP_ANONYMOUS, MAP_FAILED, MAP_FIXED, MAP_PRIVATE, PROT_NONE, PROT_READ, PROT_WRITE, off_t};
 
 use crate::backing::FarMemory;
+use crate::backing::is_far;
 use crate::caller::{Caller, export_with_caller};
 use crate::glibc::say;
-use crate::mode::{HEAP, Mode, profile};
-use crate::thread::{Thread, is_far};
+use crate::mode::{HEAP, Mode};
+use crate::thread::{Thread, profile};
 use crate::{glibc, job};
 
 type Address = *mut c_void;
@@ -97,7 +98,7 @@ unsafe extern "C" fn mmap_for(
             // SAFETY: the caller's contract is passed on.
             let start = unsafe { map.in_kernel() };
             if is_heap && start != MAP_FAILED {
-                profile(|| farside_profiler::on_map(start.addr(), bytes));
+                profile(|| farside_profiler::on_alloc(start.addr(), bytes));
             }
             start
         }
@@ -150,7 +151,7 @@ unsafe extern "C" fn munmap_for(address: Address, bytes: usize, caller: Caller) 
         })),
         None => {
             if caller.is_program() {
-                profile(|| farside_profiler::on_unmap(address.addr(), bytes));
+                profile(|| farside_profiler::on_free(address.addr()));
             }
             // SAFETY: the caller's contract is passed on.
             returned_status(unsafe { libc::syscall(libc::SYS_munmap, address, bytes) })
@@ -177,8 +178,8 @@ unsafe extern "C" fn mremap_for(
         let moved = returned_address(moved);
         if moved != MAP_FAILED && new_bytes >= MIN_FAR_BYTES && caller.is_program() {
             profile(|| {
-                farside_profiler::on_unmap(address.addr(), bytes);
-                farside_profiler::on_map(moved.addr(), new_bytes);
+                farside_profiler::on_free(address.addr());
+                farside_profiler::on_alloc(moved.addr(), new_bytes);
             });
         }
         return moved;

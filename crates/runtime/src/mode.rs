@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use farside_heap::Heap;
 
 use crate::backing::FarMemory;
-use crate::thread::Thread;
 
 /// It is set at start-up, and changes only in a forked child.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,14 +39,6 @@ impl Mode {
 
     pub(crate) fn set(self) {
         MODE.store(self as u8, Ordering::Release);
-    }
-}
-
-/// Tells the profiler something, if the program is being profiled and this is the program's doing.
-pub(crate) fn profile(note: impl FnOnce()) {
-    let thread = Thread::current();
-    if Mode::get() == Mode::Profiling && !thread.is_inside() {
-        thread.inside(note);
     }
 }
 

@@ -8,10 +8,11 @@ use std::time::Duration;
 use farside_cache::SignalMask;
 use libc::{pthread_attr_t, pthread_t};
 
+use crate::backing::is_far;
 use crate::caller::Caller;
 use crate::glibc::next;
 use crate::mode::Mode;
-use crate::thread::{ExitKey, Thread, is_far};
+use crate::thread::{ExitKey, Thread};
 
 type Routine = unsafe extern "C" fn(*mut c_void) -> *mut c_void;
 type Create = unsafe extern "C" fn(*mut pthread_t, *const pthread_attr_t, Routine, *mut c_void) -> c_int;

@@ -9,14 +9,18 @@ use std::ffi::{c_int, c_void};
 use std::ptr::{self, NonNull};
 use std::sync::OnceLock;
 
-use farside_abi::FAR_BASE;
 use farside_heap::{Tag, ThreadCache};
 
+use crate::backing::is_far;
 use crate::glibc;
 use crate::mode::{HEAP, Mode};
 
 /// Enough for the runtime's deepest call.
 const LOCAL_STACK_BYTES: usize = 256 << 10;
+/// The stack size of a forked child's thread, and of one that the job always has. glibc gives a new thread the stack
+/// and tables that a thread of that size left behind. Otherwise it would call `calloc`, and a program's own allocator
+/// would touch far memory before there is a thread to fetch it.
+pub(crate) const HEIRLOOM_STACK_BYTES: usize = 332 << 10;
 const PTHREAD_CANCEL_DISABLE: c_int = 1;
 
 unsafe extern "C" {
@@ -137,8 +141,12 @@ impl Thread {
     }
 }
 
-pub(crate) fn is_far(address: usize) -> bool {
-    (FAR_BASE..2 * FAR_BASE).contains(&address)
+/// Tells the profiler something, if the program is being profiled and this is the program's doing.
+pub(crate) fn profile(note: impl FnOnce()) {
+    let thread = Thread::current();
+    if Mode::get() == Mode::Profiling && !thread.is_inside() {
+        thread.inside(note);
+    }
 }
 
 fn new_cache() -> NonNull<ThreadCache> {

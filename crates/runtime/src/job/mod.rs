@@ -1,5 +1,7 @@
 //! A job: a process that `farside run` started, and whose heap is far.
 
+mod stats;
+
 use std::error::Error;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -9,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use farside_abi::FAR_BASE;
+use farside_abi::{FAR_BASE, FAR_RANGE};
 use farside_cache::Cache;
 use farside_heap::{Exhausted, Heap};
 use farside_launch::{Feed, Settings};
@@ -17,11 +19,10 @@ use farside_store::Store;
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 
 use crate::backing::FarMemory;
-use crate::fork::HEIRLOOM_STACK_BYTES;
 use crate::glibc::say;
 use crate::mode::{HEAP, Mode};
-use crate::stats::Timeline;
-use crate::thread::Thread;
+use crate::thread::{HEIRLOOM_STACK_BYTES, Thread};
+use stats::Timeline;
 
 /// The pool of small, always local blocks has this fraction of the budget, in whole multiples of its unit.
 const POOL_DIVISOR: usize = 32;
@@ -37,11 +38,11 @@ const REFUSAL_QUIET_SECONDS: u64 = 10;
 pub(crate) struct Job {
     pub(crate) cache: &'static Cache,
     pub(crate) budget_bytes: usize,
-    pub(crate) store: Arc<Store>,
+    store: Arc<Store>,
     process_id: u32,
-    pub(crate) program: String,
-    pub(crate) started: Instant,
-    pub(crate) timeline: Timeline,
+    program: String,
+    started: Instant,
+    timeline: Timeline,
     stats_path: Option<PathBuf>,
 }
 
@@ -75,7 +76,7 @@ pub(crate) fn start(settings: Settings, feed: Feed) -> Result<(), Box<dyn Error>
     let config =
         farside_sections::Config { prefetch: !without.prefetch, fields: !without.fields, local_pool: pool.clone() };
     farside_sections::start(cache, config);
-    let config = farside_heap::Config { pool, far: FAR_BASE..2 * FAR_BASE, idle_bytes: budget_bytes / IDLE_DIVISOR };
+    let config = farside_heap::Config { pool, far: FAR_RANGE, idle_bytes: budget_bytes / IDLE_DIVISOR };
     let heap = Heap::new(config, FarMemory::new(cache))?;
     let heap = HEAP.get_or_init(|| heap);
     std::thread::Builder::new().name("farside-trim".into()).stack_size(HEIRLOOM_STACK_BYTES).spawn(|| {

@@ -1,5 +1,7 @@
 //! The malloc family: which kind of block a request gets, and from which arena.
 
+mod mappings;
+
 use std::io;
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -10,11 +12,12 @@ use parking_lot::Mutex;
 use crate::arena::{Arena, Ground};
 use crate::backing::{Backing, Exhausted, ObjectRequest, Purpose, Site};
 use crate::class::{Class, MAX_SLOT_BYTES, MIN_ALIGN_BYTES};
-use crate::mappings::Mappings;
 use crate::pages::{Memory, Run};
-use crate::table::{ArenaId, Entry, GRANULE_BYTES, Table};
+use crate::table::{ArenaId, Entry, Table, invalid_block};
 use crate::thread_cache::ThreadCache;
-use crate::{PAGE_BYTES, Tag};
+use crate::{GRANULE_BYTES, PAGE_BYTES, Tag};
+use mappings::Mappings;
+pub use mappings::{Access, MappingError};
 
 /// An object of its own wastes half a line on average. At a planned site that is worth paying sooner: sections buffer
 /// and keep whole objects.
@@ -65,8 +68,8 @@ struct PlannedSite {
 
 /// One job's heap.
 pub struct Heap<B> {
-    pub(crate) ground: Ground<B>,
-    pub(crate) mappings: Mutex<Mappings>,
+    ground: Ground<B>,
+    mappings: Mutex<Mappings>,
     far_bytes: usize,
     pool: Arena,
     general: Arena,
@@ -285,7 +288,7 @@ impl<B: Backing> Heap<B> {
         stack.drain(..count);
     }
 
-    pub(crate) fn take_run(
+    fn take_run(
         &self,
         preferred: Option<&Arena>,
         bytes: usize,
@@ -307,18 +310,18 @@ impl<B: Backing> Heap<B> {
     }
 
     /// What the arenas keep in hand must never be why an allocation is refused.
-    pub(crate) fn retrying<T>(&self, mut attempt: impl FnMut() -> Result<T, Exhausted>) -> Result<T, Exhausted> {
+    fn retrying<T>(&self, mut attempt: impl FnMut() -> Result<T, Exhausted>) -> Result<T, Exhausted> {
         attempt().or_else(|_| {
             self.trim();
             attempt()
         })
     }
 
-    pub(crate) fn check_size(&self, bytes: usize) -> Result<(), Exhausted> {
+    fn check_size(&self, bytes: usize) -> Result<(), Exhausted> {
         if bytes < self.far_bytes { Ok(()) } else { Err(Exhausted("that is more than the far address range".into())) }
     }
 
-    pub(crate) fn is_object(&self, tag: Tag, bytes: usize) -> bool {
+    fn is_object(&self, tag: Tag, bytes: usize) -> bool {
         bytes >= if self.planned(tag).is_some() { MIN_PLANNED_OBJECT_BYTES } else { MIN_OBJECT_BYTES }
     }
 
@@ -330,7 +333,7 @@ impl<B: Backing> Heap<B> {
         self.planned(tag).map_or(0, |_| tag)
     }
 
-    pub(crate) fn site(&self, tag: Tag) -> Site {
+    fn site(&self, tag: Tag) -> Site {
         self.planned(tag).map_or(Site::UNPLANNED, |planned| planned.site)
     }
 
@@ -338,7 +341,7 @@ impl<B: Backing> Heap<B> {
         self.site_arena(tag).or(Some(&self.pool))
     }
 
-    pub(crate) fn site_arena(&self, tag: Tag) -> Option<&Arena> {
+    fn site_arena(&self, tag: Tag) -> Option<&Arena> {
         let planned = self.planned(tag).filter(|_| tag as usize <= MAX_SITE_ARENAS)?;
         let create = || {
             let range = reserve(&self.ground.backing, self.far_bytes / SITE_ARENA_DIVISOR, planned.site).ok()?;
@@ -347,7 +350,7 @@ impl<B: Backing> Heap<B> {
         planned.arena.get_or_init(create).as_ref()
     }
 
-    pub(crate) fn arena(&self, id: ArenaId) -> &Arena {
+    fn arena(&self, id: ArenaId) -> &Arena {
         match id {
             ArenaId::POOL => &self.pool,
             ArenaId::GENERAL => &self.general,
@@ -366,13 +369,6 @@ impl<B: Backing> Heap<B> {
 fn reserve(backing: &impl Backing, bytes: usize, site: Site) -> Result<Range<usize>, Exhausted> {
     let start = backing.create(ObjectRequest { bytes, align_bytes: LINE_BYTES, purpose: Purpose::Arena, site })?;
     Ok(start..start + bytes)
-}
-
-/// The program has corrupted its heap, so nothing that it goes on to do can be trusted.
-#[cold]
-pub(crate) fn invalid_block(address: usize) -> ! {
-    eprintln!("farside: the program freed memory twice, or memory that it had not allocated, near {address:#x}");
-    std::process::abort()
 }
 
 #[cfg(test)]

@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use farside_abi::LINE_BYTES;
 
+use super::Heap;
 use crate::backing::{Backing, Exhausted, ObjectRequest, Purpose};
-use crate::heap::Heap;
 use crate::table::ArenaId;
 use crate::{PAGE_BYTES, Tag};
 
@@ -119,11 +119,6 @@ impl<B: Backing> Heap<B> {
                 },
             }
         }
-    }
-
-    /// Checks that every page of `range` is mapped.
-    pub fn check_mapped(&self, range: Range<usize>) -> Result<(), MappingError> {
-        self.mappings.lock().covering(&range).map(drop)
     }
 
     /// Gives lenders' memory to a mapped range, which keeps its contents.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use farside_launch::{BudgetSample, LenderStats, PrefetchStats, SectionStats, Stats};
 use parking_lot::Mutex;
 
-use crate::job::Job;
+use super::Job;
 
 const FIRST_SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_SAMPLES: usize = 256;
@@ -14,11 +14,11 @@ const PAGE_BYTES: u64 = 4096;
 
 /// The division of the budget over the whole run, however long, in bounded space.
 #[derive(Default)]
-pub(crate) struct Timeline(Mutex<Vec<BudgetSample>>);
+pub(super) struct Timeline(Mutex<Vec<BudgetSample>>);
 
 impl Timeline {
     /// Samples for ever. Whenever it is full, it drops every other sample and goes on at half the rate.
-    pub(crate) fn record(&self, job: &Job) {
+    pub(super) fn record(&self, job: &Job) {
         let mut interval = FIRST_SAMPLE_INTERVAL;
         loop {
             let sample = job.budget_sample();
@@ -35,7 +35,7 @@ impl Timeline {
 }
 
 impl Job {
-    pub(crate) fn stats(&self) -> Stats {
+    pub(super) fn stats(&self) -> Stats {
         let (cache, streams) = (self.cache.stats(), farside_sections::prefetch_stats());
         let mut sections: Vec<_> = farside_sections::stats().into_iter().map(section_stats).collect();
         sections.extend(fallback_stats(&cache, &sections));
