@@ -6,8 +6,8 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use farside_abi::{LLVM_MAJOR, RUNTIME_LIBRARY};
 use farside_directory::LenderRecord;
-use farside_launch::RUNTIME_LIBRARY;
 use farside_lender::Report;
 use farside_wire::Member;
 
@@ -15,9 +15,7 @@ use crate::cluster::{self, ClusterOptions};
 use crate::values::show_size;
 use crate::{host, tools, variables};
 
-/// The LLVM that the pass is built on. It reads the bitcode of no other.
-const LLVM_MAJOR: &str = "22";
-/// A stable Rust with that LLVM.
+/// A stable Rust whose LLVM is the pass's.
 const FITTING_RUST: &str = "1.95.0";
 /// Enough for 16 threads and their faults on 120 lenders.
 const WANTED_DESCRIPTORS: u64 = 8192;
@@ -140,7 +138,7 @@ fn rustc(about: Option<String>) -> Finding {
     let Some(about) = about else { return Skipped("not on the PATH; only Rust programs need it".into()) };
     let field = |name| about.lines().find_map(|line| line.strip_prefix(name)).unwrap_or("unknown");
     let (release, llvm) = (field("release: "), field("LLVM version: "));
-    match llvm.split('.').next() {
+    match llvm.split('.').next().and_then(|major| major.parse().ok()) {
         Some(LLVM_MAJOR) => Good(format!("{release}, on LLVM {llvm}")),
         _ => Failure(format!(
             "{release} is on LLVM {llvm}, and Farside on {LLVM_MAJOR}. Run `rustup toolchain install {FITTING_RUST}`, \

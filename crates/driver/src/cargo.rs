@@ -9,8 +9,9 @@ use std::ffi::{OsStr, OsString};
 use std::process::{Command, ExitCode};
 
 use anyhow::{Result, bail, ensure};
+use farside_abi::LLVM_MAJOR;
 
-use crate::toolchain::{self, LLVM_MAJOR};
+use crate::toolchain;
 
 const TARGET: &str = "x86_64-unknown-linux-gnu";
 

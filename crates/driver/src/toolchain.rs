@@ -5,12 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode, ExitStatus};
 
 use anyhow::{Context, Result, ensure};
-
-/// The LLVM that the pass links. Bitcode from a later one cannot be read.
-pub const LLVM_MAJOR: u32 = 22;
-
-/// The runtime library's file name, which is also its soname.
-pub const RUNTIME: &str = "libfarside_runtime.so";
+use farside_abi::{LLVM_MAJOR, RUNTIME_LIBRARY};
 
 /// One of LLVM's programs, by the name that Debian gives it.
 pub fn llvm_tool(name: &str) -> Command {
@@ -24,12 +19,11 @@ pub fn home() -> Result<PathBuf> {
     Ok(path)
 }
 
-/// The folder that holds [`RUNTIME`].
+/// The folder that holds [`RUNTIME_LIBRARY`].
 pub fn runtime_folder() -> Result<PathBuf> {
     let home = home()?;
-    let places = [home.clone(), home.with_file_name("lib").join("farside")];
-    let found = places.into_iter().find(|folder| folder.join(RUNTIME).exists());
-    found.with_context(|| format!("{RUNTIME} is not in {}; run `make build`", home.display()))
+    ensure!(home.join(RUNTIME_LIBRARY).exists(), "{RUNTIME_LIBRARY} is not in {}; run `make build`", home.display());
+    Ok(home)
 }
 
 /// The folder that holds `farside.h`: an installation's, or else the source tree's.

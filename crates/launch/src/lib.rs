@@ -22,6 +22,3 @@ pub const EXIT_UNREACHABLE: i32 = 69;
 
 /// The status of a job that was refused before it started (`EX_CONFIG`).
 pub const EXIT_REFUSED: i32 = 78;
-
-/// The library that every program built with Farside's compilers depends on.
-pub const RUNTIME_LIBRARY: &str = "libfarside_runtime.so";

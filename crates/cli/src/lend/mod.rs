@@ -90,7 +90,6 @@ pub fn run(options: &Options) -> Result<()> {
         "jobs cannot connect to {listen}. Add --advertise with an address of this machine that they can reach"
     );
     start_logging(options);
-    host::raise_descriptor_limit();
 
     let config = Config {
         listen,
@@ -101,6 +100,7 @@ pub fn run(options: &Options) -> Result<()> {
         ..Config::new(options.capacity, secret)
     };
     let lending = || format!("cannot lend {} at {listen}", show_size(options.capacity));
+    tracing::info!(bytes = options.capacity, "committing the memory");
     let lender = Arc::new(farside_lender::start(config).with_context(lending)?);
     tracing::info!(address = %lender.address(), tls = options.tls, "listening");
     if let Some(address) = options.metrics {

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use farside_directory::{Directory, LocalEtcd};
 use farside_wire::Secret;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -162,7 +163,13 @@ fn own_cores(cores: &[usize], index: usize, lenders: usize) -> Option<CpuSet> {
 /// Waits until all have registered. Returns the signal, if one came first.
 fn wait_for_lenders(lenders: &[(Pid, PathBuf)], etcd: &LocalEtcd, family: &mut Family) -> Result<Option<i32>> {
     let (directory, start) = (Directory::new(etcd.cluster())?, Instant::now());
-    while directory.members()?.len() < lenders.len() {
+    let style =
+        ProgressStyle::with_template("Starting lenders, which commit their memory: {pos} of {len} ({elapsed})")?;
+    let progress = ProgressBar::new(lenders.len() as u64).with_style(style).with_finish(ProgressFinish::AndClear);
+    while let ready = directory.members()?.len()
+        && ready < lenders.len()
+    {
+        progress.set_position(ready as u64);
         ensure!(start.elapsed() < START_TIMEOUT, "the lenders did not start within {} s", START_TIMEOUT.as_secs());
         match family.next_event(Some(START_POLL_INTERVAL))? {
             Some(Event::Signalled(signal)) => return Ok(Some(signal)),

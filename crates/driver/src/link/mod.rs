@@ -79,7 +79,7 @@ fn runtime_library(need: &str, folder: &Path) -> [OsString; 5] {
         "--push-state".into(),
         "-Bdynamic".into(),
         need.into(),
-        folder.join(toolchain::RUNTIME).into(),
+        folder.join(farside_abi::RUNTIME_LIBRARY).into(),
         "--pop-state".into(),
     ]
 }

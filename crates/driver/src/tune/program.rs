@@ -23,10 +23,8 @@ pub struct Program {
 impl Program {
     /// Finds `name` as a shell would, or else in the current folder.
     pub fn open(name: &OsStr) -> Result<Self> {
-        let is_path = name.as_encoded_bytes().contains(&b'/');
-        let search = std::env::var_os("PATH").filter(|_| !is_path).unwrap_or_default();
-        let found = std::env::split_paths(&search).map(|folder| folder.join(name)).find(|path| path.is_file());
-        let path = found.unwrap_or_else(|| name.into());
+        let path = if name.as_encoded_bytes().contains(&b'/') { None } else { which::which(name).ok() };
+        let path = path.unwrap_or_else(|| name.into());
         let contents = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         Ok(Self { path, contents })
     }
@@ -57,7 +55,7 @@ impl Program {
         for (name, place) in listing.lines().filter_map(|line| line.trim().split_once(" => ")) {
             match place.rsplit_once(" (0x") {
                 // The relink brings its own runtime.
-                _ if name == toolchain::RUNTIME => {}
+                _ if name == farside_abi::RUNTIME_LIBRARY => {}
                 Some((path, _)) => drop(libraries.insert(name.to_owned(), path.into())),
                 None => bail!("{} needs {name}, which cannot be found; set LD_LIBRARY_PATH", self.path.display()),
             }
