@@ -7,8 +7,8 @@
 //! | `farside_resume(*Nest) -> frame` | After such a call, on its unwind edge too. Never null, but maybe another frame. |
 //! | `farside_reach(*Window, address, bytes)` | A guard or a tile missed its window. The access then runs unchanged. |
 //! | `farside_miss(*Window, address) -> pointer` | A buffered access missed. It must use the pointer before any other call. |
-//! | `farside_look_ahead(*Scout, function, arguments, words, resumes)` | A scout's credit ran out: see [`Scout`]. |
-//! | `farside_peek(*Window, address) -> pointer` | A scout's access missed. Null means: not here yet. |
+//! | `farside_look_ahead(*Scout, *Route, arguments)` | A scout's credit ran out: see [`Scout`]. |
+//! | `farside_peek(*Window, address, order) -> pointer` | A scout's access missed. Null means: not here yet. |
 //! | `farside_expect(address, bytes, writes)` | An untuned loop is about to sweep this range. |
 //!
 //! A frame belongs to one thread and one nest. It is an array of [`SLOT_BYTES`] slots: a [`Window`] for each of the
@@ -157,10 +157,10 @@ pub struct Window {
     pub marks: usize,
     /// 40: cursor: an array of [`Append`].
     pub table: usize,
-    /// 48: cursor: a store uses entry `((address + width - 1) >> shift) & extent`.
+    /// 48: cursor: a store uses entry `((address + width - 1) >> shift) & mask`.
     pub shift: usize,
-    /// 56: cursor: the mask above. Gather: the line with number `n` is at `extent + n * line_bytes`.
-    pub extent: usize,
+    /// 56: cursor: the mask above.
+    pub mask: usize,
     /// 64: for the scout.
     pub peek: View,
     /// 96: gather: the [`TraceHead`] that the section's windows share.
@@ -169,70 +169,64 @@ pub struct Window {
     pub frame: usize,
     /// 112: the runtime's own: the window's index there.
     pub index: usize,
-    /// 120: gather: the [`Scout`] that feeds it, or any slot if none does.
-    pub scout: usize,
 }
 
-/// One gathered line: its distance from [`FAR_BASE`] in the high bits, and its number in the low ones. Number zero says
-/// that it is used in place.
-#[repr(transparent)]
+/// One gathered line.
+#[repr(C)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Traced(usize);
+pub struct Traced {
+    /// 0: its far address.
+    pub line: usize,
+    /// 8: where its bytes are, which is `line` itself if they are used in place. Zero while it is only wanted.
+    pub place: usize,
+}
 
 impl Traced {
-    const NUMBER_BITS: u32 = usize::BITS - FAR_BITS;
-    /// The first far line is never allocated.
-    pub const VACANT: Self = Self(0);
-    /// The largest number.
-    pub const MOST_NUMBER: usize = (1 << Self::NUMBER_BITS) - 1;
+    /// It matches no access.
+    pub const VACANT: Self = Self { line: usize::MAX, place: 0 };
+}
 
-    /// For a far address.
+/// A place in program order: an iteration of a scout's window in the high half, and in the low half the number of
+/// inner iterations that it has suspended so far.
+#[repr(transparent)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Order(pub u32);
+
+impl Order {
+    /// The start of an iteration.
     #[inline]
-    pub fn new(line: usize, number: usize) -> Self {
-        Self(line << Self::NUMBER_BITS | number)
+    pub fn of(iteration: u16) -> Self {
+        Self(u32::from(iteration) << 16)
     }
 
-    /// Its address.
+    /// Its iteration.
     #[inline]
-    pub fn line(self) -> usize {
-        FAR_BASE | self.0 >> Self::NUMBER_BITS
-    }
-
-    /// Its number.
-    #[inline]
-    pub fn number(self) -> usize {
-        self.0 & Self::MOST_NUMBER
+    pub fn iteration(self) -> usize {
+        (self.0 >> 16) as usize
     }
 }
 
-/// Where a gather's accesses are in its trace, which is an array of [`Traced`] in the order of their use.
+/// The head of a gather's trace. Its entries, which are [`Traced`], follow it directly.
+///
+/// First a scout appends the lines that it wants, round by round. Then the runtime puts them in the order of their use,
+/// and the real loop walks along them.
 #[repr(C)]
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct TraceHead {
-    /// 0: an entry. An access hits if its line is there or in the next one, and then moves the cursor to it.
-    pub cursor: usize,
-    /// 8: while this is below `wants_end`, a scout notes a line as a [`Want`] here, if `line - low < span`.
-    pub next_want: usize,
-    /// 16: see above.
-    pub wants_end: usize,
+    /// 0: the real loop's entry. An access hits if its line is there or in the next one, and then moves the cursor to it.
+    pub cursor: *const Traced,
+    /// 8: the number of entries.
+    pub len: usize,
+    /// 16: while `len` is below this, a scout may append a line by itself, if `line - low < span`.
+    pub room: usize,
     /// 24: see above.
     pub low: usize,
     /// 32: see above.
     pub span: usize,
-}
-
-/// A line that a scout has asked for.
-#[repr(C)]
-#[derive(Clone, Copy, Debug)]
-pub struct Want {
-    /// 0: the line, with number zero at first.
-    pub traced: Traced,
-    /// 8: the runtime's own.
-    pub offset: u32,
-    /// 12: the scout's iteration.
-    pub iteration: u16,
-    /// 14: the entry of the trace that it follows.
-    pub after: u16,
+    /// 40: an [`Order`] for each entry.
+    pub orders: *mut Order,
+    /// 48: vacant. The cursor starts here.
+    pub before_first: Traced,
 }
 
 /// One cursor of a cursor section: a store to `next` goes to `next + base`, and moves `next` on.
@@ -247,8 +241,8 @@ pub struct Append {
 /// The state of one scout in a frame.
 ///
 /// The scouted loop's header counts `credit` down. When it runs out, the loop spills its live values and calls
-/// `farside_look_ahead`, which runs the scout from that state, starting with the current iteration, once a round. If
-/// it `resumes`, the scout leaves its state in its arguments when it reaches its limit, and can go on from there.
+/// `farside_look_ahead`, which runs the scout from that state, starting with the current iteration. An iteration that
+/// needs a line that has not arrived is *suspended*: it leaves a record of its live values, and a later round resumes it.
 #[repr(C, align(64))]
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Scout {
@@ -256,27 +250,45 @@ pub struct Scout {
     pub credit: i64,
     /// 8: the scout stops before this iteration.
     pub limit: usize,
-    /// 16: the iteration that it starts with, and then the one that it is in.
+    /// 16: the iteration that it starts with, and on its return the last that it was in.
     pub at: usize,
-    /// 24: a byte for each iteration, non-zero once a round has got through it.
-    pub done: usize,
+    /// 24: non-zero if it returned because it had reached `limit` or `waiting_end`.
+    pub paused: usize,
     /// 32: trips that the scout's inner loops may still make.
     pub fuel: i64,
     /// 40: the number of iterations after which the real loop ends, if the scout has seen that; else `usize::MAX`.
     pub end: usize,
     /// 48: non-zero if the scout runs on past that end.
     pub past_end: usize,
-    /// 56: non-zero if this round has left an iteration unfinished.
-    pub unfinished: usize,
-    /// 64: the iteration before which it reached its limit. Untouched if it returned for another reason.
-    pub stopped: usize,
-    /// 72: the runtime's own: the frame that the scout is in.
+    /// 56: where the next record goes, if this is below `records_end`. If not, the scout returns.
+    pub records: usize,
+    /// 64: see above.
+    pub records_end: usize,
+    /// 72: unless it is zero, the scout begins no iterations, but resumes the records from here on.
+    pub waiting: usize,
+    /// 80: it stops before this one.
+    pub waiting_end: usize,
+    /// 88: the runtime's own: the frame that the scout is in.
     pub frame: usize,
-    /// 80: the runtime's own: the scout's index there.
+    /// 96: the runtime's own: the scout's index there.
     pub index: usize,
 }
 
-/// One round of a scout.
-pub type ScoutFunction = unsafe extern "C" fn(frame: *mut Window, arguments: *mut u8);
+/// What the pass knows of a scout. It emits it as a constant.
+#[repr(C)]
+#[derive(Clone, Copy, Debug)]
+pub struct Route {
+    /// Runs a round, or a slice of one.
+    pub function: unsafe extern "C" fn(frame: *mut Window, arguments: *mut u8),
+    /// The length of its arguments.
+    pub argument_words: u32,
+    /// The length of a suspended iteration's record; zero if it suspends none.
+    pub record_bytes: u32,
+    /// Non-zero if it leaves the loop's state in its arguments when it reaches its limit, and can go on from there.
+    pub goes_on: u32,
+    /// Non-zero if one iteration can leave several records, for its inner loops.
+    pub branches: u32,
+}
 
 const _: () = assert!(size_of::<Window>() == SLOT_BYTES && size_of::<Scout>() == SLOT_BYTES);
+const _: () = assert!(size_of::<TraceHead>() == 64);

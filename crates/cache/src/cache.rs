@@ -17,7 +17,7 @@ use crate::object::{Object, Objects};
 use crate::stats::{Counters, Stats, Usage};
 use crate::sync::Syncs;
 use crate::sys::{self, Lock, Region, Userfault};
-use crate::table::{Home, Table};
+use crate::table::{Home, Homes, Table};
 use crate::transition::Records;
 
 /// The status of a job whose far memory is unreachable (`EX_UNAVAILABLE`).
@@ -107,6 +107,12 @@ impl Cache {
     #[inline]
     pub fn home(&self, address: usize) -> Home {
         self.table.summary(address).home(address)
+    }
+
+    /// The same, in a form that suits a loop over many addresses.
+    #[inline]
+    pub fn homes(&self) -> Homes<'_> {
+        self.table.homes()
     }
 
     /// The slab and offset of a committed address, wherever its home is.

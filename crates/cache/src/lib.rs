@@ -53,4 +53,4 @@ pub use object::{Object, ObjectSpec};
 pub use protocol::Intent;
 pub use stats::{Stats, Usage};
 pub use sys::{Fault, FaultListener, SignalMask, Userfault};
-pub use table::Home;
+pub use table::{Home, Homes};

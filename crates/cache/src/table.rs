@@ -88,11 +88,8 @@ impl Summary {
         const ZERO: u64 = Whereabouts::Zero as u64;
         const LENDERS: u64 = Whereabouts::Lenders as u64;
         const MAPPED: u64 = Whereabouts::Mapped as u64;
-        // Not a `match`: that becomes a jump table, whose indirect branch cost a gather a fifth of its sorting time.
-        if self.0 & 3 == LENDERS {
-            return Home::Lenders { slab: self.unpack().slab, offset: self.unpack().offset_of(address) };
-        }
-        match std::hint::black_box(self.0) & 3 {
+        match self.0 & 3 {
+            LENDERS => Home::Lenders { slab: self.unpack().slab, offset: self.unpack().offset_of(address) },
             MAPPED => Home::Mapped,
             ZERO => Home::Zero,
             _ => Home::Unsettled,
@@ -111,7 +108,25 @@ unsafe impl Zeroable for Entry {}
 
 pub(crate) struct Table(ZeroedArray<Entry, FAR_LINES>);
 
+/// The homes of all lines, for a loop that looks up thousands.
+#[derive(Clone, Copy)]
+pub struct Homes<'a>(&'a [Entry; FAR_LINES]);
+
+impl Homes<'_> {
+    /// The slab and offset of a far address, if its home is [`Home::Lenders`].
+    #[inline]
+    pub fn on_lenders(self, address: usize) -> Option<(Slab, u32)> {
+        let summary = Summary(self.0[address / LINE_BYTES % FAR_LINES].summary.load(Acquire));
+        let place = (summary.0 & 3 == Whereabouts::Lenders as u64).then(|| summary.unpack())?;
+        Some((place.slab, place.offset_of(address)))
+    }
+}
+
 impl Table {
+    pub fn homes(&self) -> Homes<'_> {
+        Homes(self.0.first_chunk().expect("there is an entry for each line"))
+    }
+
     pub fn new() -> io::Result<Self> {
         ZeroedArray::new().map(Self)
     }

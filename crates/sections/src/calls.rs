@@ -5,7 +5,7 @@
 
 use std::ptr::NonNull;
 
-use farside_abi::{LINE_BYTES, Nest, Scout, ScoutFunction, Window};
+use farside_abi::{LINE_BYTES, Nest, Order, Route, Scout, Window};
 use farside_cache::Intent;
 
 use crate::frame::{self, Frame};
@@ -92,25 +92,18 @@ unsafe extern "C" fn farside_miss(window: *mut Window, address: usize) -> usize 
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn farside_peek(window: *mut Window, address: usize) -> usize {
+unsafe extern "C" fn farside_peek(window: *mut Window, address: usize, order: Order) -> usize {
     // SAFETY: the caller's; `look_ahead` borrows nothing while its scout runs.
-    unsafe { owner(window) }.map_or(0, |(frame, index)| frame.peek(index, address))
+    unsafe { owner(window) }.map_or(0, |(frame, index)| frame.peek(index, address, order))
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn farside_look_ahead(
-    scout: *mut Scout,
-    function: ScoutFunction,
-    arguments: *const u64,
-    words: usize,
-    resumes: u32,
-) {
+unsafe extern "C" fn farside_look_ahead(scout: *mut Scout, route: &'static Route, arguments: *const u64) {
     let _errno = KeptErrno::new();
-    // SAFETY: compiled code passes its own thread's slot, with that scout's function and arguments.
+    // SAFETY: compiled code passes its own thread's slot, with that scout's route and arguments.
     unsafe {
         let Scout { frame, index, .. } = *scout;
-        let launch =
-            Launch { function, arguments: std::slice::from_raw_parts(arguments, words), resumes: resumes != 0 };
+        let launch = Launch { route, arguments: std::slice::from_raw_parts(arguments, route.argument_words as usize) };
         match NonNull::new(frame as *mut Frame) {
             Some(frame) => thread::with_reader(|reader| frame::look_ahead(frame, reader, index, launch)),
             None => (*scout).credit = i64::MAX,

@@ -3,22 +3,34 @@
 use std::ops::Range;
 use std::ptr::NonNull;
 
-use farside_abi::{Access, Traced, View, Window};
+use farside_abi::{Access, TraceHead, Traced, View, Window};
 
 /// What a window without buffers looks at: one cursor that matches no far address, and an empty trace.
 static NO_CURSORS: [usize; 2] = [0; 2];
-static NO_TRACE: [Traced; 2] = [Traced::VACANT; 2];
-/// A [`farside_abi::TraceHead`]. Its cursor never moves, as the next entry matches only what this one does.
-static NO_TRACE_HEAD: NoTraceHead = NoTraceHead(&NO_TRACE, [0; 4]);
+static NO_TRACE: NoTrace = NoTrace(
+    TraceHead {
+        cursor: &raw const NO_TRACE.0.before_first,
+        len: 0,
+        room: 0,
+        low: 0,
+        span: 0,
+        orders: std::ptr::null_mut(),
+        before_first: Traced::VACANT,
+    },
+    Traced::VACANT,
+);
 
 #[repr(C)]
-struct NoTraceHead(&'static [Traced; 2], [usize; 4]);
+struct NoTrace(TraceHead, Traced);
+
+// SAFETY: nothing writes to a trace that has no room and no entry to move on to.
+unsafe impl Sync for NoTrace {}
 
 /// Makes every use of a window miss.
 pub(crate) fn close(window: &mut Window) {
     (window.view.span, window.peek.span) = (0, 0);
-    (window.table, window.shift, window.extent) = (NO_CURSORS.as_ptr() as usize, 0, 0);
-    window.trace = (&raw const NO_TRACE_HEAD) as usize;
+    (window.table, window.shift, window.mask) = (NO_CURSORS.as_ptr() as usize, 0, 0);
+    window.trace = (&raw const NO_TRACE) as usize;
 }
 
 /// One access of one frame. It lives no longer than the frame, and on the frame's thread.

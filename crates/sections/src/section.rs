@@ -32,9 +32,6 @@ pub(crate) struct Section {
     pub buffers: Option<Box<dyn Buffers>>,
     /// The object that it claimed last.
     pub claimed: Range<usize>,
-    /// Its scout feeds far gathers, and so runs too far ahead for the processor's prefetches to last. Residents then go
-    /// through the trace too, which prefetches just in time.
-    pub traces_residents: bool,
     /// Buffers have been tried, and do not suit it.
     unbuffered: bool,
     /// It could get no buffers, though they may suit it. It asks again even in the middle of a loop.
@@ -56,7 +53,7 @@ impl Section {
             ports,
             buffers: None,
             claimed: 0..0,
-            traces_residents: false,
+
             unbuffered: matches!(spec.kind, Kind::Guard | Kind::Tile),
             is_starved: false,
             buffer_again_at: None,

@@ -6,7 +6,11 @@ use farside_abi::{Kind, SLOT_BYTES};
 
 /// Adds the fast paths to a module. LLVM's optimiser inlines those that are used, and drops them all.
 pub fn link(unit: Unit) {
-    unit.link_text(concat!(include_str!("fast_paths.ll"), include_str!("stretch/pieces.ll")));
+    unit.link_text(concat!(
+        include_str!("fast_paths.ll"),
+        include_str!("scout/pieces.ll"),
+        include_str!("stretch/pieces.ll")
+    ));
 }
 
 /// Calls a function that `fast_paths.ll` defines.
@@ -65,14 +69,24 @@ impl Shape {
         call(builder, name, &[&[window, address][..], &constants].concat())
     }
 
-    /// The pointer from which a scout may load instead of `address`, or null.
-    pub fn peek(&self, builder: &Builder, window: Value, address: Value) -> Value {
-        let (name, constants): (_, &[Value]) = match self.kind {
-            Kind::Fields => ("farside.peek_field", &self.row),
-            Kind::Gather => ("farside.peek_gather", &self.line),
-            _ => ("farside.peek", &[]),
+    /// The pointer from which a scout may load instead of `address`, or null. `known` are the arguments that only a
+    /// gather takes.
+    pub fn peek(&self, builder: &Builder, window: Value, address: Value, order: Value, known: &[Value]) -> Value {
+        let (name, rest) = match self.kind {
+            Kind::Fields => ("farside.peek_field", self.row.to_vec()),
+            Kind::Gather => ("farside.peek_gather", [&self.line[..], known].concat()),
+            _ => ("farside.peek", Vec::new()),
         };
-        call(builder, name, &[&[window, address][..], constants].concat())
+        call(builder, name, &[&[window, address, order][..], &rest].concat())
+    }
+
+    /// Asks for an access whose value a scout does not need.
+    pub fn want(&self, builder: &Builder, window: Value, address: Value, order: Value) {
+        if self.kind == Kind::Gather {
+            call(builder, "farside.want_gather", &[&[window, address, order][..], &self.line].concat());
+        } else {
+            call(builder, "farside.want", &[window, address, order]);
+        }
     }
 }
 

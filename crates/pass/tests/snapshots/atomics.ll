@@ -56,7 +56,7 @@ look:
   store ptr %c, ptr %6, align 8
   %7 = getelementptr i8, ptr %0, i64 24
   store i64 %n, ptr %7, align 8
-  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0, i64 4, i32 1)
+  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
   br label %loop
 loop:
   %to = getelementptr i64, ptr %a, i64 %i
@@ -89,7 +89,7 @@ exit:
   call void @farside.leave(ptr %frame)
   ret void
 }
-define internal void @f.scout(ptr %frame, ptr %0) #3 {
+define internal void @f.scout(ptr %frame, ptr %0) #4 {
 entry:
   %scout = getelementptr i8, ptr %frame, i64 384
   %1 = load ptr, ptr %0, align 8
@@ -100,55 +100,47 @@ entry:
   %6 = getelementptr i8, ptr %0, i64 24
   %7 = load i64, ptr %6, align 8
   %8 = call i64 @farside.scout.first(ptr %scout)
+  %9 = call i32 @farside.scout.order(i64 %8)
   br label %next
-run:
-  %9 = getelementptr i32, ptr %1, i64 %.012
-  %10 = getelementptr i8, ptr %frame, i64 128
-  %11 = freeze ptr %9
-  %12 = call ptr @farside.peek(ptr %10, ptr %11)
-  %13 = icmp eq ptr %12, null
-  br i1 %13, label %abandon, label %found
-found:
-  %14 = load i32, ptr %12, align 1
-  %15 = zext i32 %14 to i64
-  %16 = getelementptr i64, ptr %5, i64 %15
-  %17 = getelementptr i8, ptr %frame, i64 256
-  %18 = freeze ptr %16
-  call void @farside.want(ptr %17, ptr %18, i64 0)
-  %19 = add i64 %.012, 1
-  %20 = icmp ult i64 %19, %7
-  %21 = freeze i1 %20
-  br i1 %21, label %edge6, label %end, !prof !1
-next:
-  %.012 = phi i64 [ %3, %entry ], [ %26, %edge11 ], [ %19, %edge6 ]
-  %.0 = phi i64 [ %8, %entry ], [ %22, %edge11 ], [ %22, %edge6 ]
-  %22 = add i64 %.0, 1
-  %23 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
-  switch i8 %23, label %pause [
-    i8 0, label %run
-    i8 1, label %edge7
-  ]
-pause:
-  %24 = freeze i64 %.012
-  %25 = getelementptr i8, ptr %0, i64 8
-  store i64 %24, ptr %25, align 8
+stop:
+  %.012 = phi i32 [ %12, %begin ], [ %.1, %pause ]
+  call void @farside.scout.return(ptr %scout, i32 %.012)
   ret void
-abandon:
-  call void @farside.scout.abandon(ptr %scout)
-  br label %edge7
+next:
+  %.013 = phi i64 [ %3, %entry ], [ %25, %edge6 ]
+  %.1 = phi i32 [ %9, %entry ], [ %12, %edge6 ]
+  %.0 = phi i64 [ %8, %entry ], [ %11, %edge6 ]
+  %10 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  br i1 %10, label %begin, label %pause
+begin:
+  %11 = add i64 %.0, 1
+  %12 = call i32 @farside.scout.order(i64 %.0)
+  %13 = getelementptr i32, ptr %1, i64 %.013
+  %14 = getelementptr i8, ptr %frame, i64 128
+  %15 = freeze ptr %13
+  %16 = call ptr @farside.peek(ptr %14, ptr %15, i32 %12)
+  %17 = icmp eq ptr %16, null
+  br i1 %17, label %stop, label %found
+pause:
+  %18 = freeze i64 %.013
+  %19 = getelementptr i8, ptr %0, i64 8
+  store i64 %18, ptr %19, align 8
+  call void @farside.scout.pause(ptr %scout)
+  br label %stop
+found:
+  %20 = load i32, ptr %16, align 1
+  %21 = zext i32 %20 to i64
+  %22 = getelementptr i64, ptr %5, i64 %21
+  %23 = getelementptr i8, ptr %frame, i64 256
+  %24 = freeze ptr %22
+  call void @farside.want(ptr %23, ptr %24, i32 %12)
+  %25 = add i64 %.013, 1
+  %26 = icmp ult i64 %25, %7
+  %27 = freeze i1 %26
+  br i1 %27, label %edge6, label %end, !prof !1
 end:
-  call void @farside.scout.end(ptr %scout)
+  call void @farside.scout.end(ptr %scout, i32 %12)
   br label %edge6
 edge6:
-  br label %next
-edge7:
-  %26 = add i64 %.012, 1
-  %27 = icmp ult i64 %26, %7
-  %28 = freeze i1 %27
-  br i1 %28, label %edge11, label %end9, !prof !1
-end9:
-  call void @farside.scout.end(ptr %scout)
-  br label %edge11
-edge11:
   br label %next
 }

@@ -52,7 +52,7 @@ look:
   store ptr %a, ptr %6, align 8
   %7 = getelementptr i8, ptr %0, i64 24
   store i64 %n, ptr %7, align 8
-  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0, i64 4, i32 1)
+  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
   br label %loop
 loop:
   %at = getelementptr i32, ptr %b, i64 %i
@@ -87,54 +87,46 @@ entry:
   %6 = getelementptr i8, ptr %0, i64 24
   %7 = load i64, ptr %6, align 8
   %8 = call i64 @farside.scout.first(ptr %scout)
+  %9 = call i32 @farside.scout.order(i64 %8)
   br label %next
-skip:
-  %9 = add i64 %.04, 1
-  %10 = icmp ult i64 %9, %7
-  %11 = freeze i1 %10
-  br i1 %11, label %edge3, label %end1, !prof !1
-run:
-  %12 = getelementptr i32, ptr %1, i64 %.04
-  %13 = freeze ptr %12
-  %14 = call ptr @farside.peek(ptr %frame, ptr %13)
-  %15 = icmp eq ptr %14, null
-  br i1 %15, label %abandon, label %found
-found:
-  %16 = load i32, ptr %14, align 1
-  %17 = zext i32 %16 to i64
-  %18 = getelementptr [96 x i8], ptr %5, i64 %17
-  %19 = getelementptr i8, ptr %frame, i64 128
-  %20 = freeze ptr %18
-  call void @farside.want(ptr %19, ptr %20, i64 0)
-  %21 = add i64 %.04, 1
-  %22 = icmp ult i64 %21, %7
-  %23 = freeze i1 %22
-  br i1 %23, label %edge, label %end, !prof !1
-next:
-  %.04 = phi i64 [ %3, %entry ], [ %9, %edge3 ], [ %21, %edge ]
-  %.0 = phi i64 [ %8, %entry ], [ %24, %edge3 ], [ %24, %edge ]
-  %24 = add i64 %.0, 1
-  %25 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
-  switch i8 %25, label %pause [
-    i8 0, label %run
-    i8 1, label %skip
-  ]
-pause:
-  %26 = freeze i64 %.04
-  %27 = getelementptr i8, ptr %0, i64 8
-  store i64 %26, ptr %27, align 8
+stop:
+  %.04 = phi i32 [ %12, %begin ], [ %.1, %pause ]
+  call void @farside.scout.return(ptr %scout, i32 %.04)
   ret void
-abandon:
-  call void @farside.scout.abandon(ptr %scout)
-  br label %skip
+next:
+  %.05 = phi i64 [ %3, %entry ], [ %24, %edge ]
+  %.1 = phi i32 [ %9, %entry ], [ %12, %edge ]
+  %.0 = phi i64 [ %8, %entry ], [ %11, %edge ]
+  %10 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  br i1 %10, label %begin, label %pause
+begin:
+  %11 = add i64 %.0, 1
+  %12 = call i32 @farside.scout.order(i64 %.0)
+  %13 = getelementptr i32, ptr %1, i64 %.05
+  %14 = freeze ptr %13
+  %15 = call ptr @farside.peek(ptr %frame, ptr %14, i32 %12)
+  %16 = icmp eq ptr %15, null
+  br i1 %16, label %stop, label %found
+pause:
+  %17 = freeze i64 %.05
+  %18 = getelementptr i8, ptr %0, i64 8
+  store i64 %17, ptr %18, align 8
+  call void @farside.scout.pause(ptr %scout)
+  br label %stop
+found:
+  %19 = load i32, ptr %15, align 1
+  %20 = zext i32 %19 to i64
+  %21 = getelementptr [96 x i8], ptr %5, i64 %20
+  %22 = getelementptr i8, ptr %frame, i64 128
+  %23 = freeze ptr %21
+  call void @farside.want_gather(ptr %22, ptr %23, i32 %12, i64 12, i64 12, i64 0, i1 false)
+  %24 = add i64 %.05, 1
+  %25 = icmp ult i64 %24, %7
+  %26 = freeze i1 %25
+  br i1 %26, label %edge, label %end, !prof !1
 end:
-  call void @farside.scout.end(ptr %scout)
+  call void @farside.scout.end(ptr %scout, i32 %12)
   br label %edge
 edge:
-  br label %next
-end1:
-  call void @farside.scout.end(ptr %scout)
-  br label %edge3
-edge3:
   br label %next
 }

@@ -45,7 +45,7 @@ look:
   store i64 %i, ptr %5, align 8
   %6 = getelementptr i8, ptr %0, i64 16
   store i64 %n, ptr %6, align 8
-  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0, i64 3, i32 1)
+  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
   br label %loop
 loop:
   %at = getelementptr ptr, ptr %b, i64 %i
@@ -75,66 +75,140 @@ entry:
   %1 = load ptr, ptr %0, align 8
   %2 = getelementptr i8, ptr %0, i64 8
   %3 = load i64, ptr %2, align 8
-  %4 = getelementptr i8, ptr %0, i64 16
-  %5 = load i64, ptr %4, align 8
-  %6 = call i64 @farside.scout.first(ptr %scout)
-  br label %next
-skip:
-  %7 = add i64 %.06, 1
-  %8 = icmp ult i64 %7, %5
-  %9 = freeze i1 %8
-  br i1 %9, label %edge5, label %end3, !prof !1
-run:
-  %10 = getelementptr ptr, ptr %1, i64 %.06
-  %11 = freeze ptr %10
-  %12 = call ptr @farside.peek(ptr %frame, ptr %11)
-  %13 = icmp eq ptr %12, null
-  br i1 %13, label %abandon, label %found
-found:
-  %14 = load ptr, ptr %12, align 1
-  %15 = getelementptr i8, ptr %frame, i64 128
-  %16 = freeze ptr %14
-  %17 = call ptr @farside.peek_gather(ptr %15, ptr %16, i64 8, i64 32, i64 0, i1 true)
-  %18 = icmp eq ptr %17, null
-  br i1 %18, label %abandon1, label %found2
-found2:
-  %19 = load ptr, ptr %17, align 1
-  %20 = getelementptr i8, ptr %19, i64 16
-  %21 = getelementptr i8, ptr %frame, i64 256
-  %22 = freeze ptr %20
-  call void @farside.want(ptr %21, ptr %22, i64 0)
-  %23 = add i64 %.06, 1
-  %24 = icmp ult i64 %23, %5
-  %25 = freeze i1 %24
-  br i1 %25, label %edge, label %end, !prof !1
-next:
-  %.06 = phi i64 [ %3, %entry ], [ %7, %edge5 ], [ %23, %edge ]
-  %.0 = phi i64 [ %6, %entry ], [ %26, %edge5 ], [ %26, %edge ]
-  %26 = add i64 %.0, 1
-  %27 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
-  switch i8 %27, label %pause [
-    i8 0, label %run
-    i8 1, label %skip
-  ]
-pause:
-  %28 = freeze i64 %.06
-  %29 = getelementptr i8, ptr %0, i64 8
-  store i64 %28, ptr %29, align 8
+  %4 = alloca i16, align 2
+  store i16 0, ptr %4, align 2
+  %5 = alloca i16, align 2
+  store i16 0, ptr %5, align 2
+  %6 = getelementptr i8, ptr %0, i64 16
+  %7 = load i64, ptr %6, align 8
+  %8 = call i64 @farside.scout.first(ptr %scout)
+  %9 = call i32 @farside.scout.order(i64 %8)
+  %10 = call ptr @farside.scout.waiting(ptr %scout)
+  %11 = icmp eq ptr %10, null
+  br i1 %11, label %next, label %dispatch
+stop:
+  %.011 = phi i32 [ %14, %begin ], [ %14, %suspend ], [ %.1, %pause ], [ %65, %suspend6 ], [ %.2, %pause9 ], [ %.2, %resume ]
+  call void @farside.scout.return(ptr %scout, i32 %.011)
   ret void
-abandon:
-  call void @farside.scout.abandon(ptr %scout)
-  br label %skip
-abandon1:
-  call void @farside.scout.abandon(ptr %scout)
-  br label %skip
+next:
+  %.012 = phi i64 [ %30, %edge ], [ %41, %edge4 ], [ %3, %entry ]
+  %.1 = phi i32 [ %14, %edge ], [ %14, %edge4 ], [ %9, %entry ]
+  %.010 = phi i64 [ %13, %edge ], [ %13, %edge4 ], [ %8, %entry ]
+  %12 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.010)
+  br i1 %12, label %begin, label %pause
+begin:
+  %13 = add i64 %.010, 1
+  %14 = call i32 @farside.scout.order(i64 %.010)
+  %15 = getelementptr ptr, ptr %1, i64 %.012
+  %16 = freeze ptr %15
+  %17 = call ptr @farside.peek(ptr %frame, ptr %16, i32 %14)
+  %18 = icmp eq ptr %17, null
+  br i1 %18, label %stop, label %found
+pause:
+  %19 = freeze i64 %.012
+  %20 = getelementptr i8, ptr %0, i64 8
+  store i64 %19, ptr %20, align 8
+  call void @farside.scout.pause(ptr %scout)
+  br label %stop
+found:
+  %21 = load ptr, ptr %17, align 1
+  %22 = getelementptr i8, ptr %frame, i64 128
+  %23 = freeze ptr %21
+  %24 = call ptr @farside.peek_gather(ptr %22, ptr %23, i32 %14, i64 8, i64 32, i64 0, i1 true, ptr %4, ptr %5)
+  %25 = icmp eq ptr %24, null
+  br i1 %25, label %suspend, label %found1
+found1:
+  %26 = load ptr, ptr %24, align 1
+  %27 = getelementptr i8, ptr %26, i64 16
+  %28 = getelementptr i8, ptr %frame, i64 256
+  %29 = freeze ptr %27
+  call void @farside.want_gather(ptr %28, ptr %29, i32 %14, i64 8, i64 32, i64 0, i1 true)
+  %30 = add i64 %.012, 1
+  %31 = icmp ult i64 %30, %7
+  %32 = freeze i1 %31
+  br i1 %32, label %edge, label %end, !prof !1
+suspend:
+  %33 = call ptr @farside.scout.suspend(ptr %scout, i64 24)
+  %34 = icmp eq ptr %33, null
+  br i1 %34, label %stop, label %save
+save:
+  store i16 0, ptr %33, align 2
+  %35 = getelementptr i8, ptr %33, i64 8
+  %36 = load i16, ptr %4, align 2
+  store i16 %36, ptr %35, align 1
+  %37 = getelementptr i8, ptr %33, i64 10
+  %38 = load i16, ptr %5, align 2
+  store i16 %38, ptr %37, align 1
+  %39 = getelementptr i8, ptr %33, i64 12
+  store i32 %14, ptr %39, align 1
+  %40 = getelementptr i8, ptr %33, i64 16
+  store ptr %21, ptr %40, align 1
+  %41 = add i64 %.012, 1
+  %42 = icmp ult i64 %41, %7
+  %43 = freeze i1 %42
+  br i1 %43, label %edge4, label %end2, !prof !1
 end:
-  call void @farside.scout.end(ptr %scout)
+  call void @farside.scout.end(ptr %scout, i32 %14)
   br label %edge
 edge:
   br label %next
-end3:
-  call void @farside.scout.end(ptr %scout)
-  br label %edge5
-edge5:
+end2:
+  call void @farside.scout.end(ptr %scout, i32 %14)
+  br label %edge4
+edge4:
   br label %next
+dispatch:
+  %.2 = phi i32 [ %9, %entry ], [ %65, %save7 ], [ %65, %found8 ]
+  %.0 = phi ptr [ %10, %entry ], [ %57, %save7 ], [ %57, %found8 ]
+  %44 = call i1 @farside.scout.may_resume(ptr %scout, ptr %.0)
+  br i1 %44, label %resume, label %pause9
+found8:
+  %45 = load ptr, ptr %70, align 1
+  %46 = getelementptr i8, ptr %45, i64 16
+  %47 = getelementptr i8, ptr %frame, i64 256
+  %48 = freeze ptr %46
+  call void @farside.want_gather(ptr %47, ptr %48, i32 %65, i64 8, i64 32, i64 0, i1 true)
+  br label %dispatch
+suspend6:
+  %49 = call ptr @farside.scout.suspend(ptr %scout, i64 24)
+  %50 = icmp eq ptr %49, null
+  br i1 %50, label %stop, label %save7
+save7:
+  store i16 0, ptr %49, align 2
+  %51 = getelementptr i8, ptr %49, i64 8
+  %52 = load i16, ptr %4, align 2
+  store i16 %52, ptr %51, align 1
+  %53 = getelementptr i8, ptr %49, i64 10
+  %54 = load i16, ptr %5, align 2
+  store i16 %54, ptr %53, align 1
+  %55 = getelementptr i8, ptr %49, i64 12
+  store i32 %65, ptr %55, align 1
+  %56 = getelementptr i8, ptr %49, i64 16
+  store ptr %67, ptr %56, align 1
+  br label %dispatch
+resume:
+  %57 = getelementptr i8, ptr %.0, i64 24
+  call void @farside.scout.prefetch_records(ptr %.0, i64 24)
+  %58 = load i16, ptr %.0, align 2
+  %59 = icmp eq i16 %58, 0
+  br i1 %59, label %restore, label %stop
+pause9:
+  call void @farside.scout.pause(ptr %scout)
+  br label %stop
+restore:
+  %60 = getelementptr i8, ptr %.0, i64 8
+  %61 = load i16, ptr %60, align 1
+  store i16 %61, ptr %4, align 2
+  %62 = getelementptr i8, ptr %.0, i64 10
+  %63 = load i16, ptr %62, align 1
+  store i16 %63, ptr %5, align 2
+  %64 = getelementptr i8, ptr %.0, i64 12
+  %65 = load i32, ptr %64, align 1
+  %66 = getelementptr i8, ptr %.0, i64 16
+  %67 = load ptr, ptr %66, align 1
+  %68 = getelementptr i8, ptr %frame, i64 128
+  %69 = freeze ptr %67
+  %70 = call ptr @farside.peek_gather(ptr %68, ptr %69, i32 %65, i64 8, i64 32, i64 0, i1 true, ptr %4, ptr %5)
+  %71 = icmp eq ptr %70, null
+  br i1 %71, label %suspend6, label %found8
 }

@@ -46,7 +46,7 @@ look:
   store ptr %a, ptr %6, align 8
   %7 = getelementptr i8, ptr %0, i64 24
   store i64 %n, ptr %7, align 8
-  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0, i64 4, i32 1)
+  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
   br label %loop
 loop:
   %at = getelementptr i32, ptr %b, i64 %i
@@ -82,57 +82,49 @@ entry:
   %6 = getelementptr i8, ptr %0, i64 24
   %7 = load i64, ptr %6, align 8
   %8 = call i64 @farside.scout.first(ptr %scout)
+  %9 = call i32 @farside.scout.order(i64 %8)
   br label %next
-skip:
-  %9 = add i64 %.04, 1
-  %10 = icmp ult i64 %9, %7
-  %11 = freeze i1 %10
-  br i1 %11, label %edge3, label %end1, !prof !1
-run:
-  %12 = getelementptr i32, ptr %1, i64 %.04
-  %13 = freeze ptr %12
-  %14 = call ptr @farside.peek(ptr %frame, ptr %13)
-  %15 = icmp eq ptr %14, null
-  br i1 %15, label %abandon, label %found
-found:
-  %16 = load i32, ptr %14, align 1
-  %17 = zext i32 %16 to i64
-  %18 = getelementptr i64, ptr %5, i64 %17
-  %19 = getelementptr i8, ptr %frame, i64 128
-  %20 = freeze ptr %18
-  call void @farside.want(ptr %19, ptr %20, i64 0)
-  %21 = getelementptr i8, ptr %frame, i64 256
-  %22 = freeze ptr %18
-  call void @farside.want(ptr %21, ptr %22, i64 0)
-  %23 = add i64 %.04, 1
-  %24 = icmp ult i64 %23, %7
-  %25 = freeze i1 %24
-  br i1 %25, label %edge, label %end, !prof !1
-next:
-  %.04 = phi i64 [ %3, %entry ], [ %9, %edge3 ], [ %23, %edge ]
-  %.0 = phi i64 [ %8, %entry ], [ %26, %edge3 ], [ %26, %edge ]
-  %26 = add i64 %.0, 1
-  %27 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
-  switch i8 %27, label %pause [
-    i8 0, label %run
-    i8 1, label %skip
-  ]
-pause:
-  %28 = freeze i64 %.04
-  %29 = getelementptr i8, ptr %0, i64 8
-  store i64 %28, ptr %29, align 8
+stop:
+  %.04 = phi i32 [ %12, %begin ], [ %.1, %pause ]
+  call void @farside.scout.return(ptr %scout, i32 %.04)
   ret void
-abandon:
-  call void @farside.scout.abandon(ptr %scout)
-  br label %skip
+next:
+  %.05 = phi i64 [ %3, %entry ], [ %26, %edge ]
+  %.1 = phi i32 [ %9, %entry ], [ %12, %edge ]
+  %.0 = phi i64 [ %8, %entry ], [ %11, %edge ]
+  %10 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  br i1 %10, label %begin, label %pause
+begin:
+  %11 = add i64 %.0, 1
+  %12 = call i32 @farside.scout.order(i64 %.0)
+  %13 = getelementptr i32, ptr %1, i64 %.05
+  %14 = freeze ptr %13
+  %15 = call ptr @farside.peek(ptr %frame, ptr %14, i32 %12)
+  %16 = icmp eq ptr %15, null
+  br i1 %16, label %stop, label %found
+pause:
+  %17 = freeze i64 %.05
+  %18 = getelementptr i8, ptr %0, i64 8
+  store i64 %17, ptr %18, align 8
+  call void @farside.scout.pause(ptr %scout)
+  br label %stop
+found:
+  %19 = load i32, ptr %15, align 1
+  %20 = zext i32 %19 to i64
+  %21 = getelementptr i64, ptr %5, i64 %20
+  %22 = getelementptr i8, ptr %frame, i64 128
+  %23 = freeze ptr %21
+  call void @farside.want_gather(ptr %22, ptr %23, i32 %12, i64 8, i64 8, i64 0, i1 true)
+  %24 = getelementptr i8, ptr %frame, i64 256
+  %25 = freeze ptr %21
+  call void @farside.want_gather(ptr %24, ptr %25, i32 %12, i64 8, i64 8, i64 0, i1 true)
+  %26 = add i64 %.05, 1
+  %27 = icmp ult i64 %26, %7
+  %28 = freeze i1 %27
+  br i1 %28, label %edge, label %end, !prof !1
 end:
-  call void @farside.scout.end(ptr %scout)
+  call void @farside.scout.end(ptr %scout, i32 %12)
   br label %edge
 edge:
-  br label %next
-end1:
-  call void @farside.scout.end(ptr %scout)
-  br label %edge3
-edge3:
   br label %next
 }

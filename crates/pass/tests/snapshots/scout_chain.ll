@@ -59,7 +59,7 @@ look:
   store i64 %n, ptr %6, align 8
   %7 = getelementptr i8, ptr %0, i64 24
   store ptr %a, ptr %7, align 8
-  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0, i64 4, i32 1)
+  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
   br label %loop
 loop:
   %at = getelementptr i64, ptr %b, i64 %i
@@ -103,92 +103,256 @@ entry:
   %5 = load i64, ptr %4, align 8
   %6 = getelementptr i8, ptr %0, i64 24
   %7 = load ptr, ptr %6, align 8
-  %8 = call i64 @farside.scout.first(ptr %scout)
-  br label %next
+  %8 = alloca i16, align 2
+  store i16 0, ptr %8, align 2
+  %9 = alloca i16, align 2
+  store i16 0, ptr %9, align 2
+  %10 = call i64 @farside.scout.first(ptr %scout)
+  %11 = call i32 @farside.scout.order(i64 %10)
+  %12 = call ptr @farside.scout.waiting(ptr %scout)
+  %13 = icmp eq ptr %12, null
+  br i1 %13, label %next, label %dispatch
 stop:
+  %.043 = phi i32 [ %16, %begin ], [ %16, %suspend ], [ %16, %suspend11 ], [ %16, %edge15 ], [ %.1, %pause ], [ %.4, %suspend28 ], [ %.5, %suspend34 ], [ %.5, %edge38 ], [ %.2, %pause39 ], [ %.2, %resume ]
+  call void @farside.scout.return(ptr %scout, i32 %.043)
   ret void
-run:
-  %9 = getelementptr i64, ptr %1, i64 %.022
-  %10 = freeze ptr %9
-  %11 = call ptr @farside.peek(ptr %frame, ptr %10)
-  %12 = icmp eq ptr %11, null
-  br i1 %12, label %abandon, label %found
-found:
-  %13 = load i64, ptr %11, align 1
-  %14 = freeze i64 %5
-  %15 = icmp ugt i64 %14, 0
-  %16 = select i1 %15, i64 %14, i64 1
-  %17 = urem i64 %13, %16
-  %18 = getelementptr ptr, ptr %7, i64 %17
-  br label %run4
-run4:
-  %.023 = phi ptr [ %18, %found ], [ %23, %edge14 ]
-  %19 = getelementptr i8, ptr %frame, i64 128
-  %20 = freeze ptr %.023
-  %21 = call ptr @farside.peek_gather(ptr %19, ptr %20, i64 8, i64 8, i64 0, i1 false)
-  %22 = icmp eq ptr %21, null
-  br i1 %22, label %abandon7, label %found8
-found8:
-  %23 = load ptr, ptr %21, align 1
-  %24 = icmp eq ptr %23, null
-  %25 = freeze i1 %24
-  br i1 %25, label %run6, label %edge10
-found12:
-  %26 = load i64, ptr %39, align 1
-  %27 = icmp eq i64 %26, %13
-  %28 = freeze i1 %27
-  br i1 %28, label %run6, label %edge14
-run6:
-  %29 = add i64 %.022, 1
-  %30 = icmp ult i64 %29, %5
-  %31 = freeze i1 %30
-  br i1 %31, label %edge15, label %end, !prof !1
 next:
-  %.022 = phi i64 [ %3, %entry ], [ %42, %edge21 ], [ %29, %edge15 ]
-  %.0 = phi i64 [ %8, %entry ], [ %32, %edge21 ], [ %32, %edge15 ]
-  %32 = add i64 %.0, 1
-  %33 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
-  switch i8 %33, label %pause [
-    i8 0, label %run
-    i8 1, label %edge17
-  ]
+  %.044 = phi i64 [ %39, %edge16 ], [ %67, %edge22 ], [ %3, %entry ]
+  %.1 = phi i32 [ %16, %edge16 ], [ %16, %edge22 ], [ %11, %entry ]
+  %.042 = phi i64 [ %15, %edge16 ], [ %15, %edge22 ], [ %10, %entry ]
+  %14 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.042)
+  br i1 %14, label %begin, label %pause
+begin:
+  %15 = add i64 %.042, 1
+  %16 = call i32 @farside.scout.order(i64 %.042)
+  %17 = getelementptr i64, ptr %1, i64 %.044
+  %18 = freeze ptr %17
+  %19 = call ptr @farside.peek(ptr %frame, ptr %18, i32 %16)
+  %20 = icmp eq ptr %19, null
+  br i1 %20, label %stop, label %found
 pause:
-  %34 = freeze i64 %.022
-  %35 = getelementptr i8, ptr %0, i64 8
-  store i64 %34, ptr %35, align 8
+  %21 = freeze i64 %.044
+  %22 = getelementptr i8, ptr %0, i64 8
+  store i64 %21, ptr %22, align 8
+  call void @farside.scout.pause(ptr %scout)
   br label %stop
-abandon:
-  call void @farside.scout.abandon(ptr %scout)
-  br label %edge17
-abandon7:
-  call void @farside.scout.abandon(ptr %scout)
-  br label %edge17
-edge10:
-  %36 = getelementptr i8, ptr %23, i64 8
-  %37 = getelementptr i8, ptr %frame, i64 256
-  %38 = freeze ptr %36
-  %39 = call ptr @farside.peek_gather(ptr %37, ptr %38, i64 8, i64 8, i64 0, i1 false)
-  %40 = icmp eq ptr %39, null
-  br i1 %40, label %abandon11, label %found12
-abandon11:
-  call void @farside.scout.abandon(ptr %scout)
-  br label %edge17
-edge14:
-  %41 = call i1 @farside.scout.fuel(ptr %scout)
-  br i1 %41, label %run4, label %stop
-end:
-  call void @farside.scout.end(ptr %scout)
-  br label %edge15
+found:
+  %23 = load i64, ptr %19, align 1
+  %24 = freeze i64 %5
+  %25 = icmp ugt i64 %24, 0
+  %26 = select i1 %25, i64 %24, i64 1
+  %27 = urem i64 %23, %26
+  %28 = getelementptr ptr, ptr %7, i64 %27
+  br label %run1
+run1:
+  %.047 = phi ptr [ %28, %found ], [ %33, %edge15 ]
+  %29 = getelementptr i8, ptr %frame, i64 128
+  %30 = freeze ptr %.047
+  %31 = call ptr @farside.peek_gather(ptr %29, ptr %30, i32 %16, i64 8, i64 8, i64 0, i1 false, ptr %8, ptr %8)
+  %32 = icmp eq ptr %31, null
+  br i1 %32, label %suspend, label %found7
+found7:
+  %33 = load ptr, ptr %31, align 1
+  %34 = icmp eq ptr %33, null
+  %35 = freeze i1 %34
+  br i1 %35, label %run3, label %edge9
+found13:
+  %36 = load i64, ptr %54, align 1
+  %37 = icmp eq i64 %36, %23
+  %38 = freeze i1 %37
+  br i1 %38, label %run3, label %edge15
+run3:
+  %39 = add i64 %.044, 1
+  %40 = icmp ult i64 %39, %5
+  %41 = freeze i1 %40
+  br i1 %41, label %edge16, label %end, !prof !1
+suspend:
+  %42 = call ptr @farside.scout.suspend(ptr %scout, i64 40)
+  %43 = icmp eq ptr %42, null
+  br i1 %43, label %stop, label %save
+save:
+  store i16 0, ptr %42, align 2
+  %44 = getelementptr i8, ptr %42, i64 16
+  %45 = load i16, ptr %8, align 2
+  store i16 %45, ptr %44, align 1
+  %46 = getelementptr i8, ptr %42, i64 18
+  %47 = load i16, ptr %9, align 2
+  store i16 %47, ptr %46, align 1
+  %48 = getelementptr i8, ptr %42, i64 20
+  store i32 %16, ptr %48, align 1
+  %49 = getelementptr i8, ptr %42, i64 24
+  store i64 %23, ptr %49, align 1
+  %50 = getelementptr i8, ptr %42, i64 32
+  store ptr %.047, ptr %50, align 1
+  br label %edge18
+edge9:
+  %51 = getelementptr i8, ptr %33, i64 8
+  %52 = getelementptr i8, ptr %frame, i64 256
+  %53 = freeze ptr %51
+  %54 = call ptr @farside.peek_gather(ptr %52, ptr %53, i32 %16, i64 8, i64 8, i64 0, i1 false, ptr %9, ptr %9)
+  %55 = icmp eq ptr %54, null
+  br i1 %55, label %suspend11, label %found13
+suspend11:
+  %56 = call ptr @farside.scout.suspend(ptr %scout, i64 40)
+  %57 = icmp eq ptr %56, null
+  br i1 %57, label %stop, label %save12
+save12:
+  store i16 1, ptr %56, align 2
+  %58 = getelementptr i8, ptr %56, i64 8
+  %59 = load i16, ptr %8, align 2
+  store i16 %59, ptr %58, align 1
+  %60 = getelementptr i8, ptr %56, i64 10
+  %61 = load i16, ptr %9, align 2
+  store i16 %61, ptr %60, align 1
+  %62 = getelementptr i8, ptr %56, i64 12
+  store i32 %16, ptr %62, align 1
+  %63 = getelementptr i8, ptr %56, i64 16
+  store i64 %23, ptr %63, align 1
+  %64 = getelementptr i8, ptr %56, i64 24
+  store ptr %33, ptr %64, align 1
+  %65 = getelementptr i8, ptr %56, i64 32
+  store ptr %51, ptr %65, align 1
+  br label %edge18
 edge15:
+  %66 = call i1 @farside.scout.fuel(ptr %scout)
+  br i1 %66, label %run1, label %stop
+end:
+  call void @farside.scout.end(ptr %scout, i32 %16)
+  br label %edge16
+edge16:
   br label %next
-edge17:
-  %42 = add i64 %.022, 1
-  %43 = icmp ult i64 %42, %5
-  %44 = freeze i1 %43
-  br i1 %44, label %edge21, label %end19, !prof !1
-end19:
-  call void @farside.scout.end(ptr %scout)
-  br label %edge21
-edge21:
+edge18:
+  %67 = add i64 %.044, 1
+  %68 = icmp ult i64 %67, %5
+  %69 = freeze i1 %68
+  br i1 %69, label %edge22, label %end20, !prof !1
+end20:
+  call void @farside.scout.end(ptr %scout, i32 %16)
+  br label %edge22
+edge22:
   br label %next
+dispatch:
+  %.2 = phi i32 [ %11, %entry ], [ %.4, %save29 ], [ %.3, %rest25 ], [ %.5, %save35 ]
+  %.0 = phi ptr [ %12, %entry ], [ %106, %save29 ], [ %106, %rest25 ], [ %106, %save35 ]
+  %70 = call i1 @farside.scout.may_resume(ptr %scout, ptr %.0)
+  br i1 %70, label %resume, label %pause39
+retry:
+  %.148 = phi ptr [ %117, %restore ], [ %.049, %edge38 ]
+  %.045 = phi i64 [ %115, %restore ], [ %.146, %edge38 ]
+  %.4 = phi i32 [ %113, %restore ], [ %.5, %edge38 ]
+  %71 = getelementptr i8, ptr %frame, i64 128
+  %72 = freeze ptr %.148
+  %73 = call ptr @farside.peek_gather(ptr %71, ptr %72, i32 %.4, i64 8, i64 8, i64 0, i1 false, ptr %8, ptr %8)
+  %74 = icmp eq ptr %73, null
+  br i1 %74, label %suspend28, label %found30
+found30:
+  %75 = load ptr, ptr %73, align 1
+  %76 = icmp eq ptr %75, null
+  %77 = freeze i1 %76
+  br i1 %77, label %rest25, label %edge32
+retry33:
+  %.050 = phi ptr [ %94, %edge32 ], [ %129, %restore40 ]
+  %.049 = phi ptr [ %75, %edge32 ], [ %127, %restore40 ]
+  %.146 = phi i64 [ %.045, %edge32 ], [ %125, %restore40 ]
+  %.5 = phi i32 [ %.4, %edge32 ], [ %123, %restore40 ]
+  %78 = getelementptr i8, ptr %frame, i64 256
+  %79 = freeze ptr %.050
+  %80 = call ptr @farside.peek_gather(ptr %78, ptr %79, i32 %.5, i64 8, i64 8, i64 0, i1 false, ptr %9, ptr %9)
+  %81 = icmp eq ptr %80, null
+  br i1 %81, label %suspend34, label %found36
+found36:
+  %82 = load i64, ptr %80, align 1
+  %83 = icmp eq i64 %82, %.146
+  %84 = freeze i1 %83
+  br i1 %84, label %rest25, label %edge38
+rest25:
+  %.3 = phi i32 [ %.4, %found30 ], [ %.5, %found36 ]
+  br label %dispatch
+suspend28:
+  %85 = call ptr @farside.scout.suspend(ptr %scout, i64 40)
+  %86 = icmp eq ptr %85, null
+  br i1 %86, label %stop, label %save29
+save29:
+  store i16 0, ptr %85, align 2
+  %87 = getelementptr i8, ptr %85, i64 16
+  %88 = load i16, ptr %8, align 2
+  store i16 %88, ptr %87, align 1
+  %89 = getelementptr i8, ptr %85, i64 18
+  %90 = load i16, ptr %9, align 2
+  store i16 %90, ptr %89, align 1
+  %91 = getelementptr i8, ptr %85, i64 20
+  store i32 %.4, ptr %91, align 1
+  %92 = getelementptr i8, ptr %85, i64 24
+  store i64 %.045, ptr %92, align 1
+  %93 = getelementptr i8, ptr %85, i64 32
+  store ptr %.148, ptr %93, align 1
+  br label %dispatch
+edge32:
+  %94 = getelementptr i8, ptr %75, i64 8
+  br label %retry33
+suspend34:
+  %95 = call ptr @farside.scout.suspend(ptr %scout, i64 40)
+  %96 = icmp eq ptr %95, null
+  br i1 %96, label %stop, label %save35
+save35:
+  store i16 1, ptr %95, align 2
+  %97 = getelementptr i8, ptr %95, i64 8
+  %98 = load i16, ptr %8, align 2
+  store i16 %98, ptr %97, align 1
+  %99 = getelementptr i8, ptr %95, i64 10
+  %100 = load i16, ptr %9, align 2
+  store i16 %100, ptr %99, align 1
+  %101 = getelementptr i8, ptr %95, i64 12
+  store i32 %.5, ptr %101, align 1
+  %102 = getelementptr i8, ptr %95, i64 16
+  store i64 %.146, ptr %102, align 1
+  %103 = getelementptr i8, ptr %95, i64 24
+  store ptr %.049, ptr %103, align 1
+  %104 = getelementptr i8, ptr %95, i64 32
+  store ptr %.050, ptr %104, align 1
+  br label %dispatch
+edge38:
+  %105 = call i1 @farside.scout.fuel(ptr %scout)
+  br i1 %105, label %retry, label %stop
+resume:
+  %106 = getelementptr i8, ptr %.0, i64 40
+  call void @farside.scout.prefetch_records(ptr %.0, i64 40)
+  %107 = load i16, ptr %.0, align 2
+  switch i16 %107, label %stop [
+    i16 0, label %restore
+    i16 1, label %restore40
+  ]
+pause39:
+  call void @farside.scout.pause(ptr %scout)
+  br label %stop
+restore:
+  %108 = getelementptr i8, ptr %.0, i64 16
+  %109 = load i16, ptr %108, align 1
+  store i16 %109, ptr %8, align 2
+  %110 = getelementptr i8, ptr %.0, i64 18
+  %111 = load i16, ptr %110, align 1
+  store i16 %111, ptr %9, align 2
+  %112 = getelementptr i8, ptr %.0, i64 20
+  %113 = load i32, ptr %112, align 1
+  %114 = getelementptr i8, ptr %.0, i64 24
+  %115 = load i64, ptr %114, align 1
+  %116 = getelementptr i8, ptr %.0, i64 32
+  %117 = load ptr, ptr %116, align 1
+  br label %retry
+restore40:
+  %118 = getelementptr i8, ptr %.0, i64 8
+  %119 = load i16, ptr %118, align 1
+  store i16 %119, ptr %8, align 2
+  %120 = getelementptr i8, ptr %.0, i64 10
+  %121 = load i16, ptr %120, align 1
+  store i16 %121, ptr %9, align 2
+  %122 = getelementptr i8, ptr %.0, i64 12
+  %123 = load i32, ptr %122, align 1
+  %124 = getelementptr i8, ptr %.0, i64 16
+  %125 = load i64, ptr %124, align 1
+  %126 = getelementptr i8, ptr %.0, i64 24
+  %127 = load ptr, ptr %126, align 1
+  %128 = getelementptr i8, ptr %.0, i64 32
+  %129 = load ptr, ptr %128, align 1
+  br label %retry33
 }

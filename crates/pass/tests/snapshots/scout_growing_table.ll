@@ -58,7 +58,7 @@ look:
   store ptr %base, ptr %6, align 8
   %7 = getelementptr i8, ptr %0, i64 24
   store i64 %n, ptr %7, align 8
-  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0, i64 4, i32 1)
+  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
   br label %loop
 loop:
   %at = getelementptr i32, ptr %b, i64 %i
@@ -99,57 +99,49 @@ entry:
   %6 = getelementptr i8, ptr %0, i64 24
   %7 = load i64, ptr %6, align 8
   %8 = call i64 @farside.scout.first(ptr %scout)
+  %9 = call i32 @farside.scout.order(i64 %8)
   br label %next
-run:
-  %9 = getelementptr i32, ptr %1, i64 %.08
-  %10 = freeze ptr %9
-  %11 = call ptr @farside.peek(ptr %frame, ptr %10)
-  %12 = icmp eq ptr %11, null
-  br i1 %12, label %abandon, label %found
-found:
-  %13 = load i32, ptr %11, align 1
-  %14 = zext i32 %13 to i64
-  %15 = getelementptr i64, ptr %5, i64 %14
-  %16 = getelementptr i8, ptr %frame, i64 128
-  %17 = freeze ptr %15
-  call void @farside.want(ptr %16, ptr %17, i64 0)
-  %18 = add i64 %.08, 1
-  %19 = icmp ult i64 %18, %7
-  %20 = freeze i1 %19
-  br i1 %20, label %edge3, label %end, !prof !1
-next:
-  %.08 = phi i64 [ %3, %entry ], [ %27, %edge7 ], [ %18, %edge3 ]
-  %.0 = phi i64 [ %8, %entry ], [ %21, %edge7 ], [ %21, %edge3 ]
-  %21 = add i64 %.0, 1
-  %22 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
-  switch i8 %22, label %pause [
-    i8 0, label %run
-    i8 1, label %edge4
-  ]
-pause:
-  %23 = freeze i64 %.08
-  %24 = getelementptr i8, ptr %0, i64 8
-  store i64 %23, ptr %24, align 8
-  %25 = freeze ptr %5
-  %26 = getelementptr i8, ptr %0, i64 16
-  store ptr %25, ptr %26, align 8
+stop:
+  %.08 = phi i32 [ %12, %begin ], [ %.1, %pause ]
+  call void @farside.scout.return(ptr %scout, i32 %.08)
   ret void
-abandon:
-  call void @farside.scout.abandon(ptr %scout)
-  br label %edge4
+next:
+  %.09 = phi i64 [ %3, %entry ], [ %26, %edge3 ]
+  %.1 = phi i32 [ %9, %entry ], [ %12, %edge3 ]
+  %.0 = phi i64 [ %8, %entry ], [ %11, %edge3 ]
+  %10 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  br i1 %10, label %begin, label %pause
+begin:
+  %11 = add i64 %.0, 1
+  %12 = call i32 @farside.scout.order(i64 %.0)
+  %13 = getelementptr i32, ptr %1, i64 %.09
+  %14 = freeze ptr %13
+  %15 = call ptr @farside.peek(ptr %frame, ptr %14, i32 %12)
+  %16 = icmp eq ptr %15, null
+  br i1 %16, label %stop, label %found
+pause:
+  %17 = freeze i64 %.09
+  %18 = getelementptr i8, ptr %0, i64 8
+  store i64 %17, ptr %18, align 8
+  %19 = freeze ptr %5
+  %20 = getelementptr i8, ptr %0, i64 16
+  store ptr %19, ptr %20, align 8
+  call void @farside.scout.pause(ptr %scout)
+  br label %stop
+found:
+  %21 = load i32, ptr %15, align 1
+  %22 = zext i32 %21 to i64
+  %23 = getelementptr i64, ptr %5, i64 %22
+  %24 = getelementptr i8, ptr %frame, i64 128
+  %25 = freeze ptr %23
+  call void @farside.want_gather(ptr %24, ptr %25, i32 %12, i64 8, i64 8, i64 0, i1 false)
+  %26 = add i64 %.09, 1
+  %27 = icmp ult i64 %26, %7
+  %28 = freeze i1 %27
+  br i1 %28, label %edge3, label %end, !prof !1
 end:
-  call void @farside.scout.end(ptr %scout)
+  call void @farside.scout.end(ptr %scout, i32 %12)
   br label %edge3
 edge3:
-  br label %next
-edge4:
-  %27 = add i64 %.08, 1
-  %28 = icmp ult i64 %27, %7
-  %29 = freeze i1 %28
-  br i1 %29, label %edge7, label %end5, !prof !1
-end5:
-  call void @farside.scout.end(ptr %scout)
-  br label %edge7
-edge7:
   br label %next
 }

@@ -54,7 +54,7 @@ look12:
   store ptr %a, ptr %6, align 8
   %7 = getelementptr i8, ptr %0, i64 24
   store i64 %n, ptr %7, align 8
-  call void @farside.look_ahead(ptr %3, ptr @f.scout, ptr %0, i64 4, i32 1)
+  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
   br label %loop
 loop:
   %at = getelementptr i32, ptr %b, i64 %i
@@ -91,54 +91,46 @@ entry:
   %6 = getelementptr i8, ptr %0, i64 24
   %7 = load i64, ptr %6, align 8
   %8 = call i64 @farside.scout.first(ptr %scout)
+  %9 = call i32 @farside.scout.order(i64 %8)
   br label %next
-run:
-  %9 = getelementptr i32, ptr %1, i64 %.012
-  %10 = freeze ptr %9
-  %11 = call ptr @farside.peek(ptr %frame, ptr %10)
-  %12 = icmp eq ptr %11, null
-  br i1 %12, label %abandon, label %found
-found:
-  %13 = load i32, ptr %11, align 1
-  %14 = zext i32 %13 to i64
-  %15 = getelementptr i64, ptr %5, i64 %14
-  %16 = getelementptr i8, ptr %frame, i64 128
-  %17 = freeze ptr %15
-  call void @farside.want(ptr %16, ptr %17, i64 0)
-  %18 = add i64 %.012, 1
-  %19 = icmp ult i64 %18, %7
-  %20 = freeze i1 %19
-  br i1 %20, label %edge6, label %end, !prof !1
-next:
-  %.012 = phi i64 [ %3, %entry ], [ %25, %edge11 ], [ %18, %edge6 ]
-  %.0 = phi i64 [ %8, %entry ], [ %21, %edge11 ], [ %21, %edge6 ]
-  %21 = add i64 %.0, 1
-  %22 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
-  switch i8 %22, label %pause [
-    i8 0, label %run
-    i8 1, label %edge8
-  ]
-pause:
-  %23 = freeze i64 %.012
-  %24 = getelementptr i8, ptr %0, i64 8
-  store i64 %23, ptr %24, align 8
+stop:
+  %.012 = phi i32 [ %12, %begin ], [ %.1, %pause ]
+  call void @farside.scout.return(ptr %scout, i32 %.012)
   ret void
-abandon:
-  call void @farside.scout.abandon(ptr %scout)
-  br label %edge8
+next:
+  %.013 = phi i64 [ %3, %entry ], [ %24, %edge6 ]
+  %.1 = phi i32 [ %9, %entry ], [ %12, %edge6 ]
+  %.0 = phi i64 [ %8, %entry ], [ %11, %edge6 ]
+  %10 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  br i1 %10, label %begin, label %pause
+begin:
+  %11 = add i64 %.0, 1
+  %12 = call i32 @farside.scout.order(i64 %.0)
+  %13 = getelementptr i32, ptr %1, i64 %.013
+  %14 = freeze ptr %13
+  %15 = call ptr @farside.peek(ptr %frame, ptr %14, i32 %12)
+  %16 = icmp eq ptr %15, null
+  br i1 %16, label %stop, label %found
+pause:
+  %17 = freeze i64 %.013
+  %18 = getelementptr i8, ptr %0, i64 8
+  store i64 %17, ptr %18, align 8
+  call void @farside.scout.pause(ptr %scout)
+  br label %stop
+found:
+  %19 = load i32, ptr %15, align 1
+  %20 = zext i32 %19 to i64
+  %21 = getelementptr i64, ptr %5, i64 %20
+  %22 = getelementptr i8, ptr %frame, i64 128
+  %23 = freeze ptr %21
+  call void @farside.want_gather(ptr %22, ptr %23, i32 %12, i64 8, i64 8, i64 0, i1 false)
+  %24 = add i64 %.013, 1
+  %25 = icmp ult i64 %24, %7
+  %26 = freeze i1 %25
+  br i1 %26, label %edge6, label %end, !prof !1
 end:
-  call void @farside.scout.end(ptr %scout)
+  call void @farside.scout.end(ptr %scout, i32 %12)
   br label %edge6
 edge6:
-  br label %next
-edge8:
-  %25 = add i64 %.012, 1
-  %26 = icmp ult i64 %25, %7
-  %27 = freeze i1 %26
-  br i1 %27, label %edge11, label %end9, !prof !1
-end9:
-  call void @farside.scout.end(ptr %scout)
-  br label %edge11
-edge11:
   br label %next
 }

@@ -68,7 +68,7 @@ look:
   store i64 %e, ptr %8, align 8
   %9 = getelementptr i8, ptr %0, i64 16
   store ptr %a, ptr %9, align 8
-  call void @farside.look_ahead(ptr %6, ptr @f.scout, ptr %0, i64 3, i32 1)
+  call void @farside.look_ahead(ptr %6, ptr @farside.route, ptr %0)
   br label %stretch
 checked:
   %at = getelementptr i32, ptr %b, i64 %e
@@ -190,41 +190,40 @@ entry:
   %4 = getelementptr i8, ptr %0, i64 16
   %5 = load ptr, ptr %4, align 8
   %6 = call i64 @farside.scout.first(ptr %scout)
+  %7 = call i32 @farside.scout.order(i64 %6)
   br label %next
-skip:
-  %7 = add i64 %.02, 1
-  br label %next
-run:
-  %8 = getelementptr i32, ptr %1, i64 %.02
-  %9 = getelementptr i8, ptr %frame, i64 128
-  %10 = freeze ptr %8
-  %11 = call ptr @farside.peek(ptr %9, ptr %10)
-  %12 = icmp eq ptr %11, null
-  br i1 %12, label %abandon, label %found
-found:
-  %13 = load i32, ptr %11, align 1
-  %14 = zext i32 %13 to i64
-  %15 = getelementptr i32, ptr %5, i64 %14
-  %16 = getelementptr i8, ptr %frame, i64 256
-  %17 = freeze ptr %15
-  call void @farside.want(ptr %16, ptr %17, i64 0)
-  %18 = add i64 %.02, 1
-  br label %next
-next:
-  %.02 = phi i64 [ %3, %entry ], [ %7, %skip ], [ %18, %found ]
-  %.0 = phi i64 [ %6, %entry ], [ %19, %skip ], [ %19, %found ]
-  %19 = add i64 %.0, 1
-  %20 = call i8 @farside.scout.begin(ptr %scout, i64 %.0)
-  switch i8 %20, label %pause [
-    i8 0, label %run
-    i8 1, label %skip
-  ]
-pause:
-  %21 = freeze i64 %.02
-  %22 = getelementptr i8, ptr %0, i64 8
-  store i64 %21, ptr %22, align 8
+stop:
+  %.02 = phi i32 [ %10, %begin ], [ %.1, %pause ]
+  call void @farside.scout.return(ptr %scout, i32 %.02)
   ret void
-abandon:
-  call void @farside.scout.abandon(ptr %scout)
-  br label %skip
+next:
+  %.03 = phi i64 [ %3, %entry ], [ %23, %found ]
+  %.1 = phi i32 [ %7, %entry ], [ %10, %found ]
+  %.0 = phi i64 [ %6, %entry ], [ %9, %found ]
+  %8 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  br i1 %8, label %begin, label %pause
+begin:
+  %9 = add i64 %.0, 1
+  %10 = call i32 @farside.scout.order(i64 %.0)
+  %11 = getelementptr i32, ptr %1, i64 %.03
+  %12 = getelementptr i8, ptr %frame, i64 128
+  %13 = freeze ptr %11
+  %14 = call ptr @farside.peek(ptr %12, ptr %13, i32 %10)
+  %15 = icmp eq ptr %14, null
+  br i1 %15, label %stop, label %found
+pause:
+  %16 = freeze i64 %.03
+  %17 = getelementptr i8, ptr %0, i64 8
+  store i64 %16, ptr %17, align 8
+  call void @farside.scout.pause(ptr %scout)
+  br label %stop
+found:
+  %18 = load i32, ptr %14, align 1
+  %19 = zext i32 %18 to i64
+  %20 = getelementptr i32, ptr %5, i64 %19
+  %21 = getelementptr i8, ptr %frame, i64 256
+  %22 = freeze ptr %20
+  call void @farside.want_gather(ptr %21, ptr %22, i32 %10, i64 4, i64 4, i64 0, i1 false)
+  %23 = add i64 %.03, 1
+  br label %next
 }

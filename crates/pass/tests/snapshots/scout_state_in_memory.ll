@@ -52,7 +52,7 @@ look:
   store i64 %i, ptr %7, align 8
   %8 = getelementptr i8, ptr %0, i64 24
   store i64 %n, ptr %8, align 8
-  call void @farside.look_ahead(ptr %4, ptr @f.scout, ptr %0, i64 4, i32 0)
+  call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %0)
   br label %loop
 loop:
   %at = load ptr, ptr %b, align 8
@@ -87,66 +87,55 @@ entry:
   %5 = load i64, ptr %4, align 8
   %6 = getelementptr i8, ptr %0, i64 24
   %7 = load i64, ptr %6, align 8
-  %8 = getelementptr i8, ptr %frame, i64 384
-  %9 = freeze ptr %1
-  %10 = call ptr @farside.peek(ptr %8, ptr %9)
-  %11 = icmp eq ptr %10, null
-  br i1 %11, label %stop, label %found
+  %8 = call i64 @farside.scout.first(ptr %scout)
+  %9 = call i32 @farside.scout.order(i64 %8)
+  %10 = getelementptr i8, ptr %frame, i64 384
+  %11 = freeze ptr %1
+  %12 = call ptr @farside.peek(ptr %10, ptr %11, i32 %9)
+  %13 = icmp eq ptr %12, null
+  br i1 %13, label %stop, label %found
 found:
-  %12 = load ptr, ptr %10, align 1
-  %13 = call i64 @farside.scout.first(ptr %scout)
+  %14 = load ptr, ptr %12, align 1
   br label %next
 stop:
+  %.05 = phi i32 [ %9, %entry ], [ %17, %begin ], [ %.1, %pause ]
+  call void @farside.scout.return(ptr %scout, i32 %.05)
   ret void
-skip:
-  %14 = getelementptr i8, ptr %.1, i64 8
-  %15 = add i64 %.05, 1
-  %16 = icmp ult i64 %15, %7
-  %17 = freeze i1 %16
-  br i1 %17, label %edge4, label %end2, !prof !1
-run:
-  %18 = getelementptr i8, ptr %.1, i64 8
-  %19 = getelementptr i8, ptr %frame, i64 128
-  %20 = freeze ptr %.1
-  %21 = call ptr @farside.peek(ptr %19, ptr %20)
-  %22 = icmp eq ptr %21, null
-  br i1 %22, label %abandon, label %found1
-found1:
-  %23 = load i64, ptr %21, align 1
-  %24 = getelementptr i64, ptr %3, i64 %23
-  %25 = getelementptr i8, ptr %frame, i64 256
-  %26 = freeze ptr %24
-  call void @farside.want(ptr %25, ptr %26, i64 0)
-  %27 = add i64 %.05, 1
-  %28 = icmp ult i64 %27, %7
-  %29 = freeze i1 %28
-  br i1 %29, label %edge, label %end, !prof !1
 next:
-  %.06 = phi i64 [ %13, %found ], [ %30, %edge4 ], [ %30, %edge ]
-  %.05 = phi i64 [ %5, %found ], [ %15, %edge4 ], [ %27, %edge ]
-  %.1 = phi ptr [ %12, %found ], [ %14, %edge4 ], [ %18, %edge ]
-  %30 = add i64 %.06, 1
-  %31 = call i8 @farside.scout.begin(ptr %scout, i64 %.06)
-  switch i8 %31, label %pause [
-    i8 0, label %run
-    i8 1, label %skip
-  ]
+  %.07 = phi i64 [ %5, %found ], [ %29, %edge ]
+  %.06 = phi ptr [ %14, %found ], [ %18, %edge ]
+  %.1 = phi i32 [ %9, %found ], [ %17, %edge ]
+  %.0 = phi i64 [ %8, %found ], [ %16, %edge ]
+  %15 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  br i1 %15, label %begin, label %pause
+begin:
+  %16 = add i64 %.0, 1
+  %17 = call i32 @farside.scout.order(i64 %.0)
+  %18 = getelementptr i8, ptr %.06, i64 8
+  %19 = getelementptr i8, ptr %frame, i64 128
+  %20 = freeze ptr %.06
+  %21 = call ptr @farside.peek(ptr %19, ptr %20, i32 %17)
+  %22 = icmp eq ptr %21, null
+  br i1 %22, label %stop, label %found1
 pause:
-  %32 = freeze i64 %.05
-  %33 = getelementptr i8, ptr %0, i64 16
-  store i64 %32, ptr %33, align 8
+  %23 = freeze i64 %.07
+  %24 = getelementptr i8, ptr %0, i64 16
+  store i64 %23, ptr %24, align 8
+  call void @farside.scout.pause(ptr %scout)
   br label %stop
-abandon:
-  call void @farside.scout.abandon(ptr %scout)
-  br label %skip
+found1:
+  %25 = load i64, ptr %21, align 1
+  %26 = getelementptr i64, ptr %3, i64 %25
+  %27 = getelementptr i8, ptr %frame, i64 256
+  %28 = freeze ptr %26
+  call void @farside.want_gather(ptr %27, ptr %28, i32 %17, i64 8, i64 8, i64 0, i1 false)
+  %29 = add i64 %.07, 1
+  %30 = icmp ult i64 %29, %7
+  %31 = freeze i1 %30
+  br i1 %31, label %edge, label %end, !prof !1
 end:
-  call void @farside.scout.end(ptr %scout)
+  call void @farside.scout.end(ptr %scout, i32 %17)
   br label %edge
 edge:
-  br label %next
-end2:
-  call void @farside.scout.end(ptr %scout)
-  br label %edge4
-edge4:
   br label %next
 }

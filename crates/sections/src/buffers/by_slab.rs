@@ -25,24 +25,6 @@ impl BySlab {
         self.cells[index] += 1;
     }
 
-    /// For loops that must not go through `self` for each element.
-    pub fn cells(&mut self) -> &mut [usize] {
-        &mut self.cells
-    }
-
-    /// Like `count`, but false for a slab that has not been counted yet.
-    #[inline]
-    pub fn count_again(cells: &mut [usize], slab: Slab) -> bool {
-        cells.get_mut(slab.0 as usize).filter(|count| **count > 0).map(|count| *count += 1).is_some()
-    }
-
-    /// Like `position`.
-    #[inline]
-    pub fn take_position(cells: &mut [usize], slab: usize) -> usize {
-        cells[slab] += 1;
-        cells[slab] - 1
-    }
-
     /// Gives each slab a range of positions from `first` on. Returns the end of the last.
     pub fn assign(&mut self, first: usize) -> usize {
         self.groups.iter_mut().fold(first, |start, (slab, positions)| {
@@ -55,7 +37,8 @@ impl BySlab {
     /// The next position of a slab. Its elements keep their order.
     #[inline]
     pub fn position(&mut self, slab: Slab) -> usize {
-        Self::take_position(&mut self.cells, slab.0 as usize)
+        self.cells[slab.0 as usize] += 1;
+        self.cells[slab.0 as usize] - 1
     }
 
     /// Each slab with its positions.

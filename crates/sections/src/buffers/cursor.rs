@@ -127,7 +127,7 @@ impl Cursors {
         let (table, shift, mask) = (self.table.as_ptr() as usize, self.shift() as usize, self.table.len() - 1);
         self.ports
             .iter()
-            .for_each(|port| port.edit(|window| (window.table, window.shift, window.extent) = (table, shift, mask)));
+            .for_each(|port| port.edit(|window| (window.table, window.shift, window.mask) = (table, shift, mask)));
     }
 
     fn buffers_in(&self, memory: &Loan) -> impl Iterator<Item = usize> + use<> {

@@ -1,9 +1,9 @@
 //! Gathers: small lines from anywhere, requested a window at a time.
 //!
-//! The scout *wants* lines, and at the end of its round they are [requested](super::lines) and enter the
-//! [trace](super::trace), where compiled code finds them. Stragglers, from a late round or a miss, are not worth
-//! rewriting the trace for, and go to a [table](super::table) instead. A gather that only loads may have a second
-//! [space](super::space), which its scout fills while the loop uses the first.
+//! The scout *wants* lines by appending them to the [trace](super::trace), and at the end of its round they are
+//! [requested](super::lines). The real loop then finds them there in order. Lines that nobody foresaw go to a
+//! [table](super::table) instead. A gather that only loads may have a second [space](super::space), which its scout
+//! fills while the loop uses the first.
 //!
 //! A gather that stores has aligned lines, all of which pass through the table, so that each byte is buffered only once.
 //! Stores change the line and mark their bytes; later loads find the same line. The marked bytes drain when the window
@@ -40,9 +40,9 @@ pub(super) struct Gather {
     nearby_misses: u32,
     /// For an access that straddles lines.
     joined: Box<[u8; MAX_WIDTH]>,
-    /// The bytes that a store has left in `joined`, and the trace's cursor before that. Until they are committed the
-    /// trace is parked, so that no access can pass them.
-    uncommitted: Option<(Range<usize>, usize)>,
+    /// The bytes that a store has left in `joined`. Until they are committed the trace is parked, so that no access can
+    /// pass them.
+    uncommitted: Option<Range<usize>>,
 }
 
 impl Gather {
@@ -77,10 +77,8 @@ impl Gather {
 
     fn open_windows(&self) {
         let Space { trace, lines, .. } = &self.space;
-        let (trace, first, marks) = (trace.head as usize, lines.place_zero(), lines.marks_distance());
-        self.ports
-            .iter()
-            .for_each(|port| port.edit(|window| (window.trace, window.extent, window.marks) = (trace, first, marks)));
+        let (trace, marks) = (trace.address(), lines.marks_distance());
+        self.ports.iter().for_each(|port| port.edit(|window| (window.trace, window.marks) = (trace, marks)));
     }
 
     /// The addresses of the lines that an access touches. `None` if they are not all in the object.
@@ -110,7 +108,7 @@ impl Gather {
         self.nearby_misses = if is_nearby { self.nearby_misses + 1 } else { self.nearby_misses.saturating_sub(8) };
         let line_bytes = self.shape.line_bytes;
         if self.space.fetch_room() < missed.len() / line_bytes {
-            self.space.lines.drain();
+            self.space.drain();
             self.space.empty(self.space.capacity);
         }
         let wished_bytes = if missed.start == self.last_miss.end { RUN_GROWTH * self.last_miss.len() } else { 0 };
@@ -161,8 +159,8 @@ impl Gather {
     /// Moves the bytes of a straddling store into their lines.
     #[inline]
     fn commit(&mut self) {
-        let Some((bytes, cursor)) = self.uncommitted.take() else { return };
-        self.space.trace.set_cursor(cursor);
+        let Some(bytes) = self.uncommitted.take() else { return };
+        self.space.trace.unpark();
         for (line, part) in self.parts(bytes.clone()) {
             let place = self.space.look_up(line).expect("the store found its lines") + (part.start - line);
             // SAFETY: the part is in the line, and the program has stored it to `joined`.
@@ -176,7 +174,7 @@ impl Buffers for Gather {
     fn access(&mut self, ask: &Ask) -> Served {
         self.commit();
         let Some(lines) = self.lines_of(ask) else { return Served::Refused };
-        let find = |space: &mut Space, line| space.find(line, ask.iteration);
+        let find = |space: &mut Space, line| space.find(line, ask.order);
         let foreseen = self.assemble(ask, &lines, find);
         let fetched = foreseen.or_else(|| {
             self.fetch_now(&lines, &ask.object);
@@ -184,7 +182,7 @@ impl Buffers for Gather {
         });
         let Some(place) = fetched else { return Served::Refused };
         if ask.port.stores() && lines.len() > self.shape.line_bytes {
-            self.uncommitted = Some((ask.address..ask.address + ask.port.width(), self.space.trace.cursor()));
+            self.uncommitted = Some(ask.address..ask.address + ask.port.width());
             self.space.trace.park();
         } else if ask.port.stores() {
             self.mark(ask.address, place, ask.port.width());
@@ -197,7 +195,7 @@ impl Buffers for Gather {
         let Some(lines) = self.lines_of(ask) else { return Peeked::Later };
         let mut otherwise = Peeked::Later;
         let find = |space: &mut Space, line| {
-            space.peek(line, ask.iteration, &ask.object).unwrap_or_else(|Full| {
+            space.peek(line, ask.order, &ask.object).unwrap_or_else(|Full| {
                 otherwise = Peeked::Full;
                 None
             })
@@ -207,7 +205,7 @@ impl Buffers for Gather {
 
     fn release(&mut self) {
         self.commit();
-        if self.space.lines.drain() {
+        if self.space.drain() {
             self.space.empty(self.space.used());
         }
         self.space.lines.finish_drains();
@@ -228,7 +226,7 @@ impl Buffers for Gather {
 
     fn begin_window(&mut self, iterations: usize) {
         self.commit();
-        self.space.lines.drain();
+        self.space.drain();
         let last = self.other.as_ref().filter(|_| self.faces_ahead).unwrap_or(&self.space);
         let lines = if last.overflowed { 3 } else { 1 } * last.used() * iterations / last.iterations.max(1);
         let capacity = (lines.next_power_of_two() / 4 * 5).min(self.shape.most_lines(self.job));
@@ -260,12 +258,17 @@ impl Buffers for Gather {
         self.faces_ahead = false;
     }
 
-    fn send(&mut self, is_own_scout: bool) -> bool {
+    fn send(&mut self) -> bool {
         self.commit();
-        let before = self.space.used();
-        let sent = self.space.request(is_own_scout);
-        self.nearby_misses = self.nearby_misses.saturating_sub(narrow((self.space.used() - before) / 16));
+        let before = self.space.lines.used();
+        let sent = self.space.request();
+        self.nearby_misses = self.nearby_misses.saturating_sub(narrow((self.space.lines.used() - before) / 16));
         sent
+    }
+
+    fn seal(&mut self) {
+        self.commit();
+        self.space.seal();
     }
 
     fn has_arrived(&self) -> bool {

@@ -1,32 +1,34 @@
 //! The bytes of a gather's lines. Wants are sorted by slab, which gives each a position, and a reply lands at its
 //! positions without being looked at. If the gather stores, each byte has a mark, and marked bytes drain.
 
-use farside_abi::{LINE_BYTES, Traced, Want};
-use farside_cache::{Class, Home, Object, Op, SignalMask};
+use farside_abi::{LINE_BYTES, Traced};
+use farside_cache::{Class, Home, Object, Op, SignalMask, Slab};
 use rustc_hash::FxHashSet;
 
-use super::by_slab::BySlab;
 use super::outbox::{Element, Outbox};
 use super::transfer::{Settled, Transfer, settled, straddles};
 use super::{marks, narrow, span, zero};
 use crate::job::Job;
 use crate::tally::Tally;
 
-/// As a want's number: the line is not to be fetched for this want.
-pub(super) const ELSEWHERE: usize = Traced::MOST_NUMBER;
-/// As a want's offset: it is in no slab's request.
-const ALONE: u32 = u32::MAX;
+/// Between the two passes of the sort a want's place holds its *ticket*, and below that its offset in its slab. A ticket
+/// is the number of the slab's request, from one on, and below that the want's rank there. No address looks like this.
+const TICKET_SHIFT: u32 = 32;
+const RANK_BITS: u32 = 16;
 
 pub(super) struct Lines {
     line_bytes: usize,
     capacity: usize,
     used: usize,
     transfer: Transfer,
-    by_slab: BySlab,
+    /// By slab: its next ticket, or zero.
+    tickets: Vec<u32>,
+    /// By request, after one that is not used: its slab, and then its first position.
+    requests: Vec<(Slab, usize)>,
     offsets: *mut u32,
     data: usize,
-    /// If the gather stores: its way out, and the address of the line at each position.
-    stores: Option<(Outbox, *mut usize)>,
+    /// The way out, if the gather stores.
+    outbox: Option<Outbox>,
     /// The whole lines that it has sent home, by their number.
     retired: FxHashSet<usize>,
     /// Some line was copied from a mapped one.
@@ -36,7 +38,7 @@ pub(super) struct Lines {
 impl Lines {
     /// The memory that `capacity` lines need, a multiple of sixteen.
     pub fn bytes_for(capacity: usize, line_bytes: usize, stores: bool) -> usize {
-        capacity * if stores { 12 + 2 * line_bytes } else { 4 + line_bytes }
+        capacity * (4 + line_bytes + if stores { line_bytes } else { 0 })
     }
 
     /// # Safety
@@ -50,17 +52,18 @@ impl Lines {
         stores: bool,
         tally: &'static Tally,
     ) -> Option<Self> {
-        let (data, data_bytes) = (address + 4 * capacity, capacity * line_bytes);
-        let outbox = || Outbox::new(job, capacity, line_bytes, Some(data_bytes), tally);
+        assert!(capacity < 1 << RANK_BITS, "a rank must fit its ticket");
+        let outbox = || Outbox::new(job, capacity, line_bytes, Some(capacity * line_bytes), tally);
         Some(Self {
             line_bytes,
             capacity,
             used: 0,
             transfer: Transfer::new(job.cache, tally),
-            by_slab: BySlab::default(),
+            tickets: Vec::new(),
+            requests: vec![(Slab(0), 0)],
             offsets: address as *mut u32,
-            data,
-            stores: if stores { Some((outbox()?, (data + 2 * data_bytes) as *mut usize)) } else { None },
+            data: address + 4 * capacity,
+            outbox: if stores { Some(outbox()?) } else { None },
             retired: FxHashSet::default(),
             fragile: false,
         })
@@ -75,75 +78,48 @@ impl Lines {
         self.capacity * self.line_bytes
     }
 
-    /// Where the line with number zero would be, if that number did not mean a line in place.
-    pub fn place_zero(&self) -> usize {
-        self.data - self.line_bytes
-    }
-
-    #[inline]
-    pub fn place_of(&self, traced: Traced) -> usize {
-        if traced.number() == 0 { traced.line() } else { self.place_zero() + traced.number() * self.line_bytes }
-    }
-
-    /// Queues requests for every want that is not `ELSEWHERE`, and gives it its number. There is room for them.
-    pub fn request(&mut self, wants: &mut [Want]) {
+    /// Queues requests for the wants, and gives each its place. There is room for them.
+    pub fn request(&mut self, wants: &mut [Traced]) {
         assert!(self.used + wants.len() <= self.capacity, "a gather wants no more than it has room for");
         // A line that comes back must have what was stored to it.
         self.finish_drains();
-        let (cache, line_bytes, first) = (self.transfer.cache, self.line_bytes, self.used);
-        // Until it has its position, a want's number is its slab. The inner loop makes no call, and so stays in registers.
+        let first = self.used;
         let mut rest = &mut *wants;
-        loop {
-            let cells = self.by_slab.cells();
-            let stop = rest.iter_mut().position(|want| {
-                let line = want.traced.line();
-                want.offset = ALONE;
-                match cache.home(line) {
-                    _ if want.traced.number() == ELSEWHERE => false,
-                    Home::Mapped => straddles(line, line_bytes) || !cache.object_at(line).is_some_and(Object::is_kept),
-                    Home::Lenders { slab, offset }
-                        if !straddles(line, line_bytes) && BySlab::count_again(cells, slab) =>
-                    {
-                        (want.traced, want.offset) = (Traced::new(line, slab.0 as usize), offset);
-                        false
-                    }
-                    _ => true,
-                }
-            });
-            let Some((want, later)) = stop.and_then(|stop| rest[stop..].split_first_mut()) else { break };
-            self.locate(want);
+        while let Some((want, later)) = self.hand_out_tickets(rest).split_first_mut() {
+            want.place = self.locate(want.line);
             rest = later;
         }
-        self.used = self.by_slab.assign(self.used);
-        let (cells, offsets, addresses) =
-            (self.by_slab.cells(), self.offsets, self.stores.as_ref().map(|stores| stores.1));
-        for want in wants.iter_mut().filter(|want| want.offset != ALONE) {
-            let (line, position) = (want.traced.line(), BySlab::take_position(cells, want.traced.number()));
-            // SAFETY: the position is below the capacity.
-            unsafe {
-                offsets.add(position).write(want.offset);
-                addresses.into_iter().for_each(|addresses| addresses.add(position).write(line));
-            }
-            want.traced = Traced::new(line, position + 1);
+        for (slab, start) in &mut self.requests[1..] {
+            *start = self.used;
+            self.used += self.tickets[slab.0 as usize] as usize % (1 << RANK_BITS);
         }
-        if self.stores.is_some() {
+        self.assign_positions(wants);
+        if self.outbox.is_some() {
+            let marks = self.data + first * self.line_bytes + self.marks_distance();
             // SAFETY: every position has its marks.
-            unsafe { zero(self.data + first * line_bytes + self.marks_distance(), (self.used - first) * line_bytes) };
+            unsafe { zero(marks, (self.used - first) * self.line_bytes) };
         }
-        let _signals = SignalMask::block();
-        for (slab, positions) in self.by_slab.finish() {
-            let (offsets, bytes) = (self.offsets.wrapping_add(positions.start), positions.len() * line_bytes);
-            let into = span(self.data + positions.start * line_bytes, bytes);
-            let op = Op::Gather { width: narrow(line_bytes), offsets: span(offsets as usize, positions.len()), into };
-            // SAFETY: these positions are not used before `wait`.
-            unsafe { self.transfer.read(slab, Class::Demand, op, bytes) };
-        }
+        self.submit();
     }
 
-    /// Deals with a want that is the first of its slab, or that is not plainly on the lenders.
+    /// The first pass, as far as it is plain. Returns the rest. It makes no call, and so stays in registers.
     #[inline(never)]
-    fn locate(&mut self, want: &mut Want) {
-        let (cache, line) = (self.transfer.cache, want.traced.line());
+    fn hand_out_tickets<'a>(&mut self, wants: &'a mut [Traced]) -> &'a mut [Traced] {
+        let (homes, line_bytes, tickets) = (self.transfer.cache.homes(), self.line_bytes, &mut self.tickets[..]);
+        let mut plainly = |want: &mut Traced| {
+            let (slab, offset) = homes.on_lenders(want.line).filter(|_| !straddles(want.line, line_bytes))?;
+            let ticket = tickets.get_mut(slab.0 as usize).filter(|ticket| **ticket != 0)?;
+            want.place = (*ticket as usize) << TICKET_SHIFT | offset as usize;
+            *ticket += 1;
+            Some(())
+        };
+        let stop = wants.iter_mut().position(|want| plainly(want).is_none()).unwrap_or(wants.len());
+        &mut wants[stop..]
+    }
+
+    /// The ticket or the place of a want that is the first of its slab, or that is not plainly on the lenders.
+    fn locate(&mut self, line: usize) -> usize {
+        let cache = self.transfer.cache;
         // A line that merely happens to be mapped may be evicted before the loop gets there. Its faults would map it
         // again, and so on for ever. If it comes back all the same, somebody else is using it.
         let is_stray = cache.home(line) == Home::Mapped && !cache.object_at(line).is_some_and(Object::is_kept);
@@ -152,22 +128,58 @@ impl Lines {
         }
         match settled(cache, line) {
             _ if straddles(line, self.line_bytes) => {}
-            Settled::Lenders { slab, offset } if (slab.0 as usize) < ELSEWHERE => {
-                self.by_slab.count(slab);
-                return (want.traced, want.offset) = (Traced::new(line, slab.0 as usize), offset);
+            Settled::Lenders { slab, offset } => {
+                return (self.take_ticket(slab) as usize) << TICKET_SHIFT | offset as usize;
             }
-            Settled::Mapped => return,
-            Settled::Lenders { .. } | Settled::Zero => {}
+            Settled::Mapped => return line,
+            Settled::Zero => {}
         }
-        if let Some((_, addresses)) = self.stores {
-            // SAFETY: the position is below the capacity.
-            unsafe { addresses.add(self.used).write(line) };
-        }
+        let place = self.data + self.used * self.line_bytes;
         self.used += 1;
-        want.traced = Traced::new(line, self.used);
-        let place = self.place_of(want.traced);
         // SAFETY: the position is this line's until the window ends.
         self.fragile |= unsafe { self.transfer.fetch(line..line + self.line_bytes, place, Class::Demand) };
+        place
+    }
+
+    fn take_ticket(&mut self, slab: Slab) -> u32 {
+        let index = slab.0 as usize;
+        if index >= self.tickets.len() {
+            self.tickets.resize(index + 1, 0);
+        }
+        if self.tickets[index] == 0 {
+            self.tickets[index] = narrow(self.requests.len()) << RANK_BITS;
+            self.requests.push((slab, 0));
+        }
+        self.tickets[index] += 1;
+        self.tickets[index] - 1
+    }
+
+    /// The second pass.
+    #[inline(never)]
+    #[expect(clippy::cast_possible_truncation, reason = "the offset is the low half")]
+    fn assign_positions(&self, wants: &mut [Traced]) {
+        let (requests, offsets, data, line_bytes) = (&self.requests[..], self.offsets, self.data, self.line_bytes);
+        for Traced { place, .. } in wants {
+            let (request, ticket) = (*place >> (TICKET_SHIFT + RANK_BITS), *place >> TICKET_SHIFT);
+            if request != 0 {
+                let position = requests[request].1 + ticket % (1 << RANK_BITS);
+                // SAFETY: the position is below the capacity.
+                unsafe { offsets.add(position).write(*place as u32) };
+                *place = data + position * line_bytes;
+            }
+        }
+    }
+
+    fn submit(&mut self) {
+        let _signals = SignalMask::block();
+        for (slab, start) in self.requests.drain(1..) {
+            let count = std::mem::take(&mut self.tickets[slab.0 as usize]) as usize % (1 << RANK_BITS);
+            let (offsets, bytes) = (span(self.offsets.wrapping_add(start) as usize, count), count * self.line_bytes);
+            let into = span(self.data + start * self.line_bytes, bytes);
+            let op = Op::Gather { width: narrow(self.line_bytes), offsets, into };
+            // SAFETY: these positions are not used before `wait`.
+            unsafe { self.transfer.read(slab, Class::Demand, op, bytes) };
+        }
     }
 
     pub fn has_arrived(&self) -> bool {
@@ -179,14 +191,13 @@ impl Lines {
         self.transfer.wait();
     }
 
-    /// Starts to write the marked bytes home. If there are any, it returns true and the lines must be cleared.
-    pub fn drain(&mut self) -> bool {
-        let (data, line_bytes, distance) = (self.data, self.line_bytes, self.marks_distance());
-        let Some((outbox, addresses)) = &mut self.stores else { return false };
-        // SAFETY: every used position has its address and its marks.
-        let addresses = unsafe { &*span::<usize>(*addresses as usize, self.used) }.iter().enumerate();
-        let elements = addresses.map(|(position, &address)| Element { address, data: data + position * line_bytes });
-        // SAFETY: as above.
+    /// Starts to write the marked bytes of `lines` home. If there are any, it returns true and they must be cleared.
+    pub fn drain(&mut self, lines: &[Traced]) -> bool {
+        let (line_bytes, distance) = (self.line_bytes, self.marks_distance());
+        let Some(outbox) = &mut self.outbox else { return false };
+        let buffered = lines.iter().filter(|traced| traced.place != traced.line);
+        let elements = buffered.map(|traced| Element { address: traced.line, data: traced.place });
+        // SAFETY: every buffered line has its marks.
         let marked = elements.filter(|element| marks::any(unsafe { &*span(element.data + distance, line_bytes) }));
         let any = marked.clone().next().is_some();
         if any {
@@ -198,7 +209,7 @@ impl Lines {
 
     /// Returns once everything drained has reached its home.
     pub fn finish_drains(&mut self) {
-        self.stores.iter_mut().for_each(|(outbox, _)| outbox.wait());
+        self.outbox.iter_mut().for_each(Outbox::wait);
     }
 
     /// Forgets every line. They have been drained.

@@ -17,7 +17,7 @@ thread_local! {
     static HELD_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
-pub(super) struct Loan(Buffer);
+pub(crate) struct Loan(Buffer);
 
 impl Loan {
     pub fn new(job: &Job, bytes: usize) -> Option<Self> {

@@ -18,7 +18,9 @@ mod transfer;
 
 use std::ops::Range;
 
-use farside_abi::{Kind, Section};
+use farside_abi::{Kind, Order, Section};
+
+pub(crate) use self::loan::Loan;
 
 use crate::job::Job;
 use crate::port::Port;
@@ -58,9 +60,12 @@ pub(crate) trait Buffers {
     fn begin_window(&mut self, _iterations: usize) {}
 
     /// Queues requests for what the scout's last round wanted. False if it wanted nothing.
-    fn send(&mut self, _is_own_scout: bool) -> bool {
+    fn send(&mut self) -> bool {
         false
     }
+
+    /// Its scout has finished, and all that it wanted has arrived. The real loop may now use that.
+    fn seal(&mut self) {}
 
     /// Turns its windows, and the calls of a scout, to a second set of buffers, or back. False if it can have none.
     fn face_ahead(&mut self, _ahead: bool) -> bool {
@@ -85,8 +90,8 @@ pub(crate) struct Ask {
     pub address: usize,
     /// The range of the claimed object that it is in.
     pub object: Range<usize>,
-    /// Its iteration in the window of the section's scout.
-    pub iteration: u16,
+    /// Its place in the window of the section's scout.
+    pub order: Order,
 }
 
 /// The outcome of [`Buffers::access`].

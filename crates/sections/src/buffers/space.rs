@@ -2,22 +2,20 @@
 
 use std::ops::Range;
 
-use farside_abi::{MAX_WIDTH, Traced, Want};
+use farside_abi::{MAX_WIDTH, Order, Traced};
 
-use super::lines::{ELSEWHERE, Lines};
+use super::lines::Lines;
 use super::loan::Loan;
-use super::span;
 use super::table::Table;
 use super::trace::Trace;
 use crate::job::Job;
 use crate::tally::Tally;
 
 pub(super) const FEWEST_LINES: usize = 5 * MAX_WIDTH;
+/// A scout remembers entries by 16 bits.
 const MOST_LINES: usize = 60 << 10;
 const MOST_DATA_BYTES: usize = 1280 << 10;
-/// A round that wants less than this share of the trace has only stragglers.
-const STRAGGLERS_DIVISOR: usize = 8;
-/// How many wants ahead the table's entries are prefetched.
+/// How many wants ahead the table's cells are prefetched.
 const PROBES_AHEAD: usize = 12;
 
 /// What a gather's lines are like.
@@ -32,11 +30,9 @@ pub(super) struct Space {
     shape: Shape,
     pub capacity: usize,
     pub trace: Trace,
+    /// Every line if they are aligned; else only those that nobody foresaw.
     table: Table,
     pub lines: Lines,
-    wants: usize,
-    /// How many lines this round may want.
-    room: usize,
     /// The iterations of its window, and whether that ran out of room.
     pub iterations: usize,
     pub overflowed: bool,
@@ -49,12 +45,17 @@ pub(super) struct Full;
 
 impl Shape {
     fn table_lines(self, capacity: usize) -> usize {
-        if self.aligned { capacity } else { (capacity / 8).max(FEWEST_LINES / 4) }
+        if self.aligned { capacity } else { (capacity / 16).max(FEWEST_LINES / 4) }
     }
 
     /// The largest window that the budget allows. One that only loads may have two.
     pub fn most_lines(self, job: &Job) -> usize {
-        let bytes_per_line = if self.stores { 64 + 5 * self.line_bytes } else { 2 * (34 + self.line_bytes) };
+        let bookkeeping_bytes = if self.aligned { 60 } else { 26 };
+        let bytes_per_line = if self.stores {
+            bookkeeping_bytes + 12 + 5 * self.line_bytes
+        } else {
+            2 * (bookkeeping_bytes + self.line_bytes)
+        };
         let lines = job.thread_share_bytes() / 16 / bytes_per_line;
         lines.min(MOST_DATA_BYTES / self.line_bytes).clamp(FEWEST_LINES, MOST_LINES)
     }
@@ -64,8 +65,7 @@ impl Space {
     pub fn new(job: &Job, shape: Shape, capacity: usize, tally: &'static Tally) -> Option<Self> {
         let capacity = capacity.next_multiple_of(16);
         let table = Trace::bytes_for(capacity);
-        let wants = table + Table::bytes_for(shape.table_lines(capacity));
-        let lines = wants + capacity * size_of::<Want>();
+        let lines = table + Table::bytes_for(shape.table_lines(capacity));
         let memory = Loan::new(job, lines + Lines::bytes_for(capacity, shape.line_bytes, shape.stores))?;
         let start = memory.address();
         // SAFETY: each part has its own bytes of `memory`, which is dropped last.
@@ -76,8 +76,6 @@ impl Space {
                 trace: Trace::new(start, capacity),
                 table: Table::new(start + table, shape.table_lines(capacity)),
                 lines: Lines::new(job, start + lines, capacity, shape.line_bytes, shape.stores, tally)?,
-                wants: start + wants,
-                room: 0,
                 iterations: 0,
                 overflowed: false,
                 _memory: memory,
@@ -97,115 +95,85 @@ impl Space {
         self.lines.clear();
         self.trace.clear();
         self.table.reset(self.shape.table_lines(lines).max(FEWEST_LINES / 4));
-        self.begin_round();
-    }
-
-    fn begin_round(&mut self) {
-        let room = self.capacity - self.used();
-        self.room = if self.shape.aligned { room.min(self.table.room()) } else { room };
-        let (wants, head) = (self.wants, self.trace.head());
-        (head.next_want, head.wants_end) = (wants, 0);
-    }
-
-    #[inline]
-    fn wanted(&mut self) -> usize {
-        (self.trace.head().next_want - self.wants) / size_of::<Want>()
-    }
-
-    #[inline]
-    pub fn look_up(&mut self, line: usize) -> Option<usize> {
-        let traced = *(self.table.len() > 0).then(|| self.table.get(line))??;
-        Some(self.lines.place_of(traced))
-    }
-
-    /// Finds a line for the real loop.
-    #[inline]
-    pub fn find(&mut self, line: usize, iteration: u16) -> Option<usize> {
-        self.trace.find(line, iteration).map(|traced| self.lines.place_of(traced)).or_else(|| self.look_up(line))
-    }
-
-    /// Finds a line for the scout, or wants it.
-    #[inline]
-    pub fn peek(&mut self, line: usize, iteration: u16, object: &Range<usize>) -> Result<Option<usize>, Full> {
-        if self.trace.len() > 0 {
-            if let Some(traced) = self.trace.find_ahead(line, iteration) {
-                return Ok(Some(self.lines.place_of(traced)));
-            }
-        } else if self.table.len() == 0 && !self.shape.aligned {
-            // Nothing can be found, so the scout may as well note its wants by itself.
-            let (wants_end, span) = (self.wants + self.room * size_of::<Want>(), object.len() - self.shape.line_bytes);
-            let head = self.trace.head();
-            (head.wants_end, head.low, head.span) = (wants_end, object.start, span);
-        }
-        let (found, wanted, next) = (self.look_up(line), self.wanted(), self.trace.head().next_want as *mut Want);
-        // SAFETY: the wants before `next` have been written.
-        let is_repeat = wanted > 0 && unsafe { next.sub(1).read() }.traced.line() == line;
-        if is_repeat || (found.is_some() && !self.shape.aligned) {
-            return Ok(found);
-        }
-        if wanted >= self.room {
-            self.overflowed = true;
-            return found.map(Some).ok_or(Full);
-        }
-        let after = u16::try_from(self.trace.cursor()).expect("a trace has fewer than 65,536 lines");
-        // SAFETY: `room` is at most the capacity.
-        unsafe { next.write(Want { traced: Traced::new(line, 0), offset: 0, iteration, after }) };
-        self.trace.head().next_want += size_of::<Want>();
-        Ok(found)
-    }
-
-    /// Queues requests for what the round wanted. Only its own scout's wants can enter the trace. False if there were none.
-    pub fn request(&mut self, is_own_scout: bool) -> bool {
-        // SAFETY: they have been written, and nothing else refers to them.
-        let wants = unsafe { &mut *span::<Want>(self.wants, self.wanted().min(self.room)) };
-        let are_few = !is_own_scout || wants.len() * STRAGGLERS_DIVISOR < self.trace.len();
-        let are_stragglers = are_few && wants.len() <= self.table.room();
-        if self.shape.aligned || are_stragglers {
-            self.request_by_table(wants);
-        } else if is_own_scout {
-            self.lines.request(wants);
-        }
-        if is_own_scout {
-            if !are_stragglers {
-                self.trace.merge(wants);
-            }
-            self.trace.set_cursor(0);
-        }
-        self.begin_round();
-        !wants.is_empty()
     }
 
     /// How many lines `fetch` has room for.
     pub fn fetch_room(&self) -> usize {
-        self.room.min(self.table.room())
+        (self.capacity - self.lines.used()).min(self.table.room()).saturating_sub(self.trace.unrequested())
     }
 
-    /// Fetches lines that nobody foresaw.
+    /// How many more lines the scout may want in this round.
+    fn room(&self) -> usize {
+        let unfetched = (self.capacity - self.lines.used()).saturating_sub(self.trace.unrequested());
+        (self.capacity - self.trace.len()).min(if self.shape.aligned { self.fetch_room() } else { unfetched })
+    }
+
+    #[inline]
+    pub fn look_up(&mut self, line: usize) -> Option<usize> {
+        (self.table.len() > 0).then(|| self.table.get(line))?
+    }
+
+    /// Finds a line for the real loop.
+    #[inline]
+    pub fn find(&mut self, line: usize, order: Order) -> Option<usize> {
+        self.trace.find(line, order).or_else(|| self.look_up(line))
+    }
+
+    /// Finds a line for the scout, or wants it. Either way it is then the trace's last.
+    pub fn peek(&mut self, line: usize, order: Order, object: &Range<usize>) -> Result<Option<usize>, Full> {
+        let found = self.look_up(line);
+        if self.trace.is_sealed() || self.trace.last().is_some_and(|last| last.line == line && last.place == 0) {
+            return Ok(found);
+        }
+        let room = self.room();
+        if room == 0 {
+            self.overflowed = true;
+            return Err(Full);
+        }
+        self.trace.open(&(object.start..object.end - self.shape.line_bytes + 1), self.trace.len() + room);
+        self.trace.push(Traced { line, place: found.unwrap_or(0) }, order);
+        Ok(found)
+    }
+
+    /// Queues requests for what the round wanted. False if that was nothing.
+    pub fn request(&mut self) -> bool {
+        let wants = self.trace.take_round();
+        if self.shape.aligned {
+            Self::request_by_table(&mut self.table, &mut self.lines, wants);
+        } else {
+            self.lines.request(wants);
+        }
+        !wants.is_empty()
+    }
+
+    /// Fetches lines that nobody foresaw. A walk that has not sealed the trace by now never will.
     pub fn fetch(&mut self, lines: impl Iterator<Item = usize>) {
-        let want = |line| Want { traced: Traced::new(line, 0), offset: 0, iteration: 0, after: 0 };
-        self.request_by_table(&mut lines.map(want).collect::<Vec<_>>());
+        let mut wants: Vec<_> = lines.map(|line| Traced { line, place: 0 }).collect();
+        Self::request_by_table(&mut self.table, &mut self.lines, &mut wants);
         self.lines.wait();
-        self.begin_round();
+        self.trace.seal();
     }
 
-    /// Requests the wanted lines that the table lacks, and enters them there.
-    fn request_by_table(&mut self, wants: &mut [Want]) {
-        for place in 0..wants.len() {
-            wants.get(place + PROBES_AHEAD).into_iter().for_each(|ahead| self.table.prefetch(ahead.traced.line()));
-            let elsewhere = Traced::new(wants[place].traced.line(), ELSEWHERE);
-            if !self.table.add(elsewhere) {
-                wants[place].traced = elsewhere;
-            }
+    /// Lets the real loop at what the scout has requested.
+    pub fn seal(&mut self) {
+        self.lines.wait();
+        self.trace.seal();
+    }
+
+    /// Starts to write the marked bytes home. If there are any, it returns true and the space must be emptied.
+    pub fn drain(&mut self) -> bool {
+        self.lines.drain(self.table.lines())
+    }
+
+    /// Requests the wanted lines that the table lacks, and gives every want its place.
+    fn request_by_table(table: &mut Table, lines: &mut Lines, wants: &mut [Traced]) {
+        let known = table.len();
+        for index in 0..wants.len() {
+            wants.get(index + PROBES_AHEAD).into_iter().for_each(|ahead| table.prefetch(ahead.line));
+            wants[index].place = table.add(wants[index].line).unwrap_or(usize::MAX);
         }
-        self.lines.request(wants);
-        // A line's first want comes before its others.
-        for place in 0..wants.len() {
-            wants.get(place + PROBES_AHEAD).into_iter().for_each(|ahead| self.table.prefetch(ahead.traced.line()));
-            let traced = &mut wants[place].traced;
-            match self.table.get(traced.line()) {
-                Some(entry) if entry.number() == ELSEWHERE => *entry = *traced,
-                entry => *traced = entry.copied().unwrap_or(Traced::VACANT),
-            }
-        }
+        let numbered = table.lines();
+        lines.request(&mut numbered[known..]);
+        wants.iter_mut().for_each(|want| *want = numbered.get(want.place).copied().unwrap_or(Traced::VACANT));
     }
 }

@@ -1,17 +1,21 @@
-//! The table that finds a gathered line by its address, with linear probing.
+//! The table that finds a gathered line by its address, with linear probing. It numbers lines as they are added.
 
-use farside_abi::Traced;
+use farside_abi::{FAR_BITS, Traced};
 
 use super::{span, zero};
 
 const HASH_FACTOR: usize = 0x9e37_79b9_7f4a_7c15;
 /// Probes run on past the end instead of wrapping round.
-const TAIL_ENTRIES: usize = 128;
+const TAIL_CELLS: usize = 128;
 const FEWEST_BITS: u32 = 6;
+/// A cell holds a line's distance from the start of far memory, and below that its number. The first far line is
+/// never allocated, so zero is vacant.
+const NUMBER_BITS: u32 = usize::BITS - FAR_BITS;
 
 pub(super) struct Table {
-    address: usize,
-    most_bits: u32,
+    cells: usize,
+    lines: usize,
+    capacity: usize,
     bits: u32,
     len: usize,
 }
@@ -21,26 +25,31 @@ impl Table {
         (lines * 8 / 5).next_power_of_two().ilog2().max(FEWEST_BITS)
     }
 
-    /// The memory that a table of up to `lines` needs.
-    pub fn bytes_for(lines: usize) -> usize {
-        size_of::<Traced>() * ((1 << Self::bits_for(lines)) + TAIL_ENTRIES)
+    fn cells_bytes(bits: u32) -> usize {
+        size_of::<usize>() * ((1 << bits) + TAIL_CELLS)
+    }
+
+    /// The memory that a table of up to `capacity` lines needs.
+    pub fn bytes_for(capacity: usize) -> usize {
+        Self::cells_bytes(Self::bits_for(capacity)) + capacity * size_of::<Traced>()
     }
 
     /// # Safety
     ///
-    /// The table must own `bytes_for(lines)` at `address`, aligned to eight.
-    pub unsafe fn new(address: usize, lines: usize) -> Self {
-        let mut table = Self { address, most_bits: Self::bits_for(lines), bits: FEWEST_BITS, len: 1 };
+    /// The table must own `bytes_for(capacity)` at `address`, aligned to eight.
+    pub unsafe fn new(address: usize, capacity: usize) -> Self {
+        let lines = address + Self::cells_bytes(Self::bits_for(capacity));
+        let mut table = Self { cells: address, lines, capacity, bits: FEWEST_BITS, len: 1 };
         table.reset(0);
         table
     }
 
     /// Empties the table, and sizes it for `lines`: a small one is quicker to empty, and stays in the processor's cache.
     pub fn reset(&mut self, lines: usize) {
-        let bits = Self::bits_for(lines).min(self.most_bits);
+        let bits = Self::bits_for(lines.min(self.capacity));
         if self.len > 0 || bits > self.bits {
-            // SAFETY: the table owns these entries.
-            unsafe { zero(self.address, size_of::<Traced>() * ((1 << bits) + TAIL_ENTRIES)) };
+            // SAFETY: the table owns these cells.
+            unsafe { zero(self.cells, Self::cells_bytes(bits)) };
         }
         (self.bits, self.len) = (bits, 0);
     }
@@ -51,7 +60,14 @@ impl Table {
 
     /// How many more lines fit before probes grow long.
     pub fn room(&self) -> usize {
-        ((5usize << self.bits) / 8).saturating_sub(self.len)
+        ((5usize << self.bits) / 8).min(self.capacity).saturating_sub(self.len)
+    }
+
+    /// Its lines, by their numbers.
+    #[inline]
+    pub fn lines(&mut self) -> &mut [Traced] {
+        // SAFETY: the table owns them, and has written so many.
+        unsafe { &mut *span(self.lines, self.len) }
     }
 
     #[inline]
@@ -61,28 +77,37 @@ impl Table {
 
     #[inline]
     pub fn prefetch(&self, line: usize) {
-        crate::scout::prefetch(self.address + size_of::<Traced>() * self.first_index(line));
+        crate::scout::prefetch(self.cells + size_of::<usize>() * self.first_index(line));
     }
 
-    /// The line's entry, or the vacant one where it would go.
+    /// The line's cell, or the vacant one where it would go.
     #[inline]
-    fn probe(&mut self, line: usize) -> Option<&mut Traced> {
-        // SAFETY: the table owns these entries.
-        let entries = unsafe { &mut *span::<Traced>(self.address, (1 << self.bits) + TAIL_ENTRIES) };
-        entries[self.first_index(line)..].iter_mut().find(|entry| **entry == Traced::VACANT || entry.line() == line)
+    fn probe(&mut self, line: usize) -> Option<&mut usize> {
+        // SAFETY: the table owns these cells.
+        let cells = unsafe { &mut *span::<usize>(self.cells, (1 << self.bits) + TAIL_CELLS) };
+        let matches = |cell: usize| cell == 0 || (cell ^ line << NUMBER_BITS) >> NUMBER_BITS == 0;
+        cells[self.first_index(line)..].iter_mut().find(|cell| matches(**cell))
     }
 
+    /// The place of a far line.
     #[inline]
-    pub fn get(&mut self, line: usize) -> Option<&mut Traced> {
-        self.probe(line).filter(|entry| **entry != Traced::VACANT)
+    pub fn get(&mut self, line: usize) -> Option<usize> {
+        let cell = *self.probe(line).filter(|cell| **cell != 0)?;
+        Some(self.lines()[cell % (1 << NUMBER_BITS)].place)
     }
 
-    /// False if its line is there already, or if there is no place for it.
+    /// The number of a far line, which is added without a place if it is new. `None` if it does not fit.
     #[inline]
-    pub fn add(&mut self, traced: Traced) -> bool {
-        let added = self.probe(traced.line()).filter(|entry| **entry == Traced::VACANT).map(|entry| *entry = traced);
-        self.len += usize::from(added.is_some());
-        added.is_some()
+    pub fn add(&mut self, line: usize) -> Option<usize> {
+        let (number, is_full) = (self.len, self.len == self.capacity);
+        let cell = self.probe(line)?;
+        if *cell != 0 {
+            return Some(*cell % (1 << NUMBER_BITS));
+        }
+        *cell = (!is_full).then_some(line << NUMBER_BITS | number)?;
+        self.len += 1;
+        self.lines()[number] = Traced { line, place: 0 };
+        Some(number)
     }
 }
 
@@ -103,12 +128,13 @@ mod tests {
             let mut table = unsafe { Table::new(memory.as_mut_ptr() as usize, 300) };
             table.reset(300);
             let mut model = HashMap::new();
-            for (number, line) in offsets.into_iter().map(|offset| FAR_BASE + offset * stride).enumerate() {
-                let traced = Traced::new(line, number);
-                if table.add(traced) {
-                    prop_assert_eq!(model.insert(line, traced), None);
+            for (place, line) in offsets.into_iter().map(|offset| FAR_BASE + offset * stride).enumerate() {
+                prop_assert_eq!(table.get(line), model.get(&line).copied());
+                if let Some(number) = table.add(line) {
+                    table.lines()[number].place = place;
+                    model.insert(line, place);
                 }
-                prop_assert_eq!(table.get(line).copied(), model.get(&line).copied());
+                prop_assert_eq!(table.len(), model.len());
             }
         }
     }

@@ -1,10 +1,12 @@
 //! The lines that a gather's accesses will want, in the order in which they will want them.
 //!
 //! Compiled code keeps a cursor in the trace, and an access hits if its line is at the cursor or just after it. So a
-//! hot loop reads memory in order, where a hash table would cost it a cache miss for each access. This file finds the
-//! place again when the loop strays from what its scout did.
+//! hot loop reads memory in order, where a hash table would cost it a cache miss for each access. This file merges the
+//! scout's rounds into that order, and finds the place again when the loop strays from what its scout did.
+//!
+//! Until a trace is *sealed* its entries may not have arrived, and its cursor is parked where it matches nothing.
 
-use farside_abi::{TRACE_AHEAD, TraceHead, Traced, Want};
+use farside_abi::{Order, TRACE_AHEAD, TraceHead, Traced};
 
 use super::span;
 
@@ -12,142 +14,174 @@ use super::span;
 const NEAR_ENTRIES: usize = 8;
 /// The same, once the loop is known to have strayed.
 const FAR_ENTRIES: usize = 64;
-/// A scout that has skipped iterations catches up in leaps of this many entries.
-const LEAP_ENTRIES: usize = 16;
-const HEAD_BYTES: usize = 64;
+static PARKING: [Traced; 2] = [Traced::VACANT; 2];
 
 pub(super) struct Trace {
-    pub head: *mut TraceHead,
-    /// Entries `1..=len`, with vacant ones before and after.
-    entries: *mut [Traced],
-    iterations: *mut [u16],
-    len: usize,
+    head: *mut TraceHead,
+    capacity: usize,
+    /// The entries that have been requested, and those of the first round that had any.
+    requested: usize,
+    first_round: usize,
+    is_sealed: bool,
+    /// The real loop's place while the cursor is parked.
+    parked_at: Option<*const Traced>,
 }
 
 impl Trace {
-    fn slots(capacity: usize) -> usize {
-        capacity + TRACE_AHEAD + 3
-    }
-
     /// The memory that a trace of up to `capacity` lines needs.
     pub fn bytes_for(capacity: usize) -> usize {
-        (HEAD_BYTES + Self::slots(capacity) * (size_of::<Traced>() + 2)).next_multiple_of(64)
+        (Self::orders_offset(capacity) + capacity * size_of::<Order>()).next_multiple_of(64)
+    }
+
+    fn orders_offset(capacity: usize) -> usize {
+        size_of::<TraceHead>() + (capacity + TRACE_AHEAD + 1) * size_of::<Traced>()
     }
 
     /// # Safety
     ///
-    /// The trace must own `bytes_for(capacity)` at `address`, aligned to eight.
+    /// The trace must own `bytes_for(capacity)` at `address`, which are initialised and aligned to eight.
     pub unsafe fn new(address: usize, capacity: usize) -> Self {
-        let (first, slots) = (address + HEAD_BYTES, Self::slots(capacity));
-        let iterations = span(first + slots * size_of::<Traced>(), slots);
-        let mut trace = Self { head: address as *mut TraceHead, entries: span(first, slots), iterations, len: 0 };
-        *trace.head() = TraceHead::default();
+        let head = address as *mut TraceHead;
+        let mut trace = Self { head, capacity, requested: 0, first_round: 0, is_sealed: false, parked_at: None };
+        trace.head().orders = (address + Self::orders_offset(capacity)) as *mut Order;
+        trace.head().before_first = Traced::VACANT;
         trace.clear();
         trace
     }
 
+    pub fn address(&self) -> usize {
+        self.head as usize
+    }
+
     #[inline]
-    pub fn head(&mut self) -> &mut TraceHead {
+    fn head(&mut self) -> &mut TraceHead {
         // SAFETY: the trace owns it, and compiled code is not running.
         unsafe { &mut *self.head }
     }
 
     #[inline]
-    fn parts(&mut self) -> (&mut [Traced], &mut [u16]) {
-        // SAFETY: as above.
-        unsafe { (&mut *self.entries, &mut *self.iterations) }
-    }
-
     pub fn len(&self) -> usize {
-        self.len
+        // SAFETY: as above.
+        unsafe { (*self.head).len }
     }
 
     #[inline]
-    pub fn cursor(&mut self) -> usize {
-        ((self.head().cursor - self.entries.addr()) / size_of::<Traced>()).min(self.len)
+    fn first(&self) -> *mut Traced {
+        self.head.wrapping_add(1).cast()
     }
 
+    /// Its entries, with one more for the end, and their orders.
     #[inline]
-    pub fn set_cursor(&mut self, entry: usize) {
-        self.head().cursor = self.entries.addr() + entry * size_of::<Traced>();
-    }
-
-    /// Makes every access miss until the cursor is set again.
-    pub fn park(&mut self) {
-        self.set_cursor(self.len + 1);
+    fn parts(&mut self) -> (&mut [Traced], &mut [Order]) {
+        let (len, orders) = (self.len(), self.head().orders);
+        // SAFETY: as above, and `len` is at most the capacity.
+        unsafe { (&mut *span(self.first() as usize, len + 1), &mut *span(orders as usize, len)) }
     }
 
     pub fn clear(&mut self) {
-        self.end_at(0);
-        let (entries, iterations) = self.parts();
-        (entries[0], iterations[0]) = (Traced::VACANT, 0);
-        self.set_cursor(0);
+        let head = self.head();
+        (head.cursor, head.len, head.room) = (PARKING.as_ptr(), 0, 0);
+        (self.requested, self.first_round, self.is_sealed, self.parked_at) = (0, 0, false, None);
     }
 
-    fn end_at(&mut self, len: usize) {
-        self.len = len;
-        let (entries, iterations) = self.parts();
-        entries[len + 1..len + 3].fill(Traced::VACANT);
-        iterations[len + 1..=len + LEAP_ENTRIES].fill(u16::MAX);
+    pub fn is_sealed(&self) -> bool {
+        self.is_sealed
     }
 
-    /// Finds a line for the scout, which may have skipped iterations. The cursor never moves back.
-    #[inline]
-    pub fn find_ahead(&mut self, line: usize, iteration: u16) -> Option<Traced> {
-        let (len, mut cursor) = (self.len, self.cursor());
-        let (entries, iterations) = self.parts();
-        while iterations[cursor + LEAP_ENTRIES] < iteration {
-            cursor += LEAP_ENTRIES;
+    /// Lets the scout append lines in `lines` by itself, until there are `room` entries.
+    pub fn open(&mut self, lines: &std::ops::Range<usize>, room: usize) {
+        let (room, head) = (room.min(self.capacity), self.head());
+        (head.low, head.span, head.room) = (lines.start, lines.len(), room);
+    }
+
+    /// The entries that have not been requested yet.
+    pub fn unrequested(&self) -> usize {
+        self.len() - self.requested
+    }
+
+    pub fn last(&mut self) -> Option<Traced> {
+        self.len().checked_sub(1).map(|last| self.parts().0[last])
+    }
+
+    /// There is room, and it is not sealed.
+    pub fn push(&mut self, traced: Traced, order: Order) {
+        let len = self.len();
+        assert!(len < self.capacity && !self.is_sealed, "a gather wants no more than it has room for");
+        self.head().len += 1;
+        let (entries, orders) = self.parts();
+        (entries[len], orders[len]) = (traced, order);
+    }
+
+    /// Ends a round. The caller gives each of the entries that it has added a place, unless it has one.
+    pub fn take_round(&mut self) -> &mut [Traced] {
+        let round = self.requested..self.len();
+        self.requested = round.end;
+        if round.start == 0 {
+            self.first_round = round.end;
         }
-        cursor += iterations[cursor + 1..][..LEAP_ENTRIES].iter().filter(|&&other| other < iteration).count();
-        let own = (cursor + 1..=len.min(cursor + NEAR_ENTRIES)).take_while(|&entry| iterations[entry] <= iteration);
-        let mut near = own.chain((cursor.saturating_sub(2).max(1)..=cursor).rev());
-        let found = near.find(|&entry| entries[entry].line() == line);
-        let traced = found.map(|entry| entries[entry]);
-        self.set_cursor(found.map_or(cursor, |entry| entry.max(cursor)));
-        traced
+        self.head().room = 0;
+        &mut self.parts().0[round]
     }
 
-    /// Finds a line for the real loop, which is in `iteration` of the window.
-    pub fn find(&mut self, line: usize, iteration: u16) -> Option<Traced> {
-        let (len, cursor) = (self.len, self.cursor());
-        let (entries, iterations) = self.parts();
-        let search = |from: usize, reach: usize| {
-            let mut near = (from..=(from + reach).min(len)).chain((from.saturating_sub(NEAR_ENTRIES)..from).rev());
-            near.find(|&entry| entries[entry].line() == line)
-        };
-        let is_in_step = iterations[cursor] <= iteration && iteration <= iterations[cursor + 1].saturating_add(1);
-        let found = match search(cursor, NEAR_ENTRIES) {
-            Some(entry) if iterations[entry] <= iteration.saturating_add(1) => Some(entry),
-            None if is_in_step && iterations[cursor + NEAR_ENTRIES] > iteration => return None,
-            _ => search(iterations[..=len].partition_point(|&other| other < iteration), FAR_ENTRIES),
-        }?;
-        let traced = entries[found];
-        self.set_cursor(found);
-        Some(traced)
-    }
-
-    /// Puts wants in their places. There is room.
-    pub fn merge(&mut self, wants: &[Want]) {
-        let (mut old, len) = (self.len, self.len + wants.len());
-        let (entries, iterations) = self.parts();
-        if old == 0 {
-            entries[1..].iter_mut().zip(wants).for_each(|(entry, want)| *entry = want.traced);
-            iterations[1..].iter_mut().zip(wants).for_each(|(iteration, want)| *iteration = want.iteration);
-            return self.end_at(len);
+    /// Puts what was requested in program order, and lets the real loop at it. It has all arrived.
+    pub fn seal(&mut self) {
+        if std::mem::replace(&mut self.is_sealed, true) {
+            return;
         }
-        for (earlier, want) in wants.iter().enumerate().rev() {
-            while old > want.after.into() {
-                (entries[old + earlier + 1], iterations[old + earlier + 1]) = (entries[old], iterations[old]);
-                old -= 1;
+        let (len, mut earlier) = (self.requested, self.first_round);
+        (self.head().len, self.head().room) = (len, 0);
+        let (entries, orders) = self.parts();
+        let mut later: Vec<_> = (earlier..len).map(|entry| (orders[entry], entries[entry])).collect();
+        // Each round is in order already, which this sort notices.
+        later.sort_by_key(|&(order, _)| order);
+        for (before, &(order, traced)) in later.iter().enumerate().rev() {
+            let stay = orders[..earlier].iter().rposition(|&other| other <= order).map_or(0, |last| last + 1);
+            if stay < earlier {
+                entries.copy_within(stay..earlier, stay + before + 1);
+                orders.copy_within(stay..earlier, stay + before + 1);
             }
-            (entries[old + earlier + 1], iterations[old + earlier + 1]) = (want.traced, want.iteration);
+            (entries[stay + before], orders[stay + before], earlier) = (traced, order, stay);
         }
-        self.end_at(len);
+        entries[len] = Traced::VACANT;
+        self.head().cursor = self.first().wrapping_sub(1);
+    }
+
+    /// Makes every access miss until `unpark`.
+    pub fn park(&mut self) {
+        self.parked_at = Some(std::mem::replace(&mut self.head().cursor, PARKING.as_ptr()));
+    }
+
+    pub fn unpark(&mut self) {
+        if let Some(cursor) = self.parked_at.take() {
+            self.head().cursor = cursor;
+        }
+    }
+
+    /// Finds the place of a line for the real loop, which is in the iteration of `order`. It is not parked.
+    pub fn find(&mut self, line: usize, order: Order) -> Option<usize> {
+        if !self.is_sealed || self.len() == 0 {
+            return None;
+        }
+        let (len, first) = (self.len(), self.first());
+        let cursor = self.head().cursor.addr().saturating_sub(first.addr()) / size_of::<Traced>();
+        let (entries, orders) = self.parts();
+        let search = |from: usize, reach: usize| {
+            let mut near = (from..(from + reach).min(len)).chain((from.saturating_sub(NEAR_ENTRIES)..from).rev());
+            near.find(|&entry| entries[entry].line == line)
+        };
+        let iteration_of = |entry: usize| orders.get(entry).map_or(usize::MAX, |other| other.iteration());
+        let iteration = order.iteration();
+        let is_in_step = iteration_of(cursor) <= iteration && iteration <= iteration_of(cursor + 1).saturating_add(1);
+        let found = match search(cursor, NEAR_ENTRIES) {
+            Some(entry) if iteration_of(entry) <= iteration + 1 => Some(entry),
+            None if is_in_step && iteration_of(cursor + NEAR_ENTRIES) > iteration => return None,
+            _ => search(orders.partition_point(|&other| other < order), FAR_ENTRIES),
+        }?;
+        let place = entries[found].place;
+        self.head().cursor = first.wrapping_add(found);
+        Some(place)
     }
 }
-
-const _: () = assert!(size_of::<TraceHead>() <= HEAD_BYTES && LEAP_ENTRIES <= TRACE_AHEAD);
 
 #[cfg(test)]
 mod tests {
@@ -163,20 +197,17 @@ mod tests {
         let line = |iteration: u16, round: u16| FAR_BASE + usize::from(10 * iteration + round + 1);
         // Iteration `i` follows a chain of `i % 3 + 1` lines, one more in each round.
         for round in 0..3 {
-            let mut wants = Vec::new();
             for iteration in (0..100).filter(|iteration| iteration % 3 >= round) {
-                (0..round).for_each(|hop| assert!(trace.find_ahead(line(iteration, hop), iteration).is_some()));
-                assert_eq!(trace.find_ahead(line(iteration, round), iteration), None);
-                let (traced, after) = (Traced::new(line(iteration, round), 7), u16::try_from(trace.cursor()).unwrap());
-                wants.push(Want { traced, offset: 0, iteration, after });
+                trace.push(Traced { line: line(iteration, round), place: 0 }, Order::of(iteration));
             }
-            trace.merge(&wants);
-            trace.set_cursor(0);
+            trace.take_round().iter_mut().for_each(|traced| traced.place = traced.line + 7);
         }
+        assert_eq!(trace.find(line(0, 0), Order::of(0)), None);
+        trace.seal();
         let chains = (0..100).flat_map(|iteration| (0..=iteration % 3).map(move |round| line(iteration, round)));
-        assert!(trace.parts().0[1..].iter().zip(chains).all(|(entry, line)| entry.line() == line));
-        assert_eq!(trace.find(line(80, 2), 80), Some(Traced::new(line(80, 2), 7)));
-        assert_eq!(trace.find(line(4, 1), 4), Some(Traced::new(line(4, 1), 7)));
-        assert_eq!(trace.find(line(4, 2), 4), None);
+        assert!(trace.parts().0.iter().map(|entry| entry.line).eq(chains.chain([Traced::VACANT.line])));
+        assert_eq!(trace.find(line(80, 2), Order::of(80)), Some(line(80, 2) + 7));
+        assert_eq!(trace.find(line(4, 1), Order::of(4)), Some(line(4, 1) + 7));
+        assert_eq!(trace.find(line(4, 2), Order::of(4)), None);
     }
 }

@@ -12,6 +12,7 @@ use farside_cache::SignalMask;
 use super::Frame;
 use crate::buffers::Buffers;
 use crate::scout::{Launch, Outcome, Phase, Reader, Stride};
+use crate::section::Section;
 
 /// Enough for the rounds of a hash probe.
 const INSTALMENTS: i64 = 10;
@@ -72,7 +73,7 @@ impl Scouting<'_> {
                     frame.fed_by(scout).for_each(|buffers| buffers.begin_window(iterations));
                     let walk = &mut frame.scouts.leads[scout].walk;
                     walk.launch(launch);
-                    walk.begin(iterations, past_end, fuel);
+                    walk.begin(frame.job, iterations, past_end, fuel);
                 }
             }
             self.run(scout, usize::MAX, true);
@@ -105,7 +106,7 @@ impl Scouting<'_> {
                 self.frame().gathers().for_each(|buffers| buffers.receive());
             }
             if phase == Phase::Done {
-                return;
+                return self.frame().fed_by(scout).for_each(|buffers| buffers.seal());
             }
             self.frame().scouts.leads[scout].walk.next_round();
         }
@@ -143,11 +144,11 @@ impl Scouting<'_> {
         }
         let lead = &mut frame.scouts.leads[scout];
         let (mut slot, was_ahead) = (*lead.slot(), lead.is_ahead);
-        let (function, arguments) = lead.walk.prepare(&mut slot, iterations);
+        let (route, arguments) = lead.walk.prepare(&mut slot, iterations);
         *lead.slot() = slot;
         let windows = frame.windows();
         // SAFETY: the walk was launched with this frame's scout, and the frame is not borrowed.
-        unsafe { function(windows, arguments) };
+        unsafe { (route.function)(windows, arguments) };
         drop(stacks);
 
         let frame = self.frame();
@@ -200,7 +201,7 @@ impl Frame {
         {
             self.fed_by(scout).for_each(|buffers| buffers.begin_window(iterations));
             let lead = &mut self.scouts.leads[scout];
-            lead.walk.begin(iterations, past_end, fuel);
+            lead.walk.begin(self.job, iterations, past_end, fuel);
             lead.is_ahead = true;
         }
         self.face_ahead(scout, false);
@@ -208,26 +209,19 @@ impl Frame {
 
     /// Requests what a round wanted, for the real loop to wait for. False if it wanted nothing.
     fn send(&mut self, scout: usize) -> bool {
-        if self.claims.iter().all(|claim| self.sections[claim.section].spec.kind != Kind::Gather) {
+        let is_gathered = |section: &Section| section.spec.kind == Kind::Gather && !section.claimed.is_empty();
+        if !self.sections.iter().any(is_gathered) {
             return false;
         }
         let _signals = SignalMask::block();
-        let mut sent = false;
-        for section in self.sections.iter_mut().filter(|section| section.spec.kind == Kind::Gather) {
-            let is_own = section.scout() == Some(scout);
-            sent |= section.buffers.as_mut().is_some_and(|buffers| buffers.send(is_own));
-        }
+        let sent = self.fed_by(scout).fold(false, |sent, buffers| buffers.send() | sent);
         self.job.cache.lane().flush();
         sent
     }
 
     /// The same ahead of the real loop. Nobody waits for these, so they must go only to buffers that it cannot see.
     fn send_ahead(&mut self, scout: usize) -> bool {
-        let _signals = SignalMask::block();
-        let is_ahead = self.scouts.leads[scout].is_ahead && self.face_ahead(scout, true);
-        let sent = is_ahead && self.fed_by(scout).fold(false, |sent, buffers| buffers.send(true) | sent);
-        self.job.cache.lane().flush();
-        sent
+        self.scouts.leads[scout].is_ahead && self.face_ahead(scout, true) && self.send(scout)
     }
 
     #[inline]
@@ -250,7 +244,6 @@ impl Frame {
         let claims = self.claims.iter().filter(|claim| self.sections[claim.section].spec.kind == Kind::Gather);
         for (section, object) in claims.map(|claim| (claim.section, claim.object)).collect::<Vec<_>>() {
             if !object.is_kept() && self.sections[section].reside(self.job, object) {
-                self.sections.iter_mut().for_each(|section| section.traces_residents = false);
                 self.clear(section);
             }
         }

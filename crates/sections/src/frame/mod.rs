@@ -9,11 +9,11 @@ use std::ops::Range;
 use std::ptr::NonNull;
 use std::time::Duration;
 
-use farside_abi::{FAR_BASE, FAR_BITS, Kind, LINE_BYTES, Nest, Window};
+use farside_abi::{FAR_BASE, FAR_BITS, Kind, LINE_BYTES, Nest, Order, Window};
 use farside_cache::Object;
 
 pub(crate) use self::look_ahead::look_ahead;
-use self::scouts::Scouts;
+use self::scouts::{Lead, Scouts};
 use crate::buffers::{Ask, Served};
 use crate::claims::{Claim, Claims};
 use crate::job::Job;
@@ -95,11 +95,7 @@ impl Frame {
         unsafe { slot(0).as_mut().frame = address };
         for (index, port) in frame.ports.iter().enumerate() {
             port.close();
-            let scout =
-                frame.sections[port.access.section as usize].scout().map_or(0, |scout| 1 + accesses.len() + scout);
-            port.edit(|window| {
-                (window.frame, window.index, window.scout) = (address, index, slot(scout).as_ptr() as usize)
-            });
+            port.edit(|window| (window.frame, window.index) = (address, index));
         }
         frame.scouts.adopt(address);
         NonNull::from(frame)
@@ -138,7 +134,7 @@ impl Frame {
             self.clear(section);
             self.sections[section].rest();
         }
-        self.scouts.leads.iter_mut().for_each(|lead| lead.pace.start_again());
+        self.scouts.leads.iter_mut().for_each(Lead::rest);
         self.quarrels.clear();
         self.needs_renewal = false;
     }
@@ -151,7 +147,7 @@ impl Frame {
         if self.sections[section].is_starved {
             self.sections[section].renew(self.job.cache, self.job.now());
         }
-        let iteration = self.sections[section].scout().map_or(0, |scout| self.scouts.leads[scout].iteration());
+        let order = Order::of(self.sections[section].scout().map_or(0, |scout| self.scouts.leads[scout].iteration()));
         if let Some(object) = self.claim(section, address)
             && let Some(buffers) = &mut self.sections[section].buffers
         {
@@ -159,7 +155,7 @@ impl Frame {
                 self.clear(section);
                 self.sections[section].stop_buffering(self.job.now());
             } else {
-                match buffers.access(&Ask { port, address, object, iteration }) {
+                match buffers.access(&Ask { port, address, object, order }) {
                     Served::At(pointer) => return pointer,
                     Served::Unforeseen(pointer) => {
                         self.sections[section].scout().into_iter().for_each(|scout| self.scouts.leads[scout].missed());
@@ -209,15 +205,10 @@ impl Frame {
         let is_contested = |quarrel: &Quarrel| quarrel.start == range.start && quarrel.count >= MOST_QUARRELS;
         if !range.contains(&address)
             || self.quarrels.iter().any(is_contested)
-            || (section.reside(self.job, object) && !section.traces_residents)
+            || section.reside(self.job, object)
             || !section.prepare_buffers(self.job)
         {
             return None;
-        }
-        if let Some(scout) = section.scout().filter(|_| section.spec.kind == Kind::Gather) {
-            let beside =
-                |other: &&mut Section| other.scout() == Some(scout) && other.spec.kind == Kind::Gather && !other.writes;
-            self.sections.iter_mut().filter(beside).for_each(|other| other.traces_residents = true);
         }
         self.make_way(&range, writes, Some(index));
         // Windows in place may cover the object.

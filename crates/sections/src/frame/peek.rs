@@ -1,6 +1,6 @@
 //! The accesses of a running scout.
 
-use farside_abi::{Kind, MAX_WIDTH};
+use farside_abi::{Kind, MAX_WIDTH, Order};
 
 use super::{FAR, Frame};
 use crate::buffers::{Ask, Peeked};
@@ -12,7 +12,7 @@ static ZEROS: [u8; MAX_WIDTH] = [0; MAX_WIDTH];
 impl Frame {
     /// Serves an access of the running scout. Zero means that it must do without.
     #[inline]
-    pub fn peek(&mut self, index: usize, address: usize) -> usize {
+    pub fn peek(&mut self, index: usize, address: usize, order: Order) -> usize {
         let port = self.ports[index];
         let section = port.access.section as usize;
         let may_claim = matches!(self.sections[section].spec.kind, Kind::Gather | Kind::Stream | Kind::Fields);
@@ -20,8 +20,8 @@ impl Frame {
             && let Some(object) = self.claim(section, address)
             && let Some(buffers) = &mut self.sections[section].buffers
         {
-            let (iteration, now) = self.scouts.peeking(section);
-            return match buffers.peek(&Ask { port, address, object, iteration }, now) {
+            let now = self.scouts.is_in_step(section, order);
+            return match buffers.peek(&Ask { port, address, object, order }, now) {
                 Peeked::At(pointer) => pointer,
                 Peeked::Later => 0,
                 Peeked::Full => {

@@ -2,7 +2,7 @@
 
 use std::ptr::NonNull;
 
-use farside_abi::Scout;
+use farside_abi::{Order, Scout};
 
 use crate::scout::{Outcome, Pace, Snapshot, Walk};
 
@@ -75,6 +75,12 @@ impl Lead {
         }
     }
 
+    /// Gives back its memory. Its sections' buffers have gone.
+    pub fn rest(&mut self) {
+        self.pace.start_again();
+        self.walk = Walk::default();
+    }
+
     /// Makes the loop look ahead afresh at its next iteration.
     pub fn give_up(&mut self) {
         let left = self.left();
@@ -91,7 +97,7 @@ impl Scouts {
         let lead = |slot| Lead {
             slot,
             pace: Pace::new(),
-            walk: Walk::new(),
+            walk: Walk::default(),
             is_ahead: false,
             has_moved: false,
             withheld: 0,
@@ -130,18 +136,17 @@ impl Scouts {
         self.epoch.replace(epoch) != Some(epoch)
     }
 
-    /// The running scout's iteration, and whether the real loop is about to make this very access to `section`.
+    /// Whether the real loop is about to make the very access to `section` that the running scout makes at `order`.
     #[inline]
-    pub fn peeking(&mut self, section: usize) -> (u16, bool) {
-        let at = self.leads[self.running].slot().at;
-        (u16::try_from(at).unwrap_or(u16::MAX), at == 0 && !std::mem::replace(&mut self.anchored[section], true))
+    pub fn is_in_step(&mut self, section: usize, order: Order) -> bool {
+        order.iteration() == 0 && !std::mem::replace(&mut self.anchored[section], true)
     }
 
     /// Makes the running scout return, as there is no room for what it wants.
     pub fn stop(&mut self) {
         self.full = true;
         let slot = self.leads[self.running].slot();
-        (slot.limit, slot.fuel) = (0, 0);
+        (slot.limit, slot.waiting_end, slot.fuel) = (0, 0, 0);
     }
 
     /// The running scout has returned. True if its round is over.

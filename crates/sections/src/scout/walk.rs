@@ -1,117 +1,151 @@
-//! One window's scouting: its rounds, each of which may be taken a slice at a time.
+//! One window's scouting. The first round runs every iteration as far as it can; each later one resumes those that
+//! the last has suspended. Any round may be taken a slice at a time.
 
-use farside_abi::{Scout, ScoutFunction};
+use std::ops::Range;
+
+use farside_abi::{Route, Scout};
 
 use super::pace::Outcome;
+use crate::buffers::Loan;
+use crate::job::Job;
 
 /// The longest chain of dependent gathers that is followed.
-const MOST_ROUNDS: usize = 24;
+const MOST_ROUNDS: usize = 64;
+/// No trace has more entries to wait for.
+const MOST_RECORDS: usize = 64 << 10;
+/// The part of a thread's share of the budget that its records may take.
+const SHARE_DIVISOR: usize = 24;
 
 /// What a walk does next.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Phase {
     Scouting,
     /// It waits for what its last round wanted, and then scouts again.
     Fetching,
     /// It has wanted everything, though that may not have arrived.
+    #[default]
     Done,
 }
 
 /// A call of `farside_look_ahead`.
 #[derive(Clone, Copy)]
 pub(crate) struct Launch<'a> {
-    pub function: ScoutFunction,
+    pub route: &'static Route,
     pub arguments: &'a [u64],
-    /// The function leaves its state in its arguments when it stops.
-    pub resumes: bool,
 }
 
+#[derive(Default)]
 pub(crate) struct Walk {
     pub phase: Phase,
     pub outcome: Outcome,
-    function: Option<ScoutFunction>,
-    resumes: bool,
-    /// The scout's arguments for the window's first iteration, and for iteration `at`.
-    first: Vec<u64>,
+    route: Option<&'static Route>,
+    /// The scout's arguments for iteration `at` of the first round.
     state: Vec<u64>,
     at: usize,
-    done: Vec<u8>,
     past_end: bool,
     fuel: i64,
     rounds: usize,
-    unfinished: bool,
-    /// The end of the slice that is running.
+    /// The end of the slice that is running: an iteration in the first round, a record in later ones.
     limit: usize,
+    memory: Option<Loan>,
+    /// The records that this round has yet to resume, and those that it has left.
+    waiting: Range<usize>,
+    suspended: Range<usize>,
+    /// The most that a round of this window has left, or twice that if they did not fit.
+    needed_bytes: usize,
 }
 
 impl Walk {
-    pub fn new() -> Self {
-        let (outcome, function, resumes, first, state, at, done, past_end, fuel) = Default::default();
-        let (rounds, unfinished, limit) = Default::default();
-        Self {
-            phase: Phase::Done,
-            outcome,
-            function,
-            resumes,
-            first,
-            state,
-            at,
-            done,
-            past_end,
-            fuel,
-            rounds,
-            unfinished,
-            limit,
-        }
-    }
-
     /// The next window starts where the real loop is.
     pub fn launch(&mut self, launch: Launch) {
-        (self.function, self.resumes) = (Some(launch.function), launch.resumes);
+        self.route = Some(launch.route);
         self.state.clear();
         self.state.extend_from_slice(launch.arguments);
     }
 
-    /// Whether a window can start where this one ends, without waiting for the real loop to get there.
-    pub fn can_go_on(&self) -> bool {
-        self.resumes && self.at == self.outcome.visited && (self.past_end || self.outcome.end.is_none())
+    fn route(&self) -> &'static Route {
+        self.route.expect("a walk is launched before it begins")
     }
 
-    pub fn begin(&mut self, iterations: usize, past_end: bool, fuel: i64) {
-        self.first.clone_from(&self.state);
-        self.done.clear();
-        self.done.resize(iterations, 0);
-        (self.past_end, self.fuel, self.rounds) = (past_end, fuel, 0);
+    /// Whether a window can start where this one ends, without waiting for the real loop to get there.
+    pub fn can_go_on(&self) -> bool {
+        self.route().goes_on != 0 && self.at == self.outcome.visited && (self.past_end || self.outcome.end.is_none())
+    }
+
+    pub fn begin(&mut self, job: &Job, iterations: usize, past_end: bool, fuel: i64) {
+        self.make_room(job, iterations);
+        (self.past_end, self.fuel, self.rounds, self.needed_bytes) = (past_end, fuel, 0, 0);
         self.outcome = Outcome { visited: iterations, ..Outcome::default() };
-        (self.phase, self.at, self.unfinished) = (Phase::Scouting, 0, false);
+        let start = self.memory.as_ref().map_or(0, Loan::address);
+        (self.phase, self.at, self.waiting, self.suspended) = (Phase::Scouting, 0, 0..0, start..start);
+    }
+
+    fn make_room(&mut self, job: &Job, iterations: usize) {
+        let record_bytes = self.route().record_bytes as usize;
+        let expected_bytes = self.needed_bytes * iterations / self.outcome.visited.max(1);
+        let wanted_bytes = if self.route().branches == 0 { 0 } else { expected_bytes };
+        let most_bytes = (job.thread_share_bytes() / SHARE_DIVISOR / self.parts()).min(MOST_RECORDS * record_bytes);
+        let wanted_bytes = wanted_bytes.max(iterations * record_bytes).min(most_bytes);
+        if wanted_bytes > self.part_bytes() {
+            self.memory = None;
+            let bytes = wanted_bytes.next_multiple_of(wanted_bytes.next_power_of_two().div_ceil(8));
+            self.memory = Loan::new(job, self.parts() * bytes);
+        }
+    }
+
+    /// A round writes its records over those that it has resumed, which are still in the processor's cache. If it may
+    /// write more than it reads, two halves take turns.
+    fn parts(&self) -> usize {
+        if self.route().branches == 0 { 1 } else { 2 }
+    }
+
+    fn part_bytes(&self) -> usize {
+        self.memory.as_ref().map_or(0, |memory| memory.bytes() / self.parts())
     }
 
     pub fn next_round(&mut self) {
-        self.state.clone_from(&self.first);
-        (self.phase, self.at, self.unfinished) = (Phase::Scouting, 0, false);
+        self.rounds += 1;
+        let start = self.memory.as_ref().map_or(0, Loan::address) + self.rounds % self.parts() * self.part_bytes();
+        self.waiting = std::mem::replace(&mut self.suspended, start..start);
+        self.phase = Phase::Scouting;
     }
 
-    /// Prepares a slice of about `iterations`, and returns the call that runs it.
-    pub fn prepare(&mut self, slot: &mut Scout, iterations: usize) -> (ScoutFunction, *mut u8) {
-        // Rounds after the third mostly skip.
-        let iterations = if self.resumes && self.rounds < 3 { iterations } else { usize::MAX };
-        self.limit = self.at.saturating_add(iterations).min(self.outcome.visited);
-        (slot.limit, slot.at, slot.stopped, slot.end) = (self.limit, self.at, usize::MAX, usize::MAX);
-        (slot.done, slot.past_end) = (self.done.as_mut_ptr() as usize, self.past_end.into());
-        (slot.fuel, slot.unfinished) = (self.fuel, 0);
-        (self.function.expect("a walk is launched before it begins"), self.state.as_mut_ptr().cast())
+    /// Prepares a slice of about `iterations`, and returns the scout's route and arguments.
+    pub fn prepare(&mut self, slot: &mut Scout, iterations: usize) -> (&'static Route, *mut u8) {
+        let route = self.route();
+        let record_bytes = route.record_bytes as usize;
+        if self.rounds == 0 {
+            let iterations = if route.goes_on == 0 { usize::MAX } else { iterations };
+            self.limit = self.at.saturating_add(iterations).min(self.outcome.visited);
+            (slot.at, slot.limit, slot.waiting) = (self.at, self.limit, 0);
+        } else {
+            self.limit = self.waiting.start + iterations.saturating_mul(record_bytes).min(self.waiting.len());
+            (slot.at, slot.waiting, slot.waiting_end) = (0, self.waiting.start, self.limit);
+        }
+        slot.records = self.suspended.end;
+        slot.records_end = (self.suspended.start + self.part_bytes() + 1).saturating_sub(record_bytes.max(1));
+        (slot.paused, slot.end, slot.past_end, slot.fuel) = (0, usize::MAX, self.past_end.into(), self.fuel);
+        (route, self.state.as_mut_ptr().cast())
     }
 
     /// Takes in what the slice found. True if that ends the round.
-    pub fn absorb(&mut self, slot: &Scout, full: bool) -> bool {
-        let outcome = &mut self.outcome;
-        self.unfinished |= slot.unfinished != 0;
+    pub fn absorb(&mut self, slot: &Scout, traces_are_full: bool) -> bool {
+        let is_crowded = slot.paused == 0 && self.route().record_bytes > 0 && slot.records >= slot.records_end;
+        let (full, outcome) = (traces_are_full || is_crowded, &mut self.outcome);
+        self.suspended.end = slot.records;
+        self.needed_bytes = self.needed_bytes.max(self.suspended.len() << u32::from(is_crowded));
         outcome.end = outcome.end.or((slot.end != usize::MAX).then_some(slot.end));
         outcome.full |= full;
-        self.at = if full { usize::MAX } else { slot.stopped };
-        let has_ended = outcome.end.is_some_and(|end| end <= self.at) && !self.past_end;
-        if self.at == self.limit && self.limit < outcome.visited && !has_ended {
-            return false;
+        let has_paused = slot.paused != 0 && !full;
+        if self.rounds == 0 {
+            self.at = if has_paused { slot.at + 1 } else { usize::MAX };
+            let has_ended = outcome.end.is_some_and(|end| end <= self.at) && !self.past_end;
+            if self.at == self.limit && self.limit < outcome.visited && !has_ended {
+                return false;
+            }
+        } else if has_paused {
+            self.waiting.start = self.limit;
+            return self.waiting.is_empty();
         }
         outcome.visited = outcome.visited.min(slot.at + usize::from(!full)).max(1);
         outcome.end = outcome.end.filter(|&end| end <= outcome.visited);
@@ -121,7 +155,7 @@ impl Walk {
     /// The round's wants have been requested, if it had any.
     pub fn sent(&mut self, any: bool) {
         self.outcome.gathered |= any;
-        self.rounds += 1;
-        self.phase = if any && self.unfinished && self.rounds < MOST_ROUNDS { Phase::Fetching } else { Phase::Done };
+        let goes_on = any && !self.suspended.is_empty() && self.rounds < MOST_ROUNDS;
+        self.phase = if goes_on { Phase::Fetching } else { Phase::Done };
     }
 }

@@ -3,22 +3,21 @@
 use std::ops::Range;
 use std::sync::atomic::AtomicU32;
 
-use farside_abi::{Access, Append, Kind, Nest, Scout, ScoutFunction, Section, TraceHead, Traced, View, Window};
+use farside_abi::{Access, Append, Kind, Nest, Order, Route, Scout, Section, TraceHead, Traced, View, Window};
 
 unsafe extern "C" {
     fn farside_resume(nest: *const Nest) -> *mut Window;
     fn farside_leave(frame: *mut Window);
     fn farside_reach(window: *mut Window, address: usize, bytes: usize);
     fn farside_miss(window: *mut Window, address: usize) -> usize;
-    fn farside_peek(window: *mut Window, address: usize) -> usize;
-    fn farside_look_ahead(
-        scout: *mut Scout,
-        function: ScoutFunction,
-        arguments: *const u64,
-        words: usize,
-        resumes: u32,
-    );
+    fn farside_peek(window: *mut Window, address: usize, order: Order) -> usize;
+    fn farside_look_ahead(scout: *mut Scout, route: &Route, arguments: *const u64);
 }
+
+static ROUTE: Route = Route { function: Loop::scout, argument_words: 3, record_bytes: 16, goes_on: 1, branches: 0 };
+
+/// A step that waits.
+type Record = (*const Step, Order);
 
 /// A rewritten loop with one scout.
 pub struct Loop {
@@ -60,7 +59,7 @@ impl Loop {
         if (*scout).credit < 0 {
             let Range { start, end } = ahead.as_ptr_range();
             let arguments = [self.nest as *const Nest as u64, start as u64, end as u64];
-            farside_look_ahead(scout, Self::scout, arguments.as_ptr(), arguments.len(), 1);
+            farside_look_ahead(scout, &ROUTE, arguments.as_ptr());
         }
     }
 
@@ -68,32 +67,46 @@ impl Loop {
         let [nest, step, end] = &mut *arguments.cast::<[usize; 3]>();
         let nest = &*(*nest as *const Nest);
         let scout = frame.add(nest.access_count as usize).cast::<Scout>();
-        for at in (*scout).at.. {
-            if *step == *end {
-                return;
-            }
-            if at >= (*scout).limit {
-                return (*scout).stopped = at;
-            }
-            let (access, address) = *(*step as *const Step);
-            ((*scout).at, *step) = (at, *step + size_of::<Step>());
-            let (Access { section, stores, width, .. }, window) = (*nest.accesses.add(access), frame.add(access));
+        // False if it has to wait, and there is no room for its record.
+        let visit = |(step, order): Record| {
+            let (access, address) = *step;
+            let Access { section, stores, width, .. } = *nest.accesses.add(access);
+            (*scout).at = order.iteration();
             if stores == 0 || (*nest.sections.add(section as usize)).kind == Kind::Gather {
-                match farside_peek(window, address) {
-                    0 => (*scout).unfinished = 1,
+                match farside_peek(frame.add(access), address, order) {
+                    0 if (*scout).records >= (*scout).records_end => return false,
+                    0 => {
+                        ((*scout).records as *mut Record).write((step, order));
+                        (*scout).records += size_of::<Record>();
+                    }
                     bytes => drop(std::hint::black_box(
                         std::slice::from_raw_parts(bytes as *const u8, width as usize).to_vec(),
                     )),
                 }
             }
+            true
+        };
+        if (*scout).waiting == 0 {
+            for at in ((*scout).at..).take_while(|&at| at < (*scout).limit) {
+                if *step == *end || !visit((*step as *const Step, Order::of(at as u16))) {
+                    return;
+                }
+                *step += size_of::<Step>();
+            }
+        } else {
+            let records = ((*scout).waiting..).step_by(size_of::<Record>());
+            if !records.take_while(|&at| at < (*scout).waiting_end).all(|at| visit((at as *const Record).read())) {
+                return;
+            }
         }
+        (*scout).paused = 1;
     }
 
     /// Where an access finds its bytes.
     pub unsafe fn pointer(&self, index: usize, address: usize) -> *mut u8 {
         let (access, window) = (self.accesses[index], self.frame.add(index));
         let (section, width) = (&self.sections[access.section as usize], access.width as usize);
-        let Window { view, marks, table, shift, extent, trace, .. } = *window;
+        let Window { view, marks, table, shift, mask, trace, .. } = *window;
         let in_view = address.wrapping_sub(view.low) < view.span;
         let hit = match section.kind {
             Kind::Guard | Kind::Tile => {
@@ -112,7 +125,7 @@ impl Loop {
             _ if in_view => Some(address),
             Kind::Scatter => None,
             Kind::Cursor => {
-                let cursor = (table as *mut Append).add((address + width - 1) >> shift & extent);
+                let cursor = (table as *mut Append).add((address + width - 1) >> shift & mask);
                 ((*cursor).next == address).then(|| {
                     (*cursor).next += width;
                     address.wrapping_add((*cursor).base)
@@ -123,10 +136,7 @@ impl Loop {
                 let aligned = self.accesses.iter().any(|other| other.section == access.section && other.stores != 0);
                 let within = if aligned { address % line } else { access.offset as usize };
                 let bytes = (within + width <= line).then(|| traced(trace, address - within)).flatten();
-                let place = |traced: Traced| {
-                    if traced.number() == 0 { address } else { extent + traced.number() * line + within }
-                };
-                bytes.map(place).inspect(|&bytes| {
+                bytes.map(|traced| traced.place + within).inspect(|&bytes| {
                     if bytes != address && access.stores != 0 {
                         ((bytes + marks) as *mut u8).write_bytes(u8::MAX, width);
                     }
@@ -144,9 +154,8 @@ fn row(view: View, address: usize, stride: usize) -> Option<usize> {
 
 unsafe fn traced(head: usize, line: usize) -> Option<Traced> {
     let cursor = &raw mut (*(head as *mut TraceHead)).cursor;
-    let step = (0..2).find(|&step| (*(*cursor as *const Traced).add(step)).line() == line)?;
-    if step > 0 {
-        *cursor += size_of::<Traced>();
+    if (*(*cursor).add(1)).line == line {
+        *cursor = (*cursor).add(1);
     }
-    Some(*(*cursor as *const Traced))
+    Some(**cursor).filter(|traced| traced.line == line)
 }

@@ -6,9 +6,11 @@
 
 mod emit;
 mod fixed;
+mod records;
 mod region;
 mod route;
 mod slice;
+mod variables;
 
 use super::advice::Advice;
 use super::checks::Layout;
@@ -27,8 +29,10 @@ pub struct Scout {
     /// What the scout starts from, each with its offset among the arguments.
     arguments: Vec<(Value, i64)>,
     argument_bytes: u64,
-    /// It leaves its state in its arguments.
-    resumes: bool,
+    /// See [`farside_abi::Route`].
+    record_bytes: u64,
+    goes_on: bool,
+    branches: bool,
 }
 
 /// Writes the scouts of a nest, and notes in the layout which sections they feed and which windows they use.
@@ -57,9 +61,15 @@ impl Scout {
         for &(value, offset) in &self.arguments {
             builder.store(value, shift(&builder, arguments, offset)).aligned(8);
         }
-        let (words, resumes) =
-            (function.unit().i64(self.argument_bytes / 8), function.unit().int(32).constant(self.resumes.into()));
-        call(&builder, "farside.look_ahead", &[slot, self.function.as_value(), arguments, words, resumes]);
+        call(&builder, "farside.look_ahead", &[slot, self.describe(), arguments]);
         builder.jump(self.header);
+    }
+
+    /// Emits a [`farside_abi::Route`], and returns its address.
+    fn describe(&self) -> Value {
+        let unit = self.function.unit();
+        let numbers = [self.argument_bytes / 8, self.record_bytes, self.goes_on.into(), self.branches.into()];
+        let members = [&[self.function.as_value()][..], &numbers.map(|number| unit.int(32).constant(number))].concat();
+        unit.add_constant("farside.route", unit.constant_struct(&members)).aligned(8)
     }
 }

@@ -1,0 +1,214 @@
+//! A scout's values, and how it computes each.
+//!
+//! Every value gets a stack slot, which the optimiser turns back into registers; so the scout may jump anywhere.
+//!
+//! The scout runs on values that the program never had, so it must be defined for all of them. Poison may arise, but
+//! is frozen before it decides a branch, an address or a divisor. No slot ever holds a pointer that the runtime has
+//! given out, for that may be stale when a suspended iteration resumes.
+
+use super::fixed::Cell;
+use super::region::{Region, is_comparison};
+use super::route::reads;
+use super::slice::Slice;
+use crate::analysis::access::Access;
+use crate::ir::{Block, Builder, Function, Opcode, Predicate, Type, Value};
+use crate::rewrite::checks::Layout;
+use crate::rewrite::fast_paths::{Shape, call, shift, slot};
+use farside_abi::Kind;
+use std::collections::HashMap;
+
+/// What a stack slot holds.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Name {
+    Value(Value),
+    Cell(Cell),
+    /// The scout's place in program order.
+    Order,
+    /// The trace's entry that a gather section, or one check of it, used last.
+    Latest(usize),
+    Own(usize),
+}
+
+pub struct Variables<'a> {
+    region: &'a Region<'a>,
+    layout: &'a Layout,
+    function: Function,
+    /// Inserts into the entry block.
+    prologue: Builder,
+    slots: HashMap<Name, Value>,
+    /// The same, in the order in which they were made.
+    typed: Vec<(Value, Type)>,
+    /// What the scout starts from, each with its offset among the arguments.
+    pub arguments: Vec<(Value, i64)>,
+    pub argument_bytes: u64,
+}
+
+impl<'a> Variables<'a> {
+    pub fn new(region: &'a Region<'a>, layout: &'a Layout, prologue: Builder) -> Self {
+        let (function, (slots, typed, arguments, argument_bytes)) = (prologue.block().function(), Default::default());
+        let mut variables = Self { region, layout, function, prologue, slots, typed, arguments, argument_bytes };
+        variables.slot(Name::Order, function.unit().int(32));
+        variables
+    }
+
+    /// The slots that something changes outside the blocks that run only `once` in a call.
+    pub fn varying(&self, once: &[Block]) -> Vec<(Value, Type)> {
+        let changes = |user: &Value| !user.is_load() && user.block().is_some_and(|block| !once.contains(&block));
+        self.typed.iter().copied().filter(|(slot, _)| slot.users().iter().any(changes)).collect()
+    }
+
+    pub fn order(&self, builder: &Builder) -> Value {
+        builder.load(builder.unit().int(32), self.slots[&Name::Order])
+    }
+
+    pub fn begin_iteration(&self, builder: &Builder, number: Value) {
+        builder.store(call(builder, "farside.scout.order", &[number]), self.slots[&Name::Order]);
+    }
+
+    /// What the scout wants from now on comes after all that the inner iteration just suspended will want.
+    pub fn pass_inner_iteration(&self, builder: &Builder) {
+        let next = builder.binary(Opcode::LLVMAdd, self.order(builder), builder.unit().i32(1));
+        builder.store(next, self.slots[&Name::Order]);
+    }
+
+    /// The scout's own copy of a cell.
+    pub fn cell(&self, cell: Cell) -> Value {
+        self.slots[&Name::Cell(cell)]
+    }
+
+    /// Computes what does not change, and takes a copy of each variable that the loop keeps in memory.
+    pub fn compute_fixed(&mut self, builder: &Builder, main: &Slice, missing: Block) {
+        let region = self.region;
+        for &value in region.fixed.values.iter().filter(|&&value| main.contains(value)) {
+            self.replay(builder, value, missing);
+        }
+        for load in region.instructions().into_iter().filter(|&load| load.is_load() && main.contains(load)) {
+            if let Some(cell) = region.fixed.cell(load).filter(|&cell| !self.slots.contains_key(&Name::Cell(cell))) {
+                let address = shift(builder, self.read(builder, cell.base), cell.offset);
+                let value = self.peek(builder, load, address, missing);
+                builder.store(value, self.slot(Name::Cell(cell), cell.ty));
+            }
+        }
+    }
+
+    /// Writes the loop's state back to the arguments, so that the scout can go on from where it has paused.
+    pub fn leave_state(&self, builder: &Builder) {
+        for &(phi, offset) in self.arguments.iter().filter(|(value, _)| self.is_state(*value)) {
+            let state = builder.freeze(builder.load(phi.ty(), self.slots[&Name::Value(phi)]));
+            builder.store(state, shift(builder, self.function.parameters()[1], offset)).aligned(8);
+        }
+    }
+
+    /// Runs one instruction of the loop. A load that has nothing to give goes to `missing`.
+    pub fn replay(&mut self, builder: &Builder, instruction: Value, missing: Block) {
+        let value = match self.region.fixed.cell(instruction) {
+            Some(cell) if instruction.is_store() => {
+                builder.store(self.read(builder, instruction.operand(0)), self.cell(cell));
+                return;
+            }
+            Some(cell) => builder.load(cell.ty, self.cell(cell)),
+            None if reads(instruction) => {
+                let address = self.read(builder, instruction.operand(0));
+                self.peek(builder, instruction, address, missing)
+            }
+            None if is_comparison(instruction) => instruction.ty().zero(),
+            None => self.compute(builder, instruction),
+        };
+        self.write(builder, instruction, value);
+    }
+
+    /// Asks for the line of an access whose value the scout does not need.
+    pub fn want(&mut self, builder: &Builder, target: &Access) {
+        let address = self.read(builder, target.address());
+        let (check, window, start, _) = self.locate(builder, target, address);
+        self.shape(check).want(builder, window, start, self.order(builder));
+    }
+
+    pub fn read(&mut self, builder: &Builder, value: Value) -> Value {
+        let value = self.region.resolve(value);
+        if !value.is_instruction() && !value.is_argument() {
+            value
+        } else if self.region.is_known(value) {
+            builder.load(value.ty(), self.slot(Name::Value(value), value.ty()))
+        } else {
+            value.ty().zero()
+        }
+    }
+
+    pub fn write(&mut self, builder: &Builder, original: Value, value: Value) {
+        builder.store(value, self.slot(Name::Value(original), original.ty()));
+    }
+
+    fn compute(&mut self, builder: &Builder, instruction: Value) -> Value {
+        let mut operands: Vec<_> =
+            instruction.operands().into_iter().map(|operand| self.read(builder, operand)).collect();
+        if let Some(opcode @ (Opcode::LLVMUDiv | Opcode::LLVMURem | Opcode::LLVMSDiv | Opcode::LLVMSRem)) =
+            instruction.opcode()
+        {
+            let is_signed = matches!(opcode, Opcode::LLVMSDiv | Opcode::LLVMSRem);
+            let divisor = if operands[1].as_int().is_some() { operands[1] } else { builder.freeze(operands[1]) };
+            let positive = if is_signed { Predicate::LLVMIntSGT } else { Predicate::LLVMIntUGT };
+            let is_safe = builder.compare(positive, divisor, divisor.ty().zero());
+            operands[1] = builder.select(is_safe, divisor, divisor.ty().constant(1));
+        }
+        let copy = builder.copy_bare(instruction);
+        operands.into_iter().enumerate().for_each(|(index, operand)| copy.set_operand(index, operand));
+        if copy.is_call() {
+            ["noundef", "dereferenceable"].into_iter().for_each(|promise| copy.remove_call_attribute(promise));
+        }
+        copy
+    }
+
+    fn shape(&self, check: usize) -> Shape {
+        Shape::new(self.function.unit(), self.layout, &self.layout.checks[check])
+    }
+
+    /// The check of an access, its window, the first byte that it covers, and the access's distance from that.
+    fn locate(&self, builder: &Builder, access: &Access, address: Value) -> (usize, Value, Value, i64) {
+        let (check, distance) = self.layout.place(access).expect("windows were reserved");
+        let (window, distance) = (slot(builder, self.function.parameters()[0], check), i64::from(distance));
+        (check, window, shift(builder, builder.freeze(address), -distance), distance)
+    }
+
+    /// Loads what `load` would from `address`, or goes to `missing`.
+    fn peek(&mut self, builder: &Builder, load: Value, address: Value, missing: Block) -> Value {
+        let (check, window, start, distance) = self.locate(builder, &Access::of(load)[0], address);
+        let section = self.layout.checks[check].section;
+        let names = match &self.layout.sections[section] {
+            gather if gather.kind != Kind::Gather => Vec::new(),
+            gather if gather.aligned => vec![Name::Latest(section), Name::Own(check)],
+            _ => vec![Name::Latest(section); 2],
+        };
+        let entries: Vec<_> = names.into_iter().map(|name| self.slot(name, builder.unit().int(16))).collect();
+        let pointer = self.shape(check).peek(builder, window, start, self.order(builder), &entries);
+        let found = builder.block().add_after("found");
+        builder.branch(builder.compare(Predicate::LLVMIntEQ, pointer, pointer.ty().zero()), missing, found);
+        builder.move_to_end(found);
+        builder.load(load.ty(), shift(builder, pointer, distance)).aligned(1)
+    }
+
+    fn is_state(&self, value: Value) -> bool {
+        value.is_phi() && value.block() == Some(self.region.scouted.header)
+    }
+
+    /// What the real loop has at its header is passed in; the rest starts as zero.
+    fn slot(&mut self, name: Name, ty: Type) -> Value {
+        if let Some(&slot) = self.slots.get(&name) {
+            return slot;
+        }
+        let slot = self.prologue.alloca(ty);
+        let initial = match name {
+            Name::Value(value) if !self.region.scouted.defines(value) || self.is_state(value) => {
+                let offset = self.argument_bytes.cast_signed();
+                self.arguments.push((value, offset));
+                self.argument_bytes += self.function.unit().stride_bytes(ty).next_multiple_of(8);
+                self.prologue.load(ty, shift(&self.prologue, self.function.parameters()[1], offset)).aligned(8)
+            }
+            _ => ty.zero(),
+        };
+        self.prologue.store(initial, slot);
+        self.slots.insert(name, slot);
+        self.typed.push((slot, ty));
+        slot
+    }
+}
