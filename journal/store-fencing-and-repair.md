@@ -26,3 +26,20 @@ kill, though on crowded cores. Now a source keeps its second pull for such a sla
 
 **Limit.** An object is striped over fixed pairs, so the copies that one lender loses of it all come from one partner, at what one
 connection carries. A job that has writes waiting for *every* lost slab at once waits for the whole repair, not for one slab's.
+
+## A slow lender is not a dead one
+
+Once a write is in its socket, a job sees nothing of it until the reply. Forty writes of 2 MiB share a 50 Mbit/s link
+fairly, so all end together, after 13 s; each connection was given up before that, began again, and the jobs ended with
+`Unreachable`. No limit chosen by the job is right, as it cannot tell a slow connection from a cut one. The lender can.
+
+| Option | |
+|---|---|
+| A longer limit, or one that grows without end | Every cut connection would wait as long, and each retry still throws its bytes away. On paper. |
+| The kernel's count of acknowledged bytes | It sees the lender's socket buffer fill, and then nothing. On paper. |
+| Interim replies on the connection | Replies have no header, so that they land in place; this would cost every one of them. On paper. |
+| **Each answer to a probe says how long the slowest request that is still moving has been waited for** | A quiet connection gets that much longer. A cut one does not move, so it adds nothing. |
+
+A hundred such writes showed a second way to the same end. Their buffers passed a worker's 128 MiB, so each newcomer
+displaced a half-received write. Now no large write begins above 120 MiB while the others are moving, and a relay is closed
+above 96 MiB: when relays waited too, each lender filled up with writes for the other.

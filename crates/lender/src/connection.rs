@@ -93,6 +93,21 @@ impl Connection {
         !self.inbox.bytes().is_empty() || !self.outbox.is_empty()
     }
 
+    /// Whether it is waiting for a turn, or for its relay's tail, and not for its client.
+    pub fn waits_for_lenders(&self) -> bool {
+        let is_behind = |relay: &Relay| !relay.releases(self.inbox.bytes().len());
+        self.is_queued || matches!(&self.phase, Phase::Data(service) if service.relay.as_deref().is_some_and(is_behind))
+    }
+
+    pub fn is_for_writes(&self) -> bool {
+        matches!(self.queue(), Queue::Data(_, Class::WriteBack))
+    }
+
+    /// Whether its next turn may take a buffer for a whole write.
+    pub fn may_begin_write(&self) -> bool {
+        self.is_for_writes() && !self.inbox.is_large() && self.inbox.is_readable()
+    }
+
     pub fn is_finished(&self) -> bool {
         matches!(self.phase, Phase::Leaving) && self.outbox.is_empty()
     }
@@ -121,8 +136,9 @@ impl Connection {
         Ok(true)
     }
 
-    pub fn answer(&mut self, answer: &Answer, buffers: &Rc<Buffers>) {
-        self.outbox.push(buffers.copy(&control::encode(answer)));
+    pub fn answer(&mut self, answer: Answer, state: &State, buffers: &Rc<Buffers>) {
+        let answer = Answer { slowest_request: state.slowest.get(Instant::now()), ..answer };
+        self.outbox.push(buffers.copy(&control::encode(&answer)));
     }
 
     pub fn close(self, state: &State) {
@@ -191,7 +207,7 @@ impl Connection {
         let state = turn.state;
         let step = state.ledger.write().handle_command(job, session, command, |bytes| state.pool.allocate(bytes));
         match step {
-            Step::Answer(answer) => self.answer(&answer, turn.buffers),
+            Step::Answer(answer) => self.answer(answer, state, turn.buffers),
             Step::Pull(order, copy) => pull::start(state, turn.worker, self.id, job, order, copy),
             Step::Close => return Err(io::ErrorKind::ConnectionAborted.into()),
             Step::Retry => {

@@ -36,6 +36,15 @@ impl Inbox {
         self.has_hung_up |= has_hung_up;
     }
 
+    pub fn is_readable(&self) -> bool {
+        self.readable_since.is_some()
+    }
+
+    /// Whether it has made room for a frame that is larger than a batch.
+    pub fn is_large(&self) -> bool {
+        self.buffer.as_ref().is_some_and(|buffer| buffer.len() > BATCH_BYTES)
+    }
+
     pub fn bytes(&self) -> &[u8] {
         self.buffer.as_ref().map_or(&[], |buffer| &buffer[self.start..self.end])
     }

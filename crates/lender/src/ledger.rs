@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::time::Duration;
 
 use farside_wire::control::{Answer, Command, Outcome, Pull, Room};
 use farside_wire::data::Status;
@@ -257,7 +258,7 @@ impl<M> Ledger<M> {
     }
 
     fn answer(&self, outcome: Outcome) -> Answer {
-        Answer { outcome, room: self.room(), served_bytes: self.served_bytes() }
+        Answer { outcome, room: self.room(), served_bytes: self.served_bytes(), slowest_request: Duration::ZERO }
     }
 
     fn room(&self) -> Room {

@@ -25,6 +25,7 @@ mod relay;
 mod report;
 mod scheduler;
 mod service;
+mod slowest;
 mod state;
 mod throttle;
 mod worker;

@@ -55,6 +55,8 @@ impl Turn<'_> {
 /// The request at the front of the inbox.
 struct Task {
     request: Request,
+    /// Since when its client has had no reply.
+    awaited_since: Instant,
     /// Of the body while it arrives, then of the reply's data.
     checksum: Checksum,
     summed_body_bytes: usize,
@@ -72,11 +74,12 @@ pub(crate) struct Service {
     pub relay: Option<Box<Relay>>,
     mark: Mark,
     task: Option<Task>,
+    replied_at: Instant,
 }
 
 impl Service {
     pub fn new(job: JobId, class: Class, relay: Option<Relay>) -> Self {
-        Self { job, class, relay: relay.map(Box::new), mark: Mark::default(), task: None }
+        Self { job, class, relay: relay.map(Box::new), mark: Mark::default(), task: None, replied_at: Instant::now() }
     }
 
     /// Does one step of work. False if there is none until more bytes arrive.
@@ -100,10 +103,13 @@ impl Service {
         let task = match &mut self.task {
             Some(task) => task,
             None => match Header::read_from_prefix(inbox.bytes()) {
-                Ok((header, _)) => self.task.insert(Task::new(header.decode()?)),
+                Ok((header, _)) => {
+                    self.task.insert(Task::new(header.decode()?, inbox.arrived_at().max(self.replied_at)))
+                }
                 Err(_) => return receive(socket, inbox, HEADER_BYTES, turn),
             },
         };
+        turn.state.slowest.note(task.awaited_since, turn.started_at);
         let shape = task.request.shape;
         if !task.has_begun && !task.check_arrival(inbox.bytes())? {
             return receive(socket, inbox, shape.request_bytes(), turn);
@@ -130,7 +136,7 @@ impl Service {
             let credit_bytes = turn.credits.grant(self.job, &mut self.mark);
             let trailer = task.end(credit_bytes, turn);
             inbox.consume(shape.request_bytes());
-            self.task = None;
+            (self.task, self.replied_at) = (None, turn.started_at);
             if let Some(relay) = &mut self.relay {
                 relay.handle_done(shape.request_bytes(), trailer);
                 return Ok(true);
@@ -166,9 +172,19 @@ fn receive(socket: &mut Stream, inbox: &mut Inbox, frame_bytes: usize, turn: &mu
 }
 
 impl Task {
-    fn new(request: Request) -> Self {
+    fn new(request: Request, awaited_since: Instant) -> Self {
         let (checksum, summed_body_bytes, has_begun, done_items, permit, columns) = Default::default();
-        Self { request, checksum, summed_body_bytes, has_begun, done_items, status: Status::Done, permit, columns }
+        Self {
+            request,
+            awaited_since,
+            checksum,
+            summed_body_bytes,
+            has_begun,
+            done_items,
+            status: Status::Done,
+            permit,
+            columns,
+        }
     }
 
     /// Sums what is new of the frame, while it is in the cache. True once it is all there.

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use farside_wire::{JobId, LenderId, SLAB_UNIT_BYTES, Secret, random_bytes};
 use parking_lot::{Mutex, RwLock};
@@ -14,6 +14,7 @@ use crate::ledger::Ledger;
 use crate::mailbox::Mailbox;
 use crate::memory::{Pool, Region};
 use crate::report::{CopyReport, Counters, Report};
+use crate::slowest::Slowest;
 use crate::throttle::Throttle;
 
 /// The last bucket holds every wait of four seconds or more.
@@ -47,6 +48,7 @@ pub(crate) struct State {
     pub connected: Mutex<FxHashMap<JobId, usize>>,
     pub inbound: Throttle,
     pub outbound: Throttle,
+    pub slowest: Slowest,
     /// One for each worker.
     pub mailboxes: Vec<Mailbox>,
     /// One for each worker.
@@ -102,6 +104,7 @@ impl State {
             connected: Mutex::default(),
             inbound: Throttle::new(config.bandwidth_bytes_per_s),
             outbound: Throttle::new(config.bandwidth_bytes_per_s),
+            slowest: Slowest::new(Instant::now()),
             mailboxes: (0..config.workers).map(|_| Mailbox::new()).collect::<io::Result<_>>()?,
             tallies: (0..config.workers).map(|_| Tally::default()).collect(),
             running_pulls: AtomicUsize::new(0),

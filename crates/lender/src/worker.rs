@@ -40,6 +40,14 @@ const SHORTEST_SLEEP: Duration = Duration::from_micros(60);
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// When connections hold more than this in buffers, those that have stood still the longest are closed.
 const HELD_LIMIT_BYTES: usize = 128 << 20;
+/// Above this no further write is begun while those that hold the buffers are moving. Otherwise each newcomer would
+/// displace a write that is half received, and on a slow link none would ever be complete.
+const CROWDED_BYTES: usize = HELD_LIMIT_BYTES / 16 * 15;
+/// Above this a relay takes no further write, and its job sends both copies itself. Were it postponed, two lenders
+/// could fill up with writes that wait to be passed on to each other.
+const RELAY_LIMIT_BYTES: usize = HELD_LIMIT_BYTES / 4 * 3;
+/// A connection that has had nothing to do for this long is not moving.
+const STALLED_AFTER: Duration = Duration::from_secs(1);
 /// Only this many of a worker's newest connections may still be without a job.
 const MAX_STRANGERS: usize = 4096;
 
@@ -70,6 +78,8 @@ struct Worker {
     connections: Slab<Connection>,
     newest: VecDeque<ConnectionId>,
     scheduler: Scheduler<ConnectionId>,
+    /// Connections whose writes wait for buffers. They count as queued.
+    postponed: VecDeque<ConnectionId>,
     /// When connections have output to send.
     departures: BinaryHeap<Reverse<(Instant, ConnectionId)>>,
     credits: Credits,
@@ -96,6 +106,7 @@ impl Worker {
             connections: Slab::new(),
             newest: VecDeque::new(),
             scheduler: Scheduler::new(),
+            postponed: VecDeque::new(),
             departures: BinaryHeap::new(),
             credits: Credits::default(),
             buffers: Rc::default(),
@@ -180,7 +191,7 @@ impl Worker {
             }
             Letter::Pulled(id, answer) => {
                 if let Some(connection) = find(&mut self.connections, id) {
-                    connection.answer(&answer, &self.buffers);
+                    connection.answer(answer, &self.state, &self.buffers);
                     self.schedule_output(id);
                 }
             }
@@ -223,8 +234,24 @@ impl Worker {
     fn give_turn(&mut self) -> bool {
         let started_at = self.now;
         let is_open = |class| Self::closed_until(&self.state, class, started_at).is_none();
-        let Some(id) = self.scheduler.pop(is_open) else { return false };
+        let resumed = if self.postponed.is_empty() || !is_open(Class::WriteBack) || self.is_crowded() {
+            None
+        } else {
+            self.postponed.pop_front()
+        };
+        let Some(id) = resumed.or_else(|| self.scheduler.pop(is_open)) else { return false };
+        let is_crowded = self.is_crowded();
         let Some(connection) = find(&mut self.connections, id) else { return true };
+        if connection.may_begin_write() {
+            if connection.relay().is_some() && self.buffers.held_bytes() > RELAY_LIMIT_BYTES {
+                self.close(id);
+                return true;
+            }
+            if is_crowded {
+                self.postponed.push_back(id);
+                return true;
+            }
+        }
         connection.is_queued = false;
         self.credits.handle_time(started_at - self.started_at);
         let mut turn = Turn {
@@ -309,7 +336,10 @@ impl Worker {
 
     /// Uses a moment without work, and returns how long the worker may sleep.
     fn idle(&mut self) -> Duration {
-        let waiting = Class::ALL.into_iter().filter(|&class| self.scheduler.is_waiting(class));
+        let waiting = Class::ALL.into_iter().filter(|&class| {
+            self.scheduler.is_waiting(class)
+                || (class == Class::WriteBack && !self.postponed.is_empty() && !self.is_crowded())
+        });
         let openings = waiting.map(|class| Self::closed_until(&self.state, class, self.now).unwrap_or(self.now));
         let departure = self.departures.peek().map(|Reverse((due, _))| *due);
         let sleep = openings.chain(departure).fold(self.sweep_at, Instant::min).saturating_duration_since(self.now);
@@ -319,11 +349,25 @@ impl Worker {
         if self.now < self.poll_until && self.spinner.pause(self.now) { Duration::ZERO } else { sleep }
     }
 
+    /// Whether buffers are short, and will come free by themselves.
+    fn is_crowded(&self) -> bool {
+        let is_stalled =
+            |holder: &Connection| !holder.waits_for_lenders() && self.now > holder.moved_at + STALLED_AFTER;
+        // One write may always begin, or a flood of reads could starve them all.
+        self.buffers.held_bytes() > CROWDED_BYTES
+            && self.holders().any(|holder| holder.is_for_writes() && holder.inbox.is_large())
+            && !self.holders().any(|holder| holder.queue() != Queue::Control && is_stalled(holder))
+    }
+
+    fn holders(&self) -> impl Iterator<Item = &Connection> {
+        self.connections.iter().map(|(_, connection)| connection).filter(|connection| connection.holds_buffers())
+    }
+
     /// Keeps the buffers bounded. A client that is cut off only has to connect again and repeat its requests.
     fn shed(&mut self) {
         while self.buffers.held_bytes() > HELD_LIMIT_BYTES {
-            let holders = self.connections.iter().filter(|(_, connection)| connection.holds_buffers());
-            let Some((_, stalled)) = holders.min_by_key(|(_, connection)| connection.moved_at) else { return };
+            let stalled = self.holders().min_by_key(|holder| (holder.waits_for_lenders(), holder.moved_at));
+            let Some(stalled) = stalled else { return };
             self.reject(stalled.id, &"it has stood still the longest, and buffers are short");
         }
     }

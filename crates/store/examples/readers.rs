@@ -16,8 +16,6 @@ use serde_json::{Value, json};
 use zerocopy::IntoBytes;
 
 const WORD_BYTES: u32 = 8;
-/// Forty writes of whole slabs on one slow link outlast the store's patience: see journal/bugs.md.
-const FILL_BYTES: u32 = 128 << 10;
 /// Between one demand read and the next.
 const DEMAND_GAP: Duration = Duration::from_millis(50);
 
@@ -45,10 +43,9 @@ impl Table {
     }
 
     fn fill(&self, channel: &mut Channel, slab: Slab) {
-        for offset in (0..u32::try_from(SLAB_UNIT_BYTES).unwrap()).step_by(FILL_BYTES as usize) {
-            let words: Vec<u64> = self.words(slab, offset).take((FILL_BYTES / WORD_BYTES) as usize).collect();
-            testing::write(channel, slab, offset, words.as_bytes()).unwrap();
-        }
+        let count = u32::try_from(SLAB_UNIT_BYTES).unwrap() / WORD_BYTES;
+        let words: Vec<u64> = self.words(slab, 0).take(count as usize).collect();
+        testing::write(channel, slab, 0, words.as_bytes()).unwrap();
     }
 
     fn pick(&self, load: &Load, rng: &mut Rng) -> (Slab, u32) {

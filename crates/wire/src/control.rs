@@ -72,6 +72,9 @@ pub struct Answer {
     pub room: Room,
     /// All that it has served so far, to any job. From this a job tells which lenders are hot.
     pub served_bytes: u64,
+    /// How long the slowest of the requests that are still moving, of any job, has lately been waited for. A connection
+    /// that has been quiet for no longer than that may just be waiting its turn.
+    pub slowest_request: Duration,
 }
 
 /// A lender's free memory.

@@ -70,6 +70,8 @@ pub(crate) struct Contact {
     pub address: SocketAddr,
     /// It answered when it was last asked.
     pub is_up: bool,
+    /// How long it says that a request may take, rounded up so that this seldom changes.
+    pub slowest_request: Duration,
 }
 
 #[derive(Debug, Default)]

@@ -3,8 +3,8 @@
 mod proxy;
 mod tls;
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Barrier};
 use std::time::{Duration, Instant};
 
 use farside_store::testing::{self, LocalCluster};
@@ -194,4 +194,34 @@ fn jobs_that_race_for_the_last_memory_are_each_granted_or_refused() {
         jobs.into_iter().map(|job| u64::from(job.join().unwrap())).sum::<u64>()
     });
     assert!((1..=18).contains(&granted) && cluster.used_bytes() <= 36 * SLAB_UNIT_BYTES, "{granted}");
+}
+
+/// Each of so many jobs writes a whole slab at once, every other one through a relay, to the same two slow lenders.
+fn crowd_slow_lenders(jobs: u8, bits_per_s: u64) {
+    let secret = farside_wire::Secret::from_bytes(b"only for tests");
+    let config = farside_lender::Config::new(2 * u64::from(jobs) * SLAB_UNIT_BYTES, secret);
+    let config = farside_lender::Config { bandwidth_bytes_per_s: Some(bits_per_s / 8), workers: 1, ..config };
+    let (cluster, barrier) = (LocalCluster::start_with(2, &config), Barrier::new(jobs.into()));
+    let write = |job: u8| {
+        let Heap { mut channel, slabs, .. } = Heap::new(&cluster.store(), 1);
+        let (slab, data, mut completions) = (slabs[0].0, vec![job; SLAB_BYTES], Vec::new());
+        let class = if job.is_multiple_of(2) { Class::Demand } else { Class::WriteBack };
+        barrier.wait();
+        // SAFETY: the data lives until the write has completed.
+        unsafe { channel.submit(Request { slab, class, op: Op::Write { offset: 0, from: &*data }, token: 0 }) };
+        channel.wait(&mut completions, Duration::MAX);
+        completions.remove(0).result.unwrap();
+        assert_eq!(testing::read(&mut channel, slab, (2 << 20) - 1, 1).unwrap(), [job]);
+    };
+    std::thread::scope(|scope| (0..jobs).for_each(|job| _ = scope.spawn(move || write(job))));
+}
+
+#[test]
+fn a_lender_that_takes_long_over_every_write_is_not_taken_for_dead() {
+    crowd_slow_lenders(40, 50_000_000);
+}
+
+#[test]
+fn writes_that_would_not_fit_a_lenders_buffers_together_take_turns() {
+    crowd_slow_lenders(100, 200_000_000);
 }

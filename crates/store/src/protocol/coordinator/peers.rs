@@ -19,6 +19,8 @@ const MAX_PATIENCE: Duration = Duration::from_secs(10);
 const PATIENCE_FACTOR: u32 = 4;
 /// A suspect gets up to this many times the patience, so that a network far slower than was thought can be learnt.
 const MAX_SUSPECT_FACTOR: u32 = 8;
+/// No lender is believed if it says that a request takes longer.
+const MAX_SLOWEST_REQUEST: Duration = Duration::from_secs(3600);
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
 /// Between heartbeats to a lender that takes part in a pull, since writes may be waiting for it.
 const PULL_HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
@@ -65,6 +67,7 @@ pub(super) struct Lender {
     pub room: Room,
     /// As it last said.
     pub served_bytes: Option<u64>,
+    slowest_request: Duration,
     /// The pulls that it is the source of, and the target of.
     pub pulls_out: usize,
     pub pulls_in: usize,
@@ -109,7 +112,12 @@ impl Lender {
     }
 
     fn contact(&self) -> Contact {
-        Contact { id: self.member.id, address: self.member.address, is_up: self.is_up() }
+        Contact {
+            id: self.member.id,
+            address: self.member.address,
+            is_up: self.is_up(),
+            slowest_request: self.slowest_request,
+        }
     }
 }
 
@@ -169,6 +177,7 @@ impl Peers {
                     is_listed: true,
                     health: Health::Up,
                     served_bytes: None,
+                    slowest_request: Duration::ZERO,
                     pulls_out: 0,
                     pulls_in: 0,
                     shunned_until: Duration::ZERO,
@@ -255,7 +264,8 @@ impl Peers {
         (lender.room, lender.quiet_since, lender.strikes, lender.was_refused) = (answer.room, self.now, 0, false);
         lender.served_bytes = Some(answer.served_bytes);
         let was_suspect = std::mem::replace(&mut lender.health, Health::Up) == Health::Suspect;
-        if was_suspect {
+        let slowest_request = round_up(answer.slowest_request);
+        if std::mem::replace(&mut lender.slowest_request, slowest_request) != slowest_request || was_suspect {
             self.publish();
         }
         was_suspect
@@ -327,4 +337,10 @@ impl Peers {
     fn publish(&self) {
         self.view.change(|tables| tables.contacts = self.lenders.iter().map(Lender::contact).collect());
     }
+}
+
+/// To a power of two of seconds, or down to nothing if it is too short to matter.
+fn round_up(time: Duration) -> Duration {
+    let seconds = time.min(MAX_SLOWEST_REQUEST).as_secs() + 1;
+    if time < MIN_PATIENCE { Duration::ZERO } else { Duration::from_secs(seconds.next_power_of_two()) }
 }

@@ -66,8 +66,12 @@ impl Reservation {
 
     /// Gives back what the lender has or may have granted. Nothing has been written yet, so nothing is lost.
     pub fn withdraw_from(&mut self, is_left: impl Fn(Peer) -> bool, peers: &mut Peers) {
-        for Part { id, holders, .. } in &mut self.parts {
-            holders.iter().filter(|(peer, _)| is_left(*peer)).for_each(|(peer, _)| peers.free(*peer, *id));
+        for Part { id, bytes, holders, .. } in &mut self.parts {
+            for &(peer, _) in holders.iter().filter(|(peer, _)| is_left(*peer)) {
+                peers.free(peer, *id);
+                // A silent lender must not look full, and so not worth waiting for, of what we asked of it ourselves.
+                peers[peer].room.bytes = peers[peer].room.bytes.saturating_add(*bytes);
+            }
             holders.retain(|(peer, _)| !is_left(*peer));
         }
     }

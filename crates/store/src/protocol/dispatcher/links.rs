@@ -13,7 +13,7 @@ pub(crate) const FIRST_CREDIT_BYTES: u64 = 256 << 10;
 const PROBE_AFTER: Duration = Duration::from_millis(50);
 /// If the lender answers probes, it may just be busy. Its connection is given up after this many times the patience.
 const ABANDON_AFTER_PATIENCES: u32 = 4;
-/// That time doubles with each connection given up in a row, up to this often, so that a slow lender gets done.
+/// That time doubles with each connection given up in a row, up to this often, in case the way is slow.
 const MAX_DOUBLINGS: u32 = 4;
 
 /// A connection: each class has its own to each lender, so that an urgent reply never queues behind a large one.
@@ -119,11 +119,12 @@ impl Queue {
         self.has_progressed = true;
     }
 
-    pub fn judge_silence(&mut self, now: Duration, patience: Duration) -> Silence {
+    /// `slowest_request` is what the link's lenders say. While they are that slow, silence proves nothing.
+    pub fn judge_silence(&mut self, now: Duration, patience: Duration, slowest_request: Duration) -> Silence {
         if std::mem::take(&mut self.has_progressed) {
             (self.quiet_since, self.probed_at) = (now, now);
         }
-        if now - self.quiet_since >= patience * (ABANDON_AFTER_PATIENCES << self.abandoned_in_a_row) {
+        if now - self.quiet_since >= patience * (ABANDON_AFTER_PATIENCES << self.abandoned_in_a_row) + slowest_request {
             self.abandoned_in_a_row = MAX_DOUBLINGS.min(self.abandoned_in_a_row + 1);
             Silence::Abandon
         } else if now - self.probed_at >= PROBE_AFTER {

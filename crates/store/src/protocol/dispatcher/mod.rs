@@ -478,7 +478,8 @@ impl<P: Payload> Dispatcher<P> {
         // Backwards, as losing a link takes it off the list.
         for index in (0..self.lenders.busy().len()).rev() {
             let link = self.lenders.busy()[index];
-            match self.lenders.queue_mut(link).judge_silence(self.now, self.patience) {
+            let slowest_request = link.peers().map(|peer| self.lenders.contact(peer).slowest_request).sum();
+            match self.lenders.queue_mut(link).judge_silence(self.now, self.patience, slowest_request) {
                 Silence::Tolerable => {}
                 Silence::Probe => self.doubt(link),
                 Silence::Abandon => {
