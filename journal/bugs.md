@@ -24,7 +24,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - Under a random plan, with threads that last one round, a job reached 52.5 MiB resident at `--local-memory 48MiB`; no fault is needed. Found by the checker: `check long`, seed 1014, `rust.random`. "Charge the cursors' table and the scatter's lists to the budget"
 - A gather whose scout predicted nothing paid a round trip for every access and never gave up. Found by the checker: `check long`, `read_tile` in `rust.random`. "Bound each thread's loans, try buffers again after a pause, and let a blind gather give up"
 - A held line that was evicted all the same came back whole at every fault, unseen by its tile. Found by the sections' model test, which ran for over four minutes. "Fault a line in by pages once it has been evicted against a hint"
-- **Open.** Wrongly planned tiles over 64 cursors still thrash for over two minutes, which the checker reports as a hang, so `make soak` fails. "Remember each retired line once, so that a tile over many cursors notices that it thrashes" removed one cause, but 7 hangs in 1,800 faults remained. Found by the checker: `check long`, seeds 1006, 2002 and 3002, `partition` in `c.random` and `rust.random`.
+- Wrongly planned tiles over 64 cursors thrashed for over two minutes. Found by the checker: `check long`, seeds 1006, 2002 and 3002, `partition` in `c.random` and `rust.random`. [The cure](sections-wrong-tiles.md): "Make a tile pay for its lines with the pages that it uses"
 - **Open.** Under a random plan, replacing a list of 32,768 small objects took one thread 58 s and another over 120 s, on crowded cores; the cause is not known. Found by the checker: `check long`, seed 1053, `build_list` in `rust.random`. It did not recur in 4,576 faults on machines that ran nothing else.
 - The pass called the runtime's functions by declarations that LLVM's linker had dropped as unused, so no nest could be rewritten. Found by the first tuning of the core jobs. "Reach the runtime only through fast paths, and hint the sweeps of untuned loops"
 - A tile on an arena that the same nest gathered from mapped a whole line for each stray load. Found by running `mutual_friends`. "Let loads join a busier gather of their object, and share the lines of its scans"
@@ -38,7 +38,9 @@ One line each: what, how it was found, and the subject of the commit that mended
 - `join` thrashed in about half of its runs: its gathers used lines in place that their own faults kept mapping again. Found by the benchmark, and traced in review. "Gather from the lenders, not from lines that happen to be mapped"
 - A slow loop lost its residents to another bid, as it had not renewed them for 100 ms. Found with the same runs. "Never take a resident from a loop that is only slow"
 - **Open.** The tuned join thrashes in its probe with 16 threads and 128 MiB local, at `--mb` 384 and 512 but not at 256. Found by `bench/fleet/mixed`; `--jobs 3 --lenders 12` is enough.
-- **Open.** Forty jobs that each wrote 2 MiB at once to one healthy lender on a 50 Mbit/s link, on crowded cores, ended with `Unreachable`. Probably each connection is abandoned before its turn is over, and starts again. Found by filling the tables of `bench/fleet/hot`, which now writes 128 KiB at a time.
+- Forty jobs that each wrote 2 MiB at once to one healthy lender on a 50 Mbit/s link ended with `Unreachable`: each connection was given up before its write was through. Found by filling the tables of `bench/fleet/hot`. "Never give up on a lender that is slow but moving"
+- More large writes at once than a lender's buffers hold displaced each other for ever. Found by reading, and reproduced by `writes_that_would_not_fit_a_lenders_buffers…`. The same commit.
+- A lender that fell silent during a reservation looked full of what it had just been asked for, so the allocation was refused instead of waiting for it. Found by `with_no_room_for_repair…` on crowded cores; the cause is inferred from the code. The test is unchanged. The same commit.
 - **Open.** Streams fetch past the ends of short chunks: with 16 threads at 256 MB the join drops about two thirds of what it prefetches, and the rollup 13%. The mark is 1%. Found by `bench/fleet/mixed`.
 - **Open.** On 045ce02, `join` at 1 GiB in 82 MiB still thrashes in its probe, on a busy machine; the cause is not known. Found while measuring [the techniques](what-each-technique-is-worth.md).
 - **Open.** Tuned `join` can thrash in its probe: at 1 GiB in 82 MiB in 3 runs of 4, and at 512 MiB in 128 MiB 2 runs of 39 had not ended after 79 and 119 s. Found by the runs on [separate machines](checker-separate-machines.md).

@@ -6,7 +6,8 @@ use farside_abi::{FAR_BASE, FAR_BITS, LINE_BYTES};
 
 pub(crate) const FAR_BYTES: usize = 1 << FAR_BITS;
 pub(crate) const FAR_LINES: usize = FAR_BYTES / LINE_BYTES;
-pub(crate) const PAGE_BYTES: usize = 4096;
+/// The unit in which a split line is mapped.
+pub const PAGE_BYTES: usize = 4096;
 pub(crate) const LINE_PAGES: usize = LINE_BYTES / PAGE_BYTES;
 
 /// Narrows an offset into a slab, or a count that is bounded as tightly.
@@ -79,21 +80,25 @@ pub(crate) fn page_range(base: usize, pages: &Range<usize>) -> Range<usize> {
 
 /// A set of the pages of one line.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct PageSet([u64; LINE_PAGES / 64]);
+pub struct PageSet([u64; LINE_PAGES / 64]);
 
 impl PageSet {
+    /// The whole line.
     pub const ALL: Self = Self([u64::MAX; LINE_PAGES / 64]);
 
+    /// Whether a page, by its number in the line, is in the set.
     pub fn contains(&self, page: usize) -> bool {
         self.0[page / 64] >> (page % 64) & 1 == 1
     }
 
+    /// Adds some pages.
     pub fn insert(&mut self, pages: Range<usize>) {
         for page in pages {
             self.0[page / 64] |= 1 << (page % 64);
         }
     }
 
+    /// The size of its pages together.
     pub fn bytes(&self) -> usize {
         self.0.iter().map(|word| word.count_ones() as usize).sum::<usize>() * PAGE_BYTES
     }

@@ -7,7 +7,7 @@ use crate::cache::Cache;
 use crate::lane::Patience;
 use crate::mapping::{Ahead, Cause};
 use crate::object::Object;
-use crate::protocol::{Intent, State};
+use crate::protocol::{Backing, Intent, State};
 use crate::queue::Rank;
 use crate::stats::Counter;
 use crate::sys::SignalMask;
@@ -42,18 +42,24 @@ impl Cache {
     }
 
     /// Maps a line whole; with `Intent::Write`, writable too. The calling thread does all the work.
-    pub fn require(&self, line: usize, intent: Intent) {
-        let Some(id) = LineId::of(line) else { return };
+    ///
+    /// Returns whether it needed a fetch that had not been started.
+    pub fn require(&self, line: usize, intent: Intent) -> bool {
         if intent == Intent::Read && self.home(line) == Home::Mapped {
-            return;
+            return false;
         }
-        if self.line_at(line).is_none_or(|mut line| line.try_map(intent)) {
-            return;
+        let Some(mut line) = self.line_at(line) else { return false };
+        if line.try_map(intent) {
+            return false;
         }
+        let (id, is_stored) = (line.id, line.machine().backing == Backing::Stored);
+        let fetches = is_stored && !matches!(line.state(), State::Fetching | State::WritingLine);
+        drop(line);
         let stall = self.counters.stall();
         self.map_whole(id, intent, Cause::Hint);
         drop(stall);
         self.clean_ahead();
+        fetches
     }
 
     /// Marks a line as in use, mapped or not. Take the hold first, then `require`.

@@ -43,6 +43,7 @@ mod unwatched;
 
 pub use farside_store::{Class, Op, Refused, Slab, Store, Unreachable};
 
+pub use address::{PAGE_BYTES, PageSet};
 pub use allocation::AllocError;
 pub use buffer::Buffer;
 pub use cache::Cache;

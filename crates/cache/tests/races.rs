@@ -49,7 +49,7 @@ fn hint(far: &Far) {
     let intent = if fastrand::bool() { Intent::Read } else { Intent::Write };
     match fastrand::u8(..8) {
         0 => drop(CACHE.prefetch(line, intent)),
-        1 => CACHE.require(line, intent),
+        1 => _ = CACHE.require(line, intent),
         2 => CACHE.settle(line),
         _ => CACHE.retire(line),
     }
@@ -129,7 +129,7 @@ fn a_write_between_the_move_and_the_protection_is_kept() {
             assert_eq!(buffered_load(word), round);
         }
     };
-    race(1, work, || CACHE.require(line, Intent::Read));
+    race(1, work, || _ = CACHE.require(line, Intent::Read));
 }
 
 #[test]

@@ -119,7 +119,7 @@ fn a_working_set_that_just_fits_comes_to_rest(cache: &Cache, far: &Far) {
     let lines = cache.budget_bytes() / LINE_BYTES - 2;
     // Every other line, so that this is no stream.
     let working_set = || pages(far).skip(100).step_by(2 * LINE_BYTES / 4096).take(lines);
-    working_set().for_each(|(word, _)| cache.require(word.as_ptr() as usize, Intent::Read));
+    working_set().for_each(|(word, _)| _ = cache.require(word.as_ptr() as usize, Intent::Read));
     let faults: Vec<_> = (0..8).map(|_| traffic(cache, || working_set().for_each(check)).faults).collect();
     assert_eq!(faults.last(), Some(&0), "{faults:?}");
 }

@@ -26,6 +26,7 @@ mod scout;
 mod section;
 mod tally;
 mod thread;
+mod thrift;
 mod tile;
 
 pub use job::{Config, stop};

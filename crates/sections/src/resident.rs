@@ -172,11 +172,11 @@ pub(crate) fn load(cache: &Cache, object: Object, intent: Intent, tally: &Tally)
             mine.push_back(line);
         }
         if mine.len() > AHEAD_LINES {
-            mine.pop_front().into_iter().for_each(|line| cache.require(line, intent));
+            mine.pop_front().into_iter().for_each(|line| _ = cache.require(line, intent));
         }
     }
     let fetched = !mine.is_empty();
-    mine.into_iter().chain(lines).for_each(|line| cache.require(line, intent));
+    mine.into_iter().chain(lines).for_each(|line| _ = cache.require(line, intent));
     fetched
 }
 

@@ -120,7 +120,8 @@ impl Section {
         }
         // A copy of a loop that hardly ran in the profile has a low density, but its object knows better.
         let density = self.spec.density.max(object.density());
-        let bid = (self.spec.density > 0.0).then_some(Bid { density, needy: self.unbuffered });
+        // One that is only waiting for buffers must not displace the object of a loop that can never have any.
+        let bid = (self.spec.density > 0.0).then_some(Bid { density, needy: self.unbuffered && !self.is_starved });
         let Some(stay) = job.residents.admit(job.cache, object, bid, job.now()) else { return false };
         let tally = Tally::named(self.spec, "resident");
         tally.set_line(object.committed_bytes());
@@ -146,19 +147,19 @@ impl Section {
         }
         let before = self.stays.len();
         self.stays.retain(|stay| stay.renew(now) && stay.fits(cache));
-        if self.tile.take_if(|tile| tile.is_due_a_retry()).is_some() || self.stays.len() < before {
+        if self.tile.take_if(|tile| tile.is_due_a_retry(now)).is_some() || self.stays.len() < before {
             self.ports.iter().for_each(|port| port.close_views());
         }
     }
 
     /// Prepares for an access in place. Returns the addresses that need no further call.
     pub fn reach(&mut self, job: &Job, object: Object, bytes: Range<usize>) -> Range<usize> {
-        if self.reside(job, object) {
+        // A tile's window may be narrower than its line, and a bid for each page would be dear.
+        if !self.tile.as_ref().is_some_and(|tile| tile.is_watching(bytes.start)) && self.reside(job, object) {
             return object.range();
         }
-        let (intent, spec) = (self.intent(), self.spec);
-        let tile =
-            self.tile.get_or_insert_with(|| Tile::new(intent, spec.range_share > 0.0, Tally::named(spec, "tile")));
+        let (spec, accesses, intent) = (self.spec, self.ports.len(), self.intent());
+        let tile = self.tile.get_or_insert_with(|| Tile::new(spec, accesses, intent));
         let (retired, line) = (tile.last_retired(), bytes.start & !(LINE_BYTES - 1));
         let range = tile.reach(job, &object.range(), bytes);
         if tile.last_retired() != retired {

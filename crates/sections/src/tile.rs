@@ -6,23 +6,20 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use farside_abi::LINE_BYTES;
-use farside_cache::{Cache, Hold, Home, Intent};
+use farside_abi::{LINE_BYTES, Section};
+use farside_cache::{Cache, Hold, Home, Intent, PAGE_BYTES};
 
 use crate::job::Job;
 use crate::tally::Tally;
+use crate::thrift::{Account, Uses};
 
 /// How many retired lines are remembered. A return to one shows that the tile is wider than we thought.
 const GHOST_LINES: usize = 16;
 /// Threads that share a sweep each see it in jumps of about their number.
 const LONGEST_STEP_LINES: usize = 48;
-/// A line that is left after less work than this was not worth fetching whole.
-const WORTHWHILE: Duration = Duration::from_micros(15);
-/// After so many such lines in a row, faults and their small lines are the better way.
-const MOST_WASTED_LINES: u32 = 12;
-const RETRY_AFTER: Duration = Duration::from_millis(100);
-/// Where lines are slow to come, the pause before a retry is this many times as long as the wasted ones took.
-const BACK_OFF: u32 = 16;
+/// How often each access may find its window narrow, between two new lines. A loop that stays in a few pages is then
+/// left in peace.
+const MOST_ASKS: usize = 256;
 
 thread_local! {
     /// The processor time that this thread has spent on moving the lines of all its tiles.
@@ -48,35 +45,44 @@ pub(crate) struct Tile {
     last: Option<(usize, isize)>,
     /// The furthest line that has been prefetched.
     frontier: usize,
-    arrived_at: Instant,
-    /// What [`worked`] said then.
+    /// What [`worked`] said at the last new line.
     worked: Duration,
-    wasted_lines: u32,
-    /// When the first of them was asked for.
-    wasting_since: Instant,
+    account: &'static Account,
+    uses: Uses,
+    /// The price of what this visit has fetched so far.
+    unpaid_pages: i64,
+    /// How often windows have been narrow since the last new line, and how often they may be.
+    asks: usize,
+    most_asks: usize,
+    has_given_up: bool,
 }
 
 impl Tile {
-    pub fn new(intent: Intent, wanders: bool, tally: &'static Tally) -> Self {
+    pub fn new(spec: &'static Section, accesses: usize, intent: Intent) -> Self {
+        let tally = Tally::named(spec, "tile");
         tally.set_line(LINE_BYTES);
         Self {
             intent,
             tally,
             held: VecDeque::new(),
-            width_lines: if wanders { 3 } else { 2 },
+            width_lines: if spec.range_share > 0.0 { 3 } else { 2 },
             ghosts: VecDeque::new(),
             last: None,
             frontier: 0,
-            arrived_at: Instant::now(),
-            worked: Duration::ZERO,
-            wasted_lines: 0,
-            wasting_since: Instant::now(),
+            worked: worked(),
+            account: Account::of(spec),
+            uses: Uses::default(),
+            unpaid_pages: 0,
+            asks: 0,
+            most_asks: MOST_ASKS * accesses,
+            has_given_up: false,
         }
     }
 
     /// Prepares for an access to `bytes` of `object`. Returns the addresses that need no further call.
     pub fn reach(&mut self, job: &Job, object: &Range<usize>, bytes: Range<usize>) -> Range<usize> {
-        if self.has_given_up() {
+        self.has_given_up = !self.account.is_open(|| job.now());
+        if self.has_given_up {
             self.held.clear();
             return object.clone();
         }
@@ -85,7 +91,14 @@ impl Tile {
         if bytes.end > first + LINE_BYTES && first + LINE_BYTES < object.end {
             self.visit(job, object, first + LINE_BYTES);
         }
-        let holds = |line: usize| object.contains(&line) && self.held.iter().any(|(held, _)| *held == line);
+        if self.is_watching(first) {
+            let end = bytes.end.min(first + 2 * LINE_BYTES).min(object.end.max(first + LINE_BYTES));
+            let pages = bytes.start & !(PAGE_BYTES - 1)..end.next_multiple_of(PAGE_BYTES);
+            self.account.earn(self.uses.add(pages.clone()));
+            self.asks += 1;
+            return pages;
+        }
+        let holds = |line: usize| object.contains(&line) && self.holds(line);
         let mut range = first..first + LINE_BYTES;
         while holds(range.start - LINE_BYTES) {
             range.start -= LINE_BYTES;
@@ -96,15 +109,23 @@ impl Tile {
         range
     }
 
-    /// Whether it has stopped hinting.
-    pub fn has_given_up(&self) -> bool {
-        self.wasted_lines >= MOST_WASTED_LINES
+    /// Whether it wants to see which pages are used of the line around `address`.
+    pub fn is_watching(&self, address: usize) -> bool {
+        self.asks < self.most_asks && !self.account.is_full() && self.holds(address & !(LINE_BYTES - 1))
     }
 
-    /// Whether it gave up hinting long enough ago to try again.
-    pub fn is_due_a_retry(&self) -> bool {
-        self.has_given_up()
-            && self.arrived_at.elapsed() > RETRY_AFTER.max((self.arrived_at - self.wasting_since) * BACK_OFF)
+    fn holds(&self, line: usize) -> bool {
+        self.held.iter().any(|(held, _)| *held == line)
+    }
+
+    /// Whether it has stopped hinting.
+    pub fn has_given_up(&self) -> bool {
+        self.has_given_up
+    }
+
+    /// Whether it has given up, and may now try again.
+    pub fn is_due_a_retry(&self, now: Duration) -> bool {
+        self.has_given_up && self.account.is_open(|| now)
     }
 
     /// The line that was retired last. When it changes, earlier ranges may cover a line that has gone.
@@ -120,10 +141,13 @@ impl Tile {
         }
         let (cache, began, returned) = (job.cache, Instant::now(), self.ghosts.contains(&line));
         let share_lines = job.thread_share_bytes() / LINE_BYTES;
-        let is_too_wide = returned && self.width_lines >= share_lines / 2;
-        self.width_lines += usize::from(returned && !is_too_wide);
+        self.width_lines += usize::from(returned && self.width_lines < share_lines / 2);
         let worked_before = worked();
-        let was_brief = worked_before.saturating_sub(std::mem::replace(&mut self.worked, worked_before)) <= WORTHWHILE;
+        let work = worked_before.saturating_sub(self.worked);
+        // Work on the way back to a recent line may be no more than the faults that our own fetches have caused.
+        if !self.uses.is_recent(line) {
+            self.account.earn_by_work(work);
+        }
         self.held.push_back((line, cache.hold(line)));
         while self.held.len() > self.width_lines {
             self.retire_oldest(cache);
@@ -132,27 +156,33 @@ impl Tile {
         let step = self.last.map_or(0, |(last, _)| line.cast_signed() - last.cast_signed()) / LINE_BYTES.cast_signed();
         let steady = self.last.is_some_and(|(_, before)| before.signum() == step.signum());
         let sweeping = step.abs() == 1 || (steady && step.unsigned_abs() <= LONGEST_STEP_LINES);
-        // Random jumps often look like a sweep for one step, but seldom repeat it.
-        let repeats = self.last.replace((line, step)).is_some_and(|(_, before)| before == step);
-
-        if (sweeping && repeats) || !(was_brief || is_too_wide) {
-            self.wasted_lines = 0;
-        } else if !matches!(cache.home(line), Home::Mapped) {
-            if self.wasted_lines == 0 {
-                self.wasting_since = began;
-            }
-            self.wasted_lines += 1;
-        }
-        prefetch(cache, line, self.intent, self.tally);
+        self.last = Some((line, step));
+        self.fetch(cache, line);
         if sweeping && job.config.prefetch {
             self.run_ahead(cache, object, line, step, share_lines);
         }
-        cache.require(line, self.intent);
+        if cache.require(line, self.intent) {
+            self.tally.fetched(LINE_BYTES);
+            self.note_fetch(line);
+        }
+        self.uses.visit(line);
         // Mapping what has arrived spares the threads that share this sweep a wait.
         cache.lane().poll();
         MOVING.set(MOVING.get() + worked().saturating_sub(worked_before));
-        self.arrived_at = Instant::now();
-        self.tally.stalled(self.arrived_at - began);
+        (self.worked, self.asks) = (worked_before, 0);
+        let took = began.elapsed();
+        self.account.spend(std::mem::take(&mut self.unpaid_pages), took, job.readable.thread_count(), job.now());
+        self.tally.stalled(took);
+    }
+
+    fn fetch(&mut self, cache: &Cache, line: usize) {
+        if prefetch(cache, line, self.intent, self.tally) {
+            self.note_fetch(line);
+        }
+    }
+
+    fn note_fetch(&mut self, line: usize) {
+        self.unpaid_pages += self.uses.fetch(line);
     }
 
     fn run_ahead(&mut self, cache: &Cache, object: &Range<usize>, line: usize, step: isize, share_lines: usize) {
@@ -162,7 +192,7 @@ impl Tile {
         let ahead: Vec<usize> = ahead.take(depth_lines).take_while(|line| object.contains(line)).collect();
         let done = ahead.iter().position(|&line| line == self.frontier).map_or(0, |place| place + 1);
         for &line in &ahead[done..] {
-            prefetch(cache, line, self.intent, self.tally);
+            self.fetch(cache, line);
             self.frontier = line;
         }
     }
@@ -171,7 +201,7 @@ impl Tile {
         let Some((line, hold)) = self.held.pop_front() else { return };
         drop(hold);
         cache.retire(line);
-        // Each counts once, or the frequent would crowd out the rest, whose return would then pass for progress.
+        // Each counts once, or the frequent would crowd out the rest.
         self.ghosts.retain(|&ghost| ghost != line);
         if self.ghosts.len() == GHOST_LINES {
             self.ghosts.pop_front();

@@ -14,6 +14,8 @@ use farside_cache::{Cache, Class, Object, ObjectSpec, Op};
 use farside_store::testing::LocalCluster;
 use parking_lot::Mutex;
 
+const TILED_LINES: usize = 56;
+
 /// The tests take turns at the one budget.
 static CACHE: LazyLock<Mutex<&'static Cache>> = LazyLock::new(|| {
     let cluster = Box::leak(Box::new(LocalCluster::start(2, 512 << 20)));
@@ -113,4 +115,38 @@ fn both_copies_agree_after_threads_scatter_atomically_to_the_same_words() {
         let threads: Vec<_> = (0..THREADS).map(|thread| scope.spawn(move || disagreements(thread))).collect();
         threads.into_iter().for_each(|thread| assert_eq!(thread.join().unwrap(), 0));
     });
+}
+
+/// How many lines a tile fetches in some passes over an object that does not fit, using one word in `stride_bytes`.
+fn lines_fetched_by_tile(passes: usize, stride_bytes: usize) -> u64 {
+    let fetched_lines = || {
+        let tiles = farside_sections::stats().into_iter().filter(|section| section.kind == "tile");
+        tiles.map(|tile| tile.fetched_bytes / LINE_BYTES as u64).sum::<u64>()
+    };
+    let cache = CACHE.lock();
+    let _borrowed = cache.borrow(cache.budget_bytes() / 100 * 45).unwrap();
+    let object = allocate(&cache, TILED_LINES * LINE_BYTES);
+    object.range().step_by(LINE_BYTES).for_each(|line| unsafe { (line as *mut u64).write_volatile(1) });
+    let (mut nest, before) = (simple_loop(Kind::Tile, 0, 0.0), fetched_lines());
+    for _ in 0..passes {
+        unsafe {
+            nest.enter();
+            object.range().step_by(stride_bytes).for_each(|address| _ = nest.pointer(0, address).read_volatile());
+            nest.leave();
+        }
+    }
+    cache.destroy(object);
+    fetched_lines() - before
+}
+
+#[test]
+fn a_tile_that_uses_little_of_its_lines_gives_up() {
+    const PASSES: usize = 100;
+    assert!(lines_fetched_by_tile(PASSES, LINE_BYTES / 4) < (PASSES * TILED_LINES / 10) as u64);
+}
+
+#[test]
+fn a_tile_that_uses_its_lines_goes_on() {
+    const PASSES: usize = 6;
+    assert!(lines_fetched_by_tile(PASSES, 1024) > (PASSES * TILED_LINES / 4) as u64);
 }
