@@ -1,7 +1,7 @@
 # make build     the tools, in target/release
 # make demo      the nightly jobs on a local cluster, with their slowdowns
 # make test      formatting, lints and every test
-# make soak      the long checks
+# make soak      the long checks; SOAK='--shard 3/8' does one machine's share, and SOAK='checker fuzz' some parts
 # make bench     measures, and writes docs/performance.md (hours; 16 cores, 32 GiB); BENCH='headline --runs 3' does a part
 # make install   the tools, under PREFIX; `make uninstall` removes them
 #
@@ -34,11 +34,10 @@ test: build lint userfaultfd browser
 	$(WITH_RUST) cargo test --workspace --no-fail-fast
 	python3 tests/checker/test_judge.py
 	$(WITH_RUST) tests/checker/check short
+	$(WITH_RUST) fuzz/run short
 
 soak: build userfaultfd
-	$(WITH_RUST) cargo test --workspace --no-fail-fast --tests -- --ignored
-	$(WITH_RUST) tests/checker/check long
-	$(WITH_RUST) tests/plants/check
+	$(WITH_RUST) tests/soak $(SOAK)
 
 bench: build userfaultfd
 	$(WITH_RUST) bench/publish $(BENCH)

@@ -22,5 +22,6 @@ fn sixteen_programs_agree_and_use_every_kind_of_section() {
 #[test]
 #[ignore = "takes hours"]
 fn five_thousand_programs_agree() {
-    campaign(1000, 5000);
+    let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().expect("a number"));
+    campaign(number("DIFFERENTIAL_FIRST_SEED", 1000), number("DIFFERENTIAL_SEEDS", 5000));
 }
