@@ -1,6 +1,7 @@
-//! Sizes, times, rates and addresses, as people type and read them.
+//! Sizes, counts, times, rates and addresses, as people type and read them.
 
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -12,6 +13,11 @@ pub fn size(text: &str) -> Result<u64, String> {
         Ok(_) => Err("that is more memory than any machine has".into()),
         Err(_) => Err("write a size as a number and a unit, such as 512MiB or 48GiB".into()),
     }
+}
+
+/// Parses a number of things, of which there must be one at least.
+pub fn count(text: &str) -> Result<NonZeroUsize, String> {
+    text.parse().map_err(|_| "write a whole number, 1 or more".into())
 }
 
 /// Parses `20us`, `1.5s` or `2min`.

@@ -131,6 +131,10 @@ fn mistakes_in_typing_get_a_clear_message() {
     run(&["--local-memory=48MiB", "--without=prefech"]).failure(2, &["prefetch"]);
     run(&["--local-memory=48MiB", "--unreachable-timeout=5"]).failure(2, &["30s"]);
     run(&["--local-memory=48MiB", "--stats=/nowhere/run.json"]).failure(REFUSED, &["/nowhere/run.json"]);
+    command("farside").args(["playground", "--lenders=0"]).finish().failure(2, &["1 or more"]);
+    let (folder, status) = (scratch(), cluster.farside(&["status", "--json"]).success());
+    std::fs::write(folder.path().join("status.json"), status).unwrap();
+    command("farside").args(["report", "status.json"]).current_dir(&folder).finish().failure(1, &["--stats"]);
     command("farside")
         .arg("status")
         .env("FARSIDE_CLUSTRE", "x")

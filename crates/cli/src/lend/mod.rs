@@ -59,7 +59,7 @@ pub struct Options {
     #[arg(long, value_name = "NAME")]
     host: Option<String>,
     /// Threads that serve requests [default: one a core, up to 8]
-    #[arg(long, value_name = "COUNT")]
+    #[arg(long, value_name = "COUNT", value_parser = values::count)]
     threads: Option<NonZeroUsize>,
     /// How long to keep the memory of a job that has neither a lease nor a connection
     #[arg(long, value_name = "TIME", default_value = "1h", value_parser = values::time)]

@@ -42,7 +42,7 @@ Examples:
 #[command(after_help = EXAMPLES)]
 pub struct Options {
     /// How many lenders to start
-    #[arg(long, value_name = "COUNT", default_value = "4")]
+    #[arg(long, value_name = "COUNT", default_value = "4", value_parser = values::count)]
     lenders: NonZeroUsize,
     /// Each lender's memory. A job can use 45% of the total: there are two copies, and slack for repair
     #[arg(long, value_name = "SIZE", default_value = "512MiB", value_parser = values::size)]

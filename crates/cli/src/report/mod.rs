@@ -48,7 +48,10 @@ pub fn run(options: &Options) -> Result<()> {
     let input = options.stats.display();
     let json = std::fs::read(&options.stats).with_context(|| format!("cannot read {input}"))?;
     ensure!(!json.is_empty(), "{input} is empty: its job is still running, or was killed before it could write it");
-    let stats = serde_json::from_slice(&json).with_context(|| format!("{input} is not from `farside run --stats`"))?;
+    let foreign = || format!("{input} is not from `farside run --stats`");
+    let stats: Stats = serde_json::from_slice(&json).with_context(foreign)?;
+    // Every key is optional, so any JSON object parses.
+    ensure!(stats.local_memory_bytes > 0, foreign());
     let output = options.output.clone().unwrap_or_else(|| options.stats.with_extension("html"));
     ensure!(output != options.stats, "the page would overwrite {input}. Name another file with -o");
     std::fs::write(&output, page(&stats)?).with_context(|| format!("cannot write {}", output.display()))?;

@@ -1,3 +1,5 @@
+//! The whole heap, over a backing that only keeps books.
+
 use std::collections::BTreeMap;
 
 use proptest::prelude::*;
