@@ -49,4 +49,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - The torture test's lenders had room for 345 MiB, and `libc_strings` holds 312 to 318 MiB before its arenas' reserves, so an allocation was rightly refused in 1 run of 16. The lenders are larger now; the cases, the cap and the assertions are the same. Found by `make test`. "Give the torture cases lenders that hold them"
 - **Open.** After one end-to-end test fails with `RUST_BACKTRACE=1`, others of its file may be reported as over the cap. Probably the backtrace grows the test process, whose size its children inherit as their peak. It cannot hide a failure.
 - **Open.** `polars_join`'s join phase, at 1 GiB and 8% local, went from about 6 s to 75 s somewhere between the hashed gathers and db11194. It was not measured again after the mends to residents and to gathers in place. Found while running it.
-- **Open.** About one generated program in a thousand passes the fuzzer's time limit under a random plan (seed 106030 fetches 111 GB into a tile). Those that were replayed gave right answers.
+- About one generated program in a thousand passed the fuzzer's time limit under a random plan. In seed 106030 a tile fetched 111 GB, and behind that a scout faulted for minutes, past its loop's end. "Make a tile pay for its lines with the pages that it uses", and "Stop a scout that keeps faulting"

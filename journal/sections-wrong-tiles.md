@@ -27,5 +27,12 @@ The second row was no bug: each of the eight tiles was rightly paid for the same
 times what the loop used. One account for the whole nest would close that, but would let one wrong tile stop its sound
 neighbours; it was not built.
 
+**A scout can be wrong in the same way.** Seed 106030 still took about three minutes once its tiles gave up in time. A
+scout had run far past its loop's end, reading a 40 MB array in place, at a fault for each access. Our first guess was
+that faults mapped lines whole too eagerly; the second, that the scout was started too often. Counting faults between
+runs changed nothing, for it was all *one* run, which made no call. So a scout now sees a large object that is not
+resident a line at a time, and after sixteen faults in a run keeps for a while to what is mapped (`scout/caution.rs`).
+The program then took 10 s, against 18 s with `--without sections`, on a busy machine.
+
 **The same for residents.** A section that was only waiting for buffers bid as *needy*, and so could displace the object
 of a loop that has no other way to run. It now bids like any gather. This was found by reading; no run showed it.

@@ -52,6 +52,25 @@ pub(crate) fn start_handlers(cache: &'static Cache) -> io::Result<()> {
     Ok(())
 }
 
+impl Cache {
+    /// How many faults there have been.
+    #[inline]
+    pub fn fault_count(&self) -> u64 {
+        self.counters.get(Counter::Faults)
+    }
+
+    /// The line or the page around an address, if it is mapped at the moment. Otherwise an empty range.
+    pub fn mapped_around(&self, address: usize) -> Range<usize> {
+        let around = |bytes: usize| address & !(bytes - 1)..(address | (bytes - 1)) + 1;
+        let has_page = |line: LineGuard| line.pages().mapped.contains(address % LINE_BYTES / PAGE_BYTES);
+        match self.home(address) {
+            Home::Mapped => around(LINE_BYTES),
+            _ if self.line_at(address).is_some_and(has_page) => around(PAGE_BYTES),
+            _ => address..address,
+        }
+    }
+}
+
 struct Handler {
     cache: &'static Cache,
     /// Where fetched pages land before they are copied into place.

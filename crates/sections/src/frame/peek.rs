@@ -1,10 +1,13 @@
 //! The accesses of a running scout.
 
-use farside_abi::{Kind, MAX_WIDTH, Order};
+use farside_abi::{Kind, LINE_BYTES, MAX_WIDTH, Order};
 
 use super::{FAR, Frame};
 use crate::buffers::{Ask, Peeked};
 use crate::port::Side;
+
+/// A scout cannot fault for long in a range so small.
+const MOST_UNWATCHED_BYTES: usize = 4 * LINE_BYTES;
 
 /// What a scout reads where there is nothing.
 static ZEROS: [u8; MAX_WIDTH] = [0; MAX_WIDTH];
@@ -40,13 +43,26 @@ impl Frame {
         let in_place = |range: std::ops::Range<usize>| (range.start, range);
         let (first_byte, range) = if let Some(object) = job.cache.object_at(address) {
             let is_sweep = section.spec.density == 0.0 && !port.stores() && section.spec.kind != Kind::Guard;
-            if is_sweep && self.claims.rivals(&(address..address + 1), false).next().is_none() {
-                in_place(section.reach(job, object, address..address + port.width()))
+            let range = if is_sweep && self.claims.rivals(&(address..address + 1), false).next().is_none() {
+                section.reach(job, object, address..address + port.width())
             } else {
                 if section.spec.kind != Kind::Guard {
                     section.reside(job, object);
                 }
-                in_place(object.range())
+                object.range()
+            };
+            if range.len() <= MOST_UNWATCHED_BYTES
+                || object.is_kept()
+                || object.committed_bytes() <= MOST_UNWATCHED_BYTES
+            {
+                in_place(range)
+            } else {
+                let near = if self.scouts.caution.may_fault(job.cache.fault_count(), job.now()) {
+                    address & !(LINE_BYTES - 1)..(address + port.width()).next_multiple_of(LINE_BYTES)
+                } else {
+                    job.cache.mapped_around(address)
+                };
+                in_place(range.start.max(near.start)..range.end.min(near.end))
             }
         } else if FAR.contains(&address) {
             (0, 0..0)

@@ -4,7 +4,7 @@ use std::ptr::NonNull;
 
 use farside_abi::{Order, Scout};
 
-use crate::scout::{Outcome, Pace, Snapshot, Walk};
+use crate::scout::{Caution, Outcome, Pace, Snapshot, Walk};
 
 /// One scout, and the real loop's place behind it.
 pub(super) struct Lead {
@@ -22,6 +22,7 @@ pub(super) struct Lead {
 
 pub(super) struct Scouts {
     pub leads: Vec<Lead>,
+    pub caution: Caution,
     /// The scout that is running, and whether it has run out of room.
     running: usize,
     full: bool,
@@ -106,6 +107,7 @@ impl Scouts {
         let snapshots = std::iter::repeat_with(|| None).take(accesses).collect();
         Self {
             leads: slots.map(lead).collect(),
+            caution: Caution::default(),
             running: 0,
             full: false,
             anchored: vec![false; sections],
@@ -132,6 +134,7 @@ impl Scouts {
     /// A scout is about to run, from where the real loop is if `from_loop`. True if its views are out of date.
     pub fn start(&mut self, scout: usize, from_loop: bool, epoch: u64) -> bool {
         (self.running, self.full) = (scout, false);
+        self.caution.start();
         self.anchored.fill(!from_loop);
         self.epoch.replace(epoch) != Some(epoch)
     }

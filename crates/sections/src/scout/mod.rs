@@ -1,9 +1,11 @@
 //! The runtime's side of scouts: how far they run, and what they may read.
 
+mod caution;
 mod pace;
 mod readable;
 mod walk;
 
+pub(crate) use caution::Caution;
 pub(crate) use pace::{Outcome, Pace, Stride};
 pub(crate) use readable::{Readable, Reader, Snapshot};
 pub(crate) use walk::{Launch, Phase, Walk};
