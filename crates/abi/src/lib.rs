@@ -51,6 +51,9 @@ pub const ATOMIC_STORE: u32 = 2;
 /// How many entries ahead of its cursor a trace's bytes are prefetched. So many more than it holds must be readable.
 pub const TRACE_AHEAD: usize = 16;
 
+/// What an [`IndexHead`]'s lines are hashed with.
+pub const INDEX_FACTOR: usize = 0x9e37_79b9_7f4a_7c15;
+
 /// How a section serves its accesses.
 #[repr(u32)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -103,7 +106,7 @@ pub struct Section {
     pub stride: i32,
     /// Gather: the bytes fetched for each address.
     pub line_bytes: u32,
-    /// Gather: non-zero if lines are aligned powers of two, and each `offset` is zero. A section that stores must be
+    /// Gather: non-zero if lines are aligned powers of two, found through an index, and each `offset` is zero. A section that stores must be
     /// aligned, and hold every access to its object.
     pub aligned: u32,
     /// Tile: the share of the heap over which accesses wander at any one time; zero for a sweep.
@@ -155,11 +158,11 @@ pub struct Window {
     pub view: View,
     /// 32: where stores are marked. Fields: a byte for each row. Gather: the distance from a byte to its mark.
     pub marks: usize,
-    /// 40: cursor: an array of [`Append`].
+    /// 40: cursor: an array of [`Append`]. Aligned gather: its [`IndexHead`].
     pub table: usize,
     /// 48: cursor: a store uses entry `((address + width - 1) >> shift) & mask`.
     pub shift: usize,
-    /// 56: cursor: the mask above.
+    /// 56: cursor: the mask above. Aligned gather: how many entries a probe may start at.
     pub mask: usize,
     /// 64: for the scout.
     pub peek: View,
@@ -227,6 +230,25 @@ pub struct TraceHead {
     pub orders: *mut Order,
     /// 48: vacant. The cursor starts here.
     pub before_first: Traced,
+}
+
+/// The index of an aligned gather's lines. It is followed by the [`Traced`] entries of a table with linear probing, in
+/// which zeros are vacant.
+///
+/// A line's first entry is `(((line / line_bytes) * INDEX_FACTOR >> 32) * Window::mask) >> 32`. An access that finds
+/// its line may point its view there.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, Default)]
+pub struct IndexHead {
+    /// 0: while this is below `notes_end`, a scout notes a line that it lacks here, as a [`Traced`] without a place, if
+    /// `line - low < span`.
+    pub next_note: usize,
+    /// 8: see above.
+    pub notes_end: usize,
+    /// 16: see above.
+    pub low: usize,
+    /// 24: see above.
+    pub span: usize,
 }
 
 /// One cursor of a cursor section: a store to `next` goes to `next + base`, and moves `next` on.

@@ -5,8 +5,8 @@ use std::ptr::NonNull;
 
 use farside_abi::{Access, TraceHead, Traced, View, Window};
 
-/// What a window without buffers looks at: one cursor that matches no far address, and an empty trace.
-static NO_CURSORS: [usize; 2] = [0; 2];
+/// What a window without buffers looks at: one cursor that matches no far address, or an empty index; and an empty trace.
+static NO_TABLE: [usize; 6] = [0; 6];
 static NO_TRACE: NoTrace = NoTrace(
     TraceHead {
         cursor: &raw const NO_TRACE.0.before_first,
@@ -29,7 +29,7 @@ unsafe impl Sync for NoTrace {}
 /// Makes every use of a window miss.
 pub(crate) fn close(window: &mut Window) {
     (window.view.span, window.peek.span) = (0, 0);
-    (window.table, window.shift, window.mask) = (NO_CURSORS.as_ptr() as usize, 0, 0);
+    (window.table, window.shift, window.mask) = (NO_TABLE.as_ptr() as usize, 0, 0);
     window.trace = (&raw const NO_TRACE) as usize;
 }
 

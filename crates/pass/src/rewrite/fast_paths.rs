@@ -9,6 +9,7 @@ pub fn link(unit: Unit) {
     unit.link_text(concat!(
         include_str!("fast_paths.ll"),
         include_str!("scout/pieces.ll"),
+        include_str!("indexed.ll"),
         include_str!("stretch/pieces.ll")
     ));
 }
@@ -31,6 +32,7 @@ pub fn shift(builder: &Builder, pointer: Value, bytes: i64) -> Value {
 /// The constants with which one check calls its fast paths.
 pub struct Shape {
     kind: Kind,
+    is_indexed: bool,
     stores: Value,
     width: Value,
     /// Gathers: the width, the line, the offset, and whether lines are aligned.
@@ -49,6 +51,7 @@ impl Shape {
         let twos = stride.trailing_zeros();
         Self {
             kind: section.kind,
+            is_indexed: section.aligned,
             stores: flag(check.stores),
             width,
             line: [width, unit.i64(section.line_bytes.into()), unit.i64(check.offset.into()), flag(section.aligned)],
@@ -62,6 +65,7 @@ impl Shape {
             Kind::Stream => ("farside.stream", Vec::new()),
             Kind::Fields => ("farside.field", [&self.row[..], &[self.stores]].concat()),
             Kind::Cursor => ("farside.append", vec![self.width]),
+            Kind::Gather if self.is_indexed => ("farside.indexed", [&self.line[..2], &[self.stores]].concat()),
             Kind::Gather => ("farside.gather", [&self.line[..], &[self.stores]].concat()),
             Kind::Scatter => ("farside.scatter", Vec::new()),
             Kind::Guard | Kind::Tile => unreachable!("mapped accesses keep their addresses"),
@@ -74,6 +78,7 @@ impl Shape {
     pub fn peek(&self, builder: &Builder, window: Value, address: Value, order: Value, known: &[Value]) -> Value {
         let (name, rest) = match self.kind {
             Kind::Fields => ("farside.peek_field", self.row.to_vec()),
+            Kind::Gather if self.is_indexed => ("farside.peek_indexed", self.line[..2].to_vec()),
             Kind::Gather => ("farside.peek_gather", [&self.line[..], known].concat()),
             _ => ("farside.peek", Vec::new()),
         };
@@ -82,11 +87,18 @@ impl Shape {
 
     /// Asks for an access whose value a scout does not need.
     pub fn want(&self, builder: &Builder, window: Value, address: Value, order: Value) {
-        if self.kind == Kind::Gather {
+        if self.is_indexed {
+            call(builder, "farside.want_indexed", &[&[window, address, order][..], &self.line[..2]].concat());
+        } else if self.kind == Kind::Gather {
             call(builder, "farside.want_gather", &[&[window, address, order][..], &self.line].concat());
         } else {
             call(builder, "farside.want", &[window, address, order]);
         }
+    }
+
+    /// The same for all of a list of an indexed gather. The result says whether it is there.
+    pub fn want_list(&self, builder: &Builder, window: Value, address: Value, order: Value, bytes: Value) -> Value {
+        call(builder, "farside.want_list", &[window, address, order, bytes, self.line[1]])
     }
 }
 

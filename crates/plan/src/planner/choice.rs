@@ -13,6 +13,8 @@ use crate::{AccessKind, Obstacle, Pattern};
 const FIELDS_SHARE: f64 = 0.5;
 /// A member with less than this share of the busiest one's moves has no say.
 const SAY_SHARE: f64 = 1.0 / 4096.0;
+/// A gather with this share of a tile's moves takes that tile's loads along.
+const GATHER_SHARE: f64 = 1.0 / 8.0;
 /// The most that is fetched of a record that is updated at random.
 const UPDATED_LINE_BYTES: u32 = 64;
 
@@ -72,7 +74,10 @@ impl<'a> Choice<'a> {
         let volume = |access: &FarAccess| access.moves().max(1.0) * access.width();
         let hot = self.group.members.iter().copied().filter(|access| access.is_hot());
         let least = SAY_SHARE * hot.clone().map(volume).fold(0.0, f64::max);
-        hot.filter(move |access| volume(access) >= least)
+        // However many bytes it moves, the zeroing of a table that has grown cannot make up for faults on its updates.
+        let random = hot.clone().filter(|access| matches!(access.shape, Shape::Random { .. }));
+        let fewest = SAY_SHARE * random.map(|access| access.touches).fold(0.0, f64::max);
+        hot.filter(move |access| volume(access) >= least && (can_buffer(access) || access.touches >= fewest))
     }
 
     /// Of the busiest members that wander, the one with the widest range; and that range.
@@ -96,8 +101,9 @@ impl<'a> Choice<'a> {
 
     fn for_reader(&self, access: &FarAccess) -> Pattern {
         let buffered = can_buffer(access);
-        // A tile beside a busier gather strays now and then, and each time it maps a whole line.
-        let gathered = self.deciders().filter(|other| can_buffer(other) && other.moves() > 4.0 * access.moves());
+        // A tile beside a gather strays now and then, and each time it maps a whole line.
+        let gathered =
+            self.deciders().filter(|other| can_buffer(other) && other.moves() > GATHER_SHARE * access.moves());
         let gathered = gathered.filter_map(|other| match self.shape(other) {
             Shape::Random { run_bytes } if buffered => Some(line_bytes(run_bytes)),
             _ => None,

@@ -14,6 +14,8 @@ const JUMPING_SHARE: f64 = 1.0 / 64.0;
 /// A sweep takes this share of its steps in one direction, in runs of at least this length.
 const SWEEP_SHARE: f64 = 0.85;
 const SWEEP_RUN_BYTES: f64 = 2048.0;
+/// And it skips fewer records than this at each step.
+const SPARSE_RECORDS: f64 = 16.0;
 /// Unless it keeps to a small range, it comes back to less than this share of its addresses.
 const RETURN_SHARE: f64 = 0.4;
 /// Cursors append at this share of their moves, and are rarely out of order.
@@ -136,7 +138,15 @@ impl<'a> FarAccess<'a> {
         // Scans of a tree's nodes step forward too, but come back to its top all the time.
         let returns = motion.disorders - motion.repeats > RETURN_SHARE * moves && !backward && !compact;
         if steps >= SWEEP_SHARE * moves && run_bytes >= SWEEP_RUN_BYTES && !returns {
-            return Shape::Sweep { backward, step_bytes: bytes / steps, run_bytes };
+            let step_bytes = bytes / steps;
+            // Rows that an index picks may rise and yet lie far apart, as do those of one key after a stable sort.
+            let stride = self.layout().map_or(f64::INFINITY, |layout| layout.stride.into());
+            let is_sparse = step_bytes > f64::from(MAX_LINE_BYTES).max(SPARSE_RECORDS * stride);
+            return if is_sparse && !self.outline.feeders.is_empty() {
+                Shape::Random { run_bytes: width }
+            } else {
+                Shape::Sweep { backward, step_bytes, run_bytes }
+            };
         }
         let tiny = range_bytes <= TINY_SHARE * heap_bytes;
         let moves_on = range_bytes <= MODEST_SHARE * heap_bytes && motion.revisits * 2.0 < motion.compared;

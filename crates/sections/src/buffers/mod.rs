@@ -3,6 +3,7 @@
 mod by_slab;
 mod cursor;
 mod gather;
+mod indexed;
 mod lines;
 mod loan;
 mod marks;
@@ -125,6 +126,7 @@ pub(crate) fn create(job: &'static Job, section: &Section, ports: &[Port]) -> Op
             Box::new(stream::Stream::new(job, rows::Shape::fields(section.stride, ports)?, ports, tally())?)
         }
         Kind::Cursor => Box::new(cursor::Cursors::new(job, ports, tally())?),
+        Kind::Gather if section.aligned != 0 => Box::new(indexed::Indexed::new(job, section, ports, tally())?),
         Kind::Gather => Box::new(gather::Gather::new(job, section, ports, tally())?),
         Kind::Scatter => Box::new(scatter::Scatter::new(job, ports, tally())?),
     })

@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::sync::atomic::AtomicU32;
 
-use farside_abi::{Access, Append, Kind, Nest, Order, Route, Scout, Section, TraceHead, Traced, View, Window};
+use farside_abi::{
+    Access, Append, INDEX_FACTOR, IndexHead, Kind, Nest, Order, Route, Scout, Section, TraceHead, Traced, View, Window,
+};
 
 unsafe extern "C" {
     fn farside_resume(nest: *const Nest) -> *mut Window;
@@ -122,6 +124,15 @@ impl Loop {
                 }
                 view.base + row * view.pitch
             }),
+            Kind::Gather if section.aligned != 0 => {
+                let view =
+                    if in_view { Some(view) } else { indexed(window, address, width, section.line_bytes as usize) };
+                view.map(|view| address.wrapping_add(view.base)).inspect(|&bytes| {
+                    if bytes != address && access.stores != 0 {
+                        ((bytes + marks) as *mut u8).write_bytes(u8::MAX, width);
+                    }
+                })
+            }
             _ if in_view => Some(address),
             Kind::Scatter => None,
             Kind::Cursor => {
@@ -132,15 +143,8 @@ impl Loop {
                 })
             }
             Kind::Gather => {
-                let line = section.line_bytes as usize;
-                let aligned = self.accesses.iter().any(|other| other.section == access.section && other.stores != 0);
-                let within = if aligned { address % line } else { access.offset as usize };
-                let bytes = (within + width <= line).then(|| traced(trace, address - within)).flatten();
-                bytes.map(|traced| traced.place + within).inspect(|&bytes| {
-                    if bytes != address && access.stores != 0 {
-                        ((bytes + marks) as *mut u8).write_bytes(u8::MAX, width);
-                    }
-                })
+                let within = access.offset as usize;
+                traced(trace, address - within).map(|traced| traced.place + within)
             }
         };
         hit.unwrap_or_else(|| farside_miss(window, address)) as *mut u8
@@ -158,4 +162,15 @@ unsafe fn traced(head: usize, line: usize) -> Option<Traced> {
         *cursor = (*cursor).add(1);
     }
     Some(**cursor).filter(|traced| traced.line == line)
+}
+
+/// Points the view at the line of an access, if the index has it.
+unsafe fn indexed(window: *mut Window, address: usize, width: usize, line_bytes: usize) -> Option<View> {
+    let line = Some(address - address % line_bytes).filter(|line| address + width <= line + line_bytes)?;
+    let first = (((line / line_bytes).wrapping_mul(INDEX_FACTOR) >> 32) * (*window).mask) >> 32;
+    let entries = ((*window).table as *const IndexHead).add(1).cast::<Traced>();
+    let probes = (first..).map(|entry| *entries.add(entry));
+    let place = probes.take_while(|traced| traced.line != 0).find(|traced| traced.line == line)?.place;
+    (*window).view = View { low: line, span: line_bytes - width + 1, base: place.wrapping_sub(line), pitch: 0 };
+    Some((*window).view)
 }

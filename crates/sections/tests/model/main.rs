@@ -47,6 +47,7 @@ fn random_loop(rng: &mut Rng) -> Loop {
     for section in 0..rng.u32(1..5) {
         let kinds = [Kind::Guard, Kind::Tile, Kind::Stream, Kind::Fields, Kind::Cursor, Kind::Gather, Kind::Scatter];
         let (kind, writes, width) = (rng.choice(kinds).unwrap(), rng.bool(), rng.choice([1, 4, 8, 12, 16]).unwrap());
+        let aligned = writes || rng.bool();
         let mut add = |stores: bool, offset| {
             let (stores, column_offset, column_width) = (stores.into(), offset, width);
             accesses.push(Access { section, stores, width, offset, column_offset, column_width });
@@ -57,16 +58,16 @@ fn random_loop(rng: &mut Rng) -> Loop {
             Kind::Fields => {
                 [(false, 0), (false, 20), (writes, 20)].into_iter().for_each(|(stores, at)| add(stores, at))
             }
-            Kind::Gather if !writes => [0, 16].into_iter().for_each(|offset| add(false, offset)),
+            Kind::Gather if !aligned => [0, 16].into_iter().for_each(|offset| add(false, offset)),
             _ => [false, writes].into_iter().for_each(|stores| add(stores, 0)),
         }
         sections.push(Section {
             kind,
             scout: 0,
             stride: rng.choice([40, 96, 128, -48]).unwrap(),
-            line_bytes: if writes { rng.choice([4, 16, 64]).unwrap() } else { 32 },
+            line_bytes: if aligned { rng.choice([4, 16, 64]).unwrap() } else { 32 },
             range_share: 0.0,
-            aligned: u32::from(writes),
+            aligned: u32::from(aligned),
             density: if rng.u8(..8) == 0 { 1.0 } else { 0.0 },
             site: c"model".as_ptr(),
         });

@@ -95,6 +95,8 @@ fn units<'a>(loops: &'a Loops, route: &'a Route, layout: &Layout, main: &Slice<'
     let region = &route.region;
     let mut loads = region.instructions();
     loads.retain(|&load| main.contains(load) && is_gathered(layout, load));
+    let waiting_lists = route.lists.iter().filter(|list| list.may_wait(layout, main));
+    loads.extend(waiting_lists.map(|list| list.preheader.terminator()));
     let mut outermost = main.carried_by(region.scouted);
     route.demand_ends(&mut outermost);
     let inner = loops.all().iter().filter(|inner| {
@@ -190,6 +192,9 @@ impl<'a> Emitter<'a> {
                 }
             }
         }
+        if is_main {
+            self.want_lists(&builder, block, pass);
+        }
         let terminator = block.terminator();
         if !pass.resumes && self.route.ends.contains(&terminator) {
             self.note_end(&builder, terminator);
@@ -205,6 +210,20 @@ impl<'a> Emitter<'a> {
             }
         } else {
             builder.jump(self.edge(block, self.region.join(block), copy, pass));
+        }
+    }
+
+    /// Asks for the lists that the loop after `preheader` scans. If the scout needs their values, it waits for them.
+    fn want_lists(&mut self, builder: &Builder, preheader: Block, pass: &Pass) {
+        let lists: Vec<_> = self.route.lists.iter().filter(|list| list.preheader == preheader).collect();
+        let may_wait = lists.iter().any(|list| list.may_wait(self.layout, pass.main.slice));
+        let missing = may_wait.then(|| self.suspension(builder, preheader.terminator(), pass)).flatten();
+        let missing = missing.unwrap_or(self.stop);
+        let wanted: Vec<_> = lists.iter().map(|list| self.variables.want_list(builder, list, missing)).collect();
+        for (_, is_there) in lists.iter().zip(wanted).filter(|(list, _)| list.is_read_by(pass.main.slice)) {
+            let arrived = builder.block().add_after("arrived");
+            builder.branch(is_there, arrived, missing);
+            builder.move_to_end(arrived);
         }
     }
 

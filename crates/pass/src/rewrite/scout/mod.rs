@@ -1,11 +1,12 @@
 //! Scouts: functions that run ahead of a loop and ask for the addresses that it will gather.
 //!
 //! [`route`] chooses the loop that each section's scout replays, [`region`] cuts that loop down to its usual paths,
-//! [`slice`] finds what the addresses depend on, and [`emit`] writes the function. A scout only predicts. It stores
+//! [`lists`] spares it the inner loops that only scan, [`slice`] finds what the addresses depend on, and [`emit`] writes the function. A scout only predicts. It stores
 //! nothing but its own variables, loads only where the runtime lets it, cannot trap, and runs on fuel.
 
 mod emit;
 mod fixed;
+mod lists;
 mod records;
 mod region;
 mod route;

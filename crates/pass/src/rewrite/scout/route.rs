@@ -3,11 +3,12 @@
 //! The loop's own state must not depend on gathered values, or there would be nothing to run ahead with; and one
 //! entry must bring enough accesses to fill a request. The innermost loop that has both is the cheapest to replay.
 
+use super::lists::List;
 use super::region::Region;
 use super::slice::Slice;
 use crate::analysis::{access::Access, address::Linear, induction, loops::Loop, loops::Loops};
 use crate::ir::{Block, Opcode, Value};
-use crate::rewrite::{advice::Advice, checks::Layout, sections::Section};
+use crate::rewrite::{advice::Advice, checks::Layout, sections::Member, sections::Section};
 use farside_abi::Kind;
 use farside_plan::Obstacle;
 
@@ -21,6 +22,8 @@ pub struct Route<'a> {
     pub region: Region<'a>,
     /// The accesses whose addresses it computes.
     pub targets: Vec<Access>,
+    /// The lists that it asks for whole. Their accesses are not among the targets.
+    pub lists: Vec<List<'a>>,
     /// The branches at which the real loop ends by counting.
     pub ends: Vec<Value>,
 }
@@ -30,6 +33,9 @@ impl<'a> Route<'a> {
     pub fn slice(&'a self) -> Slice<'a> {
         let mut slice = Slice::new(&self.region, self.region.scouted);
         self.targets.iter().for_each(|target| slice.demand(target.address(), block_of(target.instruction)));
+        for list in &self.lists {
+            list.inputs.iter().for_each(|&input| slice.demand(input, list.preheader));
+        }
         self.demand_ends(&mut slice);
         slice
     }
@@ -43,7 +49,7 @@ impl<'a> Route<'a> {
     pub fn reserve_windows(&self, layout: &mut Layout) {
         let slice = self.slice();
         let loads = self.region.instructions().into_iter().filter(|&load| slice.contains(load) && reads(load));
-        for access in loads.flat_map(Access::of) {
+        for access in loads.chain(self.lists.iter().flat_map(|list| list.loads.clone())).flat_map(Access::of) {
             layout.place_for_scout(&access);
         }
     }
@@ -154,10 +160,43 @@ impl<'a> Chooser<'a, '_> {
             is_gathered(self.layout, load) && !section.is_some_and(|section| fed.contains(&section))
         };
         let region = self.region(scouted, &sought, is_foreign)?;
-        targets.retain(|target| self.predict(&region, target).is_some());
+        // A resident's lines would have left the processor's cache again by the time that a far gather has arrived.
+        let is_hint = |target: &Access| matches!(self.section(target).kind, Kind::Tile | Kind::Scatter);
+        targets.retain(|target| {
+            self.predict(&region, target).is_some_and(|slice| !(is_hint(target) && waits(self.layout, &slice)))
+        });
+        let lists = self.take_lists(&region, &mut targets);
         let exits = region.blocks.iter().map(|block| block.terminator());
         let ends = exits.filter(|&branch| !runs_on && self.is_counted_exit(&region, branch)).collect();
-        (!targets.is_empty()).then_some(Route { region, targets, ends })
+        (!targets.is_empty() || !lists.is_empty()).then_some(Route { region, targets, lists, ends })
+    }
+
+    fn section(&self, target: &Access) -> &Section {
+        &self.layout.sections[self.layout.section_of(target).expect("a target has a check")]
+    }
+
+    /// Turns the targets that scan lists into those lists. The first field of a record stands for all.
+    fn take_lists(&self, region: &Region, targets: &mut Vec<Access>) -> Vec<List<'a>> {
+        let member = |target: &Access| self.section(target).members.iter().find(|member| member.access == *target);
+        let mut lists: Vec<List> = Vec::new();
+        targets.retain(|target| {
+            let is_indexed = self.section(target).aligned;
+            let Some(list) = List::scanned_by(self.loops, region, *target).filter(|_| is_indexed) else { return true };
+            let is_same = |other: &&mut List| {
+                let records = member(&other.access).zip(member(target));
+                other.preheader == list.preheader && records.is_some_and(|(left, right)| left.shares_record(right))
+            };
+            let start = |list: &List| member(&list.access).map(Member::start);
+            match lists.iter_mut().find(is_same) {
+                Some(other) if start(&list) < start(other) => {
+                    *other = List { readers: [&list.readers[..], &other.readers].concat(), ..list };
+                }
+                Some(other) => other.readers.push(target.instruction),
+                None => lists.push(list),
+            }
+            false
+        });
+        lists
     }
 
     /// A loop's region, without whatever state it carries that depends on gathered values. A count of matches, say,

@@ -7,6 +7,7 @@
 //! given out, for that may be stale when a suspended iteration resumes.
 
 use super::fixed::Cell;
+use super::lists::List;
 use super::region::{Region, is_comparison};
 use super::route::reads;
 use super::slice::Slice;
@@ -24,9 +25,8 @@ enum Name {
     Cell(Cell),
     /// The scout's place in program order.
     Order,
-    /// The trace's entry that a gather section, or one check of it, used last.
+    /// The trace's entry that a gather section used last.
     Latest(usize),
-    Own(usize),
 }
 
 pub struct Variables<'a> {
@@ -112,7 +112,10 @@ impl<'a> Variables<'a> {
                 self.peek(builder, instruction, address, missing)
             }
             None if is_comparison(instruction) => instruction.ty().zero(),
-            None => self.compute(builder, instruction),
+            None => {
+                let operands = instruction.operands().into_iter().map(|operand| self.read(builder, operand)).collect();
+                Self::compute(builder, instruction, operands)
+            }
         };
         self.write(builder, instruction, value);
     }
@@ -122,6 +125,18 @@ impl<'a> Variables<'a> {
         let address = self.read(builder, target.address());
         let (check, window, start, _) = self.locate(builder, target, address);
         self.shape(check).want(builder, window, start, self.order(builder));
+    }
+
+    /// Asks for all the lines of a list. The result says whether they are there.
+    pub fn want_list(&mut self, builder: &Builder, list: &List, missing: Block) -> Value {
+        let constant = |number: i64| builder.unit().i64(number.cast_unsigned());
+        let [from, counter, bound] =
+            [list.access.address(), list.counter, list.bound].map(|end| self.first(builder, list, end, missing));
+        let steps = builder.binary(Opcode::LLVMSub, builder.to_i64(bound), builder.to_i64(counter));
+        let steps = builder.binary(Opcode::LLVMAdd, steps, constant(list.beyond));
+        let bytes = builder.freeze(builder.binary(Opcode::LLVMMul, steps, constant(list.scale)));
+        let (check, window, start, _) = self.locate(builder, &list.access, from);
+        self.shape(check).want_list(builder, window, start, self.order(builder), bytes)
     }
 
     pub fn read(&mut self, builder: &Builder, value: Value) -> Value {
@@ -139,9 +154,25 @@ impl<'a> Variables<'a> {
         builder.store(value, self.slot(Name::Value(original), original.ty()));
     }
 
-    fn compute(&mut self, builder: &Builder, instruction: Value) -> Value {
-        let mut operands: Vec<_> =
-            instruction.operands().into_iter().map(|operand| self.read(builder, operand)).collect();
+    /// What a value will be in the first iteration of a list's loop.
+    fn first(&mut self, builder: &Builder, list: &List, value: Value, missing: Block) -> Value {
+        let value = self.region.resolve(value);
+        if list.is_input(self.region, value) {
+            return self.read(builder, value);
+        }
+        if value.is_phi() {
+            return self.first(builder, list, list.first_of(self.region, value).expect("it was traced"), missing);
+        }
+        let operands: Vec<_> =
+            value.operands().into_iter().map(|one| self.first(builder, list, one, missing)).collect();
+        if value.is_load() {
+            self.peek(builder, value, operands[0], missing)
+        } else {
+            Self::compute(builder, value, operands)
+        }
+    }
+
+    fn compute(builder: &Builder, instruction: Value, mut operands: Vec<Value>) -> Value {
         if let Some(opcode @ (Opcode::LLVMUDiv | Opcode::LLVMURem | Opcode::LLVMSDiv | Opcode::LLVMSRem)) =
             instruction.opcode()
         {
@@ -175,8 +206,7 @@ impl<'a> Variables<'a> {
         let (check, window, start, distance) = self.locate(builder, &Access::of(load)[0], address);
         let section = self.layout.checks[check].section;
         let names = match &self.layout.sections[section] {
-            gather if gather.kind != Kind::Gather => Vec::new(),
-            gather if gather.aligned => vec![Name::Latest(section), Name::Own(check)],
+            gather if gather.kind != Kind::Gather || gather.aligned => Vec::new(),
             _ => vec![Name::Latest(section); 2],
         };
         let entries: Vec<_> = names.into_iter().map(|name| self.slot(name, builder.unit().int(16))).collect();

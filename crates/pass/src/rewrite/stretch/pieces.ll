@@ -3,9 +3,10 @@
 declare i64 @llvm.abs.i64(i64, i1)
 declare i64 @llvm.usub.sat.i64(i64, i64)
 
+; Whether a gather or a scatter works in place. A view of one gathered line is narrower.
 define linkonce_odr hidden i1 @farside.is_open(ptr %w) alwaysinline nounwind {
   %span = call i64 @farside.get(ptr %w, i64 8)
-  %open = icmp ne i64 %span, 0
+  %open = icmp ugt i64 %span, 256
   ret i1 %open
 }
 

@@ -1,0 +1,275 @@
+//! Indexed gathers: aligned lines, found by their addresses.
+//!
+//! A trace suits a loop that uses each line once, in the order in which its scout did. A merge of two lists, a walk
+//! along a chain and an update of a table do not, so their lines go on a [shelf](shelf), whose index compiled code
+//! probes. A hit points the access's view at the line, so the rest of a list costs what a stream does. Lines stay
+//! until the shelf is full, so a hot one is seldom fetched. A gather that only loads may have a second shelf, which its
+//! scout fills while the loop uses the first.
+//!
+//! Each byte is buffered only once. Stores change the line and mark their bytes; later loads find the same line. The
+//! marked bytes drain when the shelf is emptied, and nothing is fetched until they have been acknowledged.
+
+mod shelf;
+mod strays;
+
+use std::ops::Range;
+
+use farside_abi::{MAX_WIDTH, Section};
+
+use self::shelf::Shelf;
+use self::strays::Strays;
+use super::{Ask, Buffers, Peeked, Served, copy};
+use crate::job::Job;
+use crate::port::Port;
+use crate::tally::Tally;
+
+const FEWEST_LINES: usize = 4 * MAX_WIDTH;
+/// Scouts leave room for a few misses, each of which would otherwise empty the shelf.
+const SPARE_LINES: usize = 128;
+const MOST_LINES: usize = 60 << 10;
+/// More would not stay in the processor's cache between its arrival and its use.
+const MOST_DATA_BYTES: usize = 2 << 20;
+/// A gather's shelves take at most this part of their thread's share of the budget.
+const SHARE_DIVISOR: usize = 8;
+
+pub(super) struct Indexed {
+    job: &'static Job,
+    tally: &'static Tally,
+    ports: Vec<Port>,
+    line_bytes: usize,
+    stores: bool,
+    /// The one that the windows point to: the real loop's, unless the gather faces ahead.
+    shelf: Shelf,
+    other: Option<Shelf>,
+    faces_ahead: bool,
+    window: Demand,
+    strays: Strays,
+    /// For an access that straddles lines.
+    joined: Box<[u8; MAX_WIDTH]>,
+    /// The bytes that a store has left in `joined`. Until they are committed the windows are closed, so that no access
+    /// can pass them.
+    uncommitted: Option<Range<usize>>,
+}
+
+/// What a window has asked of its shelf.
+#[derive(Clone, Copy, Default)]
+struct Demand {
+    iterations: usize,
+    /// The lines that it has added.
+    lines: usize,
+    /// The most that it has needed at once: its earlier rounds' lines, and a round's notes.
+    room: usize,
+    overflowed: bool,
+}
+
+impl Indexed {
+    pub fn new(job: &'static Job, section: &Section, ports: &[Port], tally: &'static Tally) -> Option<Self> {
+        let (line_bytes, stores) = (section.line_bytes as usize, ports.iter().any(|port| port.stores()));
+        if !line_bytes.is_power_of_two() || line_bytes > MAX_WIDTH {
+            return None;
+        }
+        tally.set_line(line_bytes);
+        let gather = Self {
+            job,
+            tally,
+            ports: ports.to_vec(),
+            line_bytes,
+            stores,
+            shelf: Shelf::new(job, line_bytes, stores, FEWEST_LINES, tally)?,
+            other: None,
+            faces_ahead: false,
+            window: Demand::default(),
+            strays: Strays::default(),
+            joined: Box::new([0; MAX_WIDTH]),
+            uncommitted: None,
+        };
+        gather.open_windows();
+        Some(gather)
+    }
+
+    fn open_windows(&self) {
+        self.ports.iter().for_each(|&port| self.shelf.show_to(port));
+    }
+
+    /// The largest shelf that the budget allows.
+    fn most_lines(&self) -> usize {
+        let bytes = self.job.thread_share_bytes() / SHARE_DIVISOR / if self.stores { 1 } else { 2 };
+        let lines = bytes / Shelf::bytes_per_line(self.line_bytes, self.stores);
+        lines.min(MOST_DATA_BYTES / self.line_bytes).clamp(FEWEST_LINES, MOST_LINES)
+    }
+
+    /// Empties a shelf that has too little room for `lines`. Each time that it does, the shelf grows if it may.
+    fn make_room(&mut self, lines: usize) {
+        if self.shelf.room() >= lines {
+            return;
+        }
+        self.shelf.drain();
+        let capacity = (2 * self.shelf.capacity.max(lines)).min(self.most_lines());
+        if capacity > self.shelf.capacity + self.shelf.capacity / 8 {
+            self.shelf.lines.finish_drains();
+            let larger = Shelf::new(self.job, self.line_bytes, self.stores, capacity, self.tally);
+            larger.into_iter().for_each(|larger| self.shelf = larger);
+        }
+        self.shelf.empty();
+        self.open_windows();
+    }
+
+    /// The addresses of the lines that an access touches. `None` if they are not all in the object.
+    #[inline]
+    fn lines_of(&self, ask: &Ask) -> Option<Range<usize>> {
+        let mask = self.line_bytes - 1;
+        let lines = ask.address & !mask..(ask.address + ask.port.width() + mask) & !mask;
+        (ask.object.start <= lines.start && lines.end <= ask.object.end).then_some(lines)
+    }
+
+    /// Fetches lines that nobody foresaw, and those that are likely to be missed next.
+    #[cold]
+    fn fetch_now(&mut self, missed: &Range<usize>, object: &Range<usize>) {
+        self.tally.missed();
+        let wished = self.strays.missed(missed, object, self.most_lines() / 4 * self.line_bytes);
+        self.shelf.request();
+        self.make_room(wished.len() / self.line_bytes);
+        for line in wished.step_by(self.line_bytes) {
+            self.shelf.note(line, object, 0);
+        }
+        self.shelf.request();
+        self.shelf.lines.wait();
+    }
+
+    /// The parts of `bytes` that lie in each line, with that line.
+    fn parts(&self, bytes: Range<usize>) -> impl Iterator<Item = (usize, Range<usize>)> + use<> {
+        let line_bytes = self.line_bytes;
+        let lines = (bytes.start & !(line_bytes - 1)..bytes.end).step_by(line_bytes);
+        lines.map(move |line| (line, line.max(bytes.start)..(line + line_bytes).min(bytes.end)))
+    }
+
+    /// Where the bytes of an access are, if all its `lines` are on the shelf.
+    #[inline]
+    fn assemble(&mut self, ask: &Ask, lines: &Range<usize>) -> Option<usize> {
+        if lines.len() == self.line_bytes {
+            return Some(self.shelf.find(lines.start)? + (ask.address - lines.start));
+        }
+        let joined = self.joined.as_mut_ptr() as usize;
+        for (line, part) in self.parts(ask.address..ask.address + ask.port.width()) {
+            let place = self.shelf.find(line)? + (part.start - line);
+            // SAFETY: the part is in the line, and no access is wider than `joined`.
+            unsafe { copy(place, joined + (part.start - ask.address), part.len()) };
+        }
+        Some(joined)
+    }
+
+    fn mark(&self, address: usize, place: usize, bytes: usize) {
+        if place != address {
+            // SAFETY: every buffered byte has its mark.
+            unsafe { ((place + self.shelf.lines.marks_distance()) as *mut u8).write_bytes(u8::MAX, bytes) };
+        }
+    }
+
+    /// Moves the bytes of a straddling store into their lines.
+    #[inline]
+    fn commit(&mut self) {
+        let Some(bytes) = self.uncommitted.take() else { return };
+        for (line, part) in self.parts(bytes.clone()) {
+            let place = self.shelf.find(line).expect("the store found its lines") + (part.start - line);
+            // SAFETY: the part is in the line, and the program has stored it to `joined`.
+            unsafe { copy(self.joined.as_ptr() as usize + (part.start - bytes.start), place, part.len()) };
+            self.mark(part.start, place, part.len());
+        }
+        self.open_windows();
+    }
+}
+
+impl Buffers for Indexed {
+    fn access(&mut self, ask: &Ask) -> Served {
+        self.commit();
+        let Some(lines) = self.lines_of(ask) else { return Served::Refused };
+        let foreseen = self.assemble(ask, &lines);
+        let fetched = foreseen.or_else(|| {
+            self.fetch_now(&lines, &ask.object);
+            self.assemble(ask, &lines)
+        });
+        let Some(place) = fetched else { return Served::Refused };
+        if ask.port.stores() && lines.len() > self.line_bytes {
+            self.uncommitted = Some(ask.address..ask.address + ask.port.width());
+            self.ports.iter().for_each(|port| port.close());
+        } else if ask.port.stores() {
+            self.mark(ask.address, place, ask.port.width());
+        }
+        if foreseen.is_some() { Served::At(place) } else { Served::Unforeseen(place) }
+    }
+
+    fn peek(&mut self, ask: &Ask, _: bool) -> Peeked {
+        self.commit();
+        let Some(lines) = self.lines_of(ask) else { return Peeked::Later };
+        if let Some(place) = self.assemble(ask, &lines) {
+            return Peeked::At(place);
+        }
+        if lines.step_by(self.line_bytes).all(|line| self.shelf.note(line, &ask.object, SPARE_LINES)) {
+            return Peeked::Later;
+        }
+        self.window.overflowed = true;
+        Peeked::Full
+    }
+
+    fn release(&mut self) {
+        self.commit();
+        if self.shelf.drain() {
+            self.shelf.empty();
+            self.open_windows();
+        }
+        self.shelf.lines.finish_drains();
+    }
+
+    fn clear(&mut self) {
+        self.release();
+        std::iter::once(&mut self.shelf).chain(&mut self.other).for_each(Shelf::empty);
+    }
+
+    fn prefers_tile(&self) -> bool {
+        self.strays.keep_to_few_lines()
+    }
+
+    fn begin_window(&mut self, iterations: usize) {
+        self.commit();
+        let last = std::mem::replace(&mut self.window, Demand { iterations, ..Demand::default() });
+        let expected = last.room * iterations / last.iterations.max(1);
+        self.make_room(if last.overflowed { self.shelf.capacity + 1 } else { expected * 3 / 2 + 2 * SPARE_LINES });
+    }
+
+    fn face_ahead(&mut self, ahead: bool) -> bool {
+        if ahead == self.faces_ahead {
+            return true;
+        }
+        if self.other.is_none() && !self.stores {
+            self.other = Shelf::new(self.job, self.line_bytes, false, self.shelf.capacity, self.tally);
+        }
+        let Some(other) = &mut self.other else { return false };
+        std::mem::swap(&mut self.shelf, other);
+        self.faces_ahead = ahead;
+        self.open_windows();
+        true
+    }
+
+    fn promote(&mut self) {
+        self.face_ahead(true);
+        self.faces_ahead = false;
+    }
+
+    fn send(&mut self) -> bool {
+        self.commit();
+        let before = self.shelf.len();
+        self.window.room = self.window.room.max(self.window.lines + self.shelf.noted());
+        let sent = self.shelf.request();
+        self.window.lines += self.shelf.len() - before;
+        self.strays.foreseen(self.shelf.len() - before);
+        sent
+    }
+
+    fn has_arrived(&self) -> bool {
+        self.shelf.lines.has_arrived()
+    }
+
+    fn receive(&mut self) {
+        self.shelf.lines.wait();
+    }
+}

@@ -1,0 +1,71 @@
+//! What a gather makes of the accesses that its scout did not foresee. This is pure policy.
+
+use std::ops::Range;
+
+use farside_abi::LINE_BYTES;
+
+/// Runs that are followed at once: a merge reads two, and a rehash reads one and writes two.
+const RUNS: usize = 4;
+const RUN_GROWTH: usize = 4;
+/// Misses that keep to a few whole lines cost more than fetching those lines would.
+const WHOLE_LINES: usize = 8;
+const MOST_NEARBY_MISSES: usize = 256;
+/// So many lines that were foreseen make up for one such miss.
+const FORESEEN_PER_MISS: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Strays {
+    /// What the last few misses fetched, the newest first.
+    runs: [Range<usize>; RUNS],
+    /// The last whole lines that misses fell in, the newest first, and how many more have fallen there than elsewhere.
+    whole_lines: [usize; WHOLE_LINES],
+    nearby_misses: usize,
+}
+
+impl Strays {
+    /// What to fetch for `missed`, which it starts with.
+    ///
+    /// A miss that follows on from an earlier one is in a run too long for a window, such as a hub's edges. Each such
+    /// miss fetches more of what comes next, up to `most_bytes`.
+    pub fn missed(&mut self, missed: &Range<usize>, object: &Range<usize>, most_bytes: usize) -> Range<usize> {
+        let whole_line = missed.start / LINE_BYTES;
+        let known = self.whole_lines.iter().position(|&line| line == whole_line);
+        self.nearby_misses =
+            if known.is_some() { self.nearby_misses + 1 } else { self.nearby_misses.saturating_sub(WHOLE_LINES) };
+        self.whole_lines[..=known.unwrap_or(WHOLE_LINES - 1)].rotate_right(1);
+        self.whole_lines[0] = whole_line;
+
+        let followed = self.runs.iter().position(|run| missed.contains(&run.end));
+        let more_bytes = followed.map_or(0, |run| (RUN_GROWTH * self.runs[run].len()).min(most_bytes));
+        self.runs[..=followed.unwrap_or(RUNS - 1)].rotate_right(1);
+        self.runs[0] = missed.start..(missed.end + more_bytes).min(object.end);
+        self.runs[0].clone()
+    }
+
+    /// The scout has asked for so many lines.
+    pub fn foreseen(&mut self, lines: usize) {
+        self.nearby_misses = self.nearby_misses.saturating_sub(lines / FORESEEN_PER_MISS);
+    }
+
+    /// Whether a tile would serve the misses better.
+    pub fn keep_to_few_lines(&self) -> bool {
+        self.nearby_misses >= MOST_NEARBY_MISSES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runs_that_take_turns_each_grow() {
+        let (mut strays, object) = (Strays::default(), 1 << 30..2 << 30);
+        let mut cursors = [object.start, object.start + (1 << 28)];
+        for turn in 0..20 {
+            let at = &mut cursors[turn % 2];
+            *at = strays.missed(&(*at..*at + 64), &object, 1 << 16).end;
+        }
+        assert!(cursors[0] - object.start > 4 << 16);
+        assert_eq!(strays.missed(&(object.end - 64..object.end), &object, 1 << 16).len(), 64);
+    }
+}
