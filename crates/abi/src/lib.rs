@@ -5,6 +5,7 @@
 //! | `farside_enter(*Nest) -> frame` | Before a nest. Null means: run the original loop. It is an acquire. |
 //! | `farside_leave(frame)` | On every exit, and before every call or atomic that may synchronise. It is a release. |
 //! | `farside_resume(*Nest) -> frame` | After such a call, on its unwind edge too. Never null, but maybe another frame. |
+//! | `farside_acquire(frame)` | After such an atomic, instead of both, if the nest buffers no store. |
 //! | `farside_reach(*Window, address, bytes)` | A guard or a tile missed its window. The access then runs unchanged. |
 //! | `farside_miss(*Window, address) -> pointer` | A buffered access missed. It must use the pointer before any other call. |
 //! | `farside_look_ahead(*Scout, *Route, arguments)` | A scout's credit ran out: see [`Scout`]. |

@@ -50,7 +50,7 @@ fn enter(nest: &'static Nest, job: &'static Job) -> Option<*mut Window> {
     let _errno = KeptErrno::new();
     // SAFETY: the thread was inside no nest, so nothing borrows the frame.
     let frame = unsafe { thread::enter(job, nest)?.as_mut() };
-    frame.acquire();
+    frame.enter();
     Some(frame.windows())
 }
 
@@ -72,6 +72,17 @@ unsafe extern "C" fn farside_leave(windows: *mut Window) {
         let _errno = KeptErrno::new();
         frame.release();
         thread::leave();
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_acquire(windows: *mut Window) {
+    // SAFETY: the slot before the windows names their frame.
+    if let Some((frame, _)) = unsafe { owner(windows.sub(1)) }
+        && frame.stale_section().is_some()
+    {
+        let _errno = KeptErrno::new();
+        frame.acquire();
     }
 }
 

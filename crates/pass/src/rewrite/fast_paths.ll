@@ -6,6 +6,7 @@
 declare ptr @farside_enter(ptr) nounwind
 declare ptr @farside_resume(ptr) nounwind
 declare void @farside_leave(ptr) nounwind
+declare void @farside_acquire(ptr) nounwind
 declare void @farside_expect(ptr, i64, i32) nounwind
 declare void @farside_reach(ptr, ptr, i64) nounwind cold
 declare ptr @farside_miss(ptr, ptr) nounwind cold
@@ -67,15 +68,6 @@ define linkonce_odr hidden ptr @farside.cell(ptr %view, i64 %row) alwaysinline n
   ret ptr %pointer
 }
 
-; How far into its gathered line an access starts.
-define linkonce_odr hidden i64 @farside.within(ptr %address, i64 %line, i64 %offset, i1 %aligned) alwaysinline nounwind {
-  %a = ptrtoint ptr %address to i64
-  %mask = sub i64 %line, 1
-  %low_bits = and i64 %a, %mask
-  %within = select i1 %aligned, i64 %low_bits, i64 %offset
-  ret i64 %within
-}
-
 define linkonce_odr hidden ptr @farside.head(ptr %w) alwaysinline nounwind {
   %bits = call i64 @farside.get(ptr %w, i64 96)
   %head = inttoptr i64 %bits to ptr
@@ -131,6 +123,12 @@ resume:
   store ptr %resumed, ptr %holder
   br label %done
 done:
+  ret void
+}
+
+define linkonce_odr hidden void @farside.acquire(ptr %holder) alwaysinline nounwind {
+  %frame = load ptr, ptr %holder
+  call void @farside_acquire(ptr %frame)
   ret void
 }
 
@@ -239,55 +237,34 @@ slow:
   ret ptr %found
 }
 
-; Gather loads and stores: a guard, then a step along the trace. %aligned is the section's. An access is usually the
-; first to its line, unless lines are aligned. One that straddles two lines takes the slow path.
-define linkonce_odr hidden ptr @farside.gather(ptr %w, ptr %address, i64 %width, i64 %line, i64 %offset, i1 %aligned, i1 %stores) alwaysinline nounwind {
+; Gather loads: a guard, then a step along the trace. An access is usually the first to its line.
+define linkonce_odr hidden ptr @farside.gather(ptr %w, ptr %address, i64 %offset) alwaysinline nounwind {
   %resident = call i1 @farside.in_view(ptr %w, ptr %address)
-  br i1 %resident, label %direct, label %measure
+  br i1 %resident, label %direct, label %step
 direct:
   ret ptr %address
-measure:
-  %within = call i64 @farside.within(ptr %address, i64 %line, i64 %offset, i1 %aligned)
-  %end = add i64 %within, %width
-  %fits = icmp ule i64 %end, %line
-  br i1 %fits, label %look, label %slow, !prof !0
-look:
+step:
   %a = ptrtoint ptr %address to i64
-  %start = sub i64 %a, %within
+  %start = sub i64 %a, %offset
   %head = call ptr @farside.head(ptr %w)
   %cursor = load ptr, ptr %head, align 8
-  br i1 %aligned, label %stay, label %step
-stay:
-  %here = call i64 @farside.get(ptr %cursor, i64 0)
-  %stays = icmp eq i64 %here, %start
-  br i1 %stays, label %found, label %step
-step:
   %next = getelementptr i8, ptr %cursor, i64 16
   %there = call i64 @farside.get(ptr %next, i64 0)
   %moves = icmp eq i64 %there, %start
-  br i1 %moves, label %move, label %stay_after_all, !prof !1
+  br i1 %moves, label %move, label %stay, !prof !1
 move:
   store ptr %next, ptr %head, align 8
   call void @farside.prefetch_after(ptr %next)
   br label %found
-stay_after_all:
-  %still = call i64 @farside.get(ptr %cursor, i64 0)
-  %remains = icmp eq i64 %still, %start
+stay:
+  %here = call i64 @farside.get(ptr %cursor, i64 0)
+  %remains = icmp eq i64 %here, %start
   br i1 %remains, label %found, label %slow, !prof !0
 found:
-  %entry = phi ptr [ %cursor, %stay ], [ %next, %move ], [ %cursor, %stay_after_all ]
+  %entry = phi ptr [ %next, %move ], [ %cursor, %stay ]
   %place = call i64 @farside.get(ptr %entry, i64 8)
-  %bytes = add i64 %place, %within
+  %bytes = add i64 %place, %offset
   %pointer = inttoptr i64 %bytes to ptr
-  %buffered = icmp ne i64 %place, %start
-  %marked = and i1 %stores, %buffered
-  br i1 %marked, label %mark, label %done
-mark:
-  %distance = call i64 @farside.get(ptr %w, i64 32)
-  %flags = call ptr @farside.rebase(ptr %pointer, i64 %distance)
-  call void @llvm.memset.p0.i64(ptr %flags, i8 -1, i64 %width, i1 false)
-  br label %done
-done:
   ret ptr %pointer
 slow:
   %missed = call ptr @farside_miss(ptr %w, ptr %address)

@@ -35,8 +35,9 @@ pub struct Shape {
     is_indexed: bool,
     stores: Value,
     width: Value,
-    /// Gathers: the width, the line, the offset, and whether lines are aligned.
-    line: [Value; 4],
+    /// Gathers: the bytes of a line, and how far into one a traced access starts.
+    line: Value,
+    offset: Value,
     /// Fields: the stride, as the inverse of its odd part and its power of two.
     row: [Value; 2],
 }
@@ -45,16 +46,15 @@ impl Shape {
     /// The shape of one of a layout's checks.
     pub fn new(unit: Unit, layout: &Layout, check: &Check) -> Self {
         let section = &layout.sections[check.section];
-        let flag = |set: bool| unit.int(1).constant(set.into());
-        let width = unit.i64(check.width.into());
         let stride = u64::from(section.stride.unsigned_abs().max(1));
         let twos = stride.trailing_zeros();
         Self {
             kind: section.kind,
             is_indexed: section.aligned,
-            stores: flag(check.stores),
-            width,
-            line: [width, unit.i64(section.line_bytes.into()), unit.i64(check.offset.into()), flag(section.aligned)],
+            stores: unit.int(1).constant(check.stores.into()),
+            width: unit.i64(check.width.into()),
+            line: unit.i64(section.line_bytes.into()),
+            offset: unit.i64(check.offset.into()),
             row: [unit.i64(inverse(stride >> twos)), unit.i64(twos.into())],
         }
     }
@@ -65,21 +65,20 @@ impl Shape {
             Kind::Stream => ("farside.stream", Vec::new()),
             Kind::Fields => ("farside.field", [&self.row[..], &[self.stores]].concat()),
             Kind::Cursor => ("farside.append", vec![self.width]),
-            Kind::Gather if self.is_indexed => ("farside.indexed", [&self.line[..2], &[self.stores]].concat()),
-            Kind::Gather => ("farside.gather", [&self.line[..], &[self.stores]].concat()),
+            Kind::Gather if self.is_indexed => ("farside.indexed", vec![self.width, self.line, self.stores]),
+            Kind::Gather => ("farside.gather", vec![self.offset]),
             Kind::Scatter => ("farside.scatter", Vec::new()),
             Kind::Guard | Kind::Tile => unreachable!("mapped accesses keep their addresses"),
         };
         call(builder, name, &[&[window, address][..], &constants].concat())
     }
 
-    /// The pointer from which a scout may load instead of `address`, or null. `known` are the arguments that only a
-    /// gather takes.
-    pub fn peek(&self, builder: &Builder, window: Value, address: Value, order: Value, known: &[Value]) -> Value {
+    /// The pointer from which a scout may load instead of `address`, or null. Only a traced gather has a `latest` entry.
+    pub fn peek(&self, builder: &Builder, window: Value, address: Value, order: Value, latest: Option<Value>) -> Value {
         let (name, rest) = match self.kind {
             Kind::Fields => ("farside.peek_field", self.row.to_vec()),
-            Kind::Gather if self.is_indexed => ("farside.peek_indexed", self.line[..2].to_vec()),
-            Kind::Gather => ("farside.peek_gather", [&self.line[..], known].concat()),
+            Kind::Gather if self.is_indexed => ("farside.peek_indexed", vec![self.width, self.line]),
+            Kind::Gather => ("farside.peek_gather", std::iter::once(self.offset).chain(latest).collect()),
             _ => ("farside.peek", Vec::new()),
         };
         call(builder, name, &[&[window, address, order][..], &rest].concat())
@@ -88,9 +87,9 @@ impl Shape {
     /// Asks for an access whose value a scout does not need.
     pub fn want(&self, builder: &Builder, window: Value, address: Value, order: Value) {
         if self.is_indexed {
-            call(builder, "farside.want_indexed", &[&[window, address, order][..], &self.line[..2]].concat());
+            call(builder, "farside.want_indexed", &[window, address, order, self.width, self.line]);
         } else if self.kind == Kind::Gather {
-            call(builder, "farside.want_gather", &[&[window, address, order][..], &self.line].concat());
+            call(builder, "farside.want_gather", &[window, address, order, self.offset]);
         } else {
             call(builder, "farside.want", &[window, address, order]);
         }
@@ -98,7 +97,7 @@ impl Shape {
 
     /// The same for all of a list of an indexed gather. The result says whether it is there.
     pub fn want_list(&self, builder: &Builder, window: Value, address: Value, order: Value, bytes: Value) -> Value {
-        call(builder, "farside.want_list", &[window, address, order, bytes, self.line[1]])
+        call(builder, "farside.want_list", &[window, address, order, bytes, self.line])
     }
 }
 

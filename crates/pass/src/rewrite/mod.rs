@@ -115,6 +115,6 @@ fn rewrite_nest(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines, p
         scout.into_iter().for_each(|scout| scout.header = head);
     }
     scouts.iter().for_each(|scout| scout.launch(&frame));
-    frame.bracket(&barriers, &exits);
+    frame.bracket(&layout, &barriers, &exits);
     Outcome::Rewritten(layout.sections.iter().filter_map(remarks::section).collect())
 }

@@ -15,7 +15,7 @@ use super::sections::Section;
 use super::version;
 use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::{access::Access, address::split_offset, loops::Loop};
-use crate::ir::{Block, Builder, Function, Opcode, Value};
+use crate::ir::{Block, Builder, Function, Opcode, Ordering, Value};
 use farside_abi::Kind;
 use std::collections::HashMap;
 
@@ -122,9 +122,17 @@ impl Frame {
 
     /// Leaves the frame on each exit and before each barrier, and resumes it after each barrier. Nothing may be
     /// inserted into the nest afterwards, or it could come before a resumption.
-    pub fn bracket(&self, barriers: &[Value], exits: &[Block]) {
+    pub fn bracket(&self, layout: &Layout, barriers: &[Value], exits: &[Block]) {
         let resume = |builder: Builder| call(&builder, "farside.resume", &[self.holder, self.descriptor]);
         for &barrier in barriers {
+            // With no store to drain, an atomic need not leave the frame.
+            if !barrier.is_call()
+                && barrier.ordering() != Ordering::LLVMAtomicOrderingNotAtomic
+                && !layout.buffers_stores()
+            {
+                call(&Builder::after(barrier), "farside.acquire", &[self.holder]);
+                continue;
+            }
             call(&Builder::before(barrier), "farside.leave", &[self.holder]);
             if barrier.is_terminator() {
                 for next in barrier.successors().into_iter().filter(|next| !exits.contains(next)) {

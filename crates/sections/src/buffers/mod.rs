@@ -12,6 +12,7 @@ mod rows;
 mod run;
 mod scatter;
 mod space;
+mod strays;
 mod stream;
 mod table;
 mod trace;

@@ -15,22 +15,12 @@ pub(super) const FEWEST_LINES: usize = 5 * MAX_WIDTH;
 /// A scout remembers entries by 16 bits.
 const MOST_LINES: usize = 60 << 10;
 const MOST_DATA_BYTES: usize = 1280 << 10;
-/// How many wants ahead the table's cells are prefetched.
-const PROBES_AHEAD: usize = 12;
-
-/// What a gather's lines are like.
-#[derive(Clone, Copy)]
-pub(super) struct Shape {
-    pub line_bytes: usize,
-    pub aligned: bool,
-    pub stores: bool,
-}
 
 pub(super) struct Space {
-    shape: Shape,
+    line_bytes: usize,
     pub capacity: usize,
     pub trace: Trace,
-    /// Every line if they are aligned; else only those that nobody foresaw.
+    /// The lines that nobody foresaw.
     table: Table,
     pub lines: Lines,
     /// The iterations of its window, and whether that ran out of room.
@@ -43,39 +33,32 @@ pub(super) struct Space {
 /// There is no room to want another line.
 pub(super) struct Full;
 
-impl Shape {
-    fn table_lines(self, capacity: usize) -> usize {
-        if self.aligned { capacity } else { (capacity / 16).max(FEWEST_LINES / 4) }
-    }
-
-    /// The largest window that the budget allows. One that only loads may have two.
-    pub fn most_lines(self, job: &Job) -> usize {
-        let bookkeeping_bytes = if self.aligned { 60 } else { 26 };
-        let bytes_per_line = if self.stores {
-            bookkeeping_bytes + 12 + 5 * self.line_bytes
-        } else {
-            2 * (bookkeeping_bytes + self.line_bytes)
-        };
-        let lines = job.thread_share_bytes() / 16 / bytes_per_line;
-        lines.min(MOST_DATA_BYTES / self.line_bytes).clamp(FEWEST_LINES, MOST_LINES)
-    }
-}
-
 impl Space {
-    pub fn new(job: &Job, shape: Shape, capacity: usize, tally: &'static Tally) -> Option<Self> {
+    fn table_lines(capacity: usize) -> usize {
+        (capacity / 16).max(FEWEST_LINES / 4)
+    }
+
+    /// The largest window that the budget allows. A gather may have two.
+    pub fn most_lines(job: &Job, line_bytes: usize) -> usize {
+        const BOOKKEEPING_BYTES: usize = 26;
+        let lines = job.thread_share_bytes() / 16 / (2 * (BOOKKEEPING_BYTES + line_bytes));
+        lines.min(MOST_DATA_BYTES / line_bytes).clamp(FEWEST_LINES, MOST_LINES)
+    }
+
+    pub fn new(job: &Job, line_bytes: usize, capacity: usize, tally: &'static Tally) -> Option<Self> {
         let capacity = capacity.next_multiple_of(16);
         let table = Trace::bytes_for(capacity);
-        let lines = table + Table::bytes_for(shape.table_lines(capacity));
-        let memory = Loan::new(job, lines + Lines::bytes_for(capacity, shape.line_bytes, shape.stores))?;
+        let lines = table + Table::bytes_for(Self::table_lines(capacity));
+        let memory = Loan::new(job, lines + Lines::bytes_for(capacity, line_bytes, false))?;
         let start = memory.address();
         // SAFETY: each part has its own bytes of `memory`, which is dropped last.
         let mut space = unsafe {
             Self {
-                shape,
+                line_bytes,
                 capacity,
                 trace: Trace::new(start, capacity),
-                table: Table::new(start + table, shape.table_lines(capacity)),
-                lines: Lines::new(job, start + lines, capacity, shape.line_bytes, shape.stores, tally)?,
+                table: Table::new(start + table, Self::table_lines(capacity)),
+                lines: Lines::new(job, start + lines, capacity, line_bytes, false, tally)?,
                 iterations: 0,
                 overflowed: false,
                 _memory: memory,
@@ -90,11 +73,11 @@ impl Space {
         self.lines.used().max(self.trace.len())
     }
 
-    /// Forgets every line, and makes room for about `lines`. The marked bytes have been drained.
+    /// Forgets every line, and makes room for about `lines`.
     pub fn empty(&mut self, lines: usize) {
         self.lines.clear();
         self.trace.clear();
-        self.table.reset(self.shape.table_lines(lines).max(FEWEST_LINES / 4));
+        self.table.reset(Self::table_lines(lines));
     }
 
     /// How many lines `fetch` has room for.
@@ -105,7 +88,7 @@ impl Space {
     /// How many more lines the scout may want in this round.
     fn room(&self) -> usize {
         let unfetched = (self.capacity - self.lines.used()).saturating_sub(self.trace.unrequested());
-        (self.capacity - self.trace.len()).min(if self.shape.aligned { self.fetch_room() } else { unfetched })
+        (self.capacity - self.trace.len()).min(unfetched)
     }
 
     #[inline]
@@ -130,7 +113,7 @@ impl Space {
             self.overflowed = true;
             return Err(Full);
         }
-        self.trace.open(&(object.start..object.end - self.shape.line_bytes + 1), self.trace.len() + room);
+        self.trace.open(&(object.start..object.end - self.line_bytes + 1), self.trace.len() + room);
         self.trace.push(Traced { line, place: found.unwrap_or(0) }, order);
         Ok(found)
     }
@@ -138,18 +121,15 @@ impl Space {
     /// Queues requests for what the round wanted. False if that was nothing.
     pub fn request(&mut self) -> bool {
         let wants = self.trace.take_round();
-        if self.shape.aligned {
-            Self::request_by_table(&mut self.table, &mut self.lines, wants);
-        } else {
-            self.lines.request(wants);
-        }
+        self.lines.request(wants);
         !wants.is_empty()
     }
 
     /// Fetches lines that nobody foresaw. A walk that has not sealed the trace by now never will.
     pub fn fetch(&mut self, lines: impl Iterator<Item = usize>) {
-        let mut wants: Vec<_> = lines.map(|line| Traced { line, place: 0 }).collect();
-        Self::request_by_table(&mut self.table, &mut self.lines, &mut wants);
+        let known = self.table.len();
+        lines.for_each(|line| _ = self.table.add(line));
+        self.lines.request(&mut self.table.lines()[known..]);
         self.lines.wait();
         self.trace.seal();
     }
@@ -158,22 +138,5 @@ impl Space {
     pub fn seal(&mut self) {
         self.lines.wait();
         self.trace.seal();
-    }
-
-    /// Starts to write the marked bytes home. If there are any, it returns true and the space must be emptied.
-    pub fn drain(&mut self) -> bool {
-        self.lines.drain(self.table.lines())
-    }
-
-    /// Requests the wanted lines that the table lacks, and gives every want its place.
-    fn request_by_table(table: &mut Table, lines: &mut Lines, wants: &mut [Traced]) {
-        let known = table.len();
-        for index in 0..wants.len() {
-            wants.get(index + PROBES_AHEAD).into_iter().for_each(|ahead| table.prefetch(ahead.line));
-            wants[index].place = table.add(wants[index].line).unwrap_or(usize::MAX);
-        }
-        let numbered = table.lines();
-        lines.request(&mut numbered[known..]);
-        wants.iter_mut().for_each(|want| *want = numbered.get(want.place).copied().unwrap_or(Traced::VACANT));
     }
 }

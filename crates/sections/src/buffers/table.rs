@@ -75,11 +75,6 @@ impl Table {
         line.wrapping_mul(HASH_FACTOR) >> (usize::BITS - self.bits)
     }
 
-    #[inline]
-    pub fn prefetch(&self, line: usize) {
-        crate::scout::prefetch(self.cells + size_of::<usize>() * self.first_index(line));
-    }
-
     /// The line's cell, or the vacant one where it would go.
     #[inline]
     fn probe(&mut self, line: usize) -> Option<&mut usize> {

@@ -23,8 +23,6 @@ pub(super) struct Trace {
     requested: usize,
     first_round: usize,
     is_sealed: bool,
-    /// The real loop's place while the cursor is parked.
-    parked_at: Option<*const Traced>,
 }
 
 impl Trace {
@@ -42,7 +40,7 @@ impl Trace {
     /// The trace must own `bytes_for(capacity)` at `address`, which are initialised and aligned to eight.
     pub unsafe fn new(address: usize, capacity: usize) -> Self {
         let head = address as *mut TraceHead;
-        let mut trace = Self { head, capacity, requested: 0, first_round: 0, is_sealed: false, parked_at: None };
+        let mut trace = Self { head, capacity, requested: 0, first_round: 0, is_sealed: false };
         trace.head().orders = (address + Self::orders_offset(capacity)) as *mut Order;
         trace.head().before_first = Traced::VACANT;
         trace.clear();
@@ -81,7 +79,7 @@ impl Trace {
     pub fn clear(&mut self) {
         let head = self.head();
         (head.cursor, head.len, head.room) = (PARKING.as_ptr(), 0, 0);
-        (self.requested, self.first_round, self.is_sealed, self.parked_at) = (0, 0, false, None);
+        (self.requested, self.first_round, self.is_sealed) = (0, 0, false);
     }
 
     pub fn is_sealed(&self) -> bool {
@@ -146,18 +144,7 @@ impl Trace {
         self.head().cursor = self.first().wrapping_sub(1);
     }
 
-    /// Makes every access miss until `unpark`.
-    pub fn park(&mut self) {
-        self.parked_at = Some(std::mem::replace(&mut self.head().cursor, PARKING.as_ptr()));
-    }
-
-    pub fn unpark(&mut self) {
-        if let Some(cursor) = self.parked_at.take() {
-            self.head().cursor = cursor;
-        }
-    }
-
-    /// Finds the place of a line for the real loop, which is in the iteration of `order`. It is not parked.
+    /// Finds the place of a line for the real loop, which is in the iteration of `order`.
     pub fn find(&mut self, line: usize, order: Order) -> Option<usize> {
         if !self.is_sealed || self.len() == 0 {
             return None;

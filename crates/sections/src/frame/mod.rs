@@ -106,17 +106,30 @@ impl Frame {
         self.slots.as_ptr().cast::<Window>().wrapping_add(1)
     }
 
+    /// The loop begins, or goes on after a call.
+    #[inline]
+    pub fn enter(&mut self) {
+        self.acquire();
+        self.renew();
+        self.scouts.entered();
+    }
+
     /// An acquire: other threads' stores may have become visible.
     #[inline]
     pub fn acquire(&mut self) {
+        while let Some(section) = self.stale_section() {
+            self.clear(section);
+        }
+    }
+
+    /// A section whose buffered loads cannot survive an acquire.
+    #[inline]
+    pub fn stale_section(&self) -> Option<usize> {
         let is_stale = |claim: &&Claim<Object>| {
             let fragile = || self.sections[claim.section].buffers.as_ref().is_some_and(|buffers| buffers.is_fragile());
             claim.object.version() != claim.version || fragile()
         };
-        let stale: Vec<usize> = self.claims.iter().filter(is_stale).map(|claim| claim.section).collect();
-        stale.into_iter().for_each(|section| self.clear(section));
-        self.renew();
-        self.scouts.entered();
+        self.claims.iter().find(is_stale).map(|claim| claim.section)
     }
 
     /// A release: this thread's stores must become visible.

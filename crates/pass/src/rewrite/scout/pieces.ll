@@ -162,7 +162,7 @@ absent:
 }
 
 ; Appends a line to a trace, if the runtime need not be asked.
-define linkonce_odr hidden i1 @farside.note(ptr %head, i64 %start, i64 %place, i32 %order) alwaysinline nounwind {
+define linkonce_odr hidden i1 @farside.note(ptr %head, i64 %start, i32 %order) alwaysinline nounwind {
   %len = call i64 @farside.get(ptr %head, i64 8)
   %room = call i64 @farside.get(ptr %head, i64 16)
   %has_room = icmp ult i64 %len, %room
@@ -181,7 +181,7 @@ note:
   %entries = getelementptr i8, ptr %head, i64 64
   %entry = getelementptr [2 x i64], ptr %entries, i64 %len
   call void @farside.set(ptr %entry, i64 0, i64 %start)
-  call void @farside.set(ptr %entry, i64 8, i64 %place)
+  call void @farside.set(ptr %entry, i64 8, i64 0)
   %longer = add i64 %len, 1
   call void @farside.set(ptr %head, i64 8, i64 %longer)
   ret i1 true
@@ -191,61 +191,38 @@ refuse:
 
 ; A gathered load whose value the scout needs. Null: suspend the iteration.
 ;
-; %latest and %own are the scout's variables, with the entries that the section and this access last used. An index
-; that has gone stale is harmless. Two scans of one section may take turns, and %own spares each turn a round.
-define linkonce_odr hidden ptr @farside.peek_gather(ptr %w, ptr %address, i32 %order, i64 %width, i64 %line, i64 %offset, i1 %aligned, ptr %latest, ptr %own) alwaysinline nounwind {
+; %latest is the scout's variable, with the entry that the section last used. An index that has gone stale is harmless.
+define linkonce_odr hidden ptr @farside.peek_gather(ptr %w, ptr %address, i32 %order, i64 %offset, ptr %latest) alwaysinline nounwind {
   %view = getelementptr i8, ptr %w, i64 64
   %resident = call i1 @farside.in_view(ptr %view, ptr %address)
-  br i1 %resident, label %direct, label %measure
+  br i1 %resident, label %direct, label %look
 direct:
   %in_place = call ptr @farside.nonnull(ptr %address)
   ret ptr %in_place
-measure:
-  %within = call i64 @farside.within(ptr %address, i64 %line, i64 %offset, i1 %aligned)
-  %end = add i64 %within, %width
-  %fits = icmp ule i64 %end, %line
-  br i1 %fits, label %look, label %slow, !prof !10
 look:
   %a = ptrtoint ptr %address to i64
-  %start = sub i64 %a, %within
+  %start = sub i64 %a, %offset
   %head = call ptr @farside.head(ptr %w)
   %latest.short = load i16, ptr %latest
   %latest.index = zext i16 %latest.short to i64
   %entry = call ptr @farside.entry(ptr %head, i64 %latest.index, i64 %start)
   %is_latest = icmp ne ptr %entry, null
-  br i1 %is_latest, label %same, label %other
-same:
-  %same.place = call i64 @farside.get(ptr %entry, i64 8)
-  call void @farside.prefetch_after(ptr %entry)
-  store i16 %latest.short, ptr %own
-  br label %known
-other:
-  br i1 %aligned, label %recall, label %note
-recall:
-  %own.short = load i16, ptr %own
-  %own.index = zext i16 %own.short to i64
-  %earlier = call ptr @farside.entry(ptr %head, i64 %own.index, i64 %start)
-  %is_earlier = icmp ne ptr %earlier, null
-  br i1 %is_earlier, label %repeat, label %note
-repeat:
-  %earlier.place = call i64 @farside.get(ptr %earlier, i64 8)
-  br label %note
+  br i1 %is_latest, label %same, label %note
 note:
-  %new.place = phi i64 [ 0, %other ], [ 0, %recall ], [ %earlier.place, %repeat ]
   %len = call i64 @farside.get(ptr %head, i64 8)
-  %noted = call i1 @farside.note(ptr %head, i64 %start, i64 %new.place, i32 %order)
+  %noted = call i1 @farside.note(ptr %head, i64 %start, i32 %order)
   br i1 %noted, label %remember, label %slow
 remember:
   %index = trunc i64 %len to i16
   store i16 %index, ptr %latest
-  store i16 %index, ptr %own
-  br label %known
-known:
-  %place = phi i64 [ %same.place, %same ], [ %new.place, %remember ]
+  br label %later
+same:
+  %place = call i64 @farside.get(ptr %entry, i64 8)
+  call void @farside.prefetch_after(ptr %entry)
   %is_there = icmp ne i64 %place, 0
   br i1 %is_there, label %there, label %later
 there:
-  %bytes = add i64 %place, %within
+  %bytes = add i64 %place, %offset
   %buffered = inttoptr i64 %bytes to ptr
   %pointer = call ptr @farside.nonnull(ptr %buffered)
   ret ptr %pointer
@@ -258,7 +235,6 @@ slow:
   %last = sub i64 %new.len, 1
   %last.short = trunc i64 %last to i16
   store i16 %last.short, ptr %latest
-  store i16 %last.short, ptr %own
   ret ptr %found
 }
 
@@ -275,32 +251,19 @@ slow:
   ret void
 }
 
-; A gathered load or store whose value the scout does not need. One for each record is enough, unless lines are aligned.
-define linkonce_odr hidden void @farside.want_gather(ptr %w, ptr %address, i32 %order, i64 %width, i64 %line, i64 %offset, i1 %aligned) alwaysinline nounwind {
+; A gathered load whose value the scout does not need. One for each record is enough.
+define linkonce_odr hidden void @farside.want_gather(ptr %w, ptr %address, i32 %order, i64 %offset) alwaysinline nounwind {
   %view = getelementptr i8, ptr %w, i64 64
   %resident = call i1 @farside.in_view(ptr %view, ptr %address)
-  br i1 %resident, label %direct, label %measure
+  br i1 %resident, label %direct, label %note
 direct:
   call void @llvm.prefetch.p0(ptr %address, i32 0, i32 2, i32 1)
   ret void
-measure:
-  %within = call i64 @farside.within(ptr %address, i64 %line, i64 %offset, i1 %aligned)
-  %end = add i64 %within, %width
-  %fits = icmp ule i64 %end, %line
-  br i1 %fits, label %look, label %slow, !prof !10
-look:
-  %a = ptrtoint ptr %address to i64
-  %start = sub i64 %a, %within
-  %head = call ptr @farside.head(ptr %w)
-  br i1 %aligned, label %compare, label %note
-compare:
-  %len = call i64 @farside.get(ptr %head, i64 8)
-  %last = sub i64 %len, 1
-  %entry = call ptr @farside.entry(ptr %head, i64 %last, i64 %start)
-  %is_repeat = icmp ne ptr %entry, null
-  br i1 %is_repeat, label %done, label %note
 note:
-  %noted = call i1 @farside.note(ptr %head, i64 %start, i64 0, i32 %order)
+  %a = ptrtoint ptr %address to i64
+  %start = sub i64 %a, %offset
+  %head = call ptr @farside.head(ptr %w)
+  %noted = call i1 @farside.note(ptr %head, i64 %start, i32 %order)
   br i1 %noted, label %done, label %slow
 done:
   ret void

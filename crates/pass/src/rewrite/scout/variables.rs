@@ -205,12 +205,9 @@ impl<'a> Variables<'a> {
     fn peek(&mut self, builder: &Builder, load: Value, address: Value, missing: Block) -> Value {
         let (check, window, start, distance) = self.locate(builder, &Access::of(load)[0], address);
         let section = self.layout.checks[check].section;
-        let names = match &self.layout.sections[section] {
-            gather if gather.kind != Kind::Gather || gather.aligned => Vec::new(),
-            _ => vec![Name::Latest(section); 2],
-        };
-        let entries: Vec<_> = names.into_iter().map(|name| self.slot(name, builder.unit().int(16))).collect();
-        let pointer = self.shape(check).peek(builder, window, start, self.order(builder), &entries);
+        let is_traced = self.layout.sections[section].kind == Kind::Gather && !self.layout.sections[section].aligned;
+        let latest = is_traced.then(|| self.slot(Name::Latest(section), builder.unit().int(16)));
+        let pointer = self.shape(check).peek(builder, window, start, self.order(builder), latest);
         let found = builder.block().add_after("found");
         builder.branch(builder.compare(Predicate::LLVMIntEQ, pointer, pointer.ty().zero()), missing, found);
         builder.move_to_end(found);

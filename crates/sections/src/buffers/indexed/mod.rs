@@ -10,14 +10,13 @@
 //! marked bytes drain when the shelf is emptied, and nothing is fetched until they have been acknowledged.
 
 mod shelf;
-mod strays;
 
 use std::ops::Range;
 
 use farside_abi::{MAX_WIDTH, Section};
 
 use self::shelf::Shelf;
-use self::strays::Strays;
+use super::strays::Strays;
 use super::{Ask, Buffers, Peeked, Served, copy};
 use crate::job::Job;
 use crate::port::Port;
