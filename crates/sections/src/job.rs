@@ -26,7 +26,7 @@ pub(crate) struct Job {
     pub config: Config,
     pub residents: Residents,
     pub readable: Readable,
-    /// Makes the calling thread's frames give their memory back, except the one that it is in.
+    /// Makes the calling thread's frames give their memory back, except the one that it is in; and those of idle threads.
     rest_other_frames: fn(),
     started: Instant,
 }

@@ -33,7 +33,7 @@ pub(crate) fn close(window: &mut Window) {
     window.trace = (&raw const NO_TRACE) as usize;
 }
 
-/// One access of one frame. It lives no longer than the frame, and on the frame's thread.
+/// One access of one frame. It lives no longer than the frame.
 #[derive(Clone, Copy)]
 pub(crate) struct Port {
     window: NonNull<Window>,
@@ -50,7 +50,7 @@ pub(crate) enum Side {
 impl Port {
     /// # Safety
     ///
-    /// `window` must outlive every copy of the port, and be used by one thread only.
+    /// `window` must outlive every copy of the port, and be used by one thread at a time.
     pub unsafe fn new(window: NonNull<Window>, access: Access) -> Self {
         Self { window, access }
     }

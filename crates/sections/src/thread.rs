@@ -1,16 +1,20 @@
 //! A thread's frames, and when they give their memory back.
 //!
 //! Buffers outlive their loop, so that short batches can share one look-ahead. A frame keeps them while its thread
-//! keeps coming back to it, and rests as soon as the thread has moved on.
+//! keeps coming back to it, and rests as soon as the thread has moved on. A pool's thread may never move on, but sleep
+//! through the program's next phase. So a thread that begins a phase, or is short of memory, also rests the frames of
+//! those that are in no nest and have no part in that phase.
 
-use std::cell::{Cell, RefCell, UnsafeCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::mem::ManuallyDrop;
 use std::ptr::NonNull;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed, Ordering::SeqCst, compiler_fence};
 use std::time::Duration;
 
 use farside_abi::{Nest, Window};
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::frame::{self, Frame};
 use crate::job::Job;
@@ -26,19 +30,30 @@ struct Known {
     absence: Duration,
 }
 
+#[derive(Default)]
 struct Frames {
-    job: &'static Job,
     /// By the nest's number.
     known: Vec<Option<Known>>,
     /// The numbers of those that may hold memory, the current one last.
     awake: Vec<usize>,
+}
+
+// SAFETY: a frame is tied to its thread only while that is inside a nest, and holds the lock on its frames.
+unsafe impl Send for Frames {}
+
+struct Own {
+    /// Locked between an entry and its leave.
+    frames: Arc<Mutex<Frames>>,
     reader: Reader,
 }
 
-struct Thread(UnsafeCell<Option<Frames>>);
+struct Thread(OnceCell<Own>);
+
+/// Those of every thread that has any.
+static ALL_FRAMES: Mutex<Vec<Arc<Mutex<Frames>>>> = Mutex::new(Vec::new());
 
 thread_local! {
-    static THREAD: Thread = const { Thread(UnsafeCell::new(None)) };
+    static THREAD: Thread = const { Thread(OnceCell::new()) };
     /// Set between an entry and its leave. Only a signal handler can find it set.
     static INSIDE: Cell<bool> = const { Cell::new(false) };
 }
@@ -51,10 +66,8 @@ pub(crate) fn enter(job: &'static Job, nest: &'static Nest) -> Option<NonNull<Fr
     }
     compiler_fence(SeqCst);
     let frame = THREAD.try_with(|thread| {
-        // SAFETY: `INSIDE` keeps signal handlers out.
-        let frames = unsafe { &mut *thread.0.get() };
-        let new = || Frames { job, known: Vec::new(), awake: Vec::new(), reader: job.readable.join() };
-        frames.get_or_insert_with(new).turn_to(nest)
+        let own = thread.0.get_or_init(|| Own::new(job));
+        MutexGuard::leak(own.frames.lock()).turn_to(job, nest)
     });
     INSIDE.set(frame.is_ok());
     frame.ok()
@@ -62,25 +75,42 @@ pub(crate) fn enter(job: &'static Job, nest: &'static Nest) -> Option<NonNull<Fr
 
 #[inline]
 pub(crate) fn leave() {
+    // SAFETY: `enter` leaked this lock.
+    THREAD.with(|thread| thread.0.get().map(|own| unsafe { own.frames.force_unlock() }));
     compiler_fence(SeqCst);
     INSIDE.set(false);
 }
 
 /// Lends the reader of a thread that is inside a nest.
 pub(crate) fn with_reader(scout: impl FnOnce(&Reader)) {
-    // SAFETY: only `enter` changes the frames, and it cannot while the thread is inside.
-    THREAD.with(|thread| unsafe { &*thread.0.get() }.iter().next().map(|frames| scout(&frames.reader)));
+    THREAD.with(|thread| thread.0.get().map(|own| scout(&own.reader)));
 }
 
-/// Makes the frames of a thread that is inside a nest give their memory back, except that nest's.
+/// Lends the frames of a thread that is inside a nest.
+fn with_frames(visit: impl FnOnce(&Frames)) {
+    // SAFETY: the thread holds their lock; and only `enter` changes them, which it cannot while the thread is inside.
+    let _ = THREAD.try_with(|thread| thread.0.get().map(|own| visit(unsafe { &*own.frames.data_ptr() })));
+}
+
+/// Makes a thread that is inside a nest give back the memory of its other frames, and that of idle threads.
 pub(crate) fn rest_other_frames() {
-    THREAD.with(|thread| {
-        // SAFETY: as above.
-        let Some(Frames { known, awake, .. }) = (unsafe { &*thread.0.get() }) else { return };
-        let others = awake.iter().rev().skip(1).flat_map(|&other| &known[other]);
+    with_frames(|frames| {
+        let Some((&current, others)) = frames.awake.split_last() else { return };
         // SAFETY: only the current frame is borrowed.
-        others.for_each(|other| unsafe { (*other.frame.as_ptr()).rest() });
+        unsafe { frames.rest(others) };
+        rest_idle_threads(current);
     });
+}
+
+/// Rests the frames of the threads that are in no nest, unless they take turns at the one with this number.
+fn rest_idle_threads(number: usize) {
+    let all = ALL_FRAMES.lock().clone();
+    for mut frames in all.iter().filter_map(|frames| frames.try_lock()).filter(|frames| !frames.awake.contains(&number))
+    {
+        let awake = std::mem::take(&mut frames.awake);
+        // SAFETY: their thread is inside no nest, and cannot enter one.
+        unsafe { frames.rest(&awake) };
+    }
 }
 
 /// Drains and forgets the buffers of the nest that this thread is in, if it is in one.
@@ -89,16 +119,10 @@ pub(crate) fn rest_other_frames() {
 ///
 /// The caller is the program, in an allocation: no call into the frame is under way.
 pub unsafe fn empty_buffers() {
-    if !INSIDE.get() || Job::current().is_none() {
-        return;
-    }
-    let _ = THREAD.try_with(|thread| {
-        // SAFETY: only `enter` changes the frames, and it cannot while the thread is inside.
-        let Some(Frames { known, awake, .. }) = (unsafe { &*thread.0.get() }) else { return };
-        let current = awake.last().into_iter().flat_map(|&current| &known[current]);
+    if INSIDE.get() && Job::current().is_some() {
         // SAFETY: the caller's.
-        current.for_each(|current| unsafe { (*current.frame.as_ptr()).rest() });
-    });
+        with_frames(|frames| unsafe { frames.rest(&frames.awake[frames.awake.len().saturating_sub(1)..]) });
+    }
 }
 
 /// Windows for a nest that is resumed where it can have no frame. They are never freed.
@@ -120,18 +144,37 @@ fn number_of(nest: &Nest) -> usize {
     nest.number.load(Relaxed) as usize
 }
 
+impl Own {
+    fn new(job: &'static Job) -> Self {
+        let frames = Arc::default();
+        ALL_FRAMES.lock().push(Arc::clone(&frames));
+        Self { frames, reader: job.readable.join() }
+    }
+}
+
 impl Frames {
+    /// # Safety
+    ///
+    /// Nothing may borrow the frames with these numbers.
+    unsafe fn rest(&self, numbers: &[usize]) {
+        // SAFETY: the caller's.
+        numbers
+            .iter()
+            .flat_map(|&number| &self.known[number])
+            .for_each(|known| unsafe { (*known.frame.as_ptr()).rest() });
+    }
+
     #[inline]
-    fn turn_to(&mut self, nest: &'static Nest) -> NonNull<Frame> {
+    fn turn_to(&mut self, job: &'static Job, nest: &'static Nest) -> NonNull<Frame> {
         let number = number_of(nest);
         if self.awake.last() != Some(&number) {
-            self.switch_to(number, nest);
+            self.switch_to(job, number, nest);
         }
         self.known[number].as_ref().expect("the current nest is known").frame
     }
 
-    fn switch_to(&mut self, number: usize, nest: &'static Nest) {
-        let (job, now) = (self.job, self.job.now());
+    fn switch_to(&mut self, job: &'static Job, number: usize, nest: &'static Nest) {
+        let now = job.now();
         if let Some(current) = self.awake.last().and_then(|&current| self.known[current].as_mut()) {
             current.left_at = Some(now);
         }
@@ -152,6 +195,7 @@ impl Frames {
         let known = self.known[number].get_or_insert_with(new);
         known.absence = known.left_at.map_or(Duration::MAX, |left_at| now - left_at);
         if known.absence >= TURN {
+            rest_idle_threads(number);
             job.residents.expire(job.cache, now);
         }
     }
@@ -159,11 +203,13 @@ impl Frames {
 
 impl Drop for Thread {
     fn drop(&mut self) {
-        let Some(frames) = self.0.get_mut().take() else { return };
+        let Some(own) = self.0.take() else { return };
         // A forked child must not wait for its parent's requests, nor a signal handler's `exit` disturb a nest.
         if Job::current().is_none() || INSIDE.replace(true) {
-            return std::mem::forget(frames);
+            return std::mem::forget(own);
         }
+        ALL_FRAMES.lock().retain(|frames| !Arc::ptr_eq(frames, &own.frames));
+        let frames = std::mem::take(&mut *own.frames.lock());
         // SAFETY: `Frame::new` leaked these boxes, and no nest is running.
         frames.known.iter().flatten().for_each(|known| drop(unsafe { Box::from_raw(known.frame.as_ptr()) }));
     }

@@ -150,3 +150,26 @@ fn a_tile_that_uses_its_lines_goes_on() {
     const PASSES: usize = 6;
     assert!(lines_fetched_by_tile(PASSES, 1024) > (PASSES * TILED_LINES / 4) as u64);
 }
+
+#[test]
+fn a_sleeping_thread_gives_its_buffers_back_for_the_next_phase() {
+    let turn = CACHE.lock();
+    let cache = *turn;
+    let start = allocate(cache, 8 * LINE_BYTES).range().start;
+    let run = |kind, stores| unsafe {
+        let mut nest = simple_loop(kind, stores, 0.0);
+        nest.enter();
+        nest.pointer(0, start);
+        nest.leave();
+        cache.usage().buffer_bytes
+    };
+    let (before, barrier) = (run(Kind::Tile, 0), Barrier::new(2));
+    let (asleep, after) = std::thread::scope(|scope| {
+        scope.spawn(|| (run(Kind::Stream, 0), barrier.wait(), barrier.wait()));
+        barrier.wait();
+        let bytes = (cache.usage().buffer_bytes, run(Kind::Tile, 0));
+        barrier.wait();
+        bytes
+    });
+    assert!(asleep > before && after <= before, "{before} {asleep} {after}");
+}

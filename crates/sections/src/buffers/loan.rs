@@ -1,8 +1,9 @@
 //! Memory that a thread's buffers have borrowed from the budget.
 
-use std::cell::Cell;
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use farside_cache::Buffer;
 use zerocopy::FromZeros;
@@ -14,38 +15,43 @@ use crate::job::Job;
 const MOST_PERCENT: usize = 25;
 
 thread_local! {
-    static HELD_BYTES: Cell<usize> = const { Cell::new(0) };
+    /// Shared, as another thread may end the loans of one that is idle.
+    static HELD_BYTES: Arc<AtomicUsize> = Arc::default();
 }
 
-pub(crate) struct Loan(Buffer);
+pub(crate) struct Loan {
+    buffer: Buffer,
+    held_bytes: Arc<AtomicUsize>,
+}
 
 impl Loan {
     pub fn new(job: &Job, bytes: usize) -> Option<Self> {
-        if HELD_BYTES.get() + bytes > job.thread_share_bytes() / 100 * MOST_PERCENT {
+        let held_bytes = HELD_BYTES.try_with(Arc::clone).ok()?;
+        if held_bytes.load(Relaxed) + bytes > job.thread_share_bytes() / 100 * MOST_PERCENT {
             job.rest_other_frames();
         }
         let buffer = job.cache.borrow(bytes).or_else(|| {
             job.rest_other_frames();
             job.cache.borrow(bytes)
         })?;
-        HELD_BYTES.set(HELD_BYTES.get() + buffer.bytes());
+        held_bytes.fetch_add(buffer.bytes(), Relaxed);
         job.residents.expire(job.cache, job.now());
-        Some(Self(buffer))
+        Some(Self { buffer, held_bytes })
     }
 
     /// Its first byte, at the start of a page.
     pub fn address(&self) -> usize {
-        self.0.as_ptr() as usize
+        self.buffer.as_ptr() as usize
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.bytes()
+        self.buffer.bytes()
     }
 }
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        HELD_BYTES.set(HELD_BYTES.get() - self.bytes());
+        self.held_bytes.fetch_sub(self.bytes(), Relaxed);
     }
 }
 

@@ -93,7 +93,7 @@ impl Lead {
 impl Scouts {
     /// # Safety
     ///
-    /// The slots must outlive this, and be used by one thread only.
+    /// The slots must outlive this, and be used by one thread at a time.
     pub unsafe fn new(slots: impl Iterator<Item = NonNull<Scout>>, accesses: usize, sections: usize) -> Self {
         let lead = |slot| Lead {
             slot,
