@@ -110,6 +110,13 @@ impl Section {
         *self = Self::new(self.spec, std::mem::take(&mut self.ports));
     }
 
+    /// Whether nearly every access to an object that is not resident would wait for a lender. A gather that has turned
+    /// to a tile has done so because its accesses are not random; and a section that is only waiting for buffers must
+    /// not displace the object of a loop that can never have any.
+    fn is_needy(&self) -> bool {
+        if self.spec.kind == Kind::Gather { self.scout().is_none() } else { self.unbuffered && !self.is_starved }
+    }
+
     /// Whether `object` is resident, if need be by making it so.
     pub fn reside(&mut self, job: &Job, object: Object) -> bool {
         if self.stays.iter().any(|stay| stay.range == object.range() && stay.fits(job.cache)) && object.is_kept() {
@@ -120,8 +127,7 @@ impl Section {
         }
         // A copy of a loop that hardly ran in the profile has a low density, but its object knows better.
         let density = self.spec.density.max(object.density());
-        // One that is only waiting for buffers must not displace the object of a loop that can never have any.
-        let bid = (self.spec.density > 0.0).then_some(Bid { density, needy: self.unbuffered && !self.is_starved });
+        let bid = (self.spec.density > 0.0).then_some(Bid { density, needy: self.is_needy() });
         let Some(stay) = job.residents.admit(job.cache, object, bid, job.now()) else { return false };
         let tally = Tally::named(self.spec, "resident");
         tally.set_line(object.committed_bytes());

@@ -24,7 +24,7 @@ impl Phase<'_> {
 
     fn tame(&mut self) -> Option<()> {
         let may_nest = self.temper.jumps && self.scope.counters.len() < MAX_LOOP_DEPTH;
-        match self.rng.u8(..24) {
+        match self.rng.u8(..25) {
             0..8 => self.load(),
             8..13 => self.store(),
             13 | 14 => self.update(),
@@ -36,6 +36,7 @@ impl Phase<'_> {
             19 | 20 if may_nest => self.inner_range(),
             21 if may_nest => self.probe(),
             22 if may_nest => self.chase(),
+            24 if may_nest => self.merge(),
             _ => None,
         }
     }
@@ -167,6 +168,26 @@ impl Phase<'_> {
             phase.observe(&field.place);
             phase.scope.indices.push((view.array, index));
             phase.tame();
+        });
+        Some(())
+    }
+
+    /// Two short runs, of which each step moves along one.
+    fn merge(&mut self) -> Option<()> {
+        let view = self.view(Role::is_readable)?;
+        let longest = self.pick(&[4, 30]).min(view.extent / 2);
+        let runs = [(); 2].map(|()| {
+            let (from, value) = (self.jump(view.extent - longest), self.value());
+            let at = self.bind("at", &from);
+            (self.bind("end", &format!("{at} + {value} % {longest}")), at)
+        });
+        let [(left_end, left), (right_end, right)] = &runs;
+        self.block(format!("while ({left} < {left_end} && {right} < {right_end}) {{"), |phase| {
+            let [first, second] = [left, right].map(|at| {
+                let field = phase.field(&view, &phase.record_at(&view, at));
+                phase.observe(&field.place)
+            });
+            phase.line(format!("if ({first} < {second}) {{ {left} += 1; }} else {{ {right} += 1; }}"));
         });
         Some(())
     }

@@ -13,6 +13,8 @@ use farside_plan::Pattern;
 const GATHER_GAP_BYTES: i64 = 64;
 /// The largest node of a list or a tree that is fetched whole.
 const NODE_BYTES: i64 = 64;
+/// Each line has a fixed cost, about that of so many bytes. So a list is best covered by two or three of its own.
+const USUAL_LINE_BYTES: u64 = 64;
 
 /// The sections for the records of one object, which the nest only reads.
 pub fn for_loads(unit: Unit, loops: &Loops, records: Vec<Vec<Member>>) -> Vec<Section> {
@@ -40,7 +42,11 @@ fn is_scan(unit: Unit, loops: &Loops, record: &[Member]) -> bool {
     let span =
         record.iter().map(Member::end).max().unwrap_or(0).abs_diff(record.iter().map(Member::start).min().unwrap_or(0));
     let runs_on = |member: &Member| matches!(member.wish.pattern, Pattern::Gather { line_bytes, .. } if u64::from(line_bytes) >= 4 * span);
-    !is_constant && record.iter().any(runs_on)
+    // Rows that an index picks may lie close together, and yet the next is no step away.
+    let is_picked = record[0].form.parts().any(|(part, _)| {
+        part.is_load() && loops.innermost(block).is_some_and(|around| !induction::is_invariant(around, part))
+    });
+    !is_constant && !is_picked && record.iter().any(runs_on)
 }
 
 /// Whether a record is at the start of whatever a pointer that the loop has found points to.
@@ -92,8 +98,13 @@ pub fn aligned(members: Vec<Member>) -> Section {
         let planned = if let Pattern::Gather { line_bytes, .. } = member.wish.pattern { line_bytes } else { 1 };
         let width = member.access.bytes().unwrap_or(1).next_power_of_two();
         // An access that straddles two lines takes the slow path, so one that may be misaligned needs a longer line.
-        let room = if u64::from(member.access.instruction.alignment()) < width { width * 4 } else { width };
-        room.max(planned.into()).min(MAX_WIDTH as u64)
+        let room = if u64::from(member.access.instruction.alignment()) < width {
+            (4 * width).min(USUAL_LINE_BYTES).max(2 * width)
+        } else {
+            width
+        };
+        room.max(u64::from(planned / 2).clamp(u64::from(planned).min(USUAL_LINE_BYTES), 2 * USUAL_LINE_BYTES))
+            .min(MAX_WIDTH as u64)
     };
     let line_bytes = members.iter().map(line).max().and_then(|bytes| u32::try_from(bytes).ok()).unwrap_or(1);
     Section { line_bytes, aligned: true, ..Section::new(Kind::Gather, members) }

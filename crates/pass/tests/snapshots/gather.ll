@@ -63,7 +63,7 @@ loop:
   %row = getelementptr [96 x i8], ptr %a, i64 %wide
   %10 = load ptr, ptr %frame, align 8
   %11 = getelementptr i8, ptr %10, i64 128
-  %12 = call ptr @farside.gather(ptr %11, ptr %row, i64 12, i64 12, i64 0, i1 false, i1 false)
+  %12 = call ptr @farside.gather(ptr %11, ptr %row, i64 0)
   %13 = getelementptr i8, ptr %12, i64 8
   %y = load i32, ptr %13, align 1
   %x = load i32, ptr %12, align 1
@@ -119,7 +119,7 @@ found:
   %21 = getelementptr [96 x i8], ptr %5, i64 %20
   %22 = getelementptr i8, ptr %frame, i64 128
   %23 = freeze ptr %21
-  call void @farside.want_gather(ptr %22, ptr %23, i32 %12, i64 12, i64 12, i64 0, i1 false)
+  call void @farside.want_gather(ptr %22, ptr %23, i32 %12, i64 0)
   %24 = add i64 %.05, 1
   %25 = icmp ult i64 %24, %7
   %26 = freeze i1 %25

@@ -1,5 +1,6 @@
 ; Two nodes of one arena are read through different pointers. They share aligned lines that hold a whole node.
-; holds: i64 32, i64 0, i1 true
+; holds: i64 8, i64 32, i1 false)
+; holds: farside.indexed
 
 @result = global i64 0
 
@@ -54,12 +55,12 @@ loop:
   %node = load ptr, ptr %8, align 1
   %9 = load ptr, ptr %frame, align 8
   %10 = getelementptr i8, ptr %9, i64 128
-  %11 = call ptr @farside.gather(ptr %10, ptr %node, i64 8, i64 32, i64 0, i1 true, i1 false)
+  %11 = call ptr @farside.indexed(ptr %10, ptr %node, i64 8, i64 32, i1 false)
   %other = load ptr, ptr %11, align 1
   %value.at = getelementptr i8, ptr %other, i64 16
   %12 = load ptr, ptr %frame, align 8
   %13 = getelementptr i8, ptr %12, i64 256
-  %14 = call ptr @farside.gather(ptr %13, ptr %value.at, i64 8, i64 32, i64 0, i1 true, i1 false)
+  %14 = call ptr @farside.indexed(ptr %13, ptr %value.at, i64 8, i64 32, i1 false)
   %value = load i64, ptr %14, align 1
   store i64 %value, ptr @result, align 8
   %next = add i64 %i, 1
@@ -75,140 +76,118 @@ entry:
   %1 = load ptr, ptr %0, align 8
   %2 = getelementptr i8, ptr %0, i64 8
   %3 = load i64, ptr %2, align 8
-  %4 = alloca i16, align 2
-  store i16 0, ptr %4, align 2
-  %5 = alloca i16, align 2
-  store i16 0, ptr %5, align 2
-  %6 = getelementptr i8, ptr %0, i64 16
-  %7 = load i64, ptr %6, align 8
-  %8 = call i64 @farside.scout.first(ptr %scout)
-  %9 = call i32 @farside.scout.order(i64 %8)
-  %10 = call ptr @farside.scout.waiting(ptr %scout)
-  %11 = icmp eq ptr %10, null
-  br i1 %11, label %next, label %dispatch
+  %4 = getelementptr i8, ptr %0, i64 16
+  %5 = load i64, ptr %4, align 8
+  %6 = call i64 @farside.scout.first(ptr %scout)
+  %7 = call i32 @farside.scout.order(i64 %6)
+  %8 = call ptr @farside.scout.waiting(ptr %scout)
+  %9 = icmp eq ptr %8, null
+  br i1 %9, label %next, label %dispatch
 stop:
-  %.011 = phi i32 [ %14, %begin ], [ %14, %suspend ], [ %.1, %pause ], [ %65, %suspend6 ], [ %.2, %pause9 ], [ %.2, %resume ]
+  %.011 = phi i32 [ %12, %begin ], [ %12, %suspend ], [ %.1, %pause ], [ %51, %suspend6 ], [ %.2, %pause9 ], [ %.2, %resume ]
   call void @farside.scout.return(ptr %scout, i32 %.011)
   ret void
 next:
-  %.012 = phi i64 [ %30, %edge ], [ %41, %edge4 ], [ %3, %entry ]
-  %.1 = phi i32 [ %14, %edge ], [ %14, %edge4 ], [ %9, %entry ]
-  %.010 = phi i64 [ %13, %edge ], [ %13, %edge4 ], [ %8, %entry ]
-  %12 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.010)
-  br i1 %12, label %begin, label %pause
+  %.012 = phi i64 [ %28, %edge ], [ %35, %edge4 ], [ %3, %entry ]
+  %.1 = phi i32 [ %12, %edge ], [ %12, %edge4 ], [ %7, %entry ]
+  %.010 = phi i64 [ %11, %edge ], [ %11, %edge4 ], [ %6, %entry ]
+  %10 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.010)
+  br i1 %10, label %begin, label %pause
 begin:
-  %13 = add i64 %.010, 1
-  %14 = call i32 @farside.scout.order(i64 %.010)
-  %15 = getelementptr ptr, ptr %1, i64 %.012
-  %16 = freeze ptr %15
-  %17 = call ptr @farside.peek(ptr %frame, ptr %16, i32 %14)
-  %18 = icmp eq ptr %17, null
-  br i1 %18, label %stop, label %found
+  %11 = add i64 %.010, 1
+  %12 = call i32 @farside.scout.order(i64 %.010)
+  %13 = getelementptr ptr, ptr %1, i64 %.012
+  %14 = freeze ptr %13
+  %15 = call ptr @farside.peek(ptr %frame, ptr %14, i32 %12)
+  %16 = icmp eq ptr %15, null
+  br i1 %16, label %stop, label %found
 pause:
-  %19 = freeze i64 %.012
-  %20 = getelementptr i8, ptr %0, i64 8
-  store i64 %19, ptr %20, align 8
+  %17 = freeze i64 %.012
+  %18 = getelementptr i8, ptr %0, i64 8
+  store i64 %17, ptr %18, align 8
   call void @farside.scout.pause(ptr %scout)
   br label %stop
 found:
-  %21 = load ptr, ptr %17, align 1
-  %22 = getelementptr i8, ptr %frame, i64 128
-  %23 = freeze ptr %21
-  %24 = call ptr @farside.peek_gather(ptr %22, ptr %23, i32 %14, i64 8, i64 32, i64 0, i1 true, ptr %4, ptr %5)
-  %25 = icmp eq ptr %24, null
-  br i1 %25, label %suspend, label %found1
+  %19 = load ptr, ptr %15, align 1
+  %20 = getelementptr i8, ptr %frame, i64 128
+  %21 = freeze ptr %19
+  %22 = call ptr @farside.peek_indexed(ptr %20, ptr %21, i32 %12, i64 8, i64 32)
+  %23 = icmp eq ptr %22, null
+  br i1 %23, label %suspend, label %found1
 found1:
-  %26 = load ptr, ptr %24, align 1
-  %27 = getelementptr i8, ptr %26, i64 16
-  %28 = getelementptr i8, ptr %frame, i64 256
-  %29 = freeze ptr %27
-  call void @farside.want_gather(ptr %28, ptr %29, i32 %14, i64 8, i64 32, i64 0, i1 true)
-  %30 = add i64 %.012, 1
-  %31 = icmp ult i64 %30, %7
-  %32 = freeze i1 %31
-  br i1 %32, label %edge, label %end, !prof !1
+  %24 = load ptr, ptr %22, align 1
+  %25 = getelementptr i8, ptr %24, i64 16
+  %26 = getelementptr i8, ptr %frame, i64 256
+  %27 = freeze ptr %25
+  call void @farside.want_indexed(ptr %26, ptr %27, i32 %12, i64 8, i64 32)
+  %28 = add i64 %.012, 1
+  %29 = icmp ult i64 %28, %5
+  %30 = freeze i1 %29
+  br i1 %30, label %edge, label %end, !prof !1
 suspend:
-  %33 = call ptr @farside.scout.suspend(ptr %scout, i64 24)
-  %34 = icmp eq ptr %33, null
-  br i1 %34, label %stop, label %save
+  %31 = call ptr @farside.scout.suspend(ptr %scout, i64 16)
+  %32 = icmp eq ptr %31, null
+  br i1 %32, label %stop, label %save
 save:
-  store i16 0, ptr %33, align 2
-  %35 = getelementptr i8, ptr %33, i64 8
-  %36 = load i16, ptr %4, align 2
-  store i16 %36, ptr %35, align 1
-  %37 = getelementptr i8, ptr %33, i64 10
-  %38 = load i16, ptr %5, align 2
-  store i16 %38, ptr %37, align 1
-  %39 = getelementptr i8, ptr %33, i64 12
-  store i32 %14, ptr %39, align 1
-  %40 = getelementptr i8, ptr %33, i64 16
-  store ptr %21, ptr %40, align 1
-  %41 = add i64 %.012, 1
-  %42 = icmp ult i64 %41, %7
-  %43 = freeze i1 %42
-  br i1 %43, label %edge4, label %end2, !prof !1
+  store i16 0, ptr %31, align 2
+  %33 = getelementptr i8, ptr %31, i64 4
+  store i32 %12, ptr %33, align 1
+  %34 = getelementptr i8, ptr %31, i64 8
+  store ptr %19, ptr %34, align 1
+  %35 = add i64 %.012, 1
+  %36 = icmp ult i64 %35, %5
+  %37 = freeze i1 %36
+  br i1 %37, label %edge4, label %end2, !prof !1
 end:
-  call void @farside.scout.end(ptr %scout, i32 %14)
+  call void @farside.scout.end(ptr %scout, i32 %12)
   br label %edge
 edge:
   br label %next
 end2:
-  call void @farside.scout.end(ptr %scout, i32 %14)
+  call void @farside.scout.end(ptr %scout, i32 %12)
   br label %edge4
 edge4:
   br label %next
 dispatch:
-  %.2 = phi i32 [ %9, %entry ], [ %65, %save7 ], [ %65, %found8 ]
-  %.0 = phi ptr [ %10, %entry ], [ %57, %save7 ], [ %57, %found8 ]
-  %44 = call i1 @farside.scout.may_resume(ptr %scout, ptr %.0)
-  br i1 %44, label %resume, label %pause9
+  %.2 = phi i32 [ %7, %entry ], [ %51, %save7 ], [ %51, %found8 ]
+  %.0 = phi ptr [ %8, %entry ], [ %47, %save7 ], [ %47, %found8 ]
+  %38 = call i1 @farside.scout.may_resume(ptr %scout, ptr %.0)
+  br i1 %38, label %resume, label %pause9
 found8:
-  %45 = load ptr, ptr %70, align 1
-  %46 = getelementptr i8, ptr %45, i64 16
-  %47 = getelementptr i8, ptr %frame, i64 256
-  %48 = freeze ptr %46
-  call void @farside.want_gather(ptr %47, ptr %48, i32 %65, i64 8, i64 32, i64 0, i1 true)
+  %39 = load ptr, ptr %56, align 1
+  %40 = getelementptr i8, ptr %39, i64 16
+  %41 = getelementptr i8, ptr %frame, i64 256
+  %42 = freeze ptr %40
+  call void @farside.want_indexed(ptr %41, ptr %42, i32 %51, i64 8, i64 32)
   br label %dispatch
 suspend6:
-  %49 = call ptr @farside.scout.suspend(ptr %scout, i64 24)
-  %50 = icmp eq ptr %49, null
-  br i1 %50, label %stop, label %save7
+  %43 = call ptr @farside.scout.suspend(ptr %scout, i64 16)
+  %44 = icmp eq ptr %43, null
+  br i1 %44, label %stop, label %save7
 save7:
-  store i16 0, ptr %49, align 2
-  %51 = getelementptr i8, ptr %49, i64 8
-  %52 = load i16, ptr %4, align 2
-  store i16 %52, ptr %51, align 1
-  %53 = getelementptr i8, ptr %49, i64 10
-  %54 = load i16, ptr %5, align 2
-  store i16 %54, ptr %53, align 1
-  %55 = getelementptr i8, ptr %49, i64 12
-  store i32 %65, ptr %55, align 1
-  %56 = getelementptr i8, ptr %49, i64 16
-  store ptr %67, ptr %56, align 1
+  store i16 0, ptr %43, align 2
+  %45 = getelementptr i8, ptr %43, i64 4
+  store i32 %51, ptr %45, align 1
+  %46 = getelementptr i8, ptr %43, i64 8
+  store ptr %53, ptr %46, align 1
   br label %dispatch
 resume:
-  %57 = getelementptr i8, ptr %.0, i64 24
-  call void @farside.scout.prefetch_records(ptr %.0, i64 24)
-  %58 = load i16, ptr %.0, align 2
-  %59 = icmp eq i16 %58, 0
-  br i1 %59, label %restore, label %stop
+  %47 = getelementptr i8, ptr %.0, i64 16
+  call void @farside.scout.prefetch_records(ptr %.0, i64 16)
+  %48 = load i16, ptr %.0, align 2
+  %49 = icmp eq i16 %48, 0
+  br i1 %49, label %restore, label %stop
 pause9:
   call void @farside.scout.pause(ptr %scout)
   br label %stop
 restore:
-  %60 = getelementptr i8, ptr %.0, i64 8
-  %61 = load i16, ptr %60, align 1
-  store i16 %61, ptr %4, align 2
-  %62 = getelementptr i8, ptr %.0, i64 10
-  %63 = load i16, ptr %62, align 1
-  store i16 %63, ptr %5, align 2
-  %64 = getelementptr i8, ptr %.0, i64 12
-  %65 = load i32, ptr %64, align 1
-  %66 = getelementptr i8, ptr %.0, i64 16
-  %67 = load ptr, ptr %66, align 1
-  %68 = getelementptr i8, ptr %frame, i64 128
-  %69 = freeze ptr %67
-  %70 = call ptr @farside.peek_gather(ptr %68, ptr %69, i32 %65, i64 8, i64 32, i64 0, i1 true, ptr %4, ptr %5)
-  %71 = icmp eq ptr %70, null
-  br i1 %71, label %suspend6, label %found8
+  %50 = getelementptr i8, ptr %.0, i64 4
+  %51 = load i32, ptr %50, align 1
+  %52 = getelementptr i8, ptr %.0, i64 8
+  %53 = load ptr, ptr %52, align 1
+  %54 = getelementptr i8, ptr %frame, i64 128
+  %55 = freeze ptr %53
+  %56 = call ptr @farside.peek_indexed(ptr %54, ptr %55, i32 %51, i64 8, i64 32)
+  %57 = icmp eq ptr %56, null
+  br i1 %57, label %suspend6, label %found8
 }

@@ -1,5 +1,6 @@
 ; a[b[i]]++: loads and stores share aligned lines.
-; holds: i1 true, i1 true)
+; holds: i1 true)
+; holds: farside.indexed
 
 define void @f(ptr %a, ptr %b, i64 %n) {
 entry:
@@ -57,12 +58,12 @@ loop:
   %counter = getelementptr i64, ptr %a, i64 %wide
   %10 = load ptr, ptr %frame, align 8
   %11 = getelementptr i8, ptr %10, i64 128
-  %12 = call ptr @farside.gather(ptr %11, ptr %counter, i64 8, i64 8, i64 0, i1 true, i1 false)
+  %12 = call ptr @farside.indexed(ptr %11, ptr %counter, i64 8, i64 8, i1 false)
   %old = load i64, ptr %12, align 1
   %new = add i64 %old, 1
   %13 = load ptr, ptr %frame, align 8
   %14 = getelementptr i8, ptr %13, i64 256
-  %15 = call ptr @farside.gather(ptr %14, ptr %counter, i64 8, i64 8, i64 0, i1 true, i1 true)
+  %15 = call ptr @farside.indexed(ptr %14, ptr %counter, i64 8, i64 8, i1 true)
   store i64 %new, ptr %15, align 1
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
@@ -114,10 +115,10 @@ found:
   %21 = getelementptr i64, ptr %5, i64 %20
   %22 = getelementptr i8, ptr %frame, i64 128
   %23 = freeze ptr %21
-  call void @farside.want_gather(ptr %22, ptr %23, i32 %12, i64 8, i64 8, i64 0, i1 true)
+  call void @farside.want_indexed(ptr %22, ptr %23, i32 %12, i64 8, i64 8)
   %24 = getelementptr i8, ptr %frame, i64 256
   %25 = freeze ptr %21
-  call void @farside.want_gather(ptr %24, ptr %25, i32 %12, i64 8, i64 8, i64 0, i1 true)
+  call void @farside.want_indexed(ptr %24, ptr %25, i32 %12, i64 8, i64 8)
   %26 = add i64 %.05, 1
   %27 = icmp ult i64 %26, %7
   %28 = freeze i1 %27

@@ -30,7 +30,7 @@ loop:
   %i = phi i64 [ %next, %loop ], [ 0, %choose ]
   %node = phi ptr [ %link, %loop ], [ %a, %choose ]
   %1 = load ptr, ptr %frame, align 8
-  %2 = call ptr @farside.gather(ptr %1, ptr %node, i64 8, i64 8, i64 0, i1 false, i1 false)
+  %2 = call ptr @farside.gather(ptr %1, ptr %node, i64 0)
   %link = load ptr, ptr %2, align 1
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n

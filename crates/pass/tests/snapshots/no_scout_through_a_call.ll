@@ -38,7 +38,7 @@ loop:
   call void @farside.resume(ptr %frame, ptr @farside.nest)
   %place = getelementptr i64, ptr %a, i64 %hash
   %1 = load ptr, ptr %frame, align 8
-  %2 = call ptr @farside.gather(ptr %1, ptr %place, i64 8, i64 8, i64 0, i1 false, i1 false)
+  %2 = call ptr @farside.gather(ptr %1, ptr %place, i64 0)
   %value = load i64, ptr %2, align 1
   store i64 %value, ptr @result, align 8
   %next = add i64 %i, 1

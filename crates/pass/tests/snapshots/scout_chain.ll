@@ -73,7 +73,7 @@ walk:
   %link = phi ptr [ %bucket, %loop ], [ %node, %compare ]
   %10 = load ptr, ptr %frame, align 8
   %11 = getelementptr i8, ptr %10, i64 128
-  %12 = call ptr @farside.gather(ptr %11, ptr %link, i64 8, i64 8, i64 0, i1 false, i1 false)
+  %12 = call ptr @farside.gather(ptr %11, ptr %link, i64 0)
   %node = load ptr, ptr %12, align 1
   %none = icmp eq ptr %node, null
   br i1 %none, label %latch, label %compare
@@ -81,7 +81,7 @@ compare:
   %key.at = getelementptr i8, ptr %node, i64 8
   %13 = load ptr, ptr %frame, align 8
   %14 = getelementptr i8, ptr %13, i64 256
-  %15 = call ptr @farside.gather(ptr %14, ptr %key.at, i64 8, i64 8, i64 0, i1 false, i1 false)
+  %15 = call ptr @farside.gather(ptr %14, ptr %key.at, i64 0)
   %found = load i64, ptr %15, align 1
   %same = icmp eq i64 %found, %key
   br i1 %same, label %latch, label %walk
@@ -148,7 +148,7 @@ run1:
   %.047 = phi ptr [ %28, %found ], [ %33, %edge15 ]
   %29 = getelementptr i8, ptr %frame, i64 128
   %30 = freeze ptr %.047
-  %31 = call ptr @farside.peek_gather(ptr %29, ptr %30, i32 %16, i64 8, i64 8, i64 0, i1 false, ptr %8, ptr %8)
+  %31 = call ptr @farside.peek_gather(ptr %29, ptr %30, i32 %16, i64 0, ptr %8)
   %32 = icmp eq ptr %31, null
   br i1 %32, label %suspend, label %found7
 found7:
@@ -189,7 +189,7 @@ edge9:
   %51 = getelementptr i8, ptr %33, i64 8
   %52 = getelementptr i8, ptr %frame, i64 256
   %53 = freeze ptr %51
-  %54 = call ptr @farside.peek_gather(ptr %52, ptr %53, i32 %16, i64 8, i64 8, i64 0, i1 false, ptr %9, ptr %9)
+  %54 = call ptr @farside.peek_gather(ptr %52, ptr %53, i32 %16, i64 0, ptr %9)
   %55 = icmp eq ptr %54, null
   br i1 %55, label %suspend11, label %found13
 suspend11:
@@ -242,7 +242,7 @@ retry:
   %.4 = phi i32 [ %113, %restore ], [ %.5, %edge38 ]
   %71 = getelementptr i8, ptr %frame, i64 128
   %72 = freeze ptr %.148
-  %73 = call ptr @farside.peek_gather(ptr %71, ptr %72, i32 %.4, i64 8, i64 8, i64 0, i1 false, ptr %8, ptr %8)
+  %73 = call ptr @farside.peek_gather(ptr %71, ptr %72, i32 %.4, i64 0, ptr %8)
   %74 = icmp eq ptr %73, null
   br i1 %74, label %suspend28, label %found30
 found30:
@@ -257,7 +257,7 @@ retry33:
   %.5 = phi i32 [ %.4, %edge32 ], [ %123, %restore40 ]
   %78 = getelementptr i8, ptr %frame, i64 256
   %79 = freeze ptr %.050
-  %80 = call ptr @farside.peek_gather(ptr %78, ptr %79, i32 %.5, i64 8, i64 8, i64 0, i1 false, ptr %9, ptr %9)
+  %80 = call ptr @farside.peek_gather(ptr %78, ptr %79, i32 %.5, i64 0, ptr %9)
   %81 = icmp eq ptr %80, null
   br i1 %81, label %suspend34, label %found36
 found36:

@@ -69,7 +69,7 @@ loop:
   %slot = getelementptr i64, ptr %base, i64 %wide
   %10 = load ptr, ptr %frame, align 8
   %11 = getelementptr i8, ptr %10, i64 128
-  %12 = call ptr @farside.gather(ptr %11, ptr %slot, i64 8, i64 8, i64 0, i1 false, i1 false)
+  %12 = call ptr @farside.gather(ptr %11, ptr %slot, i64 0)
   %old = load i64, ptr %12, align 1
   %full = icmp eq i64 %old, -1
   br i1 %full, label %grow, label %latch
@@ -134,7 +134,7 @@ found:
   %23 = getelementptr i64, ptr %5, i64 %22
   %24 = getelementptr i8, ptr %frame, i64 128
   %25 = freeze ptr %23
-  call void @farside.want_gather(ptr %24, ptr %25, i32 %12, i64 8, i64 8, i64 0, i1 false)
+  call void @farside.want_gather(ptr %24, ptr %25, i32 %12, i64 0)
   %26 = add i64 %.09, 1
   %27 = icmp ult i64 %26, %7
   %28 = freeze i1 %27

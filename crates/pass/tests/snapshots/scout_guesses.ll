@@ -68,7 +68,7 @@ look:
   %place = getelementptr i64, ptr %a, i64 %wide
   %10 = load ptr, ptr %frame, align 8
   %11 = getelementptr i8, ptr %10, i64 128
-  %12 = call ptr @farside.gather(ptr %11, ptr %place, i64 8, i64 8, i64 0, i1 false, i1 false)
+  %12 = call ptr @farside.gather(ptr %11, ptr %place, i64 0)
   %value = load i64, ptr %12, align 1
   br label %latch
 latch:
@@ -123,7 +123,7 @@ found:
   %21 = getelementptr i64, ptr %5, i64 %20
   %22 = getelementptr i8, ptr %frame, i64 128
   %23 = freeze ptr %21
-  call void @farside.want_gather(ptr %22, ptr %23, i32 %12, i64 8, i64 8, i64 0, i1 false)
+  call void @farside.want_gather(ptr %22, ptr %23, i32 %12, i64 0)
   %24 = add i64 %.013, 1
   %25 = icmp ult i64 %24, %7
   %26 = freeze i1 %25

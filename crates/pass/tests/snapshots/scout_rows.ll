@@ -85,7 +85,7 @@ edges:
   %.033 = phi i64 [ %48, %end29 ], [ %e, %checked ]
   %.032 = phi ptr [ %share.at21, %end29 ], [ %share.at, %checked ]
   %.0 = phi ptr [ %52, %end29 ], [ %14, %checked ]
-  %15 = call ptr @farside.gather(ptr %.0, ptr %.032, i64 4, i64 4, i64 0, i1 false, i1 false)
+  %15 = call ptr @farside.gather(ptr %.0, ptr %.032, i64 0)
   %share = load i32, ptr %15, align 1
   store i32 %share, ptr @result, align 4
   %e.next = add i64 %.033, 1
@@ -223,7 +223,7 @@ found:
   %20 = getelementptr i32, ptr %5, i64 %19
   %21 = getelementptr i8, ptr %frame, i64 256
   %22 = freeze ptr %20
-  call void @farside.want_gather(ptr %21, ptr %22, i32 %10, i64 4, i64 4, i64 0, i1 false)
+  call void @farside.want_gather(ptr %21, ptr %22, i32 %10, i64 0)
   %23 = add i64 %.03, 1
   br label %next
 }

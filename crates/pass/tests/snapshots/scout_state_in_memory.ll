@@ -67,7 +67,7 @@ loop:
   %place = getelementptr i64, ptr %a, i64 %index
   %13 = load ptr, ptr %frame, align 8
   %14 = getelementptr i8, ptr %13, i64 256
-  %15 = call ptr @farside.gather(ptr %14, ptr %place, i64 8, i64 8, i64 0, i1 false, i1 false)
+  %15 = call ptr @farside.gather(ptr %14, ptr %place, i64 0)
   %value = load i64, ptr %15, align 1
   store i64 %value, ptr @result, align 8
   %next = add i64 %i, 1
@@ -128,7 +128,7 @@ found1:
   %26 = getelementptr i64, ptr %3, i64 %25
   %27 = getelementptr i8, ptr %frame, i64 256
   %28 = freeze ptr %26
-  call void @farside.want_gather(ptr %27, ptr %28, i32 %17, i64 8, i64 8, i64 0, i1 false)
+  call void @farside.want_gather(ptr %27, ptr %28, i32 %17, i64 0)
   %29 = add i64 %.07, 1
   %30 = icmp ult i64 %29, %7
   %31 = freeze i1 %30

@@ -65,7 +65,7 @@ loop:
   %.025 = phi i64 [ %43, %end21 ], [ %i, %checked ]
   %.024 = phi ptr [ %place13, %end21 ], [ %place, %checked ]
   %.0 = phi ptr [ %47, %end21 ], [ %11, %checked ]
-  %12 = call ptr @farside.gather(ptr %.0, ptr %.024, i64 8, i64 8, i64 0, i1 false, i1 false)
+  %12 = call ptr @farside.gather(ptr %.0, ptr %.024, i64 0)
   %value = load i64, ptr %12, align 1
   store i64 %value, ptr @result, align 8
   %next = add i64 %.025, 1
@@ -199,7 +199,7 @@ found:
   %21 = getelementptr i64, ptr %5, i64 %20
   %22 = getelementptr i8, ptr %frame, i64 128
   %23 = freeze ptr %21
-  call void @farside.want_gather(ptr %22, ptr %23, i32 %12, i64 8, i64 8, i64 0, i1 false)
+  call void @farside.want_gather(ptr %22, ptr %23, i32 %12, i64 0)
   %24 = add i64 %.05, 1
   %25 = icmp ult i64 %24, %7
   %26 = freeze i1 %25

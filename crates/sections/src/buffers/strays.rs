@@ -7,6 +7,8 @@ use farside_abi::LINE_BYTES;
 /// Runs that are followed at once: a merge reads two, and a rehash reads one and writes two.
 const RUNS: usize = 4;
 const RUN_GROWTH: usize = 4;
+/// A run may skip this much, or its own length, as over the empty slots of a table.
+const SKIPPED_BYTES: usize = 512;
 /// Misses that keep to a few whole lines cost more than fetching those lines would.
 const WHOLE_LINES: usize = 8;
 const MOST_NEARBY_MISSES: usize = 256;
@@ -35,7 +37,8 @@ impl Strays {
         self.whole_lines[..=known.unwrap_or(WHOLE_LINES - 1)].rotate_right(1);
         self.whole_lines[0] = whole_line;
 
-        let followed = self.runs.iter().position(|run| missed.contains(&run.end));
+        let reach = |run: &Range<usize>| run.start..run.end + run.len().max(SKIPPED_BYTES);
+        let followed = self.runs.iter().position(|run| reach(run).contains(&missed.start));
         let more_bytes = followed.map_or(0, |run| (RUN_GROWTH * self.runs[run].len()).min(most_bytes));
         self.runs[..=followed.unwrap_or(RUNS - 1)].rotate_right(1);
         self.runs[0] = missed.start..(missed.end + more_bytes).min(object.end);

@@ -68,12 +68,15 @@ impl<'a> Region<'a> {
             region.edges.insert(block, targets);
         }
         region.trim();
-        for &block in scouted.blocks.iter().filter(|&&block| !sought.contains(&block) && is_rare(block)) {
+        let rare: Vec<_> =
+            scouted.blocks.iter().copied().filter(|&block| !sought.contains(&block) && is_rare(block)).collect();
+        let detours = region.leading_to(&rare);
+        for &block in &rare {
             region.try_edges(block, Vec::new(), &sought);
         }
         region.find_aliases();
         region.find_unknowns(cfg, is_barred);
-        region.guess_branches(&sought);
+        region.guess_branches(&sought, &detours);
         region.find_aliases();
         region.find_control();
         region.fixed = Fixed::find(cfg, &region, is_gathered);
@@ -205,7 +208,29 @@ impl<'a> Region<'a> {
         }
     }
 
-    fn guess_branches(&mut self, sought: &HashSet<Block>) {
+    /// The kept edges, without those that go round a loop.
+    fn forward_edges(&self) -> HashMap<Block, Vec<Block>> {
+        let order: HashMap<_, _> = self.blocks.iter().copied().zip(0..).collect();
+        let mut forward = self.edges.clone();
+        forward.iter_mut().for_each(|(from, targets)| targets.retain(|to| order[to] > order[from]));
+        forward
+    }
+
+    /// For each block, how many of `goals` it can lead to in this iteration.
+    fn leading_to(&self, goals: &[Block]) -> HashMap<Block, usize> {
+        let mut sources: HashMap<Block, Vec<Block>> = HashMap::new();
+        for (from, targets) in self.forward_edges() {
+            targets.into_iter().for_each(|to| sources.entry(to).or_default().push(from));
+        }
+        let mut counts = HashMap::new();
+        for block in goals.iter().flat_map(|&goal| spread(goal, &sources).into_iter().chain([goal])) {
+            *counts.entry(block).or_default() += 1;
+        }
+        counts
+    }
+
+    /// Of two ways that find as much, the likelier is the one with fewer `detours` ahead of it.
+    fn guess_branches(&mut self, sought: &HashSet<Block>, detours: &HashMap<Block, usize>) {
         let order: HashMap<_, _> = self.blocks.iter().copied().zip(0..).collect();
         for block in self.blocks.clone() {
             let is_unknown = block.terminator().condition().is_some_and(|condition| !self.is_known(condition));
@@ -213,12 +238,13 @@ impl<'a> Region<'a> {
             else {
                 continue;
             };
-            let mut forward = self.edges.clone();
-            forward.iter_mut().for_each(|(from, targets)| targets.retain(|to| order[to] > order[from]));
+            let forward = self.forward_edges();
             let finds = |target: &Block| {
                 spread(*target, &forward).iter().chain([target]).filter(|b| sought.contains(b)).count()
             };
-            targets.sort_by_key(|target| (order[target] <= order[&block], std::cmp::Reverse(finds(target))));
+            targets.sort_by_key(|target| {
+                (order[target] <= order[&block], std::cmp::Reverse(finds(target)), detours.get(target))
+            });
             targets.into_iter().any(|target| self.try_edges(block, vec![target], &HashSet::new()));
         }
     }

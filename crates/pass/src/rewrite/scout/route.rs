@@ -202,6 +202,13 @@ impl<'a> Chooser<'a, '_> {
     /// A loop's region, without whatever state it carries that depends on gathered values. A count of matches, say,
     /// cannot be known far ahead; but a branch on it can be guessed.
     fn region(&self, scouted: &'a Loop, sought: &[Value], is_foreign: impl Fn(Value) -> bool) -> Option<Region<'a>> {
+        // A table's rehash makes many accesses, but is no more on the usual path than the allocation before it.
+        let fewest_entries = self.advice.runs(scouted).iterations / SELDOM;
+        let is_usual = |access: &Value| {
+            let mut between = self.loops.around(block_of(*access)).take_while(|around| around.id != scouted.id);
+            !scouted.defines(*access) || between.all(|inner| self.advice.runs(inner).entries >= fewest_entries)
+        };
+        let sought: &[Value] = &sought.iter().copied().filter(is_usual).collect::<Vec<_>>();
         let without = |stuck: &[Value]| {
             let is_barred = |value| is_foreign(value) || stuck.contains(&value);
             Region::new(&self.loops.cfg, scouted, self.advice, sought, |load| is_gathered(self.layout, load), is_barred)
