@@ -214,15 +214,29 @@ impl<'a> Chooser<'a, '_> {
             Region::new(&self.loops.cfg, scouted, self.advice, sought, |load| is_gathered(self.layout, load), is_barred)
         };
         let whole = without(&[])?;
+        let stuck = self.stuck_state(&whole);
+        if stuck.is_empty() {
+            return Some(whole);
+        }
+        // A table's address depends on gathered values only through the count that decides when it grows.
+        let is_culprit = |state: &Value| {
+            let others: Vec<_> = stuck.iter().copied().filter(|other| other != state).collect();
+            without(&others).is_none_or(|region| self.stuck_state(&region).contains(state))
+        };
+        let culprits: Vec<_> = stuck.iter().copied().filter(is_culprit).collect();
+        without(&culprits).filter(|region| self.stuck_state(region).is_empty()).or_else(|| without(&stuck))
+    }
+
+    /// The phis and variables of a region's loop whose next values have to wait for a gather.
+    fn stuck_state(&self, region: &Region) -> Vec<Value> {
         let is_stuck = |&state: &Value| {
-            let mut slice = Slice::new(&whole, scouted);
-            slice.demand(state, scouted.header);
-            waits(self.layout, &slice.carried_by(scouted))
+            let mut slice = Slice::new(region, region.scouted);
+            slice.demand(state, region.scouted.header);
+            waits(self.layout, &slice.carried_by(region.scouted))
         };
         let variables =
-            whole.instructions().into_iter().filter(|&load| load.is_load() && whole.fixed.cell(load).is_some());
-        let stuck: Vec<_> = scouted.header.phis().into_iter().chain(variables).filter(is_stuck).collect();
-        if stuck.is_empty() { Some(whole) } else { without(&stuck) }
+            region.instructions().into_iter().filter(|&load| load.is_load() && region.fixed.cell(load).is_some());
+        region.scouted.header.phis().into_iter().chain(variables).filter(is_stuck).collect()
     }
 
     /// The slice for one address, if it can be computed for many iterations at once.
