@@ -82,16 +82,16 @@ impl Collector for LenderMetrics {
     }
 }
 
-/// The bound of the bucket that holds the `share`-quantile. Bucket `i` ends at `2^i` µs.
+/// The bound of the bucket that holds the `share`-quantile. The first ends at 1 µs.
 fn demand_wait_seconds(histogram: &[u64], share: f64) -> f64 {
     let mut rest = histogram.iter().sum::<u64>() as f64 * share;
     let mut bound_seconds = 0.0;
-    for &count in histogram {
+    for (bucket, &count) in (0..).zip(histogram) {
         if rest <= 0.0 {
             break;
         }
         rest -= count as f64;
-        bound_seconds = f64::max(1e-6, 2.0 * bound_seconds);
+        bound_seconds = 1e-6 * f64::exp2(f64::from(bucket) / f64::from(Counters::WAIT_BUCKETS_PER_DOUBLING));
     }
     bound_seconds
 }
@@ -125,6 +125,6 @@ mod tests {
     fn a_quantile_is_the_end_of_its_bucket() {
         assert_eq!(demand_wait_seconds(&[], 0.99), 0.0);
         assert_eq!(demand_wait_seconds(&[1000, 0, 1], 0.99), 1e-6);
-        assert_eq!(demand_wait_seconds(&[10, 0, 1, 0], 0.99), 4e-6);
+        assert_eq!(demand_wait_seconds(&[10, 0, 0, 0, 0, 0, 0, 0, 1, 0], 0.99), 4e-6);
     }
 }

@@ -77,7 +77,7 @@ impl Connection {
 
     pub fn queue(&self) -> Queue {
         match &self.phase {
-            Phase::Data(service) => Queue::Data(service.job, service.class),
+            Phase::Data(service) => service.queue,
             _ => Queue::Control,
         }
     }
@@ -169,10 +169,13 @@ impl Connection {
             return Ok(false);
         };
         let (verdict, phase) = match role {
-            Role::Data(job, class) => (Verdict::Accepted, Phase::Data(Service::new(job, class, None))),
+            Role::Data(job, class) => {
+                (Verdict::Accepted, Phase::Data(Service::new(job, Queue::Data(job, class), None)))
+            }
+            Role::Pull(job) => (Verdict::Accepted, Phase::Data(Service::new(job, Queue::Pull(job), None))),
             Role::Relay(job, tail, address) => {
                 let relay = Relay::connect(job, tail, address)?;
-                (Verdict::Accepted, Phase::Data(Service::new(job, Class::WriteBack, Some(relay))))
+                (Verdict::Accepted, Phase::Data(Service::new(job, Queue::Data(job, Class::WriteBack), Some(relay))))
             }
             Role::Control(job, session) if state.ledger.write().open_session(job, session) => {
                 (Verdict::Accepted, Phase::Control { job, session })

@@ -27,6 +27,7 @@ mod scheduler;
 mod service;
 mod slowest;
 mod state;
+mod tempo;
 mod throttle;
 mod worker;
 

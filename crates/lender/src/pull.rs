@@ -62,9 +62,7 @@ pub(crate) fn start(
 }
 
 fn fill(state: &State, worker: usize, job: JobId, order: &Pull, copy: &Replica<Region>) -> io::Result<()> {
-    // A job's writes wait for this copy, so it is served as early as a read that a thread waits for.
-    let role = Role::Data(job, Class::Demand);
-    let (mut stream, source) = dial(order.address, &state.config.secret, role, order.patience)?;
+    let (mut stream, source) = dial(order.address, &state.config.secret, Role::Pull(job), order.patience)?;
     if source != order.source {
         return Err(io::Error::other("the source has been replaced by another lender"));
     }

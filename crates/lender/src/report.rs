@@ -35,8 +35,13 @@ pub struct Counters {
     pub connections: u64,
     /// Time that the workers spent on requests, not on polling.
     pub busy_ns: u64,
-    /// Demand reads by their wait in the queue: entry `i` counts those under `2^i` µs and not under `2^(i-1)`.
+    /// Demand reads by their wait in the queue: entry `i` counts those under `2^(i/4)` µs that no earlier one does.
     pub demand_wait_histogram: Vec<u64>,
+}
+
+impl Counters {
+    /// How fine [`Self::demand_wait_histogram`] is.
+    pub const WAIT_BUCKETS_PER_DOUBLING: u32 = 4;
 }
 
 /// A lender's answer to [`query`].

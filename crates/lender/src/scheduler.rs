@@ -2,6 +2,9 @@
 //!
 //! Commands go first, then demand, write-back and prefetch; but a class that has been passed over for long gets one
 //! turn, so that none starves. Within a class jobs take turns, however many connections each has.
+//!
+//! A job's pulls are demand, since its writes wait for them, and take turns as if they were another job. Among its own
+//! reads they would be slowest just when the lender is hot, and they are the cure.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -13,18 +16,19 @@ use rustc_hash::FxHashMap;
 const MAX_PASSED_OVER: u32 = 16;
 
 /// The queue in which a connection waits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Queue {
     /// Handshakes and commands.
     Control,
     Data(JobId, Class),
+    Pull(JobId),
 }
 
 /// Start-time fair queueing: each job has one turn in a round.
 struct Rounds<T> {
     waiting: BinaryHeap<Reverse<(u64, u64, T)>>,
     round: u64,
-    last_round: FxHashMap<Option<JobId>, u64>,
+    last_round: FxHashMap<Queue, u64>,
     passed_over: u32,
 }
 
@@ -42,11 +46,12 @@ impl<T: Ord> Scheduler<T> {
     }
 
     pub fn push(&mut self, queue: Queue, connection: T) {
-        let (rounds, job) = match queue {
-            Queue::Control => (&mut self.queues[0], None),
-            Queue::Data(job, class) => (&mut self.queues[1 + class as usize], Some(job)),
-        };
-        let last_round = rounds.last_round.entry(job).or_default();
+        let rounds = &mut self.queues[match queue {
+            Queue::Control => 0,
+            Queue::Data(_, class) => 1 + class as usize,
+            Queue::Pull(_) => 1 + Class::Demand as usize,
+        }];
+        let last_round = rounds.last_round.entry(queue).or_default();
         *last_round = rounds.round.max(*last_round + 1);
         self.arrivals += 1;
         rounds.waiting.push(Reverse((*last_round, self.arrivals, connection)));
@@ -102,6 +107,13 @@ mod tests {
     fn demand_goes_first_but_starves_nobody() {
         let turns = turns(&Class::ALL.map(|class| Queue::Data(JobId(1), class)));
         assert!(turns[0] >= 1400 && turns[1] >= 90 && turns[2] >= 90, "{turns:?}");
+    }
+
+    #[test]
+    fn a_pull_gets_as_much_as_all_its_jobs_reads() {
+        let mut queues = vec![Queue::Data(JobId(1), Class::Demand); 16];
+        queues[0] = Queue::Pull(JobId(1));
+        assert!(turns(&queues)[0].abs_diff(800) <= 2);
     }
 
     #[test]

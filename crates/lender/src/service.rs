@@ -22,6 +22,7 @@ use crate::ledger::WritePermit;
 use crate::memory::Region;
 use crate::outbox::Outbox;
 use crate::relay::Relay;
+use crate::scheduler::Queue;
 use crate::state::{State, Tally};
 
 /// A row or an element costs a cache miss, which takes about as long as copying this many bytes.
@@ -70,7 +71,7 @@ struct Task {
 
 pub(crate) struct Service {
     pub job: JobId,
-    pub class: Class,
+    pub queue: Queue,
     pub relay: Option<Box<Relay>>,
     mark: Mark,
     task: Option<Task>,
@@ -78,8 +79,8 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    pub fn new(job: JobId, class: Class, relay: Option<Relay>) -> Self {
-        Self { job, class, relay: relay.map(Box::new), mark: Mark::default(), task: None, replied_at: Instant::now() }
+    pub fn new(job: JobId, queue: Queue, relay: Option<Relay>) -> Self {
+        Self { job, queue, relay: relay.map(Box::new), mark: Mark::default(), task: None, replied_at: Instant::now() }
     }
 
     /// Does one step of work. False if there is none until more bytes arrive.

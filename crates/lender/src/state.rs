@@ -17,8 +17,8 @@ use crate::report::{CopyReport, Counters, Report};
 use crate::slowest::Slowest;
 use crate::throttle::Throttle;
 
-/// The last bucket holds every wait of four seconds or more.
-const WAIT_BUCKETS: usize = 24;
+/// The last bucket holds every wait of seven seconds or more.
+const WAIT_BUCKETS: usize = 93;
 
 /// How to run a lender.
 #[derive(Clone, Debug)]
@@ -67,7 +67,15 @@ pub(crate) struct Tally {
     pub closed_connections: Count,
     pub rejected_connections: Count,
     pub busy_ns: Count,
-    demand_waits: [Count; WAIT_BUCKETS],
+    demand_waits: Waits,
+}
+
+struct Waits([Count; WAIT_BUCKETS]);
+
+impl Default for Waits {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| Count::default()))
+    }
 }
 
 #[derive(Default)]
@@ -85,8 +93,12 @@ impl Count {
 
 impl Tally {
     pub fn record_demand_wait(&self, wait: Duration) {
-        let bucket = wait.as_micros().checked_ilog2().map_or(0, |log| log as usize + 1);
-        self.demand_waits[bucket.min(WAIT_BUCKETS - 1)].add(1);
+        let bucket = wait
+            .as_micros()
+            .saturating_pow(Counters::WAIT_BUCKETS_PER_DOUBLING)
+            .checked_ilog2()
+            .map_or(0, |log| log as usize + 1);
+        self.demand_waits.0[bucket.min(WAIT_BUCKETS - 1)].add(1);
     }
 }
 
@@ -127,7 +139,9 @@ impl State {
             connections: sum(&|tally| &tally.opened_connections)
                 .saturating_sub(sum(&|tally| &tally.closed_connections)),
             busy_ns: sum(&|tally| &tally.busy_ns),
-            demand_wait_histogram: (0..WAIT_BUCKETS).map(|bucket| sum(&|tally| &tally.demand_waits[bucket])).collect(),
+            demand_wait_histogram: (0..WAIT_BUCKETS)
+                .map(|bucket| sum(&|tally| &tally.demand_waits.0[bucket]))
+                .collect(),
         }
     }
 

@@ -29,12 +29,8 @@ use crate::mailbox::{ConnectionId, Letter};
 use crate::scheduler::{Queue, Scheduler};
 use crate::service::Turn;
 use crate::state::State;
+use crate::tempo::Tempo;
 
-/// The work in one turn, in bytes copied: what a demand read may have to wait for.
-const TURN_BYTES: usize = 128 << 10;
-/// On a limited link a turn is a 4,000th of a second's worth, but not less than this.
-const MIN_TURN_BYTES: usize = 16 << 10;
-const POLL_AFTER_REQUEST: Duration = Duration::from_millis(4);
 /// Waits shorter than this are spun, as a sleep would overshoot them by much.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(60);
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
@@ -84,7 +80,7 @@ struct Worker {
     departures: BinaryHeap<Reverse<(Instant, ConnectionId)>>,
     credits: Credits,
     buffers: Rc<Buffers>,
-    turn_bytes: usize,
+    tempo: Tempo,
     started_at: Instant,
     now: Instant,
     poll_until: Instant,
@@ -95,8 +91,8 @@ struct Worker {
 impl Worker {
     fn new(state: Arc<State>, index: usize, epoll: OwnedFd, listener: Option<TcpListener>) -> Self {
         let now = Instant::now();
-        let link_turn_bytes = state.config.bandwidth_bytes_per_s.and_then(|rate| usize::try_from(rate / 4000).ok());
         Self {
+            tempo: Tempo::new(state.config.bandwidth_bytes_per_s),
             state,
             index,
             epoll,
@@ -110,7 +106,6 @@ impl Worker {
             departures: BinaryHeap::new(),
             credits: Credits::default(),
             buffers: Rc::default(),
-            turn_bytes: link_turn_bytes.map_or(TURN_BYTES, |bytes| bytes.clamp(MIN_TURN_BYTES, TURN_BYTES)),
             started_at: now,
             now,
             poll_until: now,
@@ -260,7 +255,7 @@ impl Worker {
             buffers: &self.buffers,
             credits: &mut self.credits,
             started_at,
-            work_bytes: self.turn_bytes,
+            work_bytes: self.tempo.turn_bytes(connection.queue()),
             received_bytes: 0,
             relayed_bytes: 0,
         };
@@ -279,7 +274,7 @@ impl Worker {
         }
         connection.crossed_at = connection.crossed_at.max(self.state.outbound.carry(relayed_bytes, self.now));
         if connection.queue() != Queue::Control {
-            self.poll_until = self.now + POLL_AFTER_REQUEST;
+            self.poll_until = self.now + self.tempo.poll_after_request;
         }
         match result {
             Ok(true) => self.enqueue(id),

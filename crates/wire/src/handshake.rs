@@ -26,6 +26,8 @@ pub enum Role {
     /// Writes of one job, which the lender applies and also passes on to this lender, at this address. Each is
     /// answered by two trailers: its own, then the other's.
     Relay(JobId, LenderId, SocketAddr),
+    /// Another lender's reads of one job's slab, of which it is making a copy.
+    Pull(JobId),
     /// One job's commands. A higher session number fences all of that job's earlier sessions.
     Control(JobId, u64),
     /// Receives one report.
@@ -145,6 +147,7 @@ impl Challenge {
             Role::Control(job, session) => (2, job.0, session),
             Role::Observer => (3, 0, 0),
             Role::Relay(job, tail, _) => (4, job.0, tail.0),
+            Role::Pull(job) => (5, job.0, 0),
         };
         let claim = Claim { role, job, detail, relay_ip: ip.octets(), relay_port: port.into(), nonce: random_bytes()? };
         Ok(Hello { claim, proof: self.hello_proof(secret, &claim).into() })
@@ -164,6 +167,7 @@ impl Challenge {
                 let port = u16::try_from(relay_port).map_err(|_| HandshakeError::Stranger)?;
                 Ok(Role::Relay(JobId(job), LenderId(detail), (Ipv6Addr::from(relay_ip).to_canonical(), port).into()))
             }
+            5 => Ok(Role::Pull(JobId(job))),
             _ => Err(HandshakeError::Stranger),
         }
     }

@@ -4,6 +4,9 @@
 //! spreads its own busiest slabs on it; reads already go to the least busy copy. An extra copy costs a pull, memory,
 //! and a send for every write. So a slab gets one only after it was read for its whole size without being written, and
 //! loses it when it is written, when it has cooled, or when the memory is needed.
+//!
+//! A lender that is far busier even than the others in use is a *hot spot*: many jobs are waiting for it. Its slabs get
+//! at once the copies that would even that out, and move off it, since every copy of a slab gets some of its reads.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +20,8 @@ use crate::protocol::view::{MAX_COPIES, Peer, Slab};
 const PERIOD: Duration = Duration::from_millis(250);
 /// A lender that serves this many times the mean is hot.
 const HOT_FACTOR: u64 = 5;
+/// A hot lender that serves this many times the mean of those that serve anything is a hot spot.
+const HOT_SPOT_FACTOR: usize = 3;
 /// Lenders are compared only when one has served this much since they last were.
 const MIN_HOT_BYTES: u64 = 1 << 20;
 /// Lenders are asked what they serve until no slab that could spread has been read for this many periods.
@@ -71,10 +76,11 @@ impl Heat {
                 |&peer: &Peer| peers[peer].room.bytes < peers[peer].member.capacity_bytes / SHORT_OF_ROOM_DIVISOR;
             if reads.was_written || reads.idle_periods >= COOL_PERIODS || slab.copies.iter().any(is_short) {
                 changed.extend((std::mem::replace(&mut slab.wanted, 2) != 2).then_some(Slab::of(id)));
+                slab.leaving.clear();
                 return false;
             }
             if reads.idle_periods < LULL_PERIODS && reads.bytes >= slab.bytes {
-                let is_on_hot_lender = slab.copies.iter().any(|peer| hot.contains(peer));
+                let is_on_hot_lender = slab.copies.iter().any(|peer| hot.contains_key(peer));
                 eligible.push((id, if is_on_hot_lender { period_bytes / slab.copies.len() as u64 } else { 0 }));
             }
             true
@@ -83,7 +89,9 @@ impl Heat {
         let busiest_bytes = eligible.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0);
         for &(id, _) in eligible.iter().filter(|&&(_, bytes)| bytes > busiest_bytes / 2) {
             if let Some(slab) = find(slabs, id).filter(|slab| slab.is_settled(peers)) {
-                slab.wanted = MAX_COPIES.min(2 * slab.wanted);
+                let factor = |peer: &Peer| hot.get(peer).copied().unwrap_or(0);
+                slab.wanted = MAX_COPIES.min(slab.wanted * slab.copies.iter().map(factor).fold(2, usize::max));
+                slab.leaving = slab.copies.iter().copied().filter(|peer| factor(peer) >= HOT_SPOT_FACTOR).collect();
                 changed.push(Slab::of(id));
             }
         }
@@ -96,7 +104,8 @@ impl Heat {
         changed
     }
 
-    fn hot_lenders(&mut self, peers: &Peers) -> Vec<Peer> {
+    /// Each with how many times the mean it serves, among the lenders that serve anything.
+    fn hot_lenders(&mut self, peers: &Peers) -> BTreeMap<Peer, usize> {
         let asked = peers.iter().filter(|(_, lender)| self.is_asking && lender.takes_copies());
         let served: BTreeMap<_, _> = asked.filter_map(|(peer, lender)| Some((peer, lender.served_bytes?))).collect();
         self.served_bytes.retain(|peer, _| served.contains_key(peer));
@@ -105,10 +114,14 @@ impl Heat {
         };
         let gains: Vec<(Peer, u64)> = served.iter().map(gain).collect();
         if gains.iter().all(|&(_, bytes)| bytes < MIN_HOT_BYTES) {
-            return Vec::new();
+            return BTreeMap::new();
         }
         self.served_bytes = served;
-        let mean_bytes = gains.iter().map(|&(_, bytes)| bytes).sum::<u64>() / gains.len() as u64;
-        gains.into_iter().filter(|&(_, bytes)| bytes > HOT_FACTOR * mean_bytes).map(|(peer, _)| peer).collect()
+        let total_bytes: u64 = gains.iter().map(|&(_, bytes)| bytes).sum();
+        let (mean_bytes, in_use) =
+            (total_bytes / gains.len() as u64, gains.iter().filter(|&&(_, bytes)| bytes > 0).count());
+        let factor = |bytes: u64| usize::try_from(bytes * in_use as u64 / total_bytes).expect("at most the lenders");
+        let hot = gains.into_iter().filter(|&(_, bytes)| bytes > HOT_FACTOR * mean_bytes);
+        hot.map(|(peer, bytes)| (peer, factor(bytes))).collect()
     }
 }

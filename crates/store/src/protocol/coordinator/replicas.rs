@@ -12,7 +12,7 @@ use farside_wire::control::{Command, Pull};
 use farside_wire::{Epoch, SlabId};
 
 use super::peers::Peers;
-use crate::protocol::view::{Copies, Peer, Route, Slab, Writing};
+use crate::protocol::view::{Copies, MAX_COPIES, Peer, Route, Slab, Writing};
 
 /// Few, so that each pull is soon done. A source keeps the last of them for a slab that writes are waiting for.
 const MAX_PULLS_PER_LENDER: usize = 2;
@@ -51,6 +51,8 @@ pub(super) struct Replicas {
     pub copies: Copies,
     /// How many copies it should have: two, unless it is hot.
     pub wanted: usize,
+    /// Lenders so hot that it should move off them, if there is room to spare.
+    pub leaving: Copies,
     /// Writes are waiting for it.
     pub is_urgent: bool,
     /// Its copies are not known to be in `epoch`, or a write of `epoch` may be astray.
@@ -62,8 +64,8 @@ pub(super) struct Replicas {
 
 impl Replicas {
     pub fn new(id: SlabId, bytes: u64, copies: Copies) -> Self {
-        let (epoch, is_urgent, needs_fence, lacks_room, failed_pulls, change) = Default::default();
-        Self { id, bytes, epoch, copies, wanted: 2, is_urgent, needs_fence, lacks_room, failed_pulls, change }
+        let (epoch, leaving, is_urgent, needs_fence, lacks_room, failed_pulls, change) = Default::default();
+        Self { id, bytes, epoch, copies, wanted: 2, leaving, is_urgent, needs_fence, lacks_room, failed_pulls, change }
     }
 
     pub fn route(&self, peers: &Peers) -> Route {
@@ -80,8 +82,7 @@ impl Replicas {
 
     /// Whether its copies are as they should be.
     pub fn is_settled(&self, peers: &Peers) -> bool {
-        let is_staying = |&peer: &Peer| peers[peer].is_up() && !peers[peer].member.draining;
-        !self.needs_fence && self.copies.len() == self.wanted && self.copies.iter().all(is_staying)
+        !self.needs_fence && self.copies.len() == self.wanted && self.copies.iter().all(|&peer| self.stays(peer, peers))
     }
 
     pub fn request_fence(&mut self, failed_in: Epoch) {
@@ -95,17 +96,21 @@ impl Replicas {
         if self.change.is_some() || reachable.is_empty() || self.is_settled(peers) {
             return;
         }
-        let staying: Copies = reachable.iter().copied().filter(|&peer| !peers[peer].member.draining).collect();
+        let staying: Copies = reachable.iter().copied().filter(|&peer| self.stays(peer, peers)).collect();
         if staying.len() >= self.wanted {
             return self.start(staying.into_iter().take(self.wanted).collect(), None, peers);
         }
-        let search = self.search(&reachable, &staying, peers, rng);
+        let kept = if staying.len() >= 2 { &staying } else { &reachable };
+        let search = self.search(kept, &staying, peers, rng);
         self.lacks_room = matches!(search, Search::NoRoom);
         if self.lacks_room {
             self.wanted = staying.len().max(2);
+            if staying.len() < 2 {
+                self.leaving.clear();
+            }
         }
         match search {
-            Search::Found(new) => self.start(reachable, Some(new), peers),
+            Search::Found(new) => self.start(kept.clone(), Some(new), peers),
             // Two copies are enough to let writes go on meanwhile.
             _ if reachable.len() >= 2 && (self.needs_fence || reachable != self.copies) => {
                 self.start(reachable, None, peers);
@@ -162,26 +167,35 @@ impl Replicas {
         self.copies.iter().copied().filter(|&peer| peers[peer].is_up()).collect()
     }
 
-    /// Looks for a source and a target for one more copy.
-    fn search(&self, reachable: &[Peer], staying: &[Peer], peers: &Peers, rng: &mut fastrand::Rng) -> Search {
-        let source = reachable.iter().copied().min_by_key(|&peer| (peers[peer].pulls_out, rng.u32(..)));
+    fn stays(&self, peer: Peer, peers: &Peers) -> bool {
+        peers[peer].is_up() && !peers[peer].member.draining && !self.leaving.contains(&peer)
+    }
+
+    /// Looks for a source among the copies to be `kept`, and a target for one more.
+    fn search(&self, kept: &[Peer], staying: &[Peer], peers: &Peers, rng: &mut fastrand::Rng) -> Search {
+        let source =
+            kept.iter().copied().min_by_key(|peer| (self.leaving.contains(peer), peers[*peer].pulls_out, rng.u32(..)));
         let max_pulls = MAX_PULLS_PER_LENDER - usize::from(!self.is_urgent);
         let Some(source) = source.filter(|&peer| peers[peer].pulls_out < max_pulls) else {
             return Search::Busy;
         };
+        let is_for_speed = kept.iter().filter(|&&peer| !peers[peer].member.draining).count() >= 2;
         let candidates = peers.iter().filter(|(peer, lender)| {
-            let room_bytes = match staying.len() {
-                _ if reachable.len() < 2 => lender.room.repair_bytes,
-                0 | 1 => lender.room.bytes,
+            let room_bytes = match is_for_speed {
+                _ if kept.len() < 2 => lender.room.repair_bytes,
+                false => lender.room.bytes,
                 // A copy that is only for speed must not take memory that an allocation could need.
-                _ => lender.room.bytes.saturating_sub(lender.member.capacity_bytes / 4),
+                true => lender.room.bytes.saturating_sub(lender.member.capacity_bytes / 4),
             };
             let is_willing = lender.takes_copies() && peers.now >= lender.shunned_until;
-            is_willing && room_bytes >= self.bytes && !self.copies.contains(peer) && !self.copies.is_full()
+            let is_cool = !is_for_speed || !self.leaving.contains(peer);
+            is_willing && is_cool && room_bytes >= self.bytes && !self.copies.contains(peer) && kept.len() < MAX_COPIES
         });
         let target = candidates.min_by_key(|(_, lender)| {
             let shares_host = staying.iter().any(|&peer| peers[peer].member.host == lender.member.host);
-            (shares_host, lender.pulls_in, Reverse(lender.emptiness()), rng.u32(..))
+            // All the jobs on a hot lender move at once, and would make the emptiest one the next.
+            let emptiness = if is_for_speed { 0 } else { lender.emptiness() };
+            (shares_host, lender.pulls_in, Reverse(emptiness), rng.u32(..))
         });
         match target {
             None => Search::NoRoom,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use arrayvec::ArrayVec;
 use farside_wire::Class;
 
 use super::links::{LinkId, Queue};
@@ -179,14 +180,15 @@ impl Lenders {
     pub fn choose(&mut self, copies: &[Peer], class: Class, now: Duration) -> Option<Peer> {
         let first = if self.balances { self.rng.usize(..copies.len()) } else { 0 };
         let in_turn = copies[first..].iter().chain(&copies[..first]).copied();
-        let chosen = in_turn.filter(|&peer| self.contact(peer).is_up).take(2).min_by_key(|peer| {
+        let compared: ArrayVec<Peer, 2> = in_turn.filter(|&peer| self.contact(peer).is_up).take(2).collect();
+        let chosen = compared.iter().copied().min_by_key(|peer| {
             let lender = &self.all[peer.index()];
             let send_bytes = if lender.batches[class as usize] == self.batch { 0 } else { SEND_COST_BYTES };
             let cost_bytes = lender.queued_bytes() + send_bytes + u64::from(lender.delay_us) * BYTES_PER_US;
             (lender.shunned_until.saturating_sub(now), if self.balances { cost_bytes } else { 0 })
         });
         // A lender that is passed over sends no news of its delay, so the old news must fade.
-        for peer in copies.iter().filter(|&&peer| Some(peer) != chosen) {
+        for peer in compared.iter().filter(|&&peer| Some(peer) != chosen) {
             let delay_us = &mut self.all[peer.index()].delay_us;
             *delay_us -= delay_us.div_ceil(8);
         }
