@@ -15,6 +15,7 @@
 //!
 //! This crate knows nothing of LLVM, profiles or plans, and nothing of how lines are mapped.
 
+mod borders;
 mod buffers;
 mod calls;
 mod claims;

@@ -1,4 +1,4 @@
-//! What each section has moved, summed over threads.
+//! What each section has moved, summed over threads, and where they began.
 
 use std::collections::BTreeMap;
 use std::ffi::CStr;
@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use farside_abi::{Kind, Section};
 use parking_lot::Mutex;
+
+use crate::borders::Borders;
 
 /// One section's totals.
 #[derive(Clone, Debug)]
@@ -38,6 +40,7 @@ pub struct PrefetchStats {
 
 #[derive(Default)]
 pub(crate) struct Tally {
+    pub borders: Borders,
     line_bytes: AtomicU64,
     fetched_bytes: AtomicU64,
     written_bytes: AtomicU64,

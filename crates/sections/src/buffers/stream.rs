@@ -51,6 +51,8 @@ pub(super) struct Stream {
     free_slots: Vec<usize>,
     /// The first row that no line holds yet.
     frontier: usize,
+    /// The border that this run began at.
+    own_border: usize,
     object: Range<usize>,
     backwards: bool,
     fragile: bool,
@@ -82,6 +84,7 @@ impl Stream {
             leaving: VecDeque::new(),
             free_slots: (0..slots).map(|slot| memory.address() + slot * slot_bytes).collect(),
             frontier: 0,
+            own_border: 0,
             object: 0..0,
             backwards: shape.backwards,
             fragile: false,
@@ -108,7 +111,8 @@ impl Stream {
             Some(place) => place,
             None if found.is_none() && self.is_next(row, object) => {
                 self.keep_only_last();
-                self.extend(Class::Demand).then(|| self.find(row)).flatten()?
+                self.tally.borders.remove(self.frontier.max(self.own_border + 1)..=row);
+                self.extend(Class::Demand, Some(row)).then(|| self.find(row)).flatten()?
             }
             None => self.restart(row, object)?,
         };
@@ -124,7 +128,7 @@ impl Stream {
         // Two lines at a time, since a send costs as much as 40 KiB.
         self.reclaim_slots();
         if self.job.config.prefetch && (self.free_slots.len() >= 2 || self.lines.len() <= 3) {
-            while self.run.wants_more() && !self.free_slots.is_empty() && self.extend(Class::Prefetch) {}
+            while self.run.wants_more() && !self.free_slots.is_empty() && self.extend(Class::Prefetch, None) {}
         }
         self.job.cache.lane().flush();
         Some(place)
@@ -174,12 +178,25 @@ impl Stream {
             (true, false) => row & !(START_BYTES - 1),
             (true, true) => row | (START_BYTES - 1),
         };
-        self.extend(Class::Demand).then_some(0)
+        if !self.backwards {
+            self.own_border = if self.shape.is_whole() { self.frontier + START_BYTES } else { row };
+            self.tally.borders.add(self.own_border);
+        }
+        self.extend(Class::Demand, Some(row)).then_some(0)
     }
 
-    /// Requests the line at the frontier. False at the object's end, or if every slot holds a line.
-    fn extend(&mut self, class: Class) -> bool {
-        let Some((first, count)) = self.shape.cut(self.frontier, self.run.next_rows(), self.backwards, &self.object)
+    /// How many rows lie between the frontier and the next border after the row that the loop `needs`.
+    fn rows_to_border(&self, needs: Option<usize>) -> usize {
+        let from = needs.map_or(self.frontier, |row| row + 1).max(self.own_border + 1);
+        let border = self.tally.borders.first_from(from).filter(|_| !self.backwards);
+        border.map_or(usize::MAX, |border| (border - self.frontier).div_ceil(self.shape.stride))
+    }
+
+    /// Requests the line at the frontier. False at a border or the object's end, or if every slot holds a line.
+    fn extend(&mut self, class: Class, needs: Option<usize>) -> bool {
+        let most = self.run.next_rows().min(self.rows_to_border(needs));
+        let Some((first, count)) =
+            (most > 0).then(|| self.shape.cut(self.frontier, most, self.backwards, &self.object)).flatten()
         else {
             return false;
         };
@@ -275,7 +292,7 @@ impl Buffers for Stream {
                 return stream.move_to(row, object);
             }
             if stream.is_next(row, object) {
-                stream.extend(Class::Demand);
+                stream.extend(Class::Demand, None);
             }
             stream.find(row)
         };
