@@ -1,7 +1,7 @@
 """Line charts, one above the other, as SVG."""
 
 WIDTH, HEIGHT, LEFT, TOP, BOTTOM, RIGHT = 560, 180, 60, 40, 30, 170
-COLOURS = ["#1b6ca8", "#c8452c", "#777777"]
+COLOURS = ["#1b6ca8", "#c8452c", "#777777", "#3c9a5f"]
 
 
 def text(x, y, words, more=""):

@@ -19,7 +19,8 @@ const WORD_BYTES: u32 = 8;
 /// Between one demand read and the next.
 const DEMAND_GAP: Duration = Duration::from_millis(50);
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
+#[serde(default)]
 struct Load {
     seconds: u64,
     /// The prefetches that each thread wants in flight, beside one demand read.
@@ -27,6 +28,10 @@ struct Load {
     read_bytes: u32,
     /// The share of reads that go to the hot slab. The others are spread evenly.
     hot_share: f64,
+    /// Those all read the same bytes.
+    is_one_key: bool,
+    /// The hot slab is replaced by a new one first.
+    renews_hot_slab: bool,
 }
 
 struct Table {
@@ -51,7 +56,8 @@ impl Table {
     fn pick(&self, load: &Load, rng: &mut Rng) -> (Slab, u32) {
         let hot = self.hot.filter(|_| rng.f64() < load.hot_share);
         let reads = u32::try_from(SLAB_UNIT_BYTES).unwrap() / load.read_bytes;
-        (hot.unwrap_or_else(|| self.slabs[rng.usize(..self.slabs.len())]), rng.u32(..reads) * load.read_bytes)
+        let read = if hot.is_some() && load.is_one_key { 0 } else { rng.u32(..reads) };
+        (hot.unwrap_or_else(|| self.slabs[rng.usize(..self.slabs.len())]), read * load.read_bytes)
     }
 }
 
@@ -142,14 +148,17 @@ fn main() {
     };
     let mut table = Table { number, slabs: reserve(&members, slabs), hot: None };
     let mut channels: Vec<Channel> = (0..threads).map(|_| store.channel()).collect();
-    for &slab in &table.slabs {
-        table.fill(&mut channels[0], slab);
-    }
+    std::thread::scope(|scope| {
+        for (channel, slabs) in channels.iter_mut().zip(table.slabs.chunks(slabs.div_ceil(threads))) {
+            scope.spawn(|| slabs.iter().for_each(|&slab| table.fill(channel, slab)));
+        }
+    });
     println!("{{}}");
 
     for line in lines {
         let load: Load = serde_json::from_str(&line).unwrap();
-        if load.hot_share > 0.0 && table.hot.is_none() {
+        if load.renews_hot_slab {
+            store.release(table.hot.take().as_slice());
             let slab = reserve(&members[..2], 1)[0];
             store.set_members(members.clone());
             table.fill(&mut channels[0], slab);
