@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use farside_wire::JobId;
+use farside_wire::{Class, JobId};
 use rustc_hash::FxHashMap;
 
 /// How often the budget is adjusted, and the users are counted.
@@ -36,22 +36,24 @@ pub struct Credits {
     period: u64,
     period_ends: Duration,
     worst_delay: Duration,
-    recent_delay: Duration,
+    /// By class.
+    recent_delays: [Duration; 3],
     jobs: FxHashMap<JobId, Users>,
 }
 
 impl Default for Credits {
     fn default() -> Self {
-        let (period_ends, worst_delay, recent_delay, jobs) = Default::default();
-        Self { budget_bytes: MAX_BUDGET_BYTES, period: 1, period_ends, worst_delay, recent_delay, jobs }
+        let (period_ends, worst_delay, recent_delays, jobs) = Default::default();
+        Self { budget_bytes: MAX_BUDGET_BYTES, period: 1, period_ends, worst_delay, recent_delays, jobs }
     }
 }
 
 impl Credits {
     /// Notes how long a request waited before its service began.
-    pub fn handle_delay(&mut self, delay: Duration) {
+    pub fn handle_delay(&mut self, class: Class, delay: Duration) {
         self.worst_delay = self.worst_delay.max(delay);
-        self.recent_delay = (self.recent_delay * 7 + delay) / 8;
+        let recent = &mut self.recent_delays[class as usize];
+        *recent = (*recent * 7 + delay) / 8;
     }
 
     /// Lets time pass. `now` counts from any fixed moment.
@@ -80,9 +82,9 @@ impl Credits {
         (self.budget_bytes / jobs / connections).min(MAX_CREDIT_BYTES)
     }
 
-    /// How long requests have lately waited, for clients that can choose between lenders.
-    pub fn delay_us(&self) -> u16 {
-        u16::try_from(self.recent_delay.as_micros()).unwrap_or(u16::MAX)
+    /// How long a class's requests have lately waited, for clients that can choose between lenders.
+    pub fn delay_us(&self, class: Class) -> u16 {
+        u16::try_from(self.recent_delays[class as usize].as_micros()).unwrap_or(u16::MAX)
     }
 }
 
@@ -100,7 +102,7 @@ mod tests {
             for _ in 0..30 {
                 now += PERIOD;
                 credits.handle_time(now);
-                credits.handle_delay(delay);
+                credits.handle_delay(Class::Prefetch, delay);
                 let greedy = greedy.iter_mut().map(|mark| credits.grant(JobId(2), mark)).sum();
                 shares = (credits.grant(JobId(1), &mut modest), greedy);
             }

@@ -24,6 +24,7 @@ use crate::outbox::Outbox;
 use crate::relay::Relay;
 use crate::scheduler::Queue;
 use crate::state::{State, Tally};
+use crate::tempo::Tempo;
 
 /// A row or an element costs a cache miss, which takes about as long as copying this many bytes.
 const ITEM_WORK_BYTES: usize = 32;
@@ -36,6 +37,7 @@ pub(crate) struct Turn<'a> {
     pub worker: usize,
     pub buffers: &'a Rc<Buffers>,
     pub credits: &'a mut Credits,
+    pub tempo: &'a mut Tempo,
     pub started_at: Instant,
     /// The work that may still be done, in bytes copied or their like.
     pub work_bytes: usize,
@@ -208,7 +210,7 @@ impl Task {
         let Request { slab, epoch, class, shape, .. } = self.request;
         (self.has_begun, self.checksum) = (true, Checksum::default());
         let delay = turn.started_at.saturating_duration_since(arrived_at);
-        turn.credits.handle_delay(delay);
+        turn.credits.handle_delay(class, delay);
         if shape.is_write {
             match turn.state.ledger.read().admit_write(job, slab, epoch) {
                 Ok(permit) if body.reach_bytes(&shape) <= permit.replica().bytes() => self.permit = Some(permit),
@@ -217,6 +219,7 @@ impl Task {
             }
         } else if class == Class::Demand {
             turn.tally().record_demand_wait(delay);
+            turn.tempo.handle_demand_read(shape.payload_bytes());
         }
     }
 
@@ -263,8 +266,8 @@ impl Task {
     }
 
     fn end(&self, credit_bytes: u32, turn: &mut Turn<'_>) -> Trailer {
-        let Request { tag, shape, .. } = self.request;
-        let reply = Reply { tag, status: self.status, credit_bytes, delay_us: turn.credits.delay_us() };
+        let Request { tag, class, shape, .. } = self.request;
+        let reply = Reply { tag, status: self.status, credit_bytes, delay_us: turn.credits.delay_us(class) };
         turn.spend(REQUEST_WORK_BYTES);
         let tally = turn.tally();
         tally.requests.add(1);

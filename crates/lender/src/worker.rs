@@ -256,6 +256,7 @@ impl Worker {
             credits: &mut self.credits,
             started_at,
             work_bytes: self.tempo.turn_bytes(connection.queue()),
+            tempo: &mut self.tempo,
             received_bytes: 0,
             relayed_bytes: 0,
         };

@@ -61,6 +61,12 @@ impl Table {
     }
 }
 
+/// One thread. Its buffers only grow, so that a load need not spend its time on page faults.
+struct Reader {
+    channel: Channel,
+    buffers: Vec<u64>,
+}
+
 /// What one thread saw before the load's time was up.
 struct Tally {
     bytes_by_second: Vec<u64>,
@@ -68,10 +74,12 @@ struct Tally {
 }
 
 /// Token 0 is the demand read, and the others are the prefetches.
-fn read(channel: &mut Channel, table: &Table, load: &Load, started_at: Instant) -> Tally {
+fn read(Reader { channel, buffers }: &mut Reader, table: &Table, load: &Load, started_at: Instant) -> Tally {
     let mut rng = Rng::with_seed(u64::from_le_bytes(random_bytes().unwrap()));
     let mut tally = Tally { bytes_by_second: (0..load.seconds).map(|_| 0).collect(), demand_seconds: Vec::new() };
-    let mut buffers = vec![vec![0_u64; (load.read_bytes / WORD_BYTES) as usize]; load.depth + 1];
+    let words = (load.read_bytes / WORD_BYTES) as usize;
+    buffers.resize(buffers.len().max(words * (load.depth + 1)), u64::MAX);
+    let mut buffers: Vec<&mut [u64]> = buffers.chunks_mut(words).take(load.depth + 1).collect();
     let mut places = vec![(table.slabs[0], 0); buffers.len()];
     let (mut idle, mut completions) = ((1..buffers.len()).collect::<Vec<_>>(), Vec::new());
     let (mut demand_due, mut demanded_at) = (Some(started_at + DEMAND_GAP.mul_f64(rng.f64())), started_at);
@@ -147,9 +155,9 @@ fn main() {
         store.reserve(&vec![SLAB_UNIT_BYTES; count], &mut Placement::new(count)).unwrap()
     };
     let mut table = Table { number, slabs: reserve(&members, slabs), hot: None };
-    let mut channels: Vec<Channel> = (0..threads).map(|_| store.channel()).collect();
+    let mut readers: Vec<_> = (0..threads).map(|_| Reader { channel: store.channel(), buffers: Vec::new() }).collect();
     std::thread::scope(|scope| {
-        for (channel, slabs) in channels.iter_mut().zip(table.slabs.chunks(slabs.div_ceil(threads))) {
+        for (Reader { channel, .. }, slabs) in readers.iter_mut().zip(table.slabs.chunks(slabs.div_ceil(threads))) {
             scope.spawn(|| slabs.iter().for_each(|&slab| table.fill(channel, slab)));
         }
     });
@@ -161,13 +169,12 @@ fn main() {
             store.release(table.hot.take().as_slice());
             let slab = reserve(&members[..2], 1)[0];
             store.set_members(members.clone());
-            table.fill(&mut channels[0], slab);
+            table.fill(&mut readers[0].channel, slab);
             table.hot = Some(slab);
         }
         let (table, load, started_at) = (&table, &load, Instant::now());
         let tallies: Vec<Tally> = std::thread::scope(|scope| {
-            let threads =
-                channels.iter_mut().map(|channel| scope.spawn(move || read(channel, table, load, started_at)));
+            let threads = readers.iter_mut().map(|reader| scope.spawn(move || read(reader, table, load, started_at)));
             threads.collect::<Vec<_>>().into_iter().map(|thread| thread.join().unwrap()).collect()
         });
         let bytes: Vec<_> = tallies.iter().map(|tally| &tally.bytes_by_second).collect();

@@ -21,6 +21,8 @@ use crate::transfer::Transfer;
 
 /// How long a wait spins after the last sign of life. Sleeping and waking cost more than most replies take.
 const SPIN: Duration = Duration::from_micros(200);
+/// Replies that come much later than that are counted, and each quick one halves the count. From here on waits do not spin.
+const MOST_LATE_REPLIES: u32 = 16;
 /// The longest sleep, after which timers and the coordinator's news are looked at.
 const NAP: Duration = Duration::from_millis(10);
 /// Likewise while a request is waiting for nothing but such news.
@@ -44,6 +46,7 @@ pub struct Channel {
     links: FxHashMap<LinkId, Link>,
     clock: Clock,
     spinner: Spinner,
+    late_replies: u32,
     // Scratch space, kept so that pumping allocates nothing.
     order: Vec<LinkId>,
     sockets: Vec<PollFd<'static>>,
@@ -55,8 +58,8 @@ impl Channel {
         let shared = &control.shared;
         let seed = shared.seed.fetch_add(1, Ordering::Relaxed);
         let requests = Dispatcher::new(Arc::clone(&shared.view), &shared.config, seed);
-        let (links, spinner, order, sockets, readable) = Default::default();
-        Self { control, requests, links, clock: Clock::new(), spinner, order, sockets, readable }
+        let (links, spinner, late_replies, order, sockets, readable) = Default::default();
+        Self { control, requests, links, clock: Clock::new(), spinner, late_replies, order, sockets, readable }
     }
 
     /// Queues a request. It makes no system call.
@@ -112,8 +115,10 @@ impl Channel {
             let Some(left) = timeout.checked_sub(now - started_at) else { break };
             sleep = Duration::ZERO;
             if was_active {
-                active_at = now;
-            } else if now - active_at >= SPIN || !self.spinner.pause(now) {
+                let is_late = now - std::mem::replace(&mut active_at, now) > 2 * SPIN;
+                self.late_replies =
+                    if is_late { (self.late_replies + 1).min(4 * MOST_LATE_REPLIES) } else { self.late_replies / 2 };
+            } else if now - active_at >= SPIN || self.late_replies >= MOST_LATE_REPLIES || !self.spinner.pause(now) {
                 sleep = left.min(if self.requests.has_parked() { PARKED_NAP } else { NAP });
             }
         }

@@ -169,7 +169,7 @@ impl Lender {
     }
 
     fn begin(&mut self, id: u64, frame: Frame, is_late: bool, network: &mut Network) {
-        self.credits.handle_delay(Duration::from_micros(network.rng.u64(..8000)));
+        self.credits.handle_delay(Class::Demand, Duration::from_micros(network.rng.u64(..8000)));
         if frame.writes.is_none() {
             let cells = self.ledger.admit_read(JOB, frame.slab, frame.epoch).map(|copy| copy.memory().get());
             self.ledger.count_served(frame.bytes.into());
@@ -190,7 +190,7 @@ impl Lender {
 
     fn reply(&mut self, id: u64, frame: &Frame, result: Result<Cells, Status>, network: &mut Network) {
         let credit_bytes = self.credits.grant(JOB, &mut self.accepted.get_mut(&id).unwrap().mark);
-        let (status, delay_us) = (result.err().unwrap_or(Status::Done), self.credits.delay_us());
+        let (status, delay_us) = (result.err().unwrap_or(Status::Done), self.credits.delay_us(Class::Demand));
         let reply = Reply { tag: frame.tag, status, credit_bytes, delay_us };
         match &mut self.accepted.get_mut(&id).unwrap().relay {
             Some(relay) => relay.own.push_back(reply),

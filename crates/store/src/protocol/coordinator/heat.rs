@@ -28,7 +28,7 @@ const MIN_HOT_BYTES: u64 = 1 << 20;
 const LULL_PERIODS: u32 = 8;
 /// A slab that is not read for this many periods has cooled.
 const COOL_PERIODS: u32 = 40;
-/// Extra copies go when a lender of their slab has less than one part in this many free.
+/// Extra copies go when the lender of one has less than one part in this many free.
 const SHORT_OF_ROOM_DIVISOR: u64 = 8;
 
 /// A slab's reads since it was last written.
@@ -74,7 +74,7 @@ impl Heat {
             reads.idle_periods = if period_bytes > 0 { 0 } else { reads.idle_periods + 1 };
             let is_short =
                 |&peer: &Peer| peers[peer].room.bytes < peers[peer].member.capacity_bytes / SHORT_OF_ROOM_DIVISOR;
-            if reads.was_written || reads.idle_periods >= COOL_PERIODS || slab.copies.iter().any(is_short) {
+            if reads.was_written || reads.idle_periods >= COOL_PERIODS || slab.copies[2..].iter().any(is_short) {
                 changed.extend((std::mem::replace(&mut slab.wanted, 2) != 2).then_some(Slab::of(id)));
                 slab.leaving.clear();
                 return false;

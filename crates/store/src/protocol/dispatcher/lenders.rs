@@ -31,7 +31,8 @@ struct Lender {
     relays: Vec<Relay>,
     /// By class, the last batch that had a request for it.
     batches: [u64; 3],
-    delay_us: u16,
+    /// By class.
+    delays_us: [u16; 3],
     shunned_until: Duration,
 }
 
@@ -86,7 +87,7 @@ impl Lenders {
                     queues,
                     relays: Vec::new(),
                     batches: [0; 3],
-                    delay_us: 0,
+                    delays_us: [0; 3],
                     shunned_until: Duration::ZERO,
                 });
             }
@@ -147,7 +148,7 @@ impl Lenders {
     }
 
     pub fn pop(&mut self, link: LinkId, credit_bytes: u32, delay_us: u16) -> usize {
-        self.all[link.peer.index()].delay_us = delay_us;
+        self.all[link.peer.index()].delays_us[link.class as usize] = delay_us;
         let slot = self.queue_mut(link).pop(credit_bytes);
         if self.queue(link).is_empty() {
             self.busy.retain(|&busy| busy != link);
@@ -184,12 +185,13 @@ impl Lenders {
         let chosen = compared.iter().copied().min_by_key(|peer| {
             let lender = &self.all[peer.index()];
             let send_bytes = if lender.batches[class as usize] == self.batch { 0 } else { SEND_COST_BYTES };
-            let cost_bytes = lender.queued_bytes() + send_bytes + u64::from(lender.delay_us) * BYTES_PER_US;
+            let cost_bytes =
+                lender.queued_bytes() + send_bytes + u64::from(lender.delays_us[class as usize]) * BYTES_PER_US;
             (lender.shunned_until.saturating_sub(now), if self.balances { cost_bytes } else { 0 })
         });
         // A lender that is passed over sends no news of its delay, so the old news must fade.
         for peer in compared.iter().filter(|&&peer| Some(peer) != chosen) {
-            let delay_us = &mut self.all[peer.index()].delay_us;
+            let delay_us = &mut self.all[peer.index()].delays_us[class as usize];
             *delay_us -= delay_us.div_ceil(8);
         }
         chosen
