@@ -26,6 +26,7 @@ use crate::state::State;
 const VISIT_LIMIT: Duration = Duration::from_secs(30);
 /// A command takes about as long as copying this many bytes.
 const COMMAND_WORK_BYTES: usize = 4 << 10;
+const SCRAP_BYTES: usize = 4 << 10;
 const COMMAND_BATCH_BYTES: usize = 4 << 10;
 
 enum Phase {
@@ -106,6 +107,12 @@ impl Connection {
     /// Whether its next turn may take a buffer for a whole write.
     pub fn may_begin_write(&self) -> bool {
         self.is_for_writes() && !self.inbox.is_large() && self.inbox.is_readable()
+    }
+
+    /// Whether its output is a scrap of a reply that its next turn will add to, and so is not worth a system call.
+    pub fn has_only_a_scrap(&self) -> bool {
+        let Phase::Data(service) = &self.phase else { return false };
+        self.is_queued && self.outbox.unsent_bytes() <= service.partly_read_bytes().min(SCRAP_BYTES)
     }
 
     pub fn is_finished(&self) -> bool {

@@ -9,8 +9,10 @@ use std::time::Duration;
 use farside_wire::{Class, JobId};
 use rustc_hash::FxHashMap;
 
-/// How often the budget is adjusted, and the users are counted.
+/// How often the budget is adjusted, and the users are counted. A period lasts as long as requests wait, up to a limit:
+/// in a shorter one most users would not be served, and so not counted.
 const PERIOD: Duration = Duration::from_millis(10);
+const LONGEST_PERIOD: Duration = Duration::from_secs(1);
 /// The longest wait in the queue that is no reason to shrink.
 const TARGET_DELAY: Duration = Duration::from_millis(5);
 const MIN_BUDGET_BYTES: u32 = 2 << 20;
@@ -68,7 +70,8 @@ impl Credits {
             users.last_period = std::mem::take(&mut users.this_period);
             users.last_period > 0
         });
-        (self.period, self.period_ends, self.worst_delay) = (self.period + 1, now + PERIOD, Duration::ZERO);
+        let length = std::mem::take(&mut self.worst_delay).clamp(PERIOD, LONGEST_PERIOD);
+        (self.period, self.period_ends) = (self.period + 1, now + length);
     }
 
     /// The credit to send with a reply on the connection that `mark` belongs to.

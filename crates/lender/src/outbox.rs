@@ -44,6 +44,10 @@ impl Outbox {
         self.pieces.is_empty()
     }
 
+    pub fn unsent_bytes(&self) -> usize {
+        self.unsent_bytes
+    }
+
     pub fn is_full(&self) -> bool {
         self.unsent_bytes >= self.limit_bytes || self.pieces.len() >= LIMIT_PIECES
     }

@@ -155,6 +155,12 @@ impl Service {
         self.task.as_ref().is_some_and(|task| task.permit.is_some())
     }
 
+    /// How much has been read of a range whose reply is not complete.
+    pub fn partly_read_bytes(&self) -> usize {
+        let is_range_read = |task: &&Task| !task.request.shape.is_write && task.request.shape.pattern == Pattern::Range;
+        self.task.as_ref().filter(is_range_read).map_or(0, |task| task.done_items)
+    }
+
     /// Ends the service. A write that was begun is completed first.
     pub fn close(self, inbox: &Inbox) {
         if let Some(Task { request: Request { shape, .. }, done_items, permit: Some(permit), .. }) = self.task
@@ -245,13 +251,16 @@ impl Task {
 
         // The copy is looked up anew for each piece, so that a client that stops reading cannot pin a freed slab.
         if self.status == Status::Done {
-            let copy = turn.state.ledger.read().admit_read(job, slab, epoch);
+            let (copy, served_bytes) =
+                (turn.state.ledger.read().admit_read(job, slab, epoch), items.len() as u64 * u64::from(shape.width));
             let read = copy.and_then(|copy| {
                 Access::new(copy.memory(), &shape, body, items)
                     .map(|access| access.read(data))
                     .ok_or(Status::OutOfRange)
             });
             self.status = read.err().unwrap_or(Status::Done);
+            // Piece by piece, or a lender that is full with long reads would seem idle.
+            turn.state.ledger.read().count_served(if read.is_ok() { served_bytes } else { 0 });
         }
         if is_columnar && !is_last {
             self.columns = Some(piece);
@@ -271,11 +280,8 @@ impl Task {
         turn.spend(REQUEST_WORK_BYTES);
         let tally = turn.tally();
         tally.requests.add(1);
-        let moved_bytes = if self.status == Status::Done { shape.payload_bytes() as u64 } else { 0 };
-        if shape.is_write {
-            tally.written_bytes.add(moved_bytes);
-        } else {
-            turn.state.ledger.read().count_served(moved_bytes);
+        if shape.is_write && self.status == Status::Done {
+            tally.written_bytes.add(shape.payload_bytes() as u64);
         }
         Trailer::new(&reply, self.checksum)
     }

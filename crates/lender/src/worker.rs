@@ -294,7 +294,7 @@ impl Worker {
         let Some(connection) = find(&mut self.connections, id) else { return };
         let ready_at = connection.crossed_at;
         let due = |bytes| self.state.outbound.carry(bytes, self.now).max(ready_at) + self.state.config.latency;
-        if let Some(due) = connection.outbox.schedule(due) {
+        if let Some(due) = connection.outbox.schedule(due).filter(|_| !connection.has_only_a_scrap()) {
             self.departures.push(Reverse((due, id)));
         }
     }

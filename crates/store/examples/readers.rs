@@ -26,12 +26,10 @@ struct Load {
     /// The prefetches that each thread wants in flight, beside one demand read.
     depth: usize,
     read_bytes: u32,
-    /// The share of reads that go to the hot slab. The others are spread evenly.
+    /// The share of reads that go to the hot slab. The others are spread evenly. With none, that slab is released.
     hot_share: f64,
     /// Those all read the same bytes.
     is_one_key: bool,
-    /// The hot slab is replaced by a new one first.
-    renews_hot_slab: bool,
 }
 
 struct Table {
@@ -165,8 +163,9 @@ fn main() {
 
     for line in lines {
         let load: Load = serde_json::from_str(&line).unwrap();
-        if load.renews_hot_slab {
+        if load.hot_share == 0.0 {
             store.release(table.hot.take().as_slice());
+        } else if table.hot.is_none() {
             let slab = reserve(&members[..2], 1)[0];
             store.set_members(members.clone());
             table.fill(&mut readers[0].channel, slab);

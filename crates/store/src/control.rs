@@ -21,6 +21,9 @@ use crate::protocol::{Action, Config, Coordinator, Grant, Loss, Notice, Peer, Pl
 use crate::socket::{self, Socket};
 
 const STACK_BYTES: usize = 256 << 10;
+/// At leisure, the thread lets answers gather for this long. Looking at every session for each pong would cost the square
+/// of the number of lenders.
+const GATHER_FOR: Duration = Duration::from_millis(10);
 
 /// What other threads ask of the control thread.
 pub(crate) enum Order {
@@ -169,7 +172,11 @@ impl Driver {
         let mut clock = Clock::new();
         let mut sleep = Duration::ZERO;
         loop {
-            let readable = self.sleep(sleep);
+            let gather = if self.coordinator.is_at_leisure() { sleep.min(GATHER_FOR) } else { Duration::ZERO };
+            if !gather.is_zero() {
+                socket::wait(&mut [socket::interest(self.shared.bell.as_fd(), false)], gather);
+            }
+            let readable = self.sleep(sleep - gather);
             self.coordinator.set_time(clock.look(sleep));
             for peer in readable {
                 if let Err(loss) = self.receive(peer) {

@@ -168,6 +168,11 @@ impl Coordinator {
         if self.peers.is_watchful() { WATCHFUL_TICK } else { IDLE_TICK }
     }
 
+    /// Whether no answer is awaited that anybody is in a hurry for.
+    pub fn is_at_leisure(&self) -> bool {
+        self.reservations.is_empty() && self.unsettled.is_empty()
+    }
+
     pub fn poll_action(&mut self) -> Option<Action> {
         self.peers.poll_action()
     }
