@@ -36,6 +36,8 @@ const SHORT_OF_ROOM_DIVISOR: u64 = 8;
 struct Reads {
     bytes: u64,
     period_bytes: u64,
+    /// A sum that fades. Reads are told in lumps, so one period alone says little.
+    recent_bytes: u64,
     idle_periods: u32,
     was_written: bool,
 }
@@ -67,10 +69,11 @@ impl Heat {
         }
         self.period_ends = peers.now + PERIOD;
         let hot = self.hot_lenders(peers);
-        let (mut changed, mut eligible) = (Vec::new(), Vec::new());
+        let (mut changed, mut eligible, mut busiest_bytes) = (Vec::new(), Vec::new(), 0);
         self.reads.retain(|&id, reads| {
             let Some(slab) = find(slabs, id) else { return false };
             let period_bytes = std::mem::take(&mut reads.period_bytes);
+            reads.recent_bytes = reads.recent_bytes * 7 / 8 + period_bytes;
             reads.idle_periods = if period_bytes > 0 { 0 } else { reads.idle_periods + 1 };
             let is_short =
                 |&peer: &Peer| peers[peer].room.bytes < peers[peer].member.capacity_bytes / SHORT_OF_ROOM_DIVISOR;
@@ -79,14 +82,15 @@ impl Heat {
                 slab.leaving.clear();
                 return false;
             }
+            let is_on_hot_lender = slab.copies.iter().any(|peer| hot.contains_key(peer));
+            let hot_bytes = if is_on_hot_lender { reads.recent_bytes / slab.copies.len() as u64 } else { 0 };
+            busiest_bytes = busiest_bytes.max(hot_bytes);
             if reads.idle_periods < LULL_PERIODS && reads.bytes >= slab.bytes {
-                let is_on_hot_lender = slab.copies.iter().any(|peer| hot.contains_key(peer));
-                eligible.push((id, if is_on_hot_lender { period_bytes / slab.copies.len() as u64 } else { 0 }));
+                eligible.push((id, hot_bytes));
             }
             true
         });
 
-        let busiest_bytes = eligible.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0);
         for &(id, _) in eligible.iter().filter(|&&(_, bytes)| bytes > busiest_bytes / 2) {
             if let Some(slab) = find(slabs, id).filter(|slab| slab.is_settled(peers)) {
                 let factor = |peer: &Peer| hot.get(peer).copied().unwrap_or(0);
