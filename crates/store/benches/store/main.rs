@@ -12,6 +12,7 @@
 mod cluster;
 mod costs;
 mod faults;
+mod huge;
 
 fn main() {
     let words: Vec<String> =
@@ -21,6 +22,8 @@ fn main() {
     }
     let is_chosen = |name: &str| words.is_empty() || words.iter().any(|word| name.contains(word));
     let cores = cluster::cores();
+    // First, as the others leave this thread on one core.
+    huge::run(&is_chosen);
     costs::run(&cores, &is_chosen);
     faults::run(&cores, &is_chosen);
 }

@@ -1,6 +1,7 @@
 //! Which lenders a new slab goes to.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use super::peers::{Lender, Peers};
 use crate::protocol::view::Peer;
@@ -10,6 +11,9 @@ const MAX_USEFUL_PAIRS: usize = 8;
 /// An object moves on from a lender that has this many times less room than another, so that all fill up together.
 /// Otherwise the last free memory would be on a single lender, where no slab can have two copies.
 const MAX_IMBALANCE: u64 = 2;
+/// Only a huge object has slabs larger than this. If their pairs were fixed, all that a lender loses of it would have to
+/// come from one partner, a slab at a time. So the second copy of each goes to a lender that the object has used least.
+const MAX_PAIRED_SLAB_BYTES: u64 = 64 << 20;
 
 /// The pairs of lenders that one object is striped over.
 #[derive(Clone, Debug)]
@@ -18,13 +22,15 @@ pub struct Placement {
     pairs: Vec<[Option<Peer>; 2]>,
     /// How many slabs have been placed.
     placed: usize,
+    /// How many copies each lender was chosen for, outside the pairs.
+    scattered: BTreeMap<Peer, usize>,
 }
 
 impl Placement {
     /// Slab `i` of the object will go to pair `i % width`, or elsewhere if that has no room. Width 0 is as wide as is
     /// useful.
     pub fn new(width: usize) -> Self {
-        Self { width, pairs: Vec::new(), placed: 0 }
+        Self { width, pairs: Vec::new(), placed: 0, scattered: BTreeMap::new() }
     }
 
     /// How many pairs a width stands for, among so many lenders.
@@ -70,13 +76,56 @@ impl Placement {
         let is_roomy = |lender: &Lender| lender.room.bytes >= bytes && lender.emptiness() * MAX_IMBALANCE >= most_empty;
 
         let side = usize::from(partner.is_some_and(|partner| self.pairs[pair][1] != Some(partner)));
-        let usual = self.pairs[pair][side];
+        let is_scattered = side == 1 && bytes > MAX_PAIRED_SLAB_BYTES;
+        let usual = self.pairs[pair][side].filter(|_| !is_scattered);
         let (chosen, _) = candidates.min_by_key(|&(peer, lender)| {
             let uses = self.pairs.as_flattened().iter().filter(|&&used| used == Some(peer)).count();
+            let uses = uses + self.scattered.get(&peer).unwrap_or(&0);
             let fits = lender.room.bytes >= bytes;
             (!fits, !is_roomy(lender), Some(peer) != usual, uses, Reverse(lender.emptiness()), rng.u32(..))
         })?;
-        self.pairs[pair][side] = Some(chosen);
+        if is_scattered {
+            *self.scattered.entry(chosen).or_default() += 1;
+        } else {
+            self.pairs[pair][side] = Some(chosen);
+        }
         Some(chosen)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use farside_wire::{LenderId, Member};
+
+    use super::*;
+
+    /// How many different pairs of lenders hold 40 slabs that are striped four wide, and how many first copies.
+    fn spread(slab_bytes: u64) -> (usize, usize) {
+        let member = |id| Member {
+            id: LenderId(id),
+            address: ([127, 0, 0, 1], 1).into(),
+            host: id.to_string(),
+            capacity_bytes: 1 << 40,
+            draining: false,
+        };
+        let (mut peers, mut rng) = (Peers::new(Default::default()), fastrand::Rng::with_seed(1));
+        peers.set_members((0..60).map(member).collect());
+        let mut placement = Placement::new(4);
+        let place = |_| {
+            let pair = placement.next_pair(&peers);
+            let mut choose = |partner| placement.choose(pair, slab_bytes, partner, |_| false, &peers, &mut rng);
+            let first = choose(None);
+            (first, choose(first))
+        };
+        let pairs: BTreeSet<_> = (0..40).map(place).collect();
+        (pairs.len(), pairs.iter().map(|(first, _)| first).collect::<BTreeSet<_>>().len())
+    }
+
+    #[test]
+    fn only_large_slabs_have_a_partner_each() {
+        assert_eq!(spread(MAX_PAIRED_SLAB_BYTES), (4, 4));
+        assert_eq!(spread(1 << 30), (40, 4));
     }
 }

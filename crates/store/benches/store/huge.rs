@@ -1,0 +1,44 @@
+//! A scale model of a huge object that loses the lender with most of it, while a write waits for each of its slabs.
+//!
+//! The links are limited, so that they set the pace, as they would at full size. It needs 21 GB of memory.
+
+use std::time::{Duration, Instant};
+
+use farside_store::testing::{self, LocalCluster};
+use farside_store::{Placement, Secret};
+
+const LENDERS: usize = 16;
+const CAPACITY_BYTES: u64 = 1280 << 20;
+const LINK_BYTES_PER_S: u64 = 125_000_000;
+const PAIRS: usize = 2;
+const SLABS: usize = 16;
+
+pub fn run(is_chosen: &dyn Fn(&str) -> bool) {
+    if is_chosen("huge") {
+        println!("\n| huge: slabs of | copies lost | longest stall |\n|---|---|---|");
+        // Only slabs of over 64 MiB leave their pairs.
+        for slab_mib in [64, 66] {
+            let (lost_bytes, stall) = fail(slab_mib << 20);
+            println!("| {slab_mib} MiB | {} MiB | {stall:.2?} |", lost_bytes >> 20);
+        }
+    }
+}
+
+fn fail(slab_bytes: u64) -> (u64, Duration) {
+    let config = farside_lender::Config::new(CAPACITY_BYTES, Secret::from_bytes(b"only for the benchmark"));
+    let config = farside_lender::Config { bandwidth_bytes_per_s: Some(LINK_BYTES_PER_S), workers: 1, ..config };
+    let mut cluster = LocalCluster::start_with(LENDERS, &config);
+    let store = cluster.store();
+    let slabs = store.reserve(&[slab_bytes; SLABS], &mut Placement::new(PAIRS)).unwrap();
+    let (lost_bytes, fullest) =
+        (0..LENDERS).map(|index| (cluster.lender(index).counters().used_bytes, index)).max().unwrap();
+    cluster.kill(fullest);
+    let failed_at = Instant::now();
+    std::thread::scope(|scope| {
+        for &slab in &slabs {
+            let mut channel = store.channel();
+            scope.spawn(move || testing::write(&mut channel, slab, 0, b"word").unwrap());
+        }
+    });
+    (lost_bytes, failed_at.elapsed())
+}
