@@ -26,6 +26,7 @@ const REMEMBERED_JOBS: usize = 1 << 16;
 pub struct Replica<M> {
     memory: M,
     bytes: u64,
+    first_epoch: Epoch,
     // Changed only through `&mut Ledger`, which orders them. They are atomic because replicas are shared.
     epoch: AtomicU32,
     is_complete: AtomicBool,
@@ -223,9 +224,10 @@ impl<M> Ledger<M> {
     }
 
     /// The copy to read from. A read may be ahead of its copy's epoch: the job reads on while a fence is under way.
+    /// It may also be behind, if it was meant for this very copy: a fence takes nothing away from that.
     pub fn admit_read(&self, job: JobId, slab: SlabId, epoch: Epoch) -> Result<Arc<Replica<M>>, Status> {
         let copy = self.complete_copy(job, slab)?;
-        if epoch < copy.epoch() { Err(Status::WrongEpoch) } else { Ok(Arc::clone(copy)) }
+        if epoch < copy.first_epoch { Err(Status::WrongEpoch) } else { Ok(Arc::clone(copy)) }
     }
 
     /// The right to write, for a request that has wholly arrived.
@@ -286,8 +288,16 @@ impl<M> Ledger<M> {
             return None;
         }
         let (is_complete, is_discarded, writers) = Default::default();
-        let epoch = AtomicU32::new(epoch.0);
-        let copy = Arc::new(Replica { memory: allocate(bytes)?, bytes, epoch, is_complete, is_discarded, writers });
+        let (first_epoch, epoch) = (epoch, AtomicU32::new(epoch.0));
+        let copy = Arc::new(Replica {
+            memory: allocate(bytes)?,
+            bytes,
+            first_epoch,
+            epoch,
+            is_complete,
+            is_discarded,
+            writers,
+        });
         account.copies.insert(slab, Arc::clone(&copy));
         self.used_bytes += bytes;
         Some(copy)
@@ -345,7 +355,17 @@ mod tests {
         assert_eq!(ledger.admit_write(JOB, SLAB, Epoch(0)).err(), Some(Status::WrongEpoch));
         drop(permit);
         assert_eq!(run(&mut ledger, fence), Some(Outcome::Fenced(SLAB, Epoch(1))));
-        assert_eq!(ledger.admit_read(JOB, SLAB, Epoch(0)).err(), Some(Status::WrongEpoch));
+    }
+
+    #[test]
+    fn a_read_survives_a_fence_but_is_not_served_by_a_later_copy() {
+        let mut ledger = ledger_with_slab(1);
+        run(&mut ledger, Command::Fence { slab: SLAB, epoch: Epoch(1) });
+        assert!(ledger.admit_read(JOB, SLAB, Epoch(0)).is_ok());
+        run(&mut ledger, Command::Free { slab: SLAB });
+        let copy = ledger.create(JOB, SLAB, SLAB_UNIT_BYTES, Epoch(2), u64::MAX, |_| Some(())).unwrap();
+        copy.is_complete.store(true, Ordering::Relaxed);
+        assert_eq!(ledger.admit_read(JOB, SLAB, Epoch(1)).err(), Some(Status::WrongEpoch));
     }
 
     #[test]

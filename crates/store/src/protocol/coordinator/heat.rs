@@ -1,7 +1,7 @@
 //! More copies for the slabs that make a lender hot.
 //!
 //! Whether a lender is hot is judged from all that it serves, to every job, against the other lenders. Each job then
-//! spreads its own busiest slabs on it; reads already go to the least busy copy. An extra copy costs a pull, memory,
+//! spreads its own busiest slabs, if on it; reads already go to the least busy copy. An extra copy costs a pull, memory,
 //! and a send for every write. So a slab gets one only after it was read for its whole size without being written, and
 //! loses it when it is written, when it has cooled, or when the memory is needed.
 //!
@@ -83,10 +83,10 @@ impl Heat {
                 return false;
             }
             let is_on_hot_lender = slab.copies.iter().any(|peer| hot.contains_key(peer));
-            let hot_bytes = if is_on_hot_lender { reads.recent_bytes / slab.copies.len() as u64 } else { 0 };
-            busiest_bytes = busiest_bytes.max(hot_bytes);
+            let copy_bytes = reads.recent_bytes / slab.copies.len() as u64;
+            busiest_bytes = busiest_bytes.max(copy_bytes);
             if reads.idle_periods < LULL_PERIODS && reads.bytes >= slab.bytes {
-                eligible.push((id, hot_bytes));
+                eligible.push((id, if is_on_hot_lender { copy_bytes } else { 0 }));
             }
             true
         });

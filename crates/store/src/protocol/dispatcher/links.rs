@@ -11,6 +11,8 @@ use crate::protocol::view::Peer;
 pub(crate) const FIRST_CREDIT_BYTES: u64 = 256 << 10;
 /// A connection that is quiet for this long has its lender probed, and again after each such time.
 const PROBE_AFTER: Duration = Duration::from_millis(50);
+/// That time doubles, up to this, whenever a probe proves needless. Or a busy fleet would flood itself with pings.
+const LATEST_PROBE_AFTER: Duration = Duration::from_millis(250);
 /// If the lender answers probes, it may just be busy. Its connection is given up after this many times the patience.
 const ABANDON_AFTER_PATIENCES: u32 = 4;
 /// That time doubles with each connection given up in a row, up to this often, in case the way is slow.
@@ -54,6 +56,7 @@ pub(super) struct Queue {
     has_progressed: bool,
     quiet_since: Duration,
     probed_at: Duration,
+    probe_after: Duration,
     abandoned_in_a_row: u32,
 }
 
@@ -69,6 +72,7 @@ impl Queue {
             has_progressed: true,
             quiet_since: Duration::ZERO,
             probed_at: Duration::ZERO,
+            probe_after: PROBE_AFTER,
             abandoned_in_a_row: 0,
         }
     }
@@ -122,12 +126,15 @@ impl Queue {
     /// `slowest_request` is what the link's lenders say. While they are that slow, silence proves nothing.
     pub fn judge_silence(&mut self, now: Duration, patience: Duration, slowest_request: Duration) -> Silence {
         if std::mem::take(&mut self.has_progressed) {
+            let probe_after =
+                if self.probed_at > self.quiet_since { self.probe_after * 2 } else { self.probe_after * 63 / 64 };
+            self.probe_after = probe_after.clamp(PROBE_AFTER, LATEST_PROBE_AFTER);
             (self.quiet_since, self.probed_at) = (now, now);
         }
         if now - self.quiet_since >= patience * (ABANDON_AFTER_PATIENCES << self.abandoned_in_a_row) + slowest_request {
             self.abandoned_in_a_row = MAX_DOUBLINGS.min(self.abandoned_in_a_row + 1);
             Silence::Abandon
-        } else if now - self.probed_at >= PROBE_AFTER {
+        } else if now - self.probed_at >= self.probe_after {
             self.probed_at = now;
             Silence::Probe
         } else {
