@@ -47,6 +47,8 @@ pub(super) struct Heat {
     reads: BTreeMap<SlabId, Reads>,
     /// What each lender had served when they were last compared, unless asking them has stopped since.
     served_bytes: BTreeMap<Peer, u64>,
+    /// The lenders that seemed hot then. It takes twice in a row, as one late answer makes any lender seem so.
+    seemed_hot: BTreeMap<Peer, usize>,
     is_asking: bool,
     period_ends: Duration,
 }
@@ -126,6 +128,9 @@ impl Heat {
             (total_bytes / gains.len() as u64, gains.iter().filter(|&&(_, bytes)| bytes > 0).count());
         let factor = |bytes: u64| usize::try_from(bytes * in_use as u64 / total_bytes).expect("at most the lenders");
         let hot = gains.into_iter().filter(|&(_, bytes)| bytes > HOT_FACTOR * mean_bytes);
-        hot.map(|(peer, bytes)| (peer, factor(bytes))).collect()
+        let mut confirmed =
+            std::mem::replace(&mut self.seemed_hot, hot.map(|(peer, bytes)| (peer, factor(bytes))).collect());
+        confirmed.retain(|peer, _| self.seemed_hot.contains_key(peer));
+        confirmed
     }
 }
