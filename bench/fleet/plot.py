@@ -20,7 +20,7 @@ def chart(title, ticks, series, is_logarithmic):
 
     yield text(LEFT, TOP - 16, title)
     yield f'<path d="M{LEFT} {TOP}v{HEIGHT}h{WIDTH}" fill="none" stroke="black"/>'
-    for index, tick in enumerate(ticks):
+    for index, tick in list(enumerate(ticks))[:: len(ticks) // 16 + 1]:
         yield text(*at(index, 0), tick, 'dy="18" text-anchor="middle"')
     for value in marks:
         yield text(*at(0, value), f"{value:.0f}" if highest >= 20 else f"{value:.2f}", 'dx="-8" dy="4" text-anchor="end"')

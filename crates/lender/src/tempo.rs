@@ -17,6 +17,8 @@ const TURNS_PER_SECOND_ON_LINK: u64 = 4000;
 const MIN_TURN_BYTES: usize = 16 << 10;
 const PREFETCH_TURNS_PER_DEMAND_READ: usize = 4;
 const MIN_PREFETCH_TURN_BYTES: usize = 512;
+/// A pull's turn is as long as this many. The job's own reads would otherwise take half the link that it is to relieve.
+const TURNS_PER_PULL_TURN: usize = 4;
 const POLL_AFTER_REQUEST: Duration = Duration::from_millis(4);
 /// Below this a page takes longer on the link than a thread does to wake, so polling gains little.
 const MIN_POLLED_BYTES_PER_S: u64 = 64 << 20;
@@ -47,7 +49,8 @@ impl Tempo {
             Queue::Data(_, Class::Prefetch) => self.demand_read_bytes / PREFETCH_TURNS_PER_DEMAND_READ,
             _ => MIN_TURN_BYTES,
         };
-        self.link_turn_bytes.clamp(least_bytes.clamp(MIN_PREFETCH_TURN_BYTES, MIN_TURN_BYTES), TURN_BYTES)
+        let bytes = self.link_turn_bytes.clamp(least_bytes.clamp(MIN_PREFETCH_TURN_BYTES, MIN_TURN_BYTES), TURN_BYTES);
+        if matches!(queue, Queue::Pull(_)) { TURN_BYTES.min(TURNS_PER_PULL_TURN * bytes) } else { bytes }
     }
 }
 
