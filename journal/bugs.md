@@ -25,7 +25,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - A gather whose scout predicted nothing paid a round trip for every access and never gave up. Found by the checker: `check long`, `read_tile` in `rust.random`. "Bound each thread's loans, try buffers again after a pause, and let a blind gather give up"
 - A held line that was evicted all the same came back whole at every fault, unseen by its tile. Found by the sections' model test, which ran for over four minutes. "Fault a line in by pages once it has been evicted against a hint"
 - Wrongly planned tiles over 64 cursors thrashed for over two minutes. Found by the checker: `check long`, seeds 1006, 2002 and 3002, `partition` in `c.random` and `rust.random`. [The cure](sections-wrong-tiles.md): "Make a tile pay for its lines with the pages that it uses"
-- **Open.** Under a random plan, replacing a list of 32,768 small objects took one thread 58 s and another over 120 s, on crowded cores; the cause is not known. Found by the checker: `check long`, seed 1053, `build_list` in `rust.random`. It did not recur in 4,576 faults on machines that ran nothing else.
+- Under a random plan, replacing a list of 32,768 small objects took minutes on crowded cores. Found by the checker: `check long`, seed 1053, `build_list` in `rust.random`. That run was not reproduced, but under random plan 2 the same operations showed a likely cause: a scout read on through an arena's uncommitted addresses, at a fault for each page. The mend took 343,933 faults down to 608. "Keep a scout within what an arena has committed"
 - The pass called the runtime's functions by declarations that LLVM's linker had dropped as unused, so no nest could be rewritten. Found by the first tuning of the core jobs. "Reach the runtime only through fast paths, and hint the sweeps of untuned loops"
 - A tile on an arena that the same nest gathered from mapped a whole line for each stray load. Found by running `mutual_friends`. "Let loads join a busier gather of their object, and share the lines of its scans"
 - A new-handler ran while the loop that had called `operator new` still held buffered stores. Found by reading which calls the pass trusts. "Empty a loop's buffers before a refused allocation returns"

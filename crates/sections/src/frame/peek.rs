@@ -51,14 +51,15 @@ impl Frame {
                 }
                 object.range()
             };
-            if range.len() <= MOST_UNWATCHED_BYTES
-                || object.is_kept()
-                || object.committed_bytes() <= MOST_UNWATCHED_BYTES
-            {
+            // An arena's addresses go on far beyond what it has committed, and each page there would fault.
+            let committed_end = object.range().start + object.committed_bytes();
+            let line_end = (address + port.width()).next_multiple_of(LINE_BYTES);
+            let range = range.start..range.end.min(committed_end.max(line_end));
+            if range.len() <= MOST_UNWATCHED_BYTES || object.is_kept() {
                 in_place(range)
             } else {
                 let near = if self.scouts.caution.may_fault(job.cache.fault_count(), job.now()) {
-                    address & !(LINE_BYTES - 1)..(address + port.width()).next_multiple_of(LINE_BYTES)
+                    address & !(LINE_BYTES - 1)..line_end
                 } else {
                     job.cache.mapped_around(address)
                 };
