@@ -1,0 +1,25 @@
+# The journal
+
+One file for each decision: the problem, what was tried with its numbers, what failed, and why we chose. Each was written when
+the decision was made, so [ARCHITECTURE.md](../ARCHITECTURE.md) is the place for the code as it is. Read that first.
+
+## Start with these
+
+1. [study-random-access](study-random-access.md) and [study-streams-and-faults](study-streams-and-faults.md): the measurements from which the design follows.
+2. [main-job](main-job.md): the headline's history, and where the time goes.
+3. [sections-gathers](sections-gathers.md) and [pass-scouts](pass-scouts.md): the hardest problem, random access, and the designs that lost.
+4. [sections-claims](sections-claims.md): why a wrong plan cannot give a wrong answer.
+5. [store-fencing-and-repair](store-fencing-and-repair.md): why a failed lender cannot either.
+6. [what-each-technique-is-worth](what-each-technique-is-worth.md): each mechanism, switched off in turn.
+7. [bugs](bugs.md): what the checks found. Lines marked **Open** are still so.
+
+## The rest, by the first word of their names
+
+| To learn about | Read |
+|---|---|
+| building and tuning a program | `driver-*`, `profile-*`, `plan-*`, `pass-*`, and [study-toolchain](study-toolchain.md) |
+| what runs inside a job | `runtime-*`, `heap-*`, `cache-*`, `sections-*` |
+| the network and the cluster | `store-*`, `transport-*`, `cluster-*` |
+| how we know that it is right | `checker-*`, [store-simulator](store-simulator.md), [differential-fuzzer](differential-fuzzer.md) |
+| programs that were not written for us | `generality-*`, [pass-corpus](pass-corpus.md) |
+| many jobs at once | `fleet-*`, [scale-to-the-target](scale-to-the-target.md) |

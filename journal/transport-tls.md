@@ -1,0 +1,45 @@
+# TLS without certificates, under event loops that do not know of it
+
+A heap crossed the network in the clear, and anyone on the path could take over a connection after its handshake. TLS had to
+cover four kinds of connection (data, commands, relays, repairs), and cost nothing when it is off.
+
+## Who is believed
+
+Only the last was built; the others fell on paper.
+
+| Option | Against it |
+|---|---|
+| Certificates, as for etcd | One more thing to issue and renew for each lender, and it would prove less than the secret does. |
+| A switch on both ends, and TLS from the first byte | Peers that disagree hang or see garbage, and another version cannot be named. Every job needs the setting. |
+| The kernel's TLS | The kernel that we test on has none. It would save rustls's copies, and is the next thing to try. |
+| **The lender's challenge asks for it; both ends derive a key from the secret** | A job cannot insist, so `farside doctor` has to catch a lender that was left out. |
+
+rustls has no external pre-shared keys, so the derived key is an Ed25519 key that both ends show and pin.
+
+## What a write means
+
+Three event loops believe that a byte which a write took is with the kernel, and that a short read has emptied the socket. A
+usual TLS stream breaks both: it keeps encrypted bytes that want a flush, and decrypted ones that `poll` cannot see. Rather than
+teach each loop, [the tunnel](../crates/transport/src/tls/mod.rs) counts a byte as taken when its whole record has been sent. The
+lender's loops did not change, and the job's ask one question more before they sleep.
+
+## What it costs
+
+`cargo bench -p farside-store -- --tls`: one thread and four lenders. The machine was busy (load 28) and the runs had idle
+priority, so these are the best of seven alternating series, each a median of five. Their medians were up to five times as high.
+
+| Job's time / lenders' time | Before this change | TLS off | TLS on |
+|---|---|---|---|
+| read in 256 KiB, s/GB | 0.16 / 0.33 | 0.15 / 0.32 | 0.34 / 0.52 |
+| write in 256 KiB, relayed, s/GB | 0.28 / 0.88 | 0.30 / 0.81 | 0.46 / 1.68 |
+| write in 256 KiB, to both, s/GB | 0.41 / 0.61 | 0.43 / 0.59 | 0.81 / 1.12 |
+| gather of 4,096 x 8 B, ns an element | 4.0 / 17.0 | 3.6 / 15.9 | 5.7 / 20.9 |
+| one element, µs a round | 8.9 / 6.6 | 10.1 / 6.2 | 10.7 / 10.2 |
+
+So each end that encrypts or decrypts a gigabyte pays 0.2 to 0.3 s for it. A relayed write has three such ends on lenders.
+
+At 1 GiB in 164 MiB, with 4 threads and 6 lenders, `pagerank` and `rollup` gave the same answers and kept the same peak. The tunnels
+took 3 to 5 MiB of the budget. The lenders' busy time for `pagerank` rose from 6.2-8.9 s to 11.0-13.6 s; the jobs' own CPU times
+were too noisy to compare (12.1-16.0 s against 14.8-19.8 s). The slowdown of the main job under TLS has not been measured on a quiet machine.
+
+The checker's short form found no violation in 44 faults with `FARSIDE_TLS=true`, and `make soak` repeats that.
