@@ -134,6 +134,9 @@ pub struct Access {
     pub column_offset: u32,
     /// Fields: the bytes of its column.
     pub column_width: u32,
+    /// Gather: if not [`NO_SCOUT`], the real loop never makes this access. It is an earlier loop's scout that asks, through
+    /// it, for lines that the section's own scout is likely to want later.
+    pub forecaster: u32,
 }
 
 /// Addresses that an access may use without calling the runtime, and where their bytes are.
@@ -173,6 +176,8 @@ pub struct Window {
     pub frame: usize,
     /// 112: the runtime's own: the window's index there.
     pub index: usize,
+    /// 120: the scouts' own, in a forecast's window: the address from which row numbers count.
+    pub origin: usize,
 }
 
 /// One gathered line.

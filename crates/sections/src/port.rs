@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::ptr::NonNull;
 
-use farside_abi::{Access, TraceHead, Traced, View, Window};
+use farside_abi::{Access, NO_SCOUT, TraceHead, Traced, View, Window};
 
 /// What a window without buffers looks at: one cursor that matches no far address, or an empty index; and an empty trace.
 static NO_TABLE: [usize; 6] = [0; 6];
@@ -61,6 +61,11 @@ impl Port {
 
     pub fn stores(self) -> bool {
         self.access.stores != 0
+    }
+
+    /// The scout whose forecasts it is for, if it is.
+    pub fn forecaster(self) -> Option<usize> {
+        (self.access.forecaster != NO_SCOUT).then_some(self.access.forecaster as usize)
     }
 
     pub fn edit<R>(self, change: impl FnOnce(&mut Window) -> R) -> R {

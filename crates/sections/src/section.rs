@@ -29,6 +29,7 @@ pub(crate) struct Section {
     pub spec: &'static farside_abi::Section,
     pub ports: Vec<Port>,
     pub writes: bool,
+    forecaster: Option<usize>,
     pub buffers: Option<Box<dyn Buffers>>,
     /// The object that it claimed last.
     pub claimed: Range<usize>,
@@ -50,6 +51,7 @@ impl Section {
         Self {
             spec,
             writes: ports.iter().any(|port| port.stores()),
+            forecaster: ports.iter().find_map(|port| port.forecaster()),
             ports,
             buffers: None,
             claimed: 0..0,
@@ -67,6 +69,13 @@ impl Section {
 
     pub fn scout(&self) -> Option<usize> {
         (self.spec.scout != NO_SCOUT).then_some(self.spec.scout as usize)
+    }
+
+    /// The buffers that a scout fills for it, if it has claimed an object.
+    pub fn fed_by(&mut self, scout: usize) -> Option<&mut dyn Buffers> {
+        let (is_own, is_forecast) = (self.scout() == Some(scout), self.forecaster == Some(scout));
+        let buffers = self.buffers.as_deref_mut().filter(|_| !self.claimed.is_empty())?;
+        if is_own { Some(buffers) } else { buffers.forecast().filter(|_| is_forecast) }
     }
 
     fn intent(&self) -> Intent {

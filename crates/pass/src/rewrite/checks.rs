@@ -29,6 +29,8 @@ pub struct Check {
     pub offset: u32,
     /// If not, the real loop skips it, and the window is there for a scout.
     pub active: bool,
+    /// The earlier scout whose forecasts it is for, if it is.
+    pub forecaster: Option<usize>,
 }
 
 /// A nest's sections and checks.
@@ -108,6 +110,12 @@ impl Layout {
         })
     }
 
+    /// Adds a twin of a gather's check, for the forecasts of a scout.
+    pub fn add_forecast(&mut self, check: usize, scout: usize) -> usize {
+        self.checks.push(Check { parts: Vec::new(), active: false, forecaster: Some(scout), ..self.checks[check] });
+        self.checks.len() - 1
+    }
+
     /// The section that serves an access.
     pub fn section_of(&self, access: &Access) -> Option<usize> {
         self.place(access).map(|(check, _)| self.checks[check].section)
@@ -148,6 +156,7 @@ impl Layout {
                     stores: true,
                     offset: 0,
                     active: false,
+                    forecaster: None,
                 });
             }
             for access in Access::of(instruction) {
@@ -231,7 +240,7 @@ impl Layout {
         let stores = parts.iter().any(|(access, _)| access.writes());
         let members = parts.iter().filter_map(|(access, _)| self.member(run.section, access));
         let offset = members.map(|member| member.offset).min().unwrap_or(0);
-        self.checks.push(Check { section: run.section, parts, width, stores, offset, active });
+        self.checks.push(Check { section: run.section, parts, width, stores, offset, active, forecaster: None });
     }
 
     /// A scatter's log has entries of one width, which is known only now that stores have been joined.

@@ -42,6 +42,7 @@ fn access(unit: Unit, layout: &Layout, check: &Check) -> Value {
     let (column_offset, column_width) = column.copied().unwrap_or_default();
     let is_atomic = section.kind == Kind::Scatter && check.parts.iter().any(|(access, _)| access.is_atomic());
     let stores = if is_atomic { ATOMIC_STORE } else { check.stores.into() };
-    let numbers = [stores, check.width, check.offset, column_offset, column_width].map(|n| unit.i32(n));
+    let forecaster = check.forecaster.and_then(|scout| u32::try_from(scout).ok()).unwrap_or(NO_SCOUT);
+    let numbers = [stores, check.width, check.offset, column_offset, column_width, forecaster].map(|n| unit.i32(n));
     unit.constant_struct(&[&[index(unit, check.section)][..], &numbers].concat())
 }

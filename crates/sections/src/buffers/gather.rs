@@ -9,7 +9,8 @@ use std::ops::Range;
 
 use farside_abi::{MAX_WIDTH, Section};
 
-use super::space::{FEWEST_LINES, Full, Space};
+use super::forecast::Forecast;
+use super::space::{FEWEST_LINES, Full, Source, Space};
 use super::strays::Strays;
 use super::{Ask, Buffers, Peeked, Served};
 use crate::job::Job;
@@ -25,6 +26,7 @@ pub(super) struct Gather {
     space: Space,
     other: Option<Space>,
     faces_ahead: bool,
+    forecast: Option<Forecast>,
     strays: Strays,
 }
 
@@ -36,8 +38,9 @@ impl Gather {
         }
         tally.set_line(line_bytes);
         let (space, strays) = (Space::new(job, line_bytes, FEWEST_LINES, tally)?, Strays::default());
-        let gather =
-            Self { job, tally, ports: ports.to_vec(), line_bytes, space, other: None, faces_ahead: false, strays };
+        let (forecasts, ports): (Vec<Port>, _) = ports.iter().partition(|port| port.forecaster().is_some());
+        let forecast = (!forecasts.is_empty()).then(|| Forecast::new(job, line_bytes, forecasts, tally));
+        let gather = Self { job, tally, ports, line_bytes, space, other: None, faces_ahead: false, forecast, strays };
         gather.open_windows();
         Some(gather)
     }
@@ -79,8 +82,11 @@ impl Buffers for Gather {
             .map_or(Served::Refused, |place| Served::Unforeseen(place + (ask.address - line)))
     }
 
-    fn peek(&mut self, ask: &Ask, _: bool) -> Peeked {
+    fn peek(&mut self, ask: &Ask, now: bool) -> Peeked {
         let Some(line) = self.line_of(ask) else { return Peeked::Later };
+        if let Some(forecast) = self.forecast.as_mut().filter(|_| ask.port.forecaster().is_some()) {
+            return forecast.peek(ask, now);
+        }
         match self.space.peek(line, ask.order, &ask.object) {
             Ok(place) => place.map_or(Peeked::Later, |place| Peeked::At(place + (ask.address - line))),
             Err(Full) => Peeked::Full,
@@ -91,10 +97,13 @@ impl Buffers for Gather {
 
     fn clear(&mut self) {
         std::iter::once(&mut self.space).chain(&mut self.other).for_each(|space| space.empty(space.used()));
+        self.forecast.iter_mut().for_each(Forecast::clear);
     }
 
     fn is_fragile(&self) -> bool {
-        self.space.lines.fragile || self.other.as_ref().is_some_and(|other| other.lines.fragile)
+        self.space.lines.fragile
+            || self.other.as_ref().is_some_and(|other| other.lines.fragile)
+            || self.forecast.as_ref().is_some_and(Forecast::is_fragile)
     }
 
     fn prefers_tile(&self) -> bool {
@@ -113,13 +122,15 @@ impl Buffers for Gather {
         }
         self.space.empty(lines + lines / 4);
         (self.space.iterations, self.space.overflowed) = (iterations, false);
+        self.forecast.iter_mut().for_each(Forecast::reclaim);
     }
 
     fn face_ahead(&mut self, ahead: bool) -> bool {
         if ahead == self.faces_ahead {
             return true;
         }
-        if self.other.is_none() {
+        // A forecast's lines are reclaimed when a window begins, so no other window may be using them.
+        if self.other.is_none() && self.forecast.is_none() {
             self.other = Space::new(self.job, self.line_bytes, self.space.capacity, self.tally);
         }
         let Some(other) = &mut self.other else { return false };
@@ -129,16 +140,18 @@ impl Buffers for Gather {
         true
     }
 
+    fn forecast(&mut self) -> Option<&mut dyn Buffers> {
+        Some(self.forecast.as_mut()?)
+    }
+
     fn promote(&mut self) {
         self.face_ahead(true);
         self.faces_ahead = false;
     }
 
     fn send(&mut self) -> bool {
-        let before = self.space.lines.used();
-        let sent = self.space.request();
-        self.strays.foreseen(self.space.lines.used() - before);
-        sent
+        self.strays.foreseen(self.space.trace.unrequested());
+        self.space.request(self.forecast.as_mut().map(|forecast| forecast as &mut dyn Source))
     }
 
     fn seal(&mut self) {

@@ -2,6 +2,7 @@
 
 mod by_slab;
 mod cursor;
+mod forecast;
 mod gather;
 mod indexed;
 mod lines;
@@ -72,6 +73,11 @@ pub(crate) trait Buffers {
     /// Turns its windows, and the calls of a scout, to a second set of buffers, or back. False if it can have none.
     fn face_ahead(&mut self, _ahead: bool) -> bool {
         true
+    }
+
+    /// The part of it that an earlier loop's scout fills.
+    fn forecast(&mut self) -> Option<&mut dyn Buffers> {
+        None
     }
 
     /// Makes the second set the real loop's.

@@ -30,6 +30,12 @@ pub(super) struct Space {
     _memory: Loan,
 }
 
+/// Lines that are local already, and stay where they are until the space is emptied.
+pub(super) trait Source {
+    /// Gives their places to the wants that it has. Returns the indices of the others.
+    fn serve(&mut self, wants: &mut [Traced]) -> Vec<usize>;
+}
+
 /// There is no room to want another line.
 pub(super) struct Full;
 
@@ -119,9 +125,16 @@ impl Space {
     }
 
     /// Queues requests for what the round wanted. False if that was nothing.
-    pub fn request(&mut self) -> bool {
+    pub fn request(&mut self, source: Option<&mut dyn Source>) -> bool {
         let wants = self.trace.take_round();
-        self.lines.request(wants);
+        if let Some(source) = source {
+            let unforeseen = source.serve(wants);
+            let mut rest: Vec<_> = unforeseen.iter().map(|&index| wants[index]).collect();
+            self.lines.request(&mut rest);
+            unforeseen.into_iter().zip(rest).for_each(|(index, traced)| wants[index] = traced);
+        } else {
+            self.lines.request(wants);
+        }
         !wants.is_empty()
     }
 

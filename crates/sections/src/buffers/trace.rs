@@ -76,6 +76,11 @@ impl Trace {
         unsafe { (&mut *span(self.first() as usize, len + 1), &mut *span(orders as usize, len)) }
     }
 
+    pub fn entries(&self) -> &[Traced] {
+        // SAFETY: as above.
+        unsafe { &*span(self.first() as usize, self.len()) }
+    }
+
     pub fn clear(&mut self) {
         let head = self.head();
         (head.cursor, head.len, head.room) = (PARKING.as_ptr(), 0, 0);

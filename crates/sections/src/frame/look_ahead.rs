@@ -99,11 +99,11 @@ impl Scouting<'_> {
                 self.run(scout, usize::MAX, false);
                 continue;
             }
-            if frame.gathers().any(|buffers| !buffers.has_arrived()) {
+            if frame.fed_by(scout).any(|buffers| !buffers.has_arrived()) {
                 for other in 0..frame.scouts.leads.len() {
                     self.frame().scouts.leads[other].has_moved |= self.step_ahead(other, SLICE_ITERATIONS);
                 }
-                self.frame().gathers().for_each(|buffers| buffers.receive());
+                self.frame().fed_by(scout).for_each(|buffers| buffers.receive());
             }
             if phase == Phase::Done {
                 return self.frame().fed_by(scout).for_each(|buffers| buffers.seal());
@@ -160,17 +160,8 @@ impl Scouting<'_> {
 }
 
 impl Frame {
-    fn gathers(&mut self) -> impl Iterator<Item = &mut Box<dyn Buffers>> {
-        let gathers = self.sections.iter_mut().filter(|section| section.spec.kind == Kind::Gather);
-        gathers.flat_map(|section| &mut section.buffers)
-    }
-
-    fn fed_by(&mut self, scout: usize) -> impl Iterator<Item = &mut Box<dyn Buffers>> {
-        let fed = self
-            .sections
-            .iter_mut()
-            .filter(move |section| section.scout() == Some(scout) && !section.claimed.is_empty());
-        fed.flat_map(|section| &mut section.buffers)
+    fn fed_by(&mut self, scout: usize) -> impl Iterator<Item = &mut dyn Buffers> {
+        self.sections.iter_mut().filter_map(move |section| section.fed_by(scout))
     }
 
     fn stride(&mut self, scout: usize) -> Stride {

@@ -191,6 +191,13 @@ impl<'a> Emitter<'a> {
                     self.variables.want(&builder, target);
                 }
             }
+            for origin in self.route.origins.iter().filter(|origin| is_main && origin.target.instruction == instruction)
+            {
+                self.variables.note_origin(&builder, origin);
+            }
+            for forecast in self.route.forecasts.iter().filter(|forecast| is_main && forecast.store == instruction) {
+                self.variables.forecast(&builder, forecast);
+            }
         }
         if is_main {
             self.want_lists(&builder, block, pass);

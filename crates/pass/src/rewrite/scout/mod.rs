@@ -6,6 +6,7 @@
 
 mod emit;
 mod fixed;
+mod forecast;
 mod lists;
 mod records;
 mod region;
@@ -38,7 +39,8 @@ pub struct Scout {
 
 /// Writes the scouts of a nest, and notes in the layout which sections they feed and which windows they use.
 pub fn build(loops: &Loops, nest: &Loop, advice: &Advice, layout: &mut Layout) -> Vec<Scout> {
-    let routes = route::choose(loops, nest, advice, layout);
+    let mut routes = route::choose(loops, nest, advice, layout);
+    forecast::link(loops, &mut routes, layout);
     // A scout's slot comes after all the windows, so those must be settled first.
     routes.iter().for_each(|route| route.reserve_windows(layout));
     let first_slot = layout.checks.len();

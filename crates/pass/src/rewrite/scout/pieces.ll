@@ -238,6 +238,18 @@ slow:
   ret ptr %found
 }
 
+define linkonce_odr hidden ptr @farside.origin(ptr %w) alwaysinline nounwind {
+  %field = getelementptr i8, ptr %w, i64 120
+  %origin = load ptr, ptr %field, align 8
+  ret ptr %origin
+}
+
+define linkonce_odr hidden void @farside.set_origin(ptr %w, ptr %origin) alwaysinline nounwind {
+  %field = getelementptr i8, ptr %w, i64 120
+  store ptr %origin, ptr %field, align 8
+  ret void
+}
+
 ; A scattered store, or a random tile's access. If it is resident, the processor prefetches it.
 define linkonce_odr hidden void @farside.want(ptr %w, ptr %address, i32 %order) alwaysinline nounwind {
   %view = getelementptr i8, ptr %w, i64 64

@@ -3,6 +3,7 @@
 //! The loop's own state must not depend on gathered values, or there would be nothing to run ahead with; and one
 //! entry must bring enough accesses to fill a request. The innermost loop that has both is the cheapest to replay.
 
+use super::forecast::{Forecast, Origin};
 use super::lists::List;
 use super::region::Region;
 use super::slice::Slice;
@@ -26,6 +27,9 @@ pub struct Route<'a> {
     pub lists: Vec<List<'a>>,
     /// The branches at which the real loop ends by counting.
     pub ends: Vec<Value>,
+    /// What it forecasts for later loops, and what it tells earlier ones for their forecasts.
+    pub forecasts: Vec<Forecast>,
+    pub origins: Vec<Origin>,
 }
 
 impl<'a> Route<'a> {
@@ -36,6 +40,7 @@ impl<'a> Route<'a> {
         for list in &self.lists {
             list.inputs.iter().for_each(|&input| slice.demand(input, list.preheader));
         }
+        self.forecasts.iter().for_each(|forecast| slice.demand(forecast.store.operand(0), block_of(forecast.store)));
         self.demand_ends(&mut slice);
         slice
     }
@@ -168,7 +173,14 @@ impl<'a> Chooser<'a, '_> {
         let lists = self.take_lists(&region, &mut targets);
         let exits = region.blocks.iter().map(|block| block.terminator());
         let ends = exits.filter(|&branch| !runs_on && self.is_counted_exit(&region, branch)).collect();
-        (!targets.is_empty() || !lists.is_empty()).then_some(Route { region, targets, lists, ends })
+        (!targets.is_empty() || !lists.is_empty()).then_some(Route {
+            region,
+            targets,
+            lists,
+            ends,
+            forecasts: Vec::new(),
+            origins: Vec::new(),
+        })
     }
 
     fn section(&self, target: &Access) -> &Section {

@@ -7,6 +7,7 @@
 //! given out, for that may be stale when a suspended iteration resumes.
 
 use super::fixed::Cell;
+use super::forecast::{Forecast, Origin};
 use super::lists::List;
 use super::region::{Region, is_comparison};
 use super::route::reads;
@@ -139,6 +140,31 @@ impl<'a> Variables<'a> {
         self.shape(check).want_list(builder, window, start, self.order(builder), bytes)
     }
 
+    /// Tells an earlier scout where the array of a target starts.
+    pub fn note_origin(&mut self, builder: &Builder, origin: &Origin) {
+        let (address, offset) =
+            (self.read(builder, origin.target.address()), self.scaled(builder, origin.index, -origin.scale));
+        let (_, _, start, _) = self.locate(builder, &origin.target, builder.offset(address, offset));
+        call(builder, "farside.set_origin", &[self.window(builder, origin.check), start]);
+    }
+
+    /// Asks for a line on behalf of a later loop.
+    pub fn forecast(&mut self, builder: &Builder, forecast: &Forecast) {
+        let window = self.window(builder, forecast.check);
+        let offset = self.scaled(builder, forecast.store.operand(0), forecast.scale);
+        let start = builder.offset(call(builder, "farside.origin", &[window]), offset);
+        self.shape(forecast.check).want(builder, window, start, self.order(builder));
+    }
+
+    fn scaled(&mut self, builder: &Builder, index: Value, scale: i64) -> Value {
+        let index = builder.to_i64(builder.freeze(self.read(builder, index)));
+        builder.binary(Opcode::LLVMMul, index, builder.unit().i64(scale.cast_unsigned()))
+    }
+
+    fn window(&self, builder: &Builder, check: usize) -> Value {
+        slot(builder, self.function.parameters()[0], check)
+    }
+
     pub fn read(&mut self, builder: &Builder, value: Value) -> Value {
         let value = self.region.resolve(value);
         if !value.is_instruction() && !value.is_argument() {
@@ -197,7 +223,7 @@ impl<'a> Variables<'a> {
     /// The check of an access, its window, the first byte that it covers, and the access's distance from that.
     fn locate(&self, builder: &Builder, access: &Access, address: Value) -> (usize, Value, Value, i64) {
         let (check, distance) = self.layout.place(access).expect("windows were reserved");
-        let (window, distance) = (slot(builder, self.function.parameters()[0], check), i64::from(distance));
+        let (window, distance) = (self.window(builder, check), i64::from(distance));
         (check, window, shift(builder, builder.freeze(address), -distance), distance)
     }
 
