@@ -19,6 +19,8 @@ use crate::transition::LineGuard;
 
 /// Slabs this small find room in a cluster that is nearly full.
 const SMALL_SLAB_LINES: usize = 4;
+/// A planned stripe is wide enough for so many busy cores.
+const CORES_PER_STRIPE: usize = 4;
 
 /// Why an allocation failed.
 #[derive(Debug, thiserror::Error)]
@@ -88,6 +90,8 @@ impl Cache {
         let lines = lines.ok_or(AllocError::NoAddresses(spec.address_bytes))?;
         let id = space.free_ids.pop().unwrap_or_else(|| narrow(space.reservations.len() + 1));
         let ObjectSpec { stripe_width, site, density, .. } = spec;
+        let stripe_width =
+            (stripe_width * self.cores.div_ceil(CORES_PER_STRIPE)).min(self.store.stripe_width(0).max(stripe_width));
         let reservation =
             Reservation { placement: Placement::new(stripe_width), stripe_width, extents: BTreeMap::new() };
         space.reservations.insert(id, reservation);

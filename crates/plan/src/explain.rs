@@ -53,7 +53,7 @@ impl Display for SiteTable<'_> {
             write!(f, "{:width$}  {peak:6.1}%  {time:6.0}%  {:13.2}  {kinds}", site.label, site.density)?;
             match site.stripe_width {
                 0 => writeln!(f)?,
-                pairs => writeln!(f, "; kept on {} lenders", 2 * u64::from(pairs))?,
+                pairs => writeln!(f, "; kept on {} lenders for each four cores", 2 * u64::from(pairs))?,
             }
         }
         match sites.len().saturating_sub(self.limit) {

@@ -28,7 +28,7 @@ pub struct SitePlan {
     pub lifetime_share: f32,
     /// Accesses for each byte that it held at its peak.
     pub density: f32,
-    /// How many lender pairs each object is striped over; 0 is as many as is useful.
+    /// How many lender pairs each object is striped over, for each four of the job's cores; 0 is as many as is useful.
     pub stripe_width: u32,
 }
 

@@ -31,6 +31,8 @@ use sites::{Sites, Tag};
 const SHORT_BATCH_TRIPS: u64 = 4096;
 /// The lender pairs for an object that is gathered in such batches.
 const NARROW_STRIPE: u32 = 1;
+/// The same for one whose gathers follow from each other: every round costs a send to each lender, however small it is.
+const CHAIN_STRIPE: u32 = 2;
 
 /// Plans the program that `outlines` describe. Whatever in `profile` does not match them is ignored.
 pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
@@ -47,9 +49,9 @@ pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
             let choice = Choice::new(&group, &sites);
             for access in &group.members {
                 let pattern = choice.pattern(access);
-                let short_batches =
-                    matches!(pattern, Pattern::Gather { .. }) && in_short_batches(function, access, &accesses);
-                uses[access.site.index()].add(access, short_batches);
+                let is_gathered = matches!(pattern, Pattern::Gather { .. });
+                let short_batches = is_gathered && in_short_batches(function, access, &accesses);
+                uses[access.site.index()].add(access, short_batches, is_gathered && is_chained(access, &accesses));
                 insert(&mut planned, access, &choice, number);
             }
         }
@@ -64,7 +66,7 @@ pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
             peak_share: share(site.peak_bytes / sites.peak_bytes()),
             lifetime_share: share(site.lifetime_share),
             density: ratio(used.touches / site.peak_bytes),
-            stripe_width: if used.in_short_batches * 2.0 > used.at_random { NARROW_STRIPE } else { 0 },
+            stripe_width: used.stripe_width(),
         })
         .collect();
     twins::adopt(&mut plan, profile, outlines);
@@ -77,14 +79,32 @@ struct SiteUse {
     touches: f64,
     at_random: f64,
     in_short_batches: f64,
+    in_chains: f64,
 }
 
 impl SiteUse {
-    fn add(&mut self, access: &FarAccess, short_batches: bool) {
+    fn add(&mut self, access: &FarAccess, short_batches: bool, chained: bool) {
         self.touches += access.touches;
         self.at_random += if matches!(access.shape, Shape::Random { .. }) { access.touches } else { 0.0 };
         self.in_short_batches += if short_batches { access.touches } else { 0.0 };
+        self.in_chains += if chained { access.touches } else { 0.0 };
     }
+
+    fn stripe_width(&self) -> u32 {
+        if self.in_short_batches * 2.0 > self.at_random {
+            NARROW_STRIPE
+        } else if self.in_chains * 3.0 > self.at_random {
+            CHAIN_STRIPE
+        } else {
+            0
+        }
+    }
+}
+
+/// Whether the access's address comes from another random access to its own site, as in a hash table or a list.
+fn is_chained(access: &FarAccess, far: &[FarAccess]) -> bool {
+    let is_link = |other: &&FarAccess| other.site == access.site && matches!(other.shape, Shape::Random { .. });
+    far.iter().filter(is_link).any(|other| access.outline.feeders.contains(&other.index))
 }
 
 /// Whether the access's addresses come from a short local array, past whose end there is nothing to look ahead to.

@@ -205,6 +205,15 @@ fn a_gather_fed_by_a_short_local_array_narrows_its_stripe() {
 }
 
 #[test]
+fn a_site_whose_gathers_follow_from_each_other_narrows_its_stripe() {
+    let mut probes = Case::new().word(Load, 0, random()).word(Load, 0, random());
+    let stripes = |case: &Case| case.plan_with(&[]).sites.iter().map(|site| site.stripe_width).max();
+    assert_eq!(stripes(&probes), Some(0));
+    probes.outline.accesses[1].feeders = vec![0];
+    assert_eq!(stripes(&probes), Some(super::CHAIN_STRIPE));
+}
+
+#[test]
 fn a_small_site_stays_untagged() {
     let mut case = Case::new().word(Load, 0, sweep(8)).word(Load, 1, sweep(8));
     case.profile.timeline.iter_mut().for_each(|snapshot| snapshot.live_bytes.extend([(1, HEAP_BYTES / 10_000)]));

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Barrier;
 
 use compiled::{Loop, Step};
-use farside_abi::{Access, Kind, LINE_BYTES, Section};
+use farside_abi::{Access, Kind, LINE_BYTES, NO_SCOUT, Section};
 use farside_cache::{Cache, ObjectSpec};
 use farside_store::testing::LocalCluster;
 use fastrand::Rng;
@@ -50,7 +50,7 @@ fn random_loop(rng: &mut Rng) -> Loop {
         let aligned = writes || rng.bool();
         let mut add = |stores: bool, offset| {
             let (stores, column_offset, column_width) = (stores.into(), offset, width);
-            accesses.push(Access { section, stores, width, offset, column_offset, column_width });
+            accesses.push(Access { section, stores, width, offset, column_offset, column_width, forecaster: NO_SCOUT });
         };
         match kind {
             Kind::Stream => (0..2).for_each(|_| add(false, 0)),
