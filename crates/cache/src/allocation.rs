@@ -9,7 +9,7 @@ use farside_store::{Placement, Refused};
 
 use crate::address::{LineId, addresses, lines_inside, lines_touched, narrow};
 use crate::cache::Cache;
-use crate::extent::{Extent, Gaps, SLAB_LINES, slab_count, slab_sizes};
+use crate::extent::{Extent, Gaps, SLAB_LINES, Stripe, slab_sizes};
 use crate::lane::Patience;
 use crate::object::{MAX_OBJECTS, Object, ObjectSpec};
 use crate::protocol::{Backing, Event, State};
@@ -188,17 +188,17 @@ impl Cache {
             }
             let room = reservation.extents.range(next..).next().map_or(limit, |(&start, _)| start) - next;
             let needed = room.min(lines.end - next);
-            // An arena takes more than it needs, so that it has few slabs and few round trips. One that is striped
-            // narrowly is gathered from, at a request a slab, and takes the most. But the excess is nobody else's to use.
-            let growth_divisor = if reservation.stripe_width == 0 { 8 } else { 2 };
-            let width = self.store.stripe_width(reservation.stripe_width).max(1);
+            let stripe = Stripe {
+                pairs: self.store.stripe_width(reservation.stripe_width).max(1),
+                is_narrow: reservation.stripe_width != 0,
+            };
             let reserved: usize = reservation.extents.values().map(|extent| extent.lines.len()).sum();
-            let generous = (reserved / growth_divisor).min(SLAB_LINES * width).clamp(needed, room);
+            let generous = stripe.growth_lines(reserved).clamp(needed, room);
             let mut attempt = |lines: usize, slabs: usize| {
                 let slabs = self.store.reserve(&slab_sizes(lines, slabs), &mut reservation.placement)?;
                 Ok(Extent::new(next..next + lines, slabs))
             };
-            let (count, small_count) = (slab_count(generous, width), needed.div_ceil(SMALL_SLAB_LINES));
+            let (count, small_count) = (stripe.slab_count(generous), needed.div_ceil(SMALL_SLAB_LINES));
             let extent = attempt(generous, count).or_else(|refused| {
                 // Small slabs only help if the cluster may hold them at all; a hopeless request is not sent twice.
                 let is_worth_it = (generous > needed || small_count > count) && needed <= 64 * SLAB_LINES;

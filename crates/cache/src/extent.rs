@@ -10,6 +10,7 @@ use crate::address::{FAR_LINES, narrow};
 
 /// Slabs of this size (64 MiB) are placed easily and repaired quickly.
 pub(crate) const SLAB_LINES: usize = 32;
+const NARROW_SLAB_LINES: usize = 2 * SLAB_LINES;
 /// A huge object has larger slabs rather than more than this many, up to the largest that the store has.
 const MANY_SLABS: usize = 256;
 const MAX_SLAB_LINES: usize = 512;
@@ -36,13 +37,34 @@ impl Extent {
     }
 }
 
-/// How many slabs `lines` should be striped over, on `width` pairs of lenders: few, for a gather sends a request to
-/// each; and the same number on every pair.
-pub(crate) fn slab_count(lines: usize, width: usize) -> usize {
-    if lines <= 2 * SLAB_LINES * width {
-        return lines.div_ceil(2).min(width);
+/// The pairs of lenders that an object is spread over.
+#[derive(Clone, Copy)]
+pub(crate) struct Stripe {
+    pub pairs: usize,
+    /// It is gathered from in many small rounds, each of which costs a request for every slab.
+    pub is_narrow: bool,
+}
+
+impl Stripe {
+    /// How many lines an arena reserves at once. More make fewer slabs and round trips, but the excess is nobody else's
+    /// to use.
+    pub fn growth_lines(self, reserved_lines: usize) -> usize {
+        if self.is_narrow {
+            reserved_lines.clamp(SLAB_LINES / 4, NARROW_SLAB_LINES * self.pairs)
+        } else {
+            (reserved_lines / 8).min(SLAB_LINES * self.pairs)
+        }
     }
-    lines.div_ceil((lines / MANY_SLABS).clamp(SLAB_LINES, MAX_SLAB_LINES)).next_multiple_of(width)
+
+    /// How many slabs `lines` should be laid over: few, and if there are many, the same number on every pair.
+    pub fn slab_count(self, lines: usize) -> usize {
+        let (fewest_lines, usual_lines) =
+            if self.is_narrow { (SLAB_LINES, NARROW_SLAB_LINES) } else { (2, SLAB_LINES) };
+        if lines <= NARROW_SLAB_LINES * self.pairs {
+            return lines.div_ceil(fewest_lines).min(self.pairs);
+        }
+        lines.div_ceil((lines / MANY_SLABS).clamp(usual_lines, MAX_SLAB_LINES)).next_multiple_of(self.pairs)
+    }
 }
 
 /// The sizes of `count` slabs that hold `lines`.
@@ -99,7 +121,7 @@ mod tests {
     #[test]
     fn every_line_has_a_place_of_its_own() {
         for (lines, width) in [(1, 6), (5, 6), (64, 1), (65, 1), (384, 6), (2049, 6), (300_000, 8)] {
-            let sizes = slab_sizes(lines, slab_count(lines, width));
+            let sizes = slab_sizes(lines, Stripe { pairs: width, is_narrow: width == 1 }.slab_count(lines));
             assert_eq!(sizes.iter().sum::<u64>(), (lines * LINE_BYTES) as u64);
             assert!(sizes.iter().all(|size| (1..=MAX_SLAB_BYTES).contains(size)));
             let extent = Extent::new(3..3 + lines, (0..narrow(sizes.len())).map(Slab).collect());
