@@ -9,9 +9,11 @@
 
 use std::time::Duration;
 
+use super::length::Length;
+
 const FIRST_ITERATIONS: usize = 256;
 const FEWEST_ITERATIONS: usize = 16;
-const MOST_ITERATIONS: usize = 16 << 10;
+const MOST_ITERATIONS: usize = 32 << 10;
 const FAR_FUEL: i64 = 1 << 20;
 const MOST_BACKOFF: u32 = 10;
 /// Misses this close together mean that the loop is not where the scout went.
@@ -63,6 +65,7 @@ pub(crate) struct Pace {
     /// The credit at the last entry or miss.
     landmark: i64,
     trial: Trial,
+ length: Length,
 }
 
 /// A cycle of stretches: one with the scout, one without, and the rest in the quicker way.
@@ -85,13 +88,14 @@ impl Pace {
             wait: 0,
             backoff: 0,
             landmark: 0,
-            trial: Trial::default(),
+            trial: Trial::default(), length: Length::new(),
         }
     }
 
     /// The buffers have gone, and will be small at first.
     pub fn start_again(&mut self) {
         (self.iterations, self.ceiling, self.used) = (FIRST_ITERATIONS, MOST_ITERATIONS, None);
+ self.length.interrupt();
         self.last = Outcome { gathered: true, ..Outcome::default() };
     }
 
@@ -107,7 +111,7 @@ impl Pace {
         self.ceiling = self.ceiling.clamp(FEWEST_ITERATIONS, MOST_ITERATIONS);
         let wanted =
             if given_up.is_some() { (2 * used).max(self.iterations / 2) } else { (2 * used).max(self.iterations) };
-        self.iterations = wanted.clamp(FEWEST_ITERATIONS, self.ceiling);
+        self.iterations = wanted.clamp(FEWEST_ITERATIONS, self.ceiling).min(self.length.next(used, now));
 
         self.wait = self.wait.saturating_sub(1);
         match end.filter(|&end| end < visited && end <= used) {
