@@ -218,19 +218,10 @@ define linkonce_odr hidden ptr @farside.append(ptr %w, ptr %address, i64 %width)
 direct:
   ret ptr %address
 look:
-  %a = ptrtoint ptr %address to i64
-  %end = add i64 %a, %width
-  %cursor = call ptr @farside.cursor(ptr %w, ptr %address, i64 %width)
-  %next = call i64 @farside.get(ptr %cursor, i64 0)
-  %hit = icmp eq i64 %next, %a
+  %hit = call i1 @farside.is_next(ptr %w, ptr %address, i64 %width)
   br i1 %hit, label %fast, label %slow, !prof !0
 fast:
-  call void @farside.set(ptr %cursor, i64 0, i64 %end)
-  %base = call i64 @farside.get(ptr %cursor, i64 8)
-  %pointer = call ptr @farside.rebase(ptr %address, i64 %base)
-  ; No processor follows a thousand cursors by itself.
-  %ahead = getelementptr i8, ptr %pointer, i64 64
-  call void @llvm.prefetch.p0(ptr %ahead, i32 0, i32 2, i32 1)
+  %pointer = call ptr @farside.append_next(ptr %w, ptr %address, i64 %width)
   ret ptr %pointer
 slow:
   %found = call ptr @farside_miss(ptr %w, ptr %address)

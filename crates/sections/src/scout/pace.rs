@@ -65,7 +65,7 @@ pub(crate) struct Pace {
     /// The credit at the last entry or miss.
     landmark: i64,
     trial: Trial,
- length: Length,
+    length: Length,
 }
 
 /// A cycle of stretches: one with the scout, one without, and the rest in the quicker way.
@@ -88,14 +88,15 @@ impl Pace {
             wait: 0,
             backoff: 0,
             landmark: 0,
-            trial: Trial::default(), length: Length::new(),
+            trial: Trial::default(),
+            length: Length::new(),
         }
     }
 
     /// The buffers have gone, and will be small at first.
     pub fn start_again(&mut self) {
         (self.iterations, self.ceiling, self.used) = (FIRST_ITERATIONS, MOST_ITERATIONS, None);
- self.length.interrupt();
+        self.length.interrupt();
         self.last = Outcome { gathered: true, ..Outcome::default() };
     }
 

@@ -6,8 +6,8 @@
 //! ```
 //!
 //! The quick copy calls nothing, so no window changes while it runs. An access whose address moves by an exact
-//! stride is inside its window if the stretch's first and last are. Any other access is still tested; where it would
-//! call the runtime, the copy hands the rest of the iteration to the checked loop.
+//! stride is inside its window if the stretch's first and last are. An array's base that the loop reloads is tested for
+//! being the same, and any other access for being in its window. If a test fails, the copy hands the rest of the iteration to the checked loop.
 
 mod prefetch;
 mod track;
@@ -21,7 +21,7 @@ use crate::analysis::{access::Access, induction::Countdown, loops::Loop, loops::
 use crate::ir::{Block, Builder, Opcode, Predicate, Value};
 use farside_abi::Kind;
 use std::collections::HashMap;
-use track::Track;
+use track::{LastSeen, Track};
 
 /// A longer loop spends too little of its time on checks to be worth a third version.
 const MOST_INSTRUCTIONS: usize = 300;
@@ -77,11 +77,11 @@ pub fn add(nest: &Checked, inner: &Loop, scout: Option<usize>) -> Block {
     let checks: Vec<_> =
         inner.instructions().into_iter().filter_map(|call| Some((call, *nest.calls.get(&call)?))).collect();
     let motions: Vec<_> = checks.iter().map(|&(call, index)| track::motion(nest, inner, call, index)).collect();
-    // An append has no test that the copy could make instead, and two could share an entry of their section's table.
+    // A track moves its entry of the section's table on only when the stretch ends, so no other append may use that.
     let can_run = |(&(_, index), motion): (&(Value, usize), &Option<_>)| {
         let section = nest.layout.checks[index].section;
         let sharing = checks.iter().filter(|&&(_, other)| nest.layout.checks[other].section == section);
-        nest.layout.sections[section].kind != Kind::Cursor || motion.is_some() && sharing.count() == 1
+        nest.layout.sections[section].kind != Kind::Cursor || motion.is_none() || sharing.count() == 1
     };
     if !motions.iter().flatten().any(|motion| motion.stride != 0) || !checks.iter().zip(&motions).all(can_run) {
         return inner.header;
@@ -91,10 +91,10 @@ pub fn add(nest: &Checked, inner: &Loop, scout: Option<usize>) -> Block {
     let (first, measuring) = (function.add_block("stretch"), function.add_block("stretch"));
     let builder = Builder::at_end(measuring);
     builder.locate_at(inner.header.first_insertion_point());
-    let tracks = checks
-        .iter()
-        .zip(motions)
-        .filter_map(|(&(call, index), motion)| Some((index, Track::new(&builder, nest, call, index, &motion?))));
+    let mut last_seen = LastSeen::default();
+    let tracks = checks.iter().zip(motions).filter_map(|(&(call, index), motion)| {
+        Some((index, Track::new(&builder, nest, call, &motion?, &mut last_seen)))
+    });
     let tracks: HashMap<_, _> = tracks.collect();
     let blocks: HashMap<_, _> = inner.blocks.iter().map(|&block| (block, function.add_block("quick"))).collect();
     let done = Builder::at_end(blocks[&inner.header]).phi(unit.int(64)).named("done");
@@ -102,6 +102,7 @@ pub fn add(nest: &Checked, inner: &Loop, scout: Option<usize>) -> Block {
 
     quick.copy_instructions();
     let margin = prefetch::insert(&quick);
+    prefetch::insert_for_streams(&quick);
     let mut limits: Vec<_> =
         checks.iter().filter_map(|(_, index)| Some(quick.tracks.get(index)?.iterations(&builder, margin))).collect();
     limits.extend(scout.map(|slot| call(&builder, "farside.credit", &[nest.frame.slot(&builder, slot)])));
@@ -110,9 +111,12 @@ pub fn add(nest: &Checked, inner: &Loop, scout: Option<usize>) -> Block {
     let length = limits.into_iter().reduce(|left, right| call(&builder, "farside.least", &[left, right]));
     let length = length.expect("there is a track").named("length");
     quick.connect(length, countdown.is_some());
-    let misses = quick.settle_checks();
+    let misses = quick.settle_checks(&builder);
 
     // Only now does the checked loop change, so that all of the above could analyse it.
+    for (call, index) in &checks {
+        quick.tracks.get(index).into_iter().for_each(|track| last_seen.record(*call, track));
+    }
     let head = Block::split_before(inner.header.first_insertion_point(), "head");
     Builder::at_end(head).jump(first);
     quick.require_residents(&Builder::at_end(first), measuring);
@@ -245,25 +249,28 @@ impl Quick<'_> {
 
     /// Replaces each check of the copy by its track, or by a test. Returns the checks that are tested, each with the
     /// unfinished block that its test leads to on a miss.
-    fn settle_checks(&mut self) -> Vec<(Value, Block)> {
+    fn settle_checks(&mut self, start: &Builder) -> Vec<(Value, Block)> {
         let mut misses = Vec::new();
         for &(original, index) in self.checks {
             let twin = self.twins[&original];
             let pointer = if let Some(track) = self.tracks.get(&index) {
+                let builder = Builder::before(twin);
+                let same = |&(part, seen): &(Value, Value)| {
+                    builder.compare(Predicate::LLVMIntEQ, builder.freeze(self.twin(part)), seen)
+                };
+                let all_same =
+                    track.steady.iter().map(same).reduce(|left, right| builder.binary(Opcode::LLVMAnd, left, right));
+                misses.extend(all_same.map(|test| (original, self.leave_unless(test, original))));
                 track.access(&Builder::before(twin), self.done)
             } else {
-                let (rest, miss) = (twin.block().expect("an instruction"), self.end(original).block());
-                let builder = Builder::at_end(Block::split_before(twin, "quick"));
-                builder.locate_at(twin);
-                let kind = self.kind(index);
-                builder.branch(track::hits(&builder, kind, twin), rest, miss).set_branch_weights(&[2000, 1]);
-                misses.push((original, miss));
-                // These find their bytes as usual; after the test, the optimiser sees that they cannot miss.
-                if matches!(kind, Kind::Stream | Kind::Fields) {
+                let (kind, window) = (self.kind(index), track::copy_window(start, self.nest.frame.slot(start, index)));
+                let hits = track::hits(&Builder::before(twin), kind, window, twin);
+                misses.push((original, self.leave_unless(hits, original)));
+                // A field is found as usual; after the test, the optimiser sees that it cannot miss.
+                if kind == Kind::Fields {
                     continue;
                 }
-                // The result must be an instruction of the copy, so that it can be shared like any other.
-                Builder::before(twin).freeze(twin.operand(1))
+                track::after_hit(&Builder::before(twin), kind, window, twin)
             };
             if !twin.ty().is_void() {
                 twin.replace_uses_with(pointer);
@@ -274,15 +281,38 @@ impl Quick<'_> {
         misses
     }
 
+    /// Makes the copy go on to the twin of a check only if `test` holds. Returns the unfinished block that it goes to
+    /// otherwise.
+    fn leave_unless(&self, test: Value, check: Value) -> Block {
+        let twin = self.twins[&check];
+        let (rest, miss) = (twin.block().expect("an instruction"), self.end(check).block());
+        let builder = Builder::at_end(Block::split_before(twin, "quick"));
+        builder.locate_at(twin);
+        builder.branch(test, rest, miss).set_branch_weights(&[2000, 1]);
+        miss
+    }
+
     fn kind(&self, check: usize) -> Kind {
         self.nest.layout.sections[self.nest.layout.checks[check].section].kind
     }
 
-    /// The copy serves gathers and scatters only in place, so it is no use while their objects are not resident.
+    /// The copy serves gathers and scatters only in place, so it is no use while their objects are not resident. It
+    /// serves appends to many cursors only in buffers.
     fn require_residents(&self, builder: &Builder, then: Block) {
-        let random = self.checks.iter().filter(|&&(_, index)| matches!(self.kind(index), Kind::Gather | Kind::Scatter));
-        let open = random.map(|&(_, index)| call(builder, "farside.is_open", &[self.nest.frame.slot(builder, index)]));
-        match open.reduce(|left, right| builder.binary(Opcode::LLVMAnd, left, right)) {
+        let requirement = |&(_, index): &(Value, usize)| {
+            let name = match self.kind(index) {
+                Kind::Gather | Kind::Scatter => "farside.is_open",
+                Kind::Cursor if !self.tracks.contains_key(&index) => "farside.is_closed",
+                _ => return None,
+            };
+            Some(call(builder, name, &[self.nest.frame.slot(builder, index)]))
+        };
+        match self
+            .checks
+            .iter()
+            .filter_map(requirement)
+            .reduce(|left, right| builder.binary(Opcode::LLVMAnd, left, right))
+        {
             Some(all_open) => builder.branch(all_open, then, self.inner.header),
             None => builder.jump(then),
         };

@@ -10,6 +10,12 @@ define linkonce_odr hidden i1 @farside.is_open(ptr %w) alwaysinline nounwind {
   ret i1 %open
 }
 
+define linkonce_odr hidden i1 @farside.is_closed(ptr %w) alwaysinline nounwind {
+  %open = call i1 @farside.is_open(ptr %w)
+  %closed = xor i1 %open, true
+  ret i1 %closed
+}
+
 define linkonce_odr hidden i1 @farside.in_rows(ptr %w, ptr %address, i64 %inverse, i64 %twos) alwaysinline nounwind {
   %row = call i64 @farside.row(ptr %w, ptr %address, i64 %inverse, i64 %twos)
   %rows = call i64 @farside.get(ptr %w, i64 8)
@@ -75,6 +81,28 @@ define linkonce_odr hidden ptr @farside.cursor(ptr %w, ptr %address, i64 %width)
   %table = inttoptr i64 %table.bits to ptr
   %cursor = getelementptr [2 x i64], ptr %table, i64 %index
   ret ptr %cursor
+}
+
+; Whether a store is the next of its cursor.
+define linkonce_odr hidden i1 @farside.is_next(ptr %w, ptr %address, i64 %width) alwaysinline nounwind {
+  %a = ptrtoint ptr %address to i64
+  %cursor = call ptr @farside.cursor(ptr %w, ptr %address, i64 %width)
+  %next = call i64 @farside.get(ptr %cursor, i64 0)
+  %hit = icmp eq i64 %next, %a
+  ret i1 %hit
+}
+
+; Moves that cursor on, and returns where the store goes.
+define linkonce_odr hidden ptr @farside.append_next(ptr %w, ptr %address, i64 %width) alwaysinline nounwind {
+  %a = ptrtoint ptr %address to i64
+  %end = add i64 %a, %width
+  %cursor = call ptr @farside.cursor(ptr %w, ptr %address, i64 %width)
+  %pointer = call ptr @farside.appended(ptr %cursor, ptr %address)
+  call void @farside.set(ptr %cursor, i64 0, i64 %end)
+  ; No processor follows a thousand cursors by itself.
+  %ahead = getelementptr i8, ptr %pointer, i64 64
+  call void @llvm.prefetch.p0(ptr %ahead, i32 0, i32 2, i32 1)
+  ret ptr %pointer
 }
 
 ; How many appends in a row, from %address on, this entry would serve.

@@ -9,10 +9,16 @@ use farside_abi::Kind;
 /// An access that runs in fewer than one in this many iterations might find its window closed, and so would keep
 /// stretches from starting.
 const SELDOM: u64 = 4;
+/// The real loop's half of a window.
+const WINDOW_WORDS: u64 = 8;
 
-/// An address that moves by exactly `stride` in each iteration.
+/// An address that moves by exactly `stride` in each iteration, for as long as its steady parts do not change.
 pub struct Motion {
+    /// Without those parts.
     form: Linear,
+    /// What the loop computes afresh each time, but is not expected to change: mostly an array's base, which it reloads
+    /// because a store might have changed it. Each has its scale.
+    steady: Vec<(Value, i64)>,
     pub stride: i64,
 }
 
@@ -24,7 +30,14 @@ pub fn motion(nest: &Checked, inner: &Loop, fast_path: Value, index: usize) -> O
     let is_certain = nest.loops.runs_every_iteration(inner, fast_path.block()?);
     let is_usual = is_certain || count >= nest.advice.runs(inner).iterations / SELDOM;
     let unit = inner.header.function().unit();
-    let form = Linear::exactly(unit, fast_path.operand(1));
+    let mut form = Linear::exactly(unit, fast_path.operand(1));
+    let is_steady = |part: Value| {
+        let is_word = part.ty().is_pointer() || part.ty().int_bits() == Some(64);
+        is_word && inner.defines(part) && induction::is_invariant(inner, part)
+    };
+    let steady = form.parts().filter(|&(part, _)| is_steady(part)).collect();
+    form.root.take_if(|root| is_steady(*root));
+    form.terms.retain(|&(term, _)| !is_steady(term));
     let stride = induction::exact_stride(unit, inner, &form)?;
     let fits = match section.kind {
         Kind::Guard | Kind::Tile | Kind::Stream => true,
@@ -41,7 +54,7 @@ pub fn motion(nest: &Checked, inner: &Loop, fast_path: Value, index: usize) -> O
         }
         Kind::Gather | Kind::Scatter => false,
     };
-    (is_usual && fits).then_some(Motion { form, stride })
+    (is_usual && fits).then_some(Motion { form, steady, stride })
 }
 
 /// The value of a form in the current iteration, as an integer.
@@ -53,20 +66,68 @@ pub fn evaluate(builder: &Builder, form: &Linear) -> Value {
     )
 }
 
-/// Whether a call of a fast path would do without the runtime, and, for a gather or a scatter, stay in place.
-pub fn hits(builder: &Builder, kind: Kind, fast_path: Value) -> Value {
-    let arguments = fast_path.arguments();
-    if kind == Kind::Fields {
-        return call(builder, "farside.in_rows", &arguments[..4]);
+/// A copy of the real loop's half of a window, which the optimiser keeps in registers. It could not hoist the window's
+/// own loads past the loop's stores, and behind stores that miss the processor's cache such loads are slow.
+pub fn copy_window(start: &Builder, window: Value) -> Value {
+    let unit = start.unit();
+    let copy = start.block().function().add_stack_slot(unit.int(64).array(WINDOW_WORDS));
+    for offset in (0..WINDOW_WORDS).map(|word| unit.i64(8 * word)) {
+        start.store(start.load(unit.int(64), start.offset(window, offset)), start.offset(copy, offset));
     }
-    let inside = call(builder, "farside.in_view", &arguments[..2]);
-    exemption(builder, kind, fast_path).map_or(inside, |exempt| builder.select(exempt, exempt, inside))
+    copy
+}
+
+/// Whether a call of a fast path would do without the runtime, and, for a gather or a scatter, stay in place.
+pub fn hits(builder: &Builder, kind: Kind, window: Value, fast_path: Value) -> Value {
+    let arguments = [&[window], &fast_path.arguments()[1..]].concat();
+    match kind {
+        Kind::Fields => call(builder, "farside.in_rows", &arguments[..4]),
+        Kind::Cursor => call(builder, "farside.is_next", &arguments),
+        _ => {
+            let inside = call(builder, "farside.in_view", &arguments[..2]);
+            exemption(builder, kind, fast_path).map_or(inside, |exempt| builder.select(exempt, exempt, inside))
+        }
+    }
+}
+
+/// What such a call then does. The result is an instruction, so that it can be shared like any other of the copy.
+pub fn after_hit(builder: &Builder, kind: Kind, window: Value, fast_path: Value) -> Value {
+    let address = fast_path.operand(1);
+    match kind {
+        Kind::Stream => call(builder, "farside.buffered", &[window, address]),
+        Kind::Cursor => call(builder, "farside.append_next", &[window, address, fast_path.operand(2)]),
+        _ => builder.freeze(address),
+    }
 }
 
 /// Whether a guard of a fixed address need not be made at all.
 fn exemption(builder: &Builder, kind: Kind, fast_path: Value) -> Option<Value> {
     let far = fast_path.arguments().get(3).copied().filter(|_| kind == Kind::Guard)?;
     Some(builder.binary(Opcode::LLVMXor, far, far.ty().constant(1)))
+}
+
+/// The values that steady parts last had in the checked loop, each in a stack slot.
+#[derive(Default)]
+pub struct LastSeen(Vec<(Value, Value, Value)>);
+
+impl LastSeen {
+    fn value(&mut self, start: &Builder, part: Value) -> Value {
+        if let Some(&(_, _, value)) = self.0.iter().find(|seen| seen.0 == part) {
+            return value;
+        }
+        let slot = start.block().function().add_stack_slot(part.ty());
+        Builder::after(slot).store(part.ty().zero(), slot);
+        let value = start.freeze(start.load(part.ty(), slot));
+        self.0.push((part, slot, value));
+        value
+    }
+
+    /// Makes the checked loop fill the slots, at each check that has those parts.
+    pub fn record(&self, fast_path: Value, track: &Track) {
+        for &(part, slot, _) in self.0.iter().filter(|seen| track.steady.iter().any(|steady| steady.0 == seen.0)) {
+            Builder::after(fast_path).store(part, slot);
+        }
+    }
 }
 
 /// The places of one access over a stretch.
@@ -83,15 +144,21 @@ pub struct Track {
     inside: Value,
     /// Whether bytes of the window that the loop never reads may be read all the same.
     is_far: Value,
+    /// The steady parts of its address, each with the value that the stretch relies on.
+    pub steady: Vec<(Value, Value)>,
 }
 
 impl Track {
-    /// Reads the window at the start of a stretch.
-    pub fn new(builder: &Builder, nest: &Checked, fast_path: Value, index: usize, motion: &Motion) -> Self {
+    /// Reads the window at the start of a stretch. Steady parts are expected to be as the checked loop `last_saw` them.
+    pub fn new(builder: &Builder, nest: &Checked, fast_path: Value, motion: &Motion, last_saw: &mut LastSeen) -> Self {
+        let index = nest.calls[&fast_path];
+        let steady: Vec<_> = motion.steady.iter().map(|&(part, _)| (part, last_saw.value(builder, part))).collect();
+        let mut form = motion.form.clone();
+        form.terms.extend(steady.iter().zip(&motion.steady).map(|(&(_, seen), &(_, scale))| (seen, scale)));
         let (unit, check) = (builder.unit(), &nest.layout.checks[index]);
         let kind = nest.layout.sections[check.section].kind;
         let window = nest.frame.slot(builder, index);
-        let address = builder.cast(Opcode::LLVMIntToPtr, evaluate(builder, &motion.form), unit.pointer());
+        let address = builder.cast(Opcode::LLVMIntToPtr, evaluate(builder, &form), unit.pointer());
         let (stride, is_far) = (unit.i64(motion.stride.cast_unsigned()), call(builder, "farside.is_far", &[address]));
         if kind == Kind::Fields {
             let direction = unit.i64(motion.stride.signum().cast_unsigned());
@@ -104,6 +171,7 @@ impl Track {
                 cursor: None,
                 inside: call(builder, "farside.rows_inside", &[window, row, direction]),
                 is_far,
+                steady,
             };
         }
         let inside = call(builder, "farside.steps_inside", &[window, address, stride]);
@@ -113,12 +181,12 @@ impl Track {
             let buffered = call(builder, "farside.appends_inside", &[window, entry, address, stride]);
             let first = builder.select(in_place, address, call(builder, "farside.appended", &[entry, address]));
             let (inside, cursor) = (builder.select(in_place, inside, buffered), Some((entry, address, in_place)));
-            return Self { kind, first, pitch: stride, marks: None, cursor, inside, is_far };
+            return Self { kind, first, pitch: stride, marks: None, cursor, inside, is_far, steady };
         }
         let inside = exemption(builder, kind, fast_path)
             .map_or(inside, |exempt| builder.select(exempt, unit.i64(u64::MAX), inside));
         let first = if kind == Kind::Stream { call(builder, "farside.buffered", &[window, address]) } else { address };
-        Self { kind, first, pitch: stride, marks: None, cursor: None, inside, is_far }
+        Self { kind, first, pitch: stride, marks: None, cursor: None, inside, is_far, steady }
     }
 
     /// The longest stretch that leaves room to read `margin` iterations ahead.
