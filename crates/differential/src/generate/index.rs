@@ -77,7 +77,9 @@ impl Phase<'_> {
         // Starts that are alike make accesses overlap; the last makes them end with the array.
         let (room, anywhere) = (extent - step * limit, self.rng.u64(..));
         let start = self.pick(&[0, 0, 1, 5, anywhere % (room + 1), room]).min(room);
-        if self.one_in(5) {
+        if room > 0 && self.one_in(8) {
+            format!("{} + {name} * {step}", self.shifting_start(room))
+        } else if self.one_in(5) {
             format!("{} - {name} * {step}", extent - 1 - start)
         } else {
             format!("{start} + {name} * {step}")
@@ -121,5 +123,15 @@ impl Phase<'_> {
         self.line(format!("{cursor} += 1;"));
         self.line(format!("if ({cursor} == {part}) {{ {cursor} = 0; }}"));
         format!("{start} + {cursor}")
+    }
+
+    /// A start below `room` that is kept in memory, and so seems not to change; but now and then it does.
+    fn shifting_start(&mut self, room: u64) -> String {
+        const STARTS: u64 = 3000;
+        let (starts, counter) = (self.name("starts"), self.counter().name);
+        self.declarations.push(self.dialect.declare_zeros(&starts, STARTS));
+        let changed = self.dialect.element(&starts, &format!("mix({counter} + salt) % {STARTS}"));
+        self.line(format!("{changed} = {counter} % {};", room.min(5000)));
+        self.dialect.element(&starts, "0")
     }
 }

@@ -166,6 +166,9 @@ impl Phase<'_> {
         let limit = (iterations / repeats).clamp(16, shortest);
         // The compiler must not know the trip count.
         let trips = self.bind("trips", &format!("{limit} - (salt + thread) % 8"));
+        if self.temper.jumps && self.one_in(5) && self.selection(&trips, limit).is_some() {
+            return;
+        }
         if self.one_in(3) {
             // Short batches, over which look-ahead runs on.
             let batch = self.pick(&[7, 64, 1024]).min(limit / 3);

@@ -154,6 +154,35 @@ impl Phase<'_> {
         Some(())
     }
 
+    /// Batches in which one loop notes row numbers, and the next reads those rows.
+    pub fn selection(&mut self, trips: &str, limit: u64) -> Option<()> {
+        let view = self.view(Role::is_readable)?;
+        let (batch, [number, rows]) = (self.pick(&[64, 300]).min(limit / 3), ["batch", "rows"].map(|it| self.name(it)));
+        self.declarations.push(self.dialect.declare_zeros(&rows, batch));
+        self.block(self.dialect.count(&number, "0", &format!("{trips} / {batch}")), |phase| {
+            let found = phase.bind("found", "0");
+            phase.count(&format!("{number} * {batch}"), &format!("({number} + 1) * {batch}"), limit, |phase| {
+                phase.probe();
+                phase.sometimes(&[1, 1, 2], |phase| {
+                    let row = phase.jump(view.extent);
+                    phase.line(format!("{} = {row};", phase.dialect.element(&rows, &found)));
+                    phase.line(format!("{found} += 1;"));
+                });
+            });
+            phase.count("0", &found, batch, |phase| {
+                let place = phase.counter().name;
+                let row = phase.bind("at", &phase.dialect.element(&rows, &place));
+                let field = phase.field(&view, &phase.record_at(&view, &row));
+                phase.observe(&field.place);
+                if phase.one_in(3) {
+                    phase.scope.indices.push((view.array, row));
+                    phase.tame();
+                }
+            });
+        });
+        Some(())
+    }
+
     /// A short run that starts anywhere, as a vertex's edges do.
     fn inner_range(&mut self) -> Option<()> {
         let view = self.view(Role::is_readable)?;
