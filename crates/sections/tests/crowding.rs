@@ -39,7 +39,15 @@ fn simple_loop(kind: Kind, stores: u32, density: f32) -> Loop {
     let site = c"crowding".as_ptr();
     Loop::new(
         vec![Section { kind, scout: NO_SCOUT, stride: 0, line_bytes: 8, aligned: 0, range_share: 0.0, density, site }],
-        vec![Access { section: 0, stores, width: 8, offset: 0, column_offset: 0, column_width: 0 }],
+        vec![Access {
+            section: 0,
+            stores,
+            width: 8,
+            offset: 0,
+            column_offset: 0,
+            column_width: 0,
+            forecaster: farside_abi::NO_SCOUT,
+        }],
     )
 }
 

@@ -29,7 +29,7 @@ exit:
 ; ---- Output ----
 ; Cursor [3]
 ; @farside.sections: (4, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
-; @farside.accesses: (0, 1, 8, 0, 0, 0) (1, 1, 1, 0, 0, 0) (1, 1, 1, 0, 0, 0)
+; @farside.accesses: (0, 1, 8, 0, 0, 0, -1) (1, 1, 1, 0, 0, 0, -1) (1, 1, 1, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #3 {
 choose:
   %frame = alloca ptr, align 8

@@ -22,7 +22,7 @@ exit:
 ; Stream [4]
 ; Cursor [4]
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (4, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
-; @farside.accesses: (0, 0, 24, 0, 0, 0) (1, 1, 24, 0, 0, 0) (2, 1, 0, 0, 0, 0)
+; @farside.accesses: (0, 0, 24, 0, 0, 0, -1) (1, 1, 24, 0, 0, 0, -1) (2, 1, 0, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, ptr %c, i64 %n) #0 {
 choose:
   %frame = alloca ptr, align 8

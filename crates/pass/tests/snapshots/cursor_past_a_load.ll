@@ -22,7 +22,7 @@ exit:
 ; ---- Output ----
 ; Cursor [3, 7]
 ; @farside.sections: (4, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
-; @farside.accesses: (0, 1, 8, 0, 0, 0) (1, 0, 8, 0, 0, 0) (0, 1, 8, 0, 0, 0)
+; @farside.accesses: (0, 1, 8, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1) (0, 1, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
   %frame = alloca ptr, align 8

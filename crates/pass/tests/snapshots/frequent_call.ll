@@ -22,7 +22,7 @@ exit:
 ; ---- Output ----
 ; Tile [3] because OpaqueCall { callee: "log" }
 ; @farside.sections: (1, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
-; @farside.accesses: (0, 1, 8, 0, 0, 0)
+; @farside.accesses: (0, 1, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
   %frame = alloca ptr, align 8

@@ -30,7 +30,7 @@ exit:
 ; Stream [3]
 ; Gather [6, 8] of [(0, 12)]
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 12, 0, 0.000000e+00, 2.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
-; @farside.accesses: (0, 0, 4, 0, 0, 0) (1, 0, 12, 0, 0, 0)
+; @farside.accesses: (0, 0, 4, 0, 0, 0, -1) (1, 0, 12, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
   %0 = alloca [4 x i64], align 8

@@ -25,7 +25,7 @@ exit:
 ; ---- Output ----
 ; Tile [4, 6, 9]
 ; @farside.sections: (1, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
-; @farside.accesses: (0, 1, 24, 0, 0, 0) (0, 1, 17, 0, 0, 0)
+; @farside.accesses: (0, 1, 24, 0, 0, 0, -1) (0, 1, 17, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
   %frame = alloca ptr, align 8

@@ -19,7 +19,7 @@ exit:
 ; ---- Output ----
 ; Gather [3] of [(0, 8)] because Unpredictable
 ; @farside.sections: (5, -1, 0, 8, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
-; @farside.accesses: (0, 0, 8, 0, 0, 0)
+; @farside.accesses: (0, 0, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
   %frame = alloca ptr, align 8

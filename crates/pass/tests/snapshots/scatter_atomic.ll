@@ -23,7 +23,7 @@ exit:
 ; Stream [3]
 ; Scatter [6]
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (6, 0, 0, 0, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
-; @farside.accesses: (0, 0, 4, 0, 0, 0) (1, 2, 8, 0, 0, 0)
+; @farside.accesses: (0, 0, 4, 0, 0, 0, -1) (1, 2, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
   %0 = alloca [4 x i64], align 8

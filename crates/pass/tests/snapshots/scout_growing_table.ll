@@ -35,7 +35,7 @@ exit:
 ; Stream [4]
 ; Gather [7] of [(0, 8)]
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
-; @farside.accesses: (0, 0, 4, 0, 0, 0) (1, 0, 8, 0, 0, 0)
+; @farside.accesses: (0, 0, 4, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, ptr %table, i64 %n) #0 {
 choose:
   %0 = alloca [4 x i64], align 8

@@ -39,54 +39,55 @@ exit:
 ; Stream [9]
 ; Gather [12] of [(0, 4)]
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 4, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
-; @farside.accesses: (0, 0, 16, 0, 0, 0) (1, 0, 4, 0, 0, 0) (2, 0, 4, 0, 0, 0)
+; @farside.accesses: (0, 0, 16, 0, 0, 0, -1) (1, 0, 4, 0, 0, 0, -1) (2, 0, 4, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, ptr %offsets, i64 %n) #0 {
 choose:
   %0 = alloca [3 x i64], align 8
+  %1 = alloca [8 x i64], align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %1, label %plain1, label %loop
+  %2 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  br i1 %2, label %plain1, label %loop
 loop:
   %i = phi i64 [ %next, %latch ], [ 0, %choose ]
   %first.at = getelementptr i64, ptr %offsets, i64 %i
-  %2 = load ptr, ptr %frame, align 8
-  %3 = call ptr @farside.stream(ptr %2, ptr %first.at)
-  %4 = getelementptr i8, ptr %3, i64 8
-  %last = load i64, ptr %4, align 1
-  %first = load i64, ptr %3, align 1
+  %3 = load ptr, ptr %frame, align 8
+  %4 = call ptr @farside.stream(ptr %3, ptr %first.at)
+  %5 = getelementptr i8, ptr %4, i64 8
+  %last = load i64, ptr %5, align 1
+  %first = load i64, ptr %4, align 1
   br label %count
 count:
   %e = phi i64 [ %first, %loop ], [ %e.next, %edges ], [ %e.next23, %end ]
-  %5 = load ptr, ptr %frame, align 8
-  %6 = getelementptr i8, ptr %5, i64 384
-  %7 = call i1 @farside.look_due(ptr %6)
-  br i1 %7, label %look, label %stretch, !prof !0
+  %6 = load ptr, ptr %frame, align 8
+  %7 = getelementptr i8, ptr %6, i64 384
+  %8 = call i1 @farside.look_due(ptr %7)
+  br i1 %8, label %look, label %stretch, !prof !0
 look:
   store ptr %b, ptr %0, align 8
-  %8 = getelementptr i8, ptr %0, i64 8
-  store i64 %e, ptr %8, align 8
-  %9 = getelementptr i8, ptr %0, i64 16
-  store ptr %a, ptr %9, align 8
-  call void @farside.look_ahead(ptr %6, ptr @farside.route, ptr %0)
+  %9 = getelementptr i8, ptr %0, i64 8
+  store i64 %e, ptr %9, align 8
+  %10 = getelementptr i8, ptr %0, i64 16
+  store ptr %a, ptr %10, align 8
+  call void @farside.look_ahead(ptr %7, ptr @farside.route, ptr %0)
   br label %stretch
 checked:
   %at = getelementptr i32, ptr %b, i64 %e
-  %10 = load ptr, ptr %frame, align 8
-  %11 = getelementptr i8, ptr %10, i64 128
-  %12 = call ptr @farside.stream(ptr %11, ptr %at)
-  %index = load i32, ptr %12, align 1
+  %11 = load ptr, ptr %frame, align 8
+  %12 = getelementptr i8, ptr %11, i64 128
+  %13 = call ptr @farside.stream(ptr %12, ptr %at)
+  %index = load i32, ptr %13, align 1
   %wide = zext i32 %index to i64
   %share.at = getelementptr i32, ptr %a, i64 %wide
-  %13 = load ptr, ptr %frame, align 8
-  %14 = getelementptr i8, ptr %13, i64 256
+  %14 = load ptr, ptr %frame, align 8
+  %15 = getelementptr i8, ptr %14, i64 256
   br label %edges
 edges:
-  %.033 = phi i64 [ %48, %end29 ], [ %e, %checked ]
+  %.033 = phi i64 [ %73, %end29 ], [ %e, %checked ]
   %.032 = phi ptr [ %share.at21, %end29 ], [ %share.at, %checked ]
-  %.0 = phi ptr [ %52, %end29 ], [ %14, %checked ]
-  %15 = call ptr @farside.gather(ptr %.0, ptr %.032, i64 0)
-  %share = load i32, ptr %15, align 1
+  %.0 = phi ptr [ %77, %end29 ], [ %15, %checked ]
+  %16 = call ptr @farside.gather(ptr %.0, ptr %.032, i64 0)
+  %share = load i32, ptr %16, align 1
   store i32 %share, ptr @result, align 4
   %e.next = add i64 %.033, 1
   %more.edges = icmp ult i64 %e.next, %last
@@ -99,86 +100,118 @@ exit:
   call void @farside.leave(ptr %frame)
   ret void
 stretch:
-  %18 = load ptr, ptr %frame, align 8
-  %19 = getelementptr i8, ptr %18, i64 256
-  %20 = call i1 @farside.is_open(ptr %19)
-  br i1 %20, label %stretch17, label %checked
+  %19 = load ptr, ptr %frame, align 8
+  %20 = getelementptr i8, ptr %19, i64 256
+  %21 = call i1 @farside.is_open(ptr %20)
+  br i1 %21, label %stretch17, label %checked
 stretch17:
-  %21 = load ptr, ptr %frame, align 8
-  %22 = getelementptr i8, ptr %21, i64 128
-  %23 = ptrtoint ptr %b to i64
-  %24 = mul i64 %23, 1
-  %25 = add i64 0, %24
-  %26 = mul i64 %e, 4
-  %27 = add i64 %25, %26
-  %28 = freeze i64 %27
-  %29 = inttoptr i64 %28 to ptr
-  %30 = call i1 @farside.is_far(ptr %29)
-  %31 = call i64 @farside.steps_inside(ptr %22, ptr %29, i64 4)
-  %32 = call ptr @farside.buffered(ptr %22, ptr %29)
-  %33 = call i64 @farside.less(i64 %31, i64 48)
-  %34 = load ptr, ptr %frame, align 8
-  %35 = getelementptr i8, ptr %34, i64 384
-  %36 = call i64 @farside.credit(ptr %35)
-  %37 = mul i64 %e, 1
-  %38 = add i64 1, %37
-  %39 = freeze i64 %38
-  %40 = freeze i64 %last
-  %41 = sub i64 %40, %39
-  %42 = icmp ult i64 %39, %40
-  %43 = select i1 %42, i64 %41, i64 0
-  %44 = udiv i64 %43, 1
-  %45 = add i64 %44, 1
-  %46 = call i64 @farside.least(i64 %33, i64 %36)
-  %length = call i64 @farside.least(i64 %46, i64 %45)
-  %47 = icmp ne i64 %length, 0
-  br i1 %47, label %quick30, label %checked, !prof !1
+  %22 = load ptr, ptr %frame, align 8
+  %23 = getelementptr i8, ptr %22, i64 128
+  %24 = ptrtoint ptr %b to i64
+  %25 = mul i64 %24, 1
+  %26 = add i64 0, %25
+  %27 = mul i64 %e, 4
+  %28 = add i64 %26, %27
+  %29 = freeze i64 %28
+  %30 = inttoptr i64 %29 to ptr
+  %31 = call i1 @farside.is_far(ptr %30)
+  %32 = call i64 @farside.steps_inside(ptr %23, ptr %30, i64 4)
+  %33 = call ptr @farside.buffered(ptr %23, ptr %30)
+  %34 = call i64 @farside.less(i64 %32, i64 48)
+  %35 = load ptr, ptr %frame, align 8
+  %36 = getelementptr i8, ptr %35, i64 384
+  %37 = call i64 @farside.credit(ptr %36)
+  %38 = mul i64 %e, 1
+  %39 = add i64 1, %38
+  %40 = freeze i64 %39
+  %41 = freeze i64 %last
+  %42 = sub i64 %41, %40
+  %43 = icmp ult i64 %40, %41
+  %44 = select i1 %43, i64 %42, i64 0
+  %45 = udiv i64 %44, 1
+  %46 = add i64 %45, 1
+  %47 = call i64 @farside.least(i64 %34, i64 %37)
+  %length = call i64 @farside.least(i64 %47, i64 %46)
+  %48 = load ptr, ptr %frame, align 8
+  %49 = getelementptr i8, ptr %48, i64 256
+  %50 = load i64, ptr %49, align 8
+  store i64 %50, ptr %1, align 8
+  %51 = getelementptr i8, ptr %49, i64 8
+  %52 = load i64, ptr %51, align 8
+  %53 = getelementptr i8, ptr %1, i64 8
+  store i64 %52, ptr %53, align 8
+  %54 = getelementptr i8, ptr %49, i64 16
+  %55 = load i64, ptr %54, align 8
+  %56 = getelementptr i8, ptr %1, i64 16
+  store i64 %55, ptr %56, align 8
+  %57 = getelementptr i8, ptr %49, i64 24
+  %58 = load i64, ptr %57, align 8
+  %59 = getelementptr i8, ptr %1, i64 24
+  store i64 %58, ptr %59, align 8
+  %60 = getelementptr i8, ptr %49, i64 32
+  %61 = load i64, ptr %60, align 8
+  %62 = getelementptr i8, ptr %1, i64 32
+  store i64 %61, ptr %62, align 8
+  %63 = getelementptr i8, ptr %49, i64 40
+  %64 = load i64, ptr %63, align 8
+  %65 = getelementptr i8, ptr %1, i64 40
+  store i64 %64, ptr %65, align 8
+  %66 = getelementptr i8, ptr %49, i64 48
+  %67 = load i64, ptr %66, align 8
+  %68 = getelementptr i8, ptr %1, i64 48
+  store i64 %67, ptr %68, align 8
+  %69 = getelementptr i8, ptr %49, i64 56
+  %70 = load i64, ptr %69, align 8
+  %71 = getelementptr i8, ptr %1, i64 56
+  store i64 %70, ptr %71, align 8
+  %72 = icmp ne i64 %length, 0
+  br i1 %72, label %quick30, label %checked, !prof !1
 quick30:
-  %done = phi i64 [ %61, %quick28 ], [ 0, %stretch17 ]
-  %48 = phi i64 [ %e.next23, %quick28 ], [ %e, %stretch17 ]
-  %49 = mul i64 4, %done
-  %50 = getelementptr i8, ptr %32, i64 %49
-  %index19 = load i32, ptr %50, align 1
+  %done = phi i64 [ %86, %quick28 ], [ 0, %stretch17 ]
+  %73 = phi i64 [ %e.next23, %quick28 ], [ %e, %stretch17 ]
+  %74 = mul i64 4, %done
+  %75 = getelementptr i8, ptr %33, i64 %74
+  %index19 = load i32, ptr %75, align 1
   %wide20 = zext i32 %index19 to i64
   %share.at21 = getelementptr i32, ptr %a, i64 %wide20
-  %51 = load ptr, ptr %frame, align 8
-  %52 = getelementptr i8, ptr %51, i64 256
-  %53 = select i1 %30, i64 48, i64 0
-  %54 = mul i64 4, %53
-  %55 = getelementptr i8, ptr %32, i64 %54
-  %56 = mul i64 4, %done
-  %57 = getelementptr i8, ptr %55, i64 %56
-  %58 = load i32, ptr %57, align 1
-  %wide25 = zext i32 %58 to i64
+  %76 = load ptr, ptr %frame, align 8
+  %77 = getelementptr i8, ptr %76, i64 256
+  %78 = select i1 %31, i64 48, i64 0
+  %79 = mul i64 4, %78
+  %80 = getelementptr i8, ptr %33, i64 %79
+  %81 = mul i64 4, %done
+  %82 = getelementptr i8, ptr %80, i64 %81
+  %83 = load i32, ptr %82, align 1
+  %wide25 = zext i32 %83 to i64
   %share.at26 = getelementptr i32, ptr %a, i64 %wide25
   call void @farside.prefetch(ptr %share.at26)
-  %59 = call i1 @farside.in_view(ptr %52, ptr %share.at21)
-  br i1 %59, label %quick28, label %end29, !prof !2
+  %84 = call i1 @farside.in_view(ptr %1, ptr %share.at21)
+  br i1 %84, label %quick28, label %end29, !prof !2
 quick28:
-  %60 = freeze ptr %share.at21
-  %share22 = load i32, ptr %60, align 1
+  %85 = freeze ptr %share.at21
+  %share22 = load i32, ptr %85, align 1
   store i32 %share22, ptr @result, align 4
-  %e.next23 = add i64 %48, 1
+  %e.next23 = add i64 %73, 1
   %more.edges24 = icmp ult i64 %e.next23, %last
-  %61 = add i64 %done, 1
-  %62 = icmp ne i64 %61, %length
-  br i1 %62, label %quick30, label %quick
+  %86 = add i64 %done, 1
+  %87 = icmp ne i64 %86, %length
+  br i1 %87, label %quick30, label %quick
 quick:
   br i1 %more.edges24, label %end, label %end27
 end:
-  %63 = load ptr, ptr %frame, align 8
-  %64 = getelementptr i8, ptr %63, i64 384
-  call void @farside.spend(ptr %64, i64 %done)
+  %88 = load ptr, ptr %frame, align 8
+  %89 = getelementptr i8, ptr %88, i64 384
+  call void @farside.spend(ptr %89, i64 %done)
   br label %count
 end27:
-  %65 = load ptr, ptr %frame, align 8
-  %66 = getelementptr i8, ptr %65, i64 384
-  call void @farside.spend(ptr %66, i64 %done)
+  %90 = load ptr, ptr %frame, align 8
+  %91 = getelementptr i8, ptr %90, i64 384
+  call void @farside.spend(ptr %91, i64 %done)
   br label %latch
 end29:
-  %67 = load ptr, ptr %frame, align 8
-  %68 = getelementptr i8, ptr %67, i64 384
-  call void @farside.spend(ptr %68, i64 %done)
+  %92 = load ptr, ptr %frame, align 8
+  %93 = getelementptr i8, ptr %92, i64 384
+  call void @farside.spend(ptr %93, i64 %done)
   br label %edges
 }
 define internal void @f.scout(ptr %frame, ptr %0) #4 {

@@ -27,7 +27,7 @@ exit:
 ; ---- Output ----
 ; Stream [3, 6]
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
-; @farside.accesses: (0, 0, 8, 0, 0, 0)
+; @farside.accesses: (0, 0, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
   %frame = alloca ptr, align 8

@@ -27,46 +27,47 @@ exit:
 ; Stream [3]
 ; Gather [6] of [(0, 8)]
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
-; @farside.accesses: (0, 0, 4, 0, 0, 0) (1, 0, 8, 0, 0, 0)
+; @farside.accesses: (0, 0, 4, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
   %0 = alloca [4 x i64], align 8
+  %1 = alloca [8 x i64], align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %1, label %plain1, label %count
+  %2 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  br i1 %2, label %plain1, label %count
 count:
   %i = phi i64 [ %next15, %end ], [ %next, %loop ], [ 0, %choose ]
-  %2 = load ptr, ptr %frame, align 8
-  %3 = getelementptr i8, ptr %2, i64 256
-  %4 = call i1 @farside.look_due(ptr %3)
-  br i1 %4, label %look, label %stretch, !prof !0
+  %3 = load ptr, ptr %frame, align 8
+  %4 = getelementptr i8, ptr %3, i64 256
+  %5 = call i1 @farside.look_due(ptr %4)
+  br i1 %5, label %look, label %stretch, !prof !0
 look:
   store ptr %b, ptr %0, align 8
-  %5 = getelementptr i8, ptr %0, i64 8
-  store i64 %i, ptr %5, align 8
-  %6 = getelementptr i8, ptr %0, i64 16
-  store ptr %a, ptr %6, align 8
-  %7 = getelementptr i8, ptr %0, i64 24
-  store i64 %n, ptr %7, align 8
-  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
+  %6 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %6, align 8
+  %7 = getelementptr i8, ptr %0, i64 16
+  store ptr %a, ptr %7, align 8
+  %8 = getelementptr i8, ptr %0, i64 24
+  store i64 %n, ptr %8, align 8
+  call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %0)
   br label %stretch
 checked:
   %at = getelementptr i32, ptr %b, i64 %i
-  %8 = load ptr, ptr %frame, align 8
-  %9 = call ptr @farside.stream(ptr %8, ptr %at)
-  %index = load i32, ptr %9, align 1
+  %9 = load ptr, ptr %frame, align 8
+  %10 = call ptr @farside.stream(ptr %9, ptr %at)
+  %index = load i32, ptr %10, align 1
   %wide = zext i32 %index to i64
   %place = getelementptr i64, ptr %a, i64 %wide
-  %10 = load ptr, ptr %frame, align 8
-  %11 = getelementptr i8, ptr %10, i64 128
+  %11 = load ptr, ptr %frame, align 8
+  %12 = getelementptr i8, ptr %11, i64 128
   br label %loop
 loop:
-  %.025 = phi i64 [ %43, %end21 ], [ %i, %checked ]
+  %.025 = phi i64 [ %68, %end21 ], [ %i, %checked ]
   %.024 = phi ptr [ %place13, %end21 ], [ %place, %checked ]
-  %.0 = phi ptr [ %47, %end21 ], [ %11, %checked ]
-  %12 = call ptr @farside.gather(ptr %.0, ptr %.024, i64 0)
-  %value = load i64, ptr %12, align 1
+  %.0 = phi ptr [ %72, %end21 ], [ %12, %checked ]
+  %13 = call ptr @farside.gather(ptr %.0, ptr %.024, i64 0)
+  %value = load i64, ptr %13, align 1
   store i64 %value, ptr @result, align 8
   %next = add i64 %.025, 1
   %more = icmp ult i64 %next, %n
@@ -75,85 +76,117 @@ exit:
   call void @farside.leave(ptr %frame)
   ret void
 stretch:
-  %14 = load ptr, ptr %frame, align 8
-  %15 = getelementptr i8, ptr %14, i64 128
-  %16 = call i1 @farside.is_open(ptr %15)
-  br i1 %16, label %stretch9, label %checked
+  %15 = load ptr, ptr %frame, align 8
+  %16 = getelementptr i8, ptr %15, i64 128
+  %17 = call i1 @farside.is_open(ptr %16)
+  br i1 %17, label %stretch9, label %checked
 stretch9:
-  %17 = load ptr, ptr %frame, align 8
-  %18 = ptrtoint ptr %b to i64
-  %19 = mul i64 %18, 1
-  %20 = add i64 0, %19
-  %21 = mul i64 %i, 4
-  %22 = add i64 %20, %21
-  %23 = freeze i64 %22
-  %24 = inttoptr i64 %23 to ptr
-  %25 = call i1 @farside.is_far(ptr %24)
-  %26 = call i64 @farside.steps_inside(ptr %17, ptr %24, i64 4)
-  %27 = call ptr @farside.buffered(ptr %17, ptr %24)
-  %28 = call i64 @farside.less(i64 %26, i64 48)
-  %29 = load ptr, ptr %frame, align 8
-  %30 = getelementptr i8, ptr %29, i64 256
-  %31 = call i64 @farside.credit(ptr %30)
-  %32 = mul i64 %i, 1
-  %33 = add i64 1, %32
-  %34 = freeze i64 %33
-  %35 = freeze i64 %n
-  %36 = sub i64 %35, %34
-  %37 = icmp ult i64 %34, %35
-  %38 = select i1 %37, i64 %36, i64 0
-  %39 = udiv i64 %38, 1
-  %40 = add i64 %39, 1
-  %41 = call i64 @farside.least(i64 %28, i64 %31)
-  %length = call i64 @farside.least(i64 %41, i64 %40)
-  %42 = icmp ne i64 %length, 0
-  br i1 %42, label %quick22, label %checked, !prof !1
+  %18 = load ptr, ptr %frame, align 8
+  %19 = ptrtoint ptr %b to i64
+  %20 = mul i64 %19, 1
+  %21 = add i64 0, %20
+  %22 = mul i64 %i, 4
+  %23 = add i64 %21, %22
+  %24 = freeze i64 %23
+  %25 = inttoptr i64 %24 to ptr
+  %26 = call i1 @farside.is_far(ptr %25)
+  %27 = call i64 @farside.steps_inside(ptr %18, ptr %25, i64 4)
+  %28 = call ptr @farside.buffered(ptr %18, ptr %25)
+  %29 = call i64 @farside.less(i64 %27, i64 48)
+  %30 = load ptr, ptr %frame, align 8
+  %31 = getelementptr i8, ptr %30, i64 256
+  %32 = call i64 @farside.credit(ptr %31)
+  %33 = mul i64 %i, 1
+  %34 = add i64 1, %33
+  %35 = freeze i64 %34
+  %36 = freeze i64 %n
+  %37 = sub i64 %36, %35
+  %38 = icmp ult i64 %35, %36
+  %39 = select i1 %38, i64 %37, i64 0
+  %40 = udiv i64 %39, 1
+  %41 = add i64 %40, 1
+  %42 = call i64 @farside.least(i64 %29, i64 %32)
+  %length = call i64 @farside.least(i64 %42, i64 %41)
+  %43 = load ptr, ptr %frame, align 8
+  %44 = getelementptr i8, ptr %43, i64 128
+  %45 = load i64, ptr %44, align 8
+  store i64 %45, ptr %1, align 8
+  %46 = getelementptr i8, ptr %44, i64 8
+  %47 = load i64, ptr %46, align 8
+  %48 = getelementptr i8, ptr %1, i64 8
+  store i64 %47, ptr %48, align 8
+  %49 = getelementptr i8, ptr %44, i64 16
+  %50 = load i64, ptr %49, align 8
+  %51 = getelementptr i8, ptr %1, i64 16
+  store i64 %50, ptr %51, align 8
+  %52 = getelementptr i8, ptr %44, i64 24
+  %53 = load i64, ptr %52, align 8
+  %54 = getelementptr i8, ptr %1, i64 24
+  store i64 %53, ptr %54, align 8
+  %55 = getelementptr i8, ptr %44, i64 32
+  %56 = load i64, ptr %55, align 8
+  %57 = getelementptr i8, ptr %1, i64 32
+  store i64 %56, ptr %57, align 8
+  %58 = getelementptr i8, ptr %44, i64 40
+  %59 = load i64, ptr %58, align 8
+  %60 = getelementptr i8, ptr %1, i64 40
+  store i64 %59, ptr %60, align 8
+  %61 = getelementptr i8, ptr %44, i64 48
+  %62 = load i64, ptr %61, align 8
+  %63 = getelementptr i8, ptr %1, i64 48
+  store i64 %62, ptr %63, align 8
+  %64 = getelementptr i8, ptr %44, i64 56
+  %65 = load i64, ptr %64, align 8
+  %66 = getelementptr i8, ptr %1, i64 56
+  store i64 %65, ptr %66, align 8
+  %67 = icmp ne i64 %length, 0
+  br i1 %67, label %quick22, label %checked, !prof !1
 quick22:
-  %done = phi i64 [ %56, %quick20 ], [ 0, %stretch9 ]
-  %43 = phi i64 [ %next15, %quick20 ], [ %i, %stretch9 ]
-  %44 = mul i64 4, %done
-  %45 = getelementptr i8, ptr %27, i64 %44
-  %index11 = load i32, ptr %45, align 1
+  %done = phi i64 [ %81, %quick20 ], [ 0, %stretch9 ]
+  %68 = phi i64 [ %next15, %quick20 ], [ %i, %stretch9 ]
+  %69 = mul i64 4, %done
+  %70 = getelementptr i8, ptr %28, i64 %69
+  %index11 = load i32, ptr %70, align 1
   %wide12 = zext i32 %index11 to i64
   %place13 = getelementptr i64, ptr %a, i64 %wide12
-  %46 = load ptr, ptr %frame, align 8
-  %47 = getelementptr i8, ptr %46, i64 128
-  %48 = select i1 %25, i64 48, i64 0
-  %49 = mul i64 4, %48
-  %50 = getelementptr i8, ptr %27, i64 %49
-  %51 = mul i64 4, %done
-  %52 = getelementptr i8, ptr %50, i64 %51
-  %53 = load i32, ptr %52, align 1
-  %wide17 = zext i32 %53 to i64
+  %71 = load ptr, ptr %frame, align 8
+  %72 = getelementptr i8, ptr %71, i64 128
+  %73 = select i1 %26, i64 48, i64 0
+  %74 = mul i64 4, %73
+  %75 = getelementptr i8, ptr %28, i64 %74
+  %76 = mul i64 4, %done
+  %77 = getelementptr i8, ptr %75, i64 %76
+  %78 = load i32, ptr %77, align 1
+  %wide17 = zext i32 %78 to i64
   %place18 = getelementptr i64, ptr %a, i64 %wide17
   call void @farside.prefetch(ptr %place18)
-  %54 = call i1 @farside.in_view(ptr %47, ptr %place13)
-  br i1 %54, label %quick20, label %end21, !prof !2
+  %79 = call i1 @farside.in_view(ptr %1, ptr %place13)
+  br i1 %79, label %quick20, label %end21, !prof !2
 quick20:
-  %55 = freeze ptr %place13
-  %value14 = load i64, ptr %55, align 1
+  %80 = freeze ptr %place13
+  %value14 = load i64, ptr %80, align 1
   store i64 %value14, ptr @result, align 8
-  %next15 = add i64 %43, 1
+  %next15 = add i64 %68, 1
   %more16 = icmp ult i64 %next15, %n
-  %56 = add i64 %done, 1
-  %57 = icmp ne i64 %56, %length
-  br i1 %57, label %quick22, label %quick
+  %81 = add i64 %done, 1
+  %82 = icmp ne i64 %81, %length
+  br i1 %82, label %quick22, label %quick
 quick:
   br i1 %more16, label %end, label %end19
 end:
-  %58 = load ptr, ptr %frame, align 8
-  %59 = getelementptr i8, ptr %58, i64 256
-  call void @farside.spend(ptr %59, i64 %done)
+  %83 = load ptr, ptr %frame, align 8
+  %84 = getelementptr i8, ptr %83, i64 256
+  call void @farside.spend(ptr %84, i64 %done)
   br label %count
 end19:
-  %60 = load ptr, ptr %frame, align 8
-  %61 = getelementptr i8, ptr %60, i64 256
-  call void @farside.spend(ptr %61, i64 %done)
+  %85 = load ptr, ptr %frame, align 8
+  %86 = getelementptr i8, ptr %85, i64 256
+  call void @farside.spend(ptr %86, i64 %done)
   br label %exit
 end21:
-  %62 = load ptr, ptr %frame, align 8
-  %63 = getelementptr i8, ptr %62, i64 256
-  call void @farside.spend(ptr %63, i64 %done)
+  %87 = load ptr, ptr %frame, align 8
+  %88 = getelementptr i8, ptr %87, i64 256
+  call void @farside.spend(ptr %88, i64 %done)
   br label %loop
 }
 define internal void @f.scout(ptr %frame, ptr %0) #4 {

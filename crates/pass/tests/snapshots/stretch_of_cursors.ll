@@ -23,3 +23,224 @@ loop: ; plan: trips 100000
 exit:
   ret void
 }
+
+; ---- Output ----
+; Stream [4]
+; Cursor [11]
+; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (4, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
+; @farside.accesses: (2, 0, 8, 0, 0, 0, -1) (0, 0, 8, 0, 0, 0, -1) (2, 1, 8, 0, 0, 0, -1) (1, 1, 8, 0, 0, 0, -1)
+define void @f(ptr %input, ptr %out, ptr %ends, i64 %n) #0 {
+choose:
+  %0 = alloca [8 x i64], align 8
+  %1 = alloca [8 x i64], align 8
+  %frame = alloca ptr, align 8
+  store ptr null, ptr %frame, align 8
+  %2 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  br i1 %2, label %plain1, label %entry
+entry:
+  %3 = call i1 @farside.is_far(ptr %input)
+  br label %head
+head:
+  %.145 = phi ptr [ null, %entry ], [ %.044, %loop ], [ %.145, %quick ]
+  %i = phi i64 [ 0, %entry ], [ %next, %loop ], [ %next21, %quick ]
+  %4 = load ptr, ptr %frame, align 8
+  %5 = getelementptr i8, ptr %4, i64 384
+  %6 = call i1 @farside.is_closed(ptr %5)
+  br i1 %6, label %stretch12, label %checked
+checked:
+  %7 = load ptr, ptr %frame, align 8
+  call void @farside.mapped_if(ptr %7, ptr %input, i64 8, i1 %3)
+  %base = load ptr, ptr %input, align 8
+  %at = getelementptr i64, ptr %base, i64 %i
+  %8 = load ptr, ptr %frame, align 8
+  %9 = getelementptr i8, ptr %8, i64 128
+  br label %checked33
+checked33:
+  %.143 = phi i64 [ %i, %checked ], [ %101, %quick27 ]
+  %.041 = phi ptr [ %base, %checked ], [ %base13, %quick27 ]
+  %.040 = phi ptr [ %at, %checked ], [ %at14, %quick27 ]
+  %.039 = phi ptr [ %9, %checked ], [ %103, %quick27 ]
+  %10 = call ptr @farside.stream(ptr %.039, ptr %.040)
+  %value = load i64, ptr %10, align 1
+  %bin = and i64 %value, 255
+  %counter = getelementptr i64, ptr %ends, i64 %bin
+  %11 = load ptr, ptr %frame, align 8
+  %12 = getelementptr i8, ptr %11, i64 256
+  br label %checked34
+checked34:
+  %.246 = phi ptr [ %.041, %checked33 ], [ %.145, %quick29 ]
+  %.2 = phi i64 [ %.143, %checked33 ], [ %101, %quick29 ]
+  %.1 = phi i64 [ %value, %checked33 ], [ %value15, %quick29 ]
+  %.037 = phi ptr [ %counter, %checked33 ], [ %counter17, %quick29 ]
+  %.036 = phi ptr [ %12, %checked33 ], [ %114, %quick29 ]
+  call void @farside.mapped(ptr %.036, ptr %.037, i64 8)
+  %end = load i64, ptr %.037, align 8
+  %longer = add i64 %end, 1
+  store i64 %longer, ptr %.037, align 8
+  %place = getelementptr i64, ptr %out, i64 %end
+  %13 = load ptr, ptr %frame, align 8
+  %14 = getelementptr i8, ptr %13, i64 384
+  br label %loop
+loop:
+  %.044 = phi ptr [ %.246, %checked34 ], [ %.145, %quick31 ]
+  %.042 = phi i64 [ %.2, %checked34 ], [ %101, %quick31 ]
+  %.038 = phi i64 [ %.1, %checked34 ], [ %value15, %quick31 ]
+  %.035 = phi ptr [ %place, %checked34 ], [ %place20, %quick31 ]
+  %.0 = phi ptr [ %14, %checked34 ], [ %117, %quick31 ]
+  %15 = call ptr @farside.append(ptr %.0, ptr %.035, i64 8)
+  store i64 %.038, ptr %15, align 1
+  %next = add i64 %.042, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %head, label %exit
+exit:
+  call void @farside.leave(ptr %frame)
+  ret void
+stretch12:
+  %17 = load ptr, ptr %frame, align 8
+  %18 = ptrtoint ptr %input to i64
+  %19 = mul i64 %18, 1
+  %20 = add i64 0, %19
+  %21 = freeze i64 %20
+  %22 = inttoptr i64 %21 to ptr
+  %23 = call i1 @farside.is_far(ptr %22)
+  %24 = call i64 @farside.steps_inside(ptr %17, ptr %22, i64 0)
+  %25 = xor i1 %3, true
+  %26 = select i1 %25, i64 -1, i64 %24
+  %27 = freeze ptr %.145
+  %28 = load ptr, ptr %frame, align 8
+  %29 = getelementptr i8, ptr %28, i64 128
+  %30 = mul i64 %i, 8
+  %31 = add i64 0, %30
+  %32 = ptrtoint ptr %27 to i64
+  %33 = mul i64 %32, 1
+  %34 = add i64 %31, %33
+  %35 = freeze i64 %34
+  %36 = inttoptr i64 %35 to ptr
+  %37 = call i1 @farside.is_far(ptr %36)
+  %38 = call i64 @farside.steps_inside(ptr %29, ptr %36, i64 8)
+  %39 = call ptr @farside.buffered(ptr %29, ptr %36)
+  %40 = call i64 @farside.less(i64 %26, i64 0)
+  %41 = call i64 @farside.less(i64 %38, i64 0)
+  %42 = mul i64 %i, 1
+  %43 = add i64 1, %42
+  %44 = freeze i64 %43
+  %45 = freeze i64 %n
+  %46 = sub i64 %45, %44
+  %47 = icmp ult i64 %44, %45
+  %48 = select i1 %47, i64 %46, i64 0
+  %49 = udiv i64 %48, 1
+  %50 = add i64 %49, 1
+  %51 = call i64 @farside.least(i64 %40, i64 %41)
+  %length = call i64 @farside.least(i64 %51, i64 %50)
+  %52 = load ptr, ptr %frame, align 8
+  %53 = getelementptr i8, ptr %52, i64 256
+  %54 = load i64, ptr %53, align 8
+  store i64 %54, ptr %1, align 8
+  %55 = getelementptr i8, ptr %53, i64 8
+  %56 = load i64, ptr %55, align 8
+  %57 = getelementptr i8, ptr %1, i64 8
+  store i64 %56, ptr %57, align 8
+  %58 = getelementptr i8, ptr %53, i64 16
+  %59 = load i64, ptr %58, align 8
+  %60 = getelementptr i8, ptr %1, i64 16
+  store i64 %59, ptr %60, align 8
+  %61 = getelementptr i8, ptr %53, i64 24
+  %62 = load i64, ptr %61, align 8
+  %63 = getelementptr i8, ptr %1, i64 24
+  store i64 %62, ptr %63, align 8
+  %64 = getelementptr i8, ptr %53, i64 32
+  %65 = load i64, ptr %64, align 8
+  %66 = getelementptr i8, ptr %1, i64 32
+  store i64 %65, ptr %66, align 8
+  %67 = getelementptr i8, ptr %53, i64 40
+  %68 = load i64, ptr %67, align 8
+  %69 = getelementptr i8, ptr %1, i64 40
+  store i64 %68, ptr %69, align 8
+  %70 = getelementptr i8, ptr %53, i64 48
+  %71 = load i64, ptr %70, align 8
+  %72 = getelementptr i8, ptr %1, i64 48
+  store i64 %71, ptr %72, align 8
+  %73 = getelementptr i8, ptr %53, i64 56
+  %74 = load i64, ptr %73, align 8
+  %75 = getelementptr i8, ptr %1, i64 56
+  store i64 %74, ptr %75, align 8
+  %76 = load ptr, ptr %frame, align 8
+  %77 = getelementptr i8, ptr %76, i64 384
+  %78 = load i64, ptr %77, align 8
+  store i64 %78, ptr %0, align 8
+  %79 = getelementptr i8, ptr %77, i64 8
+  %80 = load i64, ptr %79, align 8
+  %81 = getelementptr i8, ptr %0, i64 8
+  store i64 %80, ptr %81, align 8
+  %82 = getelementptr i8, ptr %77, i64 16
+  %83 = load i64, ptr %82, align 8
+  %84 = getelementptr i8, ptr %0, i64 16
+  store i64 %83, ptr %84, align 8
+  %85 = getelementptr i8, ptr %77, i64 24
+  %86 = load i64, ptr %85, align 8
+  %87 = getelementptr i8, ptr %0, i64 24
+  store i64 %86, ptr %87, align 8
+  %88 = getelementptr i8, ptr %77, i64 32
+  %89 = load i64, ptr %88, align 8
+  %90 = getelementptr i8, ptr %0, i64 32
+  store i64 %89, ptr %90, align 8
+  %91 = getelementptr i8, ptr %77, i64 40
+  %92 = load i64, ptr %91, align 8
+  %93 = getelementptr i8, ptr %0, i64 40
+  store i64 %92, ptr %93, align 8
+  %94 = getelementptr i8, ptr %77, i64 48
+  %95 = load i64, ptr %94, align 8
+  %96 = getelementptr i8, ptr %0, i64 48
+  store i64 %95, ptr %96, align 8
+  %97 = getelementptr i8, ptr %77, i64 56
+  %98 = load i64, ptr %97, align 8
+  %99 = getelementptr i8, ptr %0, i64 56
+  store i64 %98, ptr %99, align 8
+  %100 = icmp ne i64 %length, 0
+  br i1 %100, label %quick27, label %checked, !prof !0
+quick27:
+  %done = phi i64 [ %120, %quick25 ], [ 0, %stretch12 ]
+  %101 = phi i64 [ %next21, %quick25 ], [ %i, %stretch12 ]
+  %base13 = load ptr, ptr %input, align 8
+  %at14 = getelementptr i64, ptr %base13, i64 %101
+  %102 = load ptr, ptr %frame, align 8
+  %103 = getelementptr i8, ptr %102, i64 128
+  %104 = select i1 %37, i64 128, i64 0
+  %105 = mul i64 8, %104
+  %106 = getelementptr i8, ptr %39, i64 %105
+  %107 = mul i64 8, %done
+  %108 = getelementptr i8, ptr %106, i64 %107
+  call void @farside.prefetch(ptr %108)
+  %109 = freeze ptr %base13
+  %110 = icmp eq ptr %109, %27
+  br i1 %110, label %quick29, label %checked33, !prof !1
+quick29:
+  %111 = mul i64 8, %done
+  %112 = getelementptr i8, ptr %39, i64 %111
+  %value15 = load i64, ptr %112, align 1
+  %bin16 = and i64 %value15, 255
+  %counter17 = getelementptr i64, ptr %ends, i64 %bin16
+  %113 = load ptr, ptr %frame, align 8
+  %114 = getelementptr i8, ptr %113, i64 256
+  %115 = call i1 @farside.in_view(ptr %1, ptr %counter17)
+  br i1 %115, label %quick31, label %checked34, !prof !1
+quick31:
+  %end18 = load i64, ptr %counter17, align 8
+  %longer19 = add i64 %end18, 1
+  store i64 %longer19, ptr %counter17, align 8
+  %place20 = getelementptr i64, ptr %out, i64 %end18
+  %116 = load ptr, ptr %frame, align 8
+  %117 = getelementptr i8, ptr %116, i64 384
+  %118 = call i1 @farside.is_next(ptr %0, ptr %place20, i64 8)
+  br i1 %118, label %quick25, label %loop, !prof !1
+quick25:
+  %119 = call ptr @farside.append_next(ptr %0, ptr %place20, i64 8)
+  store i64 %value15, ptr %119, align 1
+  %next21 = add i64 %101, 1
+  %more22 = icmp ult i64 %next21, %n
+  %120 = add i64 %done, 1
+  %121 = icmp ne i64 %120, %length
+  br i1 %121, label %quick27, label %quick
+quick:
+  br i1 %more22, label %head, label %exit
+}

@@ -105,11 +105,14 @@ define linkonce_odr hidden ptr @farside.append_next(ptr %w, ptr %address, i64 %w
   ret ptr %pointer
 }
 
-; How many appends in a row, from %address on, this entry would serve.
+; How many appends in a row, from %address on, this entry would serve. The address may be a wrong guess, even null,
+; which is what a vacant entry holds.
 define linkonce_odr hidden i64 @farside.appends_inside(ptr %w, ptr %cursor, ptr %address, i64 %width) alwaysinline nounwind {
   %a = ptrtoint ptr %address to i64
   %next = call i64 @farside.get(ptr %cursor, i64 0)
-  %hit = icmp eq i64 %next, %a
+  %is_next = icmp eq i64 %next, %a
+  %is_taken = icmp ne i64 %next, 0
+  %hit = and i1 %is_next, %is_taken
   %end = add i64 %a, %width
   %last = sub i64 %end, 1
   %shift = call i64 @farside.get(ptr %w, i64 48)
