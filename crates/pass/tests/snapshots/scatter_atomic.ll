@@ -1,6 +1,6 @@
 ; Relaxed stores may scatter, but the runtime must know that they are atomic.
 ; holds: farside.scatter
-; holds: (1, 2, 8, 0, 0, 0)
+; holds: (1, 2, 8, 0, 0, 0, -1)
 
 define void @f(ptr %a, ptr %b, i64 %n) {
 entry:

@@ -72,7 +72,7 @@ checked34:
   %.2 = phi i64 [ %.143, %checked33 ], [ %101, %quick29 ]
   %.1 = phi i64 [ %value, %checked33 ], [ %value15, %quick29 ]
   %.037 = phi ptr [ %counter, %checked33 ], [ %counter17, %quick29 ]
-  %.036 = phi ptr [ %12, %checked33 ], [ %114, %quick29 ]
+  %.036 = phi ptr [ %12, %checked33 ], [ %109, %quick29 ]
   call void @farside.mapped(ptr %.036, ptr %.037, i64 8)
   %end = load i64, ptr %.037, align 8
   %longer = add i64 %end, 1
@@ -86,7 +86,7 @@ loop:
   %.042 = phi i64 [ %.2, %checked34 ], [ %101, %quick31 ]
   %.038 = phi i64 [ %.1, %checked34 ], [ %value15, %quick31 ]
   %.035 = phi ptr [ %place, %checked34 ], [ %place20, %quick31 ]
-  %.0 = phi ptr [ %14, %checked34 ], [ %117, %quick31 ]
+  %.0 = phi ptr [ %14, %checked34 ], [ %112, %quick31 ]
   %15 = call ptr @farside.append(ptr %.0, ptr %.035, i64 8)
   store i64 %.038, ptr %15, align 1
   %next = add i64 %.042, 1
@@ -199,48 +199,42 @@ stretch12:
   %100 = icmp ne i64 %length, 0
   br i1 %100, label %quick27, label %checked, !prof !0
 quick27:
-  %done = phi i64 [ %120, %quick25 ], [ 0, %stretch12 ]
+  %done = phi i64 [ %115, %quick25 ], [ 0, %stretch12 ]
   %101 = phi i64 [ %next21, %quick25 ], [ %i, %stretch12 ]
   %base13 = load ptr, ptr %input, align 8
   %at14 = getelementptr i64, ptr %base13, i64 %101
   %102 = load ptr, ptr %frame, align 8
   %103 = getelementptr i8, ptr %102, i64 128
-  %104 = select i1 %37, i64 128, i64 0
-  %105 = mul i64 8, %104
-  %106 = getelementptr i8, ptr %39, i64 %105
-  %107 = mul i64 8, %done
-  %108 = getelementptr i8, ptr %106, i64 %107
-  call void @farside.prefetch(ptr %108)
-  %109 = freeze ptr %base13
-  %110 = icmp eq ptr %109, %27
-  br i1 %110, label %quick29, label %checked33, !prof !1
+  %104 = freeze ptr %base13
+  %105 = icmp eq ptr %104, %27
+  br i1 %105, label %quick29, label %checked33, !prof !1
 quick29:
-  %111 = mul i64 8, %done
-  %112 = getelementptr i8, ptr %39, i64 %111
-  %value15 = load i64, ptr %112, align 1
+  %106 = mul i64 8, %done
+  %107 = getelementptr i8, ptr %39, i64 %106
+  %value15 = load i64, ptr %107, align 1
   %bin16 = and i64 %value15, 255
   %counter17 = getelementptr i64, ptr %ends, i64 %bin16
-  %113 = load ptr, ptr %frame, align 8
-  %114 = getelementptr i8, ptr %113, i64 256
-  %115 = call i1 @farside.in_view(ptr %1, ptr %counter17)
-  br i1 %115, label %quick31, label %checked34, !prof !1
+  %108 = load ptr, ptr %frame, align 8
+  %109 = getelementptr i8, ptr %108, i64 256
+  %110 = call i1 @farside.in_view(ptr %1, ptr %counter17)
+  br i1 %110, label %quick31, label %checked34, !prof !1
 quick31:
   %end18 = load i64, ptr %counter17, align 8
   %longer19 = add i64 %end18, 1
   store i64 %longer19, ptr %counter17, align 8
   %place20 = getelementptr i64, ptr %out, i64 %end18
-  %116 = load ptr, ptr %frame, align 8
-  %117 = getelementptr i8, ptr %116, i64 384
-  %118 = call i1 @farside.is_next(ptr %0, ptr %place20, i64 8)
-  br i1 %118, label %quick25, label %loop, !prof !1
+  %111 = load ptr, ptr %frame, align 8
+  %112 = getelementptr i8, ptr %111, i64 384
+  %113 = call i1 @farside.is_next(ptr %0, ptr %place20, i64 8)
+  br i1 %113, label %quick25, label %loop, !prof !1
 quick25:
-  %119 = call ptr @farside.append_next(ptr %0, ptr %place20, i64 8)
-  store i64 %value15, ptr %119, align 1
+  %114 = call ptr @farside.append_next(ptr %0, ptr %place20, i64 8)
+  store i64 %value15, ptr %114, align 1
   %next21 = add i64 %101, 1
   %more22 = icmp ult i64 %next21, %n
-  %120 = add i64 %done, 1
-  %121 = icmp ne i64 %120, %length
-  br i1 %121, label %quick27, label %quick
+  %115 = add i64 %done, 1
+  %116 = icmp ne i64 %115, %length
+  br i1 %116, label %quick27, label %quick
 quick:
   br i1 %more22, label %head, label %exit
 }

@@ -102,7 +102,7 @@ pub fn add(nest: &Checked, inner: &Loop, scout: Option<usize>) -> Block {
 
     quick.copy_instructions();
     let margin = prefetch::insert(&quick);
-    prefetch::insert_for_streams(&quick);
+
     let mut limits: Vec<_> =
         checks.iter().filter_map(|(_, index)| Some(quick.tracks.get(index)?.iterations(&builder, margin))).collect();
     limits.extend(scout.map(|slot| call(&builder, "farside.credit", &[nest.frame.slot(&builder, slot)])));

@@ -11,7 +11,6 @@ use farside_abi::Kind;
 
 /// Enough iterations of a tight loop to cover a miss to main memory.
 const AHEAD: u64 = 48;
-const STREAM_AHEAD: u64 = 128;
 /// The most instructions between a random address and the loads that it comes from.
 const DEPTH_LIMIT: u32 = 12;
 
@@ -28,19 +27,6 @@ pub fn insert(quick: &Quick) -> u64 {
         }
     }
     if seen.is_empty() { 0 } else { AHEAD }
-}
-
-/// Appends to many cursors leave the processor's own prefetcher no room to follow the loop's input.
-pub fn insert_for_streams(quick: &Quick) {
-    let scatters =
-        |&(_, index): &(Value, usize)| quick.kind(index) == Kind::Cursor && !quick.tracks.contains_key(&index);
-    let is_stream =
-        |&&(_, index): &&(Value, usize)| quick.kind(index) == Kind::Stream && quick.tracks.contains_key(&index);
-    if let Some((fast_path, index)) = quick.checks.iter().find(is_stream).filter(|_| quick.checks.iter().any(scatters))
-    {
-        let builder = Builder::before(quick.twin(*fast_path));
-        call(&builder, "farside.prefetch", &[quick.tracks[index].later(&builder, quick.done, STREAM_AHEAD)]);
-    }
 }
 
 /// The check whose track a load follows, and the load's distance from it.
