@@ -12,6 +12,17 @@
 //! | `farside_peek(*Window, address, order) -> pointer` | A scout's access missed. Null means: not here yet. |
 //! | `farside_expect(address, bytes, writes)` | An untuned loop is about to sweep this range. |
 //!
+//! Accesses that may go through slivers need no frame. They look their line up in `farside_reaches`, which is a count
+//! and the address of so many [`Reach`]es, and call these unless it is mapped. `scratch` is on the stack.
+//!
+//! | Call | What it does |
+//! |---|---|
+//! | `farside_load(address, bytes, scratch)`, `farside_store(address, bytes, scratch)` | A plain access. |
+//! | `farside_load_string(address, scratch) -> pointer` | Copies a string of up to [`MAX_WIDTH`] bytes, or declines. |
+//! | `farside_load_atomic(address, width, scratch) -> int` | Loads into two words of `scratch`, or declines with zero. |
+//! | `farside_exchange(address, width, scratch) -> int` | Stores the first word if memory still holds the second. |
+//! | `farside_copy(to, from, bytes)`, `farside_fill(to, byte, bytes)` | `memmove` and `memset`. |
+//!
 //! A frame belongs to one thread and one nest. It is an array of [`SLOT_BYTES`] slots: a [`Window`] for each of the
 //! nest's accesses, then a [`Scout`] for each of its scouts. The inline halves of these calls are in the pass's
 //! `fast_paths.ll`, which knows the offsets below.
@@ -48,12 +59,31 @@ pub const MAX_COLUMNS: usize = 16;
 pub const NO_SCOUT: u32 = u32::MAX;
 /// In [`Access::stores`]: other threads may store to the same address at the same time, without a race.
 pub const ATOMIC_STORE: u32 = 2;
+/// In [`Access::stores`] of a shared section: it needs the bytes that it is going to change.
+pub const UPDATE: u32 = 3;
+/// In [`Access::stores`] of a shared section: it stands for a pointer that is handed to a call.
+pub const ARGUMENT: u32 = 4;
 
 /// How many entries ahead of its cursor a trace's bytes are prefetched. So many more than it holds must be readable.
 pub const TRACE_AHEAD: usize = 16;
 
 /// What an [`IndexHead`]'s lines are hashed with.
 pub const INDEX_FACTOR: usize = 0x9e37_79b9_7f4a_7c15;
+
+/// The unit in which the bytes of a shared line are held and moved.
+pub const SLIVER_BYTES: usize = 64;
+
+/// How a far line is best reached. Using the address itself is right in any case.
+#[repr(u8)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    /// The runtime knows.
+    Elsewhere = 0,
+    /// By its address.
+    Mapped = 1,
+    /// Through slivers.
+    Shared = 2,
+}
 
 /// How a section serves its accesses.
 #[repr(u32)]
@@ -75,6 +105,8 @@ pub enum Kind {
     Gather = 5,
     /// A log of stores. Plain or relaxed atomic stores of one width.
     Scatter = 6,
+    /// Slivers that a scout asks for. Any access; it is checked as a tile's is.
+    Shared = 7,
 }
 
 /// One rewritten loop nest. The pass emits it as a writable global.
@@ -300,6 +332,8 @@ pub struct Scout {
     pub frame: usize,
     /// 96: the runtime's own: the scout's index there.
     pub index: usize,
+    /// 104: the runtime's own: credit that it has suspended, so as to be called at the next iteration.
+    pub suspended: i64,
 }
 
 /// What the pass knows of a scout. It emits it as a constant.

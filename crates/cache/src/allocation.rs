@@ -289,6 +289,7 @@ impl Cache {
                     break line.relocate(&mut self.line(to));
                 }
                 drop((line, strays));
+                self.recall(from);
                 self.evict(from, |line| matches!(line.state(), State::CleanPages | State::DirtyPages));
                 ticket.pump(&mut patience);
                 self.help_writes(&mut patience);
@@ -304,8 +305,9 @@ impl Cache {
             if change(&mut line) {
                 return line;
             }
+            let has_slivers = line.machine().has_slivers();
             drop(line);
-            self.help_writes(&mut patience);
+            if has_slivers { self.recall(id) } else { self.help_writes(&mut patience) }
         }
     }
 }

@@ -14,6 +14,7 @@ use crate::fault::{self, Strays};
 use crate::janitor;
 use crate::lane::Lanes;
 use crate::object::{Object, Objects};
+use crate::slivers::{self, Slivers};
 use crate::stats::{Counters, Stats, Usage};
 use crate::sync::Syncs;
 use crate::sys::{self, Lock, Region, Userfault};
@@ -36,6 +37,7 @@ pub struct Cache {
     pub(crate) objects: Objects,
     pub(crate) records: Records,
     pub(crate) lanes: Lanes,
+    pub(crate) slivers: Slivers,
     pub(crate) watching: AtomicBool,
     /// A line has had to give up its memory.
     pub(crate) was_short: AtomicBool,
@@ -63,9 +65,11 @@ impl Cache {
         let budget = Budget::new(config.budget_bytes.min(FAR_BYTES)).map_err(StartError::NoAddresses)?;
         userfault.register(&far.range())?;
         userfault.register(&budget.frames())?;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let cache = Cache {
+            slivers: Slivers::new(config.budget_bytes, cores)?,
             config,
-            cores: std::thread::available_parallelism().map_or(1, usize::from),
+            cores,
             store,
             userfault,
             table: Table::new()?,
@@ -89,6 +93,7 @@ impl Cache {
         let cache = CACHE.get_or_init(|| cache);
         fault::start_handlers(cache)?;
         janitor::start(cache)?;
+        slivers::start(cache)?;
         Ok(cache)
     }
 

@@ -163,6 +163,9 @@ impl Handler {
                 if self.fetch_pages(line, access) {
                     return false;
                 }
+            } else if machine.has_slivers() {
+                drop(line);
+                cache.recall(access.line);
             } else {
                 drop(line);
                 cache.help_writes(&mut patience);

@@ -19,6 +19,7 @@ use crate::address::LineId;
 use crate::budget::Frame;
 use crate::cache::Cache;
 use crate::protocol::{Backing, Event, Intent, State};
+use crate::slivers::Parcel;
 use crate::sys::{self, Guard, Lock};
 
 /// The longest that a lane's thread sleeps with the lane locked and its signals blocked.
@@ -38,11 +39,15 @@ pub(crate) enum Purpose {
     WriteBack(LineId, usize),
     /// Unpin the lines.
     Drain(Vec<LineId>),
+    /// Teach the slivers the bytes that they do not know.
+    FetchSlivers(Box<Parcel>),
+    /// Let the slivers be sent again, or leave.
+    SendSlivers(Box<Parcel>),
 }
 
 impl Purpose {
     fn is_write(&self) -> bool {
-        matches!(self, Self::WriteBack(..) | Self::Drain(_))
+        matches!(self, Self::WriteBack(..) | Self::Drain(_) | Self::SendSlivers(_))
     }
 }
 
@@ -346,6 +351,8 @@ impl LaneGuard {
                 lane.write_back_bytes.fetch_sub(bytes, Relaxed);
             }
             Purpose::Drain(lines) => lines.into_iter().for_each(|line| cache.line(line).must(Event::Unpin)),
+            Purpose::FetchSlivers(parcel) => cache.slivers_fetched(*parcel),
+            Purpose::SendSlivers(parcel) => cache.slivers_sent(&parcel),
         }
         token.slot.completed.fetch_add(1, Release);
         lane.requests.fetch_sub(1, Relaxed);

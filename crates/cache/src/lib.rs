@@ -2,7 +2,8 @@
 //!
 //! Far memory is one fixed address range, cut into 2 MiB *lines*. An [`Object`] is a run of lines, striped over
 //! slabs. Each line is in one state of the machine in [`protocol`], which says where its bytes are. A line is
-//! mapped whole, by moving a huge *frame* into place, or is split into the pages that faults asked for.
+//! mapped whole, by moving a huge *frame* into place, or is split into the pages that faults asked for, or is
+//! *shared*: not mapped at all, and reached through the small *slivers* that rewritten code asks for.
 //!
 //! Addresses are `usize`. Wherever a line is asked for, any address inside it will do.
 //!
@@ -10,9 +11,10 @@
 //!
 //! - The cache knows nothing of loops, and never calls the far allocator.
 //! - Only `transition` changes a line's state or mapping, under that line's lock, as [`protocol`] tells it to.
-//! - Locks are taken in the order: space, lane, strays, line, budget. Nobody holds two lanes, and nobody waits for
+//! - Locks are taken in the order: space, slivers, lane, strays, line, budget, set. Nobody holds two lanes, and nobody waits for
 //!   the network or touches an unmapped far address while holding a line.
-//! - Signals are blocked under every lock that a fault may need, since a signal handler may touch far memory.
+//! - Signals are blocked under every lock that a fault may need, since a signal handler may touch far memory. A
+//!   set of slivers is locked too briefly for that, so there they are [postponed](postpone_signal).
 //! - Nobody depends on a sleeping thread: whoever waits for a request pumps the lane that it is on.
 //! - The thread that wants a line does the work. Other threads only serve faults and tidy up.
 
@@ -34,6 +36,7 @@ mod object;
 pub mod protocol;
 mod queue;
 mod readahead;
+mod slivers;
 mod stats;
 mod sync;
 mod sys;
@@ -52,6 +55,7 @@ pub use hints::Hold;
 pub use lane::{Lane, LaneGuard, Ticket};
 pub use object::{Object, ObjectSpec};
 pub use protocol::Intent;
+pub use slivers::{Peek, own_sliver_misses};
 pub use stats::{Stats, Usage};
-pub use sys::{Fault, FaultListener, SignalMask, Userfault};
+pub use sys::{Fault, FaultListener, SignalMask, Userfault, postpone_signal};
 pub use table::{Home, Homes};

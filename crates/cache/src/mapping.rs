@@ -90,6 +90,7 @@ impl Cache {
             drop(line);
             match machine.state {
                 _ if machine.pins > 0 => self.help_writes(&mut patience),
+                State::Shared | State::Recalling => self.recall(id),
                 State::Absent => {
                     let frame = self.take_frame(Need::Demand).expect("a demand is never declined");
                     if machine.backing == Backing::Stored {
@@ -193,6 +194,10 @@ impl Cache {
             let (id, machine, ticket) = (line.id, line.machine(), line.ticket);
             drop(line);
             match machine.state {
+                State::Shared | State::Recalling => {
+                    let _stall = self.counters.stall();
+                    return self.recall(id);
+                }
                 State::DirtyPages if awaited_epoch.is_none() => {
                     if !self.evict(id, |line| line.state() == State::DirtyPages) {
                         self.help_writes(&mut patience);

@@ -10,6 +10,8 @@
 //!    │ │                                  └──── Written ──── WritingLine ◄───┘
 //!    │ └─────────────────────── Written ─────────────────────────┐
 //!    └─ MapPages ─► CleanPages ─ Write ─► DirtyPages ─ Evict ─► WritingPages
+//!
+//!   Absent ─ Share ─► Shared ─ Recall ─► Recalling ─ Recalled ─► Absent
 //! ```
 //!
 //! # Why a read always sees the latest write
@@ -59,6 +61,10 @@ pub enum State {
     WritingLine,
     /// Its dirty pages are on their way to the lenders.
     WritingPages,
+    /// Nothing is mapped, and its bytes may be in slivers, which alone may write to its place on the lenders.
+    Shared,
+    /// Its slivers are leaving, and none is added or written.
+    Recalling,
 }
 
 /// What the lenders hold of a line.
@@ -121,6 +127,12 @@ pub enum Event {
     Snapshot,
     /// A drain or a snapshot is on two lenders.
     Unpin,
+    /// Rewritten code wants it by the sliver.
+    Share,
+    /// Somebody wants it in another way.
+    Recall,
+    /// Every set has been seen without a sliver of it, since the recall that began in the given epoch.
+    Recalled(u32),
     /// Its bytes are freed.
     Discard,
     /// Its bytes are freed, and so is its place.
@@ -134,6 +146,8 @@ pub enum Effect {
     Publish,
     /// Move the versions of the line and of its object on.
     Bump,
+    /// Let slivers be added and written, until the next `Publish`.
+    Admit,
     /// Move the frame into place. The kernel always maps it writable.
     MoveIn,
     /// Take the frame's fingerprint, and then `MoveIn`.
@@ -176,9 +190,15 @@ impl Line {
         match self.state {
             State::Clean | State::Dirty => Whereabouts::Mapped,
             State::DirtyPages | State::WritingLine | State::WritingPages => Whereabouts::Unsettled,
+            State::Shared | State::Recalling => Whereabouts::Unsettled,
             _ if self.backing == Backing::Stored => Whereabouts::Lenders,
             _ => Whereabouts::Zero,
         }
+    }
+
+    /// Whether it must be recalled before anything else can happen to it.
+    pub fn has_slivers(self) -> bool {
+        matches!(self.state, State::Shared | State::Recalling)
     }
 
     /// Whether single pages may be requested now, to be mapped under the present epoch.
@@ -241,7 +261,13 @@ impl Line {
             (Dirty | DirtyPages, Event::Snapshot) if unpinned => (pinned(self.state), &[]),
             (_, Event::Unpin) if !unpinned => (Self { pins: self.pins - 1, ..self }, &[Bump]),
 
-            (Vacant | WritingLine | WritingPages, Event::Discard | Event::Decommit) => return None,
+            (Absent, Event::Share) if stored && unpinned => (new_epoch(to(Shared)), &[Publish, Bump, Admit]),
+            (Shared, Event::Recall) => (to(Recalling), &[Publish]),
+            (Recalling, Event::Recalled(epoch)) if epoch == self.epoch => (to(Absent), &[Publish]),
+
+            (Vacant | WritingLine | WritingPages | Shared | Recalling, Event::Discard | Event::Decommit) => {
+                return None;
+            }
             (_, Event::Discard | Event::Decommit) if unpinned => {
                 let state = if event == Event::Discard { Absent } else { Vacant };
                 let backing = if stored { Backing::Stale } else { self.backing };

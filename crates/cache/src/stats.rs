@@ -28,6 +28,12 @@ pub struct Stats {
     pub stall_p99_seconds: f64,
     /// Page faults served.
     pub faults: u64,
+    /// Round trips for slivers that no scout had asked for.
+    pub sliver_misses: u64,
+    /// What they fetched.
+    pub sliver_miss_bytes: u64,
+    /// How long they took.
+    pub sliver_miss_seconds: f64,
     /// The most that was committed at once.
     pub peak_far_bytes: u64,
     /// Prefetched lines that had arrived when they were needed.
@@ -58,6 +64,9 @@ pub(crate) enum Counter {
     Faults,
     /// What faults outside any stream have fetched, in page fetches: a line counts as several.
     Scattered,
+    SliverMisses,
+    SliverMissBytes,
+    SliverMissNs,
     FaultBytes,
     LineBytes,
     PrefetchUsed,
@@ -138,6 +147,9 @@ impl Counters {
             stall_max_seconds: seconds(self.stall_max_ns.load(Relaxed)),
             stall_p99_seconds: seconds(self.stall_p99_ns()),
             faults: self.get(Counter::Faults),
+            sliver_misses: self.get(Counter::SliverMisses),
+            sliver_miss_bytes: self.get(Counter::SliverMissBytes),
+            sliver_miss_seconds: seconds(self.get(Counter::SliverMissNs)),
             peak_far_bytes: self.peak_far_bytes.load(Relaxed),
             prefetch_used_bytes: self.get(Counter::PrefetchUsed),
             prefetch_late_bytes: self.get(Counter::PrefetchLate),

@@ -1,7 +1,7 @@
 //! Sync points: getting every earlier write onto two lenders.
 //!
 //! A write that happened before the call is in a line that is dirty or fails its audit, or in a write-back or a drain in flight, or is saved
-//! already. So it is enough to send each line that is dirty now, once, and then to wait for all that is in flight.
+//! already, or is in a sliver. So it is enough to recall all slivers, to send each line that is dirty now, once, and then to wait for all that is in flight.
 
 use std::ops::Range;
 use std::ptr;
@@ -43,6 +43,7 @@ impl Cache {
     pub fn sync(&self) -> Result<(), Unreachable> {
         let _stall = self.counters.stall();
         let since_ns = sys::now_ns();
+        self.recall_all();
         self.syncs.lock().running += 1;
         self.send_dirty_lines(since_ns);
         let writes: Vec<_> = self.lanes.iter().flat_map(|lane| lane.lock().writes().collect::<Vec<_>>()).collect();

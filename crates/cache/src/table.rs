@@ -1,10 +1,10 @@
 //! What sections may know of each line without a lock: one word, and a version.
 
 use std::io;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, SeqCst};
+use std::sync::atomic::{AtomicU8, AtomicU64};
 
-use farside_abi::LINE_BYTES;
+use farside_abi::{LINE_BYTES, Reach};
 use farside_store::{MAX_SLAB_BYTES, Slab};
 
 use crate::address::{FAR_LINES, LineId, narrow};
@@ -26,7 +26,7 @@ pub enum Home {
     },
     /// Never written, or unallocated.
     Zero,
-    /// In dirty pages, or in a write-back in flight.
+    /// In dirty pages, in slivers, or in a write-back in flight.
     Unsettled,
 }
 
@@ -106,7 +106,11 @@ struct Entry {
 // SAFETY: two integers.
 unsafe impl Zeroable for Entry {}
 
-pub(crate) struct Table(ZeroedArray<Entry, FAR_LINES>);
+// SAFETY: an integer.
+unsafe impl Zeroable for AtomicU8 {}
+
+/// Each line's entry, and its [`Reach`], which compiled code reads.
+pub(crate) struct Table(ZeroedArray<Entry, FAR_LINES>, ZeroedArray<AtomicU8, FAR_LINES>);
 
 /// The homes of all lines, for a loop that looks up thousands.
 #[derive(Clone, Copy)]
@@ -128,7 +132,7 @@ impl Table {
     }
 
     pub fn new() -> io::Result<Self> {
-        ZeroedArray::new().map(Self)
+        Ok(Self(ZeroedArray::new()?, ZeroedArray::new()?))
     }
 
     /// The summary of the line that holds an address. One that is not far is vacant.
@@ -142,7 +146,27 @@ impl Table {
         LineId::of(address).map_or(0, |line| self.0[line.index()].version.load(Acquire))
     }
 
+    /// An address that is not far is mapped, as far as we know.
+    #[inline]
+    pub fn reach(&self, address: usize) -> Reach {
+        match LineId::of(address).map(|line| self.1[line.index()].load(SeqCst)) {
+            Some(reach) if reach == Reach::Shared as u8 => Reach::Shared,
+            Some(reach) if reach == Reach::Elsewhere as u8 => Reach::Elsewhere,
+            _ => Reach::Mapped,
+        }
+    }
+
+    pub fn reaches(&self) -> *const u8 {
+        self.1.as_ptr().cast()
+    }
+
+    pub fn admit_slivers(&self, line: LineId) {
+        self.1[line.index()].store(Reach::Shared as u8, SeqCst);
+    }
+
     pub fn publish(&self, line: LineId, summary: Summary) {
+        let reach = if summary.home(0) == Home::Mapped { Reach::Mapped } else { Reach::Elsewhere };
+        self.1[line.index()].store(reach as u8, SeqCst);
         self.0[line.index()].summary.store(summary.0, SeqCst);
     }
 

@@ -15,6 +15,7 @@ use crate::lane::Ticket;
 use crate::protocol::{Backing, Effect, Event, Intent, Line, State};
 use crate::queue::{Rank, Standing};
 use crate::readahead::Heat;
+use crate::slivers::Recalls;
 use crate::stats::Counter;
 use crate::sys::{self, Guard, Lock, ZeroedArray};
 use crate::table::{Place, Summary};
@@ -58,6 +59,7 @@ pub(crate) struct Record {
     /// When it was last mapped whole, it was evicted although it was held: the tiles want more than there is.
     pub was_squeezed: bool,
     pub heat: Heat,
+    pub recalls: Recalls,
     /// The pages that the program has protected.
     pub guarded: PageSet,
     /// Those of them that cannot even be read. They are never all of the line.
@@ -166,6 +168,7 @@ impl LineGuard<'_> {
             match effect {
                 Effect::Publish => self.publish(next),
                 Effect::Bump => self.bump(),
+                Effect::Admit => cache.table.admit_slivers(self.id),
                 Effect::MoveIn => self.move_in(),
                 Effect::MoveInChecked => {
                     self.take_fingerprint();
@@ -240,7 +243,7 @@ impl LineGuard<'_> {
 
     fn rank(&self) -> Option<Rank> {
         Some(match self.state() {
-            State::Vacant | State::Absent => return None,
+            State::Vacant | State::Absent | State::Shared | State::Recalling => return None,
             State::Fetching => Rank::Fetching,
             State::WritingLine | State::WritingPages => Rank::Writing,
             State::Staged if self.waiters > 0 => Rank::Held,

@@ -70,6 +70,12 @@ struct World {
     write_back: Option<Write>,
     /// A drain, or a snapshot.
     pin: Option<(Event, Write)>,
+    /// Slivers may be added and written.
+    admits: bool,
+    /// A dirty sliver of page 0. The model in `src/slivers/way` follows one more closely.
+    sliver: Option<u8>,
+    /// A recall has found no sliver, and has yet to say so. It began in this epoch; see `World::finish`.
+    swept: Option<u32>,
     reader: Reader,
     /// The kernel fills the line, and nobody has written to it yet.
     untouched: bool,
@@ -90,6 +96,9 @@ enum Action {
     ServeLine,
     ApplyWriteBack,
     ApplyPin,
+    StoreToSliver,
+    SendSliver,
+    Sweep,
     Read,
 }
 
@@ -103,6 +112,8 @@ enum Mistake {
     /// Checks the fingerprint just after the protection, and not when the line leaves.
     VerifyEarly,
     IgnorePins,
+    IgnoreRecallEpochs,
+    AdmitBeforeBump,
     ForgetStaleness,
 }
 
@@ -113,6 +124,7 @@ impl Protocol {
         let pins = line.pins;
         match (self.0, &mut event) {
             (Some(Mistake::IgnoreEpochs), Event::MapPages(_, epoch)) => *epoch = line.epoch,
+            (Some(Mistake::IgnoreRecallEpochs), Event::Recalled(epoch)) => *epoch = line.epoch,
             (Some(Mistake::IgnorePins), Event::Fetch) => line.pins = 0,
             (Some(Mistake::ForgetStaleness), _) if line.backing == Backing::Stale => line.backing = Backing::Zero,
             _ => {}
@@ -122,6 +134,9 @@ impl Protocol {
         let mut effects: Vec<_> = effects.iter().copied().filter(|&e| self.0 != Some(Mistake::Skip(e))).collect();
         if self.0 == Some(Mistake::BumpBeforePublish) && effects.starts_with(&[Effect::Publish, Effect::Bump]) {
             effects.swap(0, 1);
+        }
+        if self.0 == Some(Mistake::AdmitBeforeBump) && event == Event::Share {
+            effects.swap(1, 2);
         }
         if self.0 == Some(Mistake::VerifyEarly) && event == Event::Map(Intent::Read) {
             effects.push(Effect::Verify);
@@ -157,6 +172,9 @@ impl World {
         when(applied(self.pin.map(|pin| pin.1)), Event::Unpin, None);
         when(self.pin.is_none(), Event::Snapshot, None);
         when(is_whole, Event::Write, None);
+        when(true, Event::Share, None);
+        when(true, Event::Recall, None);
+        when(self.swept.is_some(), Event::Recalled(self.swept.unwrap_or(0)), None);
         for page in 0..PAGES {
             when(!is_whole && self.mapped[page].is_some(), Event::Write, Some(page));
             when(self.pin.is_none() && self.writes < WRITES, Event::Pin, Some(page));
@@ -188,7 +206,8 @@ impl World {
     fn carry_out(&mut self, effect: Effect, next: Line) {
         let transition = self.transition.unwrap();
         match effect {
-            Effect::Publish => self.published = next.home(),
+            Effect::Publish => (self.published, self.admits) = (next.home(), false),
+            Effect::Admit => self.admits = true,
             Effect::Bump => self.reader = Reader::Idle,
             Effect::MoveIn | Effect::MoveInChecked => {
                 self.fingerprint = self.frame.map(Option::unwrap_or_default);
@@ -227,6 +246,7 @@ impl World {
         if let Some(fetch) = self.page_fetch.as_mut().filter(|_| next.epoch != 0) {
             fetch.epoch = 1;
         }
+        self.swept = self.swept.map(|epoch| epoch.max(next.epoch));
         self.line = Line { epoch: 0, ..next };
         if next.state != State::Clean {
             self.fingerprint = [0; PAGES];
@@ -297,6 +317,9 @@ impl Model for Protocol {
             page_fetch: None,
             write_back: None,
             pin: None,
+            admits: false,
+            sliver: None,
+            swept: None,
             reader: Reader::Idle,
             untouched: false,
             latest: [0; PAGES],
@@ -318,6 +341,7 @@ impl Model for Protocol {
                 when(may, Action::RequestPage(page));
             }
             when(world.page_fetch.is_some(), Action::DropPage);
+            when(world.line.state == State::Recalling && world.sliver.is_none(), Action::Sweep);
             when(world.line.state == State::Fetching && world.fetched.is_none(), Action::ServeLine);
         }
         for page in 0..PAGES {
@@ -331,6 +355,8 @@ impl Model for Protocol {
         when(world.page_fetch.is_some_and(|fetch| fetch.reply.is_none()), Action::ServePage);
         when(unapplied(world.write_back), Action::ApplyWriteBack);
         when(unapplied(world.pin.map(|pin| pin.1)), Action::ApplyPin);
+        when(world.admits && world.writes < WRITES, Action::StoreToSliver);
+        when(world.sliver.is_some(), Action::SendSliver);
         when(true, Action::Read);
     }
 
@@ -362,6 +388,12 @@ impl Model for Protocol {
                 world.mapped[page].as_mut()?.value = world.writes;
                 (world.latest[page], world.untouched) = (world.writes, false);
             }
+            Action::StoreToSliver => {
+                world.writes += 1;
+                (world.sliver, world.latest[0]) = (Some(world.writes), world.writes);
+            }
+            Action::SendSliver => world.lenders[0] = world.sliver.take()?,
+            Action::Sweep => world.swept = Some(0),
             Action::RequestPage(page) => world.page_fetch = Some(PageFetch { page, epoch: 0, reply: None }),
             Action::ServePage => {
                 let fetch = world.page_fetch.as_mut()?;
@@ -414,12 +446,18 @@ impl Model for Protocol {
                 world.write_back.is_none() || world.pin.is_none()
             }),
             Property::always(
-                "a line can always be freed, or is waiting for the network",
+                "a line can always be freed, or is waiting for the network or a recall",
                 |model: &Self, world: &World| {
                     let is_waiting = world.write_back.is_some() || world.pin.is_some() || world.transition.is_some();
-                    is_waiting || world.line.state == State::Vacant || model.on(world.line, Event::Decommit).is_some()
+                    is_waiting
+                        || world.line.has_slivers()
+                        || world.line.state == State::Vacant
+                        || model.on(world.line, Event::Decommit).is_some()
                 },
             ),
+            Property::always("a line that has a sliver is shared or being recalled", |_, world: &World| {
+                world.sliver.is_none() || world.line.has_slivers() || world.transition.is_some()
+            }),
             Property::sometimes("a write slips in before the protection", |_, world: &World| world.has_slipped()),
             Property::sometimes("a drain overtakes a fault", |_, world: &World| {
                 matches!(world.pin, Some((Event::Pin, _)))
@@ -449,6 +487,8 @@ fn the_check_finds_each_mistake() {
         Mistake::VerifyEarly,
         Mistake::IgnoreEpochs,
         Mistake::IgnorePins,
+        Mistake::IgnoreRecallEpochs,
+        Mistake::AdmitBeforeBump,
         Mistake::ForgetStaleness,
     ];
     for mistake in skips.into_iter().chain(others) {

@@ -9,7 +9,7 @@ use farside_plan::{Document, Outcome, Report};
 use object::{Object, ObjectSection};
 
 /// The kinds of section that move data. A guard only checks.
-const KINDS: [&str; 6] = ["tile", "stream", "fields", "cursor", "gather", "scatter"];
+const KINDS: [&str; 7] = ["tile", "stream", "fields", "cursor", "gather", "scatter", "shared"];
 
 #[derive(Clone, Copy, Default)]
 struct Counts {

@@ -162,6 +162,7 @@ fn pattern(words: &[&str]) -> Pattern {
         "cursor" => Pattern::Cursor { count: number },
         "gather" => Pattern::Gather { writes: false, line_bytes: number },
         "scatter" => Pattern::Scatter,
+        "shared" => Pattern::Shared,
         other => panic!("no pattern is called {other}"),
     }
 }

@@ -116,7 +116,8 @@ impl<'a> LoopList<'a> {
         writeln!(f, "  {:7} at {}, on {site}: {}", section.kind.name(), access.location, technique(section, access))?;
         let Some(obstacle) = section.obstacle.as_ref().or(access.obstacle.as_ref()) else { return Ok(()) };
         let (reason, advice) = describe(obstacle);
-        writeln!(f, "          It has no buffer, because {reason}.\n          {advice}")
+        let lack = if section.kind == SectionKind::Shared { "It is not fetched ahead" } else { "It has no buffer" };
+        writeln!(f, "          {lack}, because {reason}.\n          {advice}")
     }
 
     fn left_alone(
@@ -208,6 +209,7 @@ fn technique(section: &SectionRemark, access: &AccessPlan) -> String {
         }
         (SectionKind::Gather, _) => "resident if it fits, else fetched ahead in batches".to_owned(),
         (SectionKind::Scatter, _) => "resident if it fits, else stored in batches".to_owned(),
+        (SectionKind::Shared, _) => "resident if it fits, else in small lines that all threads share".to_owned(),
     }
 }
 

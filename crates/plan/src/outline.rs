@@ -136,6 +136,8 @@ pub struct CallOutline {
     pub within: Option<usize>,
     /// Who is called, unless it is through a pointer.
     pub callee: Option<FunctionId>,
+    /// It is a call, and not an atomic or a fence.
+    pub is_call: bool,
     /// The pass must assume that it releases.
     pub synchronises: bool,
     /// Where it is.

@@ -45,6 +45,9 @@ pub struct FunctionPlan {
     pub loops: BTreeMap<Ordinal, LoopPlan>,
     /// Every call that ran, memory intrinsics apart.
     pub calls: BTreeMap<Ordinal, CallPlan>,
+    /// A nest that has slivers calls it. Its accesses that have no pattern, or only a guard's, go through them too.
+    #[serde(default)]
+    pub shares: bool,
 }
 
 /// A load, store, atomic or memory intrinsic that touches a site.
@@ -111,6 +114,8 @@ pub enum Pattern {
     },
     /// Random stores over a large range, which the nest does not read.
     Scatter,
+    /// Random accesses of any kind that can be neither buffered nor resident: small lines that all threads share.
+    Shared,
 }
 
 impl Pattern {
@@ -127,12 +132,13 @@ impl Pattern {
             Self::Cursor { .. } => SectionKind::Cursor,
             Self::Gather { .. } => SectionKind::Gather,
             Self::Scatter => SectionKind::Scatter,
+            Self::Shared => SectionKind::Shared,
         }
     }
 
     fn is_valid(self) -> bool {
         match self {
-            Self::Guard | Self::Stream { .. } | Self::Scatter => true,
+            Self::Guard | Self::Stream { .. } | Self::Scatter | Self::Shared => true,
             Self::Tile { range_share, .. } => is_share(range_share),
             Self::Fields { stride } => stride > 0,
             Self::Cursor { count } => count > 0,
@@ -168,6 +174,9 @@ pub struct CallPlan {
     pub site: Option<SiteId>,
     /// What it allocates are temporaries, which stay local although a call around it has a site.
     pub temporary: bool,
+    /// It leads to a function that [shares](FunctionPlan::shares).
+    #[serde(default)]
+    pub shares: bool,
 }
 
 fn is_share(value: f32) -> bool {

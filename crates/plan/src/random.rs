@@ -39,8 +39,12 @@ fn function(outline: &FunctionOutline, rng: &mut SmallRng) -> FunctionPlan {
     for call in &outline.calls {
         let site = rng.random_bool(0.5).then(|| SiteId(rng.random_range(0..SITE_COUNT)));
         let temporary = site.is_none() && rng.random_bool(0.1);
-        planned.calls.insert(call.ordinal, CallPlan { count: 1, site, temporary });
+        planned.calls.insert(call.ordinal, CallPlan { count: 1, site, temporary, shares: rng.random() });
     }
+
+    // Slivers take over all that a function's nests leave unplanned, so most functions do without.
+    let shared_share = *[0.0, 0.0, 0.1, 0.9].choose(rng).expect("it is not empty");
+    planned.shares = rng.random_bool(shared_share);
 
     let mut previous = None;
     for access in outline.accesses.iter().filter(|access| access.kind != AccessKind::BulkRead) {
@@ -49,10 +53,14 @@ fn function(outline: &FunctionOutline, rng: &mut SmallRng) -> FunctionPlan {
         }
         let (pattern, group) =
             previous.filter(|_| rng.random_bool(0.4)).unwrap_or_else(|| (pattern(access, rng), access.ordinal));
+        let pattern = if rng.random_bool(shared_share) { Pattern::Shared } else { pattern };
         previous = Some((pattern, group));
         let planned_access = AccessPlan {
             pattern,
-            source_pattern: access.kind.is_bulk().then(|| self::pattern(access, rng)),
+            source_pattern: access
+                .kind
+                .is_bulk()
+                .then(|| if pattern == Pattern::Shared { pattern } else { self::pattern(access, rng) }),
             site: SiteId(rng.random_range(0..SITE_COUNT)),
             group,
             source_group: if rng.random() { group } else { access.ordinal },

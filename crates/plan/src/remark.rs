@@ -56,6 +56,7 @@ pub enum SectionKind {
     Cursor,
     Gather,
     Scatter,
+    Shared,
 }
 
 impl SectionKind {
@@ -69,6 +70,7 @@ impl SectionKind {
             Self::Cursor => "cursor",
             Self::Gather => "gather",
             Self::Scatter => "scatter",
+            Self::Shared => "shared",
         }
     }
 }

@@ -41,7 +41,10 @@ impl FarMemory {
 
     /// Zeroes part of one line, unless it was never written.
     fn zero_part(&self, part: Range<usize>) {
-        if !part.is_empty() && (!is_far(part.start) || self.cache.home(part.start) != Home::Zero) {
+        if self.cache.is_shared(part.start) {
+            // SAFETY: as below.
+            unsafe { self.cache.fill(part.start, 0, part.len()) };
+        } else if !part.is_empty() && (!is_far(part.start) || self.cache.home(part.start) != Home::Zero) {
             // SAFETY: the heap zeroes only memory that it owns or is handing out.
             unsafe { ptr::write_bytes(ptr::with_exposed_provenance_mut::<u8>(part.start), 0, part.len()) };
         }
@@ -140,6 +143,10 @@ impl Backing for FarMemory {
     }
 
     fn copy(&self, from: Range<usize>, to: usize) {
+        if self.cache.is_shared(from.start) || self.cache.is_shared(to) {
+            // SAFETY: as below.
+            return unsafe { self.cache.copy(from.start, to, from.len()) };
+        }
         let (source, target) = (ptr::with_exposed_provenance::<u8>(from.start), ptr::with_exposed_provenance_mut(to));
         // SAFETY: the heap copies only between two distinct blocks, both at least that long.
         unsafe { ptr::copy_nonoverlapping(source, target, from.len()) };

@@ -23,5 +23,6 @@ mod mmap;
 mod mode;
 mod process;
 mod pthread;
+mod signals;
 mod stdio;
 mod thread;

@@ -14,11 +14,11 @@ use crate::scout::Launch;
 use crate::thread;
 
 /// The program may be about to read `errno`, and cannot know that we made system calls.
-struct KeptErrno(*mut libc::c_int, libc::c_int);
+pub(crate) struct KeptErrno(*mut libc::c_int, libc::c_int);
 
 impl KeptErrno {
     #[inline]
-    fn new() -> Self {
+    pub fn new() -> Self {
         // SAFETY: the location is this thread's, and always valid.
         unsafe { Self(libc::__errno_location(), *libc::__errno_location()) }
     }
@@ -41,7 +41,7 @@ unsafe fn owner<'a>(window: *mut Window) -> Option<(&'a mut Frame, usize)> {
 
 /// A coroutine's stack may be on the heap. The runtime holds locks that a fault needs, so it cannot run there.
 #[inline]
-fn stack_is_far() -> bool {
+pub(crate) fn stack_is_far() -> bool {
     let local = 0u8;
     frame::FAR.contains(&(&raw const local as usize))
 }

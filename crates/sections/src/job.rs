@@ -19,6 +19,8 @@ pub struct Config {
     pub fields: bool,
     /// Local memory that stays readable for the job's whole life, such as the allocator's own pool.
     pub local_pool: Range<usize>,
+    /// The end of the small block that an address is in, if it is in one. It takes no lock, and is only a hint.
+    pub block_end: fn(usize) -> Option<usize>,
 }
 
 pub(crate) struct Job {

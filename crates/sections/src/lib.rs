@@ -25,6 +25,7 @@ mod port;
 mod resident;
 mod scout;
 mod section;
+mod slivers;
 mod tally;
 mod thread;
 mod thrift;
@@ -37,4 +38,5 @@ pub use thread::empty_buffers;
 /// Makes rewritten loops run. Until it is called, they all run their original code. Call it on the main thread.
 pub fn start(cache: &'static farside_cache::Cache, config: Config) {
     job::start(cache, config, thread::rest_other_frames);
+    slivers::start(cache);
 }

@@ -78,6 +78,11 @@ impl Section {
         if is_own { Some(buffers) } else { buffers.forecast().filter(|_| is_forecast) }
     }
 
+    /// Whether its scout's loads wait for rounds of fetching.
+    pub fn takes_rounds(&self) -> bool {
+        matches!(self.spec.kind, Kind::Gather | Kind::Shared)
+    }
+
     fn intent(&self) -> Intent {
         if self.writes { Intent::Write } else { Intent::Read }
     }
@@ -171,6 +176,9 @@ impl Section {
     pub fn reach(&mut self, job: &Job, object: Object, bytes: Range<usize>) -> Range<usize> {
         // A tile's window may be narrower than its line, and a bid for each page would be dear.
         if !self.tile.as_ref().is_some_and(|tile| tile.is_watching(bytes.start)) && self.reside(job, object) {
+            return object.range();
+        }
+        if self.spec.kind == Kind::Shared {
             return object.range();
         }
         let (spec, accesses, intent) = (self.spec, self.ports.len(), self.intent());

@@ -62,6 +62,7 @@ impl Tally {
             Kind::Cursor => "cursor",
             Kind::Gather => "gather",
             Kind::Scatter => "scatter",
+            Kind::Shared => "shared",
         };
         Self::named(section, kind)
     }

@@ -197,6 +197,13 @@ impl<B: Backing> Heap<B> {
         }
     }
 
+    /// The end of the slot that an address is in, if it is in a span. Any address may be asked about, at any time.
+    pub fn slot_end(&self, address: usize) -> Option<usize> {
+        let Entry::Span { class, granule, .. } = self.ground.table.get(address)? else { return None };
+        let offset = address % GRANULE_BYTES + usize::from(granule) * GRANULE_BYTES;
+        Some(address + class.slot_bytes() - offset % class.slot_bytes())
+    }
+
     /// Empties a thread's cache.
     pub fn flush(&self, cache: &mut ThreadCache) {
         cache.stacks().for_each(|stack| self.give_back(stack, stack.len()));

@@ -105,3 +105,15 @@ fn range_operands(call: Value) -> &'static [(usize, Direction)] {
         _ => &[],
     }
 }
+
+/// The operands of a call to the C library that are strings, which it reads up to their zeros, and keeps nothing of.
+pub fn strings_read(call: Value) -> &'static [usize] {
+    let Some(callee) = call.callee().filter(|callee| !callee.is_defined()) else { return &[] };
+    let operands: &[usize] = match &*callee.name() {
+        "strlen" => &[0],
+        "strcmp" => &[0, 1],
+        _ => &[],
+    };
+    let arguments = call.arguments();
+    if arguments.len() == operands.len() && arguments.iter().all(|one| one.ty().is_pointer()) { operands } else { &[] }
+}

@@ -63,6 +63,7 @@ impl Survey {
                     ordinal,
                     within,
                     callee: callee.map(|callee| FunctionId::new(&callee.name())),
+                    is_call: instruction.is_call(),
                     synchronises: matches!(effect, Effect::Synchronises | Effect::Opaque),
                     location: files.location(instruction),
                 });

@@ -221,6 +221,19 @@ impl Value {
         self.is_instruction() && !ffi!(LLVMGetMetadata(self.0, self.metadata_kind(kind))).is_null()
     }
 
+    /// Gives an instruction metadata of this kind, with nothing in it.
+    pub fn add_flag(self, kind: &str) {
+        let node = ffi!(LLVMMetadataAsValue(self.context(), LLVMMDNodeInContext2(self.context(), null_mut(), 0)));
+        ffi!(LLVMSetMetadata(self.0, self.metadata_kind(kind), node));
+    }
+
+    /// Drops a call's promise to use nothing on its caller's stack.
+    pub fn forget_tail(self) {
+        if self.opcode() == Some(Opcode::LLVMCall) {
+            ffi!(LLVMSetTailCall(self.0, 0));
+        }
+    }
+
     /// Removes an instruction's metadata of this kind.
     pub fn remove_metadata(self, kind: &str) {
         assert!(self.is_instruction());

@@ -2,7 +2,7 @@
 
 use crate::analysis::{access::Access, loops::Loop, loops::Loops, numbering::Numbering};
 use crate::ir::{Block, Value};
-use farside_plan::{FunctionPlan, LoopPlan, Ordinal, Pattern};
+use farside_plan::{CallPlan, FunctionPlan, LoopPlan, Ordinal, Pattern};
 use std::collections::HashMap;
 
 /// What the plan asks for one access.
@@ -20,7 +20,7 @@ pub struct Wish {
 /// The plan for one function.
 pub struct Advice {
     wishes: HashMap<(Value, usize), Wish>,
-    calls: HashMap<Value, u64>,
+    calls: HashMap<Value, CallPlan>,
     loops: HashMap<Block, (Ordinal, LoopPlan)>,
 }
 
@@ -42,7 +42,7 @@ impl Advice {
             }
         }
         let calls =
-            plan.calls.iter().filter_map(|(&ordinal, call)| Some((numbering.instruction(ordinal)?, call.count)));
+            plan.calls.iter().filter_map(|(&ordinal, call)| Some((numbering.instruction(ordinal)?, call.clone())));
         let loops = loops.all().iter().map(|found| {
             let ordinal = numbering.loop_ordinal(found);
             (found.header, (ordinal, plan.loops.get(&ordinal).cloned().unwrap_or_default()))
@@ -71,7 +71,12 @@ impl Advice {
 
     /// How often a call ran.
     pub fn call_count(&self, call: Value) -> u64 {
-        self.calls.get(&call).copied().unwrap_or(0)
+        self.calls.get(&call).map_or(0, |call| call.count)
+    }
+
+    /// Whether a call leads to a function that uses slivers.
+    pub fn call_shares(&self, call: Value) -> bool {
+        self.calls.get(&call).is_some_and(|call| call.shares)
     }
 
     /// The ordinal that a loop had in the canonical function.

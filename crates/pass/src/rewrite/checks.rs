@@ -67,7 +67,7 @@ impl Layout {
     /// Lays out a nest. The last section is that of the guards.
     pub fn new(loops: &Loops, nest: &Loop, mut sections: Vec<Section>, defines: Defines) -> Self {
         let mut planned = HashMap::new();
-        for (index, section) in sections.iter().enumerate() {
+        for (index, section) in sections.iter().enumerate().filter(|(_, section)| !section.holds_arguments) {
             planned.extend(section.members.iter().map(|member| (key(&member.access), index)));
         }
         sections.push(Section::new(Kind::Guard, Vec::new()));
@@ -75,6 +75,7 @@ impl Layout {
         for &block in &nest.blocks {
             layout.lay_out_block(block, &planned, defines);
         }
+        layout.add_arguments();
         layout.demote_uneven_scatters();
         if !layout.buffers() {
             layout.thin_hints(loops);
@@ -197,7 +198,7 @@ impl Layout {
                 && high.max(end).abs_diff(low.min(start)) <= MAX_WIDTH as u64
         };
         self.close(open, |run, of| match of.kind {
-            Kind::Guard | Kind::Tile => is_buffered,
+            Kind::Guard | Kind::Tile | Kind::Shared => is_buffered,
             Kind::Stream | Kind::Gather if !of.stores() => access.direction != Direction::Read || !access.is_plain(),
             Kind::Cursor | Kind::Scatter => !joins(run),
             _ => true,
@@ -241,6 +242,14 @@ impl Layout {
         let members = parts.iter().filter_map(|(access, _)| self.member(run.section, access));
         let offset = members.map(|member| member.offset).min().unwrap_or(0);
         self.checks.push(Check { section: run.section, parts, width, stores, offset, active, forecaster: None });
+    }
+
+    /// Gives a window to each pointer that is handed to a call, for the scout's sake.
+    fn add_arguments(&mut self) {
+        let Some(section) = self.sections.iter().position(|section| section.holds_arguments) else { return };
+        for access in self.sections[section].members.iter().map(|member| member.access).collect::<Vec<_>>() {
+            self.add_check(&Run { section, base: access.address(), parts: vec![(access, 0)] }, false);
+        }
     }
 
     /// A scatter's log has entries of one width, which is known only now that stores have been joined.

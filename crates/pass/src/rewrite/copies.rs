@@ -38,7 +38,7 @@ pub fn lower(function: Function, advice: &mut Advice) {
 }
 
 /// The fourth argument of LLVM's copies and fills says whether they are volatile.
-fn is_plain_intrinsic(call: Value) -> bool {
+pub fn is_plain_intrinsic(call: Value) -> bool {
     call.callee().is_some_and(Function::is_intrinsic)
         && !call.is_terminator()
         && call.arguments().get(3).is_some_and(|volatile| volatile.is_zero())

@@ -4,7 +4,7 @@ use super::checks::{Check, Layout};
 use super::sections::Section;
 use crate::analysis::numbering::location;
 use crate::ir::{Unit, Value};
-use farside_abi::{ATOMIC_STORE, Kind, NO_SCOUT};
+use farside_abi::{ARGUMENT, ATOMIC_STORE, Kind, NO_SCOUT, UPDATE};
 
 /// Emits a [`farside_abi::Nest`], and returns its address. Sections without accesses of their own are labelled `place`.
 pub fn emit(unit: Unit, layout: &Layout, scout_count: usize, place: &str) -> Value {
@@ -41,7 +41,13 @@ fn access(unit: Unit, layout: &Layout, check: &Check) -> Value {
     let column = section.columns.iter().find(holds).filter(|_| section.kind == Kind::Fields);
     let (column_offset, column_width) = column.copied().unwrap_or_default();
     let is_atomic = section.kind == Kind::Scatter && check.parts.iter().any(|(access, _)| access.is_atomic());
-    let stores = if is_atomic { ATOMIC_STORE } else { check.stores.into() };
+    let needs_bytes = check.parts.iter().any(|(access, _)| access.reads() || access.is_atomic());
+    let stores = match section.kind {
+        Kind::Shared if section.holds_arguments => ARGUMENT,
+        Kind::Shared if check.stores && needs_bytes => UPDATE,
+        _ if is_atomic => ATOMIC_STORE,
+        _ => check.stores.into(),
+    };
     let forecaster = check.forecaster.and_then(|scout| u32::try_from(scout).ok()).unwrap_or(NO_SCOUT);
     let numbers = [stores, check.width, check.offset, column_offset, column_width, forecaster].map(|n| unit.i32(n));
     unit.constant_struct(&[&[index(unit, check.section)][..], &numbers].concat())

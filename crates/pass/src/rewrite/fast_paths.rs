@@ -10,6 +10,7 @@ pub fn link(unit: Unit) {
         include_str!("fast_paths.ll"),
         include_str!("scout/pieces.ll"),
         include_str!("indexed.ll"),
+        include_str!("sharing.ll"),
         include_str!("stretch/pieces.ll")
     ));
 }
@@ -68,7 +69,7 @@ impl Shape {
             Kind::Gather if self.is_indexed => ("farside.indexed", vec![self.width, self.line, self.stores]),
             Kind::Gather => ("farside.gather", vec![self.offset]),
             Kind::Scatter => ("farside.scatter", Vec::new()),
-            Kind::Guard | Kind::Tile => unreachable!("mapped accesses keep their addresses"),
+            Kind::Guard | Kind::Tile | Kind::Shared => unreachable!("only buffered accesses change their addresses"),
         };
         call(builder, name, &[&[window, address][..], &constants].concat())
     }

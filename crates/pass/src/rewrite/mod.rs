@@ -2,7 +2,7 @@
 //!
 //! For each nest: [`sections`] groups its accesses, [`checks`] decides what is checked, [`scout`] builds the code that
 //! runs ahead of it, and [`protocol`] versions it and inserts the calls. Then [`stretch`] takes the
-//! checks out of its innermost loops.
+//! checks out of its innermost loops, and [`sharing`] sends accesses through slivers.
 //!
 //! **Invariant:** a plan decides only speed. So does every analysis, apart from
 //! [`Effect`](crate::analysis::effects::Effect) and the functions that call themselves exact.
@@ -19,6 +19,7 @@ mod protocol;
 mod remarks;
 mod scout;
 mod sections;
+mod sharing;
 mod stretch;
 mod sweeps;
 mod version;
@@ -55,10 +56,17 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, defines: Defines) -
     let mut advice = Advice::new(plan, &numbering, &Loops::new(function));
     copies::lower(function, &mut advice);
 
+    if plan.shares {
+        sharing::mark(&function.blocks(), &advice);
+    }
+
     let loops = Loops::new(function);
     let headers = nests::choose(&loops, &advice);
     let in_nest = |block| loops.around(block).any(|around| headers.contains(&around.header));
     let outside: Vec<_> = loops.cfg.blocks().iter().copied().filter(|&block| !in_nest(block)).collect();
+    if sharing::is_wanted(&outside, &advice) {
+        sharing::mark(&outside, &advice);
+    }
     let mut remarks = Vec::new();
     let (ranges, single): (Vec<_>, Vec<_>) =
         advice.wishes_in(&outside).into_iter().partition(|(access, _)| access.bytes().is_none());
@@ -85,13 +93,19 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, defines: Defines) -
             outcome,
         });
     }
-    if !ranges.is_empty() || remarks.iter().any(|remark| matches!(remark.outcome, Outcome::Rewritten(_))) {
+    if sharing::translate(function, defines)
+        || !ranges.is_empty()
+        || remarks.iter().any(|remark| matches!(remark.outcome, Outcome::Rewritten(_)))
+    {
         protocol::forget_promises(function);
     }
     remarks
 }
 
 fn left_alone(nest: &Loop, advice: &Advice, obstacle: Obstacle) -> Outcome {
+    if sharing::is_wanted(&nest.blocks, advice) {
+        sharing::mark(&nest.blocks, advice);
+    }
     Outcome::LeftAlone {
         accesses: advice.wishes_in(&nest.blocks).iter().map(|(_, wish)| wish.ordinal).collect(),
         obstacle,
@@ -107,6 +121,9 @@ fn rewrite_nest(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines, p
     let stretched = stretch::candidates(loops, nest, advice, defines);
 
     let frame = Frame::enter(nest, &layout, descriptor);
+    if sharing::is_wanted(&nest.blocks, advice) {
+        sharing::mark(&nest.blocks, advice);
+    }
     let calls = frame.check_accesses(nest, &layout);
     let checked = stretch::Checked { loops, layout: &layout, advice, frame: &frame, calls: &calls };
     for inner in stretched {

@@ -41,6 +41,8 @@ pub fn section(section: &Section) -> Option<SectionRemark> {
         Kind::Cursor => SectionKind::Cursor,
         Kind::Gather => SectionKind::Gather,
         Kind::Scatter => SectionKind::Scatter,
+        Kind::Shared if section.holds_arguments => return None,
+        Kind::Shared => SectionKind::Shared,
     };
     let accesses = section.members.iter().map(|member| member.wish.ordinal).collect();
     Some(SectionRemark { kind, accesses, fields: section.columns.clone(), obstacle: section.obstacle.clone() })

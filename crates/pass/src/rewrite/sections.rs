@@ -5,7 +5,7 @@
 //! [`Kind`] are about shapes, and the runtime checks addresses.
 
 use super::advice::{Advice, Wish};
-use super::{fills, gathers};
+use super::{fills, gathers, sharing};
 use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::waiting::may_be_delayed;
 use crate::analysis::{access::Access, address::Linear, induction, loops::Loop, loops::Loops};
@@ -71,6 +71,8 @@ pub struct Section {
     pub columns: Vec<(u32, u32)>,
     /// Cursors whose members are one append: the pointers that must not be far. See [`fills`].
     pub fill: Option<Vec<Value>>,
+    /// Its members are not accesses: see [`sharing::arguments`].
+    pub holds_arguments: bool,
     pub scout: Option<u32>,
     pub obstacle: Option<Obstacle>,
 }
@@ -92,6 +94,7 @@ impl Section {
             density,
             columns,
             fill: None,
+            holds_arguments: false,
             scout,
             obstacle,
         }
@@ -113,7 +116,7 @@ impl Section {
 
     /// Whether its accesses go to private buffers rather than to mapped lines.
     pub fn is_buffered(&self) -> bool {
-        !matches!(self.kind, Kind::Guard | Kind::Tile)
+        !matches!(self.kind, Kind::Guard | Kind::Tile | Kind::Shared)
     }
 
     /// Whether a load may be served from a buffer, which an acquire would make stale.
@@ -138,7 +141,7 @@ impl Section {
 }
 
 fn is_random(pattern: Pattern) -> bool {
-    matches!(pattern, Pattern::Gather { .. } | Pattern::Scatter | Pattern::Tile { random: true, .. })
+    matches!(pattern, Pattern::Gather { .. } | Pattern::Scatter | Pattern::Shared | Pattern::Tile { random: true, .. })
 }
 
 /// The sections of a nest, in the order of their first accesses.
@@ -174,6 +177,7 @@ pub fn form(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Ve
             }
         }
     }
+    sections.extend(sharing::arguments(nest, advice, defines));
     sections
 }
 
@@ -220,6 +224,9 @@ fn serve(unit: Unit, loops: &Loops, nest: &Loop, group: Vec<Member>) -> Vec<Sect
     };
     if matches!(pattern, Pattern::Guard | Pattern::Tile { .. }) {
         return tiles(group, None);
+    }
+    if pattern == Pattern::Shared {
+        return vec![Section::new(Kind::Shared, group)];
     }
     let unfitness = |member: &Member| unfitness(loops, nest, member);
     let (fit, unfit): (Vec<_>, Vec<_>) = group.iter().cloned().partition(|member| unfitness(member).is_none());

@@ -7,7 +7,7 @@
 //! 3. `nests`: which accesses run together, on the same object?
 //! 4. `choice`: which section serves them all?
 //!
-//! Then `twins` sees to the copies of those loops that did not run.
+//! Then `sharing` finds a way for what is left to fault, and `twins` sees to the copies of those loops that did not run.
 //!
 //! The profiled input is small, so every test is of a ratio, or of a length that does not grow with the input.
 
@@ -15,6 +15,7 @@ mod choice;
 mod nests;
 mod program;
 mod shape;
+mod sharing;
 mod sites;
 #[cfg(test)]
 mod tests;
@@ -69,6 +70,7 @@ pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
             stripe_width: used.stripe_width(),
         })
         .collect();
+    sharing::share(&mut plan, &program, &sites);
     twins::adopt(&mut plan, profile, outlines);
     plan
 }
@@ -131,12 +133,13 @@ fn counts(function: &Function, nests: &Nests, sites: &Sites) -> FunctionPlan {
     let calls = function.outline.calls.iter().enumerate().map(|(index, outline)| {
         let tag = sites.tag(function.id, index);
         let (site, temporary) = (tag.and_then(Tag::site), tag == Some(Tag::Temporary));
-        (outline.ordinal, CallPlan { count: function.calls(index), site, temporary })
+        (outline.ordinal, CallPlan { count: function.calls(index), site, temporary, shares: false })
     });
     FunctionPlan {
         symbol: function.outline.symbol.clone(),
         entries: function.profile.entries,
         accesses: Default::default(),
+        shares: false,
         loops: loops.filter(|(_, planned)| planned.entries > 0).collect(),
         calls: calls.filter(|(_, planned)| planned.count > 0).collect(),
     }

@@ -79,6 +79,10 @@ impl<'a> Program<'a> {
         self.functions.values()
     }
 
+    pub fn function(&self, id: FunctionId) -> Option<&Function<'a>> {
+        self.functions.get(&id)
+    }
+
     /// The call that has this [key](FunctionOutline::call_key).
     pub fn call(&self, key: u64) -> Option<Call<'_>> {
         let (id, function) = self.functions.range(..=FunctionId(key)).next_back()?;

@@ -47,6 +47,7 @@ impl Case {
             ordinal,
             within,
             callee: None,
+            is_call: true,
             synchronises,
             location: at("/job/main.c", ordinal),
         };
@@ -128,7 +129,6 @@ impl Case {
 
 use AccessKind::{AtomicUpdate, Load, Store};
 const STREAM: Pattern = Pattern::Stream { backward: false };
-const RANDOM_TILE: Pattern = Pattern::Tile { range_share: 0.0, random: true, backward: false };
 
 #[test]
 fn a_scan_of_a_few_fields_selects_them_and_one_of_most_does_not() {
@@ -174,7 +174,7 @@ fn random_accesses_gather_scatter_or_ask_for_residency() {
     assert_eq!(Case::new().word(Load, 0, sweep(8)).word(Load, 1, random()).patterns(), [STREAM, gather(false)]);
     assert_eq!(Case::new().word(Store, 0, sweep(8)).word(Load, 0, random()).patterns(), [gather(true); 2]);
     assert_eq!(Case::new().word(Store, 0, random()).patterns(), [Pattern::Scatter]);
-    assert_eq!(Case::new().word(AtomicUpdate, 0, random()).patterns(), [RANDOM_TILE]);
+    assert_eq!(Case::new().word(AtomicUpdate, 0, random()).patterns(), [Pattern::Shared]);
 }
 
 #[test]
@@ -226,7 +226,8 @@ fn a_small_site_stays_untagged() {
 fn a_site_is_the_users_call_and_not_the_librarys() {
     let mut case = Case::new().word(Load, 0, sweep(8));
     let location = at("/usr/include/c++/vector", 99);
-    let calls = vec![CallOutline { ordinal: 0, within: None, callee: None, synchronises: false, location }];
+    let calls =
+        vec![CallOutline { ordinal: 0, within: None, callee: None, is_call: true, synchronises: false, location }];
     let grow = FunctionOutline { symbol: "grow".into(), calls, ..FunctionOutline::default() };
     case.profile.functions.insert(grow.id(), FunctionProfile { entries: 2, counters: vec![2], accesses: [].into() });
     case.profile.contexts.iter_mut().for_each(|context| context.calls.insert(0, grow.call_key(0)));
@@ -268,10 +269,7 @@ fn explain_names_each_section_and_says_why_a_loop_was_left_alone() {
     };
     let remark =
         |nest, line, outcome| Remark { function: case.outline.id(), nest, location: at("/job/main.c", line), outcome };
-    let sections = vec![
-        section(SectionKind::Fields, 10, &[(0, 8)], None),
-        section(SectionKind::Tile, 11, &[], Some(Obstacle::Atomic)),
-    ];
+    let sections = vec![section(SectionKind::Fields, 10, &[(0, 8)], None), section(SectionKind::Shared, 11, &[], None)];
     let remarks = vec![
         remark(Some(3), 9, Outcome::Rewritten(sections)),
         remark(None, 12, Outcome::LeftAlone { accesses: vec![12], obstacle: Obstacle::NoLoop }),

@@ -149,7 +149,7 @@ fn copy_nest(donor: &Body, from: &FunctionPlan, twin: &Body, to: &mut FunctionPl
         let mut models = models.iter().map(|&index| &donor.function.calls[index]);
         let model = models.find(|model| origin(&model.location) == origin(&call.location));
         if let Some(model) = model.and_then(|model| from.calls.get(&model.ordinal)) {
-            to.calls.insert(call.ordinal, CallPlan { count: model.count, ..CallPlan::default() });
+            to.calls.insert(call.ordinal, CallPlan { count: model.count, shares: model.shares, ..CallPlan::default() });
         }
     }
 }

@@ -73,8 +73,12 @@ pub(crate) fn start(settings: Settings, feed: Feed) -> Result<(), Box<dyn Error>
     let cache = Cache::start(config, Arc::clone(&store))?;
 
     let pool = map_pool(budget_bytes)?;
-    let config =
-        farside_sections::Config { prefetch: !without.prefetch, fields: !without.fields, local_pool: pool.clone() };
+    let config = farside_sections::Config {
+        prefetch: !without.prefetch,
+        fields: !without.fields,
+        local_pool: pool.clone(),
+        block_end: |address| HEAP.get()?.slot_end(address),
+    };
     farside_sections::start(cache, config);
     let config = farside_heap::Config { pool, far: FAR_RANGE, idle_bytes: budget_bytes / IDLE_DIVISOR };
     let heap = Heap::new(config, FarMemory::new(cache))?;

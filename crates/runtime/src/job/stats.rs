@@ -38,6 +38,7 @@ impl Job {
     pub(super) fn stats(&self) -> Stats {
         let (cache, streams) = (self.cache.stats(), farside_sections::prefetch_stats());
         let mut sections: Vec<_> = farside_sections::stats().into_iter().map(section_stats).collect();
+        sections.extend(sliver_stats(&cache));
         sections.extend(fallback_stats(&cache, &sections));
         let lender = |(address, traffic): (std::net::SocketAddr, farside_store::Traffic)| LenderStats {
             address: address.to_string(),
@@ -84,6 +85,19 @@ fn section_stats(section: farside_sections::SectionStats) -> SectionStats {
     let farside_sections::SectionStats { kind, site, line_bytes, fetched_bytes, written_bytes, stall_seconds, misses } =
         section;
     SectionStats { kind: kind.into(), site, line_bytes, fetched_bytes, written_bytes, stall_seconds, misses }
+}
+
+/// The slivers that no scout asked for.
+fn sliver_stats(cache: &farside_cache::Stats) -> Option<SectionStats> {
+    (cache.sliver_misses > 0).then(|| SectionStats {
+        kind: "shared".into(),
+        site: "unforeseen".into(),
+        line_bytes: farside_abi::SLIVER_BYTES as u64,
+        fetched_bytes: cache.sliver_miss_bytes,
+        written_bytes: 0,
+        stall_seconds: cache.sliver_miss_seconds,
+        misses: cache.sliver_misses,
+    })
 }
 
 /// The faults, with the waits and write-backs that no section answers for.

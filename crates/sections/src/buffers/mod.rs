@@ -12,6 +12,7 @@ mod outbox;
 mod rows;
 mod run;
 mod scatter;
+mod shared;
 mod space;
 mod strays;
 mod stream;
@@ -135,6 +136,7 @@ pub(crate) fn create(job: &'static Job, section: &Section, ports: &[Port]) -> Op
         Kind::Cursor => Box::new(cursor::Cursors::new(job, ports, tally())?),
         Kind::Gather if section.aligned != 0 => Box::new(indexed::Indexed::new(job, section, ports, tally())?),
         Kind::Gather => Box::new(gather::Gather::new(job, section, ports, tally())?),
+        Kind::Shared => Box::new(shared::Shared::new(job, tally())),
         Kind::Scatter => Box::new(scatter::Scatter::new(job, ports, tally())?),
     })
 }

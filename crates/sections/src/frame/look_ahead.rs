@@ -40,6 +40,9 @@ struct Scouting<'a> {
 /// `launch` must be of this scout of this frame, and nothing may borrow the frame.
 pub(crate) unsafe fn look_ahead(frame: NonNull<Frame>, reader: &Reader, scout: usize, launch: Launch) {
     let mut scouting = Scouting { frame, reader };
+    if scouting.frame().scouts.leads[scout].resume() {
+        return;
+    }
     scouting.frame().renew_if_due(scout);
     let lead = &mut scouting.frame().scouts.leads[scout];
     if lead.withheld == 0 {
@@ -200,7 +203,7 @@ impl Frame {
 
     /// Requests what a round wanted, for the real loop to wait for. False if it wanted nothing.
     fn send(&mut self, scout: usize) -> bool {
-        let is_gathered = |section: &Section| section.spec.kind == Kind::Gather && !section.claimed.is_empty();
+        let is_gathered = |section: &Section| section.takes_rounds() && !section.claimed.is_empty();
         if !self.sections.iter().any(is_gathered) {
             return false;
         }

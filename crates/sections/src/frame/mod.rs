@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::ptr::NonNull;
 use std::time::Duration;
 
-use farside_abi::{FAR_BASE, FAR_BITS, Kind, LINE_BYTES, Nest, Order, Window};
+use farside_abi::{FAR_BASE, FAR_BITS, Kind, LINE_BYTES, NO_SCOUT, Nest, Order, Window};
 use farside_cache::Object;
 
 pub(crate) use self::look_ahead::look_ahead;
@@ -40,6 +40,8 @@ pub(crate) struct Frame {
     sections: Vec<Section>,
     claims: Claims<Object>,
     quarrels: Vec<Quarrel>,
+    /// The first section that has slivers and a scout.
+    sharing: Option<usize>,
     needs_renewal: bool,
     scouts: Scouts,
     iterations_since_bid: usize,
@@ -84,6 +86,7 @@ impl Frame {
             sections,
             claims: Claims::new(),
             quarrels: Vec::new(),
+            sharing: specs.iter().position(|spec| spec.kind == Kind::Shared && spec.scout != NO_SCOUT),
             needs_renewal: false,
             scouts,
             iterations_since_bid: 0,
@@ -112,6 +115,9 @@ impl Frame {
         self.acquire();
         self.renew();
         self.scouts.entered();
+        if let Some(scout) = self.sharing.and_then(|section| self.sections[section].scout()) {
+            crate::slivers::set_alarm(Some(self.scouts.leads[scout].alarm()));
+        }
     }
 
     /// An acquire: other threads' stores may have become visible.
@@ -135,6 +141,9 @@ impl Frame {
     /// A release: this thread's stores must become visible.
     #[inline]
     pub fn release(&mut self) {
+        if self.sharing.is_some() {
+            crate::slivers::set_alarm(None);
+        }
         if self.claims.iter().any(|claim| claim.writes) {
             let writing = self.sections.iter_mut().filter(|section| section.writes);
             writing.flat_map(|section| &mut section.buffers).for_each(|buffers| buffers.release());
@@ -222,6 +231,10 @@ impl Frame {
             || !section.prepare_buffers(self.job)
         {
             return None;
+        }
+        // Slivers are no buffer of ours, and nothing can conflict with them.
+        if section.spec.kind == Kind::Shared {
+            return Some(range);
         }
         self.make_way(&range, writes, Some(index));
         // Windows in place may cover the object.

@@ -12,13 +12,21 @@ const MOST_UNWATCHED_BYTES: usize = 4 * LINE_BYTES;
 /// What a scout reads where there is nothing.
 static ZEROS: [u8; MAX_WIDTH] = [0; MAX_WIDTH];
 
+/// A snapshot is a system call, and a scout that has strayed may ask for one at every trip of an inner loop.
+const SNAPSHOT_FUEL: i64 = 512;
+
 impl Frame {
     /// Serves an access of the running scout. Zero means that it must do without.
     #[inline]
     pub fn peek(&mut self, index: usize, address: usize, order: Order) -> usize {
         let port = self.ports[index];
-        let section = port.access.section as usize;
-        let may_claim = matches!(self.sections[section].spec.kind, Kind::Gather | Kind::Stream | Kind::Fields);
+        let mut section = port.access.section as usize;
+        // In place, it might fault on a shared line and so recall it.
+        if let Some(sharing) = self.sharing.filter(|_| self.sections[section].spec.kind == Kind::Guard) {
+            section = sharing;
+        }
+        let may_claim =
+            matches!(self.sections[section].spec.kind, Kind::Gather | Kind::Shared | Kind::Stream | Kind::Fields);
         if may_claim
             && let Some(object) = self.claim(section, address)
             && let Some(buffers) = &mut self.sections[section].buffers
@@ -73,13 +81,14 @@ impl Frame {
             // Its view has no room for a translation.
             (0, 0..0)
         } else {
+            self.scouts.spend(SNAPSHOT_FUEL);
             let (range, copy) = self.scouts.snapshot(index).take(address);
             (copy, range)
         };
         self.needs_renewal |= section.needs_renewal();
         if !range.contains(&address) || range.end - address < port.width() {
             port.edit(|window| window.peek.span = 0);
-            return if section.spec.kind == Kind::Gather { 0 } else { ZEROS.as_ptr() as usize };
+            return if section.takes_rounds() { 0 } else { ZEROS.as_ptr() as usize };
         }
         section.open(port, Side::Scout, &range, first_byte, address);
         first_byte + (address - range.start)

@@ -6,6 +6,10 @@ use farside_abi::{Order, Scout};
 
 use crate::scout::{Caution, Outcome, Pace, Snapshot, Walk};
 
+/// So many misses of slivers, none further from the last than this, mean that the loop is not where the scout went.
+const LOST_STREAK: u32 = 4;
+const STREAK_GAP_ITERATIONS: i64 = 4;
+
 /// One scout, and the real loop's place behind it.
 pub(super) struct Lead {
     slot: NonNull<Scout>,
@@ -18,6 +22,8 @@ pub(super) struct Lead {
     /// Iterations of the real loop's window that it has not been given credit for yet, and how many it gets at a time.
     pub withheld: i64,
     pub instalment: i64,
+    /// How many iterations close together have missed a sliver, and what was left of the window at the last.
+    streak: (u32, i64),
 }
 
 pub(super) struct Scouts {
@@ -44,7 +50,7 @@ impl Lead {
     /// The iterations that are left of the real loop's window.
     #[inline]
     fn left(&mut self) -> i64 {
-        self.slot().credit + self.withheld
+        self.slot().credit + self.slot().suspended + self.withheld
     }
 
     /// Starts the real loop on a window, which it gets in `instalments`. Its first iteration has begun already.
@@ -76,6 +82,28 @@ impl Lead {
         }
     }
 
+    /// Restores the credit that was suspended when an iteration missed a sliver. False if there was none, or if such misses
+    /// have come so thickly that the rest of the window is given up.
+    pub fn resume(&mut self) -> bool {
+        let (left, slot) = (self.left(), self.slot());
+        if slot.suspended == 0 {
+            return false;
+        }
+        slot.credit += std::mem::take(&mut slot.suspended);
+        let is_close = (0..=STREAK_GAP_ITERATIONS).contains(&(self.streak.1 - left));
+        self.streak = (if is_close { self.streak.0 + 1 } else { 1 }, left);
+        let is_lost = self.streak.0 >= LOST_STREAK;
+        if is_lost {
+            self.give_up();
+        }
+        !is_lost
+    }
+
+    /// Where a miss of a sliver suspends credit.
+    pub fn alarm(&self) -> NonNull<Scout> {
+        self.slot
+    }
+
     /// Gives back its memory. Its sections' buffers have gone.
     pub fn rest(&mut self) {
         self.pace.start_again();
@@ -87,6 +115,7 @@ impl Lead {
         let left = self.left();
         self.pace.give_up(left);
         (self.slot().credit, self.withheld, self.is_ahead) = (0, 0, false);
+        self.slot().suspended = 0;
     }
 }
 
@@ -103,6 +132,7 @@ impl Scouts {
             has_moved: false,
             withheld: 0,
             instalment: 0,
+            streak: (0, 0),
         };
         let snapshots = std::iter::repeat_with(|| None).take(accesses).collect();
         Self {
@@ -157,6 +187,11 @@ impl Scouts {
         let lead = &mut self.leads[self.running];
         let slot = *lead.slot();
         lead.walk.absorb(&slot, self.full)
+    }
+
+    /// Counts so many trips against the running scout.
+    pub fn spend(&mut self, fuel: i64) {
+        self.leads[self.running].slot().fuel -= fuel;
     }
 
     pub fn snapshot(&mut self, access: usize) -> &mut Snapshot {

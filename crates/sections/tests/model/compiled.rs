@@ -13,6 +13,8 @@ unsafe extern "C" {
     fn farside_reach(window: *mut Window, address: usize, bytes: usize);
     fn farside_miss(window: *mut Window, address: usize) -> usize;
     fn farside_peek(window: *mut Window, address: usize, order: Order) -> usize;
+    pub fn farside_load(address: usize, bytes: usize, into: *mut u8);
+    pub fn farside_store(address: usize, bytes: usize, from: *const u8);
     fn farside_look_ahead(scout: *mut Scout, route: &Route, arguments: *const u64);
 }
 
@@ -111,7 +113,7 @@ impl Loop {
         let Window { view, marks, table, shift, mask, trace, .. } = *window;
         let in_view = address.wrapping_sub(view.low) < view.span;
         let hit = match section.kind {
-            Kind::Guard | Kind::Tile => {
+            Kind::Guard | Kind::Tile | Kind::Shared => {
                 if !in_view {
                     farside_reach(window, address, width);
                 }

@@ -180,8 +180,11 @@ impl<'a> Emitter<'a> {
             }
         }
         let mut wanted = Vec::new();
-        for instruction in block.instructions().into_iter().filter(|one| !one.is_phi() && !one.is_terminator()) {
-            if copy.slice.contains(instruction) && !self.region.fixed.contains(instruction) {
+        for instruction in block.instructions().into_iter().filter(|one| !one.is_phi()) {
+            if !instruction.is_terminator()
+                && copy.slice.contains(instruction)
+                && !self.region.fixed.contains(instruction)
+            {
                 let may_wait = is_main && is_gathered(self.layout, instruction);
                 let missing = may_wait.then(|| self.suspension(&builder, instruction, pass)).flatten();
                 self.variables.replay(&builder, instruction, missing.unwrap_or(self.stop));

@@ -70,9 +70,9 @@ pub fn waits(layout: &Layout, slice: &Slice) -> bool {
     slice.iter().any(|value| is_gathered(layout, value))
 }
 
-/// Whether an instruction loads from a gather.
+/// Whether an instruction loads from a gather or from slivers, and so may have to wait for a round.
 pub fn is_gathered(layout: &Layout, load: Value) -> bool {
-    section_of(layout, load).is_some_and(|section| section.kind == Kind::Gather)
+    section_of(layout, load).is_some_and(|section| matches!(section.kind, Kind::Gather | Kind::Shared))
 }
 
 fn section_of(layout: &Layout, load: Value) -> Option<&Section> {
@@ -83,7 +83,9 @@ fn section_of(layout: &Layout, load: Value) -> Option<&Section> {
 /// A section's accesses, apart from those on rare paths.
 fn usual_accesses(section: &Section) -> impl Iterator<Item = Access> {
     let least = section.hottest().map_or(0, |hottest| hottest.wish.count / SELDOM);
-    section.members.iter().filter(move |member| member.wish.count >= least).map(|member| member.access)
+    let usual = section.members.iter().filter(move |member| member.wish.count >= least).map(|member| member.access);
+    // A store to a sliver needs no fetch.
+    usual.filter(|access| section.kind != Kind::Shared || access.reads() || access.is_atomic())
 }
 
 fn block_of(instruction: Value) -> Block {
@@ -115,7 +117,8 @@ pub fn choose<'a>(loops: &'a Loops, nest: &'a Loop, advice: &Advice, layout: &mu
     }
     for (section, scout) in layout.sections.iter_mut().zip(scouts) {
         section.scout = scout;
-        if scout.is_none() && section.kind == Kind::Gather {
+        let fetches = matches!(section.kind, Kind::Gather | Kind::Shared) && usual_accesses(section).next().is_some();
+        if scout.is_none() && fetches {
             section.obstacle = Some(Obstacle::Unpredictable);
         }
     }

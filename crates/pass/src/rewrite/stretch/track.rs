@@ -40,7 +40,7 @@ pub fn motion(nest: &Checked, inner: &Loop, fast_path: Value, index: usize) -> O
     form.terms.retain(|&(term, _)| !is_steady(term));
     let stride = induction::exact_stride(unit, inner, &form)?;
     let fits = match section.kind {
-        Kind::Guard | Kind::Tile | Kind::Stream => true,
+        Kind::Guard | Kind::Tile | Kind::Shared | Kind::Stream => true,
         Kind::Fields => stride == i64::from(section.stride),
         // The entry is moved on when the stretch ends, so it must be plain how many appends there were by then.
         Kind::Cursor => {

@@ -1,0 +1,278 @@
+//! Loads, stores and copies that go through slivers where they can, and in place where they cannot.
+//!
+//! The `try_` calls make no system call that can fail, and wait for nothing but a set's lock. For all of them, the
+//! caller's stack and the local side of a load or a store must not be far.
+
+use std::cell::Cell;
+use std::ops::Range;
+
+use farside_abi::{LINE_BYTES, Reach, SLIVER_BYTES};
+
+use super::copy_short;
+use super::sets::prefetch;
+use crate::cache::Cache;
+use crate::lane::{Patience, Ticket};
+use crate::stats::Counter;
+use crate::sys;
+
+/// What is fetched around an unforeseen load. It grows fourfold with each miss that is near the last.
+const FIRST_RUN_BYTES: usize = 512;
+const MOST_RUN_BYTES: usize = 32 << 10;
+/// So many runs are followed at once: a table's rehash reads its control bytes forwards and its buckets backwards.
+const RUNS: usize = 4;
+/// A longer copy is quicker by faults and whole lines.
+const MOST_COPY_BYTES: usize = 512 << 10;
+const BOUNCE_BYTES: usize = 512;
+
+thread_local! {
+    /// The start and the end of what this thread's latest misses fetched, the newest first.
+    static RECENT: Cell<[(usize, usize); RUNS]> = const { Cell::new([(0, 0); RUNS]) };
+    static MISSES: Cell<usize> = const { Cell::new(0) };
+}
+
+/// How often this thread has had to wait for slivers that nobody had asked for.
+#[inline]
+pub fn own_sliver_misses() -> usize {
+    MISSES.get()
+}
+
+/// What a scout finds at an address.
+pub enum Peek {
+    /// It should read the address itself.
+    InPlace,
+    /// The bytes are at this address for now.
+    At(usize),
+    /// The same, but they may soon leave unless they are asked for.
+    Fading(usize),
+    /// They must be asked for.
+    Missing,
+}
+
+/// The parts of a range that each lie in one aligned unit.
+#[inline]
+fn pieces(range: Range<usize>, unit_bytes: usize) -> impl DoubleEndedIterator<Item = Range<usize>> {
+    let units = range.start / unit_bytes..range.end.div_ceil(unit_bytes);
+    units.map(move |unit| range.start.max(unit * unit_bytes)..range.end.min((unit + 1) * unit_bytes))
+}
+
+#[inline]
+fn is_in_one_sliver(address: usize, bytes: usize) -> bool {
+    (1..=SLIVER_BYTES - address % SLIVER_BYTES).contains(&bytes)
+}
+
+impl Cache {
+    /// Looks for bytes that lie in one sliver, and has the processor prefetch them. What is found may be wrong.
+    #[inline]
+    pub fn peek(&self, address: usize, bytes: usize) -> Peek {
+        match self.table.reach(address) {
+            Reach::Elsewhere if self.may_share(address) => Peek::Missing,
+            Reach::Elsewhere | Reach::Mapped => Peek::InPlace,
+            Reach::Shared => {
+                let glimpse = self.slivers.sets.glimpse(address, bytes);
+                let Some(found) = glimpse.bytes else { return Peek::Missing };
+                prefetch(found as *const u8);
+                if glimpse.is_endangered { Peek::Fading(found) } else { Peek::At(found) }
+            }
+        }
+    }
+
+    /// Loads bytes if one sliver has them all.
+    #[inline]
+    pub fn try_load(&self, address: usize, into: &mut [u8]) -> bool {
+        self.note_use();
+        is_in_one_sliver(address, into.len())
+            && self.is_shared(address)
+            // SAFETY: that is the slice's length.
+            && unsafe { self.slivers.sets.read(address, into.as_mut_ptr(), into.len()) }
+    }
+
+    /// Loads bytes that lie in one sliver, all at one moment. False if the caller is to load them in place.
+    pub fn load_sliver(&self, address: usize, into: &mut [u8]) -> bool {
+        assert!(is_in_one_sliver(address, into.len()));
+        let (mut patience, mut run) = (Patience::default(), None);
+        while !self.try_load(address, into) {
+            if !self.share(address) {
+                return false;
+            }
+            let run = run.get_or_insert_with(|| run_around(address));
+            self.demand(run.clone());
+            if self.try_load(address, into) {
+                break;
+            }
+            *run = address..address + 1;
+            self.wait_for_way(address, &mut patience);
+        }
+        true
+    }
+
+    /// Loads any bytes.
+    ///
+    /// # Safety
+    /// The program may read them.
+    pub unsafe fn load(&self, address: usize, into: &mut [u8]) {
+        for piece in pieces(address..address + into.len(), SLIVER_BYTES) {
+            let into = &mut into[piece.start - address..piece.end - address];
+            if !self.load_sliver(piece.start, into) {
+                // SAFETY: passed on to the caller.
+                unsafe { copy_short(piece.start as *const u8, into.as_mut_ptr(), into.len()) };
+            }
+        }
+    }
+
+    /// Stores bytes if they lie in one sliver of a shared line, and that needs no traffic.
+    ///
+    /// # Safety
+    /// The program may write them.
+    #[inline]
+    pub unsafe fn try_store(&self, address: usize, from: &[u8]) -> bool {
+        if !is_in_one_sliver(address, from.len()) || !self.is_shared(address) || self.owes_cleaning() {
+            return false;
+        }
+        self.note_use();
+        let mut set = self.slivers.sets.lock(self.slivers.sets.set_of(address));
+        let Some(way) = self.is_shared(address).then(|| set.find_or_add(address)).flatten() else { return false };
+        if set.edit(way, |sliver| sliver.write(address % SLIVER_BYTES, from)) {
+            self.note_dirtied();
+        }
+        true
+    }
+
+    /// Stores any bytes. Nothing is fetched for them.
+    ///
+    /// # Safety
+    /// The program may write them.
+    pub unsafe fn store(&self, address: usize, from: &[u8]) {
+        for piece in pieces(address..address + from.len(), SLIVER_BYTES) {
+            let (from, mut patience) = (&from[piece.start - address..piece.end - address], Patience::default());
+            // SAFETY: passed on to the caller.
+            while !unsafe { self.try_store(piece.start, from) } {
+                if !self.share(piece.start) {
+                    // SAFETY: likewise.
+                    unsafe { copy_short(from.as_ptr(), piece.start as *mut u8, from.len()) };
+                    break;
+                }
+                if self.owes_cleaning() {
+                    self.clean_slivers();
+                }
+                // SAFETY: likewise.
+                if unsafe { self.try_store(piece.start, from) } {
+                    break;
+                }
+                self.wait_for_way(piece.start, &mut patience);
+            }
+        }
+    }
+
+    /// Atomically stores `new` if a sliver holds `old` there. If not, the caller loads again.
+    ///
+    /// # Safety
+    /// The program may write the bytes, of which there are as many as in both slices.
+    #[inline]
+    pub unsafe fn exchange(&self, address: usize, old: &[u8], new: &[u8]) -> bool {
+        if !is_in_one_sliver(address, new.len()) || !self.is_shared(address) {
+            return false;
+        }
+        let (set, offset) = (self.slivers.sets.lock(self.slivers.sets.set_of(address)), address % SLIVER_BYTES);
+        let Some(way) = set.find(address).filter(|_| self.is_shared(address)) else { return false };
+        set.edit(way, |sliver| {
+            let holds = sliver.holds(offset, old);
+            if holds && old != new && sliver.write(offset, new) {
+                self.note_dirtied();
+            }
+            holds
+        })
+    }
+
+    /// Fetches the slivers of a range that is about to be read, as far as they are worth fetching at once.
+    fn expect_slivers(&self, address: usize, bytes: usize) {
+        let is_missing = |piece: Range<usize>| matches!(self.peek(piece.start, piece.len()), Peek::Missing);
+        let range = address..address + bytes.min(MOST_RUN_BYTES);
+        if bytes > 0 && pieces(range.clone(), SLIVER_BYTES).any(is_missing) {
+            self.demand(range);
+        }
+    }
+
+    /// `memmove`, between any addresses.
+    ///
+    /// # Safety
+    /// As for that.
+    pub unsafe fn copy(&self, from: usize, to: usize, bytes: usize) {
+        if !self.is_worth_sharing(from, bytes) && !self.is_worth_sharing(to, bytes) {
+            // SAFETY: passed on to the caller.
+            return unsafe { std::ptr::copy(from as *const u8, to as *mut u8, bytes) };
+        }
+        let mut bounce = [0; BOUNCE_BYTES];
+        let mut copy_piece = |piece: Range<usize>| {
+            let bounce = &mut bounce[..piece.len()];
+            // SAFETY: passed on to the caller.
+            unsafe {
+                self.load(piece.start, bounce);
+                self.store(to + (piece.start - from), bounce);
+            }
+        };
+        self.expect_slivers(from, bytes);
+        let pieces = pieces(from..from + bytes, BOUNCE_BYTES);
+        if (from..from + bytes).contains(&to) {
+            pieces.rev().for_each(copy_piece)
+        } else {
+            pieces.for_each(&mut copy_piece)
+        }
+    }
+
+    /// `memset`, at any address.
+    ///
+    /// # Safety
+    /// As for that.
+    pub unsafe fn fill(&self, to: usize, byte: u8, bytes: usize) {
+        // SAFETY: passed on to the caller.
+        unsafe {
+            if !self.is_worth_sharing(to, bytes) {
+                return std::ptr::write_bytes(to as *mut u8, byte, bytes);
+            }
+            let pattern = [byte; SLIVER_BYTES];
+            pieces(to..to + bytes, SLIVER_BYTES).for_each(|piece| self.store(piece.start, &pattern[..piece.len()]));
+        }
+    }
+
+    #[inline]
+    fn is_worth_sharing(&self, address: usize, bytes: usize) -> bool {
+        (1..=MOST_COPY_BYTES).contains(&bytes) && (self.share(address) || self.share(address + bytes - 1))
+    }
+
+    /// Fetches what nobody foresaw, and waits for it.
+    #[cold]
+    fn demand(&self, range: Range<usize>) {
+        let (_stall, began_ns) = (self.counters.stall(), sys::now_ns());
+        let addresses: Vec<_> = pieces(range, SLIVER_BYTES).map(|piece| piece.start).collect();
+        let mut tickets = Vec::new();
+        let fetched = self.fetch_slivers(&addresses, &mut tickets);
+        tickets.into_iter().for_each(Ticket::finish);
+        MISSES.set(MISSES.get() + usize::from(fetched > 0));
+        self.counters.add(Counter::SliverMisses, usize::from(fetched > 0));
+        self.counters.add(Counter::SliverMissBytes, fetched * SLIVER_BYTES);
+        self.counters.add(Counter::SliverMissNs, usize::try_from(sys::now_ns() - began_ns).unwrap_or(0));
+    }
+}
+
+/// What to fetch for a miss: a little around it, or much more if it carries on from an earlier one.
+fn run_around(address: usize) -> Range<usize> {
+    let mut recent = RECENT.get();
+    let is_near = |&(start, end): &(usize, usize)| (start - (end - start)..end + (end - start)).contains(&address);
+    let earlier = recent.iter().position(is_near);
+    let run = match earlier.map(|index| recent[index]) {
+        Some((start, end)) if !(start..end).contains(&address) => {
+            let bytes = (4 * (end - start)).min(MOST_RUN_BYTES);
+            if address < start {
+                address + SLIVER_BYTES - bytes..address + SLIVER_BYTES
+            } else {
+                address..address + bytes
+            }
+        }
+        _ => address - FIRST_RUN_BYTES / 2..address + FIRST_RUN_BYTES / 2,
+    };
+    recent[..=earlier.unwrap_or(RUNS - 1)].rotate_right(1);
+    recent[0] = (run.start, run.end);
+    RECENT.set(recent);
+    let line = address - address % LINE_BYTES;
+    run.start.max(line)..run.end.min(line + LINE_BYTES)
+}

@@ -1,0 +1,272 @@
+//! Slivers: small lines that all threads share, for random accesses that can be neither resident nor buffered.
+//!
+//! While a line is [shared](State::Shared) none of it is mapped, and the home of each of its bytes is its sliver if that
+//! knows the byte, else the lenders. Rewritten code reaches those bytes by [`access`] instead of by their address. As
+//! slivers are a home and not a buffer, nothing drains at a release, and atomics and locks work on them.
+//!
+//! Whoever wants a shared line in any other way, be it by a fault, a hint, a drain or a free, *recalls* it first.
+//!
+//! # Why an access always sees the latest write
+//!
+//! - A line is shared only when all of it is on the lenders, and is published as unsettled before its version moves.
+//! - A sliver is added or written only under its set's lock, by a thread that has then seen its line to be shared.
+//! - A recall first publishes that the line is not, and then visits every set. So no sliver comes after it has passed,
+//!   and it ends only when all are gone, which they do only when they are clean. See [`way`] for one sliver's life.
+//! - An access in place is always right: if its line is shared, it faults, and the fault recalls the line.
+
+mod access;
+mod sets;
+mod traffic;
+mod way;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
+
+use farside_abi::{LINE_BYTES, Reach};
+
+pub use self::access::{Peek, own_sliver_misses};
+use self::sets::{FEWEST_SETS, KEYED_END, SET_BYTES, Sets};
+pub(crate) use self::traffic::Parcel;
+use crate::address::{LineId, PAGE_BYTES};
+use crate::cache::Cache;
+use crate::lane::Patience;
+use crate::protocol::{Backing, Event, State};
+use crate::sys::{self, Lock, SignalMask};
+use crate::table::Home;
+use crate::transition::LineGuard;
+
+/// Slivers take at most this fraction of the budget, and no more than so many sets for each core.
+const BUDGET_DIVISOR: usize = 8;
+const SETS_PER_CORE: usize = 8 << 10;
+/// When no sliver has been used for this long, all lines are recalled, and the memory goes back to the budget.
+const IDLE: Duration = Duration::from_millis(25);
+/// A page that a fault has mapped stays this long, so that the thread that faulted gets to use it.
+const GRACE_NS: u64 = 200_000;
+/// A line that others keep busy for this long is used in place.
+const PATIENCE_NS: u64 = 20_000_000;
+
+/// A line that is recalled this often, with at most this long in between, is left to faults for a while.
+const MOST_RECALLS: u32 = 4;
+const RECALL_GAP_NS: u64 = 20_000_000;
+const TRUCE_NS: u64 = 100_000_000;
+
+/// How a line has lately been fought over. A recall costs several faults, so the slivers give way.
+#[derive(Default)]
+pub(crate) struct Recalls {
+    streak: u32,
+    last_ns: u64,
+}
+
+impl Recalls {
+    fn note(&mut self, now_ns: u64) {
+        self.streak = if now_ns - self.last_ns < RECALL_GAP_NS { self.streak + 1 } else { 1 };
+        self.last_ns = now_ns;
+    }
+
+    fn is_contested(&self, now_ns: u64) -> bool {
+        self.streak >= MOST_RECALLS && now_ns - self.last_ns < TRUCE_NS
+    }
+}
+
+pub(crate) struct Slivers {
+    sets: Sets,
+    /// The sets have their memory. It changes only under the lock below.
+    is_open: AtomicBool,
+    was_used: AtomicBool,
+    /// Lines are shared only under this lock.
+    ledger: Box<Lock<Ledger>>,
+    next_to_clean: Box<AtomicUsize>,
+}
+
+#[derive(Default)]
+struct Ledger {
+    /// Every line that is shared or being recalled, and some that were.
+    lines: BTreeSet<LineId>,
+    has_heads: bool,
+}
+
+impl Slivers {
+    pub fn new(budget_bytes: usize, cores: usize) -> io::Result<Self> {
+        let count = (budget_bytes / BUDGET_DIVISOR / SET_BYTES).min(SETS_PER_CORE * cores).max(FEWEST_SETS);
+        let (is_open, was_used, ledger, next_to_clean) = Default::default();
+        Ok(Self { sets: Sets::new(1 << count.ilog2())?, is_open, was_used, ledger, next_to_clean })
+    }
+}
+
+/// Starts the thread that notices when a phase has ended.
+pub(crate) fn start(cache: &'static Cache) -> io::Result<()> {
+    sys::spawn("farside-slivers", move || {
+        loop {
+            std::thread::sleep(IDLE);
+            if !cache.slivers.was_used.swap(false, Relaxed) {
+                cache.recall_all();
+            }
+        }
+    })
+}
+
+impl Cache {
+    /// Whether any line may be shared now.
+    #[inline]
+    fn has_slivers(&self) -> bool {
+        self.slivers.is_open.load(Relaxed)
+    }
+
+    /// How many slivers all scouts together may ask for ahead of their use.
+    pub fn slivers_ahead(&self) -> usize {
+        2 * self.slivers.sets.count()
+    }
+
+    /// The address of an array that has a [`Reach`] for each far line.
+    pub fn reaches(&self) -> *const u8 {
+        self.table.reaches()
+    }
+
+    /// Whether an address is in a shared line.
+    #[inline]
+    pub fn is_shared(&self, address: usize) -> bool {
+        self.table.reach(address) == Reach::Shared
+    }
+
+    #[inline]
+    fn note_use(&self) {
+        if !self.slivers.was_used.load(Relaxed) {
+            self.slivers.was_used.store(true, Relaxed);
+        }
+    }
+
+    /// Shares the line of an address, unless the address is better used in place. Says whether it was shared for a moment.
+    #[inline]
+    fn share(&self, address: usize) -> bool {
+        match self.table.reach(address) {
+            Reach::Shared => true,
+            Reach::Mapped => false,
+            Reach::Elsewhere => self.may_share(address) && self.share_anew(address),
+        }
+    }
+
+    /// A line that was never written is mapped for nothing, and is often about to be filled.
+    #[inline]
+    fn may_share(&self, address: usize) -> bool {
+        self.home(address) != Home::Zero
+            && address | (LINE_BYTES - 1) < KEYED_END
+            && !self.is_roomy()
+            && self.object_at(address).is_some_and(|object| !object.is_kept())
+    }
+
+    #[cold]
+    fn share_anew(&self, address: usize) -> bool {
+        let (_signals, mut patience) = (SignalMask::block(), Patience::default());
+        while patience.waited_ns() < PATIENCE_NS {
+            let Some(line) = self.line_at(address) else { break };
+            let (id, machine, is_wanted) = (line.id, line.machine(), line.waiters > 0);
+            let is_taken = line.holds > 0 || line.is_ahead || line.recalls.is_contested(sys::now_ns());
+            if is_taken || line.pages().mapped.contains(address % LINE_BYTES / PAGE_BYTES) {
+                break;
+            }
+            let is_fresh = line.standing().is_some_and(|standing| sys::now_ns() - standing.since_ns < GRACE_NS);
+            drop(line);
+            let is_unchanged = |line: &LineGuard| line.state() == machine.state && line.waiters == 0;
+            match machine.state {
+                State::Shared => return true,
+                State::Recalling => self.recall(id),
+                State::Fetching => break,
+                State::Absent if machine.backing != Backing::Stored => break,
+                _ if is_wanted || machine.pins > 0 => self.help_writes(&mut patience),
+                State::Absent => {
+                    let mut ledger = self.slivers.ledger.lock();
+                    if !self.open(&mut ledger) {
+                        break;
+                    }
+                    self.note_use();
+                    let mut line = self.line(id);
+                    if is_unchanged(&line) && line.fire(Event::Share) {
+                        ledger.lines.insert(id);
+                        return true;
+                    }
+                }
+                State::Staged => _ = self.evict(id, is_unchanged),
+                State::CleanPages | State::DirtyPages if !is_fresh && self.evict(id, is_unchanged) => {}
+                _ => self.help_writes(&mut patience),
+            }
+        }
+        false
+    }
+
+    /// Gives the sets their memory, if the budget has it.
+    fn open(&self, ledger: &mut Ledger) -> bool {
+        let (heads, bodies) = (self.slivers.sets.heads(), self.slivers.sets.bodies());
+        ledger.has_heads = ledger.has_heads || self.borrow_range(&heads);
+        let is_open = self.has_slivers() || ledger.has_heads && self.borrow_range(&bodies);
+        self.slivers.is_open.store(is_open, Relaxed);
+        is_open
+    }
+
+    fn borrow_range(&self, range: &Range<usize>) -> bool {
+        let is_lent = self.budget.begin_loan(range.len());
+        for start in range.clone().step_by(LINE_BYTES).filter(|_| is_lent) {
+            let part = start..(start + LINE_BYTES).min(range.end);
+            self.charge(part.len());
+            sys::populate(&part).unwrap_or_else(|error| sys::broken("get local memory", &error));
+        }
+        is_lent
+    }
+
+    /// If a line is shared, returns when its bytes have all been on the lenders for a moment. Any number may help.
+    pub(crate) fn recall(&self, id: LineId) {
+        let Some(epoch) = self.begin_recall(id) else { return };
+        let is_due = || self.line(id).machine().on(Event::Recalled(epoch)).is_some();
+        self.empty_sets(self.slivers.sets.holding(id.start()), &id.range(), is_due);
+        self.line(id).fire(Event::Recalled(epoch));
+    }
+
+    fn begin_recall(&self, id: LineId) -> Option<u32> {
+        let mut line = self.line(id);
+        if line.fire(Event::Recall) {
+            line.recalls.note(sys::now_ns());
+        }
+        (line.state() == State::Recalling).then_some(line.machine().epoch)
+    }
+
+    /// Recalls every line in one sweep, and gives the sets' memory back.
+    pub(crate) fn recall_all(&self) {
+        if !self.has_slivers() {
+            return;
+        }
+        let (mut ledger, sets) = (self.slivers.ledger.lock(), &self.slivers.sets);
+        if !self.has_slivers() {
+            return;
+        }
+        let lines = std::mem::take(&mut ledger.lines).into_iter();
+        let recalls: Vec<_> = lines.filter_map(|id| Some((id, self.begin_recall(id)?))).collect();
+        self.empty_sets((0..sets.count()).collect(), &(0..usize::MAX), || true);
+        recalls.into_iter().for_each(|(id, epoch)| _ = self.line(id).fire(Event::Recalled(epoch)));
+        self.slivers.is_open.store(false, Relaxed);
+        // SAFETY: every way is vacant, and stays so until a line is shared.
+        unsafe { sys::drop_pages(&sets.bodies()) };
+        self.budget.refund(sets.bodies().len());
+        self.budget.end_loan(sets.bodies().len());
+    }
+}
+
+/// Copies a few bytes. Naming the usual widths lets each be one move, not a call.
+///
+/// # Safety
+/// Both ranges must be valid and apart.
+#[inline]
+unsafe fn copy_short(from: *const u8, to: *mut u8, bytes: usize) {
+    // SAFETY: passed on to the caller.
+    unsafe {
+        match bytes {
+            8 => from.copy_to_nonoverlapping(to, 8),
+            4 => from.copy_to_nonoverlapping(to, 4),
+            16 => from.copy_to_nonoverlapping(to, 16),
+            1 => from.copy_to_nonoverlapping(to, 1),
+            _ => from.copy_to_nonoverlapping(to, bytes),
+        }
+    }
+}

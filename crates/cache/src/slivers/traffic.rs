@@ -1,0 +1,235 @@
+//! Slivers on their way from and to the lenders, in one request for each slab.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::ptr::{slice_from_raw_parts, slice_from_raw_parts_mut};
+use std::sync::atomic::Ordering::Relaxed;
+
+use farside_abi::SLIVER_BYTES;
+use farside_store::{Class, Op, Slab};
+use rustc_hash::FxHashMap;
+
+use super::sets::Way;
+use super::way::{Sliver, Tag};
+use crate::address::narrow;
+use crate::cache::Cache;
+use crate::lane::{Lane, Patience, Purpose, Ticket};
+use crate::sys::SignalMask;
+
+/// How many slivers or sets ahead the processor is asked to prefetch.
+const AHEAD: usize = 12;
+/// The most slivers that a thread sends at a time.
+const MOST_SENT: usize = 8192;
+/// Sets are cleaned at such a pace that each has had so many slivers dirtied since it last was.
+const DIRTIED_PER_SET: usize = 4;
+
+thread_local! {
+    /// The slivers that this thread has dirtied since it last cleaned any.
+    static DIRTIED: Cell<usize> = const { Cell::new(0) };
+}
+
+/// The memory of one request.
+#[derive(Default)]
+pub(crate) struct Parcel {
+    ways: Vec<Way>,
+    offsets: Vec<u32>,
+    bytes: Vec<[u8; SLIVER_BYTES]>,
+    masks: Vec<u64>,
+}
+
+/// Requests that are being put together. Their slivers are marked already, and others may be waiting for them.
+struct Parcels<'a> {
+    cache: &'a Cache,
+    by_slab: FxHashMap<Slab, Parcel>,
+    count: usize,
+    _signals: SignalMask,
+}
+
+impl<'a> Parcels<'a> {
+    fn new(cache: &'a Cache) -> Self {
+        Self { cache, by_slab: FxHashMap::default(), count: 0, _signals: SignalMask::block() }
+    }
+
+    #[inline]
+    fn add(&mut self, way: Way, address: usize) -> &mut Parcel {
+        let (slab, offset) = self.cache.place(address).expect("a line that has slivers keeps its place");
+        let parcel = self.by_slab.entry(slab).or_default();
+        parcel.ways.push(way);
+        parcel.offsets.push(offset);
+        self.count += 1;
+        parcel
+    }
+
+    #[inline]
+    fn add_if_dirty(&mut self, way: Way, address: usize, sliver: &mut Sliver) {
+        if let Some((bytes, mask)) = sliver.begin_send() {
+            let parcel = self.add(way, address);
+            parcel.bytes.push(*bytes);
+            parcel.masks.push(mask);
+        }
+    }
+
+    fn fetch(self, tickets: &mut Vec<Ticket>) {
+        let mut lane = self.cache.lane().lock();
+        for (slab, mut parcel) in self.by_slab {
+            parcel.bytes.reserve_exact(parcel.ways.len());
+            let into = slice_from_raw_parts_mut(parcel.bytes.as_mut_ptr().cast(), parcel.ways.len() * SLIVER_BYTES);
+            let op = Op::Gather { width: narrow(SLIVER_BYTES), offsets: &raw const parcel.offsets[..], into };
+            // SAFETY: the request owns the parcel, whose vectors stay where they are.
+            tickets.push(unsafe { lane.submit(slab, Class::Demand, op, Purpose::FetchSlivers(Box::new(parcel))) });
+        }
+        lane.flush();
+    }
+
+    fn send(&mut self) {
+        let mut lane = self.cache.lane().lock();
+        for (slab, parcel) in self.by_slab.drain() {
+            let from = &raw const *parcel.bytes.as_flattened();
+            let is_partial = parcel.masks.iter().any(|&mask| mask != u64::MAX);
+            let mask = is_partial.then(|| slice_from_raw_parts(parcel.masks.as_ptr().cast(), from.len() / 8));
+            let op = Op::Scatter { width: narrow(SLIVER_BYTES), offsets: &raw const parcel.offsets[..], from, mask };
+            // SAFETY: as above.
+            unsafe { lane.submit(slab, Class::WriteBack, op, Purpose::SendSlivers(Box::new(parcel))) };
+        }
+        lane.flush();
+        self.count = 0;
+    }
+}
+
+impl Cache {
+    /// Starts to fetch the slivers at these addresses, sharing their lines if need be, and spares those that are here
+    /// already. Adds a ticket for each request, and returns how many slivers it has asked for.
+    pub fn fetch_slivers(&self, addresses: &[usize], tickets: &mut Vec<Ticket>) -> usize {
+        let _signals = SignalMask::block();
+        // First, because sharing may wait for a recall, and that for any sliver that we have marked.
+        addresses.iter().for_each(|&address| _ = self.share(address));
+        let (sets, mut parcels) = (&self.slivers.sets, Parcels::new(self));
+        for (index, &address) in addresses.iter().enumerate().filter(|&(_, &address)| self.is_shared(address)) {
+            if let Some(&later) = addresses.get(index + AHEAD).filter(|&&later| self.is_shared(later)) {
+                sets.prefetch_set(sets.set_of(later));
+            }
+            let mut set = sets.lock(sets.set_of(address));
+            let way = self.is_shared(address).then(|| set.find_or_add(address)).flatten();
+            if let Some(way) = way.filter(|&way| set.edit(way, |sliver| sliver.begin_fetch())) {
+                drop(set);
+                parcels.add(way, address - address % SLIVER_BYTES);
+            }
+        }
+        let count = parcels.count;
+        parcels.fetch(tickets);
+        count
+    }
+
+    /// Takes in a completed fetch.
+    pub(crate) fn slivers_fetched(&self, mut parcel: Parcel) {
+        // SAFETY: the reply has filled the room that was reserved for it.
+        unsafe { parcel.bytes.set_len(parcel.ways.len()) };
+        self.for_each_way(&parcel.ways, |index, sliver| sliver.end_fetch(&parcel.bytes[index]));
+    }
+
+    /// Takes in a completed write-back.
+    pub(crate) fn slivers_sent(&self, parcel: &Parcel) {
+        self.for_each_way(&parcel.ways, |_, sliver| sliver.end_send());
+    }
+
+    #[inline]
+    fn for_each_way(&self, ways: &[Way], change: impl Fn(usize, &mut Sliver)) {
+        let sets = &self.slivers.sets;
+        ways.iter().take(AHEAD).for_each(|&way| sets.prefetch_way(way));
+        for (index, &way) in ways.iter().enumerate() {
+            ways.get(index + AHEAD).into_iter().for_each(|&later| sets.prefetch_way(later));
+            sets.edit(way, |sliver| change(index, sliver));
+        }
+    }
+
+    fn batch_slivers(&self) -> usize {
+        (self.slivers.sets.count() / 4).min(MOST_SENT)
+    }
+
+    #[inline]
+    pub(super) fn note_dirtied(&self) {
+        DIRTIED.set(DIRTIED.get() + 1);
+    }
+
+    /// Each thread cleans as many slivers as it dirties, a batch at a time.
+    #[inline]
+    pub fn owes_cleaning(&self) -> bool {
+        DIRTIED.get() >= self.batch_slivers()
+    }
+
+    /// Sends the dirty slivers of the sets that were cleaned longest ago.
+    pub fn clean_slivers(&self) {
+        let (sets, count) = (&self.slivers.sets, self.batch_slivers() / DIRTIED_PER_SET);
+        DIRTIED.set(0);
+        self.finish_own_writes();
+        let first = self.slivers.next_to_clean.fetch_add(count, Relaxed) % sets.count();
+        let mut parcels = Parcels::new(self);
+        for set in first..first + count {
+            sets.prefetch_set(set + AHEAD);
+            sets.prefetch_dirty((set + AHEAD / 3) % sets.count());
+            self.clean_set(set, &mut parcels);
+        }
+        parcels.send();
+    }
+
+    fn clean_set(&self, set: usize, parcels: &mut Parcels) {
+        let set = self.slivers.sets.lock(set);
+        for (way, address) in set.ways(Tag::DIRTY) {
+            set.edit(way, |sliver| parcels.add_if_dirty(way, address, sliver));
+        }
+    }
+
+    /// Takes a step towards an idle way in the set of an address, or towards the arrival of its sliver.
+    pub(super) fn wait_for_way(&self, address: usize, patience: &mut Patience) {
+        let mut parcels = Parcels::new(self);
+        let (sets, set) = (&self.slivers.sets, self.slivers.sets.set_of(address));
+        if sets.lock(set).find(address).is_none() {
+            self.clean_set(set, &mut parcels);
+            parcels.send();
+        }
+        drop(parcels);
+        self.help_slivers(patience);
+    }
+
+    /// Takes every sliver of `range` out of `sets`, by way of the lenders if it is dirty. The caller has stopped new ones
+    /// from coming, and gives up as soon as that no longer `holds`.
+    pub(super) fn empty_sets(&self, mut sets: Vec<usize>, range: &Range<usize>, holds: impl Fn() -> bool) {
+        let mut patience = Patience::default();
+        loop {
+            let mut parcels = Parcels::new(self);
+            sets.retain(|&set| {
+                if parcels.count >= self.batch_slivers() {
+                    self.finish_own_writes();
+                    parcels.send();
+                }
+                let set = self.slivers.sets.lock(set);
+                let stays = |&(way, address): &(Way, usize)| {
+                    set.edit(way, |sliver| {
+                        parcels.add_if_dirty(way, address, sliver);
+                        !sliver.vacate()
+                    })
+                };
+                set.ways(0).filter(|(_, address)| range.contains(address)).filter(stays).count() > 0
+            });
+            parcels.send();
+            drop(parcels);
+            self.finish_own_writes();
+            if sets.is_empty() || !holds() {
+                return;
+            }
+            self.help_slivers(&mut patience);
+        }
+    }
+
+    fn finish_own_writes(&self) {
+        while self.lane().is_writing() {
+            self.lane().lock().wait();
+        }
+    }
+
+    /// Moves everyone's requests along, for a thread that needs a sliver that may be in any of them.
+    fn help_slivers(&self, patience: &mut Patience) {
+        self.lanes.iter().filter(|lane| lane.is_busy()).for_each(Lane::tend);
+        patience.pause();
+    }
+}

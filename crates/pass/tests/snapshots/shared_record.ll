@@ -1,0 +1,156 @@
+; A record is copied once, and only what was written goes back. An atomic is attempted until it holds, and ends the record.
+; holds: Shared
+; holds: farside.check_out
+; holds: farside.commit
+
+define void @f(ptr %keys, ptr %table, i64 %n) {
+entry:
+  br label %loop
+loop: ; plan: nest
+  %i = phi i64 [ 0, %entry ], [ %next, %loop ]
+  %key.at = getelementptr i64, ptr %keys, i64 %i
+  %key = load i64, ptr %key.at ; plan: tile
+  %lock = getelementptr [4 x i64], ptr %table, i64 %key
+  %was = atomicrmw xchg ptr %lock, i32 1 acquire ; plan: shared in table
+  %count.at = getelementptr i8, ptr %lock, i64 8
+  %count = load i64, ptr %count.at ; plan: shared in table
+  %more = add i64 %count, 1
+  store i64 %more, ptr %count.at ; plan: shared in table
+  %last.at = getelementptr i8, ptr %lock, i64 24
+  store i64 %i, ptr %last.at ; plan: shared in table
+  store atomic i32 0, ptr %lock release, align 4 ; plan: shared in table
+  %next = add i64 %i, 1
+  %again = icmp ult i64 %next, %n
+  br i1 %again, label %loop, label %done
+done:
+  ret void
+}
+
+; ---- Output ----
+; Tile [3]
+; Shared [5, 7, 9, 11, 12]
+; @farside.sections: (1, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (7, 0, 0, 0, 0, 0.000000e+00, 5.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
+; @farside.accesses: (0, 0, 8, 0, 0, 0) (1, 3, 4, 0, 0, 0) (1, 3, 24, 0, 0, 0) (1, 3, 4, 0, 0, 0)
+define void @f(ptr %keys, ptr %table, i64 %n) #0 {
+choose:
+  %sliver = alloca [256 x i8], align 16
+  %0 = alloca [4 x i64], align 8
+  %frame = alloca ptr, align 8
+  store ptr null, ptr %frame, align 8
+  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  br i1 %1, label %plain1, label %count12
+count12:
+  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
+  %2 = load ptr, ptr %frame, align 8
+  %3 = getelementptr i8, ptr %2, i64 512
+  %4 = call i1 @farside.look_due(ptr %3)
+  br i1 %4, label %look, label %before, !prof !0
+look:
+  store ptr %keys, ptr %0, align 8
+  %5 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %5, align 8
+  %6 = getelementptr i8, ptr %0, i64 16
+  store ptr %table, ptr %6, align 8
+  %7 = getelementptr i8, ptr %0, i64 24
+  store i64 %n, ptr %7, align 8
+  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
+  br label %before
+before:
+  %key.at = getelementptr i64, ptr %keys, i64 %i
+  %8 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %8, ptr %key.at, i64 8)
+  %key = load i64, ptr %key.at, align 8
+  %lock = getelementptr [4 x i64], ptr %table, i64 %key
+  %9 = load ptr, ptr %frame, align 8
+  %10 = getelementptr i8, ptr %9, i64 128
+  call void @farside.mapped(ptr %10, ptr %lock, i64 4)
+  br label %attempt
+attempt:
+  %11 = call ptr @farside.attempt(ptr %lock, i64 4, ptr %sliver)
+  %was = atomicrmw xchg ptr %11, i32 1 acquire, align 4
+  %12 = call i1 @farside.commit(ptr %lock, i64 4, ptr %sliver, ptr %11)
+  br i1 %12, label %before14, label %attempt, !prof !1
+before14:
+  %count.at = getelementptr i8, ptr %lock, i64 8
+  %13 = call ptr @farside.check_out(ptr %count.at, i64 0, i64 8, ptr %sliver)
+  %14 = getelementptr i8, ptr %13, i64 16
+  %count = load i64, ptr %13, align 1
+  %more = add i64 %count, 1
+  store i64 %more, ptr %13, align 1
+  store i64 %i, ptr %14, align 1
+  call void @farside.check_in(ptr %count.at, i64 0, i64 8, ptr %sliver, ptr %13)
+  call void @farside.check_in(ptr %count.at, i64 16, i64 8, ptr %sliver, ptr %13)
+  br label %attempt15
+attempt15:
+  %15 = call ptr @farside.attempt(ptr %lock, i64 4, ptr %sliver)
+  store atomic i32 0, ptr %15 release, align 4
+  %16 = call i1 @farside.commit(ptr %lock, i64 4, ptr %sliver, ptr %15)
+  br i1 %16, label %loop, label %attempt15, !prof !1
+loop:
+  %next = add i64 %i, 1
+  %again = icmp ult i64 %next, %n
+  br i1 %again, label %count12, label %done
+done:
+  call void @farside.leave(ptr %frame)
+  ret void
+}
+define internal void @f.scout(ptr %frame, ptr %0) #4 {
+entry:
+  %scout = getelementptr i8, ptr %frame, i64 512
+  %1 = load ptr, ptr %0, align 8
+  %2 = getelementptr i8, ptr %0, i64 8
+  %3 = load i64, ptr %2, align 8
+  %4 = getelementptr i8, ptr %0, i64 16
+  %5 = load ptr, ptr %4, align 8
+  %6 = getelementptr i8, ptr %0, i64 24
+  %7 = load i64, ptr %6, align 8
+  %8 = call i64 @farside.scout.first(ptr %scout)
+  %9 = call i32 @farside.scout.order(i64 %8)
+  br label %next
+stop:
+  %.04 = phi i32 [ %12, %begin ], [ %.1, %pause ]
+  call void @farside.scout.return(ptr %scout, i32 %.04)
+  ret void
+next:
+  %.05 = phi i64 [ %3, %entry ], [ %28, %edge ]
+  %.1 = phi i32 [ %9, %entry ], [ %12, %edge ]
+  %.0 = phi i64 [ %8, %entry ], [ %11, %edge ]
+  %10 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  br i1 %10, label %begin, label %pause
+begin:
+  %11 = add i64 %.0, 1
+  %12 = call i32 @farside.scout.order(i64 %.0)
+  %13 = getelementptr i64, ptr %1, i64 %.05
+  %14 = freeze ptr %13
+  %15 = call ptr @farside.peek(ptr %frame, ptr %14, i32 %12)
+  %16 = icmp eq ptr %15, null
+  br i1 %16, label %stop, label %found
+pause:
+  %17 = freeze i64 %.05
+  %18 = getelementptr i8, ptr %0, i64 8
+  store i64 %17, ptr %18, align 8
+  call void @farside.scout.pause(ptr %scout)
+  br label %stop
+found:
+  %19 = load i64, ptr %15, align 1
+  %20 = getelementptr [4 x i64], ptr %5, i64 %19
+  %21 = getelementptr i8, ptr %frame, i64 128
+  %22 = freeze ptr %20
+  call void @farside.want(ptr %21, ptr %22, i32 %12)
+  %23 = getelementptr i8, ptr %20, i64 8
+  %24 = getelementptr i8, ptr %frame, i64 256
+  %25 = freeze ptr %23
+  call void @farside.want(ptr %24, ptr %25, i32 %12)
+  %26 = getelementptr i8, ptr %frame, i64 384
+  %27 = freeze ptr %20
+  call void @farside.want(ptr %26, ptr %27, i32 %12)
+  %28 = add i64 %.05, 1
+  %29 = icmp ult i64 %28, %7
+  %30 = freeze i1 %29
+  br i1 %30, label %edge, label %end, !prof !1
+end:
+  call void @farside.scout.end(ptr %scout, i32 %12)
+  br label %edge
+edge:
+  br label %next
+}

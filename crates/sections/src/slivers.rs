@@ -1,0 +1,150 @@
+//! The calls of accesses that may go through slivers; `farside-abi` says when. They need no frame.
+//!
+//! Each falls back on the address itself, which is always right: in a forked child, and on a stack that is far.
+
+use std::cell::Cell;
+use std::ffi::c_int;
+use std::ptr::NonNull;
+use std::slice::{from_raw_parts, from_raw_parts_mut};
+use std::sync::atomic::Ordering::Release;
+use std::sync::atomic::{AtomicPtr, AtomicUsize};
+
+use farside_abi::{FAR_BITS, LINE_BYTES, MAX_WIDTH, SLIVER_BYTES, Scout};
+use farside_cache::Cache;
+
+use crate::calls::{KeptErrno, stack_is_far};
+use crate::job::Job;
+
+/// How many far lines there are, and their [`farside_abi::Reach`]es. Outside a job there are none.
+#[repr(C)]
+struct Reaches(AtomicUsize, AtomicPtr<u8>);
+
+#[unsafe(export_name = "farside_reaches")]
+static REACHES: Reaches = Reaches(AtomicUsize::new(0), AtomicPtr::new(std::ptr::null_mut()));
+
+thread_local! {
+    /// The scout that asks for the slivers of the nest that this thread is in.
+    static ALARM: Cell<Option<NonNull<Scout>>> = const { Cell::new(None) };
+}
+
+#[inline]
+pub(crate) fn set_alarm(scout: Option<NonNull<Scout>>) {
+    ALARM.set(scout);
+}
+
+/// Call it before any rewritten code runs.
+pub(crate) fn start(cache: &Cache) {
+    REACHES.1.store(cache.reaches().cast_mut(), Release);
+    REACHES.0.store((1 << FAR_BITS) / LINE_BYTES, Release);
+}
+
+#[inline]
+fn cache() -> Option<&'static Cache> {
+    Job::current().filter(|_| !stack_is_far()).map(|job| job.cache)
+}
+
+/// Runs what may make system calls. If that misses, the loop is made to call its scout's keeper at its next iteration.
+#[inline(never)]
+fn slowly<T>(work: impl FnOnce() -> T) -> T {
+    let _errno = KeptErrno::new();
+    let misses = farside_cache::own_sliver_misses();
+    let result = work();
+    if let Some(scout) = ALARM.get().filter(|_| farside_cache::own_sliver_misses() != misses) {
+        let scout = scout.as_ptr();
+        // SAFETY: the slot outlives the thread's stay in its nest. These two counters only pace the scout, so a signal
+        // handler that disturbs them costs a wasted window.
+        unsafe {
+            let credit = (*scout).credit.max(0);
+            ((*scout).credit, (*scout).suspended) = ((*scout).credit - credit, (*scout).suspended + credit);
+        }
+    }
+    result
+}
+
+/// How many of these bytes lie in the sliver that they start in.
+#[inline]
+fn first_bytes(address: usize, bytes: usize) -> usize {
+    bytes.min(SLIVER_BYTES - address % SLIVER_BYTES)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_load(address: usize, bytes: usize, into: *mut u8) {
+    // SAFETY: the program reads these bytes, and compiled code has room for them on its stack.
+    unsafe {
+        let Some(cache) = cache() else { return into.copy_from_nonoverlapping(address as *const u8, bytes) };
+        let (first, rest) = from_raw_parts_mut(into, bytes).split_at_mut(first_bytes(address, bytes));
+        if !(cache.try_load(address, first) && (rest.is_empty() || cache.try_load(address + first.len(), rest))) {
+            slowly(|| cache.load(address, from_raw_parts_mut(into, bytes)));
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_load_string(address: usize, into: *mut u8) -> usize {
+    let mut length = 0;
+    while length < MAX_WIDTH {
+        let bytes = first_bytes(address + length, MAX_WIDTH - length);
+        // SAFETY: the string goes on into this sliver, which lies in one page; and there is room for `MAX_WIDTH` bytes.
+        unsafe {
+            farside_load(address + length, bytes, into.add(length));
+            if from_raw_parts(into.add(length), bytes).contains(&0) {
+                return into as usize;
+            }
+        }
+        length += bytes;
+    }
+    address
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_store(address: usize, bytes: usize, from: *const u8) {
+    // SAFETY: the program writes these bytes, which are on its stack.
+    unsafe {
+        let Some(cache) = cache() else { return from.copy_to_nonoverlapping(address as *mut u8, bytes) };
+        let (first, rest) = from_raw_parts(from, bytes).split_at(first_bytes(address, bytes));
+        if !(cache.try_store(address, first) && (rest.is_empty() || cache.try_store(address + first.len(), rest))) {
+            slowly(|| cache.store(address, from_raw_parts(from, bytes)));
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn farside_load_atomic(address: usize, width: usize, [new, old]: &mut [[u8; 8]; 2]) -> c_int {
+    let Some(cache) = cache().filter(|_| first_bytes(address, width) == width) else { return 0 };
+    let loaded = cache.try_load(address, &mut old[..width]) || slowly(|| cache.load_sliver(address, &mut old[..width]));
+    *new = *old;
+    loaded.into()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_exchange(address: usize, width: usize, [new, old]: &[[u8; 8]; 2]) -> c_int {
+    let Some(cache) = cache() else { return 0 };
+    if cache.owes_cleaning() {
+        slowly(|| cache.clean_slivers());
+    }
+    // SAFETY: the program writes these bytes.
+    unsafe { cache.exchange(address, &old[..width], &new[..width]) }.into()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_copy(to: usize, from: usize, bytes: usize) {
+    // SAFETY: the program makes this copy.
+    unsafe {
+        match cache() {
+            Some(cache) => slowly(|| cache.copy(from, to, bytes)),
+            None => std::ptr::copy(from as *const u8, to as *mut u8, bytes),
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_fill(to: usize, byte: c_int, bytes: usize) {
+    let [byte, ..] = byte.to_le_bytes();
+    // SAFETY: the program makes this fill.
+    unsafe {
+        match cache() {
+            Some(cache) => slowly(|| cache.fill(to, byte, bytes)),
+            None => std::ptr::write_bytes(to as *mut u8, byte, bytes),
+        }
+    }
+}
