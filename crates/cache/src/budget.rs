@@ -163,6 +163,14 @@ impl Budget {
         fits
     }
 
+    /// The same for slivers, which may have all that lines can do without: their loops have no other way to run.
+    pub fn begin_vital_loan(&self, bytes: usize) -> bool {
+        let mut ledger = self.ledger.lock();
+        let fits = ledger.borrowed_bytes + bytes + MIN_LINE_BYTES <= self.capacity_bytes();
+        ledger.borrowed_bytes += if fits { bytes } else { 0 };
+        fits
+    }
+
     pub fn end_loan(&self, bytes: usize) {
         self.ledger.lock().borrowed_bytes -= bytes;
     }

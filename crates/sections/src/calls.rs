@@ -70,7 +70,7 @@ unsafe extern "C" fn farside_leave(windows: *mut Window) {
     // SAFETY: the slot before the windows names their frame.
     if let Some((frame, _)) = unsafe { owner(windows.sub(1)) } {
         let _errno = KeptErrno::new();
-        frame.release();
+        frame.leave();
         thread::leave();
     }
 }

@@ -207,7 +207,7 @@ impl Cache {
     }
 
     fn borrow_range(&self, range: &Range<usize>) -> bool {
-        let is_lent = self.budget.begin_loan(range.len());
+        let is_lent = self.budget.begin_vital_loan(range.len());
         for start in range.clone().step_by(LINE_BYTES).filter(|_| is_lent) {
             let part = start..(start + LINE_BYTES).min(range.end);
             self.charge(part.len());

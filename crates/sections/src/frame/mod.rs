@@ -138,12 +138,18 @@ impl Frame {
         self.claims.iter().find(is_stale).map(|claim| claim.section)
     }
 
-    /// A release: this thread's stores must become visible.
+    /// The loop ends, or makes a call.
     #[inline]
-    pub fn release(&mut self) {
+    pub fn leave(&mut self) {
+        self.release();
         if self.sharing.is_some() {
             crate::slivers::set_alarm(None);
         }
+    }
+
+    /// A release: this thread's stores must become visible.
+    #[inline]
+    pub fn release(&mut self) {
         if self.claims.iter().any(|claim| claim.writes) {
             let writing = self.sections.iter_mut().filter(|section| section.writes);
             writing.flat_map(|section| &mut section.buffers).for_each(|buffers| buffers.release());

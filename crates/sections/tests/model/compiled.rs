@@ -13,8 +13,6 @@ unsafe extern "C" {
     fn farside_reach(window: *mut Window, address: usize, bytes: usize);
     fn farside_miss(window: *mut Window, address: usize) -> usize;
     fn farside_peek(window: *mut Window, address: usize, order: Order) -> usize;
-    pub fn farside_load(address: usize, bytes: usize, into: *mut u8);
-    pub fn farside_store(address: usize, bytes: usize, from: *const u8);
     fn farside_look_ahead(scout: *mut Scout, route: &Route, arguments: *const u64);
 }
 

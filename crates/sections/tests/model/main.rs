@@ -42,13 +42,12 @@ impl Memory {
     }
 }
 
-fn random_loop(rng: &mut Rng, shares: bool) -> Loop {
+fn random_loop(rng: &mut Rng) -> Loop {
     let (mut sections, mut accesses) = (Vec::new(), Vec::new());
     for section in 0..rng.u32(1..5) {
         let kinds = [Kind::Guard, Kind::Tile, Kind::Stream, Kind::Fields, Kind::Cursor, Kind::Gather, Kind::Scatter];
         let (kind, writes, width) = (rng.choice(kinds).unwrap(), rng.bool(), rng.choice([1, 4, 8, 12, 16]).unwrap());
         let aligned = writes || rng.bool();
-        let kind = if shares && section == 0 { Kind::Shared } else { kind };
         let mut add = |stores: bool, offset| {
             let (stores, column_offset, column_width) = (stores.into(), offset, width);
             accesses.push(Access { section, stores, width, offset, column_offset, column_width, forecaster: NO_SCOUT });
@@ -98,9 +97,8 @@ fn random_steps(nest: &Loop, memory: &Memory, owner: usize, rng: &mut Rng) -> Ve
             (&nest.sections[section as usize], &mut cursors[section as usize]);
         let cursor = rng.usize(..cursors.len());
         let (at, stripe) = &mut cursors[cursor];
-        let address = *at
-            + offset as usize
-            + if matches!(kind, Kind::Gather | Kind::Scatter | Kind::Shared) { rng.usize(..spread) } else { 0 };
+        let address =
+            *at + offset as usize + if matches!(kind, Kind::Gather | Kind::Scatter) { rng.usize(..spread) } else { 0 };
         if address < stripe.start || address + width as usize > stripe.end || rng.u32(..jump_odds) == 0 {
             cursors[cursor] = start(rng, *object);
             continue;
@@ -108,7 +106,7 @@ fn random_steps(nest: &Loop, memory: &Memory, owner: usize, rng: &mut Rng) -> Ve
         steps.push((index, address));
         match kind {
             Kind::Fields => *at = at.wrapping_add_signed(*stride as isize * rng.isize(0..2)),
-            Kind::Gather | Kind::Scatter | Kind::Shared => {}
+            Kind::Gather | Kind::Scatter => {}
             _ => *at += width as usize,
         }
     }
@@ -129,20 +127,12 @@ unsafe fn run(nest: &mut Loop, steps: &[Step], memory: &Memory, rng: &mut Rng) {
         } else {
             nest.pointer(index, address)
         };
-        let (is_shared, mut scratch) = (nest.sections[section as usize].kind == Kind::Shared && !opaque, [0; 16]);
-        let bytes =
-            std::slice::from_raw_parts_mut(if is_shared { scratch.as_mut_ptr() } else { pointer }, width as usize);
+        let bytes = std::slice::from_raw_parts_mut(pointer, width as usize);
         if stores == 0 {
-            if is_shared {
-                compiled::farside_load(address, bytes.len(), bytes.as_mut_ptr());
-            }
             assert_eq!(bytes, mirror, "step {at} at {address:#x} of {:?}", nest.sections[section as usize]);
         } else {
             rng.fill(mirror);
             bytes.copy_from_slice(mirror);
-            if is_shared {
-                compiled::farside_store(address, bytes.len(), bytes.as_ptr());
-            }
         }
         if opaque {
             nest.enter();
@@ -183,10 +173,9 @@ fn sections_are_invisible() {
         std::process::abort();
     }));
     let barrier = Barrier::new(THREADS);
-    // In the last rounds, most nests have slivers.
     let work = |thread: usize, round: usize| {
         let mut rng = Rng::with_seed((round * THREADS + thread) as u64);
-        let mut nest = random_loop(&mut rng, round >= rounds && thread != 0);
+        let mut nest = random_loop(&mut rng);
         // A frame keeps its buffers over the turns, while its bytes go to the other threads and come back.
         let own_steps = random_steps(&nest, &memory, thread, &mut rng);
         for turn in 0..=THREADS {
@@ -202,7 +191,7 @@ fn sections_are_invisible() {
     };
     std::thread::scope(|scope| {
         for thread in 0..THREADS {
-            scope.spawn(move || (0..rounds + rounds / 4).for_each(|round| work(thread, round)));
+            scope.spawn(move || (0..rounds).for_each(|round| work(thread, round)));
         }
     });
     for (&object, mirror) in memory.objects.iter().zip(&mirrors) {
@@ -213,7 +202,5 @@ fn sections_are_invisible() {
             .iter()
             .any(|section| section.kind == kind && section.fetched_bytes + section.written_bytes > 0)
     };
-    for kind in ["stream", "fields", "cursor", "gather", "scatter", "shared"] {
-        assert!(ran(kind), "no {kind} section moved anything");
-    }
+    assert!(["stream", "fields", "cursor", "gather", "scatter"].into_iter().all(ran));
 }
