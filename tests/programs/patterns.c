@@ -63,7 +63,7 @@ KERNEL void shuffle(uint64_t *out) {
 
 KERNEL void publish(_Atomic uint64_t *out, _Atomic size_t *counts) {
     for (size_t i = 0; i < ROWS; i++) {
-        size_t earlier = atomic_fetch_add_explicit(&counts[mix(i) % ROWS], 1, memory_order_acquire); // plan: tile
+        size_t earlier = atomic_fetch_add_explicit(&counts[mix(i) % ROWS], 1, memory_order_acquire); // plan: shared
         atomic_store_explicit(&out[mix(i + earlier) % ROWS], i, memory_order_relaxed); // plan: scatter
     }
 }
