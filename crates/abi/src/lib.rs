@@ -107,6 +107,8 @@ pub enum Kind {
     Scatter = 6,
     /// Slivers that a scout asks for. Any access; it is checked as a tile's is.
     Shared = 7,
+    /// A log of stores that is dealt out to append buffers. Plain stores of one width.
+    Partition = 8,
 }
 
 /// One rewritten loop nest. The pass emits it as a writable global.
@@ -194,9 +196,10 @@ pub struct Window {
     pub view: View,
     /// 32: where stores are marked. Fields: a byte for each row. Gather: the distance from a byte to its mark.
     pub marks: usize,
-    /// 40: cursor: an array of [`Append`]. Aligned gather: its [`IndexHead`].
+    /// 40: cursor: an array of [`Append`]. Aligned gather: its [`IndexHead`]. Scatter and partition: a [`LogHead`].
     pub table: usize,
-    /// 48: cursor: a store uses entry `((address + width - 1) >> shift) & mask`.
+    /// 48: cursor: a store uses entry `((address + width - 1) >> shift) & mask`. A store may be logged if
+    /// `address - shift < mask`, and if it is all in one line.
     pub shift: usize,
     /// 56: cursor: the mask above. Aligned gather: how many entries a probe may start at.
     pub mask: usize,
@@ -287,6 +290,24 @@ pub struct IndexHead {
     pub low: usize,
     /// 24: see above.
     pub span: usize,
+}
+
+/// The head of a log of stores. Each entry is an address, and then the bytes stored there.
+#[repr(C)]
+#[derive(Clone, Copy, Debug)]
+pub struct LogHead {
+    /// 0: the next entry, if this is not `end`.
+    pub next: usize,
+    /// 8: see above.
+    pub end: usize,
+}
+
+impl LogHead {
+    /// The length of an entry, for stores of `width`.
+    #[inline]
+    pub const fn entry_bytes(width: usize) -> usize {
+        size_of::<usize>() + width.next_multiple_of(size_of::<usize>())
+    }
 }
 
 /// One cursor of a cursor section: a store to `next` goes to `next + base`, and moves `next` on.

@@ -59,7 +59,7 @@ impl Tally {
             Kind::Guard | Kind::Tile => "tile",
             Kind::Stream => "stream",
             Kind::Fields => "fields",
-            Kind::Cursor => "cursor",
+            Kind::Cursor | Kind::Partition => "cursor",
             Kind::Gather => "gather",
             Kind::Scatter => "scatter",
             Kind::Shared => "shared",

@@ -76,7 +76,7 @@ impl Layout {
             layout.lay_out_block(block, &planned, defines);
         }
         layout.add_arguments();
-        layout.demote_uneven_scatters();
+        layout.choose_logs();
         if !layout.buffers() {
             layout.thin_hints(loops);
         }
@@ -252,14 +252,15 @@ impl Layout {
         }
     }
 
-    /// A scatter's log has entries of one width, which is known only now that stores have been joined.
-    fn demote_uneven_scatters(&mut self) {
-        for (index, section) in
-            self.sections.iter_mut().enumerate().filter(|(_, section)| section.kind == Kind::Scatter)
-        {
+    /// A log has entries of one width, which is known only now that stores have been joined.
+    fn choose_logs(&mut self) {
+        for (index, section) in self.sections.iter_mut().enumerate() {
             let mut widths = self.checks.iter().filter(|check| check.section == index).map(|check| check.width);
-            if widths.next().is_some_and(|first| widths.any(|width| width != first)) {
+            let is_uneven = widths.next().is_some_and(|first| widths.any(|width| width != first));
+            if section.kind == Kind::Scatter && is_uneven {
                 section.demote(Obstacle::Unsupported { what: "random stores of several widths".into() });
+            } else if section.has_many_cursors() && !is_uneven {
+                section.kind = Kind::Partition;
             }
         }
     }

@@ -262,13 +262,58 @@ slow:
   ret ptr %missed
 }
 
-; Scatter stores: a guard; the runtime appends the rest to its log.
-define linkonce_odr hidden ptr @farside.scatter(ptr %w, ptr %address) alwaysinline nounwind {
+; Whether a store can be logged without the runtime.
+define linkonce_odr hidden i1 @farside.may_log(ptr %w, ptr %address, i64 %width) alwaysinline nounwind {
+  %a = ptrtoint ptr %address to i64
+  %low = call i64 @farside.get(ptr %w, i64 48)
+  %span = call i64 @farside.get(ptr %w, i64 56)
+  %distance = sub i64 %a, %low
+  %claimed = icmp ult i64 %distance, %span
+  br i1 %claimed, label %measure, label %refuse, !prof !0
+measure:
+  %within = and i64 %a, u0x1fffff
+  %last = sub i64 u0x200000, %width
+  %fits = icmp ule i64 %within, %last
+  br i1 %fits, label %look, label %refuse, !prof !0
+look:
+  %head.bits = call i64 @farside.get(ptr %w, i64 40)
+  %head = inttoptr i64 %head.bits to ptr
+  %next = call i64 @farside.get(ptr %head, i64 0)
+  %end = call i64 @farside.get(ptr %head, i64 8)
+  %room = icmp ne i64 %next, %end
+  ret i1 %room
+refuse:
+  ret i1 false
+}
+
+; Logs it, and returns where its bytes go.
+define linkonce_odr hidden ptr @farside.log(ptr %w, ptr %address, i64 %width) alwaysinline nounwind {
+  %head.bits = call i64 @farside.get(ptr %w, i64 40)
+  %head = inttoptr i64 %head.bits to ptr
+  %next = call i64 @farside.get(ptr %head, i64 0)
+  %entry = inttoptr i64 %next to ptr
+  %padded = add i64 %width, 15
+  %bytes = and i64 %padded, -8
+  %after = add i64 %next, %bytes
+  call void @farside.set(ptr %head, i64 0, i64 %after)
+  store ptr %address, ptr %entry, align 8
+  %pointer = getelementptr i8, ptr %entry, i64 8
+  ret ptr %pointer
+}
+
+; The stores of scatters and partitions: a guard, then an entry in the log.
+define linkonce_odr hidden ptr @farside.scatter(ptr %w, ptr %address, i64 %width) alwaysinline nounwind {
   %resident = call i1 @farside.in_view(ptr %w, ptr %address)
-  br i1 %resident, label %direct, label %log
+  br i1 %resident, label %direct, label %look
 direct:
   ret ptr %address
-log:
+look:
+  %hit = call i1 @farside.may_log(ptr %w, ptr %address, i64 %width)
+  br i1 %hit, label %fast, label %slow, !prof !0
+fast:
+  %pointer = call ptr @farside.log(ptr %w, ptr %address, i64 %width)
+  ret ptr %pointer
+slow:
   %found = call ptr @farside_miss(ptr %w, ptr %address)
   ret ptr %found
 }

@@ -68,7 +68,7 @@ impl Shape {
             Kind::Cursor => ("farside.append", vec![self.width]),
             Kind::Gather if self.is_indexed => ("farside.indexed", vec![self.width, self.line, self.stores]),
             Kind::Gather => ("farside.gather", vec![self.offset]),
-            Kind::Scatter => ("farside.scatter", Vec::new()),
+            Kind::Scatter | Kind::Partition => ("farside.scatter", vec![self.width]),
             Kind::Guard | Kind::Tile | Kind::Shared => unreachable!("only buffered accesses change their addresses"),
         };
         call(builder, name, &[&[window, address][..], &constants].concat())

@@ -38,7 +38,7 @@ pub fn section(section: &Section) -> Option<SectionRemark> {
         Kind::Tile => SectionKind::Tile,
         Kind::Stream => SectionKind::Stream,
         Kind::Fields => SectionKind::Fields,
-        Kind::Cursor => SectionKind::Cursor,
+        Kind::Cursor | Kind::Partition => SectionKind::Cursor,
         Kind::Gather => SectionKind::Gather,
         Kind::Scatter => SectionKind::Scatter,
         Kind::Shared if section.holds_arguments => return None,

@@ -16,6 +16,8 @@ use std::mem::discriminant;
 
 /// Accesses between two synchronisations below which a buffer that has to drain, or to start again, is not worth it.
 const QUIET_RUN: u64 = 64;
+/// A profiling run may well have fewer cursors than the real one.
+const MANY_CURSORS: u32 = 24;
 
 /// One planned access.
 #[derive(Clone)]
@@ -121,7 +123,7 @@ impl Section {
 
     /// Whether a load may be served from a buffer, which an acquire would make stale.
     pub fn buffers_loads(&self) -> bool {
-        self.is_buffered() && !matches!(self.kind, Kind::Cursor | Kind::Scatter)
+        self.is_buffered() && !matches!(self.kind, Kind::Cursor | Kind::Partition | Kind::Scatter)
     }
 
     /// Whether any of its accesses writes.
@@ -132,6 +134,12 @@ impl Section {
     /// Whether its addresses jump about, so that a scout should predict them.
     pub fn wants_scout(&self) -> bool {
         self.members.iter().any(|member| is_random(member.wish.pattern))
+    }
+
+    /// Whether it appends to so many cursors that they do not fit the processor's first cache.
+    pub fn has_many_cursors(&self) -> bool {
+        let are_many = |member: &Member| matches!(member.wish.pattern, Pattern::Cursor { count: MANY_CURSORS.. });
+        self.kind == Kind::Cursor && self.fill.is_none() && self.members.iter().any(are_many)
     }
 
     /// The member that ran most often.

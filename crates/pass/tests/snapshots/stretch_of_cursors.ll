@@ -1,6 +1,6 @@
 ; The input's base is reloaded, so the stretch tests that it is the same. Appends to many cursors are tested too.
 ; holds: farside.steps_inside
-; holds: farside.append_next
+; holds: farside.may_log
 
 define void @f(ptr %input, ptr %out, ptr %ends, i64 %n) {
 entry:

@@ -12,10 +12,12 @@ use farside_cache::SignalMask;
 use rustc_hash::FxHashMap;
 
 use super::loan::{Array, Loan};
+use super::outbox::Element;
 use super::transfer::Transfer;
-use super::{Ask, Buffers, Served};
+use super::{Ask, Buffers, Served, copy};
 use crate::job::Job;
 use crate::port::Port;
+use crate::scout::prefetch;
 use crate::tally::Tally;
 
 /// Lines start large, and shrink as cursors turn out to be many.
@@ -236,14 +238,11 @@ impl Cursors {
             self.set_level(self.level + 1);
         }
     }
-}
 
-impl Buffers for Cursors {
-    fn access(&mut self, &Ask { port, address, ref object, .. }: &Ask) -> Served {
-        let end = address + port.width();
-        if end > object.end {
-            return Served::Refused;
-        }
+    /// Where a store goes that its entry of the table does not expect.
+    #[inline(never)]
+    fn append(&mut self, address: usize, width: usize) -> usize {
+        let end = address + width;
         self.overhanging.take().into_iter().for_each(|line| self.close(line));
 
         let line = address >> self.shift();
@@ -280,7 +279,44 @@ impl Buffers for Cursors {
         if !overhangs {
             (self.table[entry], self.owners[entry]) = ([end, base], [line, extent]);
         }
-        Served::At(address.wrapping_add(base))
+        address.wrapping_add(base)
+    }
+
+    /// Does with each store what compiled code would.
+    ///
+    /// # Safety
+    ///
+    /// The program must have stored them, to an object that the section has claimed.
+    #[inline(always)]
+    pub unsafe fn append_all(&mut self, mut stores: impl Iterator<Item = Element>, width: usize) {
+        loop {
+            let (shift, mask, table) = (self.shift(), self.table.len() - 1, &mut self.table[..]);
+            let unexpected = stores.find(|&Element { address, data }| {
+                let [next, base] = &mut table[(address + width - 1) >> shift & mask];
+                if *next != address {
+                    return true;
+                }
+                let place = address.wrapping_add(*base);
+                *next += width;
+                // No processor follows a thousand cursors by itself.
+                prefetch(place + 64);
+                // SAFETY: an entry's line has a buffer.
+                unsafe { copy(data, place, width) };
+                false
+            });
+            let Some(Element { address, data }) = unexpected else { return };
+            // SAFETY: as above.
+            unsafe { copy(data, self.append(address, width), width) };
+        }
+    }
+}
+
+impl Buffers for Cursors {
+    fn access(&mut self, &Ask { port, address, ref object, .. }: &Ask) -> Served {
+        if address + port.width() > object.end {
+            return Served::Refused;
+        }
+        Served::At(self.append(address, port.width()))
     }
 
     fn release(&mut self) {

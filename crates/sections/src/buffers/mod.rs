@@ -7,8 +7,10 @@ mod gather;
 mod indexed;
 mod lines;
 mod loan;
+mod log;
 mod marks;
 mod outbox;
+mod partition;
 mod rows;
 mod run;
 mod scatter;
@@ -137,6 +139,7 @@ pub(crate) fn create(job: &'static Job, section: &Section, ports: &[Port]) -> Op
         Kind::Gather if section.aligned != 0 => Box::new(indexed::Indexed::new(job, section, ports, tally())?),
         Kind::Gather => Box::new(gather::Gather::new(job, section, ports, tally())?),
         Kind::Shared => Box::new(shared::Shared::new(job, tally())),
+        Kind::Partition => Box::new(partition::Partition::new(job, ports, tally())?),
         Kind::Scatter => Box::new(scatter::Scatter::new(job, ports, tally())?),
     })
 }
@@ -157,6 +160,7 @@ fn span<T>(address: usize, length: usize) -> *mut [T] {
 /// # Safety
 ///
 /// Both ranges must be valid and apart.
+#[inline]
 unsafe fn copy(from: usize, to: usize, bytes: usize) {
     let (from, to) = (from as *const u8, to as *mut u8);
     // SAFETY: the caller's. Naming the usual widths lets each be one move, not a call.

@@ -1,10 +1,9 @@
-//! Scatters: random stores that nothing in the nest reads. They are logged, and nothing is fetched.
+//! Scatters: random stores that nothing in the nest reads. They are [logged](super::log), and nothing is fetched.
 
 use farside_abi::ATOMIC_STORE;
 
-use super::loan::{Array, Loan};
-use super::outbox::{Element, Outbox};
-use super::transfer::straddles;
+use super::log::Log;
+use super::outbox::Outbox;
 use super::{Ask, Buffers, Served};
 use crate::job::Job;
 use crate::port::Port;
@@ -16,59 +15,44 @@ const MOST_LOG_BYTES: usize = 1 << 20;
 
 pub(super) struct Scatter {
     outbox: Outbox,
-    width: usize,
-    addresses: Array<usize>,
-    len: usize,
-    log: Loan,
+    log: Log,
 }
 
 impl Scatter {
     pub fn new(job: &Job, ports: &[Port], tally: &'static Tally) -> Option<Self> {
-        let width = ports.first()?.width();
-        if width == 0 || ports.iter().any(|port| port.width() != width) {
-            return None;
-        }
+        let width = Log::width_of(ports)?;
         let capacity =
             (job.thread_share_bytes() / 8 / (2 * width + 40)).min(MOST_LOG_BYTES / width).clamp(64, MOST_ELEMENTS);
         tally.set_line(width);
-        let (mut outbox, log) = (Outbox::new(job, capacity, width, None, tally)?, Loan::new(job, capacity * width)?);
+        let mut outbox = Outbox::new(job, capacity, width, None, tally)?;
         outbox.takes_turns = ports.iter().any(|port| port.access.stores == ATOMIC_STORE);
-        Some(Self { outbox, width, addresses: Array::new(job, capacity)?, len: 0, log })
+        Some(Self { outbox, log: Log::new(job, ports, capacity)? })
     }
 
     fn send(&mut self) {
-        let (log, width) = (self.log.address(), self.width);
-        let elements = self.addresses[..self.len]
-            .iter()
-            .enumerate()
-            .map(|(place, &address)| Element { address, data: log + place * width });
-        // SAFETY: the log holds at most `capacity` of the program's stores.
-        unsafe { self.outbox.send(elements) };
-        self.len = 0;
+        let stores = self.log.take();
+        if stores.len() > 0 {
+            // SAFETY: the log holds at most `capacity` of the program's stores.
+            unsafe { self.outbox.send(stores) };
+        }
     }
 }
 
 impl Buffers for Scatter {
-    fn access(&mut self, &Ask { address, .. }: &Ask) -> Served {
-        if straddles(address, self.width) {
-            return Served::Refused;
-        }
-        if self.len == self.addresses.len() {
+    fn access(&mut self, ask: &Ask) -> Served {
+        if self.log.is_full() {
             self.send();
         }
-        self.addresses[self.len] = address;
-        self.len += 1;
-        Served::At(self.log.address() + (self.len - 1) * self.width)
+        self.log.push(ask.address, &ask.object).map_or(Served::Refused, Served::At)
     }
 
     fn release(&mut self) {
-        if self.len > 0 {
-            self.send();
-        }
+        self.send();
         self.outbox.wait();
     }
 
     fn clear(&mut self) {
         self.release();
+        self.log.close();
     }
 }

@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU32;
 
 use farside_abi::{
-    Access, Append, INDEX_FACTOR, IndexHead, Kind, Nest, Order, Route, Scout, Section, TraceHead, Traced, View, Window,
+    Access, Append, INDEX_FACTOR, IndexHead, Kind, LINE_BYTES, LogHead, Nest, Order, Route, Scout, Section, TraceHead,
+    Traced, View, Window,
 };
 
 unsafe extern "C" {
@@ -134,7 +135,16 @@ impl Loop {
                 })
             }
             _ if in_view => Some(address),
-            Kind::Scatter => None,
+            Kind::Scatter | Kind::Partition => {
+                let head = table as *mut LogHead;
+                let is_claimed = address.wrapping_sub(shift) < mask && address % LINE_BYTES + width <= LINE_BYTES;
+                (is_claimed && (*head).next != (*head).end).then(|| {
+                    let entry = (*head).next;
+                    (*head).next += LogHead::entry_bytes(width);
+                    *(entry as *mut usize) = address;
+                    entry + size_of::<usize>()
+                })
+            }
             Kind::Cursor => {
                 let cursor = (table as *mut Append).add((address + width - 1) >> shift & mask);
                 ((*cursor).next == address).then(|| {

@@ -45,7 +45,16 @@ impl Memory {
 fn random_loop(rng: &mut Rng) -> Loop {
     let (mut sections, mut accesses) = (Vec::new(), Vec::new());
     for section in 0..rng.u32(1..5) {
-        let kinds = [Kind::Guard, Kind::Tile, Kind::Stream, Kind::Fields, Kind::Cursor, Kind::Gather, Kind::Scatter];
+        let kinds = [
+            Kind::Guard,
+            Kind::Tile,
+            Kind::Stream,
+            Kind::Fields,
+            Kind::Cursor,
+            Kind::Gather,
+            Kind::Scatter,
+            Kind::Partition,
+        ];
         let (kind, writes, width) = (rng.choice(kinds).unwrap(), rng.bool(), rng.choice([1, 4, 8, 12, 16]).unwrap());
         let aligned = writes || rng.bool();
         let mut add = |stores: bool, offset| {
@@ -54,7 +63,7 @@ fn random_loop(rng: &mut Rng) -> Loop {
         };
         match kind {
             Kind::Stream => (0..2).for_each(|_| add(false, 0)),
-            Kind::Cursor | Kind::Scatter => add(true, 0),
+            Kind::Cursor | Kind::Scatter | Kind::Partition => add(true, 0),
             Kind::Fields => {
                 [(false, 0), (false, 20), (writes, 20)].into_iter().for_each(|(stores, at)| add(stores, at))
             }
@@ -85,7 +94,10 @@ fn random_steps(nest: &Loop, memory: &Memory, owner: usize, rng: &mut Rng) -> Ve
     };
     let mut cursors: Vec<(usize, Vec<_>)> = Vec::new();
     for section in nest.sections {
-        let (object, count) = (rng.usize(..OBJECTS), if section.kind == Kind::Cursor { 1 << rng.u8(..9) } else { 1 });
+        let (object, count) = (
+            rng.usize(..OBJECTS),
+            if matches!(section.kind, Kind::Cursor | Kind::Partition) { 1 << rng.u8(..9) } else { 1 },
+        );
         cursors.push((object, (0..count).map(|_| start(rng, object)).collect()));
     }
     let (jump_odds, spread) = (rng.choice([300, 30_000]).unwrap(), rng.choice([200, 50_000]).unwrap());

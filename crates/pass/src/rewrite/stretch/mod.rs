@@ -302,7 +302,7 @@ impl Quick<'_> {
         let requirement = |&(_, index): &(Value, usize)| {
             let name = match self.kind(index) {
                 Kind::Gather | Kind::Scatter => "farside.is_open",
-                Kind::Cursor if !self.tracks.contains_key(&index) => "farside.is_closed",
+                Kind::Cursor | Kind::Partition if !self.tracks.contains_key(&index) => "farside.is_closed",
                 _ => return None,
             };
             Some(call(builder, name, &[self.nest.frame.slot(builder, index)]))

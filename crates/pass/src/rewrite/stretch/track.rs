@@ -52,7 +52,7 @@ pub fn motion(nest: &Checked, inner: &Loop, fast_path: Value, index: usize) -> O
             };
             stride == i64::from(check.width) && is_certain && inner.blocks.iter().copied().all(goes_forward)
         }
-        Kind::Gather | Kind::Scatter => false,
+        Kind::Gather | Kind::Scatter | Kind::Partition => false,
     };
     (is_usual && fits).then_some(Motion { form, steady, stride })
 }
@@ -83,6 +83,7 @@ pub fn hits(builder: &Builder, kind: Kind, window: Value, fast_path: Value) -> V
     match kind {
         Kind::Fields => call(builder, "farside.in_rows", &arguments[..4]),
         Kind::Cursor => call(builder, "farside.is_next", &arguments),
+        Kind::Partition => call(builder, "farside.may_log", &arguments),
         _ => {
             let inside = call(builder, "farside.in_view", &arguments[..2]);
             exemption(builder, kind, fast_path).map_or(inside, |exempt| builder.select(exempt, exempt, inside))
@@ -96,6 +97,7 @@ pub fn after_hit(builder: &Builder, kind: Kind, window: Value, fast_path: Value)
     match kind {
         Kind::Stream => call(builder, "farside.buffered", &[window, address]),
         Kind::Cursor => call(builder, "farside.append_next", &[window, address, fast_path.operand(2)]),
+        Kind::Partition => call(builder, "farside.log", &[window, address, fast_path.operand(2)]),
         _ => builder.freeze(address),
     }
 }

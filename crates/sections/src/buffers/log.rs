@@ -1,0 +1,81 @@
+//! A log of stores of one width, which compiled code appends to by itself: each is its address, and then its bytes.
+
+use std::ops::Range;
+
+use farside_abi::LogHead;
+
+use super::loan::Loan;
+use super::outbox::Element;
+use super::transfer::straddles;
+use crate::job::Job;
+use crate::port::Port;
+
+pub(super) struct Log {
+    ports: Vec<Port>,
+    pub width: usize,
+    memory: Loan,
+}
+
+impl Log {
+    /// The width of all the ports' stores, if they have one.
+    pub fn width_of(ports: &[Port]) -> Option<usize> {
+        ports.first().map(|port| port.width()).filter(|&width| width > 0 && ports.iter().all(|it| it.width() == width))
+    }
+
+    pub fn new(job: &Job, ports: &[Port], capacity: usize) -> Option<Self> {
+        let width = Self::width_of(ports)?;
+        let bytes = size_of::<LogHead>() + capacity * LogHead::entry_bytes(width);
+        let mut log = Self { ports: ports.to_vec(), width, memory: Loan::new(job, bytes)? };
+        *log.head() = LogHead { next: log.first(), end: log.memory.address() + bytes };
+        Some(log)
+    }
+
+    fn first(&self) -> usize {
+        self.memory.address() + size_of::<LogHead>()
+    }
+
+    fn head(&mut self) -> &mut LogHead {
+        // SAFETY: the log owns it, and compiled code is not running.
+        unsafe { &mut *(self.memory.address() as *mut LogHead) }
+    }
+
+    pub fn is_full(&mut self) -> bool {
+        self.head().next == self.head().end
+    }
+
+    /// Logs a store to a claimed `object`, and lets compiled code log further ones. Returns where its bytes go, or `None`
+    /// if it is not all in one line. There is room.
+    pub fn push(&mut self, address: usize, object: &Range<usize>) -> Option<usize> {
+        if straddles(address, self.width) {
+            return None;
+        }
+        self.open(object);
+        let entry = self.head().next;
+        self.head().next += LogHead::entry_bytes(self.width);
+        // SAFETY: the entry is below the end.
+        unsafe { (entry as *mut usize).write(address) };
+        Some(entry + size_of::<usize>())
+    }
+
+    /// Makes compiled code ask again, as the claims have ended.
+    pub fn close(&self) {
+        self.open(&(0..0));
+    }
+
+    fn open(&self, range: &Range<usize>) {
+        let fields = (self.memory.address(), range.start, range.len());
+        self.ports.iter().for_each(|port| port.edit(|window| (window.table, window.shift, window.mask) = fields));
+    }
+
+    /// Empties the log. Its stores stay readable until the next is logged.
+    #[inline]
+    pub fn take(&mut self) -> impl ExactSizeIterator<Item = Element> + Clone + use<> {
+        let (first, entry_bytes) = (self.first(), LogHead::entry_bytes(self.width));
+        let len = (std::mem::replace(&mut self.head().next, first) - first) / entry_bytes;
+        (0..len).map(move |index| {
+            let entry = first + index * entry_bytes;
+            // SAFETY: the entries before `next` had been written.
+            Element { address: unsafe { (entry as *const usize).read() }, data: entry + size_of::<usize>() }
+        })
+    }
+}
