@@ -9,6 +9,7 @@ use farside_store::{Slab, Store, Unreachable};
 use crate::address::{FAR_BYTES, FAR_LINES, addresses};
 use crate::allocation::Space;
 use crate::budget::Budget;
+use crate::buffer::Returned;
 use crate::config::{Config, StartError, open_userfault};
 use crate::fault::{self, Strays};
 use crate::janitor;
@@ -49,6 +50,7 @@ pub struct Cache {
     pub(crate) space: Box<Lock<Space>>,
     pub(crate) strays: Box<Lock<Strays>>,
     pub(crate) syncs: Box<Lock<Syncs>>,
+    pub(crate) returned: Box<Lock<Returned>>,
     pub(crate) budget: Box<Budget>,
     pub(crate) counters: Box<Counters>,
     /// Faults that were served with less than a line.
@@ -84,6 +86,7 @@ impl Cache {
             space: Box::new(Lock::new(Space::new())),
             strays: Box::default(),
             syncs: Box::default(),
+            returned: Box::default(),
             budget: Box::new(budget),
             counters: Box::new(Counters::new()),
             page_faults: Box::default(),

@@ -68,7 +68,8 @@ impl Cache {
             self.watch(&self.space.lock());
             return true;
         }
-        if self.budget.trim_pool(loose_bytes) {
+        let lacks_idle_lines = || self.budget.victim(Need::Prefetch).is_none();
+        if self.budget.trim_pool(loose_bytes) || self.free_returned(lacks_idle_lines) {
             return true;
         }
         let Some(victim) = self.budget.victim(need) else { return false };

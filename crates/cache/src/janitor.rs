@@ -61,6 +61,7 @@ struct Janitor {
 impl Janitor {
     fn tick(&mut self) {
         self.measure();
+        while self.cache.free_returned(|| false) {}
         self.shrink();
         self.tend_lanes();
         if self.period_start.elapsed() >= PERIOD {

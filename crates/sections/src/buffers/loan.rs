@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use farside_cache::Buffer;
 use zerocopy::FromZeros;
 
-use super::span;
+use super::{span, zero};
 use crate::job::Job;
 
 /// A thread that would hold more than this share of its part of the budget first empties its other frames.
@@ -25,6 +25,16 @@ pub(crate) struct Loan {
 }
 
 impl Loan {
+    pub fn zeroed(job: &Job, bytes: usize) -> Option<Self> {
+        let loan = Self::new(job, bytes)?;
+        if !loan.buffer.is_zeroed() {
+            // SAFETY: the loan owns these bytes.
+            unsafe { zero(loan.address(), loan.bytes()) };
+        }
+        Some(loan)
+    }
+
+    /// Its bytes are arbitrary.
     pub fn new(job: &Job, bytes: usize) -> Option<Self> {
         let held_bytes = HELD_BYTES.try_with(Arc::clone).ok()?;
         if held_bytes.load(Relaxed) + bytes > job.thread_share_bytes() / 100 * MOST_PERCENT {
@@ -60,7 +70,7 @@ pub(super) struct Array<T>(Loan, usize, PhantomData<T>);
 
 impl<T: FromZeros + Copy> Array<T> {
     pub fn new(job: &Job, len: usize) -> Option<Self> {
-        Some(Self(Loan::new(job, len * size_of::<T>())?, len, PhantomData))
+        Some(Self(Loan::zeroed(job, len * size_of::<T>())?, len, PhantomData))
     }
 }
 

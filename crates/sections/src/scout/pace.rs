@@ -56,6 +56,8 @@ pub(crate) struct Outcome {
 pub(crate) struct Pace {
     iterations: usize,
     ceiling: usize,
+    /// How long its windows were when its buffers last went.
+    former_iterations: usize,
     last: Outcome,
     /// The iterations of the last window that ran, if it was given up.
     used: Option<usize>,
@@ -83,6 +85,7 @@ impl Pace {
         Self {
             iterations: FIRST_ITERATIONS,
             ceiling: MOST_ITERATIONS,
+            former_iterations: 0,
             last: Outcome { gathered: true, ..Outcome::default() },
             used: None,
             wait: 0,
@@ -95,6 +98,9 @@ impl Pace {
 
     /// The buffers have gone, and will be small at first.
     pub fn start_again(&mut self) {
+        if self.iterations != FIRST_ITERATIONS {
+            self.former_iterations = self.iterations;
+        }
         (self.iterations, self.ceiling, self.used) = (FIRST_ITERATIONS, MOST_ITERATIONS, None);
         self.length.interrupt();
         self.last = Outcome { gathered: true, ..Outcome::default() };
@@ -110,8 +116,10 @@ impl Pace {
         self.ceiling =
             if full { (visited + self.iterations) / 2 * 7 / 8 } else { self.ceiling + self.ceiling / 16 + 1 };
         self.ceiling = self.ceiling.clamp(FEWEST_ITERATIONS, MOST_ITERATIONS);
-        let wanted =
-            if given_up.is_some() { (2 * used).max(self.iterations / 2) } else { (2 * used).max(self.iterations) };
+        let wanted = match given_up {
+            Some(_) => (2 * used).max(self.iterations / 2),
+            None => (2 * used).max(self.iterations).max(self.former_iterations.min(4 * used)),
+        };
         self.iterations = wanted.clamp(FEWEST_ITERATIONS, self.ceiling).min(self.length.next(used, now));
 
         self.wait = self.wait.saturating_sub(1);

@@ -48,7 +48,7 @@ impl Shelf {
         let list = (size_of::<IndexHead>() + entry_count * size_of::<Traced>()).next_multiple_of(64);
         let taken = list + capacity * size_of::<Traced>();
         let lines = taken + capacity * size_of::<u32>();
-        let memory = Loan::new(job, lines + Lines::bytes_for(capacity, line_bytes, stores))?;
+        let memory = Loan::zeroed(job, lines + Lines::bytes_for(capacity, line_bytes, stores))?;
         let start = memory.address();
         let mut shelf = Self {
             line_bytes,
