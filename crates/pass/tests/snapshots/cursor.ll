@@ -24,7 +24,7 @@ exit:
 
 ; ---- Output ----
 ; Cursor [9, 10]
-; @farside.sections: (4, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
+; @farside.sections: (8, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (1, 1, 8, 0, 0, 0, -1) (0, 1, 16, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
@@ -44,7 +44,7 @@ loop:
   %pair = getelementptr [2 x i64], ptr %a, i64 %length
   %2 = load ptr, ptr %frame, align 8
   %3 = getelementptr i8, ptr %2, i64 128
-  %4 = call ptr @farside.append(ptr %3, ptr %pair, i64 16)
+  %4 = call ptr @farside.scatter(ptr %3, ptr %pair, i64 16)
   %5 = getelementptr i8, ptr %4, i64 8
   store i64 %i, ptr %5, align 1
   store i64 %bin, ptr %4, align 1

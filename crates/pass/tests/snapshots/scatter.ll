@@ -55,7 +55,7 @@ loop:
   %place = getelementptr i64, ptr %a, i64 %wide
   %10 = load ptr, ptr %frame, align 8
   %11 = getelementptr i8, ptr %10, i64 128
-  %12 = call ptr @farside.scatter(ptr %11, ptr %place)
+  %12 = call ptr @farside.scatter(ptr %11, ptr %place, i64 8)
   store i64 %i, ptr %12, align 1
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n

@@ -56,7 +56,7 @@ loop:
   %place = getelementptr i64, ptr %a, i64 %wide
   %10 = load ptr, ptr %frame, align 8
   %11 = getelementptr i8, ptr %10, i64 128
-  %12 = call ptr @farside.scatter(ptr %11, ptr %place)
+  %12 = call ptr @farside.scatter(ptr %11, ptr %place, i64 8)
   store atomic i64 %i, ptr %12 monotonic, align 8
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n

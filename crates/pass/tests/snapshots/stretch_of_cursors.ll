@@ -27,7 +27,7 @@ exit:
 ; ---- Output ----
 ; Stream [4]
 ; Cursor [11]
-; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (4, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
+; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (8, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (2, 0, 8, 0, 0, 0, -1) (0, 0, 8, 0, 0, 0, -1) (2, 1, 8, 0, 0, 0, -1) (1, 1, 8, 0, 0, 0, -1)
 define void @f(ptr %input, ptr %out, ptr %ends, i64 %n) #0 {
 choose:
@@ -87,7 +87,7 @@ loop:
   %.038 = phi i64 [ %.1, %checked34 ], [ %value15, %quick31 ]
   %.035 = phi ptr [ %place, %checked34 ], [ %place20, %quick31 ]
   %.0 = phi ptr [ %14, %checked34 ], [ %112, %quick31 ]
-  %15 = call ptr @farside.append(ptr %.0, ptr %.035, i64 8)
+  %15 = call ptr @farside.scatter(ptr %.0, ptr %.035, i64 8)
   store i64 %.038, ptr %15, align 1
   %next = add i64 %.042, 1
   %more = icmp ult i64 %next, %n
@@ -225,10 +225,10 @@ quick31:
   %place20 = getelementptr i64, ptr %out, i64 %end18
   %111 = load ptr, ptr %frame, align 8
   %112 = getelementptr i8, ptr %111, i64 384
-  %113 = call i1 @farside.is_next(ptr %0, ptr %place20, i64 8)
+  %113 = call i1 @farside.may_log(ptr %0, ptr %place20, i64 8)
   br i1 %113, label %quick25, label %loop, !prof !1
 quick25:
-  %114 = call ptr @farside.append_next(ptr %0, ptr %place20, i64 8)
+  %114 = call ptr @farside.log(ptr %0, ptr %place20, i64 8)
   store i64 %value15, ptr %114, align 1
   %next21 = add i64 %101, 1
   %more22 = icmp ult i64 %next21, %n
