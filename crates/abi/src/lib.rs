@@ -37,6 +37,8 @@ use std::sync::atomic::AtomicU32;
 
 /// The file name and soname of the library that every program built with Farside's compilers depends on.
 pub const RUNTIME_LIBRARY: &str = "libfarside_runtime.so";
+/// The status of a job whose data stayed unreachable for the whole timeout (`EX_UNAVAILABLE`).
+pub const EXIT_UNREACHABLE: i32 = 69;
 /// The LLVM that the pass links. It cannot read the bitcode of a later one.
 pub const LLVM_MAJOR: u32 = 22;
 
@@ -46,6 +48,8 @@ pub const FAR_BASE: usize = 1 << FAR_BITS;
 pub const FAR_BITS: u32 = 44;
 /// All far addresses.
 pub const FAR_RANGE: std::ops::Range<usize> = FAR_BASE..FAR_BASE + (1 << FAR_BITS);
+/// The smallest unit in which memory is mapped.
+pub const PAGE_BYTES: usize = 4096;
 /// The largest line, a huge page. It is also the unit in which objects are striped over lenders.
 pub const LINE_BYTES: usize = 2 << 20;
 

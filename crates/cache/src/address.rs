@@ -2,12 +2,11 @@
 
 use std::ops::Range;
 
+pub use farside_abi::PAGE_BYTES;
 use farside_abi::{FAR_BASE, FAR_BITS, LINE_BYTES};
 
 pub(crate) const FAR_BYTES: usize = 1 << FAR_BITS;
 pub(crate) const FAR_LINES: usize = FAR_BYTES / LINE_BYTES;
-/// The unit in which a split line is mapped.
-pub const PAGE_BYTES: usize = 4096;
 pub(crate) const LINE_PAGES: usize = LINE_BYTES / PAGE_BYTES;
 
 /// Narrows an offset into a slab, or a count that is bounded as tightly.

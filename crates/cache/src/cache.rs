@@ -22,9 +22,6 @@ use crate::sys::{self, Lock, Region, Userfault};
 use crate::table::{Home, Homes, Table};
 use crate::transition::Records;
 
-/// The status of a job whose far memory is unreachable (`EX_UNAVAILABLE`).
-const UNREACHABLE_STATUS: i32 = 69;
-
 /// There is one far range, so there is one cache.
 static CACHE: OnceLock<Cache> = OnceLock::new();
 
@@ -173,6 +170,6 @@ impl Cache {
             sys::say(error);
             (self.config.before_exit)();
         });
-        sys::exit(UNREACHABLE_STATUS)
+        sys::exit(farside_abi::EXIT_UNREACHABLE)
     }
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use farside_abi::EXIT_UNREACHABLE;
 use farside_e2e::{Cluster, Ledger, Program, Run, Running, command, wait_until};
-use farside_launch::EXIT_UNREACHABLE;
 
 const BUDGET: [&str; 2] = ["--local-memory", "48MiB"];
 const READING_LATER: [&str; 2] = ["reading_later", "96"];

@@ -30,11 +30,10 @@ mod thread_cache;
 
 pub use backing::{Backing, Exhausted, ObjectRequest, Purpose, Site};
 pub use class::MIN_ALIGN_BYTES;
+pub use farside_abi::PAGE_BYTES;
 pub use heap::{Access, Config, Heap, MappingError, Request};
 pub use thread_cache::ThreadCache;
 
-/// The unit of runs and mappings.
-pub const PAGE_BYTES: usize = 4096;
 /// The unit of spans, and of the table that says what an address is.
 const GRANULE_BYTES: usize = 16 << 10;
 

@@ -17,8 +17,5 @@ pub use link::Link;
 pub use settings::{Settings, Without};
 pub use stats::{BudgetSample, LenderStats, PrefetchStats, SectionStats, Stats};
 
-/// The status of a job whose data stayed unreachable for the whole timeout (`EX_UNAVAILABLE`).
-pub const EXIT_UNREACHABLE: i32 = 69;
-
 /// The status of a job that was refused before it started (`EX_CONFIG`).
 pub const EXIT_REFUSED: i32 = 78;

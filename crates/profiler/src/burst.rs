@@ -4,10 +4,12 @@
 //! touched one after the other are appends, however many cursors took turns; the gaps' greatest common divisor is the
 //! record's size, however few records were touched; and the small gaps add up to the range that was worked in.
 
+use std::ops::Range;
+
+use farside_plan::{AccessProfile, Layout, Motion};
+
 use crate::heap::Heap;
 use crate::shadow::Owner;
-use farside_plan::{AccessProfile, Layout, Motion};
-use std::ops::Range;
 
 /// A move of up to this many bytes is a step, for it stays within a stream's line.
 const STEP_BYTES: usize = 32 << 10;

@@ -2,14 +2,16 @@
 //!
 //! A small allocation takes no lock. Large ones are also numbered, so that two from one context can be told apart.
 
-use crate::shadow::{GRANULE_BYTES, OWNER_LIMIT, Owner, Shadow};
-use crate::timeline::Timeline;
-use farside_plan::{Context, ContextId, Profile, Snapshot};
-use parking_lot::{Mutex, RwLock};
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
+
+use farside_plan::{Context, ContextId, Profile, Snapshot};
+use parking_lot::{Mutex, RwLock};
+
+use crate::shadow::{GRANULE_BYTES, OWNER_LIMIT, Owner, Shadow};
+use crate::timeline::Timeline;
 
 const LARGE_BYTES: usize = 32 << 10;
 /// Later contexts share the last one.
@@ -169,8 +171,9 @@ impl Heap {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
     use farside_plan::Document;
+
+    use super::*;
 
     #[test]
     fn the_peak_counts_only_what_is_live_together() {

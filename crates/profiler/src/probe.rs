@@ -3,12 +3,14 @@
 //! Bursts begin close together, so that a rare access is still seen, and thin out to a fixed part of the executions.
 //! Each stands for all the executions up to the next.
 
-use crate::burst::{self, Sample};
-use crate::heap::Heap;
-use farside_plan::AccessProfile;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+use farside_plan::AccessProfile;
+
+use crate::burst::{self, Sample};
+use crate::heap::Heap;
 
 /// Long enough to see several appends to each of a few thousand cursors.
 const BURST_LENGTH: u32 = 16_384;

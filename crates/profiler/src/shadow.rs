@@ -3,13 +3,14 @@
 //! Whole pages of an allocation take one entry each, and the rest one for each 16 bytes, which is the allocator's
 //! alignment. The tables are reserved a gibibyte of addresses at a time, and cost memory only where they are written.
 
-use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 use std::ops::Range;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 use std::sync::atomic::{AtomicPtr, AtomicU32};
 
+use farside_abi::PAGE_BYTES;
+use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
+
 pub const GRANULE_BYTES: usize = 16;
-const PAGE_BYTES: usize = 4096;
 const REGION_BYTES: usize = 1 << 30;
 const REGION_COUNT: usize = (1 << 47) / REGION_BYTES;
 

@@ -3,16 +3,18 @@
 //! A thread's records are never freed. When it exits they pass to the next thread that starts, and at the end
 //! [`collect`] adds them all up.
 
-use crate::heap::{CallStack, Heap};
-use crate::probe::{Probe, Sampler, bump};
-use crate::recording::{Inside, recording, with_heap};
-use farside_abi::profile::{Descriptor, STACK_DEPTH, ShadowStack, Tally};
-use farside_plan::{ContextId, FunctionId, FunctionProfile};
-use parking_lot::Mutex;
 use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+
+use farside_abi::profile::{Descriptor, STACK_DEPTH, ShadowStack, Tally};
+use farside_plan::{ContextId, FunctionId, FunctionProfile};
+use parking_lot::Mutex;
+
+use crate::heap::{CallStack, Heap};
+use crate::probe::{Probe, Sampler, bump};
+use crate::recording::{Inside, recording, with_heap};
 
 /// Tables of functions grow by this many at a time.
 const SHELF_LENGTH: usize = 1024;

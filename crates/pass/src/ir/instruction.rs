@@ -1,6 +1,6 @@
 //! What only instructions have: a place, memory semantics, callees, incoming edges, metadata.
 
-use super::{Block, Function, Opcode, Ordering, Predicate, Type, Value, attribute_kind, count};
+use super::{Block, Function, Opcode, Ordering, Predicate, Value, attribute_kind, count};
 use llvm_sys::{LLVMAttributeFunctionIndex as FUNCTION, LLVMTailCallKind, core::*, prelude::*};
 use std::ptr::null_mut;
 
@@ -93,12 +93,6 @@ impl Value {
         (self.opcode() == Some(Opcode::LLVMICmp)).then(|| ffi!(LLVMGetICmpPredicate(self.0)))
     }
 
-    /// The member that an `extractvalue` takes, if it goes one level deep.
-    pub fn extracted_member(self) -> Option<u32> {
-        let simple = self.opcode() == Some(Opcode::LLVMExtractValue) && ffi!(LLVMGetNumIndices(self.0)) == 1;
-        simple.then(|| ffi!(*LLVMGetIndices(self.0)))
-    }
-
     /// Whether this is an `or` whose operands share no bit, and so an addition.
     pub fn is_disjoint_or(self) -> bool {
         self.opcode() == Some(Opcode::LLVMOr) && ffi!(LLVMGetIsDisjoint(self.0)) != 0
@@ -147,12 +141,6 @@ impl Value {
         self.is_call().then(|| self.called_value().as_function()).flatten()
     }
 
-    /// The signature that a call uses.
-    pub fn called_type(self) -> Type {
-        assert!(self.is_call());
-        Type(ffi!(LLVMGetCalledFunctionType(self.0)))
-    }
-
     /// A call's arguments, which are its first operands.
     pub fn arguments(self) -> Vec<Value> {
         assert!(self.is_call());
@@ -194,12 +182,6 @@ impl Value {
             let note = ffi!(LLVMGetStringAttributeValue(attribute, &mut length));
             super::text(note, length as usize)
         })
-    }
-
-    /// Whether a call gives one of its arguments this attribute.
-    pub fn has_argument_attribute(self, argument: usize, name: &str) -> bool {
-        assert!(self.is_call());
-        !ffi!(LLVMGetCallSiteEnumAttribute(self.0, count(argument + 1), attribute_kind(name))).is_null()
     }
 
     /// Gives a call a function attribute that is only a flag.

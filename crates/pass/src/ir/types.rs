@@ -27,11 +27,6 @@ impl Type {
         self.kind() == Kind::LLVMStructTypeKind
     }
 
-    /// Whether this is `float` or `double`.
-    pub fn is_float(self) -> bool {
-        matches!(self.kind(), Kind::LLVMFloatTypeKind | Kind::LLVMDoubleTypeKind)
-    }
-
     /// Whether values of this type can be kept in memory.
     pub fn is_sized(self) -> bool {
         ffi!(LLVMTypeIsSized(self.0)) != 0
@@ -85,11 +80,6 @@ impl Type {
     /// Zero, null, or an aggregate of them.
     pub fn zero(self) -> Value {
         Value(ffi!(LLVMConstNull(self.0)))
-    }
-
-    /// The poison value.
-    pub fn poison(self) -> Value {
-        Value(ffi!(LLVMGetPoison(self.0)))
     }
 
     /// A constant array of this type.

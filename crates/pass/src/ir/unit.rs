@@ -1,7 +1,7 @@
 //! A view of one module: its functions, globals, types and data layout.
 
 use super::{Function, Type, Value, c_string, count, list};
-use llvm_sys::{LLVMLinkage, LLVMThreadLocalMode, core::*, prelude::*, target::*};
+use llvm_sys::{LLVMLinkage, core::*, prelude::*, target::*};
 use llvm_sys::{ir_reader::LLVMParseIRInContext2, linker::LLVMLinkModules2};
 use std::{ffi::CStr, ptr::null_mut};
 
@@ -101,19 +101,6 @@ impl Unit {
         // Weak, for nothing refers to it, and the optimiser would drop an internal one.
         ffi!(LLVMSetLinkage(slot.0, LLVMLinkage::LLVMWeakAnyLinkage));
         ffi!(LLVMSetSection(slot.0, c".init_array.100".as_ptr()));
-    }
-
-    /// The variable of this name, declared as external if the module has none.
-    pub fn declare_variable(self, name: &str, ty: Type, thread_local: bool) -> Value {
-        let name = c_string(name);
-        let mut global = ffi!(LLVMGetNamedGlobal(self.0, name.as_ptr()));
-        if global.is_null() {
-            global = ffi!(LLVMAddGlobal(self.0, ty.0, name.as_ptr()));
-            if thread_local {
-                ffi!(LLVMSetThreadLocalMode(global, LLVMThreadLocalMode::LLVMInitialExecTLSModel));
-            }
-        }
-        Value(global)
     }
 
     /// The integer type of this width.

@@ -9,8 +9,6 @@ use super::Job;
 
 const FIRST_SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_SAMPLES: usize = 256;
-/// The least that the fallback fetches.
-const PAGE_BYTES: u64 = 4096;
 
 /// The division of the budget over the whole run, however long, in bounded space.
 #[derive(Default)]
@@ -105,7 +103,7 @@ fn fallback_stats(cache: &farside_cache::Stats, sections: &[SectionStats]) -> Op
     (cache.faults > 0).then(|| SectionStats {
         kind: "fallback".into(),
         site: "elsewhere".into(),
-        line_bytes: PAGE_BYTES,
+        line_bytes: farside_abi::PAGE_BYTES as u64,
         fetched_bytes: cache.fault_bytes,
         written_bytes: cache.written_bytes.saturating_sub(sections.iter().map(|section| section.written_bytes).sum()),
         stall_seconds: (cache.stall_seconds - sections.iter().map(|section| section.stall_seconds).sum::<f64>())

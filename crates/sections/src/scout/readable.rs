@@ -10,10 +10,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
 
-use farside_abi::MAX_WIDTH;
+use farside_abi::{MAX_WIDTH, PAGE_BYTES};
 use parking_lot::{Mutex, MutexGuard};
 
-const PAGE_BYTES: usize = 4096;
 /// The main thread's stack has no fixed end, and a read below it would make it grow.
 const MAIN_STACK_BYTES: usize = 1 << 20;
 
