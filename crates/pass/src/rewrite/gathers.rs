@@ -3,11 +3,13 @@
 //! A line that is exactly a record's fields moves the fewest bytes. But each new line that an iteration depends on
 //! costs its scout a round, so loads that stay near one another share aligned lines instead.
 
+use super::advice::Advice;
 use super::sections::{Member, Section, measure};
-use crate::analysis::{induction, loops::Loops};
+use crate::analysis::{address::Linear, induction, loops::Loop, loops::Loops};
 use crate::ir::{Opcode, Unit, Value};
 use farside_abi::{Kind, MAX_WIDTH};
 use farside_plan::Pattern;
+use std::ops::Range;
 
 /// Fields of a gathered record that are further apart than this are fetched separately.
 const GATHER_GAP_BYTES: i64 = 64;
@@ -15,14 +17,22 @@ const GATHER_GAP_BYTES: i64 = 64;
 const NODE_BYTES: i64 = 64;
 /// Each line has a fixed cost, about that of so many bytes. So a list is best covered by two or three of its own.
 const USUAL_LINE_BYTES: u64 = 64;
+const SEARCH_LINE_BYTES: u32 = 64;
+/// A shorter loop is a probe of a hash table, and a longer one no search.
+const SEARCH_TRIPS: Range<u64> = 6..48;
 
 /// The sections for the records of one object, which the nest only reads.
-pub fn for_loads(unit: Unit, loops: &Loops, records: Vec<Vec<Member>>) -> Vec<Section> {
+pub fn for_loads(unit: Unit, loops: &Loops, advice: &Advice, records: Vec<Vec<Member>>) -> Vec<Section> {
     let (scans, others): (Vec<_>, Vec<_>) = records.into_iter().partition(|record| is_scan(unit, loops, record));
     let count = |records: &[Vec<Member>]| records.iter().flatten().map(|member| member.wish.count).sum::<u64>();
     // Lists that are mostly scanned are in the scans' lines anyway, for whoever else looks at them.
     if count(&scans) / 4 > count(&others) {
         return vec![aligned([scans, others].concat().concat())];
+    }
+    // The first steps of all searches meet in a few records, which an index keeps; and the last ones share a line.
+    if others.iter().any(|record| is_search(unit, loops, advice, record)) {
+        let section = aligned([scans, others].concat().concat());
+        return vec![Section { line_bytes: section.line_bytes.max(SEARCH_LINE_BYTES), ..section }];
     }
     let (mut nodes, mut lookups): (Vec<_>, Vec<_>) = others.into_iter().partition(|record| is_node(loops, record));
     if nodes.len() == 1 {
@@ -43,10 +53,24 @@ fn is_scan(unit: Unit, loops: &Loops, record: &[Member]) -> bool {
         record.iter().map(Member::end).max().unwrap_or(0).abs_diff(record.iter().map(Member::start).min().unwrap_or(0));
     let runs_on = |member: &Member| matches!(member.wish.pattern, Pattern::Gather { line_bytes, .. } if u64::from(line_bytes) >= 4 * span);
     // Rows that an index picks may lie close together, and yet the next is no step away.
-    let is_picked = record[0].form.parts().any(|(part, _)| {
-        part.is_load() && loops.innermost(block).is_some_and(|around| !induction::is_invariant(around, part))
-    });
+    let is_picked = loops.innermost(block).is_some_and(|around| is_picked(around, &record[0].form));
     !is_constant && !is_picked && record.iter().any(runs_on)
+}
+
+/// Whether a loop jumps from record to record many times, in a way that each one decides.
+fn is_search(unit: Unit, loops: &Loops, advice: &Advice, record: &[Member]) -> bool {
+    let Member { form, access, .. } = &record[0];
+    access.instruction.block().and_then(|block| loops.innermost(block)).is_some_and(|around| {
+        SEARCH_TRIPS.contains(&advice.runs(around).trip_count())
+            && around.parent.is_some()
+            && induction::stride(unit, around, form).is_none()
+            && !is_picked(around, form)
+    })
+}
+
+/// Whether an address comes straight from another array.
+fn is_picked(around: &Loop, form: &Linear) -> bool {
+    form.parts().any(|(part, _)| part.is_load() && !induction::is_invariant(around, part))
 }
 
 /// Whether a record is at the start of whatever a pointer that the loop has found points to.

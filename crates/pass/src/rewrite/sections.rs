@@ -167,7 +167,7 @@ pub fn form(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Ve
             && is_random(left.wish.pattern) == is_random(right.wish.pattern)
     };
     let groups = partition(members.collect(), same_purpose);
-    let mut sections: Vec<_> = groups.into_iter().flat_map(|group| serve(unit, loops, nest, group)).collect();
+    let mut sections: Vec<_> = groups.into_iter().flat_map(|group| serve(unit, loops, nest, advice, group)).collect();
     let objects: Vec<_> = sections.iter().map(|section| section.members[0].wish.object).collect();
     for (section, object) in sections.iter_mut().zip(&objects) {
         let is_alone = objects.iter().filter(|&other| other == object).count() == 1;
@@ -219,7 +219,7 @@ fn partition(members: Vec<Member>, together: impl Fn(&Member, &Member) -> bool) 
 }
 
 /// The sections for accesses of one pattern to one object.
-fn serve(unit: Unit, loops: &Loops, nest: &Loop, group: Vec<Member>) -> Vec<Section> {
+fn serve(unit: Unit, loops: &Loops, nest: &Loop, advice: &Advice, group: Vec<Member>) -> Vec<Section> {
     let pattern = group[0].wish.pattern;
     let records = |members| partition(members, Member::shares_record).into_iter();
     let tiles = |members: Vec<Member>, obstacle: Option<Obstacle>| -> Vec<Section> {
@@ -255,7 +255,7 @@ fn serve(unit: Unit, loops: &Loops, nest: &Loop, group: Vec<Member>) -> Vec<Sect
         Pattern::Gather { .. } if fit.iter().any(|member| member.access.writes()) => {
             sections.push(gathers::aligned(fit))
         }
-        Pattern::Gather { .. } => sections.extend(gathers::for_loads(unit, loops, records(fit).collect())),
+        Pattern::Gather { .. } => sections.extend(gathers::for_loads(unit, loops, advice, records(fit).collect())),
         Pattern::Cursor { .. } if records(fit.clone()).any(|record| has_holes(&record)) => {
             sections.extend(tiles(
                 fit,

@@ -139,10 +139,10 @@ impl<'a> FarAccess<'a> {
         let returns = motion.disorders - motion.repeats > RETURN_SHARE * moves && !backward && !compact;
         if steps >= SWEEP_SHARE * moves && run_bytes >= SWEEP_RUN_BYTES && !returns {
             let step_bytes = bytes / steps;
-            // Rows that an index picks may rise and yet lie far apart, as do those of one key after a stable sort.
+            // Rows that an index picks may rise and yet lie far apart, as do those of one key or of one partition.
             let stride = self.layout().map_or(f64::INFINITY, |layout| layout.stride.into());
             let is_sparse = step_bytes > f64::from(MAX_LINE_BYTES).max(SPARSE_RECORDS * stride);
-            return if is_sparse && !self.outline.feeders.is_empty() {
+            return if is_sparse {
                 Shape::Random { run_bytes: width }
             } else {
                 Shape::Sweep { backward, step_bytes, run_bytes }

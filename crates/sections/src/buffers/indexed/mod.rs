@@ -28,8 +28,10 @@ const SPARE_LINES: usize = 128;
 const MOST_LINES: usize = 60 << 10;
 /// More would not stay in the processor's cache between its arrival and its use.
 const MOST_DATA_BYTES: usize = 2 << 20;
-/// A gather's shelves take at most this part of their thread's share of the budget.
+/// A gather's shelves take at most this part of their thread's share of the budget, or the larger one while most of the
+/// budget is neither resident nor borrowed.
 const SHARE_DIVISOR: usize = 8;
+const AMPLE_SHARE_DIVISOR: usize = 3;
 
 pub(super) struct Indexed {
     job: &'static Job,
@@ -92,7 +94,10 @@ impl Indexed {
 
     /// The largest shelf that the budget allows.
     fn most_lines(&self) -> usize {
-        let bytes = self.job.thread_share_bytes() / SHARE_DIVISOR / if self.stores { 1 } else { 2 };
+        let (usage, budget_bytes) = (self.job.cache.usage(), self.job.cache.budget_bytes());
+        let is_ample = usage.resident_bytes + usage.buffer_bytes < budget_bytes / AMPLE_SHARE_DIVISOR;
+        let divisor = if is_ample { AMPLE_SHARE_DIVISOR } else { SHARE_DIVISOR };
+        let bytes = self.job.thread_share_bytes() / divisor / if self.stores { 1 } else { 2 };
         let lines = bytes / Shelf::bytes_per_line(self.line_bytes, self.stores);
         lines.min(MOST_DATA_BYTES / self.line_bytes).clamp(FEWEST_LINES, MOST_LINES)
     }
@@ -125,7 +130,7 @@ impl Indexed {
     #[cold]
     fn fetch_now(&mut self, missed: &Range<usize>, object: &Range<usize>) {
         self.tally.missed();
-        let wished = self.strays.missed(missed, object, self.most_lines() / 4 * self.line_bytes);
+        let wished = self.strays.missed(missed, object, self.shelf.capacity / 3 * self.line_bytes);
         self.shelf.request();
         self.make_room(wished.len() / self.line_bytes);
         for line in wished.step_by(self.line_bytes) {
