@@ -72,8 +72,12 @@ impl Layout {
         }
         sections.push(Section::new(Kind::Guard, Vec::new()));
         let mut layout = Self { sections, checks: Vec::new(), allocator_guards: Vec::new(), places: HashMap::new() };
+        // What was loaded from a block may outlive it, if only a guarded store can give those addresses a value again.
+        let fills = |instruction| matches!(Effect::of(instruction, defines), Effect::Allocator { fills: true, .. });
+        let guards_allocator =
+            layout.buffers_stores() || layout.buffers() && nest.instructions().into_iter().any(fills);
         for &block in &nest.blocks {
-            layout.lay_out_block(block, &planned, defines);
+            layout.lay_out_block(block, &planned, guards_allocator, defines);
         }
         layout.add_arguments();
         layout.choose_logs();
@@ -130,7 +134,13 @@ impl Layout {
         self.sections[section].members.iter().find(|member| member.access == *access)
     }
 
-    fn lay_out_block(&mut self, block: Block, planned: &HashMap<(Value, usize), usize>, defines: Defines) {
+    fn lay_out_block(
+        &mut self,
+        block: Block,
+        planned: &HashMap<(Value, usize), usize>,
+        guards_allocator: bool,
+        defines: Defines,
+    ) {
         let unit = block.function().unit();
         let (guards_stores, guards_loads) = (self.buffers(), self.buffers_stores());
         let local = self.local_pointers();
@@ -147,7 +157,7 @@ impl Layout {
             if effect != Effect::Accesses || instruction.is_call() {
                 self.close(&mut open, |_, _| true);
             }
-            if guards_stores && matches!(effect, Effect::Allocator { frees, fills } if frees || fills) {
+            if guards_allocator && matches!(effect, Effect::Allocator { frees, fills } if frees || fills) {
                 self.allocator_guards.push((instruction, effect, self.checks.len()));
                 let section = self.guards();
                 self.checks.push(Check {

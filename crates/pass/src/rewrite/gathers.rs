@@ -17,6 +17,8 @@ const GATHER_GAP_BYTES: i64 = 64;
 const NODE_BYTES: i64 = 64;
 /// Each line has a fixed cost, about that of so many bytes. So a list is best covered by two or three of its own.
 const USUAL_LINE_BYTES: u64 = 64;
+/// Runs of a list are fetched whole, so a shorter line would only make more of them.
+const WALKED_LINE_BYTES: u32 = 32;
 const SEARCH_LINE_BYTES: u32 = 64;
 /// A shorter loop is a probe of a hash table, and a longer one no search.
 const SEARCH_TRIPS: Range<u64> = 6..48;
@@ -35,11 +37,12 @@ pub fn for_loads(unit: Unit, loops: &Loops, advice: &Advice, records: Vec<Vec<Me
         return vec![Section { line_bytes: section.line_bytes.max(SEARCH_LINE_BYTES), ..section }];
     }
     let (mut nodes, mut lookups): (Vec<_>, Vec<_>) = others.into_iter().partition(|record| is_node(loops, record));
-    if nodes.len() == 1 {
+    let is_walked = nodes.iter().any(|record| is_walk(loops, advice, record));
+    if nodes.len() == 1 && !is_walked {
         lookups.append(&mut nodes);
     }
     let mut sections: Vec<_> = lookups.into_iter().flat_map(record_gathers).collect();
-    sections.extend((!nodes.is_empty()).then(|| node_gather(nodes.concat())));
+    sections.extend((!nodes.is_empty()).then(|| node_gather(nodes.concat(), is_walked)));
     sections.extend((!scans.is_empty()).then(|| aligned(scans.concat())));
     sections
 }
@@ -88,9 +91,23 @@ fn is_node(loops: &Loops, record: &[Member]) -> bool {
         && record.iter().all(|member| member.start() >= 0 && member.end() <= NODE_BYTES)
 }
 
+/// Whether a long loop goes from each of these records to one that it points to.
+fn is_walk(loops: &Loops, advice: &Advice, record: &[Member]) -> bool {
+    let Member { form, access, .. } = &record[0];
+    access.instruction.block().and_then(|block| loops.innermost(block)).is_some_and(|around| {
+        let next = form
+            .root
+            .filter(|root| root.is_phi())
+            .zip(around.latch())
+            .and_then(|(node, latch)| node.incoming_from(latch));
+        advice.runs(around).trip_count() >= SEARCH_TRIPS.end && next.is_some_and(Value::is_load)
+    })
+}
+
 /// A walk reads a node's link, key and value at different places in its code. One line for all saves a round for each.
-fn node_gather(members: Vec<Member>) -> Section {
+fn node_gather(members: Vec<Member>, is_walked: bool) -> Section {
     let end = members.iter().map(Member::end).max().and_then(|end| u32::try_from(end).ok()).unwrap_or(1);
+    let end = if is_walked { end.max(WALKED_LINE_BYTES) } else { end };
     let section = aligned(members);
     Section { line_bytes: section.line_bytes.max(end.next_power_of_two()), ..section }
 }
