@@ -13,6 +13,9 @@ const LEAST_SHARE: f64 = 0.002;
 const LEAST_BYTES: f64 = 64.0 * 1024.0;
 /// A site that allocates this many times its own peak holds temporaries.
 const TEMPORARY_TURNOVER: f64 = 256.0;
+/// A small input has few batches, whose buffers are no larger in a big one. So a site this small needs fewer turns.
+const BATCH_BYTES: f64 = 256.0 * 1024.0;
+const BATCH_TURNOVER: f64 = 16.0;
 /// Temporaries, and what only uninstrumented code touches, are better off local, up to this share.
 const LARGE_SHARE: f64 = 0.02;
 /// How far from the allocator the user's own code is looked for, and how far to go if it is not there.
@@ -112,7 +115,8 @@ impl Candidate<'_> {
     }
 
     fn turns_over(&self) -> bool {
-        self.allocated_bytes > TEMPORARY_TURNOVER * self.peak_bytes().max(LEAST_BYTES / 64.0)
+        let turnover = if self.peak_bytes() <= BATCH_BYTES { BATCH_TURNOVER } else { TEMPORARY_TURNOVER };
+        self.allocated_bytes > turnover * self.peak_bytes().max(LEAST_BYTES / 64.0)
     }
 
     fn matters(&self, heap_bytes: f64) -> bool {
