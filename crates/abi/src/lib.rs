@@ -8,6 +8,7 @@
 //! | `farside_acquire(frame)` | After such an atomic, instead of both, if the nest buffers no store. |
 //! | `farside_reach(*Window, address, bytes)` | A guard or a tile missed its window. The access then runs unchanged. |
 //! | `farside_miss(*Window, address) -> pointer` | A buffered access missed. It must use the pointer before any other call. |
+//! | `farside_copy_out(*Window, address, bytes, copy) -> pointer` | A call is about to read a range of an aligned gather. `copy` has room for [`MAX_WIDTH`]. |
 //! | `farside_look_ahead(*Scout, *Route, arguments)` | A scout's credit ran out: see [`Scout`]. |
 //! | `farside_peek(*Window, address, order) -> pointer` | A scout's access missed. Null means: not here yet. |
 //! | `farside_expect(address, bytes, writes)` | An untuned loop is about to sweep this range. |

@@ -73,8 +73,10 @@ pub enum AccessKind {
     RelaxedStore,
     /// Any other atomic or volatile store, or a read-modify-write.
     AtomicUpdate,
-    /// The source of a copy.
+    /// The source of a copy, or the second range of a comparison.
     BulkRead,
+    /// The first range of a comparison.
+    BulkCompare,
     /// The destination of a copy or a fill.
     BulkWrite,
 }
@@ -97,7 +99,7 @@ impl AccessKind {
 
     /// Whether it is half of a memory intrinsic.
     pub fn is_bulk(self) -> bool {
-        matches!(self, Self::BulkRead | Self::BulkWrite)
+        matches!(self, Self::BulkRead | Self::BulkCompare | Self::BulkWrite)
     }
 }
 

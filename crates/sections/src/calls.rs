@@ -103,6 +103,18 @@ unsafe extern "C" fn farside_miss(window: *mut Window, address: usize) -> usize 
 }
 
 #[unsafe(no_mangle)]
+unsafe extern "C" fn farside_copy_out(window: *mut Window, address: usize, bytes: usize, copy: *mut u8) -> usize {
+    let _errno = KeptErrno::new();
+    // SAFETY: the caller's.
+    let found = unsafe { owner(window) }.and_then(|(frame, index)| frame.find_range(index, address, bytes));
+    found.map_or(address, |found| {
+        // SAFETY: a range that is found is no wider than the caller's copy.
+        unsafe { copy.copy_from_nonoverlapping(found as *const u8, bytes) };
+        copy as usize
+    })
+}
+
+#[unsafe(no_mangle)]
 unsafe extern "C" fn farside_peek(window: *mut Window, address: usize, order: Order) -> usize {
     // SAFETY: the caller's; `look_ahead` borrows nothing while its scout runs.
     unsafe { owner(window) }.map_or(0, |(frame, index)| frame.peek(index, address, order))

@@ -59,6 +59,11 @@ impl Port {
         self.access.width as usize
     }
 
+    /// The same port, for one access of a range whose length varies.
+    pub fn with_width(self, width: u32) -> Self {
+        Self { access: Access { width, ..self.access }, ..self }
+    }
+
     pub fn stores(self) -> bool {
         self.access.stores != 0
     }

@@ -135,6 +135,7 @@ fn is_real_call(instruction: Value) -> bool {
 
 fn kind(access: &Access) -> AccessKind {
     match (access.instruction.is_call(), access.is_plain(), access.direction) {
+        (true, _, Direction::Read) if access.operand == 0 => AccessKind::BulkCompare,
         (true, _, Direction::Read) => AccessKind::BulkRead,
         (true, _, _) => AccessKind::BulkWrite,
         (_, true, Direction::Read) => AccessKind::Load,

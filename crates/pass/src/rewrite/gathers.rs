@@ -5,7 +5,7 @@
 
 use super::advice::Advice;
 use super::sections::{Member, Section, measure};
-use crate::analysis::{address::Linear, induction, loops::Loop, loops::Loops};
+use crate::analysis::{access::Access, address::Linear, induction, loops::Loop, loops::Loops};
 use crate::ir::{Opcode, Unit, Value};
 use farside_abi::{Kind, MAX_WIDTH};
 use farside_plan::Pattern;
@@ -25,7 +25,9 @@ const SEARCH_TRIPS: Range<u64> = 6..48;
 
 /// The sections for the records of one object, which the nest only reads.
 pub fn for_loads(unit: Unit, loops: &Loops, advice: &Advice, records: Vec<Vec<Member>>) -> Vec<Section> {
-    let (scans, others): (Vec<_>, Vec<_>) = records.into_iter().partition(|record| is_scan(unit, loops, record));
+    let is_run =
+        |record: &Vec<Member>| record.iter().any(|member| is_range(&member.access)) || is_scan(unit, loops, record);
+    let (scans, others): (Vec<_>, Vec<_>) = records.into_iter().partition(is_run);
     let count = |records: &[Vec<Member>]| records.iter().flatten().map(|member| member.wish.count).sum::<u64>();
     // Lists that are mostly scanned are in the scans' lines anyway, for whoever else looks at them.
     if count(&scans) / 4 > count(&others) {
@@ -45,6 +47,13 @@ pub fn for_loads(unit: Unit, loops: &Loops, advice: &Advice, records: Vec<Vec<Me
     sections.extend((!nodes.is_empty()).then(|| node_gather(nodes.concat(), is_walked)));
     sections.extend((!scans.is_empty()).then(|| aligned(scans.concat())));
     sections
+}
+
+/// Whether a call reads these bytes, and would do as well with a copy of them.
+pub fn is_range(access: &Access) -> bool {
+    let call = access.instruction;
+    let is_volatile = || call.arguments().get(3).is_some_and(|volatile| !volatile.is_zero());
+    call.is_call() && !access.writes() && !is_volatile() && !call.is_must_tail()
 }
 
 /// Whether a loop goes on from each random address to the records after it, as along a short list.
@@ -137,6 +146,9 @@ fn record_gathers(mut record: Vec<Member>) -> Vec<Section> {
 pub fn aligned(members: Vec<Member>) -> Section {
     let line = |member: &Member| {
         let planned = if let Pattern::Gather { line_bytes, .. } = member.wish.pattern { line_bytes } else { 1 };
+        if member.access.instruction.is_call() {
+            return u64::from(planned).clamp(USUAL_LINE_BYTES / 2, USUAL_LINE_BYTES);
+        }
         let width = member.access.bytes().unwrap_or(1).next_power_of_two();
         // An access that straddles two lines takes the slow path, so one that may be misaligned needs a longer line.
         let room = if u64::from(member.access.instruction.alignment()) < width {

@@ -1,5 +1,6 @@
 ; Indexed gathers: aligned lines, found by their addresses. It continues `fast_paths.ll`, and uses its pieces and names.
 
+declare ptr @farside_copy_out(ptr, ptr, i64, ptr) nounwind
 declare i64 @llvm.cttz.i64(i64, i1)
 
 ; Where the bytes of the line at %start are, or zero.
@@ -108,6 +109,20 @@ done:
   ret ptr %pointer
 slow:
   %found = call ptr @farside_miss(ptr %w, ptr %address)
+  ret ptr %found
+}
+
+; A range that a call reads: in place, or else in %copy. Its view is never on a buffered line.
+define linkonce_odr hidden ptr @farside.range(ptr %w, ptr %address, i64 %bytes, ptr %copy) alwaysinline nounwind {
+  %end = getelementptr i8, ptr %address, i64 %bytes
+  %first = call i1 @farside.in_view(ptr %w, ptr %address)
+  %last = call i1 @farside.in_view(ptr %w, ptr %end)
+  %hit = and i1 %first, %last
+  br i1 %hit, label %direct, label %slow
+direct:
+  ret ptr %address
+slow:
+  %found = call ptr @farside_copy_out(ptr %w, ptr %address, i64 %bytes, ptr %copy)
   ret ptr %found
 }
 

@@ -16,7 +16,7 @@ use super::version;
 use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::{access::Access, address::split_offset, loops::Loop};
 use crate::ir::{Block, Builder, Function, Opcode, Ordering, Value};
-use farside_abi::Kind;
+use farside_abi::{Kind, MAX_WIDTH};
 use std::collections::HashMap;
 
 /// A nest that has been given two versions, of which one has a frame.
@@ -60,7 +60,9 @@ impl Frame {
 
         let mut calls = HashMap::new();
         for (index, check) in layout.checks.iter().enumerate().filter(|(_, check)| check.active) {
-            let fast_path = if layout.sections[check.section].is_buffered() {
+            let fast_path = if layout.sections[check.section].is_buffered() && check.parts[0].0.instruction.is_call() {
+                self.copy_out(index, &check.parts[0].0)
+            } else if layout.sections[check.section].is_buffered() {
                 let is_fill = layout.sections[check.section].fill.is_some();
                 self.redirect(index, check, &Shape::new(unit, layout, check), is_fill)
             } else {
@@ -94,6 +96,19 @@ impl Frame {
             Some(condition) => call(&builder, "farside.mapped_if", &[window, start, width, condition]),
             None => call(&builder, "farside.mapped", &[window, start, width]),
         }
+    }
+
+    /// Gives a call a copy of the range that it reads. A pointer into a buffer might not outlive the check of its other
+    /// range.
+    fn copy_out(&self, index: usize, access: &Access) -> Value {
+        let (builder, Access { instruction, operand, .. }) = (Builder::before(access.instruction), *access);
+        let copy = builder.block().function().add_stack_slot(builder.unit().int(8).array(MAX_WIDTH as u64));
+        let arguments = [self.slot(&builder, index), access.address(), builder.to_i64(access.length), copy];
+        let pointer = call(&builder, "farside.range", &arguments);
+        instruction.set_operand(operand, pointer);
+        instruction.remove_call_attribute("align");
+        instruction.forget_tail();
+        pointer
     }
 
     fn redirect(&self, index: usize, check: &Check, shape: &Shape, is_fill: bool) -> Value {

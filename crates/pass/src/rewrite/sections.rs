@@ -272,6 +272,7 @@ fn serve(unit: Unit, loops: &Loops, nest: &Loop, advice: &Advice, group: Vec<Mem
 fn unfitness(loops: &Loops, nest: &Loop, member: &Member) -> Option<Obstacle> {
     let access = &member.access;
     let what = match member.wish.pattern {
+        Pattern::Gather { .. } if gathers::is_range(access) => return None,
         _ if access.instruction.is_call() => "a copy or comparison that is long, or of varying length",
         // The log keeps each element naturally aligned, and stores it whole.
         Pattern::Scatter

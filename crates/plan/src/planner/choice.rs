@@ -127,7 +127,7 @@ impl<'a> Choice<'a> {
             Shape::Sweep { backward, .. } => self.fields().unwrap_or(Pattern::Stream { backward }),
             Shape::Cursors { .. } => Pattern::SWEEP,
             Shape::Wander { range_bytes } => self.tile(range_bytes, false),
-            Shape::Random { .. } if !buffered => RANDOM_TILE,
+            Shape::Random { .. } if !buffered && !is_short_range(access) => RANDOM_TILE,
             Shape::Random { run_bytes } => Pattern::Gather { writes: false, line_bytes: line_bytes(run_bytes) },
         }
     }
@@ -215,6 +215,11 @@ const RANDOM_TILE: Pattern = Pattern::Tile { range_share: 0.0, random: true, bac
 /// A short copy of a constant length counts, for the pass can turn it into a load and a store.
 fn can_buffer(access: &FarAccess) -> bool {
     !access.outline.kind.is_atomic() && access.outline.width.is_some_and(|width| width <= MAX_LINE_BYTES)
+}
+
+/// A string, say, that is compared or copied from. It is gathered whole, and handed over as a copy.
+fn is_short_range(access: &FarAccess) -> bool {
+    access.outline.kind.is_bulk() && access.width() <= f64::from(MAX_LINE_BYTES / 4)
 }
 
 fn line_bytes(used_bytes: f64) -> u32 {

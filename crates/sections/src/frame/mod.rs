@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::ptr::NonNull;
 use std::time::Duration;
 
-use farside_abi::{FAR_BASE, FAR_BITS, Kind, LINE_BYTES, NO_SCOUT, Nest, Order, Window};
+use farside_abi::{FAR_BASE, FAR_BITS, Kind, LINE_BYTES, MAX_WIDTH, NO_SCOUT, Nest, Order, Window};
 use farside_cache::Object;
 
 pub(crate) use self::look_ahead::look_ahead;
@@ -171,6 +171,25 @@ impl Frame {
     #[inline]
     pub fn miss(&mut self, index: usize, address: usize) -> usize {
         let port = self.ports[index];
+        self.serve(port, address).unwrap_or_else(|| {
+            self.reach(index, address, port.width());
+            address
+        })
+    }
+
+    /// Serves a call that reads `bytes` from an indexed gather. Returns where they are, unless that is in place.
+    pub fn find_range(&mut self, index: usize, address: usize, bytes: usize) -> Option<usize> {
+        let width = u32::try_from(bytes).ok().filter(|_| (1..=MAX_WIDTH).contains(&bytes));
+        let found = width.and_then(|width| self.serve(self.ports[index].with_width(width), address));
+        if found.is_none() && bytes > 0 {
+            self.reach(index, address, bytes);
+        }
+        found
+    }
+
+    /// Where the buffers have the bytes of an access.
+    #[inline]
+    fn serve(&mut self, port: Port, address: usize) -> Option<usize> {
         let section = port.access.section as usize;
         if self.sections[section].is_starved {
             self.sections[section].renew(self.job.cache, self.job.now());
@@ -184,17 +203,16 @@ impl Frame {
                 self.sections[section].stop_buffering(self.job.now());
             } else {
                 match buffers.access(&Ask { port, address, object, order }) {
-                    Served::At(pointer) => return pointer,
+                    Served::At(pointer) => return Some(pointer),
                     Served::Unforeseen(pointer) => {
                         self.sections[section].scout().into_iter().for_each(|scout| self.scouts.leads[scout].missed());
-                        return pointer;
+                        return Some(pointer);
                     }
                     Served::Refused => {}
                 }
             }
         }
-        self.reach(index, address, port.width());
-        address
+        None
     }
 
     /// Prepares for an access in place, and widens its window as far as the claims allow.

@@ -250,7 +250,7 @@ impl<'a> Emitter<'a> {
                 if at == block { main.contains(other.access.instruction) } else { self.loops.cfg.dominates(at, block) };
             is_first && self.route.targets.contains(&other.access)
         });
-        let is_covered = earlier.any(|other| is_one_line || other.form == own.form);
+        let is_covered = earlier.any(|other| is_one_line || other.form == own.form && !target.instruction.is_call());
         let is_repeat = wanted.contains(&check);
         wanted.push(check);
         is_covered || is_repeat || main.contains(target.instruction) && reads(target.instruction)

@@ -36,7 +36,11 @@ impl<'a> Route<'a> {
     /// All that the scout computes.
     pub fn slice(&'a self) -> Slice<'a> {
         let mut slice = Slice::new(&self.region, self.region.scouted);
-        self.targets.iter().for_each(|target| slice.demand(target.address(), block_of(target.instruction)));
+        for target in &self.targets {
+            [target.address(), target.length]
+                .into_iter()
+                .for_each(|value| slice.demand(value, block_of(target.instruction)));
+        }
         for list in &self.lists {
             list.inputs.iter().for_each(|&input| slice.demand(input, list.preheader));
         }
@@ -195,7 +199,7 @@ impl<'a> Chooser<'a, '_> {
         let member = |target: &Access| self.section(target).members.iter().find(|member| member.access == *target);
         let mut lists: Vec<List> = Vec::new();
         targets.retain(|target| {
-            let is_indexed = self.section(target).aligned;
+            let is_indexed = self.section(target).aligned && !target.instruction.is_call();
             let Some(list) = List::scanned_by(self.loops, region, *target).filter(|_| is_indexed) else { return true };
             let is_same = |other: &&mut List| {
                 let records = member(&other.access).zip(member(target));

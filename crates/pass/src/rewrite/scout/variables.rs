@@ -125,7 +125,12 @@ impl<'a> Variables<'a> {
     pub fn want(&mut self, builder: &Builder, target: &Access) {
         let address = self.read(builder, target.address());
         let (check, window, start, _) = self.locate(builder, target, address);
-        self.shape(check).want(builder, window, start, self.order(builder));
+        if target.instruction.is_call() && self.layout.sections[self.layout.checks[check].section].aligned {
+            let bytes = builder.freeze(builder.to_i64(self.read(builder, target.length)));
+            self.shape(check).want_list(builder, window, start, self.order(builder), bytes);
+        } else {
+            self.shape(check).want(builder, window, start, self.order(builder));
+        }
     }
 
     /// Asks for all the lines of a list. The result says whether they are there.

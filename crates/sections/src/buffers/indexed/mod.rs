@@ -126,7 +126,7 @@ impl Indexed {
     #[inline]
     fn lines_of(&self, ask: &Ask) -> Option<Range<usize>> {
         let mask = self.line_bytes - 1;
-        let lines = ask.address & !mask..(ask.address + ask.port.width() + mask) & !mask;
+        let lines = ask.address & !mask..(ask.address + ask.port.width().max(1) + mask) & !mask;
         (ask.object.start <= lines.start && lines.end <= ask.object.end).then_some(lines)
     }
 
