@@ -9,6 +9,7 @@
 
 mod advice;
 mod checks;
+mod chunks;
 mod copies;
 mod descriptor;
 mod fast_paths;
@@ -28,7 +29,7 @@ pub use sweeps::hint_sweeps;
 
 use crate::analysis::effects::Defines;
 use crate::analysis::{loops::Loop, loops::Loops, numbering::Numbering};
-use crate::ir::{Builder, Function};
+use crate::ir::{Block, Builder, Function};
 use crate::module::{LlvmError, Module};
 use advice::Advice;
 use checks::Layout;
@@ -77,6 +78,8 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, defines: Defines) -
         fast_paths::call(&builder, "farside.expect", &[range.address(), builder.to_i64(range.length), writes]);
     }
 
+    lengthen_chunks(&loops, &headers, &advice, defines);
+
     for header in headers {
         // Rewriting one nest adds blocks around the others.
         let loops = Loops::new(function);
@@ -100,6 +103,17 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, defines: Defines) -
         protocol::forget_promises(function);
     }
     remarks
+}
+
+/// Once for each dynamic loop, however many nests it has.
+fn lengthen_chunks(loops: &Loops, headers: &[Block], advice: &Advice, defines: Defines) {
+    let nests = headers.iter().filter_map(|&header| loops.headed_by(header));
+    let mut found: Vec<_> = nests.filter_map(|nest| chunks::find(loops, nest, advice, defines)).collect();
+    while let Some((begin, factor)) = found.pop() {
+        if found.iter().all(|&(other, _)| other != begin) {
+            chunks::lengthen(begin, factor);
+        }
+    }
 }
 
 fn left_alone(nest: &Loop, advice: &Advice, obstacle: Obstacle) -> Outcome {

@@ -14,6 +14,8 @@ static ZEROS: [u8; MAX_WIDTH] = [0; MAX_WIDTH];
 
 /// A snapshot is a system call, and a scout that has strayed may ask for one at every trip of an inner loop.
 const SNAPSHOT_FUEL: i64 = 512;
+/// The same for an address at which there is nothing to read.
+const STRAY_FUEL: i64 = 64;
 
 impl Frame {
     /// Serves an access of the running scout. Zero means that it must do without.
@@ -74,11 +76,13 @@ impl Frame {
                 in_place(range.start.max(near.start)..range.end.min(near.end))
             }
         } else if FAR.contains(&address) {
+            self.scouts.spend(STRAY_FUEL);
             (0, 0..0)
         } else if let Some(range) = job.readable.around(address) {
             in_place(range)
         } else if section.spec.kind == Kind::Gather {
-            // Its view has no room for a translation.
+            // Its view has no room for a translation. The scout has probably run past the end of its pointers.
+            self.scouts.spend(STRAY_FUEL);
             (0, 0..0)
         } else {
             self.scouts.spend(SNAPSHOT_FUEL);

@@ -1,0 +1,63 @@
+//! Lengthens the chunks of OpenMP's dynamic schedule around a rewritten nest.
+//!
+//! A thread cannot know its next chunk, so each costs it a round trip for every dependent gather, and another to drain
+//! its stores. Any thread may get any chunk, so one that gets several neighbours at once follows a schedule that the
+//! program has allowed. A team's threads must agree on the length, which therefore depends only on what they all pass in.
+
+use crate::analysis::{effects::Defines, loops::Loop, loops::Loops};
+use crate::ir::{Builder, Function, Opcode, Predicate, Value};
+use crate::rewrite::advice::Advice;
+use crate::rewrite::fast_paths::call;
+
+/// The call that the compiler makes before such a loop, in each thread, and its operands.
+const BEGIN: &str = "__kmpc_dispatch_init_";
+const PLACE: usize = 0;
+const SCHEDULE: usize = 2;
+const FIRST: usize = 3;
+const LAST: usize = 4;
+const STEP: usize = 5;
+const CHUNK: usize = 6;
+/// Without its modifiers. An `ordered` loop has another number.
+const DYNAMIC: i64 = 35;
+const MODIFIERS: i64 = 3 << 29;
+
+/// Chunks grow until they have about this many iterations of their busiest loop,
+const ENOUGH_ITERATIONS: u64 = 256 << 10;
+/// as long as each thread still gets so many.
+const CHUNKS_PER_THREAD: u64 = 32;
+
+/// The call that begins the dynamic loop that a nest is, or is the body of, and by how much its chunks should grow.
+pub fn find(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Option<(Value, u64)> {
+    let chunks = loops.around(nest.header).find(|around| takes_chunks(around))?;
+    let dominators = std::iter::successors(chunks.preheader, |&block| loops.cfg.immediate_dominator(block));
+    let is_begin =
+        |call: &Value| call.callee().map(Function::name).is_some_and(|name| name.starts_with(BEGIN) && !defines(&name));
+    let begin = dominators.flat_map(|block| block.instructions().into_iter().rev()).find(is_begin)?;
+    let number = |operand: usize| begin.arguments().get(operand).and_then(|value| value.as_int());
+    let is_plain = number(SCHEDULE)? & !MODIFIERS == DYNAMIC && number(FIRST)? == 0 && number(STEP)? == 1;
+    let iterations = advice.work_per_entry(loops, chunks) / advice.runs(chunks).trip_count().max(1);
+    // A fixed number of chunks, such as a table's partitions, grow with the input by themselves.
+    (is_plain && begin.arguments().len() > CHUNK && number(LAST).is_none())
+        .then_some((begin, ENOUGH_ITERATIONS / iterations.max(1)))
+}
+
+fn takes_chunks(around: &Loop) -> bool {
+    let mut callees = around.instructions().into_iter().filter_map(Value::callee);
+    callees.any(|callee| callee.name().starts_with("__kmpc_dispatch_next_"))
+}
+
+/// Multiplies the length of the chunks by at most `factor`.
+pub fn lengthen(begin: Value, factor: u64) {
+    let (builder, chunk) = (Builder::before(begin), begin.operand(CHUNK));
+    let unit = builder.unit();
+    let least = |left, right| call(&builder, "farside.least", &[left, right]);
+    let team = unit.declare("__kmpc_bound_num_threads", unit.int(32).function(&[unit.pointer()]));
+    let threads = builder.to_i64(builder.call(team, &[begin.operand(PLACE)]));
+    let [last, length] = [begin.operand(LAST), chunk].map(|value| builder.resize(value, unit.int(64), false));
+    let is_valid = builder.compare(Predicate::LLVMIntSGT, chunk, chunk.ty().zero());
+    let divisors = [builder.select(is_valid, length, unit.i64(u64::MAX)), threads, unit.i64(CHUNKS_PER_THREAD)];
+    let affordable = divisors.into_iter().fold(last, |rest, by| builder.binary(Opcode::LLVMUDiv, rest, by));
+    let factor = least(affordable, unit.i64(factor));
+    let longer = builder.resize(builder.binary(Opcode::LLVMMul, length, factor), chunk.ty(), false);
+    begin.set_operand(CHUNK, builder.select(builder.compare(Predicate::LLVMIntEQ, factor, unit.i64(0)), chunk, longer));
+}
