@@ -80,9 +80,9 @@ fn is_search(unit: Unit, loops: &Loops, advice: &Advice, record: &[Member]) -> b
     })
 }
 
-/// Whether an address comes straight from another array.
+/// Whether an index comes straight from another array.
 fn is_picked(around: &Loop, form: &Linear) -> bool {
-    form.parts().any(|(part, _)| part.is_load() && !induction::is_invariant(around, part))
+    form.terms.iter().any(|&(term, _)| term.is_load() && !induction::is_invariant(around, term))
 }
 
 /// Whether a record is at the start of whatever a pointer that the loop has found points to.
