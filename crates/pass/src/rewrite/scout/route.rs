@@ -174,8 +174,13 @@ impl<'a> Chooser<'a, '_> {
         let region = self.region(scouted, &sought, is_foreign)?;
         // A resident's lines would have left the processor's cache again by the time that a far gather has arrived.
         let is_hint = |target: &Access| matches!(self.section(target).kind, Kind::Tile | Kind::Scatter);
+        // A scatter is seldom resident, and not worth the scout's own misses on the counters that place its stores.
+        let is_random = |load: Value| section_of(self.layout, load).is_some_and(Section::wants_scout);
+        let is_dear =
+            |target: &Access, slice: &Slice| self.section(target).kind == Kind::Scatter && slice.iter().any(is_random);
         targets.retain(|target| {
-            self.predict(&region, target).is_some_and(|slice| !(is_hint(target) && waits(self.layout, &slice)))
+            self.predict(&region, target)
+                .is_some_and(|slice| !(is_hint(target) && waits(self.layout, &slice) || is_dear(target, &slice)))
         });
         let lists = self.take_lists(&region, &mut targets);
         let exits = region.blocks.iter().map(|block| block.terminator());
