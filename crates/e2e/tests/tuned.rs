@@ -41,6 +41,20 @@ macro_rules! programs {
 
 programs!("bench/jobs": join, rollup, pagerank, graph_rank, #[ignore = "tuning polars takes minutes"] polars_join);
 programs!("bench/corpus": asof_join, bfs, chained_join, merge_join, push_rank, record_sort, user_visits);
+programs!("bench/corpus":
+    order_totals, radix_join, shortest_paths,
+    #[ignore = "for the soak"] components,
+    #[ignore = "for the soak"] filter_sort,
+    #[ignore = "for the soak"] index_join,
+    #[ignore = "for the soak"] linear_join,
+    #[ignore = "for the soak"] map_join,
+    #[ignore = "for the soak"] multi_join,
+    #[ignore = "for the soak"] pivot,
+    #[ignore = "for the soak"] random_walks,
+    #[ignore = "for the soak"] star_join,
+    #[ignore = "for the soak"] triangles,
+    #[ignore = "for the soak"] word_groups
+);
 
 /// In so small a budget these run on page faults, for minutes.
 const THRASHERS: [&str; 3] = ["group_by", "mutual_friends", "url_counts"];

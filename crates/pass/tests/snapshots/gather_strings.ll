@@ -24,3 +24,111 @@ loop:
 exit:
   ret void
 }
+
+; ---- Output ----
+; Stream [4, 6]
+; Gather [7]
+; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 32, 1, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
+; @farside.accesses: (0, 0, 16, 0, 0, 0, -1) (1, 0, 0, 0, 0, 0, -1)
+define void @f(ptr %rows, i64 %n) #1 {
+choose:
+  %0 = alloca [3 x i64], align 8
+  %1 = alloca [256 x i8], align 1
+  %frame = alloca ptr, align 8
+  store ptr null, ptr %frame, align 8
+  %pattern = alloca [64 x i8], align 1
+  %2 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  br i1 %2, label %plain1, label %count
+count:
+  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
+  %3 = load ptr, ptr %frame, align 8
+  %4 = getelementptr i8, ptr %3, i64 256
+  %5 = call i1 @farside.look_due(ptr %4)
+  br i1 %5, label %look, label %loop, !prof !0
+look:
+  store ptr %rows, ptr %0, align 8
+  %6 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %6, align 8
+  %7 = getelementptr i8, ptr %0, i64 16
+  store i64 %n, ptr %7, align 8
+  call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %0)
+  br label %loop
+loop:
+  %at = getelementptr [2 x i64], ptr %rows, i64 %i
+  %8 = load ptr, ptr %frame, align 8
+  %9 = call ptr @farside.stream(ptr %8, ptr %at)
+  %10 = getelementptr i8, ptr %9, i64 8
+  %length = load i64, ptr %10, align 1
+  %string = load ptr, ptr %9, align 1
+  %11 = load ptr, ptr %frame, align 8
+  %12 = getelementptr i8, ptr %11, i64 128
+  %13 = call ptr @farside.range(ptr %12, ptr %string, i64 %length, ptr %1)
+  %differs = call i32 @bcmp(ptr %13, ptr %pattern, i64 %length)
+  store i32 %differs, ptr @matches, align 4
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %count, label %exit
+exit:
+  call void @farside.leave(ptr %frame)
+  ret void
+}
+define internal void @f.scout(ptr %frame, ptr %0) #5 {
+entry:
+  %scout = getelementptr i8, ptr %frame, i64 256
+  %1 = load ptr, ptr %0, align 8
+  %2 = getelementptr i8, ptr %0, i64 8
+  %3 = load i64, ptr %2, align 8
+  %4 = getelementptr i8, ptr %0, i64 16
+  %5 = load i64, ptr %4, align 8
+  %6 = call i64 @farside.scout.first(ptr %scout)
+  %7 = call i32 @farside.scout.order(i64 %6)
+  br label %next
+stop:
+  %.05 = phi i32 [ %10, %begin ], [ %10, %found ], [ %.1, %pause ]
+  call void @farside.scout.return(ptr %scout, i32 %.05)
+  ret void
+next:
+  %.06 = phi i64 [ %3, %entry ], [ %29, %edge ]
+  %.1 = phi i32 [ %7, %entry ], [ %10, %edge ]
+  %.0 = phi i64 [ %6, %entry ], [ %9, %edge ]
+  %8 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  br i1 %8, label %begin, label %pause
+begin:
+  %9 = add i64 %.0, 1
+  %10 = call i32 @farside.scout.order(i64 %.0)
+  %11 = getelementptr [2 x i64], ptr %1, i64 %.06
+  %12 = freeze ptr %11
+  %13 = call ptr @farside.peek(ptr %frame, ptr %12, i32 %10)
+  %14 = icmp eq ptr %13, null
+  br i1 %14, label %stop, label %found
+pause:
+  %15 = freeze i64 %.06
+  %16 = getelementptr i8, ptr %0, i64 8
+  store i64 %15, ptr %16, align 8
+  call void @farside.scout.pause(ptr %scout)
+  br label %stop
+found:
+  %17 = load ptr, ptr %13, align 1
+  %18 = getelementptr i8, ptr %11, i64 8
+  %19 = freeze ptr %18
+  %20 = getelementptr i8, ptr %19, i64 -8
+  %21 = call ptr @farside.peek(ptr %frame, ptr %20, i32 %10)
+  %22 = icmp eq ptr %21, null
+  br i1 %22, label %stop, label %found1
+found1:
+  %23 = getelementptr i8, ptr %21, i64 8
+  %24 = load i64, ptr %23, align 1
+  %25 = getelementptr i8, ptr %frame, i64 128
+  %26 = freeze ptr %17
+  %27 = freeze i64 %24
+  %28 = call i1 @farside.want_list(ptr %25, ptr %26, i32 %10, i64 %27, i64 32)
+  %29 = add i64 %.06, 1
+  %30 = icmp ult i64 %29, %5
+  %31 = freeze i1 %30
+  br i1 %31, label %edge, label %end, !prof !1
+end:
+  call void @farside.scout.end(ptr %scout, i32 %10)
+  br label %edge
+edge:
+  br label %next
+}
