@@ -60,14 +60,15 @@ impl Frame {
 
         let mut calls = HashMap::new();
         for (index, check) in layout.checks.iter().enumerate().filter(|(_, check)| check.active) {
-            let fast_path = if layout.sections[check.section].is_buffered() && check.parts[0].0.instruction.is_call() {
-                self.copy_out(index, &check.parts[0].0)
-            } else if layout.sections[check.section].is_buffered() {
-                let is_fill = layout.sections[check.section].fill.is_some();
-                self.redirect(index, check, &Shape::new(unit, layout, check), is_fill)
-            } else {
-                self.announce(index, check, fixed_base(check).and(any_far))
-            };
+            let fast_path =
+                if layout.sections[check.section].kind == Kind::Gather && check.parts[0].0.instruction.is_call() {
+                    self.copy_out(index, &check.parts[0].0)
+                } else if layout.sections[check.section].is_buffered() {
+                    let is_fill = layout.sections[check.section].fill.is_some();
+                    self.redirect(index, check, &Shape::new(unit, layout, check), is_fill)
+                } else {
+                    self.announce(index, check, fixed_base(check).and(any_far))
+                };
             calls.insert(fast_path, index);
         }
         for &(allocator, effect, index) in &layout.allocator_guards {
