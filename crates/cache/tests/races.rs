@@ -161,7 +161,7 @@ fn drains_and_buffered_loads_race_with_faults() {
 #[test]
 fn a_prefetch_that_a_drain_has_overtaken_is_dropped() {
     let mut prefetches = 0;
-    while prefetches < 20 {
+    while prefetches < 100 {
         let far = Far::new(*CACHE, 1);
         let (line, word) = (far.range().start, &far.words()[0]);
         buffered_store(word, 1);
@@ -169,6 +169,12 @@ fn a_prefetch_that_a_drain_has_overtaken_is_dropped() {
         // This thread leaves the reply on its lane until another has written, and then takes it in.
         thread::scope(|scope| scope.spawn(|| buffered_store(word, 2)).join().unwrap());
         assert_eq!(stored_word(line), 2);
+        // A demand's reply overtakes a prefetch's. In every other round, one that queues behind it makes sure of it.
+        if prefetches % 2 == 0 {
+            let ((slab, offset), mut byte) = (CACHE.place(line).unwrap(), [0]);
+            // SAFETY: `byte` outlives the request.
+            unsafe { CACHE.lane().read(slab, Class::Prefetch, Op::Read { offset, into: &raw mut byte[..] }) }.wait();
+        }
         assert_eq!(word.load(Relaxed), 2, "a late prefetch brought the old value back");
     }
 }
