@@ -25,6 +25,7 @@ fn outline(number: usize, counter_count: usize) -> FunctionOutline {
         within: within(index),
         callee: None,
         synchronises: index % 2 == 0,
+        is_call: index % 4 != 0,
         location: Location::default(),
     };
     FunctionOutline {
