@@ -18,6 +18,8 @@ use zerocopy::IntoBytes;
 const WORD_BYTES: u32 = 8;
 /// Between one demand read and the next.
 const DEMAND_GAP: Duration = Duration::from_millis(50);
+/// What is still in flight this long after a load's end is dropped, with its connections.
+const DRAIN_TIME: Duration = Duration::from_secs(12);
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
@@ -72,7 +74,13 @@ struct Tally {
 }
 
 /// Token 0 is the demand read, and the others are the prefetches.
-fn read(Reader { channel, buffers }: &mut Reader, table: &Table, load: &Load, started_at: Instant) -> Tally {
+fn read(
+    Reader { channel, buffers }: &mut Reader,
+    store: &Store,
+    table: &Table,
+    load: &Load,
+    started_at: Instant,
+) -> Tally {
     let mut rng = Rng::with_seed(u64::from_le_bytes(random_bytes().unwrap()));
     let mut tally = Tally { bytes_by_second: (0..load.seconds).map(|_| 0).collect(), demand_seconds: Vec::new() };
     let words = (load.read_bytes / WORD_BYTES) as usize;
@@ -85,6 +93,11 @@ fn read(Reader { channel, buffers }: &mut Reader, table: &Table, load: &Load, st
 
     while Instant::now() < ends_at || channel.in_flight() > 0 {
         let now = Instant::now();
+        if now > ends_at + DRAIN_TIME {
+            *channel = store.channel();
+            tally.demand_seconds.extend(demand_due.is_none().then(|| (now - demanded_at).as_secs_f64()));
+            break;
+        }
         if demand_due.take_if(|due| *due <= now).is_some() {
             demanded_at = now;
             idle.push(0);
@@ -94,7 +107,7 @@ fn read(Reader { channel, buffers }: &mut Reader, table: &Table, load: &Load, st
             places[index] = (slab, offset);
             let class = if index == 0 { Class::Demand } else { Class::Prefetch };
             let op = Op::Read { offset, into: buffers[index].as_mut_bytes() };
-            // SAFETY: the buffer is left alone until its completion, and the loop ends only when all have completed.
+            // SAFETY: the buffer is left alone until its completion, and the loop ends only when all have or are dropped.
             unsafe { channel.submit(Request { slab, class, op, token: index as u64 }) };
         }
         let pause = demand_due.map_or(DEMAND_GAP, |due| due.saturating_duration_since(now));
@@ -171,9 +184,10 @@ fn main() {
             table.fill(&mut readers[0].channel, slab);
             table.hot = Some(slab);
         }
-        let (table, load, started_at) = (&table, &load, Instant::now());
+        let (store, table, load, started_at) = (&*store, &table, &load, Instant::now());
         let tallies: Vec<Tally> = std::thread::scope(|scope| {
-            let threads = readers.iter_mut().map(|reader| scope.spawn(move || read(reader, table, load, started_at)));
+            let threads =
+                readers.iter_mut().map(|reader| scope.spawn(move || read(reader, store, table, load, started_at)));
             threads.collect::<Vec<_>>().into_iter().map(|thread| thread.join().unwrap()).collect()
         });
         let bytes: Vec<_> = tallies.iter().map(|tally| &tally.bytes_by_second).collect();

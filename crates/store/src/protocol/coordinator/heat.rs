@@ -26,6 +26,8 @@ const HOT_SPOT_FACTOR: usize = 3;
 const MIN_HOT_BYTES: u64 = 1 << 20;
 /// Lenders are asked what they serve until no slab that could spread has been read for this many periods.
 const LULL_PERIODS: u32 = 8;
+/// While none seems hot, they are asked in only one period of this many.
+const CALM_PERIODS: u32 = 4;
 /// A slab that is not read for this many periods has cooled.
 const COOL_PERIODS: u32 = 40;
 /// Extra copies go when the lender of one has less than one part in this many free.
@@ -50,6 +52,8 @@ pub(super) struct Heat {
     /// The lenders that seemed hot then. It takes twice in a row, as one late answer makes any lender seem so.
     seemed_hot: BTreeMap<Peer, usize>,
     is_asking: bool,
+    /// Before they are asked again. At zero they just have been.
+    periods_to_skip: u32,
     period_ends: Duration,
 }
 
@@ -70,7 +74,7 @@ impl Heat {
             return Vec::new();
         }
         self.period_ends = peers.now + PERIOD;
-        let hot = self.hot_lenders(peers);
+        let hot = if self.periods_to_skip == 0 { self.hot_lenders(peers) } else { BTreeMap::new() };
         let (mut changed, mut eligible, mut busiest_bytes) = (Vec::new(), Vec::new(), 0);
         self.reads.retain(|&id, reads| {
             let Some(slab) = find(slabs, id) else { return false };
@@ -103,7 +107,10 @@ impl Heat {
         }
 
         self.is_asking = !eligible.is_empty();
-        if self.is_asking {
+        let is_calm = self.seemed_hot.is_empty();
+        self.periods_to_skip =
+            self.periods_to_skip.checked_sub(1).unwrap_or(if is_calm { CALM_PERIODS - 1 } else { 0 });
+        if self.is_asking && self.periods_to_skip == 0 {
             let listed: Vec<Peer> = peers.iter().filter(|(_, l)| l.takes_copies()).map(|(peer, _)| peer).collect();
             listed.into_iter().for_each(|peer| peers.probe(peer));
         }
