@@ -120,7 +120,7 @@ pub enum Kind {
 #[repr(C)]
 #[derive(Debug)]
 pub struct Nest {
-    /// Zero at first; the runtime numbers the nests that run.
+    /// Zero at first; the runtime numbers the nests that run, and copies of one loop alike.
     pub number: AtomicU32,
     /// The length of `sections`.
     pub section_count: u32,
@@ -159,7 +159,7 @@ pub struct Section {
 
 /// One load, store, atomic or range of a rewritten nest.
 #[repr(C)]
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Access {
     /// Its index in [`Nest::sections`].
     pub section: u32,

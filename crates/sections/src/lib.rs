@@ -21,6 +21,7 @@ mod calls;
 mod claims;
 mod frame;
 mod job;
+mod nests;
 mod port;
 mod resident;
 mod scout;

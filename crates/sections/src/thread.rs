@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::mem::ManuallyDrop;
 use std::ptr::NonNull;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed, Ordering::SeqCst, compiler_fence};
+use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
 use std::time::Duration;
 
 use farside_abi::{Nest, Window};
@@ -18,6 +18,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::frame::{self, Frame};
 use crate::job::Job;
+use crate::nests::number_of;
 use crate::scout::Reader;
 
 /// Nests that take turns more quickly than this are parts of one phase.
@@ -131,17 +132,8 @@ pub(crate) fn open_windows(nest: &Nest) -> *mut Window {
         static OPEN: RefCell<ManuallyDrop<BTreeMap<usize, Box<[Window]>>>> = const { RefCell::new(ManuallyDrop::new(BTreeMap::new())) };
     }
     OPEN.with_borrow_mut(|open| {
-        open.entry(number_of(nest)).or_insert_with(|| frame::open_slots(nest))[1..].as_mut_ptr()
+        open.entry(std::ptr::from_ref(nest).addr()).or_insert_with(|| frame::open_slots(nest))[1..].as_mut_ptr()
     })
-}
-
-fn number_of(nest: &Nest) -> usize {
-    static NEXT: AtomicU32 = AtomicU32::new(1);
-    if nest.number.load(Relaxed) == 0 {
-        // Whoever loses this race takes the winner's number.
-        let _ = nest.number.compare_exchange(0, NEXT.fetch_add(1, Relaxed), Relaxed, Relaxed);
-    }
-    nest.number.load(Relaxed) as usize
 }
 
 impl Own {
