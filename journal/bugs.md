@@ -41,7 +41,10 @@ One line each: what, how it was found, and the subject of the commit that mended
 - Forty jobs that each wrote 2 MiB at once to one healthy lender on a 50 Mbit/s link ended with `Unreachable`: each connection was given up before its write was through. Found by filling the tables of `bench/fleet/hot`. "Never give up on a lender that is slow but moving"
 - More large writes at once than a lender's buffers hold displaced each other for ever. Found by reading, and reproduced by `writes_that_would_not_fit_a_lenders_buffers…`. The same commit.
 - A lender that fell silent during a reservation looked full of what it had just been asked for, so the allocation was refused instead of waiting for it. Found by `with_no_room_for_repair…` on crowded cores; the cause is inferred from the code. The test is unchanged. The same commit.
-- **Open.** Streams fetch past the ends of short chunks: with 16 threads at 256 MB the join drops about two thirds of what it prefetches, and the rollup 13%. The mark is 1%. Found by `bench/fleet/mixed`.
+- Streams fetched past the ends of short chunks, and the inlined copies of a loop threw away each other's look-ahead. Found by `bench/fleet/mixed`. "Stop a stream's look-ahead where another thread's chunk begins", and "Let the inlined copies of a loop share a frame, and with it their look-ahead"
+- **Open.** With 16 threads in 128 MiB, pagerank still drops 2.5% of what it prefetches and the join 16%, against a mark of 1%: see [short chunks](sections-short-chunks.md).
+- While a hot slab gained copies, each fence failed the reads under way, until jobs on healthy lenders of 25 Mbit/s ended with `Unreachable`. Found by `bench/fleet/hot`. "Let reads that are under way survive a fence, and probe slow links less often"
+- A hot lender that was nearly full was never relieved. Found by `bench/fleet/hot` at its full load. "Cut prefetch turns to the size of demand reads, tell delays by class, and let a full lender's hot slabs leave"
 - **Open.** On 045ce02, `join` at 1 GiB in 82 MiB still thrashes in its probe, on a busy machine; the cause is not known. Found while measuring [the techniques](what-each-technique-is-worth.md).
 - **Open.** Tuned `join` can thrash in its probe: at 1 GiB in 82 MiB in 3 runs of 4, and at 512 MiB in 128 MiB 2 runs of 39 had not ended after 79 and 119 s. Found by the runs on [separate machines](checker-separate-machines.md).
 - The checker's "kill another lender if the first held only third copies" was read by someone who did not write it: it only adds kills, and still fails unless a repair is seen.

@@ -26,6 +26,8 @@ busy fetching lines, not stuck. It is [open](bugs.md).
 
 ## Forty jobs
 
+[A later run](fleet-on-separate-machines.md) has the full size.
+
 Forty machines of four cores ran tuned `join`, `rollup` and `pagerank` in turn (`--mb 512`, 128 MiB local), on 120 lenders
 on 15 machines. One of those lost power, one was paused and one cut off, eight lenders each time.
 

@@ -2,7 +2,7 @@
 
 The target is 40 jobs of 16 threads, each with a heap of 600 GB and 48 GB local, on 120 lenders. **Nothing of that size was run.**
 This is arithmetic from the code's constants and from costs measured on one machine, over loopback; [the fleet](fleet-on-one-machine.md)
-had the target's numbers of processes and threads, and under a thousandth of its memory.
+had the target's numbers of processes and threads, and [on separate machines](fleet-on-separate-machines.md) a two-hundredth of its memory.
 
 A heap is 286,000 lines of 2 MiB. The cluster holds 48 TB of copies, so with its slack each lender lends 450 GB and holds 400.
 
@@ -19,7 +19,7 @@ but each picks its own 16, so a long job comes to use nearly all. Idle connectio
 | relays, into a lender and again out of it | one for each of those connections that writes, two classes | about 3,200 |
 
 Both ends raise their limit to 65,536 descriptors. Sessions are pinged each second: 4,800 small round trips in all, and
-four times that again while jobs look for hot lenders. What is in flight is bounded by credits, at 64 MiB for each of a lender's workers.
+as many again while jobs look for hot lenders, or four times as many while one seems hot. What is in flight is bounded by credits, at 64 MiB for each of a lender's workers.
 
 ## Metadata, against the mark of 0.5% (3 GB)
 
@@ -63,18 +63,17 @@ each source at a time, and a second for a slab that a write waits for. A dead le
 | The heaps are | The lender held | Two copies again after | A write to a lost slab waits |
 |---|---|---|---|
 | many objects, on many pairs | 10 GB of each job, shared with dozens of partners | seconds: 3.4 GB for each survivor to send and take | 45 ms for 64 MiB |
-| one object each, on 8 pairs | 75 GB of each of 5 jobs, each shared with one partner | **50 s** | **0.7 s** for 1 GiB, and up to 25 s if every slab is waited for |
+| one object each, in slabs of 1 GiB | 370 slabs, each shared with [a partner of its own](store-fencing-and-repair.md) | the same, about 2.3 s | **0.7-2.3 s**, as a survivor takes its three slabs together or in turn |
 
-The second row **misses the mark of 250 ms for a stall, at the target itself**. Lines are striped round robin, so a sweep that writes
-meets all 70 lost slabs within 1.1 GB. The cures are to let a large object change pairs as it goes, so that many sources share the
-repair, and to take writes during a copy. Neither is built.
+The second row **misses the mark of 250 ms for a stall, at the target itself**. With fixed pairs it was 25 s, and 50 s with one copy. What is left
+is the time to copy a slab, and only taking writes during a copy would cure that.
 
 ## At ten times the target
 
 With heaps of 6 TB, or with 400 jobs on 1,200 lenders, in the order in which things break:
 
-1. **Repair of large objects**, as above: 750 GB from one partner is eight minutes with one copy, and writers wait for much of that.
-   Such an object also needs more than its 16 lenders, and moves on only as they fill, one lot after another.
+1. **Repair.** A lender then holds 4 TB, so each survivor takes 34 GB: 23 s with one copy, and a sweep that writes waits for much of that.
+   An object of 6 TB also outgrows the eight lenders of its first copies, and moves on only as they fill, one lot after another.
 2. **Descriptors.** A job with many objects may open 145,000 connections, and a lender accept 48,000 and as many again for relays.
    It needs idle connections closed, and a job's objects kept to a subset of the lenders.
 3. **Everybody talks to everybody.** 480,000 pings a second; a job's control thread polls every session each time that it wakes, and scans all

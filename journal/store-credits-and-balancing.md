@@ -16,6 +16,26 @@ A lender does not police credits. It reads a socket only as fast as it serves it
 socket, and gets no more turns. That is less code than a count for each connection, and has no error to handle. The constants were
 chosen on paper, not tuned.
 
+### What the full flood changed
+
+On slow links a demand read's p99 wait was 16 times that with no prefetching, against a mark of two. A turn is not interrupted, and the shortest
+was 16 KiB, eight of that benchmark's reads. Ten jobs of 16 threads on 30 lenders of 10 Mbit/s, on eight cores, at depths 8 to 512:
+
+| A prefetch's turn | p99 wait without prefetching | With | Cores busy |
+|---|---|---|---|
+| 1 KiB | 1.7 ms | 2.9-3.4 ms | 91% |
+| a quarter of the usual demand read, each piece sent | 2.0 ms | 2.9-4.9 ms | 93% |
+| the same, but scraps of a reply wait for the rest | 2.0 ms | 2.9 ms | 47% |
+
+The last row also has these, which were not measured apart:
+
+- Users are counted over as long as a request waits. In 10 ms a slow link serves only a few of its 85 connections, which then split the whole budget.
+- A reply tells the delay of its own class, so demand reads do not choose a copy by the queue of prefetches.
+- A channel whose replies keep coming late stops spinning for them.
+
+**Limit.** Turns are cut only where `--bandwidth` tells the lender its link. Otherwise they are 128 KiB, tens of microseconds, and that is more than
+twice the wait at an idle lender, which is none. And a reply of selected fields goes on the link whole.
+
 ## Hot lenders
 
 Reading from the less busy of two copies halves a hot lender's share at best, so hot slabs get more copies, doubling up to 16.
@@ -36,3 +56,22 @@ share, a second at a time:
 | up to 16, the better of two | 20.3% | 8.2% | 4.7% | 3.7% | 4.2% |
 
 Choosing the best of all copies was a mistake: news of a lender's delay is old, and the reads flocked to whichever last looked best.
+
+### What forty jobs changed
+
+That was enough for one job. [Forty](fleet-on-one-machine.md) got back a third of their speed. In the order found:
+
+| What went wrong | Now |
+|---|---|
+| Copies doubled until the lender was under five times the mean, which still holds a fleet to a fifth of its speed. | A hot spot's slabs get at once the copies that would even it out, and move off it. |
+| A pull had one share of its job's turns, beside eight readers. | Pulls take turns as a job of their own, four times as long on a slow link. |
+| A hot lender that was also full was never relieved: its lack of room called off every extra copy. | Only the room at the extra copies counts. |
+| All jobs would have moved to the emptiest lender. (Foreseen, not seen.) | Copies for speed go to a random one with room. |
+| Bytes counted as served at a request's end. A lender busy with pulls seemed idle, so all pulls chose it, and took twice as long. | They count piece by piece. |
+| Slabs that had earned a copy earlier moved first, though they were cold. | Only a job's busiest slabs move. |
+| The control threads took half of all cores, polling 120 sessions for each pong. | Pongs are gathered for 10 ms, calm lenders are asked once a second, and slow links are probed less often. |
+| Each new copy's fence failed the reads under way. On 25 Mbit/s some failed for a minute, and ended as `Unreachable`. | See below. |
+
+**A read may be behind its copy's epoch.** The design has every old epoch refused. For a read that protects nothing: it was sent to a copy on the route,
+which then held every completed write, and a fence takes none away. Only a copy that was made after the read's epoch still refuses it.
+The other cure, one fence for a whole series of pulls, would have needed answers to be told apart by more than their epoch.

@@ -24,22 +24,18 @@ writing to random slabs. Three runs each, on cores that nothing else was given, 
 At first a source ran any two pulls at once, and a slab that a write was waiting for queued behind both: stalls of 186-265 ms for a
 kill, though on crowded cores. Now a source keeps its second pull for such a slab.
 
-**Limit.** An object is striped over fixed pairs, so the copies that one lender loses of it all come from one partner, at what one
-connection carries. A job that has writes waiting for *every* lost slab at once waits for the whole repair, not for one slab's.
+## Huge objects
 
-## A slow lender is not a dead one
+An object is striped over fixed pairs, so the copies that one lender loses of it all come from one partner, at what one connection carries.
+A sweep that writes meets them all at once: 25 s of waiting for an object of 600 GB. So a slab of over 128 MiB, which only a huge object has,
+keeps its first copy on the stripe and gets a partner of its own. `cargo bench -p farside-store -- huge` is a scale model: 16 lenders with links
+of 1 Gbit/s, eight slabs lost, and a write waiting for each. Three runs on a quiet machine:
 
-Once a write is in its socket, a job sees nothing of it until the reply. Forty writes of 2 MiB share a 50 Mbit/s link
-fairly, so all end together, after 13 s; each connection was given up before that, began again, and the jobs ended with
-`Unreachable`. No limit chosen by the job is right, as it cannot tell a slow connection from a cut one. The lender can.
-
-| Option | |
+| | Longest stall |
 |---|---|
-| A longer limit, or one that grows without end | Every cut connection would wait as long, and each retry still throws its bytes away. On paper. |
-| The kernel's count of acknowledged bytes | It sees the lender's socket buffer fill, and then nothing. On paper. |
-| Interim replies on the connection | Replies have no header, so that they land in place; this would cost every one of them. On paper. |
-| **Each answer to a probe says how long the slowest request that is still moving has been waited for** | A quiet connection gets that much longer. A cut one does not move, so it adds nothing. |
+| fixed pairs | 4.35-4.37 s |
+| a partner for each slab | 0.68, 0.69, 1.26 s; one slab takes 0.55 s |
 
-A hundred such writes showed a second way to the same end. Their buffers passed a worker's 128 MiB, so each newcomer
-displaced a half-received write. Now no large write begins above 120 MiB while the others are moving, and a relay is closed
-above 96 MiB: when relays waited too, each lender filled up with writes for the other.
+Reads prefer a lender that their batch already goes to, so gathers should mostly stay on the stripe; that was not measured. Smaller slabs would cost a gather
+a request for each. Taking writes during the copy would end the wait altogether, but then a write would be acknowledged with one whole copy, and a
+suspect's copy would be spoilt before it is replaced. **So a write still waits for one whole slab,** which for 1 GiB misses the mark.

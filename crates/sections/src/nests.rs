@@ -2,7 +2,8 @@
 //!
 //! Inlining makes copies of a loop, and a program may go from one to another in the middle of a sweep: the two halves of
 //! a recursive split do. With a frame each, every change would throw away one look-ahead and start another. So copies
-//! share a number. That is as safe as entering one nest twice, since a frame knows nothing of a nest but its description.
+//! that fetch into buffers share a number. That is as safe as entering one nest twice, since a frame knows nothing of a
+//! nest but its description.
 
 use std::ffi::{CStr, CString};
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,9 +14,22 @@ use parking_lot::Mutex;
 /// All that is said of a nest, but for the profile's estimates, in which copies differ.
 #[derive(PartialEq)]
 struct Description {
-    sections: Vec<(Kind, [u32; 3], i32, [bool; 2], CString)>,
+    sections: Vec<Outline>,
     accesses: Vec<Access>,
     scout_count: u32,
+}
+
+/// A [`Section`], in the same way.
+#[derive(PartialEq)]
+struct Outline {
+    kind: Kind,
+    scout: u32,
+    stride: i32,
+    line_bytes: u32,
+    aligned: u32,
+    wanders: bool,
+    is_random: bool,
+    site: CString,
 }
 
 /// By number, less one.
@@ -33,7 +47,9 @@ pub(crate) fn number_of(nest: &Nest) -> usize {
 #[cold]
 fn assign(nest: &Nest) -> usize {
     let (description, mut all) = (describe(nest), DESCRIPTIONS.lock());
-    let number = 1 + all.iter().take_while(|other| **other != description).count();
+    let looks_ahead =
+        description.sections.iter().any(|section| matches!(section.kind, Kind::Stream | Kind::Fields | Kind::Gather));
+    let number = 1 + all.iter().take_while(|other| !looks_ahead || **other != description).count();
     if number > all.len() {
         all.push(description);
     }
@@ -51,7 +67,7 @@ fn describe(nest: &Nest) -> Description {
     let section = |&Section { kind, scout, stride, line_bytes, aligned, range_share, density, site }| {
         // SAFETY: the pass emits a C string.
         let site = unsafe { CStr::from_ptr(site) }.to_owned();
-        (kind, [scout, line_bytes, aligned], stride, [range_share > 0.0, density > 0.0], site)
+        Outline { kind, scout, stride, line_bytes, aligned, wanders: range_share > 0.0, is_random: density > 0.0, site }
     };
     Description {
         sections: sections.iter().map(section).collect(),

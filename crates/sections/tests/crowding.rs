@@ -184,3 +184,19 @@ fn a_sleeping_thread_gives_its_buffers_back_for_the_next_phase() {
     });
     assert!(asleep > before && after <= before, "{before} {asleep} {after}");
 }
+
+#[test]
+fn copies_of_a_loop_share_their_buffers() {
+    let cache = CACHE.lock();
+    let start = allocate(&cache, 8 * LINE_BYTES).range().start;
+    let place_of = |address| unsafe {
+        let mut copy = simple_loop(Kind::Stream, 0, 0.0);
+        copy.enter();
+        let place = copy.pointer(0, address) as usize;
+        copy.leave();
+        place
+    };
+    let first = place_of(start);
+    assert_ne!(first, start);
+    assert_eq!(place_of(start + 8192), first + 8192);
+}

@@ -11,13 +11,13 @@ const LENDERS: usize = 16;
 const CAPACITY_BYTES: u64 = 1280 << 20;
 const LINK_BYTES_PER_S: u64 = 125_000_000;
 const PAIRS: usize = 2;
-const SLABS: usize = 16;
+const SLABS: usize = 8;
 
 pub fn run(is_chosen: &dyn Fn(&str) -> bool) {
     if is_chosen("huge") {
         println!("\n| huge: slabs of | copies lost | longest stall |\n|---|---|---|");
-        // Only slabs of over 64 MiB leave their pairs.
-        for slab_mib in [64, 66] {
+        // Only slabs of over 128 MiB leave their pairs.
+        for slab_mib in [128, 130] {
             let (lost_bytes, stall) = fail(slab_mib << 20);
             println!("| {slab_mib} MiB | {} MiB | {stall:.2?} |", lost_bytes >> 20);
         }

@@ -13,7 +13,7 @@ const MAX_USEFUL_PAIRS: usize = 8;
 const MAX_IMBALANCE: u64 = 2;
 /// Only a huge object has slabs larger than this. If their pairs were fixed, all that a lender loses of it would have to
 /// come from one partner, a slab at a time. So the second copy of each goes to a lender that the object has used least.
-const MAX_PAIRED_SLAB_BYTES: u64 = 64 << 20;
+const MAX_PAIRED_SLAB_BYTES: u64 = 128 << 20;
 
 /// The pairs of lenders that one object is striped over.
 #[derive(Clone, Debug)]
