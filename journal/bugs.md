@@ -53,3 +53,6 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** After one end-to-end test fails with `RUST_BACKTRACE=1`, others of its file may be reported as over the cap. Probably the backtrace grows the test process, whose size its children inherit as their peak. It cannot hide a failure.
 - **Open.** `polars_join`'s join phase, at 1 GiB and 8% local, went from about 6 s to 75 s somewhere between the hashed gathers and db11194. It was not measured again after the mends to residents and to gathers in place. Found while running it.
 - About one generated program in a thousand passed the fuzzer's time limit under a random plan. In seed 106030 a tile fetched 111 GB, and behind that a scout faulted for minutes, past its loop's end. "Make a tile pay for its lines with the pages that it uses", and "Stop a scout that keeps faulting"
+- **Open.** Under TLS, a thread with less than about 48 KiB of free stack can overflow it when it opens a connection. Found by running [the handshake](transport-tls.md) on ever smaller stacks.
+- Long names made the report wider than the window. Found by `report.rs`, in Chromium. "Test the report in a browser, and make it say what stands out; test the refusal of another version"
+- `farside report` made an empty page of any JSON object. Found by feeding each command wrong input. "Say what TLS defends; refuse other JSON as statistics, and a count of zero in plain words"

@@ -42,4 +42,12 @@ At 1 GiB in 164 MiB, with 4 threads and 6 lenders, `pagerank` and `rollup` gave 
 took 3 to 5 MiB of the budget. The lenders' busy time for `pagerank` rose from 6.2-8.9 s to 11.0-13.6 s; the jobs' own CPU times
 were too noisy to compare (12.1-16.0 s against 14.8-19.8 s). The slowdown of the main job under TLS has not been measured on a quiet machine.
 
-The checker's short form found no violation in 44 faults with `FARSIDE_TLS=true`, and `make soak` repeats that.
+The checker's short form found no violation in 44 faults with `FARSIDE_TLS=true`, and `make soak` repeats that. The torture
+suite passed too, once, with `--tls` added to its lenders by hand.
+
+## Two surprises
+
+- **Four megabytes can matter.** Untuned `pagerank` at 64 MB only just works in 48 MiB: 14 s and 5 GB written. Under TLS the runtime's own
+  share grew from 7.3 to about 11 MiB, and the job had not ended after 400 s. In 54 MiB it took 4 s.
+- **The handshake is deep.** In the test profile it overflowed a stack of 32 KiB, and fitted in 48. It runs on whichever thread first
+  needs the connection, which may be the program's.
