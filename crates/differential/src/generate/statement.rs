@@ -36,6 +36,7 @@ impl Phase<'_> {
             19 | 20 if may_nest => self.inner_range(),
             21 if may_nest => self.probe(),
             22 if may_nest => self.chase(),
+            24 if may_nest && self.one_in(2) => self.flattened(),
             24 if may_nest => self.merge(),
             _ => None,
         }
@@ -217,6 +218,25 @@ impl Phase<'_> {
                 phase.observe(&field.place)
             });
             phase.line(format!("if ({first} < {second}) {{ {left} += 1; }} else {{ {right} += 1; }}"));
+        });
+        Some(())
+    }
+
+    /// Follows the chain that it has, and only then looks up the next one's head, as a flattening iterator does.
+    fn flattened(&mut self) -> Option<()> {
+        let view = self.view(Role::is_readable)?;
+        let (head, value) = (self.jump(view.extent), self.value());
+        let head = self.bind("head", &head);
+        let follow = |phase: &mut Self, from: &str, to: &str| {
+            let field = phase.field(&view, &phase.record_at(&view, from));
+            let next = phase.observe(&field.place);
+            phase.line(format!("{to} = {next} * 977 % {};", view.extent));
+        };
+        self.count("0", &format!("{value} % 6"), 6, |phase| {
+            let link = phase.bind("link", &head);
+            phase.count("0", &format!("{head} % 3"), 3, |phase| follow(phase, &link, &link));
+            let bucket = phase.jump(view.extent);
+            follow(phase, &bucket, &head);
         });
         Some(())
     }

@@ -86,7 +86,7 @@ pub fn scout(loops: &Loops, route: &Route, layout: &Layout, slot_index: usize) -
     let builder = Builder::at_end(stop);
     call(&builder, "farside.scout.return", &[own_slot, variables.order(&builder)]);
     builder.ret(None);
-    let (header, Variables { arguments, argument_bytes, .. }) = (region.scouted.header, variables);
+    let (header, Variables { arguments, argument_bytes, .. }) = (region.start_of(region.scouted), variables);
     Scout { function, header, slot: slot_index, arguments, argument_bytes, record_bytes, goes_on, branches }
 }
 
@@ -124,7 +124,7 @@ impl<'a> Emitter<'a> {
         builder.move_to_end(begin);
         builder.store(builder.binary(Opcode::LLVMAdd, number, first.ty().constant(1)), count);
         self.variables.begin_iteration(&builder, number);
-        builder.jump(pass.main.blocks[&self.region.scouted.header]);
+        builder.jump(pass.main.blocks[&self.region.start_of(self.region.scouted)]);
         self.emit_pass(&pass);
 
         builder.move_to_end(pause);
@@ -174,7 +174,7 @@ impl<'a> Emitter<'a> {
     fn emit_block(&mut self, block: Block, copy: &Copy, pass: &Pass<'a>) {
         let is_main = std::ptr::eq(copy, &pass.main);
         let builder = Builder::at_end(copy.blocks[&block]);
-        for skip in pass.skips.iter().filter(|skip| is_main && skip.scope.header == block) {
+        for skip in pass.skips.iter().filter(|skip| is_main && self.region.start_of(skip.scope) == block) {
             for &(cell, saved) in &skip.saved {
                 builder.store(builder.load(cell.ty, self.variables.cell(cell)), saved);
             }
@@ -272,7 +272,8 @@ impl<'a> Emitter<'a> {
 
     /// A block that sets the phis of `to` and goes there, in whichever copy it belongs to.
     fn edge(&mut self, from: Block, to: Block, copy: &Copy, pass: &Pass) -> Block {
-        let stays_in = |copy: &Copy| copy.scope.contains(to) && to != copy.scope.header;
+        let stays_in = |copy: &Copy| copy.scope.contains(to) && to != self.region.start_of(copy.scope);
+        let start = self.region.start_of(self.region.scouted);
         if pass.resumes && !stays_in(&pass.main) {
             return pass.end;
         }
@@ -283,7 +284,7 @@ impl<'a> Emitter<'a> {
         let moves: Vec<_> =
             phis.filter_map(|phi| Some((phi, self.variables.read(&builder, phi.incoming_from(from)?)))).collect();
         moves.into_iter().for_each(|(phi, value)| self.variables.write(&builder, phi, value));
-        if to == self.region.scouted.header {
+        if to == start {
             builder.jump(pass.end);
         } else if self.loops.cfg.position(to) <= self.loops.cfg.position(from) {
             builder.branch(call(&builder, "farside.scout.fuel", &[self.own_slot]), copy.blocks[&to], self.stop);
@@ -298,6 +299,8 @@ impl<'a> Emitter<'a> {
     fn suspension(&mut self, builder: &Builder, load: Value, pass: &Pass) -> Option<Block> {
         let unit = self.units.iter().rev().find(|unit| unit.scope.defines(load) && !unit.contains(load))?.scope;
         let going_on = match pass.skips.iter().find(|skip| skip.scope.id == unit.id) {
+            // Past the header, an iteration that lags has its next state already.
+            Some(_) if !self.loops.cfg.dominates(self.region.start_of(unit), load.block()?) => pass.end,
             Some(skip) => self.start_again(skip),
             None if unit.id == pass.main.scope.id => {
                 self.records.resume_here(builder, load, unit);
@@ -317,7 +320,7 @@ impl<'a> Emitter<'a> {
         if skip.scope.id != self.region.scouted.id {
             self.variables.pass_inner_iteration(&builder);
         }
-        builder.jump(skip.blocks[&skip.scope.header]);
+        builder.jump(skip.blocks[&self.region.start_of(skip.scope)]);
         builder.block()
     }
 }

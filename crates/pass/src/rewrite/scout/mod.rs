@@ -7,6 +7,7 @@
 mod emit;
 mod fixed;
 mod forecast;
+mod lag;
 mod lists;
 mod records;
 mod region;
@@ -24,7 +25,7 @@ use crate::ir::{Block, Builder, Function, Value};
 /// A scout that has been written, but that its loop does not call yet.
 pub struct Scout {
     function: Function,
-    /// The block that holds the phis of its loop.
+    /// The block at which its iterations begin: the one that holds the phis of its loop, unless its state [lags](lag).
     pub header: Block,
     /// Its place in the frame.
     pub slot: usize,

@@ -5,6 +5,7 @@
 //! it looks for. All of this is guesswork, and costs at worst a wrong prediction.
 
 use super::fixed::Fixed;
+use super::lag::Lag;
 use crate::analysis::{access::Access, cfg::Cfg, effects::Effect, loops::Loop};
 use crate::ir::{Block, Function, Opcode, Value};
 use crate::rewrite::advice::Advice;
@@ -29,6 +30,7 @@ pub struct Region<'a> {
     /// The branches that decide whether a block runs.
     deciders: HashMap<Block, Vec<Block>>,
     pub fixed: Fixed,
+    pub lag: Option<Lag>,
 }
 
 impl<'a> Region<'a> {
@@ -60,6 +62,7 @@ impl<'a> Region<'a> {
             joins: HashMap::new(),
             deciders: HashMap::new(),
             fixed: Fixed::default(),
+            lag: None,
         };
         for &block in &scouted.blocks {
             let mut targets = block.successors();
@@ -83,6 +86,11 @@ impl<'a> Region<'a> {
         region.aliases.extend(region.fixed.aliases.drain());
         region.find_aliases();
         (!region.blocks.is_empty()).then_some(region)
+    }
+
+    /// The block at which the scout begins an iteration of this loop, or of one inside it.
+    pub fn start_of(&self, unit: &Loop) -> Block {
+        self.lag.as_ref().filter(|_| unit.id == self.scouted.id).map_or(unit.header, |lag| lag.turn)
     }
 
     /// The instructions of the blocks that are kept.

@@ -4,6 +4,7 @@
 //! entry must bring enough accesses to fill a request. The innermost loop that has both is the cheapest to replay.
 
 use super::forecast::{Forecast, Origin};
+use super::lag::Lag;
 use super::lists::List;
 use super::region::Region;
 use super::slice::Slice;
@@ -149,7 +150,8 @@ impl<'a> Chooser<'a, '_> {
             }
             let Some(region) = self.region(around, &sought, |_| false) else { continue };
             let Some(slice) = self.predict(&region, &hottest.access) else { continue };
-            if hottest.wish.count / self.advice.runs(around).entries.max(1) >= FULL_WINDOW {
+            // A flattening loop is entered for each item that it yields, and goes on where it was.
+            if region.lag.is_some() || hottest.wish.count / self.advice.runs(around).entries.max(1) >= FULL_WINDOW {
                 return Some((around, false));
             }
             if self.runs_on(&region, &slice) {
@@ -233,11 +235,18 @@ impl<'a> Chooser<'a, '_> {
             !scouted.defines(*access) || between.all(|inner| self.advice.runs(inner).entries >= fewest_entries)
         };
         let sought: &[Value] = &sought.iter().copied().filter(is_usual).collect::<Vec<_>>();
-        let without = |stuck: &[Value]| {
+        let unlagged = |stuck: &[Value]| {
             let is_barred = |value| is_foreign(value) || stuck.contains(&value);
             Region::new(&self.loops.cfg, scouted, self.advice, sought, |load| is_gathered(self.layout, load), is_barred)
         };
-        let whole = without(&[])?;
+        let plain = unlagged(&[])?;
+        let lag = Lag::find(self.loops, &plain, &self.stuck_state(&plain), sought);
+        let without = |stuck: &[Value]| {
+            let mut region = unlagged(stuck)?;
+            region.lag = lag.clone().filter(|lag| region.blocks.contains(&lag.turn));
+            Some(region)
+        };
+        let whole = if lag.is_some() { without(&[])? } else { plain };
         let stuck = self.stuck_state(&whole);
         if stuck.is_empty() {
             return Some(whole);

@@ -80,7 +80,8 @@ impl<'a> Slice<'a> {
     pub fn carried_by(&self, inner: &'a Loop) -> Slice<'a> {
         let mut state = Slice::new(self.region, inner);
         for value in self.iter() {
-            let is_state = value.is_store() || value.is_phi() && value.block() == Some(inner.header);
+            let lags = self.region.lag.as_ref().is_some_and(|lag| lag.phis.contains(&value));
+            let is_state = value.is_store() || value.is_phi() && value.block() == Some(inner.header) && !lags;
             if !inner.defines(value) {
                 let used = needs(self.region, value).into_iter().map(|used| self.region.resolve(used));
                 used.filter(|&used| inner.defines(used)).for_each(|used| state.demand(used, inner.header));
