@@ -37,7 +37,6 @@ One line each: what, how it was found, and the subject of the commit that mended
 - No test showed that a lender closes on clients that never read. `clients_that_stop_in_mid_frame…`, made harsher by its author after it hung, was checked by someone else: it is strict (100 clients, 200 MiB, a neighbour served throughout), but its clients stop sending, not reading, and `a_client_that_never_reads…` shows only that one is bounded and harmless. The lender passes the new test unchanged; a deaf client is closed once buffers pass 128 MiB, and until then only parked. Found in review. "Test that a lender sheds clients that never read"
 - `join` thrashed in about half of its runs: its gathers used lines in place that their own faults kept mapping again. Found by the benchmark, and traced in review. "Gather from the lenders, not from lines that happen to be mapped"
 - A slow loop lost its residents to another bid, as it had not renewed them for 100 ms. Found with the same runs. "Never take a resident from a loop that is only slow"
-- **Open.** The tuned join thrashes in its probe with 16 threads and 128 MiB local, at `--mb` 384 and 512 but not at 256. Found by `bench/fleet/mixed`; `--jobs 3 --lenders 12` is enough.
 - Forty jobs that each wrote 2 MiB at once to one healthy lender on a 50 Mbit/s link ended with `Unreachable`: each connection was given up before its write was through. Found by filling the tables of `bench/fleet/hot`. "Never give up on a lender that is slow but moving"
 - More large writes at once than a lender's buffers hold displaced each other for ever. Found by reading, and reproduced by `writes_that_would_not_fit_a_lenders_buffers…`. The same commit.
 - A lender that fell silent during a reservation looked full of what it had just been asked for, so the allocation was refused instead of waiting for it. Found by `with_no_room_for_repair…` on crowded cores; the cause is inferred from the code. The test is unchanged. The same commit.
@@ -45,8 +44,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** With 16 threads in 128 MiB, pagerank still drops 2.5% of what it prefetches and the join 16%, against a mark of 1%: see [short chunks](sections-short-chunks.md).
 - While a hot slab gained copies, each fence failed the reads under way, until jobs on healthy lenders of 25 Mbit/s ended with `Unreachable`. Found by `bench/fleet/hot`. "Let reads that are under way survive a fence, and probe slow links less often"
 - A hot lender that was nearly full was never relieved. Found by `bench/fleet/hot` at its full load. "Cut prefetch turns to the size of demand reads, tell delays by class, and let a full lender's hot slabs leave"
-- **Open.** On 045ce02, `join` at 1 GiB in 82 MiB still thrashes in its probe, on a busy machine; the cause is not known. Found while measuring [the techniques](what-each-technique-is-worth.md).
-- **Open.** Tuned `join` can thrash in its probe: at 1 GiB in 82 MiB in 3 runs of 4, and at 512 MiB in 128 MiB 2 runs of 39 had not ended after 79 and 119 s. Found by the runs on [separate machines](checker-separate-machines.md).
+- **Open.** Tuned `join` used to thrash in its probe, at 1 GiB in 82 MiB and with 16 threads in 128 MiB; `bench/fleet/mixed` and the runs on [separate machines](checker-separate-machines.md) found it. All of 36 such runs on 5cce9a6 ended within 25 s, but the thrashing was never caught in the act, so which of several mends cured it is not known. Three of twelve runs at 512 MB still took 79,000 to 136,000 faults where most take under 10,000, and about twice the time.
 - The checker's "kill another lender if the first held only third copies" was read by someone who did not write it: it only adds kills, and still fails unless a repair is seen.
 - A local etcd counted as started once any etcd answered on its port, so two clusters that start together could share one. Found by reading, after `synced_data_survives_a_kill…` lost its etcd in the second in which four other tests ended; that this was the cause is inferred, not reproduced. The test is unchanged. "Give each local etcd a loopback address of its own"
 - The torture test's lenders had room for 345 MiB, and `libc_strings` holds 312 to 318 MiB before its arenas' reserves, so an allocation was rightly refused in 1 run of 16. The lenders are larger now; the cases, the cap and the assertions are the same. Found by `make test`. "Give the torture cases lenders that hold them"
@@ -56,3 +54,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** Under TLS, a thread with less than about 48 KiB of free stack can overflow it when it opens a connection. Found by running [the handshake](transport-tls.md) on ever smaller stacks.
 - Long names made the report wider than the window. Found by `report.rs`, in Chromium. "Test the report in a browser, and make it say what stands out; test the refusal of another version"
 - `farside report` made an empty page of any JSON object. Found by feeding each command wrong input. "Say what TLS defends; refuse other JSON as statistics, and a count of zero in plain words"
+- `a_prefetch_that_a_drain_has_overtaken_is_dropped` once missed its planted bug. Found by `make soak`. It now has five times the rounds, and waits for the late reply in half of them. "Make sure that the overtaken prefetch has arrived before its line is read"

@@ -21,8 +21,23 @@ It was split by seed over eight machines of eight cores. No answer was wrong, no
 | 2,776, with 1.6e11 cells read | 19 hangs; 4 kills with no repair to strike, the [checker's own mistake](checker-review.md) |
 | 1,800 after the mends; four of the eight runs were stopped early, which may hide a few hangs | 7 hangs |
 
-Every hang was one loop, `partition` over 64 blocks, under a random plan that gives its stores several tiles. The job is
-busy fetching lines, not stuck. It is [open](bugs.md).
+Every hang was one loop, `partition` over 64 blocks, under a random plan that gives its stores several tiles. The job was
+busy fetching lines, not stuck. [Tiles now pay for their lines](sections-wrong-tiles.md).
+
+## After that mend
+
+On 5cce9a6, which has slivers too, with `make soak SOAK='--shard I/N PART'` on machines of eight cores:
+
+| Check | Result |
+|---|---|
+| The checker's long form, three shards | 1,157 faults, 5.9e10 cells read, no violation and no hang |
+| The checker attached, as above: lenders cut off, paused and without power, etcd without power, two lenders and an etcd member destroyed; then overlapping failures | 8.4e9 cells, 1,968 syncs, no violation |
+| Generated programs, six shards of fourteen | 2,148, none wrong and none over the time limit |
+| The simulator | 100,000 seeds |
+| The slow tests | passed |
+| Planted bugs | 11 of 12. The late prefetch was missed, as its test left to chance that the reply had arrived. The test now waits for it, and caught the plant in 6 runs of 6. |
+| Fuzz targets | One did not build, after a change to outlines. Before that change, on one machine: 10 million inputs to the wire's decoders, 2 million to each reader and 550,000 to the relay, without a failure. |
+| Tuned `join`, twelve runs each, at 200 µs | 1 GiB in 82 MiB: 9 to 12 s. With 16 threads in 128 MiB, 384 MB: 17 to 25 s; 512 MB: 5 to 16 s. |
 
 ## Forty jobs
 

@@ -57,9 +57,8 @@ Sixteen programs take about 20 s on 8 idle cores. What it did find was cliffs in
 - On a busy machine, two would-be residents were loaded over and over for five minutes, which moved 200 GB. A section now
   does without an object that it has fetched eight times in one phase. The run depends on timing, and did not recur
   even before that mend, so the mend rests on the run's statistics.
-- **Still open.** Thirteen of the programs had a run that passed the limit, with eight or nine running on each machine.
-  Eleven were tried again after the mend for hints, and ended with the right answer; but under its random plan seed 106030
-  fetched 111 GB into a tile, in 90 s on an idle machine. Seeds 103205 and 206002 were not tried again. So `make soak`
-  may fail on time, about once in a thousand programs.
+- Thirteen of the programs had a run that passed the limit, with eight or nine running on each machine. Under its random
+  plan seed 106030 fetched 111 GB into a tile. Since [tiles and scouts that waste give up](sections-wrong-tiles.md), that
+  seed, 103205, 206002 and 2,148 more have passed. At the old rate, about two of those would have failed.
 - The first campaign also stopped 42 programs at the runtime's new warning of thrashing, as the fuzzer took any word on
   standard error for a failure. It now lets that one line pass.
