@@ -49,6 +49,12 @@ impl Forecast {
         self.next = (0, if passed == self.next.0 { self.next.1 } else { 0 });
     }
 
+    fn find_straggler(&mut self, line: usize) -> Option<usize> {
+        let trace = &mut self.ready.get_mut(self.next.0)?.trace;
+        let order = trace.order_of(self.next.1.wrapping_sub(1));
+        trace.find_straggler(line, order)
+    }
+
     /// Looks for the first of `wants` a little further on, and at the start of each later window.
     fn find_again(&mut self, wants: &[Traced]) -> bool {
         let found = self.ready.iter().enumerate().skip(self.next.0).find_map(|(number, space)| {
@@ -88,7 +94,11 @@ impl Source for Forecast {
             let pairs = wants[index..].iter_mut().zip(entries).take_while(|(want, entry)| want.line == entry.line);
             let run = pairs.map(|(want, entry)| want.place = entry.place).count();
             (index, self.next.1) = (index + run, self.next.1 + run);
-            if index < wants.len() && !self.find_again(&wants[index..]) {
+            let Some(want) = wants.get_mut(index) else { break };
+            if let Some(place) = self.find_straggler(want.line) {
+                want.place = place;
+                index += 1;
+            } else if !self.find_again(&wants[index..]) {
                 unforeseen.push(index);
                 index += 1;
             }

@@ -14,6 +14,8 @@ use super::span;
 const NEAR_ENTRIES: usize = 8;
 /// The same, once the loop is known to have strayed.
 const FAR_ENTRIES: usize = 64;
+/// A straggler costs the loop a call, which is as much as moving so many entries.
+const STRAGGLER_ENTRIES: usize = 12;
 static PARKING: [Traced; 2] = [Traced::VACANT; 2];
 
 pub(super) struct Trace {
@@ -23,6 +25,10 @@ pub(super) struct Trace {
     requested: usize,
     first_round: usize,
     is_sealed: bool,
+    /// The entries of later rounds, in order, if they were too few to be worth moving the first round's for; and the
+    /// first of them that the loop has not passed.
+    stragglers: Vec<(Order, Traced)>,
+    next_straggler: usize,
 }
 
 impl Trace {
@@ -40,7 +46,8 @@ impl Trace {
     /// The trace must own `bytes_for(capacity)` at `address`, which are initialised and aligned to eight.
     pub unsafe fn new(address: usize, capacity: usize) -> Self {
         let head = address as *mut TraceHead;
-        let mut trace = Self { head, capacity, requested: 0, first_round: 0, is_sealed: false };
+        let (requested, first_round, is_sealed, stragglers, next_straggler) = Default::default();
+        let mut trace = Self { head, capacity, requested, first_round, is_sealed, stragglers, next_straggler };
         trace.head().orders = (address + Self::orders_offset(capacity)) as *mut Order;
         trace.head().before_first = Traced::VACANT;
         trace.clear();
@@ -84,7 +91,8 @@ impl Trace {
     pub fn clear(&mut self) {
         let head = self.head();
         (head.cursor, head.len, head.room) = (PARKING.as_ptr(), 0, 0);
-        (self.requested, self.first_round, self.is_sealed) = (0, 0, false);
+        (self.requested, self.first_round, self.is_sealed, self.next_straggler) = (0, 0, false, 0);
+        self.stragglers.clear();
     }
 
     pub fn is_sealed(&self) -> bool {
@@ -131,26 +139,54 @@ impl Trace {
         if std::mem::replace(&mut self.is_sealed, true) {
             return;
         }
-        let (len, mut earlier) = (self.requested, self.first_round);
-        (self.head().len, self.head().room) = (len, 0);
+        (self.head().len, self.head().room) = (self.requested, 0);
+        let (mut later, rounds) = (std::mem::take(&mut self.stragglers), self.first_round..self.requested);
         let (entries, orders) = self.parts();
-        let mut later: Vec<_> = (earlier..len).map(|entry| (orders[entry], entries[entry])).collect();
+        later.extend(rounds.map(|entry| (orders[entry], entries[entry])));
         // Each round is in order already, which this sort notices.
         later.sort_by_key(|&(order, _)| order);
-        for (before, &(order, traced)) in later.iter().enumerate().rev() {
-            let stay = orders[..earlier].iter().rposition(|&other| other <= order).map_or(0, |last| last + 1);
-            if stay < earlier {
-                entries.copy_within(stay..earlier, stay + before + 1);
-                orders.copy_within(stay..earlier, stay + before + 1);
-            }
-            (entries[stay + before], orders[stay + before], earlier) = (traced, order, stay);
+        if later.len() * STRAGGLER_ENTRIES <= self.first_round {
+            (self.head().len, self.stragglers) = (self.first_round, later);
+        } else {
+            self.merge(&later);
         }
-        entries[len] = Traced::VACANT;
+        *self.parts().0.last_mut().expect("there is one for the end") = Traced::VACANT;
         self.head().cursor = self.first().wrapping_sub(1);
     }
 
+    fn merge(&mut self, later: &[(Order, Traced)]) {
+        let mut earlier = self.first_round;
+        let (entries, orders) = self.parts();
+        for (before, &(order, traced)) in later.iter().enumerate().rev() {
+            while earlier > 0 && orders[earlier - 1] > order {
+                (entries[earlier + before], orders[earlier + before]) = (entries[earlier - 1], orders[earlier - 1]);
+                earlier -= 1;
+            }
+            (entries[earlier + before], orders[earlier + before]) = (traced, order);
+        }
+    }
+
+    /// The start of the iteration that wanted an entry.
+    pub fn order_of(&mut self, entry: usize) -> Order {
+        self.parts().1.get(entry).map_or(Order::default(), |order| Order(order.0 & !u32::from(u16::MAX)))
+    }
+
+    /// The place of a line among the first stragglers from `order` on.
+    #[inline]
+    pub fn find_straggler(&mut self, line: usize, order: Order) -> Option<usize> {
+        let passed = self.stragglers[self.next_straggler..].iter().take_while(|&&(other, _)| other < order).count();
+        self.next_straggler += passed;
+        let mut near = self.stragglers[self.next_straggler..].iter().take(NEAR_ENTRIES);
+        near.find(|(_, traced)| traced.line == line).map(|(_, traced)| traced.place)
+    }
+
     /// Finds the place of a line for the real loop, which is in the iteration of `order`.
+    #[inline]
     pub fn find(&mut self, line: usize, order: Order) -> Option<usize> {
+        self.find_straggler(line, order).or_else(|| self.search(line, order))
+    }
+
+    fn search(&mut self, line: usize, order: Order) -> Option<usize> {
         if !self.is_sealed || self.len() == 0 {
             return None;
         }
@@ -201,5 +237,23 @@ mod tests {
         assert_eq!(trace.find(line(80, 2), Order::of(80)), Some(line(80, 2) + 7));
         assert_eq!(trace.find(line(4, 1), Order::of(4)), Some(line(4, 1) + 7));
         assert_eq!(trace.find(line(4, 2), Order::of(4)), None);
+    }
+
+    #[test]
+    fn a_few_stragglers_are_found_beside_the_trace() {
+        let mut memory = vec![0u64; Trace::bytes_for(400) / 8];
+        // SAFETY: `memory` outlives the trace.
+        let mut trace = unsafe { Trace::new(memory.as_mut_ptr() as usize, 400) };
+        for (round, step) in [(1, 1), (1000, 25)] {
+            for iteration in (0..300).step_by(step) {
+                let line = FAR_BASE + round + usize::from(iteration);
+                trace.push(Traced { line, place: line + 7 }, Order::of(iteration));
+            }
+            trace.take_round();
+        }
+        trace.seal();
+        assert_eq!(trace.len(), 300);
+        assert_eq!(trace.find(FAR_BASE + 1275, Order::of(275)), Some(FAR_BASE + 1282));
+        assert_eq!(trace.find(FAR_BASE + 277, Order::of(276)), Some(FAR_BASE + 284));
     }
 }

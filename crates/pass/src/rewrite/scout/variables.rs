@@ -174,6 +174,9 @@ impl<'a> Variables<'a> {
         let value = self.region.resolve(value);
         if !value.is_instruction() && !value.is_argument() {
             value
+        } else if self.region.is_known(value) && self.is_cheap(value) {
+ let operands = value.operands().into_iter().map(|operand| self.read(builder, operand)).collect();
+ Self::compute(builder, value, operands)
         } else if self.region.is_known(value) {
             builder.load(value.ty(), self.slot(Name::Value(value), value.ty()))
         } else {
@@ -243,6 +246,18 @@ impl<'a> Variables<'a> {
         builder.branch(builder.compare(Predicate::LLVMIntEQ, pointer, pointer.ty().zero()), missing, found);
         builder.move_to_end(found);
         builder.load(load.ty(), shift(builder, pointer, distance)).aligned(1)
+    }
+
+    /// Whether a value is better computed again at each use than kept, for that would lengthen the records: a field's
+    /// address, or a vector of one number.
+    fn is_cheap(&self, value: Value) -> bool {
+        let varying = || value.operands().into_iter().filter(|operand| !operand.is_constant()).count();
+        let is_simple = match value.opcode() {
+            Some(Opcode::LLVMGetElementPtr | Opcode::LLVMInsertElement) => true,
+            Some(Opcode::LLVMShuffleVector) => value.operand(0).opcode() == Some(Opcode::LLVMInsertElement),
+            _ => false,
+        };
+        is_simple && varying() == 1 && self.region.scouted.defines(value) && self.region.holds(value)
     }
 
     fn is_state(&self, value: Value) -> bool {
