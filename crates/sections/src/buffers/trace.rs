@@ -146,7 +146,7 @@ impl Trace {
         // Each round is in order already, which this sort notices.
         later.sort_by_key(|&(order, _)| order);
         if later.len() * STRAGGLER_ENTRIES <= self.first_round {
-            (self.head().len, self.stragglers) = (self.first_round, later);
+            (self.head().len, self.requested, self.stragglers) = (self.first_round, self.first_round, later);
         } else {
             self.merge(&later);
         }
@@ -252,7 +252,7 @@ mod tests {
             trace.take_round();
         }
         trace.seal();
-        assert_eq!(trace.len(), 300);
+        assert_eq!((trace.len(), trace.unrequested()), (300, 0));
         assert_eq!(trace.find(FAR_BASE + 1275, Order::of(275)), Some(FAR_BASE + 1282));
         assert_eq!(trace.find(FAR_BASE + 277, Order::of(276)), Some(FAR_BASE + 284));
     }

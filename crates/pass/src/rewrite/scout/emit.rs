@@ -123,9 +123,9 @@ impl<'a> Emitter<'a> {
         builder.branch(call(&builder, "farside.scout.may_begin", &[self.own_slot, number]), begin, pause);
         builder.move_to_end(begin);
         builder.store(builder.binary(Opcode::LLVMAdd, number, first.ty().constant(1)), count);
+        self.emit_pass(&pass);
         self.variables.begin_iteration(&builder, number);
         builder.jump(pass.main.blocks[&self.region.start_of(self.region.scouted)]);
-        self.emit_pass(&pass);
 
         builder.move_to_end(pause);
         self.variables.leave_state(&builder);

@@ -62,8 +62,13 @@ impl<'a> Variables<'a> {
         builder.load(builder.unit().int(32), self.slots[&Name::Order])
     }
 
+    /// An iteration forgets the entries that others used: the real loop will be far from those when it resumes.
     pub fn begin_iteration(&self, builder: &Builder, number: Value) {
         builder.store(call(builder, "farside.scout.order", &[number]), self.slots[&Name::Order]);
+        for section in 0..self.layout.sections.len() {
+            let latest = self.slots.get(&Name::Latest(section));
+            latest.into_iter().for_each(|&slot| _ = builder.store(builder.unit().int(16).constant(u64::MAX), slot));
+        }
     }
 
     /// What the scout wants from now on comes after all that the inner iteration just suspended will want.
@@ -175,8 +180,8 @@ impl<'a> Variables<'a> {
         if !value.is_instruction() && !value.is_argument() {
             value
         } else if self.region.is_known(value) && self.is_cheap(value) {
- let operands = value.operands().into_iter().map(|operand| self.read(builder, operand)).collect();
- Self::compute(builder, value, operands)
+            let operands = value.operands().into_iter().map(|operand| self.read(builder, operand)).collect();
+            Self::compute(builder, value, operands)
         } else if self.region.is_known(value) {
             builder.load(value.ty(), self.slot(Name::Value(value), value.ty()))
         } else {
