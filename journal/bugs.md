@@ -55,3 +55,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - Long names made the report wider than the window. Found by `report.rs`, in Chromium. "Test the report in a browser, and make it say what stands out; test the refusal of another version"
 - `farside report` made an empty page of any JSON object. Found by feeding each command wrong input. "Say what TLS defends; refuse other JSON as statistics, and a count of zero in plain words"
 - `a_prefetch_that_a_drain_has_overtaken_is_dropped` once missed its planted bug. Found by `make soak`. It now has five times the rounds, and waits for the late reply in half of them. "Make sure that the overtaken prefetch has arrived before its line is read"
+- A stretch that guessed a null base took a vacant cursor for its own, and wrote to a read-only table. Found by the tuned `rollup`, before it was merged. "Never take a vacant cursor for one at a null address"

@@ -23,4 +23,5 @@ direction and no more:
 **Appends.** A loop with one cursor that moves by its own width gets stretches too: the entry is read when the stretch starts, and moved
 on when it ends. Pagerank's edge generator is vectorised again that way.
 
-**Left out.** Loops whose bases are reloaded in each iteration, such as pagerank's partition, have no stretches: their strides cannot be proved.
+**Reloaded bases** were left out at first, as their strides cannot be proved. A stretch now takes the value that the checked loop saw last,
+and tests at each access that it still holds: see [partitions](sections-partitions.md).

@@ -55,3 +55,5 @@ The waiting is mostly gone, and the job is bound by instructions. On the EPYC a 
 the real loops, 30 in the sort and 50 in the kernel and checksums. The scout computes each key's hash three times, the
 third only to learn that 98% of rows are finished. Remembering an iteration's state between rounds, instead of replaying
 it, is the next design; the study's hand-written probe did that, and took 143-164 ns a row.
+
+That became [the fourth design](sections-suspended-scouts.md).

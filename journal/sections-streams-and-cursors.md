@@ -18,7 +18,7 @@ hand each thread a long contiguous range, where we had expected interleaved chun
 | A processor prefetch 64 bytes ahead of each append | In a loop of its own with 1,024 cursors, ns a store with / without / plain memory: Xeon 3.2 / 11.2 / 7.0, EPYC 3.7 / 5.0 / 2.2. |
 | A scout that only prefetches a resident array, 64 iterations at a time | Cost pagerank 13-18% of its time for nothing, since a burst of prefetches blocks and the loop then runs alone. It helps atomic updates. So both ways are timed as the loop runs, and loads get an inline prefetch instead. |
 
-**Not understood.** pagerank's partitioning loop costs about the same as the stock one on the Xeon (4.8 against 4.4 CPU
+**Not understood at the time** ([it is now](sections-partitions.md)). pagerank's partitioning loop costs about the same as the stock one on the Xeon (4.8 against 4.4 CPU
 seconds), but 16 ns an edge on the EPYC, where the same instructions alone take 3.7 ns. Two thirds of the samples are on
 the table's load and the prefetch. We suspected disabled store bypass, lenders polling on sibling threads, the prefetch
 itself, and evenly spaced cursors sharing cache sets in the table. Tests of the first two showed nothing; without the

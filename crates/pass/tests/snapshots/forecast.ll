@@ -296,6 +296,7 @@ next:
 begin:
   %14 = add i64 %.010, 1
   %15 = call i32 @farside.scout.order(i64 %.010)
+  store i16 -1, ptr %6, align 2
   %16 = getelementptr i64, ptr %1, i64 %.012
   %17 = freeze ptr %16
   %18 = call ptr @farside.peek(ptr %frame, ptr %17, i32 %15)

@@ -117,7 +117,7 @@ stop:
   call void @farside.scout.return(ptr %scout, i32 %.043)
   ret void
 next:
-  %.044 = phi i64 [ %39, %edge16 ], [ %67, %edge22 ], [ %3, %entry ]
+  %.044 = phi i64 [ %39, %edge16 ], [ %66, %edge22 ], [ %3, %entry ]
   %.1 = phi i32 [ %16, %edge16 ], [ %16, %edge22 ], [ %11, %entry ]
   %.042 = phi i64 [ %15, %edge16 ], [ %15, %edge22 ], [ %10, %entry ]
   %14 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.042)
@@ -125,6 +125,8 @@ next:
 begin:
   %15 = add i64 %.042, 1
   %16 = call i32 @farside.scout.order(i64 %.042)
+  store i16 -1, ptr %8, align 2
+  store i16 -1, ptr %9, align 2
   %17 = getelementptr i64, ptr %1, i64 %.044
   %18 = freeze ptr %17
   %19 = call ptr @farside.peek(ptr %frame, ptr %18, i32 %16)
@@ -167,22 +169,22 @@ run3:
   %41 = freeze i1 %40
   br i1 %41, label %edge16, label %end, !prof !1
 suspend:
-  %42 = call ptr @farside.scout.suspend(ptr %scout, i64 40)
+  %42 = call ptr @farside.scout.suspend(ptr %scout, i64 32)
   %43 = icmp eq ptr %42, null
   br i1 %43, label %stop, label %save
 save:
   store i16 0, ptr %42, align 2
-  %44 = getelementptr i8, ptr %42, i64 16
+  %44 = getelementptr i8, ptr %42, i64 8
   %45 = load i16, ptr %8, align 2
   store i16 %45, ptr %44, align 1
-  %46 = getelementptr i8, ptr %42, i64 18
+  %46 = getelementptr i8, ptr %42, i64 10
   %47 = load i16, ptr %9, align 2
   store i16 %47, ptr %46, align 1
-  %48 = getelementptr i8, ptr %42, i64 20
+  %48 = getelementptr i8, ptr %42, i64 12
   store i32 %16, ptr %48, align 1
-  %49 = getelementptr i8, ptr %42, i64 24
+  %49 = getelementptr i8, ptr %42, i64 16
   store i64 %23, ptr %49, align 1
-  %50 = getelementptr i8, ptr %42, i64 32
+  %50 = getelementptr i8, ptr %42, i64 24
   store ptr %.047, ptr %50, align 1
   br label %edge18
 edge9:
@@ -193,7 +195,7 @@ edge9:
   %55 = icmp eq ptr %54, null
   br i1 %55, label %suspend11, label %found13
 suspend11:
-  %56 = call ptr @farside.scout.suspend(ptr %scout, i64 40)
+  %56 = call ptr @farside.scout.suspend(ptr %scout, i64 32)
   %57 = icmp eq ptr %56, null
   br i1 %57, label %stop, label %save12
 save12:
@@ -210,22 +212,20 @@ save12:
   store i64 %23, ptr %63, align 1
   %64 = getelementptr i8, ptr %56, i64 24
   store ptr %33, ptr %64, align 1
-  %65 = getelementptr i8, ptr %56, i64 32
-  store ptr %51, ptr %65, align 1
   br label %edge18
 edge15:
-  %66 = call i1 @farside.scout.fuel(ptr %scout)
-  br i1 %66, label %run1, label %stop
+  %65 = call i1 @farside.scout.fuel(ptr %scout)
+  br i1 %65, label %run1, label %stop
 end:
   call void @farside.scout.end(ptr %scout, i32 %16)
   br label %edge16
 edge16:
   br label %next
 edge18:
-  %67 = add i64 %.044, 1
-  %68 = icmp ult i64 %67, %5
-  %69 = freeze i1 %68
-  br i1 %69, label %edge22, label %end20, !prof !1
+  %66 = add i64 %.044, 1
+  %67 = icmp ult i64 %66, %5
+  %68 = freeze i1 %67
+  br i1 %68, label %edge22, label %end20, !prof !1
 end20:
   call void @farside.scout.end(ptr %scout, i32 %16)
   br label %edge22
@@ -233,30 +233,30 @@ edge22:
   br label %next
 dispatch:
   %.2 = phi i32 [ %11, %entry ], [ %.4, %save29 ], [ %.3, %rest25 ], [ %.5, %save35 ]
-  %.0 = phi ptr [ %12, %entry ], [ %106, %save29 ], [ %106, %rest25 ], [ %106, %save35 ]
-  %70 = call i1 @farside.scout.may_resume(ptr %scout, ptr %.0)
-  br i1 %70, label %resume, label %pause39
+  %.0 = phi ptr [ %12, %entry ], [ %104, %save29 ], [ %104, %rest25 ], [ %104, %save35 ]
+  %69 = call i1 @farside.scout.may_resume(ptr %scout, ptr %.0)
+  br i1 %69, label %resume, label %pause39
 retry:
-  %.148 = phi ptr [ %117, %restore ], [ %.049, %edge38 ]
-  %.045 = phi i64 [ %115, %restore ], [ %.146, %edge38 ]
-  %.4 = phi i32 [ %113, %restore ], [ %.5, %edge38 ]
-  %71 = getelementptr i8, ptr %frame, i64 128
-  %72 = freeze ptr %.148
-  %73 = call ptr @farside.peek_gather(ptr %71, ptr %72, i32 %.4, i64 0, ptr %8)
-  %74 = icmp eq ptr %73, null
-  br i1 %74, label %suspend28, label %found30
+  %.148 = phi ptr [ %115, %restore ], [ %.049, %edge38 ]
+  %.045 = phi i64 [ %113, %restore ], [ %.146, %edge38 ]
+  %.4 = phi i32 [ %111, %restore ], [ %.5, %edge38 ]
+  %70 = getelementptr i8, ptr %frame, i64 128
+  %71 = freeze ptr %.148
+  %72 = call ptr @farside.peek_gather(ptr %70, ptr %71, i32 %.4, i64 0, ptr %8)
+  %73 = icmp eq ptr %72, null
+  br i1 %73, label %suspend28, label %found30
 found30:
-  %75 = load ptr, ptr %73, align 1
-  %76 = icmp eq ptr %75, null
-  %77 = freeze i1 %76
-  br i1 %77, label %rest25, label %edge32
+  %74 = load ptr, ptr %72, align 1
+  %75 = icmp eq ptr %74, null
+  %76 = freeze i1 %75
+  br i1 %76, label %rest25, label %edge32
 retry33:
-  %.050 = phi ptr [ %94, %edge32 ], [ %129, %restore40 ]
-  %.049 = phi ptr [ %75, %edge32 ], [ %127, %restore40 ]
-  %.146 = phi i64 [ %.045, %edge32 ], [ %125, %restore40 ]
-  %.5 = phi i32 [ %.4, %edge32 ], [ %123, %restore40 ]
+  %.049 = phi ptr [ %74, %edge32 ], [ %125, %restore40 ]
+  %.146 = phi i64 [ %.045, %edge32 ], [ %123, %restore40 ]
+  %.5 = phi i32 [ %.4, %edge32 ], [ %121, %restore40 ]
+  %77 = getelementptr i8, ptr %.049, i64 8
   %78 = getelementptr i8, ptr %frame, i64 256
-  %79 = freeze ptr %.050
+  %79 = freeze ptr %77
   %80 = call ptr @farside.peek_gather(ptr %78, ptr %79, i32 %.5, i64 0, ptr %9)
   %81 = icmp eq ptr %80, null
   br i1 %81, label %suspend34, label %found36
@@ -269,56 +269,53 @@ rest25:
   %.3 = phi i32 [ %.4, %found30 ], [ %.5, %found36 ]
   br label %dispatch
 suspend28:
-  %85 = call ptr @farside.scout.suspend(ptr %scout, i64 40)
+  %85 = call ptr @farside.scout.suspend(ptr %scout, i64 32)
   %86 = icmp eq ptr %85, null
   br i1 %86, label %stop, label %save29
 save29:
   store i16 0, ptr %85, align 2
-  %87 = getelementptr i8, ptr %85, i64 16
+  %87 = getelementptr i8, ptr %85, i64 8
   %88 = load i16, ptr %8, align 2
   store i16 %88, ptr %87, align 1
-  %89 = getelementptr i8, ptr %85, i64 18
+  %89 = getelementptr i8, ptr %85, i64 10
   %90 = load i16, ptr %9, align 2
   store i16 %90, ptr %89, align 1
-  %91 = getelementptr i8, ptr %85, i64 20
+  %91 = getelementptr i8, ptr %85, i64 12
   store i32 %.4, ptr %91, align 1
-  %92 = getelementptr i8, ptr %85, i64 24
+  %92 = getelementptr i8, ptr %85, i64 16
   store i64 %.045, ptr %92, align 1
-  %93 = getelementptr i8, ptr %85, i64 32
+  %93 = getelementptr i8, ptr %85, i64 24
   store ptr %.148, ptr %93, align 1
   br label %dispatch
 edge32:
-  %94 = getelementptr i8, ptr %75, i64 8
   br label %retry33
 suspend34:
-  %95 = call ptr @farside.scout.suspend(ptr %scout, i64 40)
-  %96 = icmp eq ptr %95, null
-  br i1 %96, label %stop, label %save35
+  %94 = call ptr @farside.scout.suspend(ptr %scout, i64 32)
+  %95 = icmp eq ptr %94, null
+  br i1 %95, label %stop, label %save35
 save35:
-  store i16 1, ptr %95, align 2
-  %97 = getelementptr i8, ptr %95, i64 8
-  %98 = load i16, ptr %8, align 2
-  store i16 %98, ptr %97, align 1
-  %99 = getelementptr i8, ptr %95, i64 10
-  %100 = load i16, ptr %9, align 2
-  store i16 %100, ptr %99, align 1
-  %101 = getelementptr i8, ptr %95, i64 12
-  store i32 %.5, ptr %101, align 1
-  %102 = getelementptr i8, ptr %95, i64 16
-  store i64 %.146, ptr %102, align 1
-  %103 = getelementptr i8, ptr %95, i64 24
-  store ptr %.049, ptr %103, align 1
-  %104 = getelementptr i8, ptr %95, i64 32
-  store ptr %.050, ptr %104, align 1
+  store i16 1, ptr %94, align 2
+  %96 = getelementptr i8, ptr %94, i64 8
+  %97 = load i16, ptr %8, align 2
+  store i16 %97, ptr %96, align 1
+  %98 = getelementptr i8, ptr %94, i64 10
+  %99 = load i16, ptr %9, align 2
+  store i16 %99, ptr %98, align 1
+  %100 = getelementptr i8, ptr %94, i64 12
+  store i32 %.5, ptr %100, align 1
+  %101 = getelementptr i8, ptr %94, i64 16
+  store i64 %.146, ptr %101, align 1
+  %102 = getelementptr i8, ptr %94, i64 24
+  store ptr %.049, ptr %102, align 1
   br label %dispatch
 edge38:
-  %105 = call i1 @farside.scout.fuel(ptr %scout)
-  br i1 %105, label %retry, label %stop
+  %103 = call i1 @farside.scout.fuel(ptr %scout)
+  br i1 %103, label %retry, label %stop
 resume:
-  %106 = getelementptr i8, ptr %.0, i64 40
-  call void @farside.scout.prefetch_records(ptr %.0, i64 40)
-  %107 = load i16, ptr %.0, align 2
-  switch i16 %107, label %stop [
+  %104 = getelementptr i8, ptr %.0, i64 32
+  call void @farside.scout.prefetch_records(ptr %.0, i64 32)
+  %105 = load i16, ptr %.0, align 2
+  switch i16 %105, label %stop [
     i16 0, label %restore
     i16 1, label %restore40
   ]
@@ -326,33 +323,31 @@ pause39:
   call void @farside.scout.pause(ptr %scout)
   br label %stop
 restore:
-  %108 = getelementptr i8, ptr %.0, i64 16
+  %106 = getelementptr i8, ptr %.0, i64 8
+  %107 = load i16, ptr %106, align 1
+  store i16 %107, ptr %8, align 2
+  %108 = getelementptr i8, ptr %.0, i64 10
   %109 = load i16, ptr %108, align 1
-  store i16 %109, ptr %8, align 2
-  %110 = getelementptr i8, ptr %.0, i64 18
-  %111 = load i16, ptr %110, align 1
-  store i16 %111, ptr %9, align 2
-  %112 = getelementptr i8, ptr %.0, i64 20
-  %113 = load i32, ptr %112, align 1
+  store i16 %109, ptr %9, align 2
+  %110 = getelementptr i8, ptr %.0, i64 12
+  %111 = load i32, ptr %110, align 1
+  %112 = getelementptr i8, ptr %.0, i64 16
+  %113 = load i64, ptr %112, align 1
   %114 = getelementptr i8, ptr %.0, i64 24
-  %115 = load i64, ptr %114, align 1
-  %116 = getelementptr i8, ptr %.0, i64 32
-  %117 = load ptr, ptr %116, align 1
+  %115 = load ptr, ptr %114, align 1
   br label %retry
 restore40:
-  %118 = getelementptr i8, ptr %.0, i64 8
+  %116 = getelementptr i8, ptr %.0, i64 8
+  %117 = load i16, ptr %116, align 1
+  store i16 %117, ptr %8, align 2
+  %118 = getelementptr i8, ptr %.0, i64 10
   %119 = load i16, ptr %118, align 1
-  store i16 %119, ptr %8, align 2
-  %120 = getelementptr i8, ptr %.0, i64 10
-  %121 = load i16, ptr %120, align 1
-  store i16 %121, ptr %9, align 2
-  %122 = getelementptr i8, ptr %.0, i64 12
-  %123 = load i32, ptr %122, align 1
-  %124 = getelementptr i8, ptr %.0, i64 16
-  %125 = load i64, ptr %124, align 1
-  %126 = getelementptr i8, ptr %.0, i64 24
-  %127 = load ptr, ptr %126, align 1
-  %128 = getelementptr i8, ptr %.0, i64 32
-  %129 = load ptr, ptr %128, align 1
+  store i16 %119, ptr %9, align 2
+  %120 = getelementptr i8, ptr %.0, i64 12
+  %121 = load i32, ptr %120, align 1
+  %122 = getelementptr i8, ptr %.0, i64 16
+  %123 = load i64, ptr %122, align 1
+  %124 = getelementptr i8, ptr %.0, i64 24
+  %125 = load ptr, ptr %124, align 1
   br label %retry33
 }

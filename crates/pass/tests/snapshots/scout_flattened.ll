@@ -130,6 +130,8 @@ next:
 begin:
   %19 = add i64 %.033, 1
   %20 = call i32 @farside.scout.order(i64 %.033)
+  store i16 -1, ptr %4, align 2
+  store i16 -1, ptr %11, align 2
   %21 = getelementptr i64, ptr %6, i64 %.039
   %22 = getelementptr i8, ptr %frame, i64 128
   %23 = freeze ptr %21

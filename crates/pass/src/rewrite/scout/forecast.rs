@@ -7,27 +7,12 @@
 //!
 //! The second loop keeps its own scout, which only finds its lines already there. A wrong link wastes some bytes.
 
-use super::route::Route;
+use super::route::{Forecast, Origin, Route};
 use crate::analysis::{access::Access, address::Linear, induction, loops::Loops};
 use crate::ir::{Unit, Value};
 use crate::rewrite::checks::Layout;
 use farside_abi::Kind;
 use std::collections::HashSet;
-
-/// A line that the first loop's scout asks for: the stored value times `scale`, from an origin that is in the window.
-pub struct Forecast {
-    pub store: Value,
-    pub scale: i64,
-    pub check: usize,
-}
-
-/// Where the second loop's scout leaves that origin, which is `target`'s address for an `index` of zero.
-pub struct Origin {
-    pub target: Access,
-    pub index: Value,
-    pub scale: i64,
-    pub check: usize,
-}
 
 /// Links the routes of a nest, and gives each forecast a window.
 pub fn link(loops: &Loops, routes: &mut [Route], layout: &mut Layout) {

@@ -3,7 +3,6 @@
 //! The loop's own state must not depend on gathered values, or there would be nothing to run ahead with; and one
 //! entry must bring enough accesses to fill a request. The innermost loop that has both is the cheapest to replay.
 
-use super::forecast::{Forecast, Origin};
 use super::lag::Lag;
 use super::lists::List;
 use super::region::Region;
@@ -31,6 +30,21 @@ pub struct Route<'a> {
     /// What it forecasts for later loops, and what it tells earlier ones for their forecasts.
     pub forecasts: Vec<Forecast>,
     pub origins: Vec<Origin>,
+}
+
+/// A line that a scout asks for on behalf of a later loop: the stored value times `scale`, from an origin that is in the window.
+pub struct Forecast {
+    pub store: Value,
+    pub scale: i64,
+    pub check: usize,
+}
+
+/// Where the later loop's scout leaves that origin, which is `target`'s address for an `index` of zero.
+pub struct Origin {
+    pub target: Access,
+    pub index: Value,
+    pub scale: i64,
+    pub check: usize,
 }
 
 impl<'a> Route<'a> {

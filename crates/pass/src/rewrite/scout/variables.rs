@@ -7,10 +7,9 @@
 //! given out, for that may be stale when a suspended iteration resumes.
 
 use super::fixed::Cell;
-use super::forecast::{Forecast, Origin};
 use super::lists::List;
 use super::region::{Region, is_comparison};
-use super::route::reads;
+use super::route::{Forecast, Origin, reads};
 use super::slice::Slice;
 use crate::analysis::access::Access;
 use crate::ir::{Block, Builder, Function, Opcode, Predicate, Type, Value};

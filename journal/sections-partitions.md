@@ -1,0 +1,30 @@
+# A thousand cursors: why the same instructions took four times as long
+
+**Problem.** `pagerank`'s partitioning loop took 16 ns an edge on the EPYC, 5.3 all-local, and 3.7 when we timed what we took
+to be the same instructions alone. [Four explanations had failed](sections-streams-and-cursors.md).
+
+They were not the same instructions. The model kept its window in registers; the real loop reloaded it, and five of OpenMP's
+captured variables, at each edge: 70 instructions and over 20 loads. Each append misses twice, in the table and in its line, and
+the processor overlaps those misses only over as many iterations as it can hold. In ns a store, with 1,024 cursors:
+
+| Model | EPYC | Xeon |
+|---|---|---|
+| Plain memory | 2.4-3.4 | 7.1 |
+| Table and buffers, window in registers | 3.5 | 3.7 |
+| The same with 7 more loads, all hits | 7.2 | 3.9 |
+| With about 15 more | 10.1 | 7.4 |
+| With 7 more, but logging the store, and dealing the log out in a loop of its own | 5.3 | 5.2 |
+
+**First design: a shorter loop** (d6ccbb0). [Stretches](pass-stretches.md) learnt to rely on a reloaded base, by testing that it
+is the same, and to keep windows in registers. That left 50 instructions, as the registers ran out, and 14 ns. A prefetch of the
+input gained nothing, and was removed. The rest stays, as it gives stretches to many other loops.
+
+**Second design: a log** (kept). The program's loop, however long, appends address and value to 8 KiB that stay in the first
+cache. The runtime deals them out in a loop of a dozen instructions. Both together take 9 ns an edge, and the build phase went
+from 5.6-6.0 s before either design, by 4.3-4.9 s, to 3.6-4.3 s (all-local 1.2-1.4 s). Scatters now use the same inline log;
+they had called the runtime for each store.
+
+Lines of 32 KiB would halve the requests, but a thousand of them do not fit a thread's share at 8%.
+
+**The rank loop is at its floor.** A bare sum over the same 64 MB and the same skew takes 5.0 to 5.5 ns an element on the EPYC
+with any prefetch from 24 to 128 ahead, and 6.3 to 9.3 without. The job's loop takes 5.3.
