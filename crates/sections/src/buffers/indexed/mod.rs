@@ -251,6 +251,11 @@ impl Buffers for Indexed {
     fn begin_window(&mut self, iterations: usize) {
         self.commit();
         let last = std::mem::replace(&mut self.window, Demand { iterations, ..Demand::default() });
+        if self.shelf.has_lost_a_line(self.job.cache) {
+            self.shelf.drain();
+            self.shelf.empty();
+            self.open_windows();
+        }
         let expected = last.room * iterations / last.iterations.max(1);
         self.make_room(if last.overflowed { self.shelf.capacity + 1 } else { expected * 3 / 2 + 2 * SPARE_LINES });
     }

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use farside_abi::{INDEX_FACTOR, IndexHead, Traced};
+use farside_abi::{INDEX_FACTOR, IndexHead, LINE_BYTES, Traced};
+use farside_cache::{Cache, Home};
+use rustc_hash::FxHashSet;
 
 use crate::buffers::lines::Lines;
 use crate::buffers::loan::Loan;
@@ -30,6 +32,8 @@ pub(super) struct Shelf {
     len: usize,
     /// For each of its lines: the entry.
     taken: *mut [u32],
+    /// The numbers of the whole lines in which it has lines that are used in place.
+    in_place: FxHashSet<usize>,
     pub lines: Lines,
     /// Last, so that it outlives the requests.
     _memory: Loan,
@@ -57,6 +61,7 @@ impl Shelf {
             entries: span(start + size_of::<IndexHead>(), entry_count),
             list: span(start + list, capacity),
             len: 0,
+            in_place: FxHashSet::default(),
             taken: span(start + taken, capacity),
             // SAFETY: each part has its own bytes of `memory`, which is zeroed, and dropped last.
             lines: unsafe { Lines::new(job, start + lines, capacity, line_bytes, stores, tally)? },
@@ -123,6 +128,11 @@ impl Shelf {
         Some(self.entries()[entry].place).filter(|&place| place != VACANT.place)
     }
 
+    /// Whether a line that is used in place has left, so that each use would fault.
+    pub fn has_lost_a_line(&self, cache: &Cache) -> bool {
+        self.in_place.iter().any(|number| cache.home(number * LINE_BYTES) != Home::Mapped)
+    }
+
     /// Starts to write the marked bytes home. If there are any, it returns true and the shelf must be emptied.
     pub fn drain(&mut self) -> bool {
         // SAFETY: the shelf owns it.
@@ -140,6 +150,7 @@ impl Shelf {
             entries.fill(VACANT);
         }
         self.len = 0;
+        self.in_place.clear();
         self.begin_round();
     }
 
@@ -210,6 +221,8 @@ impl Shelf {
         }
         let entries = self.entries();
         notes[..count].iter().zip(taken).for_each(|(want, entry)| entries[*entry as usize] = *want);
+        let in_place = notes[..count].iter().filter(|want| want.place == want.line);
+        self.in_place.extend(in_place.map(|want| want.line / LINE_BYTES));
         self.len += count;
         self.begin_round();
         !notes.is_empty()
