@@ -49,10 +49,14 @@ One line each: what, how it was found, and the subject of the commit that mended
 - A local etcd counted as started once any etcd answered on its port, so two clusters that start together could share one. Found by reading, after `synced_data_survives_a_kill…` lost its etcd in the second in which four other tests ended; that this was the cause is inferred, not reproduced. The test is unchanged. "Give each local etcd a loopback address of its own"
 - The torture test's lenders had room for 345 MiB, and `libc_strings` holds 312 to 318 MiB before its arenas' reserves, so an allocation was rightly refused in 1 run of 16. The lenders are larger now; the cases, the cap and the assertions are the same. Found by `make test`. "Give the torture cases lenders that hold them"
 - **Open.** After one end-to-end test fails with `RUST_BACKTRACE=1`, others of its file may be reported as over the cap. Probably the backtrace grows the test process, whose size its children inherit as their peak. It cannot hide a failure.
-- **Open.** `polars_join`'s join phase, at 1 GiB and 8% local, went from about 6 s to 75 s somewhere between the hashed gathers and db11194. It was not measured again after the mends to residents and to gathers in place. Found while running it.
+- `polars_join`'s join phase, at 1 GiB and 8% local, once took 75 s instead of about 6 s. Found while running it. Its scouts do foresee the inserts (2,214 misses in 12 s); the time was waiting for short windows, on cores where a round trip took ten times its due. With indexed gathers, at real-time priority, it takes 4.0 s. The two causes were not separated.
 - About one generated program in a thousand passed the fuzzer's time limit under a random plan. In seed 106030 a tile fetched 111 GB, and behind that a scout faulted for minutes, past its loop's end. "Make a tile pay for its lines with the pages that it uses", and "Stop a scout that keeps faulting"
 - **Open.** Under TLS, a thread with less than about 48 KiB of free stack can overflow it when it opens a connection. Found by running [the handshake](transport-tls.md) on ever smaller stacks.
 - Long names made the report wider than the window. Found by `report.rs`, in Chromium. "Test the report in a browser, and make it say what stands out; test the refusal of another version"
 - `farside report` made an empty page of any JSON object. Found by feeding each command wrong input. "Say what TLS defends; refuse other JSON as statistics, and a count of zero in plain words"
 - `a_prefetch_that_a_drain_has_overtaken_is_dropped` once missed its planted bug. Found by `make soak`. It now has five times the rounds, and waits for the late reply in half of them. "Make sure that the overtaken prefetch has arrived before its line is read"
 - A stretch that guessed a null base took a vacant cursor for its own, and wrote to a read-only table. Found by the tuned `rollup`, before it was merged. "Never take a vacant cursor for one at a null address"
+- Threads that slept through a phase kept their buffers, 40 of 84 MiB, so the next phase's sections got none and thrashed. Found by `order_totals`. "Take back the buffers of threads that sleep through the next phase".
+- Rows that rose in steps of kilobytes were planned as a stream, which fetched 122 GB for a column of 0.2 GB. Found by `radix_join` and `filter_sort`. "Index the records of a search, and gather rows that rise but lie far apart".
+- Tuned at `--mb 25`, `join` took its batches' buffers for a far site. Found by running it at forty times that size. "Take a batch's buffers for temporaries, however few batches the profiled input has".
+- The copy that a call gets of a gathered range was also given to a cursor's fill, whose stores would have been lost. Found by the snapshot `fill.ll`; sixteen generated programs did not notice. "Copy out only the ranges of a gather, not those of a fill".

@@ -26,6 +26,8 @@ else that its addresses depend on changes between entries.
 | `bfs`, `mutual_friends` | Each element of a short list was a line of its own. | A read-only gather that walks on from its random address uses aligned lines. |
 | a probe of `std::unordered_map` that pushes its matches | The load of the row is repeated on the vector's growth path, and which copy runs depends on the count of matches. | State that depends on gathered values is unknown, and a branch on it is guessed. |
 | a search from a `std::queue` | The queue's position is stored, and reloaded after a loop that depends on gathered values. | A load after its cell's only store takes that store's value. |
+| `order_totals`, a table that grows in its loop | The rehash holds many of the accesses, so the guess took that path. And the table's address depends on gathered values, though only through its count. | An inner loop that is seldom entered is a rare path; ties go to the way with fewer rare paths ahead; and only state that gathered values decide directly is unknown. |
+| `multi_join`, a `flat_map` that is pulled | Each iteration follows one chain and then gathers the next one's head, so the loop's state waits. | `scout/lag.rs`: the scout's iterations begin where the next head is sought. 1.3 million misses in 18 s became a few hundred in all. |
 
 **What a scout cannot do.** It calls nothing, so a hash computed in a shared library (`std::hash<std::string>`) hides the address. It
 cannot run ahead of a linked list. And it does not help a loop that takes a lock, or calls `realloc`, for each random update: the store must
