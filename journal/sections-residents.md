@@ -26,3 +26,10 @@ gathered. The evidence for this second mend is thin: `join` at 1 GiB in 82 MiB f
 without it, and up to 0.02 GB in four with it.
 
 The lesson of the last is general. A fallback that *adapts* must not be able to undo the decision that sent work to it.
+
+## Tried and removed: keeping what is swept again and again (4bba4b1)
+
+`pagerank` leaves 200 MB of its budget unused while it sweeps its ranks twenty times. So a stream or cursor that met the same object
+again could bid for room that nobody else wanted. The ranks did become resident, and 0.5 GB less was fetched, of 22.6. But two pairs
+of runs on the EPYC took 10.25 and 9.56 s with it, and 9.94 and 9.53 s without: reading them from local memory costs nearly what
+receiving them does.

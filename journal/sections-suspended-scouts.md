@@ -30,7 +30,8 @@ pointer, 16 bytes, which took the real loop's look-up from 32 instructions to 12
 its time did not move. A record had 96 bytes, and a window of them does not fit any private cache; beyond its L2 that machine
 moves 5 to 10 GB/s a core. We count about 1,250 bytes of traffic a row. What helped a little: prefetching the records;
 overwriting those just read; recomputing a field's address and a splatted vector instead of saving them (104 bytes to 80); and
-leaving a few stragglers in a list beside the trace, where merging them had moved every entry.
+leaving a few stragglers in a list beside the trace, where merging them had moved every entry (5% of the Xeon's samples
+for 1%; no difference on the EPYC).
 
 **Wrong guess: that short windows would therefore win.** Timed in turn within one run, so that noise cancels, in ns a row:
 
@@ -41,8 +42,9 @@ leaving a few stragglers in a list beside the trace, where merging them had move
 
 A window has a fixed cost of about 0.7 ms: seven rounds, the last four of them for a few hundred rows, came to 23 sends and 72
 requests. So an object whose gathers follow from each other is striped over two pairs for each four cores, in slabs of up to
-128 MiB; its arena had grown into about 140 slabs, by our count. The length is found by timing, as the best one must depend on
-the network and on the cache, though we have not yet met a machine that prefers a short one.
+128 MiB; its arena had grown into about 140 slabs, by our count. Windows have 32 Ki iterations, if the budget allows. We built a loop that finds the
+best length by timing (22a1216), and removed it: no machine preferred a short one, and its trials cost time (a probe of 8.3 and
+9.1 s, against 8.1 s).
 
 **Mapping buffers cost 10 of 60 CPU seconds** on the Xeon: 10,814 loans in a run, as windows grew back after each of rayon's
 splits. Returned buffers are now kept for a quarter of a second, and that fell to 0.4 s. On the EPYC the same change gained nothing

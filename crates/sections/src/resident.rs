@@ -14,8 +14,6 @@ use crate::tally::Tally;
 /// The rest of the budget is for buffers, tiles and the fallback. An object that could be gathered instead gains too
 /// little by staying to be worth squeezing them.
 const RESIDENT_PERCENT: usize = 55;
-/// The same, for one that is only swept. It takes room that nobody else wants, and gives it back at once.
-const SWEPT_PERCENT: usize = 78;
 /// The same, for an object whose loop would otherwise fault on nearly every access.
 const NEEDY_PERCENT: usize = 86;
 /// Residents and buffers together. Beyond that the cache would evict resident lines, each of which faults in whole.
@@ -34,18 +32,8 @@ const DENSER: f32 = 2.0;
 pub(crate) struct Bid {
     /// Accesses for each byte.
     pub density: f32,
-    pub need: Need,
-}
-
-/// What a section would do without, from the least cost to the greatest.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Need {
-    /// It sweeps the object again and again, and would move it each time.
-    Sweeps,
-    /// It would gather or scatter.
-    Buffers,
-    /// It cannot buffer, so it would fault on nearly every access.
-    Faults,
+    /// The section cannot buffer, so it would fault on nearly every access.
+    pub needy: bool,
 }
 
 /// One object's stay.
@@ -74,7 +62,7 @@ impl Stay {
 
     /// Whether the object is still small enough to be resident, if it were the only one.
     pub fn fits(&self, cache: &Cache) -> bool {
-        self.object.committed_bytes() <= room_bytes(cache, self.bid.need)
+        self.object.committed_bytes() <= room_bytes(cache, self.bid.needy)
     }
 
     fn bytes(&self) -> usize {
@@ -90,14 +78,11 @@ impl Stay {
         let idle_ms = self.idle_ms(now);
         // On a slow machine, a loop that is using it may not have renewed it for a while. Its frame holds it, though.
         let is_stale = idle_ms > if Arc::strong_count(self) > 1 { FORGOTTEN_MS } else { STALE_MS };
-        let is_denser = bid.density > DENSER * self.bid.density;
-        match (bid.need, self.bid.need) {
-            // Loops that sweep take turns with others, whose objects are idle meanwhile.
-            (Need::Sweeps, need) => need == Need::Sweeps && is_denser,
-            (Need::Faults, Need::Faults) => idle_ms > STALE_FOR_NEEDY_MS,
-            (Need::Faults, _) | (_, Need::Sweeps) => true,
-            (Need::Buffers, Need::Faults) => is_stale,
-            (Need::Buffers, Need::Buffers) => is_stale || is_denser,
+        match (bid.needy, self.bid.needy) {
+            (true, false) => true,
+            (true, true) => idle_ms > STALE_FOR_NEEDY_MS,
+            (false, true) => is_stale,
+            (false, false) => is_stale || bid.density > DENSER * self.bid.density,
         }
     }
 }
@@ -123,10 +108,10 @@ impl Residents {
             stay.ended.store(!lasts, Relaxed);
             lasts
         });
-        stays.sort_by_cached_key(|stay| (stay.bid.need, stay.used_ms.load(Relaxed)));
+        stays.sort_by_cached_key(|stay| (stay.bid.needy, stay.used_ms.load(Relaxed)));
         while let Some(first) = stays.first()
             && stays.iter().map(|stay| stay.bytes()).sum::<usize>()
-                > room_bytes(cache, first.bid.need).min(unborrowed_bytes(cache))
+                > room_bytes(cache, first.bid.needy).min(unborrowed_bytes(cache))
         {
             stays.remove(0).end(cache);
         }
@@ -134,7 +119,7 @@ impl Residents {
 
     /// The object's stay, if it has one or `bid` wins it one.
     pub fn admit(&self, cache: &Cache, object: Object, bid: Option<Bid>, now: Duration) -> Option<Arc<Stay>> {
-        if !object.is_kept() && bid.is_none_or(|bid| object.committed_bytes() > room_bytes(cache, bid.need)) {
+        if !object.is_kept() && bid.is_none_or(|bid| object.committed_bytes() > room_bytes(cache, bid.needy)) {
             return None;
         }
         let mut stays = self.0.lock();
@@ -144,16 +129,12 @@ impl Residents {
             return Some(Arc::clone(stay));
         }
 
-        let bid = bid.unwrap_or(Bid { density: object.density(), need: Need::Buffers });
+        let bid = bid.unwrap_or(Bid { density: object.density(), needy: false });
         let bytes = |stay: &Arc<Stay>| stay.bytes();
         let staying_bytes: usize = stays.iter().filter(|stay| !stay.yields_to(bid, now)).map(bytes).sum();
         // Buffers come and go, and an object that only just fitted beside them would have to be fetched again and again.
-        let beside_buffers = match bid.need {
-            Need::Sweeps => unborrowed_bytes(cache) / 8 * 7,
-            Need::Buffers => unborrowed_bytes(cache) / 3 * 2,
-            Need::Faults => unborrowed_bytes(cache),
-        };
-        let room_bytes = room_bytes(cache, bid.need).min(beside_buffers);
+        let beside_buffers = if bid.needy { unborrowed_bytes(cache) } else { unborrowed_bytes(cache) / 3 * 2 };
+        let room_bytes = room_bytes(cache, bid.needy).min(beside_buffers);
         let Some(spare_bytes) =
             room_bytes.checked_sub(object.committed_bytes()).filter(|&spare| staying_bytes <= spare)
         else {
@@ -161,7 +142,7 @@ impl Residents {
             return None;
         };
         // Other threads renew stays meanwhile, and a sort may panic if its keys change.
-        stays.sort_by_cached_key(|stay| (stay.bid.need != Need::Sweeps, stay.used_ms.load(Relaxed)));
+        stays.sort_by_cached_key(|stay| stay.used_ms.load(Relaxed));
         while stays.iter().map(bytes).sum::<usize>() > spare_bytes {
             let leaving = stays.iter().position(|stay| stay.yields_to(bid, now))?;
             stays.remove(leaving).end(cache);
@@ -199,13 +180,8 @@ pub(crate) fn load(cache: &Cache, object: Object, intent: Intent, tally: &Tally)
     fetched
 }
 
-fn room_bytes(cache: &Cache, need: Need) -> usize {
-    let percent = match need {
-        Need::Sweeps => SWEPT_PERCENT,
-        Need::Buffers => RESIDENT_PERCENT,
-        Need::Faults => NEEDY_PERCENT,
-    };
-    cache.budget_bytes() / 100 * percent
+fn room_bytes(cache: &Cache, needy: bool) -> usize {
+    cache.budget_bytes() / 100 * if needy { NEEDY_PERCENT } else { RESIDENT_PERCENT }
 }
 
 /// What buffers leave to residents.

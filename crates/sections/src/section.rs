@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use crate::buffers::{self, Buffers};
 use crate::job::Job;
 use crate::port::{Port, RowLimit, Side};
-use crate::resident::{self, Bid, Need, Stay};
+use crate::resident::{self, Bid, Stay};
 use crate::tally::Tally;
 use crate::tile::Tile;
 
@@ -43,8 +43,6 @@ pub(crate) struct Section {
     stays: Vec<Arc<Stay>>,
     /// How often it has fetched each resident, by the object's start.
     loads: FxHashMap<usize, u32>,
-    /// The object that it last met, with its version then.
-    last_swept: Option<(Object, u64)>,
     scrap: Vec<u8>,
 }
 
@@ -65,7 +63,6 @@ impl Section {
             tile: None,
             stays: Vec::new(),
             loads: FxHashMap::default(),
-            last_swept: None,
             scrap: Vec::new(),
         }
     }
@@ -121,10 +118,10 @@ impl Section {
         (self.buffers, self.unbuffered) = (None, true);
     }
 
-    /// Gives back all memory, and forgets most of what it has learnt. It has been cleared.
+    /// Gives back all memory, and forgets what it has learnt. It has been cleared.
     pub fn rest(&mut self) {
         self.ports.iter().for_each(|port| port.close());
-        *self = Self { last_swept: self.last_swept, ..Self::new(self.spec, std::mem::take(&mut self.ports)) };
+        *self = Self::new(self.spec, std::mem::take(&mut self.ports));
     }
 
     /// Whether nearly every access to an object that is not resident would wait for a lender. A gather that has turned
@@ -144,8 +141,7 @@ impl Section {
         }
         // A copy of a loop that hardly ran in the profile has a low density, but its object knows better.
         let density = self.spec.density.max(object.density());
-        let need = if self.is_needy() { Need::Faults } else { Need::Buffers };
-        let bid = if self.spec.density > 0.0 { Some(Bid { density, need }) } else { self.bid_for_sweep(object) };
+        let bid = (self.spec.density > 0.0).then_some(Bid { density, needy: self.is_needy() });
         let Some(stay) = job.residents.admit(job.cache, object, bid, job.now()) else { return false };
         let tally = Tally::named(self.spec, "resident");
         tally.set_line(object.committed_bytes());
@@ -155,17 +151,6 @@ impl Section {
         self.stays.retain(|old| old.range != stay.range);
         self.stays.push(stay);
         true
-    }
-
-    /// A sweep is likely to go over an object again if it has done so before.
-    fn bid_for_sweep(&mut self, object: Object) -> Option<Bid> {
-        /// One that changes between sweeps is written to two lenders as well.
-        const REWRITTEN_WORTH: f32 = 3.0;
-        let is_buffered = matches!(self.spec.kind, Kind::Stream | Kind::Cursor) && self.may_buffer();
-        let (last, version) = self.last_swept.replace((object, object.version())).filter(|_| is_buffered)?;
-        let is_again = last == object && Tally::of_buffers(self.spec).moved_bytes() > object.committed_bytes() / 2 * 3;
-        let density = if version == object.version() && !self.writes { 1.0 } else { REWRITTEN_WORTH };
-        is_again.then_some(Bid { density, need: Need::Sweeps })
     }
 
     /// Whether it has views that `renew` may close.

@@ -78,11 +78,6 @@ impl Tally {
         self.line_bytes.store(bytes as u64, Relaxed);
     }
 
-    /// What has been read and written, counting one copy.
-    pub fn moved_bytes(&self) -> usize {
-        usize::try_from(self.fetched_bytes.load(Relaxed) + self.written_bytes.load(Relaxed) / 2).unwrap_or(usize::MAX)
-    }
-
     pub fn fetched(&self, bytes: usize) {
         self.fetched_bytes.fetch_add(bytes as u64, Relaxed);
     }

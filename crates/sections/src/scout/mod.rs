@@ -1,7 +1,7 @@
 //! The runtime's side of scouts: how far they run, and what they may read.
 
 mod caution;
-mod length;
+
 mod pace;
 mod readable;
 mod walk;

@@ -9,8 +9,6 @@
 
 use std::time::Duration;
 
-use super::length::Length;
-
 const FIRST_ITERATIONS: usize = 256;
 const FEWEST_ITERATIONS: usize = 16;
 const MOST_ITERATIONS: usize = 32 << 10;
@@ -67,7 +65,6 @@ pub(crate) struct Pace {
     /// The credit at the last entry or miss.
     landmark: i64,
     trial: Trial,
-    length: Length,
 }
 
 /// A cycle of stretches: one with the scout, one without, and the rest in the quicker way.
@@ -92,7 +89,6 @@ impl Pace {
             backoff: 0,
             landmark: 0,
             trial: Trial::default(),
-            length: Length::new(),
         }
     }
 
@@ -102,7 +98,7 @@ impl Pace {
             self.former_iterations = self.iterations;
         }
         (self.iterations, self.ceiling, self.used) = (FIRST_ITERATIONS, MOST_ITERATIONS, None);
-        self.length.interrupt();
+
         self.last = Outcome { gathered: true, ..Outcome::default() };
     }
 
@@ -120,7 +116,7 @@ impl Pace {
             Some(_) => (2 * used).max(self.iterations / 2),
             None => (2 * used).max(self.iterations).max(self.former_iterations.min(4 * used)),
         };
-        self.iterations = wanted.clamp(FEWEST_ITERATIONS, self.ceiling).min(self.length.next(used, now));
+        self.iterations = wanted.clamp(FEWEST_ITERATIONS, self.ceiling);
 
         self.wait = self.wait.saturating_sub(1);
         match end.filter(|&end| end < visited && end <= used) {
