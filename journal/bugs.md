@@ -60,3 +60,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - Rows that rose in steps of kilobytes were planned as a stream, which fetched 122 GB for a column of 0.2 GB. Found by `radix_join` and `filter_sort`. "Index the records of a search, and gather rows that rise but lie far apart".
 - Tuned at `--mb 25`, `join` took its batches' buffers for a far site. Found by running it at forty times that size. "Take a batch's buffers for temporaries, however few batches the profiled input has".
 - The copy that a call gets of a gathered range was also given to a cursor's fill, whose stores would have been lost. Found by the snapshot `fill.ll`; sixteen generated programs did not notice. "Copy out only the ranges of a gather, not those of a fill".
+- Gathering sparse sweeps took a rarely read field out of `rollup`'s selection, and its filter from 0.40 s to 0.71 s. Found by timing the core jobs. "Keep a field behind a filter in the filter's selection"

@@ -25,3 +25,6 @@ itself, and evenly spaced cursors sharing cache sets in the table. Tests of the 
 prefetch, with another hint, and with a hashed table the build took 5.9, 6.3 and 6.7 s, all within the noise, so the table
 stays indexed by low bits. This loop is a third of what pagerank loses there. The inline prefetch in its last phase does
 pay: 6.0 s with it, 9.2 s with the scout alone.
+
+**Tried later, on the EPYC, and within the noise of about 4%:** stream lines of 512 KiB; rings of 16 lines, refilled eight at a time;
+batches of 3 MiB for cursors; system calls of up to 1 MiB.

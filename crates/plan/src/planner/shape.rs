@@ -66,9 +66,28 @@ pub struct FarAccess<'a> {
 impl<'a> FarAccess<'a> {
     pub fn all(function: &Function<'a>, sites: &Sites) -> Vec<Self> {
         let accesses = function.profile.accesses.iter();
-        accesses
+        let mut all: Vec<_> = accesses
             .filter_map(|(&index, profile)| Self::new(index, &function.outline.accesses[index], profile, sites))
-            .collect()
+            .collect();
+        // Rows that an index picks may rise and yet lie far apart, as do those of one key or of one partition. But a field
+        // that a filter lets through comes more cheaply with the fields that the filter has read.
+        let is_picked = |access: &Self| {
+            let accompanies = |other: &Self| {
+                (other.site, other.outline.within) == (access.site, access.outline.within)
+                    && other.sparsity() == Some(false)
+            };
+            access.sparsity() == Some(true) && !(access.outline.feeders.is_empty() && all.iter().any(accompanies))
+        };
+        let picked: Vec<_> = (0..all.len()).filter(|&index| is_picked(&all[index])).collect();
+        picked.into_iter().for_each(|index| all[index].shape = Shape::Random { run_bytes: all[index].width() });
+        all
+    }
+
+    /// For a sweep: whether it skips most records.
+    fn sparsity(&self) -> Option<bool> {
+        let Shape::Sweep { step_bytes, .. } = self.shape else { return None };
+        let stride = self.layout().map_or(f64::INFINITY, |layout| layout.stride.into());
+        Some(step_bytes > f64::from(MAX_LINE_BYTES).max(SPARSE_RECORDS * stride))
     }
 
     fn new(index: usize, outline: &'a AccessOutline, profile: &'a AccessProfile, sites: &Sites) -> Option<Self> {
@@ -138,15 +157,7 @@ impl<'a> FarAccess<'a> {
         // Scans of a tree's nodes step forward too, but come back to its top all the time.
         let returns = motion.disorders - motion.repeats > RETURN_SHARE * moves && !backward && !compact;
         if steps >= SWEEP_SHARE * moves && run_bytes >= SWEEP_RUN_BYTES && !returns {
-            let step_bytes = bytes / steps;
-            // Rows that an index picks may rise and yet lie far apart, as do those of one key or of one partition.
-            let stride = self.layout().map_or(f64::INFINITY, |layout| layout.stride.into());
-            let is_sparse = step_bytes > f64::from(MAX_LINE_BYTES).max(SPARSE_RECORDS * stride);
-            return if is_sparse {
-                Shape::Random { run_bytes: width }
-            } else {
-                Shape::Sweep { backward, step_bytes, run_bytes }
-            };
+            return Shape::Sweep { backward, step_bytes: bytes / steps, run_bytes };
         }
         let tiny = range_bytes <= TINY_SHARE * heap_bytes;
         let moves_on = range_bytes <= MODEST_SHARE * heap_bytes && motion.revisits * 2.0 < motion.compared;

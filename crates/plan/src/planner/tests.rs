@@ -169,6 +169,14 @@ fn two_objects_of_one_site_are_planned_apart() {
 }
 
 #[test]
+fn a_sparse_sweep_is_gathered_unless_it_is_a_field_behind_a_filter() {
+    let sparse = |case: Case| case.access(Load, 0, (128, 8), sweep(50 * 128));
+    assert_eq!(sparse(Case::new()).patterns(), [Pattern::Gather { writes: false, line_bytes: 8 }]);
+    let filter = Case::new().access(Load, 0, (128, 0), sweep(128));
+    assert_eq!(sparse(filter).patterns(), [Pattern::Fields { stride: 128 }; 2]);
+}
+
+#[test]
 fn random_accesses_gather_scatter_or_ask_for_residency() {
     let gather = |writes| Pattern::Gather { writes, line_bytes: 8 };
     assert_eq!(Case::new().word(Load, 0, sweep(8)).word(Load, 1, random()).patterns(), [STREAM, gather(false)]);
