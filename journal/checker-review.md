@@ -30,3 +30,16 @@ The review also showed that the Rust client holds 128 MiB of slabs for a table o
 
 "Give the tests' proxies enough descriptors, and never take an error for a death" was read too. It changes no workload or
 assertion, and turns an error that passed for a death into a failure, so it is stricter.
+
+## The fault tests from ac36cce to 37b765c
+
+Read by someone who wrote none of them. None was weakened.
+
+| Change | Verdict |
+|---|---|
+| `a_prefetch_that_a_drain_has_overtaken_is_dropped` | Stricter. 50 rounds are as the 20 were, and 50 more wait for the reply. The assertions are the same. |
+| The cache's model lets a line with slivers wait for a recall before it is freed | It excuses only states that are new, and gains a property and two mistakes. It does not show that a recall ends. |
+| The sections' model | It gains partitions and aligned read-only gathers, so its seeds now make other loops, and half as many of its read-only gathers are traces. It makes no shared section and no forecast. |
+| Two plants moved with their code | The same bugs. |
+| The store's faults, the lender's strangers, `e2e`, `fuzz`, `tests/soak` | Additions, and helpers taken out with their sizes and counts unchanged. |
+| `patterns.c` expects `shared`, not `tile` | A new plan, and no fault test. |

@@ -47,9 +47,16 @@ class JudgeTest(unittest.TestCase):
         self.assertEqual(broken(bumps + step(5, "gather", (BLOCK_PICKS, 4 * BLOCK_PICKS, 0))), [])
         self.assertEqual(broken(bumps + step(5, "gather", (BLOCK_PICKS, 4 * BLOCK_PICKS - 1, 0))), ["latest"])
 
+    def test_updates_that_read(self):
+        for name in "regroup", "select":
+            self.assertEqual(broken(step(3, name, (BLOCK_PICKS, 3 * BLOCK_PICKS, 0))), [])
+            self.assertEqual(broken(step(3, name, (BLOCK_PICKS, 3 * BLOCK_PICKS - 1, 0))), ["latest"])
+        self.assertEqual(broken(step(3, "bump_cas", (0, 0, 1))), ["latest"])
+
     def test_a_sync_with_one_lender_in_reach(self):
         write, sync = step(3, "poke", NOTHING), step(4, "sync", GRANTED)
         self.assertEqual(broken(during("isolated", write + sync)), ["saved"])
+        self.assertEqual(broken(during("isolated", step(3, "bump_locked", NOTHING) + sync)), ["saved"])
         self.assertEqual(broken(during("isolated", write) + sync), [])
         self.assertEqual(broken(write + during("isolated", sync)), [])
 

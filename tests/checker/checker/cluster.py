@@ -73,6 +73,7 @@ class Cluster:
         self.job_environment = self.environment("job", LENDERS)
         self.operator_environment = self.environment("operator", LENDERS + 1)
         self.last_status = None
+        self.listed = []  # Addresses, of lenders that are down too.
 
     def member(self, index):
         name, url = f"etcd{index}", lambda port: f"http://{self.host}:{port}"
@@ -89,6 +90,9 @@ class Cluster:
         command += ["--listen", f"{self.host}:{LENDER_PORT + index}", "--advertise", self.addresses()[index]]
         command += ["--job-grace", f"{JOB_GRACE_SECONDS}s"]
         return Node(name, command, self.environment(name, index), self.folder / f"{name}.log")
+
+    def address(self, lender):
+        return self.addresses()[self.lenders.index(lender)]
 
     def addresses(self):
         return [f"{self.host}:{ADVERTISED_PORT + index}" for index in range(LENDERS)]
@@ -124,7 +128,7 @@ class Cluster:
             shutil.rmtree(self.folder / name, ignore_errors=True)
 
     def drain(self, lender, *options):
-        command = [self.farside, "drain", *options, self.addresses()[self.lenders.index(lender)]]
+        command = [self.farside, "drain", *options, self.address(lender)]
         return spawn(command, env=self.operator_environment, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
 
     def status(self):
@@ -142,6 +146,7 @@ class Cluster:
         if not done.stdout:
             return None
         status = json.loads(done.stdout)
+        self.listed = [lender["address"] for lender in status["lenders"]]
         status["lenders"] = [lender for lender in status["lenders"] if lender["up"]]
         lenders = [{key: lender[key] for key in STATUS_KEYS} for lender in status["lenders"]]
         self.last_status = {"under_replicated_bytes": status["under_replicated_bytes"], "lenders": lenders}

@@ -16,9 +16,10 @@ from dataclasses import dataclass, field
 
 from .workload import BLOCK_BYTES, BLOCK_PICKS, BLOCK_ROWS, FIELDS
 
-WRITES = {"write", "partition", "write_tile", "write_kernel", "write_field", "scatter", "poke", "echo"}
+WRITES = {"write", "partition", "write_tile", "write_kernel", "write_field", "scatter", "poke", "echo", "deal"}
+BUMPS = {"bump", "bump_atomic", "bump_locked", "bump_cas", "regroup"}
 ON_ONE_FIELD = {"write_field", "read_field", "tally"}
-ON_PICKS = {"scatter", "gather", "echo", "poke", "peek", "bump", "bump_atomic"}
+ON_PICKS = {"scatter", "gather", "echo", "poke", "peek", "select"} | BUMPS
 UNREACHABLE_STATUS = 69
 
 
@@ -64,7 +65,7 @@ class Heap:
         self.start = start
         self.tables, self.lists, self.asked = {}, {}, {}
         self.wrote_in_isolation = set()  # threads
-        self.asked_in_isolation = self.excused = self.syncing = False
+        self.asked_in_isolation = self.excused = self.syncing = self.has_selected = False
 
 
 class Judge:
@@ -119,6 +120,7 @@ class Judge:
         heap = self.heaps[event["job"]]
         heap.asked = {operation[0]: operation[1:] for operation in event["operations"]}
         heap.asked_in_isolation = self.conditions["isolated"] > 0
+        heap.has_selected = False
         heap.excused = any(self.conditions.values())
 
     def on_syncing(self, event):
@@ -144,7 +146,7 @@ class Judge:
             if answer[0] != blocks * BLOCK_ROWS and not heap.excused:
                 self.violation("one failure", f"{subject}: a small object was refused while there was room")
             return None
-        if name in WRITES and heap.asked_in_isolation and table in heap.tables:
+        if name in WRITES | BUMPS and heap.asked_in_isolation and table in heap.tables:
             heap.wrote_in_isolation.add(thread)
         expected = self.apply(heap, thread, name, table, slice(first, first + blocks), chosen_field, version)
         self.verdict.counts.update({"reads": int(expected[0] > 0), "cells read": expected[0]})
@@ -163,13 +165,15 @@ class Judge:
         if name == "walk_list":
             nodes, built = heap.lists.get(thread, (0, 0))
             return 3 * nodes, 3 * nodes * built, 0
+        bumps = name in BUMPS or name == "select" and not heap.has_selected  # A round's `select`s bump once between them.
+        heap.has_selected |= name == "select"
         count = total = 0
         for versions, cells in heap.tables[table].columns(name, chosen_field):
             if name in WRITES:
                 versions[span] = [version] * blocks
-            if name.startswith("bump"):
+            if bumps:
                 versions[span] = [old + 1 for old in versions[span]]
-            elif name == "echo" or name not in WRITES:
+            if name in ("echo", "regroup") or name not in WRITES | BUMPS:
                 count, total = count + cells * blocks, total + cells * sum(versions[span])
         return count, total, 0
 

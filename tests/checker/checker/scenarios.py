@@ -11,12 +11,12 @@ import subprocess
 import time
 from functools import partial
 
-from . import faults
+from . import faults, operating
 from .cluster import wait_until
 from .faults import ON_A_LENDER, is_lender
 from .job import Shape
 from .record import Broken
-from .workload import FIRST_SPARE_TABLE, SYNC, Operation, sweep
+from .workload import FIELDS, FIRST_SPARE_TABLE, SHARING, SYNC, Operation, sweep, together, with_indexes
 
 SILENCES = ["pause", "partition", "deaf", "mute", "hidden"]
 PASSING = [name for name in ON_A_LENDER if name != "kill"]
@@ -77,6 +77,26 @@ def after_sync(fault, stage):
         cure = fault(stage, lender)
         stage.read_back()
     cure()
+
+
+def during_updates(fault, stage):
+    """The fault meets small shared lines, appends and batches: fetched, dirty, or on their way out in a sync."""
+    lender, field, blocks = stage.victim(), stage.random.randrange(FIELDS), 64
+    span = stage.random.randint(0, Shape.blocks - blocks), blocks
+    rounds = [together(name, *span, field) for name in SHARING] + [with_indexes(together("select", *span, field))]
+    rounds = [sweep("deal", Shape.blocks), *stage.random.sample(rounds, len(rounds)), SYNC]
+    asked = [stage.ask_all(lambda _: operations) for operations in rounds]
+    stage.wait(stage.random.choice(asked[:-1])[:1])
+    stage.record.write("moment", name="during updates")
+    cure = fault(stage, lender)
+    stage.wait(asked[-1])
+    stage.read_back()
+    cure()
+
+
+def shared_sync_with_one_lender(stage):
+    """As `sync_with_one_lender`, for writes that lie in small shared lines."""
+    sync_with_one_lender(stage, stage.random.choice(SHARING))
 
 
 def between_lenders(sender, receiver):
@@ -179,7 +199,7 @@ def both_copies_away(stage):
         stage.settle()
 
 
-def sync_with_one_lender(stage):
+def sync_with_one_lender(stage, update=None):
     """With one lender in reach no write can be on two, so no sync may say so."""
     reachable = stage.victim()
     others = {lender.name for lender in stage.cluster.lenders} - {reachable.name}
@@ -187,10 +207,10 @@ def sync_with_one_lender(stage):
     with stage.record.condition("troubled"):
         with stage.quiet():
             # Fetched beforehand, so that the write need not wait, and all else saved, so that only it can hold the sync up.
-            stage.wait(stage.ask_all(lambda _: [Operation(0, "poke", 0, block, 1), *SYNC]))
+            stage.wait(stage.ask_all(lambda _: [Operation(0, update or "poke", 0, block, 1), *SYNC]))
             heal = faults.hold(stage, "one lender in reach", reachable.name, lambda *ends: not others.isdisjoint(ends))
             with stage.record.condition("isolated"):
-                name = stage.random.choice(["poke", "poke", "write", "scatter"])
+                name = update or stage.random.choice(["poke", "poke", "write", "scatter"])
                 asked = stage.ask_all(lambda _: [Operation(0, name, 0, block, 1), *SYNC])
                 stage.linger(3)
             heal()
@@ -409,11 +429,12 @@ def repair_without_room(stage):
 def catalogue():
     """Every scenario by name, and the names of those that take half a minute or so."""
     scenarios = {name: partial(under_load, fault) for name, fault in ON_A_LENDER.items()}
-    for moment in during_write_back, during_sync, after_sync, during_repair:
+    for moment in during_write_back, during_sync, after_sync, during_repair, during_updates:
         for name in PASSING if moment is during_repair else ON_A_LENDER:
             scenarios[f"{name}-{moment.__name__.replace('_', '-')}"] = partial(moment, ON_A_LENDER[name])
     plain = [job_paused_during_repair, empty_restart, second_fault_after_repair, stale_copy_returns, both_copies_away]
     plain += [sync_with_one_lender, both_copies_lost, kill_while_etcd_is_away, strangers]
+    plain += [shared_sync_with_one_lender, operating.drain_taken_back]
     scenarios |= {scenario.__name__.replace("_", "-"): scenario for scenario in plain}
     scenarios |= {
         "job-paused": partial(job_paused, 2),
@@ -434,5 +455,7 @@ def catalogue():
         "etcd-down-long": partial(etcd_away, 3, 50),
         "job-killed": job_killed,
         "job-given-up": job_given_up,
+        "dead-lender-forgotten": operating.dead_lender_forgotten,
+        "tls-switched-on": operating.tls_switched_on,
     }
     return scenarios | lengthy, list(lengthy)

@@ -9,11 +9,13 @@ BLOCK_ROWS = 4096
 BLOCK_PICKS = 64
 BLOCK_BYTES = BLOCK_ROWS * FIELDS * 8
 MAIN_TABLE = 0
+INDEX_BLOCKS = 16
 FIRST_SPARE_TABLE = 1 + THREADS  # Each thread has a scratch table of its own.
 
 ON_ROWS = ["write", "read", "partition", "write_tile", "read_tile", "write_kernel", "read_kernel"]
 ON_A_FIELD = ["write_field", "read_field", "scatter", "gather", "echo", "tally", "poke", "peek"]
 READS = ["read", "read_tile", "read_kernel", "read_field", "gather", "tally", "peek"]
+SHARING = ["bump_locked", "bump_cas", "regroup"]
 UNPROFILED = {"poke", "peek", "write_kernel", "read_kernel"}  # These stay out of the plan, and so run on faults.
 
 
@@ -44,6 +46,21 @@ def sweep(name, blocks, table=MAIN_TABLE):
     return [Operation(thread, name, table, edges[thread], edges[thread + 1] - edges[thread]) for thread in range(THREADS)]
 
 
+def together(name, first, blocks, field):
+    """All threads do the same to the same cells; but `regroup` takes no lock, so there each has a neighbouring field."""
+    fields = [(field + thread) % FIELDS if name == "regroup" else field for thread in range(THREADS)]
+    return [Operation(thread, name, MAIN_TABLE, first, blocks, fields[thread]) for thread in range(THREADS)]
+
+
+def with_indexes(operations):
+    """Each thread has a scratch table meanwhile, in which `select` looks its rows up."""
+
+    def to_each(name):
+        return [Operation(thread, name, 1 + thread, 0, INDEX_BLOCKS) for thread in range(THREADS)]
+
+    return to_each("allocate") + to_each("write") + operations + to_each("free")
+
+
 def tuning_script(blocks):
     rounds = [[Operation(0, "allocate", blocks=blocks)], sweep("zeros", blocks), sweep("write", blocks)]
     rounds += [sweep(name, blocks) for name in ON_ROWS if name not in UNPROFILED]
@@ -52,6 +69,7 @@ def tuning_script(blocks):
         if name not in UNPROFILED:
             rounds += [[Operation(thread, name, 0, 0, blocks, thread) for thread in range(THREADS)]] * repeats
     rounds += [[Operation(thread, name, blocks=4) for thread in range(THREADS)] for name in ("build_list", "walk_list")]
+    rounds += [sweep("deal", blocks)] + [together(name, 0, blocks, 0) for name in SHARING + ["select"]] * 8
     return "".join(script(number(operations, 0)) for operations in rounds)
 
 
@@ -61,9 +79,13 @@ class Load:
     def __init__(self, seed, blocks):
         self.random = random.Random(seed)
         self.blocks = blocks
+        self.rounds = 0
 
     def next_round(self):
         shapes = [self.own_blocks] * 3 + [self.own_fields] * 3 + [self.readers, self.counters, self.allocations]
+        self.rounds += 1
+        if self.rounds % 4 == 0:
+            shapes = [self.sharers] * 3 + [self.selections, self.dealers]
         operations = self.random.choice(shapes)()
         if self.random.random() < 0.3:
             operations.insert(self.random.randrange(len(operations) + 1), Operation(self.random.randrange(THREADS), "sync"))
@@ -99,6 +121,27 @@ class Load:
         name, span = self.random.choice(["bump", "bump", "bump_atomic"]), self.span(0, self.blocks)
         field = self.random.randrange(FIELDS)
         return [Operation(thread, name, MAIN_TABLE, *span, field) for thread in range(THREADS)]
+
+    def sharers(self):
+        name, span, field = self.random.choice(SHARING), self.span(0, self.blocks), self.random.randrange(FIELDS)
+        operations = together(name, *span, field)
+        if name == "regroup":  # The field is the thread's own, so any other kind of section may follow.
+            operations += [op for own in operations for op in self.series(own.thread, ON_A_FIELD, span, [own.field])]
+        return operations
+
+    def selections(self):
+        blocks = self.random.choice([24, 64])
+        first = self.random.randint(0, self.blocks - blocks)
+        operations = together("select", first, blocks, self.random.randrange(FIELDS))
+        return with_indexes(operations) if self.random.random() < 0.5 else operations
+
+    def dealers(self):
+        operations = []
+        for share in sweep("deal", self.blocks):
+            first, blocks = self.span(share.first, share.first + share.blocks)
+            operations.append(share._replace(first=first, blocks=blocks))
+            operations += self.series(share.thread, READS, (first, blocks), range(FIELDS))
+        return operations
 
     def allocations(self):
         """One thread takes a table through its whole life, while the others use small objects."""

@@ -14,6 +14,7 @@
 
 enum { THREADS = 4, TABLES = 256, FIELDS = 8, BLOCK_ROWS = 4096, PICK_SPACING = 64, MAX_BLOCKS = 1024 };
 enum { MAX_OPERATIONS = 256, TALLIES = 1 << 18, LOCK_BATCH = 256, PIECE_ROWS = 256 };
+enum { STRIPES = 64, GROUPS = 256, CURSORS = 512, BATCH = 256, TURN = 4 * BATCH, INDEX_ROWS = 16 * BLOCK_ROWS };
 
 static const uint64_t ODD = 0x9e3779b97f4a7c15, INVERSE = 0xf1de83e19937733d;
 
@@ -21,6 +22,8 @@ typedef struct { uint64_t field[FIELDS]; } Row;
 typedef struct Node { struct Node *next; uint64_t word[3]; } Node;
 typedef struct { uint64_t count, sum, bad; } Answer;
 typedef struct { uint32_t *picks, *tallies; Node *list; int sockets[2]; unsigned index; } Worker;
+typedef struct { uint64_t row, word; } Member;
+typedef struct { Member *members; size_t length; } Group;
 
 // What an operation works on, passed by value so that its loops see plain invariants.
 typedef struct { Row *rows; size_t begin, end, field; uint64_t version, key; } Span;
@@ -31,7 +34,8 @@ static Row *tables[TABLES];
 static Operation operations[MAX_OPERATIONS];
 static size_t operation_count;
 static uint64_t job_key;
-static pthread_barrier_t barrier;
+static pthread_barrier_t barrier, batch_barrier;
+static pthread_mutex_t stripe_locks[STRIPES];
 static pthread_mutex_t bump_lock = PTHREAD_MUTEX_INITIALIZER;
 
 static inline uint64_t encode(Span s, size_t row, size_t field) {
@@ -142,6 +146,96 @@ OPERATION(bump_atomic) {
     return (Answer){0};
 }
 
+// Adds one to a cell's version, and notes whether the cell was its own. Which version it was depends on the other threads.
+static inline uint64_t bumped(Answer *answer, Span s, size_t row, uint64_t word) {
+    answer->bad += (word - s.key) * INVERSE >> 32 != row * FIELDS + s.field;
+    return word + ODD;
+}
+
+// Takes a lock for each update, so that no thread can keep a cell in a buffer of its own.
+OPERATION(bump_locked) {
+    Answer answer = {0};
+    uint32_t *picks = worker->picks;
+    size_t count = shuffle_picks(picks, s);
+    for (size_t i = 0; i < count; i++) {
+        size_t row = picks[i];
+        pthread_mutex_lock(&stripe_locks[row % STRIPES]);
+        s.rows[row].field[s.field] = bumped(&answer, s, row, s.rows[row].field[s.field]);
+        pthread_mutex_unlock(&stripe_locks[row % STRIPES]);
+    }
+    return answer;
+}
+
+OPERATION(bump_cas) {
+    Answer answer = {0};
+    uint32_t *picks = worker->picks;
+    size_t count = shuffle_picks(picks, s);
+    for (size_t i = 0; i < count; i++) {
+        size_t row = picks[i];
+        uint64_t *cell = &s.rows[row].field[s.field], word = __atomic_load_n(cell, __ATOMIC_ACQUIRE);
+        while (!__atomic_compare_exchange_n(cell, &word, bumped(&answer, s, row, word), 1, __ATOMIC_ACQ_REL,
+                                            __ATOMIC_ACQUIRE)) {}
+    }
+    return answer;
+}
+
+// Bumps cells, and answers with their new values by way of small arrays that grow in the same loop.
+OPERATION(regroup) {
+    Answer answer = {0};
+    Group groups[GROUPS] = {0};
+    uint32_t *picks = worker->picks;
+    size_t count = shuffle_picks(picks, s);
+    for (size_t i = 0; i < count; i++) {
+        Member member = {picks[i], s.rows[picks[i]].field[s.field] += ODD};
+        Group *group = &groups[mix(member.row) % GROUPS];
+        Member *grown = realloc(group->members, (group->length + 1) * sizeof member);
+        if (grown) group->members = grown, grown[group->length++] = member;
+        else see(&answer, s, member.row, s.field, member.word);
+    }
+    for (Group *group = groups; group < groups + GROUPS; free(group++->members))
+        for (size_t i = 0; i < group->length; i++) see(&answer, s, group->members[i].row, s.field, group->members[i].word);
+    return answer;
+}
+
+// For each batch, one loop finds rows by way of an index and notes them, and the next reads them.
+// Any table will do as an index, since each cell names its own row.
+static __attribute__((noinline)) Answer read_batches(Span s, Span index, const uint32_t *picks, size_t count) {
+    Answer answer = {0};
+    size_t noted[BATCH];
+    for (size_t begin = 0; begin < count; begin += BATCH) {
+        size_t end = begin + BATCH < count ? begin + BATCH : count, found = 0;
+        for (size_t i = begin; i < end; i++) {
+            size_t entry = picks[i] & (index.end - 1);
+            size_t row = picks[i] - entry + ((index.rows[entry].field[index.field] - index.key) * INVERSE >> 32) / FIELDS;
+            if (row < s.end) noted[found++] = row;
+        }
+        for (size_t i = 0; i < found; i++) see(&answer, s, noted[i], s.field, s.rows[noted[i]].field[s.field]);
+    }
+    return answer;
+}
+
+// All threads read the same picks, a turn at a time. Before each turn, between two barriers, one of them bumps its cells,
+// so whatever was fetched ahead is stale. The index is the thread's scratch table if it has one, else the next field.
+OPERATION(select) {
+    Answer answer = {0};
+    uint32_t *picks = worker->picks;
+    Span index = {s.rows, 0, MAX_BLOCKS * BLOCK_ROWS, (s.field + 1) % FIELDS, 0, s.key};
+    unsigned scratch = 1 + worker->index;
+    if (tables[scratch]) index.rows = tables[scratch], index.end = INDEX_ROWS, index.key = job_key + scratch;
+    s.version = 0;  // The same shuffle for all.
+    size_t count = shuffle_picks(picks, s);
+    for (size_t begin = 0; begin < count; begin += TURN) {
+        size_t end = begin + TURN < count ? begin + TURN : count;
+        pthread_barrier_wait(&batch_barrier);
+        if (begin / TURN % THREADS == worker->index)
+            for (size_t i = begin; i < end; i++) s.rows[picks[i]].field[s.field] += ODD;
+        pthread_barrier_wait(&batch_barrier);
+        Answer turn = read_batches(s, index, picks + begin, end - begin);
+        answer.count += turn.count, answer.sum += turn.sum, answer.bad += turn.bad;
+    }
+    return answer;
+}
+
 OPERATION(poke) {
     for (size_t group = s.begin / PICK_SPACING; group < s.end / PICK_SPACING; group++) {
         size_t row = picked_row(group);
@@ -172,6 +266,18 @@ OPERATION(partition) {
     for (size_t i = 0; i < s.end - s.begin; i++) {
         size_t row = cursors[order[i % blocks]]++;
         for (size_t field = 0; field < FIELDS; field++) s.rows[row].field[field] = encode(s, row, field);
+    }
+    return (Answer){0};
+}
+
+// Appends one cell at a time to hundreds of cursors, in an order that keeps changing.
+OPERATION(deal) {
+    uint64_t *cells = (uint64_t *)s.rows;
+    size_t cursors[CURSORS], count = (s.end - s.begin) * FIELDS;
+    for (size_t i = 0; i < CURSORS; i++) cursors[i] = s.begin * FIELDS + i * (count / CURSORS);
+    for (size_t i = 0; i < count; i++) {
+        size_t cell = cursors[(i * 0x2c1b + mix(i / CURSORS)) % CURSORS]++;
+        cells[cell] = encode(s, 0, cell);
     }
     return (Answer){0};
 }
@@ -270,6 +376,7 @@ static const struct { const char *name; Answer (*run)(Span, Worker *); } BY_NAME
     ENTRY(write), ENTRY(read), ENTRY(zeros), ENTRY(write_field), ENTRY(read_field), ENTRY(scatter), ENTRY(gather),
     ENTRY(echo), ENTRY(bump), ENTRY(bump_atomic), ENTRY(poke), ENTRY(peek), ENTRY(partition), ENTRY(write_tile),
     ENTRY(read_tile), ENTRY(tally), ENTRY(write_kernel), ENTRY(read_kernel), ENTRY(build_list), ENTRY(walk_list),
+    ENTRY(bump_locked), ENTRY(bump_cas), ENTRY(regroup), ENTRY(select), ENTRY(deal),
 };
 
 static Answer outcome(int succeeded) { return (Answer){.count = succeeded, .sum = succeeded ? 0 : errno}; }
@@ -332,6 +439,8 @@ int main(int argc, char **argv) {
     job_key = strtoull(argv[1], NULL, 10);
     setvbuf(stdout, NULL, _IOLBF, 0);
     pthread_barrier_init(&barrier, NULL, THREADS + 1);
+    pthread_barrier_init(&batch_barrier, NULL, THREADS);
+    for (size_t i = 0; i < STRIPES; i++) pthread_mutex_init(&stripe_locks[i], NULL);
     Worker workers[THREADS];
     pthread_t threads[THREADS];
     for (unsigned i = 0; i < THREADS; i++) {

@@ -1,6 +1,7 @@
 //! The checker's Rust client: the twin of `client.c`, with `Vec`s, bounds checks and threads that last one round.
 
 mod operations;
+mod sharing;
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
@@ -63,7 +64,13 @@ impl Operation {
                     version: self.version as u64,
                     key: key.wrapping_add(self.table as u64),
                 };
-                operations::by_name(name)(span, worker)
+                if name != "select" {
+                    return operations::by_name(name)(span, worker);
+                }
+                let scratch = 1 + self.thread;
+                let index =
+                    Span { rows: &TABLES[scratch].read().unwrap(), key: key.wrapping_add(scratch as u64), ..span };
+                sharing::select(span, index, self.thread, worker)
             }
         }
     }

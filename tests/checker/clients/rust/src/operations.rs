@@ -6,21 +6,24 @@ use std::os::unix::net::UnixStream;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use crate::sharing;
+
 pub const BLOCK_ROWS: usize = 4096;
-const FIELDS: usize = 8;
+pub const FIELDS: usize = 8;
 const PICK_SPACING: usize = 64;
 const MAX_BLOCKS: usize = 1024;
 const TALLIES: usize = 1 << 18;
 const LOCK_BATCH: usize = 256;
+const CURSORS: usize = 512;
 const PIECE_ROWS: usize = 256;
-const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+pub const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
 const INVERSE: u64 = 0xf1de_83e1_9937_733d;
 
 #[derive(Default)]
 #[repr(transparent)]
 pub struct Row([Cell<u64>; FIELDS]);
 
-// SAFETY: in a round, a cell that one thread writes is used by another only under `bump`'s lock or atomically.
+// SAFETY: in a round, a cell that one thread writes is used by another only under a lock, atomically, or past a barrier.
 unsafe impl Sync for Row {}
 
 #[derive(Default)]
@@ -48,7 +51,7 @@ impl Worker {
     }
 
     #[inline(never)]
-    fn shuffle_picks(&mut self, s: Span) -> &[u32] {
+    pub fn shuffle_picks(&mut self, s: Span) -> &[u32] {
         let picks = &mut self.picks[..(s.end - s.begin) / PICK_SPACING];
         for (i, row) in s.picked_rows().enumerate() {
             let other = mix(i + ((s.version as usize) << 32)) % (i + 1);
@@ -85,15 +88,20 @@ impl<'a> Span<'a> {
         (((row * FIELDS + field) as u64) << 32 | self.version).wrapping_mul(ODD).wrapping_add(self.key)
     }
 
-    fn see(self, answer: &mut Answer, row: usize, field: usize, word: u64) {
+    pub fn see(self, answer: &mut Answer, row: usize, field: usize, word: u64) {
         let plain = word.wrapping_sub(self.key).wrapping_mul(INVERSE);
         answer.count += 1;
         answer.sum += plain & 0xffff_ffff;
         answer.bad += u64::from(plain >> 32 != (row * FIELDS + field) as u64);
     }
 
-    fn cell(self, row: usize) -> &'a Cell<u64> {
+    pub fn cell(self, row: usize) -> &'a Cell<u64> {
         &self.rows[row].0[self.field]
+    }
+
+    /// The cell that a word says it is, counted from the table's start.
+    pub fn position(self, word: u64) -> usize {
+        (word.wrapping_sub(self.key).wrapping_mul(INVERSE) >> 32) as usize
     }
 
     fn numbered_rows(self) -> impl Iterator<Item = (usize, &'a Row)> {
@@ -118,7 +126,7 @@ impl<'a> Span<'a> {
     }
 }
 
-fn mix(x: usize) -> usize {
+pub fn mix(x: usize) -> usize {
     let x = (x as u64 ^ x as u64 >> 31).wrapping_mul(ODD);
     ((x ^ x >> 29).wrapping_mul(ODD) >> 32) as usize
 }
@@ -155,6 +163,10 @@ pub fn by_name(name: &str) -> fn(Span, &mut Worker) -> Answer {
         "echo" => echo,
         "bump" => bump,
         "bump_atomic" => bump_atomic,
+        "bump_locked" => sharing::bump_locked,
+        "bump_cas" => sharing::bump_cas,
+        "regroup" => sharing::regroup,
+        "deal" => deal,
         "poke" => poke,
         "peek" => peek,
         "partition" => partition,
@@ -244,6 +256,17 @@ fn partition(s: Span, worker: &mut Worker) -> Answer {
     for i in 0..s.end - s.begin {
         let cursor = &mut cursors[order[i % order.len()] as usize];
         s.fill(*cursor, &s.rows[*cursor]);
+        *cursor += 1;
+    }
+    Answer::default()
+}
+
+fn deal(s: Span, _: &mut Worker) -> Answer {
+    let count = (s.end - s.begin) * FIELDS;
+    let mut cursors: [usize; CURSORS] = std::array::from_fn(|i| s.begin * FIELDS + i * (count / CURSORS));
+    for i in 0..count {
+        let cursor = &mut cursors[(i * 0x2c1b + mix(i / CURSORS)) % CURSORS];
+        s.rows[*cursor / FIELDS].0[*cursor % FIELDS].set(s.encode(0, *cursor));
         *cursor += 1;
     }
     Answer::default()

@@ -1,0 +1,92 @@
+//! The loops that lock, allocate or wait as they go. Each has a twin in `client.c`, where its purpose is given.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Barrier, Mutex};
+
+use crate::THREADS;
+use crate::operations::{Answer, FIELDS, ODD, Span, Worker, mix};
+
+const STRIPES: usize = 64;
+const GROUPS: usize = 256;
+const BATCH: usize = 256;
+const TURN: usize = 4 * BATCH;
+
+fn bumped(answer: &mut Answer, s: Span, row: usize, word: u64) -> u64 {
+    answer.bad += u64::from(s.position(word) != row * FIELDS + s.field);
+    word.wrapping_add(ODD)
+}
+
+pub fn bump_locked(s: Span, worker: &mut Worker) -> Answer {
+    static LOCKS: [Mutex<()>; STRIPES] = [const { Mutex::new(()) }; STRIPES];
+    let mut answer = Answer::default();
+    for row in worker.shuffle_picks(s).iter().map(|&row| row as usize) {
+        let _held = LOCKS[row % STRIPES].lock().unwrap();
+        s.cell(row).set(bumped(&mut answer, s, row, s.cell(row).get()));
+    }
+    answer
+}
+
+pub fn bump_cas(s: Span, worker: &mut Worker) -> Answer {
+    let mut answer = Answer::default();
+    for row in worker.shuffle_picks(s).iter().map(|&row| row as usize) {
+        // SAFETY: the cell is aligned, and in this round every thread uses it atomically.
+        let cell = unsafe { AtomicU64::from_ptr(s.cell(row).as_ptr()) };
+        let mut word = cell.load(Ordering::Acquire);
+        while let Err(newer) =
+            cell.compare_exchange_weak(word, bumped(&mut answer, s, row, word), Ordering::AcqRel, Ordering::Acquire)
+        {
+            word = newer;
+        }
+    }
+    answer
+}
+
+pub fn regroup(s: Span, worker: &mut Worker) -> Answer {
+    let mut answer = Answer::default();
+    let mut groups = [const { Vec::new() }; GROUPS];
+    for row in worker.shuffle_picks(s).iter().map(|&row| row as usize) {
+        let word = s.cell(row).get().wrapping_add(ODD);
+        s.cell(row).set(word);
+        let group = &mut groups[mix(row) % GROUPS];
+        match group.try_reserve_exact(1) {
+            Ok(()) => group.push((row, word)),
+            Err(_) => s.see(&mut answer, row, s.field, word),
+        }
+    }
+    groups.iter().flatten().for_each(|&(row, word)| s.see(&mut answer, row, s.field, word));
+    answer
+}
+
+#[inline(never)]
+fn read_batches(s: Span, index: Span, picks: &[u32], mut answer: Answer) -> Answer {
+    let (mask, mut noted) = (index.rows.len().next_power_of_two() - 1, [0; BATCH]);
+    for batch in picks.chunks(BATCH) {
+        let mut found = 0;
+        for &pick in batch {
+            let entry = pick as usize & mask;
+            let row = pick as usize - entry + index.position(index.cell(entry).get()) / FIELDS;
+            if row < s.end {
+                noted[found] = row;
+                found += 1;
+            }
+        }
+        noted[..found].iter().for_each(|&row| s.see(&mut answer, row, s.field, s.cell(row).get()));
+    }
+    answer
+}
+
+#[inline(never)]
+pub fn select(s: Span, scratch: Span, thread: usize, worker: &mut Worker) -> Answer {
+    static BARRIER: Barrier = Barrier::new(THREADS);
+    let mut answer = Answer::default();
+    let index = Span { field: (s.field + 1) % FIELDS, ..if scratch.rows.is_empty() { s } else { scratch } };
+    for (turn, picks) in worker.shuffle_picks(Span { version: 0, ..s }).chunks(TURN).enumerate() {
+        BARRIER.wait();
+        if turn % THREADS == thread {
+            picks.iter().map(|&row| s.cell(row as usize)).for_each(|cell| cell.set(cell.get().wrapping_add(ODD)));
+        }
+        BARRIER.wait();
+        answer = read_batches(s, index, picks, answer);
+    }
+    answer
+}
