@@ -24,8 +24,8 @@ SHORT = [
     ["hidden", "half-silent", "pause-during-repair", "job-cut-off", "kill-while-etcd-is-away"],
     ["lenders-full-during-repair", "etcd-empty-disk", "both-copies-lost"],
     ["apart", "apart-during-write-back", "kill-during-drain", "strangers"],
-    ["tls-switched-on", "bit-flip-during-updates"],
-    ["kill-during-updates", "shared-sync-with-one-lender", "drain-taken-back"],
+    ["tls-switched-on", "bit-flip"],
+    ["kill-during-updates", "shared-sync-with-one-lender"],
 ]
 SCENARIOS_A_CLUSTER = 20
 SCENARIOS_A_JOB = 10

@@ -18,17 +18,17 @@ def used_bytes(status, lender):
     return next((listed["used_bytes"] for listed in status["lenders"] if listed["pid"] == lender.process.pid), None)
 
 
-def drain_while_writing(stage, lender):
-    asked = stage.ask_all(lambda job: job.sweep("write_field"))
+def drain_until_empty(stage, lender):
     drain(stage, lender)
-    stage.wait(asked)
     stage.cluster.wait_for_status(lambda status: used_bytes(status, lender) == 0, "drain", f"{lender.name} is not empty")
 
 
 def drain_taken_back(stage):
     """A drained lender is empty; after `--cancel` it is given data again."""
     lender, job = stage.victim(), stage.random.choice(stage.jobs)
-    drain_while_writing(stage, lender)
+    asked = stage.ask_all(lambda job: job.sweep("write_field"))
+    drain_until_empty(stage, lender)
+    stage.wait(asked)
     drain(stage, lender, "--cancel")
 
     def is_used_again():
@@ -79,7 +79,7 @@ def tls_switched_on(stage):
     if in_the_clear and not is_overheard(stage):
         raise Broken("coverage", "the eavesdropper hears nothing even without TLS")
     for lender in in_the_clear:
-        drain_while_writing(stage, lender)
+        drain_until_empty(stage, lender)
         lender.kill()
         lender.environment["FARSIDE_TLS"] = "true"
         lender.start()

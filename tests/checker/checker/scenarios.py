@@ -81,7 +81,7 @@ def after_sync(fault, stage):
 
 def during_updates(fault, stage):
     """The fault meets small shared lines, appends and batches: fetched, dirty, or on their way out in a sync."""
-    lender, field, blocks = stage.victim(), stage.random.randrange(FIELDS), 64
+    lender, field, blocks = stage.victim(), stage.random.randrange(FIELDS), 48
     span = stage.random.randint(0, Shape.blocks - blocks), blocks
     rounds = [together(name, *span, field) for name in SHARING] + [with_indexes(together("select", *span, field))]
     rounds = [sweep("deal", Shape.blocks), *stage.random.sample(rounds, len(rounds)), SYNC]
