@@ -28,3 +28,32 @@ fn a_hot_slab_gets_more_copies_until_it_is_written() {
         assert!(Instant::now() < deadline);
     }
 }
+
+#[test]
+fn a_slab_moves_off_a_hot_spot_and_keeps_two_copies() {
+    const COLD_READ_BYTES: usize = 256;
+    let mut cluster = LocalCluster::start(LENDERS, 8 * SLAB_UNIT_BYTES);
+    let store = cluster.store();
+    let hot = store.reserve(&[SLAB_UNIT_BYTES], &mut Placement::new(1)).unwrap()[0];
+    let used_bytes = |cluster: &LocalCluster, index| cluster.lender(index).counters().used_bytes;
+    let first_holders: Vec<usize> = (0..LENDERS).filter(|&index| used_bytes(&cluster, index) > 0).collect();
+    let cold = store.reserve(&[SLAB_UNIT_BYTES; LENDERS / 2], &mut Placement::new(LENDERS / 2)).unwrap();
+    let mut channel = store.channel();
+    let deadline = Instant::now() + Duration::from_secs(120);
+
+    testing::write(&mut channel, hot, 0, &vec![1; READ_BYTES]).unwrap();
+    // The reads may favour one of the two, and then only that one is hot.
+    while first_holders.iter().all(|&index| used_bytes(&cluster, index) > SLAB_UNIT_BYTES) {
+        assert!(testing::read(&mut channel, hot, 0, READ_BYTES).unwrap() == vec![1; READ_BYTES]);
+        cold.iter().for_each(|&slab| drop(testing::read(&mut channel, slab, 0, COLD_READ_BYTES).unwrap()));
+        assert!(Instant::now() < deadline);
+    }
+    while cluster.used_bytes() > (2 + LENDERS as u64) * SLAB_UNIT_BYTES {
+        testing::write(&mut channel, hot, 0, &vec![2; READ_BYTES]).unwrap();
+        assert!(Instant::now() < deadline);
+    }
+    let holder = (0..LENDERS).find(|&index| used_bytes(&cluster, index) > SLAB_UNIT_BYTES).unwrap();
+    testing::write(&mut channel, hot, 0, &vec![3; READ_BYTES]).unwrap();
+    cluster.kill(holder);
+    assert!(testing::read(&mut channel, hot, 0, READ_BYTES).unwrap() == vec![3; READ_BYTES]);
+}
