@@ -95,7 +95,9 @@ fn read(
         let now = Instant::now();
         if now > ends_at + DRAIN_TIME {
             *channel = store.channel();
-            tally.demand_seconds.extend(demand_due.is_none().then(|| (now - demanded_at).as_secs_f64()));
+            tally
+                .demand_seconds
+                .extend((demand_due.is_none() && demanded_at < ends_at).then(|| (now - demanded_at).as_secs_f64()));
             break;
         }
         if demand_due.take_if(|due| *due <= now).is_some() {
