@@ -41,7 +41,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - More large writes at once than a lender's buffers hold displaced each other for ever. Found by reading, and reproduced by `writes_that_would_not_fit_a_lenders_buffers…`. The same commit.
 - A lender that fell silent during a reservation looked full of what it had just been asked for, so the allocation was refused instead of waiting for it. Found by `with_no_room_for_repair…` on crowded cores; the cause is inferred from the code. The test is unchanged. The same commit.
 - Streams fetched past the ends of short chunks, and the inlined copies of a loop threw away each other's look-ahead. Found by `bench/fleet/mixed`. "Stop a stream's look-ahead where another thread's chunk begins", and "Let the inlined copies of a loop share a frame, and with it their look-ahead"
-- **Open.** With 16 threads in 128 MiB, pagerank still drops 2.5% of what it prefetches and the join 16%, against a mark of 1%: see [short chunks](sections-short-chunks.md).
+- **Open.** With 16 threads in 128 MiB, pagerank still drops 2.4% of what it prefetches and the join 13%, against a mark of 1%: see [short chunks](sections-short-chunks.md).
 - While a hot slab gained copies, each fence failed the reads under way, until jobs on healthy lenders of 25 Mbit/s ended with `Unreachable`. Found by `bench/fleet/hot`. "Let reads that are under way survive a fence, and probe slow links less often"
 - A hot lender that was nearly full was never relieved. Found by `bench/fleet/hot` at its full load. "Cut prefetch turns to the size of demand reads, tell delays by class, and let a full lender's hot slabs leave"
 - **Open.** Tuned `join` used to thrash in its probe, at 1 GiB in 82 MiB and with 16 threads in 128 MiB; `bench/fleet/mixed` and the runs on [separate machines](checker-separate-machines.md) found it. All of 36 such runs on 5cce9a6 ended within 25 s, but the thrashing was never caught in the act, so which of several mends cured it is not known. Three of twelve runs at 512 MB still took 79,000 to 136,000 faults where most take under 10,000, and about twice the time.

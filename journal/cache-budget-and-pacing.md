@@ -1,6 +1,6 @@
 # The budget, eviction and pacing
 
-All times here are from a shared machine at a load of about 200, with the run at raised priority on 12 cores.
+All times here but the storm's are from a shared machine at a load of about 200, with the run at raised priority on 12 cores.
 
 ## The cap is the kernel's number
 
@@ -38,22 +38,19 @@ Two wrong guesses:
 
 `bench/storm/run`: a section fills local memory, all dirty, and a scan needs its room. Without pacing, running out of
 clean lines writes back every dirty one at once. The program is untuned, so no hint helps it, and it times its own pauses.
-Four threads, 8 lenders, one run each; the plot, docs/eviction-storm.svg, is of the 5 GiB runs.
+The section is 10 GiB; four threads and 12 lenders, one run each, on 4eb0b54 and a machine that ran nothing else.
 
-| Section | Its fate | Pacing | Longest pause | Worst second, of steady speed | Of the section, written |
-|---|---|---|---|---|---|
-| 3 GiB | live | off | 185 ms | 79% | 101% |
-| 3 GiB | live | on | 26 ms | 97% | 100% |
-| 3 GiB | freed | off | 28 ms | 76% | 74% |
-| 3 GiB | freed | on | 28 ms | 89% | 1% |
-| 5 GiB | live | off | 950 ms | 82% | 101% |
-| 5 GiB | live | on | **58 ms** | 88% | 100% |
-| 5 GiB | freed | off | 41 ms | 95% | 40% |
-| 5 GiB | freed | on | 43 ms | 93% | 0% |
+![The next phase's speed](../docs/eviction-storm.svg)
 
-The storm reproduces as a pause, not as a slow second: one thread writes while the others go on. The 58 ms misses the mark
-of 50. The runs with nothing to write paused for 28-43 ms, so much of it may be the machine, but that is not shown. The full
-10 GB needs 65 GB of memory, and has not been run yet.
+| The section is | Pacing | Longest pause | Worst second, of steady speed | Of the section, written |
+|---|---|---|---|---|
+| live | off | 731 ms | 22% | 100% |
+| live | on | 26 ms | 94% | 100% |
+| freed | off | 32 ms | 98% | 95% |
+| freed | on | 31 ms | 89% | 0% |
+
+All three marks are met. An earlier run of 5 GiB on a busy machine paused for 58 ms with pacing. Nothing was changed for that, so it was probably
+the machine: 4 GiB on another quiet one paused for 17 ms.
 
 The first version of the benchmark had a table that fitted once the section was gone, so its "steady" speed was all-local,
 and every run, even with nothing to write, seemed to fall to 42-57%.

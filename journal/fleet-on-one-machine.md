@@ -1,62 +1,66 @@
 # The fleet on one machine
 
-Every figure is from one run, on 16 cores that other work shared, at load averages of 130 to 650. None is a measure of speed.
+Every figure is from one run, on 4eb0b54 and a machine that ran nothing else: 32 cores, or 8 for the hot lenders. Every answer is checked in every
+run. The cores are oversubscribed, so none is a measure of speed. [The storm](cache-budget-and-pacing.md) and
+[separate machines](fleet-on-separate-machines.md) have their own entries, and [what had to change](store-credits-and-balancing.md) too.
 
 ## Forty jobs on 120 lenders
 
-`bench/fleet/mixed`: 16 threads and 128 MiB local each, and the busiest lender killed while all forty ran. **The full size, 512 MB, was not
-run with forty jobs**, for lack of memory, and its joins would not pass.
+`bench/fleet/mixed`: 512 MB, 16 threads and 128 MiB local each, and the busiest lender killed while all forty ran.
 
-| `--mb` | Right | Busiest lender, over the mean | Highest peak | Connections | The others |
-|---|---|---|---|---|---|
-| 192 | 40 | 1.42x | 119 MiB | 36,000 | |
-| 256 | 40 | 1.81x | 118 MiB | 51,000 | |
-| 256, in a smaller cluster | 38 | 1.50x | 120 MiB | 45,000 | Two pageranks were refused memory, and said so. |
-| 384 | 26 | 1.67x | 122 MiB | 73,000 | All 14 joins thrashed, and were stopped after eight minutes. |
+| Right | Took | Highest peak | Served | Busiest lender, over the mean | Connections | Prefetched, unused |
+|---|---|---|---|---|---|---|
+| 40 | 33-58 s | 117 MiB | 78 GB | 1.56x | 69,000 | **3.1%** |
 
-No job printed a wrong answer. The last two rows are from before several changes to residency. At 256 MB the lenders served 48 GB before
-those and 166 GB after, which has not been explained.
+**The unused share misses its mark of 1%.** It is 0.1% for the rollups, 2.4% for the pageranks and 13% for the joins. It was 35% in all, at
+256 MB: see [short chunks](sections-short-chunks.md). Before those changes the joins did not end at 384 MB.
 
-- **A wrong guess:** that 2.25 times the peaks is room enough. The jobs allocate up to 8% more than `--mb`, and started together they all
-  peak together. The other runs had 2.7 times.
-- **The join thrashes** in its probe, on page faults. It did so at 512 MB too, among only three jobs. The cause is not known.
-- **35% of prefetched bytes went unused** at 256 MB, against a mark of 1%. Sixteen threads cut small tables into short chunks, and a stream
-  runs on past the end of each.
+**A wrong guess:** that 2.25 times the peaks is room enough. The jobs allocate up to 8% more than `--mb`, and started together they all
+peak together, so two were refused memory, and said so. The benchmark has 2.7 times.
 
 ## The prefetch flood
 
-A job's depth of prefetch cannot be set, so this and the next use threads that read straight through the store, and check every word.
-At 40 jobs of 16 threads the shared cores were the bottleneck (35 MB/s of 375), and that run was stopped. So this is
-`bench/fleet/flood --jobs 8 --threads 4 --lenders 24`, whose links carry 75 MB/s in all. The machine was busier for the run without credits.
+A job's depth of prefetch cannot be set, so this and the next use threads that read straight through the store. They use all that they
+prefetch and have no lines to push out, so the marks on those say nothing here. `bench/fleet/flood`: 40 jobs of 16 threads, on 120 lenders with
+links of 10 Mbit/s, 150 MB/s in all. Those are slow so that they are the bottleneck: the cores were 60% busy.
 
 ![Throughput and demand latency by depth](../docs/prefetch-flood.svg)
 
 | Depth | 0 | 1 | 8 | 64 | 512 | 4,096 |
 |---|---|---|---|---|---|---|
-| MB/s, credits | 1 | 26 | 43 | 51 | 55 | 50 |
-| MB/s, none | 1 | 16 | 42 | 60 | 65 | 66 |
-| a demand read's p99 in the queue is under, ms, credits | 4 | 16 | 66 | 33 | 66 | 66 |
-| the same, none | 2 | 66 | 131 | 1,049 | 4,194 | 8,389 |
-| its median at the job, ms, credits | 1.3 | 1.5 | 2.8 | 4.4 | 5.4 | 6.3 |
-| the same, none | 0.9 | 2.0 | 8.1 | 45 | 508 | 6,475 |
+| MB/s, credits | 25 | 122 | 133 | 138 | 140 | 141 |
+| MB/s, none | 25 | 126 | 139 | 143 | 147 | 149 |
+| a demand read's p99 in the queue is under, ms, credits | 2.4 | 2.9 | 2.9 | 2.9 | 2.9 | 3.4 |
+| the same, none | 2.4 | 93 | 623 | 3,500 | over 7,000 | over 7,000 |
+| its p99 at the job, ms, credits | 4.5 | 4.8 | 4.9 | 5.0 | 5.9 | 125 |
+| the same, none | 4.2 | 77 | 564 | 2,600 | 9,800 | over 15,000 |
 
-Without credits a demand read's wait grows with the depth; with them it stops growing, for a sixth less throughput. Throughput stays just within
-10% of its best. **The wait misses its mark**: it is 16 times that with no prefetching, not twice. On these links a single turn of
-16 KiB takes 5 ms. A job at depth 64, among others at 4,096, got 70% of a greedy one's share, with credits or without: the lenders' turns do that.
+With credits the wait is at most 1.4 times that without prefetching, for 5% less throughput, and more depth never costs any. A job at depth 64,
+among others at 4,096, got 90% of a greedy one's share.
+
+- The 125 ms at the job are not spent in a lender's queue. Probably it is the start, when 640 threads each submit 4,096 requests; that was not shown.
+- The mark needs cores to spare. On 8 cores, even with links half as fast, an earlier build collapsed, to waits of 500 ms. A quarter of it on 8 cores gave 1.4 and 1.7 times, and 2.8
+  times on a machine whose host was taking its time.
+- It also needs demand reads that sometimes wait for each other, as these do, at a sixth of the links' capacity.
 
 ## Hot lenders
 
-`bench/fleet/hot --jobs 8 --threads 4 --bandwidth 50Mbit/s --step 2`, on 120 lenders. Two lenders each get 30% of the reads, and nothing is kept local.
+`bench/fleet/hot`: 40 jobs of 16 threads, each with a table on all 120 lenders. Two lenders each get 30% of the reads, first for one key and then for
+a range larger than a job's buffers. Nothing is kept local. The figures are for the whole run, with the time to react: 180 s, or 30 s without balancing.
 
 ![The busiest lender's share, and throughput](../docs/hot-lender.svg)
 
-| | No skew | The last 8 s of 24 with skew | Busiest lender then | In the last 2 s |
-|---|---|---|---|---|
-| balancing | 207 MB/s | 73 MB/s | 5.1% | 3.1% |
-| none | 199 MB/s | 15 MB/s | 30.8% | 30.4% |
+| Links | Balancing | No skew, MB/s | Key: busiest lender | took | Range: busiest lender | took |
+|---|---|---|---|---|---|---|
+| 200 Mbit/s | off | 795 | 29.7% | 9.65x | 29.7% | 9.69x |
+| 200 Mbit/s | on | 803 | 1.0% | 1.00x | 1.0% | 0.98x |
+| 100 Mbit/s | off | 803 | 29.4% | 19.5x | 29.4% | 19.3x |
+| 100 Mbit/s | on | 760 | 1.0% | 1.09x | 1.0% | 1.00x |
+| 50 Mbit/s, on an earlier build | on | 423 | 1.0% | **1.21x** | 1.0% | **1.15x** |
 
-The share falls under 5% after 20 s, so over the last third **both marks are missed**, that for throughput by far. The first extra copies
-must come through the very links that are full. A longer run was not made, and neither was one with a real join.
+Both marks are met, but that on time depends on the run's length. The first copy of 80 MiB must come through the two links that are full, so the
+jobs all but stand still for 5-10 s at 200 Mbit/s, and for 15-20 s at 50. A job of under a minute would miss it. Without skew the 8 cores are the limit, not the
+links, and that speed wanders by a tenth. No real join was run with all jobs' keys on one lender, as a program cannot choose where its table goes.
 
 ## Admission, joins and drains
 

@@ -25,3 +25,12 @@ of six, against 11-44 s. In the sixth it took 36 s, faulting lines in and out of
 
 **What still misses the mark.** In both jobs over half of what is left is whole lines of 2 MiB, which tiles and faults ask for and which are
 dropped unused; a thread's share of this budget is three of them. The rest is the end of each stolen range, which has no border yet when it is fetched.
+
+**What it costs.** Nothing that could be measured. Four threads, 2 GiB in 164 MiB, on quiet machines, with and without both changes in turn; medians:
+
+| | Runs of each | Without | With |
+|---|---|---|---|
+| join | 6 | 6.27 s | 5.75 s |
+| rollup | 6 | 4.06 s | 3.98 s |
+| pagerank | 6 | 3.48 s | 3.69 s |
+| pagerank again, on four machines | 10 on each | 4.77, 4.06, 4.10, 4.53 s | 4.83, 3.97, 4.04, 4.55 s |

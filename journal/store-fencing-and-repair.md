@@ -29,12 +29,12 @@ kill, though on crowded cores. Now a source keeps its second pull for such a sla
 An object is striped over fixed pairs, so the copies that one lender loses of it all come from one partner, at what one connection carries.
 A sweep that writes meets them all at once: 25 s of waiting for an object of 600 GB. So a slab of over 128 MiB, which only a huge object has,
 keeps its first copy on the stripe and gets a partner of its own. `cargo bench -p farside-store -- huge` is a scale model: 16 lenders with links
-of 1 Gbit/s, eight slabs lost, and a write waiting for each. Three runs on a quiet machine:
+of 1 Gbit/s, four slabs lost, and a write waiting for each. Three runs on a quiet machine:
 
 | | Longest stall |
 |---|---|
-| fixed pairs | 4.35-4.37 s |
-| a partner for each slab | 0.68, 0.69, 1.26 s; one slab takes 0.55 s |
+| fixed pairs | 4.32-4.34 s |
+| a partner for each slab | 1.15-1.16 s; one slab takes 1.09 s on such a link |
 
 Reads prefer a lender that their batch already goes to, so gathers should mostly stay on the stripe; that was not measured. Smaller slabs would cost a gather
 a request for each. Taking writes during the copy would end the wait altogether, but then a write would be acknowledged with one whole copy, and a
