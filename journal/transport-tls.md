@@ -50,4 +50,4 @@ suite passed too, once, with `--tls` added to its lenders by hand.
 - **Four megabytes can matter.** Untuned `pagerank` at 64 MB only just works in 48 MiB: 14 s and 5 GB written. Under TLS the runtime's own
   share grew from 7.3 to about 11 MiB, and the job had not ended after 400 s. In 54 MiB it took 4 s.
 - **The handshake is deep.** In the test profile it overflowed a stack of 32 KiB, and fitted in 48. It runs on whichever thread first
-  needs the connection, which may be the program's.
+  needs the connection, which may be the program's. So it has a stack of its own, and a thread of 16 KiB is enough.

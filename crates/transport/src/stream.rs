@@ -42,7 +42,7 @@ impl Stream {
                 Next::Receive => {}
                 Next::Send(hello, None) => tcp::send_opening(&self.socket, hello.as_bytes())?,
                 Next::Send(hello, Some(key)) => {
-                    self.tunnel = Some(Box::new(Tunnel::connect(&self.socket, &key, hello.as_bytes())?));
+                    self.tunnel = Some(Tunnel::connect(&self.socket, &key, hello.as_bytes())?);
                 }
                 Next::Proceed(lender, verdict) => return Ok((lender, verdict)),
             }

@@ -10,13 +10,17 @@ use farside_wire::{LenderId, Secret};
 use fastrand::Rng;
 use zerocopy::{FromZeros, IntoBytes};
 
+/// The least that a thread can have. The handshake must not need much of it.
+const CALLER_STACK_BYTES: usize = 16 << 10;
+
 /// Both ends of a connection under TLS, after its handshake. Neither blocks.
 fn connection(buffer_bytes: usize) -> (Stream, Stream) {
     let (near, far) = UnixStream::pair().unwrap();
     let [mut caller, mut lender] = [near, far].map(Stream::new);
     let (secret, challenge) = (Secret::from_bytes(b"one"), Challenge::new(LenderId(1), true).unwrap());
     std::thread::scope(|scope| {
-        scope.spawn(|| caller.shake(&mut Caller::new(Role::Observer), &secret).unwrap());
+        let small = std::thread::Builder::new().stack_size(CALLER_STACK_BYTES);
+        small.spawn_scoped(scope, || caller.shake(&mut Caller::new(Role::Observer), &secret).unwrap()).unwrap();
         lender.demand_tls(challenge.as_bytes(), &challenge.tls_key(&secret).unwrap()).unwrap();
         let mut hello = Hello::new_zeroed();
         lender.read_exact(hello.as_mut_bytes()).unwrap();

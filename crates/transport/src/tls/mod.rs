@@ -7,6 +7,7 @@
 //! An idle tunnel holds no buffers, as a job has thousands.
 
 mod identity;
+mod stack;
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut, Read, Write};
@@ -20,6 +21,7 @@ use socket2::Socket;
 
 use crate::tcp;
 use identity::Identity;
+use stack::on_own_stack;
 
 /// The most plain text in one record.
 const RECORD_BYTES: usize = 16 << 10;
@@ -44,11 +46,13 @@ struct Record {
 
 impl Tunnel {
     /// The caller's end. It says `first_words` as soon as the other end has proved itself.
-    pub fn connect(socket: &Socket, key: &TlsKey, first_words: &[u8]) -> io::Result<Self> {
-        let mut tunnel = Self::new(Identity::new(key).and_then(Identity::into_client).map_err(io::Error::other)?);
-        tunnel.tls.writer().write_all(first_words)?;
-        tcp::send_opening(socket, &tunnel.take_output()?)?;
-        Ok(tunnel)
+    pub fn connect(socket: &Socket, key: &TlsKey, first_words: &[u8]) -> io::Result<Box<Self>> {
+        on_own_stack(|| {
+            let mut tunnel = Self::new(Identity::new(key).and_then(Identity::into_client).map_err(io::Error::other)?);
+            tunnel.tls.writer().write_all(first_words)?;
+            tcp::send_opening(socket, &tunnel.take_output()?)?;
+            Ok(Box::new(tunnel))
+        })?
     }
 
     /// The lender's end. It has to read before it writes.
@@ -103,9 +107,10 @@ impl Tunnel {
     /// Goes on until there is plain text, or nothing is left. It also answers the peer's part of the handshake.
     fn decrypt(&mut self, socket: &Socket) -> io::Result<()> {
         while !self.has_input() && !self.incoming.is_empty() {
-            let was_handshaking = self.tls.is_handshaking();
+            let (was_handshaking, is_caller) = (self.tls.is_handshaking(), matches!(self.tls, Connection::Client(_)));
             let bytes = self.tls.read_tls(&mut self.incoming)?;
-            if let Err(error) = self.tls.process_new_packets() {
+            let mut process = || self.tls.process_new_packets();
+            if let Err(error) = if was_handshaking && is_caller { on_own_stack(process)? } else { process() } {
                 if was_handshaking {
                     // The alert lets a lender count a caller with another secret. The connection ends in any case.
                     let _ = tcp::send_opening(socket, &self.take_output()?);

@@ -1,0 +1,26 @@
+//! A stack for the handshake, which is deep. It runs on whichever of the program's threads first needs a connection.
+
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::ptr;
+
+use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect, munmap};
+
+/// Five times what an unoptimised build needs.
+const STACK_BYTES: usize = 256 << 10;
+const GUARD_BYTES: usize = 4 << 10;
+
+/// Runs `work` on a fresh stack. It makes its own system calls: in a job, the C library's would reach the far heap.
+pub(super) fn on_own_stack<T>(work: impl FnOnce() -> T) -> io::Result<T> {
+    let (bytes, access) = (GUARD_BYTES + STACK_BYTES, ProtFlags::READ | ProtFlags::WRITE);
+    // SAFETY: the mapping is new, aligned, and ours until it is unmapped; and no panic unwinds out of it.
+    let outcome = unsafe {
+        let guard = mmap_anonymous(ptr::null_mut(), bytes, access, MapFlags::PRIVATE | MapFlags::STACK)?;
+        let outcome = mprotect(guard, GUARD_BYTES, MprotectFlags::empty()).map(|()| {
+            psm::on_stack(guard.cast::<u8>().add(GUARD_BYTES), STACK_BYTES, || catch_unwind(AssertUnwindSafe(work)))
+        });
+        munmap(guard, bytes)?;
+        outcome?
+    };
+    Ok(outcome.unwrap_or_else(|panic| resume_unwind(panic)))
+}
