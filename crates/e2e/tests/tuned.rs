@@ -76,3 +76,11 @@ fn switches_change_only_the_speed() {
     let options: Vec<_> = SWITCHES.iter().chain([&&*all]).map(|switches| format!("--without={switches}")).collect();
     check_all("bench/jobs", &["join", "rollup", "pagerank"], &options);
 }
+
+#[test]
+fn a_team_that_runs_two_copies_of_a_dynamic_loop_agrees_on_its_chunks() {
+    let tuned = Program::compile("orphaned_loop.c", &["-fopenmp"]).tune(&["500000"]);
+    let cluster = Cluster::start(4, "256MiB");
+    let output = cluster.run(&["--local-memory", "128MiB"], &tuned).arg("2000000").finish().success_within(128);
+    assert_eq!(output, "0 iterations did not run once\n");
+}

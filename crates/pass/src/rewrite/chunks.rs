@@ -2,7 +2,8 @@
 //!
 //! A thread cannot know its next chunk, so each costs it a round trip for every dependent gather, and another to drain
 //! its stores. Any thread may get any chunk, so one that gets several neighbours at once follows a schedule that the
-//! program has allowed. A team's threads must agree on the length, which therefore depends only on what they all pass in.
+//! program has allowed. A team's threads must agree on the length, which therefore depends only on what they all pass in;
+//! and they must all run the same copy of the loop.
 
 use crate::analysis::{effects::Defines, loops::Loop, loops::Loops};
 use crate::ir::{Builder, Function, Opcode, Predicate, Value};
@@ -30,15 +31,38 @@ const CHUNKS_PER_THREAD: u64 = 32;
 pub fn find(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Option<(Value, u64)> {
     let chunks = loops.around(nest.header).find(|around| takes_chunks(around))?;
     let dominators = std::iter::successors(chunks.preheader, |&block| loops.cfg.immediate_dominator(block));
-    let is_begin =
-        |call: &Value| call.callee().map(Function::name).is_some_and(|name| name.starts_with(BEGIN) && !defines(&name));
     let begin = dominators.flat_map(|block| block.instructions().into_iter().rev()).find(is_begin)?;
+    if defines(&begin.callee()?.name()) || !is_only_copy(begin, nest.header.function()) {
+        return None;
+    }
     let number = |operand: usize| begin.arguments().get(operand).and_then(|value| value.as_int());
     let is_plain = number(SCHEDULE)? & !MODIFIERS == DYNAMIC && number(FIRST)? == 0 && number(STEP)? == 1;
     let iterations = advice.work_per_entry(loops, chunks) / advice.runs(chunks).trip_count().max(1);
     // A fixed number of chunks, such as a table's partitions, grow with the input by themselves.
     (is_plain && begin.arguments().len() > CHUNK && number(LAST).is_none())
         .then_some((begin, ENOUGH_ITERATIONS / iterations.max(1)))
+}
+
+fn is_begin(call: &Value) -> bool {
+    call.callee().is_some_and(|callee| callee.name().starts_with(BEGIN))
+}
+
+/// Whether a whole team runs this function, as the body of a parallel region.
+fn is_region(function: Function) -> bool {
+    let callees =
+        function.as_value().users().into_iter().filter(|user| user.is_instruction()).filter_map(Value::callee);
+    callees.map(Function::name).any(|name| name.starts_with("__kmpc_fork_call"))
+}
+
+/// Whether no thread of the team can get to this loop in another copy, which would have chunks of another length. A loop
+/// from another file may have one in a module that we cannot see.
+fn is_only_copy(begin: Value, function: Function) -> bool {
+    let frames = begin.source_frames();
+    let is_twin = |call: Value| call != begin && is_begin(&call) && call.source_frames().first() == frames.first();
+    let reachable = function.unit().definitions().into_iter().filter(|&other| other == function || !is_region(other));
+    is_region(function)
+        && frames.iter().all(|frame| frame.file == frames[0].file)
+        && !reachable.flat_map(Function::instructions).any(is_twin)
 }
 
 fn takes_chunks(around: &Loop) -> bool {

@@ -5,6 +5,13 @@
 
 declare void @__kmpc_dispatch_init_8u(ptr, i32, i32, i64, i64, i64, i64) nounwind
 declare i32 @__kmpc_dispatch_next_8u(ptr, i32, ptr, ptr, ptr, ptr) nounwind
+declare void @__kmpc_fork_call(ptr, i32, ptr, ...) nounwind
+
+define void @regions(ptr %place) {
+  call void (ptr, i32, ptr, ...) @__kmpc_fork_call(ptr %place, i32 0, ptr @f35)
+  call void (ptr, i32, ptr, ...) @__kmpc_fork_call(ptr %place, i32 0, ptr @f67)
+  ret void
+}
 
 define void @f35(ptr %place, ptr %a, i64 %n) {
 entry:
@@ -41,6 +48,11 @@ exit:
 ; ---- Output ----
 ; left alone: [5] ShortLoop
 ; left alone: [5] ShortLoop
+define void @regions(ptr %place) {
+  call void (ptr, i32, ptr, ...) @__kmpc_fork_call(ptr %place, i32 0, ptr @f35)
+  call void (ptr, i32, ptr, ...) @__kmpc_fork_call(ptr %place, i32 0, ptr @f67)
+  ret void
+}
 define void @f35(ptr %place, ptr %a, i64 %n) {
 entry:
   %bounds = alloca i64, align 8
