@@ -51,7 +51,12 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** After one end-to-end test fails with `RUST_BACKTRACE=1`, others of its file may be reported as over the cap. Probably the backtrace grows the test process, whose size its children inherit as their peak. It cannot hide a failure.
 - `polars_join`'s join phase, at 1 GiB and 8% local, once took 75 s instead of about 6 s. Found while running it. Its scouts do foresee the inserts (2,214 misses in 12 s); the time was waiting for short windows, on cores where a round trip took ten times its due. With indexed gathers, at real-time priority, it takes 4.0 s. The two causes were not separated.
 - About one generated program in a thousand passed the fuzzer's time limit under a random plan. In seed 106030 a tile fetched 111 GB, and behind that a scout faulted for minutes, past its loop's end. "Make a tile pay for its lines with the pages that it uses", and "Stop a scout that keeps faulting"
-- **Open.** Under TLS, a thread with less than about 48 KiB of free stack can overflow it when it opens a connection. Found by running [the handshake](transport-tls.md) on ever smaller stacks.
+- Under TLS, a thread with less than about 48 KiB of free stack could overflow it when it opened a connection. Found by running [the handshake](transport-tls.md) on ever smaller stacks. "Give the TLS handshake a stack of its own"
+- A signal handler that called rewritten code ran the sliver cache's slow paths. That overran a small signal stack, and with a timer of 30 µs four runs of six ended in a segmentation fault, presumably by re-entering the runtime's allocator. Found in review; see `handlers.c`. "Keep signal handlers out of the runtime"
+- A profiling run deadlocked when a handler's probe allocated while its thread was inside `malloc`. Found when tuning `slivers.c` hung. The same commit.
+- A second signal, just as a set of slivers was unlocked, could leave a postponed one blocked for ever. Found by reading. The same commit.
+- **Open.** Handlers use far memory by faults, and each fault on a shared line recalls it. A loop of slivers whose handler touches the same array every 30 µs slows to under 1,100 rows a second, on a busy machine. Found with the same program.
+- Threads that reached one dynamic OpenMP loop through different inlined copies got chunks of different lengths, and libomp aborted. Found in review; see `orphaned_loop.c`. "Lengthen chunks only where a team has one copy of the loop"
 - Long names made the report wider than the window. Found by `report.rs`, in Chromium. "Test the report in a browser, and make it say what stands out; test the refusal of another version"
 - `farside report` made an empty page of any JSON object. Found by feeding each command wrong input. "Say what TLS defends; refuse other JSON as statistics, and a count of zero in plain words"
 - `a_prefetch_that_a_drain_has_overtaken_is_dropped` once missed its planted bug. Found by `make soak`. It now has five times the rounds, and waits for the late reply in half of them. "Make sure that the overtaken prefetch has arrived before its line is read"

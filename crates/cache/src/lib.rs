@@ -57,5 +57,5 @@ pub use object::{Object, ObjectSpec};
 pub use protocol::Intent;
 pub use slivers::{Peek, own_sliver_misses};
 pub use stats::{Stats, Usage};
-pub use sys::{Fault, FaultListener, SignalMask, Userfault, postpone_signal};
+pub use sys::{Brief, Fault, FaultListener, SignalMask, Userfault, postpone_signal};
 pub use table::{Home, Homes};

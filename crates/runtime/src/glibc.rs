@@ -5,19 +5,54 @@ use std::ffi::{c_int, c_void};
 use std::fmt::Display;
 use std::os::fd::AsFd;
 
+use farside_cache::Brief;
 use farside_heap::MIN_ALIGN_BYTES;
+
+use crate::mode::Mode;
 
 unsafe extern "C" {
     #[link_name = "__libc_malloc"]
     pub(crate) safe fn malloc(bytes: usize) -> *mut c_void;
     #[link_name = "__libc_calloc"]
-    pub(crate) safe fn calloc(count: usize, bytes: usize) -> *mut c_void;
+    safe fn real_calloc(count: usize, bytes: usize) -> *mut c_void;
     #[link_name = "__libc_memalign"]
-    pub(crate) safe fn memalign(align_bytes: usize, bytes: usize) -> *mut c_void;
+    safe fn real_memalign(align_bytes: usize, bytes: usize) -> *mut c_void;
     #[link_name = "__libc_realloc"]
-    pub(crate) fn realloc(block: *mut c_void, bytes: usize) -> *mut c_void;
+    fn real_realloc(block: *mut c_void, bytes: usize) -> *mut c_void;
     #[link_name = "__libc_free"]
-    pub(crate) fn free(block: *mut c_void);
+    fn real_free(block: *mut c_void);
+}
+
+/// In a profiling run a signal handler's own probes may allocate, so no handler runs inside the allocator.
+#[inline]
+fn undisturbed<T>(call: impl FnOnce() -> T) -> T {
+    if Mode::get() != Mode::Profiling {
+        return call();
+    }
+    let _section = Brief::begin();
+    call()
+}
+
+#[inline]
+pub(crate) fn calloc(count: usize, bytes: usize) -> *mut c_void {
+    undisturbed(|| real_calloc(count, bytes))
+}
+
+#[inline]
+pub(crate) fn memalign(align_bytes: usize, bytes: usize) -> *mut c_void {
+    undisturbed(|| real_memalign(align_bytes, bytes))
+}
+
+#[inline]
+pub(crate) unsafe fn realloc(block: *mut c_void, bytes: usize) -> *mut c_void {
+    // SAFETY: the caller's.
+    undisturbed(|| unsafe { real_realloc(block, bytes) })
+}
+
+#[inline]
+pub(crate) unsafe fn free(block: *mut c_void) {
+    // SAFETY: the caller's.
+    undisturbed(|| unsafe { real_free(block) });
 }
 
 /// The next definition of a symbol after ours, as a function of the given type. Use it inside `unsafe`.

@@ -1,8 +1,9 @@
 //! The program's signal handlers, each behind a stand-in.
 //!
-//! A handler may touch far memory, so it must not run while its thread holds a set of slivers. The stand-in asks the
-//! cache, and sends the signal again if it has to wait. Only the handler's address is swapped, never a flag or a mask,
-//! and it is swapped back in whatever the program reads.
+//! A handler may touch far memory, so it must not run while its thread holds a set of slivers; nor, in a profiling
+//! run, while it is in the allocator. The stand-in asks the cache, and sends the signal again if it has to wait.
+//! Only the handler's address is swapped, never a flag or a mask, and it is swapped back in whatever the program reads.
+//! Rewritten code that a handler runs uses far memory in place.
 
 use std::ffi::{c_int, c_void};
 use std::mem::{transmute, zeroed};
@@ -37,7 +38,10 @@ unsafe extern "C-unwind" fn stand_in(signal: c_int, info: *mut siginfo_t, contex
         if farside_cache::postpone_signal(signal, context.cast()) {
             return send_again(signal, info);
         }
-        transmute::<usize, Handler>(HANDLERS[signal.unsigned_abs() as usize].load(SeqCst))(signal, info, context);
+        let handler = transmute::<usize, Handler>(HANDLERS[signal.unsigned_abs() as usize].load(SeqCst));
+        farside_sections::run_handler((*context.cast::<libc::ucontext_t>()).uc_stack, || {
+            handler(signal, info, context)
+        });
     }
 }
 
@@ -67,11 +71,12 @@ fn swap(signal: c_int, handler: sighandler_t, set: impl FnOnce(sighandler_t) -> 
     let ours = stand_in as Handler as usize;
     let Some(slot) = usize::try_from(signal).ok().and_then(|signal| HANDLERS.get(signal)) else { return set(handler) };
     let is_handler = (FIRST_HANDLER..libc::SIG_ERR).contains(&handler) && handler != ours;
-    let (before, old) = if is_handler && Mode::get() == Mode::Far && !SYNCHRONOUS.contains(&signal) {
-        (slot.swap(handler, SeqCst), set(ours))
-    } else {
-        (slot.load(SeqCst), set(handler))
-    };
+    let (before, old) =
+        if is_handler && matches!(Mode::get(), Mode::Far | Mode::Profiling) && !SYNCHRONOUS.contains(&signal) {
+            (slot.swap(handler, SeqCst), set(ours))
+        } else {
+            (slot.load(SeqCst), set(handler))
+        };
     if old == ours { before } else { old }
 }
 

@@ -11,7 +11,7 @@ use farside_cache::Intent;
 use crate::frame::{self, Frame};
 use crate::job::Job;
 use crate::scout::Launch;
-use crate::thread;
+use crate::{stack, thread};
 
 /// The program may be about to read `errno`, and cannot know that we made system calls.
 pub(crate) struct KeptErrno(*mut libc::c_int, libc::c_int);
@@ -39,13 +39,6 @@ unsafe fn owner<'a>(window: *mut Window) -> Option<(&'a mut Frame, usize)> {
     unsafe { Some((((*window).frame as *mut Frame).as_mut()?, (*window).index)) }
 }
 
-/// A coroutine's stack may be on the heap. The runtime holds locks that a fault needs, so it cannot run there.
-#[inline]
-pub(crate) fn stack_is_far() -> bool {
-    let local = 0u8;
-    frame::FAR.contains(&(&raw const local as usize))
-}
-
 fn enter(nest: &'static Nest, job: &'static Job) -> Option<*mut Window> {
     let _errno = KeptErrno::new();
     // SAFETY: the thread was inside no nest, so nothing borrows the frame.
@@ -56,7 +49,7 @@ fn enter(nest: &'static Nest, job: &'static Job) -> Option<*mut Window> {
 
 #[unsafe(no_mangle)]
 extern "C" fn farside_enter(nest: &'static Nest) -> *mut Window {
-    let job = Job::with_sections().filter(|job| !job.cache.is_roomy() && !stack_is_far());
+    let job = Job::with_sections().filter(|job| !job.cache.is_roomy() && !stack::is_unfit());
     job.and_then(|job| enter(nest, job)).unwrap_or(std::ptr::null_mut())
 }
 
@@ -141,7 +134,7 @@ extern "C" fn farside_expect(address: usize, bytes: usize, writes: u32) {
     if bytes < LINE_BYTES / 8 {
         return;
     }
-    let wanted = |job: &&Job| job.config.prefetch && !job.cache.is_roomy() && !stack_is_far();
+    let wanted = |job: &&Job| job.config.prefetch && !job.cache.is_roomy() && !stack::is_unfit();
     let Some(job) = Job::current().filter(wanted) else { return };
     let Some(object) = job.cache.object_at(address) else { return };
     let _errno = KeptErrno::new();

@@ -27,12 +27,14 @@ mod resident;
 mod scout;
 mod section;
 mod slivers;
+mod stack;
 mod tally;
 mod thread;
 mod thrift;
 mod tile;
 
 pub use job::{Config, stop};
+pub use stack::run_handler;
 pub use tally::{PrefetchStats, SectionStats, prefetch_stats, stats};
 pub use thread::empty_buffers;
 

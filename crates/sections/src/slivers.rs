@@ -1,6 +1,6 @@
 //! The calls of accesses that may go through slivers; `farside-abi` says when. They need no frame.
 //!
-//! Each falls back on the address itself, which is always right: in a forked child, and on a stack that is far.
+//! Each falls back on the address itself, which is always right: in a forked child, and on an unfit [`stack`].
 
 use std::cell::Cell;
 use std::ffi::c_int;
@@ -12,8 +12,9 @@ use std::sync::atomic::{AtomicPtr, AtomicUsize};
 use farside_abi::{FAR_BITS, LINE_BYTES, MAX_WIDTH, SLIVER_BYTES, Scout};
 use farside_cache::Cache;
 
-use crate::calls::{KeptErrno, stack_is_far};
+use crate::calls::KeptErrno;
 use crate::job::Job;
+use crate::stack;
 
 /// How many far lines there are, and their [`farside_abi::Reach`]es. Outside a job there are none.
 #[repr(C)]
@@ -40,7 +41,7 @@ pub(crate) fn start(cache: &Cache) {
 
 #[inline]
 fn cache() -> Option<&'static Cache> {
-    Job::current().filter(|_| !stack_is_far()).map(|job| job.cache)
+    Job::current().filter(|_| !stack::is_unfit()).map(|job| job.cache)
 }
 
 /// Runs what may make system calls. If that misses, the loop is made to call its scout's keeper at its next iteration.

@@ -22,9 +22,10 @@ thread_local! {
 }
 
 /// No signal handler of the program runs on this thread while it lives. They do not nest.
-pub(crate) struct Brief(PhantomData<*const ()>);
+pub struct Brief(PhantomData<*const ()>);
 
 impl Brief {
+    /// Makes no system call.
     #[inline]
     pub fn begin() -> Self {
         THREAD.with(|thread| thread.is_brief.set(true));
@@ -60,13 +61,33 @@ fn change_mask(how: c_int, signals: u64) {
 /// The caller is the handler of `signal`, and `context` is its third argument.
 pub unsafe fn postpone_signal(signal: c_int, context: *mut libc::ucontext_t) -> bool {
     THREAD.with(|thread| {
-        if thread.is_brief.get() {
+        // A handler that ran between a section's end and its unblocking would block those signals again as it returned.
+        let must_wait = thread.is_brief.get() || thread.postponed.load(Relaxed) != 0;
+        if must_wait {
             let bit = 1 << (signal - 1);
             change_mask(libc::SIG_BLOCK, bit);
             thread.postponed.fetch_or(bit, Relaxed);
             // SAFETY: the kernel's mask is the first word of this field, and it restores it when the handler returns.
             unsafe { *(&raw mut (*context).uc_sigmask).cast::<u64>() |= bit };
         }
-        thread.is_brief.get()
+        must_wait
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn signals_wait_until_the_postponed_ones_are_let_in() {
+        // SAFETY: zeros are a context, and only its mask is written.
+        let postpones = |signal| unsafe { postpone_signal(signal, &mut std::mem::zeroed()) };
+        let section = Brief::begin();
+        assert!(postpones(libc::SIGUSR1));
+        // The first step of the section's end.
+        THREAD.with(|thread| thread.is_brief.set(false));
+        assert!(postpones(libc::SIGUSR2));
+        drop(section);
+        assert!(!postpones(libc::SIGUSR2));
+    }
 }

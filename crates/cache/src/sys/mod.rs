@@ -10,8 +10,7 @@ use std::io;
 use std::sync::LazyLock;
 use std::time::Instant;
 
-pub(crate) use brief::Brief;
-pub use brief::postpone_signal;
+pub use brief::{Brief, postpone_signal};
 pub(crate) use memory::{Region, ResidentSize, Zeroable, ZeroedArray, drop_pages, populate, protect, resident_pages};
 pub use signals::SignalMask;
 pub(crate) use signals::{Guard, Lock, spawn};
