@@ -358,8 +358,10 @@ pub struct Scout {
     pub frame: usize,
     /// 96: the runtime's own: the scout's index there.
     pub index: usize,
-    /// 104: the runtime's own: credit that it has suspended, so as to be called at the next iteration.
+    /// 104: the runtime's own: credit that it has suspended, so as to be called sooner.
     pub suspended: i64,
+    /// 112: the runtime's own: an access has missed a sliver since the last call.
+    pub has_missed: bool,
 }
 
 /// What the pass knows of a scout. It emits it as a constant.

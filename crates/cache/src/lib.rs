@@ -55,7 +55,7 @@ pub use hints::Hold;
 pub use lane::{Lane, LaneGuard, Ticket};
 pub use object::{Object, ObjectSpec};
 pub use protocol::Intent;
-pub use slivers::{Peek, own_sliver_misses};
+pub use slivers::{Want, own_sliver_misses};
 pub use stats::{Stats, Usage};
 pub use sys::{Brief, Fault, FaultListener, SignalMask, Userfault, postpone_signal};
 pub use table::{Home, Homes};

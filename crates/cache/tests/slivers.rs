@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use farside_abi::LINE_BYTES;
-use farside_cache::{Cache, Class, Home, Intent, Op};
+use farside_cache::{Cache, Class, Home, Intent, Op, Want};
 use support::Far;
 
 const BUDGET_BYTES: usize = 48 << 20;
@@ -42,7 +42,9 @@ fn race(far: &Far, work: impl Fn(usize) + Sync) {
                     0 => CACHE.sync().unwrap(),
                     1 => _ = CACHE.require(address, if fastrand::bool() { Intent::Read } else { Intent::Write }),
                     2..5 => CACHE.settle(address),
-                    5..8 => _ = CACHE.fetch_slivers(&[address, fastrand::usize(far.range())], &mut Vec::new()),
+                    5..8 => {
+                        _ = CACHE.fetch_slivers(&mut [Want::fetch(address), Want::room(address ^ 64)], &mut Vec::new())
+                    }
                     _ => CACHE.retire(address),
                 }
                 thread::sleep(Duration::from_micros(300));

@@ -52,11 +52,12 @@ fn slowly<T>(work: impl FnOnce() -> T) -> T {
     let result = work();
     if let Some(scout) = ALARM.get().filter(|_| farside_cache::own_sliver_misses() != misses) {
         let scout = scout.as_ptr();
-        // SAFETY: the slot outlives the thread's stay in its nest. These two counters only pace the scout, so a signal
+        // SAFETY: the slot outlives the thread's stay in its nest. These fields only pace the scout, so a signal
         // handler that disturbs them costs a wasted window.
         unsafe {
             let credit = (*scout).credit.max(0);
             ((*scout).credit, (*scout).suspended) = ((*scout).credit - credit, (*scout).suspended + credit);
+            (*scout).has_missed = true;
         }
     }
     result

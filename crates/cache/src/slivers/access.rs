@@ -6,10 +6,10 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use farside_abi::{LINE_BYTES, Reach, SLIVER_BYTES};
+use farside_abi::{LINE_BYTES, SLIVER_BYTES};
 
+use super::Want;
 use super::copy_short;
-use super::sets::prefetch;
 use crate::cache::Cache;
 use crate::lane::{Patience, Ticket};
 use crate::stats::Counter;
@@ -36,18 +36,6 @@ pub fn own_sliver_misses() -> usize {
     MISSES.get()
 }
 
-/// What a scout finds at an address.
-pub enum Peek {
-    /// It should read the address itself.
-    InPlace,
-    /// The bytes are at this address for now.
-    At(usize),
-    /// The same, but they may soon leave unless they are asked for.
-    Fading(usize),
-    /// They must be asked for.
-    Missing,
-}
-
 /// The parts of a range that each lie in one aligned unit.
 #[inline]
 fn pieces(range: Range<usize>, unit_bytes: usize) -> impl DoubleEndedIterator<Item = Range<usize>> {
@@ -61,21 +49,6 @@ fn is_in_one_sliver(address: usize, bytes: usize) -> bool {
 }
 
 impl Cache {
-    /// Looks for bytes that lie in one sliver, and has the processor prefetch them. What is found may be wrong.
-    #[inline]
-    pub fn peek(&self, address: usize, bytes: usize) -> Peek {
-        match self.table.reach(address) {
-            Reach::Elsewhere if self.may_share(address) => Peek::Missing,
-            Reach::Elsewhere | Reach::Mapped => Peek::InPlace,
-            Reach::Shared => {
-                let glimpse = self.slivers.sets.glimpse(address, bytes);
-                let Some(found) = glimpse.bytes else { return Peek::Missing };
-                prefetch(found as *const u8);
-                if glimpse.is_endangered { Peek::Fading(found) } else { Peek::At(found) }
-            }
-        }
-    }
-
     /// Loads bytes if one sliver has them all.
     #[inline]
     pub fn try_load(&self, address: usize, into: &mut [u8]) -> bool {
@@ -185,7 +158,7 @@ impl Cache {
 
     /// Fetches the slivers of a range that is about to be read, as far as they are worth fetching at once.
     fn expect_slivers(&self, address: usize, bytes: usize) {
-        let is_missing = |piece: Range<usize>| matches!(self.peek(piece.start, piece.len()), Peek::Missing);
+        let is_missing = |piece: Range<usize>| self.wants_sliver(piece.start) && self.glimpse(piece.start) == 0;
         let range = address..address + bytes.min(MOST_RUN_BYTES);
         if bytes > 0 && pieces(range.clone(), SLIVER_BYTES).any(is_missing) {
             self.demand(range);
@@ -243,9 +216,9 @@ impl Cache {
     #[cold]
     fn demand(&self, range: Range<usize>) {
         let (_stall, began_ns) = (self.counters.stall(), sys::now_ns());
-        let addresses: Vec<_> = pieces(range, SLIVER_BYTES).map(|piece| piece.start).collect();
+        let mut wants: Vec<_> = pieces(range, SLIVER_BYTES).map(|piece| Want::fetch(piece.start)).collect();
         let mut tickets = Vec::new();
-        let fetched = self.fetch_slivers(&addresses, &mut tickets);
+        let fetched = self.fetch_slivers(&mut wants, &mut tickets);
         tickets.into_iter().for_each(Ticket::finish);
         MISSES.set(MISSES.get() + usize::from(fetched > 0));
         self.counters.add(Counter::SliverMisses, usize::from(fetched > 0));

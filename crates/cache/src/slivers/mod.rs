@@ -15,6 +15,7 @@
 //! - An access in place is always right: if its line is shared, it faults, and the fault recalls the line.
 
 mod access;
+mod foresight;
 mod sets;
 mod traffic;
 mod way;
@@ -28,7 +29,8 @@ use std::time::Duration;
 
 use farside_abi::{LINE_BYTES, Reach};
 
-pub use self::access::{Peek, own_sliver_misses};
+pub use self::access::own_sliver_misses;
+pub use self::foresight::Want;
 use self::sets::{FEWEST_SETS, KEYED_END, SET_BYTES, Sets};
 pub(crate) use self::traffic::Parcel;
 use crate::address::{LineId, PAGE_BYTES};
@@ -114,11 +116,6 @@ impl Cache {
     #[inline]
     fn has_slivers(&self) -> bool {
         self.slivers.is_open.load(Relaxed)
-    }
-
-    /// How many slivers all scouts together may ask for ahead of their use.
-    pub fn slivers_ahead(&self) -> usize {
-        2 * self.slivers.sets.count()
     }
 
     /// The address of an array that has a [`Reach`] for each far line.

@@ -4,6 +4,7 @@
 //! No pointer into a way ever reaches a real access. A load copies its bytes and then checks that the set's sequence
 //! has stood; everything else happens under the lock, which is never held across a wait or a touch of far memory.
 
+use std::arch::asm;
 use std::arch::x86_64::{
     __m128i, _MM_HINT_T0, _mm_and_si128, _mm_cmpeq_epi32, _mm_movemask_epi8, _mm_packs_epi16, _mm_packs_epi32,
     _mm_prefetch, _mm_set1_epi32,
@@ -16,7 +17,9 @@ use std::sync::atomic::{AtomicU32, compiler_fence, fence};
 use farside_abi::{FAR_BASE, LINE_BYTES, SLIVER_BYTES};
 
 use super::way::{Sliver, Tag};
+use crate::address::narrow;
 use crate::lane::Patience;
+use crate::protocol::Intent;
 use crate::sys::{Brief, Region};
 
 const WAYS: usize = 15;
@@ -25,8 +28,6 @@ pub(super) const FEWEST_SETS: usize = 1 << 12;
 /// Keys count from one, so the last few far addresses have none.
 pub(super) const KEYED_END: usize = FAR_BASE + ((1 << Tag::KEY_BITS) - 1) * FEWEST_SETS * SLIVER_BYTES;
 pub(super) const SET_BYTES: usize = size_of::<Head>() + WAYS * (SLIVER_BYTES + size_of::<u64>());
-/// A scout that finds a sliver among so many next victims asks for it to be spared.
-const ENDANGERED_WAYS: usize = 5;
 const SPINS: u32 = 256;
 
 /// The low bit of a head's word is the lock, the next four are the way that is to be replaced next, and the rest count.
@@ -85,11 +86,17 @@ impl Head {
 #[derive(Clone, Copy)]
 pub(super) struct Way(usize);
 
-/// What a scout finds.
-pub(super) struct Glimpse {
-    /// Where its bytes are, if it has those that were asked for. They may change at any time.
-    pub bytes: Option<usize>,
-    pub is_endangered: bool,
+impl Way {
+    #[inline]
+    pub fn set(self) -> usize {
+        self.0 / WAYS
+    }
+
+    /// Its name outside the cache, which is never zero.
+    #[inline]
+    pub fn place(self) -> u32 {
+        narrow(self.0 + 1)
+    }
 }
 
 pub(super) struct Sets {
@@ -159,34 +166,38 @@ impl Sets {
 
     /// Starts to bring a set into the processor's cache.
     #[inline]
-    pub fn prefetch_set(&self, set: usize) {
-        prefetch(std::ptr::from_ref(self.head(set)));
+    pub fn prefetch_set(&self, set: usize, intent: Intent) {
+        prefetch(std::ptr::from_ref(self.head(set)), intent);
     }
 
-    /// The same for a way, and its set.
+    /// The same for a way's bytes.
     #[inline]
-    pub fn prefetch_way(&self, way: Way) {
-        self.prefetch_set(way.0 / WAYS);
-        prefetch(self.bytes(way));
+    pub fn prefetch_bytes(&self, way: Way, intent: Intent) {
+        prefetch(self.bytes(way), intent);
     }
 
-    /// The same for a set's dirty ways. False if it has none.
+    /// The same for its mask, to write to.
     #[inline]
-    pub fn prefetch_dirty(&self, set: usize) -> bool {
+    pub fn prefetch_mask(&self, way: Way) {
+        prefetch(self.mask(way), Intent::Write);
+    }
+
+    /// The same for a set's dirty ways.
+    #[inline]
+    pub fn prefetch_dirty(&self, set: usize) {
         let dirty = self.head(set).matching(Tag::DIRTY, Tag::DIRTY);
-        ones(dirty).for_each(|index| prefetch(self.bytes(Way(set * WAYS + index))));
-        dirty != 0
+        ones(dirty).for_each(|index| self.prefetch_bytes(Way(set * WAYS + index), Intent::Read));
     }
 
     /// Looks without any lock, so what it says holds only if the set's word stands.
     #[inline]
-    fn look(&self, set: usize, key: u32, wanted: u64) -> Option<(usize, Tag, bool)> {
+    fn look(&self, set: usize, key: u32, wanted: u64) -> Option<(usize, bool)> {
         let head = self.head(set);
         let index = head.find(key)?;
         let tag = Tag(head.tags[index].load(Relaxed));
         // SAFETY: the mask lies in our region.
         let known = || unsafe { self.mask(Way(set * WAYS + index)).read_volatile() };
-        Some((index, tag, tag.has(Tag::WHOLE) || tag.has(Tag::PARTIAL) && known() & wanted == wanted))
+        Some((index, tag.has(Tag::WHOLE) || tag.has(Tag::PARTIAL) && known() & wanted == wanted))
     }
 
     /// Copies bytes that lie in one sliver, as they all were at one moment. False if any of them is not here.
@@ -198,7 +209,7 @@ impl Sets {
         let ((set, key), offset) = (self.split(address), address % SLIVER_BYTES);
         loop {
             let word = self.head(set).quiet();
-            let Some((index, _, true)) = self.look(set, key, Sliver::bits(offset, bytes)) else { return false };
+            let Some((index, true)) = self.look(set, key, Sliver::bits(offset, bytes)) else { return false };
             compiler_fence(SeqCst);
             // SAFETY: the way's memory stays mapped. A copy that raced with a writer is thrown away.
             unsafe { super::copy_short(self.bytes(Way(set * WAYS + index)).cast::<u8>().add(offset), into, bytes) };
@@ -209,18 +220,19 @@ impl Sets {
         }
     }
 
-    /// For a scout, which does not mind a wrong answer.
+    /// The way that has all of a sliver, for someone who does not mind a wrong answer.
     #[inline]
-    pub fn glimpse(&self, address: usize, bytes: usize) -> Glimpse {
-        let ((set, key), offset) = (self.split(address), address % SLIVER_BYTES);
-        let Some((index, tag, true)) = self.look(set, key, Sliver::bits(offset, bytes)) else {
-            return Glimpse { bytes: None, is_endangered: false };
-        };
-        let hand = ((self.head(set).word.load(Relaxed) & HAND_MASK) >> HAND_SHIFT) as usize;
-        Glimpse {
-            bytes: Some(self.bytes(Way(set * WAYS + index)) as usize + offset),
-            is_endangered: !tag.has(Tag::SPARED) && (index + WAYS - hand) % WAYS < ENDANGERED_WAYS,
-        }
+    pub fn glimpse(&self, address: usize) -> Option<Way> {
+        let (set, key) = self.split(address);
+        let (index, is_known) = self.look(set, key, u64::MAX)?;
+        is_known.then_some(Way(set * WAYS + index))
+    }
+
+    /// The address of the bytes of the way with this [`Way::place`].
+    #[inline]
+    pub fn bytes_at(&self, place: u32) -> usize {
+        assert!((1..=self.count * WAYS).contains(&(place as usize)));
+        self.bytes(Way(place as usize - 1)) as usize
     }
 
     /// The sets that may hold slivers of the line at `start`. Whoever locks one that was left out, after this has looked
@@ -251,7 +263,7 @@ impl Sets {
     /// Changes a way that is busy, and so has kept its sliver.
     #[inline]
     pub fn edit(&self, way: Way, change: impl FnOnce(&mut Sliver)) {
-        self.lock(way.0 / WAYS).edit(way, change);
+        self.lock(way.set()).edit(way, change);
     }
 }
 
@@ -339,10 +351,16 @@ fn ones(mut bits: u32) -> impl Iterator<Item = usize> {
     })
 }
 
+/// A line that is prefetched to be read has to come a second time to be written.
 #[inline]
-pub(super) fn prefetch<T>(pointer: *const T) {
-    // SAFETY: a prefetch accesses nothing.
-    unsafe { _mm_prefetch(pointer.cast(), _MM_HINT_T0) }
+fn prefetch<T>(pointer: *const T, intent: Intent) {
+    // SAFETY: a prefetch accesses nothing, and a processor that lacks the second takes it for no operation.
+    unsafe {
+        match intent {
+            Intent::Read => _mm_prefetch(pointer.cast(), _MM_HINT_T0),
+            Intent::Write => asm!("prefetchw [{}]", in(reg) pointer, options(readonly, nostack, preserves_flags)),
+        }
+    }
 }
 
 #[cfg(test)]

@@ -9,11 +9,13 @@ use farside_abi::SLIVER_BYTES;
 use farside_store::{Class, Op, Slab};
 use rustc_hash::FxHashMap;
 
+use super::Want;
 use super::sets::Way;
 use super::way::{Sliver, Tag};
 use crate::address::narrow;
 use crate::cache::Cache;
 use crate::lane::{Lane, Patience, Purpose, Ticket};
+use crate::protocol::Intent;
 use crate::sys::SignalMask;
 
 /// How many slivers or sets ahead the processor is asked to prefetch.
@@ -97,22 +99,33 @@ impl<'a> Parcels<'a> {
 }
 
 impl Cache {
-    /// Starts to fetch the slivers at these addresses, sharing their lines if need be, and spares those that are here
-    /// already. Adds a ticket for each request, and returns how many slivers it has asked for.
-    pub fn fetch_slivers(&self, addresses: &[usize], tickets: &mut Vec<Ticket>) -> usize {
+    /// Gives each sliver a way, sharing its line if need be, and starts to fetch those that need it; the others are spared
+    /// for a while. Adds a ticket for each request, and returns how many slivers it has asked for.
+    pub fn fetch_slivers(&self, wants: &mut [Want], tickets: &mut Vec<Ticket>) -> usize {
         let _signals = SignalMask::block();
         // First, because sharing may wait for a recall, and that for any sliver that we have marked.
-        addresses.iter().for_each(|&address| _ = self.share(address));
+        wants.iter().for_each(|want| _ = self.share(want.address));
         let (sets, mut parcels) = (&self.slivers.sets, Parcels::new(self));
-        for (index, &address) in addresses.iter().enumerate().filter(|&(_, &address)| self.is_shared(address)) {
-            if let Some(&later) = addresses.get(index + AHEAD).filter(|&&later| self.is_shared(later)) {
-                sets.prefetch_set(sets.set_of(later));
+        for index in 0..wants.len() {
+            if let Some(later) = wants.get(index + AHEAD).filter(|later| self.is_shared(later.address)) {
+                sets.prefetch_set(sets.set_of(later.address), Intent::Write);
+            }
+            let Want { address, fetches, ref mut place } = wants[index];
+            if !self.is_shared(address) {
+                continue;
             }
             let mut set = sets.lock(sets.set_of(address));
-            let way = self.is_shared(address).then(|| set.find_or_add(address)).flatten();
-            if let Some(way) = way.filter(|&way| set.edit(way, |sliver| sliver.begin_fetch())) {
-                drop(set);
+            let Some(way) = self.is_shared(address).then(|| set.find_or_add(address)).flatten() else { continue };
+            let is_needed = fetches && set.edit(way, |sliver| sliver.begin_fetch());
+            drop(set);
+            *place = way.place();
+            if is_needed {
                 parcels.add(way, address - address % SLIVER_BYTES);
+            } else if fetches {
+                sets.prefetch_bytes(way, Intent::Read);
+            } else {
+                sets.prefetch_bytes(way, Intent::Write);
+                sets.prefetch_mask(way);
             }
         }
         let count = parcels.count;
@@ -122,23 +135,26 @@ impl Cache {
 
     /// Takes in a completed fetch.
     pub(crate) fn slivers_fetched(&self, mut parcel: Parcel) {
+        let sets = &self.slivers.sets;
         // SAFETY: the reply has filled the room that was reserved for it.
         unsafe { parcel.bytes.set_len(parcel.ways.len()) };
-        self.for_each_way(&parcel.ways, |index, sliver| sliver.end_fetch(&parcel.bytes[index]));
+        for (index, (&way, reply)) in parcel.ways.iter().zip(&parcel.bytes).enumerate() {
+            if let Some(&later) = parcel.ways.get(index + AHEAD) {
+                sets.prefetch_set(later.set(), Intent::Write);
+                sets.prefetch_bytes(later, Intent::Write);
+            }
+            sets.edit(way, |sliver| sliver.end_fetch(reply));
+        }
     }
 
     /// Takes in a completed write-back.
     pub(crate) fn slivers_sent(&self, parcel: &Parcel) {
-        self.for_each_way(&parcel.ways, |_, sliver| sliver.end_send());
-    }
-
-    #[inline]
-    fn for_each_way(&self, ways: &[Way], change: impl Fn(usize, &mut Sliver)) {
         let sets = &self.slivers.sets;
-        ways.iter().take(AHEAD).for_each(|&way| sets.prefetch_way(way));
-        for (index, &way) in ways.iter().enumerate() {
-            ways.get(index + AHEAD).into_iter().for_each(|&later| sets.prefetch_way(later));
-            sets.edit(way, |sliver| change(index, sliver));
+        for (index, &way) in parcel.ways.iter().enumerate() {
+            if let Some(later) = parcel.ways.get(index + AHEAD) {
+                sets.prefetch_set(later.set(), Intent::Write);
+            }
+            sets.edit(way, |sliver| sliver.end_send());
         }
     }
 
@@ -165,7 +181,7 @@ impl Cache {
         let first = self.slivers.next_to_clean.fetch_add(count, Relaxed) % sets.count();
         let mut parcels = Parcels::new(self);
         for set in first..first + count {
-            sets.prefetch_set(set + AHEAD);
+            sets.prefetch_set(set + AHEAD, Intent::Write);
             sets.prefetch_dirty((set + AHEAD / 3) % sets.count());
             self.clean_set(set, &mut parcels);
         }

@@ -174,6 +174,11 @@ impl Builder {
         Value(ffi!(LLVMBuildExtractValue(self.0, aggregate.0, member, UNNAMED)))
     }
 
+    /// The aggregate with one member replaced.
+    pub fn insert(&self, aggregate: Value, member: u32, value: Value) -> Value {
+        Value(ffi!(LLVMBuildInsertValue(self.0, aggregate.0, value.0, member, UNNAMED)))
+    }
+
     /// A phi with no edges yet.
     pub fn phi(&self, ty: Type) -> Value {
         Value(ffi!(LLVMBuildPhi(self.0, ty.0, UNNAMED)))

@@ -98,6 +98,9 @@ impl Shape {
 
     /// The same for all of a list of an indexed gather. The result says whether it is there.
     pub fn want_list(&self, builder: &Builder, window: Value, address: Value, order: Value, bytes: Value) -> Value {
+        if self.kind == Kind::Shared {
+            return call(builder, "farside.want_slivers", &[window, address, order, bytes]);
+        }
         call(builder, "farside.want_list", &[window, address, order, bytes, self.line])
     }
 }

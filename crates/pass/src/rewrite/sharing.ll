@@ -113,3 +113,30 @@ define linkonce_odr hidden void @farside.fill(ptr %to, i8 %byte, i64 %bytes) alw
   call void @farside_fill(ptr %to, i32 %wide, i64 %bytes)
   ret void
 }
+
+; A scout asks for the slivers of a list, or of its first 16 KiB. True if they are all there.
+define linkonce_odr hidden i1 @farside.want_slivers(ptr %w, ptr %from, i32 %order, i64 %length) alwaysinline nounwind {
+entry:
+  %a = ptrtoint ptr %from to i64
+  %any = icmp sgt i64 %length, 0
+  br i1 %any, label %first, label %done
+first:
+  %most = call i64 @llvm.umin.i64(i64 %length, i64 16384)
+  %end = add i64 %a, %most
+  %start = and i64 %a, -64
+  br label %each
+each:
+  %at = phi i64 [ %start, %first ], [ %next, %each ]
+  %so_far = phi i1 [ true, %first ], [ %all, %each ]
+  %address = inttoptr i64 %at to ptr
+  %pointer = call ptr @farside.peek(ptr %w, ptr %address, i32 %order)
+  %here = icmp ne ptr %pointer, null
+  %all = and i1 %so_far, %here
+  %next = add i64 %at, 64
+  %left = sub i64 %end, %next
+  %more = icmp sgt i64 %left, 0
+  br i1 %more, label %each, label %done
+done:
+  %whole = phi i1 [ true, %entry ], [ %all, %each ]
+  ret i1 %whole
+}

@@ -1,13 +1,17 @@
 //! What a scout wants of the slivers that all threads share.
 //!
 //! This section buffers nothing and claims nothing: its real accesses go to the cache, by way of [`crate::slivers`].
-//! It only collects the addresses that a round of its scout found missing, and has them fetched together.
+//! It collects the addresses of a round of its scout, and has them looked up and fetched together.
+//!
+//! Other cores keep writing to the cache's sets, so each look at one is a miss of the processor's. The scout therefore
+//! does not look: it waits a round for every new sliver, and finds it again in a table of its own. And the sets that
+//! the real loop will need are prefetched, a few iterations before it does.
 
 use std::ops::Range;
 use std::time::Instant;
 
 use farside_abi::{ARGUMENT, MAX_WIDTH, SLIVER_BYTES, UPDATE};
-use farside_cache::{Peek, Ticket};
+use farside_cache::{Intent, Ticket, Want};
 
 use super::{Ask, Buffers, Peeked, Served, copy};
 use crate::frame::FAR;
@@ -21,14 +25,43 @@ const MOST_RANGE_BYTES: usize = 256;
 const HEADER_BYTES: usize = 3 * size_of::<usize>();
 /// More would no longer be in the processor's cache when the loop gets to them.
 const MOST_WANTS: usize = 16 << 10;
+/// After a round that wanted fewer, the scout does look for itself, as another round would cost more.
+const FEW_WANTS: usize = 128;
+
+/// A sliver that the scout has asked for in this window.
+#[derive(Clone, Copy, Default)]
+struct Asked {
+    /// Zero in a free entry.
+    sliver: usize,
+    /// Where the cache put it; zero until the round has been sent, and if it could not.
+    place: u32,
+    /// The last iteration that used it.
+    iteration: u16,
+}
+
+/// A set that the real loop will use.
+#[derive(Clone, Copy)]
+struct Visit {
+    set: u32,
+    iteration: u16,
+    intent: Intent,
+}
 
 pub(super) struct Shared {
     job: &'static Job,
     tally: &'static Tally,
-    wants: Vec<usize>,
+    /// Open-addressed, and never more than half full.
+    asked: Vec<Asked>,
     /// How many more slivers this window may want.
     room: usize,
+    wants: Vec<Want>,
+    looks: bool,
     tickets: Vec<Ticket>,
+    /// Those of the scout's window, and those of the real loop's that are not prefetched yet, the next one last.
+    scouted: Vec<Visit>,
+    coming: Vec<Visit>,
+    /// The access that is being served.
+    now: (u16, Intent),
     /// Where the pieces of an access that straddles slivers are put together.
     joined: [u8; MAX_WIDTH],
 }
@@ -36,37 +69,66 @@ pub(super) struct Shared {
 impl Shared {
     pub fn new(job: &'static Job, tally: &'static Tally) -> Self {
         tally.set_line(SLIVER_BYTES);
-        let mut shared = Self { job, tally, wants: Vec::new(), room: 0, tickets: Vec::new(), joined: [0; MAX_WIDTH] };
-        shared.begin_window(0);
+        let (asked, room, wants, looks, tickets, scouted, coming) = Default::default();
+        let (now, joined) = ((0, Intent::Read), [0; MAX_WIDTH]);
+        let mut shared = Self { job, tally, asked, room, wants, looks, tickets, scouted, coming, now, joined };
+        shared.begin_window(MOST_WANTS);
         shared
     }
 
-    /// Where bytes that lie in one sliver are, if they are here.
     #[inline]
-    fn find(&mut self, address: usize, bytes: usize) -> Option<usize> {
-        let found = match self.job.cache.peek(address, bytes) {
-            Peek::InPlace => return Some(address),
-            Peek::At(found) => return Some(found),
-            Peek::Fading(found) => Some(found),
-            Peek::Missing => None,
-        };
-        let sliver = address - address % SLIVER_BYTES;
-        if self.wants.last() != Some(&sliver) {
-            self.wants.push(sliver);
+    fn entry(&mut self, sliver: usize) -> &mut Asked {
+        let mask = self.asked.len() - 1;
+        let mut index = sliver.wrapping_mul(farside_abi::INDEX_FACTOR) >> 40 & mask;
+        while self.asked[index].sliver != sliver && self.asked[index].sliver != 0 {
+            index = (index + 1) & mask;
         }
-        found
+        &mut self.asked[index]
+    }
+
+    #[inline]
+    fn visit(&mut self, sliver: usize) {
+        if self.scouted.len() < self.asked.len() {
+            let (iteration, intent) = self.now;
+            self.scouted.push(Visit { set: self.job.cache.set_of(sliver), iteration, intent });
+        }
+    }
+
+    /// Where a byte is, if it is here.
+    #[inline]
+    fn find(&mut self, address: usize) -> Option<usize> {
+        let (cache, within, (iteration, _)) = (self.job.cache, address % SLIVER_BYTES, self.now);
+        if !cache.wants_sliver(address) {
+            return Some(address);
+        }
+        let (sliver, has_room) = (address - within, self.room > 0);
+        let entry = self.entry(sliver);
+        let (is_new, place) = (entry.sliver == 0, entry.place);
+        if is_new && !has_room {
+            return None;
+        }
+        if is_new || entry.iteration != iteration {
+            (entry.sliver, entry.iteration) = (sliver, iteration);
+            self.visit(sliver);
+        }
+        if is_new {
+            self.room -= 1;
+            self.wants.push(Want::fetch(sliver));
+        }
+        let place = if place == 0 && self.looks { cache.glimpse(sliver) } else { place };
+        (place != 0).then(|| cache.sliver_at(place) + within)
     }
 
     /// The same for up to [`MAX_WIDTH`] bytes. Of a longer range it only wants what is missing.
     #[inline]
     fn find_range(&mut self, range: Range<usize>) -> Option<usize> {
         if range.start % SLIVER_BYTES + range.len() <= SLIVER_BYTES {
-            return self.find(range.start, range.len());
+            return self.find(range.start);
         }
         let (mut start, mut is_whole) = (range.start, range.len() <= MAX_WIDTH);
         while start < range.end {
             let end = (start + 1).next_multiple_of(SLIVER_BYTES).min(range.end);
-            match self.find(start, end - start).filter(|_| is_whole && FAR.contains(&start)) {
+            match self.find(start).filter(|_| is_whole && FAR.contains(&start)) {
                 // SAFETY: any far address may be read, and so may any sliver; the piece fits.
                 Some(found) => unsafe {
                     copy(found, self.joined[start - range.start..].as_mut_ptr() as usize, end - start)
@@ -78,7 +140,17 @@ impl Shared {
         is_whole.then_some(self.joined.as_ptr() as usize)
     }
 
-    /// The rest of the small block that an address is in, unless that is more than `most_bytes`.
+    /// A store needs no fetch, only a way.
+    fn expect_store(&mut self, address: usize) {
+        let sliver = address - address % SLIVER_BYTES;
+        if self.job.cache.wants_sliver(address) && self.entry(sliver).sliver == 0 {
+            self.visit(sliver);
+            self.room -= 1;
+            self.wants.push(Want::room(sliver));
+        }
+    }
+
+    /// The rest of the small block that an address is in, or `most_bytes` of that.
     fn block_from(&self, address: usize, most_bytes: usize) -> Option<Range<usize>> {
         let end = FAR.contains(&address).then(|| (self.job.config.block_end)(address))??;
         Some(address..end.min(address + most_bytes))
@@ -90,12 +162,19 @@ impl Shared {
         {
             self.find_range(block);
         }
-        let Some(header) = self.find_range(argument..argument + HEADER_BYTES) else { return };
-        // SAFETY: so many bytes can be read there.
-        let words = unsafe { (header as *const [usize; HEADER_BYTES / size_of::<usize>()]).read_unaligned() };
-        if let Some(block) = words.into_iter().find_map(|word| self.block_from(word, MOST_BLOCK_BYTES)) {
+        let Some(header) = self.glimpse_header(argument) else { return };
+        if let Some(block) = header.into_iter().find_map(|word| self.block_from(word, MOST_BLOCK_BYTES)) {
             self.find_range(block);
         }
+    }
+
+    /// The scout does not wait for this, so it helps only if the loop has just read the header itself.
+    fn glimpse_header(&mut self, address: usize) -> Option<[usize; HEADER_BYTES / size_of::<usize>()]> {
+        let looks = std::mem::replace(&mut self.looks, true);
+        let header = self.find_range(address..address + HEADER_BYTES);
+        self.looks = looks;
+        // SAFETY: so many bytes can be read there.
+        header.map(|header| unsafe { (header as *const [usize; HEADER_BYTES / size_of::<usize>()]).read_unaligned() })
     }
 }
 
@@ -105,21 +184,27 @@ impl Buffers for Shared {
     }
 
     #[inline]
-    fn peek(&mut self, &Ask { port, address, .. }: &Ask, _: bool) -> Peeked {
-        if self.wants.len() >= self.room {
+    fn peek(&mut self, &Ask { port, address, order, .. }: &Ask, _: bool) -> Peeked {
+        if self.room == 0 {
             return Peeked::Full;
         }
+        self.now = (
+            u16::try_from(order.iteration()).unwrap_or(u16::MAX),
+            if matches!(port.access.stores, 0 | ARGUMENT) { Intent::Read } else { Intent::Write },
+        );
         let found = match (port.access.stores, port.width()) {
-            (ARGUMENT, _) => {
-                self.guess(address);
-                None
-            }
             (0 | UPDATE, 0) => {
                 self.find_range(self.block_from(address, MOST_RANGE_BYTES).unwrap_or(address..address + SLIVER_BYTES))
             }
             (0 | UPDATE, width) => self.find_range(address..address + width),
-            // A store needs no fetch.
-            _ => None,
+            (ARGUMENT, _) => {
+                self.guess(address);
+                None
+            }
+            _ => {
+                self.expect_store(address);
+                None
+            }
         };
         found.map_or(Peeked::Later, Peeked::At)
     }
@@ -127,23 +212,49 @@ impl Buffers for Shared {
     fn release(&mut self) {}
 
     fn clear(&mut self) {
-        self.wants.clear();
+        self.begin_window(MOST_WANTS);
     }
 
-    fn begin_window(&mut self, _: usize) {
-        self.room = (self.job.cache.slivers_ahead() / self.job.readable.thread_count().max(1)).min(MOST_WANTS);
+    fn begin_window(&mut self, iterations: usize) {
+        /// A short window should not have to clear a large table.
+        const MOST_PER_ITERATION: usize = 256;
+        let share = self.job.cache.slivers_ahead() / self.job.readable.thread_count().max(1);
+        self.room = 1 << share.min(MOST_WANTS).min(iterations * MOST_PER_ITERATION).max(1).ilog2();
+        self.asked.clear();
+        self.asked.resize(2 * self.room, Asked::default());
+        self.wants.clear();
+        self.scouted.clear();
+        self.looks = false;
     }
 
     fn send(&mut self) -> bool {
         self.tickets.retain(|ticket| !ticket.is_done());
-        let wanted = self.wants.len();
-        if wanted > 0 {
-            self.tally.fetched(SLIVER_BYTES * self.job.cache.fetch_slivers(&self.wants, &mut self.tickets));
-            // What is left of a window must still be able to follow its chains.
-            self.room = self.room.saturating_sub(wanted).max(wanted);
-            self.wants.clear();
+        let mut wants = std::mem::take(&mut self.wants);
+        let any = !wants.is_empty();
+        if any {
+            self.tally.fetched(SLIVER_BYTES * self.job.cache.fetch_slivers(&mut wants, &mut self.tickets));
         }
-        wanted > 0
+        self.looks = wants.len() < FEW_WANTS;
+        for want in wants.drain(..).filter(|want| want.fetches) {
+            self.entry(want.address).place = want.place;
+        }
+        self.wants = wants;
+        any
+    }
+
+    fn seal(&mut self) {
+        std::mem::swap(&mut self.scouted, &mut self.coming);
+        self.scouted.clear();
+        // Each round has left a sorted run, and this sort merges runs.
+        self.coming.sort_by_key(|visit| visit.iteration);
+        self.coming.reverse();
+    }
+
+    fn approach(&mut self, iteration: u16) -> bool {
+        while let Some(visit) = self.coming.pop_if(|visit| visit.iteration < iteration) {
+            self.job.cache.prefetch_set(visit.set, visit.intent);
+        }
+        !self.coming.is_empty()
     }
 
     fn has_arrived(&self) -> bool {

@@ -27,6 +27,9 @@ const RESTING_INSTALMENTS: i64 = 32;
 /// Now and then an object that is being gathered gets another chance to become one.
 const ITERATIONS_BETWEEN_BIDS: usize = 1 << 20;
 
+/// The sets of slivers are prefetched for so many iterations at a time.
+const APPROACH_ITERATIONS: u16 = 16;
+
 /// A frame while its scouts run. They call back into it, so it is borrowed only between their runs.
 struct Scouting<'a> {
     frame: NonNull<Frame>,
@@ -40,18 +43,10 @@ struct Scouting<'a> {
 /// `launch` must be of this scout of this frame, and nothing may borrow the frame.
 pub(crate) unsafe fn look_ahead(frame: NonNull<Frame>, reader: &Reader, scout: usize, launch: Launch) {
     let mut scouting = Scouting { frame, reader };
-    if scouting.frame().scouts.leads[scout].resume() {
-        return;
+    if !scouting.frame().scouts.leads[scout].resume() {
+        scouting.give_credit(scout, launch);
     }
-    scouting.frame().renew_if_due(scout);
-    let lead = &mut scouting.frame().scouts.leads[scout];
-    if lead.withheld == 0 {
-        return scouting.next_window(scout, launch);
-    }
-    lead.pay();
-    if !std::mem::take(&mut lead.has_moved) {
-        scouting.step_ahead(scout, usize::MAX);
-    }
+    scouting.frame().approach(scout);
 }
 
 impl Scouting<'_> {
@@ -59,6 +54,18 @@ impl Scouting<'_> {
     fn frame(&mut self) -> &mut Frame {
         // SAFETY: no scout is running, and no borrow lives across `run`.
         unsafe { self.frame.as_mut() }
+    }
+
+    fn give_credit(&mut self, scout: usize, launch: Launch) {
+        self.frame().renew_if_due(scout);
+        let lead = &mut self.frame().scouts.leads[scout];
+        if lead.withheld == 0 {
+            return self.next_window(scout, launch);
+        }
+        lead.pay();
+        if !std::mem::take(&mut lead.has_moved) {
+            self.step_ahead(scout, usize::MAX);
+        }
     }
 
     fn next_window(&mut self, scout: usize, launch: Launch) {
@@ -165,6 +172,17 @@ impl Scouting<'_> {
 impl Frame {
     fn fed_by(&mut self, scout: usize) -> impl Iterator<Item = &mut dyn Buffers> {
         self.sections.iter_mut().filter_map(move |section| section.fed_by(scout))
+    }
+
+    /// Tells a scout's shared sections where the real loop is, and sees to it that they hear again in time.
+    #[inline]
+    fn approach(&mut self, scout: usize) {
+        if self.sharing.is_some() {
+            let soon = self.scouts.leads[scout].iteration().saturating_add(2 * APPROACH_ITERATIONS);
+            if self.fed_by(scout).fold(false, |more, buffers| buffers.approach(soon) | more) {
+                self.scouts.leads[scout].suspend(APPROACH_ITERATIONS.into());
+            }
+        }
     }
 
     fn stride(&mut self, scout: usize) -> Stride {

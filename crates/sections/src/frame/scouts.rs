@@ -82,14 +82,21 @@ impl Lead {
         }
     }
 
-    /// Restores the credit that was suspended when an iteration missed a sliver. False if there was none, or if such misses
-    /// have come so thickly that the rest of the window is given up.
+    /// Suspends all but so much of the credit.
+    pub fn suspend(&mut self, iterations: i64) {
+        let slot = self.slot();
+        let excess = (slot.credit + 1 - iterations).max(0);
+        (slot.credit, slot.suspended) = (slot.credit - excess, slot.suspended + excess);
+    }
+
+    /// Restores the credit that was suspended. False if there was none, or if slivers have been missed so thickly that
+    /// the rest of the window is given up.
     pub fn resume(&mut self) -> bool {
         let (left, slot) = (self.left(), self.slot());
-        if slot.suspended == 0 {
-            return false;
-        }
         slot.credit += std::mem::take(&mut slot.suspended);
+        if !std::mem::take(&mut slot.has_missed) || slot.credit < 0 {
+            return slot.credit >= 0;
+        }
         let is_close = (0..=STREAK_GAP_ITERATIONS).contains(&(self.streak.1 - left));
         self.streak = (if is_close { self.streak.0 + 1 } else { 1 }, left);
         let is_lost = self.streak.0 >= LOST_STREAK;

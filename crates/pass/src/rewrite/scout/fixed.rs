@@ -55,7 +55,7 @@ impl Fixed {
                             .filter(|_| address_is_ready)
                             .map(|cell| *first_loads.entry(cell).or_insert(value))
                     }
-                    Some(Opcode::LLVMLoad | Opcode::LLVMAtomicRMW) => None,
+                    Some(Opcode::LLVMLoad | Opcode::LLVMAtomicRMW | Opcode::LLVMAtomicCmpXchg) => None,
                     _ => value.operands().into_iter().all(|operand| fixed.is_ready(region, operand)).then_some(value),
                 };
                 match stands_for {

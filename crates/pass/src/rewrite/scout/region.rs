@@ -204,6 +204,7 @@ impl<'a> Region<'a> {
                         self.is_known(incoming) && (block == self.scouted.header || !cfg.dominates(block, from))
                     }),
                     Some(Opcode::LLVMAtomicRMW) => self.is_known(value.operand(0)),
+                    Some(Opcode::LLVMAtomicCmpXchg) => value.operands()[..2].iter().all(|&used| self.is_known(used)),
                     _ => value.operands().into_iter().all(|operand| self.is_known(operand)),
                 };
                 if !is_known {
@@ -302,7 +303,7 @@ pub fn is_comparison(value: Value) -> bool {
 fn is_replayable(value: Value) -> bool {
     use Opcode::*;
     match value.opcode() {
-        Some(LLVMLoad | LLVMAtomicRMW) => {
+        Some(LLVMLoad | LLVMAtomicRMW | LLVMAtomicCmpXchg) => {
             !value.is_volatile() && Access::of(value).first().is_some_and(Access::is_narrow)
         }
         Some(LLVMUDiv | LLVMSDiv | LLVMURem | LLVMSRem) => value.ty().int_bits().is_some(),
@@ -311,7 +312,7 @@ fn is_replayable(value: Value) -> bool {
             let is_total = callee.attribute("speculatable").is_some() || callee.name().starts_with("llvm.x86.");
             callee.is_intrinsic() && callee.attribute("memory") == Some(0) && is_total
         }),
-        Some(LLVMInvoke | LLVMAlloca | LLVMAtomicCmpXchg | LLVMVAArg | LLVMLandingPad) | None => false,
+        Some(LLVMInvoke | LLVMAlloca | LLVMVAArg | LLVMLandingPad) | None => false,
         Some(_) => true,
     }
 }

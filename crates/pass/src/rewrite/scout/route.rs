@@ -81,7 +81,7 @@ impl<'a> Route<'a> {
 
 /// Whether the scout's version of an instruction is a load.
 pub fn reads(instruction: Value) -> bool {
-    matches!(instruction.opcode(), Some(Opcode::LLVMLoad | Opcode::LLVMAtomicRMW))
+    matches!(instruction.opcode(), Some(Opcode::LLVMLoad | Opcode::LLVMAtomicRMW | Opcode::LLVMAtomicCmpXchg))
 }
 
 /// Whether a slice has to wait for a gathered value.
@@ -102,9 +102,7 @@ fn section_of(layout: &Layout, load: Value) -> Option<&Section> {
 /// A section's accesses, apart from those on rare paths.
 fn usual_accesses(section: &Section) -> impl Iterator<Item = Access> {
     let least = section.hottest().map_or(0, |hottest| hottest.wish.count / SELDOM);
-    let usual = section.members.iter().filter(move |member| member.wish.count >= least).map(|member| member.access);
-    // A store to a sliver needs no fetch.
-    usual.filter(|access| section.kind != Kind::Shared || access.reads() || access.is_atomic())
+    section.members.iter().filter(move |member| member.wish.count >= least).map(|member| member.access)
 }
 
 fn block_of(instruction: Value) -> Block {
@@ -136,7 +134,9 @@ pub fn choose<'a>(loops: &'a Loops, nest: &'a Loop, advice: &Advice, layout: &mu
     }
     for (section, scout) in layout.sections.iter_mut().zip(scouts) {
         section.scout = scout;
-        let fetches = matches!(section.kind, Kind::Gather | Kind::Shared) && usual_accesses(section).next().is_some();
+        // A store to a sliver needs no fetch.
+        let fetches = section.kind == Kind::Gather
+            || section.kind == Kind::Shared && usual_accesses(section).any(|access| access.reads());
         if scout.is_none() && fetches {
             section.obstacle = Some(Obstacle::Unpredictable);
         }
@@ -153,8 +153,19 @@ struct Chooser<'a, 'b> {
 
 impl<'a> Chooser<'a, '_> {
     /// The loop from which to predict a section's hottest access, and whether it runs on from one entry to the next.
+    /// Slivers also serve what cannot be predicted and need not be, such as a block that has just been allocated.
     fn loop_for(&self, section: &Section) -> Option<(&'a Loop, bool)> {
+        const MOST_TRIES: usize = 12;
         let hottest = section.hottest().filter(|_| section.wants_scout())?;
+        if section.kind != Kind::Shared {
+            return self.loop_to_predict(hottest);
+        }
+        let mut members: Vec<_> = section.members.iter().collect();
+        members.sort_by_key(|member| (!member.access.reads(), std::cmp::Reverse(member.wish.count)));
+        members.into_iter().take(MOST_TRIES).find_map(|member| self.loop_to_predict(member))
+    }
+
+    fn loop_to_predict(&self, hottest: &Member) -> Option<(&'a Loop, bool)> {
         let random = self.layout.sections.iter().filter(|section| section.wants_scout());
         let sought: Vec<_> = random.flat_map(usual_accesses).map(|access| access.instruction).collect();
         let mut best = None;
@@ -220,7 +231,8 @@ impl<'a> Chooser<'a, '_> {
         let member = |target: &Access| self.section(target).members.iter().find(|member| member.access == *target);
         let mut lists: Vec<List> = Vec::new();
         targets.retain(|target| {
-            let is_indexed = self.section(target).aligned && !target.instruction.is_call();
+            let is_indexed = self.section(target).aligned && !target.instruction.is_call()
+                || self.section(target).kind == Kind::Shared && target.is_plain() && target.reads();
             let Some(list) = List::scanned_by(self.loops, region, *target).filter(|_| is_indexed) else { return true };
             let is_same = |other: &&mut List| {
                 let records = member(&other.access).zip(member(target));
@@ -250,7 +262,10 @@ impl<'a> Chooser<'a, '_> {
         };
         let sought: &[Value] = &sought.iter().copied().filter(is_usual).collect::<Vec<_>>();
         let unlagged = |stuck: &[Value]| {
-            let is_barred = |value| is_foreign(value) || stuck.contains(&value);
+            // An exchange in place is a lock or a claim, whose outcome will have changed by the time that it is made.
+            let is_fickle =
+                |value: Value| value.opcode() == Some(Opcode::LLVMAtomicCmpXchg) && !is_gathered(self.layout, value);
+            let is_barred = |value| is_foreign(value) || is_fickle(value) || stuck.contains(&value);
             Region::new(&self.loops.cfg, scouted, self.advice, sought, |load| is_gathered(self.layout, load), is_barred)
         };
         let plain = unlagged(&[])?;

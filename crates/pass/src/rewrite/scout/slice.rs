@@ -105,6 +105,7 @@ fn needs(region: &Region, instruction: Value) -> Vec<Value> {
         (Some(Opcode::LLVMPHI), _) => region.incoming(instruction).into_iter().map(|(value, _)| value).collect(),
         (Some(Opcode::LLVMLoad), Some(cell)) => [&[cell.base], region.fixed.stores_to(&cell)].concat(),
         (Some(Opcode::LLVMStore | Opcode::LLVMAtomicRMW), _) => vec![instruction.operand(0)],
+        (Some(Opcode::LLVMAtomicCmpXchg), _) => instruction.operands()[..2].to_vec(),
         _ if instruction.is_terminator() => {
             instruction.condition().filter(|_| region.successors(block).len() > 1).into_iter().collect()
         }

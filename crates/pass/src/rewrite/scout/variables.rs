@@ -249,7 +249,13 @@ impl<'a> Variables<'a> {
         let found = builder.block().add_after("found");
         builder.branch(builder.compare(Predicate::LLVMIntEQ, pointer, pointer.ty().zero()), missing, found);
         builder.move_to_end(found);
-        builder.load(load.ty(), shift(builder, pointer, distance)).aligned(1)
+        if load.opcode() != Some(Opcode::LLVMAtomicCmpXchg) {
+            return builder.load(load.ty(), shift(builder, pointer, distance)).aligned(1);
+        }
+        let expected = self.read(builder, load.operand(1));
+        let found = builder.load(expected.ty(), shift(builder, pointer, distance)).aligned(1);
+        let succeeds = builder.compare(Predicate::LLVMIntEQ, found, expected);
+        builder.insert(builder.insert(load.ty().zero(), 0, found), 1, succeeds)
     }
 
     /// Whether a value is better computed again at each use than kept, for that would lengthen the records: a field's
