@@ -9,7 +9,7 @@
 
 use std::collections::HashMap;
 
-use crate::analysis::loops::Loops;
+use crate::analysis::{access::HASH_BYTES, loops::Loops};
 use crate::ir::{Function, Value};
 use crate::module::{LlvmError, Module};
 
@@ -35,6 +35,8 @@ const FINISH: &str = "elim-avail-extern,globaldce,function(lower-constant-intrin
 /// The result depends on the input alone, so an access has the same place in it every time.
 pub fn canonicalise(module: &Module) -> Result<(), LlvmError> {
     allow_optimisation(module);
+    // Its header does not say so, and a scout can replay only a plain call.
+    module.unit().function(HASH_BYTES).filter(|hash| !hash.is_defined()).inspect(|hash| hash.add_attribute("nounwind"));
     module.run_passes(SIMPLIFY)?;
     let mut rounds = 0;
     while rounds < MAX_ROUNDS && mark_calls_in_loops(module) {

@@ -28,7 +28,7 @@ pub struct Access {
 }
 
 impl Access {
-    /// The accesses of a load, a store, an atomic, or a call that copies, fills or compares memory.
+    /// The accesses of a load, a store, an atomic, or a call that copies, fills, compares or hashes memory.
     pub fn of(instruction: Value) -> Vec<Access> {
         let Some(block) = instruction.block() else { return Vec::new() };
         let unit = block.function().unit();
@@ -40,6 +40,7 @@ impl Access {
             Some(Opcode::LLVMAtomicRMW | Opcode::LLVMAtomicCmpXchg) => {
                 vec![access(0, sized_like(instruction.operand(1)), Direction::Update)]
             }
+            _ if is_hash(instruction) => vec![access(0, instruction.operand(1), Direction::Read)],
             _ => range_operands(instruction)
                 .iter()
                 .map(|&(operand, direction)| access(operand, instruction.operand(2), direction))
@@ -116,4 +117,14 @@ pub fn strings_read(call: Value) -> &'static [usize] {
     };
     let arguments = call.arguments();
     if arguments.len() == operands.len() && arguments.iter().all(|one| one.ty().is_pointer()) { operands } else { &[] }
+}
+
+/// The C++ runtime ABI's hash of a range: a pure function of its bytes and a seed.
+pub const HASH_BYTES: &str = "_ZSt11_Hash_bytesPKvmm";
+
+/// Whether this is a call of [`HASH_BYTES`].
+pub fn is_hash(call: Value) -> bool {
+    call.opcode() == Some(Opcode::LLVMCall)
+        && call.callee().is_some_and(|callee| !callee.is_defined() && callee.name() == HASH_BYTES)
+        && matches!(call.arguments()[..], [_, length, _] if length.ty().int_bits() == Some(64))
 }

@@ -285,3 +285,39 @@ slow:
 }
 
 !10 = !{!"branch_weights", i32 2000, i32 1}
+
+; A length that a scout may use. For a longer range it predicts wrongly.
+define linkonce_odr hidden i64 @farside.bounded(i64 %length) alwaysinline nounwind {
+  %defined = freeze i64 %length
+  %bounded = call i64 @llvm.umin.i64(i64 %defined, i64 256)
+  ret i64 %bounded
+}
+
+; Copies a range of such a length to %copy, and returns that, or null. No piece leaves the sliver that it starts in.
+define linkonce_odr hidden ptr @farside.peek_bytes(ptr %w, ptr %from, i32 %order, i64 %length, ptr %copy) alwaysinline nounwind {
+entry:
+  br label %test
+test:
+  %done = phi i64 [ 0, %entry ], [ %next, %piece ]
+  %left = sub i64 %length, %done
+  %ends = icmp eq i64 %left, 0
+  br i1 %ends, label %whole, label %look
+look:
+  %address = getelementptr i8, ptr %from, i64 %done
+  %found = call ptr @farside.peek(ptr %w, ptr %address, i32 %order)
+  %absent = icmp eq ptr %found, null
+  br i1 %absent, label %missing, label %piece
+piece:
+  %a = ptrtoint ptr %address to i64
+  %within = and i64 %a, 63
+  %room = sub i64 64, %within
+  %bytes = call i64 @llvm.umin.i64(i64 %room, i64 %left)
+  %into = getelementptr i8, ptr %copy, i64 %done
+  call void @llvm.memcpy.p0.p0.i64(ptr %into, ptr %found, i64 %bytes, i1 false)
+  %next = add i64 %done, %bytes
+  br label %test
+whole:
+  ret ptr %copy
+missing:
+  ret ptr null
+}

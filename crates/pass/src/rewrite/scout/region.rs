@@ -6,7 +6,8 @@
 
 use super::fixed::Fixed;
 use super::lag::Lag;
-use crate::analysis::{access::Access, cfg::Cfg, effects::Effect, loops::Loop};
+use crate::analysis::access::{Access, is_hash};
+use crate::analysis::{cfg::Cfg, effects::Effect, loops::Loop};
 use crate::ir::{Block, Function, Opcode, Value};
 use crate::rewrite::advice::Advice;
 use petgraph::{algo::dominators, graph::DiGraph};
@@ -307,6 +308,7 @@ fn is_replayable(value: Value) -> bool {
             !value.is_volatile() && Access::of(value).first().is_some_and(Access::is_narrow)
         }
         Some(LLVMUDiv | LLVMSDiv | LLVMURem | LLVMSRem) => value.ty().int_bits().is_some(),
+        Some(LLVMCall) if is_hash(value) => true,
         Some(LLVMCall) => value.callee().is_some_and(|callee| {
             // The processor's own arithmetic is not marked as speculatable, but does not trap.
             let is_total = callee.attribute("speculatable").is_some() || callee.name().starts_with("llvm.x86.");

@@ -7,7 +7,8 @@ use super::lag::Lag;
 use super::lists::List;
 use super::region::Region;
 use super::slice::Slice;
-use crate::analysis::{access::Access, address::Linear, induction, loops::Loop, loops::Loops};
+use crate::analysis::access::{Access, is_hash};
+use crate::analysis::{address::Linear, induction, loops::Loop, loops::Loops};
 use crate::ir::{Block, Opcode, Value};
 use crate::rewrite::{advice::Advice, checks::Layout, sections::Member, sections::Section};
 use farside_abi::Kind;
@@ -82,6 +83,7 @@ impl<'a> Route<'a> {
 /// Whether the scout's version of an instruction is a load.
 pub fn reads(instruction: Value) -> bool {
     matches!(instruction.opcode(), Some(Opcode::LLVMLoad | Opcode::LLVMAtomicRMW | Opcode::LLVMAtomicCmpXchg))
+        || is_hash(instruction)
 }
 
 /// Whether a slice has to wait for a gathered value.

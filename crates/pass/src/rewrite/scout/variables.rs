@@ -11,11 +11,11 @@ use super::lists::List;
 use super::region::{Region, is_comparison};
 use super::route::{Forecast, Origin, reads};
 use super::slice::Slice;
-use crate::analysis::access::Access;
+use crate::analysis::access::{Access, is_hash};
 use crate::ir::{Block, Builder, Function, Opcode, Predicate, Type, Value};
 use crate::rewrite::checks::Layout;
 use crate::rewrite::fast_paths::{Shape, call, shift, slot};
-use farside_abi::Kind;
+use farside_abi::{Kind, MAX_WIDTH};
 use std::collections::HashMap;
 
 /// What a stack slot holds.
@@ -245,10 +245,21 @@ impl<'a> Variables<'a> {
         let section = self.layout.checks[check].section;
         let is_traced = self.layout.sections[section].kind == Kind::Gather && !self.layout.sections[section].aligned;
         let latest = is_traced.then(|| self.slot(Name::Latest(section), builder.unit().int(16)));
-        let pointer = self.shape(check).peek(builder, window, start, self.order(builder), latest);
+        let hashed_bytes =
+            is_hash(load).then(|| call(builder, "farside.bounded", &[self.read(builder, load.operand(1))]));
+        let pointer = if let Some(length) = hashed_bytes {
+            let copy = self.prologue.alloca(builder.unit().int(8).array(MAX_WIDTH as u64));
+            call(builder, "farside.peek_bytes", &[window, start, self.order(builder), length, copy])
+        } else {
+            self.shape(check).peek(builder, window, start, self.order(builder), latest)
+        };
         let found = builder.block().add_after("found");
         builder.branch(builder.compare(Predicate::LLVMIntEQ, pointer, pointer.ty().zero()), missing, found);
         builder.move_to_end(found);
+        if let Some(length) = hashed_bytes {
+            let seed = self.read(builder, load.operand(2));
+            return builder.call(load.callee().expect("a known call"), &[pointer, length, builder.freeze(seed)]);
+        }
         if load.opcode() != Some(Opcode::LLVMAtomicCmpXchg) {
             return builder.load(load.ty(), shift(builder, pointer, distance)).aligned(1);
         }
