@@ -74,9 +74,13 @@ unsafe extern "C" fn farside_load(address: usize, bytes: usize, into: *mut u8) {
     // SAFETY: the program reads these bytes, and compiled code has room for them on its stack.
     unsafe {
         let Some(cache) = cache() else { return into.copy_from_nonoverlapping(address as *const u8, bytes) };
-        let (first, rest) = from_raw_parts_mut(into, bytes).split_at_mut(first_bytes(address, bytes));
-        if !(cache.try_load(address, first) && (rest.is_empty() || cache.try_load(address + first.len(), rest))) {
-            slowly(|| cache.load(address, from_raw_parts_mut(into, bytes)));
+        let mut done = 0;
+        while done < bytes {
+            let piece = from_raw_parts_mut(into.add(done), first_bytes(address + done, bytes - done));
+            if !cache.try_load(address + done, piece) {
+                return slowly(move || cache.load(address, from_raw_parts_mut(into, bytes)));
+            }
+            done += piece.len();
         }
     }
 }
@@ -103,9 +107,13 @@ unsafe extern "C" fn farside_store(address: usize, bytes: usize, from: *const u8
     // SAFETY: the program writes these bytes, which are on its stack.
     unsafe {
         let Some(cache) = cache() else { return from.copy_to_nonoverlapping(address as *mut u8, bytes) };
-        let (first, rest) = from_raw_parts(from, bytes).split_at(first_bytes(address, bytes));
-        if !(cache.try_store(address, first) && (rest.is_empty() || cache.try_store(address + first.len(), rest))) {
-            slowly(|| cache.store(address, from_raw_parts(from, bytes)));
+        let mut done = 0;
+        while done < bytes {
+            let piece = from_raw_parts(from.add(done), first_bytes(address + done, bytes - done));
+            if !cache.try_store(address + done, piece) {
+                return slowly(move || cache.store(address + done, from_raw_parts(from.add(done), bytes - done)));
+            }
+            done += piece.len();
         }
     }
 }

@@ -50,7 +50,7 @@ fn is_in_one_sliver(address: usize, bytes: usize) -> bool {
 
 impl Cache {
     /// Loads bytes if one sliver has them all.
-    #[inline]
+    #[inline(always)]
     pub fn try_load(&self, address: usize, into: &mut [u8]) -> bool {
         self.note_use();
         is_in_one_sliver(address, into.len())
@@ -96,7 +96,7 @@ impl Cache {
     ///
     /// # Safety
     /// The program may write them.
-    #[inline]
+    #[inline(always)]
     pub unsafe fn try_store(&self, address: usize, from: &[u8]) -> bool {
         if !is_in_one_sliver(address, from.len()) || !self.is_shared(address) || self.owes_cleaning() {
             return false;

@@ -250,20 +250,26 @@ impl Cache {
     }
 }
 
-/// Copies a few bytes. Naming the usual widths lets each be one move, not a call.
+/// Copies at most a sliver's bytes, by two moves that may overlap. A word takes one.
 ///
 /// # Safety
 /// Both ranges must be valid and apart.
-#[inline]
+#[inline(always)]
 unsafe fn copy_short(from: *const u8, to: *mut u8, bytes: usize) {
-    // SAFETY: passed on to the caller.
-    unsafe {
-        match bytes {
-            8 => from.copy_to_nonoverlapping(to, 8),
-            4 => from.copy_to_nonoverlapping(to, 4),
-            16 => from.copy_to_nonoverlapping(to, 16),
-            1 => from.copy_to_nonoverlapping(to, 1),
-            _ => from.copy_to_nonoverlapping(to, bytes),
+    // SAFETY: passed on to the caller; no move is wider than the range.
+    let ends = |width: usize| unsafe {
+        from.copy_to_nonoverlapping(to, width);
+        if bytes > width {
+            from.add(bytes - width).copy_to_nonoverlapping(to.add(bytes - width), width);
         }
+    };
+    match bytes {
+        8..16 => ends(8),
+        16..32 => ends(16),
+        32.. => ends(32),
+        4..8 => ends(4),
+        2..4 => ends(2),
+        1 => ends(1),
+        0 => {}
     }
 }

@@ -114,16 +114,19 @@ impl Sets {
         Ok(Self { heads, bodies, count })
     }
 
+    #[inline]
     pub fn count(&self) -> usize {
         self.count
     }
 
     /// The memory that must never be dropped, or a sequence could repeat.
+    #[inline]
     pub fn heads(&self) -> Range<usize> {
         self.heads.range()
     }
 
     /// The memory that may be dropped while every way is vacant.
+    #[inline]
     pub fn bodies(&self) -> Range<usize> {
         self.bodies.range()
     }
@@ -204,7 +207,7 @@ impl Sets {
     ///
     /// # Safety
     /// `into` has room for them.
-    #[inline]
+    #[inline(always)]
     pub unsafe fn read(&self, address: usize, into: *mut u8, bytes: usize) -> bool {
         let ((set, key), offset) = (self.split(address), address % SLIVER_BYTES);
         loop {
@@ -249,7 +252,7 @@ impl Sets {
     }
 
     /// The order of the lock is sequentially consistent, which makes each store and exchange so.
-    #[inline]
+    #[inline(always)]
     pub fn lock(&self, set: usize) -> SetGuard<'_> {
         let (head, brief) = (self.head(set), Brief::begin());
         loop {
@@ -291,7 +294,11 @@ impl SetGuard<'_> {
     /// The same, if need be by giving it the way that has been idle for longest. `None` if all are dirty or busy.
     #[inline]
     pub fn find_or_add(&mut self, address: usize) -> Option<Way> {
-        self.find(address).or_else(|| {
+        self.find(address).or_else(|| self.add(address))
+    }
+
+    #[inline(never)]
+    fn add(&mut self, address: usize) -> Option<Way> {
             let hand = ((self.word & HAND_MASK) >> HAND_SHIFT) as usize;
             let mut ways = (hand..hand + 2 * WAYS).map(|index| index % WAYS);
             let index = ways.find(|&index| {
@@ -304,7 +311,6 @@ impl SetGuard<'_> {
             self.word = self.word & !HAND_MASK | hand << HAND_SHIFT;
             self.head.tags[index].store(Tag::new(self.sets.split(address).1).0, Relaxed);
             Some(Way(self.set * WAYS + index))
-        })
     }
 
     /// Each way that has all of `flags`, with its address.

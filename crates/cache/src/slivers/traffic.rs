@@ -158,6 +158,7 @@ impl Cache {
         }
     }
 
+    #[inline]
     fn batch_slivers(&self) -> usize {
         (self.slivers.sets.count() / 4).min(MOST_SENT)
     }

@@ -54,6 +54,7 @@ impl Region {
         Ok(self)
     }
 
+    #[inline]
     pub fn range(&self) -> Range<usize> {
         self.0.clone()
     }

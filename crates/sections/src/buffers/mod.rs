@@ -143,7 +143,7 @@ pub(crate) fn create(job: &'static Job, section: &Section, ports: &[Port]) -> Op
         Kind::Cursor => Box::new(cursor::Cursors::new(job, ports, tally())?),
         Kind::Gather if section.aligned != 0 => Box::new(indexed::Indexed::new(job, section, ports, tally())?),
         Kind::Gather => Box::new(gather::Gather::new(job, section, ports, tally())?),
-        Kind::Shared => Box::new(shared::Shared::new(job, tally())),
+        Kind::Shared => Box::new(shared::Shared::new(job, ports, tally())),
         Kind::Partition => Box::new(partition::Partition::new(job, ports, tally())?),
         Kind::Scatter => Box::new(scatter::Scatter::new(job, ports, tally())?),
     })

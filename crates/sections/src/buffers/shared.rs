@@ -16,6 +16,7 @@ use farside_cache::{Intent, Ticket, Want};
 use super::{Ask, Buffers, Peeked, Served, copy};
 use crate::frame::FAR;
 use crate::job::Job;
+use crate::port::{Port, Side};
 use crate::tally::Tally;
 
 /// The most of a block that is fetched because a call may use it, and because a copy or comparison starts in it.
@@ -50,6 +51,7 @@ struct Visit {
 pub(super) struct Shared {
     job: &'static Job,
     tally: &'static Tally,
+    ports: Vec<Port>,
     /// Open-addressed, and never more than half full.
     asked: Vec<Asked>,
     /// How many more slivers this window may want.
@@ -67,11 +69,11 @@ pub(super) struct Shared {
 }
 
 impl Shared {
-    pub fn new(job: &'static Job, tally: &'static Tally) -> Self {
+    pub fn new(job: &'static Job, ports: &[Port], tally: &'static Tally) -> Self {
         tally.set_line(SLIVER_BYTES);
         let (asked, room, wants, looks, tickets, scouted, coming) = Default::default();
         let (now, joined) = ((0, Intent::Read), [0; MAX_WIDTH]);
-        let mut shared = Self { job, tally, asked, room, wants, looks, tickets, scouted, coming, now, joined };
+        let mut shared = Self { job, tally, ports: ports.to_vec(), asked, room, wants, looks, tickets, scouted, coming, now, joined };
         shared.begin_window(MOST_WANTS);
         shared
     }
@@ -178,6 +180,13 @@ impl Shared {
     }
 }
 
+/// Lets the scout use the rest of the sliver, in which it has found `address` at `found`, without a call.
+#[inline]
+fn open(port: Port, address: usize, found: usize) {
+    let within = address % SLIVER_BYTES;
+    port.set_view(Side::Scout, port.view_of(&(address - within..address - within + SLIVER_BYTES), found - within));
+}
+
 impl Buffers for Shared {
     fn access(&mut self, _: &Ask) -> Served {
         Served::Refused
@@ -196,13 +205,18 @@ impl Buffers for Shared {
             (0 | UPDATE, 0) => {
                 self.find_range(self.block_from(address, MOST_RANGE_BYTES).unwrap_or(address..address + SLIVER_BYTES))
             }
-            (0 | UPDATE, width) => self.find_range(address..address + width),
+            (0 | UPDATE, width) => {
+                let found = self.find_range(address..address + width);
+                found.filter(|&found| found != self.joined.as_ptr() as usize).inspect(|&found| open(port, address, found));
+                found
+            }
             (ARGUMENT, _) => {
                 self.guess(address);
                 None
             }
             _ => {
                 self.expect_store(address);
+                open(port, address, address);
                 None
             }
         };
@@ -225,6 +239,7 @@ impl Buffers for Shared {
         self.wants.clear();
         self.scouted.clear();
         self.looks = false;
+        self.ports.iter().for_each(|port| port.edit(|window| window.peek.span = 0));
     }
 
     fn send(&mut self) -> bool {
