@@ -299,18 +299,18 @@ impl SetGuard<'_> {
 
     #[inline(never)]
     fn add(&mut self, address: usize) -> Option<Way> {
-            let hand = ((self.word & HAND_MASK) >> HAND_SHIFT) as usize;
-            let mut ways = (hand..hand + 2 * WAYS).map(|index| index % WAYS);
-            let index = ways.find(|&index| {
-                let tag = Tag(self.head.tags[index].load(Relaxed));
-                self.head.tags[index].store(tag.0 & !Tag::SPARED, Relaxed);
-                tag.is_idle() && !tag.has(Tag::SPARED)
-            })?;
-            #[expect(clippy::cast_possible_truncation, reason = "it is less than `WAYS`")]
-            let hand = ((index + 1) % WAYS) as u32;
-            self.word = self.word & !HAND_MASK | hand << HAND_SHIFT;
-            self.head.tags[index].store(Tag::new(self.sets.split(address).1).0, Relaxed);
-            Some(Way(self.set * WAYS + index))
+        let hand = ((self.word & HAND_MASK) >> HAND_SHIFT) as usize;
+        let mut ways = (hand..hand + 2 * WAYS).map(|index| index % WAYS);
+        let index = ways.find(|&index| {
+            let tag = Tag(self.head.tags[index].load(Relaxed));
+            self.head.tags[index].store(tag.0 & !Tag::SPARED, Relaxed);
+            tag.is_idle() && !tag.has(Tag::SPARED)
+        })?;
+        #[expect(clippy::cast_possible_truncation, reason = "it is less than `WAYS`")]
+        let hand = ((index + 1) % WAYS) as u32;
+        self.word = self.word & !HAND_MASK | hand << HAND_SHIFT;
+        self.head.tags[index].store(Tag::new(self.sets.split(address).1).0, Relaxed);
+        Some(Way(self.set * WAYS + index))
     }
 
     /// Each way that has all of `flags`, with its address.

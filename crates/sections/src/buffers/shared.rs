@@ -73,7 +73,20 @@ impl Shared {
         tally.set_line(SLIVER_BYTES);
         let (asked, room, wants, looks, tickets, scouted, coming) = Default::default();
         let (now, joined) = ((0, Intent::Read), [0; MAX_WIDTH]);
-        let mut shared = Self { job, tally, ports: ports.to_vec(), asked, room, wants, looks, tickets, scouted, coming, now, joined };
+        let mut shared = Self {
+            job,
+            tally,
+            ports: ports.to_vec(),
+            asked,
+            room,
+            wants,
+            looks,
+            tickets,
+            scouted,
+            coming,
+            now,
+            joined,
+        };
         shared.begin_window(MOST_WANTS);
         shared
     }
@@ -207,7 +220,11 @@ impl Buffers for Shared {
             }
             (0 | UPDATE, width) => {
                 let found = self.find_range(address..address + width);
-                found.filter(|&found| found != self.joined.as_ptr() as usize).inspect(|&found| open(port, address, found));
+                // A guard comes here too, but its view would outlive the window.
+                let is_own = self.ports.first().is_some_and(|own| own.access.section == port.access.section);
+                if let Some(found) = found.filter(|&found| is_own && found != self.joined.as_ptr() as usize) {
+                    open(port, address, found);
+                }
                 found
             }
             (ARGUMENT, _) => {

@@ -24,6 +24,8 @@ pub(crate) const FAR: Range<usize> = FAR_BASE..FAR_BASE + (1 << FAR_BITS);
 /// Two accesses that take an object from each other this quickly, this often, both run in place instead.
 const QUARREL_GAP: Duration = Duration::from_millis(3);
 const MOST_QUARRELS: u32 = 8;
+/// How often a nest with slivers checks that the residents still fit.
+const EXPIRY_GAP: Duration = Duration::from_millis(2);
 
 /// The conflicts over one object.
 struct Quarrel {
@@ -43,6 +45,7 @@ pub(crate) struct Frame {
     /// The first section that has slivers and a scout.
     sharing: Option<usize>,
     needs_renewal: bool,
+    expired_at: Duration,
     scouts: Scouts,
     iterations_since_bid: usize,
     iterations_since_renewal: i64,
@@ -88,6 +91,7 @@ impl Frame {
             quarrels: Vec::new(),
             sharing: specs.iter().position(|spec| spec.kind == Kind::Shared && spec.scout != NO_SCOUT),
             needs_renewal: false,
+            expired_at: Duration::ZERO,
             scouts,
             iterations_since_bid: 0,
             iterations_since_renewal: 0,
@@ -297,6 +301,11 @@ impl Frame {
         if self.needs_renewal {
             let now = self.job.now();
             self.sections.iter_mut().for_each(|section| section.renew(self.job.cache, now));
+            // Its residents may be arenas that the loop itself is filling, and it borrows nothing, which would notice.
+            if self.sharing.is_some() && now - self.expired_at >= EXPIRY_GAP {
+                self.expired_at = now;
+                self.job.residents.expire(self.job.cache, now);
+            }
         }
     }
 }
