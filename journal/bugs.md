@@ -66,3 +66,6 @@ One line each: what, how it was found, and the subject of the commit that mended
 - Tuned at `--mb 25`, `join` took its batches' buffers for a far site. Found by running it at forty times that size. "Take a batch's buffers for temporaries, however few batches the profiled input has".
 - The copy that a call gets of a gathered range was also given to a cursor's fill, whose stores would have been lost. Found by the snapshot `fill.ll`; sixteen generated programs did not notice. "Copy out only the ranges of a gather, not those of a fill".
 - Gathering sparse sweeps took a rarely read field out of `rollup`'s selection, and its filter from 0.40 s to 0.71 s. Found by timing the core jobs. "Keep a field behind a filter in the filter's selection"
+- A scout that had strayed made a system call at each trip of an inner loop, for a million trips a window. Found by the differential fuzzer, as seed 14 passing its time limit. "Serve random accesses that can be neither buffered nor resident from slivers that all threads share"
+- A record's stores through slivers could pass an access to a stack slot that aliased it, on a far stack. Found in review, before it landed. The same commit.
+- An arena that a loop with slivers filled stayed resident when it no longer fitted, and thrashed by whole lines. Found by running `components`. "End the stay of an arena that outgrows the budget under a loop with slivers"

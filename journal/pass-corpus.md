@@ -13,3 +13,4 @@ more, so the counts below mean something and the times little. Their slowdowns o
 | `url_counts` | Its updates are a random tile that cannot be resident. Did not finish in 25 s at 600 MB. | Its hash is computed inside libstdc++, and it walks a list of millions of nodes. |
 
 The last three need something that private buffers cannot be: small lines that all threads share, and that atomics and locks can work on.
+Those are [slivers](cache-slivers.md).

@@ -32,4 +32,4 @@ else that its addresses depend on changes between entries.
 **What a scout cannot do.** It calls nothing, so a hash computed in a shared library (`std::hash<std::string>`) hides the address. It
 cannot run ahead of a linked list. And it does not help a loop that takes a lock, or calls `realloc`, for each random update: the store must
 reach its home before the release, so each iteration costs a round trip whatever was prefetched. That is `url_counts`, `group_by` and
-`user_visits`.
+`user_visits`. [Slivers](cache-slivers.md) now serve such loops, and a scout may call the C++ runtime's hash.
