@@ -177,19 +177,20 @@ impl Shared {
         {
             self.find_range(block);
         }
-        let Some(header) = self.glimpse_header(argument) else { return };
+        let Some(header) = self.find_at_once(argument..argument + HEADER_BYTES) else { return };
+        // SAFETY: so many bytes can be read there.
+        let header = unsafe { (header as *const [usize; HEADER_BYTES / size_of::<usize>()]).read_unaligned() };
         if let Some(block) = header.into_iter().find_map(|word| self.block_from(word, MOST_BLOCK_BYTES)) {
             self.find_range(block);
         }
     }
 
-    /// The scout does not wait for this, so it helps only if the loop has just read the header itself.
-    fn glimpse_header(&mut self, address: usize) -> Option<[usize; HEADER_BYTES / size_of::<usize>()]> {
+    /// For bytes that the scout will not wait for.
+    fn find_at_once(&mut self, range: Range<usize>) -> Option<usize> {
         let looks = std::mem::replace(&mut self.looks, true);
-        let header = self.find_range(address..address + HEADER_BYTES);
+        let found = self.find_range(range);
         self.looks = looks;
-        // SAFETY: so many bytes can be read there.
-        header.map(|header| unsafe { (header as *const [usize; HEADER_BYTES / size_of::<usize>()]).read_unaligned() })
+        found
     }
 }
 
@@ -218,11 +219,13 @@ impl Buffers for Shared {
             (0 | UPDATE, 0) => {
                 self.find_range(self.block_from(address, MOST_RANGE_BYTES).unwrap_or(address..address + SLIVER_BYTES))
             }
+            // A guard comes here too. It cannot wait for a round, and a view of its would outlive the window.
+            (0 | UPDATE, width) if self.ports.first().is_none_or(|own| own.access.section != port.access.section) => {
+                self.find_at_once(address..address + width)
+            }
             (0 | UPDATE, width) => {
                 let found = self.find_range(address..address + width);
-                // A guard comes here too, but its view would outlive the window.
-                let is_own = self.ports.first().is_some_and(|own| own.access.section == port.access.section);
-                if let Some(found) = found.filter(|&found| is_own && found != self.joined.as_ptr() as usize) {
+                if let Some(found) = found.filter(|&found| found != self.joined.as_ptr() as usize) {
                     open(port, address, found);
                 }
                 found
@@ -249,13 +252,17 @@ impl Buffers for Shared {
     fn begin_window(&mut self, iterations: usize) {
         /// A short window should not have to clear a large table.
         const MOST_PER_ITERATION: usize = 256;
+        // A scout that has wanted so little may have had to stop at a load that it cannot suspend.
+        let used = self.asked.len() / 2 - self.room;
+        self.looks = used < FEW_WANTS;
         let share = self.job.cache.slivers_ahead() / self.job.readable.thread_count().max(1);
         self.room = 1 << share.min(MOST_WANTS).min(iterations * MOST_PER_ITERATION).max(1).ilog2();
-        self.asked.clear();
-        self.asked.resize(2 * self.room, Asked::default());
+        if used > 0 || self.asked.len() != 2 * self.room {
+            self.asked.clear();
+            self.asked.resize(2 * self.room, Asked::default());
+        }
         self.wants.clear();
         self.scouted.clear();
-        self.looks = false;
         self.ports.iter().for_each(|port| port.edit(|window| window.peek.span = 0));
     }
 
