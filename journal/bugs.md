@@ -69,3 +69,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - A scout that had strayed made a system call at each trip of an inner loop, for a million trips a window. Found by the differential fuzzer, as seed 14 passing its time limit. "Serve random accesses that can be neither buffered nor resident from slivers that all threads share"
 - A record's stores through slivers could pass an access to a stack slot that aliased it, on a far stack. Found in review, before it landed. The same commit.
 - An arena that a loop with slivers filled stayed resident when it no longer fitted, and thrashed by whole lines. Found by running `components`. "End the stay of an arena that outgrows the budget under a loop with slivers"
+- **Open.** `url_counts`, and the group-by of `polars_join` after its pushes, still thrash by faults at 1 GiB with 8% local. Found while measuring [slivers](cache-slivers.md).

@@ -33,15 +33,33 @@ of `join`, `rollup`, `pagerank` and `graph_rank` have none.
 - **A scout took a compare-and-swap for unknown**, and so saw only the first probe of `linear_join`'s build: 462,000 misses, against 4,900
   once it compares too.
 - **A resident arena that the loop itself fills** stayed resident when it had outgrown the budget, because only a new loan checks. `components`
-  then moved 3.4 GB by faults on whole lines.
+  then spent its time in faults on whole lines.
+- **Waiting a round for every new sliver** stopped polars' scout in its first iteration, at a load that it could not suspend. Such
+  loads now look for themselves.
 - **Slivers and drains fought over lines** in the sections' model. That is why slivers give way after four recalls.
 
 ## Results
 
-RESULTS
+Single runs with 8% local, 4 threads on four cores, and 12 lenders on four others. **The machine was busy throughout** (a load of 25 to
+65 on 32 virtual cores), so these are rough. All outputs that were reached were right.
+
+| Program | `--mb` | All-local | Before | With slivers | What is left |
+|---|---|---|---|---|---|
+| `group_by` | 1024 | 5.4 s | over 60 s | 23 s | Instructions, and 78,000 misses, many of them in rehashes. |
+| `group_by` | 4096 | 16 s to group | | 96 s to group | The same. |
+| `user_visits` | 1024 | 3.0 s | over 60 s | 19 s | Its sorts make every comparison and move through a call. |
+| `user_visits` | 4096 | 10 s | | 69 s | The same. |
+| `linear_join` | 1024 | 2.2 s | | 15 s | Relaxed loads that only read would do better in a gather, if they might be buffered. |
+| `star_join`'s build | 1024 | 0.8 s | | 2.1 s | |
+| `components`' build | 1024 | 16 s | | over 75 s | One thread, bound by instructions. |
+| `url_counts` | 1024 | 4.3 s | | over 25 s | It thrashes by faults while it groups; the cause is not known. A rehash also follows links that it stores to, a round trip for each. |
+| `polars_join` | 1024 | 2.9 s | | over 25 s | Its pushes are now foreseen. Something later in its group-by thrashes by faults. |
+
+So none of them meets the mark of 3x. The next design to try keeps each way's lock and tag beside its bytes, so that a thread works in
+its own processor cache, and lets compiled code use a sliver for several accesses without a call.
 
 ## Checks
 
 `cache/tests/model.rs` has the line's new states, and `slivers/way/model.rs` one sliver against two copies and a network that
 reorders; both plant mistakes. `cache/tests/slivers.rs` races real threads with faults, syncs and frees. `e2e/tests/slivers.rs` adds
-signal handlers. Half of the fuzzer's random plans for a function use slivers, for a tenth or nine tenths of its accesses.
+signal handlers. A planted recall that drops dirty slivers fails six of those seven races. Half of the fuzzer's random plans for a function use slivers, for a tenth or nine tenths of its accesses.

@@ -75,7 +75,7 @@ pub enum AccessKind {
     AtomicUpdate,
     /// The source of a copy, or the second range of a comparison.
     BulkRead,
-    /// The first range of a comparison.
+    /// The first range of a comparison, or one that is hashed.
     BulkCompare,
     /// The destination of a copy or a fill.
     BulkWrite,

@@ -47,8 +47,10 @@ pub(crate) fn number_of(nest: &Nest) -> usize {
 #[cold]
 fn assign(nest: &Nest) -> usize {
     let (description, mut all) = (describe(nest), DESCRIPTIONS.lock());
-    let looks_ahead =
-        description.sections.iter().any(|section| matches!(section.kind, Kind::Stream | Kind::Fields | Kind::Gather));
+    let looks_ahead = description
+        .sections
+        .iter()
+        .any(|section| matches!(section.kind, Kind::Stream | Kind::Fields | Kind::Gather | Kind::Shared));
     let number = 1 + all.iter().take_while(|other| !looks_ahead || **other != description).count();
     if number > all.len() {
         all.push(description);

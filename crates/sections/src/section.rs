@@ -195,7 +195,12 @@ impl Section {
     /// Lets a port use `range`, which holds `address`, at `first_byte` without a call.
     pub fn open(&mut self, port: Port, side: Side, range: &Range<usize>, first_byte: usize, address: usize) {
         if self.spec.kind != Kind::Fields {
-            return port.set_view(side, port.view_of(range, first_byte));
+            let mut view = port.view_of(range, first_byte);
+            // A range of no fixed width may end where the memory does, but a scout reads from where it starts.
+            if side == Side::Scout {
+                view.span = view.span.min(range.len());
+            }
+            return port.set_view(side, view);
         }
         if port.stores() && side == Side::Loop {
             self.scrap.resize(SCRAP_ROWS, 0);

@@ -44,7 +44,7 @@ fn cache() -> Option<&'static Cache> {
     Job::current().filter(|_| !stack::is_unfit()).map(|job| job.cache)
 }
 
-/// Runs what may make system calls. If that misses, the loop is made to call its scout's keeper at its next iteration.
+/// Runs what may make system calls. If that misses, the loop is made to call for credit at its next iteration.
 #[inline(never)]
 fn slowly<T>(work: impl FnOnce() -> T) -> T {
     let _errno = KeptErrno::new();

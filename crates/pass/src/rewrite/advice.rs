@@ -1,7 +1,6 @@
 //! One function's plan, looked up by instruction rather than by ordinal.
 
-use crate::analysis::access::{Access, is_hash};
-use crate::analysis::{loops::Loop, loops::Loops, numbering::Numbering};
+use crate::analysis::{access::Access, loops::Loop, loops::Loops, numbering::Numbering};
 use crate::ir::{Block, Value};
 use farside_plan::{CallPlan, FunctionPlan, LoopPlan, Ordinal, Pattern};
 use std::collections::HashMap;
@@ -32,7 +31,7 @@ impl Advice {
         for (&ordinal, planned) in &plan.accesses {
             let accesses = numbering.instruction(ordinal).map(Access::of).unwrap_or_default();
             for access in accesses.into_iter().filter(Access::may_be_far) {
-                let (pattern, object) = if is_source(&access, planned.source_pattern) {
+                let (pattern, object) = if access.instruction.is_call() && access.operand == 1 {
                     (planned.source_pattern, planned.source_group.into())
                 } else {
                     (Some(planned.pattern), planned.group.into())
@@ -95,10 +94,4 @@ impl Advice {
         let nested = loops.all().iter().filter(|inner| found.contains(inner.header));
         nested.map(|inner| self.runs(inner).iterations).max().unwrap_or(0) / self.runs(found).entries.max(1)
     }
-}
-
-/// Whether an access is served as its call's source is. A plan does not say which side of a comparison needs slivers.
-fn is_source(access: &Access, source: Option<Pattern>) -> bool {
-    let is_first_source = is_hash(access.instruction) || source == Some(Pattern::Shared) && !access.writes();
-    access.instruction.is_call() && (access.operand == 1 || is_first_source)
 }

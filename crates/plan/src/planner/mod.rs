@@ -162,11 +162,7 @@ fn insert(planned: &mut FunctionPlan, access: &FarAccess, choice: &Choice, group
     });
     entry.obstacle = choice.obstacle(access).or(entry.obstacle.take());
     if access.outline.kind == AccessKind::BulkRead {
-        // A comparison has two, and the one that jumps about matters.
-        if !matches!(entry.source_pattern, Some(Pattern::Tile { random: true, .. })) {
-            (entry.source_pattern, entry.source_group) = (Some(pattern), group);
-            entry.site = if entry.pattern == Pattern::Guard { access.site } else { entry.site };
-        }
+        (entry.source_pattern, entry.source_group) = (Some(pattern), group);
     } else {
         (entry.pattern, entry.site, entry.group, entry.density) = (pattern, access.site, group, density);
     }

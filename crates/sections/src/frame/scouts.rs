@@ -93,9 +93,10 @@ impl Lead {
     /// the rest of the window is given up.
     pub fn resume(&mut self) -> bool {
         let (left, slot) = (self.left(), self.slot());
-        slot.credit += std::mem::take(&mut slot.suspended);
-        if !std::mem::take(&mut slot.has_missed) || slot.credit < 0 {
-            return slot.credit >= 0;
+        let (suspended, has_missed) = (std::mem::take(&mut slot.suspended), std::mem::take(&mut slot.has_missed));
+        slot.credit += suspended;
+        if suspended == 0 || !has_missed {
+            return suspended > 0;
         }
         let is_close = (0..=STREAK_GAP_ITERATIONS).contains(&(self.streak.1 - left));
         self.streak = (if is_close { self.streak.0 + 1 } else { 1 }, left);

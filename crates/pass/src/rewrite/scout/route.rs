@@ -267,7 +267,11 @@ impl<'a> Chooser<'a, '_> {
             // An exchange in place is a lock or a claim, whose outcome will have changed by the time that it is made.
             let is_fickle =
                 |value: Value| value.opcode() == Some(Opcode::LLVMAtomicCmpXchg) && !is_gathered(self.layout, value);
-            let is_barred = |value| is_foreign(value) || is_fickle(value) || stuck.contains(&value);
+            // A scout copies what it hashes a sliver at a time, which a gather's lines may be shorter than.
+            let is_out_of_reach =
+                |value| is_hash(value) && section_of(self.layout, value).is_some_and(|section| section.is_buffered());
+            let is_barred =
+                |value| is_foreign(value) || is_fickle(value) || is_out_of_reach(value) || stuck.contains(&value);
             Region::new(&self.loops.cfg, scouted, self.advice, sought, |load| is_gathered(self.layout, load), is_barred)
         };
         let plain = unlagged(&[])?;
