@@ -45,7 +45,7 @@ Single runs with 8% local, 4 threads on four cores, and 12 lenders on four other
 
 | Program | `--mb` | All-local | Before | With slivers | What is left |
 |---|---|---|---|---|---|
-| `group_by` | 1024 | 5.4 s | over 60 s | 23 s | Instructions, and 78,000 misses, many of them in rehashes. |
+| `group_by` | 1024 | 5.4 s | over 60 s | 23 s | Instructions, and 78,000 misses, probably most in rehashes. |
 | `group_by` | 4096 | 16 s to group | | 96 s to group | The same. |
 | `user_visits` | 1024 | 3.0 s | over 60 s | 19 s | Its sorts make every comparison and move through a call. |
 | `user_visits` | 4096 | 10 s | | 69 s | The same. |
