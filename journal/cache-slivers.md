@@ -40,15 +40,15 @@ of `join`, `rollup`, `pagerank` and `graph_rank` have none.
 
 ## Results
 
-Single runs with 8% local, 4 threads on four cores, and 12 lenders on four others. **The machine was busy throughout** (a load of 25 to
-65 on 32 virtual cores), so these are rough. All outputs that were reached were right.
+Single runs with 8% local, 4 threads on four cores, and 12 lenders on four others. **The machine was busy throughout** (a load of 20 to
+65 on 32 virtual cores), so these are rough. The far runs had a real-time priority, as each yield otherwise gave their core away. All outputs that were reached were right.
 
 | Program | `--mb` | All-local | Before | With slivers | What is left |
 |---|---|---|---|---|---|
 | `group_by` | 1024 | 5.4 s | over 60 s | 23 s | Instructions, and 78,000 misses, probably most in rehashes. |
-| `group_by` | 4096 | 16 s to group | | 96 s to group | The same. |
+| `group_by` | 4096 | 23 s | | 93 s, 4.0x | The same. An earlier pair, before the calls were slimmed, grouped in 16 and 96 s. |
 | `user_visits` | 1024 | 3.0 s | over 60 s | 19 s | Its sorts make every comparison and move through a call. |
-| `user_visits` | 4096 | 10 s | | 69 s | The same. |
+| `user_visits` | 4096 | 11 s | | 62 s, 5.6x | The same. |
 | `linear_join` | 1024 | 2.2 s | | 15 s | Relaxed loads that only read would do better in a gather, if they might be buffered. |
 | `star_join`'s build | 1024 | 0.8 s | | 2.1 s | |
 | `components`' build | 1024 | 16 s | | over 75 s | One thread, bound by instructions. |
