@@ -70,3 +70,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - A record's stores through slivers could pass an access to a stack slot that aliased it, on a far stack. Found in review, before it landed. The same commit.
 - An arena that a loop with slivers filled stayed resident when it no longer fitted, and thrashed by whole lines. Found by running `components`. "End the stay of an arena that outgrows the budget under a loop with slivers"
 - **Open.** `url_counts`, and the group-by of `polars_join` after its pushes, still thrash by faults at 1 GiB with 8% local. Found while measuring [slivers](cache-slivers.md).
+- Accesses that were sent to one copy on the stack kept their alias metadata, so the optimiser was free to reorder them there. Found in review; no wrong answer was seen. "Drop the alias promises of accesses that go through slivers"

@@ -161,7 +161,11 @@ fn redirect(&Access { instruction, operand, .. }: &Access, pointer: Value) {
     } else if instruction.ordering() == crate::ir::Ordering::LLVMAtomicOrderingNotAtomic {
         instruction.aligned(1);
     }
-    ["invariant.load", "invariant.group", "nontemporal"].into_iter().for_each(|kind| instruction.remove_metadata(kind));
+    // Accesses that could never alias in the program may both be to the one copy on the stack.
+    for promise in ["invariant.load", "invariant.group", "nontemporal", "tbaa", "tbaa.struct", "alias.scope", "noalias"]
+    {
+        instruction.remove_metadata(promise);
+    }
 }
 
 fn translate_atomic(access: &Access, scratch: Value) {

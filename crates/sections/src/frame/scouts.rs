@@ -115,7 +115,7 @@ impl Lead {
     /// Gives back its memory. Its sections' buffers have gone.
     pub fn rest(&mut self) {
         self.pace.start_again();
-        self.walk = Walk::default();
+        (self.walk, self.is_ahead) = (Walk::default(), false);
     }
 
     /// Makes the loop look ahead afresh at its next iteration.
