@@ -32,4 +32,5 @@ buffers that survive the call; neither is built.
 
 Before the group-by, the join phase took 5.1 to 6.5 s at 1 GiB with 8% local (1.5 to 2.5 s all-local) with an earlier runtime, and 75 s
 with a later one, which fell back to faults there. With the gather's way of giving up switched off it was still not done in 20 s, so
-that is a symptom. The cause is not known; the likeliest is that the scout no longer foresees the inserts of the table's build.
+that is a symptom. We guessed that the scout no longer foresaw the inserts of the table's build, which was wrong. With
+[indexed gathers](sections-indexed-gathers.md), and at real-time priority, the phase takes 4.0 s against 1.8 s.

@@ -2,6 +2,7 @@
 
 None of these six is known to meet the 3x mark. They were run on 16 cores at a load of 70 to 250, where a round trip took a millisecond or
 more, so the counts below mean something and the times little. Their slowdowns on a quiet machine have not been measured here.
+For what became of the first three, see [fourteen more programs](generality-fourteen-more.md).
 
 | Program | State | What is in the way |
 |---|---|---|
