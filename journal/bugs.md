@@ -71,3 +71,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - An arena that a loop with slivers filled stayed resident when it no longer fitted, and thrashed by whole lines. Found by running `components`. "End the stay of an arena that outgrows the budget under a loop with slivers"
 - **Open.** `url_counts`, and the group-by of `polars_join` after its pushes, still thrash by faults at 1 GiB with 8% local. Found while measuring [slivers](cache-slivers.md).
 - Accesses that were sent to one copy on the stack kept their alias metadata, so the optimiser was free to reorder them there. Found in review; no wrong answer was seen. "Drop the alias promises of accesses that go through slivers"
+- **Open.** `word_groups` thrashes at 256 MB in 48 MiB, and does not end in 30 s at 1 GiB in 100 MiB; the cause is not known. Found by running [the new programs](generality-fourteen-more.md).

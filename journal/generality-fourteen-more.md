@@ -17,16 +17,16 @@ The last column is `bench/slowdown` at its defaults (4 GiB, 8% local, 4 threads)
 | `shortest_paths` | did not end | Lists, and an atomic at every edge, which left the frame and entered it again. | 13.1, 21.2 s | 1.62x |
 | `random_walks` | 6.7x | Twelve rounds, each of which replayed the ones before. | 28.3, 10.6 s | 0.38x (a) |
 | `order_totals` | did not end | Sleeping threads kept the buffers; zeroing a grown table made it a tile; its scout took the rehash's path. | 6.9, 38.7 s | **5.64x** |
-| `triangles` | did not end | Merges. See [indexed gathers](sections-indexed-gathers.md). | @triangles |
-| `linear_join` | did not end | Compare-and-swap on a table that is not resident. | @linear_join |
-| `star_join` | did not end | A call into the C++ library at every insert, and a destructor that walks a list. | @star_join |
+| `triangles` | did not end | Merges. See [indexed gathers](sections-indexed-gathers.md). | 13.8, 15.8 s | 1.15x (b) |
+| `linear_join` | did not end | Compare-and-swap on a table that is not resident. | 1.9 s, over 30 | **did not end** (b) |
+| `star_join` | did not end | A call into the C++ library at every insert, and a destructor that walks a list. | 2.8 s, over 30 | **did not end** (b) |
 | *The six* | | | | |
 | `radix_join` | did not end | A partition's rows rise in long steps. The mend for `filter_sort` had been too narrow. | 4.9, 8.3 s | 1.68x |
 | `multi_join` | did not end | A flattening iterator. See [scouts](pass-scouts.md). | 30.7, 18.7 s | 0.61x (a) |
 | `pivot` | 4.0x | Nothing but the cost of a gather that stores. | 8.1, 24.4 s | **3.03x** |
-| `index_join` | did not end | Searches of 23 steps, which overflowed the trace. | @index_join |
-| `word_groups` | did not end | Comparisons of strings; a rehash's scout that ran on through garbage. | @word_groups |
-| `components` | did not end | Millions of vectors that grow by `push`. | @components |
+| `index_join` | did not end | Searches of 23 steps, which overflowed the trace. | 7.9 s, over 30 | **did not end** (b) |
+| `word_groups` | did not end | Comparisons of strings; a rehash's scout that ran on through garbage. | 8.1 s, over 30 | **did not end** (b) |
+| `components` | did not end | Millions of vectors that grow by `push`. | 10.9 s, over 30 | **did not end** (b) |
 | *Of the first ten* | | | | |
 | `bfs` | 15.7 s against 3.9 | Lists, in chunks of 64 vertices. | 12.4, 13.7 s | 1.10x |
 | `mutual_friends` | did not end | Merges. | 15.2, 19.7 s | 1.29x |
@@ -36,7 +36,7 @@ The last column is `bench/slowdown` at its defaults (4 GiB, 8% local, 4 threads)
 (a) Do not believe these. Both all-local runs wait for dependent loads from memory, which the other cores were saturating. At 1 GiB, against its
 quickest all-local run, `random_walks` took 2.2x. All the ratios here are flattered in this way, by an unknown amount.
 
-(b) At 1 GiB with 100 MiB local, against the quickest all-local run that we saw.
+(b) At 1 GiB with 100 MiB local, against the quickest all-local run that we saw, with a limit of 30 s, on commit e89a273.
 
 **Lenders need their own cores.** With 12 of them on 4 cores, `bfs` took 1.29x, but `chained_join` 4.00x: a program that is bound by round trips
 waits for the slowest lender to be scheduled. At ordinary priority it is worse, for each poll yields the core to any idle job.
@@ -55,3 +55,6 @@ Chunks that a program counts out by itself cannot be merged, for no other thread
 - `asof_join` waits for half of its time, at about 200 µs a round. Wider lines would save two or three rounds of eleven, for more bytes than they are worth.
 - `order_totals` and `pivot` are bound by instructions. Each thread reads every row and keeps a quarter, so the scout repeats a branch that no processor
   predicts; and each update is hashed, fetched, marked, copied and sent twice.
+- `index_join` fetches 16 lines for each search, and is bound by the lenders.
+- `word_groups` gave the right answer at 512 MB in 200 MiB. In a tight budget it still faults; the cause is not known.
+- `linear_join`, `star_join` and `components` use slivers. The first two got through their builds in 9 and 27 s, against 0.3 and 0.6 s.
