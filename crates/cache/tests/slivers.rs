@@ -43,7 +43,14 @@ fn race(far: &Far, work: impl Fn(usize) + Sync) {
                     1 => _ = CACHE.require(address, if fastrand::bool() { Intent::Read } else { Intent::Write }),
                     2..5 => CACHE.settle(address),
                     5..8 => {
-                        _ = CACHE.fetch_slivers(&mut [Want::fetch(address), Want::room(address ^ 64)], &mut Vec::new())
+                        _ = CACHE.fetch_slivers(
+                            &mut [
+                                Want::fetch(address),
+                                Want::room(address ^ 64),
+                                Want::fetch(fastrand::usize(far.range())),
+                            ],
+                            &mut Vec::new(),
+                        )
                     }
                     _ => CACHE.retire(address),
                 }
