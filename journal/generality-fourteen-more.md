@@ -58,3 +58,4 @@ Chunks that a program counts out by itself cannot be merged, for no other thread
 - `index_join` fetches 16 lines for each search, and is bound by the lenders.
 - `word_groups` gave the right answer at 512 MB in 200 MiB. In a tight budget it still faults; the cause is not known.
 - `linear_join`, `star_join` and `components` use slivers. The first two got through their builds in 9 and 27 s, against 0.3 and 0.6 s.
+  That was before the last mends to slivers: [cache-slivers](cache-slivers.md) has later figures.
