@@ -72,3 +72,6 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** `url_counts`, and the group-by of `polars_join` after its pushes, still thrash by faults at 1 GiB with 8% local. Found while measuring [slivers](cache-slivers.md).
 - Accesses that were sent to one copy on the stack kept their alias metadata, so the optimiser was free to reorder them there. Found in review; no wrong answer was seen. "Drop the alias promises of accesses that go through slivers"
 - **Open.** `word_groups` thrashes at 256 MB in 48 MiB, and does not end in 30 s at 1 GiB in 100 MiB; the cause is not known. Found by running [the new programs](generality-fourteen-more.md).
+- **Open.** Under a random plan, appends to 512 cursors over 16 MiB thrashed for over two minutes, once in 1,803 faults; the cause is not known. Found by the checker's [last run](checker-last-run.md).
+- **Open.** The fuzzer's generator leaves the parentheses off one index, so some programs have a data race: seeds 1448 and 1466 fail `make soak`. Found in [the last run](checker-last-run.md).
+- **Open.** With the plant `recall-drops-a-dirty-sliver`, one test does not end, and `tests/plants/check` waits half an hour for it. Found in [the last run](checker-last-run.md).

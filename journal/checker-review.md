@@ -43,3 +43,6 @@ Read by someone who wrote none of them. None was weakened.
 | Two plants moved with their code | The same bugs. |
 | The store's faults, the lender's strangers, `e2e`, `fuzz`, `tests/soak` | Additions, and helpers taken out with their sizes and counts unchanged. |
 | `patterns.c` expects `shared`, not `tile` | A new plan, and no fault test. |
+
+From there to 2bb1ea9, one change narrowed a test: dd7d5d5 left the races of slivers without a batch that spans two lines.
+fea9449 put it back. The rest only add.
