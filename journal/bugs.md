@@ -75,3 +75,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** Under a random plan, appends to 512 cursors over 16 MiB thrashed for over two minutes, once in 1,803 faults; the cause is not known. Found by the checker's [last run](checker-last-run.md).
 - **Open.** The fuzzer's generator leaves the parentheses off one index, so some programs have a data race: seeds 1448 and 1466 fail `make soak`. Found in [the last run](checker-last-run.md).
 - **Open.** With the plant `recall-drops-a-dirty-sliver`, one test does not end, and `tests/plants/check` waits half an hour for it. Found in [the last run](checker-last-run.md).
+- **Open.** `pagerank` thrashes at 4% local (4 GiB in 164 MiB). Its shares are resident, but lose lines to 66 MB of other mapped ones, and fault them in again. Probably the tile over its ranks widens to half of each thread's share: held lines are not counted against residents. Found by the series on [local share](../docs/performance.md).
