@@ -8,29 +8,11 @@ use std::ptr::NonNull;
 use farside_abi::{LINE_BYTES, Nest, Order, Route, Scout, Window};
 use farside_cache::Intent;
 
+use crate::errno::KeptErrno;
 use crate::frame::{self, Frame};
 use crate::job::Job;
 use crate::scout::Launch;
 use crate::{stack, thread};
-
-/// The program may be about to read `errno`, and cannot know that we made system calls.
-pub(crate) struct KeptErrno(*mut libc::c_int, libc::c_int);
-
-impl KeptErrno {
-    #[inline]
-    pub fn new() -> Self {
-        // SAFETY: the location is this thread's, and always valid.
-        unsafe { Self(libc::__errno_location(), *libc::__errno_location()) }
-    }
-}
-
-impl Drop for KeptErrno {
-    #[inline]
-    fn drop(&mut self) {
-        // SAFETY: as above.
-        unsafe { *self.0 = self.1 };
-    }
-}
 
 /// The frame that a window belongs to, and its index there.
 #[inline]

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use farside_cache::Cache;
 
+use crate::readable::Readable;
 use crate::resident::Residents;
-use crate::scout::Readable;
 
 /// How a job's sections behave.
 #[derive(Clone, Debug)]

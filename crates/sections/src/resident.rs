@@ -9,6 +9,7 @@ use farside_abi::LINE_BYTES;
 use farside_cache::{Cache, Intent, Object};
 use parking_lot::Mutex;
 
+use crate::prefetch::prefetch;
 use crate::tally::Tally;
 
 /// The rest of the budget is for buffers, tiles and the fallback. An object that could be gathered instead gains too
@@ -168,7 +169,7 @@ pub(crate) fn load(cache: &Cache, object: Object, intent: Intent, tally: &Tally)
     let lines: Vec<usize> = committed.take(object.committed_bytes() / LINE_BYTES).collect();
     let mut mine = std::collections::VecDeque::new();
     for &line in &lines {
-        if crate::tile::prefetch(cache, line, intent, tally) {
+        if prefetch(cache, line, intent, tally) {
             mine.push_back(line);
         }
         if mine.len() > AHEAD_LINES {

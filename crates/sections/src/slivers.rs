@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicPtr, AtomicUsize};
 use farside_abi::{FAR_BITS, LINE_BYTES, MAX_WIDTH, SLIVER_BYTES, Scout};
 use farside_cache::Cache;
 
-use crate::calls::KeptErrno;
+use crate::errno::KeptErrno;
 use crate::job::Job;
 use crate::stack;
 

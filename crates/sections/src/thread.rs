@@ -19,7 +19,7 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::frame::{self, Frame};
 use crate::job::Job;
 use crate::nests::number_of;
-use crate::scout::Reader;
+use crate::readable::Reader;
 
 /// Nests that take turns more quickly than this are parts of one phase.
 const TURN: Duration = Duration::from_millis(100);

@@ -7,9 +7,10 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use farside_abi::{LINE_BYTES, Section};
-use farside_cache::{Cache, Hold, Home, Intent, PAGE_BYTES};
+use farside_cache::{Cache, Hold, Intent, PAGE_BYTES};
 
 use crate::job::Job;
+use crate::prefetch::prefetch;
 use crate::tally::Tally;
 use crate::thrift::{Account, Uses};
 
@@ -208,13 +209,4 @@ impl Tile {
         }
         self.ghosts.push_back(line);
     }
-}
-
-/// Starts to fetch a line that is on the lenders. True if this call started it.
-pub(crate) fn prefetch(cache: &Cache, line: usize, intent: Intent, tally: &Tally) -> bool {
-    let started = matches!(cache.home(line), Home::Lenders { .. }) && cache.prefetch(line, intent);
-    if started {
-        tally.fetched(LINE_BYTES);
-    }
-    started
 }

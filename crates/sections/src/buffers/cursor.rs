@@ -14,10 +14,9 @@ use rustc_hash::FxHashMap;
 use super::loan::{Array, Loan};
 use super::outbox::Element;
 use super::transfer::Transfer;
-use super::{Ask, Buffers, Served, copy};
+use super::{Ask, Buffers, Served, copy, prefetch};
 use crate::job::Job;
 use crate::port::Port;
-use crate::scout::prefetch;
 use crate::tally::Tally;
 
 /// Lines start large, and shrink as cursors turn out to be many.

@@ -10,11 +10,10 @@
 use std::ops::Range;
 use std::time::Instant;
 
-use farside_abi::{ARGUMENT, MAX_WIDTH, SLIVER_BYTES, UPDATE};
+use farside_abi::{ARGUMENT, FAR_RANGE, MAX_WIDTH, SLIVER_BYTES, UPDATE};
 use farside_cache::{Intent, Ticket, Want};
 
 use super::{Ask, Buffers, Peeked, Served, copy};
-use crate::frame::FAR;
 use crate::job::Job;
 use crate::port::{Port, Side};
 use crate::tally::Tally;
@@ -143,7 +142,7 @@ impl Shared {
         let (mut start, mut is_whole) = (range.start, range.len() <= MAX_WIDTH);
         while start < range.end {
             let end = (start + 1).next_multiple_of(SLIVER_BYTES).min(range.end);
-            match self.find(start).filter(|_| is_whole && FAR.contains(&start)) {
+            match self.find(start).filter(|_| is_whole && FAR_RANGE.contains(&start)) {
                 // SAFETY: any far address may be read, and so may any sliver; the piece fits.
                 Some(found) => unsafe {
                     copy(found, self.joined[start - range.start..].as_mut_ptr() as usize, end - start)
@@ -167,7 +166,7 @@ impl Shared {
 
     /// The rest of the small block that an address is in, or `most_bytes` of that.
     fn block_from(&self, address: usize, most_bytes: usize) -> Option<Range<usize>> {
-        let end = FAR.contains(&address).then(|| (self.job.config.block_end)(address))??;
+        let end = FAR_RANGE.contains(&address).then(|| (self.job.config.block_end)(address))??;
         Some(address..end.min(address + most_bytes))
     }
 

@@ -11,7 +11,8 @@ use farside_cache::SignalMask;
 
 use super::Frame;
 use crate::buffers::Buffers;
-use crate::scout::{Launch, Outcome, Phase, Reader, Stride};
+use crate::readable::Reader;
+use crate::scout::{Launch, Outcome, Phase, Stride};
 use crate::section::Section;
 
 /// Enough for the rounds of a hash probe.

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::ptr::NonNull;
 use std::time::Duration;
 
-use farside_abi::{FAR_BASE, FAR_BITS, Kind, LINE_BYTES, MAX_WIDTH, NO_SCOUT, Nest, Order, Window};
+use farside_abi::{FAR_RANGE, Kind, LINE_BYTES, MAX_WIDTH, NO_SCOUT, Nest, Order, Window};
 use farside_cache::Object;
 
 pub(crate) use self::look_ahead::look_ahead;
@@ -20,7 +20,6 @@ use crate::job::Job;
 use crate::port::{Port, Side};
 use crate::section::Section;
 
-pub(crate) const FAR: Range<usize> = FAR_BASE..FAR_BASE + (1 << FAR_BITS);
 /// Two accesses that take an object from each other this quickly, this often, both run in place instead.
 const QUARREL_GAP: Duration = Duration::from_millis(3);
 const MOST_QUARRELS: u32 = 8;
@@ -321,8 +320,8 @@ impl Drop for Frame {
 /// A range around an address that is in no object, where no object can appear that hints would matter for.
 fn unallocated_around(address: usize) -> Range<usize> {
     match address {
-        _ if address < FAR.start => 0..FAR.start,
-        _ if address >= FAR.end => FAR.end..usize::MAX,
+        _ if address < FAR_RANGE.start => 0..FAR_RANGE.start,
+        _ if address >= FAR_RANGE.end => FAR_RANGE.end..usize::MAX,
         _ => address & !(LINE_BYTES - 1)..(address | (LINE_BYTES - 1)) + 1,
     }
 }

@@ -1,8 +1,8 @@
 //! The accesses of a running scout.
 
-use farside_abi::{Kind, LINE_BYTES, MAX_WIDTH, Order};
+use farside_abi::{FAR_RANGE, Kind, LINE_BYTES, MAX_WIDTH, Order};
 
-use super::{FAR, Frame};
+use super::Frame;
 use crate::buffers::{Ask, Peeked};
 use crate::port::Side;
 
@@ -75,7 +75,7 @@ impl Frame {
                 };
                 in_place(range.start.max(near.start)..range.end.min(near.end))
             }
-        } else if FAR.contains(&address) {
+        } else if FAR_RANGE.contains(&address) {
             self.scouts.spend(STRAY_FUEL);
             (0, 0..0)
         } else if let Some(range) = job.readable.around(address) {

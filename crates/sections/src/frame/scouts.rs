@@ -4,7 +4,8 @@ use std::ptr::NonNull;
 
 use farside_abi::{Order, Scout};
 
-use crate::scout::{Caution, Outcome, Pace, Snapshot, Walk};
+use crate::readable::Snapshot;
+use crate::scout::{Caution, Outcome, Pace, Walk};
 
 /// So many misses of slivers, none further from the last than this, mean that the loop is not where the scout went.
 const LOST_STREAK: u32 = 4;

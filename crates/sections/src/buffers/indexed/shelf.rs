@@ -8,7 +8,7 @@ use rustc_hash::FxHashSet;
 
 use crate::buffers::lines::Lines;
 use crate::buffers::loan::Loan;
-use crate::buffers::{narrow, span};
+use crate::buffers::{narrow, prefetch, span};
 use crate::job::Job;
 use crate::port::Port;
 use crate::tally::Tally;
@@ -207,7 +207,7 @@ impl Shelf {
         let mut count = 0;
         for number in 0..notes.len() {
             if let Some(ahead) = notes.get(number + PROBES_AHEAD) {
-                crate::scout::prefetch(self.entries.addr() + self.first_entry(ahead.line) * size_of::<Traced>());
+                prefetch(self.entries.addr() + self.first_entry(ahead.line) * size_of::<Traced>());
             }
             let want = Traced { line: notes[number].line, place: 0 };
             let entry = self.probe(want.line);
