@@ -7,11 +7,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use farside_abi::LINE_BYTES;
 use farside_store::{Placement, Refused};
 
+use crate::Cache;
 use crate::address::{LineId, addresses, lines_inside, lines_touched, narrow};
-use crate::cache::Cache;
 use crate::extent::{Extent, Gaps, SLAB_LINES, Stripe, slab_sizes};
-use crate::lane::Patience;
 use crate::object::{MAX_OBJECTS, Object, ObjectSpec};
+use crate::patience::Patience;
 use crate::protocol::{Backing, Event, State};
 use crate::sys;
 use crate::table::Place;

@@ -8,8 +8,8 @@ use std::mem::ManuallyDrop;
 
 use farside_abi::LINE_BYTES;
 
+use crate::Cache;
 use crate::address::PAGE_BYTES;
-use crate::cache::Cache;
 use crate::sys::{self, Region};
 
 /// How long returned memory waits for another borrower.

@@ -11,10 +11,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use farside_abi::LINE_BYTES;
 use farside_store::{Class, Op, Unreachable};
 
+use crate::Cache;
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, narrow, page_range};
 use crate::budget::{Attempts, Frame, SPARSE_SLOTS};
-use crate::cache::Cache;
-use crate::lane::{Patience, Purpose};
+use crate::lane::Purpose;
+use crate::patience::Patience;
 use crate::protocol::{Backing, Event, State};
 use crate::queue::{Need, Rank, Victim};
 use crate::sys;

@@ -11,10 +11,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use farside_abi::LINE_BYTES;
 use farside_store::{Class, Op};
 
+use crate::Cache;
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, page_range};
-use crate::cache::Cache;
-use crate::lane::Patience;
 use crate::mapping::{Ahead, Cause, Waiter};
+use crate::patience::Patience;
 use crate::protocol::{Backing, Event, Intent, State};
 use crate::queue::Need;
 use crate::readahead::{self, Direction, HOT_FAULTS, MAX_RUN_PAGES};

@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use farside_abi::LINE_BYTES;
 
+use crate::Cache;
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, lines_touched, page_range};
-use crate::cache::Cache;
 use crate::mapping::Cause;
 use crate::protocol::{Intent, State};
 use crate::sys;

@@ -2,11 +2,11 @@
 
 use farside_abi::LINE_BYTES;
 
+use crate::Cache;
 use crate::address::LineId;
-use crate::cache::Cache;
-use crate::lane::Patience;
 use crate::mapping::{Ahead, Cause};
 use crate::object::Object;
+use crate::patience::Patience;
 use crate::protocol::{Backing, Intent, State};
 use crate::queue::Rank;
 use crate::stats::Counter;

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use crate::cache::Cache;
+use crate::Cache;
 use crate::queue::Need;
 use crate::stats::Counter;
 use crate::sys::{self, ResidentSize};

@@ -15,11 +15,12 @@ use std::time::Duration;
 
 use farside_store::{Channel, Class, Completion, Op, Request, Slab};
 
+use crate::Cache;
 use crate::address::LineId;
 use crate::budget::Frame;
-use crate::cache::Cache;
+use crate::parcel::Parcel;
+use crate::patience::Patience;
 use crate::protocol::{Backing, Event, Intent, State};
-use crate::slivers::Parcel;
 use crate::sys::{self, Guard, Lock};
 
 /// The longest that a lane's thread sleeps with the lane locked and its signals blocked.
@@ -118,28 +119,6 @@ impl PartialEq for Ticket {
 impl fmt::Debug for Ticket {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Ticket").field("is_done", &self.is_done()).finish()
-    }
-}
-
-/// Waiting for something that no descriptor announces. It yields at first, as a wake-up costs more than a request.
-#[derive(Default)]
-pub(crate) struct Patience {
-    since_ns: Option<u64>,
-}
-
-impl Patience {
-    const YIELD_NS: u64 = 300_000;
-
-    pub fn pause(&mut self) {
-        match self.waited_ns() {
-            ..Self::YIELD_NS => std::thread::yield_now(),
-            waited_ns => std::thread::sleep(Duration::from_nanos(waited_ns / 16).min(SLEEP)),
-        }
-    }
-
-    pub fn waited_ns(&mut self) -> u64 {
-        let now_ns = sys::now_ns();
-        now_ns - *self.since_ns.get_or_insert(now_ns)
     }
 }
 

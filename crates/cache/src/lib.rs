@@ -5,6 +5,7 @@
 //! mapped whole, by moving a huge *frame* into place, or is split into the pages that faults asked for, or is
 //! *shared*: not mapped at all, and reached through the small *slivers* that rewritten code asks for.
 //!
+//! This file has the [`Cache`], its start, and the look-ups that take no lock. Each module adds a part, with its methods.
 //! Addresses are `usize`. Wherever a line is asked for, any address inside it will do.
 //!
 //! # Invariants
@@ -22,7 +23,6 @@ mod address;
 mod allocation;
 mod budget;
 mod buffer;
-mod cache;
 mod config;
 mod eviction;
 mod extent;
@@ -33,9 +33,12 @@ mod janitor;
 mod lane;
 mod mapping;
 mod object;
+mod parcel;
+mod patience;
 pub mod protocol;
 mod queue;
 mod readahead;
+mod recalls;
 mod slivers;
 mod stats;
 mod sync;
@@ -49,7 +52,6 @@ pub use farside_store::{Class, Op, Refused, Slab, Store, Unreachable};
 pub use address::{PAGE_BYTES, PageSet};
 pub use allocation::AllocError;
 pub use buffer::Buffer;
-pub use cache::Cache;
 pub use config::{Config, MIN_BUDGET_BYTES, StartError, check};
 pub use hints::Hold;
 pub use lane::{Lane, LaneGuard, Ticket};
@@ -59,3 +61,174 @@ pub use slivers::{Want, own_sliver_misses};
 pub use stats::{Stats, Usage};
 pub use sys::{Brief, Fault, FaultListener, SignalMask, Userfault, postpone_signal};
 pub use table::{Home, Homes};
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, Once, OnceLock};
+
+use crate::address::{FAR_BYTES, FAR_LINES, addresses};
+use crate::allocation::Space;
+use crate::budget::Budget;
+use crate::buffer::Returned;
+use crate::config::open_userfault;
+use crate::fault::Strays;
+use crate::lane::Lanes;
+use crate::object::Objects;
+use crate::slivers::Slivers;
+use crate::stats::Counters;
+use crate::sync::Syncs;
+use crate::sys::{Lock, Region};
+use crate::table::Table;
+use crate::transition::Records;
+
+/// There is one far range, so there is one cache.
+static CACHE: OnceLock<Cache> = OnceLock::new();
+
+/// One job's local memory.
+pub struct Cache {
+    config: Config,
+    cores: usize,
+    store: Arc<Store>,
+    userfault: Userfault,
+    table: Table,
+    objects: Objects,
+    records: Records,
+    lanes: Lanes,
+    slivers: Slivers,
+    watching: AtomicBool,
+    /// A line has had to give up its memory.
+    was_short: AtomicBool,
+    committed_bytes: AtomicUsize,
+    guarded_lines: AtomicUsize,
+    /// What the rest of the process was last measured to use.
+    other_bytes: AtomicUsize,
+    // Boxed, to keep what is written all the time off the cache lines that every look-up reads.
+    space: Box<Lock<Space>>,
+    strays: Box<Lock<Strays>>,
+    syncs: Box<Lock<Syncs>>,
+    returned: Box<Lock<Returned>>,
+    budget: Box<Budget>,
+    counters: Box<Counters>,
+    /// Faults that were served with less than a line.
+    page_faults: Box<AtomicU64>,
+    _far: Region,
+}
+
+impl Cache {
+    /// Reserves the far range and starts the background threads. A process can do this once.
+    pub fn start(config: Config, store: Arc<Store>) -> Result<&'static Cache, StartError> {
+        let userfault = open_userfault(config.budget_bytes)?;
+        let far =
+            Region::at(addresses(&(0..FAR_LINES))).and_then(Region::for_frames).map_err(StartError::NoAddresses)?;
+        let budget = Budget::new(config.budget_bytes.min(FAR_BYTES)).map_err(StartError::NoAddresses)?;
+        userfault.register(&far.range())?;
+        userfault.register(&budget.frames())?;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let cache = Cache {
+            slivers: Slivers::new(config.budget_bytes, cores)?,
+            config,
+            cores,
+            store,
+            userfault,
+            table: Table::new()?,
+            objects: Objects::new()?,
+            records: Records::new()?,
+            lanes: Lanes::new()?,
+            watching: AtomicBool::new(false),
+            was_short: AtomicBool::new(false),
+            committed_bytes: AtomicUsize::new(0),
+            guarded_lines: AtomicUsize::new(0),
+            other_bytes: AtomicUsize::new(0),
+            space: Box::new(Lock::new(Space::new())),
+            strays: Box::default(),
+            syncs: Box::default(),
+            returned: Box::default(),
+            budget: Box::new(budget),
+            counters: Box::new(Counters::new()),
+            page_faults: Box::default(),
+            _far: far,
+        };
+        // A second start has failed by now, as the far range is taken.
+        let cache = CACHE.get_or_init(|| cache);
+        fault::start_handlers(cache)?;
+        janitor::start(cache)?;
+        slivers::start(cache)?;
+        Ok(cache)
+    }
+
+    /// The running cache, for handles that could not exist without it.
+    fn get() -> &'static Cache {
+        CACHE.get().expect("the cache has started")
+    }
+
+    /// The object that holds a committed address. Any address may be asked about, far or not.
+    #[inline]
+    pub fn object_at(&self, address: usize) -> Option<Object> {
+        self.table.summary(address).place().map(|place| self.objects.get(place.object))
+    }
+
+    /// Where the current value of a far address is.
+    #[inline]
+    pub fn home(&self, address: usize) -> Home {
+        self.table.summary(address).home(address)
+    }
+
+    /// The same, in a form that suits a loop over many addresses.
+    #[inline]
+    pub fn homes(&self) -> Homes<'_> {
+        self.table.homes()
+    }
+
+    /// The slab and offset of a committed address, wherever its home is.
+    #[inline]
+    pub fn place(&self, address: usize) -> Option<(Slab, u32)> {
+        self.table.summary(address).place().map(|place| (place.slab, place.offset_of(address)))
+    }
+
+    /// Moves on after the line's home has stopped being `Lenders` or `Zero` and before any thread can write to it, at
+    /// the completion of each drain, and when it is freed or moved. Sample it before asking for the home.
+    #[inline]
+    pub fn line_version(&self, address: usize) -> u64 {
+        self.table.version(address)
+    }
+
+    /// What is left of the budget for lines and buffers, once the rest of the process is counted.
+    #[inline]
+    pub fn budget_bytes(&self) -> usize {
+        self.budget.capacity_bytes()
+    }
+
+    /// Whether compiled loops should run their original code, because all that is allocated fits locally.
+    #[inline]
+    pub fn is_roomy(&self) -> bool {
+        self.fits_locally() || !self.config.sections
+    }
+
+    /// Programs allocate more than they touch, so until memory has once run short a half more is taken to fit.
+    #[inline]
+    fn fits_locally(&self) -> bool {
+        let capacity_bytes = self.budget.capacity_bytes();
+        let hope_bytes = if self.was_short.load(Relaxed) { 0 } else { capacity_bytes / 2 };
+        self.committed_bytes.load(Relaxed) <= capacity_bytes + hope_bytes
+    }
+
+    /// What the cache has done so far.
+    pub fn stats(&self) -> Stats {
+        self.counters.snapshot(&self.store.stats())
+    }
+
+    /// How the budget is divided now.
+    pub fn usage(&self) -> Usage {
+        self.budget.usage(self.other_bytes.load(Relaxed))
+    }
+
+    /// Ends the job, since bytes that it needs are out of reach.
+    fn end_job(&self, error: &Unreachable) -> ! {
+        static ONCE: Once = Once::new();
+        ONCE.call_once(|| {
+            sys::say(error);
+            (self.config.before_exit)();
+        });
+        sys::exit(farside_abi::EXIT_UNREACHABLE)
+    }
+}

@@ -5,10 +5,11 @@ use std::ptr;
 use farside_abi::LINE_BYTES;
 use farside_store::{Class, Op};
 
+use crate::Cache;
 use crate::address::LineId;
 use crate::budget::Frame;
-use crate::cache::Cache;
-use crate::lane::{Patience, Purpose, Ticket};
+use crate::lane::{Purpose, Ticket};
+use crate::patience::Patience;
 use crate::protocol::{Backing, Event, Intent, State};
 use crate::queue::{Need, Rank};
 use crate::stats::Counter;

@@ -8,10 +8,11 @@ use std::ptr;
 
 use farside_store::{Class, Op, Unreachable};
 
+use crate::Cache;
 use crate::address::{LineId, narrow, page_range};
 use crate::budget::Frame;
-use crate::cache::Cache;
-use crate::lane::{Patience, Purpose, Ticket};
+use crate::lane::{Purpose, Ticket};
+use crate::patience::Patience;
 use crate::protocol::{Event, State};
 use crate::queue::Need;
 use crate::sys;

@@ -8,14 +8,14 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use farside_abi::LINE_BYTES;
 use farside_store::Unreachable;
 
+use crate::Cache;
 use crate::address::{FAR_LINES, LINE_PAGES, LineId, PAGE_BYTES, PageSet, page_range};
 use crate::budget::Frame;
-use crate::cache::Cache;
 use crate::lane::Ticket;
 use crate::protocol::{Backing, Effect, Event, Intent, Line, State};
 use crate::queue::{Rank, Standing};
 use crate::readahead::Heat;
-use crate::slivers::Recalls;
+use crate::recalls::Recalls;
 use crate::stats::Counter;
 use crate::sys::{self, Guard, Lock, ZeroedArray};
 use crate::table::{Place, Summary};

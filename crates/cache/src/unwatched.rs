@@ -10,9 +10,9 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 
 use farside_abi::LINE_BYTES;
 
+use crate::Cache;
 use crate::address::{FAR_LINES, LineId, PageSet, addresses};
 use crate::allocation::Space;
-use crate::cache::Cache;
 use crate::protocol::Event;
 use crate::sys;
 

@@ -10,8 +10,9 @@ use farside_abi::{LINE_BYTES, SLIVER_BYTES};
 
 use super::Want;
 use super::copy_short;
-use crate::cache::Cache;
-use crate::lane::{Patience, Ticket};
+use crate::Cache;
+use crate::lane::Ticket;
+use crate::patience::Patience;
 use crate::stats::Counter;
 use crate::sys;
 

@@ -2,9 +2,9 @@
 
 use farside_abi::{Reach, SLIVER_BYTES};
 
-use super::sets::Way;
+use crate::Cache;
 use crate::address::narrow;
-use crate::cache::Cache;
+use crate::parcel::Way;
 use crate::protocol::Intent;
 
 /// A sliver that is going to be used.

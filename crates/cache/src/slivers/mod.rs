@@ -32,10 +32,9 @@ use farside_abi::{LINE_BYTES, Reach};
 pub use self::access::own_sliver_misses;
 pub use self::foresight::Want;
 use self::sets::{FEWEST_SETS, KEYED_END, SET_BYTES, Sets};
-pub(crate) use self::traffic::Parcel;
+use crate::Cache;
 use crate::address::{LineId, PAGE_BYTES};
-use crate::cache::Cache;
-use crate::lane::Patience;
+use crate::patience::Patience;
 use crate::protocol::{Backing, Event, State};
 use crate::sys::{self, Lock, SignalMask};
 use crate::table::Home;
@@ -50,29 +49,6 @@ const IDLE: Duration = Duration::from_millis(25);
 const GRACE_NS: u64 = 200_000;
 /// A line that others keep busy for this long is used in place.
 const PATIENCE_NS: u64 = 20_000_000;
-
-/// A line that is recalled this often, with at most this long in between, is left to faults for a while.
-const MOST_RECALLS: u32 = 4;
-const RECALL_GAP_NS: u64 = 20_000_000;
-const TRUCE_NS: u64 = 100_000_000;
-
-/// How a line has lately been fought over. A recall costs several faults, so the slivers give way.
-#[derive(Default)]
-pub(crate) struct Recalls {
-    streak: u32,
-    last_ns: u64,
-}
-
-impl Recalls {
-    fn note(&mut self, now_ns: u64) {
-        self.streak = if now_ns - self.last_ns < RECALL_GAP_NS { self.streak + 1 } else { 1 };
-        self.last_ns = now_ns;
-    }
-
-    fn is_contested(&self, now_ns: u64) -> bool {
-        self.streak >= MOST_RECALLS && now_ns - self.last_ns < TRUCE_NS
-    }
-}
 
 pub(crate) struct Slivers {
     sets: Sets,

@@ -18,7 +18,8 @@ use farside_abi::{FAR_BASE, LINE_BYTES, SLIVER_BYTES};
 
 use super::way::{Sliver, Tag};
 use crate::address::narrow;
-use crate::lane::Patience;
+use crate::parcel::Way;
+use crate::patience::Patience;
 use crate::protocol::Intent;
 use crate::sys::{Brief, Region};
 
@@ -81,10 +82,6 @@ impl Head {
         }
     }
 }
-
-/// One way of one set, by its number among all ways.
-#[derive(Clone, Copy)]
-pub(super) struct Way(usize);
 
 impl Way {
     #[inline]

@@ -10,11 +10,12 @@ use farside_store::{Class, Op, Slab};
 use rustc_hash::FxHashMap;
 
 use super::Want;
-use super::sets::Way;
 use super::way::{Sliver, Tag};
+use crate::Cache;
 use crate::address::narrow;
-use crate::cache::Cache;
-use crate::lane::{Lane, Patience, Purpose, Ticket};
+use crate::lane::{Lane, Purpose, Ticket};
+use crate::parcel::{Parcel, Way};
+use crate::patience::Patience;
 use crate::protocol::Intent;
 use crate::sys::SignalMask;
 
@@ -28,15 +29,6 @@ const DIRTIED_PER_SET: usize = 4;
 thread_local! {
     /// The slivers that this thread has dirtied since it last cleaned any.
     static DIRTIED: Cell<usize> = const { Cell::new(0) };
-}
-
-/// The memory of one request.
-#[derive(Default)]
-pub(crate) struct Parcel {
-    ways: Vec<Way>,
-    offsets: Vec<u32>,
-    bytes: Vec<[u8; SLIVER_BYTES]>,
-    masks: Vec<u64>,
 }
 
 /// Requests that are being put together. Their slivers are marked already, and others may be waiting for them.
