@@ -1,11 +1,7 @@
 //! Basic blocks, and edits of the edges between them.
 
-use super::{Builder, Function, Opcode, Value, list};
-use llvm_sys::{core::*, prelude::*};
-
-/// A basic block.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
-pub struct Block(pub(super) LLVMBasicBlockRef);
+use super::{Block, Builder, Function, Opcode, Value, list};
+use llvm_sys::core::*;
 
 impl Block {
     /// The function that holds the block.

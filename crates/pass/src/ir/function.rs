@@ -1,11 +1,7 @@
 //! Functions and their attributes.
 
-use super::{Block, Builder, Type, Unit, Value, attribute_kind, c_string, count, list};
-use llvm_sys::{LLVMAttributeFunctionIndex as FUNCTION, LLVMLinkage, core::*, prelude::*};
-
-/// A function's definition or declaration.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
-pub struct Function(pub(super) LLVMValueRef);
+use super::{Block, Builder, Function, Type, Unit, Value, attribute_kind, c_string, count, list};
+use llvm_sys::{LLVMAttributeFunctionIndex as FUNCTION, LLVMLinkage, core::*};
 
 impl Function {
     /// The function's address.

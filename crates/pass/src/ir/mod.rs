@@ -21,16 +21,32 @@ mod types;
 mod unit;
 mod value;
 
-pub use block::Block;
 pub use builder::Builder;
-pub use function::Function;
 pub use llvm_sys::{LLVMAtomicOrdering as Ordering, LLVMIntPredicate as Predicate, LLVMOpcode as Opcode};
 pub use location::SourceFrame;
-pub use types::Type;
-pub use unit::Unit;
-pub use value::Value;
 
+use llvm_sys::prelude::{LLVMBasicBlockRef, LLVMModuleRef, LLVMTypeRef, LLVMValueRef};
 use std::ffi::{CString, c_char};
+
+/// A module that someone else owns.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub struct Unit(LLVMModuleRef);
+
+/// A function's definition or declaration.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
+pub struct Function(LLVMValueRef);
+
+/// A basic block.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
+pub struct Block(LLVMBasicBlockRef);
+
+/// An instruction, an argument, a constant or a global.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Value(LLVMValueRef);
+
+/// A type. Types are interned, so equal handles mean equal types.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
+pub struct Type(LLVMTypeRef);
 
 /// Walks one of LLVM's intrusive lists.
 fn list<T>(first: *mut T, next: unsafe extern "C" fn(*mut T) -> *mut T) -> impl Iterator<Item = *mut T> {

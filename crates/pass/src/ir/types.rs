@@ -1,11 +1,7 @@
 //! LLVM types.
 
-use super::{Value, count};
-use llvm_sys::{LLVMTypeKind as Kind, core::*, prelude::*};
-
-/// A type. Types are interned, so equal handles mean equal types.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
-pub struct Type(pub(super) LLVMTypeRef);
+use super::{Type, Value, count};
+use llvm_sys::{LLVMTypeKind as Kind, core::*};
 
 impl Type {
     fn kind(self) -> Kind {

@@ -1,13 +1,9 @@
 //! A view of one module: its functions, globals, types and data layout.
 
-use super::{Function, Type, Value, c_string, count, list};
+use super::{Function, Type, Unit, Value, c_string, count, list};
 use llvm_sys::{LLVMLinkage, core::*, prelude::*, target::*};
 use llvm_sys::{ir_reader::LLVMParseIRInContext2, linker::LLVMLinkModules2};
 use std::{ffi::CStr, ptr::null_mut};
-
-/// A module that someone else owns.
-#[derive(Clone, Copy, PartialEq, Eq, Debug)]
-pub struct Unit(pub(super) LLVMModuleRef);
 
 impl Unit {
     /// # Safety

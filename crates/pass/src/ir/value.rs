@@ -1,12 +1,8 @@
 //! Values of every kind. What only instructions have is in `instruction`.
 
-use super::{Function, Opcode, Type, count, list, text};
+use super::{Function, Opcode, Type, Value, count, list, text};
 use llvm_sys::{core::*, prelude::*};
 use std::{ffi::CStr, fmt};
-
-/// An instruction, an argument, a constant or a global.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Value(pub(super) LLVMValueRef);
 
 impl Value {
     pub(super) fn is(self, test: unsafe extern "C" fn(LLVMValueRef) -> LLVMValueRef) -> bool {
