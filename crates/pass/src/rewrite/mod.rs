@@ -1,6 +1,6 @@
 //! Rewrites the loop nests that a plan names.
 //!
-//! For each nest: [`sections`] groups its accesses, [`checks`] decides what is checked, [`scout`] builds the code that
+//! For each nest: [`grouping`] forms its [`sections`], [`checks`] decides what is checked, [`scout`] builds the code that
 //! runs ahead of it, and [`protocol`] versions it and inserts the calls. Then [`stretch`] takes the
 //! checks out of its innermost loops, and [`sharing`] sends accesses through slivers.
 //!
@@ -15,6 +15,7 @@ mod descriptor;
 mod fast_paths;
 mod fills;
 mod gathers;
+mod grouping;
 mod nests;
 mod protocol;
 mod remarks;
@@ -127,7 +128,7 @@ fn left_alone(nest: &Loop, advice: &Advice, obstacle: Obstacle) -> Outcome {
 }
 
 fn rewrite_nest(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines, place: &str) -> Outcome {
-    let mut layout = Layout::new(loops, nest, sections::form(loops, nest, advice, defines), defines);
+    let mut layout = Layout::new(loops, nest, grouping::form(loops, nest, advice, defines), defines);
     let mut scouts = scout::build(loops, nest, advice, &mut layout);
     let descriptor = descriptor::emit(nest.header.function().unit(), &layout, scouts.len(), place);
     let (barriers, exits) = (protocol::barriers(nest, &layout, defines), nest.exits());

@@ -8,10 +8,10 @@
 //! rounds finish that unit's suspended iterations. A pass is a copy of its loop's body, and the skip copies within it.
 
 use super::Scout;
-use super::fixed::Cell;
+use super::gathered::{is_gathered, reads, waits};
 use super::records::Records;
-use super::region::Region;
-use super::route::{Route, is_gathered, reads, waits};
+use super::region::{Cell, Region};
+use super::route::Route;
 use super::slice::Slice;
 use super::variables::Variables;
 use crate::analysis::{access::Access, loops::Loop, loops::Loops};

@@ -4,53 +4,39 @@
 //! loop's state depends on gathered values, though no gathered value depends on an earlier one. Its scout takes each
 //! iteration from the *turn*, where the next start is sought, round through the header and back to the turn.
 
-use super::region::Region;
+use super::region::{Lag, Region};
 use super::slice::Slice;
 use crate::analysis::{access::Access, loops::Loops};
 use crate::ir::{Block, Value};
 
-/// The state that a loop gathers one iteration before it uses it.
-#[derive(Clone)]
-pub struct Lag {
-    pub phis: Vec<Value>,
-    /// Every path round the loop passes here before it computes any of their next values.
-    pub turn: Block,
-}
-
-impl Lag {
-    /// `stuck` is all the state that depends on gathered values. `None` unless some of `sought` needs what lags.
-    pub fn find(loops: &Loops, region: &Region, stuck: &[Value], sought: &[Value]) -> Option<Self> {
-        let (scouted, latch) = (region.scouted, region.scouted.latch()?);
-        let slice_of = |value: Value, block: Block| {
-            let mut slice = Slice::new(region, scouted);
-            slice.demand(value, block);
-            slice
-        };
-        let (mut phis, mut blocks) = (Vec::new(), Vec::new());
-        for phi in scouted.header.phis().into_iter().filter(|phi| stuck.contains(phi)) {
-            let next = slice_of(phi.incoming_from(latch)?, latch);
-            if !stuck.iter().any(|&state| next.contains(state)) {
-                phis.push(phi);
-                let varies = |&value: &Value| !region.fixed.contains(value) && !scouted.header.phis().contains(&value);
-                blocks.extend(next.iter().filter(varies).filter_map(Value::block));
-            }
+/// `stuck` is all the state that depends on gathered values. `None` unless some of `sought` needs what lags.
+pub fn find(loops: &Loops, region: &Region, stuck: &[Value], sought: &[Value]) -> Option<Lag> {
+    let (scouted, latch) = (region.scouted, region.scouted.latch()?);
+    let slice_of = |value: Value, block: Block| {
+        let mut slice = Slice::new(region, scouted);
+        slice.demand(value, block);
+        slice
+    };
+    let (mut phis, mut blocks) = (Vec::new(), Vec::new());
+    for phi in scouted.header.phis().into_iter().filter(|phi| stuck.contains(phi)) {
+        let next = slice_of(phi.incoming_from(latch)?, latch);
+        if !stuck.iter().any(|&state| next.contains(state)) {
+            phis.push(phi);
+            let varies = |&value: &Value| !region.fixed.contains(value) && !scouted.header.phis().contains(&value);
+            blocks.extend(next.iter().filter(varies).filter_map(Value::block));
         }
-        let needs_one = |access: Access| {
-            let slice = access.instruction.block().map(|block| slice_of(access.address(), block));
-            slice.is_some_and(|slice| phis.iter().any(|&phi| slice.contains(phi)))
-        };
-        // An innermost loop may get a copy for its stretches, which would not pass the turn.
-        let is_needed = !scouted.children.is_empty()
-            && sought
-                .iter()
-                .filter(|&&access| region.holds(access))
-                .flat_map(|&access| Access::of(access))
-                .any(needs_one);
-        let joins = std::iter::successors(Some(scouted.header), |&block| Some(region.join(block))).skip(1);
-        let turns = joins.take_while(|&block| is_needed && block != scouted.header).filter(|&turn| {
-            loops.innermost(turn).is_some_and(|around| around.id == scouted.id)
-                && blocks.iter().all(|&block| loops.cfg.dominates(turn, block))
-        });
-        Some(Self { turn: turns.last()?, phis })
     }
+    let needs_one = |access: Access| {
+        let slice = access.instruction.block().map(|block| slice_of(access.address(), block));
+        slice.is_some_and(|slice| phis.iter().any(|&phi| slice.contains(phi)))
+    };
+    // An innermost loop may get a copy for its stretches, which would not pass the turn.
+    let is_needed = !scouted.children.is_empty()
+        && sought.iter().filter(|&&access| region.holds(access)).flat_map(|&access| Access::of(access)).any(needs_one);
+    let joins = std::iter::successors(Some(scouted.header), |&block| Some(region.join(block))).skip(1);
+    let turns = joins.take_while(|&block| is_needed && block != scouted.header).filter(|&turn| {
+        loops.innermost(turn).is_some_and(|around| around.id == scouted.id)
+            && blocks.iter().all(|&block| loops.cfg.dominates(turn, block))
+    });
+    Some(Lag { turn: turns.last()?, phis })
 }

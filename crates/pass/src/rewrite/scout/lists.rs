@@ -4,8 +4,8 @@
 //! the whole range on its way in, and enters the loop only if some other address depends on what is there. A merge
 //! scans two lists, each at its own uneven pace. Like all of a scout this is a guess, and costs at worst a miss.
 
+use super::gathered::is_gathered;
 use super::region::Region;
-use super::route::is_gathered;
 use super::slice::Slice;
 use crate::analysis::{access::Access, address::Linear, induction, loops::Loop, loops::Loops};
 use crate::ir::{Block, Opcode, Value};

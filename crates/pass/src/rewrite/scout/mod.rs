@@ -5,8 +5,8 @@
 //! nothing but its own variables, loads only where the runtime lets it, cannot trap, and runs on fuel.
 
 mod emit;
-mod fixed;
 mod forecast;
+mod gathered;
 mod lag;
 mod lists;
 mod records;

@@ -3,7 +3,8 @@
 //! The loop's own state must not depend on gathered values, or there would be nothing to run ahead with; and one
 //! entry must bring enough accesses to fill a request. The innermost loop that has both is the cheapest to replay.
 
-use super::lag::Lag;
+use super::gathered::{is_gathered, reads, section_of, waits};
+use super::lag;
 use super::lists::List;
 use super::region::Region;
 use super::slice::Slice;
@@ -78,27 +79,6 @@ impl<'a> Route<'a> {
             layout.place_for_scout(&access);
         }
     }
-}
-
-/// Whether the scout's version of an instruction is a load.
-pub fn reads(instruction: Value) -> bool {
-    matches!(instruction.opcode(), Some(Opcode::LLVMLoad | Opcode::LLVMAtomicRMW | Opcode::LLVMAtomicCmpXchg))
-        || is_hash(instruction)
-}
-
-/// Whether a slice has to wait for a gathered value.
-pub fn waits(layout: &Layout, slice: &Slice) -> bool {
-    slice.iter().any(|value| is_gathered(layout, value))
-}
-
-/// Whether an instruction loads from a gather or from slivers, and so may have to wait for a round.
-pub fn is_gathered(layout: &Layout, load: Value) -> bool {
-    section_of(layout, load).is_some_and(|section| matches!(section.kind, Kind::Gather | Kind::Shared))
-}
-
-fn section_of(layout: &Layout, load: Value) -> Option<&Section> {
-    let access = Access::of(load).pop().filter(|_| reads(load))?;
-    Some(&layout.sections[layout.section_of(&access)?])
 }
 
 /// A section's accesses, apart from those on rare paths.
@@ -275,7 +255,7 @@ impl<'a> Chooser<'a, '_> {
             Region::new(&self.loops.cfg, scouted, self.advice, sought, |load| is_gathered(self.layout, load), is_barred)
         };
         let plain = unlagged(&[])?;
-        let lag = Lag::find(self.loops, &plain, &self.stuck_state(&plain), sought);
+        let lag = lag::find(self.loops, &plain, &self.stuck_state(&plain), sought);
         let without = |stuck: &[Value]| {
             let mut region = unlagged(stuck)?;
             region.lag = lag.clone().filter(|lag| region.blocks.contains(&lag.turn));

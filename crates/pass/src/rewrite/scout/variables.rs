@@ -6,10 +6,10 @@
 //! is frozen before it decides a branch, an address or a divisor. No slot ever holds a pointer that the runtime has
 //! given out, for that may be stale when a suspended iteration resumes.
 
-use super::fixed::Cell;
+use super::gathered::reads;
 use super::lists::List;
-use super::region::{Region, is_comparison};
-use super::route::{Forecast, Origin, reads};
+use super::region::{Cell, Region, is_comparison};
+use super::route::{Forecast, Origin};
 use super::slice::Slice;
 use crate::analysis::access::{Access, is_hash};
 use crate::ir::{Block, Builder, Function, Opcode, Predicate, Type, Value};

@@ -4,8 +4,10 @@
 //! code in the scout. A branch on something that the scout cannot know always goes the way that leads to most of what
 //! it looks for. All of this is guesswork, and costs at worst a wrong prediction.
 
-use super::fixed::Fixed;
-use super::lag::Lag;
+mod fixed;
+
+pub use self::fixed::Cell;
+use self::fixed::Fixed;
 use crate::analysis::access::{Access, is_hash};
 use crate::analysis::{cfg::Cfg, effects::Effect, loops::Loop};
 use crate::ir::{Block, Function, Opcode, Value};
@@ -15,6 +17,14 @@ use std::collections::{HashMap, HashSet};
 
 /// A call is rare if it ran in fewer than one in this many iterations.
 const RARE: u64 = 32;
+
+/// The state that a loop gathers one iteration before it uses it.
+#[derive(Clone)]
+pub struct Lag {
+    pub phis: Vec<Value>,
+    /// Every path round the loop passes here before it computes any of their next values.
+    pub turn: Block,
+}
 
 /// The part of a loop that a scout replays.
 pub struct Region<'a> {

@@ -4,7 +4,7 @@
 //! in phis, so that it seems to depend on all that the loop does. The scout loads it once. A fixed address that the
 //! loop does store to, such as an iterator's position, is a *cell*, of which the scout keeps a copy of its own.
 
-use super::region::Region;
+use super::Region;
 use crate::analysis::{access::Access, address::split_offset, cfg::Cfg, induction::are_alike};
 use crate::ir::{Opcode, Type, Value};
 use std::collections::{HashMap, HashSet};
