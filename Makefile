@@ -28,6 +28,7 @@ demo: build userfaultfd
 
 lint: prerequisites
 	$(WITH_RUST) cargo fmt --all --check
+	scripts/module-cycles
 	$(WITH_RUST) cargo clippy --workspace --all-targets -- -D warnings
 
 test: build lint userfaultfd browser
