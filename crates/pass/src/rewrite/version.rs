@@ -23,7 +23,24 @@ pub fn duplicate(nest: &Loop, choose: impl FnOnce(&Builder) -> Value) {
 
     let mut values: HashMap<_, _> =
         nest.blocks.iter().map(|block| (block.as_value(), blocks[block].as_value())).collect();
-    for block in &nest.blocks {
+    copy_instructions(nest, &blocks, &mut values, None);
+    let copy_of = |value| values.get(&value).copied().unwrap_or(value);
+    for phi in exits.into_iter().flat_map(Block::phis) {
+        for (value, from) in phi.incoming().into_iter().filter(|&(_, from)| nest.contains(from)) {
+            phi.add_incoming(copy_of(value), blocks[&from]);
+        }
+    }
+}
+
+/// Fills the loop's counterparts in `blocks`, and adds each instruction's copy to `values`, through which operands are
+/// mapped. The phis of the block that is left `open` get no edges.
+pub fn copy_instructions(
+    copied: &Loop,
+    blocks: &HashMap<Block, Block>,
+    values: &mut HashMap<Value, Value>,
+    open: Option<Block>,
+) {
+    for block in &copied.blocks {
         let builder = Builder::at_end(blocks[block]);
         for original in block.instructions() {
             builder.locate_at(original);
@@ -32,23 +49,16 @@ pub fn duplicate(nest: &Loop, choose: impl FnOnce(&Builder) -> Value) {
         }
     }
     let copy_of = |value| values.get(&value).copied().unwrap_or(value);
-    for original in nest.instructions() {
+    for original in copied.instructions() {
         let copy = values[&original];
-        if original.is_phi() {
+        if !original.is_phi() {
+            for (index, used) in original.operands().into_iter().enumerate() {
+                copy.set_operand(index, copy_of(used));
+            }
+        } else if original.block() != open {
             // An edge from a block that nothing reaches has no counterpart.
             let edges = original.incoming().into_iter().filter_map(|(value, from)| Some((value, *blocks.get(&from)?)));
             edges.for_each(|(value, from)| copy.add_incoming(copy_of(value), from));
-        } else {
-            original
-                .operands()
-                .into_iter()
-                .enumerate()
-                .for_each(|(index, used)| copy.set_operand(index, copy_of(used)));
-        }
-    }
-    for phi in exits.into_iter().flat_map(Block::phis) {
-        for (value, from) in phi.incoming().into_iter().filter(|&(_, from)| nest.contains(from)) {
-            phi.add_incoming(copy_of(value), blocks[&from]);
         }
     }
 }

@@ -16,6 +16,7 @@ use super::advice::Advice;
 use super::checks::Layout;
 use super::fast_paths::call;
 use super::protocol::Frame;
+use super::version::copy_instructions;
 use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::{access::Access, induction::Countdown, loops::Loop, loops::Loops};
 use crate::ir::{Block, Builder, Opcode, Predicate, Value};
@@ -100,7 +101,7 @@ pub fn add(nest: &Checked, inner: &Loop, scout: Option<usize>) -> Block {
     let done = Builder::at_end(blocks[&inner.header]).phi(unit.int(64)).named("done");
     let mut quick = Quick { nest, inner, scout, checks: &checks, tracks, blocks, twins: HashMap::new(), done };
 
-    quick.copy_instructions();
+    copy_instructions(inner, &quick.blocks, &mut quick.twins, Some(inner.header));
     let margin = prefetch::insert(&quick);
 
     let mut limits: Vec<_> =
@@ -151,30 +152,6 @@ fn certain_iterations(builder: &Builder, countdown: &Countdown) -> Value {
 impl Quick<'_> {
     fn twin(&self, value: Value) -> Value {
         self.twins.get(&value).copied().unwrap_or(value)
-    }
-
-    fn copy_instructions(&mut self) {
-        for block in &self.inner.blocks {
-            let builder = Builder::at_end(self.blocks[block]);
-            for original in block.instructions() {
-                let twin = if original.is_phi() { builder.phi(original.ty()) } else { builder.copy(original) };
-                self.twins.insert(original, twin);
-            }
-        }
-        for original in self.inner.instructions() {
-            let twin = self.twins[&original];
-            if !original.is_phi() {
-                original
-                    .operands()
-                    .into_iter()
-                    .enumerate()
-                    .for_each(|(index, used)| twin.set_operand(index, self.twin(used)));
-            } else if original.block() != Some(self.inner.header) {
-                let edges =
-                    original.incoming().into_iter().filter_map(|(value, from)| Some((value, *self.blocks.get(&from)?)));
-                edges.for_each(|(value, from)| twin.add_incoming(self.twin(value), from));
-            }
-        }
     }
 
     /// Points the copy's branches at its own blocks, and makes it go round only while the stretch lasts. If the
