@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// The iterations for each entry from which a loop is a nest by itself.
 const NEST_ITERATIONS: u64 = 1 << 15;
 /// Stores that drain more often than once in this many accesses are not worth buffering.
-const ACCESSES_PER_DRAIN: f64 = 256.0;
+pub const ACCESSES_PER_DRAIN: u64 = 256;
 /// Two accesses are companions if one found the other in its object this often.
 const COMPANION_SHARE: f64 = 0.25;
 
@@ -66,7 +66,7 @@ impl<'a> Nests<'a> {
                     searched += 1;
                 }
                 let busiest = members.iter().map(|access| access.profile.count).max().unwrap_or(0);
-                groups.push(Group { members, drains_often: drains as f64 * ACCESSES_PER_DRAIN > busiest as f64 });
+                groups.push(Group { members, drains_often: drains > busiest / ACCESSES_PER_DRAIN });
             }
         }
         groups

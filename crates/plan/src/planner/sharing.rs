@@ -3,7 +3,7 @@
 //! A byte that is in a sliver is dear to reach in any other way. So such a nest takes with it all its other random
 //! accesses to those sites, and every function that it calls and that touches them.
 
-use super::nests::Nests;
+use super::nests::{ACCESSES_PER_DRAIN, Nests};
 use super::program::{Function, Program};
 use super::shape::FarAccess;
 use super::sites::Sites;
@@ -14,8 +14,6 @@ use std::collections::BTreeSet;
 const RESIDENT_SHARE: f32 = 0.06;
 /// An access that runs this many times less often than its nest's busiest is left to fault.
 const SELDOM: u64 = 4096;
-/// Buffers are not worth having if they drain more often than once in this many accesses.
-const ACCESSES_PER_DRAIN: u64 = 256;
 /// The lender pairs for a site that is fetched by the sliver. Each round makes a request of every slab.
 const STRIPE_WIDTH: u32 = 2;
 
