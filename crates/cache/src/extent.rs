@@ -1,10 +1,10 @@
 //! How an object's lines are laid over slabs, and which far addresses are free. This is pure bookkeeping.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use farside_abi::LINE_BYTES;
 use farside_store::Slab;
+use rangemap::RangeSet;
 
 use crate::address::{FAR_LINES, narrow};
 
@@ -72,40 +72,36 @@ pub(crate) fn slab_sizes(lines: usize, count: usize) -> Vec<u64> {
     (0..count).map(|slab| ((lines - slab).div_ceil(count) * LINE_BYTES) as u64).collect()
 }
 
-/// The free lines of the far range, as runs from their start to their end.
-pub(crate) struct Gaps(BTreeMap<usize, usize>);
+/// The free lines of the far range.
+pub(crate) struct Gaps(RangeSet<usize>);
 
 impl Gaps {
     /// All lines but the first and the last, so that a pointer just outside any object is still far.
     pub fn new() -> Self {
-        Self(BTreeMap::from([(1, FAR_LINES - 1)]))
+        Self(std::iter::once(1..FAR_LINES - 1).collect())
     }
 
     /// Takes the lowest run that fits, which keeps the touched parts of the tables dense.
     pub fn take(&mut self, lines: usize, align_lines: usize) -> Option<Range<usize>> {
-        let run = self.0.iter().find_map(|(&start, &end)| {
-            let start = start.checked_next_multiple_of(align_lines)?;
-            Some(start..start.checked_add(lines)?).filter(|run| run.end <= end)
+        let run = self.0.iter().find_map(|gap| {
+            let start = gap.start.checked_next_multiple_of(align_lines)?;
+            Some(start..start.checked_add(lines)?).filter(|run| run.end <= gap.end)
         })?;
         self.take_exactly(&run).then_some(run)
     }
 
     /// Takes `run`, if all of it is free.
     pub fn take_exactly(&mut self, run: &Range<usize>) -> bool {
-        let Some((&start, &end)) = self.0.range(..=run.start).next_back().filter(|gap| *gap.1 >= run.end) else {
-            return false;
-        };
-        self.0.remove(&start);
-        self.0.extend([(start, run.start), (run.end, end)].into_iter().filter(|(start, end)| start < end));
-        true
+        let is_free = self.0.gaps(run).next().is_none();
+        if is_free && !run.is_empty() {
+            self.0.remove(run.clone());
+        }
+        is_free
     }
 
     pub fn give_back(&mut self, run: Range<usize>) {
         if !run.is_empty() {
-            let before = self.0.range(..run.start).next_back().filter(|gap| *gap.1 == run.start);
-            let start = before.map_or(run.start, |gap| *gap.0);
-            let end = self.0.remove(&run.end).unwrap_or(run.end);
-            self.0.insert(start, end);
+            self.0.insert(run);
         }
     }
 }
