@@ -38,7 +38,7 @@ mod tile;
 
 pub use job::{Config, stop};
 pub use stack::run_handler;
-pub use tally::{PrefetchStats, SectionStats, prefetch_stats, stats};
+pub use tally::{prefetch_stats, stats};
 pub use thread::empty_buffers;
 
 /// Makes rewritten loops run. Until it is called, they all run their original code. Call it on the main thread.

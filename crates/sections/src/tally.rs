@@ -6,37 +6,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use farside_abi::{Kind, Section};
+use farside_launch::{PrefetchStats, SectionStats};
 use parking_lot::Mutex;
 
 use crate::borders::Borders;
-
-/// One section's totals.
-#[derive(Clone, Debug)]
-pub struct SectionStats {
-    /// `stream`, `gather`, `tile`, `resident` and so on.
-    pub kind: &'static str,
-    /// The `file:line` of its accesses.
-    pub site: String,
-    /// The unit in which it last fetched or wrote.
-    pub line_bytes: u64,
-    /// Payload read for it.
-    pub fetched_bytes: u64,
-    /// Payload that its buffers wrote, counting both copies.
-    pub written_bytes: u64,
-    /// Time that threads waited in it.
-    pub stall_seconds: f64,
-    /// Accesses that its look-ahead had not foreseen.
-    pub misses: u64,
-}
-
-/// The fate of the bytes that streams fetched ahead.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct PrefetchStats {
-    /// They were used.
-    pub used_bytes: u64,
-    /// They were dropped unused.
-    pub wasted_bytes: u64,
-}
 
 #[derive(Default)]
 pub(crate) struct Tally {
@@ -103,7 +76,7 @@ impl Tally {
 /// Every section that has run.
 pub fn stats() -> Vec<SectionStats> {
     let describe = |((site, kind), tally): (&(String, &'static str), &&Tally)| SectionStats {
-        kind,
+        kind: (*kind).into(),
         site: site.clone(),
         line_bytes: tally.line_bytes.load(Relaxed),
         fetched_bytes: tally.fetched_bytes.load(Relaxed),
@@ -119,5 +92,6 @@ pub fn prefetch_stats() -> PrefetchStats {
     TALLIES.lock().values().fold(PrefetchStats::default(), |sum, tally| PrefetchStats {
         used_bytes: sum.used_bytes + tally.used_bytes.load(Relaxed),
         wasted_bytes: sum.wasted_bytes + tally.wasted_bytes.load(Relaxed),
+        ..sum
     })
 }

@@ -35,7 +35,7 @@ impl Timeline {
 impl Job {
     pub(super) fn stats(&self) -> Stats {
         let (cache, streams) = (self.cache.stats(), farside_sections::prefetch_stats());
-        let mut sections: Vec<_> = farside_sections::stats().into_iter().map(section_stats).collect();
+        let mut sections = farside_sections::stats();
         sections.extend(sliver_stats(&cache));
         sections.extend(fallback_stats(&cache, &sections));
         let lender = |(address, traffic): (std::net::SocketAddr, farside_store::Traffic)| LenderStats {
@@ -77,12 +77,6 @@ impl Job {
             other_bytes: usage.other_bytes as u64,
         }
     }
-}
-
-fn section_stats(section: farside_sections::SectionStats) -> SectionStats {
-    let farside_sections::SectionStats { kind, site, line_bytes, fetched_bytes, written_bytes, stall_seconds, misses } =
-        section;
-    SectionStats { kind: kind.into(), site, line_bytes, fetched_bytes, written_bytes, stall_seconds, misses }
 }
 
 /// The slivers that no scout asked for.

@@ -1,10 +1,9 @@
 //! The table that finds a gathered line by its address, with linear probing. It numbers lines as they are added.
 
-use farside_abi::{FAR_BITS, Traced};
+use farside_abi::{FAR_BITS, INDEX_FACTOR, Traced};
 
 use super::{span, zero};
 
-const HASH_FACTOR: usize = 0x9e37_79b9_7f4a_7c15;
 /// Probes run on past the end instead of wrapping round.
 const TAIL_CELLS: usize = 128;
 const FEWEST_BITS: u32 = 6;
@@ -72,7 +71,7 @@ impl Table {
 
     #[inline]
     fn first_index(&self, line: usize) -> usize {
-        line.wrapping_mul(HASH_FACTOR) >> (usize::BITS - self.bits)
+        line.wrapping_mul(INDEX_FACTOR) >> (usize::BITS - self.bits)
     }
 
     /// The line's cell, or the vacant one where it would go.
