@@ -44,6 +44,8 @@ impl<'a> Choice<'a> {
     pub fn pattern(&self, access: &FarAccess) -> Pattern {
         let Some(shared) = self.shared else { return self.for_reader(access) };
         let fits = match shared {
+            // A tile of its own would only take lines from under the sweeps.
+            Pattern::Tile { range_share: 0.0, random: false, .. } => access.is_hot() || access.outline.width.is_none(),
             Pattern::Guard | Pattern::Tile { .. } => true,
             Pattern::Cursor { .. } | Pattern::Scatter => !access.outline.kind.reads() && can_buffer(access),
             _ => can_buffer(access),

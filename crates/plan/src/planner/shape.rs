@@ -30,6 +30,10 @@ const MODEST_SHARE: f64 = 0.06;
 /// The tiles of this many threads take at most this share of their site.
 const MOST_THREADS: u32 = 4;
 const TILE_SITE_SHARE: f64 = 0.6;
+/// A sweep leads accesses that move so many times less often than it does.
+const LEADER_MOVES: f64 = 16.0;
+/// A fault costs about as much as this many moves of a sweep.
+const MOVES_PER_FAULT: f64 = 512.0;
 /// The widest line that a gather fetches.
 pub const MAX_LINE_BYTES: u32 = 256;
 
@@ -80,7 +84,21 @@ impl<'a> FarAccess<'a> {
         };
         let picked: Vec<_> = (0..all.len()).filter(|&index| is_picked(&all[index])).collect();
         picked.into_iter().for_each(|index| all[index].shape = Shape::Random { run_bytes: all[index].width() });
+        let led: Vec<_> = (0..all.len()).filter(|&index| all.iter().any(|one| all[index].is_led_by(one))).collect();
+        led.into_iter().for_each(|index| all[index].shape = Shape::Still);
         all
+    }
+
+    /// Whether it mostly lands where a far busier sweep is at work, as a quicksort's choice of pivots does. Its bursts last
+    /// through so many sweeps that it looks random.
+    fn is_led_by(&self, leader: &Self) -> bool {
+        let motion = &self.profile.motion;
+        let jumps = self.moves() - self.touches * (motion.forward + motion.backward) / motion.touches;
+        matches!(leader.shape, Shape::Sweep { .. })
+            && leader.site == self.site
+            && jumps * 2.0 < self.moves()
+            && self.moves() * LEADER_MOVES < leader.moves()
+            && jumps * MOVES_PER_FAULT < leader.moves()
     }
 
     /// For a sweep: whether it skips most records.

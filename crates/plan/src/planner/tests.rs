@@ -319,3 +319,14 @@ proptest::proptest! {
         }
     }
 }
+
+#[test]
+fn the_pivots_of_a_quicksort_do_not_make_its_sweeps_random() {
+    let rare = |steps: f64| {
+        let (touches, steps) = (TOUCHES / 100.0, steps * TOUCHES / 200.0);
+        Motion { touches, forward: steps, backward: steps, ranges: 100.0 * touches, ..Motion::default() }
+    };
+    let sort = |steps| Case::new().word(Load, 0, sweep(8)).word(Store, 0, sweep(8)).word(Store, 0, rare(steps));
+    assert_eq!(sort(0.97).patterns(), [Pattern::SWEEP, Pattern::SWEEP, Pattern::Guard]);
+    assert_eq!(sort(0.0).patterns(), [Pattern::Gather { writes: true, line_bytes: 8 }; 3]);
+}
