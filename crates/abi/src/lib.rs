@@ -112,7 +112,7 @@ pub enum Kind {
     Scatter = 6,
     /// Slivers that a scout asks for. Any access; it is checked as a tile's is.
     Shared = 7,
-    /// A log of stores that is dealt out to append buffers. Plain stores of one width.
+    /// Append buffers whose cursors are found by a key: see [`Window::marks`]. Plain stores.
     Partition = 8,
 }
 
@@ -200,10 +200,12 @@ pub struct Window {
     /// 0: for the real loop.
     pub view: View,
     /// 32: where stores are marked. Fields: a byte for each row. Gather: the distance from a byte to its mark.
+    /// Partition: the key of the store that has missed. Any number will do, but each cursor should have its own.
     pub marks: usize,
-    /// 40: cursor: an array of [`Append`]. Aligned gather: its [`IndexHead`]. Scatter and partition: a [`LogHead`].
+    /// 40: cursor and partition: an array of [`Append`]. Aligned gather: its [`IndexHead`]. Scatter: a [`LogHead`].
     pub table: usize,
-    /// 48: cursor: a store uses entry `((address + width - 1) >> shift) & mask`. A store may be logged if
+    /// 48: cursor: a store uses entry `((address + width - 1) >> shift) & mask`. Partition: it uses entry `key & mask`,
+    /// unless it holds the first byte of a line of `1 << shift` bytes. Scatter: a store may be logged if
     /// `address - shift < mask`, and if it is all in one line.
     pub shift: usize,
     /// 56: cursor: the mask above. Aligned gather: how many entries a probe may start at.

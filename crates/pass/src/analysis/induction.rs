@@ -36,7 +36,7 @@ pub fn are_alike(left: Value, right: Value) -> bool {
 }
 
 /// Whether a value follows from its operands, and from memory.
-fn is_expression(value: Value) -> bool {
+pub fn is_expression(value: Value) -> bool {
     use Opcode::*;
     value.opcode().is_some_and(|opcode| {
         !matches!(

@@ -209,6 +209,22 @@ impl Value {
         ffi!(LLVMSetMetadata(self.0, self.metadata_kind(kind), node));
     }
 
+    /// Adds the alias scope of this name to an instruction's list of this kind. The scope has a domain to itself.
+    pub fn add_scope(self, kind: &str, name: &str) {
+        let (context, kind) = (self.context(), self.metadata_kind(kind));
+        let node = |parts: &mut [LLVMMetadataRef]| ffi!(LLVMMDNodeInContext2(context, parts.as_mut_ptr(), parts.len()));
+        let name = ffi!(LLVMMDStringInContext2(context, name.as_ptr().cast(), name.len()));
+        let (old, mut scopes) = (ffi!(LLVMGetMetadata(self.0, kind)), Vec::new());
+        if !old.is_null() {
+            scopes.resize(ffi!(LLVMGetMDNodeNumOperands(old)) as usize, null_mut());
+            ffi!(LLVMGetMDNodeOperands(old, scopes.as_mut_ptr()));
+        }
+        let mut scopes: Vec<_> = scopes.into_iter().map(|scope| ffi!(LLVMValueAsMetadata(scope))).collect();
+        scopes.push(node(&mut [name, node(&mut [name])]));
+        let list = node(&mut scopes);
+        ffi!(LLVMSetMetadata(self.0, kind, LLVMMetadataAsValue(context, list)));
+    }
+
     /// Drops a call's promise to use nothing on its caller's stack.
     pub fn forget_tail(self) {
         if self.opcode() == Some(Opcode::LLVMCall) {

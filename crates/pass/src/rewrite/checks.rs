@@ -8,6 +8,7 @@
 //! - Buffered stores move down to the last of them, past nothing that touches memory, and only if together they
 //!   cover one range exactly, because a store buffer remembers whole ranges.
 
+use super::partitions;
 use super::sections::{Member, Section};
 use crate::analysis::access::{Access, Direction};
 use crate::analysis::effects::{Defines, Effect};
@@ -31,6 +32,8 @@ pub struct Check {
     pub active: bool,
     /// The earlier scout whose forecasts it is for, if it is.
     pub forecaster: Option<usize>,
+    /// In a partition: see [`partitions::key`].
+    pub key: Option<Value>,
 }
 
 /// A nest's sections and checks.
@@ -80,7 +83,8 @@ impl Layout {
             layout.lay_out_block(block, &planned, guards_allocator, defines);
         }
         layout.add_arguments();
-        layout.choose_logs();
+        layout.refuse_uneven_logs();
+        layout.choose_partitions(loops);
         if !layout.buffers() {
             layout.thin_hints(loops);
         }
@@ -168,6 +172,7 @@ impl Layout {
                     offset: 0,
                     active: false,
                     forecaster: None,
+                    key: None,
                 });
             }
             for access in Access::of(instruction) {
@@ -251,7 +256,16 @@ impl Layout {
         let stores = parts.iter().any(|(access, _)| access.writes());
         let members = parts.iter().filter_map(|(access, _)| self.member(run.section, access));
         let offset = members.map(|member| member.offset).min().unwrap_or(0);
-        self.checks.push(Check { section: run.section, parts, width, stores, offset, active, forecaster: None });
+        self.checks.push(Check {
+            section: run.section,
+            parts,
+            width,
+            stores,
+            offset,
+            active,
+            forecaster: None,
+            key: None,
+        });
     }
 
     /// Gives a window to each pointer that is handed to a call, for the scout's sake.
@@ -263,14 +277,26 @@ impl Layout {
     }
 
     /// A log has entries of one width, which is known only now that stores have been joined.
-    fn choose_logs(&mut self) {
+    fn refuse_uneven_logs(&mut self) {
         for (index, section) in self.sections.iter_mut().enumerate() {
             let mut widths = self.checks.iter().filter(|check| check.section == index).map(|check| check.width);
             let is_uneven = widths.next().is_some_and(|first| widths.any(|width| width != first));
             if section.kind == Kind::Scatter && is_uneven {
                 section.demote(Obstacle::Unsupported { what: "random stores of several widths".into() });
-            } else if section.has_many_cursors() && !is_uneven {
+            }
+        }
+    }
+
+    /// A key stands for one cursor, so the appends of a partition must all be to one record.
+    fn choose_partitions(&mut self, loops: &Loops) {
+        for (index, section) in self.sections.iter_mut().enumerate().filter(|(_, section)| section.has_many_cursors()) {
+            let is_one_record = section.members.iter().all(|member| member.shares_record(&section.members[0]));
+            let checks: Vec<_> = self.checks.iter_mut().filter(|check| check.section == index).collect();
+            let keys: Option<Vec<_>> =
+                checks.iter().map(|check| partitions::key(loops, &check.parts.last()?.0)).collect();
+            if let Some(keys) = keys.filter(|_| is_one_record) {
                 section.kind = Kind::Partition;
+                checks.into_iter().zip(keys).for_each(|(check, key)| check.key = Some(key));
             }
         }
     }

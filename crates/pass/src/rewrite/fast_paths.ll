@@ -228,6 +228,24 @@ slow:
   ret ptr %found
 }
 
+; A partition's stores: the same, but a key chooses the entry.
+define linkonce_odr hidden ptr @farside.deal(ptr %w, ptr %address, i64 %width, i64 %key) alwaysinline nounwind {
+  %mapped = call i1 @farside.in_view(ptr %w, ptr %address)
+  br i1 %mapped, label %direct, label %look
+direct:
+  ret ptr %address
+look:
+  %hit = call i1 @farside.is_next_of(ptr %w, ptr %address, i64 %width, i64 %key)
+  br i1 %hit, label %fast, label %slow, !prof !0
+fast:
+  %pointer = call ptr @farside.append_next_of(ptr %w, ptr %address, i64 %width, i64 %key)
+  ret ptr %pointer
+slow:
+  call void @farside.set(ptr %w, i64 32, i64 %key)
+  %found = call ptr @farside_miss(ptr %w, ptr %address)
+  ret ptr %found
+}
+
 ; Gather loads: a guard, then a step along the trace. An access is usually the first to its line.
 define linkonce_odr hidden ptr @farside.gather(ptr %w, ptr %address, i64 %offset) alwaysinline nounwind {
   %resident = call i1 @farside.in_view(ptr %w, ptr %address)
@@ -301,7 +319,7 @@ define linkonce_odr hidden ptr @farside.log(ptr %w, ptr %address, i64 %width) al
   ret ptr %pointer
 }
 
-; The stores of scatters and partitions: a guard, then an entry in the log.
+; Scattered stores: a guard, then an entry in the log.
 define linkonce_odr hidden ptr @farside.scatter(ptr %w, ptr %address, i64 %width) alwaysinline nounwind {
   %resident = call i1 @farside.in_view(ptr %w, ptr %address)
   br i1 %resident, label %direct, label %look

@@ -41,6 +41,8 @@ pub struct Shape {
     offset: Value,
     /// Fields: the stride, as the inverse of its odd part and its power of two.
     row: [Value; 2],
+    /// Partitions: which cursor it appends to. This alone is no constant.
+    key: Option<Value>,
 }
 
 impl Shape {
@@ -57,6 +59,7 @@ impl Shape {
             line: unit.i64(section.line_bytes.into()),
             offset: unit.i64(check.offset.into()),
             row: [unit.i64(inverse(stride >> twos)), unit.i64(twos.into())],
+            key: check.key,
         }
     }
 
@@ -68,7 +71,10 @@ impl Shape {
             Kind::Cursor => ("farside.append", vec![self.width]),
             Kind::Gather if self.is_indexed => ("farside.indexed", vec![self.width, self.line, self.stores]),
             Kind::Gather => ("farside.gather", vec![self.offset]),
-            Kind::Scatter | Kind::Partition => ("farside.scatter", vec![self.width]),
+            Kind::Scatter => ("farside.scatter", vec![self.width]),
+            Kind::Partition => {
+                ("farside.deal", vec![self.width, builder.to_i64(self.key.expect("a partition's check has a key"))])
+            }
             Kind::Guard | Kind::Tile | Kind::Shared => unreachable!("only buffered accesses change their addresses"),
         };
         call(builder, name, &[&[window, address][..], &constants].concat())

@@ -17,6 +17,7 @@ mod fills;
 mod gathers;
 mod grouping;
 mod nests;
+mod partitions;
 mod protocol;
 mod remarks;
 mod scout;

@@ -1,6 +1,7 @@
 ; The input's base is reloaded, so the stretch tests that it is the same. Appends to many cursors are tested too.
 ; holds: farside.steps_inside
-; holds: farside.may_log
+; holds: farside.is_next_of
+; holds: !alias.scope
 
 define void @f(ptr %input, ptr %out, ptr %ends, i64 %n) {
 entry:

@@ -2,19 +2,19 @@
 //!
 //! Addresses are cut into aligned lines. An open line has a buffer that is an image of it, and a list of the extents
 //! that have been written; only those drain. Two cursors in one line share its buffer, so even overlapping stores keep
-//! their order. The table that compiled code uses is a direct-mapped cache of the extents' ends.
+//! their order. The table that compiled code uses is a direct-mapped cache of the extents' ends: by line, or in a
+//! partition by whatever key compiled code gives.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use farside_abi::MAX_WIDTH;
+use farside_abi::{Kind, MAX_WIDTH};
 use farside_cache::SignalMask;
 use rustc_hash::FxHashMap;
 
 use super::loan::{Array, Loan};
-use super::outbox::Element;
 use super::transfer::Transfer;
-use super::{Ask, Buffers, Served, copy, prefetch};
+use super::{Ask, Buffers, Served};
 use crate::job::Job;
 use crate::port::Port;
 use crate::tally::Tally;
@@ -39,8 +39,13 @@ const FEW_CURSORS: usize = 4;
 
 struct Line {
     buffer: usize,
-    /// An extent that is in the table ends where the table says.
-    extents: Vec<Range<usize>>,
+    extents: Vec<Extent>,
+}
+
+struct Extent {
+    range: Range<usize>,
+    /// Its entry of the table, if it has one. It then ends where that says.
+    entry: Option<usize>,
 }
 
 /// Lines that were sent together.
@@ -53,6 +58,7 @@ pub(super) struct Cursors {
     job: &'static Job,
     tally: &'static Tally,
     ports: Vec<Port>,
+    has_keys: bool,
     level: usize,
     /// By their number: their address shifted down.
     open: FxHashMap<usize, Line>,
@@ -74,12 +80,13 @@ pub(super) struct Cursors {
 }
 
 impl Cursors {
-    pub fn new(job: &'static Job, ports: &[Port], tally: &'static Tally) -> Option<Self> {
+    pub fn new(job: &'static Job, kind: Kind, ports: &[Port], tally: &'static Tally) -> Option<Self> {
         let level = SHIFTS.iter().position(|shift| 1 << shift <= job.thread_share_bytes() / 128).unwrap_or(2).min(2);
         let mut cursors = Self {
             job,
             tally,
             ports: ports.to_vec(),
+            has_keys: kind == Kind::Partition,
             level,
             open: FxHashMap::default(),
             table: Array::new(job, FEWEST_ENTRIES)?,
@@ -152,25 +159,24 @@ impl Cursors {
     fn vacate(&mut self, entry: usize) {
         let [line @ (1..), extent] = std::mem::take(&mut self.owners[entry]) else { return };
         let [end, _] = std::mem::take(&mut self.table[entry]);
-        self.open.get_mut(&line).expect("a line leaves the table as it closes").extents[extent].end = end;
+        let extent = &mut self.open.get_mut(&line).expect("a line leaves the table as it closes").extents[extent];
+        (extent.range.end, extent.entry) = (end, None);
     }
 
-    /// Brings a line's extents up to date.
-    fn update(&mut self, line: usize) {
-        let entry = line & (self.table.len() - 1);
-        if self.owners[entry][0] == line {
-            self.vacate(entry);
-        }
-    }
-
-    fn has_extent(&mut self, line: usize, matches: impl Fn(&Range<usize>) -> bool) -> bool {
-        self.update(line);
-        self.open.get(&line).is_some_and(|open| open.extents.iter().any(matches))
+    /// The first of a line's extents that matches.
+    fn find(&self, line: usize, matches: impl Fn(Range<usize>) -> bool) -> Option<usize> {
+        let end = |extent: &Extent| extent.entry.map_or(extent.range.end, |entry| self.table[entry][0]);
+        self.open.get(&line)?.extents.iter().position(|extent| matches(extent.range.start..end(extent)))
     }
 
     fn close(&mut self, line: usize) {
-        self.update(line);
-        let Some(Line { buffer, mut extents }) = self.open.remove(&line) else { return };
+        let Some(Line { buffer, extents }) = self.open.remove(&line) else { return };
+        let vacate = |Extent { range, entry }| {
+            let Some(entry) = entry else { return range };
+            self.owners[entry] = [0; 2];
+            range.start..std::mem::take(&mut self.table[entry])[0]
+        };
+        let mut extents: Vec<_> = extents.into_iter().map(vacate).collect();
         let _signals = SignalMask::block();
         let is_ragged = extents.len() >= MOST_EXTENTS && self.open.len() < FEW_CURSORS;
         self.ragged_lines = if is_ragged { self.ragged_lines + 1 } else { 0 };
@@ -239,13 +245,12 @@ impl Cursors {
     }
 
     /// Where a store goes that its entry of the table does not expect.
-    #[inline(never)]
-    fn append(&mut self, address: usize, width: usize) -> usize {
+    fn append(&mut self, address: usize, width: usize, key: Option<usize>) -> usize {
         let end = address + width;
         self.overhanging.take().into_iter().for_each(|line| self.close(line));
 
         let line = address >> self.shift();
-        if address == line << self.shift() && self.has_extent(line - 1, |extent| extent.end == address) {
+        if address == line << self.shift() && self.find(line - 1, |extent| extent.end == address).is_some() {
             self.close(line - 1);
         }
         if self.open.get(&line).is_some_and(|open| open.extents.len() >= MOST_EXTENTS) {
@@ -258,55 +263,32 @@ impl Cursors {
         let line = address >> self.shift();
         let overhangs = (end - 1) >> self.shift() != line;
         if overhangs {
-            if self.has_extent(line + 1, |extent| extent.start < end) {
+            if self.find(line + 1, |extent| extent.start < end).is_some() {
                 self.close(line + 1);
             }
             self.overhanging = Some(line);
         }
-        let (entry, start) = (line & (self.table.len() - 1), line << self.shift());
+        let (entry, start) = (key.unwrap_or(line) & (self.table.len() - 1), line << self.shift());
         self.vacate(entry);
+        let continued = self.find(line, |extent| extent.end == address);
+        if let Some(other) = continued.and_then(|extent| self.open[&line].extents[extent].entry) {
+            self.vacate(other);
+        }
         let open = self.open.entry(line).or_insert_with(|| Line {
             buffer: self.free.pop().expect("`make_room` has left one"),
             extents: Vec::new(),
         });
-        let extent = open.extents.iter().position(|extent| extent.end == address).unwrap_or_else(|| {
-            open.extents.push(address..address);
+        let extent = continued.unwrap_or_else(|| {
+            open.extents.push(Extent { range: address..address, entry: None });
             open.extents.len() - 1
         });
-        open.extents[extent].end = end;
+        open.extents[extent].range.end = end;
         let base = open.buffer.wrapping_sub(start);
         if !overhangs {
+            open.extents[extent].entry = Some(entry);
             (self.table[entry], self.owners[entry]) = ([end, base], [line, extent]);
         }
         address.wrapping_add(base)
-    }
-
-    /// Does with each store what compiled code would.
-    ///
-    /// # Safety
-    ///
-    /// The program must have stored them, to an object that the section has claimed.
-    #[inline(always)]
-    pub unsafe fn append_all(&mut self, mut stores: impl Iterator<Item = Element>, width: usize) {
-        loop {
-            let (shift, mask, table) = (self.shift(), self.table.len() - 1, &mut self.table[..]);
-            let unexpected = stores.find(|&Element { address, data }| {
-                let [next, base] = &mut table[(address + width - 1) >> shift & mask];
-                if *next != address {
-                    return true;
-                }
-                let place = address.wrapping_add(*base);
-                *next += width;
-                // No processor follows a thousand cursors by itself.
-                prefetch(place + 64);
-                // SAFETY: an entry's line has a buffer.
-                unsafe { copy(data, place, width) };
-                false
-            });
-            let Some(Element { address, data }) = unexpected else { return };
-            // SAFETY: as above.
-            unsafe { copy(data, self.append(address, width), width) };
-        }
     }
 }
 
@@ -315,7 +297,7 @@ impl Buffers for Cursors {
         if address + port.width() > object.end {
             return Served::Refused;
         }
-        Served::At(self.append(address, port.width()))
+        Served::At(self.append(address, port.width(), self.has_keys.then(|| port.edit(|window| window.marks))))
     }
 
     fn release(&mut self) {

@@ -10,7 +10,6 @@ mod loan;
 mod log;
 mod marks;
 mod outbox;
-mod partition;
 mod rows;
 mod run;
 mod scatter;
@@ -140,11 +139,10 @@ pub(crate) fn create(job: &'static Job, section: &Section, ports: &[Port]) -> Op
         Kind::Fields => {
             Box::new(stream::Stream::new(job, rows::Shape::fields(section.stride, ports)?, ports, tally())?)
         }
-        Kind::Cursor => Box::new(cursor::Cursors::new(job, ports, tally())?),
+        Kind::Cursor | Kind::Partition => Box::new(cursor::Cursors::new(job, section.kind, ports, tally())?),
         Kind::Gather if section.aligned != 0 => Box::new(indexed::Indexed::new(job, section, ports, tally())?),
         Kind::Gather => Box::new(gather::Gather::new(job, section, ports, tally())?),
         Kind::Shared => Box::new(shared::Shared::new(job, ports, tally())),
-        Kind::Partition => Box::new(partition::Partition::new(job, ports, tally())?),
         Kind::Scatter => Box::new(scatter::Scatter::new(job, ports, tally())?),
     })
 }

@@ -135,7 +135,7 @@ impl Loop {
                 })
             }
             _ if in_view => Some(address),
-            Kind::Scatter | Kind::Partition => {
+            Kind::Scatter => {
                 let head = table as *mut LogHead;
                 let is_claimed = address.wrapping_sub(shift) < mask && address % LINE_BYTES + width <= LINE_BYTES;
                 (is_claimed && (*head).next != (*head).end).then(|| {
@@ -145,8 +145,17 @@ impl Loop {
                     entry + size_of::<usize>()
                 })
             }
-            Kind::Cursor => {
-                let cursor = (table as *mut Append).add((address + width - 1) >> shift & mask);
+            Kind::Partition if (address + width - 1) % (1 << shift) < width => {
+                (*window).marks = key(address);
+                None
+            }
+            Kind::Cursor | Kind::Partition => {
+                let mut entry = (address + width - 1) >> shift;
+                if section.kind == Kind::Partition {
+                    entry = key(address);
+                    (*window).marks = entry;
+                }
+                let cursor = (table as *mut Append).add(entry & mask);
                 ((*cursor).next == address).then(|| {
                     (*cursor).next += width;
                     address.wrapping_add((*cursor).base)
@@ -159,6 +168,11 @@ impl Loop {
         };
         hit.unwrap_or_else(|| farside_miss(window, address)) as *mut u8
     }
+}
+
+/// A poor key: it changes within a line and stays the same across the ends of some, and cursors share it.
+fn key(address: usize) -> usize {
+    address / 3000 % 500
 }
 
 fn row(view: View, address: usize, stride: usize) -> Option<usize> {

@@ -28,6 +28,8 @@ use track::{LastSeen, Track};
 const MOST_INSTRUCTIONS: usize = 300;
 /// Nor does one with fewer iterations for each entry.
 const FEWEST_TRIPS: u64 = 6;
+/// The alias scope of cursors' tables and buffers.
+const APPENDS: &str = "farside.appends";
 
 /// The innermost loops of a nest that could run in stretches. Ask before the checks are inserted.
 pub fn candidates<'a>(loops: &'a Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Vec<&'a Loop> {
@@ -113,6 +115,7 @@ pub fn add(nest: &Checked, inner: &Loop, scout: Option<usize>) -> Block {
     let length = length.expect("there is a track").named("length");
     quick.connect(length, countdown.is_some());
     let misses = quick.settle_checks(&builder);
+    quick.set_appends_apart();
 
     // Only now does the checked loop change, so that all of the above could analyse it.
     for (call, index) in &checks {
@@ -256,6 +259,27 @@ impl Quick<'_> {
             twin.erase();
         }
         misses
+    }
+
+    /// Tells the optimiser that appends to many cursors change nothing that the copy's other accesses touch, for here they go
+    /// only to buffers. It then keeps in registers what the program's own loop must load again after each.
+    fn set_appends_apart(&self) {
+        let is_append = |index: usize| matches!(self.kind(index), Kind::Cursor | Kind::Partition);
+        let checks = self.checks.iter().filter(|(_, index)| is_append(*index) && !self.tracks.contains_key(index));
+        let appends: Vec<_> = checks
+            .flat_map(|&(call, index)| {
+                self.nest.layout.checks[index].parts.iter().map(|part| part.0.instruction).chain([call])
+            })
+            .collect();
+        // A copy from memory also reads, and a track may append to the same buffers.
+        let is_tracked = |(_, index): &(Value, usize)| is_append(*index) && self.tracks.contains_key(index);
+        let is_copy = |one: &Value| one.is_call() && !self.nest.calls.contains_key(one);
+        if appends.is_empty() || appends.iter().any(is_copy) || self.checks.iter().any(is_tracked) {
+            return;
+        }
+        appends.iter().for_each(|append| self.twins[append].add_scope("alias.scope", APPENDS));
+        let others = self.inner.instructions().into_iter().filter(|one| one.is_load() || one.is_store());
+        others.filter(|one| !appends.contains(one)).for_each(|other| self.twins[&other].add_scope("noalias", APPENDS));
     }
 
     /// Makes the copy go on to the twin of a check only if `test` holds. Returns the unfinished block that it goes to

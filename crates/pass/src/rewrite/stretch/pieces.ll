@@ -68,18 +68,23 @@ define linkonce_odr hidden ptr @farside.mark(ptr %w, i64 %row) alwaysinline noun
   ret ptr %flag
 }
 
-; The table's entry for an append.
+define linkonce_odr hidden ptr @farside.cursor_of(ptr %w, i64 %key) alwaysinline nounwind {
+  %mask = call i64 @farside.get(ptr %w, i64 56)
+  %index = and i64 %key, %mask
+  %table.bits = call i64 @farside.get(ptr %w, i64 40)
+  %table = inttoptr i64 %table.bits to ptr
+  %cursor = getelementptr [2 x i64], ptr %table, i64 %index
+  ret ptr %cursor
+}
+
+; The table's entry for an append that has no key.
 define linkonce_odr hidden ptr @farside.cursor(ptr %w, ptr %address, i64 %width) alwaysinline nounwind {
   %a = ptrtoint ptr %address to i64
   %end = add i64 %a, %width
   %last = sub i64 %end, 1
   %shift = call i64 @farside.get(ptr %w, i64 48)
-  %mask = call i64 @farside.get(ptr %w, i64 56)
   %line = lshr i64 %last, %shift
-  %index = and i64 %line, %mask
-  %table.bits = call i64 @farside.get(ptr %w, i64 40)
-  %table = inttoptr i64 %table.bits to ptr
-  %cursor = getelementptr [2 x i64], ptr %table, i64 %index
+  %cursor = call ptr @farside.cursor_of(ptr %w, i64 %line)
   ret ptr %cursor
 }
 
@@ -92,16 +97,51 @@ define linkonce_odr hidden i1 @farside.is_next(ptr %w, ptr %address, i64 %width)
   ret i1 %hit
 }
 
-; Moves that cursor on, and returns where the store goes.
-define linkonce_odr hidden ptr @farside.append_next(ptr %w, ptr %address, i64 %width) alwaysinline nounwind {
+; The same with a key. That does not change at the end of a line, so the store must be seen not to enter the next.
+define linkonce_odr hidden i1 @farside.is_next_of(ptr %w, ptr %address, i64 %width, i64 %key) alwaysinline nounwind {
+  %a = ptrtoint ptr %address to i64
+  %cursor = call ptr @farside.cursor_of(ptr %w, i64 %key)
+  %next = call i64 @farside.get(ptr %cursor, i64 0)
+  %hit = icmp eq i64 %next, %a
+  br i1 %hit, label %measure, label %refuse, !prof !20
+measure:
+  %end = add i64 %a, %width
+  %last = sub i64 %end, 1
+  %shift = call i64 @farside.get(ptr %w, i64 48)
+  %line = shl i64 1, %shift
+  %ones = sub i64 %line, 1
+  ; Or the optimiser turns the test into one that is twice as long.
+  %low_bits = freeze i64 %ones
+  %within = and i64 %last, %low_bits
+  %stays = icmp uge i64 %within, %width
+  ret i1 %stays
+refuse:
+  ret i1 false
+}
+
+!20 = !{!"branch_weights", i32 2000, i32 1}
+
+; Moves an entry on, and returns where the store goes.
+define linkonce_odr hidden ptr @farside.append_at(ptr %cursor, ptr %address, i64 %width) alwaysinline nounwind {
   %a = ptrtoint ptr %address to i64
   %end = add i64 %a, %width
-  %cursor = call ptr @farside.cursor(ptr %w, ptr %address, i64 %width)
   %pointer = call ptr @farside.appended(ptr %cursor, ptr %address)
   call void @farside.set(ptr %cursor, i64 0, i64 %end)
   ; No processor follows a thousand cursors by itself.
   %ahead = getelementptr i8, ptr %pointer, i64 64
   call void @llvm.prefetch.p0(ptr %ahead, i32 0, i32 2, i32 1)
+  ret ptr %pointer
+}
+
+define linkonce_odr hidden ptr @farside.append_next(ptr %w, ptr %address, i64 %width) alwaysinline nounwind {
+  %cursor = call ptr @farside.cursor(ptr %w, ptr %address, i64 %width)
+  %pointer = call ptr @farside.append_at(ptr %cursor, ptr %address, i64 %width)
+  ret ptr %pointer
+}
+
+define linkonce_odr hidden ptr @farside.append_next_of(ptr %w, ptr %address, i64 %width, i64 %key) alwaysinline nounwind {
+  %cursor = call ptr @farside.cursor_of(ptr %w, i64 %key)
+  %pointer = call ptr @farside.append_at(ptr %cursor, ptr %address, i64 %width)
   ret ptr %pointer
 }
 

@@ -83,7 +83,7 @@ pub fn hits(builder: &Builder, kind: Kind, window: Value, fast_path: Value) -> V
     match kind {
         Kind::Fields => call(builder, "farside.in_rows", &arguments[..4]),
         Kind::Cursor => call(builder, "farside.is_next", &arguments),
-        Kind::Partition => call(builder, "farside.may_log", &arguments),
+        Kind::Partition => call(builder, "farside.is_next_of", &arguments),
         _ => {
             let inside = call(builder, "farside.in_view", &arguments[..2]);
             exemption(builder, kind, fast_path).map_or(inside, |exempt| builder.select(exempt, exempt, inside))
@@ -97,7 +97,9 @@ pub fn after_hit(builder: &Builder, kind: Kind, window: Value, fast_path: Value)
     match kind {
         Kind::Stream => call(builder, "farside.buffered", &[window, address]),
         Kind::Cursor => call(builder, "farside.append_next", &[window, address, fast_path.operand(2)]),
-        Kind::Partition => call(builder, "farside.log", &[window, address, fast_path.operand(2)]),
+        Kind::Partition => {
+            call(builder, "farside.append_next_of", &[window, address, fast_path.operand(2), fast_path.operand(3)])
+        }
         _ => builder.freeze(address),
     }
 }

@@ -1,0 +1,47 @@
+//! Finds the *key* of an append such as `out[ends[key]++] = row`: the number that tells its cursor from the others.
+//!
+//! Cursors that are found by their addresses are strewn over a large table, where some collide. Keys are dense, so their
+//! table stays in the processor's first cache. A key only chooses the entry to try, and so a wrong one costs only time.
+
+use crate::analysis::access::Access;
+use crate::analysis::{address::Linear, induction, loops::Loop, loops::Loops};
+use crate::ir::Value;
+
+/// The most instructions between an address and its key.
+const DEPTH_LIMIT: u32 = 8;
+
+/// The index of a counter that the loop moves on, if nothing else that changes decides where `append` goes.
+pub fn key(loops: &Loops, append: &Access) -> Option<Value> {
+    let around = loops.around(append.instruction.block()?).next()?;
+    let stores: Vec<_> = around.instructions().into_iter().filter(|one| one.is_store()).collect();
+    let is_counter = |load: &Value| {
+        load.is_load() && stores.iter().any(|store| induction::are_alike(store.operand(1), load.operand(0)))
+    };
+    let mut sources = Vec::new();
+    list_sources(around, append.address(), DEPTH_LIMIT, &mut sources);
+    let indices = sources.into_iter().filter(is_counter).filter_map(|counter| only_index(around, counter.operand(0)));
+    indices.into_iter().find(|&key| follows_from(around, append.address(), key, DEPTH_LIMIT))
+}
+
+/// Lists the expressions of the loop that `value` is computed from. Each of them dominates it.
+fn list_sources(around: &Loop, value: Value, depth: u32, sources: &mut Vec<Value>) {
+    if depth > 0 && around.defines(value) && induction::is_expression(value) && !sources.contains(&value) {
+        sources.push(value);
+        value.operands().into_iter().for_each(|operand| list_sources(around, operand, depth - 1, sources));
+    }
+}
+
+/// The one part of an address that changes, if that is an integer.
+fn only_index(around: &Loop, address: Value) -> Option<Value> {
+    let form = Linear::of(around.header.function().unit(), address);
+    let mut changing = form.parts().map(|(part, _)| part).filter(|&part| !induction::is_invariant(around, part));
+    changing.next().filter(|index| index.ty().int_bits().is_some_and(|bits| bits <= 64) && changing.next().is_none())
+}
+
+fn follows_from(around: &Loop, value: Value, key: Value, depth: u32) -> bool {
+    value == key
+        || induction::is_invariant(around, value)
+        || depth > 0
+            && induction::is_expression(value)
+            && value.operands().into_iter().all(|operand| follows_from(around, operand, key, depth - 1))
+}
