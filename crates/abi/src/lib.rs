@@ -64,7 +64,8 @@ pub const MAX_COLUMNS: usize = 16;
 pub const NO_SCOUT: u32 = u32::MAX;
 /// In [`Access::stores`]: other threads may store to the same address at the same time, without a race.
 pub const ATOMIC_STORE: u32 = 2;
-/// In [`Access::stores`] of a shared section: it needs the bytes that it is going to change.
+/// In [`Access::stores`] of a shared section: it needs the bytes that it is going to change. Of a fields section: the nest
+/// is given no memory while it runs, so what it has fetched is current, and a store that changes nothing need not be sent.
 pub const UPDATE: u32 = 3;
 /// In [`Access::stores`] of a shared section: it stands for a pointer that is handed to a call.
 pub const ARGUMENT: u32 = 4;

@@ -42,6 +42,8 @@ pub struct Layout {
     pub checks: Vec<Check>,
     /// The frees and zeroing allocations that are guarded, each with the check whose window it uses.
     pub allocator_guards: Vec<(Value, Effect, usize)>,
+    /// The nest calls the allocator, which may give it a block that another thread has written since the last acquire.
+    pub allocates: bool,
     /// For each access that has a check: which, and its distance from the first byte that is checked.
     places: HashMap<(Value, usize), (usize, u32)>,
 }
@@ -74,7 +76,10 @@ impl Layout {
             planned.extend(section.members.iter().map(|member| (key(&member.access), index)));
         }
         sections.push(Section::new(Kind::Guard, Vec::new()));
-        let mut layout = Self { sections, checks: Vec::new(), allocator_guards: Vec::new(), places: HashMap::new() };
+        let allocates =
+            nest.instructions().into_iter().any(|one| matches!(Effect::of(one, defines), Effect::Allocator { .. }));
+        let mut layout =
+            Self { sections, checks: Vec::new(), allocator_guards: Vec::new(), allocates, places: HashMap::new() };
         // What was loaded from a block may outlive it, if only a guarded store can give those addresses a value again.
         let fills = |instruction| matches!(Effect::of(instruction, defines), Effect::Allocator { fills: true, .. });
         let guards_allocator =

@@ -45,6 +45,7 @@ fn access(unit: Unit, layout: &Layout, check: &Check) -> Value {
     let stores = match section.kind {
         Kind::Shared if section.holds_arguments => ARGUMENT,
         Kind::Shared if check.stores && needs_bytes => UPDATE,
+        Kind::Fields if check.stores && !layout.allocates => UPDATE,
         _ if is_atomic => ATOMIC_STORE,
         _ => check.stores.into(),
     };

@@ -1,5 +1,5 @@
 ; The stores of a pair become one append, in whatever order they come. The counters are guarded, once.
-; holds: i64 16)
+; holds: i64 16, i64 %bin)
 
 define void @f(ptr %a, ptr %b, i64 %n) {
 entry:
@@ -44,7 +44,7 @@ loop:
   %pair = getelementptr [2 x i64], ptr %a, i64 %length
   %2 = load ptr, ptr %frame, align 8
   %3 = getelementptr i8, ptr %2, i64 128
-  %4 = call ptr @farside.scatter(ptr %3, ptr %pair, i64 16)
+  %4 = call ptr @farside.deal(ptr %3, ptr %pair, i64 16, i64 %bin)
   %5 = getelementptr i8, ptr %4, i64 8
   store i64 %i, ptr %5, align 1
   store i64 %bin, ptr %4, align 1

@@ -42,7 +42,7 @@ entry:
   %3 = call i1 @farside.is_far(ptr %input)
   br label %head
 head:
-  %.145 = phi ptr [ null, %entry ], [ %.044, %loop ], [ %.145, %quick ]
+  %.147 = phi ptr [ null, %entry ], [ %.046, %loop ], [ %.147, %quick ]
   %i = phi i64 [ 0, %entry ], [ %next, %loop ], [ %next21, %quick ]
   %4 = load ptr, ptr %frame, align 8
   %5 = getelementptr i8, ptr %4, i64 384
@@ -57,11 +57,11 @@ checked:
   %9 = getelementptr i8, ptr %8, i64 128
   br label %checked33
 checked33:
-  %.143 = phi i64 [ %i, %checked ], [ %101, %quick27 ]
-  %.041 = phi ptr [ %base, %checked ], [ %base13, %quick27 ]
-  %.040 = phi ptr [ %at, %checked ], [ %at14, %quick27 ]
-  %.039 = phi ptr [ %9, %checked ], [ %103, %quick27 ]
-  %10 = call ptr @farside.stream(ptr %.039, ptr %.040)
+  %.145 = phi i64 [ %i, %checked ], [ %101, %quick27 ]
+  %.043 = phi ptr [ %base, %checked ], [ %base13, %quick27 ]
+  %.042 = phi ptr [ %at, %checked ], [ %at14, %quick27 ]
+  %.041 = phi ptr [ %9, %checked ], [ %103, %quick27 ]
+  %10 = call ptr @farside.stream(ptr %.041, ptr %.042)
   %value = load i64, ptr %10, align 1
   %bin = and i64 %value, 255
   %counter = getelementptr i64, ptr %ends, i64 %bin
@@ -69,9 +69,10 @@ checked33:
   %12 = getelementptr i8, ptr %11, i64 256
   br label %checked34
 checked34:
-  %.246 = phi ptr [ %.041, %checked33 ], [ %.145, %quick29 ]
-  %.2 = phi i64 [ %.143, %checked33 ], [ %101, %quick29 ]
-  %.1 = phi i64 [ %value, %checked33 ], [ %value15, %quick29 ]
+  %.248 = phi ptr [ %.043, %checked33 ], [ %.147, %quick29 ]
+  %.2 = phi i64 [ %.145, %checked33 ], [ %101, %quick29 ]
+  %.140 = phi i64 [ %value, %checked33 ], [ %value15, %quick29 ]
+  %.1 = phi i64 [ %bin, %checked33 ], [ %bin16, %quick29 ]
   %.037 = phi ptr [ %counter, %checked33 ], [ %counter17, %quick29 ]
   %.036 = phi ptr [ %12, %checked33 ], [ %109, %quick29 ]
   call void @farside.mapped(ptr %.036, ptr %.037, i64 8)
@@ -83,14 +84,15 @@ checked34:
   %14 = getelementptr i8, ptr %13, i64 384
   br label %loop
 loop:
-  %.044 = phi ptr [ %.246, %checked34 ], [ %.145, %quick31 ]
-  %.042 = phi i64 [ %.2, %checked34 ], [ %101, %quick31 ]
-  %.038 = phi i64 [ %.1, %checked34 ], [ %value15, %quick31 ]
+  %.046 = phi ptr [ %.248, %checked34 ], [ %.147, %quick31 ]
+  %.044 = phi i64 [ %.2, %checked34 ], [ %101, %quick31 ]
+  %.039 = phi i64 [ %.140, %checked34 ], [ %value15, %quick31 ]
+  %.038 = phi i64 [ %.1, %checked34 ], [ %bin16, %quick31 ]
   %.035 = phi ptr [ %place, %checked34 ], [ %place20, %quick31 ]
   %.0 = phi ptr [ %14, %checked34 ], [ %112, %quick31 ]
-  %15 = call ptr @farside.scatter(ptr %.0, ptr %.035, i64 8)
-  store i64 %.038, ptr %15, align 1
-  %next = add i64 %.042, 1
+  %15 = call ptr @farside.deal(ptr %.0, ptr %.035, i64 8, i64 %.038)
+  store i64 %.039, ptr %15, align 1
+  %next = add i64 %.044, 1
   %more = icmp ult i64 %next, %n
   br i1 %more, label %head, label %exit
 exit:
@@ -107,7 +109,7 @@ stretch12:
   %24 = call i64 @farside.steps_inside(ptr %17, ptr %22, i64 0)
   %25 = xor i1 %3, true
   %26 = select i1 %25, i64 -1, i64 %24
-  %27 = freeze ptr %.145
+  %27 = freeze ptr %.147
   %28 = load ptr, ptr %frame, align 8
   %29 = getelementptr i8, ptr %28, i64 128
   %30 = mul i64 %i, 8
@@ -202,35 +204,35 @@ stretch12:
 quick27:
   %done = phi i64 [ %115, %quick25 ], [ 0, %stretch12 ]
   %101 = phi i64 [ %next21, %quick25 ], [ %i, %stretch12 ]
-  %base13 = load ptr, ptr %input, align 8
+  %base13 = load ptr, ptr %input, align 8, !noalias !1
   %at14 = getelementptr i64, ptr %base13, i64 %101
-  %102 = load ptr, ptr %frame, align 8
+  %102 = load ptr, ptr %frame, align 8, !noalias !1
   %103 = getelementptr i8, ptr %102, i64 128
   %104 = freeze ptr %base13
   %105 = icmp eq ptr %104, %27
-  br i1 %105, label %quick29, label %checked33, !prof !1
+  br i1 %105, label %quick29, label %checked33, !prof !4
 quick29:
   %106 = mul i64 8, %done
   %107 = getelementptr i8, ptr %39, i64 %106
-  %value15 = load i64, ptr %107, align 1
+  %value15 = load i64, ptr %107, align 1, !noalias !1
   %bin16 = and i64 %value15, 255
   %counter17 = getelementptr i64, ptr %ends, i64 %bin16
-  %108 = load ptr, ptr %frame, align 8
+  %108 = load ptr, ptr %frame, align 8, !noalias !1
   %109 = getelementptr i8, ptr %108, i64 256
   %110 = call i1 @farside.in_view(ptr %1, ptr %counter17)
-  br i1 %110, label %quick31, label %checked34, !prof !1
+  br i1 %110, label %quick31, label %checked34, !prof !4
 quick31:
-  %end18 = load i64, ptr %counter17, align 8
+  %end18 = load i64, ptr %counter17, align 8, !noalias !1
   %longer19 = add i64 %end18, 1
-  store i64 %longer19, ptr %counter17, align 8
+  store i64 %longer19, ptr %counter17, align 8, !noalias !1
   %place20 = getelementptr i64, ptr %out, i64 %end18
-  %111 = load ptr, ptr %frame, align 8
+  %111 = load ptr, ptr %frame, align 8, !noalias !1
   %112 = getelementptr i8, ptr %111, i64 384
-  %113 = call i1 @farside.may_log(ptr %0, ptr %place20, i64 8)
-  br i1 %113, label %quick25, label %loop, !prof !1
+  %113 = call i1 @farside.is_next_of(ptr %0, ptr %place20, i64 8, i64 %bin16)
+  br i1 %113, label %quick25, label %loop, !prof !4
 quick25:
-  %114 = call ptr @farside.log(ptr %0, ptr %place20, i64 8)
-  store i64 %value15, ptr %114, align 1
+  %114 = call ptr @farside.append_next_of(ptr %0, ptr %place20, i64 8, i64 %bin16), !alias.scope !1
+  store i64 %value15, ptr %114, align 1, !alias.scope !1
   %next21 = add i64 %101, 1
   %more22 = icmp ult i64 %next21, %n
   %115 = add i64 %done, 1

@@ -1,6 +1,7 @@
 //! A thread's private load and store buffers, one file for each way of filling and draining them.
 
 mod by_slab;
+mod changes;
 mod cursor;
 mod forecast;
 mod gather;

@@ -1,16 +1,17 @@
 //! The rows that a stream reads, and how one line of them lies in its slot.
 //!
-//! A slot holds each column in turn, then a mark for each row of each written column, then room to pack those marks.
+//! A slot holds each column in turn, then a mark for each row of each written column, then room to pack those marks,
+//! and perhaps the written columns once more, as they were fetched.
 //! A stream of whole lines is the special case of one-byte rows.
 
 use std::ops::Range;
 
-use farside_abi::{LINE_BYTES, View};
+use farside_abi::{LINE_BYTES, UPDATE, View};
 use farside_cache::{Class, Op};
 use farside_wire::{Field, Fields};
 
 use super::transfer::{Settled, Transfer, settled, straddles};
-use super::{copy, marks, narrow, span, zero};
+use super::{changes, copy, marks, narrow, span, zero};
 use crate::port::Port;
 
 #[derive(Clone, Copy)]
@@ -21,6 +22,8 @@ struct Column {
     before: usize,
     /// Which of the written columns it is.
     written: Option<usize>,
+    /// The bytes of a row that earlier written columns take.
+    written_before: usize,
 }
 
 /// What a stream takes from each row.
@@ -33,6 +36,8 @@ pub(super) struct Shape {
     pub row_bytes: usize,
     columns: Vec<Column>,
     written_columns: usize,
+    /// The written bytes of a row, if only changes are sent; else zero.
+    original_bytes: usize,
     /// `None` for whole lines.
     fields: Option<Fields>,
 }
@@ -50,8 +55,17 @@ pub(super) struct Rows {
 
 impl Shape {
     pub fn bytes() -> Self {
-        let columns = vec![Column { offset: 0, width: 1, before: 0, written: None }];
-        Self { stride: 1, backwards: false, reach: 1, row_bytes: 1, columns, written_columns: 0, fields: None }
+        let columns = vec![Column { offset: 0, width: 1, before: 0, written: None, written_before: 0 }];
+        Self {
+            stride: 1,
+            backwards: false,
+            reach: 1,
+            row_bytes: 1,
+            columns,
+            written_columns: 0,
+            original_bytes: 0,
+            fields: None,
+        }
     }
 
     /// `None` if the ports break the rules of a fields section.
@@ -61,7 +75,7 @@ impl Shape {
         selected.sort_unstable();
         selected.dedup();
         let (mut columns, mut fields) = (Vec::new(), Vec::new());
-        let (mut reach, mut row_bytes, mut written_columns) = (0, 0, 0);
+        let (mut reach, mut row_bytes, mut written_columns, mut written_bytes) = (0, 0, 0, 0);
         for (offset, width) in selected {
             fields.push(Field { offset: offset.try_into().ok()?, width: width.try_into().ok()? });
             let is_written = ports.iter().any(|port| port.stores() && port.access.column_offset == offset);
@@ -69,13 +83,26 @@ impl Shape {
             if offset < reach {
                 return None;
             }
-            columns.push(Column { offset, width, before: row_bytes, written: is_written.then_some(written_columns) });
+            let written = is_written.then_some(written_columns);
+            columns.push(Column { offset, width, before: row_bytes, written, written_before: written_bytes });
+            written_bytes += if is_written { width } else { 0 };
             (reach, row_bytes) = (offset + width, row_bytes + width);
             written_columns += usize::from(is_written);
         }
         let (backwards, stride) = (stride < 0, stride.unsigned_abs() as usize);
         let fields = Some(Fields::new(&fields)?);
-        (reach <= stride).then_some(Self { stride, backwards, reach, row_bytes, columns, written_columns, fields })
+        let only_updates = ports.iter().all(|port| matches!(port.access.stores, 0 | UPDATE));
+        let original_bytes = if only_updates { written_bytes } else { 0 };
+        (reach <= stride).then_some(Self {
+            stride,
+            backwards,
+            reach,
+            row_bytes,
+            columns,
+            written_columns,
+            original_bytes,
+            fields,
+        })
     }
 
     pub fn is_whole(&self) -> bool {
@@ -88,7 +115,7 @@ impl Shape {
 
     /// The bytes of a slot that one row needs.
     pub fn slot_bytes_per_row(&self) -> usize {
-        self.row_bytes + 2 * self.written_columns
+        self.row_bytes + 2 * self.written_columns + self.original_bytes
     }
 
     /// The address of the row that an access falls in.
@@ -121,6 +148,10 @@ impl Shape {
 
     fn marks(&self, rows: &Rows, written: usize) -> usize {
         rows.slot + rows.count * (self.row_bytes + 2 * written)
+    }
+
+    fn originals(&self, rows: &Rows, column: &Column) -> usize {
+        self.marks(rows, self.written_columns) + rows.count * column.written_before
     }
 
     /// How a port sees the rows, and where it marks them.
@@ -171,23 +202,61 @@ impl Shape {
         false
     }
 
-    /// Starts to write the marked cells home. False if there are none.
+    /// Keeps the originals of the written columns, if only changes are sent.
     ///
     /// # Safety
     ///
-    /// The slot must have been filled, and be left alone until `transfer` is done.
-    pub unsafe fn drain(&self, rows: &Rows, transfer: &mut Transfer) -> bool {
-        let mut wrote = false;
+    /// The slot must have been filled, and not yet be written.
+    pub unsafe fn keep_originals(&self, rows: &Rows) {
+        for column in
+            self.columns.iter().filter(|column| column.written.is_some() && self.original_bytes > 0 && !rows.mapped)
+        {
+            // SAFETY: the caller's; and the slot has room for them.
+            unsafe { copy(self.data(rows, column), self.originals(rows, column), rows.count * column.width) };
+        }
+    }
+
+    /// Unmarks the cells of a column that have not changed. If few are left it starts to write those, and returns true.
+    ///
+    /// # Safety
+    ///
+    /// As for `drain`.
+    unsafe fn drain_changes(&self, rows: &Rows, column: &Column, set: &mut [u8], transfer: &mut Transfer) -> bool {
+        let (width, originals, bytes) = (column.width, self.originals(rows, column), rows.count * column.width);
+        // SAFETY: the caller's. The lists take the place of the originals, once those have been compared.
+        unsafe {
+            let cells = &*span(self.data(rows, column), bytes);
+            let count = changes::unmark_unchanged(width, cells, &*span(originals, bytes), set);
+            let offsets = originals.next_multiple_of(size_of::<u32>());
+            let packed = offsets + (count + 1) * size_of::<u32>();
+            let op = |first| {
+                let lists = (&mut *span(offsets, count + 1), &mut *span(packed, (count + 1) * width));
+                changes::list(width, cells, set, (first, self.stride), lists);
+                let (offsets, from) = (span(offsets, count), span(packed, count * width));
+                Op::Scatter { width: narrow(width), offsets, from, mask: None }
+            };
+            let list_bytes = packed + (count + 1) * width - originals;
+            count > 0 && list_bytes <= bytes && transfer.drain_to_lenders(rows.first + column.offset, list_bytes, op)
+        }
+    }
+
+    /// Starts to write the marked cells home.
+    ///
+    /// # Safety
+    ///
+    /// The slot must have been filled, its originals kept, and it must be left alone until `transfer` is done.
+    pub unsafe fn drain(&self, rows: &Rows, transfer: &mut Transfer) {
         for column in self.columns.iter().filter(|_| !rows.mapped) {
             let Some(marks_at) = column.written.map(|written| self.marks(rows, written)) else { continue };
             let (address, data, width) = (rows.first + column.offset, self.data(rows, column), column.width);
             // SAFETY: the caller's. The marks and their packed form lie side by side in the slot.
             let (set, bits) =
-                unsafe { (&*span::<u8>(marks_at, rows.count), &mut *span(marks_at + rows.count, rows.count)) };
-            if !marks::any(set) {
+                unsafe { (&mut *span::<u8>(marks_at, rows.count), &mut *span(marks_at + rows.count, rows.count)) };
+            // SAFETY: the caller's.
+            if self.original_bytes > 0 && unsafe { self.drain_changes(rows, column, set, transfer) } || !marks::any(set)
+            {
                 continue;
             }
-            wrote = true;
             marks::pack(set, bits);
             let mask = (!marks::all(set)).then_some(&raw const bits[..rows.count.div_ceil(8)]);
             let (bytes, stride, count) = (rows.count * width, narrow(self.stride), narrow(rows.count));
@@ -204,6 +273,5 @@ impl Shape {
                 }
             }
         }
-        wrote
     }
 }

@@ -19,7 +19,7 @@ use crate::tally::Tally;
 const SLOTS: usize = 8;
 /// Written lines keep their slots until they are acknowledged.
 const DRAINING_SLOTS: usize = 8;
-const LARGEST_SLOT_BYTES: usize = 256 << 10;
+const LARGEST_LINE_BYTES: usize = 256 << 10;
 const SMALLEST_LINE_BYTES: usize = 16 << 10;
 /// A stream starts a little before its first byte, for loops that look at their neighbours.
 const START_BYTES: usize = 4096;
@@ -66,8 +66,9 @@ pub(super) struct Stream {
 impl Stream {
     pub fn new(job: &'static Job, shape: Shape, ports: &[Port], tally: &'static Tally) -> Option<Self> {
         let slots = SLOTS + if shape.writes() { DRAINING_SLOTS } else { 0 };
-        let slot_bytes = (job.thread_share_bytes() / 16 / slots).clamp(SMALLEST_LINE_BYTES, LARGEST_SLOT_BYTES) & !63;
-        let most_rows = slot_bytes / shape.slot_bytes_per_row();
+        let line_bytes = (job.thread_share_bytes() / 16 / slots).clamp(SMALLEST_LINE_BYTES, LARGEST_LINE_BYTES) & !63;
+        let most_rows = (line_bytes / shape.row_bytes).min(LINE_BYTES.div_ceil(shape.stride));
+        let slot_bytes = (most_rows * shape.slot_bytes_per_row()).next_multiple_of(64);
         let fewest_rows = (SMALLEST_LINE_BYTES / shape.row_bytes).min(most_rows);
         if fewest_rows == 0 {
             return None;
@@ -239,7 +240,10 @@ impl Stream {
     fn open(&mut self, place: usize, port: Port, side: Side, address: usize) -> usize {
         let line = &mut self.lines[place];
         line.transfer.wait();
-        line.used |= side == Side::Loop;
+        if side == Side::Loop && !std::mem::replace(&mut line.used, true) {
+            // SAFETY: it has arrived, and the loop has had no view of it.
+            unsafe { self.shape.keep_originals(&line.rows) };
+        }
         let (view, marks) = self.shape.view(&line.rows, port);
         port.set_view(side, view);
         if self.shape.is_whole() {

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Barrier;
 
 use compiled::{Loop, Step};
-use farside_abi::{Access, Kind, LINE_BYTES, NO_SCOUT, Section};
+use farside_abi::{Access, Kind, LINE_BYTES, NO_SCOUT, Section, UPDATE};
 use farside_cache::{Cache, ObjectSpec};
 use farside_store::testing::LocalCluster;
 use fastrand::Rng;
@@ -58,7 +58,8 @@ fn random_loop(rng: &mut Rng) -> Loop {
         let (kind, writes, width) = (rng.choice(kinds).unwrap(), rng.bool(), rng.choice([1, 4, 8, 12, 16]).unwrap());
         let aligned = writes || rng.bool();
         let mut add = |stores: bool, offset| {
-            let (stores, column_offset, column_width) = (stores.into(), offset, width);
+            let stores = if stores && kind == Kind::Fields && section % 2 == 0 { UPDATE } else { stores.into() };
+            let (column_offset, column_width) = (offset, width);
             accesses.push(Access { section, stores, width, offset, column_offset, column_width, forecaster: NO_SCOUT });
         };
         match kind {
@@ -143,7 +144,10 @@ unsafe fn run(nest: &mut Loop, steps: &[Step], memory: &Memory, rng: &mut Rng) {
         if stores == 0 {
             assert_eq!(bytes, mirror, "step {at} at {address:#x} of {:?}", nest.sections[section as usize]);
         } else {
-            rng.fill(mirror);
+            // In some runs of steps, most updates change nothing.
+            if stores != UPDATE || (at / 5000) % 2 == 0 || at % 7 == 0 {
+                rng.fill(mirror);
+            }
             bytes.copy_from_slice(mirror);
         }
         if opaque {
