@@ -14,6 +14,8 @@ use crate::address::LineId;
 const GRACE_NS: u64 = 500_000;
 /// A prefetched line that is still unused after this long was abandoned.
 const ABANDONED_NS: u64 = 500_000_000;
+/// A tile keeps its lines between its loop's batches, and so also after the last. A hold this old yields to a resident.
+const LAPSED_NS: u64 = 100_000_000;
 /// The newest ordinary lines are spared for this long at the cost of all others: faults must have some room,
 /// however greedy the hints are.
 const FLOOR_NS: u64 = 50_000_000;
@@ -119,6 +121,7 @@ impl Queues {
             return cheap;
         }
         (oldest(Rank::Ahead, GRACE_NS))
+            .or_else(|| oldest(Rank::Held, LAPSED_NS))
             .or_else(|| oldest(Rank::Kept, GRACE_NS))
             .or_else(|| ordinary(GRACE_NS))
             .or_else(|| oldest(Rank::Held, GRACE_NS))
@@ -165,6 +168,12 @@ mod tests {
         assert_eq!(victim(&[Rank::Held, Rank::Writing], Need::Demand, SOON_NS), None);
         assert_eq!(victim(&[Rank::Held], Need::Demand, SOON_NS), Some(Rank::Held));
         assert_eq!(victim(&[Rank::Held], Need::Demand, GRACE_NS - 1), None);
+    }
+
+    #[test]
+    fn an_old_hold_yields_to_a_resident() {
+        assert_eq!(victim(&[Rank::Kept, Rank::Held], Need::Demand, LAPSED_NS), Some(Rank::Held));
+        assert_eq!(victim(&[Rank::Kept, Rank::Held], Need::Prefetch, LAPSED_NS), None);
     }
 
     #[test]

@@ -8,24 +8,31 @@ use crate::analysis::{address::Linear, induction, loops::Loop, loops::Loops};
 use crate::ir::Value;
 
 /// The most instructions between an address and its key.
-const DEPTH_LIMIT: u32 = 8;
+const DEPTH_LIMIT: u32 = 12;
 
 /// The index of a counter that the loop moves on, if nothing else that changes decides where `append` goes.
 pub fn key(loops: &Loops, append: &Access) -> Option<Value> {
-    let around = loops.around(append.instruction.block()?).next()?;
+    let block = append.instruction.block()?;
+    let around = loops.around(block).next()?;
     let stores: Vec<_> = around.instructions().into_iter().filter(|one| one.is_store()).collect();
     let is_counter = |load: &Value| {
         load.is_load() && stores.iter().any(|store| induction::are_alike(store.operand(1), load.operand(0)))
     };
     let mut sources = Vec::new();
     list_sources(around, append.address(), DEPTH_LIMIT, &mut sources);
+    let is_known = |key: &Value| key.block().is_some_and(|at| loops.cfg.dominates(at, block));
     let indices = sources.into_iter().filter(is_counter).filter_map(|counter| only_index(around, counter.operand(0)));
-    indices.into_iter().find(|&key| follows_from(around, append.address(), key, DEPTH_LIMIT))
+    indices.filter(is_known).find(|&key| follows_from(around, append.address(), key, DEPTH_LIMIT))
 }
 
-/// Lists the expressions of the loop that `value` is computed from. Each of them dominates it.
+/// Whether a value follows from its operands, and so from nothing that an earlier iteration has left.
+fn is_derived(around: &Loop, value: Value) -> bool {
+    induction::is_expression(value) || value.is_phi() && value.block() != Some(around.header)
+}
+
+/// Lists the values of this iteration that `value` is computed from.
 fn list_sources(around: &Loop, value: Value, depth: u32, sources: &mut Vec<Value>) {
-    if depth > 0 && around.defines(value) && induction::is_expression(value) && !sources.contains(&value) {
+    if depth > 0 && around.defines(value) && is_derived(around, value) && !sources.contains(&value) {
         sources.push(value);
         value.operands().into_iter().for_each(|operand| list_sources(around, operand, depth - 1, sources));
     }
@@ -42,6 +49,6 @@ fn follows_from(around: &Loop, value: Value, key: Value, depth: u32) -> bool {
     value == key
         || induction::is_invariant(around, value)
         || depth > 0
-            && induction::is_expression(value)
+            && is_derived(around, value)
             && value.operands().into_iter().all(|operand| follows_from(around, operand, key, depth - 1))
 }
