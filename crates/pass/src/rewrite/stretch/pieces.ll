@@ -109,11 +109,9 @@ measure:
   %last = sub i64 %end, 1
   %shift = call i64 @farside.get(ptr %w, i64 48)
   %line = shl i64 1, %shift
-  %ones = sub i64 %line, 1
-  ; Or the optimiser turns the test into one that is twice as long.
-  %low_bits = freeze i64 %ones
-  %within = and i64 %last, %low_bits
-  %stays = icmp uge i64 %within, %width
+  %before = sub i64 %a, 1
+  %changed = xor i64 %before, %last
+  %stays = icmp ult i64 %changed, %line
   ret i1 %stays
 refuse:
   ret i1 false
