@@ -6,6 +6,7 @@ mod cursor;
 mod forecast;
 mod gather;
 mod indexed;
+mod lead_time;
 mod lines;
 mod loan;
 mod log;

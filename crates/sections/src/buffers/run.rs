@@ -42,6 +42,11 @@ impl Run {
         .clamp(self.fewest_rows, self.most_rows)
     }
 
+    /// The same for a line that is fetched ahead, by a loop that needs a lead of `lead_rows`.
+    pub fn next_rows_of(&self, lead_rows: usize) -> usize {
+        self.next_rows().min(lead_rows.max(self.fewest_rows))
+    }
+
     pub fn planned(&mut self, rows: usize) {
         self.planned_rows += rows;
     }
@@ -50,10 +55,11 @@ impl Run {
         self.reached_rows += rows;
     }
 
-    /// Whether another line should be fetched ahead.
-    pub fn wants_more(&self) -> bool {
+    /// Whether another line should be fetched ahead, for such a loop.
+    pub fn wants_more(&self, lead_rows: usize) -> bool {
         let surprise_rows = self.reached_rows.saturating_sub(self.expected_rows);
         self.planned_rows < self.expected_rows.max(self.reached_rows + 2 * surprise_rows)
+            && self.planned_rows - self.reached_rows <= lead_rows
     }
 }
 
@@ -66,7 +72,7 @@ mod tests {
         run.restart();
         let mut lines = std::collections::VecDeque::new();
         while run.reached_rows < rows {
-            while lines.is_empty() || (run.wants_more() && lines.len() < 6) {
+            while lines.is_empty() || (run.wants_more(usize::MAX) && lines.len() < 6) {
                 lines.push_back(run.next_rows());
                 run.planned(run.next_rows());
             }

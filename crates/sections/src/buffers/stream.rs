@@ -2,10 +2,12 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Instant;
 
 use farside_abi::{LINE_BYTES, MAX_WIDTH};
 use farside_cache::{Class, Hold, Home, SignalMask};
 
+use super::lead_time::LeadTime;
 use super::loan::Loan;
 use super::rows::{Rows, Shape};
 use super::run::Run;
@@ -43,6 +45,7 @@ pub(super) struct Stream {
     ports: Vec<Port>,
     shape: Shape,
     run: Run,
+    lead_time: LeadTime,
     /// In the order in which the loop will reach them. Those that it has reached come first.
     lines: VecDeque<Line>,
     reached_lines: usize,
@@ -80,6 +83,7 @@ impl Stream {
             tally,
             ports: ports.to_vec(),
             run: Run::new(fewest_rows, most_rows),
+            lead_time: LeadTime::new(Instant::now()),
             lines: VecDeque::new(),
             reached_lines: 0,
             leaving: VecDeque::new(),
@@ -107,6 +111,9 @@ impl Stream {
             return Some(place);
         }
         let _signals = SignalMask::block();
+        if let Some(left) = self.lines.range(..self.reached_lines).next_back() {
+            self.lead_time.passed(left.rows.count, Instant::now());
+        }
         let still_there = |line: &Line| !line.rows.mapped || self.job.cache.home(line.rows.first) == Home::Mapped;
         let place = match found.filter(|&place| still_there(&self.lines[place])) {
             Some(place) => place,
@@ -129,7 +136,8 @@ impl Stream {
         // Two lines at a time, since a send costs as much as 40 KiB.
         self.reclaim_slots();
         if self.job.config.prefetch && (self.free_slots.len() >= 2 || self.lines.len() <= 3) {
-            while self.run.wants_more() && !self.free_slots.is_empty() && self.extend(Class::Prefetch, None) {}
+            let lead_rows = self.lead_time.rows();
+            while self.run.wants_more(lead_rows) && !self.free_slots.is_empty() && self.extend(Class::Prefetch, None) {}
         }
         self.job.cache.lane().flush();
         Some(place)
@@ -186,6 +194,16 @@ impl Stream {
         self.extend(Class::Demand, Some(row)).then_some(0)
     }
 
+    /// Leaves a border where a run has ended, if it had looked further. No other run begins at the end of a sweep.
+    fn mark_end(&self) {
+        let mut ahead = self.lines.range(self.reached_lines..).map(|line| line.rows.first);
+        if let Some(end) = ahead.next().filter(|_| !self.backwards && ahead.len() > 0)
+            && self.tally.borders.first_from(end).is_none_or(|border| border > self.frontier)
+        {
+            self.tally.borders.add(end);
+        }
+    }
+
     /// How many rows lie between the frontier and the next border after the row that the loop `needs`.
     fn rows_to_border(&self, needs: Option<usize>) -> usize {
         let from = needs.map_or(self.frontier, |row| row + 1).max(self.own_border + 1);
@@ -195,7 +213,9 @@ impl Stream {
 
     /// Requests the line at the frontier. False at a border or the object's end, or if every slot holds a line.
     fn extend(&mut self, class: Class, needs: Option<usize>) -> bool {
-        let most = self.run.next_rows().min(self.rows_to_border(needs));
+        let rows =
+            if class == Class::Prefetch { self.run.next_rows_of(self.lead_time.rows()) } else { self.run.next_rows() };
+        let most = rows.min(self.rows_to_border(needs));
         let Some((first, count)) =
             (most > 0).then(|| self.shape.cut(self.frontier, most, self.backwards, &self.object)).flatten()
         else {
@@ -239,7 +259,7 @@ impl Stream {
     /// Points a view at a line, and returns the place of `address` in it.
     fn open(&mut self, place: usize, port: Port, side: Side, address: usize) -> usize {
         let line = &mut self.lines[place];
-        line.transfer.wait();
+        self.lead_time.waited(line.transfer.wait_timed());
         if side == Side::Loop && !std::mem::replace(&mut line.used, true) {
             // SAFETY: it has arrived, and the loop has had no view of it.
             unsafe { self.shape.keep_originals(&line.rows) };
@@ -310,6 +330,7 @@ impl Buffers for Stream {
     }
 
     fn clear(&mut self) {
+        self.mark_end();
         while !self.lines.is_empty() {
             self.retire_first();
         }

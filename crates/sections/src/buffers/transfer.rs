@@ -1,7 +1,7 @@
 //! Bytes on their way between a buffer and their home.
 
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use farside_abi::LINE_BYTES;
 use farside_cache::{Cache, Class, Home, Op, Slab, Ticket};
@@ -162,12 +162,20 @@ impl Transfer {
     }
 
     pub fn wait(&mut self) {
+        self.wait_timed();
+    }
+
+    /// Waits, and says how long that took.
+    pub fn wait_timed(&mut self) -> Duration {
+        let mut took = Duration::ZERO;
         if !self.is_done() {
             let began = Instant::now();
             self.tickets.iter().for_each(|ticket| ticket.wait());
-            self.tally.stalled(began.elapsed());
+            took = began.elapsed();
+            self.tally.stalled(took);
         }
         self.tickets.clear();
+        took
     }
 }
 
