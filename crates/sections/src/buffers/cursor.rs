@@ -35,6 +35,9 @@ const MOST_SENT_BYTES: usize = 5 << 20;
 /// A release costs a round trip. With less than this between them, a tile is quicker.
 const SHORT_STAY_BYTES: usize = 256 << 10;
 const MOST_SHORT_STAYS: u32 = 8;
+/// Where tiles would crowd each other out, they are quicker only if the stays go on being short. Threads that steal the
+/// last of each other's work make dozens of such.
+const MOST_CROWDED_STAYS: u32 = 256;
 const FEW_CURSORS: usize = 4;
 
 struct Line {
@@ -316,6 +319,7 @@ impl Buffers for Cursors {
     }
 
     fn prefers_tile(&self) -> bool {
-        self.short_stays.max(self.ragged_lines) >= MOST_SHORT_STAYS
+        self.ragged_lines >= MOST_SHORT_STAYS
+            || self.short_stays >= if self.job.has_room_for_tiles() { MOST_SHORT_STAYS } else { MOST_CROWDED_STAYS }
     }
 }
