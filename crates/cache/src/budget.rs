@@ -221,7 +221,15 @@ impl Budget {
         let sum = |ranks: &[Rank]| ranks.iter().map(|&rank| ledger.queues.bytes(rank)).sum();
         Usage {
             resident_bytes: sum(&[Rank::Kept]),
-            mapped_bytes: sum(&[Rank::Ordinary, Rank::Held, Rank::Ahead, Rank::Fetching, Rank::Writing, Rank::Spare]),
+            mapped_bytes: sum(&[
+                Rank::Ordinary,
+                Rank::Held,
+                Rank::Ahead,
+                Rank::Booked,
+                Rank::Fetching,
+                Rank::Writing,
+                Rank::Spare,
+            ]),
             fallback_bytes: sum(&[Rank::Split]),
             buffer_bytes: ledger.borrowed_bytes,
             other_bytes,

@@ -14,6 +14,7 @@ use farside_store::{Class, Op};
 use crate::Cache;
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, page_range};
 use crate::mapping::{Ahead, Cause, Waiter};
+use crate::object::Object;
 use crate::patience::Patience;
 use crate::protocol::{Backing, Event, Intent, State};
 use crate::queue::Need;
@@ -201,7 +202,7 @@ impl Handler {
             || cache.fits_locally()
             || access.stream(0).is_some()
             || is_first_look
-                && !cache.objects.get(line.place().object).is_gathered()
+                && (line.is_contested || !cache.objects.get(line.place().object).is_gathered())
                 && line.heat.is_hot_after(cache.page_faults.fetch_add(1, Relaxed), frames)
     }
 
@@ -243,15 +244,17 @@ impl Handler {
     fn read_ahead(&self, access: &Access, direction: Direction) {
         let cache = self.cache;
         let object = cache.object_at(access.line.start());
+        // A tile does its own reading ahead; and a gather's faults fall near the edge of a line by chance.
+        let is_held = cache.line_at(access.line.start()).is_some_and(|line| line.holds > 0);
+        if !cache.config.prefetch || is_held || object.is_some_and(Object::is_gathered) && access.stream(0).is_none() {
+            return;
+        }
         let walk = |sign: isize| {
             let lines = (1..).map_while(move |steps| access.line.step(sign * steps * direction as isize));
             lines.take_while(move |line| cache.object_at(line.start()) == object)
         };
         let share = (cache.budget.capacity_bytes() / LINE_BYTES / (8 * cache.cores.min(16))).clamp(1, MAX_WINDOW_LINES);
         let window = walk(-1).take(share).take_while(|line| cache.home(line.start()) == Home::Mapped).count().max(1);
-        if !cache.config.prefetch {
-            return;
-        }
         let requested = walk(1)
             .take(2 * window - 1)
             .take_while(|&line| cache.fetch_ahead(line, access.intent, Cause::Fault) != Ahead::Declined)

@@ -1,9 +1,12 @@
 //! What compiled loops tell the cache about whole lines. None of it can change what a program reads.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use farside_abi::LINE_BYTES;
 
 use crate::Cache;
 use crate::address::LineId;
+use crate::lane::Lane;
 use crate::mapping::{Ahead, Cause};
 use crate::object::Object;
 use crate::patience::Patience;
@@ -23,6 +26,21 @@ impl Drop for Hold {
         if let Some(id) = self.0 {
             let mut line = Cache::get().line(id);
             line.holds -= 1;
+            line.requeue(None);
+        }
+    }
+}
+
+/// A loop is on its way to a line while this lives. If the line is prefetched, it waits for the loop however long that takes.
+#[must_use]
+pub struct Booking(Option<(LineId, &'static Lane)>);
+
+impl Drop for Booking {
+    fn drop(&mut self) {
+        if let Some((id, lane)) = self.0 {
+            lane.bookings.fetch_sub(1, Relaxed);
+            let mut line = Cache::get().line(id);
+            line.bookings -= 1;
             line.requeue(None);
         }
     }
@@ -60,6 +78,22 @@ impl Cache {
         drop(stall);
         self.clean_ahead();
         fetches
+    }
+
+    /// Says that the caller will come to a line. Book it first, then `prefetch`.
+    pub fn book(&self, line: usize) -> Booking {
+        let (lane, line) = (self.lane(), self.config.hints.then(|| self.line_at(line)).flatten());
+        Booking(line.map(|mut line| {
+            lane.bookings.fetch_add(1, Relaxed);
+            line.bookings += 1;
+            line.requeue(None);
+            (line.id, lane)
+        }))
+    }
+
+    /// The memory of the lines that are in use.
+    pub fn held_bytes(&self) -> usize {
+        self.budget.bytes_in(&[Rank::Held])
     }
 
     /// Marks a line as in use, mapped or not. Take the hold first, then `require`.

@@ -141,6 +141,8 @@ pub struct Lane {
     requests: AtomicUsize,
     writes: AtomicUsize,
     write_back_bytes: AtomicUsize,
+    /// How many lines its thread has booked.
+    pub(crate) bookings: AtomicUsize,
     /// Set by every poll, and cleared by the janitor to find lanes that nobody tends.
     was_polled: AtomicBool,
     next: OnceLock<&'static Lane>,
@@ -180,6 +182,8 @@ impl Lane {
                         pinned.push(line.id);
                         continue;
                     }
+                    line.is_contested |=
+                        line.waiters > 0 || matches!(line.state(), State::DirtyPages | State::WritingPages);
                     is_stale = line.state() == State::Absent && line.machine().backing == Backing::Stale;
                 }
                 pinned.iter().for_each(|&id| cache.line(id).must(Event::Unpin));
@@ -405,6 +409,7 @@ impl Cache {
             requests: AtomicUsize::new(0),
             writes: AtomicUsize::new(0),
             write_back_bytes: AtomicUsize::new(0),
+            bookings: AtomicUsize::new(0),
             was_polled: AtomicBool::new(false),
             next: OnceLock::new(),
         }

@@ -53,7 +53,7 @@ pub use address::{PAGE_BYTES, PageSet};
 pub use allocation::AllocError;
 pub use buffer::Buffer;
 pub use config::{Config, MIN_BUDGET_BYTES, StartError, check};
-pub use hints::Hold;
+pub use hints::{Booking, Hold};
 pub use lane::{Lane, LaneGuard, Ticket};
 pub use object::{Object, ObjectSpec};
 pub use protocol::Intent;

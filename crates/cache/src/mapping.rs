@@ -1,6 +1,7 @@
 //! Bringing a whole line in: the path that hints and faults share.
 
 use std::ptr;
+use std::sync::atomic::Ordering::Relaxed;
 
 use farside_abi::LINE_BYTES;
 use farside_store::{Class, Op};
@@ -14,6 +15,9 @@ use crate::protocol::{Backing, Event, Intent, State};
 use crate::queue::{Need, Rank};
 use crate::stats::Counter;
 use crate::transition::LineGuard;
+
+/// The line that a thread is waiting for, and the next.
+const FEW_BOOKINGS: usize = 2;
 
 /// Who asked for a fetch.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -134,11 +138,19 @@ impl Cache {
             return Ahead::Needless;
         }
         // A resident object's lines will stay anyway, so they may come all at once.
-        if !is_kept && self.budget.bytes_in(&[Rank::Ahead, Rank::Fetching]) >= self.budget.capacity_bytes() / 3 {
+        if !is_kept && !self.has_room_ahead() {
             return Ahead::Declined;
         }
         let Some(frame) = self.take_frame(Need::Prefetch) else { return Ahead::Declined };
         if self.fetch(id, frame, Class::Prefetch, intent, cause) { Ahead::Started } else { Ahead::Needless }
+    }
+
+    /// A third of the budget may be on its way. A thread that has a few lines of that gets more only while as many are left
+    /// for the others: their lines would become demands, which go before the prefetches of every job.
+    fn has_room_ahead(&self) -> bool {
+        let ahead_bytes = self.budget.bytes_in(&[Rank::Ahead, Rank::Booked, Rank::Fetching]);
+        let left_lines = (self.budget.capacity_bytes() / 3).saturating_sub(ahead_bytes).div_ceil(LINE_BYTES);
+        left_lines > 0 && self.lane().bookings.load(Relaxed) <= left_lines.max(FEW_BOOKINGS)
     }
 
     /// Requests a line into `frame`, unless it has gone another way since the caller looked.
@@ -151,7 +163,7 @@ impl Cache {
         }
         let (place, into) = (line.place(), ptr::slice_from_raw_parts_mut(frame.start() as *mut u8, LINE_BYTES));
         let op = Op::Read { offset: place.offset, into };
-        line.is_ahead = class == Class::Prefetch;
+        (line.is_ahead, line.is_contested) = (class == Class::Prefetch, false);
         // SAFETY: the frame belongs to the request until it completes.
         line.ticket = unsafe { lane.submit(place.slab, class, op, Purpose::Fetch(id, frame, intent)) };
         drop(line);

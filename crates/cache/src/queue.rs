@@ -12,7 +12,7 @@ use crate::address::LineId;
 
 /// A line that was just mapped stays this long, so that an instruction that needs several lines gets them all.
 const GRACE_NS: u64 = 500_000;
-/// A prefetched line that is still unused after this long was abandoned.
+/// A prefetched line that is still unused after this long was abandoned, unless it is booked.
 const ABANDONED_NS: u64 = 500_000_000;
 /// A tile keeps its lines between its loop's batches, and so also after the last. A hold this old yields to a resident.
 const LAPSED_NS: u64 = 100_000_000;
@@ -32,6 +32,8 @@ pub(crate) enum Rank {
     Split,
     /// Prefetched, and not used yet.
     Ahead,
+    /// The same, and a loop is still on its way there.
+    Booked,
     /// Part of a resident object.
     Kept,
     /// In use.
@@ -43,8 +45,17 @@ pub(crate) enum Rank {
 }
 
 impl Rank {
-    pub const ALL: [Self; 8] =
-        [Self::Spare, Self::Ordinary, Self::Split, Self::Ahead, Self::Kept, Self::Held, Self::Fetching, Self::Writing];
+    pub const ALL: [Self; 9] = [
+        Self::Spare,
+        Self::Ordinary,
+        Self::Split,
+        Self::Ahead,
+        Self::Booked,
+        Self::Kept,
+        Self::Held,
+        Self::Fetching,
+        Self::Writing,
+    ];
 }
 
 const RANKS: usize = Rank::ALL.len();
@@ -121,6 +132,7 @@ impl Queues {
             return cheap;
         }
         (oldest(Rank::Ahead, GRACE_NS))
+            .or_else(|| oldest(Rank::Booked, GRACE_NS))
             .or_else(|| oldest(Rank::Held, LAPSED_NS))
             .or_else(|| oldest(Rank::Kept, GRACE_NS))
             .or_else(|| ordinary(GRACE_NS))
@@ -160,6 +172,13 @@ mod tests {
         let ranks = [Rank::Held, Rank::Kept, Rank::Ahead, Rank::Fetching];
         assert_eq!(victim(&ranks, Need::Prefetch, SOON_NS), None);
         assert_eq!(victim(&ranks, Need::Prefetch, ABANDONED_NS), Some(Rank::Ahead));
+    }
+
+    #[test]
+    fn a_booked_line_is_never_taken_for_abandoned() {
+        assert_eq!(victim(&[Rank::Booked], Need::Prefetch, 100 * ABANDONED_NS), None);
+        assert_eq!(victim(&[Rank::Booked, Rank::Ordinary], Need::Demand, ABANDONED_NS), Some(Rank::Ordinary));
+        assert_eq!(victim(&[Rank::Booked, Rank::Held], Need::Demand, SOON_NS), Some(Rank::Booked));
     }
 
     #[test]

@@ -48,6 +48,7 @@ pub(crate) struct Record {
     /// Why one of them failed.
     pub failure: Option<Box<Unreachable>>,
     pub holds: u32,
+    pub bookings: u32,
     /// Threads that are waiting to map some of it. It takes no drain meanwhile, or they might wait for ever.
     pub waiters: u32,
     /// Those of them that want all of it.
@@ -58,6 +59,9 @@ pub(crate) struct Record {
     pub was_retired: bool,
     /// When it was last mapped whole, it was evicted although it was held: the tiles want more than there is.
     pub was_squeezed: bool,
+    /// Its faults have turned a drain away since it was last fetched whole. Those stores were made in place, by faults
+    /// that turn the next drain away, and so on for as long as the line stays in pages.
+    pub is_contested: bool,
     pub heat: Heat,
     pub recalls: Recalls,
     /// The pages that the program has protected.
@@ -247,6 +251,7 @@ impl LineGuard<'_> {
             State::Fetching => Rank::Fetching,
             State::WritingLine | State::WritingPages => Rank::Writing,
             State::Staged if self.waiters > 0 => Rank::Held,
+            State::Staged if self.is_ahead && self.bookings + self.holds > 0 => Rank::Booked,
             State::Staged if self.is_ahead => Rank::Ahead,
             State::Staged => Rank::Spare,
             State::CleanPages | State::DirtyPages => Rank::Split,

@@ -172,8 +172,13 @@ impl Section {
         }
     }
 
-    /// Prepares for an access in place. Returns the addresses that need no further call.
-    pub fn reach(&mut self, job: &Job, object: Object, bytes: Range<usize>) -> Range<usize> {
+    /// How many lines its tile may hold.
+    pub fn tile_lines(&self) -> usize {
+        self.tile.as_ref().map_or(0, Tile::width_lines)
+    }
+
+    /// Prepares for an access in place, as [`Tile::reach`] does.
+    pub fn reach(&mut self, job: &Job, object: Object, bytes: Range<usize>, nest_lines: usize) -> Range<usize> {
         // A tile's window may be narrower than its line, and a bid for each page would be dear.
         if !self.tile.as_ref().is_some_and(|tile| tile.is_watching(bytes.start)) && self.reside(job, object) {
             return object.range();
@@ -184,7 +189,7 @@ impl Section {
         let (spec, accesses, intent) = (self.spec, self.ports.len(), self.intent());
         let tile = self.tile.get_or_insert_with(|| Tile::new(spec, accesses, intent));
         let (retired, line) = (tile.last_retired(), bytes.start & !(LINE_BYTES - 1));
-        let range = tile.reach(job, &object.range(), bytes);
+        let range = tile.reach(job, &object.range(), bytes, nest_lines);
         if tile.last_retired() != retired {
             self.ports.iter().for_each(|port| port.close_views());
         }

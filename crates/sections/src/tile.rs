@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use farside_abi::{LINE_BYTES, Section};
-use farside_cache::{Cache, Hold, Intent, PAGE_BYTES};
+use farside_cache::{Booking, Cache, Hold, Intent, PAGE_BYTES};
 
 use crate::job::Job;
 use crate::prefetch::prefetch;
@@ -46,6 +46,8 @@ pub(crate) struct Tile {
     last: Option<(usize, isize)>,
     /// The furthest line that has been prefetched.
     frontier: usize,
+    /// Those that it still expects to reach.
+    booked: Vec<(usize, Booking)>,
     /// What [`worked`] said at the last new line.
     worked: Duration,
     account: &'static Account,
@@ -70,6 +72,7 @@ impl Tile {
             ghosts: VecDeque::new(),
             last: None,
             frontier: 0,
+            booked: Vec::new(),
             worked: worked(),
             account: Account::of(spec),
             uses: Uses::default(),
@@ -80,17 +83,24 @@ impl Tile {
         }
     }
 
-    /// Prepares for an access to `bytes` of `object`. Returns the addresses that need no further call.
-    pub fn reach(&mut self, job: &Job, object: &Range<usize>, bytes: Range<usize>) -> Range<usize> {
+    /// How many lines it may hold.
+    pub fn width_lines(&self) -> usize {
+        if self.has_given_up { 0 } else { self.width_lines }
+    }
+
+    /// Prepares for an access to `bytes` of `object`, in a nest whose tiles hold `nest_lines` together. Returns the addresses
+    /// that need no further call.
+    pub fn reach(&mut self, job: &Job, object: &Range<usize>, bytes: Range<usize>, nest_lines: usize) -> Range<usize> {
         self.has_given_up = !self.account.is_open(|| job.now());
         if self.has_given_up {
             self.held.clear();
+            self.booked.clear();
             return object.clone();
         }
         let first = bytes.start & !(LINE_BYTES - 1);
-        self.visit(job, object, first);
+        self.visit(job, object, first, nest_lines);
         if bytes.end > first + LINE_BYTES && first + LINE_BYTES < object.end {
-            self.visit(job, object, first + LINE_BYTES);
+            self.visit(job, object, first + LINE_BYTES, nest_lines);
         }
         if self.is_watching(first) {
             let end = bytes.end.min(first + 2 * LINE_BYTES).min(object.end.max(first + LINE_BYTES));
@@ -134,7 +144,7 @@ impl Tile {
         self.ghosts.back().copied()
     }
 
-    fn visit(&mut self, job: &Job, object: &Range<usize>, line: usize) {
+    fn visit(&mut self, job: &Job, object: &Range<usize>, line: usize, nest_lines: usize) {
         if let Some(place) = self.held.iter().position(|(held, _)| *held == line) {
             let hold = self.held.remove(place);
             self.held.extend(hold);
@@ -159,8 +169,12 @@ impl Tile {
         let sweeping = step.abs() == 1 || (steady && step.unsigned_abs() <= LONGEST_STEP_LINES);
         self.last = Some((line, step));
         self.fetch(cache, line);
-        if sweeping && job.config.prefetch {
+        // Tiles that take more than their thread's share leave no room for a line ahead, unless threads share their lines.
+        let is_crowded = nest_lines >= share_lines && cache.held_bytes() > cache.budget_bytes() / 4;
+        if sweeping && !is_crowded && job.config.prefetch {
             self.run_ahead(cache, object, line, step, share_lines);
+        } else {
+            self.booked.clear();
         }
         if cache.require(line, self.intent) {
             self.tally.fetched(LINE_BYTES);
@@ -192,7 +206,9 @@ impl Tile {
         let ahead = std::iter::successors(Some(line), |line| line.checked_add_signed(towards)).skip(1);
         let ahead: Vec<usize> = ahead.take(depth_lines).take_while(|line| object.contains(line)).collect();
         let done = ahead.iter().position(|&line| line == self.frontier).map_or(0, |place| place + 1);
+        self.booked.retain(|(line, _)| ahead[..done].contains(line));
         for &line in &ahead[done..] {
+            self.booked.push((line, cache.book(line)));
             self.fetch(cache, line);
             self.frontier = line;
         }

@@ -223,10 +223,11 @@ impl Frame {
         let (port, bytes) = (self.ports[index], address..address.saturating_add(bytes.max(1)));
         self.make_way(&bytes, port.stores(), None);
         let gap = self.claims.gap(address, port.stores());
+        let nest_lines = self.tile_lines();
         let section = &mut self.sections[port.access.section as usize];
         let hinted = match self.job.cache.object_at(address) {
             _ if section.spec.kind == Kind::Guard => gap.clone(),
-            Some(object) => section.reach(self.job, object, bytes),
+            Some(object) => section.reach(self.job, object, bytes, nest_lines),
             None => unallocated_around(address),
         };
         self.needs_renewal |= section.needs_renewal();
@@ -234,6 +235,11 @@ impl Frame {
         if range.contains(&address) {
             section.open(port, Side::Loop, &range, range.start, address);
         }
+    }
+
+    /// How many lines its tiles may hold together.
+    fn tile_lines(&self) -> usize {
+        self.sections.iter().map(Section::tile_lines).sum()
     }
 
     /// The range of the object around `address`, if `section` is to buffer it.

@@ -48,13 +48,13 @@ impl Frame {
 
     /// A scout may read what claims forbid the loop to: a stale value only makes a wrong prediction.
     fn peek_in_place(&mut self, index: usize, address: usize) -> usize {
-        let (job, port) = (self.job, self.ports[index]);
+        let (job, port, nest_lines) = (self.job, self.ports[index], self.tile_lines());
         let section = &mut self.sections[port.access.section as usize];
         let in_place = |range: std::ops::Range<usize>| (range.start, range);
         let (first_byte, range) = if let Some(object) = job.cache.object_at(address) {
             let is_sweep = section.spec.density == 0.0 && !port.stores() && section.spec.kind != Kind::Guard;
             let range = if is_sweep && self.claims.rivals(&(address..address + 1), false).next().is_none() {
-                section.reach(job, object, address..address + port.width())
+                section.reach(job, object, address..address + port.width(), nest_lines)
             } else {
                 if section.spec.kind != Kind::Guard {
                     section.reside(job, object);
