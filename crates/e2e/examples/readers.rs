@@ -3,16 +3,16 @@
 //! `readers NUMBER THREADS SLABS credits|balancing|nothing` switches off the defence named. Its first line of input is
 //! `farside status --json`, and each further line a [`Load`]. It answers each with a line of JSON.
 
+mod cluster;
+
 use std::io::stdin;
 use std::time::{Duration, Instant};
 
-use farside_store::{
-    Channel, Class, Config, JobId, Member, Op, Placement, Request, SLAB_UNIT_BYTES, Secret, Slab, Store, testing,
-};
-use farside_wire::{LenderId, random_bytes};
+use farside_store::{Channel, Class, Member, Op, Placement, Request, SLAB_UNIT_BYTES, Slab, Store, testing};
+use farside_wire::random_bytes;
 use fastrand::Rng;
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::json;
 use zerocopy::IntoBytes;
 
 const WORD_BYTES: u32 = 8;
@@ -138,31 +138,15 @@ fn read(
     tally
 }
 
-fn members(status: &str) -> Vec<Member> {
-    let member = |lender: &Value| {
-        Some(Member {
-            id: LenderId(u64::from_str_radix(lender["id"].as_str()?, 16).ok()?),
-            address: lender["address"].as_str()?.parse().ok()?,
-            host: lender["host"].as_str()?.to_owned(),
-            capacity_bytes: lender["capacity_bytes"].as_u64()?,
-            draining: false,
-        })
-    };
-    let status: Value = serde_json::from_str(status).unwrap();
-    status["lenders"].as_array().unwrap().iter().map(|lender| member(lender).unwrap()).collect()
-}
-
 fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [number, threads, slabs, without] = arguments.try_into().expect("NUMBER THREADS SLABS DEFENCE");
     let (number, threads, slabs): (u64, usize, usize) =
         (number.parse().unwrap(), threads.parse().unwrap(), slabs.parse().unwrap());
-    let secret = Secret::from_bytes(&std::fs::read(std::env::var_os("FARSIDE_SECRET_FILE").unwrap()).unwrap());
-    let (credits, balancing) = (without != "credits", without != "balancing");
-    let store = Store::new(Config { credits, balancing, ..Config::new(JobId(number), secret) }).unwrap();
+    let store = cluster::store(number, &without);
 
     let mut lines = stdin().lines().map(Result::unwrap);
-    let members = members(&lines.next().unwrap());
+    let members = cluster::members(&lines.next().unwrap());
     let reserve = |members: &[Member], count| {
         store.set_members(members.to_vec());
         store.reserve(&vec![SLAB_UNIT_BYTES; count], &mut Placement::new(count)).unwrap()

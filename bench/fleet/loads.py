@@ -1,4 +1,7 @@
-"""Jobs that only read, straight through the store (crates/store/examples/readers.rs), so that the load can be set freely."""
+"""Jobs whose load can be set freely, from crates/e2e/examples.
+
+`readers` read records straight through the store, and `sweepers` read whole lines through the cache, within a budget.
+"""
 
 import json
 import resource
@@ -8,17 +11,16 @@ from playground import TOOLS, output, start, status
 
 
 def build():
-    output("scripts/with-rust", "cargo", "build", "--release", "--target-dir", "target", "-p", "farside-store", "--example", "readers")
+    output("scripts/with-rust", "cargo", "build", "--release", "--target-dir", "target", "-p", "farside-e2e", "--examples")
     _, most_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_descriptors, most_descriptors))
 
 
-class Readers:
-    """Each job has a table of `slabs` slabs of 2 MiB, each on another pair of lenders."""
+class Jobs:
+    """Each has a table of so many `lines` of 2 MiB. Those of readers are each on another pair of lenders."""
 
-    def __init__(self, options, slabs, without):
-        program = TOOLS / "examples/readers"
-        self.jobs = [start(program, number + 1, options.threads, slabs, without) for number in range(options.jobs)]
+    def __init__(self, program, options, lines, without):
+        self.jobs = [start(TOOLS / "examples" / program, number + 1, options.threads, lines, without) for number in range(options.jobs)]
 
     def __enter__(self):
         self.tell([status()] * len(self.jobs))
