@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use farside_abi::{Kind, LINE_BYTES, NO_SCOUT};
+use farside_abi::{ARGUMENT, Kind, LINE_BYTES, NO_SCOUT};
 use farside_cache::{Cache, Intent, Object};
 use rustc_hash::FxHashMap;
 
@@ -81,6 +81,11 @@ impl Section {
     /// Whether its scout's loads wait for rounds of fetching.
     pub fn takes_rounds(&self) -> bool {
         matches!(self.spec.kind, Kind::Gather | Kind::Shared)
+    }
+
+    /// Whether its addresses are those that a loop hands to calls. They may lead from a resident to what is not one.
+    pub fn holds_arguments(&self) -> bool {
+        self.ports.first().is_some_and(|port| port.access.stores == ARGUMENT)
     }
 
     fn intent(&self) -> Intent {

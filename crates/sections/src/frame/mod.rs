@@ -260,7 +260,7 @@ impl Frame {
         let is_contested = |quarrel: &Quarrel| quarrel.start == range.start && quarrel.count >= MOST_QUARRELS;
         if !range.contains(&address)
             || self.quarrels.iter().any(is_contested)
-            || section.reside(self.job, object)
+            || !section.holds_arguments() && section.reside(self.job, object)
             || !section.prepare_buffers(self.job)
         {
             return None;
