@@ -381,6 +381,8 @@ pub struct Route {
     pub goes_on: u32,
     /// Non-zero if one iteration can leave several records, for its inner loops.
     pub branches: u32,
+    /// The scout of an outer loop whose gathers this one takes over while its own loop runs long, or [`NO_SCOUT`].
+    pub relieves: u32,
 }
 
 const _: () = assert!(size_of::<Window>() == SLOT_BYTES && size_of::<Scout>() == SLOT_BYTES);

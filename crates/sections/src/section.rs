@@ -30,6 +30,8 @@ pub(crate) struct Section {
     pub ports: Vec<Port>,
     pub writes: bool,
     forecaster: Option<usize>,
+    /// The scout that feeds it for the moment, in place of its own.
+    pub relief: Option<usize>,
     pub buffers: Option<Box<dyn Buffers>>,
     /// The object that it claimed last.
     pub claimed: Range<usize>,
@@ -52,6 +54,7 @@ impl Section {
             spec,
             writes: ports.iter().any(|port| port.stores()),
             forecaster: ports.iter().find_map(|port| port.forecaster()),
+            relief: None,
             ports,
             buffers: None,
             claimed: 0..0,
@@ -68,7 +71,7 @@ impl Section {
     }
 
     pub fn scout(&self) -> Option<usize> {
-        (self.spec.scout != NO_SCOUT).then_some(self.spec.scout as usize)
+        self.relief.or((self.spec.scout != NO_SCOUT).then_some(self.spec.scout as usize))
     }
 
     /// The buffers that a scout fills for it, if it has claimed an object.

@@ -345,6 +345,12 @@ define linkonce_odr hidden i1 @farside.look_due(ptr %s) alwaysinline nounwind {
   ret i1 %due
 }
 
+; Before a loop whose scout only relieves another: so many iterations need no call.
+define linkonce_odr hidden void @farside.grant(ptr %s, i64 %iterations) alwaysinline nounwind {
+  call void @farside.set(ptr %s, i64 0, i64 %iterations)
+  ret void
+}
+
 define linkonce_odr hidden void @farside.look_ahead(ptr %s, ptr %route, ptr %arguments) alwaysinline nounwind {
   call void @farside_look_ahead(ptr %s, ptr %route, ptr %arguments)
   ret void

@@ -3,6 +3,7 @@
 
 mod look_ahead;
 mod peek;
+mod relief;
 mod scouts;
 
 use std::ops::Range;
@@ -209,6 +210,7 @@ impl Frame {
                     Served::At(pointer) => return Some(pointer),
                     Served::Unforeseen(pointer) => {
                         self.sections[section].scout().into_iter().for_each(|scout| self.scouts.leads[scout].missed());
+                        self.scouts.leads.iter_mut().for_each(Lead::hear_of_miss);
                         return Some(pointer);
                     }
                     Served::Refused => {}

@@ -10,6 +10,10 @@ use crate::scout::{Caution, Outcome, Pace, Walk};
 /// So many misses of slivers, none further from the last than this, mean that the loop is not where the scout went.
 const LOST_STREAK: u32 = 4;
 const STREAK_GAP_ITERATIONS: i64 = 4;
+/// More than any window.
+const STANDBY_CREDIT: i64 = 1 << 50;
+/// A relief costs the outer scout its window, which is worth a few misses.
+const MOST_STANDBY_MISSES: u32 = 4;
 
 /// One scout, and the real loop's place behind it.
 pub(super) struct Lead {
@@ -25,6 +29,8 @@ pub(super) struct Lead {
     pub instalment: i64,
     /// How many iterations close together have missed a sliver, and what was left of the window at the last.
     streak: (u32, i64),
+    /// How many accesses have missed since it last began to stand by.
+    standby_misses: u32,
 }
 
 pub(super) struct Scouts {
@@ -81,6 +87,26 @@ impl Lead {
         if self.pace.is_lost(left) {
             self.give_up();
         }
+    }
+
+    /// Lets its loop run on without it, until accesses miss or the loop is entered again.
+    pub fn stand_by(&mut self) {
+        (self.slot().credit, self.withheld, self.is_ahead, self.standby_misses) = (STANDBY_CREDIT, 0, false, 0);
+    }
+
+    /// Some gather has missed. A scout that stands by is called after a few such.
+    pub fn hear_of_miss(&mut self) {
+        if self.slot().credit > STANDBY_CREDIT / 2 {
+            self.standby_misses += 1;
+            if self.standby_misses >= MOST_STANDBY_MISSES {
+                self.slot().credit = 0;
+            }
+        }
+    }
+
+    /// Whether it has stopped standing by because of misses. It says so once.
+    pub fn is_summoned(&mut self) -> bool {
+        std::mem::take(&mut self.standby_misses) >= MOST_STANDBY_MISSES
     }
 
     /// Suspends all but so much of the credit.
@@ -142,6 +168,7 @@ impl Scouts {
             withheld: 0,
             instalment: 0,
             streak: (0, 0),
+            standby_misses: 0,
         };
         let snapshots = std::iter::repeat_with(|| None).take(accesses).collect();
         Self {

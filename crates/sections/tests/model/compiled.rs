@@ -17,7 +17,14 @@ unsafe extern "C" {
     fn farside_look_ahead(scout: *mut Scout, route: &Route, arguments: *const u64);
 }
 
-static ROUTE: Route = Route { function: Loop::scout, argument_words: 3, record_bytes: 16, goes_on: 1, branches: 0 };
+static ROUTE: Route = Route {
+    function: Loop::scout,
+    argument_words: 3,
+    record_bytes: 16,
+    goes_on: 1,
+    branches: 0,
+    relieves: farside_abi::NO_SCOUT,
+};
 
 /// A step that waits.
 type Record = (*const Step, Order);

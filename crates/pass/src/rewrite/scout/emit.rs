@@ -87,7 +87,8 @@ pub fn scout(loops: &Loops, route: &Route, layout: &Layout, slot_index: usize) -
     call(&builder, "farside.scout.return", &[own_slot, variables.order(&builder)]);
     builder.ret(None);
     let (header, Variables { arguments, argument_bytes, .. }) = (region.start_of(region.scouted), variables);
-    Scout { function, header, slot: slot_index, arguments, argument_bytes, record_bytes, goes_on, branches }
+    let relieves = route.relieves.zip(region.scouted.preheader);
+    Scout { function, header, slot: slot_index, arguments, argument_bytes, record_bytes, goes_on, branches, relieves }
 }
 
 /// The scouted loop, and those inner ones that have gathered loads but can go on without them.

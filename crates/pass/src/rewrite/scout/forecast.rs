@@ -16,7 +16,8 @@ use std::collections::HashSet;
 
 /// Links the routes of a nest, and gives each forecast a window.
 pub fn link(loops: &Loops, routes: &mut [Route], layout: &mut Layout) {
-    for second in 0..routes.len() {
+    let count = routes.iter().take_while(|route| route.relieves.is_none()).count();
+    for second in 0..count {
         for target in routes[second].targets.clone() {
             let Some((check, _)) = layout.place(&target) else { continue };
             let section = layout.checks[check].section;
@@ -26,7 +27,7 @@ pub fn link(loops: &Loops, routes: &mut [Route], layout: &mut Layout) {
             }
             let Some((index, scale)) = index_of(&routes[second], &target) else { continue };
             let feeds = |first: usize| Some((first, store_for(loops, &routes[first], &routes[second], index)?));
-            let Some((first, store)) = (0..routes.len()).find_map(feeds) else { continue };
+            let Some((first, store)) = (0..count).find_map(feeds) else { continue };
             let check = layout.add_forecast(check, first);
             routes[first].forecasts.push(Forecast { store, scale, check });
             routes[second].origins.push(Origin { target, index, scale, check });

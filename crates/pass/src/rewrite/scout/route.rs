@@ -19,6 +19,8 @@ use farside_plan::Obstacle;
 const FULL_WINDOW: u64 = 512;
 /// An access that ran this many times less often than its section's hottest is left to miss.
 const SELDOM: u64 = 1024;
+/// A loop with fewer iterations for each entry is not expected to have hubs.
+const FEWEST_HUB_TRIPS: u64 = 2;
 
 /// One scout's loop and purpose.
 pub struct Route<'a> {
@@ -32,6 +34,8 @@ pub struct Route<'a> {
     /// What it forecasts for later loops, and what it tells earlier ones for their forecasts.
     pub forecasts: Vec<Forecast>,
     pub origins: Vec<Origin>,
+    /// The route around this one that it takes over from, when one entry of its loop is more than a window holds.
+    pub relieves: Option<u32>,
 }
 
 /// A line that a scout asks for on behalf of a later loop: the stored value times `scale`, from an origin that is in the window.
@@ -112,6 +116,17 @@ pub fn choose<'a>(loops: &'a Loops, nest: &'a Loop, advice: &Advice, layout: &mu
         if let Some(route) = chooser.route(scouted, &fed, runs_on) {
             fed.iter().for_each(|&index| scouts[index] = u32::try_from(routes.len()).ok());
             routes.push(route);
+        }
+    }
+    for (number, outer) in (0..).zip(0..routes.len()) {
+        let is_gather = |&index: &usize| scouts[index] == Some(number) && layout.sections[index].kind == Kind::Gather;
+        let gathers: Vec<_> = (0..scouts.len()).filter(is_gather).collect();
+        for inner in loops.all() {
+            if routes.iter().all(|route: &Route| route.region.scouted.id != inner.id)
+                && let Some(relief) = chooser.relief(inner, &routes[outer], &gathers)
+            {
+                routes.push(Route { relieves: Some(number), ..relief });
+            }
         }
     }
     for (section, scout) in layout.sections.iter_mut().zip(scouts) {
@@ -201,7 +216,25 @@ impl<'a> Chooser<'a, '_> {
             ends,
             forecasts: Vec::new(),
             origins: Vec::new(),
+            relieves: None,
         })
+    }
+
+    /// A route for a counted loop inside another route's, if it picks gathered records by what it reads. Such a loop is
+    /// short on average, but a hub's may be longer than any window, and a scout cannot begin in mid-iteration.
+    fn relief(&self, inner: &'a Loop, outer: &Route, gathers: &[usize]) -> Option<Route<'a>> {
+        let is_own =
+            |target: &Access| self.loops.innermost(block_of(target.instruction)).is_some_and(|own| own.id == inner.id);
+        if !outer.targets.iter().any(is_own) || self.advice.runs(inner).trip_count() < FEWEST_HUB_TRIPS {
+            return None;
+        }
+        let route =
+            self.route(inner, gathers, false).filter(|route| !route.ends.is_empty() && route.region.lag.is_none())?;
+        let is_picked = |target: &Access| {
+            let varies = |load: Value| reads(load) && !induction::is_invariant(inner, load);
+            self.predict(&route.region, target).is_some_and(|slice| slice.iter().any(varies))
+        };
+        (inner.preheader.is_some() && route.targets.iter().any(is_picked)).then_some(route)
     }
 
     fn section(&self, target: &Access) -> &Section {
