@@ -169,6 +169,9 @@ impl Phase<'_> {
         if self.temper.jumps && self.one_in(5) && self.selection(&trips, limit).is_some() {
             return;
         }
+        if self.temper.jumps && self.one_in(8) && self.hubs(&trips, limit).is_some() {
+            return;
+        }
         if self.one_in(3) {
             // Short batches, over which look-ahead runs on.
             let batch = self.pick(&[7, 64, 1024]).min(limit / 3);

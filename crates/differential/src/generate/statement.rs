@@ -184,6 +184,30 @@ impl Phase<'_> {
         Some(())
     }
 
+    /// Short runs whose records pick others, and now and then one that is longer than a scout's first windows.
+    pub fn hubs(&mut self, trips: &str, limit: u64) -> Option<()> {
+        let (list, picked) = (self.view(Role::is_readable)?, self.view(Role::is_readable)?);
+        self.count("0", &format!("{trips} / 16"), limit, |phase| {
+            let (counter, start) = (phase.counter().name, phase.jump(list.extent - limit + 1));
+            let from = phase.bind("from", &start);
+            let length = phase.bind("length", &format!("mix({counter} + salt) % 6"));
+            phase.line(format!("if ({counter} % {} == 3) {{ {length} = {trips}; }}", limit / 32 + 4));
+            phase.count(&from, &format!("{from} + {length}"), list.extent, |phase| {
+                let index = phase.scope.counters[phase.scope.counters.len() - 1].name.clone();
+                let field = phase.field(&list, &phase.record_at(&list, &index));
+                let value = phase.observe(&field.place);
+                let row = phase.bind("at", &format!("mix({value} + {index}) % {}", picked.extent));
+                let field = phase.field(&picked, &phase.record_at(&picked, &row));
+                phase.observe(&field.place);
+                if phase.rng.bool() {
+                    phase.scope.indices.push((picked.array, row));
+                    phase.update();
+                }
+            });
+        });
+        Some(())
+    }
+
     /// A short run that starts anywhere, as a vertex's edges do.
     fn inner_range(&mut self) -> Option<()> {
         let view = self.view(Role::is_readable)?;
