@@ -1,4 +1,6 @@
 //! Values, and the ways in which an access chooses its record. Every index stays below its view's extent.
+//!
+//! Every expression that leaves this module is a name, a call or in parentheses, so it can be any operator's operand.
 
 use super::layout::{Role, View};
 use super::phase::{Counter, Phase};
@@ -42,8 +44,8 @@ impl Phase<'_> {
     /// The record at `index` among those that this thread may use.
     pub fn record_at(&self, view: &View, index: &str) -> String {
         let position = match view.role {
-            Role::Blocks | Role::Keyed => format!("owner * {} + {index}", view.extent),
-            Role::Interleaved => format!("{index} * {} + owner", self.threads),
+            Role::Blocks | Role::Keyed => format!("owner * {} + ({index})", view.extent),
+            Role::Interleaved => format!("({index}) * {} + owner", self.threads),
             Role::Shared | Role::Atomic | Role::Locked => index.into(),
         };
         self.dialect.record_at(&view.start, &position)
@@ -89,7 +91,7 @@ impl Phase<'_> {
     /// An index that follows no order.
     pub fn jump(&mut self, extent: u64) -> String {
         let value = self.value();
-        match self.rng.u8(..8) {
+        let index = match self.rng.u8(..8) {
             0 => format!("{value} % {extent}"),
             1 => format!("below({value} * salt, {extent})"),
             // A few hot records, so that a load soon meets a recent store.
@@ -104,7 +106,8 @@ impl Phase<'_> {
                 format!("{name} * 7 / {limit} * {span} + {value} * salt % {span}")
             }
             _ => format!("{value} * salt % {extent}"),
-        }
+        };
+        format!("({index})")
     }
 
     /// The next place of one append cursor among some, each of which goes round its own part of the view.
