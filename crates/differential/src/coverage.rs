@@ -8,8 +8,11 @@ use farside_launch::Stats;
 use farside_plan::{Document, Outcome, Report};
 use object::{Object, ObjectSection};
 
-/// The kinds of section that move data. A guard only checks.
-const KINDS: [&str; 7] = ["tile", "stream", "fields", "cursor", "gather", "scatter", "shared"];
+/// The kinds of section that move data, and the one rewrite that makes no section. A guard only checks.
+const KINDS: [&str; 8] = ["tile", "stream", "fields", "cursor", "gather", "scatter", "shared", CHUNKS];
+const CHUNKS: &str = "chunks";
+/// A generated program imports this only if the pass has lengthened its OpenMP chunks.
+const CHUNKS_IMPORT: &[u8] = b"__kmpc_bound_num_threads";
 
 #[derive(Clone, Copy, Default)]
 struct Counts {
@@ -33,7 +36,14 @@ impl Coverage {
                 self.0.entry(format!("{:?}", section.kind).to_lowercase()).or_default().fired += 1;
             }
         }
+        let has_chunks = file.imports()?.iter().any(|import| import.name() == CHUNKS_IMPORT);
+        self.0.entry(CHUNKS.into()).or_default().fired += u64::from(has_chunks);
         Ok(())
+    }
+
+    /// Counts a run in which OpenMP got longer chunks than the program asked for.
+    pub fn add_chunks(&mut self, were_lengthened: bool) {
+        self.0.entry(CHUNKS.into()).or_default().ran += u64::from(were_lengthened);
     }
 
     /// Counts the sections that moved data in a run.

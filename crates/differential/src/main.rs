@@ -11,6 +11,7 @@ mod coverage;
 mod generate;
 mod trial;
 
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -38,6 +39,9 @@ struct Options {
     /// How many to try at once; each may take 512 MiB of the lenders
     #[arg(long, default_value_t = 4)]
     workers: usize,
+    /// First run every Nth program under ThreadSanitizer, to show that it has no race
+    #[arg(long, value_name = "N")]
+    sanitize_every: Option<NonZeroU64>,
     /// Where each failure's source, builds and outputs are kept
     #[arg(long, default_value = "target/differential")]
     folder: PathBuf,
@@ -51,9 +55,10 @@ fn main() -> Result<ExitCode> {
     std::env::var_os("FARSIDE_CLUSTER").context("there is no cluster; run this under `farside playground --`")?;
     let bench = Bench::new(&options.folder)?;
     let (start, tried, failures) = (Instant::now(), AtomicU64::new(0), AtomicU64::new(0));
-    let try_seed = |seed| {
+    let try_seed = |seed: u64| {
         tried.fetch_add(1, Ordering::Relaxed);
-        bench.try_seed(seed).unwrap_or_else(|error| {
+        let seeks_races = options.sanitize_every.is_some_and(|every| seed % every == 0);
+        bench.try_seed(seed, seeks_races).unwrap_or_else(|error| {
             println!("seed {seed}: {error:#}");
             failures.fetch_add(1, Ordering::Relaxed);
             Coverage::default()
@@ -68,6 +73,6 @@ fn main() -> Result<ExitCode> {
     let (tried, failures) = (tried.into_inner(), failures.into_inner());
     println!("{coverage}\n{tried} programs, {failures} failures");
     let gaps = if tried < PROGRAMS_FOR_COVERAGE { Vec::new() } else { coverage.gaps() };
-    gaps.iter().for_each(|kind| println!("no {kind} section ever ran"));
+    gaps.iter().for_each(|kind| println!("the rewrite `{kind}` never ran"));
     Ok(if failures == 0 && gaps.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -17,6 +17,9 @@ const PATIENCE_SECONDS: &str = "300";
 /// The one thing that may be said on standard error: it is true of any job under a bad enough plan.
 const THRASHING: &str = "farside: this job is thrashing";
 
+/// The file that `support.c` leaves when a run's OpenMP chunks were lengthened.
+const LENGTHENED: &str = "lengthened";
+
 /// What is shared by all trials.
 pub struct Bench {
     folder: PathBuf,
@@ -44,14 +47,15 @@ impl Bench {
     }
 
     /// Tries one program. If it fails, its folder stays, with the commands that were run in `commands.sh`.
-    pub fn try_seed(&self, seed: u64) -> Result<Coverage> {
+    pub fn try_seed(&self, seed: u64, seeks_races: bool) -> Result<Coverage> {
         let folder = self.folder.join(seed.to_string());
         if folder.exists() {
             fs::remove_dir_all(&folder)?;
         }
         fs::create_dir(&folder)?;
         let mut trial = Trial { bench: self, folder, rng: Rng::with_seed(!seed), coverage: Coverage::default() };
-        trial.compare(seed).with_context(|| format!("see {}", trial.folder.display()))?;
+        let races = if seeks_races { trial.seek_races(seed) } else { Ok(()) };
+        races.and_then(|()| trial.compare(seed)).with_context(|| format!("see {}", trial.folder.display()))?;
         fs::remove_dir_all(&trial.folder)?;
         Ok(trial.coverage)
     }
@@ -72,6 +76,16 @@ impl Bench {
 }
 
 impl Trial<'_> {
+    /// Checks the generator: a program with a race has no one right output. A seed's Rust has the accesses of its C.
+    fn seek_races(&self, seed: u64) -> Result<()> {
+        fs::write(self.folder.join("sanitized.c"), generate::program(seed, Dialect::C))?;
+        self.shell("clang-22 -O1 -g -w -fopenmp -fsanitize=thread sanitized.c ../support.c -o sanitized")?;
+        // Archer tells the sanitizer how OpenMP's threads meet.
+        let archer = "OMP_TOOL_LIBRARIES=$(llvm-config-22 --libdir)/libarcher.so";
+        self.shell(&format!("{archer} TSAN_OPTIONS=halt_on_error=1,ignore_noninstrumented_modules=1 ./sanitized"))?;
+        Ok(())
+    }
+
     fn compare(&mut self, seed: u64) -> Result<()> {
         // Rust takes several times as long to build.
         let dialect = pick(&mut self.rng, &[Dialect::C, Dialect::C, Dialect::Rust]);
@@ -102,7 +116,9 @@ impl Trial<'_> {
         let level = pick(&mut self.rng, &[1, 2, 3, 3]);
         let source = dialect.file_name();
         let [stock, far] = match dialect {
-            Dialect::C => ["clang-22", "farside-cc"].map(|cc| format!("{cc} -O{level} -w {source} ../support.o")),
+            Dialect::C => {
+                ["clang-22", "farside-cc"].map(|cc| format!("{cc} -O{level} -w -fopenmp {source} ../support.o"))
+            }
             Dialect::Rust => ["", " -Clinker-plugin-lto -Clinker=farside-cc -Cdebuginfo=line-tables-only"]
                 .map(|far| format!("rustc --edition=2021 -Copt-level={level}{far} {source} -Clink-arg=../support.o")),
         };
@@ -121,6 +137,7 @@ impl Trial<'_> {
             let line = expected.lines().zip(actual.lines().chain([""])).find(|(right, wrong)| right != wrong);
             bail!("the {name} build is WRONG, first at `{}`", line.unwrap_or_default().0);
         }
+        self.coverage.add_chunks(fs::remove_file(self.folder.join(LENGTHENED)).is_ok());
         self.coverage.add_run(serde_json::from_slice(&fs::read(self.folder.join(format!("{name}.json")))?)?);
         Ok(())
     }

@@ -9,6 +9,7 @@ fn campaign(first: u64, count: u64) {
     let cluster = Cluster::start(4, &format!("{}MiB", 192 * workers + 64));
     let mut fuzzer = cluster.command("farside-differential");
     fuzzer.args([format!("--first={first}"), format!("--count={count}"), format!("--workers={workers}")]);
+    fuzzer.arg("--sanitize-every=7");
     fuzzer.arg("--folder").arg(root().join(format!("target/differential/from-{first}")));
     // The fuzzer has its own limit on each step, and a long campaign outlasts that of `Run`.
     assert!(fuzzer.stdin(Stdio::null()).status().unwrap().success());

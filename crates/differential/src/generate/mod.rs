@@ -1,7 +1,8 @@
 //! Writes random programs that have no data race and no undefined behaviour, and so have one right output.
 //!
 //! A program makes a few arrays, then runs phases over them, each on one to four threads. A phase is some rounds, with
-//! a barrier after each; a round is some loop nests. It prints what each thread computed, and a digest of each array.
+//! a barrier after each; a round is some loop nests. Half of the C programs end with a phase under OpenMP. A program
+//! prints what each thread computed, and a digest of each array.
 
 mod dialect;
 mod index;
@@ -14,6 +15,7 @@ use fastrand::Rng;
 pub use dialect::Dialect;
 use layout::Array;
 pub use layout::pick;
+use phase::Crew;
 
 /// The C source that every program links.
 pub const SUPPORT: &str = include_str!("support.c");
@@ -30,7 +32,9 @@ pub fn program(seed: u64, dialect: Dialect) -> String {
     let mut lines: Vec<_> = arrays.iter().enumerate().map(|(number, array)| dialect.record(number, array)).collect();
     let mut main = vec!["start();".to_owned()];
     main.extend((0..arrays.len()).map(|number| make(&mut rng, number)));
-    for number in 0..rng.u64(3..=7) {
+    let mut crews = vec![Crew::Threads; rng.u64(3..=7) as usize];
+    crews.extend((dialect == Dialect::C && seed.is_multiple_of(2)).then_some(Crew::Team));
+    for (number, crew) in (0..).zip(crews) {
         let array = rng.usize(..arrays.len());
         match rng.u8(..12) {
             0 => main.extend([format!("digest({array});"), make(&mut rng, array)]),
@@ -39,7 +43,7 @@ pub fn program(seed: u64, dialect: Dialect) -> String {
             _ => {}
         }
         main.extend((rng.u8(..3) > 0).then(|| "evict();".to_owned()));
-        let (body, call) = phase::write(number, &arrays, dialect, rng.fork());
+        let (body, call) = phase::write(number, &arrays, dialect, crew, rng.fork());
         lines.extend(body);
         main.extend(call);
     }

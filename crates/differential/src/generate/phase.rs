@@ -5,6 +5,9 @@ use fastrand::Rng;
 use super::dialect::Dialect;
 use super::layout::{Array, Role, View, pick};
 
+/// The fewest records that an owner may have. Statements count on some room.
+const FEWEST_RECORDS: u64 = 64;
+
 /// A loop's counter, which stays below `limit`.
 #[derive(Clone)]
 pub struct Counter {
@@ -37,6 +40,8 @@ pub struct Phase<'a> {
     pub dialect: Dialect,
     pub arrays: &'a [Array],
     pub views: Vec<View>,
+    pub crew: Crew,
+    /// How many owners share the arrays.
     pub threads: u64,
     /// A thread that left a phase of several rounds would keep the others waiting.
     pub may_unwind: bool,
@@ -49,17 +54,30 @@ pub struct Phase<'a> {
     names: u32,
 }
 
-/// The phase's function, and the lines that call it.
-pub fn write(number: u64, arrays: &[Array], dialect: Dialect, mut rng: Rng) -> (Vec<String>, Vec<String>) {
-    let (threads, rounds) = (pick(&mut rng, &[1, 1, 2, 3, 4]), pick(&mut rng, &[1, 1, 1, 2, 3, 12]));
+/// Who runs a phase's function.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Crew {
+    /// A few threads, each once.
+    Threads,
+    /// An OpenMP team, once for each of hundreds of owners. Any thread may get any owner, so nothing outlasts a call.
+    Team,
+}
+
+/// The phase's functions, and the lines that call them.
+pub fn write(number: u64, arrays: &[Array], dialect: Dialect, crew: Crew, mut rng: Rng) -> (Vec<String>, Vec<String>) {
+    let (threads, rounds) = match crew {
+        Crew::Threads => (pick(&mut rng, &[1, 1, 2, 3, 4]), pick(&mut rng, &[1, 1, 1, 2, 3, 12])),
+        Crew::Team => (rng.u64(300..1000), 1),
+    };
     let mut phase = Phase {
         uses_spin_lock: rng.bool(),
         rng,
         dialect,
         arrays,
         views: Vec::new(),
+        crew,
         threads,
-        may_unwind: rounds == 1,
+        may_unwind: rounds == 1 && crew == Crew::Threads,
         temper: Temper::default(),
         scope: Scope::default(),
         declarations: vec![dialect.declare("sum", "thread")],
@@ -68,12 +86,16 @@ pub fn write(number: u64, arrays: &[Array], dialect: Dialect, mut rng: Rng) -> (
     };
     phase.choose_views();
     phase.rounds(number, rounds);
+    phase.line(if crew == Crew::Team { "return sum;" } else { "return sum + close_own(own);" });
+    phase.line("}");
+    let run = match crew {
+        Crew::Threads => format!("run({number}, phase{number}, {threads});"),
+        Crew::Team => phase.team(number),
+    };
 
     let binding = |(number, view): (usize, &View)| format!("bind_view({number}, {});", view.array);
-    let run = format!("run({number}, phase{number}, {threads});");
     let call = phase.views.iter().enumerate().map(binding).chain([run]).collect();
-    let end = ["return sum + close_own(own);".to_owned(), "}".to_owned()];
-    ([dialect.phase(number)].into_iter().chain(phase.declarations).chain(phase.lines).chain(end).collect(), call)
+    ([dialect.phase(number)].into_iter().chain(phase.declarations).chain(phase.lines).collect(), call)
 }
 
 impl Phase<'_> {
@@ -129,12 +151,40 @@ impl Phase<'_> {
                 self.declarations.push(self.dialect.declare_pointer(&format!("view{number}"), &start));
                 start = format!("view{number}");
             }
-            let role = roles[array];
-            let extent = self.arrays[array].length / if role.is_owned() { self.threads } else { 1 };
+            let length = self.arrays[array].length;
+            let is_too_short = roles[array].is_owned() && length / self.threads < FEWEST_RECORDS;
+            let role = if is_too_short { Role::Shared } else { roles[array] };
+            let extent = length / if role.is_owned() { self.threads } else { 1 };
             self.views.push(View { array, role, start, extent });
         }
-        let log_length = self.pick(&[1, 1000, 260_000, 600_000]);
-        self.declarations.push(self.dialect.declare_own(log_length));
+        if self.crew == Crew::Threads {
+            let log_length = self.pick(&[1, 1000, 260_000, 600_000]);
+            self.declarations.push(self.dialect.declare_own(log_length));
+        }
+    }
+
+    /// Writes the C function that deals the owners out, and returns its call. An owner that is left out, or that runs
+    /// twice, shows in the total.
+    fn team(&mut self, number: u64) -> String {
+        let schedule = self.pick(&["dynamic", "dynamic", "monotonic: dynamic", "nonmonotonic: dynamic", "guided"]);
+        // `support.c` takes any chunk of over three for one that the pass has lengthened.
+        let (chunk, threads) = (self.pick(&[1, 1, 2, 3]), self.pick(&[1, 2, 2, 3, 4]));
+        let (counter, owners) = (self.pick(&["int", "u32", "long", "u64"]), self.threads);
+        // Where threads steal chunks, LLVM's own runtime may lose the last value, in the stock build too.
+        let last = if schedule.starts_with("monotonic") { "lastprivate(last)" } else { "private(last)" };
+        self.block(format!("static u64 team{number}(u64 thread, void **views, u64 salt) {{"), |phase| {
+            phase.line(format!("{counter} owners = {owners} - salt % 4;"));
+            phase.line("u64 total = 0, last = 0;");
+            phase.line(format!(
+                "#pragma omp parallel for schedule({schedule}, {chunk}) num_threads({threads}) \
+                 reduction(+: total) {last}"
+            ));
+            phase.block(format!("for ({counter} owner = 0; owner < owners; owner++) {{"), |phase| {
+                phase.line(format!("total += last = mix(phase{number}(owner, views, salt) + owner + 1);"));
+            });
+            phase.line("return total * 31 + last;");
+        });
+        format!("run({number}, team{number}, 1);")
     }
 
     fn rounds(&mut self, number: u64, rounds: u64) {

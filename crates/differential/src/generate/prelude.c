@@ -40,10 +40,17 @@ static void spin_meet(u64 phase, u64 expected) {
         if (tries % 64 == 0) sched_yield();
 }
 
+/* ThreadSanitizer does not model fences, so for it the atomics beside them carry their order. */
+#if __has_feature(thread_sanitizer)
+enum { AFTER_FENCE = __ATOMIC_RELEASE, BEFORE_FENCE = __ATOMIC_ACQUIRE };
+#else
+enum { AFTER_FENCE = __ATOMIC_RELAXED, BEFORE_FENCE = __ATOMIC_RELAXED };
+#endif
+
 static void fenced_meet(u64 phase, u64 expected) {
     __atomic_thread_fence(__ATOMIC_RELEASE);
-    __atomic_fetch_add(&arrivals[phase], 1, __ATOMIC_RELAXED);
-    for (u64 tries = 1; __atomic_load_n(&arrivals[phase], __ATOMIC_RELAXED) < expected; tries++)
+    __atomic_fetch_add(&arrivals[phase], 1, AFTER_FENCE);
+    for (u64 tries = 1; __atomic_load_n(&arrivals[phase], BEFORE_FENCE) < expected; tries++)
         if (tries % 64 == 0) sched_yield();
     __atomic_thread_fence(__ATOMIC_ACQUIRE);
 }
@@ -53,7 +60,7 @@ extern u64 *flags;
 
 static void flag_meet(u64 phase, u64 thread, u64 threads, u64 round) {
     __atomic_thread_fence(__ATOMIC_RELEASE);
-    __atomic_store_n(&flags[phase * 4096 + thread], round + 1, __ATOMIC_RELAXED);
+    __atomic_store_n(&flags[phase * 4096 + thread], round + 1, AFTER_FENCE);
     for (u64 other = 0; other < threads; other++)
         for (u64 tries = 1; __atomic_load_n(&flags[phase * 4096 + other], __ATOMIC_ACQUIRE) <= round; tries++)
             if (tries % 64 == 0) sched_yield();

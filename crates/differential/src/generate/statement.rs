@@ -2,7 +2,7 @@
 
 use super::dialect::Order;
 use super::layout::{Role, View};
-use super::phase::Phase;
+use super::phase::{Crew, Phase};
 
 /// Inner loops stop nesting here.
 const MAX_LOOP_DEPTH: usize = 2;
@@ -48,7 +48,7 @@ impl Phase<'_> {
             1 => self.atomic_add(Order::Sequential),
             2 => self.atomic_access(),
             3 | 4 => self.byte_range(),
-            5 | 6 => self.container(),
+            5 | 6 if self.crew == Crew::Threads => self.container(),
             7 => self.opaque_call(),
             _ => self.early_exit(),
         }
@@ -382,7 +382,7 @@ impl Phase<'_> {
 
     /// Code that was not recompiled looks at, or changes, bytes that the loop may have buffered.
     fn opaque_call(&mut self) -> Option<()> {
-        if self.one_in(8) {
+        if self.crew == Crew::Threads && self.one_in(8) {
             let outermost = self.scope.counters[0].clone();
             let when = self.rng.u64(..outermost.limit);
             self.line(format!("if (round == 0 && {} == {when}) {{ evict(); }}", outermost.name));

@@ -1,5 +1,7 @@
 /* What every generated program links. The stock compiler builds it, so to the pass it is code that was never
  * recompiled: each of these functions is an opaque call, and each of their accesses goes through a fault. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
 #include <pthread.h>
 #include <setjmp.h>
 #include <stdint.h>
@@ -111,3 +113,17 @@ void run(u64 number, phase body, u64 threads) {
         copies[view] = NULL;
     }
 }
+
+/* Stands before OpenMP's runtime, and leaves a file if a loop begins with longer chunks than any program asks for. */
+enum { LONGEST_CHUNK = 3 };
+
+#define WATCH(name, type) \
+    void name(void *place, int thread, int schedule, type first, type last, type step, type chunk) { \
+        if (chunk > LONGEST_CHUNK) fclose(must(fopen("lengthened", "w"))); \
+        ((typeof(name) *)must(dlsym(RTLD_NEXT, #name)))(place, thread, schedule, first, last, step, chunk); \
+    }
+
+WATCH(__kmpc_dispatch_init_4, int32_t)
+WATCH(__kmpc_dispatch_init_4u, int32_t)
+WATCH(__kmpc_dispatch_init_8, int64_t)
+WATCH(__kmpc_dispatch_init_8u, int64_t)
