@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use farside_abi::LINE_BYTES;
 use farside_cache::{Cache, Class, Home, Intent, Op, Want};
@@ -153,7 +153,9 @@ fn a_lock_in_one_line_guards_bytes_in_others() {
     race(&far, |_| {
         for _ in 0..8000 {
             let lock = fastrand::usize(..LOCKS);
+            let deadline = Instant::now() + Duration::from_secs(120);
             while update(word(0, lock), |_| 1) == 1 {
+                assert!(Instant::now() < deadline, "an unlock was lost");
                 thread::yield_now();
             }
             let pair = [1 + lock % 2, 3 + lock % 3].map(|line| word(line, lock).as_ptr() as usize);
