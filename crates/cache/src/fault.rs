@@ -60,6 +60,11 @@ impl Cache {
         self.counters.get(Counter::Faults)
     }
 
+    /// What has been fetched in order to be mapped: the clock by which lines age.
+    fn mapped_fetch_bytes(&self) -> u64 {
+        self.counters.get(Counter::FaultBytes) + self.counters.get(Counter::LineBytes)
+    }
+
     /// The line or the page around an address, if it is mapped at the moment. Otherwise an empty range.
     pub fn mapped_around(&self, address: usize) -> Range<usize> {
         let around = |bytes: usize| address & !(bytes - 1)..(address | (bytes - 1)) + 1;
@@ -193,17 +198,26 @@ impl Handler {
 
     fn goes_whole(&self, line: &mut LineGuard, access: &Access, is_first_look: bool) -> bool {
         let cache = self.cache;
-        let frames = cache.budget.capacity_bytes() / LINE_BYTES;
-        matches!(line.state(), State::Fetching | State::Staged | State::WritingLine)
+        if matches!(line.state(), State::Fetching | State::Staged | State::WritingLine)
             || line.machine().backing != Backing::Stored
             || line.whole_waiters > 0
+            || cache.fits_locally()
+        {
+            return true;
+        }
+        let (fetched_bytes, capacity_bytes) = (cache.mapped_fetch_bytes(), cache.budget.capacity_bytes());
+        let is_stream = access.stream(0).is_some();
+        let is_wanted = is_stream
             || line.holds > 0 && !line.was_squeezed
             || line.is_kept()
-            || cache.fits_locally()
-            || access.stream(0).is_some()
             || is_first_look
                 && (line.is_contested || !cache.objects.get(line.place().object).is_gathered())
-                && line.heat.is_hot_after(cache.page_faults.fetch_add(1, Relaxed), frames)
+                && line.heat.is_hot_after(cache.page_faults.fetch_add(1, Relaxed), capacity_bytes / LINE_BYTES);
+        let is_due = line.pages().mapped.bytes() / PAGE_BYTES >= line.churn.pages_due(fetched_bytes, capacity_bytes);
+        if is_wanted && is_due && !is_stream {
+            line.churn.note_fetch(fetched_bytes, capacity_bytes);
+        }
+        is_wanted && is_due
     }
 
     /// Fetches and maps the page and perhaps its neighbours. Returns false if the line changed meanwhile.

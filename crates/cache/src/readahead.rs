@@ -14,6 +14,11 @@ pub(crate) const MAX_RUN_PAGES: usize = 32;
 const WHOLE_LINE_PAGES: usize = LINE_PAGES / 2;
 /// A line costs about as much as this many faults.
 pub(crate) const HOT_FAULTS: u32 = 12;
+/// A line that is wanted again before the job has fetched this many times its budget has come straight back.
+const SOON_BUDGETS: u64 = 4;
+/// After so many such fetches it must have this many pages in use, and twice as many after each further one.
+const FREE_RETURNS: u32 = 3;
+const FIRST_PAGES_DUE: usize = 32;
 
 /// The way that a stream goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,6 +81,38 @@ impl Heat {
     }
 }
 
+/// How often in a row faults have fetched a line whole, only for it to be evicted and wanted straight back.
+///
+/// Lines that do not all fit push each other out for ever, although the pages that are used of them may fit many times
+/// over: 512 cursors in nine lines need 2 MiB. [`Heat`] cannot tell, as the one line that is missing draws all the
+/// faults. So such a line is served by pages, whatever else speaks for all of it, until more and more of them are in use.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Churn {
+    /// What the job had fetched when this line last came whole.
+    fetched_bytes: u64,
+    streak: u32,
+}
+
+impl Churn {
+    /// How many of its pages must be mapped before a fault fetches the rest, now that the job has fetched so much.
+    pub fn pages_due(&self, fetched_bytes: u64, capacity_bytes: usize) -> usize {
+        match self.streak_at(fetched_bytes, capacity_bytes) {
+            ..FREE_RETURNS => 0,
+            streak => (FIRST_PAGES_DUE << (streak - FREE_RETURNS).min(LINE_PAGES.ilog2())).min(WHOLE_LINE_PAGES),
+        }
+    }
+
+    /// Notes that a fault outside any stream fetches the line whole.
+    pub fn note_fetch(&mut self, fetched_bytes: u64, capacity_bytes: usize) {
+        *self = Self { fetched_bytes, streak: self.streak_at(fetched_bytes, capacity_bytes).saturating_add(1) };
+    }
+
+    fn streak_at(&self, fetched_bytes: u64, capacity_bytes: usize) -> u32 {
+        let is_soon = fetched_bytes.saturating_sub(self.fetched_bytes) < SOON_BUDGETS * capacity_bytes as u64;
+        if is_soon { self.streak } else { 0 }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -104,6 +141,17 @@ mod tests {
     fn a_run_carries_on_into_the_next_line() {
         assert_eq!(next_run(0, &PageSet::default(), 5), 0..10);
         assert_eq!(next_run(511, &PageSet::default(), 5), 502..512);
+    }
+
+    #[test]
+    fn a_line_that_keeps_coming_back_needs_more_pages_until_it_has_stayed_away() {
+        let (mut churn, capacity_bytes) = (Churn::default(), 100);
+        let due = [0, 1, 2, 3, 4, 5, 6, 7].map(|turn| {
+            churn.note_fetch(turn * 100, capacity_bytes);
+            churn.pages_due(turn * 100 + 100, capacity_bytes)
+        });
+        assert_eq!(due, [0, 0, 32, 64, 128, 256, 256, 256]);
+        assert_eq!(churn.pages_due(2000, capacity_bytes), 0);
     }
 
     #[test]

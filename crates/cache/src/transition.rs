@@ -14,7 +14,7 @@ use crate::budget::Frame;
 use crate::lane::Ticket;
 use crate::protocol::{Backing, Effect, Event, Intent, Line, State};
 use crate::queue::{Rank, Standing};
-use crate::readahead::Heat;
+use crate::readahead::{Churn, Heat};
 use crate::recalls::Recalls;
 use crate::stats::Counter;
 use crate::sys::{self, Guard, Lock, ZeroedArray};
@@ -63,6 +63,7 @@ pub(crate) struct Record {
     /// that turn the next drain away, and so on for as long as the line stays in pages.
     pub is_contested: bool,
     pub heat: Heat,
+    pub churn: Churn,
     pub recalls: Recalls,
     /// The pages that the program has protected.
     pub guarded: PageSet,

@@ -58,6 +58,7 @@ fn only_what_must_move_does() {
     scattered_reads_come_in_pages(cache, &far);
     a_hinted_sweep_takes_no_fault(cache, &far);
     a_working_set_that_just_fits_comes_to_rest(cache, &far);
+    cursors_in_more_lines_than_fit_come_to_rest(cache, &far);
     freed_memory_is_not_written(cache);
     a_sparse_object_is_not_written_whole(cache);
     assert!(support::peak_resident_bytes() <= BUDGET_BYTES);
@@ -122,6 +123,19 @@ fn a_working_set_that_just_fits_comes_to_rest(cache: &Cache, far: &Far) {
     working_set().for_each(|(word, _)| _ = cache.require(word.as_ptr() as usize, Intent::Read));
     let faults: Vec<_> = (0..8).map(|_| traffic(cache, || working_set().for_each(check)).faults).collect();
     assert_eq!(faults.last(), Some(&0), "{faults:?}");
+}
+
+fn cursors_in_more_lines_than_fit_come_to_rest(cache: &Cache, far: &Far) {
+    const CURSORS_A_LINE: usize = 64;
+    const TURNS: usize = 100;
+    let cursors = (cache.budget_bytes() / LINE_BYTES + 2) * CURSORS_A_LINE;
+    let mut order: Vec<_> = (0..cursors).map(|cursor| cursor * LINE_BYTES / 8 / CURSORS_A_LINE).collect();
+    let mut random = fastrand::Rng::with_seed(2);
+    let mut append = |turn: usize| {
+        random.shuffle(&mut order);
+        traffic(cache, || order.iter().for_each(|&start| far.words()[start + 1 + turn].store(1, Relaxed))).faults
+    };
+    assert!((0..TURNS).any(|turn| append(turn) == 0));
 }
 
 fn freed_memory_is_not_written(cache: &'static Cache) {
