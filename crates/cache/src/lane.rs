@@ -25,6 +25,11 @@ use crate::sys::{self, Guard, Lock};
 
 /// The longest that a lane's thread sleeps with the lane locked and its signals blocked.
 const SLEEP: Duration = Duration::from_millis(1);
+/// A request in flight has some 700 bytes of records here and in the store, whose tables never shrink. So each core may
+/// have one for every so many bytes of the budget, within these limits.
+const BUDGET_BYTES_A_REQUEST: usize = 16 << 10;
+const FEWEST_REQUESTS: usize = 256;
+const MOST_REQUESTS: usize = 8192;
 
 thread_local! {
     static OWN: Cell<Option<&'static Lane>> = const { Cell::new(None) };
@@ -139,6 +144,7 @@ pub struct Lane {
     inner: Lock<Inner>,
     has_thread: AtomicBool,
     requests: AtomicUsize,
+    most_requests: usize,
     writes: AtomicUsize,
     write_back_bytes: AtomicUsize,
     /// How many lines its thread has booked.
@@ -155,11 +161,12 @@ impl Lane {
         LaneGuard { lane: self, inner: self.inner.lock() }
     }
 
-    /// Queues a read.
+    /// Queues a read, once the lane has room for another request.
     ///
     /// # Safety
     /// The operation's memory is not far, and stays valid and untouched until the ticket is done.
     pub unsafe fn read(&'static self, slab: Slab, class: Class, op: Op) -> Ticket {
+        self.wait_for_room();
         // SAFETY: passed on to the caller.
         unsafe { self.lock().read(slab, class, op) }
     }
@@ -172,6 +179,7 @@ impl Lane {
     /// As for `read`; and the operation writes only to those lines.
     pub unsafe fn drain(&'static self, slab: Slab, lines: &[usize], op: Op) -> Option<Ticket> {
         let cache = Cache::get();
+        self.wait_for_room();
         'again: loop {
             let mut guard = self.lock();
             let mut pinned = Vec::with_capacity(lines.len());
@@ -207,6 +215,15 @@ impl Lane {
     pub fn poll(&'static self) {
         if self.is_busy() {
             self.lock().poll();
+        }
+    }
+
+    /// A drain of scattered stores is a request for each, and nothing else bounds their number.
+    fn wait_for_room(&'static self) {
+        let mut stall = None;
+        while self.requests.load(Relaxed) >= self.most_requests {
+            stall.get_or_insert_with(|| Cache::get().counters.stall());
+            self.lock().wait();
         }
     }
 
@@ -403,8 +420,11 @@ impl Cache {
     fn new_lane(&self) -> Lane {
         let channel = self.store.channel();
         let inner = Inner { channel, tokens: vec![], free_tokens: vec![], completions: vec![] };
+        let requests = self.config.budget_bytes / BUDGET_BYTES_A_REQUEST / self.cores;
         Lane {
             inner: Lock::new(inner),
+            // Tables grow by doubling.
+            most_requests: 1 << requests.clamp(FEWEST_REQUESTS, MOST_REQUESTS).ilog2(),
             has_thread: AtomicBool::new(false),
             requests: AtomicUsize::new(0),
             writes: AtomicUsize::new(0),
