@@ -149,6 +149,8 @@ impl Cache {
                 State::Recalling => self.recall(id),
                 State::Fetching => break,
                 State::Absent if machine.backing != Backing::Stored => break,
+                // Evicting pages for slivers that cannot be had would make every access fault.
+                _ if !self.has_slivers() && !self.open(&mut self.slivers.ledger.lock()) => break,
                 _ if is_wanted || machine.pins > 0 => self.help_writes(&mut patience),
                 State::Absent => {
                     let mut ledger = self.slivers.ledger.lock();
