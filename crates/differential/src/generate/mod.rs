@@ -1,10 +1,11 @@
 //! Writes random programs that have no data race and no undefined behaviour, and so have one right output.
 //!
 //! A program makes a few arrays, then runs phases over them, each on one to four threads. A phase is some rounds, with
-//! a barrier after each; a round is some loop nests. Half of the C programs end with a phase under OpenMP. A program
-//! prints what each thread computed, and a digest of each array.
+//! a barrier after each; a round is some loop nests. Then comes a phase of [idioms](idiom), and in half of the C programs
+//! one under OpenMP. A program prints what each thread computed, and a digest of each array.
 
 mod dialect;
+mod idiom;
 mod index;
 mod layout;
 mod phase;
@@ -15,7 +16,7 @@ use fastrand::Rng;
 pub use dialect::Dialect;
 use layout::Array;
 pub use layout::pick;
-use phase::Crew;
+use phase::Style;
 
 /// The C source that every program links.
 pub const SUPPORT: &str = include_str!("support.c");
@@ -32,9 +33,10 @@ pub fn program(seed: u64, dialect: Dialect) -> String {
     let mut lines: Vec<_> = arrays.iter().enumerate().map(|(number, array)| dialect.record(number, array)).collect();
     let mut main = vec!["start();".to_owned()];
     main.extend((0..arrays.len()).map(|number| make(&mut rng, number)));
-    let mut crews = vec![Crew::Threads; rng.u64(3..=7) as usize];
-    crews.extend((dialect == Dialect::C && seed.is_multiple_of(2)).then_some(Crew::Team));
-    for (number, crew) in (0..).zip(crews) {
+    let mut styles = vec![Style::Free; rng.u64(3..=7) as usize];
+    styles.push(Style::Idioms);
+    styles.extend((dialect == Dialect::C && seed.is_multiple_of(2)).then_some(Style::Team));
+    for (number, style) in (0..).zip(styles) {
         let array = rng.usize(..arrays.len());
         match rng.u8(..12) {
             0 => main.extend([format!("digest({array});"), make(&mut rng, array)]),
@@ -43,7 +45,7 @@ pub fn program(seed: u64, dialect: Dialect) -> String {
             _ => {}
         }
         main.extend((rng.u8(..3) > 0).then(|| "evict();".to_owned()));
-        let (body, call) = phase::write(number, &arrays, dialect, crew, rng.fork());
+        let (body, call) = phase::write(number, &arrays, dialect, style, rng.fork());
         lines.extend(body);
         main.extend(call);
     }

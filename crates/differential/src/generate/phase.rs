@@ -40,7 +40,7 @@ pub struct Phase<'a> {
     pub dialect: Dialect,
     pub arrays: &'a [Array],
     pub views: Vec<View>,
-    pub crew: Crew,
+    pub style: Style,
     /// How many owners share the arrays.
     pub threads: u64,
     /// A thread that left a phase of several rounds would keep the others waiting.
@@ -54,20 +54,29 @@ pub struct Phase<'a> {
     names: u32,
 }
 
-/// Who runs a phase's function.
+/// What a phase's loops are like, and who runs them.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Crew {
-    /// A few threads, each once.
-    Threads,
-    /// An OpenMP team, once for each of hundreds of owners. Any thread may get any owner, so nothing outlasts a call.
+pub enum Style {
+    /// Random nests, which each of a few threads runs.
+    Free,
+    /// The same threads run [idioms](super::idiom).
+    Idioms,
+    /// An OpenMP team runs random nests, once for each of hundreds of owners. Any thread may get any owner, so nothing outlasts a call.
     Team,
 }
 
 /// The phase's functions, and the lines that call them.
-pub fn write(number: u64, arrays: &[Array], dialect: Dialect, crew: Crew, mut rng: Rng) -> (Vec<String>, Vec<String>) {
-    let (threads, rounds) = match crew {
-        Crew::Threads => (pick(&mut rng, &[1, 1, 2, 3, 4]), pick(&mut rng, &[1, 1, 1, 2, 3, 12])),
-        Crew::Team => (rng.u64(300..1000), 1),
+pub fn write(
+    number: u64,
+    arrays: &[Array],
+    dialect: Dialect,
+    style: Style,
+    mut rng: Rng,
+) -> (Vec<String>, Vec<String>) {
+    let (threads, rounds) = match style {
+        Style::Free => (pick(&mut rng, &[1, 1, 2, 3, 4]), pick(&mut rng, &[1, 1, 1, 2, 3, 12])),
+        Style::Idioms => (pick(&mut rng, &[1, 2, 4]), pick(&mut rng, &[1, 1, 2])),
+        Style::Team => (rng.u64(300..1000), 1),
     };
     let mut phase = Phase {
         uses_spin_lock: rng.bool(),
@@ -75,9 +84,9 @@ pub fn write(number: u64, arrays: &[Array], dialect: Dialect, crew: Crew, mut rn
         dialect,
         arrays,
         views: Vec::new(),
-        crew,
+        style,
         threads,
-        may_unwind: rounds == 1 && crew == Crew::Threads,
+        may_unwind: rounds == 1 && style == Style::Free,
         temper: Temper::default(),
         scope: Scope::default(),
         declarations: vec![dialect.declare("sum", "thread")],
@@ -86,11 +95,11 @@ pub fn write(number: u64, arrays: &[Array], dialect: Dialect, crew: Crew, mut rn
     };
     phase.choose_views();
     phase.rounds(number, rounds);
-    phase.line(if crew == Crew::Team { "return sum;" } else { "return sum + close_own(own);" });
+    phase.line(if style == Style::Team { "return sum;" } else { "return sum + close_own(own);" });
     phase.line("}");
-    let run = match crew {
-        Crew::Threads => format!("run({number}, phase{number}, {threads});"),
-        Crew::Team => phase.team(number),
+    let run = match style {
+        Style::Free | Style::Idioms => format!("run({number}, phase{number}, {threads});"),
+        Style::Team => phase.team(number),
     };
 
     let binding = |(number, view): (usize, &View)| format!("bind_view({number}, {});", view.array);
@@ -142,7 +151,13 @@ impl Phase<'_> {
     }
 
     fn choose_views(&mut self) {
-        let roles: Vec<_> = self.arrays.iter().map(|array| Role::random(&mut self.rng, array)).collect();
+        let mut roles: Vec<_> = self.arrays.iter().map(|array| Role::random(&mut self.rng, array)).collect();
+        if self.style == Style::Idioms {
+            roles
+                .iter_mut()
+                .filter(|role| !role.is_readable() || self.rng.bool())
+                .for_each(|role| *role = Role::Blocks);
+        }
         for number in 0..self.rng.usize(2..=5) {
             let array = self.rng.usize(..self.arrays.len());
             let mut start = self.dialect.view_start(number, array);
@@ -157,7 +172,7 @@ impl Phase<'_> {
             let extent = length / if role.is_owned() { self.threads } else { 1 };
             self.views.push(View { array, role, start, extent });
         }
-        if self.crew == Crew::Threads {
+        if self.style != Style::Team {
             let log_length = self.pick(&[1, 1000, 260_000, 600_000]);
             self.declarations.push(self.dialect.declare_own(log_length));
         }
@@ -192,7 +207,11 @@ impl Phase<'_> {
         self.block(self.dialect.count("round", "0", &self.dialect.number(rounds)), |phase| {
             phase.line(phase.dialect.declare("owner", &format!("(thread + round) % {threads}")));
             for _ in 0..phase.pick(&[1, 1, 2, 3]) {
-                phase.nest(threads * rounds);
+                if phase.style == Style::Idioms {
+                    (0..4).find_map(|_| phase.idiom());
+                } else {
+                    phase.nest(threads * rounds);
+                }
             }
             if rounds > 1 {
                 let arrivals = format!("({number}, (round + 1) * {threads});");

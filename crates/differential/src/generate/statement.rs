@@ -2,15 +2,15 @@
 
 use super::dialect::Order;
 use super::layout::{Role, View};
-use super::phase::{Crew, Phase};
+use super::phase::{Phase, Style};
 
 /// Inner loops stop nesting here.
 const MAX_LOOP_DEPTH: usize = 2;
 
 /// A field of a record.
-struct Field {
-    place: String,
-    bits: u64,
+pub struct Field {
+    pub place: String,
+    pub bits: u64,
     can_be_atomic: bool,
 }
 
@@ -48,19 +48,19 @@ impl Phase<'_> {
             1 => self.atomic_add(Order::Sequential),
             2 => self.atomic_access(),
             3 | 4 => self.byte_range(),
-            5 | 6 if self.crew == Crew::Threads => self.container(),
+            5 | 6 if self.style != Style::Team => self.container(),
             7 => self.opaque_call(),
             _ => self.early_exit(),
         }
     }
 
-    fn view(&mut self, suits: impl Fn(Role) -> bool) -> Option<View> {
+    pub fn view(&mut self, suits: impl Fn(Role) -> bool) -> Option<View> {
         let suitable: Vec<_> = self.views.iter().filter(|view| suits(view.role)).cloned().collect();
         self.rng.choice(suitable)
     }
 
     /// A field of `record` that its owner may write.
-    fn field(&mut self, view: &View, record: &str) -> Field {
+    pub fn field(&mut self, view: &View, record: &str) -> Field {
         let count = self.arrays[view.array].field_bits.len();
         let number = self.rng.usize(usize::from(view.role == Role::Keyed)..count);
         self.numbered_field(view, record, number)
@@ -87,12 +87,12 @@ impl Phase<'_> {
     }
 
     /// Runs `body` now and then.
-    fn sometimes(&mut self, odds: &[u64], body: impl FnOnce(&mut Self)) {
+    pub fn sometimes(&mut self, odds: &[u64], body: impl FnOnce(&mut Self)) {
         let (value, counter, odds) = (self.value(), self.counter().name, self.pick(odds));
         self.block(format!("if (mix({value} + {counter} + 1) % {odds} == 0) {{"), body);
     }
 
-    fn load(&mut self) -> Option<()> {
+    pub fn load(&mut self) -> Option<()> {
         let view = self.view(Role::is_readable)?;
         if view.role == Role::Keyed && self.rng.bool() {
             // Anyone's key, next to fields that its owner is writing.
@@ -129,10 +129,15 @@ impl Phase<'_> {
     fn fill_record(&mut self) -> Option<()> {
         let view = self.view(Role::owns_whole_records)?;
         let record = self.record(&view);
-        for number in 0..self.arrays[view.array].field_bits.len() {
-            self.assign(&self.numbered_field(&view, &record, number), "=");
-        }
+        self.fill(&view, &record);
         Some(())
+    }
+
+    /// Stores to every field of `record`.
+    pub fn fill(&mut self, view: &View, record: &str) {
+        for number in 0..self.arrays[view.array].field_bits.len() {
+            self.assign(&self.numbered_field(view, record, number), "=");
+        }
     }
 
     /// Eight bytes that pay no heed to the fields, so that accesses overlap in part.
@@ -382,7 +387,7 @@ impl Phase<'_> {
 
     /// Code that was not recompiled looks at, or changes, bytes that the loop may have buffered.
     fn opaque_call(&mut self) -> Option<()> {
-        if self.crew == Crew::Threads && self.one_in(8) {
+        if self.style != Style::Team && self.one_in(8) {
             let outermost = self.scope.counters[0].clone();
             let when = self.rng.u64(..outermost.limit);
             self.line(format!("if (round == 0 && {} == {when}) {{ evict(); }}", outermost.name));

@@ -1,0 +1,62 @@
+//! Whole loops that the pass has a rewrite of its own for, and that random statements hardly ever add up to.
+
+use super::layout::Role;
+use super::phase::Phase;
+
+/// Each trip may cost a fault.
+const MOST_TRIPS: u64 = 30_000;
+
+impl Phase<'_> {
+    /// One of them, if a view suits it.
+    pub fn idiom(&mut self) -> Option<()> {
+        if self.rng.bool() { self.partition() } else { self.relaxation() }
+    }
+
+    /// `out[ends[key]++] = row`. The cursors may start so close together that they run into each other.
+    fn partition(&mut self) -> Option<()> {
+        let view = self.view(|role| role == Role::Blocks)?;
+        let (cursors, limit) = (self.pick(&[30, 64, 700]), (view.extent / 2).min(MOST_TRIPS / self.threads));
+        let apart = (view.extent - limit) / cursors;
+        let spacing = self.pick(&[apart, apart, apart, limit / cursors / 2, 0]).min(apart);
+        let ends = self.name("ends");
+        self.declarations.push(self.dialect.declare_zeros(&ends, cursors));
+        self.count("0", &self.dialect.number(cursors), cursors, |phase| {
+            let key = phase.counter().name;
+            phase.line(format!("{} = {key} * {spacing};", phase.dialect.element(&ends, &key)));
+        });
+        self.counted(limit, |phase| {
+            if phase.rng.bool() {
+                phase.load();
+            }
+            let (value, counter) = (phase.value(), phase.counter().name);
+            let key = phase.bind("key", &format!("mix({value} + {counter}) % {cursors}"));
+            let end = phase.dialect.element(&ends, &key);
+            let at = phase.bind("at", &end);
+            phase.line(format!("{end} = {at} + 1;"));
+            phase.fill(&view, &phase.record_at(&view, &at));
+        });
+        Some(())
+    }
+
+    /// A sweep that stores to a field of every record, but mostly what was there. It may allocate as it goes.
+    fn relaxation(&mut self) -> Option<()> {
+        let view = self.view(Role::is_owned)?;
+        let (odds, allocates) = (self.pick(&[2, 10, 300]), self.one_in(3));
+        self.counted(view.extent.min(4 * MOST_TRIPS), |phase| {
+            let counter = phase.counter().name;
+            let field = phase.field(&view, &phase.record_at(&view, &counter));
+            let change = phase.dialect.cast(&format!("mix({counter} + round + salt) % {odds} == 0"), field.bits);
+            phase.line(format!("{} += {change};", field.place));
+            if allocates {
+                phase.sometimes(&[20, 500], |phase| phase.line(format!("stack(own, {counter});")));
+            }
+        });
+        Some(())
+    }
+
+    /// A loop of up to `limit` trips, whose number the compiler does not know.
+    fn counted(&mut self, limit: u64, body: impl FnOnce(&mut Self)) {
+        let trips = self.bind("trips", &format!("{limit} - (salt + thread) % 8"));
+        self.count("0", &trips, limit, body);
+    }
+}
