@@ -136,6 +136,7 @@ fn cursors_in_more_lines_than_fit_come_to_rest(cache: &Cache, far: &Far) {
         traffic(cache, || order.iter().for_each(|&start| far.words()[start + 1 + turn].store(1, Relaxed))).faults
     };
     assert!((0..TURNS).any(|turn| append(turn) == 0));
+    cache.sync().unwrap();
 }
 
 fn freed_memory_is_not_written(cache: &'static Cache) {
