@@ -5,6 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, Stdio};
+use std::sync::Once;
 
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal};
@@ -32,6 +33,7 @@ pub trait Run {
 impl Run for Command {
     #[track_caller]
     fn start(&mut self) -> Running {
+        do_without_backtraces();
         let words = std::iter::once(self.get_program()).chain(self.get_args()).map(|word| word.to_string_lossy());
         let name = words.collect::<Vec<_>>().join(" ");
         let (stdout, stderr) = (tempfile::tempfile().unwrap(), tempfile::tempfile().unwrap());
@@ -40,6 +42,15 @@ impl Run for Command {
         unsafe { self.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?)) };
         let child = self.process_group(0).spawn().unwrap_or_else(|error| panic!("cannot start {name}: {error}"));
         Running { name, child, stdout, stderr }
+    }
+}
+
+/// A child's peak size starts at its parent's. One test's backtrace would grow this process by all its debug information,
+/// and so put the jobs of the other tests over their caps.
+fn do_without_backtraces() {
+    static HOOK: Once = Once::new();
+    if !std::thread::panicking() {
+        HOOK.call_once(|| std::panic::set_hook(Box::new(|panic| eprintln!("{panic}"))));
     }
 }
 
