@@ -33,7 +33,7 @@ pub fn program(seed: u64, dialect: Dialect) -> String {
     let mut lines: Vec<_> = arrays.iter().enumerate().map(|(number, array)| dialect.record(number, array)).collect();
     let mut main = vec!["start();".to_owned()];
     main.extend((0..arrays.len()).map(|number| make(&mut rng, number)));
-    let mut styles = vec![Style::Free; rng.u64(3..=7) as usize];
+    let mut styles: Vec<_> = (0..rng.u64(3..=7)).map(|_| Style::Free).collect();
     styles.push(Style::Idioms);
     styles.extend((dialect == Dialect::C && seed.is_multiple_of(2)).then_some(Style::Team));
     for (number, style) in (0..).zip(styles) {
