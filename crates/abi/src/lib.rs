@@ -208,8 +208,9 @@ pub struct Window {
     /// 48: cursor: a store uses entry `((address + width - 1) >> shift) & mask`. Partition: it uses entry `key & mask`,
     /// unless it holds the first byte of a line of `1 << shift` bytes. Scatter: a store may be logged if
     /// `address - shift < mask`, and if it is all in one line.
+    /// Aligned gather: see [`IndexHead`].
     pub shift: usize,
-    /// 56: cursor: the mask above. Aligned gather: how many entries a probe may start at.
+    /// 56: cursor: the mask above. Aligned gather: see [`IndexHead`].
     pub mask: usize,
     /// 64: for the scout.
     pub peek: View,
@@ -281,22 +282,27 @@ pub struct TraceHead {
     pub before_first: Traced,
 }
 
-/// The index of an aligned gather's lines. It is followed by the [`Traced`] entries of a table with linear probing, in
-/// which zeros are vacant.
+/// The index of an aligned gather's lines. It is followed by a table with linear probing, of `Window::mask + 1` slots.
+/// Each is a `u16`: the number of a line in `list`, or zero.
 ///
-/// A line's first entry is `(((line / line_bytes) * INDEX_FACTOR >> 32) * Window::mask) >> 32`. An access that finds
-/// its line may point its view there.
+/// A line's first slot is `(line / line_bytes) * INDEX_FACTOR >> Window::shift & Window::mask`. An access that finds its
+/// line may point its view there.
 #[repr(C)]
 #[derive(Clone, Copy, Debug, Default)]
 pub struct IndexHead {
-    /// 0: while this is below `notes_end`, a scout notes a line that it lacks here, as a [`Traced`] without a place, if
-    /// `line - low < span`.
-    pub next_note: usize,
-    /// 8: see above.
-    pub notes_end: usize,
-    /// 16: see above.
+    /// 0: the line that was found last, or zero.
+    pub last_line: usize,
+    /// 8: from that line to its bytes.
+    pub last_base: usize,
+    /// 16: an array of [`Traced`], which starts at number one. [`TRACE_AHEAD`] more than it holds are readable.
+    pub list: usize,
+    /// 24: the number of its last line.
+    pub len: usize,
+    /// 32: while `len` is below this, a scout adds a line that it lacks, without a place, if `line - low < span`.
+    pub room: usize,
+    /// 40: see above.
     pub low: usize,
-    /// 24: see above.
+    /// 48: see above.
     pub span: usize,
 }
 

@@ -6,7 +6,7 @@ use std::ptr::NonNull;
 use farside_abi::{Access, NO_SCOUT, TraceHead, Traced, View, Window};
 
 /// What a window without buffers looks at: one cursor that matches no far address, or an empty index; and an empty trace.
-static NO_TABLE: [usize; 6] = [0; 6];
+static NO_TABLE: [usize; 8] = [0; 8];
 static NO_TRACE: NoTrace = NoTrace(
     TraceHead {
         cursor: &raw const NO_TRACE.0.before_first,

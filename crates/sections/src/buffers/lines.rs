@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 
 use super::outbox::{Element, Outbox};
 use super::transfer::{Settled, Transfer, settled, straddles};
-use super::{marks, narrow, span, zero};
+use super::{narrow, span, zero};
 use crate::job::Job;
 use crate::tally::Tally;
 
@@ -78,8 +78,9 @@ impl Lines {
         self.capacity * self.line_bytes
     }
 
-    /// Queues requests for the wants, and gives each its place. There is room for them.
-    pub fn request(&mut self, wants: &mut [Traced]) {
+    /// Queues requests for the wants, and gives each its place. There is room for them. `in_place` hears of those that
+    /// are not copied.
+    pub fn request(&mut self, wants: &mut [Traced], mut in_place: impl FnMut(usize)) {
         assert!(self.used + wants.len() <= self.capacity, "a gather wants no more than it has room for");
         // A line that comes back must have what was stored to it.
         self.finish_drains();
@@ -87,6 +88,9 @@ impl Lines {
         let mut rest = &mut *wants;
         while let Some((want, later)) = self.hand_out_tickets(rest).split_first_mut() {
             want.place = self.locate(want.line);
+            if want.place == want.line {
+                in_place(want.line);
+            }
             rest = later;
         }
         for (slab, start) in &mut self.requests[1..] {
@@ -193,18 +197,10 @@ impl Lines {
 
     /// Starts to write the marked bytes of `lines` home. If there are any, it returns true and they must be cleared.
     pub fn drain(&mut self, lines: &[Traced]) -> bool {
-        let (line_bytes, distance) = (self.line_bytes, self.marks_distance());
-        let Some(outbox) = &mut self.outbox else { return false };
         let buffered = lines.iter().filter(|traced| traced.place != traced.line);
         let elements = buffered.map(|traced| Element { address: traced.line, data: traced.place });
-        // SAFETY: every buffered line has its marks.
-        let marked = elements.filter(|element| marks::any(unsafe { &*span(element.data + distance, line_bytes) }));
-        let any = marked.clone().next().is_some();
-        if any {
-            // SAFETY: there is at most one for each position, and only marked bytes are stored.
-            unsafe { outbox.send(marked) };
-        }
-        any
+        // SAFETY: there is at most one for each position, each has its marks, and only marked bytes are stored.
+        self.outbox.as_mut().is_some_and(|outbox| !lines.is_empty() && unsafe { outbox.send(elements) })
     }
 
     /// Returns once everything drained has reached its home.

@@ -188,10 +188,3 @@ unsafe fn zero(address: usize, bytes: usize) {
     // SAFETY: the caller's.
     unsafe { (address as *mut u8).write_bytes(0, bytes) }
 }
-
-/// Asks the processor to start loading an address. It never faults.
-#[inline]
-fn prefetch(address: usize) {
-    // SAFETY: a prefetch accesses nothing.
-    unsafe { std::arch::x86_64::_mm_prefetch(address as *const i8, std::arch::x86_64::_MM_HINT_T0) }
-}

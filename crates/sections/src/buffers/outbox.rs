@@ -13,7 +13,8 @@ use super::{copy, marks, narrow, span};
 use crate::job::Job;
 use crate::tally::Tally;
 
-const UNALLOCATED: [u32; 2] = [u32::MAX; 2];
+/// The place of an element that is not allocated, or has nothing to store.
+const NOWHERE: [u32; 2] = [u32::MAX; 2];
 
 /// By slab, modulo their number: the last write of atomic stores. Two threads may store to one address, and if both
 /// writes were in flight, the slab's copies could apply them in different orders and disagree from then on.
@@ -76,25 +77,59 @@ impl Outbox {
         })
     }
 
-    /// Copies the elements, and sends them after all earlier ones. Of two with one address, the later wins.
+    /// Copies the elements, and sends them after all earlier ones. Of two with one address, the later wins. False if none
+    /// had anything to store.
     ///
     /// # Safety
     ///
-    /// There must be no more than `capacity`, and the program must have stored them.
-    pub unsafe fn send(&mut self, elements: impl Iterator<Item = Element> + Clone) {
-        let (cache, width) = (self.transfer.cache, self.width);
+    /// There must be no more than `capacity`, and the program must have stored them, or else their marked bytes.
+    pub unsafe fn send(&mut self, elements: impl Iterator<Item = Element> + Clone) -> bool {
+        // SAFETY: the caller's.
+        let any = unsafe {
+            match self.width {
+                4 => self.sort(elements, 4),
+                8 => self.sort(elements, 8),
+                16 => self.sort(elements, 16),
+                32 => self.sort(elements, 32),
+                64 => self.sort(elements, 64),
+                width => self.sort(elements, width),
+            }
+        };
+        if !any {
+            return false;
+        }
         let _signals = SignalMask::block();
-        self.transfer.wait();
+        for (slab, positions) in self.by_slab.finish() {
+            let lines = std::mem::take(&mut self.lines[slab.0 as usize]);
+            // SAFETY: these positions were just filled.
+            unsafe { self.send_to(slab, positions, lines) };
+        }
+        self.transfer.cache.lane().flush();
+        true
+    }
+
+    /// Gives each element its position. With a constant `width`, each copy is one move.
+    #[inline(always)]
+    unsafe fn sort(&mut self, elements: impl Iterator<Item = Element> + Clone, width: usize) -> bool {
+        let (cache, mut any) = (self.transfer.cache, false);
         for (element, place) in elements.clone().zip(self.places.iter_mut()) {
-            *place = cache.place(element.address).map_or(UNALLOCATED, |(slab, offset)| {
+            // SAFETY: the element has its marks.
+            let is_marked = |distance| marks::any(unsafe { &*span(element.data + distance, width) });
+            let is_stored = self.marks_distance.is_none_or(is_marked);
+            any |= is_stored;
+            *place = cache.place(element.address).filter(|_| is_stored).map_or(NOWHERE, |(slab, offset)| {
                 self.by_slab.count(slab);
                 [slab.0, offset]
             });
         }
+        if !any {
+            return false;
+        }
+        self.transfer.wait();
         self.by_slab.assign(0);
         for (index, element) in elements.enumerate() {
             let place @ [slab, offset] = self.places[index];
-            if place == UNALLOCATED {
+            if place == NOWHERE {
                 continue;
             }
             let slab = Slab(slab);
@@ -109,12 +144,7 @@ impl Outbox {
                 }
             }
         }
-        for (slab, positions) in self.by_slab.finish() {
-            let lines = std::mem::take(&mut self.lines[slab.0 as usize]);
-            // SAFETY: these positions were just filled.
-            unsafe { self.send_to(slab, positions, lines) };
-        }
-        cache.lane().flush();
+        true
     }
 
     /// Returns once everything sent has reached its home.

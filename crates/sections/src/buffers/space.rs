@@ -130,10 +130,10 @@ impl Space {
         if let Some(source) = source {
             let unforeseen = source.serve(wants);
             let mut rest: Vec<_> = unforeseen.iter().map(|&index| wants[index]).collect();
-            self.lines.request(&mut rest);
+            self.lines.request(&mut rest, drop);
             unforeseen.into_iter().zip(rest).for_each(|(index, traced)| wants[index] = traced);
         } else {
-            self.lines.request(wants);
+            self.lines.request(wants, drop);
         }
         !wants.is_empty()
     }
@@ -142,7 +142,7 @@ impl Space {
     pub fn fetch(&mut self, lines: impl Iterator<Item = usize>) {
         let known = self.table.len();
         lines.for_each(|line| _ = self.table.add(line));
-        self.lines.request(&mut self.table.lines()[known..]);
+        self.lines.request(&mut self.table.lines()[known..], drop);
         self.lines.wait();
         self.trace.seal();
     }

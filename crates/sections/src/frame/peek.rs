@@ -65,7 +65,8 @@ impl Frame {
             let committed_end = object.range().start + object.committed_bytes();
             let line_end = (address + port.width()).next_multiple_of(LINE_BYTES);
             let range = range.start..range.end.min(committed_end.max(line_end));
-            if range.len() <= MOST_UNWATCHED_BYTES || object.is_kept() {
+            // What is scattered is only ever prefetched, which cannot fault.
+            if range.len() <= MOST_UNWATCHED_BYTES || object.is_kept() || section.spec.kind == Kind::Scatter {
                 in_place(range)
             } else {
                 let near = if self.scouts.caution.may_fault(job.cache.fault_count(), job.now()) {

@@ -195,13 +195,19 @@ unsafe fn traced(head: usize, line: usize) -> Option<Traced> {
     Some(**cursor).filter(|traced| traced.line == line)
 }
 
-/// Points the view at the line of an access, if the index has it.
+/// A view of the line of an access, if the index has it.
 unsafe fn indexed(window: *mut Window, address: usize, width: usize, line_bytes: usize) -> Option<View> {
     let line = Some(address - address % line_bytes).filter(|line| address + width <= line + line_bytes)?;
-    let first = (((line / line_bytes).wrapping_mul(INDEX_FACTOR) >> 32) * (*window).mask) >> 32;
-    let entries = ((*window).table as *const IndexHead).add(1).cast::<Traced>();
-    let probes = (first..).map(|entry| *entries.add(entry));
-    let place = probes.take_while(|traced| traced.line != 0).find(|traced| traced.line == line)?.place;
-    (*window).view = View { low: line, span: line_bytes - width + 1, base: place.wrapping_sub(line), pitch: 0 };
+    let (head, view) =
+        ((*window).table as *mut IndexHead, View { low: line, span: line_bytes - width + 1, base: 0, pitch: 0 });
+    if (*head).last_line == line {
+        return Some(View { base: (*head).last_base, ..view });
+    }
+    let first = (line / line_bytes).wrapping_mul(INDEX_FACTOR) >> (*window).shift;
+    let numbers = (first..).map(|slot| usize::from(*head.add(1).cast::<u16>().add(slot & (*window).mask)));
+    let mut probes =
+        numbers.take_while(|&number| number != 0).map(|number| *((*head).list as *const Traced).add(number));
+    let base = probes.find(|traced| traced.line == line && traced.place != 0)?.place.wrapping_sub(line);
+    ((*head).last_line, (*head).last_base, (*window).view) = (line, base, View { base, ..view });
     Some((*window).view)
 }

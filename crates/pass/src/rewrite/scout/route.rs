@@ -207,6 +207,8 @@ impl<'a> Chooser<'a, '_> {
                 .is_some_and(|slice| !(is_hint(target) && waits(self.layout, &slice) || is_dear(target, &slice)))
         });
         let lists = self.take_lists(&region, &mut targets);
+        let all = targets.clone();
+        targets.retain(|target| !all.iter().any(|first| self.brings(first, target)));
         let exits = region.blocks.iter().map(|block| block.terminator());
         let ends = exits.filter(|&branch| !runs_on && self.is_counted_exit(&region, branch)).collect();
         (!targets.is_empty() || !lists.is_empty()).then_some(Route {
@@ -239,6 +241,22 @@ impl<'a> Chooser<'a, '_> {
 
     fn section(&self, target: &Access) -> &Section {
         &self.layout.sections[self.layout.section_of(target).expect("a target has a check")]
+    }
+
+    /// Whether the line of `first` is likely to hold `later`, which always comes after it. The scout then need not wait for
+    /// the values that decide whether `later` runs.
+    fn brings(&self, first: &Access, later: &Access) -> bool {
+        let section = self.section(first);
+        let member = |target: &Access| section.members.iter().find(|member| member.access == *target);
+        let Some((one, other)) = member(first).zip(member(later)).filter(|_| section.aligned) else { return false };
+        let scales = one.form.terms.iter().fold(u64::from(section.line_bytes), |all, term| all | term.1.unsigned_abs());
+        let piece = |offset: i64| offset >> scales.trailing_zeros();
+        let blocks = [first, later].map(|access| block_of(access.instruction));
+        blocks[0] != blocks[1]
+            && self.loops.cfg.dominates(blocks[0], blocks[1])
+            && !later.instruction.is_call()
+            && one.shares_record(other)
+            && [other.start(), other.end() - 1].iter().all(|&offset| piece(offset) == piece(one.start()))
     }
 
     /// Turns the targets that scan lists into those lists. The first field of a record stands for all.

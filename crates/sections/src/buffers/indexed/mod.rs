@@ -27,7 +27,12 @@ const FEWEST_LINES: usize = 4 * MAX_WIDTH;
 const SPARE_LINES: usize = 128;
 /// How many links are followed from the nodes of a run.
 const LINK_ROUNDS: usize = 5;
+/// A round with this part of its window's lines costs little more than its round trip, so runs get so much more at once.
+const STRAGGLER_DIVISOR: usize = 4;
+const ONWARD_BYTES: usize = 256;
 const MOST_LINES: usize = 60 << 10;
+/// Lines that are stored to have their marks and their way out beside them in the processor's cache.
+const MOST_STORED_LINES: usize = 16 << 10;
 /// More would not stay in the processor's cache between its arrival and its use.
 const MOST_DATA_BYTES: usize = 2 << 20;
 /// A gather's shelves take at most this part of their thread's share of the budget, or the larger one while most of the
@@ -61,8 +66,6 @@ struct Demand {
     iterations: usize,
     /// The lines that it has added.
     lines: usize,
-    /// The most that it has needed at once: its earlier rounds' lines, and a round's notes.
-    room: usize,
     overflowed: bool,
 }
 
@@ -103,7 +106,9 @@ impl Indexed {
         let divisor = if is_ample { AMPLE_SHARE_DIVISOR } else { SHARE_DIVISOR };
         let bytes = self.job.thread_share_bytes() / divisor / if self.stores { 1 } else { 2 };
         let lines = bytes / Shelf::bytes_per_line(self.line_bytes, self.stores);
-        lines.min(MOST_DATA_BYTES / self.line_bytes).clamp(FEWEST_LINES, MOST_LINES)
+        lines
+            .min(MOST_DATA_BYTES / self.line_bytes)
+            .clamp(FEWEST_LINES, if self.stores { MOST_STORED_LINES } else { MOST_LINES })
     }
 
     /// Empties a shelf that has too little room for `lines`. Each time that it does, the shelf grows if it may.
@@ -256,7 +261,7 @@ impl Buffers for Indexed {
             self.shelf.empty();
             self.open_windows();
         }
-        let expected = last.room * iterations / last.iterations.max(1);
+        let expected = last.lines * iterations / last.iterations.max(1);
         self.make_room(if last.overflowed { self.shelf.capacity + 1 } else { expected * 3 / 2 + 2 * SPARE_LINES });
     }
 
@@ -282,7 +287,9 @@ impl Buffers for Indexed {
     fn send(&mut self) -> bool {
         self.commit();
         let before = self.shelf.len();
-        self.window.room = self.window.room.max(self.window.lines + self.shelf.noted());
+        if self.shelf.noted() <= self.window.lines / STRAGGLER_DIVISOR {
+            self.shelf.note_onwards(ONWARD_BYTES, SPARE_LINES);
+        }
         let sent = self.shelf.request();
         self.window.lines += self.shelf.len() - before;
         self.strays.foreseen(self.shelf.len() - before);
