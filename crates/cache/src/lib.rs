@@ -12,10 +12,10 @@
 //!
 //! - The cache knows nothing of loops, and never calls the far allocator.
 //! - Only `transition` changes a line's state or mapping, under that line's lock, as [`protocol`] tells it to.
-//! - Locks are taken in the order: space, slivers, lane, strays, line, budget, set. Nobody holds two lanes, and nobody waits for
+//! - Locks are taken in the order: space, slivers, lane, strays, line, budget, set, way. Nobody holds two lanes, and nobody waits for
 //!   the network or touches an unmapped far address while holding a line.
 //! - Signals are blocked under every lock that a fault may need, since a signal handler may touch far memory. A
-//!   set of slivers is locked too briefly for that, so there they are [postponed](postpone_signal).
+//!   set or a way of slivers is locked too briefly for that, so there they are [postponed](postpone_signal).
 //! - Nobody depends on a sleeping thread: whoever waits for a request pumps the lane that it is on.
 //! - The thread that wants a line does the work. Other threads only serve faults and tidy up.
 
@@ -57,7 +57,7 @@ pub use hints::{Booking, Hold};
 pub use lane::{Lane, LaneGuard, Ticket};
 pub use object::{Object, ObjectSpec};
 pub use protocol::Intent;
-pub use slivers::{Want, own_sliver_misses};
+pub use slivers::{Outlook, Want, own_sliver_misses};
 pub use stats::{Stats, Usage};
 pub use sys::{Brief, Fault, FaultListener, SignalMask, Userfault, postpone_signal};
 pub use table::{Home, Homes};

@@ -13,6 +13,20 @@ pub(crate) struct Patience {
 impl Patience {
     const YIELD_NS: u64 = 300_000;
     const LONGEST_SLEEP: Duration = Duration::from_millis(1);
+    const SPINS: u32 = 256;
+
+    /// Waits for a lock that is held only for a few instructions, unless its holder loses its core.
+    #[cold]
+    pub fn spin<T>(mut look: impl FnMut() -> Option<T>) -> T {
+        let (mut spins, mut patience) = (0..Self::SPINS, Self::default());
+        loop {
+            match look() {
+                Some(seen) => return seen,
+                None if spins.next().is_some() => std::hint::spin_loop(),
+                None => patience.pause(),
+            }
+        }
+    }
 
     pub fn pause(&mut self) {
         match self.waited_ns() {

@@ -44,7 +44,7 @@ fn race(far: &Far, work: impl Fn(usize) + Sync) {
                     2..5 => CACHE.settle(address),
                     5..8 => {
                         _ = CACHE.fetch_slivers(
-                            &mut [
+                            &[
                                 Want::fetch(address),
                                 Want::room(address ^ 64),
                                 Want::fetch(fastrand::usize(far.range())),

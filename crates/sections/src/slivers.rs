@@ -69,18 +69,25 @@ fn first_bytes(address: usize, bytes: usize) -> usize {
     bytes.min(SLIVER_BYTES - address % SLIVER_BYTES)
 }
 
+/// A look in the thread's memo and a copy. That takes no lock, so any stack will do.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_load(address: usize, bytes: usize, into: *mut u8) {
     // SAFETY: the program reads these bytes, and compiled code has room for them on its stack.
     unsafe {
-        let Some(cache) = cache() else { return into.copy_from_nonoverlapping(address as *const u8, bytes) };
-        let mut done = 0;
-        while done < bytes {
-            let piece = from_raw_parts_mut(into.add(done), first_bytes(address + done, bytes - done));
-            if !cache.try_load(address + done, piece) {
-                return slowly(move || cache.load(address, from_raw_parts_mut(into, bytes)));
-            }
-            done += piece.len();
+        if !Job::current().is_some_and(|job| job.cache.try_load(address, from_raw_parts_mut(into, bytes))) {
+            load_in_pieces(address, from_raw_parts_mut(into, bytes));
+        }
+    }
+}
+
+#[inline(never)]
+unsafe fn load_in_pieces(address: usize, into: &mut [u8]) {
+    // SAFETY: the caller's.
+    unsafe {
+        let Some(cache) = cache() else { return into.copy_from_slice(from_raw_parts(address as *const u8, into.len())) };
+        let (first, rest) = into.split_at_mut(first_bytes(address, into.len()));
+        if rest.is_empty() || !cache.try_load(address, first) || !cache.try_load(address + first.len(), rest) {
+            slowly(move || cache.load(address, into));
         }
     }
 }
@@ -102,18 +109,27 @@ unsafe extern "C" fn farside_load_string(address: usize, into: *mut u8) -> usize
     address
 }
 
+/// A look in the thread's memo, and a copy under a lock that no other core is likely to have touched.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_store(address: usize, bytes: usize, from: *const u8) {
     // SAFETY: the program writes these bytes, which are on its stack.
     unsafe {
-        let Some(cache) = cache() else { return from.copy_to_nonoverlapping(address as *mut u8, bytes) };
-        let mut done = 0;
-        while done < bytes {
-            let piece = from_raw_parts(from.add(done), first_bytes(address + done, bytes - done));
-            if !cache.try_store(address + done, piece) {
-                return slowly(move || cache.store(address + done, from_raw_parts(from.add(done), bytes - done)));
-            }
-            done += piece.len();
+        if !cache().is_some_and(|cache| cache.try_store(address, from_raw_parts(from, bytes))) {
+            store_in_pieces(address, from_raw_parts(from, bytes));
+        }
+    }
+}
+
+#[inline(never)]
+unsafe fn store_in_pieces(address: usize, from: &[u8]) {
+    // SAFETY: the caller's.
+    unsafe {
+        let Some(cache) = cache() else { return from.as_ptr().copy_to_nonoverlapping(address as *mut u8, from.len()) };
+        let (first, rest) = from.split_at(first_bytes(address, from.len()));
+        if rest.is_empty() || !cache.try_store(address, first) {
+            slowly(move || cache.store(address, from));
+        } else if !cache.try_store(address + first.len(), rest) {
+            slowly(move || cache.store(address + first.len(), rest));
         }
     }
 }
@@ -129,9 +145,6 @@ extern "C" fn farside_load_atomic(address: usize, width: usize, [new, old]: &mut
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_exchange(address: usize, width: usize, [new, old]: &[[u8; 8]; 2]) -> c_int {
     let Some(cache) = cache() else { return 0 };
-    if cache.owes_cleaning() {
-        slowly(|| cache.clean_slivers());
-    }
     // SAFETY: the program writes these bytes.
     unsafe { cache.exchange(address, &old[..width], &new[..width]) }.into()
 }

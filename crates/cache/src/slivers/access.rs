@@ -1,20 +1,20 @@
 //! Loads, stores and copies that go through slivers where they can, and in place where they cannot.
 //!
-//! The `try_` calls make no system call that can fail, and wait for nothing but a set's lock. For all of them, the
-//! caller's stack and the local side of a load or a store must not be far.
+//! The `try_` calls make no system call that can fail, and wait for nothing but a way's lock. For all but
+//! [`Cache::try_load`], the caller's stack and the local side of a load or a store must not be far.
 
 use std::cell::Cell;
 use std::ops::Range;
 
 use farside_abi::{LINE_BYTES, SLIVER_BYTES};
 
-use super::Want;
-use super::copy_short;
+use super::foresight::Want;
+use super::ring::Way;
+use super::way::{Sliver, copy_short};
 use crate::Cache;
 use crate::lane::Ticket;
-use crate::patience::Patience;
 use crate::stats::Counter;
-use crate::sys;
+use crate::sys::{self, Brief};
 
 /// What is fetched around an unforeseen load. It grows fourfold with each miss that is near the last.
 const FIRST_RUN_BYTES: usize = 512;
@@ -50,31 +50,42 @@ fn is_in_one_sliver(address: usize, bytes: usize) -> bool {
 }
 
 impl Cache {
-    /// Loads bytes if one sliver has them all.
+    /// Loads bytes if they lie in one sliver that this thread remembers, and that has them all.
     #[inline(always)]
     pub fn try_load(&self, address: usize, into: &mut [u8]) -> bool {
+        let table = &self.slivers.table;
         self.note_use();
-        is_in_one_sliver(address, into.len())
-            && self.is_shared(address)
-            // SAFETY: that is the slice's length.
-            && unsafe { self.slivers.sets.read(address, into.as_mut_ptr(), into.len()) }
+        let guess = is_in_one_sliver(address, into.len()).then(|| table.guess(table.memo(), address)).flatten();
+        // SAFETY: that is the slice's length.
+        guess.is_some_and(|(way, _)| unsafe { way.read(address, into.as_mut_ptr(), into.len()) })
     }
 
-    /// Loads bytes that lie in one sliver, all at one moment. False if the caller is to load them in place.
+    /// The way of an address's sliver if it has one, at a moment when that is not locked. This thread will remember it.
+    #[inline]
+    fn find_way(&self, address: usize) -> Option<&Way> {
+        let table = &self.slivers.table;
+        let (number, _) = self.is_shared(address).then(|| table.find(address))??;
+        table.memos.note(table.memo(), address, number, false);
+        table.ring.way(number).quiet();
+        Some(table.ring.way(number))
+    }
+
+    /// Loads bytes that lie in one sliver; an aligned word at one moment. False if the caller is to load them in place.
     pub fn load_sliver(&self, address: usize, into: &mut [u8]) -> bool {
         assert!(is_in_one_sliver(address, into.len()));
-        let (mut patience, mut run) = (Patience::default(), None);
+        let mut run = None;
         while !self.try_load(address, into) {
             if !self.share(address) {
                 return false;
             }
-            let run = run.get_or_insert_with(|| run_around(address));
-            self.demand(run.clone());
-            if self.try_load(address, into) {
+            let way = self.find_way(address);
+            // SAFETY: that is the slice's length.
+            if way.is_some_and(|way| unsafe { way.read(address, into.as_mut_ptr(), into.len()) }) {
                 break;
             }
-            *run = address..address + 1;
-            self.wait_for_way(address, &mut patience);
+            if !way.is_some_and(|way| way.knows(address, into.len())) {
+                self.demand(run.replace(address..address + 1).unwrap_or_else(|| run_around(address)));
+            }
         }
         true
     }
@@ -93,22 +104,24 @@ impl Cache {
         }
     }
 
-    /// Stores bytes if they lie in one sliver of a shared line, and that needs no traffic.
+    /// Changes a way's sliver, if that is an address's and its line is shared.
+    #[inline(always)]
+    fn edit<R>(&self, way: &Way, address: usize, change: impl FnOnce(&mut Sliver) -> R) -> Option<R> {
+        let brief = Brief::begin();
+        let mut sliver = way.lock_if(&brief, |tag| tag.is_for(address))?;
+        self.is_shared(address).then(|| change(&mut sliver))
+    }
+
+    /// Stores bytes if they lie in one sliver that this thread remembers.
     ///
     /// # Safety
     /// The program may write them.
     #[inline(always)]
     pub unsafe fn try_store(&self, address: usize, from: &[u8]) -> bool {
-        if !is_in_one_sliver(address, from.len()) || !self.is_shared(address) || self.owes_cleaning() {
-            return false;
-        }
+        let table = &self.slivers.table;
         self.note_use();
-        let mut set = self.slivers.sets.lock(self.slivers.sets.set_of(address));
-        let Some(way) = self.is_shared(address).then(|| set.find_or_add(address)).flatten() else { return false };
-        if set.edit(way, |sliver| sliver.write(address % SLIVER_BYTES, from)) {
-            self.note_dirtied();
-        }
-        true
+        let guess = is_in_one_sliver(address, from.len()).then(|| table.guess(table.memo(), address)).flatten();
+        guess.and_then(|(way, _)| self.edit(way, address, |sliver| sliver.write(address % SLIVER_BYTES, from))).is_some()
     }
 
     /// Stores any bytes. Nothing is fetched for them.
@@ -116,23 +129,20 @@ impl Cache {
     /// # Safety
     /// The program may write them.
     pub unsafe fn store(&self, address: usize, from: &[u8]) {
+        let table = &self.slivers.table;
         for piece in pieces(address..address + from.len(), SLIVER_BYTES) {
-            let (from, mut patience) = (&from[piece.start - address..piece.end - address], Patience::default());
+            let (address, from) = (piece.start, &from[piece.start - address..piece.end - address]);
             // SAFETY: passed on to the caller.
-            while !unsafe { self.try_store(piece.start, from) } {
-                if !self.share(piece.start) {
+            let mut is_stored = unsafe { self.try_store(address, from) };
+            while !is_stored {
+                let Some(stay) = self.stay_of(address) else {
                     // SAFETY: likewise.
-                    unsafe { copy_short(from.as_ptr(), piece.start as *mut u8, from.len()) };
+                    unsafe { copy_short(from.as_ptr(), address as *mut u8, from.len()) };
                     break;
-                }
-                if self.owes_cleaning() {
-                    self.clean_slivers();
-                }
-                // SAFETY: likewise.
-                if unsafe { self.try_store(piece.start, from) } {
-                    break;
-                }
-                self.wait_for_way(piece.start, &mut patience);
+                };
+                table.memos.note(table.memo(), address, stay.way, false);
+                let write = |sliver: &mut Sliver| sliver.write(address % SLIVER_BYTES, from);
+                is_stored = self.edit(table.ring.way(stay.way), address, write).is_some();
             }
         }
     }
@@ -143,23 +153,29 @@ impl Cache {
     /// The program may write the bytes, of which there are as many as in both slices.
     #[inline]
     pub unsafe fn exchange(&self, address: usize, old: &[u8], new: &[u8]) -> bool {
-        if !is_in_one_sliver(address, new.len()) || !self.is_shared(address) {
-            return false;
-        }
-        let (set, offset) = (self.slivers.sets.lock(self.slivers.sets.set_of(address)), address % SLIVER_BYTES);
-        let Some(way) = set.find(address).filter(|_| self.is_shared(address)) else { return false };
-        set.edit(way, |sliver| {
-            let holds = sliver.holds(offset, old);
-            if holds && old != new && sliver.write(offset, new) {
-                self.note_dirtied();
-            }
-            holds
-        })
+        let (table, offset) = (&self.slivers.table, address % SLIVER_BYTES);
+        let exchange = |way: &Way| {
+            self.edit(way, address, |sliver| {
+                let holds = sliver.holds(offset, old);
+                if holds && old.iter().ne(new) {
+                    sliver.write(offset, new);
+                }
+                holds
+            })
+        };
+        let guessed = || exchange(table.guess(table.memo(), address)?.0);
+        is_in_one_sliver(address, new.len()) && guessed().or_else(|| exchange(self.find_way(address)?)) == Some(true)
     }
 
     /// Fetches the slivers of a range that is about to be read, as far as they are worth fetching at once.
     fn expect_slivers(&self, address: usize, bytes: usize) {
-        let is_missing = |piece: Range<usize>| self.wants_sliver(piece.start) && self.glimpse(piece.start) == 0;
+        let table = &self.slivers.table;
+        let is_missing = |piece: Range<usize>| {
+            let knows = |way: &Way| way.tag().is_for(piece.start) && way.knows(piece.start, piece.len());
+            self.wants_sliver(piece.start)
+                && !table.guess(table.memo(), piece.start).is_some_and(|(way, _)| knows(way))
+                && !self.find_way(piece.start).is_some_and(knows)
+        };
         let range = address..address + bytes.min(MOST_RUN_BYTES);
         if bytes > 0 && pieces(range.clone(), SLIVER_BYTES).any(is_missing) {
             self.demand(range);
@@ -217,9 +233,9 @@ impl Cache {
     #[cold]
     fn demand(&self, range: Range<usize>) {
         let (_stall, began_ns) = (self.counters.stall(), sys::now_ns());
-        let mut wants: Vec<_> = pieces(range, SLIVER_BYTES).map(|piece| Want::fetch(piece.start)).collect();
+        let wants: Vec<_> = pieces(range, SLIVER_BYTES).map(|piece| Want::insist(piece.start)).collect();
         let mut tickets = Vec::new();
-        let fetched = self.fetch_slivers(&mut wants, &mut tickets);
+        let fetched = self.fetch_slivers(&wants, &mut tickets);
         tickets.into_iter().for_each(Ticket::finish);
         MISSES.set(MISSES.get() + usize::from(fetched > 0));
         self.counters.add(Counter::SliverMisses, usize::from(fetched > 0));

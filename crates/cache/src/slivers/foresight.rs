@@ -2,40 +2,63 @@
 
 use farside_abi::{Reach, SLIVER_BYTES};
 
+use super::memo::Memo;
+use super::way::Tag;
 use crate::Cache;
-use crate::address::narrow;
-use crate::parcel::Way;
-use crate::protocol::Intent;
 
-/// A sliver that is going to be used.
-#[derive(Clone, Copy, Debug)]
-pub struct Want {
-    /// Its first byte.
-    pub address: usize,
-    /// Its bytes are needed, and not just a way to store to.
-    pub fetches: bool,
-    /// Set by [`Cache::fetch_slivers`], for [`Cache::sliver_at`]. Zero if it has no way.
-    pub place: u32,
-}
+/// A sliver that is going to be used: its address, and in the low bits what is needed of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Want(usize);
 
 impl Want {
-    /// The sliver of an address that will be read.
-    #[inline]
-    pub fn fetch(address: usize) -> Self {
-        Self { address: address - address % SLIVER_BYTES, fetches: true, place: 0 }
-    }
+    const FETCHES: usize = 1;
+    const INSISTS: usize = 2;
 
     /// The sliver of an address that will only be written.
     #[inline]
     pub fn room(address: usize) -> Self {
-        Self { fetches: false, ..Self::fetch(address) }
+        Self(address - address % SLIVER_BYTES)
+    }
+
+    /// The sliver of an address that will be read.
+    #[inline]
+    pub fn fetch(address: usize) -> Self {
+        Self(Self::room(address).0 | Self::FETCHES)
+    }
+
+    /// The same, even if it seems to have been asked for already.
+    pub(super) fn insist(address: usize) -> Self {
+        Self(Self::fetch(address).0 | Self::INSISTS)
+    }
+
+    #[inline]
+    pub(super) fn address(self) -> usize {
+        Self::room(self.0).0
+    }
+
+    #[inline]
+    pub(super) fn fetches(self) -> bool {
+        self.0 & Self::FETCHES != 0
+    }
+
+    #[inline]
+    pub(super) fn insists(self) -> bool {
+        self.0 & Self::INSISTS != 0
     }
 }
 
+/// What a thread's scout needs for a round of looking at slivers.
+#[derive(Clone, Copy)]
+pub struct Outlook {
+    memo: Memo,
+    hand: u32,
+}
+
 impl Cache {
-    /// How many slivers all scouts together may ask for ahead of their use.
-    pub fn slivers_ahead(&self) -> usize {
-        2 * self.slivers.sets.count()
+    /// How many slivers a window may want, if so many threads each have two under way.
+    pub fn slivers_per_window(&self, threads: usize) -> usize {
+        let table = &self.slivers.table;
+        (table.ring.len() / 4 / threads.max(1)).min(table.memos.reliable_notes() / 2)
     }
 
     /// Whether an address would be reached through a sliver, and not in place.
@@ -48,27 +71,42 @@ impl Cache {
         }
     }
 
-    /// The place of an address's sliver if all of that is here, else zero.
-    #[inline]
-    pub fn glimpse(&self, address: usize) -> u32 {
-        self.is_shared(address).then(|| self.slivers.sets.glimpse(address)).flatten().map_or(0, Way::place)
+    /// This thread's, as of now.
+    pub fn outlook(&self) -> Outlook {
+        let table = &self.slivers.table;
+        table.adopt_memo();
+        Outlook { memo: table.memo(), hand: table.ring.hand() }
     }
 
-    /// Where the bytes of a place are. They can be read for ever, but may change at any time.
-    #[inline]
-    pub fn sliver_at(&self, place: u32) -> usize {
-        self.slivers.sets.bytes_at(place)
+    /// Where the bytes of an address's sliver are, if this thread remembers it and all of it is here. They can be read for
+    /// ever, but may change at any time. The sliver is spared for a while.
+    #[inline(always)]
+    pub fn glimpse(&self, outlook: Outlook, address: usize) -> Option<usize> {
+        let (way, note) = self.slivers.table.guess(outlook.memo, address)?;
+        (way.tag().is_for(address) && way.is_whole()).then(|| {
+            self.spare(note.way(), outlook.hand);
+            way.place()
+        })
     }
 
-    /// The set that the sliver of a far address is looked up in.
-    #[inline]
-    pub fn set_of(&self, address: usize) -> u32 {
-        narrow(self.slivers.sets.set_of(address))
+    /// The same, whether it remembers it or not. That is a miss of the processor's.
+    pub fn look_up(&self, outlook: Outlook, address: usize) -> Option<usize> {
+        let table = &self.slivers.table;
+        let (number, _) = self.is_shared(address).then(|| table.find(address))??;
+        table.ring.way(number).is_whole().then(|| {
+            self.spare(number, outlook.hand);
+            table.memos.note(outlook.memo, address, number, false);
+            table.ring.way(number).place()
+        })
     }
 
-    /// Has the processor prefetch a set.
+    /// Sees to it that the hand will not take a way for most of a lap.
     #[inline]
-    pub fn prefetch_set(&self, set: u32, intent: Intent) {
-        self.slivers.sets.prefetch_set(set as usize, intent);
+    pub(super) fn spare(&self, number: u32, hand: u32) {
+        let ring = &self.slivers.table.ring;
+        let tag = ring.way(number).tag();
+        if !tag.has(Tag::SPARED) && !ring.is_young(number, hand) && tag.address() != 0 {
+            ring.way(number).set_spared(tag, true);
+        }
     }
 }

@@ -9,40 +9,44 @@
 //! # Why an access always sees the latest write
 //!
 //! - A line is shared only when all of it is on the lenders, and is published as unsettled before its version moves.
-//! - A sliver is added or written only under its set's lock, by a thread that has then seen its line to be shared.
+//! - A sliver is given a way only under its set's lock in the [`index`], and is written only under that way's lock in the
+//!   [`ring`], by a thread that has then seen its line to be shared.
 //! - A recall first publishes that the line is not, and then visits every set. So no sliver comes after it has passed,
 //!   and it ends only when all are gone, which they do only when they are clean. See [`way`] for one sliver's life.
 //! - An access in place is always right: if its line is shared, it faults, and the fault recalls the line.
 
 mod access;
 mod foresight;
-mod sets;
+mod index;
+mod memo;
+mod ring;
+mod table;
 mod traffic;
 mod way;
 
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use farside_abi::{LINE_BYTES, Reach};
 
 pub use self::access::own_sliver_misses;
-pub use self::foresight::Want;
-use self::sets::{FEWEST_SETS, KEYED_END, SET_BYTES, Sets};
+pub use self::foresight::{Outlook, Want};
+use self::index::Set;
+use self::table::Table;
 use crate::Cache;
-use crate::address::{LineId, PAGE_BYTES};
+use crate::address::{LineId, PAGE_BYTES, narrow};
 use crate::patience::Patience;
 use crate::protocol::{Backing, Event, State};
 use crate::sys::{self, Lock, SignalMask};
 use crate::table::Home;
 use crate::transition::LineGuard;
 
-/// Slivers take at most this fraction of the budget, and no more than so many sets for each core.
+/// Slivers take at most this fraction of the budget.
 const BUDGET_DIVISOR: usize = 8;
-const SETS_PER_CORE: usize = 8 << 10;
 /// When no sliver has been used for this long, all lines are recalled, and the memory goes back to the budget.
 const IDLE: Duration = Duration::from_millis(25);
 /// A page that a fault has mapped stays this long, so that the thread that faulted gets to use it.
@@ -51,27 +55,25 @@ const GRACE_NS: u64 = 200_000;
 const PATIENCE_NS: u64 = 20_000_000;
 
 pub(crate) struct Slivers {
-    sets: Sets,
-    /// The sets have their memory. It changes only under the lock below.
+    table: Table,
+    /// The table has its memory. It changes only under the lock below.
     is_open: AtomicBool,
     was_used: AtomicBool,
     /// Lines are shared only under this lock.
     ledger: Box<Lock<Ledger>>,
-    next_to_clean: Box<AtomicUsize>,
 }
 
 #[derive(Default)]
 struct Ledger {
     /// Every line that is shared or being recalled, and some that were.
     lines: BTreeSet<LineId>,
-    has_heads: bool,
+    has_index: bool,
 }
 
 impl Slivers {
     pub fn new(budget_bytes: usize, cores: usize) -> io::Result<Self> {
-        let count = (budget_bytes / BUDGET_DIVISOR / SET_BYTES).min(SETS_PER_CORE * cores).max(FEWEST_SETS);
-        let (is_open, was_used, ledger, next_to_clean) = Default::default();
-        Ok(Self { sets: Sets::new(1 << count.ilog2())?, is_open, was_used, ledger, next_to_clean })
+        let (is_open, was_used, ledger) = Default::default();
+        Ok(Self { table: Table::new(budget_bytes / BUDGET_DIVISOR, cores)?, is_open, was_used, ledger })
     }
 }
 
@@ -126,7 +128,6 @@ impl Cache {
     #[inline]
     fn may_share(&self, address: usize) -> bool {
         self.home(address) != Home::Zero
-            && address | (LINE_BYTES - 1) < KEYED_END
             && !self.is_roomy()
             && self.object_at(address).is_some_and(|object| !object.is_kept())
     }
@@ -172,11 +173,11 @@ impl Cache {
         false
     }
 
-    /// Gives the sets their memory, if the budget has it.
+    /// Gives the table its memory, if the budget has it.
     fn open(&self, ledger: &mut Ledger) -> bool {
-        let (heads, bodies) = (self.slivers.sets.heads(), self.slivers.sets.bodies());
-        ledger.has_heads = ledger.has_heads || self.borrow_range(&heads);
-        let is_open = self.has_slivers() || ledger.has_heads && self.borrow_range(&bodies);
+        let table = &self.slivers.table;
+        ledger.has_index = ledger.has_index || self.borrow_range(&table.index.memory());
+        let is_open = self.has_slivers() || ledger.has_index && self.borrow_range(&table.bodies());
         self.slivers.is_open.store(is_open, Relaxed);
         is_open
     }
@@ -195,7 +196,9 @@ impl Cache {
     pub(crate) fn recall(&self, id: LineId) {
         let Some(epoch) = self.begin_recall(id) else { return };
         let is_due = || self.line(id).machine().on(Event::Recalled(epoch)).is_some();
-        self.empty_sets(self.slivers.sets.holding(id.start()), &id.range(), is_due);
+        let sets = self.slivers.table.index.sets_of_line(id.start()).inspect(|set| set.quiet());
+        let ways = sets.flat_map(|set| set.candidates(id.start())).collect();
+        self.empty_ways(ways, |address| id.range().contains(&address), is_due);
         self.line(id).fire(Event::Recalled(epoch));
     }
 
@@ -207,47 +210,24 @@ impl Cache {
         (line.state() == State::Recalling).then_some(line.machine().epoch)
     }
 
-    /// Recalls every line in one sweep, and gives the sets' memory back.
+    /// Recalls every line in one sweep, and gives the ways' memory back.
     pub(crate) fn recall_all(&self) {
         if !self.has_slivers() {
             return;
         }
-        let (mut ledger, sets) = (self.slivers.ledger.lock(), &self.slivers.sets);
+        let (mut ledger, table) = (self.slivers.ledger.lock(), &self.slivers.table);
         if !self.has_slivers() {
             return;
         }
         let lines = std::mem::take(&mut ledger.lines).into_iter();
         let recalls: Vec<_> = lines.filter_map(|id| Some((id, self.begin_recall(id)?))).collect();
-        self.empty_sets((0..sets.count()).collect(), &(0..usize::MAX), || true);
+        table.index.all().iter().for_each(Set::quiet);
+        self.empty_ways((0..narrow(table.ring.len())).collect(), |_| true, || true);
         recalls.into_iter().for_each(|(id, epoch)| _ = self.line(id).fire(Event::Recalled(epoch)));
         self.slivers.is_open.store(false, Relaxed);
         // SAFETY: every way is vacant, and stays so until a line is shared.
-        unsafe { sys::drop_pages(&sets.bodies()) };
-        self.budget.refund(sets.bodies().len());
-        self.budget.end_loan(sets.bodies().len());
-    }
-}
-
-/// Copies at most a sliver's bytes, by two moves that may overlap. A word takes one.
-///
-/// # Safety
-/// Both ranges must be valid and apart.
-#[inline(always)]
-unsafe fn copy_short(from: *const u8, to: *mut u8, bytes: usize) {
-    // SAFETY: passed on to the caller; no move is wider than the range.
-    let ends = |width: usize| unsafe {
-        from.copy_to_nonoverlapping(to, width);
-        if bytes > width {
-            from.add(bytes - width).copy_to_nonoverlapping(to.add(bytes - width), width);
-        }
-    };
-    match bytes {
-        8..16 => ends(8),
-        16..32 => ends(16),
-        32.. => ends(32),
-        4..8 => ends(4),
-        2..4 => ends(2),
-        1 => ends(1),
-        0 => {}
+        unsafe { sys::drop_pages(&table.bodies()) };
+        self.budget.refund(table.bodies().len());
+        self.budget.end_loan(table.bodies().len());
     }
 }

@@ -1,232 +1,248 @@
 //! Slivers on their way from and to the lenders, in one request for each slab.
 
-use std::cell::Cell;
-use std::ops::Range;
 use std::ptr::{slice_from_raw_parts, slice_from_raw_parts_mut};
-use std::sync::atomic::Ordering::Relaxed;
 
 use farside_abi::SLIVER_BYTES;
 use farside_store::{Class, Op, Slab};
-use rustc_hash::FxHashMap;
 
-use super::Want;
-use super::way::{Sliver, Tag};
+use super::foresight::Want;
+use super::ring::BLOCK_WAYS;
+use super::table::Refusal;
+use super::way::Tag;
 use crate::Cache;
 use crate::address::narrow;
-use crate::lane::{Lane, Purpose, Ticket};
-use crate::parcel::{Parcel, Way};
+use crate::lane::{Purpose, Ticket};
+use crate::parcel::{Parcel, Stay};
 use crate::patience::Patience;
 use crate::protocol::Intent;
-use crate::sys::SignalMask;
+use crate::sys::{Brief, SignalMask};
 
-/// How many slivers or sets ahead the processor is asked to prefetch.
+/// How many slivers ahead the processor is asked to prefetch.
 const AHEAD: usize = 12;
-/// The most slivers that a thread sends at a time.
-const MOST_SENT: usize = 8192;
-/// Sets are cleaned at such a pace that each has had so many slivers dirtied since it last was.
-const DIRTIED_PER_SET: usize = 4;
+/// A thread cleans at most so many blocks at a time, and at most this fraction of the ring.
+const MOST_BATCH_BLOCKS: usize = 64;
+const BATCH_DIVISOR: usize = 16;
+/// Ways are cleaned so many eighths of a lap ahead of the hand: after their windows, and in time for the answer.
+const CLEANING_EIGHTHS: usize = 3;
 
-thread_local! {
-    /// The slivers that this thread has dirtied since it last cleaned any.
-    static DIRTIED: Cell<usize> = const { Cell::new(0) };
-}
-
-/// Requests that are being put together. Their slivers are marked already, and others may be waiting for them.
-struct Parcels<'a> {
-    cache: &'a Cache,
-    by_slab: FxHashMap<Slab, Parcel>,
+/// Stays, sorted by the slabs of their slivers.
+#[derive(Default)]
+struct Parcels {
+    /// By slab: one more than the position of its parcel, or zero.
+    positions: Vec<u32>,
+    parcels: Vec<(Slab, Parcel)>,
     count: usize,
-    _signals: SignalMask,
 }
 
-impl<'a> Parcels<'a> {
-    fn new(cache: &'a Cache) -> Self {
-        Self { cache, by_slab: FxHashMap::default(), count: 0, _signals: SignalMask::block() }
-    }
-
+impl Parcels {
+    /// The place is right if the stay lasts: a line that has slivers keeps its place.
     #[inline]
-    fn add(&mut self, way: Way, address: usize) -> &mut Parcel {
-        let (slab, offset) = self.cache.place(address).expect("a line that has slivers keeps its place");
-        let parcel = self.by_slab.entry(slab).or_default();
-        parcel.ways.push(way);
+    fn add(&mut self, cache: &Cache, stay: Stay) {
+        let Some((slab, offset)) = cache.place(Tag(stay.name).address()) else { return };
+        let position = match self.positions.get(slab.0 as usize) {
+            Some(&position @ 1..) => position,
+            _ => self.begin(slab),
+        };
+        let parcel = &mut self.parcels[position as usize - 1].1;
+        parcel.stays.push(stay);
         parcel.offsets.push(offset);
         self.count += 1;
-        parcel
     }
 
-    #[inline]
-    fn add_if_dirty(&mut self, way: Way, address: usize, sliver: &mut Sliver) {
-        if let Some((bytes, mask)) = sliver.begin_send() {
-            let parcel = self.add(way, address);
-            parcel.bytes.push(*bytes);
-            parcel.masks.push(mask);
-        }
-    }
-
-    fn fetch(self, tickets: &mut Vec<Ticket>) {
-        let mut lane = self.cache.lane().lock();
-        for (slab, mut parcel) in self.by_slab {
-            parcel.bytes.reserve_exact(parcel.ways.len());
-            let into = slice_from_raw_parts_mut(parcel.bytes.as_mut_ptr().cast(), parcel.ways.len() * SLIVER_BYTES);
-            let op = Op::Gather { width: narrow(SLIVER_BYTES), offsets: &raw const parcel.offsets[..], into };
-            // SAFETY: the request owns the parcel, whose vectors stay where they are.
-            tickets.push(unsafe { lane.submit(slab, Class::Demand, op, Purpose::FetchSlivers(Box::new(parcel))) });
-        }
-        lane.flush();
-    }
-
-    fn send(&mut self) {
-        let mut lane = self.cache.lane().lock();
-        for (slab, parcel) in self.by_slab.drain() {
-            let from = &raw const *parcel.bytes.as_flattened();
-            let is_partial = parcel.masks.iter().any(|&mask| mask != u64::MAX);
-            let mask = is_partial.then(|| slice_from_raw_parts(parcel.masks.as_ptr().cast(), from.len() / 8));
-            let op = Op::Scatter { width: narrow(SLIVER_BYTES), offsets: &raw const parcel.offsets[..], from, mask };
-            // SAFETY: as above.
-            unsafe { lane.submit(slab, Class::WriteBack, op, Purpose::SendSlivers(Box::new(parcel))) };
-        }
-        lane.flush();
-        self.count = 0;
+    #[cold]
+    fn begin(&mut self, slab: Slab) -> u32 {
+        const FIRST_CAPACITY: usize = 256;
+        let (stays, offsets) = (Vec::with_capacity(FIRST_CAPACITY), Vec::with_capacity(FIRST_CAPACITY));
+        self.parcels.push((slab, Parcel { stays, offsets, ..Parcel::default() }));
+        self.positions.resize(self.positions.len().max(slab.0 as usize + 1), 0);
+        self.positions[slab.0 as usize] = narrow(self.parcels.len());
+        narrow(self.parcels.len())
     }
 }
 
 impl Cache {
     /// Gives each sliver a way, sharing its line if need be, and starts to fetch those that need it; the others are spared
     /// for a while. Adds a ticket for each request, and returns how many slivers it has asked for.
-    pub fn fetch_slivers(&self, wants: &mut [Want], tickets: &mut Vec<Ticket>) -> usize {
-        let _signals = SignalMask::block();
-        // First, because sharing may wait for a recall, and that for any sliver that we have marked.
-        wants.iter().for_each(|want| _ = self.share(want.address));
-        let (sets, mut parcels) = (&self.slivers.sets, Parcels::new(self));
-        for index in 0..wants.len() {
-            if let Some(later) = wants.get(index + AHEAD).filter(|later| self.is_shared(later.address)) {
-                sets.prefetch_set(sets.set_of(later.address), Intent::Write);
+    pub fn fetch_slivers(&self, wants: &[Want], tickets: &mut Vec<Ticket>) -> usize {
+        let (_signals, table, mut parcels) = (SignalMask::block(), &self.slivers.table, Parcels::default());
+        table.adopt_memo();
+        let (memo, hand) = (table.memo(), table.ring.hand());
+        for (index, &want) in wants.iter().enumerate() {
+            if let Some(later) = wants.get(index + AHEAD) {
+                table.index.prefetch(later.address());
+                table.memos.prefetch(memo, later.address());
             }
-            let Want { address, fetches, ref mut place } = wants[index];
-            if !self.is_shared(address) {
+            let address = want.address();
+            if let Some((way, note)) = table.guess(memo, address)
+                && way.tag().is_for(address)
+                && (!want.fetches() || way.is_whole() || note.was_asked_for() && !want.insists())
+            {
+                self.spare(note.way(), hand);
                 continue;
             }
-            let mut set = sets.lock(sets.set_of(address));
-            let Some(way) = self.is_shared(address).then(|| set.find_or_add(address)).flatten() else { continue };
-            let is_needed = fetches && set.edit(way, |sliver| sliver.begin_fetch());
-            drop(set);
-            *place = way.place();
+            let Some(stay) = self.stay_of(address) else { continue };
+            let is_needed = want.fetches() && !table.ring.way(stay.way).is_whole();
+            table.memos.note(memo, address, stay.way, is_needed);
             if is_needed {
-                parcels.add(way, address - address % SLIVER_BYTES);
-            } else if fetches {
-                sets.prefetch_bytes(way, Intent::Read);
-            } else {
-                sets.prefetch_bytes(way, Intent::Write);
-                sets.prefetch_mask(way);
+                parcels.add(self, stay);
             }
         }
-        let count = parcels.count;
-        parcels.fetch(tickets);
-        count
+        self.note_use();
+
+        let mut lane = self.lane().lock();
+        for (slab, mut parcel) in parcels.parcels {
+            parcel.bytes.reserve_exact(parcel.stays.len());
+            let into = slice_from_raw_parts_mut(parcel.bytes.as_mut_ptr().cast(), parcel.stays.len() * SLIVER_BYTES);
+            let op = Op::Gather { width: narrow(SLIVER_BYTES), offsets: &raw const parcel.offsets[..], into };
+            // SAFETY: the request owns the parcel, whose vectors stay where they are.
+            tickets.push(unsafe { lane.submit(slab, Class::Demand, op, Purpose::FetchSlivers(Box::new(parcel))) });
+        }
+        lane.flush();
+        parcels.count
+    }
+
+    /// The stay of an address's sliver, which begins now if need be. `None` if the address is to be used in place.
+    #[inline]
+    pub(super) fn stay_of(&self, address: usize) -> Option<Stay> {
+        let mut refusals = (0, Patience::default());
+        loop {
+            match self.share(address).then(|| self.slivers.table.find_or_add(address, || self.is_shared(address)))? {
+                Ok(stay) => return Some(stay),
+                Err(refusal) => self.make_way(address, refusal, &mut refusals),
+            }
+        }
+    }
+
+    /// Takes a step towards a way for an address, which has been refused one so often already.
+    #[cold]
+    fn make_way(&self, address: usize, refusal: Refusal, (count, patience): &mut (usize, Patience)) {
+        let table = &self.slivers.table;
+        *count += 1;
+        match refusal {
+            Refusal::Unshared => {}
+            Refusal::NoBlock => self.take_block(),
+            Refusal::NoEntry => {
+                let mut ways: Vec<_> = table.index.set_of(address).ways().collect();
+                let hand = table.ring.hand();
+                ways.sort_unstable_by_key(|&way| way.wrapping_sub(hand));
+                if !ways.iter().any(|&way| self.try_to_vacate(way, |_| true)) {
+                    self.send_slivers(ways);
+                    self.help_writes(patience);
+                }
+            }
+        }
+        if count.is_multiple_of(self.batch_blocks()) {
+            self.help_writes(patience);
+        }
+    }
+
+    fn batch_blocks(&self) -> usize {
+        (self.slivers.table.ring.len() / BLOCK_WAYS / BATCH_DIVISOR).min(MOST_BATCH_BLOCKS)
+    }
+
+    /// Whoever moves the hand into a new batch of blocks cleans the batch that lies some way ahead.
+    fn take_block(&self) {
+        let (table, batch) = (&self.slivers.table, self.batch_blocks() as u64);
+        let count = table.take_block();
+        if count.is_multiple_of(batch) {
+            let first = count + (table.ring.len() / BLOCK_WAYS * CLEANING_EIGHTHS / 8) as u64;
+            self.send_slivers((first..first + batch).flat_map(|count| table.ring.block(count)));
+        }
+    }
+
+    /// Sends the dirty slivers among those in some ways, once this thread's earlier writes have completed.
+    fn send_slivers(&self, ways: impl IntoIterator<Item = u32>) {
+        let (_signals, ring, mut parcels) = (SignalMask::block(), &self.slivers.table.ring, Parcels::default());
+        for way in ways {
+            ring.prefetch(way + narrow(2 * AHEAD), Intent::Read);
+            let tag = ring.way(way).tag();
+            if tag.has(Tag::DIRTY) {
+                parcels.add(self, Stay { way, name: tag.name() });
+            }
+        }
+        if parcels.count == 0 {
+            return;
+        }
+        self.finish_own_writes();
+        parcels.parcels.iter_mut().for_each(|(_, parcel)| self.pack(parcel));
+
+        let mut lane = self.lane().lock();
+        for (slab, parcel) in parcels.parcels.into_iter().filter(|(_, parcel)| !parcel.stays.is_empty()) {
+            let from = &raw const *parcel.bytes.as_flattened();
+            let is_partial = parcel.masks.iter().any(|&mask| mask != u64::MAX);
+            let mask = is_partial.then(|| slice_from_raw_parts(parcel.masks.as_ptr().cast(), from.len() / 8));
+            let op = Op::Scatter { width: narrow(SLIVER_BYTES), offsets: &raw const parcel.offsets[..], from, mask };
+            // SAFETY: the request owns the parcel, whose vectors stay where they are.
+            unsafe { lane.submit(slab, Class::WriteBack, op, Purpose::SendSlivers(Box::new(parcel))) };
+        }
+        lane.flush();
+    }
+
+    /// Copies in the slivers that may be sent, and leaves out the others. From now on others may be waiting for them.
+    fn pack(&self, Parcel { stays, offsets, bytes, masks }: &mut Parcel) {
+        let (ring, brief) = (&self.slivers.table.ring, Brief::begin());
+        bytes.reserve_exact(stays.len());
+        masks.reserve_exact(stays.len());
+        for index in 0..stays.len() {
+            stays.get(index + AHEAD).inspect(|later| ring.prefetch(later.way, Intent::Write));
+            let stay = stays[index];
+            if let Some(mut sliver) = ring.way(stay.way).lock_if(&brief, |tag| tag.name() == stay.name)
+                && let Some((sent, mask)) = sliver.begin_send()
+            {
+                (stays[bytes.len()], offsets[bytes.len()]) = (stay, offsets[index]);
+                bytes.push(*sent);
+                masks.push(mask);
+            }
+        }
+        stays.truncate(bytes.len());
+        offsets.truncate(bytes.len());
     }
 
     /// Takes in a completed fetch.
     pub(crate) fn slivers_fetched(&self, mut parcel: Parcel) {
-        let sets = &self.slivers.sets;
+        let (ring, brief) = (&self.slivers.table.ring, Brief::begin());
         // SAFETY: the reply has filled the room that was reserved for it.
-        unsafe { parcel.bytes.set_len(parcel.ways.len()) };
-        for (index, (&way, reply)) in parcel.ways.iter().zip(&parcel.bytes).enumerate() {
-            if let Some(&later) = parcel.ways.get(index + AHEAD) {
-                sets.prefetch_set(later.set(), Intent::Write);
-                sets.prefetch_bytes(later, Intent::Write);
+        unsafe { parcel.bytes.set_len(parcel.stays.len()) };
+        for (index, (stay, reply)) in parcel.stays.iter().zip(&parcel.bytes).enumerate() {
+            parcel.stays.get(index + AHEAD).inspect(|later| ring.prefetch(later.way, Intent::Write));
+            if let Some(mut sliver) = ring.way(stay.way).lock_if(&brief, |tag| tag.address() != 0) {
+                sliver.learn(stay.name, reply);
             }
-            sets.edit(way, |sliver| sliver.end_fetch(reply));
         }
     }
 
     /// Takes in a completed write-back.
     pub(crate) fn slivers_sent(&self, parcel: &Parcel) {
-        let sets = &self.slivers.sets;
-        for (index, &way) in parcel.ways.iter().enumerate() {
-            if let Some(later) = parcel.ways.get(index + AHEAD) {
-                sets.prefetch_set(later.set(), Intent::Write);
-            }
-            sets.edit(way, |sliver| sliver.end_send());
+        let (ring, brief) = (&self.slivers.table.ring, Brief::begin());
+        for (index, stay) in parcel.stays.iter().enumerate() {
+            parcel.stays.get(index + AHEAD).inspect(|later| ring.prefetch(later.way, Intent::Write));
+            let sliver = ring.way(stay.way).lock_if(&brief, |tag| tag.name() == stay.name);
+            sliver.expect("a sliver stays while it is being sent").end_send();
         }
     }
 
-    #[inline]
-    fn batch_slivers(&self) -> usize {
-        (self.slivers.sets.count() / 4).min(MOST_SENT)
+    /// Vacates a way whose sliver's address `is_meant`, if it is idle. False if that sliver stays.
+    fn try_to_vacate(&self, way: u32, is_meant: impl Fn(usize) -> bool) -> bool {
+        let (table, brief) = (&self.slivers.table, Brief::begin());
+        let guard = table.ring.way(way).lock_if(&brief, |tag| tag.address() != 0 && is_meant(tag.address()));
+        guard.is_none_or(|mut guard| table.vacate(way, &mut guard))
     }
 
-    #[inline]
-    pub(super) fn note_dirtied(&self) {
-        DIRTIED.set(DIRTIED.get() + 1);
-    }
-
-    /// Each thread cleans as many slivers as it dirties, a batch at a time.
-    #[inline]
-    pub fn owes_cleaning(&self) -> bool {
-        DIRTIED.get() >= self.batch_slivers()
-    }
-
-    /// Sends the dirty slivers of the sets that were cleaned longest ago.
-    pub fn clean_slivers(&self) {
-        let (sets, count) = (&self.slivers.sets, self.batch_slivers() / DIRTIED_PER_SET);
-        DIRTIED.set(0);
-        self.finish_own_writes();
-        let first = self.slivers.next_to_clean.fetch_add(count, Relaxed) % sets.count();
-        let mut parcels = Parcels::new(self);
-        for set in first..first + count {
-            sets.prefetch_set(set + AHEAD, Intent::Write);
-            sets.prefetch_dirty((set + AHEAD / 3) % sets.count());
-            self.clean_set(set, &mut parcels);
-        }
-        parcels.send();
-    }
-
-    fn clean_set(&self, set: usize, parcels: &mut Parcels) {
-        let set = self.slivers.sets.lock(set);
-        for (way, address) in set.ways(Tag::DIRTY) {
-            set.edit(way, |sliver| parcels.add_if_dirty(way, address, sliver));
-        }
-    }
-
-    /// Takes a step towards an idle way in the set of an address, or towards the arrival of its sliver.
-    pub(super) fn wait_for_way(&self, address: usize, patience: &mut Patience) {
-        let mut parcels = Parcels::new(self);
-        let (sets, set) = (&self.slivers.sets, self.slivers.sets.set_of(address));
-        if sets.lock(set).find(address).is_none() {
-            self.clean_set(set, &mut parcels);
-            parcels.send();
-        }
-        drop(parcels);
-        self.help_slivers(patience);
-    }
-
-    /// Takes every sliver of `range` out of `sets`, by way of the lenders if it is dirty. The caller has stopped new ones
-    /// from coming, and gives up as soon as that no longer `holds`.
-    pub(super) fn empty_sets(&self, mut sets: Vec<usize>, range: &Range<usize>, holds: impl Fn() -> bool) {
+    /// Takes every sliver whose address `is_meant` out of `ways`, by way of the lenders if it is dirty. The caller has
+    /// stopped new ones from coming, and gives up as soon as that no longer `holds`.
+    pub(super) fn empty_ways(&self, mut ways: Vec<u32>, is_meant: impl Fn(usize) -> bool, holds: impl Fn() -> bool) {
         let mut patience = Patience::default();
         loop {
-            let mut parcels = Parcels::new(self);
-            sets.retain(|&set| {
-                if parcels.count >= self.batch_slivers() {
-                    self.finish_own_writes();
-                    parcels.send();
-                }
-                let set = self.slivers.sets.lock(set);
-                let stays = |&(way, address): &(Way, usize)| {
-                    set.edit(way, |sliver| {
-                        parcels.add_if_dirty(way, address, sliver);
-                        !sliver.vacate()
-                    })
-                };
-                set.ways(0).filter(|(_, address)| range.contains(address)).filter(stays).count() > 0
-            });
-            parcels.send();
-            drop(parcels);
-            self.finish_own_writes();
-            if sets.is_empty() || !holds() {
+            let before = ways.len();
+            ways.retain(|&way| !self.try_to_vacate(way, &is_meant));
+            if ways.is_empty() || !holds() {
                 return;
             }
-            self.help_slivers(&mut patience);
+            ways.chunks(self.batch_blocks() * BLOCK_WAYS).for_each(|batch| self.send_slivers(batch.iter().copied()));
+            self.finish_own_writes();
+            if ways.len() == before {
+                self.help_writes(&mut patience);
+            }
         }
     }
 
@@ -234,11 +250,5 @@ impl Cache {
         while self.lane().is_writing() {
             self.lane().lock().wait();
         }
-    }
-
-    /// Moves everyone's requests along, for a thread that needs a sliver that may be in any of them.
-    fn help_slivers(&self, patience: &mut Patience) {
-        self.lanes.iter().filter(|lane| lane.is_busy()).for_each(Lane::tend);
-        patience.pause();
     }
 }

@@ -1,58 +1,70 @@
 //! The state of one sliver. Like a line's, it has no locks and no network, so that a model check can run it.
 //!
-//! A sliver *knows* some of its bytes, and only ever learns more: a store teaches it those that it writes, with no
-//! fetch, and a fetch teaches it the rest. Known bytes are current. Unknown ones are current on the lenders, because
-//! only this sliver can write them there. It is dropped only when it is idle: clean, and with nothing in flight. So a
-//! reply may be older or newer than a write-back that it crosses, for they differ only in known bytes.
+//! During its *stay* in a way, a sliver *knows* some of its bytes, and only ever learns more: a store teaches it those
+//! that it writes, with no fetch, and a fetch teaches it the rest. Known bytes are current. Unknown ones are current on
+//! the lenders, because only this sliver can write them there, and a stay ends only when it is idle: clean, and with no
+//! write in flight. So any number of fetches may cross its write-backs, for their replies differ only in known bytes.
+//! Nobody waits for another's fetch, and a reply that outlives the stay for which it was asked is dropped.
 
-use farside_abi::SLIVER_BYTES;
+use farside_abi::{FAR_BITS, SLIVER_BYTES};
 
-/// Which sliver a way holds, and what is going on with it. Zero is a vacant way.
+/// Which sliver a way holds, since which lap of the ring, and what is going on with it. Zero is a vacant way.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Tag(pub u32);
+pub(super) struct Tag(pub u64);
 
 impl Tag {
-    /// It knows all of its bytes, whatever its mask says.
-    pub const WHOLE: u32 = 1;
-    /// Its mask counts. With neither this nor `WHOLE`, it knows nothing.
-    pub const PARTIAL: u32 = 1 << 1;
+    pub const LOCKED: u64 = 1;
     /// It has been written since it was last sent.
-    pub const DIRTY: u32 = 1 << 2;
-    pub const FETCHING: u32 = 1 << 3;
-    pub const SENDING: u32 = 1 << 4;
+    pub const DIRTY: u64 = 1 << 1;
+    pub const SENDING: u64 = 1 << 2;
     /// A scout expects it to be used soon.
-    pub const SPARED: u32 = 1 << 5;
-    pub const KEY_BITS: u32 = 26;
-    pub const KEY_MASK: u32 = u32::MAX << (u32::BITS - Self::KEY_BITS);
+    pub const SPARED: u64 = 1 << 3;
+    const FLAGS: u64 = SLIVER_BYTES as u64 - 1;
+    const LAP_SHIFT: u32 = FAR_BITS + 1;
+    const ADDRESS: u64 = (1 << Self::LAP_SHIFT) - 1 - Self::FLAGS;
 
     #[inline]
-    pub fn new(key: u32) -> Self {
-        Self(key << (u32::BITS - Self::KEY_BITS))
+    pub fn new(address: usize, lap: u64) -> Self {
+        Self(address as u64 & Self::ADDRESS | lap << Self::LAP_SHIFT)
     }
 
+    /// That of its first byte; zero if the way is vacant.
     #[inline]
-    pub fn key(self) -> u32 {
-        self.0 >> (u32::BITS - Self::KEY_BITS)
+    #[expect(clippy::cast_possible_truncation, reason = "it was an address")]
+    pub fn address(self) -> usize {
+        (self.0 & Self::ADDRESS) as usize
+    }
+
+    /// Whether it is for the sliver that an address is in.
+    #[inline]
+    pub fn is_for(self, address: usize) -> bool {
+        self.address() == address - address % SLIVER_BYTES
+    }
+
+    /// What tells this stay from the way's others.
+    #[inline]
+    pub fn name(self) -> u64 {
+        self.0 & !Self::FLAGS
     }
 
     /// Whether it has any of these flags.
     #[inline]
-    pub fn has(self, flags: u32) -> bool {
+    pub fn has(self, flags: u64) -> bool {
         self.0 & flags != 0
     }
 
     #[inline]
     pub fn is_idle(self) -> bool {
-        !self.has(Self::DIRTY | Self::FETCHING | Self::SENDING)
+        !self.has(Self::DIRTY | Self::SENDING)
     }
 }
 
-/// A sliver in a locked set.
+/// A sliver in a locked way.
 pub(super) struct Sliver<'a> {
     pub tag: Tag,
+    /// A bit for each byte.
+    pub known: u64,
     pub bytes: &'a mut [u8; SLIVER_BYTES],
-    /// A bit for each byte. It lies apart, so it is looked at only if the tag says so.
-    pub known: &'a mut u64,
 }
 
 impl Sliver<'_> {
@@ -62,54 +74,37 @@ impl Sliver<'_> {
         u64::MAX >> (SLIVER_BYTES - bytes) << offset
     }
 
-    #[inline]
-    fn known(&self) -> u64 {
-        match self.tag {
-            tag if tag.has(Tag::WHOLE) => u64::MAX,
-            tag if tag.has(Tag::PARTIAL) => *self.known,
-            _ => 0,
-        }
-    }
-
     /// Whether it knows that it holds `bytes` at `offset`.
     #[inline]
     pub fn holds(&self, offset: usize, bytes: &[u8]) -> bool {
         let bits = Self::bits(offset, bytes.len());
-        self.known() & bits == bits && self.bytes[offset..][..bytes.len()] == *bytes
+        self.known & bits == bits && self.bytes[offset..].iter().zip(bytes).all(|(own, other)| own == other)
     }
 
-    /// Returns whether it was clean.
-    #[inline]
-    pub fn write(&mut self, offset: usize, bytes: &[u8]) -> bool {
+    #[inline(always)]
+    pub fn write(&mut self, offset: usize, bytes: &[u8]) {
         // SAFETY: the slices are equally long, and one is borrowed exclusively.
-        unsafe { super::copy_short(bytes.as_ptr(), self.bytes[offset..][..bytes.len()].as_mut_ptr(), bytes.len()) };
-        match self.known() | Self::bits(offset, bytes.len()) {
-            u64::MAX => self.tag.0 |= Tag::WHOLE,
-            known => (*self.known, self.tag.0) = (known, self.tag.0 | Tag::PARTIAL),
-        }
-        let was_clean = !self.tag.has(Tag::DIRTY);
+        unsafe { copy_short(bytes.as_ptr(), self.bytes[offset..][..bytes.len()].as_mut_ptr(), bytes.len()) };
+        self.known |= Self::bits(offset, bytes.len());
         self.tag.0 |= Tag::DIRTY;
-        was_clean
     }
 
-    /// Whether the caller is to fetch it.
+    /// Takes in the reply to a fetch that was asked for during the stay with this name.
     #[inline]
-    pub fn begin_fetch(&mut self) -> bool {
-        let is_needed = !self.tag.has(Tag::WHOLE | Tag::FETCHING);
-        self.tag.0 |= if is_needed { Tag::FETCHING } else { Tag::SPARED };
-        is_needed
-    }
-
-    #[inline]
-    pub fn end_fetch(&mut self, reply: &[u8; SLIVER_BYTES]) {
-        match self.known() {
-            0 => *self.bytes = *reply,
-            known => {
-                let unknown = (0..SLIVER_BYTES).filter(|byte| known >> byte & 1 == 0);
-                unknown.for_each(|byte| self.bytes[byte] = reply[byte]);
+    pub fn learn(&mut self, name: u64, reply: &[u8; SLIVER_BYTES]) {
+        if self.tag.name() != name {
+            return;
+        }
+        if self.known == 0 {
+            *self.bytes = *reply;
+        } else {
+            let words = self.bytes.as_chunks_mut().0.iter_mut().zip(reply.as_chunks().0);
+            for ((own, fetched), known) in words.zip(self.known.to_le_bytes()).filter(|&(_, known)| known != u8::MAX) {
+                let mask = spread(known);
+                *own = (u64::from_le_bytes(*own) & mask | u64::from_le_bytes(*fetched) & !mask).to_le_bytes();
             }
         }
-        self.tag.0 = self.tag.0 & !Tag::FETCHING | Tag::WHOLE;
+        self.known = u64::MAX;
     }
 
     /// The bytes that the caller is to send, with their mask. A second write waits until both copies have the first.
@@ -119,7 +114,7 @@ impl Sliver<'_> {
             return None;
         }
         self.tag.0 ^= Tag::DIRTY | Tag::SENDING;
-        Some((self.bytes, self.known()))
+        Some((self.bytes, self.known))
     }
 
     #[inline]
@@ -127,13 +122,44 @@ impl Sliver<'_> {
         self.tag.0 &= !Tag::SENDING;
     }
 
-    /// Makes its way vacant if it is idle, and says whether it was.
+    /// Ends its stay if it is idle, and says whether it was.
+    #[inline]
     pub fn vacate(&mut self) -> bool {
         let is_idle = self.tag.is_idle();
         if is_idle {
-            self.tag = Tag::default();
+            (self.tag, self.known) = (Tag::default(), 0);
         }
         is_idle
+    }
+}
+
+/// A byte of ones for each bit that is set.
+#[inline]
+fn spread(bits: u8) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|byte| (bits >> byte & 1).wrapping_neg()))
+}
+
+/// Copies at most a sliver's bytes, by two moves that may overlap. A word takes one.
+///
+/// # Safety
+/// Both ranges must be valid and apart.
+#[inline(always)]
+pub(super) unsafe fn copy_short(from: *const u8, to: *mut u8, bytes: usize) {
+    // SAFETY: passed on to the caller; no move is wider than the range.
+    let ends = |width: usize| unsafe {
+        from.copy_to_nonoverlapping(to, width);
+        if bytes > width {
+            from.add(bytes - width).copy_to_nonoverlapping(to.add(bytes - width), width);
+        }
+    };
+    match bytes {
+        8..16 => ends(8),
+        16..32 => ends(16),
+        32.. => ends(32),
+        4..8 => ends(4),
+        2..4 => ends(2),
+        1 => ends(1),
+        0 => {}
     }
 }
 

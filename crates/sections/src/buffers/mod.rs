@@ -74,11 +74,6 @@ pub(crate) trait Buffers {
     /// Its scout has finished, and all that it wanted has arrived. The real loop may now use that.
     fn seal(&mut self) {}
 
-    /// The real loop will soon get to this iteration of its window. False if there is no need to say so again.
-    fn approach(&mut self, _iteration: u16) -> bool {
-        false
-    }
-
     /// Turns its windows, and the calls of a scout, to a second set of buffers, or back. False if it can have none.
     fn face_ahead(&mut self, _ahead: bool) -> bool {
         true

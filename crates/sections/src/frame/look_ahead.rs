@@ -28,9 +28,6 @@ const RESTING_INSTALMENTS: i64 = 32;
 /// Now and then an object that is being gathered gets another chance to become one.
 const ITERATIONS_BETWEEN_BIDS: usize = 1 << 20;
 
-/// The sets of slivers are prefetched for so many iterations at a time.
-const APPROACH_ITERATIONS: u16 = 16;
-
 /// A frame while its scouts run. They call back into it, so it is borrowed only between their runs.
 struct Scouting<'a> {
     frame: NonNull<Frame>,
@@ -50,7 +47,6 @@ pub(crate) unsafe fn look_ahead(frame: NonNull<Frame>, reader: &Reader, scout: u
     if !scouting.frame().scouts.leads[scout].resume() {
         scouting.give_credit(scout, launch);
     }
-    scouting.frame().approach(scout);
 }
 
 impl Scouting<'_> {
@@ -176,17 +172,6 @@ impl Scouting<'_> {
 impl Frame {
     fn fed_by(&mut self, scout: usize) -> impl Iterator<Item = &mut dyn Buffers> {
         self.sections.iter_mut().filter_map(move |section| section.fed_by(scout))
-    }
-
-    /// Tells a scout's shared sections where the real loop is, and sees to it that they hear again in time.
-    #[inline]
-    fn approach(&mut self, scout: usize) {
-        if self.sharing.is_some() {
-            let soon = self.scouts.leads[scout].iteration().saturating_add(2 * APPROACH_ITERATIONS);
-            if self.fed_by(scout).fold(false, |more, buffers| buffers.approach(soon) | more) {
-                self.scouts.leads[scout].suspend(APPROACH_ITERATIONS.into());
-            }
-        }
     }
 
     fn stride(&mut self, scout: usize) -> Stride {

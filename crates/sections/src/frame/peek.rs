@@ -1,6 +1,6 @@
 //! The accesses of a running scout.
 
-use farside_abi::{FAR_RANGE, Kind, LINE_BYTES, MAX_WIDTH, Order};
+use farside_abi::{FAR_RANGE, Kind, LINE_BYTES, MAX_WIDTH, Order, PAGE_BYTES};
 
 use super::Frame;
 use crate::buffers::{Ask, Peeked};
@@ -22,6 +22,34 @@ impl Frame {
     #[inline]
     pub fn peek(&mut self, index: usize, address: usize, order: Order) -> usize {
         let port = self.ports[index];
+        let section = &mut self.sections[port.access.section as usize];
+        // Slivers need no claim, and their scout calls for each access.
+        if section.spec.kind == Kind::Shared
+            && !section.claimed.is_empty()
+            && self.job.cache.is_shared(address)
+            && let Some(buffers) = &mut section.buffers
+        {
+            let peeked = buffers.peek(&Ask { port, address, object: 0..0, order }, false);
+            return self.answer(peeked);
+        }
+        self.peek_anew(index, address, order)
+    }
+
+    #[inline]
+    fn answer(&mut self, peeked: Peeked) -> usize {
+        match peeked {
+            Peeked::At(pointer) => pointer,
+            Peeked::Later => 0,
+            Peeked::Full => {
+                self.scouts.stop();
+                0
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn peek_anew(&mut self, index: usize, address: usize, order: Order) -> usize {
+        let port = self.ports[index];
         let mut section = port.access.section as usize;
         // In place, it might fault on a shared line and so recall it.
         if let Some(sharing) = self.sharing.filter(|_| self.sections[section].spec.kind == Kind::Guard) {
@@ -34,14 +62,8 @@ impl Frame {
             && let Some(buffers) = &mut self.sections[section].buffers
         {
             let now = self.scouts.is_in_step(section, order);
-            return match buffers.peek(&Ask { port, address, object, order }, now) {
-                Peeked::At(pointer) => pointer,
-                Peeked::Later => 0,
-                Peeked::Full => {
-                    self.scouts.stop();
-                    0
-                }
-            };
+            let peeked = buffers.peek(&Ask { port, address, object, order }, now);
+            return self.answer(peeked);
         }
         self.peek_in_place(index, address)
     }
@@ -76,6 +98,9 @@ impl Frame {
                 };
                 in_place(range.start.max(near.start)..range.end.min(near.end))
             }
+        } else if address < PAGE_BYTES {
+            // An empty container may point here.
+            (0, 0..0)
         } else if FAR_RANGE.contains(&address) {
             self.scouts.spend(STRAY_FUEL);
             (0, 0..0)

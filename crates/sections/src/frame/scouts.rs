@@ -109,13 +109,6 @@ impl Lead {
         std::mem::take(&mut self.standby_misses) >= MOST_STANDBY_MISSES
     }
 
-    /// Suspends all but so much of the credit.
-    pub fn suspend(&mut self, iterations: i64) {
-        let slot = self.slot();
-        let excess = (slot.credit + 1 - iterations).max(0);
-        (slot.credit, slot.suspended) = (slot.credit - excess, slot.suspended + excess);
-    }
-
     /// Restores the credit that was suspended. False if there was none, or if slivers have been missed so thickly that
     /// the rest of the window is given up.
     pub fn resume(&mut self) -> bool {

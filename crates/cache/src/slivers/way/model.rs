@@ -1,8 +1,10 @@
 //! Model-checks the shipped state of one sliver, against a program, two copies and a network that reorders.
 //!
 //! The table is a demon, which may fetch, send or drop the sliver whenever its state allows. A reply comes from either
-//! copy, at any time after its request; a write reaches the copies one by one.
+//! copy, at any time after its request, even after the sliver has left and come back; a write reaches the copies one by
+//! one.
 
+use farside_abi::FAR_BASE;
 use stateright::{Checker, Model, Property};
 
 use super::*;
@@ -10,7 +12,8 @@ use super::*;
 /// The program uses so many of the sliver's bytes, and makes so many stores, each of a new value.
 const BYTES: usize = 2;
 const STORES: u8 = 4;
-const KEY: u32 = 1;
+/// So often may it be given a way.
+const STAYS: u64 = 3;
 
 type Values = [u8; BYTES];
 
@@ -26,15 +29,17 @@ struct World {
     bytes: Values,
     known: u64,
     copies: [Values; 2],
-    /// Each fetch in flight, with its reply once it has been served.
-    fetches: Vec<Option<Values>>,
+    /// Each fetch in flight: the name of its stay, and its reply once it has been served.
+    fetches: Vec<(u64, Option<Values>)>,
     writes: Vec<Write>,
     latest: Values,
     stores: u8,
+    stays: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
+    Add,
     Store(usize),
     Fetch,
     Serve { fetch: usize, copy: usize },
@@ -45,24 +50,32 @@ enum Action {
     Vacate,
 }
 
-/// A deliberate mistake: this action does not see that flag.
-struct Protocol(Option<(Action, u32)>);
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Mistake {
+    /// This action does not see that flag.
+    Blind(Action, u64),
+    /// Every stay has the same name.
+    SameName,
+    /// A reply overwrites what is known.
+    Forgetful,
+}
+
+struct Protocol(Option<Mistake>);
 
 impl World {
-    /// Runs `change` on the sliver, which is added if it is not there, and cannot see the flags in `hidden`.
-    fn edit<R>(&mut self, hidden: u32, change: impl FnOnce(&mut Sliver) -> R) -> R {
+    /// Runs `change` on the sliver, which cannot see the flags in `hidden`.
+    fn edit<R>(&mut self, hidden: u64, change: impl FnOnce(&mut Sliver) -> R) -> R {
         let mut bytes = [0; SLIVER_BYTES];
         bytes[..BYTES].copy_from_slice(&self.bytes);
-        let tag = Tag(Tag::new(KEY).0 | self.tag.0 & !hidden);
-        let mut sliver = Sliver { tag, bytes: &mut bytes, known: &mut self.known };
+        let mut sliver = Sliver { tag: Tag(self.tag.0 & !hidden), known: self.known, bytes: &mut bytes };
         let result = change(&mut sliver);
-        self.tag = Tag(sliver.tag.0 & !Tag::SPARED);
+        (self.tag, self.known) = (sliver.tag, sliver.known);
         self.bytes.copy_from_slice(&bytes[..BYTES]);
         result
     }
 
     fn knows(&self, byte: usize) -> bool {
-        self.clone().edit(0, |sliver| sliver.known() >> byte & 1 == 1)
+        self.known >> byte & 1 == 1
     }
 }
 
@@ -75,10 +88,14 @@ impl Model for Protocol {
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
-        actions.extend((0..BYTES).filter(|_| world.stores < STORES).map(Action::Store));
-        actions.extend([Action::Send, Action::Vacate]);
-        actions.extend((world.fetches.len() < 2).then_some(Action::Fetch));
-        for (fetch, reply) in world.fetches.iter().enumerate() {
+        if world.tag == Tag::default() {
+            actions.extend((world.stays < STAYS).then_some(Action::Add));
+        } else {
+            actions.extend((0..BYTES).filter(|_| world.stores < STORES).map(Action::Store));
+            actions.extend([Action::Send, Action::Vacate]);
+            actions.extend((world.fetches.len() < 2).then_some(Action::Fetch));
+        }
+        for (fetch, (_, reply)) in world.fetches.iter().enumerate() {
             actions.extend((0..2).filter(|_| reply.is_none()).map(|copy| Action::Serve { fetch, copy }));
             actions.extend(reply.map(|_| Action::Fetched(fetch)));
         }
@@ -90,23 +107,30 @@ impl Model for Protocol {
 
     fn next_state(&self, world: &World, action: Action) -> Option<World> {
         let mut world = world.clone();
-        let hidden = self.0.filter(|&(blind, _)| blind == action).map_or(0, |(_, flag)| flag);
+        let hidden = match self.0 {
+            Some(Mistake::Blind(blind, flag)) if blind == action => flag,
+            _ => 0,
+        };
         match action {
+            Action::Add => {
+                world.stays += 1;
+                world.tag = Tag::new(FAR_BASE, if self.0 == Some(Mistake::SameName) { 0 } else { world.stays });
+            }
             Action::Store(byte) => {
                 world.stores += 1;
                 let value = world.stores;
                 world.edit(hidden, |sliver| sliver.write(byte, &[value]));
                 world.latest[byte] = value;
             }
-            Action::Fetch => {
-                let is_needed = world.edit(hidden, |sliver| sliver.begin_fetch());
-                world.fetches.extend(is_needed.then_some(None));
-            }
-            Action::Serve { fetch, copy } => world.fetches[fetch] = Some(world.copies[copy]),
+            Action::Fetch => world.fetches.push((world.tag.name(), None)),
+            Action::Serve { fetch, copy } => world.fetches[fetch].1 = Some(world.copies[copy]),
             Action::Fetched(fetch) => {
-                let mut reply = [0; SLIVER_BYTES];
-                reply[..BYTES].copy_from_slice(&world.fetches.remove(fetch)?);
-                world.edit(hidden, |sliver| sliver.end_fetch(&reply));
+                let ((name, values), mut reply) = (world.fetches.remove(fetch), [0; SLIVER_BYTES]);
+                reply[..BYTES].copy_from_slice(&values?);
+                if self.0 == Some(Mistake::Forgetful) {
+                    world.known = 0;
+                }
+                world.edit(hidden, |sliver| sliver.learn(name, &reply));
             }
             Action::Send => {
                 let (bytes, mask) = world.edit(hidden, |sliver| sliver.begin_send().map(|(all, mask)| (*all, mask)))?;
@@ -136,8 +160,11 @@ impl Model for Protocol {
                 let is_saved = |byte: usize| world.copies.iter().all(|copy| copy[byte] == world.latest[byte]);
                 (0..BYTES).all(|byte| world.knows(byte) && !world.tag.is_idle() || is_saved(byte))
             }),
-            Property::always("nothing is in flight for an idle sliver", |_, world: &World| {
-                !world.tag.is_idle() || world.fetches.is_empty() && world.writes.is_empty()
+            Property::always("no write is in flight for an idle sliver", |_, world: &World| {
+                !world.tag.is_idle() || world.writes.is_empty()
+            }),
+            Property::sometimes("a reply outlives its stay", |_, world: &World| {
+                world.tag != Tag::default() && world.fetches.iter().any(|&(name, _)| name != world.tag.name())
             }),
             Property::sometimes("a reply crosses a write-back", |_, world: &World| {
                 !world.fetches.is_empty() && !world.writes.is_empty()
@@ -153,9 +180,9 @@ fn a_sliver_always_has_the_latest_write() {
 
 #[test]
 fn the_check_finds_each_mistake() {
-    let drops = [Tag::DIRTY, Tag::FETCHING, Tag::SENDING].map(|flag| (Action::Vacate, flag));
-    let others = [(Action::Send, Tag::SENDING), (Action::Fetch, Tag::FETCHING), (Action::Fetched(0), Tag::PARTIAL)];
-    for mistake in drops.into_iter().chain(others) {
+    let blind = [(Action::Vacate, Tag::DIRTY), (Action::Vacate, Tag::SENDING), (Action::Send, Tag::SENDING)];
+    let blind = blind.map(|(action, flag)| Mistake::Blind(action, flag));
+    for mistake in blind.into_iter().chain([Mistake::SameName, Mistake::Forgetful]) {
         let checker = Protocol(Some(mistake)).checker().finish_when(stateright::HasDiscoveries::AnyFailures);
         let checker = checker.spawn_bfs().join();
         let mut found = checker.discoveries().into_keys();
