@@ -8,6 +8,7 @@
 //! | `farside_acquire(frame)` | After such an atomic, instead of both, if the nest buffers no store. |
 //! | `farside_reach(*Window, address, bytes)` | A guard or a tile missed its window. The access then runs unchanged. |
 //! | `farside_miss(*Window, address) -> pointer` | A buffered access missed. It must use the pointer before any other call. |
+//! | `farside_vouch(*Window, address) -> int` | An atomic load was served from a buffer. Zero means: use the address instead. |
 //! | `farside_copy_out(*Window, address, bytes, copy) -> pointer` | A call is about to read a range of an aligned gather. `copy` has room for [`MAX_WIDTH`]. |
 //! | `farside_look_ahead(*Scout, *Route, arguments)` | A scout's credit ran out: see [`Scout`]. |
 //! | `farside_peek(*Window, address, order) -> pointer` | A scout's access missed. Null means: not here yet. |
@@ -106,8 +107,9 @@ pub enum Kind {
     Fields = 3,
     /// Append buffers. Plain stores.
     Cursor = 4,
-    /// Positional buffers that a scout fills. Plain loads and stores. Unless it is [`Section::aligned`], a section only
-    /// loads, and is one record: its line starts at `address - offset` and holds every access.
+    /// Positional buffers that a scout fills. Plain loads and stores, or else plain and atomic loads. Unless it is
+    /// [`Section::aligned`], a section only loads, and is one record: its line starts at `address - offset` and holds every
+    /// access.
     Gather = 5,
     /// A log of stores. Plain or relaxed atomic stores of one width.
     Scatter = 6,

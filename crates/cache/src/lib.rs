@@ -57,7 +57,7 @@ pub use hints::{Booking, Hold};
 pub use lane::{Lane, LaneGuard, Ticket};
 pub use object::{Object, ObjectSpec};
 pub use protocol::Intent;
-pub use slivers::{Outlook, Want, own_sliver_misses};
+pub use slivers::{BlockAround, Outlook, Want, own_sliver_misses};
 pub use stats::{Stats, Usage};
 pub use sys::{Brief, Fault, FaultListener, SignalMask, Userfault, postpone_signal};
 pub use table::{Home, Homes};

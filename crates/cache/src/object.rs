@@ -39,6 +39,8 @@ impl ObjectSpec {
 struct Entry {
     /// Never reset, so a version never repeats even when the id is reused.
     version: AtomicU64,
+    /// The sum of its lines' pins.
+    pins: AtomicU32,
     start: AtomicUsize,
     end: AtomicUsize,
     committed_bytes: AtomicUsize,
@@ -109,6 +111,13 @@ impl Object {
         self.entry.version.load(Acquire)
     }
 
+    /// Whether it has this version, and no drain is under way either. A drain moves the version only as it ends, so until
+    /// then two fetches may see its bytes in either order.
+    #[inline]
+    pub fn has_stood_since(self, version: u64) -> bool {
+        self.entry.pins.load(SeqCst) == 0 && self.version() == version
+    }
+
     /// Whether `keep` has made it resident.
     #[inline]
     pub fn is_kept(self) -> bool {
@@ -150,6 +159,11 @@ impl Object {
     /// Returns the old value.
     pub(crate) fn set_kept(self, kept: bool) -> bool {
         self.entry.kept.swap(kept, SeqCst)
+    }
+
+    /// A line's pins have changed, and its version has moved if that is due.
+    pub(crate) fn count_pins(self, before: u32, after: u32) {
+        self.entry.pins.fetch_add(after.wrapping_sub(before), SeqCst);
     }
 
     pub(crate) fn bump(self) {

@@ -168,7 +168,7 @@ impl LineGuard<'_> {
     pub fn fire_on(&mut self, event: Event, pages: Range<usize>, bytes: &[u8]) -> bool {
         let Some((next, effects)) = self.line.on(event) else { return false };
         let (cache, range) = (self.cache, page_range(self.id.start(), &pages));
-        let was_whole = matches!(self.state(), State::Clean | State::Dirty);
+        let (was_whole, pins) = (matches!(self.state(), State::Clean | State::Dirty), self.line.pins);
         for &effect in effects {
             match effect {
                 Effect::Publish => self.publish(next),
@@ -202,6 +202,9 @@ impl LineGuard<'_> {
                 Effect::Unmap => self.unmap_pages(next.state),
                 Effect::DropFrame => self.drop_frame(),
             }
+        }
+        if next.pins != pins {
+            cache.objects.get(self.place().object).count_pins(pins.into(), next.pins.into());
         }
         self.line = next;
         true

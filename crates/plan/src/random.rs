@@ -91,7 +91,7 @@ fn pattern(access: &AccessOutline, rng: &mut SmallRng) -> Pattern {
         AccessKind::Load => &[tile, stream, stream, fields, gather, gather],
         AccessKind::Store => &[tile, fields, cursor, cursor, gather, Pattern::Scatter],
         AccessKind::RelaxedStore => &[tile, Pattern::Scatter, Pattern::Scatter],
-        AccessKind::BulkCompare | AccessKind::BulkWrite => &[Pattern::Guard, tile, gather],
+        AccessKind::AtomicLoad | AccessKind::BulkCompare | AccessKind::BulkWrite => &[Pattern::Guard, tile, gather],
         _ => &[Pattern::Guard, tile, tile],
     };
     *choices.choose(rng).expect("no list is empty")

@@ -12,7 +12,7 @@ use crate::errno::KeptErrno;
 use crate::frame::{self, Frame};
 use crate::job::Job;
 use crate::scout::Launch;
-use crate::{stack, thread};
+use crate::{buffers, stack, thread};
 
 /// The frame that a window belongs to, and its index there.
 #[inline]
@@ -78,6 +78,12 @@ unsafe extern "C" fn farside_miss(window: *mut Window, address: usize) -> usize 
 }
 
 #[unsafe(no_mangle)]
+unsafe extern "C" fn farside_vouch(window: *mut Window, address: usize) -> u32 {
+    // SAFETY: the caller's.
+    unsafe { owner(window) }.is_some_and(|(frame, index)| frame.vouch(index, address)).into()
+}
+
+#[unsafe(no_mangle)]
 unsafe extern "C" fn farside_copy_out(window: *mut Window, address: usize, bytes: usize, copy: *mut u8) -> usize {
     let _errno = KeptErrno::new();
     // SAFETY: the caller's.
@@ -89,9 +95,16 @@ unsafe extern "C" fn farside_copy_out(window: *mut Window, address: usize, bytes
     })
 }
 
+/// A scout calls for nearly every sliver, so the usual answers about those need no frame.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_peek(window: *mut Window, address: usize, order: Order) -> usize {
     // SAFETY: the caller's; `look_ahead` borrows nothing while its scout runs.
+    unsafe { buffers::peek_quickly(&mut *window, address).unwrap_or_else(|| peek(window, address, order)) }
+}
+
+#[inline(never)]
+unsafe extern "C" fn peek(window: *mut Window, address: usize, order: Order) -> usize {
+    // SAFETY: the caller's.
     unsafe { owner(window) }.map_or(0, |(frame, index)| frame.peek(index, address, order))
 }
 

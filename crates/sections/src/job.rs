@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use farside_cache::Cache;
+use farside_cache::{BlockAround, Cache};
 
 use crate::readable::Readable;
 use crate::resident::Residents;
@@ -19,8 +19,8 @@ pub struct Config {
     pub fields: bool,
     /// Local memory that stays readable for the job's whole life, such as the allocator's own pool.
     pub local_pool: Range<usize>,
-    /// The end of the small block that an address is in, if it is in one. It takes no lock, and is only a hint.
-    pub block_end: fn(usize) -> Option<usize>,
+    /// Finds the program's blocks.
+    pub block_around: BlockAround,
 }
 
 pub(crate) struct Job {

@@ -84,7 +84,9 @@ unsafe extern "C" fn farside_load(address: usize, bytes: usize, into: *mut u8) {
 unsafe fn load_in_pieces(address: usize, into: &mut [u8]) {
     // SAFETY: the caller's.
     unsafe {
-        let Some(cache) = cache() else { return into.copy_from_slice(from_raw_parts(address as *const u8, into.len())) };
+        let Some(cache) = cache() else {
+            return into.copy_from_slice(from_raw_parts(address as *const u8, into.len()));
+        };
         let (first, rest) = into.split_at_mut(first_bytes(address, into.len()));
         if rest.is_empty() || !cache.try_load(address, first) || !cache.try_load(address + first.len(), rest) {
             slowly(move || cache.load(address, into));

@@ -24,7 +24,7 @@ static CACHE: LazyLock<Mutex<&'static Cache>> = LazyLock::new(|| {
     let cache = Cache::start(farside_cache::Config::new(resident_bytes + (128 << 20)), cluster.store()).unwrap();
     farside_sections::start(
         cache,
-        farside_sections::Config { prefetch: true, fields: true, local_pool: 0..0, block_end: |_| None },
+        farside_sections::Config { prefetch: true, fields: true, local_pool: 0..0, block_around: |_, _| None },
     );
     // More than the budget, so that lines start as zeros on the lenders.
     allocate(cache, 160 << 20);

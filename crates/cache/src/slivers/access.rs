@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use farside_abi::{LINE_BYTES, SLIVER_BYTES};
+use farside_abi::SLIVER_BYTES;
 
 use super::foresight::Want;
 use super::ring::Way;
@@ -16,18 +16,11 @@ use crate::lane::Ticket;
 use crate::stats::Counter;
 use crate::sys::{self, Brief};
 
-/// What is fetched around an unforeseen load. It grows fourfold with each miss that is near the last.
-const FIRST_RUN_BYTES: usize = 512;
-const MOST_RUN_BYTES: usize = 32 << 10;
-/// So many runs are followed at once: a table's rehash reads its control bytes forwards and its buckets backwards.
-const RUNS: usize = 4;
 /// A longer copy is quicker by faults and whole lines.
 const MOST_COPY_BYTES: usize = 512 << 10;
 const BOUNCE_BYTES: usize = 512;
 
 thread_local! {
-    /// The start and the end of what this thread's latest misses fetched, the newest first.
-    static RECENT: Cell<[(usize, usize); RUNS]> = const { Cell::new([(0, 0); RUNS]) };
     static MISSES: Cell<usize> = const { Cell::new(0) };
 }
 
@@ -84,7 +77,7 @@ impl Cache {
                 break;
             }
             if !way.is_some_and(|way| way.knows(address, into.len())) {
-                self.demand(run.replace(address..address + 1).unwrap_or_else(|| run_around(address)));
+                self.demand(run.replace(address..address + 1).unwrap_or_else(|| self.run_around(address)));
             }
         }
         true
@@ -121,7 +114,9 @@ impl Cache {
         let table = &self.slivers.table;
         self.note_use();
         let guess = is_in_one_sliver(address, from.len()).then(|| table.guess(table.memo(), address)).flatten();
-        guess.and_then(|(way, _)| self.edit(way, address, |sliver| sliver.write(address % SLIVER_BYTES, from))).is_some()
+        guess
+            .and_then(|(way, _)| self.edit(way, address, |sliver| sliver.write(address % SLIVER_BYTES, from)))
+            .is_some()
     }
 
     /// Stores any bytes. Nothing is fetched for them.
@@ -176,7 +171,7 @@ impl Cache {
                 && !table.guess(table.memo(), piece.start).is_some_and(|(way, _)| knows(way))
                 && !self.find_way(piece.start).is_some_and(knows)
         };
-        let range = address..address + bytes.min(MOST_RUN_BYTES);
+        let range = address..address + bytes.min(self.most_run_bytes());
         if bytes > 0 && pieces(range.clone(), SLIVER_BYTES).any(is_missing) {
             self.demand(range);
         }
@@ -242,27 +237,4 @@ impl Cache {
         self.counters.add(Counter::SliverMissBytes, fetched * SLIVER_BYTES);
         self.counters.add(Counter::SliverMissNs, usize::try_from(sys::now_ns() - began_ns).unwrap_or(0));
     }
-}
-
-/// What to fetch for a miss: a little around it, or much more if it carries on from an earlier one.
-fn run_around(address: usize) -> Range<usize> {
-    let mut recent = RECENT.get();
-    let is_near = |&(start, end): &(usize, usize)| (start - (end - start)..end + (end - start)).contains(&address);
-    let earlier = recent.iter().position(is_near);
-    let run = match earlier.map(|index| recent[index]) {
-        Some((start, end)) if !(start..end).contains(&address) => {
-            let bytes = (4 * (end - start)).min(MOST_RUN_BYTES);
-            if address < start {
-                address + SLIVER_BYTES - bytes..address + SLIVER_BYTES
-            } else {
-                address..address + bytes
-            }
-        }
-        _ => address - FIRST_RUN_BYTES / 2..address + FIRST_RUN_BYTES / 2,
-    };
-    recent[..=earlier.unwrap_or(RUNS - 1)].rotate_right(1);
-    recent[0] = (run.start, run.end);
-    RECENT.set(recent);
-    let line = address - address % LINE_BYTES;
-    run.start.max(line)..run.end.min(line + LINE_BYTES)
 }

@@ -74,7 +74,7 @@ impl Memos {
         Memo(self.taken.fetch_add(1, Relaxed) % self.count * (self.mask + BUCKET_BYTES))
     }
 
-    #[inline]
+    #[inline(always)]
     fn locate(&self, memo: Memo, address: usize) -> (*mut __m128i, u32) {
         let hash = narrow((address / SLIVER_BYTES).wrapping_mul(INDEX_FACTOR) >> 32);
         ((self.start + memo.0 + (hash as usize & self.mask)) as *mut _, hash & MARK_MASK)
@@ -85,7 +85,7 @@ impl Memos {
         prefetch(self.locate(memo, address).0.addr(), Intent::Read);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, memo: Memo, address: usize) -> Option<Note> {
         let (bucket, mark) = self.locate(memo, address);
         // SAFETY: every x86-64 has SSE2. The bucket is ours and aligned, and each note is read whole.

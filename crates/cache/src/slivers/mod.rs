@@ -20,6 +20,7 @@ mod foresight;
 mod index;
 mod memo;
 mod ring;
+mod runs;
 mod table;
 mod traffic;
 mod way;
@@ -27,6 +28,7 @@ mod way;
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -36,6 +38,7 @@ use farside_abi::{LINE_BYTES, Reach};
 pub use self::access::own_sliver_misses;
 pub use self::foresight::{Outlook, Want};
 use self::index::Set;
+pub use self::runs::BlockAround;
 use self::table::Table;
 use crate::Cache;
 use crate::address::{LineId, PAGE_BYTES, narrow};
@@ -56,6 +59,7 @@ const PATIENCE_NS: u64 = 20_000_000;
 
 pub(crate) struct Slivers {
     table: Table,
+    block_around: OnceLock<BlockAround>,
     /// The table has its memory. It changes only under the lock below.
     is_open: AtomicBool,
     was_used: AtomicBool,
@@ -72,8 +76,8 @@ struct Ledger {
 
 impl Slivers {
     pub fn new(budget_bytes: usize, cores: usize) -> io::Result<Self> {
-        let (is_open, was_used, ledger) = Default::default();
-        Ok(Self { table: Table::new(budget_bytes / BUDGET_DIVISOR, cores)?, is_open, was_used, ledger })
+        let (block_around, is_open, was_used, ledger) = Default::default();
+        Ok(Self { table: Table::new(budget_bytes / BUDGET_DIVISOR, cores)?, block_around, is_open, was_used, ledger })
     }
 }
 

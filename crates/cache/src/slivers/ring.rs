@@ -21,7 +21,7 @@ use crate::patience::Patience;
 use crate::protocol::Intent;
 use crate::sys::Brief;
 
-pub(super) const BLOCK_WAYS: usize = 128;
+pub(super) const BLOCK_WAYS: usize = 256;
 /// The width of a way's number.
 pub(super) const WAY_BITS: u32 = 21;
 

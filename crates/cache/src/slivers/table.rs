@@ -21,7 +21,8 @@ const MOST_SETS_PER_CORE: usize = 16 << 10;
 const MEMOS_PER_CORE: usize = 2;
 /// A larger memo would not stay in its core's cache.
 const MOST_BUCKETS: usize = 16 << 10;
-/// How many ways ahead of its next a thread has the processor prefetch the entries that it will clear.
+/// How many ways ahead of its next a thread has the processor prefetch the entries that it will clear. The ways
+/// themselves come twice as early.
 const AHEAD: u32 = 8;
 
 /// One thread's part.
@@ -33,6 +34,15 @@ struct Own {
 thread_local! {
     static OWN: Own =
         const { Own { memo: Cell::new(Memo::FIRST), block: Cell::new(Block { next: 0, end: 0, lap: 0 }) } };
+}
+
+impl Own {
+    /// The reference cannot leave the thread, as `Own` is not `Sync`.
+    #[inline(always)]
+    fn get() -> &'static Self {
+        // SAFETY: it has no destructor, and so lasts as long as the thread.
+        unsafe { &*OWN.with(std::ptr::from_ref) }
+    }
 }
 
 /// Why a sliver has been given no way.
@@ -79,7 +89,7 @@ impl Table {
     /// This thread's memo.
     #[inline]
     pub fn memo(&self) -> Memo {
-        OWN.with(|own| own.memo.get())
+        Own::get().memo.get()
     }
 
     /// The way that a memo guesses an address's sliver to be in.
@@ -120,24 +130,26 @@ impl Table {
     /// Vacates the next way of this thread's block that is idle and has not been spared.
     #[inline]
     fn take_way<'a>(&'a self, brief: &'a Brief) -> Option<(u32, WayGuard<'a>, u64)> {
-        OWN.with(|own| {
-            loop {
-                let block @ Block { next, end, lap } = Some(own.block.get()).filter(|block| block.next < block.end)?;
-                own.block.set(Block { next: next + 1, ..block });
-                if next + AHEAD < end {
-                    self.prefetch_entry(next + AHEAD);
-                }
-                let (way, tag) = (self.ring.way(next), self.ring.way(next).tag());
-                if tag.has(Tag::SPARED) {
-                    way.set_spared(tag, false);
-                } else if tag.is_idle()
-                    && let Some(mut guard) = way.try_lock(tag, brief)
-                    && self.vacate(next, &mut guard)
-                {
-                    return Some((next, guard, lap));
-                }
+        let own = Own::get();
+        loop {
+            let block @ Block { next, end, lap } = Some(own.block.get()).filter(|block| block.next < block.end)?;
+            own.block.set(Block { next: next + 1, ..block });
+            if next + 2 * AHEAD < end {
+                self.ring.prefetch(next + 2 * AHEAD, Intent::Write);
             }
-        })
+            if next + AHEAD < end {
+                self.prefetch_entry(next + AHEAD);
+            }
+            let (way, tag) = (self.ring.way(next), self.ring.way(next).tag());
+            if tag.has(Tag::SPARED) {
+                way.set_spared(tag, false);
+            } else if tag.is_idle()
+                && let Some(mut guard) = way.try_lock(tag, brief)
+                && self.vacate(next, &mut guard)
+            {
+                return Some((next, guard, lap));
+            }
+        }
     }
 
     #[inline]
@@ -157,21 +169,20 @@ impl Table {
 
     /// Gives this thread a memo, unless it has had one.
     pub fn adopt_memo(&self) {
-        OWN.with(|own| {
-            if own.block.get().end == 0 {
-                own.memo.set(self.memos.take());
-                own.block.set(Block { next: 1, end: 1, lap: 0 });
-            }
-        });
+        let own = Own::get();
+        if own.block.get().end == 0 {
+            own.memo.set(self.memos.take());
+            own.block.set(Block { next: 1, end: 1, lap: 0 });
+        }
     }
 
     /// Gives this thread another block. Returns how many all threads had taken before.
     pub fn take_block(&self) -> u64 {
         self.adopt_memo();
         let (block, count) = self.ring.take_block();
-        (block.next..block.end).for_each(|way| self.ring.prefetch(way, Intent::Write));
+        (block.next..block.next + 2 * AHEAD).for_each(|way| self.ring.prefetch(way, Intent::Write));
         (block.next..block.next + AHEAD).for_each(|way| self.prefetch_entry(way));
-        OWN.with(|own| own.block.set(block));
+        Own::get().block.set(block);
         count
     }
 }

@@ -20,7 +20,7 @@ use crate::sys::{Brief, SignalMask};
 /// How many slivers ahead the processor is asked to prefetch.
 const AHEAD: usize = 12;
 /// A thread cleans at most so many blocks at a time, and at most this fraction of the ring.
-const MOST_BATCH_BLOCKS: usize = 64;
+const MOST_BATCH_BLOCKS: usize = 32;
 const BATCH_DIVISOR: usize = 16;
 /// Ways are cleaned so many eighths of a lap ahead of the hand: after their windows, and in time for the answer.
 const CLEANING_EIGHTHS: usize = 3;

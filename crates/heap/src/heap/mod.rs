@@ -197,11 +197,19 @@ impl<B: Backing> Heap<B> {
         }
     }
 
-    /// The end of the slot that an address is in, if it is in a span. Any address may be asked about, at any time.
-    pub fn slot_end(&self, address: usize) -> Option<usize> {
-        let Entry::Span { class, granule, .. } = self.ground.table.get(address)? else { return None };
-        let offset = address % GRANULE_BYTES + usize::from(granule) * GRANULE_BYTES;
-        Some(address + class.slot_bytes() - offset % class.slot_bytes())
+    /// The slot that an address is in, or the run if that starts within `reach_bytes`. Any address may be asked about, at
+    /// any time.
+    pub fn block_around(&self, address: usize, reach_bytes: usize) -> Option<Range<usize>> {
+        if let Entry::Span { class, granule, .. } = self.ground.table.get(address)? {
+            let offset = address % GRANULE_BYTES + usize::from(granule) * GRANULE_BYTES;
+            let start = address - offset % class.slot_bytes();
+            return Some(start..start + class.slot_bytes());
+        }
+        // The table does not say where in its granule a run starts, so this may take in a little of its neighbours.
+        let granules = (0..reach_bytes / GRANULE_BYTES).map(|back| (address / GRANULE_BYTES - back) * GRANULE_BYTES);
+        let mut entries = granules.map_while(|start| Some((start, self.ground.table.get(start)?)));
+        let (start, Entry::Run { bytes, .. }) = entries.find(|&(_, entry)| entry != Entry::Empty)? else { return None };
+        Some(start..start + bytes + GRANULE_BYTES - PAGE_BYTES).filter(|run| run.contains(&address))
     }
 
     /// Empties a thread's cache.

@@ -86,6 +86,13 @@ impl Access {
         (instruction.is_load() || instruction.is_store()) && !self.is_atomic() && !instruction.is_volatile()
     }
 
+    /// Whether it is an atomic load of a word or less that is not volatile.
+    pub fn is_atomic_load(&self) -> bool {
+        let instruction = self.instruction;
+        let is_short = matches!(self.bytes(), Some(1 | 2 | 4 | 8)) && instruction.is_load();
+        is_short && self.is_atomic() && !instruction.is_volatile() && instruction.alignment() <= 8
+    }
+
     /// Whether it is not known to stay on the stack or in a global.
     pub fn may_be_far(&self) -> bool {
         may_be_far(self.address())

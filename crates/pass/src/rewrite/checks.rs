@@ -241,7 +241,8 @@ impl Layout {
                 Kind::Cursor | Kind::Scatter => run.is_gapless() && run.parts.iter().all(|part| part.0.is_plain()),
                 // The line must hold the whole run.
                 Kind::Gather if section.aligned => run.parts.len() == 1,
-                Kind::Gather => run.parts.iter().all(|part| shift(part) == shift(&run.parts[0])),
+                // An atomic load is vouched for where it stands.
+                Kind::Gather => run.parts.iter().all(|part| shift(part) == shift(&run.parts[0]) && !part.0.is_atomic()),
                 _ => true,
             };
             if can_share {

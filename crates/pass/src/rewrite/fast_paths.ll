@@ -10,12 +10,14 @@ declare void @farside_acquire(ptr) nounwind
 declare void @farside_expect(ptr, i64, i32) nounwind
 declare void @farside_reach(ptr, ptr, i64) nounwind cold
 declare ptr @farside_miss(ptr, ptr) nounwind cold
+declare i32 @farside_vouch(ptr, ptr) nounwind
 declare void @farside_look_ahead(ptr, ptr, ptr) nounwind cold
 declare ptr @farside_peek(ptr, ptr, i32) nounwind cold
 
 declare void @llvm.assume(i1)
 declare i64 @llvm.fshr.i64(i64, i64, i64)
 declare i64 @llvm.umin.i64(i64, i64)
+declare void @llvm.memcpy.p0.p0.i64(ptr, ptr, i64, i1)
 declare void @llvm.memset.p0.i64(ptr, i8, i64, i1)
 declare void @llvm.prefetch.p0(ptr, i32, i32, i32)
 
@@ -244,6 +246,21 @@ slow:
   call void @farside.set(ptr %w, i64 32, i64 %key)
   %found = call ptr @farside_miss(ptr %w, ptr %address)
   ret ptr %found
+}
+
+; Where an atomic load of at most eight bytes reads, once a gather has found them at %found. A buffer is not aligned.
+define linkonce_odr hidden ptr @farside.latest(ptr %w, ptr %address, ptr %found, i64 %width, ptr %copy) alwaysinline nounwind {
+  %in_place = icmp eq ptr %found, %address
+  br i1 %in_place, label %direct, label %ask
+ask:
+  call void @llvm.memcpy.p0.p0.i64(ptr %copy, ptr %found, i64 %width, i1 false)
+  %answer = call i32 @farside_vouch(ptr %w, ptr %address)
+  %current = icmp ne i32 %answer, 0
+  br i1 %current, label %copied, label %direct
+copied:
+  ret ptr %copy
+direct:
+  ret ptr %address
 }
 
 ; Gather loads: a guard, then a step along the trace. An access is usually the first to its line.

@@ -101,12 +101,13 @@ fn serve(unit: Unit, loops: &Loops, nest: &Loop, advice: &Advice, group: Vec<Mem
     if pattern == Pattern::Shared {
         return vec![Section::new(Kind::Shared, group)];
     }
-    let unfitness = |member: &Member| unfitness(loops, nest, member);
+    let only_reads = !group.iter().any(|member| member.access.writes());
+    let unfitness = |member: &Member| unfitness(loops, nest, member, only_reads);
     let (fit, unfit): (Vec<_>, Vec<_>) = group.iter().cloned().partition(|member| unfitness(member).is_none());
     let mut sections = Vec::new();
     if let Some(obstacle) = unfit.first().and_then(unfitness) {
         // Buffers and mapped access cannot share an object that either of them writes.
-        if fit.is_empty() || group.iter().any(|member| member.access.writes()) {
+        if fit.is_empty() || !only_reads {
             return tiles(group, Some(obstacle));
         }
         sections = tiles(unfit, Some(obstacle));
@@ -133,11 +134,11 @@ fn serve(unit: Unit, loops: &Loops, nest: &Loop, advice: &Advice, group: Vec<Mem
     sections
 }
 
-/// Why an access cannot go through the buffers that its pattern asks for.
-fn unfitness(loops: &Loops, nest: &Loop, member: &Member) -> Option<Obstacle> {
+/// Why an access cannot go through the buffers that its pattern asks for, in a group that `only_reads` or not.
+fn unfitness(loops: &Loops, nest: &Loop, member: &Member, only_reads: bool) -> Option<Obstacle> {
     let access = &member.access;
     let what = match member.wish.pattern {
-        Pattern::Gather { .. } if gathers::is_range(access) => return None,
+        Pattern::Gather { .. } if gathers::is_range(access) || only_reads && access.is_atomic_load() => return None,
         _ if access.instruction.is_call() => "a copy or comparison that is long, or of varying length",
         // The log keeps each element naturally aligned, and stores it whole.
         Pattern::Scatter

@@ -120,7 +120,12 @@ impl Frame {
         let start = shift(&builder, anchor.address(), -i64::from(distance));
         let pointer = shape.redirect(&builder, self.slot(&builder, index), start);
         for &(access @ Access { instruction, operand, .. }, distance) in &check.parts {
-            instruction.set_operand(operand, shift(&builder, pointer, distance.into()));
+            let mut own = shift(&builder, pointer, distance.into());
+            if access.is_atomic_load() {
+                let copy = builder.block().function().add_stack_slot(builder.unit().int(64)).aligned(8);
+                own = call(&builder, "farside.latest", &[self.slot(&builder, index), start, own, access.length, copy]);
+            }
+            instruction.set_operand(operand, own);
             if instruction != anchor.instruction && !is_fill {
                 builder.adopt(instruction);
             }

@@ -129,7 +129,7 @@ impl<'a> Choice<'a> {
             Shape::Sweep { backward, .. } => self.fields().unwrap_or(Pattern::Stream { backward }),
             Shape::Cursors { .. } => Pattern::SWEEP,
             Shape::Wander { range_bytes } => self.tile(range_bytes, false),
-            Shape::Random { .. } if !buffered && !is_short_range(access) => RANDOM_TILE,
+            Shape::Random { .. } if !buffered && !is_short_range(access) && !is_atomic_load(access) => RANDOM_TILE,
             Shape::Random { run_bytes } => Pattern::Gather { writes: false, line_bytes: line_bytes(run_bytes) },
         }
     }
@@ -217,6 +217,11 @@ const RANDOM_TILE: Pattern = Pattern::Tile { range_share: 0.0, random: true, bac
 /// A short copy of a constant length counts, for the pass can turn it into a load and a store.
 fn can_buffer(access: &FarAccess) -> bool {
     !access.outline.kind.is_atomic() && access.outline.width.is_some_and(|width| width <= MAX_LINE_BYTES)
+}
+
+/// A table that threads have filled with atomics is often only read in a later phase.
+fn is_atomic_load(access: &FarAccess) -> bool {
+    access.outline.kind == AccessKind::AtomicLoad && access.outline.width.is_some_and(|width| width <= 8)
 }
 
 /// A string, say, that is compared or copied from. It is gathered whole, and handed over as a copy.

@@ -77,7 +77,7 @@ pub(crate) fn start(settings: Settings, feed: Feed) -> Result<(), Box<dyn Error>
         prefetch: !without.prefetch,
         fields: !without.fields,
         local_pool: pool.clone(),
-        block_end: |address| HEAP.get()?.slot_end(address),
+        block_around: |address, reach_bytes| HEAP.get()?.block_around(address, reach_bytes),
     };
     farside_sections::start(cache, config);
     let config = farside_heap::Config { pool, far: FAR_RANGE, idle_bytes: budget_bytes / IDLE_DIVISOR };

@@ -28,6 +28,7 @@ use std::ops::Range;
 use farside_abi::{Kind, Order, Section};
 
 pub(crate) use self::loan::Loan;
+pub(crate) use self::shared::peek_quickly;
 
 use crate::job::Job;
 use crate::port::Port;

@@ -9,8 +9,8 @@
 use std::ops::Range;
 use std::time::Instant;
 
-use farside_abi::{ARGUMENT, FAR_RANGE, MAX_WIDTH, SLIVER_BYTES, UPDATE};
-use farside_cache::{Outlook, Ticket, Want};
+use farside_abi::{ARGUMENT, FAR_RANGE, MAX_WIDTH, SLIVER_BYTES, UPDATE, View, Window};
+use farside_cache::{Cache, Outlook, Ticket, Want};
 
 use super::{Ask, Buffers, Peeked, Served, copy};
 use crate::job::Job;
@@ -25,8 +25,13 @@ const HEADER_BYTES: usize = 3 * size_of::<usize>();
 /// After a round that wanted fewer, the scout does look for itself, as another round would cost more.
 const FEW_WANTS: usize = 128;
 
+/// In [`Window::mask`], which no other kind of section sets so high: `table` is the address of a [`Shared`], and the
+/// access needs so many bytes as `shift` says. If none, it only stores.
+const QUICK: usize = usize::MAX;
+
 pub(super) struct Shared {
     job: &'static Job,
+    cache: &'static Cache,
     tally: &'static Tally,
     ports: Vec<Port>,
     /// How many more slivers this window may want.
@@ -46,7 +51,8 @@ impl Shared {
         tally.set_line(SLIVER_BYTES);
         let (room, wants, is_busy, looks, tickets) = Default::default();
         let (ports, outlook, joined) = (ports.to_vec(), job.cache.outlook(), [0; MAX_WIDTH]);
-        let mut shared = Self { job, tally, ports, room, wants, is_busy, looks, outlook, tickets, joined };
+        let mut shared =
+            Self { job, cache: job.cache, tally, ports, room, wants, is_busy, looks, outlook, tickets, joined };
         shared.begin_window(0);
         shared
     }
@@ -62,7 +68,7 @@ impl Shared {
     /// Where a byte is, if it is here.
     #[inline(always)]
     fn find(&mut self, address: usize) -> Option<usize> {
-        let cache = self.job.cache;
+        let cache = self.cache;
         if !cache.wants_sliver(address) {
             return Some(address);
         }
@@ -100,16 +106,29 @@ impl Shared {
         is_whole.then_some(self.joined.as_ptr() as usize)
     }
 
+    /// Lets [`peek_quickly`] serve an access that needs so many bytes.
+    fn hasten(&mut self, port: Port, bytes: usize) {
+        if bytes <= SLIVER_BYTES && self.owns(port) {
+            let table = std::ptr::from_mut(self) as usize;
+            port.edit(|window| (window.table, window.shift, window.mask) = (table, bytes, QUICK));
+        }
+    }
+
+    /// If not, it is a guard's.
+    fn owns(&self, port: Port) -> bool {
+        self.ports.first().is_some_and(|own| own.access.section == port.access.section)
+    }
+
     /// A store needs no fetch, only a way.
     fn expect_store(&mut self, address: usize) {
-        if self.job.cache.wants_sliver(address) {
+        if self.cache.wants_sliver(address) {
             self.want(Want::room(address));
         }
     }
 
     /// The rest of the small block that an address is in, or `most_bytes` of that.
     fn block_from(&self, address: usize, most_bytes: usize) -> Option<Range<usize>> {
-        let end = FAR_RANGE.contains(&address).then(|| (self.job.config.block_end)(address))??;
+        let end = FAR_RANGE.contains(&address).then(|| (self.job.config.block_around)(address, 0))??.end;
         Some(address..end.min(address + most_bytes))
     }
 
@@ -145,6 +164,47 @@ fn open(port: Port, address: usize, found: usize) {
     port.set_view(Side::Scout, port.view_of(&(address - within..address - within + SLIVER_BYTES), found - within));
 }
 
+/// Answers a scout, unless that takes more than a look in the thread's memo and a note.
+///
+/// # Safety
+///
+/// Nothing may borrow the window's frame.
+#[inline(always)]
+pub(crate) unsafe fn peek_quickly(window: &mut Window, address: usize) -> Option<usize> {
+    // SAFETY: the frame closes its windows before it drops their buffers.
+    let shared = (window.mask == QUICK).then(|| unsafe { &mut *(window.table as *mut Shared) })?;
+    let (cache, width, within) = (shared.cache, window.shift, address % SLIVER_BYTES);
+    if shared.room < 2 || shared.wants.capacity() - shared.wants.len() < 2 || !cache.is_shared(address) {
+        return None;
+    }
+    if width == 0 {
+        shared.want(Want::room(address));
+        return Some(0);
+    }
+    let first = cache.glimpse(shared.outlook, address);
+    if within + width <= SLIVER_BYTES {
+        let Some(place) = first else { return (!shared.looks).then(|| (shared.want(Want::fetch(address)), 0).1) };
+        let (low, span) = (address - within, SLIVER_BYTES + 1 - width);
+        window.peek = View { low, span, base: place.wrapping_sub(low), pitch: 0 };
+        return Some(place + within);
+    }
+    let last = Some(address + width - 1).filter(|&last| cache.is_shared(last))?;
+    match (first, cache.glimpse(shared.outlook, last)) {
+        (Some(first), Some(second)) => {
+            // SAFETY: any sliver may be read.
+            let both = [first, second].map(|place| unsafe { (place as *const [u8; SLIVER_BYTES]).read() });
+            shared.joined[..2 * SLIVER_BYTES].copy_from_slice(both.as_flattened());
+            Some(shared.joined.as_ptr() as usize + within)
+        }
+        _ if shared.looks => None,
+        (first, second) => {
+            let missing = [(first, address), (second, last)].into_iter().filter(|(place, _)| place.is_none());
+            missing.for_each(|(_, address)| shared.want(Want::fetch(address)));
+            Some(0)
+        }
+    }
+}
+
 impl Buffers for Shared {
     fn access(&mut self, _: &Ask) -> Served {
         Served::Refused
@@ -160,10 +220,9 @@ impl Buffers for Shared {
                 self.join(self.block_from(address, MOST_RANGE_BYTES).unwrap_or(address..address + SLIVER_BYTES))
             }
             // A guard comes here too. It cannot wait for a round, and a view of its would outlive the window.
-            (0 | UPDATE, width) if self.ports.first().is_none_or(|own| own.access.section != port.access.section) => {
-                self.find_at_once(address..address + width)
-            }
+            (0 | UPDATE, width) if !self.owns(port) => self.find_at_once(address..address + width),
             (0 | UPDATE, width) => {
+                self.hasten(port, width);
                 let found = self.find_range(address..address + width);
                 if let Some(found) = found.filter(|&found| found != self.joined.as_ptr() as usize) {
                     open(port, address, found);
@@ -175,6 +234,7 @@ impl Buffers for Shared {
                 None
             }
             _ => {
+                self.hasten(port, 0);
                 self.expect_store(address);
                 open(port, address, address);
                 None
@@ -186,14 +246,15 @@ impl Buffers for Shared {
     fn release(&mut self) {}
 
     fn clear(&mut self) {
+        self.ports.iter().for_each(|port| port.close());
         self.begin_window(0);
     }
 
     fn begin_window(&mut self, _: usize) {
         // A scout that has wanted so little may have had to stop at a load that it cannot suspend.
         self.looks = !std::mem::take(&mut self.is_busy);
-        self.room = self.job.cache.slivers_per_window(self.job.readable.thread_count()).max(1);
-        self.outlook = self.job.cache.outlook();
+        self.room = self.cache.slivers_per_window(self.job.readable.thread_count()).max(1);
+        self.outlook = self.cache.outlook();
         self.wants.clear();
         self.ports.iter().for_each(|port| port.edit(|window| window.peek.span = 0));
     }
@@ -202,11 +263,11 @@ impl Buffers for Shared {
         self.tickets.retain(|ticket| !ticket.is_done());
         let any = !self.wants.is_empty();
         if any {
-            self.tally.fetched(SLIVER_BYTES * self.job.cache.fetch_slivers(&self.wants, &mut self.tickets));
+            self.tally.fetched(SLIVER_BYTES * self.cache.fetch_slivers(&self.wants, &mut self.tickets));
         }
         self.looks = self.wants.len() < FEW_WANTS;
         self.is_busy |= !self.looks;
-        self.outlook = self.job.cache.outlook();
+        self.outlook = self.cache.outlook();
         self.wants.clear();
         any
     }

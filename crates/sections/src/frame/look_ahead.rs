@@ -19,6 +19,8 @@ use crate::section::Section;
 const INSTALMENTS: i64 = 10;
 /// Shorter windows are still finding their length, or end too often to be worth running on from.
 const FEWEST_AHEAD_ITERATIONS: usize = 4096;
+/// An iteration may want many slivers, so their windows can be full sooner.
+const FEWEST_SHARING_AHEAD_ITERATIONS: usize = 512;
 /// About a round trip's worth.
 const SLICE_ITERATIONS: usize = 4096;
 /// A loop that has not renewed its residents looks idle. And until it does, it faults on one that has left.
@@ -93,7 +95,8 @@ impl Scouting<'_> {
         let frame = self.frame();
         let walk = &frame.scouts.leads[scout].walk;
         let outcome = walk.outcome;
-        let goes_on = outcome.gathered && outcome.visited >= FEWEST_AHEAD_ITERATIONS && walk.can_go_on();
+        let fewest = if frame.sharing.is_some() { FEWEST_SHARING_AHEAD_ITERATIONS } else { FEWEST_AHEAD_ITERATIONS };
+        let goes_on = outcome.gathered && outcome.visited >= fewest && walk.can_go_on();
         frame.scouts.leads[scout].open(outcome, if goes_on { INSTALMENTS } else { 1 });
         if goes_on {
             frame.begin_ahead(scout);

@@ -17,6 +17,7 @@ pub(crate) use self::look_ahead::look_ahead;
 use self::scouts::{Lead, Scouts};
 use crate::buffers::{Ask, Served};
 use crate::claims::{Claim, Claims};
+use crate::errno::KeptErrno;
 use crate::job::Job;
 use crate::port::{Port, Side};
 use crate::section::Section;
@@ -179,6 +180,22 @@ impl Frame {
             self.reach(index, address, port.width());
             address
         })
+    }
+
+    /// Whether all that an access's section has buffered is the latest at this moment, as an atomic load's value must be.
+    /// If not, the access is prepared to run in place.
+    #[inline]
+    pub fn vouch(&mut self, index: usize, address: usize) -> bool {
+        let section = self.ports[index].access.section as usize;
+        let stands = |claim: &Claim<Object>| claim.section != section || claim.object.has_stood_since(claim.version);
+        let is_current = self.claims.iter().all(stands)
+            && self.sections[section].buffers.as_ref().is_some_and(|buffers| !buffers.is_fragile());
+        if !is_current {
+            let _errno = KeptErrno::new();
+            self.clear(section);
+            self.reach(index, address, self.ports[index].width());
+        }
+        is_current
     }
 
     /// Serves a call that reads `bytes` from an indexed gather. Returns where they are, unless that is in place.

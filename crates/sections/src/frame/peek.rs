@@ -22,34 +22,6 @@ impl Frame {
     #[inline]
     pub fn peek(&mut self, index: usize, address: usize, order: Order) -> usize {
         let port = self.ports[index];
-        let section = &mut self.sections[port.access.section as usize];
-        // Slivers need no claim, and their scout calls for each access.
-        if section.spec.kind == Kind::Shared
-            && !section.claimed.is_empty()
-            && self.job.cache.is_shared(address)
-            && let Some(buffers) = &mut section.buffers
-        {
-            let peeked = buffers.peek(&Ask { port, address, object: 0..0, order }, false);
-            return self.answer(peeked);
-        }
-        self.peek_anew(index, address, order)
-    }
-
-    #[inline]
-    fn answer(&mut self, peeked: Peeked) -> usize {
-        match peeked {
-            Peeked::At(pointer) => pointer,
-            Peeked::Later => 0,
-            Peeked::Full => {
-                self.scouts.stop();
-                0
-            }
-        }
-    }
-
-    #[inline(never)]
-    fn peek_anew(&mut self, index: usize, address: usize, order: Order) -> usize {
-        let port = self.ports[index];
         let mut section = port.access.section as usize;
         // In place, it might fault on a shared line and so recall it.
         if let Some(sharing) = self.sharing.filter(|_| self.sections[section].spec.kind == Kind::Guard) {
@@ -62,8 +34,14 @@ impl Frame {
             && let Some(buffers) = &mut self.sections[section].buffers
         {
             let now = self.scouts.is_in_step(section, order);
-            let peeked = buffers.peek(&Ask { port, address, object, order }, now);
-            return self.answer(peeked);
+            return match buffers.peek(&Ask { port, address, object, order }, now) {
+                Peeked::At(pointer) => pointer,
+                Peeked::Later => 0,
+                Peeked::Full => {
+                    self.scouts.stop();
+                    0
+                }
+            };
         }
         self.peek_in_place(index, address)
     }

@@ -168,7 +168,7 @@ fn sections_are_invisible() {
     let cache = Cache::start(farside_cache::Config::new(resident_pages * 4096 + (64 << 20)), cluster.store()).unwrap();
     farside_sections::start(
         cache,
-        farside_sections::Config { prefetch: true, fields: true, local_pool: 0..0, block_end: |_| None },
+        farside_sections::Config { prefetch: true, fields: true, local_pool: 0..0, block_around: |_, _| None },
     );
     let spec = ObjectSpec {
         address_bytes: OBJECT_BYTES,

@@ -21,6 +21,7 @@ use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::{access::Access, induction::Countdown, loops::Loop, loops::Loops};
 use crate::ir::{Block, Builder, Opcode, Predicate, Value};
 use farside_abi::Kind;
+use farside_plan::Pattern;
 use std::collections::HashMap;
 use track::{LastSeen, Track};
 
@@ -33,10 +34,14 @@ const APPENDS: &str = "farside.appends";
 
 /// The innermost loops of a nest that could run in stretches. Ask before the checks are inserted.
 pub fn candidates<'a>(loops: &'a Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Vec<&'a Loop> {
+    let is_vouched_for = |access: &Access| {
+        access.is_atomic_load()
+            && advice.wish(access).is_some_and(|wish| matches!(wish.pattern, Pattern::Gather { .. }))
+    };
     let is_simple = |instruction: Value| match Effect::of(instruction, defines) {
         _ if instruction.is_terminator() => matches!(instruction.opcode(), Some(Opcode::LLVMBr | Opcode::LLVMSwitch)),
         Effect::None => instruction.opcode() != Some(Opcode::LLVMAlloca),
-        Effect::Accesses => Access::of(instruction).iter().all(Access::is_narrow),
+        Effect::Accesses => Access::of(instruction).iter().all(|access| access.is_narrow() && !is_vouched_for(access)),
         _ => false,
     };
     let suits = |inner: &&Loop| {
