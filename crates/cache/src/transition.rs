@@ -204,7 +204,7 @@ impl LineGuard<'_> {
             }
         }
         if next.pins != pins {
-            cache.objects.get(self.place().object).count_pins(pins.into(), next.pins.into());
+            cache.objects.get(self.place().object).count_pins(pins, next.pins);
         }
         self.line = next;
         true

@@ -30,7 +30,6 @@ impl Tag {
 
     /// That of its first byte; zero if the way is vacant.
     #[inline]
-    #[expect(clippy::cast_possible_truncation, reason = "it was an address")]
     pub fn address(self) -> usize {
         (self.0 & Self::ADDRESS) as usize
     }

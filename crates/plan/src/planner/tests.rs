@@ -183,6 +183,7 @@ fn random_accesses_gather_scatter_or_ask_for_residency() {
     assert_eq!(Case::new().word(Store, 0, sweep(8)).word(Load, 0, random()).patterns(), [gather(true); 2]);
     assert_eq!(Case::new().word(Store, 0, random()).patterns(), [Pattern::Scatter]);
     assert_eq!(Case::new().word(AtomicUpdate, 0, random()).patterns(), [Pattern::Shared]);
+    assert_eq!(Case::new().word(AccessKind::AtomicLoad, 0, random()).patterns(), [gather(false)]);
 }
 
 #[test]

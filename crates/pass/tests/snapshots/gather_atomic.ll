@@ -1,0 +1,143 @@
+; An atomic load may be gathered, but the runtime must vouch for the buffer each time. Its neighbour gets a check of its own.
+; holds: farside.latest
+
+define i64 @f(ptr %a, ptr %b, i64 %n) {
+entry:
+  br label %loop
+loop:
+  %i = phi i64 [ 0, %entry ], [ %next, %loop ]
+  %sum = phi i64 [ 0, %entry ], [ %total, %loop ]
+  %at = getelementptr i32, ptr %b, i64 %i
+  %index = load i32, ptr %at ; plan: stream
+  %wide = zext i32 %index to i64
+  %slot = getelementptr [2 x i64], ptr %a, i64 %wide
+  %key = load atomic i64, ptr %slot monotonic, align 8 ; plan: gather
+  %field = getelementptr i8, ptr %slot, i64 8
+  %row = load i64, ptr %field ; plan: gather
+  %both = xor i64 %key, %row
+  %total = add i64 %sum, %both
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %loop, label %exit
+exit:
+  ret i64 %total
+}
+
+; ---- Output ----
+; Stream [4]
+; Gather [7] of [(0, 8)]
+; Gather [9] of [(0, 8)]
+; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
+; @farside.accesses: (0, 0, 4, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1) (2, 0, 8, 0, 0, 0, -1)
+define i64 @f(ptr %a, ptr %b, i64 %n) #0 {
+choose:
+  %0 = alloca [4 x i64], align 8
+  %1 = alloca i64, align 8
+  %frame = alloca ptr, align 8
+  store ptr null, ptr %frame, align 8
+  %2 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  br i1 %2, label %plain1, label %count
+count:
+  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
+  %sum = phi i64 [ %total, %loop ], [ 0, %choose ]
+  %3 = load ptr, ptr %frame, align 8
+  %4 = getelementptr i8, ptr %3, i64 384
+  %5 = call i1 @farside.look_due(ptr %4)
+  br i1 %5, label %look, label %loop, !prof !0
+look:
+  store ptr %b, ptr %0, align 8
+  %6 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %6, align 8
+  %7 = getelementptr i8, ptr %0, i64 16
+  store ptr %a, ptr %7, align 8
+  %8 = getelementptr i8, ptr %0, i64 24
+  store i64 %n, ptr %8, align 8
+  call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %0)
+  br label %loop
+loop:
+  %at = getelementptr i32, ptr %b, i64 %i
+  %9 = load ptr, ptr %frame, align 8
+  %10 = call ptr @farside.stream(ptr %9, ptr %at)
+  %index = load i32, ptr %10, align 1
+  %wide = zext i32 %index to i64
+  %slot = getelementptr [2 x i64], ptr %a, i64 %wide
+  %11 = load ptr, ptr %frame, align 8
+  %12 = getelementptr i8, ptr %11, i64 128
+  %13 = call ptr @farside.gather(ptr %12, ptr %slot, i64 0)
+  %14 = load ptr, ptr %frame, align 8
+  %15 = getelementptr i8, ptr %14, i64 128
+  %16 = call ptr @farside.latest(ptr %15, ptr %slot, ptr %13, i64 8, ptr %1)
+  %key = load atomic i64, ptr %16 monotonic, align 8
+  %field = getelementptr i8, ptr %slot, i64 8
+  %17 = load ptr, ptr %frame, align 8
+  %18 = getelementptr i8, ptr %17, i64 256
+  %19 = call ptr @farside.gather(ptr %18, ptr %field, i64 0)
+  %row = load i64, ptr %19, align 1
+  %both = xor i64 %key, %row
+  %total = add i64 %sum, %both
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %count, label %exit
+exit:
+  %.0 = phi i64 [ %total10, %plain1 ], [ %total, %loop ]
+  call void @farside.leave(ptr %frame)
+  ret i64 %.0
+}
+define internal void @f.scout(ptr %frame, ptr %0) #4 {
+entry:
+  %scout = getelementptr i8, ptr %frame, i64 384
+  %1 = load ptr, ptr %0, align 8
+  %2 = getelementptr i8, ptr %0, i64 8
+  %3 = load i64, ptr %2, align 8
+  %4 = getelementptr i8, ptr %0, i64 16
+  %5 = load ptr, ptr %4, align 8
+  %6 = getelementptr i8, ptr %0, i64 24
+  %7 = load i64, ptr %6, align 8
+  %8 = call i64 @farside.scout.first(ptr %scout)
+  %9 = call i32 @farside.scout.order(i64 %8)
+  br label %next
+stop:
+  %.04 = phi i32 [ %12, %begin ], [ %.1, %pause ]
+  call void @farside.scout.return(ptr %scout, i32 %.04)
+  ret void
+next:
+  %.05 = phi i64 [ %3, %entry ], [ %27, %edge ]
+  %.1 = phi i32 [ %9, %entry ], [ %12, %edge ]
+  %.0 = phi i64 [ %8, %entry ], [ %11, %edge ]
+  %10 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  br i1 %10, label %begin, label %pause
+begin:
+  %11 = add i64 %.0, 1
+  %12 = call i32 @farside.scout.order(i64 %.0)
+  %13 = getelementptr i32, ptr %1, i64 %.05
+  %14 = freeze ptr %13
+  %15 = call ptr @farside.peek(ptr %frame, ptr %14, i32 %12)
+  %16 = icmp eq ptr %15, null
+  br i1 %16, label %stop, label %found
+pause:
+  %17 = freeze i64 %.05
+  %18 = getelementptr i8, ptr %0, i64 8
+  store i64 %17, ptr %18, align 8
+  call void @farside.scout.pause(ptr %scout)
+  br label %stop
+found:
+  %19 = load i32, ptr %15, align 1
+  %20 = zext i32 %19 to i64
+  %21 = getelementptr [2 x i64], ptr %5, i64 %20
+  %22 = getelementptr i8, ptr %frame, i64 128
+  %23 = freeze ptr %21
+  call void @farside.want_gather(ptr %22, ptr %23, i32 %12, i64 0)
+  %24 = getelementptr i8, ptr %21, i64 8
+  %25 = getelementptr i8, ptr %frame, i64 256
+  %26 = freeze ptr %24
+  call void @farside.want_gather(ptr %25, ptr %26, i32 %12, i64 0)
+  %27 = add i64 %.05, 1
+  %28 = icmp ult i64 %27, %7
+  %29 = freeze i1 %28
+  br i1 %29, label %edge, label %end, !prof !1
+end:
+  call void @farside.scout.end(ptr %scout, i32 %12)
+  br label %edge
+edge:
+  br label %next
+}
