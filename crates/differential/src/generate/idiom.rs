@@ -9,7 +9,7 @@ const MOST_TRIPS: u64 = 30_000;
 impl Phase<'_> {
     /// One of them, if a view suits it.
     pub fn idiom(&mut self) -> Option<()> {
-        if self.rng.bool() { self.partition() } else { self.relaxation() }
+        self.pick(&[Self::partition, Self::relaxation, Self::stages])(self)
     }
 
     /// `out[ends[key]++] = row`. The cursors may start so close together that they run into each other.
@@ -52,6 +52,36 @@ impl Phase<'_> {
             }
         });
         Some(())
+    }
+
+    /// Batches whose stages hand row numbers on in a short array.
+    fn stages(&mut self) -> Option<()> {
+        let (batch, limit) = (self.pick(&[16, 64, 700]), MOST_TRIPS / 4 / self.threads);
+        let views = (0..self.rng.usize(1..=2)).map(|_| self.view(Role::is_readable)).collect::<Option<Vec<_>>>()?;
+        let (rows, size) = (self.name("rows"), self.bind("size", &format!("{batch} - salt % 4")));
+        self.declarations.push(self.dialect.declare_zeros(&rows, batch));
+        self.counted(limit / batch + 8, |phase| {
+            let number = phase.counter().name;
+            phase.count("0", &size, batch, |phase| {
+                let place = phase.innermost();
+                phase.line(format!("{} = mix({number} * {batch} + {place});", phase.dialect.element(&rows, &place)));
+            });
+            for view in &views {
+                phase.count("0", &size, batch, |phase| {
+                    let place = phase.innermost();
+                    let own = phase.dialect.element(&rows, &place);
+                    let row = phase.bind("at", &format!("{own} % {}", view.extent));
+                    let field = phase.field(view, &phase.record_at(view, &row));
+                    let value = phase.observe(&field.place);
+                    phase.line(format!("{own} = mix({value} + {row});"));
+                });
+            }
+        });
+        Some(())
+    }
+
+    fn innermost(&self) -> String {
+        self.scope.counters.last().expect("it is in a loop").name.clone()
     }
 
     /// A loop of up to `limit` trips, whose number the compiler does not know.

@@ -73,7 +73,7 @@ impl Phase<'_> {
     }
 
     /// Makes `value` part of the output, and available to later statements.
-    fn observe(&mut self, value: &str) -> String {
+    pub fn observe(&mut self, value: &str) -> String {
         let name = self.bind("x", &self.dialect.cast(value, 64));
         let fold = self.pick(&["sum += #;", "sum = sum * 31 + #;"]);
         self.line(fold.replace('#', &name));

@@ -46,6 +46,8 @@ pub struct Layout {
     pub allocates: bool,
     /// For each access that has a check: which, and its distance from the first byte that is checked.
     places: HashMap<(Value, usize), (usize, u32)>,
+    /// Loads that only scouts make, each with the one whose window it uses.
+    copies: HashMap<Value, Value>,
 }
 
 /// Accesses that may yet share a check.
@@ -78,8 +80,14 @@ impl Layout {
         sections.push(Section::new(Kind::Guard, Vec::new()));
         let allocates =
             nest.instructions().into_iter().any(|one| matches!(Effect::of(one, defines), Effect::Allocator { .. }));
-        let mut layout =
-            Self { sections, checks: Vec::new(), allocator_guards: Vec::new(), allocates, places: HashMap::new() };
+        let mut layout = Self {
+            sections,
+            checks: Vec::new(),
+            allocator_guards: Vec::new(),
+            allocates,
+            places: HashMap::new(),
+            copies: HashMap::new(),
+        };
         // What was loaded from a block may outlive it, if only a guarded store can give those addresses a value again.
         let fills = |instruction| matches!(Effect::of(instruction, defines), Effect::Allocator { fills: true, .. });
         let guards_allocator =
@@ -113,15 +121,30 @@ impl Layout {
 
     /// The check of an access, and the access's distance from the first byte that is checked.
     pub fn place(&self, access: &Access) -> Option<(usize, u32)> {
-        self.places.get(&key(access)).copied()
+        self.places.get(&key(&self.original(access))).copied()
     }
 
     /// The same, for a scout: an access that has no check gets a window all the same.
     pub fn place_for_scout(&mut self, access: &Access) -> (usize, u32) {
         self.place(access).unwrap_or_else(|| {
-            self.add_check(&Run { section: self.guards(), base: access.address(), parts: vec![(*access, 0)] }, false);
+            let access = self.original(access);
+            self.add_check(&Run { section: self.guards(), base: access.address(), parts: vec![(access, 0)] }, false);
             (self.checks.len() - 1, 0)
         })
+    }
+
+    /// Lets a scout's copy of a load use the window of its original.
+    pub fn add_copy(&mut self, copy: Value, original: Value) {
+        self.copies.insert(copy, original);
+    }
+
+    /// The copies are about to be erased.
+    pub fn forget_copies(&mut self) {
+        self.copies.clear();
+    }
+
+    fn original(&self, access: &Access) -> Access {
+        Access { instruction: *self.copies.get(&access.instruction).unwrap_or(&access.instruction), ..*access }
     }
 
     /// Adds a twin of a gather's check, for the forecasts of a scout.

@@ -62,18 +62,23 @@ define linkonce_odr hidden i1 @farside.index.holds(i64 %start, ptr %address, i64
 }
 
 ; Points %view, and the index's last line, at an entry's line. Lines are listed much as they are used, so the bytes of a
-; later one start to load.
+; later one start to load. A view in place stays, for the top of a tree may be resident while its leaves are not.
 define linkonce_odr hidden i64 @farside.index.open(ptr %w, ptr %view, ptr %entry, i64 %width, i64 %line) alwaysinline nounwind {
   %head = call ptr @farside.index.head(ptr %w)
   %start = call i64 @farside.get(ptr %entry, i64 0)
   %place = call i64 @farside.get(ptr %entry, i64 8)
   call void @farside.prefetch_after(ptr %entry)
   %base = sub i64 %place, %start
+  %is_wide = call i1 @farside.is_open(ptr %view)
+  br i1 %is_wide, label %done, label %point, !prof !2
+point:
   %slack = sub i64 %line, %width
   %span = add i64 %slack, 1
   call void @farside.set(ptr %view, i64 0, i64 %start)
   call void @farside.set(ptr %view, i64 8, i64 %span)
   call void @farside.set(ptr %view, i64 16, i64 %base)
+  br label %done
+done:
   call void @farside.set(ptr %head, i64 0, i64 %start)
   call void @farside.set(ptr %head, i64 8, i64 %base)
   ret i64 %base

@@ -20,7 +20,9 @@ probe: ; plan: trips 1024
   %row = load i64, ptr %slot ; plan: gather 8
   %note = getelementptr i64, ptr %rows, i64 %noted
   store i64 %row, ptr %note
-  %noted.next = add i64 %noted, 1
+  %matches = icmp ne i64 %row, 0
+  %kept = zext i1 %matches to i64
+  %noted.next = add i64 %noted, %kept
   %i.next = add i64 %i, 1
   %probing = icmp ne i64 %i.next, %last
   br i1 %probing, label %probe, label %between
@@ -46,7 +48,7 @@ exit:
 ; ---- Output ----
 ; Stream [7]
 ; Gather [9] of [(0, 8)]
-; Gather [21] of [(0, 8)]
+; Gather [23] of [(0, 8)]
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (5, 1, 0, 8, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 8, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1) (3, 1, 8, 0, 0, 0, -1) (2, 0, 8, 0, 0, 0, -1) (2, 0, 8, 0, 0, 0, 0) (3, 0, 8, 0, 0, 0, -1)
 define void @f(ptr %keys, ptr %table, ptr %column, ptr %rows, i64 %n) #0 {
@@ -54,84 +56,94 @@ choose:
   %0 = alloca [3 x i64], align 8
   %1 = alloca [4 x i64], align 8
   %2 = alloca [8 x i64], align 8
+  %3 = alloca [8 x i64], align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %3 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %3, label %plain1, label %batch
+  %4 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  br i1 %4, label %plain1, label %batch
 batch:
   %first = phi i64 [ %last, %done ], [ 0, %choose ]
   %last = add i64 %first, 1024
   br label %count
 count:
-  %i = phi i64 [ %first, %batch ], [ %i.next, %probe ], [ %i.next30, %end ]
-  %noted = phi i64 [ 0, %batch ], [ %noted.next, %probe ], [ %noted.next29, %end ]
-  %4 = load ptr, ptr %frame, align 8
-  %5 = getelementptr i8, ptr %4, i64 768
-  %6 = call i1 @farside.look_due(ptr %5)
-  br i1 %6, label %look, label %stretch, !prof !0
+  %i = phi i64 [ %first, %batch ], [ %i.next, %probe ], [ %i.next34, %end ]
+  %noted = phi i64 [ 0, %batch ], [ %noted.next, %probe ], [ %noted.next33, %end ]
+  %5 = load ptr, ptr %frame, align 8
+  %6 = getelementptr i8, ptr %5, i64 768
+  %7 = call i1 @farside.look_due(ptr %6)
+  br i1 %7, label %look, label %stretch, !prof !0
 look:
   store ptr %keys, ptr %1, align 8
-  %7 = getelementptr i8, ptr %1, i64 8
-  store i64 %i, ptr %7, align 8
-  %8 = getelementptr i8, ptr %1, i64 16
-  store ptr %table, ptr %8, align 8
-  %9 = getelementptr i8, ptr %1, i64 24
-  store i64 %last, ptr %9, align 8
-  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %1)
+  %8 = getelementptr i8, ptr %1, i64 8
+  store i64 %i, ptr %8, align 8
+  %9 = getelementptr i8, ptr %1, i64 16
+  store ptr %table, ptr %9, align 8
+  %10 = getelementptr i8, ptr %1, i64 24
+  store i64 %last, ptr %10, align 8
+  call void @farside.look_ahead(ptr %6, ptr @farside.route, ptr %1)
   br label %stretch
 checked:
   %key.at = getelementptr i64, ptr %keys, i64 %i
-  %10 = load ptr, ptr %frame, align 8
-  %11 = call ptr @farside.stream(ptr %10, ptr %key.at)
-  %key = load i64, ptr %11, align 1
+  %11 = load ptr, ptr %frame, align 8
+  %12 = call ptr @farside.stream(ptr %11, ptr %key.at)
+  %key = load i64, ptr %12, align 1
   %slot = getelementptr i64, ptr %table, i64 %key
-  %12 = load ptr, ptr %frame, align 8
-  %13 = getelementptr i8, ptr %12, i64 128
+  %13 = load ptr, ptr %frame, align 8
+  %14 = getelementptr i8, ptr %13, i64 128
+  br label %checked44
+checked44:
+  %.153 = phi i64 [ %107, %end39 ], [ %i, %checked ]
+  %.1 = phi i64 [ %108, %end39 ], [ %noted, %checked ]
+  %.050 = phi ptr [ %slot28, %end39 ], [ %slot, %checked ]
+  %.049 = phi ptr [ %112, %end39 ], [ %14, %checked ]
+  %15 = call ptr @farside.gather(ptr %.049, ptr %.050, i64 0)
+  %row = load i64, ptr %15, align 1
+  %note = getelementptr i64, ptr %rows, i64 %.1
+  %16 = load ptr, ptr %frame, align 8
+  %17 = getelementptr i8, ptr %16, i64 256
   br label %probe
 probe:
-  %.042 = phi i64 [ %95, %end35 ], [ %i, %checked ]
-  %.041 = phi i64 [ %96, %end35 ], [ %noted, %checked ]
-  %.040 = phi ptr [ %slot26, %end35 ], [ %slot, %checked ]
-  %.0 = phi ptr [ %100, %end35 ], [ %13, %checked ]
-  %14 = call ptr @farside.gather(ptr %.0, ptr %.040, i64 0)
-  %row = load i64, ptr %14, align 1
-  %note = getelementptr i64, ptr %rows, i64 %.041
-  %15 = load ptr, ptr %frame, align 8
-  %16 = getelementptr i8, ptr %15, i64 256
-  call void @farside.mapped(ptr %16, ptr %note, i64 8)
-  store i64 %row, ptr %note, align 8
-  %noted.next = add i64 %.041, 1
-  %i.next = add i64 %.042, 1
+  %.052 = phi i64 [ %107, %end41 ], [ %.153, %checked44 ]
+  %.051 = phi i64 [ %108, %end41 ], [ %.1, %checked44 ]
+  %.048 = phi i64 [ %row29, %end41 ], [ %row, %checked44 ]
+  %.047 = phi ptr [ %note30, %end41 ], [ %note, %checked44 ]
+  %.0 = phi ptr [ %122, %end41 ], [ %17, %checked44 ]
+  call void @farside.mapped(ptr %.0, ptr %.047, i64 8)
+  store i64 %.048, ptr %.047, align 8
+  %matches = icmp ne i64 %.048, 0
+  %kept = zext i1 %matches to i64
+  %noted.next = add i64 %.051, %kept
+  %i.next = add i64 %.052, 1
   %probing = icmp ne i64 %i.next, %last
   br i1 %probing, label %count, label %between
 between:
-  br label %count38
-count38:
+  br label %count45
+count45:
   %j = phi i64 [ 0, %between ], [ %j.next, %read ]
-  %17 = load ptr, ptr %frame, align 8
-  %18 = getelementptr i8, ptr %17, i64 896
-  %19 = call i1 @farside.look_due(ptr %18)
-  br i1 %19, label %look39, label %read, !prof !0
-look39:
+  %18 = load ptr, ptr %frame, align 8
+  %19 = getelementptr i8, ptr %18, i64 896
+  %20 = call i1 @farside.look_due(ptr %19)
+  br i1 %20, label %look46, label %read, !prof !0
+look46:
   store ptr %rows, ptr %0, align 8
-  %20 = getelementptr i8, ptr %0, i64 8
-  store i64 %j, ptr %20, align 8
-  %21 = getelementptr i8, ptr %0, i64 16
-  store ptr %column, ptr %21, align 8
-  call void @farside.look_ahead(ptr %18, ptr @farside.route.5, ptr %0)
+  %21 = getelementptr i8, ptr %0, i64 8
+  store i64 %j, ptr %21, align 8
+  %22 = getelementptr i8, ptr %0, i64 16
+  store ptr %column, ptr %22, align 8
+  call void @farside.look_ahead(ptr %19, ptr @farside.route.5, ptr %0)
   br label %read
 read:
   %match = getelementptr i64, ptr %rows, i64 %j
   %index = load i64, ptr %match, align 8
   %cell = getelementptr i64, ptr %column, i64 %index
-  %22 = load ptr, ptr %frame, align 8
-  %23 = getelementptr i8, ptr %22, i64 384
-  %24 = call ptr @farside.gather(ptr %23, ptr %cell, i64 0)
-  %value = load i64, ptr %24, align 1
+  %23 = load ptr, ptr %frame, align 8
+  %24 = getelementptr i8, ptr %23, i64 384
+  %25 = call ptr @farside.gather(ptr %24, ptr %cell, i64 0)
+  %value = load i64, ptr %25, align 1
   store i64 %value, ptr @result, align 8
   %j.next = add i64 %j, 1
   %reading = icmp ne i64 %j.next, 1024
-  br i1 %reading, label %count38, label %done
+  br i1 %reading, label %count45, label %done
 done:
   %more = icmp ult i64 %last, %n
   br i1 %more, label %batch, label %exit
@@ -139,131 +151,162 @@ exit:
   call void @farside.leave(ptr %frame)
   ret void
 stretch:
-  %29 = load ptr, ptr %frame, align 8
-  %30 = getelementptr i8, ptr %29, i64 128
-  %31 = call i1 @farside.is_open(ptr %30)
-  br i1 %31, label %stretch22, label %checked
-stretch22:
-  %32 = load ptr, ptr %frame, align 8
-  %33 = ptrtoint ptr %keys to i64
-  %34 = mul i64 %33, 1
-  %35 = add i64 0, %34
-  %36 = mul i64 %i, 8
-  %37 = add i64 %35, %36
-  %38 = freeze i64 %37
-  %39 = inttoptr i64 %38 to ptr
-  %40 = call i1 @farside.is_far(ptr %39)
-  %41 = call i64 @farside.steps_inside(ptr %32, ptr %39, i64 8)
-  %42 = call ptr @farside.buffered(ptr %32, ptr %39)
-  %43 = load ptr, ptr %frame, align 8
-  %44 = getelementptr i8, ptr %43, i64 256
-  %45 = ptrtoint ptr %rows to i64
-  %46 = mul i64 %45, 1
-  %47 = add i64 0, %46
-  %48 = mul i64 %noted, 8
-  %49 = add i64 %47, %48
+  %30 = load ptr, ptr %frame, align 8
+  %31 = getelementptr i8, ptr %30, i64 128
+  %32 = call i1 @farside.is_open(ptr %31)
+  br i1 %32, label %stretch24, label %checked
+stretch24:
+  %33 = load ptr, ptr %frame, align 8
+  %34 = ptrtoint ptr %keys to i64
+  %35 = mul i64 %34, 1
+  %36 = add i64 0, %35
+  %37 = mul i64 %i, 8
+  %38 = add i64 %36, %37
+  %39 = freeze i64 %38
+  %40 = inttoptr i64 %39 to ptr
+  %41 = call i1 @farside.is_far(ptr %40)
+  %42 = call i64 @farside.steps_inside(ptr %33, ptr %40, i64 8)
+  %43 = call ptr @farside.buffered(ptr %33, ptr %40)
+  %44 = call i64 @farside.less(i64 %42, i64 48)
+  %45 = load ptr, ptr %frame, align 8
+  %46 = getelementptr i8, ptr %45, i64 768
+  %47 = call i64 @farside.credit(ptr %46)
+  %48 = mul i64 %i, 1
+  %49 = add i64 1, %48
   %50 = freeze i64 %49
-  %51 = inttoptr i64 %50 to ptr
-  %52 = call i1 @farside.is_far(ptr %51)
-  %53 = call i64 @farside.steps_inside(ptr %44, ptr %51, i64 8)
-  %54 = call i64 @farside.less(i64 %41, i64 48)
-  %55 = call i64 @farside.less(i64 %53, i64 0)
-  %56 = load ptr, ptr %frame, align 8
-  %57 = getelementptr i8, ptr %56, i64 768
-  %58 = call i64 @farside.credit(ptr %57)
-  %59 = mul i64 %i, 1
-  %60 = add i64 1, %59
-  %61 = freeze i64 %60
-  %62 = freeze i64 %last
-  %63 = sub i64 %62, %61
-  %64 = icmp ne i64 %61, %62
-  %65 = select i1 %64, i64 %63, i64 0
-  %66 = udiv i64 %65, 1
-  %67 = add i64 %66, 1
-  %68 = call i64 @farside.least(i64 %54, i64 %55)
-  %69 = call i64 @farside.least(i64 %68, i64 %58)
-  %length = call i64 @farside.least(i64 %69, i64 %67)
-  %70 = load ptr, ptr %frame, align 8
-  %71 = getelementptr i8, ptr %70, i64 128
-  %72 = load i64, ptr %71, align 8
-  store i64 %72, ptr %2, align 8
-  %73 = getelementptr i8, ptr %71, i64 8
+  %51 = freeze i64 %last
+  %52 = sub i64 %51, %50
+  %53 = icmp ne i64 %50, %51
+  %54 = select i1 %53, i64 %52, i64 0
+  %55 = udiv i64 %54, 1
+  %56 = add i64 %55, 1
+  %57 = call i64 @farside.least(i64 %44, i64 %47)
+  %length = call i64 @farside.least(i64 %57, i64 %56)
+  %58 = load ptr, ptr %frame, align 8
+  %59 = getelementptr i8, ptr %58, i64 128
+  %60 = load i64, ptr %59, align 8
+  store i64 %60, ptr %3, align 8
+  %61 = getelementptr i8, ptr %59, i64 8
+  %62 = load i64, ptr %61, align 8
+  %63 = getelementptr i8, ptr %3, i64 8
+  store i64 %62, ptr %63, align 8
+  %64 = getelementptr i8, ptr %59, i64 16
+  %65 = load i64, ptr %64, align 8
+  %66 = getelementptr i8, ptr %3, i64 16
+  store i64 %65, ptr %66, align 8
+  %67 = getelementptr i8, ptr %59, i64 24
+  %68 = load i64, ptr %67, align 8
+  %69 = getelementptr i8, ptr %3, i64 24
+  store i64 %68, ptr %69, align 8
+  %70 = getelementptr i8, ptr %59, i64 32
+  %71 = load i64, ptr %70, align 8
+  %72 = getelementptr i8, ptr %3, i64 32
+  store i64 %71, ptr %72, align 8
+  %73 = getelementptr i8, ptr %59, i64 40
   %74 = load i64, ptr %73, align 8
-  %75 = getelementptr i8, ptr %2, i64 8
+  %75 = getelementptr i8, ptr %3, i64 40
   store i64 %74, ptr %75, align 8
-  %76 = getelementptr i8, ptr %71, i64 16
+  %76 = getelementptr i8, ptr %59, i64 48
   %77 = load i64, ptr %76, align 8
-  %78 = getelementptr i8, ptr %2, i64 16
+  %78 = getelementptr i8, ptr %3, i64 48
   store i64 %77, ptr %78, align 8
-  %79 = getelementptr i8, ptr %71, i64 24
+  %79 = getelementptr i8, ptr %59, i64 56
   %80 = load i64, ptr %79, align 8
-  %81 = getelementptr i8, ptr %2, i64 24
+  %81 = getelementptr i8, ptr %3, i64 56
   store i64 %80, ptr %81, align 8
-  %82 = getelementptr i8, ptr %71, i64 32
-  %83 = load i64, ptr %82, align 8
-  %84 = getelementptr i8, ptr %2, i64 32
-  store i64 %83, ptr %84, align 8
-  %85 = getelementptr i8, ptr %71, i64 40
+  %82 = load ptr, ptr %frame, align 8
+  %83 = getelementptr i8, ptr %82, i64 256
+  %84 = load i64, ptr %83, align 8
+  store i64 %84, ptr %2, align 8
+  %85 = getelementptr i8, ptr %83, i64 8
   %86 = load i64, ptr %85, align 8
-  %87 = getelementptr i8, ptr %2, i64 40
+  %87 = getelementptr i8, ptr %2, i64 8
   store i64 %86, ptr %87, align 8
-  %88 = getelementptr i8, ptr %71, i64 48
+  %88 = getelementptr i8, ptr %83, i64 16
   %89 = load i64, ptr %88, align 8
-  %90 = getelementptr i8, ptr %2, i64 48
+  %90 = getelementptr i8, ptr %2, i64 16
   store i64 %89, ptr %90, align 8
-  %91 = getelementptr i8, ptr %71, i64 56
+  %91 = getelementptr i8, ptr %83, i64 24
   %92 = load i64, ptr %91, align 8
-  %93 = getelementptr i8, ptr %2, i64 56
+  %93 = getelementptr i8, ptr %2, i64 24
   store i64 %92, ptr %93, align 8
-  %94 = icmp ne i64 %length, 0
-  br i1 %94, label %quick36, label %checked, !prof !1
-quick36:
-  %done23 = phi i64 [ %109, %quick34 ], [ 0, %stretch22 ]
-  %95 = phi i64 [ %i.next30, %quick34 ], [ %i, %stretch22 ]
-  %96 = phi i64 [ %noted.next29, %quick34 ], [ %noted, %stretch22 ]
-  %97 = mul i64 8, %done23
-  %98 = getelementptr i8, ptr %42, i64 %97
-  %key25 = load i64, ptr %98, align 1
-  %slot26 = getelementptr i64, ptr %table, i64 %key25
-  %99 = load ptr, ptr %frame, align 8
-  %100 = getelementptr i8, ptr %99, i64 128
-  %101 = select i1 %40, i64 48, i64 0
-  %102 = mul i64 8, %101
-  %103 = getelementptr i8, ptr %42, i64 %102
-  %104 = mul i64 8, %done23
-  %105 = getelementptr i8, ptr %103, i64 %104
-  %106 = load i64, ptr %105, align 1
-  %slot32 = getelementptr i64, ptr %table, i64 %106
-  call void @farside.prefetch(ptr %slot32)
-  %107 = call i1 @farside.in_view(ptr %2, ptr %slot26)
-  br i1 %107, label %quick34, label %end35, !prof !2
-quick34:
-  %108 = freeze ptr %slot26
-  %row27 = load i64, ptr %108, align 1
-  %note28 = getelementptr i64, ptr %rows, i64 %96
-  store i64 %row27, ptr %note28, align 8
-  %noted.next29 = add i64 %96, 1
-  %i.next30 = add i64 %95, 1
-  %probing31 = icmp ne i64 %i.next30, %last
-  %109 = add i64 %done23, 1
-  %110 = icmp ne i64 %109, %length
-  br i1 %110, label %quick36, label %quick
-quick:
-  br i1 %probing31, label %end, label %end33
-end:
+  %94 = getelementptr i8, ptr %83, i64 32
+  %95 = load i64, ptr %94, align 8
+  %96 = getelementptr i8, ptr %2, i64 32
+  store i64 %95, ptr %96, align 8
+  %97 = getelementptr i8, ptr %83, i64 40
+  %98 = load i64, ptr %97, align 8
+  %99 = getelementptr i8, ptr %2, i64 40
+  store i64 %98, ptr %99, align 8
+  %100 = getelementptr i8, ptr %83, i64 48
+  %101 = load i64, ptr %100, align 8
+  %102 = getelementptr i8, ptr %2, i64 48
+  store i64 %101, ptr %102, align 8
+  %103 = getelementptr i8, ptr %83, i64 56
+  %104 = load i64, ptr %103, align 8
+  %105 = getelementptr i8, ptr %2, i64 56
+  store i64 %104, ptr %105, align 8
+  %106 = icmp ne i64 %length, 0
+  br i1 %106, label %quick40, label %checked, !prof !1
+quick40:
+  %done25 = phi i64 [ %124, %quick38 ], [ 0, %stretch24 ]
+  %107 = phi i64 [ %i.next34, %quick38 ], [ %i, %stretch24 ]
+  %108 = phi i64 [ %noted.next33, %quick38 ], [ %noted, %stretch24 ]
+  %109 = mul i64 8, %done25
+  %110 = getelementptr i8, ptr %43, i64 %109
+  %key27 = load i64, ptr %110, align 1
+  %slot28 = getelementptr i64, ptr %table, i64 %key27
   %111 = load ptr, ptr %frame, align 8
-  %112 = getelementptr i8, ptr %111, i64 768
-  call void @farside.spend(ptr %112, i64 %done23)
+  %112 = getelementptr i8, ptr %111, i64 128
+  %113 = select i1 %41, i64 48, i64 0
+  %114 = mul i64 8, %113
+  %115 = getelementptr i8, ptr %43, i64 %114
+  %116 = mul i64 8, %done25
+  %117 = getelementptr i8, ptr %115, i64 %116
+  %118 = load i64, ptr %117, align 1
+  %slot36 = getelementptr i64, ptr %table, i64 %118
+  call void @farside.prefetch(ptr %slot36)
+  %119 = call i1 @farside.in_view(ptr %3, ptr %slot28)
+  br i1 %119, label %quick42, label %end39, !prof !2
+quick42:
+  %120 = freeze ptr %slot28
+  %row29 = load i64, ptr %120, align 1
+  %note30 = getelementptr i64, ptr %rows, i64 %108
+  %121 = load ptr, ptr %frame, align 8
+  %122 = getelementptr i8, ptr %121, i64 256
+  %123 = call i1 @farside.in_view(ptr %2, ptr %note30)
+  br i1 %123, label %quick38, label %end41, !prof !2
+quick38:
+  store i64 %row29, ptr %note30, align 8
+  %matches31 = icmp ne i64 %row29, 0
+  %kept32 = zext i1 %matches31 to i64
+  %noted.next33 = add i64 %108, %kept32
+  %i.next34 = add i64 %107, 1
+  %probing35 = icmp ne i64 %i.next34, %last
+  %124 = add i64 %done25, 1
+  %125 = icmp ne i64 %124, %length
+  br i1 %125, label %quick40, label %quick
+quick:
+  br i1 %probing35, label %end, label %end37
+end:
+  %126 = load ptr, ptr %frame, align 8
+  %127 = getelementptr i8, ptr %126, i64 768
+  call void @farside.spend(ptr %127, i64 %done25)
   br label %count
-end33:
-  %113 = load ptr, ptr %frame, align 8
-  %114 = getelementptr i8, ptr %113, i64 768
-  call void @farside.spend(ptr %114, i64 %done23)
+end37:
+  %128 = load ptr, ptr %frame, align 8
+  %129 = getelementptr i8, ptr %128, i64 768
+  call void @farside.spend(ptr %129, i64 %done25)
   br label %between
-end35:
-  %115 = load ptr, ptr %frame, align 8
-  %116 = getelementptr i8, ptr %115, i64 768
-  call void @farside.spend(ptr %116, i64 %done23)
+end39:
+  %130 = load ptr, ptr %frame, align 8
+  %131 = getelementptr i8, ptr %130, i64 768
+  call void @farside.spend(ptr %131, i64 %done25)
+  br label %checked44
+end41:
+  %132 = load ptr, ptr %frame, align 8
+  %133 = getelementptr i8, ptr %132, i64 768
+  call void @farside.spend(ptr %133, i64 %done25)
   br label %probe
 }
 define internal void @f.scout(ptr %frame, ptr %0) #4 {

@@ -96,7 +96,7 @@ impl Scouting<'_> {
         let walk = &frame.scouts.leads[scout].walk;
         let outcome = walk.outcome;
         let fewest = if frame.sharing.is_some() { FEWEST_SHARING_AHEAD_ITERATIONS } else { FEWEST_AHEAD_ITERATIONS };
-        let goes_on = outcome.gathered && outcome.visited >= fewest && walk.can_go_on();
+        let goes_on = outcome.gathered && walk.breadth() >= fewest && walk.can_go_on();
         frame.scouts.leads[scout].open(outcome, if goes_on { INSTALMENTS } else { 1 });
         if goes_on {
             frame.begin_ahead(scout);

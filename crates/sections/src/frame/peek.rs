@@ -43,11 +43,11 @@ impl Frame {
                 }
             };
         }
-        self.peek_in_place(index, address)
+        self.peek_in_place(index, address, order)
     }
 
     /// A scout may read what claims forbid the loop to: a stale value only makes a wrong prediction.
-    fn peek_in_place(&mut self, index: usize, address: usize) -> usize {
+    fn peek_in_place(&mut self, index: usize, address: usize, order: Order) -> usize {
         let (job, port, nest_lines) = (self.job, self.ports[index], self.tile_lines());
         let section = &mut self.sections[port.access.section as usize];
         let in_place = |range: std::ops::Range<usize>| (range.start, range);
@@ -80,16 +80,16 @@ impl Frame {
             // An empty container may point here.
             (0, 0..0)
         } else if FAR_RANGE.contains(&address) {
-            self.scouts.spend(STRAY_FUEL);
+            self.scouts.spend(STRAY_FUEL, order);
             (0, 0..0)
         } else if let Some(range) = job.readable.around(address) {
             in_place(range)
         } else if section.spec.kind == Kind::Gather {
             // Its view has no room for a translation. The scout has probably run past the end of its pointers.
-            self.scouts.spend(STRAY_FUEL);
+            self.scouts.spend(STRAY_FUEL, order);
             (0, 0..0)
         } else {
-            self.scouts.spend(SNAPSHOT_FUEL);
+            self.scouts.spend(SNAPSHOT_FUEL, order);
             let (range, copy) = self.scouts.snapshot(index).take(address);
             (copy, range)
         };

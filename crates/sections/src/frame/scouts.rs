@@ -14,6 +14,9 @@ const STREAK_GAP_ITERATIONS: i64 = 4;
 const STANDBY_CREDIT: i64 = 1 << 50;
 /// A relief costs the outer scout its window, which is worth a few misses.
 const MOST_STANDBY_MISSES: u32 = 4;
+/// What a scout may spend on strays for each iteration that it gets through, and how many it starts with.
+const STRAYED_FUEL: i64 = 2048;
+const FIRST_STRAYS: i64 = 8;
 
 /// One scout, and the real loop's place behind it.
 pub(super) struct Lead {
@@ -39,6 +42,8 @@ pub(super) struct Scouts {
     /// The scout that is running, and whether it has run out of room.
     running: usize,
     full: bool,
+    /// What it has spent on strays in this run.
+    strayed_fuel: i64,
     /// By section: whether the stream knows where the real loop is. A window's first peek tells it.
     anchored: Vec<bool>,
     /// By access.
@@ -169,6 +174,7 @@ impl Scouts {
             caution: Caution::default(),
             running: 0,
             full: false,
+            strayed_fuel: 0,
             anchored: vec![false; sections],
             snapshots,
             epoch: None,
@@ -192,7 +198,7 @@ impl Scouts {
 
     /// A scout is about to run, from where the real loop is if `from_loop`. True if its views are out of date.
     pub fn start(&mut self, scout: usize, from_loop: bool, epoch: u64) -> bool {
-        (self.running, self.full) = (scout, false);
+        (self.running, self.full, self.strayed_fuel) = (scout, false, 0);
         self.caution.start();
         self.anchored.fill(!from_loop);
         self.epoch.replace(epoch) != Some(epoch)
@@ -218,9 +224,13 @@ impl Scouts {
         lead.walk.absorb(&slot, self.full)
     }
 
-    /// Counts so many trips against the running scout.
-    pub fn spend(&mut self, fuel: i64) {
-        self.leads[self.running].slot().fuel -= fuel;
+    /// Counts so many trips against the running scout, for a read of what is not the job's data. If it makes many of those
+    /// and gets no further, it is going round in circles.
+    pub fn spend(&mut self, fuel: i64, order: Order) {
+        self.strayed_fuel += fuel;
+        let is_lost = self.strayed_fuel > STRAYED_FUEL * (FIRST_STRAYS + i64::from(order.0 >> 16));
+        let slot = self.leads[self.running].slot();
+        slot.fuel = if is_lost { 0 } else { slot.fuel - fuel };
     }
 
     pub fn snapshot(&mut self, access: usize) -> &mut Snapshot {

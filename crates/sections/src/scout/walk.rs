@@ -67,6 +67,11 @@ impl Walk {
         self.route.expect("a walk is launched before it begins")
     }
 
+    /// The iterations of its window, or those of inner loops if more of them have waited at once.
+    pub fn breadth(&self) -> usize {
+        self.outcome.visited.max(self.needed_bytes.checked_div(self.route().record_bytes as usize).unwrap_or(0))
+    }
+
     /// Whether a window can start where this one ends, without waiting for the real loop to get there.
     pub fn can_go_on(&self) -> bool {
         self.route().goes_on != 0 && self.at == self.outcome.visited && (self.past_end || self.outcome.end.is_none())

@@ -8,11 +8,11 @@
 //! The second loop keeps its own scout, which only finds its lines already there. A wrong link wastes some bytes.
 
 use super::route::{Forecast, Origin, Route};
+use super::stages::sources;
 use crate::analysis::{access::Access, address::Linear, induction, loops::Loops};
 use crate::ir::{Unit, Value};
 use crate::rewrite::checks::Layout;
 use farside_abi::Kind;
-use std::collections::HashSet;
 
 /// Links the routes of a nest, and gives each forecast a window.
 pub fn link(loops: &Loops, routes: &mut [Route], layout: &mut Layout) {
@@ -64,16 +64,4 @@ fn store_for(loops: &Loops, first: &Route, second: &Route, load: Value) -> Optio
             && written.root.is_some_and(|root| sources(unit, root).into_iter().any(is_read))
     };
     first.region.instructions().into_iter().filter(|one| one.is_store()).find(fills)
-}
-
-/// The pointers that one is derived from, through phis.
-fn sources(unit: Unit, pointer: Value) -> Vec<Value> {
-    let (mut seen, mut pending, mut found) = (HashSet::new(), vec![pointer], Vec::new());
-    while let Some(value) = pending.pop() {
-        match Linear::of(unit, value).root.filter(|&root| seen.insert(root)) {
-            Some(phi) if phi.is_phi() => pending.extend(phi.operands()),
-            root => found.extend(root.filter(|root| !root.is_zero())),
-        }
-    }
-    found
 }

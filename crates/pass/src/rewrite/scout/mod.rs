@@ -1,6 +1,7 @@
 //! Scouts: functions that run ahead of a loop and ask for the addresses that it will gather.
 //!
 //! [`route`] chooses the loop that each section's scout replays, [`region`] cuts that loop down to its usual paths,
+//! [`stages`] bridges the arrays between its inner loops,
 //! [`lists`] spares it the inner loops that only scan, [`slice`] finds what the addresses depend on, and [`emit`] writes the function. A scout only predicts. It stores
 //! nothing but its own variables, loads only where the runtime lets it, cannot trap, and runs on fuel.
 
@@ -13,12 +14,15 @@ mod records;
 mod region;
 mod route;
 mod slice;
+mod stages;
 mod variables;
 
+use self::stages::Stages;
 use super::advice::Advice;
 use super::checks::Layout;
 use super::fast_paths::{call, shift};
 use super::protocol::Frame;
+use super::sections::Section;
 use crate::analysis::loops::{Loop, Loops};
 use crate::ir::{Block, Builder, Function, Value};
 use farside_abi::NO_SCOUT;
@@ -46,12 +50,19 @@ pub struct Scout {
 
 /// Writes the scouts of a nest, and notes in the layout which sections they feed and which windows they use.
 pub fn build(loops: &Loops, nest: &Loop, advice: &Advice, layout: &mut Layout) -> Vec<Scout> {
-    let mut routes = route::choose(loops, nest, advice, layout);
+    let stages = if layout.sections.iter().any(Section::wants_scout) {
+        Stages::add(loops, nest, layout)
+    } else {
+        Stages::default()
+    };
+    let mut routes = route::choose(loops, nest, advice, &stages, layout);
     forecast::link(loops, &mut routes, layout);
     // A scout's slot comes after all the windows, so those must be settled first.
     routes.iter().for_each(|route| route.reserve_windows(layout));
     let first_slot = layout.checks.len();
-    routes.iter().enumerate().map(|(number, route)| emit::scout(loops, route, layout, first_slot + number)).collect()
+    let scouts = (first_slot..).zip(&routes).map(|(slot, route)| emit::scout(loops, route, layout, slot)).collect();
+    stages.remove(layout);
+    scouts
 }
 
 impl Scout {

@@ -8,6 +8,7 @@ use super::lag;
 use super::lists::List;
 use super::region::Region;
 use super::slice::Slice;
+use super::stages::Stages;
 use crate::analysis::access::{Access, is_hash};
 use crate::analysis::{address::Linear, induction, loops::Loop, loops::Loops};
 use crate::ir::{Block, Opcode, Value};
@@ -17,6 +18,8 @@ use farside_plan::Obstacle;
 
 /// Accesses for each entry from which a loop is worth scouting by itself.
 const FULL_WINDOW: u64 = 512;
+/// The same for a [stage](super::stages) of a batch, past whose end there is nothing to see.
+const FULL_STAGE: u64 = 4096;
 /// An access that ran this many times less often than its section's hottest is left to miss.
 const SELDOM: u64 = 1024;
 /// A loop with fewer iterations for each entry is not expected to have hubs.
@@ -96,8 +99,14 @@ fn block_of(instruction: Value) -> Block {
 }
 
 /// The routes of a nest. Each section that wants a scout is given one, or the reason why it has none.
-pub fn choose<'a>(loops: &'a Loops, nest: &'a Loop, advice: &Advice, layout: &mut Layout) -> Vec<Route<'a>> {
-    let chooser = Chooser { loops, nest, advice, layout };
+pub fn choose<'a>(
+    loops: &'a Loops,
+    nest: &'a Loop,
+    advice: &Advice,
+    stages: &Stages,
+    layout: &mut Layout,
+) -> Vec<Route<'a>> {
+    let chooser = Chooser { loops, nest, advice, stages, layout };
     let mut choices: Vec<_> = layout.sections.iter().map(|section| chooser.loop_for(section)).collect();
     // A short loop that would run on by itself gives way to a scout around it, which may need its values.
     for index in 0..choices.len() {
@@ -145,6 +154,7 @@ struct Chooser<'a, 'b> {
     loops: &'a Loops,
     nest: &'a Loop,
     advice: &'b Advice,
+    stages: &'b Stages<'b>,
     layout: &'b Layout,
 }
 
@@ -172,11 +182,14 @@ impl<'a> Chooser<'a, '_> {
             }
             let Some(region) = self.region(around, &sought, |_| false) else { continue };
             let Some(slice) = self.predict(&region, &hottest.access) else { continue };
+            let is_stage = self.stages.handovers.iter().any(|handover| slice.contains(handover.load))
+                || self.stages.is_repeated(hottest.access.instruction, |copy| !around.defines(copy));
+            let enough = if is_stage { FULL_STAGE } else { FULL_WINDOW };
             // A flattening loop is entered for each item that it yields, and goes on where it was.
-            if region.lag.is_some() || hottest.wish.count / self.advice.runs(around).entries.max(1) >= FULL_WINDOW {
+            if region.lag.is_some() || hottest.wish.count / self.advice.runs(around).entries.max(1) >= enough {
                 return Some((around, false));
             }
-            if self.runs_on(&region, &slice) {
+            if !is_stage && self.runs_on(&region, &slice) {
                 return Some((around, true));
             }
             best = Some((around, false));
@@ -208,7 +221,12 @@ impl<'a> Chooser<'a, '_> {
         });
         let lists = self.take_lists(&region, &mut targets);
         let all = targets.clone();
-        targets.retain(|target| !all.iter().any(|first| self.brings(first, target)));
+        let is_needed =
+            |load| all.iter().any(|one| self.predict(&region, one).is_some_and(|slice| slice.contains(load)));
+        targets.retain(|target| {
+            !all.iter().any(|first| self.brings(first, target))
+                && !self.stages.is_repeated(target.instruction, is_needed)
+        });
         let exits = region.blocks.iter().map(|block| block.terminator());
         let ends = exits.filter(|&branch| !runs_on && self.is_counted_exit(&region, branch)).collect();
         (!targets.is_empty() || !lists.is_empty()).then_some(Route {
@@ -301,9 +319,26 @@ impl<'a> Chooser<'a, '_> {
             // A scout copies what it hashes a sliver at a time, which a gather's lines may be shorter than.
             let is_out_of_reach =
                 |value| is_hash(value) && section_of(self.layout, value).is_some_and(|section| section.is_buffered());
-            let is_barred =
-                |value| is_foreign(value) || is_fickle(value) || is_out_of_reach(value) || stuck.contains(&value);
-            Region::new(&self.loops.cfg, scouted, self.advice, sought, |load| is_gathered(self.layout, load), is_barred)
+            let (handovers, others): (Vec<_>, Vec<_>) =
+                self.stages.handovers.iter().partition(|handover| scouted.contains(handover.batches.header));
+            let is_stranded = |value| others.iter().any(|handover| handover.added.contains(&value));
+            let is_barred = |value| {
+                is_stranded(value)
+                    || is_foreign(value)
+                    || is_fickle(value)
+                    || is_out_of_reach(value)
+                    || stuck.contains(&value)
+            };
+            let aliases = handovers.iter().map(|handover| (handover.load, handover.value)).collect();
+            Region::new(
+                &self.loops.cfg,
+                scouted,
+                self.advice,
+                sought,
+                aliases,
+                |load| is_gathered(self.layout, load),
+                is_barred,
+            )
         };
         let plain = unlagged(&[])?;
         let lag = lag::find(self.loops, &plain, &self.stuck_state(&plain), sought);

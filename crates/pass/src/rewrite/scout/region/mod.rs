@@ -33,7 +33,7 @@ pub struct Region<'a> {
     pub blocks: Vec<Block>,
     /// The edges that are kept. One to the header ends the iteration.
     edges: HashMap<Block, Vec<Block>>,
-    /// Phis that are left with one value.
+    /// Phis that are left with one value, and loads whose values are known.
     aliases: HashMap<Value, Value>,
     unknown: HashSet<Value>,
     /// The nearest block that every path from a block passes; the header stands for the next iteration.
@@ -45,12 +45,14 @@ pub struct Region<'a> {
 }
 
 impl<'a> Region<'a> {
-    /// `sought` are the accesses worth predicting, and the scout may not load what `is_barred`.
+    /// `sought` are the accesses worth predicting, and the scout may not load what `is_barred`. It starts with
+    /// these `aliases`.
     pub fn new(
         cfg: &Cfg,
         scouted: &'a Loop,
         advice: &Advice,
         sought: &[Value],
+        aliases: HashMap<Value, Value>,
         is_gathered: impl Fn(Value) -> bool,
         is_barred: impl Fn(Value) -> bool,
     ) -> Option<Self> {
@@ -68,7 +70,7 @@ impl<'a> Region<'a> {
             scouted,
             blocks: scouted.blocks.clone(),
             edges: HashMap::new(),
-            aliases: HashMap::new(),
+            aliases,
             unknown: HashSet::new(),
             joins: HashMap::new(),
             deciders: HashMap::new(),

@@ -1,0 +1,418 @@
+; Three stages of a short batch hand values on in one array. The scout of the batches computes those itself.
+; lacks: farside.origin
+
+@result = global i64 0
+
+define void @f(ptr %keys, ptr %table, ptr %column, i64 %n) {
+entry:
+  %rows = alloca [32 x i64]
+  br label %batch
+batch: ; plan: trips 4096 nest
+  %first = phi i64 [ 0, %entry ], [ %last, %done ]
+  %last = add i64 %first, 32
+  br label %hash
+hash: ; plan: trips 32
+  %i = phi i64 [ %first, %batch ], [ %i.next, %hash ]
+  %end = phi ptr [ %rows, %batch ], [ %end.next, %hash ]
+  %key.at = getelementptr i64, ptr %keys, i64 %i
+  %key = load i64, ptr %key.at ; plan: stream
+  %hashed = urem i64 %key, %n
+  store i64 %hashed, ptr %end
+  %end.next = getelementptr i8, ptr %end, i64 8
+  %i.next = add i64 %i, 1
+  %hashing = icmp ne i64 %i.next, %last
+  br i1 %hashing, label %hash, label %hashes
+hashes:
+  br label %probe
+probe: ; plan: trips 32
+  %j = phi i64 [ 0, %hashes ], [ %j.next, %probe ]
+  %own = getelementptr i64, ptr %rows, i64 %j
+  %bucket = load i64, ptr %own
+  %slot = getelementptr i64, ptr %table, i64 %bucket
+  %row = load i64, ptr %slot ; plan: gather 8
+  store i64 %row, ptr %own
+  %j.next = add i64 %j, 1
+  %probing = icmp ne i64 %j.next, 32
+  br i1 %probing, label %probe, label %matches
+matches:
+  br label %read
+read: ; plan: trips 32
+  %k = phi i64 [ 0, %matches ], [ %k.next, %read ]
+  %match = getelementptr i64, ptr %rows, i64 %k
+  %index = load i64, ptr %match
+  %cell = getelementptr i64, ptr %column, i64 %index
+  %value = load i64, ptr %cell ; plan: gather 8
+  store i64 %value, ptr @result
+  %k.next = add i64 %k, 1
+  %reading = icmp ne i64 %k.next, 32
+  br i1 %reading, label %read, label %done
+done:
+  %more = icmp ult i64 %last, %n
+  br i1 %more, label %batch, label %exit
+exit:
+  ret void
+}
+
+; ---- Output ----
+; Stream [8]
+; Gather [20] of [(0, 8)]
+; Gather [30] of [(0, 8)]
+; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
+; @farside.accesses: (0, 0, 8, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1) (2, 0, 8, 0, 0, 0, -1) (3, 0, 8, 0, 0, 0, -1)
+define void @f(ptr %keys, ptr %table, ptr %column, i64 %n) #0 {
+choose:
+  %0 = alloca [3 x i64], align 8
+  %1 = alloca [5 x i64], align 8
+  %frame = alloca ptr, align 8
+  store ptr null, ptr %frame, align 8
+  %rows = alloca [32 x i64], align 8
+  %2 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  br i1 %2, label %plain1, label %count
+count:
+  %first = phi i64 [ %last, %done ], [ 0, %choose ]
+  %3 = load ptr, ptr %frame, align 8
+  %4 = getelementptr i8, ptr %3, i64 512
+  %5 = call i1 @farside.look_due(ptr %4)
+  br i1 %5, label %look, label %batch, !prof !0
+look:
+  store i64 %first, ptr %1, align 8
+  %6 = getelementptr i8, ptr %1, i64 8
+  store ptr %keys, ptr %6, align 8
+  %7 = getelementptr i8, ptr %1, i64 16
+  store i64 %n, ptr %7, align 8
+  %8 = getelementptr i8, ptr %1, i64 24
+  store ptr %table, ptr %8, align 8
+  %9 = getelementptr i8, ptr %1, i64 32
+  store ptr %column, ptr %9, align 8
+  call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %1)
+  br label %batch
+batch:
+  %last = add i64 %first, 32
+  br label %head
+head:
+  %i = phi i64 [ %first, %batch ], [ %i.next, %hash ], [ %i.next34, %quick ]
+  %end = phi ptr [ %rows, %batch ], [ %end.next, %hash ], [ %end.next33, %quick ]
+  %10 = load ptr, ptr %frame, align 8
+  %11 = ptrtoint ptr %keys to i64
+  %12 = mul i64 %11, 1
+  %13 = add i64 0, %12
+  %14 = mul i64 %i, 8
+  %15 = add i64 %13, %14
+  %16 = freeze i64 %15
+  %17 = inttoptr i64 %16 to ptr
+  %18 = call i1 @farside.is_far(ptr %17)
+  %19 = call i64 @farside.steps_inside(ptr %10, ptr %17, i64 8)
+  %20 = call ptr @farside.buffered(ptr %10, ptr %17)
+  %21 = call i64 @farside.less(i64 %19, i64 0)
+  %22 = mul i64 %i, 1
+  %23 = add i64 1, %22
+  %24 = freeze i64 %23
+  %25 = freeze i64 %last
+  %26 = sub i64 %25, %24
+  %27 = icmp ne i64 %24, %25
+  %28 = select i1 %27, i64 %26, i64 0
+  %29 = udiv i64 %28, 1
+  %30 = add i64 %29, 1
+  %length = call i64 @farside.least(i64 %21, i64 %30)
+  %31 = icmp ne i64 %length, 0
+  br i1 %31, label %quick38, label %hash, !prof !1
+hash:
+  %key.at = getelementptr i64, ptr %keys, i64 %i
+  %32 = load ptr, ptr %frame, align 8
+  %33 = call ptr @farside.stream(ptr %32, ptr %key.at)
+  %key = load i64, ptr %33, align 1
+  %hashed = urem i64 %key, %n
+  store i64 %hashed, ptr %end, align 8
+  %end.next = getelementptr i8, ptr %end, i64 8
+  %i.next = add i64 %i, 1
+  %hashing = icmp ne i64 %i.next, %last
+  br i1 %hashing, label %head, label %hashes
+hashes:
+  br label %probe
+probe:
+  %j = phi i64 [ 0, %hashes ], [ %j.next, %probe ]
+  %own = getelementptr i64, ptr %rows, i64 %j
+  %bucket = load i64, ptr %own, align 8
+  %slot = getelementptr i64, ptr %table, i64 %bucket
+  %34 = load ptr, ptr %frame, align 8
+  %35 = getelementptr i8, ptr %34, i64 128
+  %36 = call ptr @farside.gather(ptr %35, ptr %slot, i64 0)
+  %row = load i64, ptr %36, align 1
+  store i64 %row, ptr %own, align 8
+  %j.next = add i64 %j, 1
+  %probing = icmp ne i64 %j.next, 32
+  br i1 %probing, label %probe, label %matches
+matches:
+  %37 = load ptr, ptr %frame, align 8
+  %38 = getelementptr i8, ptr %37, i64 640
+  call void @farside.grant(ptr %38, i64 256)
+  br label %count40
+count40:
+  %k = phi i64 [ 0, %matches ], [ %k.next, %read ]
+  %39 = load ptr, ptr %frame, align 8
+  %40 = getelementptr i8, ptr %39, i64 640
+  %41 = call i1 @farside.look_due(ptr %40)
+  br i1 %41, label %look41, label %read, !prof !0
+look41:
+  store ptr %rows, ptr %0, align 8
+  %42 = getelementptr i8, ptr %0, i64 8
+  store i64 %k, ptr %42, align 8
+  %43 = getelementptr i8, ptr %0, i64 16
+  store ptr %column, ptr %43, align 8
+  call void @farside.look_ahead(ptr %40, ptr @farside.route.5, ptr %0)
+  br label %read
+read:
+  %match = getelementptr i64, ptr %rows, i64 %k
+  %index = load i64, ptr %match, align 8
+  %cell = getelementptr i64, ptr %column, i64 %index
+  %44 = load ptr, ptr %frame, align 8
+  %45 = getelementptr i8, ptr %44, i64 256
+  %46 = call ptr @farside.gather(ptr %45, ptr %cell, i64 0)
+  %value = load i64, ptr %46, align 1
+  store i64 %value, ptr @result, align 8
+  %k.next = add i64 %k, 1
+  %reading = icmp ne i64 %k.next, 32
+  br i1 %reading, label %count40, label %done
+done:
+  %more = icmp ult i64 %last, %n
+  br i1 %more, label %count, label %exit
+exit:
+  call void @farside.leave(ptr %frame)
+  ret void
+quick38:
+  %done29 = phi i64 [ %56, %quick38 ], [ 0, %head ]
+  %52 = phi i64 [ %i.next34, %quick38 ], [ %i, %head ]
+  %53 = phi ptr [ %end.next33, %quick38 ], [ %end, %head ]
+  %54 = mul i64 8, %done29
+  %55 = getelementptr i8, ptr %20, i64 %54
+  %key31 = load i64, ptr %55, align 1
+  %hashed32 = urem i64 %key31, %n
+  store i64 %hashed32, ptr %53, align 8
+  %end.next33 = getelementptr i8, ptr %53, i64 8
+  %i.next34 = add i64 %52, 1
+  %hashing35 = icmp ne i64 %i.next34, %last
+  %56 = add i64 %done29, 1
+  %57 = icmp ne i64 %56, %length
+  br i1 %57, label %quick38, label %quick
+quick:
+  br i1 %hashing35, label %head, label %hashes
+}
+define internal void @f.scout(ptr %frame, ptr %0) #4 {
+entry:
+  %scout = getelementptr i8, ptr %frame, i64 512
+  %1 = load i64, ptr %0, align 8
+  %2 = getelementptr i8, ptr %0, i64 8
+  %3 = load ptr, ptr %2, align 8
+  %4 = getelementptr i8, ptr %0, i64 16
+  %5 = load i64, ptr %4, align 8
+  %6 = getelementptr i8, ptr %0, i64 24
+  %7 = load ptr, ptr %6, align 8
+  %8 = alloca i16, align 2
+  store i16 0, ptr %8, align 2
+  %9 = getelementptr i8, ptr %0, i64 32
+  %10 = load ptr, ptr %9, align 8
+  %11 = call i64 @farside.scout.first(ptr %scout)
+  %12 = call i32 @farside.scout.order(i64 %11)
+  %13 = call ptr @farside.scout.waiting(ptr %scout)
+  %14 = icmp eq ptr %13, null
+  br i1 %14, label %next, label %dispatch
+stop:
+  %.039 = phi i32 [ %.2, %run5 ], [ %.2, %suspend ], [ %58, %edge31 ], [ %.2, %edge19 ], [ %.1, %pause ], [ %82, %suspend34 ], [ %.4, %pause37 ], [ %.4, %resume ]
+  call void @farside.scout.return(ptr %scout, i32 %.039)
+  ret void
+next:
+  %.040 = phi i64 [ %18, %edge21 ], [ %1, %entry ]
+  %.1 = phi i32 [ %.3, %edge21 ], [ %12, %entry ]
+  %.038 = phi i64 [ %16, %edge21 ], [ %11, %entry ]
+  %15 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.038)
+  br i1 %15, label %begin, label %pause
+begin:
+  %16 = add i64 %.038, 1
+  %17 = call i32 @farside.scout.order(i64 %.038)
+  store i16 -1, ptr %8, align 2
+  %18 = add i64 %.040, 32
+  br label %run5
+pause:
+  %19 = freeze i64 %.040
+  store i64 %19, ptr %0, align 8
+  call void @farside.scout.pause(ptr %scout)
+  br label %stop
+run5:
+  %.041 = phi i64 [ 0, %begin ], [ %59, %edge31 ], [ %46, %edge19 ]
+  %.2 = phi i32 [ %17, %begin ], [ %58, %edge31 ], [ %.2, %edge19 ]
+  %20 = sub i64 %.041, 0
+  %21 = sdiv i64 %20, 1
+  %22 = mul i64 %21, 1
+  %23 = add i64 0, %22
+  %24 = sub i64 %23, 0
+  %25 = sdiv i64 %24, 1
+  %26 = mul i64 %25, 1
+  %27 = add i64 %.040, %26
+  %28 = getelementptr i64, ptr %3, i64 %27
+  %29 = freeze ptr %28
+  %30 = call ptr @farside.peek(ptr %frame, ptr %29, i32 %.2)
+  %31 = icmp eq ptr %30, null
+  br i1 %31, label %stop, label %found
+found:
+  %32 = load i64, ptr %30, align 1
+  %33 = freeze i64 %5
+  %34 = icmp ugt i64 %33, 0
+  %35 = select i1 %34, i64 %33, i64 1
+  %36 = urem i64 %32, %35
+  %37 = getelementptr i64, ptr %7, i64 %36
+  %38 = getelementptr i8, ptr %frame, i64 128
+  %39 = freeze ptr %37
+  %40 = call ptr @farside.peek_gather(ptr %38, ptr %39, i32 %.2, i64 0, ptr %8)
+  %41 = icmp eq ptr %40, null
+  br i1 %41, label %suspend, label %found18
+found18:
+  %42 = load i64, ptr %40, align 1
+  %43 = getelementptr i64, ptr %10, i64 %42
+  %44 = getelementptr i8, ptr %frame, i64 256
+  %45 = freeze ptr %43
+  call void @farside.want_gather(ptr %44, ptr %45, i32 %.2, i64 0)
+  %46 = add i64 %.041, 1
+  %47 = icmp ne i64 %46, 32
+  %48 = freeze i1 %47
+  br i1 %48, label %edge19, label %run6
+run6:
+  %.3 = phi i32 [ %.2, %found18 ], [ %58, %save ]
+  %49 = icmp ult i64 %18, %5
+  %50 = freeze i1 %49
+  br i1 %50, label %edge21, label %end, !prof !2
+suspend:
+  %51 = call ptr @farside.scout.suspend(ptr %scout, i64 24)
+  %52 = icmp eq ptr %51, null
+  br i1 %52, label %stop, label %save
+save:
+  store i16 0, ptr %51, align 2
+  %53 = getelementptr i8, ptr %51, i64 2
+  %54 = load i16, ptr %8, align 2
+  store i16 %54, ptr %53, align 1
+  %55 = getelementptr i8, ptr %51, i64 4
+  store i32 %.2, ptr %55, align 1
+  %56 = getelementptr i8, ptr %51, i64 8
+  store i64 %.041, ptr %56, align 1
+  %57 = getelementptr i8, ptr %51, i64 16
+  store ptr %37, ptr %57, align 1
+  %58 = add i32 %.2, 1
+  %59 = add i64 %.041, 1
+  %60 = icmp ne i64 %59, 32
+  %61 = freeze i1 %60
+  br i1 %61, label %edge31, label %run6
+edge19:
+  %62 = call i1 @farside.scout.fuel(ptr %scout)
+  br i1 %62, label %run5, label %stop
+end:
+  call void @farside.scout.end(ptr %scout, i32 %.3)
+  br label %edge21
+edge21:
+  br label %next
+edge31:
+  %63 = call i1 @farside.scout.fuel(ptr %scout)
+  br i1 %63, label %run5, label %stop
+dispatch:
+  %.4 = phi i32 [ %12, %entry ], [ %82, %save35 ], [ %82, %found36 ]
+  %.0 = phi ptr [ %13, %entry ], [ %76, %save35 ], [ %76, %found36 ]
+  %64 = call i1 @farside.scout.may_resume(ptr %scout, ptr %.0)
+  br i1 %64, label %resume, label %pause37
+found36:
+  %65 = load i64, ptr %89, align 1
+  %66 = getelementptr i64, ptr %10, i64 %65
+  %67 = getelementptr i8, ptr %frame, i64 256
+  %68 = freeze ptr %66
+  call void @farside.want_gather(ptr %67, ptr %68, i32 %82, i64 0)
+  br label %dispatch
+suspend34:
+  %69 = call ptr @farside.scout.suspend(ptr %scout, i64 24)
+  %70 = icmp eq ptr %69, null
+  br i1 %70, label %stop, label %save35
+save35:
+  store i16 0, ptr %69, align 2
+  %71 = getelementptr i8, ptr %69, i64 2
+  %72 = load i16, ptr %8, align 2
+  store i16 %72, ptr %71, align 1
+  %73 = getelementptr i8, ptr %69, i64 4
+  store i32 %82, ptr %73, align 1
+  %74 = getelementptr i8, ptr %69, i64 8
+  store i64 %84, ptr %74, align 1
+  %75 = getelementptr i8, ptr %69, i64 16
+  store ptr %86, ptr %75, align 1
+  br label %dispatch
+resume:
+  %76 = getelementptr i8, ptr %.0, i64 24
+  call void @farside.scout.prefetch_records(ptr %.0, i64 24)
+  %77 = load i16, ptr %.0, align 2
+  %78 = icmp eq i16 %77, 0
+  br i1 %78, label %restore, label %stop
+pause37:
+  call void @farside.scout.pause(ptr %scout)
+  br label %stop
+restore:
+  %79 = getelementptr i8, ptr %.0, i64 2
+  %80 = load i16, ptr %79, align 1
+  store i16 %80, ptr %8, align 2
+  %81 = getelementptr i8, ptr %.0, i64 4
+  %82 = load i32, ptr %81, align 1
+  %83 = getelementptr i8, ptr %.0, i64 8
+  %84 = load i64, ptr %83, align 1
+  %85 = getelementptr i8, ptr %.0, i64 16
+  %86 = load ptr, ptr %85, align 1
+  %87 = getelementptr i8, ptr %frame, i64 128
+  %88 = freeze ptr %86
+  %89 = call ptr @farside.peek_gather(ptr %87, ptr %88, i32 %82, i64 0, ptr %8)
+  %90 = icmp eq ptr %89, null
+  br i1 %90, label %suspend34, label %found36
+}
+define internal void @f.scout.1(ptr %frame, ptr %0) #4 {
+entry:
+  %scout = getelementptr i8, ptr %frame, i64 640
+  %1 = load ptr, ptr %0, align 8
+  %2 = getelementptr i8, ptr %0, i64 8
+  %3 = load i64, ptr %2, align 8
+  %4 = getelementptr i8, ptr %0, i64 16
+  %5 = load ptr, ptr %4, align 8
+  %6 = call i64 @farside.scout.first(ptr %scout)
+  %7 = call i32 @farside.scout.order(i64 %6)
+  br label %next
+stop:
+  %.04 = phi i32 [ %10, %begin ], [ %.1, %pause ]
+  call void @farside.scout.return(ptr %scout, i32 %.04)
+  ret void
+next:
+  %.05 = phi i64 [ %3, %entry ], [ %22, %edge ]
+  %.1 = phi i32 [ %7, %entry ], [ %10, %edge ]
+  %.0 = phi i64 [ %6, %entry ], [ %9, %edge ]
+  %8 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  br i1 %8, label %begin, label %pause
+begin:
+  %9 = add i64 %.0, 1
+  %10 = call i32 @farside.scout.order(i64 %.0)
+  %11 = getelementptr i64, ptr %1, i64 %.05
+  %12 = getelementptr i8, ptr %frame, i64 384
+  %13 = freeze ptr %11
+  %14 = call ptr @farside.peek(ptr %12, ptr %13, i32 %10)
+  %15 = icmp eq ptr %14, null
+  br i1 %15, label %stop, label %found
+pause:
+  %16 = freeze i64 %.05
+  %17 = getelementptr i8, ptr %0, i64 8
+  store i64 %16, ptr %17, align 8
+  call void @farside.scout.pause(ptr %scout)
+  br label %stop
+found:
+  %18 = load i64, ptr %14, align 1
+  %19 = getelementptr i64, ptr %5, i64 %18
+  %20 = getelementptr i8, ptr %frame, i64 256
+  %21 = freeze ptr %19
+  call void @farside.want_gather(ptr %20, ptr %21, i32 %10, i64 0)
+  %22 = add i64 %.05, 1
+  %23 = icmp ne i64 %22, 32
+  %24 = freeze i1 %23
+  br i1 %24, label %edge, label %end, !prof !2
+end:
+  call void @farside.scout.end(ptr %scout, i32 %10)
+  br label %edge
+edge:
+  br label %next
+}
