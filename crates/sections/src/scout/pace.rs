@@ -14,6 +14,7 @@ const FEWEST_ITERATIONS: usize = 16;
 const MOST_ITERATIONS: usize = 32 << 10;
 const FAR_FUEL: i64 = 1 << 20;
 const MOST_BACKOFF: u32 = 10;
+const MOST_FUTILE: u32 = 8;
 /// Misses this close together mean that the loop is not where the scout went.
 const LOST_ITERATIONS: i64 = 3;
 
@@ -62,6 +63,9 @@ pub(crate) struct Pace {
     /// Windows before the next attempt past the end, and the logarithm of the wait after that.
     wait: u32,
     backoff: u32,
+    /// Long look-aheads in a row that wanted nothing, and how many more setbacks must pass before the next.
+    futile: u32,
+    patience: u32,
     /// The credit at the last entry or miss.
     landmark: i64,
     trial: Trial,
@@ -87,6 +91,8 @@ impl Pace {
             used: None,
             wait: 0,
             backoff: 0,
+            futile: 0,
+            patience: 0,
             landmark: 0,
             trial: Trial::default(),
         }
@@ -132,6 +138,10 @@ impl Pace {
 
     /// Returns the loop's credit: the current iteration has begun already.
     pub fn finish(&mut self, outcome: Outcome) -> i64 {
+        if self.last.gathered {
+            self.futile = if outcome.gathered { 0 } else { (self.futile + 1).min(MOST_FUTILE) };
+            self.patience = 1 << self.futile >> 2;
+        }
         self.last = outcome;
         self.landmark = i64::MAX;
         i64::try_from(outcome.visited).unwrap_or(i64::MAX) - 1
@@ -164,7 +174,8 @@ impl Pace {
         if let Ok(left @ 1..) = usize::try_from(left) {
             self.used = Some(self.last.visited.saturating_sub(left));
         }
-        self.last.gathered = true;
+        self.last.gathered |= self.patience == 0;
+        self.patience = self.patience.saturating_sub(1);
     }
 }
 
@@ -222,6 +233,17 @@ mod tests {
     fn windows_span_batches_that_follow_each_other() {
         let (looks, _) = run(1000, true);
         assert!(looks < 80, "{looks}");
+    }
+
+    #[test]
+    fn a_scout_that_never_wants_anything_is_seldom_sent_far() {
+        let (mut pace, mut far) = (Pace::new(), 0);
+        for _ in 0..10_000 {
+            far += usize::from(matches!(pace.next(Duration::default), Stride::Scout { fuel: FAR_FUEL, .. }));
+            let left = pace.finish(Outcome { visited: 1, ..Outcome::default() });
+            pace.give_up(left);
+        }
+        assert!((100..200).contains(&far), "{far}");
     }
 
     #[test]
