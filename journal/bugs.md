@@ -76,3 +76,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** The fuzzer's generator leaves the parentheses off one index, so some programs have a data race: seeds 1448 and 1466 fail `make soak`. Found in [the last run](checker-last-run.md).
 - **Open.** With the plant `recall-drops-a-dirty-sliver`, one test does not end, and `tests/plants/check` waits half an hour for it. Found in [the last run](checker-last-run.md).
 - **Open.** `pagerank` thrashes at 4% local (4 GiB in 164 MiB). Its shares are resident, but lose lines to 66 MB of other mapped ones, and fault them in again. Probably the tile over its ranks widens to half of each thread's share: held lines are not counted against residents. Found by the series on [local share](../docs/performance.md).
+- A lender that committed its memory held its process's address space locked throughout, for up to 2.6 s on a virtual machine. Lenders in the same process, as in the store's tests, fell silent for so long, and an allocation with a timeout of 1 s was refused. Found by `a_failure_names_the_lenders…` in `make test`, and reproduced in 1 run of 8, during a stall of 1.3 s. In eight runs since, no `mmap` waited over 0.19 s. The test is unchanged. "Commit a lender's memory a unit at a time"

@@ -92,7 +92,11 @@ impl Pool {
             let _ = madvise(start, bytes, Advice::LinuxHugepage);
             madvise(start, bytes, Advice::LinuxDontDump)?;
             madvise(start, bytes, Advice::LinuxDontFork)?;
-            madvise(start, bytes, Advice::LinuxPopulateWrite)?;
+            // Populating holds the lock of the whole address space, and a virtual machine may take seconds to find its
+            // pages. In one call that would stop every thread of the process that maps memory, another lender's too.
+            for unit in 0..units {
+                madvise(mapping.unit(unit).cast(), UNIT_BYTES, Advice::LinuxPopulateWrite)?;
+            }
         }
         let is_free = Mutex::new(vec![true; units]);
         let units = (0..units).map(|_| Unit::default()).collect();
