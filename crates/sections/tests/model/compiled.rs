@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU32;
 
 use farside_abi::{
-    Access, Append, INDEX_FACTOR, IndexHead, Kind, LINE_BYTES, LogHead, Nest, Order, Route, Scout, Section, TraceHead,
-    Traced, View, Window,
+    Access, Append, INDEX_FACTOR, IndexHead, Kind, LINE_BYTES, LogHead, NO_SCOUT, Nest, Order, Route, Scout, Section,
+    TraceHead, Traced, View, Window,
 };
 
 unsafe extern "C" {
@@ -15,21 +15,17 @@ unsafe extern "C" {
     fn farside_miss(window: *mut Window, address: usize) -> usize;
     fn farside_peek(window: *mut Window, address: usize, order: Order) -> usize;
     fn farside_look_ahead(scout: *mut Scout, route: &Route, arguments: *const u64);
+    pub fn farside_load(address: usize, bytes: usize, into: *mut u8);
+    pub fn farside_store(address: usize, bytes: usize, from: *const u8);
 }
 
-static ROUTE: Route = Route {
-    function: Loop::scout,
-    argument_words: 3,
-    record_bytes: 16,
-    goes_on: 1,
-    branches: 0,
-    relieves: farside_abi::NO_SCOUT,
-};
+static ROUTE: Route =
+    Route { function: Loop::scout, argument_words: 4, record_bytes: 16, goes_on: 1, branches: 0, relieves: NO_SCOUT };
 
 /// A step that waits.
 type Record = (*const Step, Order);
 
-/// A rewritten loop with one scout.
+/// A rewritten loop, with the scouts that its sections and forecasts name.
 pub struct Loop {
     nest: &'static Nest,
     pub sections: &'static [Section],
@@ -43,11 +39,13 @@ pub type Step = (usize, usize);
 impl Loop {
     pub fn new(sections: Vec<Section>, accesses: Vec<Access>) -> Self {
         let (sections, accesses) = (&*sections.leak(), &*accesses.leak());
+        let scouts =
+            sections.iter().map(|section| section.scout).chain(accesses.iter().map(|access| access.forecaster));
         let nest = Box::leak(Box::new(Nest {
             number: AtomicU32::new(0),
             section_count: sections.len() as u32,
             access_count: accesses.len() as u32,
-            scout_count: 1,
+            scout_count: scouts.filter(|&scout| scout != NO_SCOUT).max().unwrap_or(0) + 1,
             sections: sections.as_ptr(),
             accesses: accesses.as_ptr(),
         }));
@@ -62,27 +60,35 @@ impl Loop {
         farside_leave(self.frame);
     }
 
-    /// The loop's header. The scout will predict `ahead`, one step an iteration.
+    /// The loop's header. The scouts will predict `ahead`, one step an iteration.
     pub unsafe fn header(&self, ahead: &[Step]) {
-        let scout = self.frame.add(self.accesses.len()).cast::<Scout>();
-        (*scout).credit -= 1;
-        if (*scout).credit < 0 {
-            let Range { start, end } = ahead.as_ptr_range();
-            let arguments = [self.nest as *const Nest as u64, start as u64, end as u64];
-            farside_look_ahead(scout, &ROUTE, arguments.as_ptr());
+        for number in (0..self.nest.scout_count as usize).rev() {
+            let scout = self.frame.add(self.accesses.len() + number).cast::<Scout>();
+            (*scout).credit -= 1;
+            if (*scout).credit < 0 {
+                let Range { start, end } = ahead.as_ptr_range();
+                let arguments = [self.nest as *const Nest as u64, number as u64, start as u64, end as u64];
+                farside_look_ahead(scout, &ROUTE, arguments.as_ptr());
+            }
         }
     }
 
     unsafe extern "C" fn scout(frame: *mut Window, arguments: *mut u8) {
-        let [nest, step, end] = &mut *arguments.cast::<[usize; 3]>();
-        let nest = &*(*nest as *const Nest);
-        let scout = frame.add(nest.access_count as usize).cast::<Scout>();
+        let [nest, number, step, end] = &mut *arguments.cast::<[usize; 4]>();
+        let (nest, number) = (&*(*nest as *const Nest), *number);
+        let accesses = std::slice::from_raw_parts(nest.accesses, nest.access_count as usize);
+        let scout = frame.add(accesses.len() + number).cast::<Scout>();
         // False if it has to wait, and there is no room for its record.
         let visit = |(step, order): Record| {
             let (access, address) = *step;
-            let Access { section, stores, width, .. } = *nest.accesses.add(access);
+            let Access { section, stores, width, offset, .. } = accesses[access];
+            let spec = &*nest.sections.add(section as usize);
             (*scout).at = order.iteration();
-            if stores == 0 || (*nest.sections.add(section as usize)).kind == Kind::Gather {
+            let is_forecast = |other: &Access| other.section == section && other.forecaster as usize == number;
+            if let Some(forecast) = accesses.iter().position(is_forecast) {
+                farside_peek(frame.add(forecast), address - offset as usize, order);
+            } else if spec.scout as usize == number && (stores == 0 || matches!(spec.kind, Kind::Gather | Kind::Shared))
+            {
                 match farside_peek(frame.add(access), address, order) {
                     0 if (*scout).records >= (*scout).records_end => return false,
                     0 => {

@@ -2,18 +2,20 @@
 //!
 //! Threads share the objects' lines but not their bytes, and pass their bytes on at barriers. So each has sections
 //! fighting over objects, lines being mapped under its buffers, and other threads' stores to see after an acquire.
-//! `FARSIDE_SEEDS` sets the number of rounds.
+//! `FARSIDE_SEEDS` sets the number of rounds. Half as many follow that also have slivers, two scouts and forecasts.
 #![allow(unsafe_op_in_unsafe_fn, clippy::undocumented_unsafe_blocks, clippy::cast_possible_truncation)]
 
 mod compiled;
+#[expect(dead_code, reason = "only its lenders are needed")]
+#[path = "../../../cache/tests/support/mod.rs"]
+mod support;
 
 use std::ops::Range;
 use std::sync::Barrier;
 
-use compiled::{Loop, Step};
+use compiled::{Loop, Step, farside_load, farside_store};
 use farside_abi::{Access, Kind, LINE_BYTES, NO_SCOUT, Section, UPDATE};
-use farside_cache::{Cache, ObjectSpec};
-use farside_store::testing::LocalCluster;
+use farside_cache::ObjectSpec;
 use fastrand::Rng;
 
 const THREADS: usize = 3;
@@ -42,7 +44,7 @@ impl Memory {
     }
 }
 
-fn random_loop(rng: &mut Rng) -> Loop {
+fn random_loop(rng: &mut Rng, is_rich: bool) -> Loop {
     let (mut sections, mut accesses) = (Vec::new(), Vec::new());
     for section in 0..rng.u32(1..5) {
         let kinds = [
@@ -57,6 +59,12 @@ fn random_loop(rng: &mut Rng) -> Loop {
         ];
         let (kind, writes, width) = (rng.choice(kinds).unwrap(), rng.bool(), rng.choice([1, 4, 8, 12, 16]).unwrap());
         let aligned = writes || rng.bool();
+        let (kind, aligned) = match is_rich.then(|| rng.u8(..4)) {
+            Some(0) => (Kind::Shared, aligned),
+            Some(1) => (Kind::Gather, false),
+            _ => (kind, aligned),
+        };
+        let scout = u32::from(is_rich && rng.bool());
         let mut add = |stores: bool, offset| {
             let stores = if stores && kind == Kind::Fields && section % 2 == 0 { UPDATE } else { stores.into() };
             let (column_offset, column_width) = (offset, width);
@@ -71,9 +79,12 @@ fn random_loop(rng: &mut Rng) -> Loop {
             Kind::Gather if !aligned => [0, 16].into_iter().for_each(|offset| add(false, offset)),
             _ => [false, writes].into_iter().for_each(|stores| add(stores, 0)),
         }
+        if is_rich && kind == Kind::Gather && !aligned {
+            accesses.push(Access { forecaster: 1 - scout, ..accesses[accesses.len() - 2] });
+        }
         sections.push(Section {
             kind,
-            scout: 0,
+            scout,
             stride: rng.choice([40, 96, 128, -48]).unwrap(),
             line_bytes: if aligned { rng.choice([4, 16, 64]).unwrap() } else { 32 },
             range_share: 0.0,
@@ -105,13 +116,13 @@ fn random_steps(nest: &Loop, memory: &Memory, owner: usize, rng: &mut Rng) -> Ve
     let mut steps = Vec::new();
     while steps.len() < STEPS {
         let index = rng.usize(..nest.accesses.len());
-        let Access { section, width, offset, .. } = nest.accesses[index];
+        let Access { section, width, offset, forecaster: NO_SCOUT, .. } = nest.accesses[index] else { continue };
         let (Section { kind, stride, .. }, (object, cursors)) =
             (&nest.sections[section as usize], &mut cursors[section as usize]);
         let cursor = rng.usize(..cursors.len());
         let (at, stripe) = &mut cursors[cursor];
-        let address =
-            *at + offset as usize + if matches!(kind, Kind::Gather | Kind::Scatter) { rng.usize(..spread) } else { 0 };
+        let is_random = matches!(kind, Kind::Gather | Kind::Scatter | Kind::Shared);
+        let address = *at + offset as usize + if is_random { rng.usize(..spread) } else { 0 };
         if address < stripe.start || address + width as usize > stripe.end || rng.u32(..jump_odds) == 0 {
             cursors[cursor] = start(rng, *object);
             continue;
@@ -119,7 +130,7 @@ fn random_steps(nest: &Loop, memory: &Memory, owner: usize, rng: &mut Rng) -> Ve
         steps.push((index, address));
         match kind {
             Kind::Fields => *at = at.wrapping_add_signed(*stride as isize * rng.isize(0..2)),
-            Kind::Gather | Kind::Scatter => {}
+            _ if is_random => {}
             _ => *at += width as usize,
         }
     }
@@ -140,8 +151,13 @@ unsafe fn run(nest: &mut Loop, steps: &[Step], memory: &Memory, rng: &mut Rng) {
         } else {
             nest.pointer(index, address)
         };
-        let bytes = std::slice::from_raw_parts_mut(pointer, width as usize);
+        let (is_shared, mut scratch) = (!opaque && nest.sections[section as usize].kind == Kind::Shared, [0; 16]);
+        let bytes =
+            std::slice::from_raw_parts_mut(if is_shared { scratch.as_mut_ptr() } else { pointer }, width as usize);
         if stores == 0 {
+            if is_shared {
+                farside_load(address, bytes.len(), bytes.as_mut_ptr());
+            }
             assert_eq!(bytes, mirror, "step {at} at {address:#x} of {:?}", nest.sections[section as usize]);
         } else {
             // In some runs of steps, most updates change nothing.
@@ -149,6 +165,9 @@ unsafe fn run(nest: &mut Loop, steps: &[Step], memory: &Memory, rng: &mut Rng) {
                 rng.fill(mirror);
             }
             bytes.copy_from_slice(mirror);
+            if is_shared {
+                farside_store(address, bytes.len(), bytes.as_ptr());
+            }
         }
         if opaque {
             nest.enter();
@@ -160,12 +179,12 @@ unsafe fn run(nest: &mut Loop, steps: &[Step], memory: &Memory, rng: &mut Rng) {
 #[test]
 fn sections_are_invisible() {
     let rounds = std::env::var("FARSIDE_SEEDS").map_or(12, |seeds| seeds.parse().unwrap());
-    let cluster = LocalCluster::start(3, 128 << 20);
     let mut mirrors = vec![vec![1u8; OBJECT_BYTES]; OBJECTS];
     mirrors.iter_mut().for_each(|mirror| mirror.fill(0));
     let resident_pages: usize =
         std::fs::read_to_string("/proc/self/statm").unwrap().split(' ').nth(1).unwrap().parse().unwrap();
-    let cache = Cache::start(farside_cache::Config::new(resident_pages * 4096 + (64 << 20)), cluster.store()).unwrap();
+    // The cache's slack leaves some 34 MiB of this, for 72 MiB of objects.
+    let cache = support::start(resident_pages * 4096 + (44 << 20));
     farside_sections::start(
         cache,
         farside_sections::Config { prefetch: true, fields: true, local_pool: 0..0, block_around: |_, _| None },
@@ -191,7 +210,7 @@ fn sections_are_invisible() {
     let barrier = Barrier::new(THREADS);
     let work = |thread: usize, round: usize| {
         let mut rng = Rng::with_seed((round * THREADS + thread) as u64);
-        let mut nest = random_loop(&mut rng);
+        let mut nest = random_loop(&mut rng, round >= rounds);
         // A frame keeps its buffers over the turns, while its bytes go to the other threads and come back.
         let own_steps = random_steps(&nest, &memory, thread, &mut rng);
         for turn in 0..=THREADS {
@@ -207,7 +226,7 @@ fn sections_are_invisible() {
     };
     std::thread::scope(|scope| {
         for thread in 0..THREADS {
-            scope.spawn(move || (0..rounds).for_each(|round| work(thread, round)));
+            scope.spawn(move || (0..rounds + rounds / 2).for_each(|round| work(thread, round)));
         }
     });
     for (&object, mirror) in memory.objects.iter().zip(&mirrors) {
@@ -218,5 +237,5 @@ fn sections_are_invisible() {
             .iter()
             .any(|section| section.kind == kind && section.fetched_bytes + section.written_bytes > 0)
     };
-    assert!(["stream", "fields", "cursor", "gather", "scatter"].into_iter().all(ran));
+    assert!(["stream", "fields", "cursor", "gather", "scatter", "shared"].into_iter().all(ran));
 }
