@@ -2,7 +2,7 @@
 //!
 //! Threads share the objects' lines but not their bytes, and pass their bytes on at barriers. So each has sections
 //! fighting over objects, lines being mapped under its buffers, and other threads' stores to see after an acquire.
-//! `FARSIDE_SEEDS` sets the number of rounds. Half as many follow that also have slivers, two scouts and forecasts.
+//! `FARSIDE_SEEDS` sets the number of rounds. Half as many come first that also have slivers, two scouts and forecasts.
 #![allow(unsafe_op_in_unsafe_fn, clippy::undocumented_unsafe_blocks, clippy::cast_possible_truncation)]
 
 mod compiled;
@@ -183,7 +183,7 @@ fn sections_are_invisible() {
     mirrors.iter_mut().for_each(|mirror| mirror.fill(0));
     let resident_pages: usize =
         std::fs::read_to_string("/proc/self/statm").unwrap().split(' ').nth(1).unwrap().parse().unwrap();
-    // The cache's slack leaves some 34 MiB of this, for 72 MiB of objects.
+    // The cache's slack leaves at most 34 MiB of this, for 72 MiB of objects.
     let cache = support::start(resident_pages * 4096 + (44 << 20));
     farside_sections::start(
         cache,
@@ -210,7 +210,8 @@ fn sections_are_invisible() {
     let barrier = Barrier::new(THREADS);
     let work = |thread: usize, round: usize| {
         let mut rng = Rng::with_seed((round * THREADS + thread) as u64);
-        let mut nest = random_loop(&mut rng, round >= rounds);
+        let is_rich = round >= rounds;
+        let (mut nest, mut turns) = (random_loop(&mut rng, is_rich), Vec::new());
         // A frame keeps its buffers over the turns, while its bytes go to the other threads and come back.
         let own_steps = random_steps(&nest, &memory, thread, &mut rng);
         for turn in 0..=THREADS {
@@ -220,13 +221,18 @@ fn sections_are_invisible() {
             } else {
                 random_steps(&nest, &memory, (thread + turn) % THREADS, &mut rng)
             };
-            unsafe { run(&mut nest, steps.leak(), &memory, &mut rng) };
+            unsafe { run(&mut nest, &steps, &memory, &mut rng) };
+            turns.push(steps);
             barrier.wait();
+        }
+        // What is leaked comes out of the budget, so the last rounds run in the least that a cache can have.
+        if !is_rich {
+            turns.leak();
         }
     };
     std::thread::scope(|scope| {
         for thread in 0..THREADS {
-            scope.spawn(move || (0..rounds + rounds / 2).for_each(|round| work(thread, round)));
+            scope.spawn(move || (rounds..rounds + rounds / 2).chain(0..rounds).for_each(|round| work(thread, round)));
         }
     });
     for (&object, mirror) in memory.objects.iter().zip(&mirrors) {
