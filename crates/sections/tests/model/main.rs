@@ -137,8 +137,8 @@ fn random_steps(nest: &Loop, memory: &Memory, owner: usize, rng: &mut Rng) -> Ve
     steps
 }
 
-unsafe fn run(nest: &mut Loop, steps: &[Step], memory: &Memory, rng: &mut Rng) {
-    let call_odds = rng.choice([200, 1_000_000]).unwrap();
+unsafe fn run(nest: &mut Loop, steps: &[Step], memory: &Memory, is_rich: bool, rng: &mut Rng) {
+    let call_odds = rng.choice([200, if is_rich { 3000 } else { 1_000_000 }]).unwrap();
     nest.enter();
     for (at, &(index, address)) in steps.iter().enumerate() {
         let Access { stores, width, section, .. } = nest.accesses[index];
@@ -170,6 +170,11 @@ unsafe fn run(nest: &mut Loop, steps: &[Step], memory: &Memory, rng: &mut Rng) {
             }
         }
         if opaque {
+            // The call changes what look-ahead has fetched.
+            for &(_, address) in steps[at..].iter().take(if is_rich { 40 } else { 0 }) {
+                *memory.mirror(address) = rng.u8(..);
+                (address as *mut u8).write_volatile(*memory.mirror(address));
+            }
             nest.enter();
         }
     }
@@ -221,7 +226,7 @@ fn sections_are_invisible() {
             } else {
                 random_steps(&nest, &memory, (thread + turn) % THREADS, &mut rng)
             };
-            unsafe { run(&mut nest, &steps, &memory, &mut rng) };
+            unsafe { run(&mut nest, &steps, &memory, is_rich, &mut rng) };
             turns.push(steps);
             barrier.wait();
         }
