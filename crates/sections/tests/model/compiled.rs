@@ -1,7 +1,8 @@
 //! What the pass emits, written by hand: a nest's description, and the fast paths of `fast_paths.ll`.
 
 use std::ops::Range;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use farside_abi::{
     Access, Append, INDEX_FACTOR, IndexHead, Kind, LINE_BYTES, LogHead, NO_SCOUT, Nest, Order, Route, Scout, Section,
@@ -13,6 +14,7 @@ unsafe extern "C" {
     fn farside_leave(frame: *mut Window);
     fn farside_reach(window: *mut Window, address: usize, bytes: usize);
     fn farside_miss(window: *mut Window, address: usize) -> usize;
+    fn farside_vouch(window: *mut Window, address: usize) -> u32;
     fn farside_peek(window: *mut Window, address: usize, order: Order) -> usize;
     fn farside_look_ahead(scout: *mut Scout, route: &Route, arguments: *const u64);
     pub fn farside_load(address: usize, bytes: usize, into: *mut u8);
@@ -116,6 +118,17 @@ impl Loop {
             }
         }
         (*scout).paused = 1;
+    }
+
+    /// An atomic load of a word from a gather, and whether a buffer served it.
+    #[allow(dead_code, reason = "the model has no atomics")]
+    pub unsafe fn load_atomically(&self, index: usize, address: usize) -> (u64, bool) {
+        let found = self.pointer(index, address);
+        let copy = (found as usize != address).then(|| found.cast::<u64>().read_unaligned());
+        match copy.filter(|_| farside_vouch(self.frame.add(index), address) != 0) {
+            Some(value) => (value, true),
+            None => (AtomicU64::from_ptr(address as *mut u64).load(SeqCst), false),
+        }
     }
 
     /// Where an access finds its bytes.

@@ -12,8 +12,6 @@ use super::*;
 /// The program uses so many of the sliver's bytes, and makes so many stores, each of a new value.
 const BYTES: usize = 2;
 const STORES: u8 = 4;
-/// So often may it be given a way.
-const STAYS: u64 = 3;
 
 type Values = [u8; BYTES];
 
@@ -34,7 +32,6 @@ struct World {
     writes: Vec<Write>,
     latest: Values,
     stores: u8,
-    stays: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -89,7 +86,7 @@ impl Model for Protocol {
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
         if world.tag == Tag::default() {
-            actions.extend((world.stays < STAYS).then_some(Action::Add));
+            actions.push(Action::Add);
         } else {
             actions.extend((0..BYTES).filter(|_| world.stores < STORES).map(Action::Store));
             actions.extend([Action::Send, Action::Vacate]);
@@ -113,8 +110,10 @@ impl Model for Protocol {
         };
         match action {
             Action::Add => {
-                world.stays += 1;
-                world.tag = Tag::new(FAR_BASE, if self.0 == Some(Mistake::SameName) { 0 } else { world.stays });
+                // A name matters only while a fetch bears it, so a few serve for any number of stays.
+                let is_new = |tag: &Tag| world.fetches.iter().all(|&(name, _)| name != tag.name());
+                let mut tags = (0..).map(|lap| Tag::new(FAR_BASE, lap));
+                world.tag = tags.find(|tag| self.0 == Some(Mistake::SameName) || is_new(tag))?;
             }
             Action::Store(byte) => {
                 world.stores += 1;
