@@ -206,6 +206,7 @@ pub struct Window {
     /// Partition: the key of the store that has missed. Any number will do, but each cursor should have its own.
     pub marks: usize,
     /// 40: cursor and partition: an array of [`Append`]. Aligned gather: its [`IndexHead`]. Scatter: a [`LogHead`].
+    /// Traced gather: `mask + 1` entries of 32 bits. Whole line `n` is claimed if entry `n & mask` holds `n + 1`.
     pub table: usize,
     /// 48: cursor: a store uses entry `((address + width - 1) >> shift) & mask`. Partition: it uses entry `key & mask`,
     /// unless it holds the first byte of a line of `1 << shift` bytes. Scatter: a store may be logged if
@@ -272,7 +273,8 @@ pub struct TraceHead {
     pub cursor: *const Traced,
     /// 8: the number of entries.
     pub len: usize,
-    /// 16: while `len` is below this, a scout may append a line by itself, if `line - low < span`.
+    /// 16: while `len` is below this, a scout may append a line by itself, if `line - low < span` or if its window's
+    /// table says that it is claimed.
     pub room: usize,
     /// 24: see above.
     pub low: usize,

@@ -25,6 +25,9 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 /// A section that has fetched one this often in one phase does without.
 const MOST_LOADS: u32 = 8;
 
+/// A gather that turns from one object to another this often in a window is taken to pick among them.
+const MOST_TURNS: u32 = 32;
+
 pub(crate) struct Section {
     pub spec: &'static farside_abi::Section,
     pub ports: Vec<Port>,
@@ -35,6 +38,10 @@ pub(crate) struct Section {
     pub buffers: Option<Box<dyn Buffers>>,
     /// The object that it claimed last.
     pub claimed: Range<usize>,
+    /// The start of the object that it turned to last, and how often it has turned to another in its scout's window.
+    turns: (usize, u32),
+    /// It picks among objects so often that a view of one is no use, so its buffers serve residents too.
+    pub is_interleaved: bool,
     /// Buffers have been tried, and do not suit it.
     unbuffered: bool,
     /// It could get no buffers, though they may suit it. It asks again even in the middle of a loop.
@@ -58,6 +65,8 @@ impl Section {
             ports,
             buffers: None,
             claimed: 0..0,
+            turns: (0, 0),
+            is_interleaved: false,
 
             unbuffered: matches!(spec.kind, Kind::Guard | Kind::Tile),
             is_starved: false,
@@ -95,6 +104,21 @@ impl Section {
         if self.writes { Intent::Write } else { Intent::Read }
     }
 
+    /// Notes that an access of a gather has turned to an object.
+    pub fn turn_to(&mut self, job: &'static Job, start: usize) {
+        self.turns = (start, self.turns.1 + u32::from(start != self.turns.0));
+        if self.turns.1 >= MOST_TURNS && !self.is_interleaved && self.scout().is_some() && self.prepare_buffers(job) {
+            self.turns.1 = 0;
+            self.is_interleaved = self.buffers.as_mut().is_some_and(|buffers| buffers.interleave());
+            self.ports.iter().for_each(|port| port.close_views());
+        }
+    }
+
+    /// Its scout begins a window.
+    pub fn forget_turns(&mut self) {
+        self.turns.1 = 0;
+    }
+
     pub fn may_buffer(&self) -> bool {
         !self.unbuffered
     }
@@ -123,7 +147,7 @@ impl Section {
         self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
         self.buffer_again_at = Some(now + self.pause);
         self.ports.iter().for_each(|port| port.close());
-        (self.buffers, self.unbuffered) = (None, true);
+        (self.buffers, self.unbuffered, self.is_interleaved) = (None, true, false);
     }
 
     /// Gives back all memory, and forgets what it has learnt. It has been cleared.

@@ -121,7 +121,9 @@ impl Buffers for Forecast {
             return Peeked::Later;
         };
 
-        space.peek(line, ask.order, &ask.object).map_or_else(|Full| Peeked::Full, |_| Peeked::Later)
+        space
+            .peek(line, ask.order, &Space::starts_in(&ask.object, self.line_bytes))
+            .map_or_else(|Full| Peeked::Full, |_| Peeked::Later)
     }
 
     fn release(&mut self) {}

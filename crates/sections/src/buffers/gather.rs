@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use farside_abi::{MAX_WIDTH, Section};
 
+use super::claimed::ClaimedLines;
 use super::forecast::Forecast;
 use super::space::{FEWEST_LINES, Full, Source, Space};
 use super::strays::Strays;
@@ -28,6 +29,8 @@ pub(super) struct Gather {
     faces_ahead: bool,
     forecast: Option<Forecast>,
     strays: Strays,
+    /// Once its accesses are known to pick among several objects.
+    claimed: Option<ClaimedLines>,
 }
 
 impl Gather {
@@ -40,7 +43,18 @@ impl Gather {
         let (space, strays) = (Space::new(job, line_bytes, FEWEST_LINES, tally)?, Strays::default());
         let (forecasts, ports): (Vec<Port>, _) = ports.iter().partition(|port| port.forecaster().is_some());
         let forecast = (!forecasts.is_empty()).then(|| Forecast::new(job, line_bytes, forecasts, tally));
-        let gather = Self { job, tally, ports, line_bytes, space, other: None, faces_ahead: false, forecast, strays };
+        let gather = Self {
+            job,
+            tally,
+            ports,
+            line_bytes,
+            space,
+            other: None,
+            faces_ahead: false,
+            forecast,
+            strays,
+            claimed: None,
+        };
         gather.open_windows();
         Some(gather)
     }
@@ -87,7 +101,10 @@ impl Buffers for Gather {
         if let Some(forecast) = self.forecast.as_mut().filter(|_| ask.port.forecaster().is_some()) {
             return forecast.peek(ask, now);
         }
-        match self.space.peek(line, ask.order, &ask.object) {
+        self.claimed.iter_mut().for_each(|claimed| claimed.add(line, &ask.object, &self.ports));
+        // With the table, a test of one object's range would only be a branch that no processor predicts.
+        let lines = if self.claimed.is_some() { 0..0 } else { Space::starts_in(&ask.object, self.line_bytes) };
+        match self.space.peek(line, ask.order, &lines) {
             Ok(place) => place.map_or(Peeked::Later, |place| Peeked::At(place + (ask.address - line))),
             Err(Full) => Peeked::Full,
         }
@@ -98,6 +115,12 @@ impl Buffers for Gather {
     fn clear(&mut self) {
         std::iter::once(&mut self.space).chain(&mut self.other).for_each(|space| space.empty(space.used()));
         self.forecast.iter_mut().for_each(Forecast::clear);
+        self.claimed.iter_mut().for_each(ClaimedLines::clear);
+    }
+
+    fn interleave(&mut self) -> bool {
+        self.claimed.get_or_insert_default();
+        true
     }
 
     fn is_fragile(&self) -> bool {

@@ -2,6 +2,7 @@
 
 mod by_slab;
 mod changes;
+mod claimed;
 mod cursor;
 mod forecast;
 mod gather;
@@ -61,6 +62,11 @@ pub(crate) trait Buffers {
 
     /// Whether experience says that a tile would serve this section better.
     fn prefers_tile(&self) -> bool {
+        false
+    }
+
+    /// Its accesses keep going from one object to another. True if it does best by serving them all, residents too.
+    fn interleave(&mut self) -> bool {
         false
     }
 

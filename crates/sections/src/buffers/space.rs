@@ -17,7 +17,6 @@ const MOST_LINES: usize = 60 << 10;
 const MOST_DATA_BYTES: usize = 1280 << 10;
 
 pub(super) struct Space {
-    line_bytes: usize,
     pub capacity: usize,
     pub trace: Trace,
     /// The lines that nobody foresaw.
@@ -60,7 +59,6 @@ impl Space {
         // SAFETY: each part has its own bytes of `memory`, which is dropped last.
         let mut space = unsafe {
             Self {
-                line_bytes,
                 capacity,
                 trace: Trace::new(start, capacity),
                 table: Table::new(start + table, Self::table_lines(capacity)),
@@ -108,8 +106,14 @@ impl Space {
         self.trace.find(line, order).or_else(|| self.look_up(line))
     }
 
-    /// Finds a line for the scout, or wants it. Either way it is then the trace's last.
-    pub fn peek(&mut self, line: usize, order: Order, object: &Range<usize>) -> Result<Option<usize>, Full> {
+    /// Where a line may start, to lie in an object.
+    pub fn starts_in(object: &Range<usize>, line_bytes: usize) -> Range<usize> {
+        object.start..object.end - line_bytes + 1
+    }
+
+    /// Finds a line for the scout, or wants it. Either way it is then the trace's last. It may want those that start
+    /// in `lines` by itself.
+    pub fn peek(&mut self, line: usize, order: Order, lines: &Range<usize>) -> Result<Option<usize>, Full> {
         let found = self.look_up(line);
         if self.trace.is_sealed() || self.trace.last().is_some_and(|last| last.line == line && last.place == 0) {
             return Ok(found);
@@ -119,7 +123,7 @@ impl Space {
             self.overflowed = true;
             return Err(Full);
         }
-        self.trace.open(&(object.start..object.end - self.line_bytes + 1), self.trace.len() + room);
+        self.trace.open(lines, self.trace.len() + room);
         self.trace.push(Traced { line, place: found.unwrap_or(0) }, order);
         Ok(found)
     }

@@ -73,6 +73,7 @@ impl Scouting<'_> {
     fn next_window(&mut self, scout: usize, launch: Launch) {
         let frame = self.frame();
         frame.bid_again(scout);
+        frame.sections.iter_mut().filter(|section| section.scout() == Some(scout)).for_each(Section::forget_turns);
         if std::mem::take(&mut frame.scouts.leads[scout].is_ahead) {
             frame.fed_by(scout).for_each(|buffers| buffers.promote());
         } else {

@@ -265,10 +265,22 @@ impl Frame {
     #[inline]
     fn claim(&mut self, section: usize, address: usize) -> Option<Range<usize>> {
         if !self.sections[section].claimed.contains(&address) {
-            self.sections[section].claimed =
-                self.claims.of(section, address).or_else(|| self.claim_anew(section, address))?;
+            self.sections[section].claimed = self.turn(section, address)?;
         }
         Some(self.sections[section].claimed.clone())
+    }
+
+    #[inline(never)]
+    fn turn(&mut self, index: usize, address: usize) -> Option<Range<usize>> {
+        let section = &mut self.sections[index];
+        if section.spec.kind == Kind::Gather && section.spec.aligned == 0 && !section.is_interleaved {
+            self.job
+                .cache
+                .object_at(address)
+                .into_iter()
+                .for_each(|object| section.turn_to(self.job, object.range().start));
+        }
+        self.claims.of(index, address).or_else(|| self.claim_anew(index, address))
     }
 
     #[cold]
@@ -279,7 +291,7 @@ impl Frame {
         let is_contested = |quarrel: &Quarrel| quarrel.start == range.start && quarrel.count >= MOST_QUARRELS;
         if !range.contains(&address)
             || self.quarrels.iter().any(is_contested)
-            || !section.holds_arguments() && section.reside(self.job, object)
+            || !section.holds_arguments() && section.reside(self.job, object) && !section.is_interleaved
             || !section.prepare_buffers(self.job)
         {
             return None;

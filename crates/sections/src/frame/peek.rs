@@ -69,7 +69,10 @@ impl Frame {
             if range.len() <= MOST_UNWATCHED_BYTES || object.is_kept() || section.spec.kind == Kind::Scatter {
                 in_place(range)
             } else {
-                let near = if self.scouts.caution.may_fault(job.cache.fault_count(), job.now()) {
+                // What the loop buffers, a guard touches only on some rare path, which the scout may have taken for granted.
+                let is_buffered = || self.claims.rivals(&(address..address + 1), true).next().is_some();
+                let is_rare = section.spec.kind == Kind::Guard && is_buffered();
+                let near = if !is_rare && self.scouts.caution.may_fault(job.cache.fault_count(), job.now()) {
                     address & !(LINE_BYTES - 1)..line_end
                 } else {
                     job.cache.mapped_around(address)

@@ -162,7 +162,7 @@ absent:
 }
 
 ; Appends a line to a trace, if the runtime need not be asked.
-define linkonce_odr hidden i1 @farside.note(ptr %head, i64 %start, i32 %order) alwaysinline nounwind {
+define linkonce_odr hidden i1 @farside.note(ptr %w, ptr %head, i64 %start, i32 %order) alwaysinline nounwind {
   %len = call i64 @farside.get(ptr %head, i64 8)
   %room = call i64 @farside.get(ptr %head, i64 16)
   %has_room = icmp ult i64 %len, %room
@@ -172,7 +172,19 @@ check:
   %span = call i64 @farside.get(ptr %head, i64 32)
   %distance = sub i64 %start, %low
   %claimed = icmp ult i64 %distance, %span
-  br i1 %claimed, label %note, label %refuse, !prof !10
+  br i1 %claimed, label %note, label %other, !prof !11
+other:
+  %table.bits = call i64 @farside.get(ptr %w, i64 40)
+  %table = inttoptr i64 %table.bits to ptr
+  %mask = call i64 @farside.get(ptr %w, i64 56)
+  %number = lshr i64 %start, 21
+  %index = and i64 %number, %mask
+  %listed.at = getelementptr i32, ptr %table, i64 %index
+  %listed.short = load i32, ptr %listed.at, align 4
+  %listed = zext i32 %listed.short to i64
+  %expected = add i64 %number, 1
+  %is_listed = icmp eq i64 %listed, %expected
+  br i1 %is_listed, label %note, label %refuse, !prof !10
 note:
   %orders.bits = call i64 @farside.get(ptr %head, i64 40)
   %orders = inttoptr i64 %orders.bits to ptr
@@ -210,7 +222,7 @@ look:
   br i1 %is_latest, label %same, label %note
 note:
   %len = call i64 @farside.get(ptr %head, i64 8)
-  %noted = call i1 @farside.note(ptr %head, i64 %start, i32 %order)
+  %noted = call i1 @farside.note(ptr %w, ptr %head, i64 %start, i32 %order)
   br i1 %noted, label %remember, label %slow
 remember:
   %index = trunc i64 %len to i16
@@ -275,7 +287,7 @@ note:
   %a = ptrtoint ptr %address to i64
   %start = sub i64 %a, %offset
   %head = call ptr @farside.head(ptr %w)
-  %noted = call i1 @farside.note(ptr %head, i64 %start, i32 %order)
+  %noted = call i1 @farside.note(ptr %w, ptr %head, i64 %start, i32 %order)
   br i1 %noted, label %done, label %slow
 done:
   ret void
@@ -285,6 +297,7 @@ slow:
 }
 
 !10 = !{!"branch_weights", i32 2000, i32 1}
+!11 = !{!"branch_weights", i32 20, i32 1}
 
 ; A length that a scout may use. For a longer range it predicts wrongly.
 define linkonce_odr hidden i64 @farside.bounded(i64 %length) alwaysinline nounwind {
