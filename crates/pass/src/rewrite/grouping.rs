@@ -114,7 +114,9 @@ fn serve(unit: Unit, loops: &Loops, nest: &Loop, advice: &Advice, group: Vec<Mem
     }
     match pattern {
         Pattern::Stream { .. } => {
-            let cursors = partition(fit, |left, right| left.shares_record(right) || left.shares_element(right, nest));
+            let cursors = partition(fit, |left, right| {
+                left.shares_record(right) || left.shares_element(right, nest) || left.shares_start(right, nest)
+            });
             sections.extend(cursors.into_iter().map(|members| Section::new(Kind::Stream, members)));
         }
         Pattern::Fields { stride } => sections.extend(records(fit).map(|record| fields(unit, loops, record, stride))),

@@ -35,7 +35,18 @@ impl Member {
         self.form.same_record(&other.form, induction::are_alike) && self.start().abs_diff(other.start()) < 4096
     }
 
-    /// The same, but for an index that chooses among an element's fields, as in `edges[i].ends[side]`.
+    /// Whether both go on from a place that the nest has loaded, by steps of their own: as do the words and the last bytes
+    /// of a string.
+    pub fn shares_start(&self, other: &Member, nest: &Loop) -> bool {
+        let has = |member: &Member, part: &(Value, i64)| member.form.parts().any(|own| own == *part);
+        let (common, own): (Vec<_>, Vec<_>) =
+            self.form.parts().chain(other.form.parts()).partition(|part| has(self, part) && has(other, part));
+        let varies = |value: Value| !induction::is_invariant(nest, value);
+        common.iter().any(|&(value, _)| value.is_load() && varies(value))
+            && own.iter().all(|&(value, _)| !value.is_load() && !value.ty().is_pointer() && varies(value))
+    }
+
+    /// The same as [`Member::shares_record`], but for an index that chooses among an element's fields, as in `edges[i].ends[side]`.
     pub fn shares_element(&self, other: &Member, nest: &Loop) -> bool {
         let element = |member: &Member| {
             let mut element = member.clone();
