@@ -15,6 +15,8 @@ use crate::tally::Tally;
 /// The rest of the budget is for buffers, tiles and the fallback. An object that could be gathered instead gains too
 /// little by staying to be worth squeezing them.
 const RESIDENT_PERCENT: usize = 55;
+/// The same, for one that would otherwise be reached through slivers, at several times the cost of a gather.
+const SHARED_PERCENT: usize = 68;
 /// The same, for an object whose loop would otherwise fault on nearly every access.
 const NEEDY_PERCENT: usize = 86;
 /// Residents and buffers together. Beyond that the cache would evict resident lines, each of which faults in whole.
@@ -35,6 +37,8 @@ pub(crate) struct Bid {
     pub density: f32,
     /// The section cannot buffer, so it would fault on nearly every access.
     pub needy: bool,
+    /// It would use slivers.
+    pub shares: bool,
 }
 
 /// One object's stay.
@@ -63,7 +67,7 @@ impl Stay {
 
     /// Whether the object is still small enough to be resident, if it were the only one.
     pub fn fits(&self, cache: &Cache) -> bool {
-        self.object.committed_bytes() <= room_bytes(cache, self.bid.needy)
+        self.object.committed_bytes() <= room_bytes(cache, self.bid)
     }
 
     fn bytes(&self) -> usize {
@@ -109,10 +113,10 @@ impl Residents {
             stay.ended.store(!lasts, Relaxed);
             lasts
         });
-        stays.sort_by_cached_key(|stay| (stay.bid.needy, stay.used_ms.load(Relaxed)));
+        stays.sort_by_cached_key(|stay| (stay.bid.needy, stay.bid.shares, stay.used_ms.load(Relaxed)));
         while let Some(first) = stays.first()
             && stays.iter().map(|stay| stay.bytes()).sum::<usize>()
-                > room_bytes(cache, first.bid.needy).min(unborrowed_bytes(cache))
+                > room_bytes(cache, first.bid).min(unborrowed_bytes(cache))
         {
             stays.remove(0).end(cache);
         }
@@ -120,7 +124,7 @@ impl Residents {
 
     /// The object's stay, if it has one or `bid` wins it one.
     pub fn admit(&self, cache: &Cache, object: Object, bid: Option<Bid>, now: Duration) -> Option<Arc<Stay>> {
-        if !object.is_kept() && bid.is_none_or(|bid| object.committed_bytes() > room_bytes(cache, bid.needy)) {
+        if !object.is_kept() && bid.is_none_or(|bid| object.committed_bytes() > room_bytes(cache, bid)) {
             return None;
         }
         let mut stays = self.0.lock();
@@ -130,12 +134,13 @@ impl Residents {
             return Some(Arc::clone(stay));
         }
 
-        let bid = bid.unwrap_or(Bid { density: object.density(), needy: false });
+        let bid = bid.unwrap_or(Bid { density: object.density(), needy: false, shares: false });
         let bytes = |stay: &Arc<Stay>| stay.bytes();
         let staying_bytes: usize = stays.iter().filter(|stay| !stay.yields_to(bid, now)).map(bytes).sum();
         // Buffers come and go, and an object that only just fitted beside them would have to be fetched again and again.
-        let beside_buffers = if bid.needy { unborrowed_bytes(cache) } else { unborrowed_bytes(cache) / 3 * 2 };
-        let room_bytes = room_bytes(cache, bid.needy).min(beside_buffers);
+        let sixths = if bid.needy { 6 } else { 4 + usize::from(bid.shares) };
+        let beside_buffers = unborrowed_bytes(cache) / 6 * sixths;
+        let room_bytes = room_bytes(cache, bid).min(beside_buffers);
         let Some(spare_bytes) =
             room_bytes.checked_sub(object.committed_bytes()).filter(|&spare| staying_bytes <= spare)
         else {
@@ -181,8 +186,13 @@ pub(crate) fn load(cache: &Cache, object: Object, intent: Intent, tally: &Tally)
     fetched
 }
 
-fn room_bytes(cache: &Cache, needy: bool) -> usize {
-    cache.budget_bytes() / 100 * if needy { NEEDY_PERCENT } else { RESIDENT_PERCENT }
+fn room_bytes(cache: &Cache, bid: Bid) -> usize {
+    let percent = match bid {
+        Bid { needy: true, .. } => NEEDY_PERCENT,
+        Bid { shares: true, .. } => SHARED_PERCENT,
+        _ => RESIDENT_PERCENT,
+    };
+    cache.budget_bytes() / 100 * percent
 }
 
 /// What buffers leave to residents.

@@ -67,7 +67,6 @@ impl Section {
             claimed: 0..0,
             turns: (0, 0),
             is_interleaved: false,
-
             unbuffered: matches!(spec.kind, Kind::Guard | Kind::Tile),
             is_starved: false,
             buffer_again_at: None,
@@ -173,7 +172,8 @@ impl Section {
         }
         // A copy of a loop that hardly ran in the profile has a low density, but its object knows better.
         let density = self.spec.density.max(object.density());
-        let bid = (self.spec.density > 0.0).then_some(Bid { density, needy: self.is_needy() });
+        let shares = self.spec.kind == Kind::Shared;
+        let bid = (self.spec.density > 0.0).then_some(Bid { density, needy: self.is_needy(), shares });
         let Some(stay) = job.residents.admit(job.cache, object, bid, job.now()) else { return false };
         let tally = Tally::named(self.spec, "resident");
         tally.set_line(object.committed_bytes());
