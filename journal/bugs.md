@@ -48,7 +48,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - The checker's "kill another lender if the first held only third copies" was read by someone who did not write it: it only adds kills, and still fails unless a repair is seen.
 - A local etcd counted as started once any etcd answered on its port, so two clusters that start together could share one. Found by reading, after `synced_data_survives_a_kill…` lost its etcd in the second in which four other tests ended; that this was the cause is inferred, not reproduced. The test is unchanged. "Give each local etcd a loopback address of its own"
 - The torture test's lenders had room for 345 MiB, and `libc_strings` holds 312 to 318 MiB before its arenas' reserves, so an allocation was rightly refused in 1 run of 16. The lenders are larger now; the cases, the cap and the assertions are the same. Found by `make test`. "Give the torture cases lenders that hold them"
-- **Open.** After one end-to-end test fails with `RUST_BACKTRACE=1`, others of its file may be reported as over the cap. Probably the backtrace grows the test process, whose size its children inherit as their peak. It cannot hide a failure.
+- After one end-to-end test failed with `RUST_BACKTRACE=1`, others of its file could be reported as over the cap: a child's peak size starts at its parent's, which the backtrace had grown. It could not hide a failure. "Print no backtrace in a test whose children's sizes are measured"
 - `polars_join`'s join phase, at 1 GiB and 8% local, once took 75 s instead of about 6 s. Found while running it. Its scouts do foresee the inserts (2,214 misses in 12 s); the time was waiting for short windows, on cores where a round trip took ten times its due. With indexed gathers, at real-time priority, it takes 4.0 s. The two causes were not separated.
 - About one generated program in a thousand passed the fuzzer's time limit under a random plan. In seed 106030 a tile fetched 111 GB, and behind that a scout faulted for minutes, past its loop's end. "Make a tile pay for its lines with the pages that it uses", and "Stop a scout that keeps faulting"
 - Under TLS, a thread with less than about 48 KiB of free stack could overflow it when it opened a connection. Found by running [the handshake](transport-tls.md) on ever smaller stacks. "Give the TLS handshake a stack of its own"
@@ -72,8 +72,8 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** `url_counts`, and the group-by of `polars_join` after its pushes, still thrash by faults at 1 GiB with 8% local. Found while measuring [slivers](cache-slivers.md).
 - Accesses that were sent to one copy on the stack kept their alias metadata, so the optimiser was free to reorder them there. Found in review; no wrong answer was seen. "Drop the alias promises of accesses that go through slivers"
 - **Open.** `word_groups` thrashes at 256 MB in 48 MiB, and does not end in 30 s at 1 GiB in 100 MiB; the cause is not known. Found by running [the new programs](generality-fourteen-more.md).
-- **Open.** Under a random plan, appends to 512 cursors over 16 MiB thrashed for over two minutes, once in 1,803 faults; the cause is not known. Found by the checker's [last run](checker-last-run.md).
-- **Open.** The fuzzer's generator leaves the parentheses off one index, so some programs have a data race: seeds 1448 and 1466 fail `make soak`. Found in [the last run](checker-last-run.md).
-- **Open.** With the plant `recall-drops-a-dirty-sliver`, one test does not end, and `tests/plants/check` waits half an hour for it. Found in [the last run](checker-last-run.md).
-- **Open.** `pagerank` thrashes at 4% local (4 GiB in 164 MiB). Its shares are resident, but lose lines to 66 MB of other mapped ones, and fault them in again. Probably the tile over its ranks widens to half of each thread's share: held lines are not counted against residents. Found by the series on [local share](../docs/performance.md).
+- Under a random plan, appends to 512 cursors over 16 MiB thrashed for over two minutes, once in 1,803 faults. Found by the checker's [run on 2bb1ea9](checker-last-run.md), and reproduced with random plan 5. There were three causes. The records of requests in flight grew to 35 of 48 MiB; lines that did not all fit [came back whole for ever](cache-fallback.md); and pages were evicted for slivers that could not be had. That plan hung in 4 runs of 12 before, and in none of 12 after. "Bound the requests in flight on a lane, whose records ate the budget", "Serve by pages a line that keeps coming back whole", and "Evict nothing for slivers that the budget cannot give"
+- The fuzzer's generator left the parentheses off an index, so some programs had a data race, and seeds 1448 and 1466 failed `make soak`. Found in [the run on 2bb1ea9](checker-last-run.md). Every seventh program now runs under ThreadSanitizer first. "Put the generator's indices in parentheses, so that no thread strays into another's records"
+- With the plant `recall-drops-a-dirty-sliver`, one test did not end, and `tests/plants/check` waited half an hour for it. Found in [the run on 2bb1ea9](checker-last-run.md). "End a planted run at its first complaint, and fail a lock that is never released"
+- `pagerank` thrashed at 4% local (4 GiB in 164 MiB): its resident shares lost lines to held ones, and faulted them in again. Found by the series on [local share](../docs/performance.md). It did so in 3 runs of 5 before, and in none of 5 after. "Let an old hold yield to a resident, and follow a key through branches"
 - A lender that committed its memory held its process's address space locked throughout, for up to 2.6 s on a virtual machine. Lenders in the same process, as in the store's tests, fell silent for so long, and an allocation with a timeout of 1 s was refused. Found by `a_failure_names_the_lenders…` in `make test`, and reproduced in 1 run of 8, during a stall of 1.3 s. In eight runs since, no `mmap` waited over 0.19 s. The test is unchanged. "Commit a lender's memory a unit at a time"

@@ -18,6 +18,11 @@ To check the generator itself, the C programs among its first 150 seeds ran unde
 UndefinedBehaviorSanitizer and ThreadSanitizer, and printed the stock build's output. Reports were looked at, and there
 were none, for the programs without a barrier made of fences, which ThreadSanitizer does not model.
 
+That sample missed a race in two programs of 5,000, so every seventh program of a campaign now runs under ThreadSanitizer
+first, with atomics in place of the fences. Random statements also hardly ever add up to the loops that have a rewrite of
+their own. So each program has a phase of whole *idioms*, such as keyed partitions and batches in stages, and half of the C
+programs have one under OpenMP.
+
 ## The plans
 
 Each program is tuned three times. A **true profile** makes the sections that users get. A **misleading profile** comes
