@@ -99,6 +99,12 @@ impl Section {
         self.ports.first().is_some_and(|port| port.access.stores == ARGUMENT)
     }
 
+    /// Whether its scout leaves large residents to its [warmth](crate::scout::Warmth).
+    #[inline]
+    pub fn is_warmed(&self) -> bool {
+        self.spec.kind == Kind::Shared && !self.holds_arguments()
+    }
+
     fn intent(&self) -> Intent {
         if self.writes { Intent::Write } else { Intent::Read }
     }

@@ -264,9 +264,9 @@ impl Buffers for Shared {
         let any = !self.wants.is_empty();
         if any {
             self.tally.fetched(SLIVER_BYTES * self.cache.fetch_slivers(&self.wants, &mut self.tickets));
+            self.looks = self.wants.len() < FEW_WANTS;
+            self.is_busy |= !self.looks;
         }
-        self.looks = self.wants.len() < FEW_WANTS;
-        self.is_busy |= !self.looks;
         self.outlook = self.cache.outlook();
         self.wants.clear();
         any

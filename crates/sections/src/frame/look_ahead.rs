@@ -12,7 +12,7 @@ use farside_cache::SignalMask;
 use super::Frame;
 use crate::buffers::Buffers;
 use crate::readable::Reader;
-use crate::scout::{Launch, Outcome, Phase, Stride};
+use crate::scout::{Launch, Outcome, Phase, Stride, Warmth};
 use crate::section::Section;
 
 /// Enough for the rounds of a hash probe.
@@ -46,7 +46,8 @@ pub(crate) unsafe fn look_ahead(frame: NonNull<Frame>, reader: &Reader, scout: u
     if !scouting.frame().take_charge(scout, launch.route) {
         return;
     }
-    if !scouting.frame().scouts.leads[scout].resume() {
+    let lead = &mut scouting.frame().scouts.leads[scout];
+    if !lead.resume() && !lead.pay_step() {
         scouting.give_credit(scout, launch);
     }
 }
@@ -180,11 +181,15 @@ impl Frame {
 
     fn stride(&mut self, scout: usize) -> Stride {
         let job = self.job;
-        if job.config.prefetch {
-            self.scouts.leads[scout].pace.next(|| job.now())
-        } else {
-            Stride::Rest { iterations: 1 << 40 }
+        if !job.config.prefetch {
+            return Stride::Rest { iterations: 1 << 40 };
         }
+        let stride = self.scouts.leads[scout].pace.next(|| job.now());
+        if matches!(stride, Stride::Scout { iterations, .. } if Warmth::is_for(iterations)) {
+            let warmed = self.sections.iter().filter(|section| section.is_warmed());
+            warmed.flat_map(|section| &section.ports).for_each(|port| port.edit(|window| window.peek.span = 0));
+        }
+        stride
     }
 
     /// Turns a scout's sections to their second buffers, or back. If one has none, the scout stops running ahead.

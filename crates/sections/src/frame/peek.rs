@@ -22,6 +22,21 @@ impl Frame {
     #[inline]
     pub fn peek(&mut self, index: usize, address: usize, order: Order) -> usize {
         let port = self.ports[index];
+        if self.scouts.warmth().covers(address, port.width()) && self.sections[port.access.section as usize].is_warmed()
+        {
+            return self.peek_warmly(address, order);
+        }
+        self.peek_further(index, address, order)
+    }
+
+    #[inline]
+    fn peek_warmly(&mut self, address: usize, order: Order) -> usize {
+        if self.scouts.warmth().is_ready(order.iteration(), address) { address } else { 0 }
+    }
+
+    #[inline(never)]
+    fn peek_further(&mut self, index: usize, address: usize, order: Order) -> usize {
+        let port = self.ports[index];
         let mut section = port.access.section as usize;
         // In place, it might fault on a shared line and so recall it.
         if let Some(sharing) = self.sharing.filter(|_| self.sections[section].spec.kind == Kind::Guard) {
@@ -65,6 +80,14 @@ impl Frame {
             let committed_end = object.range().start + object.committed_bytes();
             let line_end = (address + port.width()).next_multiple_of(LINE_BYTES);
             let range = range.start..range.end.min(committed_end.max(line_end));
+            if section.is_warmed()
+                && object.is_kept()
+                && address + port.width() <= range.end
+                && self.scouts.warmth().adopt(&range)
+            {
+                self.needs_renewal |= section.needs_renewal();
+                return self.peek_warmly(address, order);
+            }
             // What is scattered is only ever prefetched, which cannot fault.
             if range.len() <= MOST_UNWATCHED_BYTES || object.is_kept() || section.spec.kind == Kind::Scatter {
                 in_place(range)

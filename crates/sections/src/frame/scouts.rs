@@ -5,7 +5,7 @@ use std::ptr::NonNull;
 use farside_abi::{Order, Scout};
 
 use crate::readable::Snapshot;
-use crate::scout::{Caution, Outcome, Pace, Walk};
+use crate::scout::{Caution, Outcome, Pace, Walk, Warmth};
 
 /// So many misses of slivers, none further from the last than this, mean that the loop is not where the scout went.
 const LOST_STREAK: u32 = 4;
@@ -30,6 +30,9 @@ pub(super) struct Lead {
     /// Iterations of the real loop's window that it has not been given credit for yet, and how many it gets at a time.
     pub withheld: i64,
     pub instalment: i64,
+    /// What is withheld of the current instalment, which is paid in steps if there is something to prefetch between them.
+    owed: i64,
+    step: Option<i64>,
     /// How many iterations close together have missed a sliver, and what was left of the window at the last.
     streak: (u32, i64),
     /// How many accesses have missed since it last began to stand by.
@@ -69,14 +72,30 @@ impl Lead {
     pub fn open(&mut self, outcome: Outcome, instalments: i64) {
         self.withheld = self.pace.finish(outcome) + 1;
         self.instalment = (self.withheld / instalments).max(1);
+        self.step = self.walk.warmth.hand_over(outcome.visited).and_then(|step| i64::try_from(step).ok());
         self.pay();
     }
 
     /// Gives the real loop its next instalment.
     pub fn pay(&mut self) {
-        let iterations = self.instalment.min(self.withheld);
-        self.withheld -= iterations;
+        self.owed = self.instalment;
+        self.pay_step();
+    }
+
+    /// Gives it more of the current one. False if it has had all of that.
+    #[inline]
+    pub fn pay_step(&mut self) -> bool {
+        let iterations = self.owed.min(self.withheld).min(self.step.unwrap_or(i64::MAX));
+        if iterations == 0 {
+            return false;
+        }
+        (self.owed, self.withheld) = (self.owed - iterations, self.withheld - iterations);
         self.slot().credit = iterations - 1;
+        if let Some(step) = self.step {
+            let unwarmed = usize::try_from(self.withheld - step).unwrap_or(0);
+            self.walk.warmth.prefetch_up_to(self.pace.window_iterations().saturating_sub(unwarmed));
+        }
+        true
     }
 
     /// Which iteration of its window the real loop is in.
@@ -165,6 +184,8 @@ impl Scouts {
             has_moved: false,
             withheld: 0,
             instalment: 0,
+            owed: 0,
+            step: None,
             streak: (0, 0),
             standby_misses: 0,
         };
@@ -208,6 +229,12 @@ impl Scouts {
     #[inline]
     pub fn is_in_step(&mut self, section: usize, order: Order) -> bool {
         order.iteration() == 0 && !std::mem::replace(&mut self.anchored[section], true)
+    }
+
+    /// The running scout's.
+    #[inline]
+    pub fn warmth(&mut self) -> &mut Warmth {
+        &mut self.leads[self.running].walk.warmth
     }
 
     /// Makes the running scout return, as there is no room for what it wants.

@@ -3,7 +3,9 @@
 mod caution;
 mod pace;
 mod walk;
+mod warmth;
 
 pub(crate) use caution::Caution;
 pub(crate) use pace::{Outcome, Pace, Stride};
 pub(crate) use walk::{Launch, Phase, Walk};
+pub(crate) use warmth::Warmth;

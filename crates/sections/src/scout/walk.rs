@@ -6,6 +6,7 @@ use std::ops::Range;
 use farside_abi::{Route, Scout};
 
 use super::pace::Outcome;
+use super::warmth::Warmth;
 use crate::buffers::Loan;
 use crate::job::Job;
 
@@ -38,6 +39,7 @@ pub(crate) struct Launch<'a> {
 pub(crate) struct Walk {
     pub phase: Phase,
     pub outcome: Outcome,
+    pub warmth: Warmth,
     route: Option<&'static Route>,
     /// The scout's arguments for iteration `at` of the first round.
     state: Vec<u64>,
@@ -79,6 +81,7 @@ impl Walk {
 
     pub fn begin(&mut self, job: &Job, iterations: usize, past_end: bool, fuel: i64) {
         self.make_room(job, iterations);
+        self.warmth.begin(iterations);
         (self.past_end, self.fuel, self.rounds, self.needed_bytes) = (past_end, fuel, 0, 0);
         self.outcome = Outcome { visited: iterations, ..Outcome::default() };
         let start = self.memory.as_ref().map_or(0, Loan::address);
@@ -112,6 +115,7 @@ impl Walk {
         self.rounds += 1;
         let start = self.memory.as_ref().map_or(0, Loan::address) + self.rounds % self.parts() * self.part_bytes();
         self.waiting = std::mem::replace(&mut self.suspended, start..start);
+        self.warmth.begin_round(self.waiting.len() / (self.route().record_bytes as usize).max(1));
         self.phase = Phase::Scouting;
     }
 
@@ -160,7 +164,7 @@ impl Walk {
     /// The round's wants have been requested, if it had any.
     pub fn sent(&mut self, any: bool) {
         self.outcome.gathered |= any;
-        let goes_on = any && !self.suspended.is_empty() && self.rounds < MOST_ROUNDS;
+        let goes_on = (self.warmth.end_round() || any) && !self.suspended.is_empty() && self.rounds < MOST_ROUNDS;
         self.phase = if goes_on { Phase::Fetching } else { Phase::Done };
     }
 }
