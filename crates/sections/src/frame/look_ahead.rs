@@ -184,7 +184,9 @@ impl Frame {
         if !job.config.prefetch {
             return Stride::Rest { iterations: 1 << 40 };
         }
-        let stride = self.scouts.leads[scout].pace.next(|| job.now());
+        let pace = &mut self.scouts.leads[scout].pace;
+        pace.note_misses(farside_cache::own_sliver_misses());
+        let stride = pace.next(|| job.now());
         if matches!(stride, Stride::Scout { iterations, .. } if Warmth::is_for(iterations)) {
             let warmed = self.sections.iter().filter(|section| section.is_warmed());
             warmed.flat_map(|section| &section.ports).for_each(|port| port.edit(|window| window.peek.span = 0));

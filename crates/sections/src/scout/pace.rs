@@ -17,6 +17,10 @@ const MOST_BACKOFF: u32 = 10;
 const MOST_FUTILE: u32 = 8;
 /// Misses this close together mean that the loop is not where the scout went.
 const LOST_ITERATIONS: i64 = 3;
+/// A scout cannot see the stores of its own window, so a loop that updates its data surprises it more in a longer one.
+/// Beyond this length, a window saves less than so many surprises cost.
+const AMPLE_ITERATIONS: usize = 8 << 10;
+const MOST_SURPRISES: usize = 2;
 
 const LOCAL_ITERATIONS: usize = 64;
 const LOCAL_FUEL: i64 = 2048;
@@ -68,6 +72,8 @@ pub(crate) struct Pace {
     patience: u32,
     /// The credit at the last entry or miss.
     landmark: i64,
+    /// How many slivers the thread had missed when the last window began.
+    sliver_misses: usize,
     trial: Trial,
 }
 
@@ -94,6 +100,7 @@ impl Pace {
             futile: 0,
             patience: 0,
             landmark: 0,
+            sliver_misses: 0,
             trial: Trial::default(),
         }
     }
@@ -167,6 +174,13 @@ impl Pace {
     pub fn is_lost(&mut self, left: i64) -> bool {
         let since = std::mem::replace(&mut self.landmark, left).saturating_sub(left);
         (1..=LOST_ITERATIONS).contains(&since) || !self.last.gathered
+    }
+
+    /// A window is about to begin, and the thread has missed so many slivers in its life.
+    pub fn note_misses(&mut self, sliver_misses: usize) {
+        if sliver_misses - std::mem::replace(&mut self.sliver_misses, sliver_misses) > MOST_SURPRISES {
+            self.ceiling = self.ceiling.min((self.iterations / 4 * 3).max(AMPLE_ITERATIONS));
+        }
     }
 
     /// The last `left` iterations of the window will not be used.
