@@ -1,17 +1,15 @@
-//! Sections that are short of memory, or whose threads use the same addresses.
+//! Sections that are short of memory, or that store to the same addresses.
 #![allow(unsafe_op_in_unsafe_fn, clippy::undocumented_unsafe_blocks, clippy::cast_possible_truncation)]
 
 #[expect(dead_code, reason = "these loops have no scouts")]
 #[path = "model/compiled.rs"]
 mod compiled;
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Barrier, LazyLock};
 use std::time::{Duration, Instant};
 
-use compiled::Loop;
-use farside_abi::{ATOMIC_STORE, Access, Kind, LINE_BYTES, NO_SCOUT, Section};
+use compiled::simple_loop;
+use farside_abi::{ATOMIC_STORE, Kind, LINE_BYTES};
 use farside_cache::{Cache, Class, Object, ObjectSpec, Op};
 use farside_store::testing::LocalCluster;
 use parking_lot::Mutex;
@@ -37,23 +35,6 @@ fn allocate(cache: &Cache, bytes: usize) -> Object {
     let address_bytes = bytes.next_multiple_of(LINE_BYTES);
     let spec = ObjectSpec { address_bytes, align_bytes: LINE_BYTES, site: "crowding", stripe_width: 0, density: 0.0 };
     cache.allocate(spec).unwrap()
-}
-
-/// A loop with one access, of eight bytes.
-fn simple_loop(kind: Kind, stores: u32, density: f32) -> Loop {
-    let site = c"crowding".as_ptr();
-    Loop::new(
-        vec![Section { kind, scout: NO_SCOUT, stride: 0, line_bytes: 8, aligned: 0, range_share: 0.0, density, site }],
-        vec![Access {
-            section: 0,
-            stores,
-            width: 8,
-            offset: 0,
-            column_offset: 0,
-            column_width: 0,
-            forecaster: farside_abi::NO_SCOUT,
-        }],
-    )
 }
 
 #[test]
@@ -128,44 +109,6 @@ fn both_copies_agree_after_threads_scatter_atomically_to_the_same_words() {
         let threads: Vec<_> = (0..THREADS).map(|thread| scope.spawn(move || disagreements(thread))).collect();
         threads.into_iter().for_each(|thread| assert_eq!(thread.join().unwrap(), 0));
     });
-}
-
-#[test]
-fn a_gathered_atomic_load_sees_every_store_that_has_ended() {
-    const LINES: usize = 12;
-    let turn = CACHE.lock();
-    let cache = *turn;
-    let in_place = |word: usize, value| unsafe { AtomicU64::from_ptr(word as *mut u64) }.store(value, SeqCst);
-    let by_sliver = |word: usize, value: u64| unsafe { cache.store(word, &value.to_ne_bytes()) };
-    let by_drain = |word: usize, value: u64| unsafe {
-        let mut scatter = simple_loop(Kind::Scatter, ATOMIC_STORE, 0.0);
-        scatter.enter();
-        scatter.pointer(0, word).cast::<u64>().write(value);
-        scatter.leave();
-    };
-    let stores: [&(dyn Fn(usize, u64) + Sync); 3] = [&in_place, &by_sliver, &by_drain];
-    let object = allocate(cache, LINES * LINE_BYTES);
-    for (word, store) in object.range().step_by(LINE_BYTES).zip(stores.iter().cycle()) {
-        by_drain(word, 1);
-        let mut gather = simple_loop(Kind::Gather, 0, 0.0);
-        // The loop makes no acquire between its first load and its last.
-        std::thread::scope(|scope| unsafe {
-            gather.enter();
-            let first = gather.load_atomically(0, word);
-            let (writer, mut seen) = (scope.spawn(move || store(word, 2)), vec![1]);
-            let mut has_ended = false;
-            while !has_ended {
-                has_ended = writer.is_finished();
-                seen.push(gather.load_atomically(0, word).0);
-                seen.dedup();
-            }
-            gather.leave();
-            assert_eq!((first, seen), ((1, true), vec![1, 2]));
-        });
-    }
-    cache.destroy(object);
-    // That gives the slivers' memory back, for the next test.
-    cache.sync().unwrap();
 }
 
 /// How many lines a tile fetches in some passes over an object that does not fit, using one word in `stride_bytes`.

@@ -196,6 +196,24 @@ impl Loop {
     }
 }
 
+/// A loop with one access, of eight bytes.
+#[allow(dead_code, reason = "the model makes its own")]
+pub fn simple_loop(kind: Kind, stores: u32, density: f32) -> Loop {
+    let site = c"simple".as_ptr();
+    Loop::new(
+        vec![Section { kind, scout: NO_SCOUT, stride: 0, line_bytes: 8, aligned: 0, range_share: 0.0, density, site }],
+        vec![Access {
+            section: 0,
+            stores,
+            width: 8,
+            offset: 0,
+            column_offset: 0,
+            column_width: 0,
+            forecaster: NO_SCOUT,
+        }],
+    )
+}
+
 /// A poor key: it changes within a line and stays the same across the ends of some, and cursors share it.
 fn key(address: usize) -> usize {
     address / 3000 % 500
