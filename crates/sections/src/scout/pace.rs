@@ -25,8 +25,9 @@ const MOST_SURPRISES: usize = 2;
 const LOCAL_ITERATIONS: usize = 64;
 const LOCAL_FUEL: i64 = 2048;
 const TRIAL_ITERATIONS: usize = 256 << 10;
-/// Between trials, the winner runs this many times as long.
+/// Between trials, the winner runs this many times as long; and that again for each trial in a row that it has won.
 const TRIALS_APART: usize = 30;
+const MOST_WINS: usize = 8;
 /// Timings are noisy, and a loop that gains this little is better left alone.
 const WORTHWHILE: f32 = 0.95;
 
@@ -85,6 +86,8 @@ struct Trial {
     began: Duration,
     /// Moving averages, with and without.
     times: [Duration; 2],
+    has_scout_won: bool,
+    earlier_wins: usize,
 }
 
 impl Pace {
@@ -203,9 +206,15 @@ impl Trial {
                 // A stretch may have spanned another phase of the program, so one sample has limited weight.
                 *time = if time.is_zero() || took < *time / 2 { took } else { (3 * *time + took.min(2 * *time)) / 4 };
             }
-            (self.iterations, self.stretch, self.began) = (0, (self.stretch + 1) % (2 + TRIALS_APART), now);
+            if self.stretch == 1 {
+                let has_scout_won = self.times[0] < self.times[1].mul_f32(WORTHWHILE);
+                let is_repeat = std::mem::replace(&mut self.has_scout_won, has_scout_won) == has_scout_won;
+                self.earlier_wins = if is_repeat { MOST_WINS.min(self.earlier_wins + 1) } else { 0 };
+            }
+            let stretches = 2 + TRIALS_APART * (1 + self.earlier_wins);
+            (self.iterations, self.stretch, self.began) = (0, (self.stretch + 1) % stretches, now);
         }
-        if self.stretch == 0 || (self.stretch > 1 && self.times[0] < self.times[1].mul_f32(WORTHWHILE)) {
+        if self.stretch == 0 || (self.stretch > 1 && self.has_scout_won) {
             Stride::Scout { iterations: LOCAL_ITERATIONS, past_end: false, fuel: LOCAL_FUEL }
         } else {
             Stride::Rest { iterations: TRIAL_ITERATIONS }
