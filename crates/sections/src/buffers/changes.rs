@@ -1,45 +1,44 @@
 //! The cells of a column that its stores have really changed. Lenders pay a cache miss for each row that they write, and
 //! an update often leaves most rows as they were.
 
-use super::narrow;
-
-/// Calls a function with its first argument, a width, as a constant where that is common.
-macro_rules! by_width {
-    ($function:ident($width:expr $(, $argument:expr)*)) => {
-        match $width {
-            4 => $function(4 $(, $argument)*),
-            8 => $function(8 $(, $argument)*),
-            width => $function(width $(, $argument)*),
-        }
-    };
+/// Lists the cells that differ from their originals, and returns how many there are. Their bytes take the place of the
+/// first originals. `offsets` has room for all cells, and gets the `places` of those listed.
+pub(super) fn list(
+    width: usize,
+    cells: &[u8],
+    originals: &mut [u8],
+    places: impl Iterator<Item = u32>,
+    offsets: &mut [u32],
+) -> usize {
+    // Naming the usual widths lets each comparison and each copy be one instruction.
+    match width {
+        4 => list_with(4, cells, originals, places, offsets),
+        8 => list_with(8, cells, originals, places, offsets),
+        _ => list_with(width, cells, originals, places, offsets),
+    }
 }
 
-/// Clears the marks of the cells that equal their originals. Returns how many marks are left.
-pub(super) fn unmark_unchanged(width: usize, cells: &[u8], originals: &[u8], marks: &mut [u8]) -> usize {
-    #[inline(always)]
-    fn with(width: usize, cells: &[u8], originals: &[u8], marks: &mut [u8]) {
-        for ((cell, original), mark) in cells.chunks_exact(width).zip(originals.chunks_exact(width)).zip(marks) {
-            *mark &= 0u8.wrapping_sub((cell != original).into());
+#[inline(always)]
+fn list_with(
+    width: usize,
+    cells: &[u8],
+    originals: &mut [u8],
+    places: impl Iterator<Item = u32>,
+    offsets: &mut [u32],
+) -> usize {
+    assert!(originals.len() == cells.len() && offsets.len() >= cells.len() / width);
+    let mut count = 0;
+    for (row, (cell, place)) in cells.chunks_exact(width).zip(places).enumerate() {
+        // SAFETY: `count` is at most `row`, which is one of the cells.
+        unsafe {
+            // No processor would predict a branch on this.
+            let differs = cell != originals.get_unchecked(row * width..(row + 1) * width);
+            *offsets.get_unchecked_mut(count) = place;
+            originals.get_unchecked_mut(count * width..(count + 1) * width).copy_from_slice(cell);
+            count += usize::from(differs);
         }
     }
-    by_width!(with(width, cells, originals, marks));
-    marks.iter().map(|&mark| u32::from(mark & 1)).sum::<u32>() as usize
-}
-
-/// Lists the marked cells in `packed`, and in `offsets` their places, which are `stride` apart from `first` on. Both have
-/// room for one more than are marked.
-pub(super) fn list(width: usize, cells: &[u8], marks: &[u8], places: (u32, usize), lists: (&mut [u32], &mut [u8])) {
-    #[inline(always)]
-    fn with(width: usize, cells: &[u8], marks: &[u8], places: (u32, usize), lists: (&mut [u32], &mut [u8])) {
-        let ((mut offset, stride), (offsets, packed), mut count) = ((places.0, narrow(places.1)), lists, 0);
-        // No processor would predict a branch on the marks.
-        for (cell, mark) in cells.chunks_exact(width).zip(marks) {
-            offsets[count] = offset;
-            packed[count * width..][..width].copy_from_slice(cell);
-            (offset, count) = (offset.wrapping_add(stride), count + usize::from(mark & 1));
-        }
-    }
-    by_width!(with(width, cells, marks, places, lists));
+    count
 }
 
 #[cfg(test)]
@@ -48,18 +47,18 @@ mod tests {
 
     proptest! {
         #[test]
-        fn just_the_marked_cells_that_differ_are_listed(width in 1..10usize, rows: Vec<(bool, bool, usize)>) {
-            let originals = vec![7; rows.len() * width];
+        fn just_the_cells_that_differ_are_listed(width in 1..10usize, changed_bytes: Vec<Option<usize>>) {
+            let mut originals: Vec<u8> = (0..=250).cycle().take(changed_bytes.len() * width).collect();
             let (mut cells, mut expected) = (originals.clone(), Vec::new());
-            let mut marks: Vec<u8> = rows.iter().map(|&(is_marked, ..)| if is_marked { u8::MAX } else { 0 }).collect();
-            for (row, &(is_marked, _, byte)) in rows.iter().enumerate().filter(|(_, (_, differs, _))| *differs) {
-                cells[row * width + byte % width] = 8;
-                expected.extend(is_marked.then(|| (5 + 100 * row, cells[row * width..][..width].to_vec())));
+            for (row, byte) in changed_bytes.iter().enumerate() {
+                if let Some(byte) = byte {
+                    cells[row * width + byte % width] += 1;
+                    expected.push((5 + 100 * row, cells[row * width..][..width].to_vec()));
+                }
             }
-            let count = super::unmark_unchanged(width, &cells, &originals, &mut marks);
-            let (mut offsets, mut packed) = (vec![0; count + 1], vec![0; (count + 1) * width]);
-            super::list(width, &cells, &marks, (5, 100), (&mut offsets, &mut packed));
-            let listed = offsets.iter().zip(packed.chunks(width)).map(|(&offset, cell)| (offset as usize, cell.to_vec()));
+            let mut offsets = vec![0; changed_bytes.len()];
+            let count = super::list(width, &cells, &mut originals, (5..).step_by(100), &mut offsets);
+            let listed = offsets.iter().zip(originals.chunks(width)).map(|(&offset, cell)| (offset as usize, cell.to_vec()));
             prop_assert_eq!(listed.take(count).collect::<Vec<_>>(), expected);
         }
     }

@@ -1,7 +1,7 @@
 //! The rows that a stream reads, and how one line of them lies in its slot.
 //!
 //! A slot holds each column in turn, then a mark for each row of each written column, then room to pack those marks,
-//! and perhaps the written columns once more, as they were fetched.
+//! and perhaps the written columns once more, as they were fetched, and room for the offsets of their changes.
 //! A stream of whole lines is the special case of one-byte rows.
 
 use std::ops::Range;
@@ -115,7 +115,9 @@ impl Shape {
 
     /// The bytes of a slot that one row needs.
     pub fn slot_bytes_per_row(&self) -> usize {
-        self.row_bytes + 2 * self.written_columns + self.original_bytes
+        // With one to spare, for their alignment.
+        let offset_bytes = if self.original_bytes > 0 { size_of::<u32>() * (self.written_columns + 1) } else { 0 };
+        self.row_bytes + 2 * self.written_columns + self.original_bytes + offset_bytes
     }
 
     /// The address of the row that an access falls in.
@@ -216,27 +218,26 @@ impl Shape {
         }
     }
 
-    /// Unmarks the cells of a column that have not changed. If few are left it starts to write those, and returns true.
+    /// Starts to write just the cells that have changed in a written column, if they are few. False if they are not.
     ///
     /// # Safety
     ///
     /// As for `drain`.
-    unsafe fn drain_changes(&self, rows: &Rows, column: &Column, set: &mut [u8], transfer: &mut Transfer) -> bool {
-        let (width, originals, bytes) = (column.width, self.originals(rows, column), rows.count * column.width);
-        // SAFETY: the caller's. The lists take the place of the originals, once those have been compared.
+    unsafe fn drain_changes(&self, rows: &Rows, column: &Column, written: usize, transfer: &mut Transfer) -> bool {
+        let (address, width, bytes) = (rows.first + column.offset, column.width, rows.count * column.width);
+        let Some((_, first)) = transfer.cache.place(address) else { return false };
+        let places = (0..narrow(rows.count)).map(|row| first + row * narrow(self.stride));
+        let after_originals = self.marks(rows, self.written_columns) + rows.count * self.original_bytes;
+        let offsets = after_originals.next_multiple_of(size_of::<u32>()) + written * rows.count * size_of::<u32>();
+        let (cells, originals) = (span(self.data(rows, column), bytes), self.originals(rows, column));
+        // SAFETY: the caller's; and these three lie apart in the slot.
         unsafe {
-            let cells = &*span(self.data(rows, column), bytes);
-            let count = changes::unmark_unchanged(width, cells, &*span(originals, bytes), set);
-            let offsets = originals.next_multiple_of(size_of::<u32>());
-            let packed = offsets + (count + 1) * size_of::<u32>();
-            let op = |first| {
-                let lists = (&mut *span(offsets, count + 1), &mut *span(packed, (count + 1) * width));
-                changes::list(width, cells, set, (first, self.stride), lists);
-                let (offsets, from) = (span(offsets, count), span(packed, count * width));
-                Op::Scatter { width: narrow(width), offsets, from, mask: None }
-            };
-            let list_bytes = packed + (count + 1) * width - originals;
-            count > 0 && list_bytes <= bytes && transfer.drain_to_lenders(rows.first + column.offset, list_bytes, op)
+            let count =
+                changes::list(width, &*cells, &mut *span(originals, bytes), places, &mut *span(offsets, rows.count));
+            let (offsets, from) = (span(offsets, count), span(originals, count * width));
+            let op = |_| Op::Scatter { width: narrow(width), offsets, from, mask: None };
+            let list_bytes = count * (size_of::<u32>() + width);
+            count == 0 || list_bytes < bytes && transfer.drain_to_lenders(address, list_bytes, op)
         }
     }
 
@@ -247,13 +248,15 @@ impl Shape {
     /// The slot must have been filled, its originals kept, and it must be left alone until `transfer` is done.
     pub unsafe fn drain(&self, rows: &Rows, transfer: &mut Transfer) {
         for column in self.columns.iter().filter(|_| !rows.mapped) {
-            let Some(marks_at) = column.written.map(|written| self.marks(rows, written)) else { continue };
+            let Some(written) = column.written else { continue };
             let (address, data, width) = (rows.first + column.offset, self.data(rows, column), column.width);
+            let marks_at = self.marks(rows, written);
             // SAFETY: the caller's. The marks and their packed form lie side by side in the slot.
             let (set, bits) =
-                unsafe { (&mut *span::<u8>(marks_at, rows.count), &mut *span(marks_at + rows.count, rows.count)) };
+                unsafe { (&*span::<u8>(marks_at, rows.count), &mut *span(marks_at + rows.count, rows.count)) };
             // SAFETY: the caller's.
-            if self.original_bytes > 0 && unsafe { self.drain_changes(rows, column, set, transfer) } || !marks::any(set)
+            if !marks::any(set)
+                || self.original_bytes > 0 && unsafe { self.drain_changes(rows, column, written, transfer) }
             {
                 continue;
             }
