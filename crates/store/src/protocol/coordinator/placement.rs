@@ -15,6 +15,10 @@ const MAX_IMBALANCE: u64 = 2;
 /// come from one partner, a slab at a time. So the second copy of each goes to a lender that the object has used least.
 const MAX_PAIRED_SLAB_BYTES: u64 = 128 << 20;
 
+/// All that a lender loses of an object comes from its partners, which hardly serve the job meanwhile. So in a wide stripe the
+/// second copies move on by one pair in each round, and each lender has this many. More would make batches of writes smaller.
+const PARTNERS: usize = 3;
+
 /// The pairs of lenders that one object is striped over.
 #[derive(Clone, Debug)]
 pub struct Placement {
@@ -43,22 +47,22 @@ impl Placement {
         }
     }
 
-    /// The pair of the object's next slab.
-    pub(super) fn next_pair(&mut self, peers: &Peers) -> usize {
+    /// The number of the object's next slab.
+    pub(super) fn next_slab(&mut self, peers: &Peers) -> usize {
         if self.pairs.is_empty() {
             let lenders = peers.iter().filter(|(_, lender)| lender.takes_copies()).count();
             self.pairs = vec![[None; 2]; Self::pairs_for(self.width, lenders)];
         }
         self.placed += 1;
-        (self.placed - 1) % self.pairs.len()
+        self.placed - 1
     }
 
-    /// A lender for a copy of a slab of `pair`, whose other copy may be on `partner` already.
+    /// A lender for a copy of the slab with this `number`, whose other copy may be on `partner` already.
     ///
     /// What lenders have said of their room is only a hint. The only ones never chosen are those that `has_refused`.
     pub(super) fn choose(
         &mut self,
-        pair: usize,
+        number: usize,
         bytes: u64,
         partner: Option<Peer>,
         has_refused: impl Fn(Peer) -> bool,
@@ -75,9 +79,11 @@ impl Placement {
         let most_empty = candidates.clone().map(|(_, lender)| lender.emptiness()).max()?;
         let is_roomy = |lender: &Lender| lender.room.bytes >= bytes && lender.emptiness() * MAX_IMBALANCE >= most_empty;
 
-        let side = usize::from(partner.is_some_and(|partner| self.pairs[pair][1] != Some(partner)));
+        let (pair, round) = (number % self.pairs.len(), number / self.pairs.len());
+        let second = (pair + if self.width == 0 { round % PARTNERS } else { 0 }) % self.pairs.len();
+        let side = usize::from(partner.is_some_and(|partner| self.pairs[second][1] != Some(partner)));
         let is_scattered = side == 1 && bytes > MAX_PAIRED_SLAB_BYTES;
-        let usual = self.pairs[pair][side].filter(|_| !is_scattered);
+        let usual = self.pairs[[pair, second][side]][side].filter(|_| !is_scattered);
         let (chosen, _) = candidates.min_by_key(|&(peer, lender)| {
             let uses = self.pairs.as_flattened().iter().filter(|&&used| used == Some(peer)).count();
             let uses = uses + self.scattered.get(&peer).unwrap_or(&0);
@@ -86,7 +92,7 @@ impl Placement {
         })?;
         if is_scattered {
             *self.scattered.entry(chosen).or_default() += 1;
-        } else {
+        } else if side == 0 || second == pair {
             self.pairs[pair][side] = Some(chosen);
         }
         Some(chosen)
@@ -101,8 +107,8 @@ mod tests {
 
     use super::*;
 
-    /// How many different pairs of lenders hold 40 slabs that are striped four wide, and how many first copies.
-    fn spread(slab_bytes: u64) -> (usize, usize) {
+    /// How many different pairs of lenders hold 40 slabs that are striped so wide, and how many first copies.
+    fn spread(width: usize, slab_bytes: u64) -> (usize, usize) {
         let member = |id| Member {
             id: LenderId(id),
             address: ([127, 0, 0, 1], 1).into(),
@@ -112,10 +118,10 @@ mod tests {
         };
         let (mut peers, mut rng) = (Peers::new(Default::default()), fastrand::Rng::with_seed(1));
         peers.set_members((0..60).map(member).collect());
-        let mut placement = Placement::new(4);
+        let mut placement = Placement::new(width);
         let place = |_| {
-            let pair = placement.next_pair(&peers);
-            let mut choose = |partner| placement.choose(pair, slab_bytes, partner, |_| false, &peers, &mut rng);
+            let number = placement.next_slab(&peers);
+            let mut choose = |partner| placement.choose(number, slab_bytes, partner, |_| false, &peers, &mut rng);
             let first = choose(None);
             (first, choose(first))
         };
@@ -125,7 +131,12 @@ mod tests {
 
     #[test]
     fn only_large_slabs_have_a_partner_each() {
-        assert_eq!(spread(MAX_PAIRED_SLAB_BYTES), (4, 4));
-        assert_eq!(spread(1 << 30), (40, 4));
+        assert_eq!(spread(4, MAX_PAIRED_SLAB_BYTES), (4, 4));
+        assert_eq!(spread(4, 1 << 30), (40, 4));
+    }
+
+    #[test]
+    fn in_a_wide_stripe_each_lender_has_several_partners() {
+        assert_eq!(spread(0, MAX_PAIRED_SLAB_BYTES), (PARTNERS * MAX_USEFUL_PAIRS, MAX_USEFUL_PAIRS));
     }
 }

@@ -18,7 +18,8 @@ use crate::protocol::view::Peer;
 pub(super) struct Part {
     pub id: SlabId,
     pub bytes: u64,
-    pair: usize,
+    /// Among its object's slabs.
+    number: usize,
     /// The lenders that were asked, and whether each has granted its copy.
     pub holders: ArrayVec<(Peer, bool), 2>,
 }
@@ -47,7 +48,7 @@ impl Reservation {
         deadline: Duration,
         peers: &Peers,
     ) -> Self {
-        let part = |(id, bytes)| Part { id, bytes, pair: placement.next_pair(peers), holders: ArrayVec::new() };
+        let part = |(id, bytes)| Part { id, bytes, number: placement.next_slab(peers), holders: ArrayVec::new() };
         Self { ticket, parts: slabs.map(part).collect(), placement, refusals: BTreeMap::new(), deadline }
     }
 
@@ -82,7 +83,8 @@ impl Reservation {
             while !part.holders.is_full() {
                 let partner = part.holders.first().map(|&(peer, _)| peer);
                 let has_refused = |peer| self.refusals.get(&peer).is_some_and(|&smallest| smallest <= part.bytes);
-                let Some(peer) = self.placement.choose(part.pair, part.bytes, partner, has_refused, peers, rng) else {
+                let Some(peer) = self.placement.choose(part.number, part.bytes, partner, has_refused, peers, rng)
+                else {
                     let may_wait = peers.now < self.deadline && is_worth_waiting(part.bytes, peers);
                     return if may_wait { Progress::Waiting } else { Progress::Refused };
                 };
