@@ -255,9 +255,8 @@ impl Shape {
             let (set, bits) =
                 unsafe { (&*span::<u8>(marks_at, rows.count), &mut *span(marks_at + rows.count, rows.count)) };
             // SAFETY: the caller's.
-            if !marks::any(set)
-                || self.original_bytes > 0 && unsafe { self.drain_changes(rows, column, written, transfer) }
-            {
+            let mut drains_changes = || unsafe { self.drain_changes(rows, column, written, transfer) };
+            if !marks::any(set) || self.original_bytes > 0 && drains_changes() {
                 continue;
             }
             marks::pack(set, bits);
