@@ -155,10 +155,10 @@ impl Budget {
         frame.map(|frame| self.release(frame, LINE_BYTES)).is_some()
     }
 
-    /// Notes that `bytes` more are borrowed, unless that would be more than half of the capacity.
-    pub fn begin_loan(&self, bytes: usize) -> bool {
+    /// Notes that `bytes` more are borrowed, unless that would be more than so many eighths of the capacity.
+    pub fn begin_loan(&self, bytes: usize, most_eighths: usize) -> bool {
         let mut ledger = self.ledger.lock();
-        let fits = bytes <= (self.capacity_bytes() / 2).saturating_sub(ledger.borrowed_bytes);
+        let fits = bytes <= (self.capacity_bytes() / 8 * most_eighths).saturating_sub(ledger.borrowed_bytes);
         ledger.borrowed_bytes += if fits { bytes } else { 0 };
         fits
     }

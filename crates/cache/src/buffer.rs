@@ -73,8 +73,17 @@ impl Cache {
     /// Private, page-aligned memory, charged to the budget; huge pages from 2 MiB on. Lines are evicted to make room for
     /// it, but all buffers together get at most half of the budget.
     pub fn borrow(&self, bytes: usize) -> Option<Buffer> {
+        self.borrow_within(bytes, 4)
+    }
+
+    /// The same from an eighth more, for a borrower that others have left with too little to work.
+    pub fn borrow_from_reserve(&self, bytes: usize) -> Option<Buffer> {
+        self.borrow_within(bytes, 5)
+    }
+
+    fn borrow_within(&self, bytes: usize, most_eighths: usize) -> Option<Buffer> {
         let bytes = bytes.max(1).checked_next_multiple_of(PAGE_BYTES)?;
-        if !self.budget.begin_loan(bytes) {
+        if !self.budget.begin_loan(bytes, most_eighths) {
             return None;
         }
         let used = self.take_returned(bytes);

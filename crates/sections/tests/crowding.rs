@@ -63,7 +63,7 @@ fn cursors_that_were_refused_buffers_get_them_in_the_same_loop() {
     let start = allocate(&cache, CURSORS * LINE_BYTES).range().start;
     let mut nest = simple_loop(Kind::Cursor, 1, 0.0);
     let mut addresses = std::iter::repeat_with(|| start + fastrand::usize(..CURSORS) * LINE_BYTES);
-    let borrowed: Vec<_> = std::iter::from_fn(|| cache.borrow(16 << 10)).collect();
+    let borrowed: Vec<_> = std::iter::from_fn(|| cache.borrow_from_reserve(16 << 10)).collect();
     unsafe {
         nest.enter();
         let is_buffered = |address| nest.pointer(0, address) as usize != address;

@@ -13,6 +13,10 @@ use crate::job::Job;
 
 /// A thread that would hold more than this share of its part of the budget first empties its other frames.
 const MOST_PERCENT: usize = 25;
+/// Early threads can take all that there is to borrow, and the budget may shrink afterwards. The reserve is for a thread
+/// that holds less than this share of its part, and for any loan of a trifle.
+const FAIR_PERCENT: usize = 45;
+const TRIFLE_DIVISOR: usize = 64;
 
 thread_local! {
     /// Shared, as another thread may end the loans of one that is idle.
@@ -37,12 +41,14 @@ impl Loan {
     /// Its bytes are arbitrary.
     pub fn new(job: &Job, bytes: usize) -> Option<Self> {
         let held_bytes = HELD_BYTES.try_with(Arc::clone).ok()?;
-        if held_bytes.load(Relaxed) + bytes > job.thread_share_bytes() / 100 * MOST_PERCENT {
+        let would_exceed = |percent: usize| held_bytes.load(Relaxed) + bytes > job.thread_share_bytes() / 100 * percent;
+        if would_exceed(MOST_PERCENT) {
             job.rest_other_frames();
         }
         let buffer = job.cache.borrow(bytes).or_else(|| {
             job.rest_other_frames();
-            job.cache.borrow(bytes)
+            let is_modest = !would_exceed(FAIR_PERCENT) || bytes <= job.thread_share_bytes() / TRIFLE_DIVISOR;
+            if is_modest { job.cache.borrow_from_reserve(bytes) } else { job.cache.borrow(bytes) }
         })?;
         held_bytes.fetch_add(buffer.bytes(), Relaxed);
         job.residents.expire(job.cache, job.now());

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use farside_abi::{Route, Scout};
+use farside_abi::{PAGE_BYTES, Route, Scout};
 
 use super::pace::Outcome;
 use super::warmth::Warmth;
@@ -97,7 +97,9 @@ impl Walk {
         if wanted_bytes > self.part_bytes() {
             self.memory = None;
             let bytes = wanted_bytes.next_multiple_of(wanted_bytes.next_power_of_two().div_ceil(8));
-            self.memory = Loan::new(job, self.parts() * bytes);
+            // With no room for records, every access of the loop would wait for its own round trip.
+            let mut sizes = std::iter::successors(Some(bytes), |&bytes| (bytes > PAGE_BYTES).then_some(bytes / 2));
+            self.memory = sizes.find_map(|bytes| Loan::new(job, self.parts() * bytes));
         }
     }
 
