@@ -44,7 +44,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** With 16 threads in 128 MiB, pagerank still drops 2.4% of what it prefetches and the join 13%, against a mark of 1%: see [short chunks](sections-short-chunks.md).
 - While a hot slab gained copies, each fence failed the reads under way, until jobs on healthy lenders of 25 Mbit/s ended with `Unreachable`. Found by `bench/fleet/hot`. "Let reads that are under way survive a fence, and probe slow links less often"
 - A hot lender that was nearly full was never relieved. Found by `bench/fleet/hot` at its full load. "Cut prefetch turns to the size of demand reads, tell delays by class, and let a full lender's hot slabs leave"
-- **Open.** Tuned `join` used to thrash in its probe, at 1 GiB in 82 MiB and with 16 threads in 128 MiB; `bench/fleet/mixed` and the runs on [separate machines](checker-separate-machines.md) found it. All of 36 such runs on 5cce9a6 ended within 25 s, but the thrashing was never caught in the act, so which of several mends cured it is not known. Three of twelve runs at 512 MB still took 79,000 to 136,000 faults where most take under 10,000, and about twice the time.
+- Tuned `join` thrashed in its probe, at 1 GiB in 82 MiB and with 16 threads in 128 MiB; `bench/fleet/mixed` and the runs on [separate machines](checker-separate-machines.md) found it. One cause was faults that turned drains away. Another showed in 3 runs of 12, which took 85 s for 4: three threads had borrowed all that buffers may have, the budget then shrank, and the fourth thread's scout could not get 1,280 bytes for its records, so each probe waited for its own round trip. None of 16 runs did so afterwards. "Keep a reserve of buffers for threads that came late"
 - The checker's "kill another lender if the first held only third copies" was read by someone who did not write it: it only adds kills, and still fails unless a repair is seen.
 - A local etcd counted as started once any etcd answered on its port, so two clusters that start together could share one. Found by reading, after `synced_data_survives_a_kill…` lost its etcd in the second in which four other tests ended; that this was the cause is inferred, not reproduced. The test is unchanged. "Give each local etcd a loopback address of its own"
 - The torture test's lenders had room for 345 MiB, and `libc_strings` holds 312 to 318 MiB before its arenas' reserves, so an allocation was rightly refused in 1 run of 16. The lenders are larger now; the cases, the cap and the assertions are the same. Found by `make test`. "Give the torture cases lenders that hold them"

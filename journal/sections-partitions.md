@@ -47,3 +47,6 @@ Lines of 32 KiB would halve the requests, but a thousand of them do not fit a th
 
 **The rank loop is at its floor.** A bare sum over the same 64 MB and the same skew takes 5.0 to 5.5 ns an element on the EPYC
 with any prefetch from 24 to 128 ahead, and 6.3 to 9.3 without. The job's loop takes 5.3.
+
+**Larger batches gained nothing.** With 4 MiB in a send and 8 MiB in flight, for 1 and 5, `pagerank` built in 3.16, 2.71 and 3.08 s against
+2.97, 2.71 and 2.82, on an idle virtual machine of 8 cores. On another, its longest stall rose from under 20 ms to 45.

@@ -37,3 +37,12 @@ They prefetch into L2, 64 elements or 128 rows ahead.
 **A wrong guess: that yielding makes polling harmless.** With seven runnable threads to a core, the outside checker saw a blocking
 read take 40 ms: each yield gave away a time slice, where a sleeper would have been woken first. Now a yield that takes over 500 µs
 makes either end sleep instead, for sixteen times as long.
+
+**The checksum** took twice as long on a processor whose carry-less multiplier has only 256 bits. µs for a MB, on a Zen 3:
+
+| `crc-fast`, CRC-32C | its CRC-64 | the `crc32c` crate | XXH3 | ours, with the multiplier and the CRC instruction side by side |
+|---|---|---|---|---|
+| 56 | 78 | 45 | 22 | 27 |
+
+XXH3 would have given up the certain detection of short bursts, and we found no crate with the fused loop for such vectors. So those
+ninety lines are our own, and are tested against the crate.

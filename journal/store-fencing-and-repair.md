@@ -39,3 +39,16 @@ of 1 Gbit/s, four slabs lost, and a write waiting for each. Three runs on a quie
 Reads prefer a lender that their batch already goes to, so gathers should mostly stay on the stripe; that was not measured. Smaller slabs would cost a gather
 a request for each. Taking writes during the copy would end the wait altogether, but then a write would be acknowledged with one whole copy, and a
 suspect's copy would be spoilt before it is replaced. **So a write still waits for one whole slab,** which for 1 GiB misses the mark.
+
+## Three partners for wide stripes
+
+With fixed pairs, a kill cost the main jobs 0.7-1.5 s: one partner was the only source of everything lost, and hardly served the job
+meanwhile. Now the second copies of a wide stripe move on by one pair in each round, so a lender has three partners. Twelve lenders, one
+killed at four different moments, old and new alternately on a noisy EPYC; seconds, with the longest stall:
+
+| | One partner | Three |
+|---|---|---|
+| `pagerank` | 11.4, 13.0, 14.9, 9.5 (13-352 ms) | 11.4, 10.4, 10.8, 9.4 (90-149 ms) |
+| `rollup` | 6.7, 7.2, 4.3, 5.0 (34-317 ms) | 6.4, 6.2, 3.7, 4.5 (50-127 ms) |
+
+Runs without a kill differed by less than their noise. More partners would make each batch of relayed writes smaller, and were not tried.
