@@ -1,6 +1,7 @@
 //! What a request for slivers carries. Its lane owns that until it has completed.
 
-use farside_abi::SLIVER_BYTES;
+/// The unit in which slivers are written back. Most stores change only one.
+pub(crate) const PART_BYTES: usize = 16;
 
 /// One stay of one sliver in one way. No other stay has both the same way and the same name.
 #[derive(Clone, Copy)]
@@ -13,7 +14,8 @@ pub(crate) struct Stay {
 #[derive(Default)]
 pub(crate) struct Parcel {
     pub stays: Vec<Stay>,
+    /// One for each sliver that is fetched, or for each part that is sent.
     pub offsets: Vec<u32>,
-    pub bytes: Vec<[u8; SLIVER_BYTES]>,
-    pub masks: Vec<u64>,
+    pub bytes: Vec<u8>,
+    pub masks: Vec<u16>,
 }

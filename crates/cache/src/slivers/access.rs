@@ -19,6 +19,10 @@ use crate::sys::{self, Brief};
 /// A longer copy is quicker by faults and whole lines.
 const MOST_COPY_BYTES: usize = 512 << 10;
 const BOUNCE_BYTES: usize = 512;
+/// A long run is asked for in pieces, so that lenders work on one while the next is given its ways.
+const REQUEST_SLIVERS: usize = 768;
+/// Stores that nobody foresaw mostly fill a new block, in one direction or the other.
+const NEIGHBOUR_BYTES: usize = 2 * SLIVER_BYTES;
 
 thread_local! {
     static MISSES: Cell<usize> = const { Cell::new(0) };
@@ -136,6 +140,8 @@ impl Cache {
                     break;
                 };
                 table.memos.note(table.memo(), address, stay.way, false);
+                table.index.prefetch(address - NEIGHBOUR_BYTES);
+                table.index.prefetch(address + NEIGHBOUR_BYTES);
                 let write = |sliver: &mut Sliver| sliver.write(address % SLIVER_BYTES, from);
                 is_stored = self.edit(table.ring.way(stay.way), address, write).is_some();
             }
@@ -230,7 +236,7 @@ impl Cache {
         let (_stall, began_ns) = (self.counters.stall(), sys::now_ns());
         let wants: Vec<_> = pieces(range, SLIVER_BYTES).map(|piece| Want::insist(piece.start)).collect();
         let mut tickets = Vec::new();
-        let fetched = self.fetch_slivers(&wants, &mut tickets);
+        let fetched: usize = wants.chunks(REQUEST_SLIVERS).map(|wants| self.fetch_slivers(wants, &mut tickets)).sum();
         tickets.into_iter().for_each(Ticket::finish);
         MISSES.set(MISSES.get() + usize::from(fetched > 0));
         self.counters.add(Counter::SliverMisses, usize::from(fetched > 0));

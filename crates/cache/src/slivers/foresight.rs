@@ -101,7 +101,7 @@ impl Cache {
     }
 
     /// Sees to it that the hand will not take a way for most of a lap.
-    #[inline]
+    #[inline(always)]
     pub(super) fn spare(&self, number: u32, hand: u32) {
         let ring = &self.slivers.table.ring;
         let tag = ring.way(number).tag();

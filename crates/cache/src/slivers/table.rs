@@ -16,11 +16,12 @@ use crate::sys::{Brief, Region};
 const WAYS_PER_SET: Range<usize> = 3..5;
 const FEWEST_SETS: usize = 1 << 12;
 const MOST_SETS: usize = 1 << ((1 << WAY_BITS) / WAYS_PER_SET.end).ilog2();
-const MOST_SETS_PER_CORE: usize = 16 << 10;
+/// More would hit a little more often, but leave the processor's cache.
+const MOST_SETS_PER_CORE: usize = 8 << 10;
 /// Threads come and go, and two that are busy should seldom have the same memo.
 const MEMOS_PER_CORE: usize = 2;
 /// A larger memo would not stay in its core's cache.
-const MOST_BUCKETS: usize = 16 << 10;
+const MOST_BUCKETS: usize = 8 << 10;
 /// How many ways ahead of its next a thread has the processor prefetch the entries that it will clear. The ways
 /// themselves come twice as early.
 const AHEAD: u32 = 8;

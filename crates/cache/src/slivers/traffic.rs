@@ -12,7 +12,7 @@ use super::way::Tag;
 use crate::Cache;
 use crate::address::narrow;
 use crate::lane::{Purpose, Ticket};
-use crate::parcel::{Parcel, Stay};
+use crate::parcel::{PART_BYTES, Parcel, Stay};
 use crate::patience::Patience;
 use crate::protocol::Intent;
 use crate::sys::{Brief, SignalMask};
@@ -91,8 +91,8 @@ impl Cache {
 
         let mut lane = self.lane().lock();
         for (slab, mut parcel) in parcels.parcels {
-            parcel.bytes.reserve_exact(parcel.stays.len());
-            let into = slice_from_raw_parts_mut(parcel.bytes.as_mut_ptr().cast(), parcel.stays.len() * SLIVER_BYTES);
+            parcel.bytes.reserve_exact(parcel.stays.len() * SLIVER_BYTES);
+            let into = slice_from_raw_parts_mut(parcel.bytes.as_mut_ptr(), parcel.stays.len() * SLIVER_BYTES);
             let op = Op::Gather { width: narrow(SLIVER_BYTES), offsets: &raw const parcel.offsets[..], into };
             // SAFETY: the request owns the parcel, whose vectors stay where they are.
             tickets.push(unsafe { lane.submit(slab, Class::Demand, op, Purpose::FetchSlivers(Box::new(parcel))) });
@@ -168,10 +168,10 @@ impl Cache {
 
         let mut lane = self.lane().lock();
         for (slab, parcel) in parcels.parcels.into_iter().filter(|(_, parcel)| !parcel.stays.is_empty()) {
-            let from = &raw const *parcel.bytes.as_flattened();
-            let is_partial = parcel.masks.iter().any(|&mask| mask != u64::MAX);
+            let from = &raw const parcel.bytes[..];
+            let is_partial = parcel.masks.iter().any(|&mask| mask != u16::MAX);
             let mask = is_partial.then(|| slice_from_raw_parts(parcel.masks.as_ptr().cast(), from.len() / 8));
-            let op = Op::Scatter { width: narrow(SLIVER_BYTES), offsets: &raw const parcel.offsets[..], from, mask };
+            let op = Op::Scatter { width: narrow(PART_BYTES), offsets: &raw const parcel.offsets[..], from, mask };
             // SAFETY: the request owns the parcel, whose vectors stay where they are.
             unsafe { lane.submit(slab, Class::WriteBack, op, Purpose::SendSlivers(Box::new(parcel))) };
         }
@@ -179,31 +179,36 @@ impl Cache {
     }
 
     /// Copies in the slivers that may be sent, and leaves out the others. From now on others may be waiting for them.
-    fn pack(&self, Parcel { stays, offsets, bytes, masks }: &mut Parcel) {
+    fn pack(&self, parcel: &mut Parcel) {
+        /// Room is made for so many parts of each sliver at first.
+        const USUAL_PARTS: usize = 2;
         let (ring, brief) = (&self.slivers.table.ring, Brief::begin());
-        bytes.reserve_exact(stays.len());
-        masks.reserve_exact(stays.len());
-        for index in 0..stays.len() {
+        let Parcel { stays, offsets, .. } = std::mem::take(parcel);
+        parcel.stays.reserve_exact(stays.len());
+        parcel.offsets.reserve_exact(USUAL_PARTS * stays.len());
+        parcel.bytes.reserve_exact(USUAL_PARTS * stays.len() * PART_BYTES);
+        parcel.masks.reserve_exact(USUAL_PARTS * stays.len());
+        for (index, (&stay, start)) in stays.iter().zip(offsets).enumerate() {
             stays.get(index + AHEAD).inspect(|later| ring.prefetch(later.way, Intent::Write));
-            let stay = stays[index];
             if let Some(mut sliver) = ring.way(stay.way).lock_if(&brief, |tag| tag.name() == stay.name)
-                && let Some((sent, mask)) = sliver.begin_send()
+                && let Some(parts) = sliver.begin_send()
             {
-                (stays[bytes.len()], offsets[bytes.len()]) = (stay, offsets[index]);
-                bytes.push(*sent);
-                masks.push(mask);
+                parcel.stays.push(stay);
+                for (offset, bytes, mask) in parts {
+                    parcel.offsets.push(start + narrow(offset));
+                    parcel.bytes.extend_from_slice(bytes);
+                    parcel.masks.push(mask);
+                }
             }
         }
-        stays.truncate(bytes.len());
-        offsets.truncate(bytes.len());
     }
 
     /// Takes in a completed fetch.
     pub(crate) fn slivers_fetched(&self, mut parcel: Parcel) {
         let (ring, brief) = (&self.slivers.table.ring, Brief::begin());
         // SAFETY: the reply has filled the room that was reserved for it.
-        unsafe { parcel.bytes.set_len(parcel.stays.len()) };
-        for (index, (stay, reply)) in parcel.stays.iter().zip(&parcel.bytes).enumerate() {
+        unsafe { parcel.bytes.set_len(parcel.stays.len() * SLIVER_BYTES) };
+        for (index, (stay, reply)) in parcel.stays.iter().zip(parcel.bytes.as_chunks().0).enumerate() {
             parcel.stays.get(index + AHEAD).inspect(|later| ring.prefetch(later.way, Intent::Write));
             if let Some(mut sliver) = ring.way(stay.way).lock_if(&brief, |tag| tag.address() != 0) {
                 sliver.learn(stay.name, reply);

@@ -8,30 +8,36 @@
 
 use farside_abi::{FAR_BITS, SLIVER_BYTES};
 
+use crate::parcel::PART_BYTES;
+
+const PARTS: usize = SLIVER_BYTES / PART_BYTES;
+
 /// Which sliver a way holds, since which lap of the ring, and what is going on with it. Zero is a vacant way.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Tag(pub u64);
 
 impl Tag {
     pub const LOCKED: u64 = 1;
-    /// It has been written since it was last sent.
-    pub const DIRTY: u64 = 1 << 1;
-    pub const SENDING: u64 = 1 << 2;
+    pub const SENDING: u64 = 1 << 1;
     /// A scout expects it to be used soon.
-    pub const SPARED: u64 = 1 << 3;
-    const FLAGS: u64 = SLIVER_BYTES as u64 - 1;
-    const LAP_SHIFT: u32 = FAR_BITS + 1;
-    const ADDRESS: u64 = (1 << Self::LAP_SHIFT) - 1 - Self::FLAGS;
+    pub const SPARED: u64 = 1 << 2;
+    /// A bit for each part that has been written since it was last sent.
+    pub const DIRTY: u64 = ((1 << PARTS) - 1) << Self::DIRTY_SHIFT;
+    const DIRTY_SHIFT: usize = 3;
+    const FLAGS: u64 = (1 << (Self::DIRTY_SHIFT + PARTS)) - 1;
+    /// Twice the address leaves room for those.
+    const ADDRESS: u64 = ((1 << Self::LAP_SHIFT) - 1) & !Self::FLAGS;
+    const LAP_SHIFT: u32 = FAR_BITS + 2;
 
     #[inline]
     pub fn new(address: usize, lap: u64) -> Self {
-        Self(address as u64 & Self::ADDRESS | lap << Self::LAP_SHIFT)
+        Self((2 * address as u64) & Self::ADDRESS | lap << Self::LAP_SHIFT)
     }
 
     /// That of its first byte; zero if the way is vacant.
     #[inline]
     pub fn address(self) -> usize {
-        (self.0 & Self::ADDRESS) as usize
+        (self.0 & Self::ADDRESS) as usize / 2
     }
 
     /// Whether it is for the sliver that an address is in.
@@ -85,7 +91,8 @@ impl Sliver<'_> {
         // SAFETY: the slices are equally long, and one is borrowed exclusively.
         unsafe { copy_short(bytes.as_ptr(), self.bytes[offset..][..bytes.len()].as_mut_ptr(), bytes.len()) };
         self.known |= Self::bits(offset, bytes.len());
-        self.tag.0 |= Tag::DIRTY;
+        let (first, last) = (offset / PART_BYTES, (offset + bytes.len() - 1) / PART_BYTES);
+        self.tag.0 |= ((2 << last) - (1 << first)) << Tag::DIRTY_SHIFT;
     }
 
     /// Takes in the reply to a fetch that was asked for during the stay with this name.
@@ -106,14 +113,23 @@ impl Sliver<'_> {
         self.known = u64::MAX;
     }
 
-    /// The bytes that the caller is to send, with their mask. A second write waits until both copies have the first.
+    /// The parts that the caller is to send: each one's offset, bytes and mask. A second write waits until both copies have
+    /// the first.
     #[inline]
-    pub fn begin_send(&mut self) -> Option<(&[u8; SLIVER_BYTES], u64)> {
+    pub fn begin_send(&mut self) -> Option<impl Iterator<Item = (usize, &[u8; PART_BYTES], u16)>> {
         if !self.tag.has(Tag::DIRTY) || self.tag.has(Tag::SENDING) {
             return None;
         }
-        self.tag.0 ^= Tag::DIRTY | Tag::SENDING;
-        Some((self.bytes, self.known))
+        let mut dirty = (self.tag.0 & Tag::DIRTY) >> Tag::DIRTY_SHIFT;
+        self.tag.0 = self.tag.0 & !Tag::DIRTY | Tag::SENDING;
+        let (parts, known) = (self.bytes.as_chunks().0, self.known);
+        Some(std::iter::from_fn(move || {
+            let number = dirty.trailing_zeros() as usize;
+            let (part, offset) = (parts.get(number)?, number * PART_BYTES);
+            dirty &= dirty - 1;
+            let [low, high, ..] = (known >> offset).to_le_bytes();
+            Some((offset, part, u16::from_le_bytes([low, high])))
+        }))
     }
 
     #[inline]

@@ -9,8 +9,9 @@ use stateright::{Checker, Model, Property};
 
 use super::*;
 
-/// The program uses so many of the sliver's bytes, and makes so many stores, each of a new value.
-const BYTES: usize = 2;
+/// The program uses these of the sliver's bytes, and makes so many stores, each of a new value. Two are in one part.
+const PLACES: [usize; 3] = [0, 1, PART_BYTES];
+const BYTES: usize = PLACES.len();
 const STORES: u8 = 4;
 
 type Values = [u8; BYTES];
@@ -59,20 +60,23 @@ enum Mistake {
 
 struct Protocol(Option<Mistake>);
 
+fn lay_out(values: Values) -> [u8; SLIVER_BYTES] {
+    std::array::from_fn(|place| PLACES.iter().position(|&own| own == place).map_or(0, |byte| values[byte]))
+}
+
 impl World {
     /// Runs `change` on the sliver, which cannot see the flags in `hidden`.
     fn edit<R>(&mut self, hidden: u64, change: impl FnOnce(&mut Sliver) -> R) -> R {
-        let mut bytes = [0; SLIVER_BYTES];
-        bytes[..BYTES].copy_from_slice(&self.bytes);
+        let mut bytes = lay_out(self.bytes);
         let mut sliver = Sliver { tag: Tag(self.tag.0 & !hidden), known: self.known, bytes: &mut bytes };
         let result = change(&mut sliver);
         (self.tag, self.known) = (sliver.tag, sliver.known);
-        self.bytes.copy_from_slice(&bytes[..BYTES]);
+        self.bytes = PLACES.map(|place| bytes[place]);
         result
     }
 
     fn knows(&self, byte: usize) -> bool {
-        self.known >> byte & 1 == 1
+        self.known >> PLACES[byte] & 1 == 1
     }
 }
 
@@ -118,22 +122,26 @@ impl Model for Protocol {
             Action::Store(byte) => {
                 world.stores += 1;
                 let value = world.stores;
-                world.edit(hidden, |sliver| sliver.write(byte, &[value]));
+                world.edit(hidden, |sliver| sliver.write(PLACES[byte], &[value]));
                 world.latest[byte] = value;
             }
             Action::Fetch => world.fetches.push((world.tag.name(), None)),
             Action::Serve { fetch, copy } => world.fetches[fetch].1 = Some(world.copies[copy]),
             Action::Fetched(fetch) => {
-                let ((name, values), mut reply) = (world.fetches.remove(fetch), [0; SLIVER_BYTES]);
-                reply[..BYTES].copy_from_slice(&values?);
+                let (name, values) = world.fetches.remove(fetch);
+                let reply = lay_out(values?);
                 if self.0 == Some(Mistake::Forgetful) {
                     world.known = 0;
                 }
                 world.edit(hidden, |sliver| sliver.learn(name, &reply));
             }
             Action::Send => {
-                let (bytes, mask) = world.edit(hidden, |sliver| sliver.begin_send().map(|(all, mask)| (*all, mask)))?;
-                let values = std::array::from_fn(|byte| (mask >> byte & 1 == 1).then_some(bytes[byte]));
+                let copy = |(offset, bytes, mask): (usize, &[u8; PART_BYTES], u16)| (offset, *bytes, mask);
+                let parts: Vec<_> = world.edit(hidden, |sliver| Some(sliver.begin_send()?.map(copy).collect()))?;
+                let values = PLACES.map(|place| {
+                    let (offset, bytes, mask) = parts.iter().find(|part| part.0 / PART_BYTES == place / PART_BYTES)?;
+                    (mask >> (place - offset) & 1 == 1).then_some(bytes[place - offset])
+                });
                 world.writes.push(Write { values, applied: [false; 2] });
             }
             Action::Apply { write, copy } => {
