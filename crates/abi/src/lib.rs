@@ -68,7 +68,7 @@ pub const ATOMIC_STORE: u32 = 2;
 /// In [`Access::stores`] of a shared section: it needs the bytes that it is going to change. Of a fields section: the nest
 /// is given no memory while it runs, so what it has fetched is current, and a store that changes nothing need not be sent.
 pub const UPDATE: u32 = 3;
-/// In [`Access::stores`] of a shared section: it stands for a pointer that is handed to a call.
+/// In [`Access::stores`] of a shared section: it stands for a pointer that is handed to a call, or to several loops.
 pub const ARGUMENT: u32 = 4;
 
 /// How many entries ahead of its cursor a trace's bytes are prefetched. So many more than it holds must be readable.

@@ -42,6 +42,8 @@ pub(crate) struct Section {
     turns: (usize, u32),
     /// It picks among objects so often that a view of one is no use, so its buffers serve residents too.
     pub is_interleaved: bool,
+    /// A range that holds every object that it has reached through slivers.
+    shared: Option<Range<usize>>,
     /// Buffers have been tried, and do not suit it.
     unbuffered: bool,
     /// It could get no buffers, though they may suit it. It asks again even in the middle of a loop.
@@ -67,6 +69,7 @@ impl Section {
             claimed: 0..0,
             turns: (0, 0),
             is_interleaved: false,
+            shared: None,
             unbuffered: matches!(spec.kind, Kind::Guard | Kind::Tile),
             is_starved: false,
             buffer_again_at: None,
@@ -215,6 +218,13 @@ impl Section {
         self.tile.as_ref().map_or(0, Tile::width_lines)
     }
 
+    /// Notes that an object is reached through slivers, and returns a range that holds all such. One access often goes to
+    /// several arenas in turn, and a call only decides whether an object can be resident.
+    pub fn share(&mut self, object: Range<usize>) -> Range<usize> {
+        let earlier = self.shared.take().unwrap_or(object.clone());
+        self.shared.insert(earlier.start.min(object.start)..earlier.end.max(object.end)).clone()
+    }
+
     /// Prepares for an access in place, as [`Tile::reach`] does.
     pub fn reach(&mut self, job: &Job, object: Object, bytes: Range<usize>, nest_lines: usize) -> Range<usize> {
         // A tile's window may be narrower than its line, and a bid for each page would be dear.
@@ -222,7 +232,7 @@ impl Section {
             return object.range();
         }
         if self.spec.kind == Kind::Shared {
-            return object.range();
+            return self.share(object.range());
         }
         let (spec, accesses, intent) = (self.spec, self.ports.len(), self.intent());
         let tile = self.tile.get_or_insert_with(|| Tile::new(spec, accesses, intent));

@@ -153,6 +153,13 @@ impl Layout {
         self.checks.len() - 1
     }
 
+    /// Adds a check through which a scout asks for the whole block that an access of a shared section is in.
+    pub fn add_block(&mut self, access: &Access) -> usize {
+        let (check, _) = self.place(access).expect("a target has a check");
+        self.checks.push(Check { parts: Vec::new(), width: 1, stores: false, active: false, ..self.checks[check] });
+        self.checks.len() - 1
+    }
+
     /// The section that serves an access.
     pub fn section_of(&self, access: &Access) -> Option<usize> {
         self.place(access).map(|(check, _)| self.checks[check].section)

@@ -41,6 +41,8 @@ pub(super) struct Shared {
     is_busy: bool,
     looks: bool,
     outlook: Outlook,
+    /// The sliver that was found last in this window, and its place. A record's fields each ask for it.
+    last: (usize, usize),
     tickets: Vec<Ticket>,
     /// Where the pieces of an access that straddles slivers are put together.
     joined: [u8; MAX_WIDTH],
@@ -49,10 +51,10 @@ pub(super) struct Shared {
 impl Shared {
     pub fn new(job: &'static Job, ports: &[Port], tally: &'static Tally) -> Self {
         tally.set_line(SLIVER_BYTES);
-        let (room, wants, is_busy, looks, tickets) = Default::default();
+        let (room, wants, is_busy, looks, last, tickets) = Default::default();
         let (ports, outlook, joined) = (ports.to_vec(), job.cache.outlook(), [0; MAX_WIDTH]);
         let mut shared =
-            Self { job, cache: job.cache, tally, ports, room, wants, is_busy, looks, outlook, tickets, joined };
+            Self { job, cache: job.cache, tally, ports, room, wants, is_busy, looks, outlook, last, tickets, joined };
         shared.begin_window(0);
         shared
     }
@@ -181,11 +183,12 @@ pub(crate) unsafe fn peek_quickly(window: &mut Window, address: usize) -> Option
         shared.want(Want::room(address));
         return Some(0);
     }
-    let first = cache.glimpse(shared.outlook, address);
+    let (low, (last_low, last_place)) = (address - within, shared.last);
+    let first = if low == last_low { Some(last_place) } else { cache.glimpse(shared.outlook, address) };
     if within + width <= SLIVER_BYTES {
         let Some(place) = first else { return (!shared.looks).then(|| (shared.want(Want::fetch(address)), 0).1) };
-        let (low, span) = (address - within, SLIVER_BYTES + 1 - width);
-        window.peek = View { low, span, base: place.wrapping_sub(low), pitch: 0 };
+        shared.last = (low, place);
+        window.peek = View { low, span: SLIVER_BYTES + 1 - width, base: place.wrapping_sub(low), pitch: 0 };
         return Some(place + within);
     }
     let last = Some(address + width - 1).filter(|&last| cache.is_shared(last))?;
@@ -255,6 +258,7 @@ impl Buffers for Shared {
         self.looks = !std::mem::take(&mut self.is_busy);
         self.room = self.cache.slivers_per_window(self.job.readable.thread_count()).max(1);
         self.outlook = self.cache.outlook();
+        self.last = (0, 0);
         self.wants.clear();
         self.ports.iter().for_each(|port| port.edit(|window| window.peek.span = 0));
     }

@@ -27,6 +27,7 @@ const QUARREL_GAP: Duration = Duration::from_millis(3);
 const MOST_QUARRELS: u32 = 8;
 /// How often a nest with slivers checks that the residents still fit.
 const EXPIRY_GAP: Duration = Duration::from_millis(2);
+const ENTRIES_BETWEEN_RENEWALS: u32 = 64;
 
 /// The conflicts over one object.
 struct Quarrel {
@@ -46,6 +47,7 @@ pub(crate) struct Frame {
     /// The first section that has slivers and a scout.
     sharing: Option<usize>,
     needs_renewal: bool,
+    entries: u32,
     expired_at: Duration,
     scouts: Scouts,
     iterations_since_bid: usize,
@@ -92,6 +94,7 @@ impl Frame {
             quarrels: Vec::new(),
             sharing: specs.iter().position(|spec| spec.kind == Kind::Shared && spec.scout != NO_SCOUT),
             needs_renewal: false,
+            entries: 0,
             expired_at: Duration::ZERO,
             scouts,
             iterations_since_bid: 0,
@@ -118,7 +121,11 @@ impl Frame {
     #[inline]
     pub fn enter(&mut self) {
         self.acquire();
-        self.renew();
+        // A nest with slivers comes back from a call in most iterations, and its scout sees to the renewals.
+        self.entries = self.entries.wrapping_add(1);
+        if self.sharing.is_none() || self.entries.is_multiple_of(ENTRIES_BETWEEN_RENEWALS) {
+            self.renew();
+        }
         self.scouts.entered();
         if let Some(scout) = self.sharing.and_then(|section| self.sections[section].scout()) {
             crate::slivers::set_alarm(Some(self.scouts.leads[scout].alarm()));
@@ -298,7 +305,7 @@ impl Frame {
         }
         // Slivers are no buffer of ours, and nothing can conflict with them.
         if section.spec.kind == Kind::Shared {
-            return Some(range);
+            return Some(section.share(range));
         }
         self.make_way(&range, writes, Some(index));
         // Windows in place may cover the object.

@@ -195,6 +195,9 @@ impl<'a> Emitter<'a> {
                     self.variables.want(&builder, target);
                 }
             }
+            for whole in self.route.blocks.iter().filter(|whole| is_main && whole.pointer == instruction) {
+                self.variables.want_block(&builder, whole);
+            }
             for origin in self.route.origins.iter().filter(|origin| is_main && origin.target.instruction == instruction)
             {
                 self.variables.note_origin(&builder, origin);

@@ -1,10 +1,11 @@
 //! Scouts: functions that run ahead of a loop and ask for the addresses that it will gather.
 //!
 //! [`route`] chooses the loop that each section's scout replays, [`region`] cuts that loop down to its usual paths,
-//! [`stages`] bridges the arrays between its inner loops,
-//! [`lists`] spares it the inner loops that only scan, [`slice`] finds what the addresses depend on, and [`emit`] writes the function. A scout only predicts. It stores
-//! nothing but its own variables, loads only where the runtime lets it, cannot trap, and runs on fuel.
+//! [`stages`] bridges the arrays between its inner loops, [`lists`] and [`blocks`] spare it inner loops, [`slice`] finds
+//! what the addresses depend on, and [`emit`] writes the function. A scout only predicts. It stores nothing but its own
+//! variables, loads only where the runtime lets it, cannot trap, and runs on fuel.
 
+mod blocks;
 mod emit;
 mod forecast;
 mod gathered;
@@ -58,7 +59,7 @@ pub fn build(loops: &Loops, nest: &Loop, advice: &Advice, layout: &mut Layout) -
     let mut routes = route::choose(loops, nest, advice, &stages, layout);
     forecast::link(loops, &mut routes, layout);
     // A scout's slot comes after all the windows, so those must be settled first.
-    routes.iter().for_each(|route| route.reserve_windows(layout));
+    routes.iter_mut().for_each(|route| route.reserve_windows(layout));
     let first_slot = layout.checks.len();
     let scouts = (first_slot..).zip(&routes).map(|(slot, route)| emit::scout(loops, route, layout, slot)).collect();
     stages.remove(layout);

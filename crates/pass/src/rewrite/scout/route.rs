@@ -3,6 +3,7 @@
 //! The loop's own state must not depend on gathered values, or there would be nothing to run ahead with; and one
 //! entry must bring enough accesses to fill a request. The innermost loop that has both is the cheapest to replay.
 
+use super::blocks::{self, Whole};
 use super::gathered::{is_gathered, reads, section_of, waits};
 use super::lag;
 use super::lists::List;
@@ -32,6 +33,8 @@ pub struct Route<'a> {
     pub targets: Vec<Access>,
     /// The lists that it asks for whole. Their accesses are not among the targets.
     pub lists: Vec<List<'a>>,
+    /// The same for small blocks.
+    pub blocks: Vec<Whole>,
     /// The branches at which the real loop ends by counting.
     pub ends: Vec<Value>,
     /// What it forecasts for later loops, and what it tells earlier ones for their forecasts.
@@ -68,6 +71,7 @@ impl<'a> Route<'a> {
         for list in &self.lists {
             list.inputs.iter().for_each(|&input| slice.demand(input, list.preheader));
         }
+        self.blocks.iter().for_each(|block| slice.demand(block.pointer, block_of(block.pointer)));
         self.forecasts.iter().for_each(|forecast| slice.demand(forecast.store.operand(0), block_of(forecast.store)));
         self.demand_ends(&mut slice);
         slice
@@ -78,8 +82,9 @@ impl<'a> Route<'a> {
         self.ends.iter().for_each(|end| slice.demand(end.operand(0), block_of(*end)));
     }
 
-    /// Gives a window to each load of the scout that the real loop does not check.
-    pub fn reserve_windows(&self, layout: &mut Layout) {
+    /// Gives a window to each load of the scout that the real loop does not check, and to each block.
+    pub fn reserve_windows(&mut self, layout: &mut Layout) {
+        self.blocks.iter_mut().for_each(|block| block.check = layout.add_block(&block.access));
         let slice = self.slice();
         let loads = self.region.instructions().into_iter().filter(|&load| slice.contains(load) && reads(load));
         for access in loads.chain(self.lists.iter().flat_map(|list| list.loads.clone())).flat_map(Access::of) {
@@ -219,6 +224,8 @@ impl<'a> Chooser<'a, '_> {
             self.predict(&region, target)
                 .is_some_and(|slice| !(is_hint(target) && waits(self.layout, &slice) || is_dear(target, &slice)))
         });
+        let is_shared = |target: &Access| self.section(target).kind == Kind::Shared;
+        let blocks = blocks::take(self.loops, self.advice, &region, &mut targets, is_shared);
         let lists = self.take_lists(&region, &mut targets);
         let all = targets.clone();
         let is_needed =
@@ -229,10 +236,11 @@ impl<'a> Chooser<'a, '_> {
         });
         let exits = region.blocks.iter().map(|block| block.terminator());
         let ends = exits.filter(|&branch| !runs_on && self.is_counted_exit(&region, branch)).collect();
-        (!targets.is_empty() || !lists.is_empty()).then_some(Route {
+        (!targets.is_empty() || !lists.is_empty() || !blocks.is_empty()).then_some(Route {
             region,
             targets,
             lists,
+            blocks,
             ends,
             forecasts: Vec::new(),
             origins: Vec::new(),

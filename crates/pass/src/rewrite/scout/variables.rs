@@ -6,6 +6,7 @@
 //! is frozen before it decides a branch, an address or a divisor. No slot ever holds a pointer that the runtime has
 //! given out, for that may be stale when a suspended iteration resumes.
 
+use super::blocks::Whole;
 use super::gathered::reads;
 use super::lists::List;
 use super::region::{Cell, Region, is_comparison};
@@ -147,6 +148,12 @@ impl<'a> Variables<'a> {
         let bytes = builder.freeze(builder.binary(Opcode::LLVMMul, steps, constant(list.scale)));
         let (check, window, start, _) = self.locate(builder, &list.access, from);
         self.shape(check).want_list(builder, window, start, self.order(builder), bytes)
+    }
+
+    /// Asks for a small block.
+    pub fn want_block(&mut self, builder: &Builder, block: &Whole) {
+        let pointer = builder.freeze(self.read(builder, block.pointer));
+        self.shape(block.check).want(builder, self.window(builder, block.check), pointer, self.order(builder));
     }
 
     /// Tells an earlier scout where the array of a target starts.
