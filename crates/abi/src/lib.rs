@@ -117,6 +117,8 @@ pub enum Kind {
     Shared = 7,
     /// Append buffers whose cursors are found by a key: see [`Window::marks`]. Plain stores.
     Partition = 8,
+    /// The order of a long linked list. Only a scout's load of a link, which gets its value without a round.
+    Trail = 9,
 }
 
 /// One rewritten loop nest. The pass emits it as a writable global.
@@ -145,7 +147,7 @@ pub struct Section {
     pub kind: Kind,
     /// The scout that runs ahead of it, or [`NO_SCOUT`]. Random tiles and scatters may have one too.
     pub scout: u32,
-    /// Fields: from one record to the next, in bytes.
+    /// Fields: from one record to the next, in bytes. Trail: from where a link points to the next link.
     pub stride: i32,
     /// Gather: the bytes fetched for each address.
     pub line_bytes: u32,

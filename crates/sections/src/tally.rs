@@ -35,6 +35,7 @@ impl Tally {
             Kind::Cursor | Kind::Partition => "cursor",
             Kind::Gather => "gather",
             Kind::Scatter => "scatter",
+            Kind::Trail => "trail",
             Kind::Shared => "shared",
         };
         Self::named(section, kind)

@@ -100,6 +100,17 @@ impl Cache {
         })
     }
 
+    /// The aligned word at an address, if a sliver knows it. Nobody is going to use that sliver soon.
+    #[inline]
+    pub fn glance(&self, address: usize) -> Option<usize> {
+        let (table, mut word) = (&self.slivers.table, [0; size_of::<usize>()]);
+        let way = table.ring.way(table.find(address)?.0);
+        // SAFETY: that is the array's length, and an aligned word lies in one sliver.
+        let is_known =
+            address.is_multiple_of(word.len()) && unsafe { way.read(address, word.as_mut_ptr(), word.len()) };
+        is_known.then(|| usize::from_ne_bytes(word))
+    }
+
     /// Sees to it that the hand will not take a way for most of a lap.
     #[inline(always)]
     pub(super) fn spare(&self, number: u32, hand: u32) {

@@ -18,7 +18,7 @@ use figures::{escape, percent, show_time};
 const STYLE: &str = include_str!("style.css");
 
 /// For a reader who has not read ARCHITECTURE.md. Only the kinds that a run used are shown.
-const KINDS: [(&str, &str); 8] = [
+const KINDS: [(&str, &str); 10] = [
     ("resident", "kept local while it is in use"),
     ("tile", "a moving range, mapped ahead of the loop"),
     ("stream", "read in order, ahead of the loop"),
@@ -26,6 +26,8 @@ const KINDS: [(&str, &str); 8] = [
     ("cursor", "appended to, so nothing is fetched"),
     ("gather", "random reads, fetched thousands at a time"),
     ("scatter", "random writes, sent thousands at a time"),
+    ("shared", "small lines that all threads share, for updates under locks or atomics"),
+    ("trail", "the links of a long list, followed from thousands of places at once"),
     ("fallback", "page faults, for all that no tuned loop asked for"),
 ];
 

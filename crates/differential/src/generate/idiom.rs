@@ -80,6 +80,12 @@ impl Phase<'_> {
         Some(())
     }
 
+    /// Walks along a long linked list.
+    pub fn long_list(&mut self) {
+        let count = self.pick(&[300, MOST_TRIPS / 4]) / self.threads;
+        self.line(format!("sum += wander({count} - salt % 4, salt + thread);"));
+    }
+
     fn innermost(&self) -> String {
         self.scope.counters.last().expect("it is in a loop").name.clone()
     }

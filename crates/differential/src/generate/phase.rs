@@ -95,6 +95,9 @@ pub fn write(
     };
     phase.choose_views();
     phase.rounds(number, rounds);
+    if style == Style::Idioms {
+        phase.long_list();
+    }
     phase.line(if style == Style::Team { "return sum;" } else { "return sum + close_own(own);" });
     phase.line("}");
     let run = match style {

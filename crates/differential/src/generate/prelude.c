@@ -124,3 +124,23 @@ static u64 close_own(struct own *own) {
     return sum + own->used;
 }
 
+/* A long list in no order, which is summed, turned round, and freed. */
+static u64 wander(u64 count, u64 seed) {
+    struct node **nodes = malloc(count * sizeof *nodes), *first = NULL, *turned = NULL;
+    for (u64 at = 0; at < count; at++) {
+        u64 other = mix(seed + at) % (at + 1);
+        nodes[at] = malloc(sizeof **nodes);
+        struct node *node = nodes[at];
+        nodes[at] = nodes[other], nodes[other] = node;
+    }
+    for (u64 at = 0; at < count; at++) *nodes[at] = (struct node){first, mix(at + 1)}, first = nodes[at];
+    u64 sum = 0;
+    evict();
+    for (struct node *node = first; node; node = node->next) sum = sum * 3 + nodes[node->value % count]->value;
+    for (struct node *next; first; first = next) next = first->next, *first = (struct node){turned, first->value ^ sum++}, turned = first;
+    evict();
+    for (struct node *next; turned; turned = next) next = turned->next, sum = sum * 5 + turned->value, free(turned);
+    free(nodes);
+    return sum;
+}
+

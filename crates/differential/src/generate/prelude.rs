@@ -86,3 +86,22 @@ unsafe fn close_own(own: &mut Own) -> u64 {
     own.list.drain(..).rev().fold(sum, |sum, value| sum * 3 + *value) + own.table.len() as u64
 }
 
+// A long list in no order, which is summed, turned round, and freed.
+struct Node { next: *mut Node, value: u64 }
+
+unsafe fn wander(count: u64, seed: u64) -> u64 {
+    let (mut nodes, mut first, mut turned) = (Vec::new(), std::ptr::null_mut(), std::ptr::null_mut::<Node>());
+    for at in 0..count {
+        nodes.push(Box::into_raw(Box::new(Node { next: first, value: 0 })));
+        nodes.swap(at as usize, (mix(seed + at) % (at + 1)) as usize);
+    }
+    for (at, &node) in (1..).zip(&nodes) { *node = Node { next: first, value: mix(at) }; first = node; }
+    let (mut sum, mut node) = (0, first);
+    evict();
+    while !node.is_null() { sum = sum * 3 + (*nodes[((*node).value % count) as usize]).value; node = (*node).next; }
+    while !first.is_null() { let next = (*first).next; *first = Node { next: turned, value: (*first).value ^ sum }; sum += 1; turned = first; first = next; }
+    evict();
+    while !turned.is_null() { let node = Box::from_raw(turned); sum = sum * 5 + node.value; turned = node.next; }
+    sum
+}
+

@@ -96,6 +96,7 @@ impl Layout {
             layout.lay_out_block(block, &planned, guards_allocator, defines);
         }
         layout.add_arguments();
+        layout.add_trails();
         layout.refuse_uneven_logs();
         layout.choose_partitions(loops);
         if !layout.buffers() {
@@ -158,6 +159,12 @@ impl Layout {
         let (check, _) = self.place(access).expect("a target has a check");
         self.checks.push(Check { parts: Vec::new(), width: 1, stores: false, active: false, ..self.checks[check] });
         self.checks.len() - 1
+    }
+
+    /// The check through which a scout is told the value of a load, if that is the link of a long list.
+    pub fn trail_of(&self, load: Value) -> Option<usize> {
+        let section = self.sections.iter().position(|section| section.link == Some(load))?;
+        self.checks.iter().position(|check| check.section == section)
     }
 
     /// The section that serves an access.
@@ -309,6 +316,15 @@ impl Layout {
         let Some(section) = self.sections.iter().position(|section| section.holds_arguments) else { return };
         for access in self.sections[section].members.iter().map(|member| member.access).collect::<Vec<_>>() {
             self.add_check(&Run { section, base: access.address(), parts: vec![(access, 0)] }, false);
+        }
+    }
+
+    /// Gives each trail its window.
+    fn add_trails(&mut self) {
+        for section in (0..self.sections.len()).filter(|&section| self.sections[section].kind == Kind::Trail) {
+            let (parts, stores, offset, active, forecaster, key) = Default::default();
+            let width = usize::BITS / u8::BITS;
+            self.checks.push(Check { section, parts, width, stores, offset, active, forecaster, key });
         }
     }
 

@@ -75,7 +75,9 @@ impl Shape {
             Kind::Partition => {
                 ("farside.deal", vec![self.width, builder.to_i64(self.key.expect("a partition's check has a key"))])
             }
-            Kind::Guard | Kind::Tile | Kind::Shared => unreachable!("only buffered accesses change their addresses"),
+            Kind::Guard | Kind::Tile | Kind::Shared | Kind::Trail => {
+                unreachable!("only buffered accesses change their addresses")
+            }
         };
         call(builder, name, &[&[window, address][..], &constants].concat())
     }

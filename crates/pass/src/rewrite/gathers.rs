@@ -5,6 +5,7 @@
 
 use super::advice::Advice;
 use super::sections::{Member, Section, measure};
+use super::trails;
 use crate::analysis::{access::Access, address::Linear, induction, loops::Loop, loops::Loops};
 use crate::ir::{Opcode, Unit, Value};
 use farside_abi::{Kind, MAX_WIDTH};
@@ -17,11 +18,9 @@ const GATHER_GAP_BYTES: i64 = 64;
 const NODE_BYTES: i64 = 64;
 /// Each line has a fixed cost, about that of so many bytes. So a list is best covered by two or three of its own.
 const USUAL_LINE_BYTES: u64 = 64;
-/// Runs of a list are fetched whole, so a shorter line would only make more of them.
-const WALKED_LINE_BYTES: u32 = 32;
 const SEARCH_LINE_BYTES: u32 = 64;
 /// A shorter loop is a probe of a hash table, and a longer one no search.
-const SEARCH_TRIPS: Range<u64> = 6..48;
+const SEARCH_TRIPS: Range<u64> = 6..trails::FEWEST_TRIPS;
 
 /// The sections for the records of one object, which the nest only reads.
 pub fn for_loads(unit: Unit, loops: &Loops, advice: &Advice, records: Vec<Vec<Member>>) -> Vec<Section> {
@@ -44,7 +43,7 @@ pub fn for_loads(unit: Unit, loops: &Loops, advice: &Advice, records: Vec<Vec<Me
         lookups.append(&mut nodes);
     }
     let mut sections: Vec<_> = lookups.into_iter().flat_map(record_gathers).collect();
-    sections.extend((!nodes.is_empty()).then(|| node_gather(nodes.concat(), is_walked)));
+    sections.extend((!nodes.is_empty()).then(|| node_gather(nodes.concat())));
     sections.extend((!scans.is_empty()).then(|| aligned(scans.concat())));
     sections
 }
@@ -109,14 +108,13 @@ fn is_walk(loops: &Loops, advice: &Advice, record: &[Member]) -> bool {
             .filter(|root| root.is_phi())
             .zip(around.latch())
             .and_then(|(node, latch)| node.incoming_from(latch));
-        advice.runs(around).trip_count() >= SEARCH_TRIPS.end && next.is_some_and(Value::is_load)
+        advice.runs(around).trip_count() >= trails::FEWEST_TRIPS && next.is_some_and(Value::is_load)
     })
 }
 
 /// A walk reads a node's link, key and value at different places in its code. One line for all saves a round for each.
-fn node_gather(members: Vec<Member>, is_walked: bool) -> Section {
+fn node_gather(members: Vec<Member>) -> Section {
     let end = members.iter().map(Member::end).max().and_then(|end| u32::try_from(end).ok()).unwrap_or(1);
-    let end = if is_walked { end.max(WALKED_LINE_BYTES) } else { end };
     let section = aligned(members);
     Section { line_bytes: section.line_bytes.max(end.next_power_of_two()), ..section }
 }

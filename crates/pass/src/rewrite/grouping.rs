@@ -6,7 +6,7 @@
 
 use super::advice::Advice;
 use super::sections::{Member, Section, is_random, measure};
-use super::{fills, gathers, sharing};
+use super::{fills, gathers, sharing, trails};
 use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::waiting::may_be_delayed;
 use crate::analysis::{address::Linear, induction, loops::Loop, loops::Loops};
@@ -31,7 +31,8 @@ pub fn form(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Ve
             && discriminant(&left.wish.pattern) == discriminant(&right.wish.pattern)
             && is_random(left.wish.pattern) == is_random(right.wish.pattern)
     };
-    let groups = partition(members.collect(), same_purpose);
+    let mut groups = partition(members.collect(), same_purpose);
+    groups.iter_mut().for_each(|group| trails::prefer_gather(loops, advice, group));
     let mut sections: Vec<_> = groups.into_iter().flat_map(|group| serve(unit, loops, nest, advice, group)).collect();
     let objects: Vec<_> = sections.iter().map(|section| section.members[0].wish.object).collect();
     for (section, object) in sections.iter_mut().zip(&objects) {
@@ -50,6 +51,7 @@ pub fn form(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Ve
             }
         }
     }
+    sections.extend(trails::sections(loops, advice, &sections));
     sections.extend(sharing::arguments(nest, advice, defines));
     sections
 }

@@ -25,6 +25,7 @@ mod sections;
 mod sharing;
 mod stretch;
 mod sweeps;
+mod trails;
 mod version;
 
 pub use sweeps::hint_sweeps;

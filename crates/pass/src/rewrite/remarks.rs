@@ -34,7 +34,7 @@ pub fn outside_loops(function: Function, wishes: &[(Access, Wish)]) -> Option<Re
 /// The remark for a section that serves planned accesses.
 pub fn section(section: &Section) -> Option<SectionRemark> {
     let kind = match section.kind {
-        Kind::Guard => return None,
+        Kind::Guard | Kind::Trail => return None,
         Kind::Tile => SectionKind::Tile,
         Kind::Stream => SectionKind::Stream,
         Kind::Fields => SectionKind::Fields,

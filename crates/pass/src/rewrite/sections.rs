@@ -76,6 +76,8 @@ pub struct Section {
     pub fill: Option<Vec<Value>>,
     /// Its members are not accesses: see [`sharing::arguments`](super::sharing::arguments).
     pub holds_arguments: bool,
+    /// In a [trail](super::trails), which has no members: the load that it foretells.
+    pub link: Option<Value>,
     pub scout: Option<u32>,
     pub obstacle: Option<Obstacle>,
 }
@@ -98,6 +100,7 @@ impl Section {
             columns,
             fill: None,
             holds_arguments: false,
+            link: None,
             scout,
             obstacle,
         }
@@ -120,7 +123,7 @@ impl Section {
 
     /// Whether its accesses go to private buffers rather than to mapped lines.
     pub fn is_buffered(&self) -> bool {
-        !matches!(self.kind, Kind::Guard | Kind::Tile | Kind::Shared)
+        !matches!(self.kind, Kind::Guard | Kind::Tile | Kind::Shared | Kind::Trail)
     }
 
     /// Whether a load may be served from a buffer, which an acquire would make stale.

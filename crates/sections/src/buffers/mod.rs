@@ -22,6 +22,7 @@ mod strays;
 mod stream;
 mod table;
 mod trace;
+mod trail;
 mod transfer;
 
 use std::ops::Range;
@@ -147,6 +148,7 @@ pub(crate) fn create(job: &'static Job, section: &Section, ports: &[Port]) -> Op
         Kind::Gather if section.aligned != 0 => Box::new(indexed::Indexed::new(job, section, ports, tally())?),
         Kind::Gather => Box::new(gather::Gather::new(job, section, ports, tally())?),
         Kind::Shared => Box::new(shared::Shared::new(job, ports, tally())),
+        Kind::Trail => Box::new(trail::Trail::new(job, section, tally())?),
         Kind::Scatter => Box::new(scatter::Scatter::new(job, ports, tally())?),
     })
 }

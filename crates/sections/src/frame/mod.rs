@@ -127,6 +127,12 @@ impl Frame {
             self.renew();
         }
         self.scouts.entered();
+        self.set_alarm();
+    }
+
+    /// Has misses of slivers reported to the scout that asks for them.
+    #[inline]
+    fn set_alarm(&self) {
         if let Some(scout) = self.sharing.and_then(|section| self.sections[section].scout()) {
             crate::slivers::set_alarm(Some(self.scouts.leads[scout].alarm()));
         }
@@ -303,9 +309,11 @@ impl Frame {
         {
             return None;
         }
-        // Slivers are no buffer of ours, and nothing can conflict with them.
-        if section.spec.kind == Kind::Shared {
-            return Some(section.share(range));
+        // Slivers are no buffer of ours, a trail is only a guess, and nothing can conflict with either.
+        match section.spec.kind {
+            Kind::Shared => return Some(section.share(range)),
+            Kind::Trail => return Some(range),
+            _ => {}
         }
         self.make_way(&range, writes, Some(index));
         // Windows in place may cover the object.

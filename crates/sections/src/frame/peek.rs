@@ -42,8 +42,8 @@ impl Frame {
         if let Some(sharing) = self.sharing.filter(|_| self.sections[section].spec.kind == Kind::Guard) {
             section = sharing;
         }
-        let may_claim =
-            matches!(self.sections[section].spec.kind, Kind::Gather | Kind::Shared | Kind::Stream | Kind::Fields);
+        let kind = self.sections[section].spec.kind;
+        let may_claim = matches!(kind, Kind::Gather | Kind::Shared | Kind::Trail | Kind::Stream | Kind::Fields);
         if may_claim
             && let Some(object) = self.claim(section, address)
             && let Some(buffers) = &mut self.sections[section].buffers
@@ -122,7 +122,11 @@ impl Frame {
         self.needs_renewal |= section.needs_renewal();
         if !range.contains(&address) || range.end - address < port.width() {
             port.edit(|window| window.peek.span = 0);
-            return if section.takes_rounds() { 0 } else { ZEROS.as_ptr() as usize };
+            return if section.takes_rounds() || section.spec.kind == Kind::Trail {
+                0
+            } else {
+                ZEROS.as_ptr() as usize
+            };
         }
         section.open(port, Side::Scout, &range, first_byte, address);
         first_byte + (address - range.start)

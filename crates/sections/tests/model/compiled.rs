@@ -138,6 +138,7 @@ impl Loop {
         let Window { view, marks, table, shift, mask, trace, .. } = *window;
         let in_view = address.wrapping_sub(view.low) < view.span;
         let hit = match section.kind {
+            Kind::Trail => unreachable!("only a scout uses a trail"),
             Kind::Guard | Kind::Tile | Kind::Shared => {
                 if !in_view {
                     farside_reach(window, address, width);

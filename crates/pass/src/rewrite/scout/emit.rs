@@ -21,6 +21,11 @@ use crate::rewrite::fast_paths::{call, slot};
 use farside_abi::Kind;
 use std::collections::HashMap;
 
+/// A loop that runs longer than this tells the runtime, which may then let its scout relieve the outer one.
+const HUB_ITERATIONS: u64 = 256;
+/// The same for a walk along a list, which misses at every step.
+const WALK_ITERATIONS: u64 = 4;
+
 /// One copy of a loop's body.
 struct Copy<'a> {
     slice: &'a Slice<'a>,
@@ -87,7 +92,8 @@ pub fn scout(loops: &Loops, route: &Route, layout: &Layout, slot_index: usize) -
     call(&builder, "farside.scout.return", &[own_slot, variables.order(&builder)]);
     builder.ret(None);
     let (header, Variables { arguments, argument_bytes, .. }) = (region.start_of(region.scouted), variables);
-    let relieves = route.relieves.zip(region.scouted.preheader);
+    let patience = if route.walks { WALK_ITERATIONS } else { HUB_ITERATIONS };
+    let relieves = route.relieves.zip(region.scouted.preheader).map(|(outer, preheader)| (outer, preheader, patience));
     Scout { function, header, slot: slot_index, arguments, argument_bytes, record_bytes, goes_on, branches, relieves }
 }
 
@@ -182,10 +188,10 @@ impl<'a> Emitter<'a> {
         }
         let mut wanted = Vec::new();
         for instruction in block.instructions().into_iter().filter(|one| !one.is_phi()) {
-            if !instruction.is_terminator()
-                && copy.slice.contains(instruction)
-                && !self.region.fixed.contains(instruction)
-            {
+            // A trail is followed in order, and only the first round goes on to the next node.
+            let is_past = pass.resumes && self.layout.trail_of(instruction).is_some();
+            let is_left_out = is_past || instruction.is_terminator() || self.region.fixed.contains(instruction);
+            if copy.slice.contains(instruction) && !is_left_out {
                 let may_wait = is_main && is_gathered(self.layout, instruction);
                 let missing = may_wait.then(|| self.suspension(&builder, instruction, pass)).flatten();
                 self.variables.replay(&builder, instruction, missing.unwrap_or(self.stop));
@@ -248,16 +254,17 @@ impl<'a> Emitter<'a> {
         let block = target.instruction.block().expect("an instruction");
         let own = section.members.iter().find(|member| member.access == *target).expect("a target is a member");
         let is_one_line = section.kind == Kind::Gather && !section.aligned;
+        let asks = |load: Value| main.contains(load) && self.layout.trail_of(load).is_none();
         let mut earlier = section.members.iter().filter(|other| {
             let at = other.access.instruction.block().expect("an instruction");
             let is_first =
-                if at == block { main.contains(other.access.instruction) } else { self.loops.cfg.dominates(at, block) };
+                if at == block { asks(other.access.instruction) } else { self.loops.cfg.dominates(at, block) };
             is_first && self.route.targets.contains(&other.access)
         });
         let is_covered = earlier.any(|other| is_one_line || other.form == own.form && !target.instruction.is_call());
         let is_repeat = wanted.contains(&check);
         wanted.push(check);
-        is_covered || is_repeat || main.contains(target.instruction) && reads(target.instruction)
+        is_covered || is_repeat || asks(target.instruction) && reads(target.instruction)
     }
 
     fn note_end(&mut self, builder: &Builder, branch: Value) {

@@ -17,9 +17,11 @@ pub fn waits(layout: &Layout, slice: &Slice) -> bool {
     slice.iter().any(|value| is_gathered(layout, value))
 }
 
-/// Whether an instruction loads from a gather or from slivers, and so may have to wait for a round.
+/// Whether an instruction loads from a gather or from slivers, and so may have to wait for a round. The link of a
+/// long list never has to.
 pub fn is_gathered(layout: &Layout, load: Value) -> bool {
     section_of(layout, load).is_some_and(|section| matches!(section.kind, Kind::Gather | Kind::Shared))
+        && layout.trail_of(load).is_none()
 }
 
 /// The section that serves a load.

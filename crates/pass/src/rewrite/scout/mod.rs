@@ -28,9 +28,6 @@ use crate::analysis::loops::{Loop, Loops};
 use crate::ir::{Block, Builder, Function, Value};
 use farside_abi::NO_SCOUT;
 
-/// A loop that runs longer than this tells the runtime, which may then let its scout relieve the outer one.
-const HUB_ITERATIONS: u64 = 256;
-
 /// A scout that has been written, but that its loop does not call yet.
 pub struct Scout {
     function: Function,
@@ -45,8 +42,8 @@ pub struct Scout {
     record_bytes: u64,
     goes_on: bool,
     branches: bool,
-    /// The scout that it relieves, and its own loop's preheader.
-    relieves: Option<(u32, Block)>,
+    /// The scout that it relieves, its own loop's preheader, and after how many iterations it offers to.
+    relieves: Option<(u32, Block, u64)>,
 }
 
 /// Writes the scouts of a nest, and notes in the layout which sections they feed and which windows they use.
@@ -71,9 +68,9 @@ impl Scout {
     pub fn launch(&self, frame: &Frame) {
         let (function, start) = (self.header.function(), self.header.first_insertion_point());
         let arguments = function.add_stack_slot(function.unit().int(64).array(self.argument_bytes / 8));
-        if let Some((_, preheader)) = self.relieves {
+        if let Some((_, preheader, patience)) = self.relieves {
             let builder = Builder::before(preheader.terminator());
-            call(&builder, "farside.grant", &[frame.slot(&builder, self.slot), function.unit().i64(HUB_ITERATIONS)]);
+            call(&builder, "farside.grant", &[frame.slot(&builder, self.slot), function.unit().i64(patience)]);
         }
         let counting = Block::split_before(start, "count");
         let looking = counting.add_after("look");
@@ -94,7 +91,7 @@ impl Scout {
     /// Emits a [`farside_abi::Route`], and returns its address.
     fn describe(&self) -> Value {
         let unit = self.function.unit();
-        let relieves = self.relieves.map_or(NO_SCOUT, |(outer, _)| outer).into();
+        let relieves = self.relieves.map_or(NO_SCOUT, |(outer, ..)| outer).into();
         let numbers = [self.argument_bytes / 8, self.record_bytes, self.goes_on.into(), self.branches.into(), relieves];
         let members = [&[self.function.as_value()][..], &numbers.map(|number| unit.int(32).constant(number))].concat();
         unit.add_constant("farside.route", unit.constant_struct(&members)).aligned(8)

@@ -42,6 +42,8 @@ pub struct Route<'a> {
     pub origins: Vec<Origin>,
     /// The route around this one that it takes over from, when one entry of its loop is more than a window holds.
     pub relieves: Option<u32>,
+    /// Its loop follows a [trail](crate::rewrite::trails).
+    pub walks: bool,
 }
 
 /// A line that a scout asks for on behalf of a later loop: the stored value times `scale`, from an origin that is in the window.
@@ -133,18 +135,21 @@ pub fn choose<'a>(
         }
     }
     for (number, outer) in (0..).zip(0..routes.len()) {
-        let is_gather = |&index: &usize| scouts[index] == Some(number) && layout.sections[index].kind == Kind::Gather;
-        let gathers: Vec<_> = (0..scouts.len()).filter(is_gather).collect();
         for inner in loops.all() {
+            let is_relieved = |kind: Kind| kind == Kind::Gather || kind == Kind::Shared && chooser.walks(inner);
+            let is_fed = |&index: &usize| scouts[index] == Some(number) && is_relieved(layout.sections[index].kind);
+            let fed: Vec<_> = (0..scouts.len()).filter(is_fed).collect();
             if routes.iter().all(|route: &Route| route.region.scouted.id != inner.id)
-                && let Some(relief) = chooser.relief(inner, &routes[outer], &gathers)
+                && let Some(relief) = chooser.relief(inner, &routes[outer], &fed)
             {
                 routes.push(Route { relieves: Some(number), ..relief });
             }
         }
     }
     for (section, scout) in layout.sections.iter_mut().zip(scouts) {
-        section.scout = scout;
+        let walked = section.link.and_then(|link| loops.innermost(block_of(link)));
+        let walks_it = |route: &Route| walked.is_some_and(|walked| walked.id == route.region.scouted.id);
+        section.scout = scout.or((0..).zip(&routes).find_map(|(number, route)| walks_it(route).then_some(number)));
         // A store to a sliver needs no fetch.
         let fetches = section.kind == Kind::Gather
             || section.kind == Kind::Shared && usual_accesses(section).any(|access| access.reads());
@@ -173,7 +178,11 @@ impl<'a> Chooser<'a, '_> {
             return self.loop_to_predict(hottest);
         }
         let mut members: Vec<_> = section.members.iter().collect();
-        members.sort_by_key(|member| (!member.access.reads(), std::cmp::Reverse(member.wish.count)));
+        // A rehash may make most of the accesses, but its scout only relieves that of the loop around it.
+        let is_in_walk =
+            |member: &Member| self.loops.around(block_of(member.access.instruction)).any(|around| self.walks(around));
+        members
+            .sort_by_key(|member| (!member.access.reads(), is_in_walk(member), std::cmp::Reverse(member.wish.count)));
         members.into_iter().take(MOST_TRIES).find_map(|member| self.loop_to_predict(member))
     }
 
@@ -191,7 +200,10 @@ impl<'a> Chooser<'a, '_> {
                 || self.stages.is_repeated(hottest.access.instruction, |copy| !around.defines(copy));
             let enough = if is_stage { FULL_STAGE } else { FULL_WINDOW };
             // A flattening loop is entered for each item that it yields, and goes on where it was.
-            if region.lag.is_some() || hottest.wish.count / self.advice.runs(around).entries.max(1) >= enough {
+            if region.lag.is_some()
+                || self.walks(around)
+                || hottest.wish.count / self.advice.runs(around).entries.max(1) >= enough
+            {
                 return Some((around, false));
             }
             if !is_stage && self.runs_on(&region, &slice) {
@@ -230,8 +242,10 @@ impl<'a> Chooser<'a, '_> {
         let all = targets.clone();
         let is_needed =
             |load| all.iter().any(|one| self.predict(&region, one).is_some_and(|slice| slice.contains(load)));
+        // A list's nodes need not start where lines do.
+        let walks = self.walks(scouted);
         targets.retain(|target| {
-            !all.iter().any(|first| self.brings(first, target))
+            (walks || !all.iter().any(|first| self.brings(first, target)))
                 && !self.stages.is_repeated(target.instruction, is_needed)
         });
         let exits = region.blocks.iter().map(|block| block.terminator());
@@ -245,6 +259,7 @@ impl<'a> Chooser<'a, '_> {
             forecasts: Vec::new(),
             origins: Vec::new(),
             relieves: None,
+            walks,
         })
     }
 
@@ -253,6 +268,9 @@ impl<'a> Chooser<'a, '_> {
     fn relief(&self, inner: &'a Loop, outer: &Route, gathers: &[usize]) -> Option<Route<'a>> {
         let is_own =
             |target: &Access| self.loops.innermost(block_of(target.instruction)).is_some_and(|own| own.id == inner.id);
+        if self.walks(inner) && outer.region.scouted.contains(inner.header) {
+            return self.route(inner, gathers, false).filter(|_| inner.preheader.is_some());
+        }
         if !outer.targets.iter().any(is_own) || self.advice.runs(inner).trip_count() < FEWEST_HUB_TRIPS {
             return None;
         }
@@ -263,6 +281,12 @@ impl<'a> Chooser<'a, '_> {
             self.predict(&route.region, target).is_some_and(|slice| slice.iter().any(varies))
         };
         (inner.preheader.is_some() && route.targets.iter().any(is_picked)).then_some(route)
+    }
+
+    /// Whether a loop follows a trail.
+    fn walks(&self, found: &Loop) -> bool {
+        let mut links = self.layout.sections.iter().filter_map(|section| section.link);
+        links.any(|link| self.loops.innermost(block_of(link)).is_some_and(|around| around.id == found.id))
     }
 
     fn section(&self, target: &Access) -> &Section {

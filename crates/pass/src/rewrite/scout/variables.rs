@@ -248,7 +248,10 @@ impl<'a> Variables<'a> {
 
     /// Loads what `load` would from `address`, or goes to `missing`.
     fn peek(&mut self, builder: &Builder, load: Value, address: Value, missing: Block) -> Value {
-        let (check, window, start, distance) = self.locate(builder, &Access::of(load)[0], address);
+        let (check, window, start, distance) = match self.layout.trail_of(load) {
+            Some(check) => (check, self.window(builder, check), builder.freeze(address), 0),
+            None => self.locate(builder, &Access::of(load)[0], address),
+        };
         let section = self.layout.checks[check].section;
         let is_traced = self.layout.sections[section].kind == Kind::Gather && !self.layout.sections[section].aligned;
         let latest = is_traced.then(|| self.slot(Name::Latest(section), builder.unit().int(16)));

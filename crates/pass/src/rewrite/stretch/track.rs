@@ -52,7 +52,7 @@ pub fn motion(nest: &Checked, inner: &Loop, fast_path: Value, index: usize) -> O
             };
             stride == i64::from(check.width) && is_certain && inner.blocks.iter().copied().all(goes_forward)
         }
-        Kind::Gather | Kind::Scatter | Kind::Partition => false,
+        Kind::Gather | Kind::Scatter | Kind::Partition | Kind::Trail => false,
     };
     (is_usual && fits).then_some(Motion { form, steady, stride })
 }

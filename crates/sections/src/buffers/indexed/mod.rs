@@ -13,7 +13,7 @@ mod shelf;
 
 use std::ops::Range;
 
-use farside_abi::{MAX_WIDTH, NO_SCOUT, Section};
+use farside_abi::{MAX_WIDTH, Section};
 
 use self::shelf::Shelf;
 use super::strays::Strays;
@@ -25,8 +25,6 @@ use crate::tally::Tally;
 const FEWEST_LINES: usize = 4 * MAX_WIDTH;
 /// Scouts leave room for a few misses, each of which would otherwise empty the shelf.
 const SPARE_LINES: usize = 128;
-/// How many links are followed from the nodes of a run.
-const LINK_ROUNDS: usize = 5;
 /// A round with this part of its window's lines costs little more than its round trip, so runs get so much more at once.
 const STRAGGLER_DIVISOR: usize = 4;
 const ONWARD_BYTES: usize = 256;
@@ -46,7 +44,6 @@ pub(super) struct Indexed {
     ports: Vec<Port>,
     line_bytes: usize,
     stores: bool,
-    follows_links: bool,
     /// The one that the windows point to: the real loop's, unless the gather faces ahead.
     shelf: Shelf,
     other: Option<Shelf>,
@@ -82,7 +79,6 @@ impl Indexed {
             ports: ports.to_vec(),
             line_bytes,
             stores,
-            follows_links: section.scout == NO_SCOUT && line_bytes >= size_of::<usize>(),
             shelf: Shelf::new(job, line_bytes, stores, FEWEST_LINES, tally)?,
             other: None,
             faces_ahead: false,
@@ -136,28 +132,17 @@ impl Indexed {
     }
 
     /// Fetches lines that nobody foresaw, and those that are likely to be missed next.
-    ///
-    /// No scout can run ahead of a walk along a list. But most of a list's nodes are in the order in which they were
-    /// allocated, and the others are a few links away from those. So a run brings with it what it points to.
     #[cold]
     fn fetch_now(&mut self, missed: &Range<usize>, object: &Range<usize>) {
         self.tally.missed();
-        let parts = if self.follows_links { 2 * LINK_ROUNDS } else { 3 };
-        let wished = self.strays.missed(missed, object, self.shelf.capacity / parts * self.line_bytes);
+        let wished = self.strays.missed(missed, object, self.shelf.capacity / 3 * self.line_bytes);
         self.shelf.request();
-        self.make_room((missed.len() + parts / 3 * wished.len()) / self.line_bytes);
-        let mut first = self.shelf.len();
+        self.make_room((missed.len() + wished.len()) / self.line_bytes);
         for line in missed.clone().step_by(self.line_bytes).chain(wished.clone().step_by(self.line_bytes)) {
             self.shelf.note(line, object, 0);
         }
         self.shelf.request();
         self.shelf.lines.wait();
-        for _ in (0..LINK_ROUNDS).take_while(|_| self.follows_links && wished.len() > missed.len()) {
-            self.shelf.note_links(std::mem::replace(&mut first, self.shelf.len()), object);
-            self.shelf.request();
-            self.shelf.lines.wait();
-            self.strays.foreseen(self.shelf.len() - first);
-        }
     }
 
     /// The parts of `bytes` that lie in each line, with that line.

@@ -191,24 +191,6 @@ impl Shelf {
         }
     }
 
-    /// Notes the nodes of `object` that the lines from number `first` on point to. A node is as long as a line.
-    pub fn note_links(&mut self, first: usize, object: &Range<usize>) {
-        let (line_bytes, nodes) = (self.line_bytes, object.start..=object.end - self.line_bytes);
-        // SAFETY: the shelf owns it, and notes go after these.
-        let lines = unsafe { &*span::<Traced>(self.list.addr() + first * size_of::<Traced>(), self.len - first) };
-        for traced in lines.iter().filter(|traced| traced.place != traced.line) {
-            // SAFETY: the line has arrived, and its place is aligned.
-            let words = unsafe { &*span::<usize>(traced.place, line_bytes / size_of::<usize>()) };
-            for &node in words.iter().filter(|word| nodes.contains(word)) {
-                for line in (node & !(line_bytes - 1)..node + line_bytes).step_by(line_bytes) {
-                    if !self.note(line, object, 0) {
-                        return;
-                    }
-                }
-            }
-        }
-    }
-
     /// Requests the noted lines. False if there are none.
     pub fn request(&mut self) -> bool {
         let round = self.len..self.head().len;
