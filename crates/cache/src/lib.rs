@@ -124,8 +124,10 @@ impl Cache {
         userfault.register(&far.range())?;
         userfault.register(&budget.frames())?;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        // What the process holds already, such as large globals, is no part of what slivers may have a share of.
+        let free_bytes = config.budget_bytes.saturating_sub(sys::ResidentSize::open()?.bytes()?);
         let cache = Cache {
-            slivers: Slivers::new(config.budget_bytes, cores)?,
+            slivers: Slivers::new(free_bytes, cores)?,
             config,
             cores,
             store,
