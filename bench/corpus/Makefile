@@ -8,8 +8,8 @@ CXXFLAGS = $(CFLAGS) -Wno-deprecated-declarations # of libstdc++ 12, in its own 
 OUT      = target
 
 C_JOBS    = bfs chained_join cores distinct_pairs hooking index_join linear_join pivot record_sort triangles
-CXX_JOBS  = bucket_join card_totals friend_lists asof_join batch_join filter_sort late_orders merge_join order_totals radix_join shortest_paths star_join string_frame union_find url_counts
-RUST_JOBS = tag_index components edge_list group_by hubs map_join multi_join mutual_friends push_rank random_walks sort_groups tickets top_items tree_join user_visits word_groups
+CXX_JOBS  = asof_join batch_join bucket_join card_totals filter_sort friend_lists late_orders merge_join order_totals radix_join shortest_paths star_join string_frame union_find url_counts
+RUST_JOBS = components edge_list group_by hubs map_join multi_join mutual_friends push_rank random_walks sort_groups tag_index tickets top_items tree_join user_visits word_groups
 
 # Jobs always rebuild, so that a change of compiler takes effect.
 .PHONY: all $(C_JOBS) $(CXX_JOBS) $(RUST_JOBS)

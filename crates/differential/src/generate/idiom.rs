@@ -80,10 +80,11 @@ impl Phase<'_> {
         Some(())
     }
 
-    /// Walks along a long linked list.
-    pub fn long_list(&mut self) {
-        let count = self.pick(&[300, MOST_TRIPS / 4]) / self.threads;
-        self.line(format!("sum += wander({count} - salt % 4, salt + thread);"));
+    /// Walks along long linked lists. Each has its own copy of the loops, and so its own plan.
+    pub fn long_lists(&mut self) {
+        for count in [300, MOST_TRIPS / 8, MOST_TRIPS / 4].map(|count| count / self.threads) {
+            self.line(format!("sum += wander({count} - salt % 4, salt + thread);"));
+        }
     }
 
     fn innermost(&self) -> String {

@@ -96,7 +96,7 @@ pub fn write(
     phase.choose_views();
     phase.rounds(number, rounds);
     if style == Style::Idioms {
-        phase.long_list();
+        phase.long_lists();
     }
     phase.line(if style == Style::Team { "return sum;" } else { "return sum + close_own(own);" });
     phase.line("}");

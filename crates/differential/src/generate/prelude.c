@@ -125,7 +125,7 @@ static u64 close_own(struct own *own) {
 }
 
 /* A long list in no order, which is summed, turned round, and freed. */
-static u64 wander(u64 count, u64 seed) {
+static inline __attribute__((always_inline)) u64 wander(u64 count, u64 seed) {
     struct node **nodes = malloc(count * sizeof *nodes), *first = NULL, *turned = NULL;
     for (u64 at = 0; at < count; at++) {
         u64 other = mix(seed + at) % (at + 1);

@@ -89,6 +89,7 @@ unsafe fn close_own(own: &mut Own) -> u64 {
 // A long list in no order, which is summed, turned round, and freed.
 struct Node { next: *mut Node, value: u64 }
 
+#[inline(always)]
 unsafe fn wander(count: u64, seed: u64) -> u64 {
     let (mut nodes, mut first, mut turned) = (Vec::new(), std::ptr::null_mut(), std::ptr::null_mut::<Node>());
     for at in 0..count {
