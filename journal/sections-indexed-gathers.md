@@ -16,7 +16,7 @@ Because order no longer matters, four things became easy.
 | Lists | The scout finds an inner loop's two ends, asks for the range, and does not enter the loop. | `triangles`: the scout had 9% of the samples, and the real loop 33%. |
 | Searches | A loop of 6 to 47 jumps is indexed, with lines of 64 bytes. | `asof_join` at 1 GiB: 35,441 misses became 833, and its join went from 10.7 s to 9.1 s, for six times the bytes. |
 | Strings | A comparison or a copy gets a copy of its short source, and the scout asks for that range. | `word_groups` has no random tile left. |
-| Linked lists | No scout can run ahead of one. A run of misses fetches its neighbourhood, then what that points to, five links deep. | A list of 13 million nodes, a third of them out of place, was walked in 5.4 s with 8,719 misses, against 1.4 s all-local. It fetched three times its size. |
+| Linked lists | No scout can run ahead of one. A run of misses fetches its neighbourhood, then what that points to, five links deep. [Trails](sections-trails.md) have since replaced this. | A list of 13 million nodes, a third of them out of place, was walked in 5.4 s with 8,719 misses, against 1.4 s all-local. It fetched three times its size. |
 
 The last is for lists that are mostly in the order of their allocation, as a hash table's list of nodes is. A shuffled list still costs a
 round trip for each node.

@@ -23,22 +23,27 @@ struct Element {
     Element *next;
 };
 
-static uint64_t walk_array(uint64_t count) {
+static std::vector<Element> link_array(uint64_t count) {
     const uint64_t prime = 2654435761;
     std::vector<Element> elements(count);
     for (uint64_t at = 0; at < count; at++) {
         uint64_t next = (at + prime) % count;
         elements[at] = {mix(at), {}, next ? &elements[next] : nullptr};
     }
+    return elements;
+}
+
+static uint64_t walk(const std::vector<Element> &elements) {
     uint64_t digest = 0;
-    for (Element *element = elements.data(); element; element = element->next) digest = digest * 3 + element->value;
+    for (const Element *element = elements.data(); element; element = element->next) digest = digest * 3 + element->value;
     return digest;
 }
 
 int main(int, char **argv) {
     uint64_t rows = strtoull(argv[1], nullptr, 10), digests[2];
+    std::vector<Element> elements = link_array(rows);
     std::thread other([&] { digests[1] = count_keys(rows, rows); });
     digests[0] = count_keys(rows, 0);
     other.join();
-    printf("%016lx %016lx %016lx\n", digests[0], digests[1], walk_array(rows));
+    printf("%016lx %016lx %016lx\n", digests[0], digests[1], walk(elements));
 }
