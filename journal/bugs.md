@@ -79,3 +79,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - A lender that committed its memory held its process's address space locked throughout, for up to 2.6 s on a virtual machine. Lenders in the same process, as in the store's tests, fell silent for so long, and an allocation with a timeout of 1 s was refused. Found by `a_failure_names_the_lenders…` in `make test`, and reproduced in 1 run of 8, during a stall of 1.3 s. In eight runs since, no `mmap` waited over 0.19 s. The test is unchanged. "Commit a lender's memory a unit at a time"
 - The table of slivers was sized by the whole cap, and not by what the process had left of it. Beside large globals it took all that buffers may borrow, or was refused. Found by `a_gathered_atomic_load_sees_every_store_that_has_ended`. "Size the table of slivers by what the process has left"
 - **Open.** A loop that begins while all that is allocated fits locally runs its original code to its end. If it fills a table that outgrows the budget, from input that is not in memory, it thrashes. Found by the first version of `lists.cpp`.
+- A trail asked its survey twice whether a landmark had a successor. If another thread freed that successor's span in between, the job would have aborted. Found by reading; never seen. "Ask a survey only once what follows a landmark"

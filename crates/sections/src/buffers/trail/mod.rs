@@ -117,10 +117,8 @@ impl Trail {
             (self.len, self.at) = (self.len - forgotten, self.at - forgotten);
         }
         let (last, before) = (self.order[self.at], self.len);
-        let rounds = match self.survey.clone() {
-            Some(survey) if survey.onward(last).next().is_some() => self.walk_stretches(&survey, last),
-            _ => self.step(last),
-        };
+        let walked = self.survey.clone().and_then(|survey| self.walk_stretches(&survey, last));
+        let rounds = walked.unwrap_or_else(|| self.step(last));
         let wasted_rounds = rounds.saturating_sub((self.len - before) / FEWEST_ROUND_LINKS);
         if wasted_rounds > 0 {
             self.tally.missed();
@@ -141,11 +139,11 @@ impl Trail {
     }
 
     /// Walks on from a landmark, and from those after it. What is found counts as far as the first walker that has not
-    /// arrived where it should. Returns how many round trips it took.
-    fn walk_stretches(&mut self, survey: &Survey, first: usize) -> usize {
+    /// arrived where it should. Returns how many round trips it took, or `None` if the survey knows no way on.
+    fn walk_stretches(&mut self, survey: &Survey, first: usize) -> Option<usize> {
         let fitting = self.log.len() / survey.usual_steps() * 3 / 4;
         let goals: Vec<_> = survey.onward(first).take(self.stretches.min(fitting).max(1)).collect();
-        let landmarks = goals[..goals.len() - 1].iter().filter_map(|goal| goal.link());
+        let landmarks = goals.split_last()?.1.iter().filter_map(|goal| goal.link());
         let mut walkers: Vec<_> = std::iter::once(first).chain(landmarks).collect();
         let mut numbers: Vec<_> = (0..walkers.len()).collect();
         let (mut lengths, mut last) = (vec![0; goals.len()], goals.len() - 1);
@@ -176,7 +174,7 @@ impl Trail {
             self.stretches = MOST_STRETCHES;
         }
         self.join(logged, &mut lengths[..=last]);
-        rounds
+        Some(rounds)
     }
 
     /// Puts the first stretches of the log end to end.
