@@ -117,7 +117,9 @@ impl<'a> Variables<'a> {
                 let address = self.read(builder, instruction.operand(0));
                 self.peek(builder, instruction, address, missing)
             }
-            None if is_comparison(instruction) => instruction.ty().zero(),
+            None if is_comparison(instruction) => {
+                instruction.ty().constant(self.region.false_alarms.contains(&instruction).into())
+            }
             None => {
                 let operands = instruction.operands().into_iter().map(|operand| self.read(builder, operand)).collect();
                 Self::compute(builder, instruction, operands)

@@ -10,13 +10,15 @@ pub use self::fixed::Cell;
 use self::fixed::Fixed;
 use crate::analysis::access::{Access, is_hash};
 use crate::analysis::{cfg::Cfg, effects::Effect, loops::Loop};
-use crate::ir::{Block, Function, Opcode, Value};
+use crate::ir::{Block, Function, Opcode, Predicate, Value};
 use crate::rewrite::advice::Advice;
 use petgraph::{algo::dominators, graph::DiGraph};
 use std::collections::{HashMap, HashSet};
 
 /// A call is rare if it ran in fewer than one in this many iterations.
 const RARE: u64 = 32;
+/// The same for a comparison of keys whose hashes agree.
+const FALSE_ALARMS: u64 = 4;
 
 /// The state that a loop gathers one iteration before it uses it.
 #[derive(Clone)]
@@ -36,6 +38,8 @@ pub struct Region<'a> {
     /// Phis that are left with one value, and loads whose values are known.
     aliases: HashMap<Value, Value>,
     unknown: HashSet<Value>,
+    /// The comparisons that the scout expects to find a difference.
+    pub false_alarms: HashSet<Value>,
     /// The nearest block that every path from a block passes; the header stands for the next iteration.
     joins: HashMap<Block, Block>,
     /// The branches that decide whether a block runs.
@@ -66,12 +70,14 @@ impl<'a> Region<'a> {
                 && !matches!(Effect::of(call, &|_| false), Effect::Accesses | Effect::Allocator { frees: true, fills: false })
         };
         let is_rare = |block: Block| block.instructions().into_iter().any(is_rare_call);
+        let comparisons = scouted.instructions().into_iter().filter(|&one| is_comparison(one));
         let mut region = Self {
             scouted,
             blocks: scouted.blocks.clone(),
             edges: HashMap::new(),
             aliases,
             unknown: HashSet::new(),
+            false_alarms: comparisons.filter(|&one| is_false_alarm(cfg, scouted, advice, one)).collect(),
             joins: HashMap::new(),
             deciders: HashMap::new(),
             fixed: Fixed::default(),
@@ -305,6 +311,22 @@ fn spread(start: Block, edges: &HashMap<Block, Vec<Block>>) -> HashSet<Block> {
         pending.extend(edges.get(&block).into_iter().flatten().filter(|&&next| found.insert(next)));
     }
     found
+}
+
+/// Whether a comparison seems to run only when hashes agree by chance: it is rare, and nothing is planned for a match.
+fn is_false_alarm(cfg: &Cfg, scouted: &Loop, advice: &Advice, comparison: Value) -> bool {
+    let count = Access::of(comparison).iter().filter_map(|side| advice.wish(side)).map(|wish| wish.count).max();
+    let on_match = |test: Value| {
+        let branch = test.users().into_iter().find(|user| user.opcode() == Some(Opcode::LLVMBr))?;
+        let side = [Predicate::LLVMIntEQ, Predicate::LLVMIntNE].iter().position(|&it| test.predicate() == Some(it))?;
+        Some(branch.successors()[side]).filter(|&target| cfg.predecessors(target).len() == 1)
+    };
+    let is_idle = |first: Block| {
+        let after: Vec<_> = scouted.blocks.iter().copied().filter(|&block| cfg.dominates(first, block)).collect();
+        advice.wishes_in(&after).is_empty()
+    };
+    count.is_some_and(|count| count < advice.runs(scouted).iterations / FALSE_ALARMS)
+        && comparison.users().into_iter().all(|test| on_match(test).is_some_and(is_idle))
 }
 
 /// Whether this compares two ranges of memory. A scout expects them to be equal: a hash has usually said so already.
