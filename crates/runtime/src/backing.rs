@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::ptr;
 
 use farside_abi::LINE_BYTES;
-use farside_cache::{AllocError, Cache, Home, Object, ObjectSpec};
+use farside_cache::{AllocError, Cache, Home, Intent, Object, ObjectSpec};
 use farside_heap::{Backing, Exhausted, ObjectRequest, Purpose};
 use parking_lot::Mutex;
 use rustix::mm::MprotectFlags;
@@ -147,6 +147,7 @@ impl Backing for FarMemory {
             // SAFETY: as below.
             return unsafe { self.cache.copy(from.start, to, from.len()) };
         }
+        farside_sections::expect(from.clone(), Intent::Read);
         let (source, target) = (ptr::with_exposed_provenance::<u8>(from.start), ptr::with_exposed_provenance_mut(to));
         // SAFETY: the heap copies only between two distinct blocks, both at least that long.
         unsafe { ptr::copy_nonoverlapping(source, target, from.len()) };

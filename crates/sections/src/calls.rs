@@ -5,10 +5,11 @@
 
 use std::ptr::NonNull;
 
-use farside_abi::{LINE_BYTES, Nest, Order, Route, Scout, Window};
+use farside_abi::{Nest, Order, Route, Scout, Window};
 use farside_cache::Intent;
 
 use crate::errno::KeptErrno;
+use crate::expect::expect;
 use crate::frame::{self, Frame};
 use crate::job::Job;
 use crate::scout::Launch;
@@ -122,21 +123,8 @@ unsafe extern "C" fn farside_look_ahead(scout: *mut Scout, route: &'static Route
     }
 }
 
-/// Gives the fallback's read-ahead a running start.
 #[unsafe(no_mangle)]
 extern "C" fn farside_expect(address: usize, bytes: usize, writes: u32) {
-    const FIRST_LINES: usize = 2;
-    if bytes < LINE_BYTES / 8 {
-        return;
-    }
-    let wanted = |job: &&Job| job.config.prefetch && !job.cache.is_roomy() && !stack::is_unfit();
-    let Some(job) = Job::current().filter(wanted) else { return };
-    let Some(object) = job.cache.object_at(address) else { return };
-    let _errno = KeptErrno::new();
     let intent = if writes == 0 { Intent::Read } else { Intent::Write };
-    let end = address.saturating_add(bytes).min(object.range().end);
-    for line in (address..end).step_by(LINE_BYTES).take(FIRST_LINES) {
-        job.cache.prefetch(line, intent);
-    }
-    job.cache.require(address, intent);
+    expect(address..address.saturating_add(bytes), intent);
 }

@@ -20,7 +20,9 @@ mod buffers;
 mod calls;
 mod claims;
 mod errno;
+mod expect;
 mod frame;
+mod hops;
 mod job;
 mod nests;
 mod port;
@@ -36,6 +38,7 @@ mod thread;
 mod thrift;
 mod tile;
 
+pub use expect::expect;
 pub use job::{Config, stop};
 pub use stack::run_handler;
 pub use tally::{prefetch_stats, stats};

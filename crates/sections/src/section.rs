@@ -9,6 +9,7 @@ use farside_cache::{Cache, Intent, Object};
 use rustc_hash::FxHashMap;
 
 use crate::buffers::{self, Buffers};
+use crate::hops::Hops;
 use crate::job::Job;
 use crate::port::{Port, RowLimit, Side};
 use crate::resident::{self, Bid, Stay};
@@ -46,11 +47,13 @@ pub(crate) struct Section {
     shared: Option<Range<usize>>,
     /// Buffers have been tried, and do not suit it.
     unbuffered: bool,
-    /// It could get no buffers, though they may suit it. It asks again even in the middle of a loop.
-    pub is_starved: bool,
+    /// It could get no buffers, though they may suit it.
+    is_starved: bool,
     buffer_again_at: Option<Duration>,
     pause: Duration,
     tile: Option<Tile>,
+    /// By access.
+    hops: FxHashMap<usize, Hops>,
     stays: Vec<Arc<Stay>>,
     /// How often it has fetched each resident, by the object's start.
     loads: FxHashMap<usize, u32>,
@@ -75,6 +78,7 @@ impl Section {
             buffer_again_at: None,
             pause: Duration::ZERO,
             tile: None,
+            hops: FxHashMap::default(),
             stays: Vec::new(),
             loads: FxHashMap::default(),
             scrap: Vec::new(),
@@ -127,6 +131,24 @@ impl Section {
         self.turns.1 = 0;
     }
 
+    /// Whether it is for cursors. Those judge for themselves whether they are interrupted too often.
+    pub fn appends(&self) -> bool {
+        matches!(self.spec.kind, Kind::Cursor | Kind::Partition)
+    }
+
+    /// Whether it asks for buffers again even in the middle of a loop. Vectors that were small will not stay so.
+    #[inline]
+    pub fn is_impatient(&self) -> bool {
+        self.is_starved || self.unbuffered && self.appends()
+    }
+
+    /// Notes that an access in place has missed. True if it is one of a tile's that are better off without hints.
+    pub fn hops(&mut self, index: usize, address: usize, job: &Job) -> bool {
+        self.spec.kind == Kind::Tile
+            && self.spec.density == 0.0
+            && self.hops.entry(index).or_default().note(address / LINE_BYTES, || job.now())
+    }
+
     pub fn may_buffer(&self) -> bool {
         !self.unbuffered
     }
@@ -175,6 +197,9 @@ impl Section {
     pub fn reside(&mut self, job: &Job, object: Object) -> bool {
         if self.stays.iter().any(|stay| stay.range == object.range() && stay.fits(job.cache)) && object.is_kept() {
             return true;
+        }
+        if self.spec.density == 0.0 && !object.is_kept() {
+            return false;
         }
         if self.loads.get(&object.range().start).is_some_and(|&loads| loads >= MOST_LOADS) {
             return false;
@@ -242,7 +267,11 @@ impl Section {
             self.ports.iter().for_each(|port| port.close_views());
         }
         // A view of the whole object would never miss again.
-        if self.is_starved && tile.has_given_up() { line..line + LINE_BYTES } else { range }
+        match tile.has_given_up() {
+            true if self.is_starved => line..line + LINE_BYTES,
+            true if self.appends() => range.start..(range.start + object.committed_bytes()).max(line + LINE_BYTES),
+            _ => range,
+        }
     }
 
     /// Lets a port use `range`, which holds `address`, at `first_byte` without a call.

@@ -37,6 +37,7 @@ fn worked() -> Duration {
 /// One thread's place in a tile section.
 pub(crate) struct Tile {
     intent: Intent,
+    is_random: bool,
     tally: &'static Tally,
     /// The lines in use, the most recent last.
     held: VecDeque<(usize, Hold)>,
@@ -66,6 +67,7 @@ impl Tile {
         tally.set_line(LINE_BYTES);
         Self {
             intent,
+            is_random: spec.density > 0.0,
             tally,
             held: VecDeque::new(),
             width_lines: if spec.range_share > 0.0 { 3 } else { 2 },
@@ -156,7 +158,8 @@ impl Tile {
         let worked_before = worked();
         let work = worked_before.saturating_sub(self.worked);
         // Work on the way back to a recent line may be no more than the faults that our own fetches have caused.
-        if !self.uses.is_recent(line) {
+        // And what a thread does between two random accesses has nothing to do with the line of the first.
+        if !self.uses.is_recent(line) && !self.is_random {
             self.account.earn_by_work(work);
         }
         self.held.push_back((line, cache.hold(line)));
@@ -217,7 +220,10 @@ impl Tile {
     fn retire_oldest(&mut self, cache: &Cache) {
         let Some((line, hold)) = self.held.pop_front() else { return };
         drop(hold);
-        cache.retire(line);
+        // A search leaves lines that a merge is about to use.
+        if !self.is_random {
+            cache.retire(line);
+        }
         // Each counts once, or the frequent would crowd out the rest.
         self.ghosts.retain(|&ghost| ghost != line);
         if self.ghosts.len() == GHOST_LINES {

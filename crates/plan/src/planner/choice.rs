@@ -13,6 +13,8 @@ use crate::{AccessKind, Obstacle, Pattern};
 const FIELDS_SHARE: f64 = 0.5;
 /// A member with less than this share of the busiest one's moves has no say.
 const SAY_SHARE: f64 = 1.0 / 4096.0;
+/// The same beside cursors, which can afford to drain for it.
+const GROWTH_SHARE: f64 = 1.0 / 128.0;
 /// A gather with this share of a tile's moves takes that tile's loads along.
 const GATHER_SHARE: f64 = 1.0 / 8.0;
 /// The most that is fetched of a record that is updated at random.
@@ -79,7 +81,18 @@ impl<'a> Choice<'a> {
         // However many bytes it moves, the zeroing of a table that has grown cannot make up for faults on its updates.
         let random = hot.clone().filter(|access| matches!(access.shape, Shape::Random { .. }));
         let fewest = SAY_SHARE * random.map(|access| access.touches).fold(0.0, f64::max);
-        hot.filter(move |access| volume(access) >= least && (can_buffer(access) || access.touches >= fewest))
+        // Nor can the moves of vectors that have grown make up for faults on their appends.
+        let growths = self.most_growths();
+        hot.filter(move |access| {
+            volume(access) >= least && access.touches >= growths && (can_buffer(access) || access.touches >= fewest)
+        })
+    }
+
+    /// How often a member may run, and yet be no more than the growth of the vectors that another appends to.
+    fn most_growths(&self) -> f64 {
+        let appends =
+            |access: &&&FarAccess| access.outline.kind.writes() && matches!(access.shape, Shape::Cursors { .. });
+        GROWTH_SHARE * self.group.members.iter().filter(appends).map(|access| access.moves()).fold(0.0, f64::max)
     }
 
     /// Of the busiest members that wander, the one with the widest range; and that range.
@@ -150,6 +163,7 @@ impl<'a> Choice<'a> {
         let buffered = !self.group.drains_often && self.deciders().all(can_buffer);
         // Even a load that never moves would drain a write-only buffer each time.
         let least_touches = SAY_SHARE * self.deciders().map(|access| access.touches).fold(0.0, f64::max);
+        let least_touches = least_touches.max(self.most_growths());
         let reads = self.deciders().any(|access| access.outline.kind.reads())
             || self.group.members.iter().any(|access| access.outline.kind.reads() && access.touches >= least_touches);
         let (mut random_bytes, mut cursors, mut backward) = (0.0, 1, true);
@@ -175,9 +189,12 @@ impl<'a> Choice<'a> {
                     Pattern::Gather { writes: true, line_bytes: line_bytes(random_bytes.max(record_bytes.into())) }
                 }
             }
+        } else if range_bytes == 0.0 && !reads && cursors > 1 && self.deciders().all(can_buffer) {
+            // Vectors grow less and less often, so a small input overstates the drains. The runtime will see.
+            Pattern::Cursor { count: cursors }
         } else if range_bytes > 0.0 || !buffered {
             self.tile(range_bytes, backward)
-        } else if !reads && (cursors > 1 || self.fills_in_order()) {
+        } else if !reads && self.fills_in_order() {
             Pattern::Cursor { count: cursors }
         } else {
             self.fields().filter(|_| cursors == 1).unwrap_or(self.tile(0.0, backward))

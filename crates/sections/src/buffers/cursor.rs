@@ -8,9 +8,9 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use farside_abi::{Kind, MAX_WIDTH};
+use farside_abi::{Kind, LINE_BYTES, MAX_WIDTH};
 use farside_cache::SignalMask;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::loan::{Array, Loan};
 use super::transfer::Transfer;
@@ -27,6 +27,9 @@ const LARGE_LINE_BYTES: usize = 32 << 10;
 /// The table is sparse, as two cursors that share an entry take it from each other at every store.
 const ENTRIES_PER_LINE: usize = 16;
 const FEWEST_ENTRIES: usize = 1024;
+/// After so many collisions it gets this long, which tells apart the largest lines of 4 GiB.
+const MOST_COLLISIONS: u32 = 1 << 14;
+const PARTING_ENTRIES: usize = 1 << 14;
 const MOST_EXTENTS: usize = 64;
 /// Sends carry about this much, whatever the size of a line.
 const BATCH_BYTES: usize = 1 << 20;
@@ -74,6 +77,7 @@ pub(super) struct Cursors {
     filling: Batch,
     sent: VecDeque<Batch>,
     free: Vec<usize>,
+    collisions: u32,
     stay_bytes: usize,
     short_stays: u32,
     /// Lines in a row whose few cursors did not append: they skipped padding, or went backwards.
@@ -98,6 +102,7 @@ impl Cursors {
             filling: Batch { transfer: Transfer::new(job.cache, tally), buffers: Vec::new() },
             sent: VecDeque::new(),
             free: Vec::new(),
+            collisions: 0,
             stay_bytes: 0,
             short_stays: 0,
             ragged_lines: 0,
@@ -123,12 +128,7 @@ impl Cursors {
     fn set_level(&mut self, level: usize) {
         self.level = level;
         let lines = if self.line_bytes() >= LARGE_LINE_BYTES { 0 } else { self.most_bytes() >> self.shift().max(13) };
-        let entries = (ENTRIES_PER_LINE * lines).next_power_of_two();
-        if entries > self.table.len()
-            && let Some((table, owners)) = Array::new(self.job, entries).zip(Array::new(self.job, entries))
-        {
-            (self.table, self.owners) = (table, owners);
-        }
+        self.lengthen_table((ENTRIES_PER_LINE * lines).next_power_of_two());
         self.free = self.memory.iter().flat_map(|memory| self.buffers_in(memory)).collect();
         self.tally.set_line(self.line_bytes());
         self.open_windows();
@@ -235,6 +235,33 @@ impl Cursors {
         while self.finish_batch() {}
     }
 
+    /// Whether the whole lines around its cursors could all be mapped. Threads that grow small vectors share such lines.
+    fn would_fit_in_place(&self) -> bool {
+        let whole_lines: FxHashSet<_> = self.open.keys().map(|line| (line << self.shift()) / LINE_BYTES).collect();
+        whole_lines.len() <= FEW_CURSORS.max(self.job.cache.budget_bytes() / LINE_BYTES / 2)
+    }
+
+    /// Cursors that keep a constant distance, as in columns of one size, may share an entry for good. A longer table
+    /// parts them.
+    fn note_collision(&mut self) {
+        self.collisions += 1;
+        if self.collisions >= MOST_COLLISIONS && self.table.len() < PARTING_ENTRIES {
+            self.drain_all();
+            self.lengthen_table(PARTING_ENTRIES);
+            self.open_windows();
+            self.collisions = 0;
+        }
+    }
+
+    /// No line is open.
+    fn lengthen_table(&mut self, entries: usize) {
+        if entries > self.table.len()
+            && let Some((table, owners)) = Array::new(self.job, entries).zip(Array::new(self.job, entries))
+        {
+            (self.table, self.owners) = (table, owners);
+        }
+    }
+
     /// Makes sure of a free buffer. It may close every line, and change their size.
     fn make_room(&mut self) {
         let too_large = self.line_bytes() >= LARGE_LINE_BYTES && self.open.len() >= MOST_LARGE_LINES;
@@ -258,6 +285,9 @@ impl Cursors {
         }
         if self.open.get(&line).is_some_and(|open| open.extents.len() >= MOST_EXTENTS) {
             self.close(line);
+        }
+        if !self.has_keys && ![0, line].contains(&self.owners[line & (self.table.len() - 1)][0]) {
+            self.note_collision();
         }
         if !self.open.contains_key(&line) {
             self.make_room();
@@ -304,12 +334,12 @@ impl Buffers for Cursors {
     }
 
     fn release(&mut self) {
-        let cursors = self.open.len();
+        let would_fit = self.would_fit_in_place();
         let short_bytes = if self.job.has_room_for_tiles() { SHORT_STAY_BYTES } else { SHORT_STAY_BYTES / 32 };
         self.drain_all();
         match std::mem::take(&mut self.stay_bytes) {
             0 => {}
-            bytes if bytes < short_bytes && cursors <= FEW_CURSORS => self.short_stays += 1,
+            bytes if bytes < short_bytes && would_fit => self.short_stays += 1,
             _ => self.short_stays = 0,
         }
     }

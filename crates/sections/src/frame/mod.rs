@@ -1,6 +1,7 @@
 //! A frame: one thread's state for one nest. It decides, miss by miss, which accesses are buffered and which run in
 //! place, and keeps the two apart.
 
+mod entries;
 mod look_ahead;
 mod peek;
 mod relief;
@@ -11,13 +12,15 @@ use std::ptr::NonNull;
 use std::time::Duration;
 
 use farside_abi::{FAR_RANGE, Kind, LINE_BYTES, MAX_WIDTH, NO_SCOUT, Nest, Order, Window};
-use farside_cache::Object;
+use farside_cache::{Intent, Object};
 
+use self::entries::Entries;
 pub(crate) use self::look_ahead::look_ahead;
 use self::scouts::{Lead, Scouts};
 use crate::buffers::{Ask, Served};
 use crate::claims::{Claim, Claims};
 use crate::errno::KeptErrno;
+use crate::expect::expect;
 use crate::job::Job;
 use crate::port::{Port, Side};
 use crate::section::Section;
@@ -27,7 +30,6 @@ const QUARREL_GAP: Duration = Duration::from_millis(3);
 const MOST_QUARRELS: u32 = 8;
 /// How often a nest with slivers checks that the residents still fit.
 const EXPIRY_GAP: Duration = Duration::from_millis(2);
-const ENTRIES_BETWEEN_RENEWALS: u32 = 64;
 
 /// The conflicts over one object.
 struct Quarrel {
@@ -47,7 +49,7 @@ pub(crate) struct Frame {
     /// The first section that has slivers and a scout.
     sharing: Option<usize>,
     needs_renewal: bool,
-    entries: u32,
+    entries: Entries,
     expired_at: Duration,
     scouts: Scouts,
     iterations_since_bid: usize,
@@ -94,7 +96,7 @@ impl Frame {
             quarrels: Vec::new(),
             sharing: specs.iter().position(|spec| spec.kind == Kind::Shared && spec.scout != NO_SCOUT),
             needs_renewal: false,
-            entries: 0,
+            entries: Entries::default(),
             expired_at: Duration::ZERO,
             scouts,
             iterations_since_bid: 0,
@@ -121,9 +123,7 @@ impl Frame {
     #[inline]
     pub fn enter(&mut self) {
         self.acquire();
-        // A nest with slivers comes back from a call in most iterations, and its scout sees to the renewals.
-        self.entries = self.entries.wrapping_add(1);
-        if self.sharing.is_none() || self.entries.is_multiple_of(ENTRIES_BETWEEN_RENEWALS) {
+        if self.needs_renewal && self.entries.is_due(|| self.job.now()) {
             self.renew();
         }
         self.scouts.entered();
@@ -182,7 +182,7 @@ impl Frame {
         }
         self.scouts.leads.iter_mut().for_each(Lead::rest);
         self.quarrels.clear();
-        self.needs_renewal = false;
+        (self.needs_renewal, self.entries) = (false, Entries::default());
     }
 
     /// Serves an access of a buffering section that has missed its window.
@@ -225,7 +225,7 @@ impl Frame {
     #[inline]
     fn serve(&mut self, port: Port, address: usize) -> Option<usize> {
         let section = port.access.section as usize;
-        if self.sections[section].is_starved {
+        if self.sections[section].is_impatient() {
             self.sections[section].renew(self.job.cache, self.job.now());
         }
         let order = Order::of(self.sections[section].scout().map_or(0, |scout| self.scouts.leads[scout].iteration()));
@@ -258,7 +258,11 @@ impl Frame {
         let nest_lines = self.tile_lines();
         let section = &mut self.sections[port.access.section as usize];
         let hinted = match self.job.cache.object_at(address) {
-            _ if section.spec.kind == Kind::Guard => gap.clone(),
+            _ if section.spec.kind == Kind::Guard => {
+                expect(bytes, if port.stores() { Intent::Write } else { Intent::Read });
+                gap.clone()
+            }
+            Some(_) if section.hops(index, address, self.job) => gap.clone(),
             Some(object) => section.reach(self.job, object, bytes, nest_lines),
             None => unallocated_around(address),
         };
@@ -303,7 +307,7 @@ impl Frame {
         let (range, writes) = (object.range(), section.writes);
         let is_contested = |quarrel: &Quarrel| quarrel.start == range.start && quarrel.count >= MOST_QUARRELS;
         if !range.contains(&address)
-            || self.quarrels.iter().any(is_contested)
+            || !section.appends() && self.quarrels.iter().any(is_contested)
             || !section.holds_arguments() && section.reside(self.job, object) && !section.is_interleaved
             || !section.prepare_buffers(self.job)
         {

@@ -1,0 +1,28 @@
+//! The hint for a sweep that has no section: a long copy, or a loop that was never tuned.
+
+use std::ops::Range;
+
+use farside_abi::LINE_BYTES;
+use farside_cache::Intent;
+
+use crate::errno::KeptErrno;
+use crate::job::Job;
+use crate::stack;
+
+/// Gives the fallback's read-ahead a running start on a range that is about to be swept.
+#[inline]
+pub fn expect(bytes: Range<usize>, intent: Intent) {
+    const FIRST_LINES: usize = 2;
+    if bytes.len() < LINE_BYTES / 8 {
+        return;
+    }
+    let wanted = |job: &&Job| job.config.prefetch && !job.cache.is_roomy() && !stack::is_unfit();
+    let Some(job) = Job::current().filter(wanted) else { return };
+    let Some(object) = job.cache.object_at(bytes.start) else { return };
+    let _errno = KeptErrno::new();
+    let lines = bytes.start & !(LINE_BYTES - 1)..bytes.end.min(object.range().end);
+    for line in lines.step_by(LINE_BYTES).take(FIRST_LINES) {
+        job.cache.prefetch(line, intent);
+    }
+    job.cache.require(bytes.start, intent);
+}
