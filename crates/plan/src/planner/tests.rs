@@ -331,3 +331,11 @@ fn the_pivots_of_a_quicksort_do_not_make_its_sweeps_random() {
     assert_eq!(sort(0.97).patterns(), [Pattern::SWEEP, Pattern::SWEEP, Pattern::Guard]);
     assert_eq!(sort(0.0).patterns(), [Pattern::Gather { writes: true, line_bytes: 8 }; 3]);
 }
+
+#[test]
+fn the_growth_of_many_vectors_leaves_their_appends_to_cursors() {
+    const GROWTHS: f64 = TOUCHES / 1000.0;
+    let growth = Motion { touches: GROWTHS, range_bytes: HEAP_BYTES as f64 * GROWTHS, ..Motion::default() };
+    let case = Case::new().word(Store, 0, appends(128.0)).word(Load, 0, growth);
+    assert_eq!(case.patterns(), [Pattern::Cursor { count: 128 }, Pattern::Guard]);
+}

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use farside_abi::{Kind, LINE_BYTES, MAX_WIDTH};
-use farside_cache::SignalMask;
+use farside_cache::{Home, SignalMask};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::loan::{Array, Loan};
@@ -80,6 +80,8 @@ pub(super) struct Cursors {
     collisions: u32,
     stay_bytes: usize,
     short_stays: u32,
+    /// Stays in a row that shared their line with faults, as a merge does whose tail is copied after it.
+    visited_stays: u32,
     /// Lines in a row whose few cursors did not append: they skipped padding, or went backwards.
     ragged_lines: u32,
     /// Last, so that it outlives the requests.
@@ -105,6 +107,7 @@ impl Cursors {
             collisions: 0,
             stay_bytes: 0,
             short_stays: 0,
+            visited_stays: 0,
             ragged_lines: 0,
             memory: Vec::new(),
         };
@@ -241,6 +244,13 @@ impl Cursors {
         whole_lines.len() <= FEW_CURSORS.max(self.job.cache.budget_bytes() / LINE_BYTES / 2)
     }
 
+    /// Whether it has few cursors, and other code uses their lines in place.
+    fn is_visited(&self) -> bool {
+        let is_local =
+            |line: &usize| matches!(self.job.cache.home(line << self.shift()), Home::Mapped | Home::Unsettled);
+        self.open.len() <= FEW_CURSORS && self.open.keys().any(is_local)
+    }
+
     /// Cursors that keep a constant distance, as in columns of one size, may share an entry for good. A longer table
     /// parts them.
     fn note_collision(&mut self) {
@@ -334,13 +344,13 @@ impl Buffers for Cursors {
     }
 
     fn release(&mut self) {
+        let is_visited = self.is_visited();
         let would_fit = self.would_fit_in_place();
         let short_bytes = if self.job.has_room_for_tiles() { SHORT_STAY_BYTES } else { SHORT_STAY_BYTES / 32 };
         self.drain_all();
-        match std::mem::take(&mut self.stay_bytes) {
-            0 => {}
-            bytes if bytes < short_bytes && would_fit => self.short_stays += 1,
-            _ => self.short_stays = 0,
+        if let bytes @ 1.. = std::mem::take(&mut self.stay_bytes) {
+            self.short_stays = if bytes < short_bytes && would_fit { self.short_stays + 1 } else { 0 };
+            self.visited_stays = if bytes < LINE_BYTES / 2 && is_visited { self.visited_stays + 1 } else { 0 };
         }
     }
 
@@ -349,7 +359,7 @@ impl Buffers for Cursors {
     }
 
     fn prefers_tile(&self) -> bool {
-        self.ragged_lines >= MOST_SHORT_STAYS
+        self.ragged_lines.max(self.visited_stays) >= MOST_SHORT_STAYS
             || self.short_stays >= if self.job.has_room_for_tiles() { MOST_SHORT_STAYS } else { MOST_CROWDED_STAYS }
     }
 }
