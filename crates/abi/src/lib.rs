@@ -24,6 +24,7 @@
 //! | `farside_load_atomic(address, width, scratch) -> int` | Loads into two words of `scratch`, or declines with zero. |
 //! | `farside_exchange(address, width, scratch) -> int` | Stores the first word if memory still holds the second. |
 //! | `farside_copy(to, from, bytes)`, `farside_fill(to, byte, bytes)` | `memmove` and `memset`. |
+//! | `farside_lock(mutex) -> int`, `farside_unlock(mutex) -> int` | `pthread_mutex_lock` and `pthread_mutex_unlock`. |
 //!
 //! A frame belongs to one thread and one nest. It is an array of [`SLOT_BYTES`] slots: a [`Window`] for each of the
 //! nest's accesses, then a [`Scout`] for each of its scouts. The inline halves of these calls are in the pass's

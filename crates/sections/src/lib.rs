@@ -24,6 +24,7 @@ mod expect;
 mod frame;
 mod hops;
 mod job;
+mod mutexes;
 mod nests;
 mod port;
 mod prefetch;

@@ -40,13 +40,13 @@ pub(crate) fn start(cache: &Cache) {
 }
 
 #[inline]
-fn cache() -> Option<&'static Cache> {
+pub(crate) fn cache() -> Option<&'static Cache> {
     Job::current().filter(|_| !stack::is_unfit()).map(|job| job.cache)
 }
 
 /// Runs what may make system calls. If that misses, the loop is made to call for credit at its next iteration.
 #[inline(never)]
-fn slowly<T>(work: impl FnOnce() -> T) -> T {
+pub(crate) fn slowly<T>(work: impl FnOnce() -> T) -> T {
     let _errno = KeptErrno::new();
     let misses = farside_cache::own_sliver_misses();
     let result = work();

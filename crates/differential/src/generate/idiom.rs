@@ -87,6 +87,11 @@ impl Phase<'_> {
         }
     }
 
+    /// Takes pthread mutexes that lie among the data.
+    pub fn locked_counts(&mut self) {
+        self.line(format!("count_under_locks({} - salt % 4, salt + thread);", MOST_TRIPS / 8 / self.threads));
+    }
+
     fn innermost(&self) -> String {
         self.scope.counters.last().expect("it is in a loop").name.clone()
     }

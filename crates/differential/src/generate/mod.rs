@@ -50,6 +50,7 @@ pub fn program(seed: u64, dialect: Dialect) -> String {
         main.extend(call);
     }
     main.extend((0..arrays.len()).map(|number| format!("digest({number});")));
+    main.push("digest_counters();".into());
 
     let [open, close] = dialect.main().map(str::to_owned);
     lines.extend([open].into_iter().chain(main).chain([close]));

@@ -97,6 +97,7 @@ pub fn write(
     phase.rounds(number, rounds);
     if style == Style::Idioms {
         phase.long_lists();
+        phase.locked_counts();
     }
     phase.line(if style == Style::Team { "return sum;" } else { "return sum + close_own(own);" });
     phase.line("}");

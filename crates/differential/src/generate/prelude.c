@@ -1,4 +1,5 @@
 /* The start of every generated C program. prelude.rs has the same names. */
+#include <pthread.h>
 #include <sched.h>
 #include <stdint.h>
 #include <stdlib.h>
@@ -10,7 +11,7 @@ typedef uint32_t u32;
 typedef uint64_t u64;
 typedef unsigned __int128 u128;
 
-void start(void), evict(void), lock(void), unlock(void), meet(void), jump_out(void);
+void start(void), evict(void), lock(void), unlock(void), meet(void), jump_out(void), digest_counters(void);
 void make(u64, u64, u64), relocate(u64), bind_view(u64, u64), digest(u64), poke(u8 *, u64, u64);
 void run(u64, u64 (*)(u64, void **, u64), u64);
 u64 peek(const u8 *, u64);
@@ -142,5 +143,18 @@ static inline __attribute__((always_inline)) u64 wander(u64 count, u64 seed) {
     for (struct node *next; turned; turned = next) next = turned->next, sum = sum * 5 + turned->value, free(turned);
     free(nodes);
     return sum;
+}
+
+/* Counters that all threads add to, each beside its own mutex. `digest_counters` prints them. */
+struct counter { pthread_mutex_t mutex; u64 count, unused; };
+extern struct counter *counters;
+
+static void count_under_locks(u64 count, u64 seed) {
+    for (u64 at = 0; at < count; at++) {
+        struct counter *counter = &counters[mix(seed + at) % (at % 4 ? 50000 : 3)];
+        pthread_mutex_lock(&counter->mutex);
+        counter->count += at;
+        pthread_mutex_unlock(&counter->mutex);
+    }
 }
 

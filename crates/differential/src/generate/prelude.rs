@@ -106,3 +106,23 @@ unsafe fn wander(count: u64, seed: u64) -> u64 {
     sum
 }
 
+// Counters that all threads add to, each beside its own mutex. `digest_counters` prints them.
+#[repr(C)]
+struct Counter { mutex: [u64; 5], count: u64, unused: u64 }
+
+unsafe extern "C" {
+    static counters: *mut Counter;
+    fn pthread_mutex_lock(mutex: *mut [u64; 5]) -> i32;
+    fn pthread_mutex_unlock(mutex: *mut [u64; 5]) -> i32;
+    fn digest_counters();
+}
+
+unsafe fn count_under_locks(count: u64, seed: u64) {
+    for at in 0..count {
+        let counter = counters.add((mix(seed + at) % if at % 4 == 0 { 3 } else { 50000 }) as usize);
+        pthread_mutex_lock(&raw mut (*counter).mutex);
+        (*counter).count += at;
+        pthread_mutex_unlock(&raw mut (*counter).mutex);
+    }
+}
+

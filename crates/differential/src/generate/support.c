@@ -18,6 +18,8 @@ static struct { unsigned char *start; u64 bytes; } arrays[MAX_ARRAYS];
 static void *views[MAX_VIEWS], *copies[MAX_VIEWS];
 static unsigned char *ballast;
 u64 *flags;
+enum { COUNTERS = 50000 };
+struct counter { pthread_mutex_t mutex; u64 count, unused; } *counters;
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 static pthread_barrier_t barrier;
 static _Thread_local jmp_buf escape;
@@ -33,6 +35,8 @@ static void *must(void *memory) {
 void start(void) {
     is_decoy = getenv("DECOY") != NULL;
     flags = must(calloc(FLAG_BYTES, 1));
+    counters = must(calloc(COUNTERS, sizeof *counters));
+    for (u64 at = 0; at < COUNTERS; at++) pthread_mutex_init(&counters[at].mutex, NULL);
     ballast = memset(must(malloc(BALLAST_BYTES)), 1, BALLAST_BYTES);
 }
 
@@ -81,6 +85,14 @@ void poke(unsigned char *to, u64 bytes, u64 value) {
 }
 
 void digest(u64 array) { printf("array %lu: %016lx\n", array, peek(arrays[array].start, arrays[array].bytes)); }
+
+/* A mutex cannot be destroyed unless it is free, and has had as many unlocks as locks. */
+void digest_counters(void) {
+    u64 sum = 0;
+    for (u64 at = 0; at < COUNTERS; at++) sum = sum * 31 + counters[at].count + pthread_mutex_destroy(&counters[at].mutex);
+    printf("counters: %016lx\n", sum);
+}
+
 void lock(void) { pthread_mutex_lock(&mutex); }
 void unlock(void) { pthread_mutex_unlock(&mutex); }
 void meet(void) { pthread_barrier_wait(&barrier); }

@@ -126,6 +126,28 @@ pub fn strings_read(call: Value) -> &'static [usize] {
     if arguments.len() == operands.len() && arguments.iter().all(|one| one.ty().is_pointer()) { operands } else { &[] }
 }
 
+/// What a call to the C library does to the pthread mutex that is its only argument.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum MutexCall {
+    /// `pthread_mutex_lock`.
+    Lock,
+    /// `pthread_mutex_unlock`.
+    Unlock,
+}
+
+impl MutexCall {
+    /// Which one a call is, if either.
+    pub fn of(call: Value) -> Option<Self> {
+        let kind = match &*call.callee().filter(|callee| !callee.is_defined())?.name() {
+            "pthread_mutex_lock" => Self::Lock,
+            "pthread_mutex_unlock" => Self::Unlock,
+            _ => return None,
+        };
+        let takes_pointer = matches!(call.arguments()[..], [mutex] if mutex.ty().is_pointer() && may_be_far(mutex));
+        (takes_pointer && call.ty().int_bits() == Some(32)).then_some(kind)
+    }
+}
+
 /// The C++ runtime ABI's hash of a range: a pure function of its bytes and a seed.
 pub const HASH_BYTES: &str = "_ZSt11_Hash_bytesPKvmm";
 

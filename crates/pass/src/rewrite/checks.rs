@@ -313,8 +313,9 @@ impl Layout {
 
     /// Gives a window to each pointer that is handed to a call, for the scout's sake.
     fn add_arguments(&mut self) {
-        let Some(section) = self.sections.iter().position(|section| section.holds_arguments) else { return };
-        for access in self.sections[section].members.iter().map(|member| member.access).collect::<Vec<_>>() {
+        let sections = self.sections.iter().enumerate().filter(|(_, section)| section.holds_arguments);
+        let members = sections.flat_map(|(index, section)| section.members.iter().map(move |one| (index, one.access)));
+        for (section, access) in members.collect::<Vec<_>>() {
             self.add_check(&Run { section, base: access.address(), parts: vec![(access, 0)] }, false);
         }
     }

@@ -43,7 +43,7 @@ fn access(unit: Unit, layout: &Layout, check: &Check) -> Value {
     let is_atomic = section.kind == Kind::Scatter && check.parts.iter().any(|(access, _)| access.is_atomic());
     let needs_bytes = check.parts.iter().any(|(access, _)| access.reads() || access.is_atomic());
     let stores = match section.kind {
-        Kind::Shared if section.holds_arguments || check.parts.is_empty() => ARGUMENT,
+        Kind::Shared if section.holds_arguments && check.width == 1 || check.parts.is_empty() => ARGUMENT,
         Kind::Shared if check.stores && needs_bytes => UPDATE,
         Kind::Fields if check.stores && !layout.allocates => UPDATE,
         _ if is_atomic => ATOMIC_STORE,

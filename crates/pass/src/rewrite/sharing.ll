@@ -12,6 +12,8 @@ declare i32 @farside_load_atomic(ptr, i64, ptr) nounwind
 declare i32 @farside_exchange(ptr, i64, ptr) nounwind
 declare void @farside_copy(ptr, ptr, i64) nounwind
 declare void @farside_fill(ptr, i32, i64) nounwind
+declare i32 @farside_lock(ptr) nounwind
+declare i32 @farside_unlock(ptr) nounwind
 
 ; Whether %address is in a far line that is not mapped: a comparison, and for a far one a load.
 define linkonce_odr hidden i1 @farside.is_away(ptr %address) alwaysinline nounwind {
@@ -112,6 +114,19 @@ define linkonce_odr hidden void @farside.fill(ptr %to, i8 %byte, i64 %bytes) alw
   %wide = zext i8 %byte to i32
   call void @farside_fill(ptr %to, i32 %wide, i64 %bytes)
   ret void
+}
+
+; The function that is to lock a mutex: the runtime's, or else the C library's.
+define linkonce_odr hidden ptr @farside.locker(ptr %mutex, ptr %usual) alwaysinline nounwind {
+  %away = call i1 @farside.is_away(ptr %mutex)
+  %chosen = select i1 %away, ptr @farside_lock, ptr %usual
+  ret ptr %chosen
+}
+
+define linkonce_odr hidden ptr @farside.unlocker(ptr %mutex, ptr %usual) alwaysinline nounwind {
+  %away = call i1 @farside.is_away(ptr %mutex)
+  %chosen = select i1 %away, ptr @farside_unlock, ptr %usual
+  ret ptr %chosen
 }
 
 ; A scout asks for the slivers of a list, or of its first 16 KiB. True if they are all there.

@@ -8,11 +8,12 @@
 //!   copy of it on the stack. What they read is loaded before the first, and exactly what they wrote is stored after
 //!   the last. A compiler could have moved them so anyway.
 //! - An atomic works on such a copy too, and then exchanges it for the value that it started from, or starts again.
+//! - A pthread mutex is locked and unlocked by the runtime.
 
 use super::advice::{Advice, Wish};
 use super::fast_paths::{call, shift};
 use super::sections::{Member, Section};
-use crate::analysis::access::{Access, Direction, strings_read};
+use crate::analysis::access::{Access, Direction, MutexCall, strings_read};
 use crate::analysis::address::{Linear, may_be_far, split_offset};
 use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::loops::Loop;
@@ -24,6 +25,8 @@ use std::ops::Range;
 const MARK: &str = "farside.shared";
 /// A call that is this many times rarer than the nest's hottest access is left to miss.
 const SELDOM: u64 = 256;
+/// So much of a mutex is used to lock it.
+const MUTEX_BYTES: u64 = 20;
 
 /// Marks the instructions of these blocks that are not planned to be served in another way.
 pub fn mark(blocks: &[Block], advice: &Advice) {
@@ -32,7 +35,8 @@ pub fn mark(blocks: &[Block], advice: &Advice) {
             && advice.wish(access).is_none_or(|wish| matches!(wish.pattern, Pattern::Guard | Pattern::Shared))
     };
     for instruction in blocks.iter().flat_map(|block| block.instructions()) {
-        if Access::of(instruction).iter().any(is_free) || !strings_read(instruction).is_empty() {
+        let is_known_call = !strings_read(instruction).is_empty() || MutexCall::of(instruction).is_some();
+        if Access::of(instruction).iter().any(is_free) || is_known_call {
             instruction.add_flag(MARK);
         }
     }
@@ -44,27 +48,34 @@ pub fn is_wanted(blocks: &[Block], advice: &Advice) -> bool {
 }
 
 /// A section for the pointers that a nest hands to calls that use slivers. A scout cannot follow it into them, so the
-/// runtime guesses what they will touch. Its members stand for no real access, and are never checked.
-pub fn arguments(nest: &Loop, advice: &Advice, defines: Defines) -> Option<Section> {
+/// runtime guesses what they will touch. And one for the mutexes that it locks, which may be few enough to be resident.
+/// Their members stand for no real access, and are never checked.
+pub fn arguments(nest: &Loop, advice: &Advice, defines: Defines) -> Vec<Section> {
     let unit = nest.header.function().unit();
     let wishes = advice.wishes_in(&nest.blocks).into_iter().map(|(_, wish)| wish);
-    let hottest = wishes.filter(|wish| wish.pattern == Pattern::Shared).max_by_key(|wish| wish.count)?;
+    let Some(hottest) = wishes.filter(|wish| wish.pattern == Pattern::Shared).max_by_key(|wish| wish.count) else {
+        return Vec::new();
+    };
+    let locks = |call: Value| MutexCall::of(call) == Some(MutexCall::Lock);
     let follows = |&call: &Value| {
         let moves_block = Effect::of(call, defines) == Effect::Allocator { frees: true, fills: true };
         let is_followed = moves_block || advice.call_shares(call) || !strings_read(call).is_empty();
-        is_followed && advice.call_count(call) > hottest.count / SELDOM
+        (is_followed || locks(call)) && advice.call_count(call) > hottest.count / SELDOM
     };
-    let mut members = Vec::new();
+    let (mut guessed, mut mutexes) = (Vec::new(), Vec::new());
     for call in nest.instructions().into_iter().filter(|call| call.is_call()).filter(follows) {
         for (operand, argument) in call.arguments().into_iter().enumerate() {
             if argument.ty().is_pointer() && may_be_far(argument) && nest.defines(argument) {
-                let access = Access { instruction: call, operand, length: unit.i64(1), direction: Direction::Read };
-                let wish = Wish { count: advice.call_count(call), density: 0.0, ..hottest };
+                let (members, bytes, density) =
+                    if locks(call) { (&mut mutexes, MUTEX_BYTES, hottest.density) } else { (&mut guessed, 1, 0.0) };
+                let access = Access { instruction: call, operand, length: unit.i64(bytes), direction: Direction::Read };
+                let wish = Wish { count: advice.call_count(call), density, ..hottest };
                 members.push(Member { access, wish, form: Linear::of(unit, argument), offset: 0 });
             }
         }
     }
-    (!members.is_empty()).then(|| Section { holds_arguments: true, ..Section::new(Kind::Shared, members) })
+    let section = |members| Section { holds_arguments: true, ..Section::new(Kind::Shared, members) };
+    [guessed, mutexes].into_iter().filter(|members| !members.is_empty()).map(section).collect()
 }
 
 /// Changes the marked instructions of a function. Says whether there were any.
@@ -195,6 +206,11 @@ fn translate_call(instruction: Value, scratch: [Value; 2], defines: Defines) {
     let callee = instruction.callee().expect("a known call");
     if !callee.is_intrinsic() && defines(&callee.name()) || instruction.is_must_tail() {
         return;
+    }
+    if let Some(kind) = MutexCall::of(instruction) {
+        let name = if kind == MutexCall::Lock { "farside.locker" } else { "farside.unlocker" };
+        let chosen = call(&builder, name, &[instruction.operand(0), callee.as_value()]);
+        return instruction.set_operand(instruction.operands().len() - 1, chosen);
     }
     instruction.forget_tail();
     for (&operand, scratch) in strings.iter().zip(scratch) {

@@ -1,0 +1,124 @@
+; A mutex among shared data is locked by the runtime, and the scout asks for its sliver.
+; holds: farside.locker
+; holds: farside.unlocker
+; holds: (1, 0, 20, 0, 0, 0, -1)
+
+declare i32 @pthread_mutex_lock(ptr) nounwind
+declare i32 @pthread_mutex_unlock(ptr) nounwind
+
+define void @f(ptr %mutexes, ptr %counts, i64 %n) {
+entry:
+  br label %loop
+loop:
+  %i = phi i64 [ 0, %entry ], [ %next, %loop ]
+  %key = urem i64 %i, 7919
+  %mutex = getelementptr [40 x i8], ptr %mutexes, i64 %key
+  %locked = call i32 @pthread_mutex_lock(ptr %mutex) ; plan: often
+  %at = getelementptr i64, ptr %counts, i64 %key
+  store i64 %i, ptr %at ; plan: shared
+  %unlocked = call i32 @pthread_mutex_unlock(ptr %mutex) ; plan: often
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %loop, label %exit
+exit:
+  ret void
+}
+
+; ---- Output ----
+; Shared [6]
+; @farside.sections: (7, 0, 0, 0, 0, 0.000000e+00, 1.000000e+00) (7, 0, 0, 0, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
+; @farside.accesses: (0, 1, 8, 0, 0, 0, -1) (1, 0, 20, 0, 0, 0, -1)
+define void @f(ptr %mutexes, ptr %counts, i64 %n) #1 {
+choose:
+  %sliver = alloca [256 x i8], align 16
+  %0 = alloca [4 x i64], align 8
+  %frame = alloca ptr, align 8
+  store ptr null, ptr %frame, align 8
+  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  br i1 %1, label %plain1, label %count
+count:
+  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
+  %2 = load ptr, ptr %frame, align 8
+  %3 = getelementptr i8, ptr %2, i64 256
+  %4 = call i1 @farside.look_due(ptr %3)
+  br i1 %4, label %look, label %loop, !prof !0
+look:
+  store i64 %i, ptr %0, align 8
+  %5 = getelementptr i8, ptr %0, i64 8
+  store ptr %mutexes, ptr %5, align 8
+  %6 = getelementptr i8, ptr %0, i64 16
+  store ptr %counts, ptr %6, align 8
+  %7 = getelementptr i8, ptr %0, i64 24
+  store i64 %n, ptr %7, align 8
+  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
+  br label %loop
+loop:
+  %key = urem i64 %i, 7919
+  %mutex = getelementptr [40 x i8], ptr %mutexes, i64 %key
+  call void @farside.leave(ptr %frame)
+  %8 = call ptr @farside.locker(ptr %mutex, ptr @pthread_mutex_lock)
+  %locked = call i32 %8(ptr %mutex)
+  call void @farside.resume(ptr %frame, ptr @farside.nest)
+  %at = getelementptr i64, ptr %counts, i64 %key
+  %9 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %9, ptr %at, i64 8)
+  %10 = call ptr @farside.check_out(ptr %at, i64 0, i64 0, ptr %sliver)
+  store i64 %i, ptr %10, align 1
+  call void @farside.check_in(ptr %at, i64 0, i64 8, ptr %sliver, ptr %10)
+  call void @farside.leave(ptr %frame)
+  %11 = call ptr @farside.unlocker(ptr %mutex, ptr @pthread_mutex_unlock)
+  %unlocked = call i32 %11(ptr %mutex)
+  call void @farside.resume(ptr %frame, ptr @farside.nest)
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %count, label %exit
+exit:
+  call void @farside.leave(ptr %frame)
+  ret void
+}
+define internal void @f.scout(ptr %frame, ptr %0) #0 {
+entry:
+  %scout = getelementptr i8, ptr %frame, i64 256
+  %1 = load i64, ptr %0, align 8
+  %2 = getelementptr i8, ptr %0, i64 8
+  %3 = load ptr, ptr %2, align 8
+  %4 = getelementptr i8, ptr %0, i64 16
+  %5 = load ptr, ptr %4, align 8
+  %6 = getelementptr i8, ptr %0, i64 24
+  %7 = load i64, ptr %6, align 8
+  %8 = call i64 @farside.scout.first(ptr %scout)
+  %9 = call i32 @farside.scout.order(i64 %8)
+  br label %next
+next:
+  %.05 = phi i64 [ %1, %entry ], [ %19, %edge ]
+  %.04 = phi i32 [ %9, %entry ], [ %12, %edge ]
+  %.0 = phi i64 [ %8, %entry ], [ %11, %edge ]
+  %10 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  br i1 %10, label %begin, label %pause
+begin:
+  %11 = add i64 %.0, 1
+  %12 = call i32 @farside.scout.order(i64 %.0)
+  %13 = urem i64 %.05, 7919
+  %14 = getelementptr [40 x i8], ptr %3, i64 %13
+  %15 = getelementptr i8, ptr %frame, i64 128
+  %16 = freeze ptr %14
+  call void @farside.want(ptr %15, ptr %16, i32 %12)
+  %17 = getelementptr i64, ptr %5, i64 %13
+  %18 = freeze ptr %17
+  call void @farside.want(ptr %frame, ptr %18, i32 %12)
+  %19 = add i64 %.05, 1
+  %20 = icmp ult i64 %19, %7
+  %21 = freeze i1 %20
+  br i1 %21, label %edge, label %end, !prof !1
+pause:
+  %22 = freeze i64 %.05
+  store i64 %22, ptr %0, align 8
+  call void @farside.scout.pause(ptr %scout)
+  call void @farside.scout.return(ptr %scout, i32 %.04)
+  ret void
+end:
+  call void @farside.scout.end(ptr %scout, i32 %12)
+  br label %edge
+edge:
+  br label %next
+}
