@@ -92,12 +92,12 @@ impl Phase<'_> {
         self.line(format!("count_under_locks({} - salt % 4, salt + thread);", MOST_TRIPS / 8 / self.threads));
     }
 
-    fn innermost(&self) -> String {
+    pub fn innermost(&self) -> String {
         self.scope.counters.last().expect("it is in a loop").name.clone()
     }
 
     /// A loop of up to `limit` trips, whose number the compiler does not know.
-    fn counted(&mut self, limit: u64, body: impl FnOnce(&mut Self)) {
+    pub fn counted(&mut self, limit: u64, body: impl FnOnce(&mut Self)) {
         let trips = self.bind("trips", &format!("{limit} - (salt + thread) % 8"));
         self.count("0", &trips, limit, body);
     }

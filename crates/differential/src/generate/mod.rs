@@ -1,13 +1,14 @@
 //! Writes random programs that have no data race and no undefined behaviour, and so have one right output.
 //!
 //! A program makes a few arrays, then runs phases over them, each on one to four threads. A phase is some rounds, with
-//! a barrier after each; a round is some loop nests. Then comes a phase of [idioms](idiom), and in half of the C programs
-//! one under OpenMP. A program prints what each thread computed, and a digest of each array.
+//! a barrier after each; a round is some loop nests. Then come a phase of [idioms](idiom), in half of the C programs
+//! one under OpenMP, and one of [lookups](lookup). A program prints what each thread computed, and a digest of each array.
 
 mod dialect;
 mod idiom;
 mod index;
 mod layout;
+mod lookup;
 mod phase;
 mod statement;
 
@@ -36,6 +37,7 @@ pub fn program(seed: u64, dialect: Dialect) -> String {
     let mut styles: Vec<_> = (0..rng.u64(3..=7)).map(|_| Style::Free).collect();
     styles.push(Style::Idioms);
     styles.extend((dialect == Dialect::C && seed.is_multiple_of(2)).then_some(Style::Team));
+    styles.push(Style::Lookups);
     for (number, style) in (0..).zip(styles) {
         let array = rng.usize(..arrays.len());
         match rng.u8(..12) {

@@ -61,6 +61,8 @@ pub enum Style {
     Free,
     /// The same threads run [idioms](super::idiom).
     Idioms,
+    /// Or [lookups](super::lookup).
+    Lookups,
     /// An OpenMP team runs random nests, once for each of hundreds of owners. Any thread may get any owner, so nothing outlasts a call.
     Team,
 }
@@ -75,7 +77,7 @@ pub fn write(
 ) -> (Vec<String>, Vec<String>) {
     let (threads, rounds) = match style {
         Style::Free => (pick(&mut rng, &[1, 1, 2, 3, 4]), pick(&mut rng, &[1, 1, 1, 2, 3, 12])),
-        Style::Idioms => (pick(&mut rng, &[1, 2, 4]), pick(&mut rng, &[1, 1, 2])),
+        Style::Idioms | Style::Lookups => (pick(&mut rng, &[1, 2, 4]), pick(&mut rng, &[1, 1, 2])),
         Style::Team => (rng.u64(300..1000), 1),
     };
     let mut phase = Phase {
@@ -102,7 +104,7 @@ pub fn write(
     phase.line(if style == Style::Team { "return sum;" } else { "return sum + close_own(own);" });
     phase.line("}");
     let run = match style {
-        Style::Free | Style::Idioms => format!("run({number}, phase{number}, {threads});"),
+        Style::Free | Style::Idioms | Style::Lookups => format!("run({number}, phase{number}, {threads});"),
         Style::Team => phase.team(number),
     };
 
@@ -156,11 +158,14 @@ impl Phase<'_> {
 
     fn choose_views(&mut self) {
         let mut roles: Vec<_> = self.arrays.iter().map(|array| Role::random(&mut self.rng, array)).collect();
-        if self.style == Style::Idioms {
+        if matches!(self.style, Style::Idioms | Style::Lookups) {
             roles
                 .iter_mut()
                 .filter(|role| !role.is_readable() || self.rng.bool())
                 .for_each(|role| *role = Role::Blocks);
+        }
+        if self.style == Style::Lookups {
+            roles.iter_mut().filter(|role| **role != Role::Blocks).for_each(|role| *role = Role::Shared);
         }
         for number in 0..self.rng.usize(2..=5) {
             let array = self.rng.usize(..self.arrays.len());
@@ -211,10 +216,10 @@ impl Phase<'_> {
         self.block(self.dialect.count("round", "0", &self.dialect.number(rounds)), |phase| {
             phase.line(phase.dialect.declare("owner", &format!("(thread + round) % {threads}")));
             for _ in 0..phase.pick(&[1, 1, 2, 3]) {
-                if phase.style == Style::Idioms {
-                    (0..4).find_map(|_| phase.idiom());
-                } else {
-                    phase.nest(threads * rounds);
+                match phase.style {
+                    Style::Idioms => _ = (0..4).find_map(|_| phase.idiom()),
+                    Style::Lookups => _ = (0..4).find_map(|_| phase.lookup()),
+                    Style::Free | Style::Team => phase.nest(threads * rounds),
                 }
             }
             if rounds > 1 {

@@ -23,6 +23,8 @@ static void set(u8 *to, u64 value, u64 bytes) { memset(to, value, bytes); }
 static u64 differs(u8 *left, u8 *right, u64 bytes) { return memcmp(left, right, bytes) != 0; }
 static u64 load_word(u8 *from) { u64 word; return memcpy(&word, from, 8), word; }
 static void store_word(u8 *to, u64 word) { memcpy(to, &word, 8); }
+static u8 *pointer(u64 address) { return (u8 *)address; }
+static u64 text_length(u8 *text) { return strlen((char *)text); }
 static void bail(void) { jump_out(); }
 
 /* Synchronisation that the pass can see into. */

@@ -26,6 +26,8 @@ unsafe fn copy(to: *mut u8, from: *mut u8, bytes: u64) { to.copy_from(from, byte
 unsafe fn set(to: *mut u8, value: u64, bytes: u64) { to.write_bytes(value as u8, bytes as usize) }
 unsafe fn load_word(from: *mut u8) -> u64 { from.cast::<u64>().read_unaligned() }
 unsafe fn store_word(to: *mut u8, word: u64) { to.cast::<u64>().write_unaligned(word) }
+fn pointer(address: u64) -> *mut u8 { address as *mut u8 }
+unsafe fn text_length(text: *mut u8) -> u64 { std::ffi::CStr::from_ptr(text.cast()).count_bytes() as u64 }
 fn bail() { std::panic::resume_unwind(Box::new(())) }
 
 unsafe fn differs(left: *mut u8, right: *mut u8, bytes: u64) -> u64 {
