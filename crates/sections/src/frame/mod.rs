@@ -333,7 +333,10 @@ impl Frame {
             let Some((section, start)) = rival.map(|claim| (claim.section, claim.range.start)) else { return };
             self.clear(section);
             let now = self.job.now();
-            self.quarrels.retain(|quarrel| quarrel.count >= MOST_QUARRELS || now - quarrel.at < QUARREL_GAP);
+            // With distant lenders, the windows that a quarrel wastes take longer than any gap.
+            let goes_on = self.sections[section].scout().is_some_and(|scout| self.scouts.leads[scout].is_thwarted());
+            let is_recent = |quarrel: &Quarrel| now - quarrel.at < QUARREL_GAP || goes_on && quarrel.start == start;
+            self.quarrels.retain(|quarrel| quarrel.count >= MOST_QUARRELS || is_recent(quarrel));
             match self.quarrels.iter_mut().find(|quarrel| quarrel.start == start) {
                 Some(quarrel) => (quarrel.count, quarrel.at) = (quarrel.count + 1, now),
                 None => self.quarrels.push(Quarrel { start, count: 1, at: now }),

@@ -169,6 +169,10 @@ impl Lead {
         (self.slot().credit, self.withheld, self.is_ahead) = (0, 0, false);
         self.slot().suspended = 0;
     }
+
+    pub fn is_thwarted(&self) -> bool {
+        self.pace.is_thwarted()
+    }
 }
 
 impl Scouts {

@@ -65,6 +65,8 @@ pub(crate) struct Pace {
     last: Outcome,
     /// The iterations of the last window that ran, if it was given up.
     used: Option<usize>,
+    /// The one before it was given up almost at once.
+    was_wasted: bool,
     /// Windows before the next attempt past the end, and the logarithm of the wait after that.
     wait: u32,
     backoff: u32,
@@ -98,6 +100,7 @@ impl Pace {
             former_iterations: 0,
             last: Outcome { gathered: true, ..Outcome::default() },
             used: None,
+            was_wasted: false,
             wait: 0,
             backoff: 0,
             futile: 0,
@@ -119,6 +122,7 @@ impl Pace {
     }
 
     pub fn next(&mut self, now: impl FnOnce() -> Duration) -> Stride {
+        self.was_wasted = self.is_wasted();
         let given_up = self.used.take();
         if !self.last.gathered {
             return self.trial.next(self.last.visited, now);
@@ -194,6 +198,15 @@ impl Pace {
         self.last.gathered |= self.patience == 0;
         self.patience = self.patience.saturating_sub(1);
     }
+
+    /// Whether its last two windows were both given up almost at once.
+    pub fn is_thwarted(&self) -> bool {
+        self.was_wasted && self.is_wasted()
+    }
+
+    fn is_wasted(&self) -> bool {
+        self.used.is_some_and(|used| used < FEWEST_ITERATIONS)
+    }
 }
 
 impl Trial {
@@ -250,6 +263,18 @@ mod tests {
             }
         }
         (looks, scouted)
+    }
+
+    #[test]
+    fn only_wasted_windows_in_a_row_thwart_a_scout() {
+        let mut pace = Pace::new();
+        let thwarted = [1, 1, 100, 1, 500, 1, 1].map(|used| {
+            pace.next(Duration::default);
+            pace.finish(Outcome { visited: 100, end: None, full: false, gathered: true });
+            pace.give_up(100 - used);
+            pace.is_thwarted()
+        });
+        assert_eq!(thwarted, [false, true, false, false, false, false, true]);
     }
 
     #[test]
