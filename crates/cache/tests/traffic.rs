@@ -4,6 +4,7 @@ mod support;
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use farside_abi::LINE_BYTES;
 use farside_cache::{Cache, Home, Intent};
@@ -55,6 +56,7 @@ fn only_what_must_move_does() {
     fresh_memory_is_not_fetched_and_is_written_once(cache, &far);
     pages(&small).for_each(check);
     scans_come_in_lines_and_write_nothing(cache, &far);
+    booked_lines_wait_for_their_thread_and_leave_room_for_another(cache, &far);
     scattered_reads_come_in_pages(cache, &far);
     a_hinted_sweep_takes_no_fault(cache, &far);
     a_working_set_that_just_fits_comes_to_rest(cache, &far);
@@ -87,6 +89,23 @@ fn scans_come_in_lines_and_write_nothing(cache: &Cache, far: &Far) {
         assert!(seen.faults < 2 * LINES as u64 && seen.fetched_bytes < BYTES + BYTES / 8, "{seen:?}");
         assert_eq!(seen.written_bytes, 0);
     }
+}
+
+fn booked_lines_wait_for_their_thread_and_leave_room_for_another(cache: &Cache, far: &Far) {
+    let lines: Vec<usize> = far.lines().collect();
+    let (others, unread) = lines.split_at(LINES / 2);
+    let take_all = |lines: &[usize]| -> Vec<_> {
+        let take = |&line: &usize| Some((line, cache.book(line))).filter(|_| cache.prefetch(line, Intent::Read));
+        lines.iter().map_while(take).collect()
+    };
+    let first = take_all(unread);
+    let second = std::thread::scope(|scope| scope.spawn(|| take_all(&unread[first.len()..])).join().unwrap());
+    assert!(first.len() >= 2 && second.len() >= 2, "{} and {}", first.len(), second.len());
+
+    // Long enough for a line that was merely prefetched to count as abandoned.
+    std::thread::sleep(Duration::from_secs(1));
+    others.iter().for_each(|&line| _ = cache.require(line, Intent::Read));
+    assert!(first.iter().chain(&second).all(|&(line, _)| !cache.require(line, Intent::Read)));
 }
 
 fn scattered_reads_come_in_pages(cache: &Cache, far: &Far) {
