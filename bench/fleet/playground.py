@@ -30,6 +30,15 @@ def status():
     return json.loads(output("farside", "status", "--json"))
 
 
+def served():
+    return {lender["id"]: lender["served_bytes"] for lender in status()["lenders"] if lender["up"]}
+
+
+def busiest_share(before, after):
+    gains = [after[lender] - before[lender] for lender in after.keys() & before.keys()]
+    return 100 * max(gains) / max(sum(gains), 1)
+
+
 class Playground:
     """A fresh local cluster, whose environment this process adopts."""
 
