@@ -1,6 +1,6 @@
 //! Many jobs on one cluster. `bench/fleet` has the loads that need a large machine.
 
-use farside_e2e::{Cluster, Ledger, Run, wait_until};
+use farside_e2e::{Cluster, Ledger, Program, Run, wait_until};
 
 const JOBS: usize = 40;
 const MIB: u64 = 1 << 20;
@@ -46,4 +46,13 @@ fn lenders_join_and_all_the_old_ones_are_drained_under_several_busy_jobs() {
         job.run(&["check", "write", "check"]);
         job.finish().success();
     }
+}
+
+/// Most of each window is for one slab, so it is asked for in pieces. The program checks every row.
+#[test]
+fn a_join_with_skewed_keys_finds_the_right_rows() {
+    let tuned = Program::compile("../../bench/fleet/skewed_join.c", &["-fopenmp"]).tune(&["4", "even", "2"]);
+    let cluster = Cluster::start(6, "256MiB");
+    let mut job = cluster.run(&["--local-memory=64MiB"], &tuned);
+    job.env("OMP_NUM_THREADS", "2").args(["16", "key", "2", "range", "2"]).finish().success_within(64);
 }

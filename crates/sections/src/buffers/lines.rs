@@ -15,6 +15,9 @@ use crate::tally::Tally;
 /// is the number of the slab's request, from one on, and below that the want's rank there. No address looks like this.
 const TICKET_SHIFT: u32 = 32;
 const RANK_BITS: u32 = 16;
+/// A request is cut at this many times the mean of its round, but not into pieces that would cost more to ask for than to send.
+const MOST_OVER_MEAN: usize = 3;
+const SMALLEST_PIECE_BYTES: usize = 8 << 10;
 
 pub(super) struct Lines {
     line_bytes: usize,
@@ -103,7 +106,7 @@ impl Lines {
             // SAFETY: every position has its marks.
             unsafe { zero(marks, (self.used - first) * self.line_bytes) };
         }
-        self.submit();
+        self.submit(self.used - first);
     }
 
     /// The first pass, as far as it is plain. Returns the rest. It makes no call, and so stays in registers.
@@ -174,15 +177,23 @@ impl Lines {
         }
     }
 
-    fn submit(&mut self) {
+    /// Requests so many `lines`. A round lasts as long as its longest reply, so a slab that has far more than its share
+    /// of them is asked in pieces, which the store can send to different copies.
+    fn submit(&mut self, lines: usize) {
         let _signals = SignalMask::block();
-        for (slab, start) in self.requests.drain(1..) {
-            let count = std::mem::take(&mut self.tickets[slab.0 as usize]) as usize % (1 << RANK_BITS);
-            let (offsets, bytes) = (span(self.offsets.wrapping_add(start) as usize, count), count * self.line_bytes);
-            let into = span(self.data + start * self.line_bytes, bytes);
-            let op = Op::Gather { width: narrow(self.line_bytes), offsets, into };
-            // SAFETY: these positions are not used before `wait`.
-            unsafe { self.transfer.read(slab, Class::Demand, op, bytes) };
+        let mean = lines.div_ceil((self.requests.len() - 1).max(1));
+        let most = (MOST_OVER_MEAN * mean).max(SMALLEST_PIECE_BYTES / self.line_bytes);
+        for (slab, first) in self.requests.drain(1..) {
+            let end = first + std::mem::take(&mut self.tickets[slab.0 as usize]) as usize % (1 << RANK_BITS);
+            for start in (first..end).step_by(most) {
+                let count = most.min(end - start);
+                let (offsets, bytes) =
+                    (span(self.offsets.wrapping_add(start) as usize, count), count * self.line_bytes);
+                let into = span(self.data + start * self.line_bytes, bytes);
+                let op = Op::Gather { width: narrow(self.line_bytes), offsets, into };
+                // SAFETY: these positions are not used before `wait`.
+                unsafe { self.transfer.read(slab, Class::Demand, op, bytes) };
+            }
         }
     }
 
