@@ -7,6 +7,7 @@
 //!
 //! A lender that is far busier even than the others in use is a *hot spot*: many jobs are waiting for it. Its slabs get
 //! at once the copies that would even that out, and move off it, since every copy of a slab gets some of its reads.
+//! A slab that has all the copies that it may have stays put: it would only carry its own heat from lender to lender.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -98,7 +99,7 @@ impl Heat {
         });
 
         for &(id, _) in eligible.iter().filter(|&&(_, bytes)| bytes > busiest_bytes / 2) {
-            if let Some(slab) = find(slabs, id).filter(|slab| slab.is_settled(peers)) {
+            if let Some(slab) = find(slabs, id).filter(|slab| slab.is_settled(peers) && slab.wanted < MAX_COPIES) {
                 let factor = |peer: &Peer| hot.get(peer).copied().unwrap_or(0);
                 slab.wanted = MAX_COPIES.min(slab.wanted * slab.copies.iter().map(factor).fold(2, usize::max));
                 slab.leaving = slab.copies.iter().copied().filter(|peer| factor(peer) >= HOT_SPOT_FACTOR).collect();
