@@ -70,6 +70,8 @@ pub(crate) struct Contact {
     pub address: SocketAddr,
     /// It answered when it was last asked.
     pub is_up: bool,
+    /// One of this job's slabs is being copied from it or to it, which fills its link.
+    pub is_copying: bool,
     /// How long it says that a request may take, rounded up so that this seldom changes.
     pub slowest_request: Duration,
 }

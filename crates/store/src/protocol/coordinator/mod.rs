@@ -229,6 +229,7 @@ impl Coordinator {
             }
             self.publish(slab);
         }
+        self.peers.publish();
     }
 
     fn publish(&self, slab: Slab) {

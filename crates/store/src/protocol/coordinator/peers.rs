@@ -116,6 +116,7 @@ impl Lender {
             id: self.member.id,
             address: self.member.address,
             is_up: self.is_up(),
+            is_copying: self.pulls_in + self.pulls_out > 0,
             slowest_request: self.slowest_request,
         }
     }
@@ -334,8 +335,12 @@ impl Peers {
         }
     }
 
-    fn publish(&self) {
-        self.view.change(|tables| tables.contacts = self.lenders.iter().map(Lender::contact).collect());
+    /// Tells the dispatchers how the lenders stand, if that is news.
+    pub fn publish(&self) {
+        let contacts = self.lenders.iter().map(Lender::contact);
+        if !contacts.clone().eq(self.view.read().contacts.iter().copied()) {
+            self.view.change(|tables| tables.contacts = contacts.collect());
+        }
     }
 }
 

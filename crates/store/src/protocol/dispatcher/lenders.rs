@@ -10,6 +10,8 @@ use crate::protocol::view::{Contact, Peer};
 
 /// One more system call to send costs the job about as much as waiting behind this many bytes.
 const SEND_COST_BYTES: u64 = 32 << 10;
+/// The same for a lender that is copying a slab. Its delay would tell, but only by holding up a whole round of a gather.
+const COPYING_COST_BYTES: u64 = 1 << 20;
 /// About what a lender serves in a microsecond.
 const BYTES_PER_US: u64 = 1 << 10;
 /// How long a lender is the last choice after it failed a request.
@@ -185,8 +187,9 @@ impl Lenders {
         let chosen = compared.iter().copied().min_by_key(|peer| {
             let lender = &self.all[peer.index()];
             let send_bytes = if lender.batches[class as usize] == self.batch { 0 } else { SEND_COST_BYTES };
-            let cost_bytes =
-                lender.queued_bytes() + send_bytes + u64::from(lender.delays_us[class as usize]) * BYTES_PER_US;
+            let copying_bytes = if lender.contact.is_copying { COPYING_COST_BYTES } else { 0 };
+            let delay_bytes = u64::from(lender.delays_us[class as usize]) * BYTES_PER_US;
+            let cost_bytes = lender.queued_bytes() + send_bytes + copying_bytes + delay_bytes;
             (lender.shunned_until.saturating_sub(now), if self.balances { cost_bytes } else { 0 })
         });
         // A lender that is passed over sends no news of its delay, so the old news must fade.
