@@ -41,23 +41,57 @@ macro_rules! programs {
 
 programs!("bench/jobs": join, rollup, pagerank, graph_rank, #[ignore = "tuning polars takes minutes"] polars_join);
 programs!("bench/corpus": asof_join, bfs, chained_join, merge_join, push_rank, record_sort, user_visits);
+programs!("bench/corpus": group_by, mutual_friends, order_totals, radix_join, shortest_paths, url_counts);
 programs!("bench/corpus":
-    order_totals, radix_join, shortest_paths,
+    #[ignore = "for the soak"] arg_sort,
+    #[ignore = "for the soak"] batch_join,
+    #[ignore = "for the soak"] bitmap_bfs,
+    #[ignore = "for the soak"] brandes,
+    #[ignore = "for the soak"] bucket_join,
+    #[ignore = "for the soak"] card_totals,
     #[ignore = "for the soak"] components,
+    #[ignore = "for the soak"] cores,
+    #[ignore = "for the soak"] csv_frame,
+    #[ignore = "for the soak"] dijkstra,
+    #[ignore = "for the soak"] distinct_pairs,
+    #[ignore = "for the soak"] edge_list,
+    #[ignore = "for the soak"] edge_rank,
     #[ignore = "for the soak"] filter_sort,
+    #[ignore = "for the soak"] hooking,
+    #[ignore = "for the soak"] hubs,
     #[ignore = "for the soak"] index_join,
+    #[ignore = "for the soak"] kruskal,
+    #[ignore = "for the soak"] late_orders,
+    #[ignore = "for the soak"] ledger_chains,
     #[ignore = "for the soak"] linear_join,
+    #[ignore = "for the soak"] locked_lists,
     #[ignore = "for the soak"] map_join,
+    #[ignore = "for the soak"] merge_maps,
     #[ignore = "for the soak"] multi_join,
+    #[ignore = "for the soak"] neighbour_means,
     #[ignore = "for the soak"] pivot,
     #[ignore = "for the soak"] random_walks,
+    #[ignore = "for the soak"] relabel,
+    #[ignore = "for the soak"] rolling,
+    #[ignore = "for the soak"] run_merge,
+    #[ignore = "for the soak"] sort_groups,
+    #[ignore = "for the soak"] spill_join,
     #[ignore = "for the soak"] star_join,
+    #[ignore = "for the soak"] string_frame,
+    #[ignore = "for the soak"] string_join,
+    #[ignore = "for the soak"] tag_index,
+    #[ignore = "for the soak"] tickets,
+    #[ignore = "for the soak"] top_items,
+    #[ignore = "for the soak"] tree_join,
     #[ignore = "for the soak"] triangles,
+    #[ignore = "for the soak"] two_steps,
+    #[ignore = "for the soak"] union_find,
+    #[ignore = "for the soak"] volcano,
     #[ignore = "for the soak"] word_groups
 );
 
 /// In so small a budget these run on page faults, for minutes.
-const THRASHERS: [&str; 3] = ["group_by", "mutual_friends", "url_counts"];
+const THRASHERS: [&str; 2] = ["friend_lists", "shard_totals"];
 
 #[test]
 fn the_thrashers_locally() {
