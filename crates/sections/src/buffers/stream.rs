@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Instant;
 
-use farside_abi::{LINE_BYTES, MAX_WIDTH};
+use farside_abi::{LINE_BYTES, MAX_WIDTH, View};
 use farside_cache::{Class, Hold, Home, SignalMask};
 
 use super::lead_time::LeadTime;
 use super::loan::Loan;
 use super::rows::{Rows, Shape};
-use super::run::Run;
+use super::run::{Run, Trial};
 use super::transfer::Transfer;
 use super::{Ask, Buffers, Peeked, Served, copy};
 use crate::job::Job;
@@ -45,6 +45,7 @@ pub(super) struct Stream {
     ports: Vec<Port>,
     shape: Shape,
     run: Run,
+    trial: Trial,
     lead_time: LeadTime,
     /// In the order in which the loop will reach them. Those that it has reached come first.
     lines: VecDeque<Line>,
@@ -83,6 +84,7 @@ impl Stream {
             tally,
             ports: ports.to_vec(),
             run: Run::new(fewest_rows, most_rows),
+            trial: Trial::default(),
             lead_time: LeadTime::new(Instant::now()),
             lines: VecDeque::new(),
             reached_lines: 0,
@@ -179,7 +181,8 @@ impl Stream {
         } else {
             SMALLEST_LINE_BYTES + 1
         };
-        self.short_runs = if run_bytes < is_short { self.short_runs + u32::from(jumped) } else { 0 };
+        let has_failed = self.trial.restart();
+        self.short_runs = if run_bytes < is_short || has_failed { self.short_runs + u32::from(jumped) } else { 0 };
 
         self.object = object.clone();
         self.frontier = match (self.shape.is_whole(), self.backwards) {
@@ -307,6 +310,9 @@ impl Stream {
 impl Buffers for Stream {
     fn access(&mut self, &Ask { port, address, ref object, .. }: &Ask) -> Served {
         let served = self.serve(port, Side::Loop, address, |stream, row| stream.move_to(row, object));
+        if self.trial.counts_access() {
+            port.set_view(Side::Loop, View::default());
+        }
         served.map_or(Served::Refused, Served::At)
     }
 
