@@ -72,7 +72,8 @@ impl<'a> Nests<'a> {
         groups
     }
 
-    fn around(&self, innermost: Option<usize>) -> Option<usize> {
+    /// The nest that a loop is part of.
+    pub fn around(&self, innermost: Option<usize>) -> Option<usize> {
         self.function.outline.loops_around(innermost).filter(|around| self.chosen.contains(around)).last()
     }
 }

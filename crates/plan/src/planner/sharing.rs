@@ -7,21 +7,27 @@ use super::nests::{ACCESSES_PER_DRAIN, Nests};
 use super::program::{Function, Program};
 use super::shape::FarAccess;
 use super::sites::Sites;
-use crate::{AccessPlan, FunctionId, FunctionPlan, Pattern, Plan, SiteId};
-use std::collections::BTreeSet;
+use crate::{AccessKind, AccessPlan, FunctionId, FunctionPlan, Obstacle, Pattern, Plan, SiteId};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Sites with at most this share of the heap's peak are expected to be resident, where they need no translation.
 const RESIDENT_SHARE: f32 = 0.06;
+/// The same in a nest that makes calls, beside which a translation costs little. Such nests grow tables by doubling, and
+/// another input may catch one at twice its share.
+const CALLING_RESIDENT_SHARE: f32 = RESIDENT_SHARE / 2.0;
 /// An access that runs this many times less often than its nest's busiest is left to fault.
 const SELDOM: u64 = 4096;
+/// A callee's nest with so many iterations for each entry is a phase of its own, such as a rehash.
+const LONG_ITERATIONS: u64 = 1024;
 /// The lender pairs for a site that is fetched by the sliver. Each round makes a request of every slab.
 const STRIPE_WIDTH: u32 = 2;
 
 pub fn share(plan: &mut Plan, program: &Program, sites: &Sites) {
     for function in program.functions() {
-        let nests = Nests::new(function, &FarAccess::all(function, sites));
+        let accesses = FarAccess::all(function, sites);
+        let nests = Nests::new(function, &accesses);
         for nest in (0..function.outline.loops.len()).filter(|&nest| nests.is_nest(nest)) {
-            let shared = share_nest(plan, function, nest);
+            let shared = share_nest(plan, function, &accesses, nest);
             if !shared.is_empty() {
                 share_callees(plan, program, sites, (function, nest), &shared);
             }
@@ -32,55 +38,70 @@ pub fn share(plan: &mut Plan, program: &Program, sites: &Sites) {
     }
 }
 
-fn patterns(access: &mut AccessPlan) -> impl Iterator<Item = &mut Pattern> {
-    [&mut access.pattern].into_iter().chain(&mut access.source_pattern)
+type Planned = BTreeMap<u32, AccessPlan>;
+
+/// An access's pattern, if it has one. The two halves of a copy share an entry, but each has its own site.
+fn pattern(planned: &Planned, access: &FarAccess) -> Option<Pattern> {
+    let entry = planned.get(&access.outline.ordinal)?;
+    if access.outline.kind == AccessKind::BulkRead { entry.source_pattern } else { Some(entry.pattern) }
+}
+
+/// Changes that pattern to one that nothing stands in the way of.
+fn set_pattern(planned: &mut Planned, access: &FarAccess, pattern: Pattern) {
+    let Some(entry) = planned.get_mut(&access.outline.ordinal) else { return };
+    entry.obstacle = None;
+    if access.outline.kind == AccessKind::BulkRead {
+        entry.source_pattern = Some(pattern);
+    } else {
+        entry.pattern = pattern;
+    }
+}
+
+fn is_random(pattern: Pattern) -> bool {
+    matches!(pattern, Pattern::Tile { random: true, .. } | Pattern::Gather { .. } | Pattern::Scatter | Pattern::Shared)
 }
 
 /// Returns the sites that the nest now shares.
-fn share_nest(plan: &mut Plan, function: &Function, nest: usize) -> BTreeSet<SiteId> {
+fn share_nest(plan: &mut Plan, function: &Function, accesses: &[FarAccess], nest: usize) -> BTreeSet<SiteId> {
     let Some(planned) = plan.functions.get_mut(&function.id) else { return BTreeSet::new() };
-    let inside = function.outline.accesses.iter().filter(|access| function.encloses(nest, access.within));
-    let inside: BTreeSet<_> = inside.map(|access| access.ordinal).collect();
+    let inside: Vec<_> = accesses.iter().filter(|access| function.encloses(nest, access.outline.within)).collect();
     let calls = function.outline.calls.iter().filter(|call| function.encloses(nest, call.within));
     let calls: Vec<_> = calls.filter_map(|call| planned.calls.get(&call.ordinal)).collect();
-    let mut accesses: Vec<_> =
-        planned.accesses.iter_mut().filter(|(ordinal, _)| inside.contains(ordinal)).map(|(_, one)| one).collect();
 
-    let busiest = accesses.iter().map(|access| access.count).max().unwrap_or(0);
-    let is_stuck = |access: &AccessPlan| {
-        // The allocator moves and clears blocks behind the buffers' backs.
+    let busiest = inside.iter().map(|access| access.profile.count).max().unwrap_or(0);
+    let is_stuck = |access: &FarAccess| {
+        // New blocks are moved, cleared and filled behind the buffers' backs.
         let allocations: u64 = calls.iter().filter(|call| call.site == Some(access.site)).map(|call| call.count).sum();
-        [Some(access.pattern), access.source_pattern].into_iter().flatten().any(|pattern| match pattern {
-            Pattern::Tile { random, .. } => random,
-            Pattern::Gather { writes: true, .. } | Pattern::Scatter => allocations > access.count / ACCESSES_PER_DRAIN,
+        match pattern(&planned.accesses, access) {
+            Some(Pattern::Tile { random, .. }) => random,
+            Some(Pattern::Gather { .. } | Pattern::Scatter) => allocations > access.profile.count / ACCESSES_PER_DRAIN,
             _ => false,
-        })
+        }
     };
-    let stuck = accesses.iter().filter(|access| access.count >= busiest / SELDOM && is_stuck(access));
-    let mut shared: BTreeSet<_> = stuck.map(|access| access.site).collect();
-    if shared.iter().map(|site| plan.sites[site.index()].peak_share).sum::<f32>() <= RESIDENT_SHARE {
+    let stuck: Vec<_> =
+        inside.iter().filter(|access| access.profile.count >= busiest / SELDOM && is_stuck(access)).collect();
+    let obstacle = |access: &FarAccess| planned.accesses.get(&access.outline.ordinal)?.obstacle.as_ref();
+    let calls_often = stuck.iter().any(|access| matches!(obstacle(access), None | Some(Obstacle::Synchronises)));
+    let mut shared: BTreeSet<_> = stuck.iter().map(|access| access.site).collect();
+    let resident_share = if calls_often { CALLING_RESIDENT_SHARE } else { RESIDENT_SHARE };
+    if shared.iter().map(|site| plan.sites[site.index()].peak_share).sum::<f32>() <= resident_share {
         return BTreeSet::new();
     }
 
     let drains = function.synchronisations(nest);
-    for access in &mut accesses {
-        let (site, count) = (access.site, access.count);
-        let mut is_shared = false;
-        for pattern in patterns(access) {
-            let joins = match *pattern {
-                Pattern::Tile { random, range_share, .. } => random || range_share > 0.0 && shared.contains(&site),
-                Pattern::Gather { .. } | Pattern::Scatter => {
-                    shared.contains(&site) || drains > count / ACCESSES_PER_DRAIN
-                }
-                _ => false,
-            };
-            if joins {
-                (*pattern, is_shared) = (Pattern::Shared, true);
+    for access in inside {
+        let joins = match pattern(&planned.accesses, access) {
+            Some(Pattern::Tile { random, range_share, .. }) => {
+                random || range_share > 0.0 && shared.contains(&access.site)
             }
-        }
-        if is_shared {
-            access.obstacle = None;
-            shared.insert(site);
+            Some(Pattern::Gather { .. } | Pattern::Scatter) => {
+                shared.contains(&access.site) || drains > access.profile.count / ACCESSES_PER_DRAIN
+            }
+            _ => false,
+        };
+        if joins {
+            set_pattern(&mut planned.accesses, access, Pattern::Shared);
+            shared.insert(access.site);
         }
     }
     shared
@@ -122,7 +143,7 @@ fn share_callees(
             pending.extend((0..function.outline.calls.len()).flat_map(|call| callees(function, call, &indirect)));
             if touches(function) {
                 helps = true;
-                share_function(plan, function, shared);
+                share_function(plan, function, &FarAccess::all(function, sites), shared);
             }
         }
         let planned = plan.functions.get_mut(&owner.id).expect("it has a nest");
@@ -130,13 +151,26 @@ fn share_callees(
     }
 }
 
-/// Its own sections would take the lines from under its caller.
-fn share_function(plan: &mut Plan, function: &Function, shared: &BTreeSet<SiteId>) {
+/// Its own sections would take the lines from under its caller. But a long nest with random accesses needs a scout, and
+/// so its sweeps must be served as well.
+fn share_function(plan: &mut Plan, function: &Function, accesses: &[FarAccess], shared: &BTreeSet<SiteId>) {
     let new = || FunctionPlan { symbol: function.outline.symbol.clone(), ..FunctionPlan::default() };
     let planned = plan.functions.entry(function.id).or_insert_with(new);
     planned.shares = true;
-    for access in planned.accesses.values_mut().filter(|access| shared.contains(&access.site)) {
-        access.obstacle = None;
-        patterns(access).filter(|pattern| **pattern != Pattern::Shared).for_each(|pattern| *pattern = Pattern::Guard);
+    let nests = Nests::new(function, accesses);
+    let long_nest = |access: &FarAccess| {
+        nests.around(access.outline.within).filter(|&nest| function.work(nest) / LONG_ITERATIONS >= function.entries(nest))
+    };
+    let accesses: Vec<_> = accesses.iter().filter(|access| shared.contains(&access.site)).collect();
+    let random = accesses.iter().filter(|access| pattern(&planned.accesses, access).is_some_and(is_random));
+    let scouted: BTreeSet<_> = random.filter_map(|access| long_nest(access)).collect();
+    for access in accesses {
+        let is_scouted = long_nest(access).is_some_and(|nest| scouted.contains(&nest));
+        match pattern(&planned.accesses, access) {
+            None | Some(Pattern::Shared) => {}
+            Some(own) if is_scouted && is_random(own) => set_pattern(&mut planned.accesses, access, Pattern::Shared),
+            Some(_) if is_scouted => {}
+            Some(_) => set_pattern(&mut planned.accesses, access, Pattern::Guard),
+        }
     }
 }
