@@ -60,6 +60,11 @@ impl Cache {
         self.counters.get(Counter::Faults)
     }
 
+    /// The cost of the faults that have fetched parts of resident objects, in faults of a page.
+    pub fn resident_fault_count(&self) -> u64 {
+        self.resident_faults.load(Relaxed)
+    }
+
     /// What has been fetched in order to be mapped: the clock by which lines age.
     fn mapped_fetch_bytes(&self) -> u64 {
         self.counters.get(Counter::FaultBytes) + self.counters.get(Counter::LineBytes)
@@ -126,9 +131,15 @@ impl Handler {
                 Some((direction, previous.pages().mapped))
             }),
         };
+        let is_lost_resident = fault.missing
+            && cache.home(fault.address) != Home::Zero
+            && cache.object_at(fault.address).is_some_and(Object::is_kept);
         let is_whole = self.resolve(&access);
         cache.userfault.wake(&line.range());
         drop(stall);
+        if is_lost_resident {
+            cache.resident_faults.fetch_add(if is_whole { HOT_FAULTS.into() } else { 1 }, Relaxed);
+        }
         if let Some(direction) = access.stream(EDGE_PAGES).filter(|_| is_whole && access.missing) {
             self.read_ahead(&access, direction);
         }

@@ -159,7 +159,9 @@ fn share_function(plan: &mut Plan, function: &Function, accesses: &[FarAccess], 
     planned.shares = true;
     let nests = Nests::new(function, accesses);
     let long_nest = |access: &FarAccess| {
-        nests.around(access.outline.within).filter(|&nest| function.work(nest) / LONG_ITERATIONS >= function.entries(nest))
+        nests
+            .around(access.outline.within)
+            .filter(|&nest| function.work(nest) / LONG_ITERATIONS >= function.entries(nest))
     };
     let accesses: Vec<_> = accesses.iter().filter(|access| shared.contains(&access.site)).collect();
     let random = accesses.iter().filter(|access| pattern(&planned.accesses, access).is_some_and(is_random));

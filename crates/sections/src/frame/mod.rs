@@ -28,7 +28,7 @@ use crate::section::Section;
 /// Two accesses that take an object from each other this quickly, this often, both run in place instead.
 const QUARREL_GAP: Duration = Duration::from_millis(3);
 const MOST_QUARRELS: u32 = 8;
-/// How often a nest with slivers checks that the residents still fit.
+/// How often a nest checks that the residents still fit.
 const EXPIRY_GAP: Duration = Duration::from_millis(2);
 
 /// The conflicts over one object.
@@ -359,8 +359,8 @@ impl Frame {
         if self.needs_renewal {
             let now = self.job.now();
             self.sections.iter_mut().for_each(|section| section.renew(self.job.cache, now));
-            // Its residents may be arenas that the loop itself is filling, and it borrows nothing, which would notice.
-            if self.sharing.is_some() && now - self.expired_at >= EXPIRY_GAP {
+            // Its residents may be squeezed, or be arenas that the loop itself is filling.
+            if now - self.expired_at >= EXPIRY_GAP {
                 self.expired_at = now;
                 self.job.residents.expire(self.job.cache, now);
             }

@@ -1,5 +1,7 @@
 //! Which objects stay local. A plan gives densities, not sizes: the real budget is divided here, as loops ask for it.
 
+mod strain;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -9,6 +11,7 @@ use farside_abi::LINE_BYTES;
 use farside_cache::{Cache, Intent, Object};
 use parking_lot::Mutex;
 
+use self::strain::Strain;
 use crate::prefetch::prefetch;
 use crate::tally::Tally;
 
@@ -39,6 +42,12 @@ pub(crate) struct Bid {
     pub needy: bool,
     /// It would use slivers.
     pub shares: bool,
+}
+
+impl Bid {
+    fn ceiling_bytes(self, strain: &Strain, now: Duration) -> usize {
+        if self.needy { usize::MAX } else { strain.ceiling_bytes(now) }
+    }
 }
 
 /// One object's stay.
@@ -93,15 +102,17 @@ impl Stay {
 }
 
 #[derive(Default)]
-pub(crate) struct Residents(Mutex<Vec<Arc<Stay>>>);
+pub(crate) struct Residents(Mutex<(Vec<Arc<Stay>>, Strain)>);
 
 impl Residents {
     /// Ends the stays of objects that the budget can no longer hold, or that no loop has used for a long time.
     pub fn expire(&self, cache: &Cache, now: Duration) {
-        Self::prune(&mut self.0.lock(), cache, now);
+        let (stays, strain) = &mut *self.0.lock();
+        strain.note(stays.iter().map(|stay| stay.bytes()).sum(), cache.resident_fault_count(), now);
+        Self::prune(stays, strain, cache, now);
     }
 
-    fn prune(stays: &mut Vec<Arc<Stay>>, cache: &Cache, now: Duration) {
+    fn prune(stays: &mut Vec<Arc<Stay>>, strain: &Strain, cache: &Cache, now: Duration) {
         stays.retain(|stay| {
             let is_there = stay.object.is_kept() && stay.object.range() == stay.range;
             // A frame that holds the stay may be in one long loop, which has no occasion to renew it.
@@ -114,9 +125,11 @@ impl Residents {
             lasts
         });
         stays.sort_by_cached_key(|stay| (stay.bid.needy, stay.bid.shares, stay.used_ms.load(Relaxed)));
-        while let Some(first) = stays.first()
+        // What one resident has been admitted with, the others may stay with.
+        let shares = stays.iter().any(|stay| stay.bid.shares);
+        while let Some(first) = stays.first().map(|first| Bid { shares, ..first.bid })
             && stays.iter().map(|stay| stay.bytes()).sum::<usize>()
-                > room_bytes(cache, first.bid).min(unborrowed_bytes(cache))
+                > room_bytes(cache, first).min(unborrowed_bytes(cache)).min(first.ceiling_bytes(strain, now))
         {
             stays.remove(0).end(cache);
         }
@@ -127,8 +140,8 @@ impl Residents {
         if !object.is_kept() && bid.is_none_or(|bid| object.committed_bytes() > room_bytes(cache, bid)) {
             return None;
         }
-        let mut stays = self.0.lock();
-        Self::prune(&mut stays, cache, now);
+        let (stays, strain) = &mut *self.0.lock();
+        Self::prune(stays, strain, cache, now);
         if let Some(stay) = stays.iter().find(|stay| stay.object == object) {
             stay.renew(now);
             return Some(Arc::clone(stay));
@@ -140,7 +153,7 @@ impl Residents {
         // Buffers come and go, and an object that only just fitted beside them would have to be fetched again and again.
         let sixths = if bid.needy { 6 } else { 4 + usize::from(bid.shares) };
         let beside_buffers = unborrowed_bytes(cache) / 6 * sixths;
-        let room_bytes = room_bytes(cache, bid).min(beside_buffers);
+        let room_bytes = room_bytes(cache, bid).min(beside_buffers).min(bid.ceiling_bytes(strain, now));
         let Some(spare_bytes) =
             room_bytes.checked_sub(object.committed_bytes()).filter(|&spare| staying_bytes <= spare)
         else {
