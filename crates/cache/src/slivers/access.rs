@@ -101,6 +101,33 @@ impl Cache {
         }
     }
 
+    /// Whether a few bytes of one line are on the lenders, although that line is shared: none of them has a sliver. A fetch
+    /// then sees every store that happened before this call, for a sliver goes only once both copies have acknowledged it.
+    /// But later stores move no version.
+    #[inline]
+    pub fn is_between_slivers(&self, range: Range<usize>) -> bool {
+        let is_absent = |piece: Range<usize>| self.slivers.table.find(piece.start).is_none();
+        self.is_shared(range.start) && pieces(range, SLIVER_BYTES).all(is_absent)
+    }
+
+    /// As [`Cache::load`], for a reader that has no use for slivers itself, and so should not keep them open.
+    ///
+    /// # Safety
+    /// The program may read the bytes.
+    pub unsafe fn load_in_passing(&self, address: usize, into: &mut [u8]) {
+        let table = &self.slivers.table;
+        for piece in pieces(address..address + into.len(), SLIVER_BYTES) {
+            let into = &mut into[piece.start - address..piece.end - address];
+            let way = table.find(piece.start).map(|(number, _)| table.ring.way(number));
+            // SAFETY: that is the slice's length; and the rest is passed on to the caller.
+            unsafe {
+                if !way.is_some_and(|way| way.read(piece.start, into.as_mut_ptr(), into.len())) {
+                    self.load(piece.start, into);
+                }
+            }
+        }
+    }
+
     /// Changes a way's sliver, if that is an address's and its line is shared.
     #[inline(always)]
     fn edit<R>(&self, way: &Way, address: usize, change: impl FnOnce(&mut Sliver) -> R) -> Option<R> {

@@ -34,7 +34,7 @@ pub(super) struct Lines {
     outbox: Option<Outbox>,
     /// The whole lines that it has sent home, by their number.
     retired: FxHashSet<usize>,
-    /// Some line was copied from a mapped one.
+    /// Some line was copied from a mapped or a shared one.
     pub fragile: bool,
 }
 
@@ -127,6 +127,9 @@ impl Lines {
     /// The ticket or the place of a want that is the first of its slab, or that is not plainly on the lenders.
     fn locate(&mut self, line: usize) -> usize {
         let cache = self.transfer.cache;
+        if self.outbox.is_none() && cache.is_shared(line) && !straddles(line, self.line_bytes) {
+            return self.locate_in_shared(line);
+        }
         // A line that merely happens to be mapped may be evicted before the loop gets there. Its faults would map it
         // again, and so on for ever. If it comes back all the same, somebody else is using it.
         let is_stray = cache.home(line) == Home::Mapped && !cache.object_at(line).is_some_and(Object::is_kept);
@@ -141,11 +144,30 @@ impl Lines {
             Settled::Mapped => return line,
             Settled::Zero => {}
         }
-        let place = self.data + self.used * self.line_bytes;
-        self.used += 1;
+        let place = self.take_place();
         // SAFETY: the position is this line's until the window ends.
         self.fragile |= unsafe { self.transfer.fetch(line..line + self.line_bytes, place, Class::Demand) };
         place
+    }
+
+    /// Other threads may still be in the phase that shares the line, and a recall would leave them to faults.
+    fn locate_in_shared(&mut self, line: usize) -> usize {
+        let cache = self.transfer.cache;
+        self.fragile = true;
+        if let Some((slab, offset)) =
+            cache.place(line).filter(|_| cache.is_between_slivers(line..line + self.line_bytes))
+        {
+            return (self.take_ticket(slab) as usize) << TICKET_SHIFT | offset as usize;
+        }
+        let place = self.take_place();
+        // SAFETY: the position is this line's until the window ends, and any far address may be read.
+        unsafe { cache.load_in_passing(line, &mut *span(place, self.line_bytes)) };
+        place
+    }
+
+    fn take_place(&mut self) -> usize {
+        self.used += 1;
+        self.data + (self.used - 1) * self.line_bytes
     }
 
     fn take_ticket(&mut self, slab: Slab) -> u32 {
