@@ -396,6 +396,8 @@ pub struct Route {
     pub branches: u32,
     /// The scout of an outer loop whose gathers this one takes over while its own loop runs long, or [`NO_SCOUT`].
     pub relieves: u32,
+    /// Non-zero if that scout never looks into its loop. It then takes over at once, and slivers too.
+    pub is_apart: u32,
 }
 
 const _: () = assert!(size_of::<Window>() == SLOT_BYTES && size_of::<Scout>() == SLOT_BYTES);

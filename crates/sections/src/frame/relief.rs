@@ -2,7 +2,7 @@
 //!
 //! A scout starts only where its loop's iterations do, so it cannot help with the rest of one that has overflowed its
 //! window: a hub's neighbours, or the rows of a very large group. There the inner loop's scout *relieves* it, until the
-//! outer loop's next iteration. So does that of a walk along a list, as in a rehash, and for slivers too.
+//! outer loop's next iteration. So does that of a rehash or of a walk along a list, and for slivers too.
 //! A line is found only by its address, so it does not matter who has asked for it.
 
 use farside_abi::{Kind, NO_SCOUT, Route};
@@ -20,9 +20,8 @@ impl Frame {
         if self.sections.iter().any(|section| section.relief == Some(scout)) {
             return true;
         }
-        let walks =
-            self.sections.iter().any(|section| section.spec.kind == Kind::Trail && section.scout() == Some(scout));
-        if !walks && !self.scouts.leads[scout].is_summoned() {
+        let is_apart = route.is_apart != 0;
+        if !is_apart && !self.scouts.leads[scout].is_summoned() {
             self.scouts.leads[scout].stand_by();
             return false;
         }
@@ -30,7 +29,7 @@ impl Frame {
         self.end_relief(outer);
         self.scouts.leads[outer].give_up();
         let fed = self.sections.iter_mut().filter(|section| section.scout() == Some(outer));
-        fed.filter(|section| section.spec.kind == Kind::Gather || walks && section.spec.kind == Kind::Shared)
+        fed.filter(|section| section.spec.kind == Kind::Gather || is_apart && section.spec.kind == Kind::Shared)
             .for_each(|section| section.relief = Some(scout));
         self.set_alarm();
         true

@@ -21,8 +21,15 @@ unsafe extern "C" {
     pub fn farside_store(address: usize, bytes: usize, from: *const u8);
 }
 
-static ROUTE: Route =
-    Route { function: Loop::scout, argument_words: 4, record_bytes: 16, goes_on: 1, branches: 0, relieves: NO_SCOUT };
+static ROUTE: Route = Route {
+    function: Loop::scout,
+    argument_words: 4,
+    record_bytes: 16,
+    goes_on: 1,
+    branches: 0,
+    relieves: NO_SCOUT,
+    is_apart: 0,
+};
 
 /// A step that waits.
 type Record = (*const Step, Order);

@@ -23,8 +23,8 @@ use std::collections::HashMap;
 
 /// A loop that runs longer than this tells the runtime, which may then let its scout relieve the outer one.
 const HUB_ITERATIONS: u64 = 256;
-/// The same for a walk along a list, which misses at every step.
-const WALK_ITERATIONS: u64 = 4;
+/// The same for a walk along a list or a detour, which misses at every step.
+const APART_ITERATIONS: u64 = 4;
 
 /// One copy of a loop's body.
 struct Copy<'a> {
@@ -92,9 +92,21 @@ pub fn scout(loops: &Loops, route: &Route, layout: &Layout, slot_index: usize) -
     call(&builder, "farside.scout.return", &[own_slot, variables.order(&builder)]);
     builder.ret(None);
     let (header, Variables { arguments, argument_bytes, .. }) = (region.start_of(region.scouted), variables);
-    let patience = if route.walks { WALK_ITERATIONS } else { HUB_ITERATIONS };
+    let patience = if route.is_apart { APART_ITERATIONS } else { HUB_ITERATIONS };
     let relieves = route.relieves.zip(region.scouted.preheader).map(|(outer, preheader)| (outer, preheader, patience));
-    Scout { function, header, slot: slot_index, arguments, argument_bytes, record_bytes, goes_on, branches, relieves }
+    let is_apart = route.is_apart;
+    Scout {
+        function,
+        header,
+        slot: slot_index,
+        arguments,
+        argument_bytes,
+        record_bytes,
+        goes_on,
+        branches,
+        relieves,
+        is_apart,
+    }
 }
 
 /// The scouted loop, and those inner ones that have gathered loads but can go on without them.

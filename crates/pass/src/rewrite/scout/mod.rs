@@ -6,6 +6,7 @@
 //! variables, loads only where the runtime lets it, cannot trap, and runs on fuel.
 
 mod blocks;
+mod detours;
 mod emit;
 mod forecast;
 mod gathered;
@@ -44,6 +45,7 @@ pub struct Scout {
     branches: bool,
     /// The scout that it relieves, its own loop's preheader, and after how many iterations it offers to.
     relieves: Option<(u32, Block, u64)>,
+    is_apart: bool,
 }
 
 /// Writes the scouts of a nest, and notes in the layout which sections they feed and which windows they use.
@@ -92,7 +94,14 @@ impl Scout {
     fn describe(&self) -> Value {
         let unit = self.function.unit();
         let relieves = self.relieves.map_or(NO_SCOUT, |(outer, ..)| outer).into();
-        let numbers = [self.argument_bytes / 8, self.record_bytes, self.goes_on.into(), self.branches.into(), relieves];
+        let numbers = [
+            self.argument_bytes / 8,
+            self.record_bytes,
+            self.goes_on.into(),
+            self.branches.into(),
+            relieves,
+            self.is_apart.into(),
+        ];
         let members = [&[self.function.as_value()][..], &numbers.map(|number| unit.int(32).constant(number))].concat();
         unit.add_constant("farside.route", unit.constant_struct(&members)).aligned(8)
     }

@@ -4,6 +4,7 @@
 //! entry must bring enough accesses to fill a request. The innermost loop that has both is the cheapest to replay.
 
 use super::blocks::{self, Whole};
+use super::detours::{SELDOM, is_detour, is_on_detour};
 use super::gathered::{is_gathered, reads, section_of, waits};
 use super::lag;
 use super::lists::List;
@@ -21,8 +22,6 @@ use farside_plan::Obstacle;
 const FULL_WINDOW: u64 = 512;
 /// The same for a [stage](super::stages) of a batch, past whose end there is nothing to see.
 const FULL_STAGE: u64 = 4096;
-/// An access that ran this many times less often than its section's hottest is left to miss.
-const SELDOM: u64 = 1024;
 /// A loop with fewer iterations for each entry is not expected to have hubs.
 const FEWEST_HUB_TRIPS: u64 = 2;
 
@@ -42,8 +41,8 @@ pub struct Route<'a> {
     pub origins: Vec<Origin>,
     /// The route around this one that it takes over from, when one entry of its loop is more than a window holds.
     pub relieves: Option<u32>,
-    /// Its loop follows a [trail](crate::rewrite::trails).
-    pub walks: bool,
+    /// Its loop follows a [trail](crate::rewrite::trails) or is a [detour](super::detours), so no outer scout enters it.
+    pub is_apart: bool,
 }
 
 /// A line that a scout asks for on behalf of a later loop: the stored value times `scale`, from an origin that is in the window.
@@ -115,9 +114,11 @@ pub fn choose<'a>(
 ) -> Vec<Route<'a>> {
     let chooser = Chooser { loops, nest, advice, stages, layout };
     let mut choices: Vec<_> = layout.sections.iter().map(|section| chooser.loop_for(section)).collect();
-    // A short loop that would run on by itself gives way to a scout around it, which may need its values.
+    // A short loop that would run on by itself gives way to a scout around it, which may need its values. And a
+    // detour's sections are the outer scout's until it is relieved.
     for index in 0..choices.len() {
-        let Some((inner, true)) = choices[index] else { continue };
+        let gives_way = |&(inner, runs_on): &(&Loop, bool)| runs_on || is_detour(loops, advice, nest, inner);
+        let Some((inner, _)) = choices[index].filter(gives_way) else { continue };
         let is_around = |(outer, _): &(&Loop, bool)| outer.id != inner.id && outer.contains(inner.header);
         if let Some(outer) = choices.iter().flatten().copied().filter(is_around).min_by_key(|(outer, _)| outer.id) {
             choices[index] = Some(outer);
@@ -136,7 +137,7 @@ pub fn choose<'a>(
     }
     for (number, outer) in (0..).zip(0..routes.len()) {
         for inner in loops.all() {
-            let is_relieved = |kind: Kind| kind == Kind::Gather || kind == Kind::Shared && chooser.walks(inner);
+            let is_relieved = |kind: Kind| kind == Kind::Gather || kind == Kind::Shared && chooser.is_apart(inner);
             let is_fed = |&index: &usize| scouts[index] == Some(number) && is_relieved(layout.sections[index].kind);
             let fed: Vec<_> = (0..scouts.len()).filter(is_fed).collect();
             if routes.iter().all(|route: &Route| route.region.scouted.id != inner.id)
@@ -174,15 +175,18 @@ impl<'a> Chooser<'a, '_> {
     fn loop_for(&self, section: &Section) -> Option<(&'a Loop, bool)> {
         const MOST_TRIES: usize = 12;
         let hottest = section.hottest().filter(|_| section.wants_scout())?;
+        // A rehash may make most of the accesses, but its scout only relieves that of the loop around it.
+        let is_aside = |member: &Member| is_on_detour(self.loops, self.advice, self.nest, member.access.instruction);
         if section.kind != Kind::Shared {
-            return self.loop_to_predict(hottest);
+            let usual = section.members.iter().rev().filter(|member| !is_aside(member));
+            return self.loop_to_predict(usual.max_by_key(|member| member.wish.count).unwrap_or(hottest));
         }
         let mut members: Vec<_> = section.members.iter().collect();
-        // A rehash may make most of the accesses, but its scout only relieves that of the loop around it.
         let is_in_walk =
             |member: &Member| self.loops.around(block_of(member.access.instruction)).any(|around| self.walks(around));
-        members
-            .sort_by_key(|member| (!member.access.reads(), is_in_walk(member), std::cmp::Reverse(member.wish.count)));
+        members.sort_by_key(|member| {
+            (!member.access.reads(), is_in_walk(member) || is_aside(member), std::cmp::Reverse(member.wish.count))
+        });
         members.into_iter().take(MOST_TRIES).find_map(|member| self.loop_to_predict(member))
     }
 
@@ -259,7 +263,7 @@ impl<'a> Chooser<'a, '_> {
             forecasts: Vec::new(),
             origins: Vec::new(),
             relieves: None,
-            walks,
+            is_apart: self.is_apart(scouted),
         })
     }
 
@@ -268,7 +272,7 @@ impl<'a> Chooser<'a, '_> {
     fn relief(&self, inner: &'a Loop, outer: &Route, gathers: &[usize]) -> Option<Route<'a>> {
         let is_own =
             |target: &Access| self.loops.innermost(block_of(target.instruction)).is_some_and(|own| own.id == inner.id);
-        if self.walks(inner) && outer.region.scouted.contains(inner.header) {
+        if self.is_apart(inner) && outer.region.scouted.contains(inner.header) {
             return self.route(inner, gathers, false).filter(|_| inner.preheader.is_some());
         }
         if !outer.targets.iter().any(is_own) || self.advice.runs(inner).trip_count() < FEWEST_HUB_TRIPS {
@@ -281,6 +285,10 @@ impl<'a> Chooser<'a, '_> {
             self.predict(&route.region, target).is_some_and(|slice| slice.iter().any(varies))
         };
         (inner.preheader.is_some() && route.targets.iter().any(is_picked)).then_some(route)
+    }
+
+    fn is_apart(&self, found: &Loop) -> bool {
+        self.walks(found) || is_detour(self.loops, self.advice, self.nest, found)
     }
 
     /// Whether a loop follows a trail.
