@@ -8,7 +8,7 @@ mod fixed;
 
 pub use self::fixed::Cell;
 use self::fixed::Fixed;
-use crate::analysis::access::{Access, is_hash};
+use crate::analysis::access::{Access, is_hash, strings_read};
 use crate::analysis::{cfg::Cfg, effects::Effect, loops::Loop};
 use crate::ir::{Block, Function, Opcode, Predicate, Value};
 use crate::rewrite::advice::Advice;
@@ -331,7 +331,14 @@ fn is_false_alarm(cfg: &Cfg, scouted: &Loop, advice: &Advice, comparison: Value)
 
 /// Whether this compares two ranges of memory. A scout expects them to be equal: a hash has usually said so already.
 pub fn is_comparison(value: Value) -> bool {
+    // Without that, C strings are compared all along a chain, and a scout had better see the whole of it.
+    let follows_hash = || {
+        let sources = value.block().map(Block::predecessors).unwrap_or_default();
+        let test = sources.first().and_then(|source| source.terminator().condition()).filter(|_| sources.len() == 1);
+        test.is_some_and(|test| test.opcode() == Some(Opcode::LLVMICmp) && !test.operand(1).is_constant())
+    };
     value.is_call() && matches!(&Access::of(value)[..], [left, right] if !left.writes() && !right.writes())
+        || strings_read(value).len() == 2 && follows_hash()
 }
 
 /// Whether an instruction can be run with any operands, without trapping and without a side effect.
