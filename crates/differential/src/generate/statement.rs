@@ -189,14 +189,17 @@ impl Phase<'_> {
         Some(())
     }
 
-    /// Short runs whose records pick others, and now and then one that is longer than a scout's first windows.
+    /// Short runs whose records pick others, and now and then one that is longer than a scout's first windows. Or only
+    /// such long ones, as seldom as a table is rehashed.
     pub fn hubs(&mut self, trips: &str, limit: u64) -> Option<()> {
         let (list, picked) = (self.view(Role::is_readable)?, self.view(Role::is_readable)?);
-        self.count("0", &format!("{trips} / 16"), limit, |phase| {
+        let are_detours = limit > 4096 && limit.is_multiple_of(2);
+        let (thinning, lengths, gap) = if are_detours { (1, 1, limit / 2) } else { (16, 6, limit / 32 + 4) };
+        self.count("0", &format!("{trips} / {thinning}"), limit, |phase| {
             let (counter, start) = (phase.counter().name, phase.jump(list.extent - limit + 1));
             let from = phase.bind("from", &start);
-            let length = phase.bind("length", &format!("mix({counter} + salt) % 6"));
-            phase.line(format!("if ({counter} % {} == 3) {{ {length} = {trips}; }}", limit / 32 + 4));
+            let length = phase.bind("length", &format!("mix({counter} + salt) % {lengths}"));
+            phase.line(format!("if ({counter} % {gap} == 3) {{ {length} = {trips}; }}"));
             phase.count(&from, &format!("{from} + {length}"), list.extent, |phase| {
                 let index = phase.scope.counters[phase.scope.counters.len() - 1].name.clone();
                 let field = phase.field(&list, &phase.record_at(&list, &index));

@@ -187,6 +187,14 @@ fn random_accesses_gather_scatter_or_ask_for_residency() {
 }
 
 #[test]
+fn a_gather_from_what_its_own_loop_allocates_uses_slivers() {
+    let mut case = Case::new().word(Load, 1, random());
+    case.outline.calls[1].within = Some(0);
+    case.function().counters[3] = COUNT / 16;
+    assert_eq!(case.patterns(), [Pattern::Shared]);
+}
+
+#[test]
 fn code_that_sweeps_for_one_caller_and_jumps_for_another_gathers() {
     let mut shared = Case::new().word(Load, 0, sweep(8));
     let rarely =

@@ -1,0 +1,20 @@
+//! A chained table of strings is filled, rehashed and walked without a round trip for each node.
+
+use farside_e2e::{Cluster, Program, Run, scratch};
+use farside_launch::Stats;
+
+#[test]
+fn a_table_that_does_not_fit_is_foreseen_through_its_rehashes() {
+    const ROWS: u64 = 3_000_000;
+    let (program, rows, folder) = (Program::compile("chains.c", &["-pthread"]), ROWS.to_string(), scratch());
+    let (tuned, stats) = (program.tune(&["600000"]), folder.path().join("stats.json"));
+    let cluster = Cluster::start(4, "256MiB");
+    let options = ["--local-memory", "64MiB", "--stats", stats.to_str().unwrap()];
+    let output = cluster.run(&options, &tuned).arg(&rows).finish().success_within(64);
+    assert_eq!(output, program.stock_output(&[&rows]));
+
+    let stats: Stats = serde_json::from_slice(&std::fs::read(stats).unwrap()).unwrap();
+    assert!(stats.sections.iter().any(|section| section.kind == "shared" && section.fetched_bytes > 0));
+    let waits: u64 = stats.sections.iter().map(|section| section.misses).sum();
+    assert!(waits < ROWS / 16, "{:#?}", stats.sections);
+}

@@ -1,0 +1,61 @@
+//! A gather that reads lines which others still use through slivers.
+#![allow(unsafe_op_in_unsafe_fn, clippy::undocumented_unsafe_blocks, clippy::cast_possible_truncation)]
+
+#[expect(dead_code, reason = "these loops have no scouts")]
+#[path = "model/compiled.rs"]
+mod compiled;
+#[expect(dead_code, reason = "it measures no memory")]
+#[path = "../../cache/tests/support/mod.rs"]
+mod support;
+
+use std::collections::HashMap;
+
+use compiled::simple_loop;
+use farside_abi::{Kind, LINE_BYTES};
+use support::Far;
+
+const BUDGET_BYTES: usize = 64 << 20;
+/// Several times what slivers hold, so that most stores have been written back when they are read.
+const SHARED_LINES: usize = 16;
+
+#[test]
+fn a_gather_sees_every_store_to_a_sliver_and_leaves_its_line_shared() {
+    let cache = support::start(BUDGET_BYTES);
+    farside_sections::start(
+        cache,
+        farside_sections::Config { prefetch: true, fields: true, local_pool: 0..0, block_around: |_, _| None },
+    );
+    let far = Far::new(cache, 3 * BUDGET_BYTES / LINE_BYTES);
+    far.lines().for_each(|line| unsafe { (line as *mut u64).write_volatile(1) });
+    cache.sync().unwrap();
+    let start = far.range().start;
+    // Some words straddle two slivers.
+    let word = |number: usize| start + 20 + 40 * number;
+    let (mut gather, mut stored, mut left_shared) = (simple_loop(Kind::Gather, 0, 0.0), HashMap::new(), 0);
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut earlier = Vec::new();
+    for round in 0..100 {
+        let words: Vec<_> = (0..4000).map(|_| word(rng.usize(..SHARED_LINES * LINE_BYTES / 40))).collect();
+        // The gather has buffered the last round's first words, and no version says that they change.
+        for &address in words.iter().chain(earlier.iter().rev().take(10)) {
+            stored.insert(address, rng.u64(..));
+            unsafe { cache.store(address, &stored[&address].to_ne_bytes()) };
+        }
+        earlier.extend(&words[..10]);
+        let old = (0..10).map(|_| earlier[rng.usize(..earlier.len())]);
+        unsafe {
+            gather.enter();
+            for address in earlier.iter().copied().rev().take(20).chain(old) {
+                let was_shared = cache.is_shared(address);
+                assert_eq!(
+                    gather.pointer(0, address).cast::<u64>().read_unaligned(),
+                    stored[&address],
+                    "round {round}"
+                );
+                left_shared += usize::from(was_shared && cache.is_shared(address));
+            }
+            gather.leave();
+        }
+    }
+    assert!(left_shared > 0, "no line was shared, so this test has proved nothing");
+}
