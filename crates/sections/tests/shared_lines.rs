@@ -10,8 +10,9 @@ mod support;
 
 use std::collections::HashMap;
 
-use compiled::simple_loop;
-use farside_abi::{Kind, LINE_BYTES};
+use compiled::{Loop, simple_loop};
+use farside_abi::{Kind, LINE_BYTES, Section};
+use farside_cache::Cache;
 use support::Far;
 
 const BUDGET_BYTES: usize = 64 << 20;
@@ -28,10 +29,18 @@ fn a_gather_sees_every_store_to_a_sliver_and_leaves_its_line_shared() {
     let far = Far::new(cache, 3 * BUDGET_BYTES / LINE_BYTES);
     far.lines().for_each(|line| unsafe { (line as *mut u64).write_volatile(1) });
     cache.sync().unwrap();
-    let start = far.range().start;
+    let traced = simple_loop(Kind::Gather, 0, 0.0);
+    let indexed =
+        Loop::new(vec![Section { aligned: 1, line_bytes: 32, ..traced.sections[0] }], traced.accesses.to_vec());
+    for (gather, start) in [traced, indexed].into_iter().zip(far.lines().step_by(SHARED_LINES + 1)) {
+        check(cache, gather, start);
+    }
+}
+
+fn check(cache: &Cache, mut gather: Loop, start: usize) {
     // Some words straddle two slivers.
     let word = |number: usize| start + 20 + 40 * number;
-    let (mut gather, mut stored, mut left_shared) = (simple_loop(Kind::Gather, 0, 0.0), HashMap::new(), 0);
+    let (mut stored, mut left_shared) = (HashMap::new(), 0);
     let mut rng = fastrand::Rng::with_seed(1);
     let mut earlier = Vec::new();
     for round in 0..100 {

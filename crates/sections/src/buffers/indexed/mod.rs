@@ -234,6 +234,10 @@ impl Buffers for Indexed {
         std::iter::once(&mut self.shelf).chain(&mut self.other).for_each(Shelf::empty);
     }
 
+    fn is_fragile(&self) -> bool {
+        std::iter::once(&self.shelf).chain(&self.other).any(|shelf| shelf.lines.fragile)
+    }
+
     fn prefers_tile(&self) -> bool {
         self.strays.keep_to_few_lines()
     }
