@@ -3,11 +3,15 @@
 //! Commands go first, then demand, write-back and prefetch; but a class that has been passed over for long gets one
 //! turn, so that none starves. Within a class jobs take turns, however many connections each has.
 //!
+//! Putting demand first shortens its wait only while there are gaps in it. Once it has had no gap for long, it would merely
+//! take the lender from jobs that prefetch. So then the prefetches of a job that has no demand waiting count as demand.
+//!
 //! A job's pulls are demand, since its writes wait for them, and take turns as if they were another job. Among its own
 //! reads they would be slowest just when the lender is hot, and they are the cure.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::collections::hash_map::Entry;
 
 use farside_wire::{Class, JobId};
 use rustc_hash::FxHashMap;
@@ -16,7 +20,7 @@ use rustc_hash::FxHashMap;
 const MAX_PASSED_OVER: u32 = 16;
 
 /// The queue in which a connection waits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Queue {
     /// Handshakes and commands.
     Control,
@@ -26,7 +30,8 @@ pub(crate) enum Queue {
 
 /// Start-time fair queueing: each job has one turn in a round.
 struct Rounds<T> {
-    waiting: BinaryHeap<Reverse<(u64, u64, T)>>,
+    /// By round, and then by arrival; each with its own queue.
+    waiting: BinaryHeap<Reverse<(u64, u64, T, Queue)>>,
     round: u64,
     last_round: FxHashMap<Queue, u64>,
     passed_over: u32,
@@ -36,16 +41,32 @@ pub(crate) struct Scheduler<T> {
     /// The control queue, then one for each class.
     queues: [Rounds<T>; 4],
     arrivals: u64,
+    /// How many connections each job has waiting with real demand, if any.
+    demands: FxHashMap<JobId, u32>,
+    /// The turns that it has had since there was none.
+    gapless_turns: u32,
 }
 
 impl<T: Ord> Scheduler<T> {
     pub fn new() -> Self {
         let rounds =
             |_| Rounds { waiting: BinaryHeap::new(), round: 0, last_round: FxHashMap::default(), passed_over: 0 };
-        Self { queues: std::array::from_fn(rounds), arrivals: 0 }
+        Self { queues: std::array::from_fn(rounds), arrivals: 0, demands: FxHashMap::default(), gapless_turns: 0 }
     }
 
-    pub fn push(&mut self, queue: Queue, connection: T) {
+    pub fn push(&mut self, own: Queue, connection: T) {
+        let queue = match own {
+            Queue::Data(job, Class::Demand) => {
+                *self.demands.entry(job).or_default() += 1;
+                own
+            }
+            Queue::Data(job, Class::Prefetch)
+                if self.gapless_turns >= MAX_PASSED_OVER && !self.demands.contains_key(&job) =>
+            {
+                Queue::Data(job, Class::Demand)
+            }
+            _ => own,
+        };
         let rounds = &mut self.queues[match queue {
             Queue::Control => 0,
             Queue::Data(_, class) => 1 + class as usize,
@@ -54,11 +75,14 @@ impl<T: Ord> Scheduler<T> {
         let last_round = rounds.last_round.entry(queue).or_default();
         *last_round = rounds.round.max(*last_round + 1);
         self.arrivals += 1;
-        rounds.waiting.push(Reverse((*last_round, self.arrivals, connection)));
+        rounds.waiting.push(Reverse((*last_round, self.arrivals, connection, own)));
     }
 
-    /// The next connection, from the control queue or a class that `is_open`.
-    pub fn pop(&mut self, is_open: impl Fn(Class) -> bool) -> Option<T> {
+    /// The next connection, from the control queue or a class that `is_open`, and the queue whose turn it gets.
+    pub fn pop(&mut self, is_open: impl Fn(Class) -> bool) -> Option<(T, Queue)> {
+        if self.demands.is_empty() {
+            self.gapless_turns = 0;
+        }
         let mut chosen = None;
         for (index, rounds) in self.queues.iter_mut().enumerate() {
             if !rounds.waiting.is_empty() && (index == 0 || is_open(Class::ALL[index - 1])) {
@@ -68,10 +92,21 @@ impl<T: Ord> Scheduler<T> {
                 }
             }
         }
-        let rounds = &mut self.queues[chosen?];
-        let Reverse((round, _, connection)) = rounds.waiting.pop()?;
+        let index = chosen?;
+        let rounds = &mut self.queues[index];
+        let Reverse((round, _, connection, own)) = rounds.waiting.pop()?;
         (rounds.round, rounds.passed_over) = (round, 0);
-        Some(connection)
+        let Queue::Data(job, class) = own else { return Some((connection, own)) };
+        if class == Class::Demand
+            && let Entry::Occupied(mut count) = self.demands.entry(job)
+        {
+            self.gapless_turns = self.gapless_turns.saturating_add(1);
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+        Some((connection, Queue::Data(job, Class::ALL[index - 1])))
     }
 
     pub fn is_waiting(&self, class: Class) -> bool {
@@ -96,7 +131,7 @@ mod tests {
         queues.iter().enumerate().for_each(|(index, queue)| scheduler.push(*queue, index));
         let mut turns = vec![0; queues.len()];
         for _ in 0..1600 {
-            let index = scheduler.pop(|_| true).unwrap();
+            let (index, _) = scheduler.pop(|_| true).unwrap();
             turns[index] += 1;
             scheduler.push(queues[index], index);
         }
@@ -107,6 +142,26 @@ mod tests {
     fn demand_goes_first_but_starves_nobody() {
         let turns = turns(&Class::ALL.map(|class| Queue::Data(JobId(1), class)));
         assert!(turns[0] >= 1400 && turns[1] >= 90 && turns[2] >= 90, "{turns:?}");
+    }
+
+    #[test]
+    fn endless_demand_takes_no_more_than_its_share_from_a_job_that_prefetches() {
+        let (demand, prefetch) = (Queue::Data(JobId(1), Class::Demand), Queue::Data(JobId(2), Class::Prefetch));
+        assert!(turns(&[demand, demand, demand, prefetch])[3].abs_diff(800) <= MAX_PASSED_OVER as usize);
+    }
+
+    #[test]
+    fn after_a_gap_demand_goes_first_again() {
+        let (demand, prefetch) = (Queue::Data(JobId(1), Class::Demand), Queue::Data(JobId(2), Class::Prefetch));
+        let mut scheduler = Scheduler::new();
+        for _ in 0..100 {
+            scheduler.push(demand, 0);
+            scheduler.pop(|_| true);
+        }
+        assert_eq!(scheduler.pop(|_| true), None);
+        scheduler.push(prefetch, 1);
+        scheduler.push(demand, 0);
+        assert_eq!([(); 2].map(|()| scheduler.pop(|_| true)), [Some((0, demand)), Some((1, prefetch))]);
     }
 
     #[test]

@@ -234,7 +234,8 @@ impl Worker {
         } else {
             self.postponed.pop_front()
         };
-        let Some(id) = resumed.or_else(|| self.scheduler.pop(is_open)) else { return false };
+        let popped = || self.scheduler.pop(is_open).map(|(id, queue)| (id, Some(queue)));
+        let Some((id, queue)) = resumed.map(|id| (id, None)).or_else(popped) else { return false };
         let is_crowded = self.is_crowded();
         let Some(connection) = find(&mut self.connections, id) else { return true };
         if connection.may_begin_write() {
@@ -255,7 +256,7 @@ impl Worker {
             buffers: &self.buffers,
             credits: &mut self.credits,
             started_at,
-            work_bytes: self.tempo.turn_bytes(connection.queue()),
+            work_bytes: self.tempo.turn_bytes(queue.unwrap_or(connection.queue())),
             tempo: &mut self.tempo,
             received_bytes: 0,
             relayed_bytes: 0,
