@@ -33,7 +33,7 @@ fn outline(number: usize, counter_count: usize) -> FunctionOutline {
         accesses: (0..).zip(0..16).map(access).collect(),
         loops: (16..)
             .zip(0..loop_count)
-            .map(|(ordinal, index)| LoopOutline { ordinal, parent: index.checked_sub(1) })
+            .map(|(ordinal, index)| LoopOutline { ordinal, parent: index.checked_sub(1), takes_chunks: false })
             .collect(),
         calls: (32..).zip(0..counter_count - 2 * loop_count).map(call).collect(),
     }

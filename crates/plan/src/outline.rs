@@ -127,6 +127,8 @@ pub struct LoopOutline {
     pub ordinal: Ordinal,
     /// The loop directly around it.
     pub parent: Option<usize>,
+    /// Whether each iteration takes a chunk of a schedule whose chunks the pass can lengthen.
+    pub takes_chunks: bool,
 }
 
 /// A call, or another instruction at which a loop's buffers must drain.

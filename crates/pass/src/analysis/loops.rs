@@ -31,6 +31,12 @@ pub struct Loop {
 }
 
 impl Loop {
+    /// Whether it asks OpenMP's runtime for chunks of a dynamic schedule.
+    pub fn takes_chunks(&self) -> bool {
+        let mut callees = self.instructions().into_iter().filter_map(Value::callee);
+        callees.any(|callee| callee.name().starts_with("__kmpc_dispatch_next_"))
+    }
+
     /// Whether a block is in this loop or in one nested in it.
     pub fn contains(&self, block: Block) -> bool {
         self.members.contains(&block)

@@ -44,6 +44,7 @@ impl Survey {
         let mut outline = FunctionOutline { symbol: function.name(), ..FunctionOutline::default() };
         outline.loops = (loops.all().iter())
             .map(|found| LoopOutline {
+                takes_chunks: found.takes_chunks(),
                 ordinal: numbering.loop_ordinal(found),
                 parent: found.parent.map(|id| id.0 as usize),
             })

@@ -29,7 +29,7 @@ const CHUNKS_PER_THREAD: u64 = 32;
 
 /// The call that begins the dynamic loop that a nest is, or is the body of, and by how much its chunks should grow.
 pub fn find(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Option<(Value, u64)> {
-    let chunks = loops.around(nest.header).find(|around| takes_chunks(around))?;
+    let chunks = loops.around(nest.header).find(|around| around.takes_chunks())?;
     let dominators = std::iter::successors(chunks.preheader, |&block| loops.cfg.immediate_dominator(block));
     let begin = dominators.flat_map(|block| block.instructions().into_iter().rev()).find(is_begin)?;
     if defines(&begin.callee()?.name()) || !is_only_copy(begin, nest.header.function()) {
@@ -63,11 +63,6 @@ fn is_only_copy(begin: Value, function: Function) -> bool {
     is_region(function)
         && frames.iter().all(|frame| frame.file == frames[0].file)
         && !reachable.flat_map(Function::instructions).any(is_twin)
-}
-
-fn takes_chunks(around: &Loop) -> bool {
-    let mut callees = around.instructions().into_iter().filter_map(Value::callee);
-    callees.any(|callee| callee.name().starts_with("__kmpc_dispatch_next_"))
 }
 
 /// Multiplies the length of the chunks by at most `factor`.

@@ -56,7 +56,7 @@ impl<'a> Nests<'a> {
         let mut groups = Vec::new();
         for (nest, mut ungrouped) in by_nest {
             let drains = nest.map_or(self.function.profile.entries, |nest| {
-                self.function.synchronisations(nest).saturating_add(self.function.entries(nest))
+                self.function.synchronisations(nest).saturating_add(long_entries(self.function, nest))
             });
             while let Some(first) = ungrouped.iter().position(|access| access.is_hot()) {
                 let mut members = vec![ungrouped.remove(first)];
@@ -76,6 +76,13 @@ impl<'a> Nests<'a> {
     pub fn around(&self, innermost: Option<usize>) -> Option<usize> {
         self.function.outline.loops_around(innermost).filter(|around| self.chosen.contains(around)).last()
     }
+}
+
+/// How often a nest will be entered, once its chunks have been lengthened.
+fn long_entries(function: &Function, nest: usize) -> u64 {
+    let is_chunk =
+        function.outline.loops[nest].parent.is_some_and(|parent| function.outline.loops[parent].takes_chunks);
+    function.entries(nest).min(if is_chunk { function.work(nest) / NEST_ITERATIONS } else { u64::MAX })
 }
 
 /// Moves outwards from a loop for as long as it is short, and the next one would be interrupted less often.

@@ -54,7 +54,7 @@ impl Case {
         let outline = FunctionOutline {
             symbol: "main".into(),
             accesses: Vec::new(),
-            loops: vec![LoopOutline { ordinal: 3, parent: None }],
+            loops: vec![LoopOutline { ordinal: 3, parent: None, takes_chunks: false }],
             calls: vec![call(1, None, false), call(2, None, false), call(4, Some(0), true)],
         };
         let context =
@@ -270,7 +270,7 @@ fn a_copy_that_did_not_run_takes_its_twins_plan_and_a_stranger_does_not() {
 #[test]
 fn a_profile_of_another_program_gives_an_empty_plan() {
     let mut case = Case::new().word(Load, 0, sweep(8));
-    case.outline.loops.push(LoopOutline { ordinal: 7, parent: None });
+    case.outline.loops.push(LoopOutline { ordinal: 7, parent: None, takes_chunks: false });
     assert_eq!(case.plan_with(&[]), Plan::default());
 }
 

@@ -45,7 +45,7 @@ pub(crate) trait Buffers {
     /// Serves an access of the real loop. A store writes through the pointer before the next call.
     fn access(&mut self, ask: &Ask) -> Served;
 
-    /// Serves an access of the scout. `now` says that the real loop is about to make it.
+    /// Serves an access of the scout. `now` says that it is the next that the real loop will make.
     fn peek(&mut self, _ask: &Ask, _now: bool) -> Peeked {
         Peeked::Later
     }

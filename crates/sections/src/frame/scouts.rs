@@ -10,6 +10,9 @@ use crate::scout::{Caution, Outcome, Pace, Walk, Warmth};
 /// So many misses of slivers, none further from the last than this, mean that the loop is not where the scout went.
 const LOST_STREAK: u32 = 4;
 const STREAK_GAP_ITERATIONS: i64 = 4;
+/// A stream may be read only for rows that pass a filter, or that have matched in a later round. Its first peek in so many
+/// iterations tells it where a new chunk begins.
+const ANCHOR_ITERATIONS: usize = 64;
 /// More than any window.
 const STANDBY_CREDIT: i64 = 1 << 50;
 /// A relief costs the outer scout its window, which is worth a few misses.
@@ -225,14 +228,18 @@ impl Scouts {
     pub fn start(&mut self, scout: usize, from_loop: bool, epoch: u64) -> bool {
         (self.running, self.full, self.strayed_fuel) = (scout, false, 0);
         self.caution.start();
-        self.anchored.fill(!from_loop);
+        if from_loop {
+            self.anchored.fill(false);
+        }
         self.epoch.replace(epoch) != Some(epoch)
     }
 
-    /// Whether the real loop is about to make the very access to `section` that the running scout makes at `order`.
+    /// Whether the real loop will soon make the access to `section` that the running scout makes at `order`, and none before it.
     #[inline]
     pub fn is_in_step(&mut self, section: usize, order: Order) -> bool {
-        order.iteration() == 0 && !std::mem::replace(&mut self.anchored[section], true)
+        order.iteration() < ANCHOR_ITERATIONS
+            && !self.leads[self.running].is_ahead
+            && !std::mem::replace(&mut self.anchored[section], true)
     }
 
     /// The running scout's.

@@ -104,6 +104,10 @@ fn needs(region: &Region, instruction: Value) -> Vec<Value> {
     match (instruction.opcode(), region.fixed.cell(instruction)) {
         (Some(Opcode::LLVMPHI), _) => region.incoming(instruction).into_iter().map(|(value, _)| value).collect(),
         (Some(Opcode::LLVMLoad), Some(cell)) => [&[cell.base], region.fixed.stores_to(&cell)].concat(),
+        (Some(Opcode::LLVMLoad), None) => {
+            let swapped = region.swap_before(instruction).into_iter().flat_map(|swap| swap.operands().split_off(1));
+            swapped.chain([instruction.operand(0)]).collect()
+        }
         (Some(Opcode::LLVMStore | Opcode::LLVMAtomicRMW), _) => vec![instruction.operand(0)],
         (Some(Opcode::LLVMAtomicCmpXchg), _) => instruction.operands()[..2].to_vec(),
         _ if instruction.is_terminator() => {

@@ -115,7 +115,11 @@ impl<'a> Variables<'a> {
             Some(cell) => builder.load(cell.ty, self.cell(cell)),
             None if reads(instruction) => {
                 let address = self.read(builder, instruction.operand(0));
-                self.peek(builder, instruction, address, missing)
+                let found = self.peek(builder, instruction, address, missing);
+                self.region.swap_before(instruction).map_or(found, |swap| {
+                    let [expected, new] = [1, 2].map(|operand| self.read(builder, swap.operand(operand)));
+                    builder.select(builder.compare(Predicate::LLVMIntEQ, found, expected), new, found)
+                })
             }
             None if is_comparison(instruction) => {
                 instruction.ty().constant(self.region.false_alarms.contains(&instruction).into())

@@ -9,7 +9,7 @@ mod fixed;
 pub use self::fixed::Cell;
 use self::fixed::Fixed;
 use crate::analysis::access::{Access, is_hash, strings_read};
-use crate::analysis::{cfg::Cfg, effects::Effect, loops::Loop};
+use crate::analysis::{cfg::Cfg, effects::Effect, induction::are_alike, loops::Loop};
 use crate::ir::{Block, Function, Opcode, Predicate, Value};
 use crate::rewrite::advice::Advice;
 use petgraph::{algo::dominators, graph::DiGraph};
@@ -44,6 +44,8 @@ pub struct Region<'a> {
     joins: HashMap<Block, Block>,
     /// The branches that decide whether a block runs.
     deciders: HashMap<Block, Vec<Block>>,
+    /// By the load that each comes before.
+    swaps: HashMap<Value, Value>,
     pub fixed: Fixed,
     pub lag: Option<Lag>,
 }
@@ -80,6 +82,7 @@ impl<'a> Region<'a> {
             false_alarms: comparisons.filter(|&one| is_false_alarm(cfg, scouted, advice, one)).collect(),
             joins: HashMap::new(),
             deciders: HashMap::new(),
+            swaps: HashMap::new(),
             fixed: Fixed::default(),
             lag: None,
         };
@@ -104,6 +107,7 @@ impl<'a> Region<'a> {
         region.fixed = Fixed::find(cfg, &region, is_gathered);
         region.aliases.extend(region.fixed.aliases.drain());
         region.find_aliases();
+        region.find_swaps();
         (!region.blocks.is_empty()).then_some(region)
     }
 
@@ -149,6 +153,32 @@ impl<'a> Region<'a> {
     /// Whether the scout can compute a value.
     pub fn is_known(&self, value: Value) -> bool {
         !self.unknown.contains(&self.resolve(value))
+    }
+
+    /// The compare-and-swap of fixed values that comes before a load of the same word. A scout stores nothing, so it must
+    /// allow for that: a search that has just claimed a vertex finds it claimed.
+    pub fn swap_before(&self, load: Value) -> Option<Value> {
+        self.swaps.get(&load).copied()
+    }
+
+    fn find_swaps(&mut self) {
+        let instructions = self.instructions();
+        let is_fixed = |value: Value| !self.scouted.defines(value) || self.fixed.contains(value);
+        let mut swaps = HashMap::new();
+        for (place, &swap) in instructions.iter().enumerate() {
+            if swap.opcode() == Some(Opcode::LLVMAtomicCmpXchg)
+                && swap.operands()[1..].iter().all(|&operand| is_fixed(self.resolve(operand)))
+            {
+                let reloads = |load: &&Value| {
+                    load.is_load()
+                        && !self.fixed.contains(**load)
+                        && load.ty() == swap.operand(1).ty()
+                        && are_alike(load.operand(0), swap.operand(0))
+                };
+                swaps.extend(instructions[place..].iter().filter(reloads).map(|&load| (load, swap)));
+            }
+        }
+        self.swaps = swaps;
     }
 
     /// Where to go on from a block whose branch does not matter.
