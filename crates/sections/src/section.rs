@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use farside_abi::{ARGUMENT, Kind, LINE_BYTES, NO_SCOUT};
+use farside_abi::{ARGUMENT, Kind, LINE_BYTES, NO_SCOUT, UPDATE};
 use farside_cache::{Cache, Intent, Object};
 use rustc_hash::FxHashMap;
 
@@ -190,7 +190,11 @@ impl Section {
     /// to a tile has done so because its accesses are not random; and a section that is only waiting for buffers must
     /// not displace the object of a loop that can never have any.
     fn is_needy(&self) -> bool {
-        if self.spec.kind == Kind::Gather { self.scout().is_none() } else { self.unbuffered && !self.is_starved }
+        match self.spec.kind {
+            Kind::Gather => self.scout().is_none(),
+            Kind::Shared if self.ports.iter().any(|port| port.access.stores == UPDATE) => self.scout().is_none(),
+            _ => self.unbuffered && !self.is_starved,
+        }
     }
 
     /// Whether `object` is resident, if need be by making it so.

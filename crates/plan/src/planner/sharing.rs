@@ -11,7 +11,7 @@ use crate::{AccessKind, AccessPlan, FunctionId, FunctionPlan, Obstacle, Pattern,
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Sites with at most this share of the heap's peak are expected to be resident, where they need no translation.
-const RESIDENT_SHARE: f32 = 0.055;
+const RESIDENT_SHARE: f32 = 0.06;
 /// The same in a nest that makes calls, beside which a translation costs little. Such nests grow tables by doubling, and
 /// another input may catch one at twice its share.
 const CALLING_RESIDENT_SHARE: f32 = RESIDENT_SHARE / 2.0;

@@ -14,6 +14,7 @@ const FEWEST_ITERATIONS: usize = 16;
 const MOST_ITERATIONS: usize = 32 << 10;
 const FAR_FUEL: i64 = 1 << 20;
 const MOST_BACKOFF: u32 = 10;
+const WALL_WINDOWS: u32 = 128;
 const MOST_FUTILE: u32 = 8;
 /// Misses this close together mean that the loop is not where the scout went.
 const LOST_ITERATIONS: i64 = 3;
@@ -60,6 +61,7 @@ pub(crate) struct Outcome {
 pub(crate) struct Pace {
     iterations: usize,
     ceiling: usize,
+    wall: Wall,
     /// How long its windows were when its buffers last went.
     former_iterations: usize,
     last: Outcome,
@@ -80,6 +82,26 @@ pub(crate) struct Pace {
     trial: Trial,
 }
 
+/// The length at which windows keep running out of room. One that does so in an early round has none for the later ones, and
+/// all that it has fetched is wasted. So if buffers have stopped growing, windows stay short of it for a good while.
+#[derive(Default)]
+struct Wall {
+    iterations: usize,
+    windows_left: u32,
+}
+
+impl Wall {
+    /// The most for the next window, after one of `iterations`.
+    fn limit(&mut self, was_full: bool, iterations: usize) -> usize {
+        self.windows_left = self.windows_left.saturating_sub(1);
+        if was_full {
+            let is_again = std::mem::replace(&mut self.iterations, iterations).abs_diff(iterations) <= iterations / 8;
+            self.windows_left = if is_again { WALL_WINDOWS } else { 0 };
+        }
+        if self.windows_left > 0 { self.iterations / 8 * 7 } else { usize::MAX }
+    }
+}
+
 /// A cycle of stretches: one with the scout, one without, and the rest in the quicker way.
 #[derive(Default)]
 struct Trial {
@@ -97,6 +119,7 @@ impl Pace {
         Self {
             iterations: FIRST_ITERATIONS,
             ceiling: MOST_ITERATIONS,
+            wall: Wall::default(),
             former_iterations: 0,
             last: Outcome { gathered: true, ..Outcome::default() },
             used: None,
@@ -117,7 +140,7 @@ impl Pace {
             self.former_iterations = self.iterations;
         }
         (self.iterations, self.ceiling, self.used) = (FIRST_ITERATIONS, MOST_ITERATIONS, None);
-
+        self.wall = Wall::default();
         self.last = Outcome { gathered: true, ..Outcome::default() };
     }
 
@@ -131,7 +154,8 @@ impl Pace {
         let used = given_up.unwrap_or(visited);
         self.ceiling =
             if full { (visited + self.iterations) / 2 * 7 / 8 } else { self.ceiling + self.ceiling / 16 + 1 };
-        self.ceiling = self.ceiling.clamp(FEWEST_ITERATIONS, MOST_ITERATIONS);
+        self.ceiling =
+            self.ceiling.min(self.wall.limit(full, self.iterations)).clamp(FEWEST_ITERATIONS, MOST_ITERATIONS);
         let wanted = match given_up {
             Some(_) => (2 * used).max(self.iterations / 2),
             None => (2 * used).max(self.iterations).max(self.former_iterations.min(4 * used)),
@@ -292,6 +316,18 @@ mod tests {
             pace.give_up(left);
         }
         assert!((100..200).contains(&far), "{far}");
+    }
+
+    #[test]
+    fn windows_seldom_outgrow_buffers_that_stay_the_same() {
+        let (mut pace, mut overflows, mut visited) = (Pace::new(), 0, 0);
+        for _ in 0..1000 {
+            let Stride::Scout { iterations, .. } = pace.next(Duration::default) else { unreachable!() };
+            let full = iterations > 5000;
+            pace.finish(Outcome { visited: if full { 1 } else { iterations }, end: None, full, gathered: true });
+            (overflows, visited) = (overflows + usize::from(full), visited + pace.window_iterations());
+        }
+        assert!(overflows < 12 && visited > 4_000_000, "{overflows} {visited}");
     }
 
     #[test]

@@ -5,7 +5,7 @@
 //! loop does store to, such as an iterator's position, is a *cell*, of which the scout keeps a copy of its own.
 
 use super::Region;
-use crate::analysis::{access::Access, address::split_offset, cfg::Cfg, induction::are_alike};
+use crate::analysis::{access::Access, address::split_offset, cfg::Cfg, induction::are_alike, loops::Loop};
 use crate::ir::{Opcode, Type, Value};
 use std::collections::{HashMap, HashSet};
 
@@ -145,6 +145,23 @@ impl Fixed {
         let load = *sources.iter().find(|source| source.is_load() && self.contains(**source))?;
         sources.iter().all(|&source| are_alike(source, load)).then_some(load)
     }
+}
+
+/// The loads of fields that the iteration has just given to a new block, each with that value. A compiler loads a node's key
+/// again after any call.
+pub fn fresh_fields(cfg: &Cfg, scouted: &Loop) -> Vec<(Value, Value)> {
+    let instructions = scouted.instructions();
+    let field = |access: Value| place(access).filter(|cell| scouted.defines(cell.base) && cell.base.is_call());
+    let stores: Vec<_> =
+        instructions.iter().filter(|one| one.is_store()).filter_map(|&one| Some((one, field(one)?))).collect();
+    let stored = |(position, &load): (usize, &Value)| {
+        let cell = field(load).filter(|_| load.is_load())?;
+        let mut own = stores.iter().filter(|(_, other)| *other == cell);
+        let &(store, _) = own.next().filter(|_| own.next().is_none())?;
+        let is_first = instructions[..position].contains(&store) && cfg.dominates(store.block()?, load.block()?);
+        is_first.then(|| (load, store.operand(0)))
+    };
+    instructions.iter().enumerate().filter_map(stored).collect()
 }
 
 /// Where a plain load or store goes.

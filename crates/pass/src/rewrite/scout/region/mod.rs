@@ -7,7 +7,7 @@
 mod fixed;
 
 pub use self::fixed::Cell;
-use self::fixed::Fixed;
+use self::fixed::{Fixed, fresh_fields};
 use crate::analysis::access::{Access, is_hash, strings_read};
 use crate::analysis::{cfg::Cfg, effects::Effect, induction::are_alike, loops::Loop};
 use crate::ir::{Block, Function, Opcode, Predicate, Value};
@@ -92,6 +92,7 @@ impl<'a> Region<'a> {
             targets.retain(|&target| scouted.contains(target) && target.landing_pad().is_none() && seen.insert(target));
             region.edges.insert(block, targets);
         }
+        region.aliases.extend(fresh_fields(cfg, scouted));
         region.trim();
         let rare: Vec<_> =
             scouted.blocks.iter().copied().filter(|&block| !sought.contains(&block) && is_rare(block)).collect();

@@ -1,0 +1,123 @@
+; A node's key is loaded again after a call. The scout allocates nothing, but knows what was stored there.
+; holds: farside.want
+; lacks: Unpredictable
+
+declare ptr @malloc(i64) nounwind
+declare void @name(ptr) nounwind
+
+define void @f(ptr %buckets, i64 %n) {
+entry:
+  br label %loop
+loop:
+  %i = phi i64 [ 0, %entry ], [ %next, %loop ]
+  %node = call ptr @malloc(i64 32) ; plan: often
+  %key = mul i64 %i, 2654435761
+  store i64 %key, ptr %node
+  call void @name(ptr %node) ; plan: often
+  %again = load i64, ptr %node
+  %hash = lshr i64 %again, 40
+  %bucket = getelementptr ptr, ptr %buckets, i64 %hash
+  %head = atomicrmw xchg ptr %bucket, ptr %node monotonic ; plan: shared
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %loop, label %exit
+exit:
+  ret void
+}
+
+; ---- Output ----
+; Shared [9]
+; @farside.sections: (7, 0, 0, 0, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
+; @farside.accesses: (0, 3, 8, 0, 0, 0, -1)
+define void @f(ptr %buckets, i64 %n) #1 {
+choose:
+  %sliver = alloca [256 x i8], align 16
+  %0 = alloca [3 x i64], align 8
+  %frame = alloca ptr, align 8
+  store ptr null, ptr %frame, align 8
+  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  br i1 %1, label %plain1, label %count
+count:
+  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
+  %2 = load ptr, ptr %frame, align 8
+  %3 = getelementptr i8, ptr %2, i64 128
+  %4 = call i1 @farside.look_due(ptr %3)
+  br i1 %4, label %look, label %before, !prof !0
+look:
+  store i64 %i, ptr %0, align 8
+  %5 = getelementptr i8, ptr %0, i64 8
+  store ptr %buckets, ptr %5, align 8
+  %6 = getelementptr i8, ptr %0, i64 16
+  store i64 %n, ptr %6, align 8
+  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
+  br label %before
+before:
+  %node = call ptr @malloc(i64 32)
+  %key = mul i64 %i, 2654435761
+  %7 = call ptr @farside.check_out(ptr %node, i64 0, i64 0, ptr %sliver)
+  store i64 %key, ptr %7, align 1
+  call void @farside.check_in(ptr %node, i64 0, i64 8, ptr %sliver, ptr %7)
+  call void @farside.leave(ptr %frame)
+  call void @name(ptr %node)
+  call void @farside.resume(ptr %frame, ptr @farside.nest)
+  %8 = call ptr @farside.check_out(ptr %node, i64 0, i64 8, ptr %sliver)
+  %again = load i64, ptr %8, align 1
+  %hash = lshr i64 %again, 40
+  %bucket = getelementptr ptr, ptr %buckets, i64 %hash
+  %9 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %9, ptr %bucket, i64 8)
+  br label %attempt
+attempt:
+  %10 = call ptr @farside.attempt(ptr %bucket, i64 8, ptr %sliver)
+  %head = atomicrmw xchg ptr %10, ptr %node monotonic, align 8
+  %11 = call i1 @farside.commit(ptr %bucket, i64 8, ptr %sliver, ptr %10)
+  br i1 %11, label %loop, label %attempt, !prof !1
+loop:
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %count, label %exit
+exit:
+  call void @farside.leave(ptr %frame)
+  ret void
+}
+define internal void @f.scout(ptr %frame, ptr %0) #0 {
+entry:
+  %scout = getelementptr i8, ptr %frame, i64 128
+  %1 = load i64, ptr %0, align 8
+  %2 = getelementptr i8, ptr %0, i64 8
+  %3 = load ptr, ptr %2, align 8
+  %4 = getelementptr i8, ptr %0, i64 16
+  %5 = load i64, ptr %4, align 8
+  %6 = call i64 @farside.scout.first(ptr %scout)
+  %7 = call i32 @farside.scout.order(i64 %6)
+  br label %next
+next:
+  %.05 = phi i64 [ %1, %entry ], [ %15, %edge ]
+  %.04 = phi i32 [ %7, %entry ], [ %10, %edge ]
+  %.0 = phi i64 [ %6, %entry ], [ %9, %edge ]
+  %8 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  br i1 %8, label %begin, label %pause
+begin:
+  %9 = add i64 %.0, 1
+  %10 = call i32 @farside.scout.order(i64 %.0)
+  %11 = mul i64 %.05, 2654435761
+  %12 = lshr i64 %11, 40
+  %13 = getelementptr ptr, ptr %3, i64 %12
+  %14 = freeze ptr %13
+  call void @farside.want(ptr %frame, ptr %14, i32 %10)
+  %15 = add i64 %.05, 1
+  %16 = icmp ult i64 %15, %5
+  %17 = freeze i1 %16
+  br i1 %17, label %edge, label %end, !prof !1
+pause:
+  %18 = freeze i64 %.05
+  store i64 %18, ptr %0, align 8
+  call void @farside.scout.pause(ptr %scout)
+  call void @farside.scout.return(ptr %scout, i32 %.04)
+  ret void
+end:
+  call void @farside.scout.end(ptr %scout, i32 %10)
+  br label %edge
+edge:
+  br label %next
+}
