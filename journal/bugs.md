@@ -41,7 +41,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - More large writes at once than a lender's buffers hold displaced each other for ever. Found by reading, and reproduced by `writes_that_would_not_fit_a_lenders_buffers…`. The same commit.
 - A lender that fell silent during a reservation looked full of what it had just been asked for, so the allocation was refused instead of waiting for it. Found by `with_no_room_for_repair…` on crowded cores; the cause is inferred from the code. The test is unchanged. The same commit.
 - Streams fetched past the ends of short chunks, and the inlined copies of a loop threw away each other's look-ahead. Found by `bench/fleet/mixed`. "Stop a stream's look-ahead where another thread's chunk begins", and "Let the inlined copies of a loop share a frame, and with it their look-ahead"
-- **Open.** With 16 threads in 128 MiB, pagerank still drops 2.4% of what it prefetches and the join 13%, against a mark of 1%: see [short chunks](sections-short-chunks.md).
+- **Open.** With 16 threads in 128 MiB the core jobs together drop under 1% of what they prefetch, but the join alone drops 2.5%, and pagerank about 1%: see [short chunks](sections-short-chunks.md).
 - While a hot slab gained copies, each fence failed the reads under way, until jobs on healthy lenders of 25 Mbit/s ended with `Unreachable`. Found by `bench/fleet/hot`. "Let reads that are under way survive a fence, and probe slow links less often"
 - A hot lender that was nearly full was never relieved. Found by `bench/fleet/hot` at its full load. "Cut prefetch turns to the size of demand reads, tell delays by class, and let a full lender's hot slabs leave"
 - Tuned `join` thrashed in its probe, at 1 GiB in 82 MiB and with 16 threads in 128 MiB; `bench/fleet/mixed` and the runs on [separate machines](checker-separate-machines.md) found it. One cause was faults that turned drains away. Another showed in 3 runs of 12, which took 85 s for 4: three threads had borrowed all that buffers may have, the budget then shrank, and the fourth thread's scout could not get 1,280 bytes for its records, so each probe waited for its own round trip. None of 16 runs did so afterwards. "Keep a reserve of buffers for threads that came late"
@@ -85,3 +85,5 @@ One line each: what, how it was found, and the subject of the commit that mended
 - Under a random plan, random accesses could pass for a stream's long runs for ever, at a round trip each: a line counted as read once the loop had entered it. Found by running the checker's client under many random plans. "Put a stream's runs on trial, so that random accesses cannot pass for long ones"
 - An indexed gather that had read a shared line kept its copy over an acquire, although stores to slivers move no version, and so gave stale values. Found in review, minutes after gathers began to read such lines; `shared_lines.rs` now shows it. "Clear an indexed gather that has read a shared line at each acquire"
 - Under a random plan, random accesses could pass for a stream's long runs for ever, at a round trip each: a line counted as read once the loop had entered it. Found by running the checker's client under many random plans. Of plans 25, 54 and 118, each had a round that passed 30 s; now none takes 10, and the core jobs are no slower. "Put a stream's runs on trial, so that random accesses cannot pass for long ones"
+- A skewed join gained little from a hot slab's copies, as each round asked one of them for everything, and the slab never stopped moving. Found by `bench/fleet/skewed`. "Ask for a window's hot slab in pieces, which can go to different copies", and "Leave a slab where it is once it has all its copies"
+- Jobs with endless demand reads left a job that only prefetched a ninth of its share. Found by `bench/fleet/flood` at full size. "Count a job's prefetches as demand while others' demand has no gap"

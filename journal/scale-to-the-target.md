@@ -55,6 +55,10 @@ Suppose that every thread moves 1.5 GB/s without a break, two thirds of it reads
 The switches carry 10 Tbit/s. A thread that only gathers asks for an element every 5-6 ns, so it can keep three lender cores busy:
 16 on each lender, if all 640 did so at once. On links of 25 Gbit/s a job is bound by its own, and is five times slower.
 
+A gather's round costs a request for each slab, and a send for each lender. [A join](store-credits-and-balancing.md) whose table was on all 120, with rounds of about 2,800 rows,
+made 3.2 million probes a second on 8 cores, job and lenders together: 2.5 µs each. At the target a round has up to 32,768 rows and a table's object is on 4 to 16 lenders,
+but a table in hundreds of objects reaches all 120, at 270 rows for each.
+
 ## Repair
 
 [Measured](store-fencing-and-repair.md): 1 GiB in 0.59-0.75 s, from one partner, which is about 1.5 GB/s. A job has one pull from
@@ -79,7 +83,7 @@ With heaps of 6 TB, or with 400 jobs on 1,200 lenders, in the order in which thi
 3. **Everybody talks to everybody.** 480,000 pings a second; a job's control thread polls every session each time that it wakes, and scans all
    lenders for each copy that it places.
 4. **Credits.** A worker's least budget, 2 MiB, is split between its jobs: 5 KiB each among 400, which is less than one request. They stop
-   bounding the queue, and only the classes protect demand reads.
+   bounding the queue, and only the classes protect demand reads. A gather over many objects then has 27 rows for each lender, and pays for sends and not for bytes.
 5. **Addresses.** 6 TB fit the far range of 16 TiB, but an arena for unplanned small blocks has an eighth of it, 2.2 TB.
 
 Metadata keeps its share, and etcd's 800 messages a second are still few.

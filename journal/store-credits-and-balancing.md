@@ -36,6 +36,19 @@ The last row also has these, which were not measured apart:
 **Limit.** Turns are cut only where `--bandwidth` tells the lender its link. Otherwise they are 128 KiB, tens of microseconds, and that is more than
 twice the wait at an idle lender, which is none. And a reply of selected fields goes on the link whole.
 
+### Demand can be greedy too
+
+In [the flood through the cache](fleet-on-one-machine.md), a job at depth 1 got **11%** of what a greedy one did. A few threads of a greedy job book all its room
+ahead, so its other threads fetch by demand, and those go first everywhere. The modest job had only prefetches, and so one short turn in sixteen. Gathers
+are demand as well, so a fleet of joins could have done the same to a scan. A quarter of the fleet, whose links were less contested, had not shown it: 62%.
+
+| Option | |
+|---|---|
+| Share out the room ahead more strictly | It cures this load and not the joins. Not built. |
+| Let a job hurry a prefetch that it has come to wait for | A new message, which would itself queue behind that prefetch. Not built. |
+| One fair queue over all classes, by bytes, with a head start for demand | The cleanest, but it changes the order of a single job's requests and of repair. Not built. |
+| When demand has had 16 turns without a gap, the prefetches of jobs that have no demand waiting count as demand | **100%.** A lone job's order is as it was. |
+
 ## Hot lenders
 
 Reading from the less busy of two copies halves a hot lender's share at best, so hot slabs get more copies, doubling up to 16.
@@ -75,3 +88,23 @@ That was enough for one job. [Forty](fleet-on-one-machine.md) got back a third o
 **A read may be behind its copy's epoch.** The design has every old epoch refused. For a read that protects nothing: it was sent to a copy on the route,
 which then held every completed write, and a fence takes none away. Only a copy that was made after the read's epoch still refuses it.
 The other cure, one fence for a whole series of pulls, would have needed answers to be told apart by more than their epoch.
+
+### What a real join changed
+
+Those threads read straight through the store, each read for itself. A compiled join asks in rounds, and a round lasts as long as its slowest reply.
+`bench/fleet/skewed` has one, with four threads and 120 lenders of 200 Mbit/s. On an idle virtual machine of 8 cores, one run each, of 25 to 50 s without skew:
+
+| | Hot probes | A partition is on | One hot key took |
+|---|---|---|---|
+| at first | 60% | 8 pairs | 2.49x, and the busiest lender was another every few seconds |
+| a hot slab is asked for in pieces, and stays put | 30% | 8 pairs | 1.32x |
+| the same | 30% | 1 pair | 1.70x: half speed for the 26 s that its copies took, then full speed |
+| and reads avoid lenders that are copying | 30% | 1 pair | 1.43-1.57x: from half to nearly full speed within 12 s |
+
+- **Pieces.** All that a round wanted of the hot slab was one request, so sixteen copies served it no sooner than one. A request of over three times its
+  round's mean is now cut. The join of the main job was no slower: medians of 4.55 against 4.48 s on 4 lenders, and 6.37 against 6.28 on 12, in runs that differed by 0.6-2.3 s.
+- **Staying put.** Sixteen copies of a slab that takes 60% of all reads still make their lenders look hot, so it moved for ever.
+- **Copying.** Every round touched the lender that was sending the next copy, and waited behind its turn, although each slab there had another copy.
+
+A hot key is still fetched each time that it is wanted, for [looking for duplicates costs more](sections-gathers.md). What remains is the time to react,
+about 8 s of the job's on these links: the slab must be read for its whole size, and then copied two or three times.
