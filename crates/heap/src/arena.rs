@@ -1,13 +1,17 @@
 //! An arena: one contiguous range, shared by all threads, that is cut into spans and runs.
 
 use std::ops::Range;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
+use farside_abi::LINE_BYTES;
 use parking_lot::Mutex;
 
 use crate::GRANULE_BYTES;
 use crate::backing::{Backing, Exhausted};
 use crate::class::Class;
 use crate::pages::{Memory, Pages, Run};
+use crate::plot::Plot;
 use crate::spans::Spans;
 use crate::table::{ArenaId, Entry, Table, invalid_block};
 
@@ -20,6 +24,8 @@ const POOL_RUN_DIVISOR: usize = 16;
 pub(crate) struct Ground<B> {
     pub(crate) backing: B,
     pub(crate) table: Table,
+    /// How many threads may have plots in one arena.
+    pub(crate) most_plots: usize,
 }
 
 pub(crate) struct Arena {
@@ -27,6 +33,7 @@ pub(crate) struct Arena {
     bytes: usize,
     classes: Box<[Mutex<Spans>]>,
     pages: Mutex<Pages>,
+    plots: AtomicUsize,
 }
 
 impl Arena {
@@ -34,7 +41,13 @@ impl Arena {
         let min_span_bytes = if id == ArenaId::POOL { GRANULE_BYTES } else { FAR_SPAN_BYTES };
         let spans = |class: Class| Mutex::new(Spans::new(class.slot_bytes(), class.span_bytes(min_span_bytes)));
         let classes = Class::all().map(spans).collect();
-        Self { id, bytes: range.len(), classes, pages: Mutex::new(Pages::new(range, memory)) }
+        Self {
+            id,
+            bytes: range.len(),
+            classes,
+            pages: Mutex::new(Pages::new(range, memory)),
+            plots: AtomicUsize::new(0),
+        }
     }
 
     pub(crate) fn id(&self) -> ArenaId {
@@ -48,21 +61,66 @@ impl Arena {
         class: Class,
         slots: &mut Vec<usize>,
         wanted: usize,
+        mut plot: Option<&mut Plot>,
     ) -> Result<(), Exhausted> {
+        plot.iter_mut().for_each(|plot| plot.take(class, slots, wanted));
+        if !slots.is_empty() {
+            return Ok(());
+        }
         let mut spans = self.classes[class.index()].lock();
         spans.take(slots, wanted);
         if !slots.is_empty() {
             return Ok(());
         }
+        if let Some(plot) = plot
+            && let Some(span) = self.cut_span(ground, plot, class, spans.span_bytes())
+        {
+            self.enter_span(ground, span..span + spans.span_bytes(), class);
+            spans.add_taken();
+            plot.take(class, slots, wanted);
+            return Ok(());
+        }
         let weight = spans.held_bytes() + spans.span_bytes();
         if let Some(span) = self.take_pages(ground, spans.span_bytes(), GRANULE_BYTES, weight)? {
-            for (address, granule) in span.range.clone().step_by(GRANULE_BYTES).zip(0..) {
-                ground.table.set(address, Entry::Span { arena: self.id, class, granule });
-            }
+            self.enter_span(ground, span.range.clone(), class);
             spans.add(span.range.start);
             spans.take(slots, wanted);
         }
         Ok(())
+    }
+
+    fn enter_span(&self, ground: &Ground<impl Backing>, span: Range<usize>, class: Class) {
+        for (address, granule) in span.step_by(GRANULE_BYTES).zip(0..) {
+            ground.table.set(address, Entry::Span { arena: self.id, class, granule });
+        }
+    }
+
+    /// A span of a thread's plot, if it has or may begin one.
+    fn cut_span(&self, ground: &Ground<impl Backing>, plot: &mut Plot, class: Class, bytes: usize) -> Option<usize> {
+        if let Some(span) = plot.cut(class, bytes) {
+            return Some(span);
+        }
+        let admit = |plots: usize| (plots < ground.most_plots).then_some(plots + 1);
+        if plot.rest.is_none() && !(plot.earn(bytes) && self.plots.fetch_update(Relaxed, Relaxed, admit).is_ok()) {
+            return None;
+        }
+        let mut pages = self.pages.lock();
+        plot.rest
+            .take()
+            .filter(|rest| !rest.is_empty())
+            .into_iter()
+            .for_each(|rest| pages.release(&ground.backing, rest));
+        let line = pages.is_dense().then(|| pages.allocate(&ground.backing, LINE_BYTES, LINE_BYTES).ok()?).flatten();
+        plot.rest = Some(line.map_or(0..0, |line| line.range));
+        plot.cut(class, bytes)
+    }
+
+    /// Takes back what is left of a plot's line.
+    pub(crate) fn end_plot(&self, ground: &Ground<impl Backing>, rest: Range<usize>) {
+        self.plots.fetch_sub(1, Relaxed);
+        if !rest.is_empty() {
+            self.give_run(ground, rest);
+        }
     }
 
     /// Takes back slots of the span at `span`.

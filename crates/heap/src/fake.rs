@@ -25,7 +25,7 @@ pub(crate) struct Fake(pub(crate) Mutex<State>);
 
 pub(crate) fn heap(capacity_bytes: usize) -> Heap<Fake> {
     let state = State { capacity_lines: capacity_bytes / LINE_BYTES, next: FAR_BASE + LINE_BYTES, ..State::default() };
-    let config = Config { pool: POOL, far: FAR_RANGE, idle_bytes: LINE_BYTES };
+    let config = Config { pool: POOL, far: FAR_RANGE, idle_bytes: LINE_BYTES, plot_bytes: 2 * LINE_BYTES };
     Heap::new(config, Fake(Mutex::new(state))).unwrap()
 }
 

@@ -8,7 +8,7 @@
 //!
 //! There is one arena for each planned allocation site and a general one; each is a single far object. Before the
 //! general arena comes the *pool*, a little ordinary memory, so that locks, queues and short-lived temporaries are
-//! never evicted.
+//! never evicted. A thread that allocates a lot at one site gets lines of its own there, its *plots*.
 //!
 //! **Invariant:** no metadata lives in the memory that is handed out, and this crate never dereferences it. So `malloc`
 //! and `free` never fault, and an evicted block costs nothing to free. Zeroing and copying are the [`Backing`]'s, and
@@ -24,6 +24,7 @@ mod extents;
 mod fake;
 mod heap;
 mod pages;
+mod plot;
 mod spans;
 mod table;
 mod thread_cache;

@@ -46,6 +46,7 @@ pub(crate) struct Pages {
     memory: Memory,
     free: Extents,
     live_bytes: usize,
+    live_lines: usize,
     lines: Vec<Line>,
     idle: VecDeque<usize>,
     spare: BTreeSet<usize>,
@@ -54,11 +55,17 @@ pub(crate) struct Pages {
 impl Pages {
     pub(crate) fn new(range: Range<usize>, memory: Memory) -> Self {
         let (start, free) = (range.start, Extents::new(range));
-        Self { start, memory, free, live_bytes: 0, lines: Vec::new(), idle: VecDeque::new(), spare: BTreeSet::new() }
+        let (lines, idle, spare) = Default::default();
+        Self { start, memory, free, live_bytes: 0, live_lines: 0, lines, idle, spare }
     }
 
     pub(crate) fn live_bytes(&self) -> usize {
         self.live_bytes
+    }
+
+    /// Whether the lines in use have so few gaps that a fresh line may be begun instead of filling those.
+    pub(crate) fn is_dense(&self) -> bool {
+        self.live_lines * LINE_BYTES - self.live_bytes <= 2 * LINE_BYTES + self.live_bytes / 16
     }
 
     /// `None` if the arena has no such gap.
@@ -83,6 +90,7 @@ impl Pages {
             line.live_bytes -= part.len();
             if line.live_bytes == 0 {
                 self.idle.push_back(index);
+                self.live_lines -= 1;
             }
         }
         self.free.give(range);
@@ -110,6 +118,7 @@ impl Pages {
         for (index, part) in parts(self.start, &range) {
             let line_start = self.start + index * LINE_BYTES;
             let line = &mut self.lines[index];
+            self.live_lines += usize::from(line.live_bytes == 0);
             if line.live_bytes == 0 && !self.spare.remove(&index) {
                 self.idle.retain(|&idle| idle != index);
             }

@@ -44,6 +44,11 @@ impl Spans {
         self.span_count += 1;
     }
 
+    /// Adds a span whose slots are all taken.
+    pub(crate) fn add_taken(&mut self) {
+        self.span_count += 1;
+    }
+
     /// Moves free slots to `slots` until it has `wanted`. The lowest go first, which keeps the arena dense.
     pub(crate) fn take(&mut self, slots: &mut Vec<usize>, wanted: usize) {
         while slots.len() < wanted

@@ -2,6 +2,7 @@
 
 use crate::Tag;
 use crate::class::{CLASS_COUNT, Class};
+use crate::plot::Plot;
 
 type Stacks = [Vec<usize>; CLASS_COUNT];
 
@@ -11,11 +12,13 @@ type Stacks = [Vec<usize>; CLASS_COUNT];
 pub struct ThreadCache {
     untagged: Stacks,
     tagged: Vec<Stacks>,
+    /// By tag.
+    plots: Vec<Plot>,
 }
 
 impl Default for ThreadCache {
     fn default() -> Self {
-        Self { untagged: no_stacks(), tagged: Vec::new() }
+        Self { untagged: no_stacks(), tagged: Vec::new(), plots: Vec::new() }
     }
 }
 
@@ -50,6 +53,18 @@ impl ThreadCache {
         let stack = self.existing(tag, class).expect("the site has stacks now");
         stack.reserve_exact(class.cached_slots().saturating_sub(stack.len()));
         stack
+    }
+
+    /// A stack, and the plot that it is refilled from.
+    pub(crate) fn stack_and_plot(&mut self, tag: Tag, class: Class) -> (&mut Vec<usize>, &mut Plot) {
+        self.stack(tag, class);
+        self.plots.resize_with(self.plots.len().max(tag as usize + 1), Plot::default);
+        let stacks = if tag == 0 { &mut self.untagged } else { &mut self.tagged[tag as usize - 1] };
+        (&mut stacks[class.index()], &mut self.plots[tag as usize])
+    }
+
+    pub(crate) fn take_plots(&mut self) -> impl Iterator<Item = (Tag, Plot)> + use<> {
+        (0..).zip(std::mem::take(&mut self.plots))
     }
 
     pub(crate) fn stacks(&mut self) -> impl Iterator<Item = &mut Vec<usize>> {

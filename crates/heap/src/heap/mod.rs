@@ -38,6 +38,8 @@ pub struct Config {
     pub far: Range<usize>,
     /// How much freed memory the general arena keeps for reuse, before it discards the oldest.
     pub idle_bytes: usize,
+    /// How much the lines that threads have to themselves may take in one arena, half filled as they are.
+    pub plot_bytes: usize,
 }
 
 /// A block that is wanted.
@@ -85,7 +87,11 @@ impl<B: Backing> Heap<B> {
             reserve(&backing, far_bytes / GENERAL_ARENA_DIVISOR, Site::UNPLANNED).map_err(io::Error::other)?;
         let max_idle_lines = (config.idle_bytes / LINE_BYTES).max(1);
         Ok(Self {
-            ground: Ground { backing, table: Table::new(config.pool.start..config.far.end)? },
+            ground: Ground {
+                backing,
+                table: Table::new(config.pool.start..config.far.end)?,
+                most_plots: config.plot_bytes / LINE_BYTES,
+            },
             mappings: Mutex::default(),
             far_bytes,
             pool: Arena::new(ArenaId::POOL, config.pool, Memory::Local),
@@ -215,6 +221,13 @@ impl<B: Backing> Heap<B> {
     /// Empties a thread's cache.
     pub fn flush(&self, cache: &mut ThreadCache) {
         cache.stacks().for_each(|stack| self.give_back(stack, stack.len()));
+        for (tag, mut plot) in cache.take_plots() {
+            let (Some(rest), mut slots) = (plot.rest.take(), Vec::new()) else { continue };
+            Class::all().for_each(|class| plot.take(class, &mut slots, usize::MAX));
+            let count = slots.len();
+            self.give_back(&mut slots, count);
+            self.site_arena(tag).expect("a plot's arena exists").end_plot(&self.ground, rest);
+        }
     }
 
     /// Gives the lenders back every line that holds nothing.
@@ -224,10 +237,11 @@ impl<B: Backing> Heap<B> {
     }
 
     fn allocate_slot(&self, cache: &mut ThreadCache, class: Class, request: Request) -> Result<usize, Exhausted> {
-        let stack = cache.stack(request.tag, class);
+        let (stack, plot) = cache.stack_and_plot(request.tag, class);
         if stack.is_empty() {
             self.first_with_room(self.preferred(request.tag), |arena| {
-                arena.take_slots(&self.ground, class, stack, class.cached_slots() / 2)?;
+                let plot = (arena.id().tag() != 0).then_some(&mut *plot);
+                arena.take_slots(&self.ground, class, stack, class.cached_slots() / 2, plot)?;
                 Ok(stack.first().copied())
             })?;
             // What is allocated in order is then laid out in order, and can be streamed.

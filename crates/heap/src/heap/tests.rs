@@ -37,6 +37,28 @@ fn a_site_is_packed_densely_into_an_object_of_its_own() {
 }
 
 #[test]
+fn threads_that_allocate_a_lot_get_lines_of_their_own_and_give_them_back() {
+    let (heap, mut caches) = (fake::heap(1024 * MIB), [(); 3].map(|()| ThreadCache::default()));
+    heap.set_sites([SITE]);
+    let mut blocks = BTreeMap::new();
+    for turn in 0..900_000 {
+        let (thread, bytes) = (turn % 3, [48, 80, 160, 320][turn / 3 % 4]);
+        blocks.insert(heap.allocate(&mut caches[thread], Request::new(1, bytes)).unwrap(), (thread, bytes));
+    }
+    assert_eq!(blocks.len(), 900_000);
+    let listed: Vec<_> = blocks.into_iter().collect();
+    assert!(listed.windows(2).all(|pair| pair[0].0 + pair[0].1.1 <= pair[1].0), "blocks overlap");
+    let lines: Vec<_> = listed.chunk_by(|a, b| a.0 / LINE_BYTES == b.0 / LINE_BYTES).collect();
+    let mixed = lines.iter().filter(|line| line.iter().any(|block| block.1.0 != line[0].1.0));
+    assert!(mixed.count() < lines.len() / 4);
+
+    listed.iter().for_each(|&(block, _)| heap.free(&mut caches[0], block));
+    caches.iter_mut().for_each(|cache| heap.flush(cache));
+    heap.trim();
+    assert!(state(&heap).committed.is_empty());
+}
+
+#[test]
 fn fresh_zeroed_memory_is_not_touched() {
     let (heap, cache) = (fake::heap(1024 * MIB), &mut ThreadCache::default());
     for bytes in [100_000, 3 * MIB, 100 * MIB] {

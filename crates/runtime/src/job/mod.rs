@@ -30,6 +30,8 @@ const POOL_UNIT_BYTES: usize = 512 << 10;
 const MAX_POOL_BYTES: usize = 256 << 20;
 /// The heap keeps this fraction of the budget, freed but not discarded, for reuse.
 const IDLE_DIVISOR: usize = 32;
+/// Each thread's plot is a line that stays in use while it fills.
+const PLOT_DIVISOR: usize = 16;
 /// It gives that back too, this often: lenders reclaim whole slabs, so one idle line may hold many.
 const TRIM_PERIOD: Duration = Duration::from_secs(1);
 /// Refusals that come closer together than this are reported as one.
@@ -80,7 +82,12 @@ pub(crate) fn start(settings: Settings, feed: Feed) -> Result<(), Box<dyn Error>
         block_around: |address, reach_bytes| HEAP.get()?.block_around(address, reach_bytes),
     };
     farside_sections::start(cache, config);
-    let config = farside_heap::Config { pool, far: FAR_RANGE, idle_bytes: budget_bytes / IDLE_DIVISOR };
+    let config = farside_heap::Config {
+        pool,
+        far: FAR_RANGE,
+        idle_bytes: budget_bytes / IDLE_DIVISOR,
+        plot_bytes: budget_bytes / PLOT_DIVISOR,
+    };
     let heap = Heap::new(config, FarMemory::new(cache))?;
     let heap = HEAP.get_or_init(|| heap);
     std::thread::Builder::new().name("farside-trim".into()).stack_size(HEIRLOOM_STACK_BYTES).spawn(|| {
