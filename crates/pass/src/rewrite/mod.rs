@@ -140,6 +140,8 @@ fn rewrite_nest(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines, p
     let frame = Frame::enter(nest, &layout, descriptor);
     if sharing::is_wanted(&nest.blocks, advice) {
         sharing::mark(&nest.blocks, advice);
+    } else {
+        sharing::mark_picked_strings(nest, advice);
     }
     let calls = frame.check_accesses(nest, &layout);
     let checked = stretch::Checked { loops, layout: &layout, advice, frame: &frame, calls: &calls };

@@ -12,11 +12,11 @@
 
 use super::advice::{Advice, Wish};
 use super::fast_paths::{call, shift};
-use super::sections::{Member, Section};
+use super::sections::{Member, Section, is_random};
 use crate::analysis::access::{Access, Direction, MutexCall, strings_read};
 use crate::analysis::address::{Linear, may_be_far, split_offset};
 use crate::analysis::effects::{Defines, Effect};
-use crate::analysis::loops::Loop;
+use crate::analysis::{induction, loops::Loop};
 use crate::ir::{Block, Builder, Function, Opcode, Value};
 use farside_abi::{Kind, MAX_WIDTH, SLIVER_BYTES};
 use farside_plan::Pattern;
@@ -47,17 +47,41 @@ pub fn is_wanted(blocks: &[Block], advice: &Advice) -> bool {
     advice.wishes_in(blocks).iter().any(|(_, wish)| wish.pattern == Pattern::Shared)
 }
 
+/// Whether a call reads a C string that a random access has found, or that lies in the record of one. No profile sees such
+/// reads, and no buffer can serve them, as their length is not known.
+fn reads_picked_string(call: Value, nest: &Loop, advice: &Advice) -> bool {
+    let unit = nest.header.function().unit();
+    strings_read(call).iter().map(|&operand| Linear::of(unit, call.operand(operand))).any(|string| {
+        let leads_there = |access: &Access| {
+            string.parts().any(|(part, _)| part == access.instruction)
+                || Linear::of(unit, access.address()).same_record(&string, induction::are_alike)
+        };
+        advice.wishes_in(&nest.blocks).iter().any(|(access, wish)| is_random(wish.pattern) && leads_there(access))
+    })
+}
+
+/// Marks such calls. They use slivers even in a nest that otherwise does not.
+pub fn mark_picked_strings(nest: &Loop, advice: &Advice) {
+    let calls = nest.instructions().into_iter().filter(|&call| reads_picked_string(call, nest, advice));
+    calls.for_each(|call| call.add_flag(MARK));
+}
+
 /// A section for the pointers that a nest hands to calls that use slivers. A scout cannot follow it into them, so the
 /// runtime guesses what they will touch. And one for the mutexes that it locks, which may be few enough to be resident.
 /// Their members stand for no real access, and are never checked.
 pub fn arguments(nest: &Loop, advice: &Advice, defines: Defines) -> Vec<Section> {
     let unit = nest.header.function().unit();
     let wishes = advice.wishes_in(&nest.blocks).into_iter().map(|(_, wish)| wish);
-    let Some(hottest) = wishes.filter(|wish| wish.pattern == Pattern::Shared).max_by_key(|wish| wish.count) else {
+    let random = wishes.filter(|wish| is_random(wish.pattern));
+    let Some(hottest) = random.max_by_key(|wish| (wish.pattern == Pattern::Shared, wish.count)) else {
         return Vec::new();
     };
+    let (shares, hottest) = (hottest.pattern == Pattern::Shared, Wish { pattern: Pattern::Shared, ..hottest });
     let locks = |call: Value| MutexCall::of(call) == Some(MutexCall::Lock);
     let follows = |&call: &Value| {
+        if !shares && !reads_picked_string(call, nest, advice) {
+            return false;
+        }
         let moves_block = Effect::of(call, defines) == Effect::Allocator { frees: true, fills: true };
         let is_followed = moves_block || advice.call_shares(call) || !strings_read(call).is_empty();
         (is_followed || locks(call)) && advice.call_count(call) > hottest.count / SELDOM
