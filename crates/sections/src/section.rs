@@ -26,6 +26,9 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 /// A section that has fetched one this often in one phase does without.
 const MOST_LOADS: u32 = 8;
 
+/// A bid takes a lock that all threads share, and an access in place may ask for one at every page.
+const BID_GAP: Duration = Duration::from_millis(1);
+
 /// A gather that turns from one object to another this often in a window is taken to pick among them.
 const MOST_TURNS: u32 = 32;
 
@@ -57,6 +60,8 @@ pub(crate) struct Section {
     stays: Vec<Arc<Stay>>,
     /// How often it has fetched each resident, by the object's start.
     loads: FxHashMap<usize, u32>,
+    /// The start of the object that it was refused last, and when.
+    refused: (usize, Duration),
     scrap: Vec<u8>,
 }
 
@@ -81,6 +86,7 @@ impl Section {
             hops: FxHashMap::default(),
             stays: Vec::new(),
             loads: FxHashMap::default(),
+            refused: (0, Duration::ZERO),
             scrap: Vec::new(),
         }
     }
@@ -212,11 +218,18 @@ impl Section {
         let density = self.spec.density.max(object.density());
         let shares = self.spec.kind == Kind::Shared;
         let bid = (self.spec.density > 0.0).then_some(Bid { density, needy: self.is_needy(), shares });
-        let Some(stay) = job.residents.admit(job.cache, object, bid, job.now()) else { return false };
+        let (start, now) = (object.range().start, job.now());
+        if self.refused.0 == start && now < self.refused.1 + BID_GAP && !object.is_kept() {
+            return false;
+        }
+        let Some(stay) = job.residents.admit(job.cache, object, bid, now) else {
+            self.refused = (start, now);
+            return false;
+        };
         let tally = Tally::named(self.spec, "resident");
         tally.set_line(object.committed_bytes());
         if resident::load(job.cache, object, self.intent(), tally) {
-            *self.loads.entry(object.range().start).or_default() += 1;
+            *self.loads.entry(start).or_default() += 1;
         }
         self.stays.retain(|old| old.range != stay.range);
         self.stays.push(stay);
