@@ -218,11 +218,12 @@ impl Handler {
         }
         let (fetched_bytes, capacity_bytes) = (cache.mapped_fetch_bytes(), cache.budget.capacity_bytes());
         let is_stream = access.stream(0).is_some();
+        let is_fought_over = line.is_contested || line.recalls.is_contested(sys::now_ns());
         let is_wanted = is_stream
             || line.holds > 0 && !line.was_squeezed
             || line.is_kept()
             || is_first_look
-                && (line.is_contested || !cache.objects.get(line.place().object).is_gathered())
+                && (is_fought_over || !cache.objects.get(line.place().object).is_gathered())
                 && line.heat.is_hot_after(cache.page_faults.fetch_add(1, Relaxed), capacity_bytes / LINE_BYTES);
         let is_due = line.pages().mapped.bytes() / PAGE_BYTES >= line.churn.pages_due(fetched_bytes, capacity_bytes);
         if is_wanted && is_due && !is_stream {
