@@ -206,6 +206,16 @@ impl Cache {
         self.line(id).fire(Event::Recalled(epoch));
     }
 
+    /// Recalls the lines that start in a range.
+    pub fn recall_within(&self, range: &Range<usize>) {
+        if self.has_slivers() {
+            let _signals = SignalMask::block();
+            let lines: Vec<_> = self.slivers.ledger.lock().lines.iter().copied().collect();
+            let is_meant = |id: &LineId| range.contains(&id.start()) && self.is_shared(id.start());
+            lines.into_iter().filter(is_meant).for_each(|id| self.recall(id));
+        }
+    }
+
     fn begin_recall(&self, id: LineId) -> Option<u32> {
         let mut line = self.line(id);
         if line.fire(Event::Recall) {

@@ -142,8 +142,19 @@ impl Frame {
     #[inline]
     pub fn acquire(&mut self) {
         while let Some(section) = self.stale_section() {
-            self.clear(section);
+            self.clear_stale(section);
         }
+    }
+
+    /// What a gather reads from shared lines is fragile. If it has to be current after all, those lines are recalled.
+    #[cold]
+    fn clear_stale(&mut self, index: usize) {
+        let (cache, section) = (self.job.cache, &self.sections[index]);
+        if section.spec.kind == Kind::Gather && section.buffers.as_ref().is_some_and(|buffers| buffers.is_fragile()) {
+            let claims = self.claims.iter().filter(|claim| claim.section == index);
+            claims.for_each(|claim| cache.recall_within(&claim.range));
+        }
+        self.clear(index);
     }
 
     /// A section whose buffered loads cannot survive an acquire.
@@ -205,7 +216,7 @@ impl Frame {
             && self.sections[section].buffers.as_ref().is_some_and(|buffers| !buffers.is_fragile());
         if !is_current {
             let _errno = KeptErrno::new();
-            self.clear(section);
+            self.clear_stale(section);
             self.reach(index, address, self.ports[index].width());
         }
         is_current
