@@ -112,10 +112,10 @@ impl Section {
         self.ports.first().is_some_and(|port| port.access.stores == ARGUMENT)
     }
 
-    /// Whether its scout leaves large residents to its [warmth](crate::scout::Warmth).
+    /// Whether its scout leaves large residents to its [warmth](crate::scout::Warmth), in a nest that `shares` or not.
     #[inline]
-    pub fn is_warmed(&self) -> bool {
-        self.spec.kind == Kind::Shared && !self.holds_arguments()
+    pub fn is_warmed(&self, shares: bool) -> bool {
+        shares && self.takes_rounds() && !self.holds_arguments()
     }
 
     fn intent(&self) -> Intent {

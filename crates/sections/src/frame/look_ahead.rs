@@ -188,7 +188,7 @@ impl Frame {
         pace.note_misses(farside_cache::own_sliver_misses());
         let stride = pace.next(|| job.now());
         if matches!(stride, Stride::Scout { iterations, .. } if Warmth::is_for(iterations)) {
-            let warmed = self.sections.iter().filter(|section| section.is_warmed());
+            let warmed = self.sections.iter().filter(|section| section.is_warmed(self.sharing.is_some()));
             warmed.flat_map(|section| &section.ports).for_each(|port| port.edit(|window| window.peek.span = 0));
         }
         stride

@@ -22,7 +22,8 @@ impl Frame {
     #[inline]
     pub fn peek(&mut self, index: usize, address: usize, order: Order) -> usize {
         let port = self.ports[index];
-        if self.scouts.warmth().covers(address, port.width()) && self.sections[port.access.section as usize].is_warmed()
+        if self.scouts.warmth().covers(address, port.width())
+            && self.sections[port.access.section as usize].is_warmed(self.sharing.is_some())
         {
             return self.peek_warmly(address, order);
         }
@@ -80,7 +81,7 @@ impl Frame {
             let committed_end = object.range().start + object.committed_bytes();
             let line_end = (address + port.width()).next_multiple_of(LINE_BYTES);
             let range = range.start..range.end.min(committed_end.max(line_end));
-            if section.is_warmed()
+            if section.is_warmed(self.sharing.is_some())
                 && object.is_kept()
                 && address + port.width() <= range.end
                 && self.scouts.warmth().adopt(&range)
