@@ -21,16 +21,15 @@ use serde_json::json;
 use zerocopy::IntoBytes;
 
 const WORD_BYTES: usize = 8;
-/// One more thread reads a random run of pages this often, as a fault would. On a slow link, lenders cut a prefetch's turns to
-/// a quarter of that. With single pages they would spend more of one machine's time on turns than on bytes.
-const DEMAND_GAP: Duration = Duration::from_millis(40);
-const DEMAND_BYTES: usize = 16 * PAGE_BYTES;
 
 #[derive(Deserialize)]
 struct Load {
     seconds: u64,
     /// The lines that each thread wants on their way.
     depth: usize,
+    /// One more thread reads so many bytes at random, as a fault would, and then pauses. A power of two.
+    read_bytes: usize,
+    demand_gap_ms: u64,
 }
 
 struct Table {
@@ -114,17 +113,17 @@ impl Table {
 
     /// Returns how long each read took.
     fn read_pages(&self, load: &Load, started_at: Instant) -> Vec<f64> {
-        let (mut pages, mut seconds) = (vec![0u64; DEMAND_BYTES / WORD_BYTES], Vec::new());
+        let (mut pages, mut seconds) = (vec![0u64; load.read_bytes / WORD_BYTES], Vec::new());
         let mut rng = fastrand::Rng::with_seed(self.number);
         while started_at.elapsed().as_secs() < load.seconds {
-            let (address, began) = (rng.usize(self.object.range()) & !(DEMAND_BYTES - 1), Instant::now());
+            let (address, began) = (rng.usize(self.object.range()) & !(load.read_bytes - 1), Instant::now());
             let (slab, offset) = self.cache.place(address).unwrap();
             // SAFETY: the pages are left alone until the read is done.
             unsafe { self.cache.lane().read(slab, Class::Demand, Op::Read { offset, into: pages.as_mut_bytes() }) }
                 .wait();
             seconds.push(began.elapsed().as_secs_f64());
             self.check(address, &pages);
-            std::thread::sleep(DEMAND_GAP);
+            std::thread::sleep(Duration::from_millis(load.demand_gap_ms));
         }
         seconds
     }
