@@ -87,3 +87,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - Under a random plan, random accesses could pass for a stream's long runs for ever, at a round trip each: a line counted as read once the loop had entered it. Found by running the checker's client under many random plans. Of plans 25, 54 and 118, each had a round that passed 30 s; now none takes 10, and the core jobs are no slower. "Put a stream's runs on trial, so that random accesses cannot pass for long ones"
 - A skewed join gained little from a hot slab's copies, as each round asked one of them for everything, and the slab never stopped moving. Found by `bench/fleet/skewed`. "Ask for a window's hot slab in pieces, which can go to different copies", and "Leave a slab where it is once it has all its copies"
 - Jobs with endless demand reads left a job that only prefetched a ninth of its share. Found by `bench/fleet/flood` at full size. "Count a job's prefetches as demand while others' demand has no gap"
+- Rewritten code bound the runtime's functions at their first call. In a signal handler the loader then overran the small stack. Found by `a_handler_that_calls_rewritten_code…` on a processor whose signal frames leave no slack: 30 runs of 30 failed, and none with `LD_BIND_NOW`. The test is unchanged. "Bind the runtime's functions at the start"

@@ -67,11 +67,13 @@ impl Unit {
         Function(ffi!(LLVMAddFunction(self.0, c_string(name).as_ptr(), signature.0)))
     }
 
-    /// The function of this name, declared as `nounwind` if the module has none.
+    /// The function of this name, declared as `nounwind nonlazybind` if the module has none.
     pub fn declare(self, name: &str, signature: Type) -> Function {
         self.function(name).unwrap_or_else(|| {
             let function = self.add_function(name, signature);
             function.add_attribute("nounwind");
+            // Binding at the first call takes kilobytes of stack, which a signal handler may not have.
+            function.add_attribute("nonlazybind");
             function
         })
     }

@@ -2,17 +2,19 @@
 ;
 ; %w is an access's window, %s a scout's slot, and arguments after %address are constants. A function that returns a
 ; pointer stands immediately before its access, which uses that pointer with an alignment of one.
+;
+; The runtime's functions are bound at the start: the first call may come from a signal handler, on a small stack.
 
-declare ptr @farside_enter(ptr) nounwind
-declare ptr @farside_resume(ptr) nounwind
-declare void @farside_leave(ptr) nounwind
-declare void @farside_acquire(ptr) nounwind
-declare void @farside_expect(ptr, i64, i32) nounwind
-declare void @farside_reach(ptr, ptr, i64) nounwind cold
-declare ptr @farside_miss(ptr, ptr) nounwind cold
-declare i32 @farside_vouch(ptr, ptr) nounwind
-declare void @farside_look_ahead(ptr, ptr, ptr) nounwind cold
-declare ptr @farside_peek(ptr, ptr, i32) nounwind cold
+declare ptr @farside_enter(ptr) nounwind nonlazybind
+declare ptr @farside_resume(ptr) nounwind nonlazybind
+declare void @farside_leave(ptr) nounwind nonlazybind
+declare void @farside_acquire(ptr) nounwind nonlazybind
+declare void @farside_expect(ptr, i64, i32) nounwind nonlazybind
+declare void @farside_reach(ptr, ptr, i64) nounwind cold nonlazybind
+declare ptr @farside_miss(ptr, ptr) nounwind cold nonlazybind
+declare i32 @farside_vouch(ptr, ptr) nounwind nonlazybind
+declare void @farside_look_ahead(ptr, ptr, ptr) nounwind cold nonlazybind
+declare ptr @farside_peek(ptr, ptr, i32) nounwind cold nonlazybind
 
 declare void @llvm.assume(i1)
 declare i64 @llvm.fshr.i64(i64, i64, i64)

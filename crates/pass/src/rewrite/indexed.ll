@@ -1,6 +1,6 @@
 ; Indexed gathers: aligned lines, found by their addresses. It continues `fast_paths.ll`, and uses its pieces and names.
 
-declare ptr @farside_copy_out(ptr, ptr, i64, ptr) nounwind
+declare ptr @farside_copy_out(ptr, ptr, i64, ptr) nounwind nonlazybind
 declare i64 @llvm.cttz.i64(i64, i1)
 
 define linkonce_odr hidden ptr @farside.index.head(ptr %w) alwaysinline nounwind {

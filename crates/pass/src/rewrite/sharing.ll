@@ -5,15 +5,15 @@
 
 @farside_reaches = external global { i64, ptr }
 
-declare void @farside_load(ptr, i64, ptr) nounwind
-declare ptr @farside_load_string(ptr, ptr) nounwind
-declare void @farside_store(ptr, i64, ptr) nounwind
-declare i32 @farside_load_atomic(ptr, i64, ptr) nounwind
-declare i32 @farside_exchange(ptr, i64, ptr) nounwind
-declare void @farside_copy(ptr, ptr, i64) nounwind
-declare void @farside_fill(ptr, i32, i64) nounwind
-declare i32 @farside_lock(ptr) nounwind
-declare i32 @farside_unlock(ptr) nounwind
+declare void @farside_load(ptr, i64, ptr) nounwind nonlazybind
+declare ptr @farside_load_string(ptr, ptr) nounwind nonlazybind
+declare void @farside_store(ptr, i64, ptr) nounwind nonlazybind
+declare i32 @farside_load_atomic(ptr, i64, ptr) nounwind nonlazybind
+declare i32 @farside_exchange(ptr, i64, ptr) nounwind nonlazybind
+declare void @farside_copy(ptr, ptr, i64) nounwind nonlazybind
+declare void @farside_fill(ptr, i32, i64) nounwind nonlazybind
+declare i32 @farside_lock(ptr) nounwind nonlazybind
+declare i32 @farside_unlock(ptr) nounwind nonlazybind
 
 ; Whether %address is in a far line that is not mapped: a comparison, and for a far one a load.
 define linkonce_odr hidden i1 @farside.is_away(ptr %address) alwaysinline nounwind {

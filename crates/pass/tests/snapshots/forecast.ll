@@ -309,7 +309,7 @@ end41:
   call void @farside.spend(ptr %133, i64 %done25)
   br label %probe
 }
-define internal void @f.scout(ptr %frame, ptr %0) #4 {
+define internal void @f.scout(ptr %frame, ptr %0) #8 {
 entry:
   %scout = getelementptr i8, ptr %frame, i64 768
   %1 = load ptr, ptr %0, align 8
@@ -449,7 +449,7 @@ restore:
   %71 = icmp eq ptr %70, null
   br i1 %71, label %suspend6, label %found8
 }
-define internal void @f.scout.1(ptr %frame, ptr %0) #4 {
+define internal void @f.scout.1(ptr %frame, ptr %0) #8 {
 entry:
   %scout = getelementptr i8, ptr %frame, i64 896
   %1 = load ptr, ptr %0, align 8

@@ -70,7 +70,7 @@ exit:
   call void @farside.leave(ptr %frame)
   ret void
 }
-define internal void @f.scout(ptr %frame, ptr %0) #4 {
+define internal void @f.scout(ptr %frame, ptr %0) #9 {
 entry:
   %scout = getelementptr i8, ptr %frame, i64 384
   %1 = load ptr, ptr %0, align 8

@@ -112,7 +112,7 @@ exit:
   call void @farside.leave(ptr %frame)
   ret void
 }
-define internal void @f.scout(ptr %frame, ptr %0) #4 {
+define internal void @f.scout(ptr %frame, ptr %0) #9 {
 entry:
   %scout = getelementptr i8, ptr %frame, i64 384
   %1 = load ptr, ptr %0, align 8
@@ -376,7 +376,7 @@ restore44:
   %139 = icmp eq ptr %138, null
   br i1 %139, label %suspend40, label %found42
 }
-define internal void @f.scout.1(ptr %frame, ptr %0) #4 {
+define internal void @f.scout.1(ptr %frame, ptr %0) #9 {
 entry:
   %scout = getelementptr i8, ptr %frame, i64 512
   %1 = load ptr, ptr %0, align 8

@@ -214,7 +214,7 @@ end29:
   call void @farside.spend(ptr %93, i64 %done)
   br label %edges
 }
-define internal void @f.scout(ptr %frame, ptr %0) #4 {
+define internal void @f.scout(ptr %frame, ptr %0) #8 {
 entry:
   %scout = getelementptr i8, ptr %frame, i64 384
   %1 = load ptr, ptr %0, align 8

@@ -197,7 +197,7 @@ quick38:
 quick:
   br i1 %hashing35, label %head, label %hashes
 }
-define internal void @f.scout(ptr %frame, ptr %0) #4 {
+define internal void @f.scout(ptr %frame, ptr %0) #8 {
 entry:
   %scout = getelementptr i8, ptr %frame, i64 512
   %1 = load i64, ptr %0, align 8
@@ -364,7 +364,7 @@ restore:
   %90 = icmp eq ptr %89, null
   br i1 %90, label %suspend34, label %found36
 }
-define internal void @f.scout.1(ptr %frame, ptr %0) #4 {
+define internal void @f.scout.1(ptr %frame, ptr %0) #8 {
 entry:
   %scout = getelementptr i8, ptr %frame, i64 640
   %1 = load ptr, ptr %0, align 8

@@ -189,7 +189,7 @@ end21:
   call void @farside.spend(ptr %88, i64 %done)
   br label %loop
 }
-define internal void @f.scout(ptr %frame, ptr %0) #4 {
+define internal void @f.scout(ptr %frame, ptr %0) #8 {
 entry:
   %scout = getelementptr i8, ptr %frame, i64 256
   %1 = load ptr, ptr %0, align 8
