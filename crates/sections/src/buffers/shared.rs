@@ -7,6 +7,8 @@
 //! remembers, and waits a round for any other. As a window holds no bytes, the scout can run a window ahead for nothing.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use farside_abi::{ARGUMENT, FAR_RANGE, MAX_WIDTH, SLIVER_BYTES, UPDATE, View, Window};
@@ -29,13 +31,32 @@ const FEW_WANTS: usize = 128;
 /// access needs so many bytes as `shift` says. If none, it only stores.
 const QUICK: usize = usize::MAX;
 
+/// How many more slivers a window may want. All of a thread's sections draw on one count, as they do on one ring.
+#[derive(Clone, Default)]
+struct Room(Arc<AtomicUsize>);
+
+thread_local! {
+    static ROOM: Room = Room::default();
+}
+
+impl Room {
+    #[inline]
+    fn get(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+
+    #[inline]
+    fn set(&self, slivers: usize) {
+        self.0.store(slivers, Relaxed);
+    }
+}
+
 pub(super) struct Shared {
     job: &'static Job,
     cache: &'static Cache,
     tally: &'static Tally,
     ports: Vec<Port>,
-    /// How many more slivers this window may want.
-    room: usize,
+    room: Room,
     wants: Vec<Want>,
     /// Whether this window has wanted so much that its scout need not look.
     is_busy: bool,
@@ -51,7 +72,8 @@ pub(super) struct Shared {
 impl Shared {
     pub fn new(job: &'static Job, ports: &[Port], tally: &'static Tally) -> Self {
         tally.set_line(SLIVER_BYTES);
-        let (room, wants, is_busy, looks, last, tickets) = Default::default();
+        let (wants, is_busy, looks, last, tickets) = Default::default();
+        let room = ROOM.try_with(Room::clone).unwrap_or_default();
         let (ports, outlook, joined) = (ports.to_vec(), job.cache.outlook(), [0; MAX_WIDTH]);
         let mut shared =
             Self { job, cache: job.cache, tally, ports, room, wants, is_busy, looks, outlook, last, tickets, joined };
@@ -61,8 +83,8 @@ impl Shared {
 
     #[inline]
     fn want(&mut self, want: Want) {
-        if self.room > 0 && self.wants.last() != Some(&want) {
-            self.room -= 1;
+        if self.room.get() > 0 && self.wants.last() != Some(&want) {
+            self.room.set(self.room.get() - 1);
             self.wants.push(want);
         }
     }
@@ -176,7 +198,7 @@ pub(crate) unsafe fn peek_quickly(window: &mut Window, address: usize) -> Option
     // SAFETY: the frame closes its windows before it drops their buffers.
     let shared = (window.mask == QUICK).then(|| unsafe { &mut *(window.table as *mut Shared) })?;
     let (cache, width, within) = (shared.cache, window.shift, address % SLIVER_BYTES);
-    if shared.room < 2 || shared.wants.capacity() - shared.wants.len() < 2 || !cache.is_shared(address) {
+    if shared.room.get() < 2 || shared.wants.capacity() - shared.wants.len() < 2 || !cache.is_shared(address) {
         return None;
     }
     if width == 0 {
@@ -215,7 +237,7 @@ impl Buffers for Shared {
 
     #[inline]
     fn peek(&mut self, &Ask { port, address, .. }: &Ask, _: bool) -> Peeked {
-        if self.room == 0 {
+        if self.room.get() == 0 {
             return Peeked::Full;
         }
         let found = match (port.access.stores, port.width()) {
@@ -256,7 +278,7 @@ impl Buffers for Shared {
     fn begin_window(&mut self, _: usize) {
         // A scout that has wanted so little may have had to stop at a load that it cannot suspend.
         self.looks = !std::mem::take(&mut self.is_busy);
-        self.room = self.cache.slivers_per_window(self.job.readable.thread_count()).max(1);
+        self.room.set(self.cache.slivers_per_window(self.job.readable.thread_count()).max(1));
         self.outlook = self.cache.outlook();
         self.last = (0, 0);
         self.wants.clear();
