@@ -25,7 +25,7 @@ const DISORDER_SHARE: f64 = 0.15;
 const RUN_SHARE: f64 = 0.6;
 /// A tile is a few ranges that together are tiny, or that are modest and move on. Shares are of the heap's peak.
 const TILE_RANGES: f64 = 16.0;
-const TINY_SHARE: f64 = 0.005;
+pub const TINY_SHARE: f64 = 0.005;
 const MODEST_SHARE: f64 = 0.06;
 /// The tiles of this many threads take at most this share of their site.
 const MOST_THREADS: u32 = 4;

@@ -5,7 +5,7 @@
 
 use super::nests::{ACCESSES_PER_DRAIN, Nests};
 use super::program::{Function, Program};
-use super::shape::FarAccess;
+use super::shape::{FarAccess, TINY_SHARE};
 use super::sites::Sites;
 use crate::{AccessKind, AccessPlan, FunctionId, FunctionPlan, Obstacle, Pattern, Plan, SiteId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -88,11 +88,15 @@ fn share_nest(plan: &mut Plan, function: &Function, accesses: &[FarAccess], nest
         return BTreeSet::new();
     }
 
+    // A table that grows in the nest was small for most of the profile, and so passed for a range that moves on.
+    let growing: BTreeSet<_> = calls.iter().filter(|call| call.count > 0).filter_map(|call| call.site).collect();
     let drains = function.synchronisations(nest);
     for access in inside {
         let joins = match pattern(&planned.accesses, access) {
             Some(Pattern::Tile { random, range_share, .. }) => {
-                random || range_share > 0.0 && shared.contains(&access.site)
+                random
+                    || range_share > 0.0 && shared.contains(&access.site)
+                    || f64::from(range_share) > TINY_SHARE && growing.contains(&access.site)
             }
             Some(Pattern::Gather { .. } | Pattern::Scatter) => {
                 shared.contains(&access.site) || drains > access.profile.count / ACCESSES_PER_DRAIN
