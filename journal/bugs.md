@@ -78,7 +78,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - `pagerank` thrashed at 4% local (4 GiB in 164 MiB): its resident shares lost lines to held ones, and faulted them in again. Found by the series on [local share](../docs/performance.md). It did so in 3 runs of 5 before, and in none of 5 after. "Let an old hold yield to a resident, and follow a key through branches"
 - A lender that committed its memory held its process's address space locked throughout, for up to 2.6 s on a virtual machine. Lenders in the same process, as in the store's tests, fell silent for so long, and an allocation with a timeout of 1 s was refused. Found by `a_failure_names_the_lenders…` in `make test`, and reproduced in 1 run of 8, during a stall of 1.3 s. In eight runs since, no `mmap` waited over 0.19 s. The test is unchanged. "Commit a lender's memory a unit at a time"
 - The table of slivers was sized by the whole cap, and not by what the process had left of it. Beside large globals it took all that buffers may borrow, or was refused. Found by `a_gathered_atomic_load_sees_every_store_that_has_ended`. "Size the table of slivers by what the process has left"
-- **Open.** A loop that begins while all that is allocated fits locally runs its original code to its end. If it fills a table that outgrows the budget, from input that is not in memory, it thrashes. Found by the first version of `lists.cpp`.
+- A loop that began while all that was allocated fitted locally ran its original code to its end. If it filled a table that outgrew the budget, it thrashed. Found by `lists.cpp`. "Let a loop that fills a table change versions when memory runs short"
 - A trail asked its survey twice whether a landmark had a successor. If another thread freed that successor's span in between, the job would have aborted. Found by reading; never seen. "Ask a survey only once what follows a landmark"
 - Sections that took one object from each other at every iteration were never stopped if each turn took over 3 ms, as a wasted window does with distant lenders. Found by the differential fuzzer, as seed 20014 passing its time limit in a build that counted coverage. With 500 µs of latency its phase had not ended after 22 s, and now takes under one. "Count a quarrel that wastes window after window, however long those take"
 - No generated program reached a forecast, a probe of several tables, or a copy or a string in slivers. Found by counting the lines of the pass and the sections that 40 programs ran. "Generate forecasts, probes of several tables and strings under a lock, which the fuzzer never reached"

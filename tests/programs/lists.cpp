@@ -1,5 +1,5 @@
-// Two threads each fill a hash table of linked nodes, which rehashes as it grows, and then walk it and free it. Last, a
-// list whose nodes are the elements of one array is walked in no order.
+// Two threads each fill a hash table of linked nodes, which rehashes as it grows, and then walk it and free it. All
+// of the heap fits locally when they begin. Last, a list whose nodes are the elements of one array is walked in no order.
 
 #include <cstdint>
 #include <cstdio>
@@ -41,9 +41,8 @@ static uint64_t walk(const std::vector<Element> &elements) {
 
 int main(int, char **argv) {
     uint64_t rows = strtoull(argv[1], nullptr, 10), digests[2];
-    std::vector<Element> elements = link_array(rows);
     std::thread other([&] { digests[1] = count_keys(rows, rows); });
     digests[0] = count_keys(rows, 0);
     other.join();
-    printf("%016lx %016lx %016lx\n", digests[0], digests[1], walk(elements));
+    printf("%016lx %016lx %016lx\n", digests[0], digests[1], walk(link_array(rows)));
 }

@@ -32,7 +32,7 @@ pub use sweeps::hint_sweeps;
 
 use crate::analysis::effects::Defines;
 use crate::analysis::{loops::Loop, loops::Loops, numbering::Numbering};
-use crate::ir::{Block, Builder, Function};
+use crate::ir::{Block, Builder, Function, Value};
 use crate::module::{LlvmError, Module};
 use advice::Advice;
 use checks::Layout;
@@ -129,6 +129,12 @@ fn left_alone(nest: &Loop, advice: &Advice, obstacle: Obstacle) -> Outcome {
     }
 }
 
+/// Whether a nest may fill a table that fits locally when it begins, and not when it ends.
+fn may_grow(layout: &Layout, barriers: &[Value], advice: &Advice) -> bool {
+    layout.sections.iter().any(|section| section.wants_scout() && section.stores())
+        && (layout.allocates || barriers.iter().any(|&barrier| advice.call_count(barrier) > 0))
+}
+
 fn rewrite_nest(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines, place: &str) -> Outcome {
     let mut layout = Layout::new(loops, nest, grouping::form(loops, nest, advice, defines), defines);
     let mut scouts = scout::build(loops, nest, advice, &mut layout);
@@ -137,7 +143,7 @@ fn rewrite_nest(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines, p
 
     let stretched = stretch::candidates(loops, nest, advice, defines);
 
-    let frame = Frame::enter(nest, &layout, descriptor);
+    let frame = Frame::enter(nest, &layout, descriptor, may_grow(&layout, &barriers, advice));
     if sharing::is_wanted(&nest.blocks, advice) {
         sharing::mark(&nest.blocks, advice);
     } else {

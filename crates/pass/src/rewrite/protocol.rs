@@ -27,13 +27,13 @@ pub struct Frame {
 }
 
 impl Frame {
-    /// Versions the nest, and enters the frame before it.
-    pub fn enter(nest: &Loop, layout: &Layout, descriptor: Value) -> Self {
+    /// Versions the nest, and enters the frame before it. If it `grows`, it may also do so once that is worth while.
+    pub fn enter(nest: &Loop, layout: &Layout, descriptor: Value, grows: bool) -> Self {
         let function = nest.header.function();
         let null = function.unit().pointer().zero();
         let holder = function.add_stack_slot(null.ty()).named("frame");
         Builder::after(holder).store(null, holder);
-        version::duplicate(nest, |builder| {
+        version::duplicate(nest, grows, |builder| {
             let declines = any_far(builder, layout.local_pointers()).unwrap_or(function.unit().int(1).zero());
             call(builder, "farside.enter", &[holder, descriptor, declines])
         });

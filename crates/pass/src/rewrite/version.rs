@@ -4,11 +4,15 @@
 //! the version that is rewritten. Both leave through the same exits.
 
 use crate::analysis::loops::Loop;
-use crate::ir::{Block, Builder, Value};
+use crate::ir::{Block, Builder, Opcode, Predicate, Value};
 use std::collections::HashMap;
 
-/// Copies the loop. `choose` adds code to the end of the old preheader, and returns whether to run the copy.
-pub fn duplicate(nest: &Loop, choose: impl FnOnce(&Builder) -> Value) {
+/// The copy of a loop that may outgrow memory goes back to choose again after so many iterations.
+const ITERATIONS_BETWEEN_CHOICES: u64 = 4096;
+
+/// Copies the loop. `choose` adds code to the end of the old preheader, and returns whether to run the copy. If the loop
+/// `grows`, that code also runs now and then between two iterations of the copy.
+pub fn duplicate(nest: &Loop, grows: bool, choose: impl FnOnce(&Builder) -> Value) {
     let preheader = nest.preheader.expect("a nest has a preheader");
     let exits = nest.exits();
     spill_escaping_values(nest);
@@ -16,8 +20,12 @@ pub fn duplicate(nest: &Loop, choose: impl FnOnce(&Builder) -> Value) {
     let function = preheader.function();
     let blocks: HashMap<_, _> =
         [preheader].iter().chain(&nest.blocks).map(|&block| (block, function.add_block("plain"))).collect();
-    let chooser = Builder::at_end(Block::split_before(preheader.terminator(), "choose"));
+    let before = grows.then(|| Block::split_before(preheader.terminator(), "before"));
+    before.into_iter().for_each(|before| _ = Builder::at_end(before).jump(preheader));
+    let choice = Block::split_before(preheader.terminator(), "choose");
+    let chooser = Builder::at_end(choice);
     chooser.locate_at(preheader.terminator());
+    let starts = before.map(|before| add_starts(nest, &chooser, before));
     chooser.branch(choose(&chooser), blocks[&preheader], preheader);
     Builder::at_end(blocks[&preheader]).jump(blocks[&nest.header]);
 
@@ -30,6 +38,35 @@ pub fn duplicate(nest: &Loop, choose: impl FnOnce(&Builder) -> Value) {
             phi.add_incoming(copy_of(value), blocks[&from]);
         }
     }
+    if let Some(starts) = starts {
+        let header = return_now_and_then(blocks[&preheader], blocks[&nest.header], choice);
+        starts.into_iter().for_each(|(phi, start)| start.add_incoming(copy_of(phi), header));
+    }
+}
+
+/// Has each of the loop's phis start from a new phi of the builder's block, which gets its old start from `before`.
+fn add_starts(nest: &Loop, builder: &Builder, before: Block) -> Vec<(Value, Value)> {
+    let add = |phi: Value| {
+        let index = phi.incoming().iter().position(|&(_, from)| Some(from) == nest.preheader);
+        let (index, start) = (index.expect("a nest is entered from its preheader"), builder.phi(phi.ty()));
+        start.add_incoming(phi.operand(index), before);
+        phi.set_operand(index, start);
+        (phi, start)
+    };
+    nest.header.phis().into_iter().map(add).collect()
+}
+
+/// Makes a loop count its iterations, and leave for `choice` before one of them. Returns the block from which it does.
+fn return_now_and_then(preheader: Block, header: Block, choice: Block) -> Block {
+    let unit = header.function().unit();
+    let count = header.function().add_stack_slot(unit.int(64));
+    Builder::before(preheader.terminator()).store(unit.i64(0), count);
+    let builder = Builder::at_end(Block::split_before(header.first_insertion_point(), "count"));
+    let done = builder.load(unit.int(64), count);
+    builder.store(builder.binary(Opcode::LLVMAdd, done, unit.i64(1)), count);
+    let is_due = builder.compare(Predicate::LLVMIntEQ, done, unit.i64(ITERATIONS_BETWEEN_CHOICES));
+    builder.branch(is_due, choice, header).set_branch_weights(&[1, 2000]);
+    builder.block()
 }
 
 /// Fills the loop's counterparts in `blocks`, and adds each instruction's copy to `values`, through which operands are

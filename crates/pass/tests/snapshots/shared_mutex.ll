@@ -29,52 +29,61 @@ exit:
 ; @farside.sections: (7, 0, 0, 0, 0, 0.000000e+00, 1.000000e+00) (7, 0, 0, 0, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 1, 8, 0, 0, 0, -1) (1, 0, 20, 0, 0, 0, -1)
 define void @f(ptr %mutexes, ptr %counts, i64 %n) #1 {
-choose:
+before:
   %sliver = alloca [256 x i8], align 16
   %0 = alloca [4 x i64], align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %1, label %plain1, label %count
-count:
-  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
-  %2 = load ptr, ptr %frame, align 8
-  %3 = getelementptr i8, ptr %2, i64 256
-  %4 = call i1 @farside.look_due(ptr %3)
-  br i1 %4, label %look, label %loop, !prof !0
+  br label %choose
+choose:
+  %1 = phi i64 [ 0, %before ], [ %13, %count ]
+  %2 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  br i1 %2, label %count, label %count9
+count9:
+  %i = phi i64 [ %next, %loop ], [ %1, %choose ]
+  %3 = load ptr, ptr %frame, align 8
+  %4 = getelementptr i8, ptr %3, i64 256
+  %5 = call i1 @farside.look_due(ptr %4)
+  br i1 %5, label %look, label %loop, !prof !0
 look:
   store i64 %i, ptr %0, align 8
-  %5 = getelementptr i8, ptr %0, i64 8
-  store ptr %mutexes, ptr %5, align 8
-  %6 = getelementptr i8, ptr %0, i64 16
-  store ptr %counts, ptr %6, align 8
-  %7 = getelementptr i8, ptr %0, i64 24
-  store i64 %n, ptr %7, align 8
-  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
+  %6 = getelementptr i8, ptr %0, i64 8
+  store ptr %mutexes, ptr %6, align 8
+  %7 = getelementptr i8, ptr %0, i64 16
+  store ptr %counts, ptr %7, align 8
+  %8 = getelementptr i8, ptr %0, i64 24
+  store i64 %n, ptr %8, align 8
+  call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %0)
   br label %loop
 loop:
   %key = urem i64 %i, 7919
   %mutex = getelementptr [40 x i8], ptr %mutexes, i64 %key
   call void @farside.leave(ptr %frame)
-  %8 = call ptr @farside.locker(ptr %mutex, ptr @pthread_mutex_lock)
-  %locked = call i32 %8(ptr %mutex)
+  %9 = call ptr @farside.locker(ptr %mutex, ptr @pthread_mutex_lock)
+  %locked = call i32 %9(ptr %mutex)
   call void @farside.resume(ptr %frame, ptr @farside.nest)
   %at = getelementptr i64, ptr %counts, i64 %key
-  %9 = load ptr, ptr %frame, align 8
-  call void @farside.mapped(ptr %9, ptr %at, i64 8)
-  %10 = call ptr @farside.check_out(ptr %at, i64 0, i64 0, ptr %sliver)
-  store i64 %i, ptr %10, align 1
-  call void @farside.check_in(ptr %at, i64 0, i64 8, ptr %sliver, ptr %10)
+  %10 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %10, ptr %at, i64 8)
+  %11 = call ptr @farside.check_out(ptr %at, i64 0, i64 0, ptr %sliver)
+  store i64 %i, ptr %11, align 1
+  call void @farside.check_in(ptr %at, i64 0, i64 8, ptr %sliver, ptr %11)
   call void @farside.leave(ptr %frame)
-  %11 = call ptr @farside.unlocker(ptr %mutex, ptr @pthread_mutex_unlock)
-  %unlocked = call i32 %11(ptr %mutex)
+  %12 = call ptr @farside.unlocker(ptr %mutex, ptr @pthread_mutex_unlock)
+  %unlocked = call i32 %12(ptr %mutex)
   call void @farside.resume(ptr %frame, ptr @farside.nest)
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %count, label %exit
+  br i1 %more, label %count9, label %exit
 exit:
   call void @farside.leave(ptr %frame)
   ret void
+count:
+  %.0 = phi i64 [ %14, %plain1 ], [ 0, %choose ]
+  %13 = phi i64 [ %next7, %plain1 ], [ %1, %choose ]
+  %14 = add i64 %.0, 1
+  %15 = icmp eq i64 %.0, 4096
+  br i1 %15, label %choose, label %plain1, !prof !0
 }
 define internal void @f.scout(ptr %frame, ptr %0) #0 {
 entry:

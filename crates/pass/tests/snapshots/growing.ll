@@ -1,0 +1,114 @@
+; A loop that allocates and stores at random may outgrow memory, so its original comes back to choose again.
+; holds: label %choose, label %plain
+
+declare ptr @malloc(i64) nounwind
+
+define i64 @f(ptr %table, i64 %n) {
+entry:
+  br label %loop
+loop:
+  %i = phi i64 [ 0, %entry ], [ %next, %loop ]
+  %node = call ptr @malloc(i64 16) ; plan: often
+  %key = urem i64 %i, 7919
+  %at = getelementptr ptr, ptr %table, i64 %key
+  store ptr %node, ptr %at ; plan: shared
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %loop, label %exit
+exit:
+  %last = phi i64 [ %key, %loop ]
+  ret i64 %last
+}
+
+; ---- Output ----
+; Shared [5]
+; @farside.sections: (7, 0, 0, 0, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
+; @farside.accesses: (0, 1, 8, 0, 0, 0, -1)
+define i64 @f(ptr %table, i64 %n) #1 {
+before:
+  %sliver = alloca [256 x i8], align 16
+  %0 = alloca [3 x i64], align 8
+  %frame = alloca ptr, align 8
+  store ptr null, ptr %frame, align 8
+  br label %choose
+choose:
+  %1 = phi i64 [ 0, %before ], [ %10, %count ]
+  %2 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  br i1 %2, label %count, label %count7
+count7:
+  %i = phi i64 [ %next, %loop ], [ %1, %choose ]
+  %3 = load ptr, ptr %frame, align 8
+  %4 = getelementptr i8, ptr %3, i64 128
+  %5 = call i1 @farside.look_due(ptr %4)
+  br i1 %5, label %look, label %loop, !prof !0
+look:
+  store i64 %i, ptr %0, align 8
+  %6 = getelementptr i8, ptr %0, i64 8
+  store ptr %table, ptr %6, align 8
+  %7 = getelementptr i8, ptr %0, i64 16
+  store i64 %n, ptr %7, align 8
+  call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %0)
+  br label %loop
+loop:
+  %node = call ptr @malloc(i64 16)
+  %key = urem i64 %i, 7919
+  %at = getelementptr ptr, ptr %table, i64 %key
+  %8 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %8, ptr %at, i64 8)
+  %9 = call ptr @farside.check_out(ptr %at, i64 0, i64 0, ptr %sliver)
+  store ptr %node, ptr %9, align 1
+  call void @farside.check_in(ptr %at, i64 0, i64 8, ptr %sliver, ptr %9)
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %count7, label %exit
+exit:
+  %last = phi i64 [ %key, %loop ], [ %key3, %plain1 ]
+  call void @farside.leave(ptr %frame)
+  ret i64 %last
+count:
+  %.0 = phi i64 [ %11, %plain1 ], [ 0, %choose ]
+  %10 = phi i64 [ %next5, %plain1 ], [ %1, %choose ]
+  %11 = add i64 %.0, 1
+  %12 = icmp eq i64 %.0, 4096
+  br i1 %12, label %choose, label %plain1, !prof !0
+}
+define internal void @f.scout(ptr %frame, ptr %0) #0 {
+entry:
+  %scout = getelementptr i8, ptr %frame, i64 128
+  %1 = load i64, ptr %0, align 8
+  %2 = getelementptr i8, ptr %0, i64 8
+  %3 = load ptr, ptr %2, align 8
+  %4 = getelementptr i8, ptr %0, i64 16
+  %5 = load i64, ptr %4, align 8
+  %6 = call i64 @farside.scout.first(ptr %scout)
+  %7 = call i32 @farside.scout.order(i64 %6)
+  br label %next
+next:
+  %.05 = phi i64 [ %1, %entry ], [ %14, %edge ]
+  %.04 = phi i32 [ %7, %entry ], [ %10, %edge ]
+  %.0 = phi i64 [ %6, %entry ], [ %9, %edge ]
+  %8 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  br i1 %8, label %begin, label %pause
+begin:
+  %9 = add i64 %.0, 1
+  %10 = call i32 @farside.scout.order(i64 %.0)
+  %11 = urem i64 %.05, 7919
+  %12 = getelementptr ptr, ptr %3, i64 %11
+  %13 = freeze ptr %12
+  call void @farside.want(ptr %frame, ptr %13, i32 %10)
+  %14 = add i64 %.05, 1
+  %15 = icmp ult i64 %14, %5
+  %16 = freeze i1 %15
+  br i1 %16, label %edge, label %end, !prof !1
+pause:
+  %17 = freeze i64 %.05
+  store i64 %17, ptr %0, align 8
+  call void @farside.scout.pause(ptr %scout)
+  call void @farside.scout.return(ptr %scout, i32 %.04)
+  ret void
+end:
+  call void @farside.scout.end(ptr %scout, i32 %10)
+  br label %edge
+edge:
+  br label %next
+}
