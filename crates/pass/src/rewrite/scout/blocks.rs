@@ -6,7 +6,7 @@
 use super::region::Region;
 use crate::analysis::{access::Access, loops::Loops};
 use crate::ir::{Opcode, Value};
-use crate::rewrite::advice::Advice;
+use crate::rewrite::{advice::Advice, checks::Layout};
 use std::collections::{BTreeSet, HashSet};
 
 /// A shorter loop is a probe of a hash table, which uses very little of its block.
@@ -53,6 +53,30 @@ pub fn take(
     }
     targets.retain(|target| blocks.iter().all(|block| Some(block.pointer) != pointer_of(target)));
     blocks
+}
+
+/// The nodes that a walk along a list only moves pointers to, if it also has `lost` reads among such nodes. A rehash that
+/// keeps equal keys together looks at what it has linked in one iteration later, by way of state that no scout can have.
+pub fn moved<'a>(
+    loops: &Loops,
+    layout: &Layout,
+    region: &Region,
+    unused: impl Iterator<Item = &'a Access>,
+    lost: &[Access],
+) -> Vec<Whole> {
+    let reads_here = |access: &Access| {
+        let around = access.instruction.block().and_then(|block| loops.innermost(block));
+        access.instruction.is_load() && around.is_some_and(|around| around.id == region.scouted.id)
+    };
+    let is_followed = |&&access: &&Access| {
+        let (pointer, section) = (access.instruction, layout.section_of(&access));
+        reads_here(&access)
+            && pointer.ty().is_pointer()
+            && layout.trail_of(pointer).is_none()
+            && region.is_known(pointer)
+            && lost.iter().any(|other| reads_here(other) && layout.section_of(other) == section)
+    };
+    unused.filter(is_followed).map(|&access| Whole { pointer: access.instruction, access, check: usize::MAX }).collect()
 }
 
 /// The one pointer that an address is derived from on every path, if there is one.

@@ -236,18 +236,23 @@ impl<'a> Chooser<'a, '_> {
         let is_random = |load: Value| section_of(self.layout, load).is_some_and(Section::wants_scout);
         let is_dear =
             |target: &Access, slice: &Slice| self.section(target).kind == Kind::Scatter && slice.iter().any(is_random);
-        targets.retain(|target| {
+        let is_lost = |target: &mut Access| {
             self.predict(&region, target)
-                .is_some_and(|slice| !(is_hint(target) && waits(self.layout, &slice) || is_dear(target, &slice)))
-        });
+                .is_none_or(|slice| is_hint(target) && waits(self.layout, &slice) || is_dear(target, &slice))
+        };
+        let lost: Vec<_> = targets.extract_if(.., is_lost).collect();
         let is_shared = |target: &Access| self.section(target).kind == Kind::Shared;
-        let blocks = blocks::take(self.loops, self.advice, &region, &mut targets, is_shared);
+        let mut blocks = blocks::take(self.loops, self.advice, &region, &mut targets, is_shared);
         let lists = self.take_lists(&region, &mut targets);
         let all = targets.clone();
         let is_needed =
             |load| all.iter().any(|one| self.predict(&region, one).is_some_and(|slice| slice.contains(load)));
         // A list's nodes need not start where lines do.
         let walks = self.walks(scouted);
+        if walks {
+            let unused = |target: &&Access| is_shared(target) && !is_needed(target.instruction);
+            blocks.extend(blocks::moved(self.loops, self.layout, &region, all.iter().filter(unused), &lost));
+        }
         targets.retain(|target| {
             (walks || !all.iter().any(|first| self.brings(first, target)))
                 && !self.stages.is_repeated(target.instruction, is_needed)
