@@ -38,7 +38,7 @@ of `join`, `rollup`, `pagerank` and `graph_rank` have none.
   loads now look for themselves.
 - **Slivers and drains fought over lines** in the sections' model. That is why slivers give way after four recalls.
 
-## Results
+## Results of the first design
 
 Single runs with 8% local, 4 threads on four cores, and 12 lenders on four others. **The machine was busy throughout** (a load of 20 to
 65 on 32 virtual cores), so these are rough. The far runs had a real-time priority, as each yield otherwise gave their core away. All outputs that were reached were right.
@@ -55,8 +55,7 @@ Single runs with 8% local, 4 threads on four cores, and 12 lenders on four other
 | `url_counts` | 1024 | 4.3 s | | over 25 s | It thrashes by faults while it groups; the cause is not known. A rehash also follows links that it stores to, a round trip for each. |
 | `polars_join` | 1024 | 2.9 s | | over 25 s | Its pushes are now foreseen. Something later in its group-by thrashes by faults. |
 
-So none of them meets the mark of 3x. The next design to try keeps each way's lock and tag beside its bytes, so that a thread works in
-its own processor cache, and lets compiled code use a sliver for several accesses without a call.
+So none of them met the mark of 3x. [The second design](cache-slivers-ring.md) keeps each way's lock and tag beside its bytes.
 
 ## Checks
 
