@@ -36,6 +36,7 @@ use crate::ir::{Block, Builder, Function, Value};
 use crate::module::{LlvmError, Module};
 use advice::Advice;
 use checks::Layout;
+use farside_abi::Kind;
 use farside_plan::{FunctionId, FunctionPlan, Obstacle, Outcome, Plan, Remark};
 use protocol::Frame;
 
@@ -131,7 +132,7 @@ fn left_alone(nest: &Loop, advice: &Advice, obstacle: Obstacle) -> Outcome {
 
 /// Whether a nest may fill a table that fits locally when it begins, and not when it ends.
 fn may_grow(layout: &Layout, barriers: &[Value], advice: &Advice) -> bool {
-    layout.sections.iter().any(|section| section.wants_scout() && section.stores())
+    layout.sections.iter().any(|section| matches!(section.kind, Kind::Gather | Kind::Shared) && section.stores())
         && (layout.allocates || barriers.iter().any(|&barrier| advice.call_count(barrier) > 0))
 }
 
