@@ -9,6 +9,7 @@
 //!
 //! 1. **Other threads.** Stores drain, and are acknowledged, whenever the thread leaves the nest, which it does before
 //!    every release. On its return, which is an acquire, buffered loads survive only if their object's version stands.
+//!    Copies from mapped or shared lines are *fragile*, as stores there move no version, and never survive.
 //! 2. **This thread.** A section buffers only objects that it has [claimed](claims), and no window of the frame ever
 //!    covers an address that conflicts with a claim. So a conflicting access misses, and the claim is given up first.
 //! 3. **Look-ahead.** Every buffered byte is found by its address, so a wrong prediction is only a miss.

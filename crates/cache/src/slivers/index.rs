@@ -14,14 +14,13 @@ use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
 
 use farside_abi::{INDEX_FACTOR, LINE_BYTES, SLIVER_BYTES};
 
-use super::ring::{WAY_BITS, prefetch};
+use super::ring::{WAY_BITS, WAY_MASK, prefetch};
 use crate::address::narrow;
 use crate::patience::Patience;
 use crate::protocol::Intent;
 use crate::sys::{Brief, Region};
 
 pub(super) const ENTRIES: usize = 15;
-const WAY_MASK: u32 = (1 << WAY_BITS) - 1;
 
 #[repr(C, align(64))]
 pub(super) struct Set {

@@ -13,13 +13,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use farside_abi::{INDEX_FACTOR, SLIVER_BYTES};
 
-use super::ring::{WAY_BITS, prefetch};
+use super::ring::{WAY_BITS, WAY_MASK, prefetch};
 use crate::address::narrow;
 use crate::protocol::Intent;
 
 /// Four notes, the newest first.
 pub(super) const BUCKET_BYTES: usize = size_of::<__m128i>();
-const WAY_MASK: u32 = (1 << WAY_BITS) - 1;
 const ASKED: u32 = 1 << WAY_BITS;
 const MARK_MASK: u32 = !(WAY_MASK | ASKED);
 

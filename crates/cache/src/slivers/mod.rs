@@ -5,6 +5,7 @@
 //! slivers are a home and not a buffer, nothing drains at a release, and atomics and locks work on them.
 //!
 //! Whoever wants a shared line in any other way, be it by a fault, a hint, a drain or a free, *recalls* it first.
+//! Only a reader that needs no version may do without: see [`Cache::is_between_slivers`].
 //!
 //! # Why an access always sees the latest write
 //!

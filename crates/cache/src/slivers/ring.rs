@@ -24,6 +24,7 @@ use crate::sys::Brief;
 pub(super) const BLOCK_WAYS: usize = 256;
 /// The width of a way's number.
 pub(super) const WAY_BITS: u32 = 21;
+pub(super) const WAY_MASK: u32 = (1 << WAY_BITS) - 1;
 
 #[repr(C, align(16))]
 pub(super) struct Way {
