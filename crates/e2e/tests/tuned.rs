@@ -41,7 +41,7 @@ macro_rules! programs {
 
 programs!("bench/jobs": join, rollup, pagerank, graph_rank, #[ignore = "tuning polars takes minutes"] polars_join);
 programs!("bench/corpus": asof_join, bfs, chained_join, merge_join, push_rank, record_sort, user_visits);
-programs!("bench/corpus": group_by, mutual_friends, order_totals, radix_join, shortest_paths, url_counts);
+programs!("bench/corpus": friend_lists, group_by, mutual_friends, order_totals, radix_join, shortest_paths, url_counts);
 programs!("bench/corpus":
     #[ignore = "for the soak"] arg_sort,
     #[ignore = "for the soak"] batch_join,
@@ -97,8 +97,8 @@ programs!("bench/corpus":
     #[ignore = "for the soak"] word_groups
 );
 
-/// In so small a budget these run on page faults, for minutes.
-const THRASHERS: [&str; 2] = ["friend_lists", "shard_totals"];
+/// At so small a size its lists are short, and it waits for a round trip at nearly every node that it rehashes.
+const THRASHERS: [&str; 1] = ["shard_totals"];
 
 #[test]
 fn the_thrashers_locally() {
