@@ -89,3 +89,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - Jobs with endless demand reads left a job that only prefetched a ninth of its share. Found by `bench/fleet/flood` at full size. "Count a job's prefetches as demand while others' demand has no gap"
 - Rewritten code bound the runtime's functions at their first call. In a signal handler the loader then overran the small stack. Found by `a_handler_that_calls_rewritten_code…` on a processor whose signal frames leave no slack: 30 runs of 30 failed, and none with `LD_BIND_NOW`. The test is unchanged. "Bind the runtime's functions at the start"
 - Every change to an existing test since 2bb1ea9 was read by someone who did not write it: the models, the generator and its coverage, the plants and their runner, the soak, and the unit and end-to-end tests. One had narrowed: the model of a sliver had three stays in place of any number, and has any number again. The quiet updates of the sections' model are made up for by its richer rounds, and its four plants are still caught. The flood's load that missed its mark is kept as it was, as `quick-lines`. Nothing showed a stale atomic load from a gather, so `atomics.rs` and a plant were added. "Test that a gathered atomic load is never stale, and model any number of a sliver's stays again"
+- If the only other host was silent for 400 ms, both copies of a slab went to one host, and stayed there. Found by `copies_go_to_different_hosts` on a busy machine, and reproduced by `a_moments_silence…`. Reservations and repairs now wait three seconds for such a host, which is then a job's stall. The first test is unchanged. "Wait a moment for the only other host before putting two copies on one"

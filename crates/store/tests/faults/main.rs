@@ -186,6 +186,32 @@ fn copies_go_to_different_hosts() {
 }
 
 #[test]
+fn a_moments_silence_of_the_only_other_host_puts_no_two_copies_on_one() {
+    for is_reserving in [true, false] {
+        let mut cluster = LocalCluster::start(4, 20 << 20);
+        let (store, mut members) = (Store::new(cluster.config()).unwrap(), cluster.members());
+        let (address, mischief) = proxy::start(members[3].address, 0);
+        (members[3].address, members[3].host) = (address, "elsewhere".into());
+        store.set_members(members);
+        let mut heap = Heap::new(&store, 4);
+        mischief.is_frozen.store(true, Ordering::Relaxed);
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                eventually(|| store.stats().under_replicated_bytes > 0);
+                std::thread::sleep(Duration::from_millis(100));
+                mischief.is_frozen.store(false, Ordering::Relaxed);
+            });
+            if is_reserving {
+                heap = Heap::new(&store, 4);
+            }
+            heap.write(|| ());
+        });
+        (0..3).for_each(|lender| cluster.kill(lender));
+        heap.check();
+    }
+}
+
+#[test]
 fn jobs_that_race_for_the_last_memory_are_each_granted_or_refused() {
     let cluster = LocalCluster::start(4, 20 << 20);
     let reserve = || cluster.store().reserve(&[SLAB_UNIT_BYTES], &mut Placement::new(1)).is_ok();

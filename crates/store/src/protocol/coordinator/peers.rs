@@ -27,6 +27,8 @@ const PULL_HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 /// Between attempts to reach a suspect that holds copies, and one that does not.
 const RETRY_HOLDER: Duration = Duration::from_millis(100);
 const RETRY_OTHER: Duration = Duration::from_secs(1);
+/// Two copies that go to one host stay there. So the last lenders on other hosts may be suspects for this long first.
+const OTHER_HOST_GRACE: Duration = Duration::from_secs(3);
 
 /// What the coordinator wants done with its connections.
 #[derive(Debug)]
@@ -81,6 +83,8 @@ pub(super) struct Lender {
     /// Sessions lost since its last answer.
     strikes: u32,
     was_refused: bool,
+    /// When it was last taken to be up.
+    suspected_at: Duration,
     /// Answers that are due at once, which a pull's is not.
     awaited: usize,
     /// When it last answered, or began to be awaited.
@@ -167,6 +171,13 @@ impl Peers {
         self.lenders.iter().any(|lender| (lender.awaited > 0 && lender.is_up()) || lender.pulls_in > 0)
     }
 
+    /// Whether a second copy beside one on `holder` should wait, as no other host is in reach but one may be in a moment.
+    pub fn awaits_other_host(&self, holder: Peer) -> bool {
+        let mut others = self.lenders.iter().filter(|lender| lender.member.host != self[holder].member.host);
+        !others.clone().any(Lender::takes_copies)
+            && others.any(|it| it.may_return() && !it.seems_dead() && self.now < it.suspected_at + OTHER_HOST_GRACE)
+    }
+
     pub fn set_members(&mut self, members: Vec<Member>) {
         let were_listed: Vec<bool> = self.lenders.iter_mut().map(|l| std::mem::take(&mut l.is_listed)).collect();
         for member in members {
@@ -187,6 +198,7 @@ impl Peers {
                     has_session: false,
                     strikes: 0,
                     was_refused: false,
+                    suspected_at: Duration::ZERO,
                     awaited: 0,
                     quiet_since: Duration::ZERO,
                     retry_at: Duration::ZERO,
@@ -288,6 +300,7 @@ impl Peers {
         lender.retry_at = self.now + if was_up { Duration::ZERO } else { pause };
         self.actions.push_back(Action::Disconnect(peer));
         if was_up != lender.is_up() {
+            lender.suspected_at = self.now;
             self.publish();
         }
     }

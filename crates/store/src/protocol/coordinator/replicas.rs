@@ -200,6 +200,7 @@ impl Replicas {
         match target {
             None => Search::NoRoom,
             Some((_, lender)) if lender.pulls_in >= MAX_PULLS_PER_LENDER => Search::Busy,
+            Some(_) if peers.awaits_other_host(source) => Search::Busy,
             Some((target, _)) => Search::Found(NewCopy { source, target, is_done: false }),
         }
     }
