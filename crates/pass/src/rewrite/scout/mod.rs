@@ -9,6 +9,7 @@ mod blocks;
 mod detours;
 mod emit;
 mod forecast;
+mod gaps;
 mod gathered;
 mod lag;
 mod lists;

@@ -5,6 +5,7 @@
 
 use super::blocks::{self, Whole};
 use super::detours::{SELDOM, is_detour, is_on_detour};
+use super::gaps;
 use super::gathered::{is_gathered, reads, section_of, waits};
 use super::lag;
 use super::lists::List;
@@ -210,10 +211,11 @@ impl<'a> Chooser<'a, '_> {
             {
                 return Some((around, false));
             }
-            if !is_stage && self.runs_on(&region, &slice) {
+            let runs_on = !is_stage && self.runs_on(&region, &slice);
+            if runs_on && !gaps::may_have(self.loops, around, &slice) {
                 return Some((around, true));
             }
-            best = Some((around, false));
+            best = Some((around, runs_on));
         }
         best
     }
