@@ -8,7 +8,7 @@ CXXFLAGS = $(CFLAGS) -Wno-deprecated-declarations # of libstdc++ 12, in its own 
 OUT      = target
 
 C_JOBS    = bfs bitmap_bfs chained_join cores distinct_pairs edge_rank forward_star grown_rank hooking index_join kruskal ledger_chains linear_join locked_lists pair_list pivot record_sort rolling sparse_pull tag_groups triangles
-CXX_JOBS  = asof_join batch_join brandes bucket_join card_totals csv_frame dijkstra filter_sort friend_lists late_orders merge_join merge_maps multimap_join order_totals radix_join robin_join run_merge shard_join shard_totals shortest_paths spill_join star_join string_frame union_find url_counts volcano wide_table
+CXX_JOBS  = asof_join batch_join brandes bucket_join card_totals csv_frame dijkstra filter_sort friend_lists late_orders merge_join merge_maps multimap_join neighbour_sets order_totals radix_join robin_join run_merge shard_join shard_totals shortest_paths spill_join star_join string_frame union_find url_counts volcano wide_table
 RUST_JOBS = arg_sort chunked_frame communities components edge_list followers group_by hubs list_join map_join multi_join mutual_friends name_totals neighbour_means push_rank random_walks relabel sort_groups string_join tag_index tickets top_items tree_join two_steps user_visits word_groups
 
 # Jobs always rebuild, so that a change of compiler takes effect.

@@ -104,8 +104,8 @@ programs!("bench/corpus":
     #[ignore = "for the soak"] word_groups
 );
 
-/// At so small a size its lists are short, and it waits for a round trip at nearly every node that it rehashes.
-const THRASHERS: [&str; 1] = ["shard_totals"];
+/// The first runs on page faults. At so small a size the second's lists are short, and it waits at nearly every node.
+const THRASHERS: [&str; 2] = ["neighbour_sets", "shard_totals"];
 
 #[test]
 fn the_thrashers_locally() {
