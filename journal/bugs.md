@@ -55,7 +55,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - A signal handler that called rewritten code ran the sliver cache's slow paths. That overran a small signal stack, and with a timer of 30 µs four runs of six ended in a segmentation fault, presumably by re-entering the runtime's allocator. Found in review; see `handlers.c`. "Keep signal handlers out of the runtime"
 - A profiling run deadlocked when a handler's probe allocated while its thread was inside `malloc`. Found when tuning `slivers.c` hung. The same commit.
 - A second signal, just as a set of slivers was unlocked, could leave a postponed one blocked for ever. Found by reading. The same commit.
-- **Open.** Handlers use far memory by faults, and each fault on a shared line recalls it. A loop of slivers whose handler touches the same array every 30 µs slows to under 1,100 rows a second, on a busy machine. Found with the same program.
+- **Open.** Handlers use far memory by faults, and each fault on a shared line recalls it. A loop of slivers whose handler touches the same array every 30 µs slows to under 1,100 rows a second, on a busy machine. Found with the same program. It does advance: 10,000 rows took 14 s, against 6 s untuned, and gave the right sum. Listed in the [limits](../docs/limits.md).
 - Threads that reached one dynamic OpenMP loop through different inlined copies got chunks of different lengths, and libomp aborted. Found in review; see `orphaned_loop.c`. "Lengthen chunks only where a team has one copy of the loop"
 - Long names made the report wider than the window. Found by `report.rs`, in Chromium. "Test the report in a browser, and make it say what stands out; test the refusal of another version"
 - `farside report` made an empty page of any JSON object. Found by feeding each command wrong input. "Say what TLS defends; refuse other JSON as statistics, and a count of zero in plain words"
