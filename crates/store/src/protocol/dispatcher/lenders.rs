@@ -19,6 +19,8 @@ const SHUN_FOR: Duration = Duration::from_secs(1);
 
 /// How long two lenders are written to directly after their relay failed. They may be unable to reach each other.
 const SHUN_RELAY_FOR: Duration = Duration::from_secs(60);
+/// A relay moves a send from the job to a lender. Where writes queue for longer than this, it is the job that has time.
+const MOST_RELAY_DELAY_US: u16 = 1500;
 
 struct Relay {
     tail: Peer,
@@ -117,10 +119,13 @@ impl Lenders {
         }
     }
 
-    /// The link on which one of the two lenders relays to the other, unless that has failed lately.
+    /// The link on which one of the two lenders relays to the other, unless that has failed lately or the lender is busy.
     pub fn relay(&mut self, pair: [Peer; 2], now: Duration) -> Option<LinkId> {
         let [peer, tail] = if (pair[0] < pair[1]) == self.relays_upwards { pair } else { [pair[1], pair[0]] };
         let lender = &mut self.all[peer.index()];
+        if lender.delays_us[Class::WriteBack as usize] > MOST_RELAY_DELAY_US {
+            return None;
+        }
         let index = lender.relay_index(tail);
         if index == lender.relays.len() {
             lender.relays.push(Relay { tail, queue: Queue::new(self.obeys_credit), shunned_until: Duration::ZERO });
