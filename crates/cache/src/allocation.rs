@@ -196,7 +196,7 @@ impl Cache {
             let generous = stripe.growth_lines(reserved).clamp(needed, room);
             let mut attempt = |lines: usize, slabs: usize| {
                 let slabs = self.store.reserve(&slab_sizes(lines, slabs), &mut reservation.placement)?;
-                Ok(Extent::new(next..next + lines, slabs))
+                Ok(Extent::new(next..next + lines, slabs, stripe.pairs))
             };
             let (count, small_count) = (stripe.slab_count(generous), needed.div_ceil(SMALL_SLAB_LINES));
             let extent = attempt(generous, count).or_else(|refused| {
