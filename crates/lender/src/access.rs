@@ -21,8 +21,6 @@ const BLOCK_ROWS: usize = 16;
 /// How many rows ahead a strided loop prefetches.
 const ROWS_AHEAD: usize = 128;
 const CACHE_LINE_BYTES: usize = 64;
-/// A shorter write is not worth a fence.
-const FEWEST_STREAMED_BYTES: usize = 4 << 10;
 
 /// Calls an `#[inline(always)]` function with its first argument, a width, as a constant where that is common.
 macro_rules! by_width {
@@ -93,7 +91,9 @@ impl<'a> Access<'a> {
         // SAFETY: `new` checked that the items lie in the region, and `data` has just been checked to hold them.
         unsafe {
             match pattern {
-                Pattern::Range => store_range(&data[items.clone()], first.wrapping_add(items.start)),
+                Pattern::Range => {
+                    copy_nonoverlapping(data[items.clone()].as_ptr(), first.wrapping_add(items.start), items.len());
+                }
                 Pattern::Rows => by_width!(unpack(width, first, stride as usize, items, data, mask)),
                 Pattern::Elements => by_width!(scatter(width, self.slab, offsets, items, data, mask)),
             }
@@ -111,32 +111,6 @@ fn prefetch(address: *const u8) {
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
-}
-
-/// Copies bytes to a slab. Many go past the caches: nobody will read them soon, and an ordinary store would first read the
-/// line that it replaces.
-///
-/// # Safety
-/// `to` is valid for all of `data`, and apart from it.
-unsafe fn store_range(data: &[u8], to: *mut u8) {
-    #[cfg(target_arch = "x86_64")]
-    if data.len() >= FEWEST_STREAMED_BYTES {
-        use std::arch::x86_64::{_mm_loadu_si128, _mm_sfence, _mm_stream_si128};
-
-        let (head, rest) = data.split_at(to.addr().wrapping_neg() % CACHE_LINE_BYTES);
-        let (lines, tail) = rest.split_at(rest.len() - rest.len() % CACHE_LINE_BYTES);
-        // SAFETY: as the caller promises, and `lines` go to aligned places. The fence orders them before the reply.
-        unsafe {
-            copy_nonoverlapping(head.as_ptr(), to, head.len());
-            for (index, vector) in lines.as_chunks::<16>().0.iter().enumerate() {
-                _mm_stream_si128(to.add(head.len() + 16 * index).cast(), _mm_loadu_si128(vector.as_ptr().cast()));
-            }
-            _mm_sfence();
-            return copy_nonoverlapping(tail.as_ptr(), to.add(data.len() - tail.len()), tail.len());
-        }
-    }
-    // SAFETY: as the caller promises.
-    unsafe { copy_nonoverlapping(data.as_ptr(), to, data.len()) };
 }
 
 #[inline(always)]

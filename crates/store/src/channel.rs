@@ -108,14 +108,10 @@ impl Channel {
     pub fn wait(&mut self, completions: &mut Vec<Completion>, timeout: Duration) {
         self.flush();
         let started_at = Instant::now();
-        let (mut active_at, mut now, mut sleep) = (started_at, started_at, Duration::ZERO);
+        let (mut active_at, mut sleep) = (started_at, Duration::ZERO);
         while self.in_flight() > 0 && !self.requests.has_completions() {
             let was_active = self.pump(sleep, Appetite::OneCompletion);
-            let before = std::mem::replace(&mut now, self.clock.looked_at());
-            // The round that ends a sleep has news, but has still spent its time asleep.
-            if !was_active || !sleep.is_zero() {
-                self.requests.handle_idle(now.saturating_duration_since(before));
-            }
+            let now = self.clock.looked_at();
             let Some(left) = timeout.checked_sub(now - started_at) else { break };
             sleep = Duration::ZERO;
             if was_active {

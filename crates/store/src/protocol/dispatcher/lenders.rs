@@ -19,12 +19,6 @@ const SHUN_FOR: Duration = Duration::from_secs(1);
 
 /// How long two lenders are written to directly after their relay failed. They may be unable to reach each other.
 const SHUN_RELAY_FOR: Duration = Duration::from_secs(60);
-/// A relay moves a send from the job to a lender. A thread that idles while its writes queue there for longer than this had
-/// better make that send itself. With a shorter queue it is waiting for the network, which a second send would only crowd.
-const BUSY_DELAY_US: u16 = 500;
-/// About what a thread sends in a microsecond, and the most that its idle time can add up to.
-const SENT_BYTES_PER_US: u64 = 3 << 10;
-const MOST_SPARE_BYTES: u64 = 8 << 20;
 
 struct Relay {
     tail: Peer,
@@ -63,8 +57,6 @@ pub(super) struct Lenders {
     balances: bool,
     /// Which of two lenders relays to the other. Channels differ in this, so that the work is shared.
     relays_upwards: bool,
-    /// What it could have sent while it idled with writes in flight, less what it has sent twice since.
-    spare_bytes: u64,
     /// Counts sends: all requests of one batch to one link leave with one system call.
     batch: u64,
     rng: fastrand::Rng,
@@ -78,7 +70,6 @@ impl Lenders {
             obeys_credit,
             balances,
             relays_upwards: seed.is_multiple_of(2),
-            spare_bytes: 0,
             batch: 1,
             rng: fastrand::Rng::with_seed(seed),
         }
@@ -126,14 +117,10 @@ impl Lenders {
         }
     }
 
-    /// The link on which one of the two lenders relays to the other, unless that has failed lately, or the lender is busier than
-    /// this channel.
+    /// The link on which one of the two lenders relays to the other, unless that has failed lately.
     pub fn relay(&mut self, pair: [Peer; 2], now: Duration) -> Option<LinkId> {
         let [peer, tail] = if (pair[0] < pair[1]) == self.relays_upwards { pair } else { [pair[1], pair[0]] };
         let lender = &mut self.all[peer.index()];
-        if self.spare_bytes > 0 && lender.delays_us[Class::WriteBack as usize] > BUSY_DELAY_US {
-            return None;
-        }
         let index = lender.relay_index(tail);
         if index == lender.relays.len() {
             lender.relays.push(Relay { tail, queue: Queue::new(self.obeys_credit), shunned_until: Duration::ZERO });
@@ -143,19 +130,6 @@ impl Lenders {
             peer,
             tail: Some(tail),
         })
-    }
-
-    /// The channel's thread has had nothing to do for so long.
-    pub fn note_idle(&mut self, time: Duration) {
-        if self.busy.iter().any(|link| link.class == Class::WriteBack) {
-            let bytes = u64::try_from(time.as_nanos()).unwrap_or(u64::MAX).saturating_mul(SENT_BYTES_PER_US) / 1000;
-            self.spare_bytes = (self.spare_bytes + bytes).min(MOST_SPARE_BYTES);
-        }
-    }
-
-    /// A write goes to each copy directly.
-    pub fn note_second_send(&mut self, bytes: u64) {
-        self.spare_bytes = self.spare_bytes.saturating_sub(bytes);
     }
 
     /// Every link that depends on the lender.

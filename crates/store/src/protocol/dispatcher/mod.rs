@@ -223,11 +223,6 @@ impl<P: Payload> Dispatcher<P> {
         self.lenders.end_batch();
     }
 
-    /// The caller has waited for so long, and nothing came.
-    pub fn handle_idle(&mut self, time: Duration) {
-        self.lenders.note_idle(time);
-    }
-
     /// Lets time pass. Only time in which the links were attended to should count.
     ///
     /// The caller then closes the connections that [`Self::poll_abandoned`] names, before anything else.
@@ -347,10 +342,7 @@ impl<P: Payload> Dispatcher<P> {
             (writes.on_links, writes.epoch, writes.failed_in) = (writes.on_links + 1, epoch, None);
             match writes.relay {
                 Some(relay) => links.push(relay),
-                None => {
-                    self.lenders.note_second_send(request.payload.bytes().into());
-                    links.extend(copies.iter().map(|&peer| LinkId::direct(Class::WriteBack, peer)));
-                }
+                None => links.extend(copies.iter().map(|&peer| LinkId::direct(Class::WriteBack, peer))),
             }
         } else {
             let Some(peer) = self.lenders.choose(&copies, request.class, self.now) else { return Try::Stuck };
