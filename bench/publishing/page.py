@@ -56,7 +56,8 @@ def slowdown(result):
         return ""
     if "miss" in result:
         return missed(result)
-    text = "**{slowdown:.2f}x** ({best:.2f}-{worst:.2f}), {local_seconds:.1f} s → {far_seconds:.1f} s"
+    spread = " ({best:.2f}-{worst:.2f})" if result["best"] < result["worst"] else ""
+    text = "**{slowdown:.2f}x**" + spread + ", {local_seconds:.1f} s → {far_seconds:.1f} s"
     return text.format(**result)
 
 
