@@ -90,3 +90,8 @@ One line each: what, how it was found, and the subject of the commit that mended
 - Rewritten code bound the runtime's functions at their first call. In a signal handler the loader then overran the small stack. Found by `a_handler_that_calls_rewritten_code…` on a processor whose signal frames leave no slack: 30 runs of 30 failed, and none with `LD_BIND_NOW`. The test is unchanged. "Bind the runtime's functions at the start"
 - Every change to an existing test since 2bb1ea9 was read by someone who did not write it: the models, the generator and its coverage, the plants and their runner, the soak, and the unit and end-to-end tests. One had narrowed: the model of a sliver had three stays in place of any number, and has any number again. The quiet updates of the sections' model are made up for by its richer rounds, and its four plants are still caught. The flood's load that missed its mark is kept as it was, as `quick-lines`. Nothing showed a stale atomic load from a gather, so `atomics.rs` and a plant were added. "Test that a gathered atomic load is never stale, and model any number of a sliver's stays again"
 - If the only other host was silent for 400 ms, both copies of a slab went to one host, and stayed there. Found by `copies_go_to_different_hosts` on a busy machine, and reproduced by `a_moments_silence…`. Reservations and repairs now wait three seconds for such a host, which is then a job's stall. The first test is unchanged. "Wait a moment for the only other host before putting two copies on one"
+- A scout that ran on from list to list was lost at every skipped vertex, early exit or separate block, at a round trip for each access. Found by `sparse_pull` and `communities`. "Scout from the outer loop where lists have gaps"
+- A table that was rounded up to a power of two fitted in the profile, and thrashed at full size. Found by `pair_list`; mended in the same commit.
+- Cursors and the copies of growing vectors took lines from each other for ever. Found by `top_items`. "Serve pushes onto many growing vectors by cursors"
+- **Open.** `arg_sort`, `volcano`, `dijkstra` and `hooking` wait a round trip for most of their random accesses, and did not end in seven times their all-local time: see [what is left](generality-sorts-lists-and-growth.md#what-is-left).
+- **Open.** The join of `top_items` fetches 9.3 GB through its streams on 1778434, where it fetched 3.9 GB earlier. Its vectors now lie in lines of their own thread, and streams put runs on trial; neither has been ruled out. Found by timing the corpus again.
