@@ -95,3 +95,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - Cursors and the copies of growing vectors took lines from each other for ever. Found by `top_items`. "Serve pushes onto many growing vectors by cursors"
 - **Open.** `arg_sort`, `volcano`, `dijkstra` and `hooking` wait a round trip for most of their random accesses, and did not end in seven times their all-local time: see [what is left](generality-sorts-lists-and-growth.md#what-is-left).
 - **Open.** The join of `top_items` fetches 9.3 GB through its streams on 1778434, where it fetched 3.9 GB earlier. Its vectors now lie in lines of their own thread, and streams put runs on trial; neither has been ruled out. Found by timing the corpus again.
+- **Open.** Standard C++ hash tables that themselves lie in a large array thrash by faults: the library's own code touches each table when it may have to grow. Found by `neighbour_sets`; see [the misses](generality-small-shared-objects.md).

@@ -16,7 +16,8 @@ there, and the other cores kept writing to all the sets. So each was a miss of t
 ## What else was in the way
 
 - **Each section had a window of its own.** A nest with three or four could want two laps of the ring, and its slivers were gone before their use. Now all of a thread's
-  sections draw on one count. `locked_lists` at 1 GiB went from 912,000 misses and 26 s to 36,000 and 12 s.
+  sections draw on one count. `locked_lists` at 1 GiB went from 912,000 misses and 26 s to 36,000 and 12 s; the first of those runs was being profiled. That may not be the whole
+  story: one later run at 4 GiB had 923,000 misses, and the next, on a newer build, 23,000. We did not find out why.
 - **A pthread mutex among the data faulted at every lock,** and each fault recalled a line; `locked_lists` did not end. The runtime now locks a default mutex
   through slivers, by the C library's own steps, and polls for 50 ms before it lets the library sleep on it. To run the library's code on a copy would need no
   knowledge of its layout, but an exchange of 40 bytes that may lie in two slivers.
