@@ -4,7 +4,7 @@ Hash inserts, lists that grow by `push`, locks and atomics at random addresses. 
 **At their first run two were within 3x, and six did not end.** So another should be expected to find another cliff.
 
 All runs were on an idle virtual machine of 8 cores, with 8% local, 4 threads, and 4 lenders on the other four cores; all that ended gave the right output. Programs were tuned at 409 MB.
-Each figure is **one** pair of runs, against the stock build on huge pages (for most first results, the quicker of huge and small). That machine's speed wandered by a fifth: two pairs of `group_by` gave 3.2x and 3.8x, two of `locked_lists` 3.6x and 4.0x, and two of `friend_lists` 4.4x and 3.2x, on builds that differed a little.
+Each figure is **one** pair of runs, against the stock build on huge pages (for most first results, the quicker of huge and small). That machine's speed wandered by a fifth: two pairs of `group_by` gave 3.2x and 3.8x, two of `components` 3.2x and 3.7x, two of `locked_lists` 3.6x and 4.0x, and two of `friend_lists` 4.4x and 3.2x, on builds that differed a little.
 The table has the later.
 
 ## The new ones
@@ -33,7 +33,7 @@ The table has the later.
 | `star_join` | 13, 23 s | 1.8x |
 | `linear_join` | 3.9, 10 s | 2.6x |
 | `pivot` | 4.0, 11 s | 2.7x |
-| `components` | COMPONENTS |
+| `components` | 60, 220 s | **3.7x** (c) |
 | `order_totals` | 4.8, 18 s | **3.7x** |
 | `group_by` | 7.8, 30 s | **3.8x** |
 | `edge_list` | 14, 53 s | **3.9x** |
