@@ -17,9 +17,10 @@ from dataclasses import dataclass, field
 from .workload import BLOCK_BYTES, BLOCK_PICKS, BLOCK_ROWS, FIELDS
 
 WRITES = {"write", "partition", "write_tile", "write_kernel", "write_field", "scatter", "poke", "echo", "deal"}
-BUMPS = {"bump", "bump_atomic", "bump_locked", "bump_cas", "regroup"}
+BUMPS = {"bump", "bump_atomic", "bump_locked", "bump_cas", "regroup", "bump_latched", "bump_field"}
+BUMPS_ONCE = {"select", "follow"}  # All threads do these in a round, and bump once between them.
 ON_ONE_FIELD = {"write_field", "read_field", "tally"}
-ON_PICKS = {"scatter", "gather", "echo", "poke", "peek", "select"} | BUMPS
+ON_PICKS = {"scatter", "gather", "echo", "poke", "peek"} | BUMPS | BUMPS_ONCE
 UNREACHABLE_STATUS = 69
 
 
@@ -165,8 +166,8 @@ class Judge:
         if name == "walk_list":
             nodes, built = heap.lists.get(thread, (0, 0))
             return 3 * nodes, 3 * nodes * built, 0
-        bumps = name in BUMPS or name == "select" and not heap.has_selected  # A round's `select`s bump once between them.
-        heap.has_selected |= name == "select"
+        bumps = name in BUMPS or name in BUMPS_ONCE and not heap.has_selected
+        heap.has_selected |= name in BUMPS_ONCE
         count = total = 0
         for versions, cells in heap.tables[table].columns(name, chosen_field):
             if name in WRITES:

@@ -10,6 +10,7 @@ BLOCK_PICKS = 64
 BLOCK_BYTES = BLOCK_ROWS * FIELDS * 8
 MAIN_TABLE = 0
 INDEX_BLOCKS = 16
+MUTEX_FIELDS = 5
 FIRST_SPARE_TABLE = 1 + THREADS  # Each thread has a scratch table of its own.
 
 ON_ROWS = ["write", "read", "partition", "write_tile", "read_tile", "write_kernel", "read_kernel"]
@@ -52,6 +53,12 @@ def together(name, first, blocks, field):
     return [Operation(thread, name, MAIN_TABLE, first, blocks, fields[thread]) for thread in range(THREADS)]
 
 
+def latched(first, blocks, field):
+    """Bumps under mutexes that lie in the rows themselves, then writes the cells that those took the place of."""
+    mending = [Operation(lost % THREADS, "scatter", MAIN_TABLE, first, blocks, lost) for lost in range(MUTEX_FIELDS)]
+    return together("bump_latched", first, blocks, field) + mending
+
+
 def with_indexes(operations):
     """Each thread has a scratch table meanwhile, in which `select` looks its rows up."""
 
@@ -70,6 +77,7 @@ def tuning_script(blocks):
             rounds += [[Operation(thread, name, 0, 0, blocks, thread) for thread in range(THREADS)]] * repeats
     rounds += [[Operation(thread, name, blocks=4) for thread in range(THREADS)] for name in ("build_list", "walk_list")]
     rounds += [sweep("deal", blocks)] + [together(name, 0, blocks, 0) for name in SHARING + ["select"]] * 8
+    rounds += [latched(0, blocks, MUTEX_FIELDS), together("follow", 0, blocks, 0)] * 8 + [sweep("bump_field", blocks)]
     return "".join(script(number(operations, 0)) for operations in rounds)
 
 
@@ -80,8 +88,11 @@ class Load:
         self.random = random.Random(seed)
         self.blocks = blocks
         self.rounds = 0
+        self.interludes = random.Random(f"interludes {seed}")
 
     def next_round(self):
+        if self.interludes.random() < 0.1:
+            return self.interlude()
         shapes = [self.own_blocks] * 3 + [self.own_fields] * 3 + [self.readers, self.counters, self.allocations]
         self.rounds += 1
         if self.rounds % 6 == 0:
@@ -90,6 +101,15 @@ class Load:
         if self.random.random() < 0.3:
             operations.insert(self.random.randrange(len(operations) + 1), Operation(self.random.randrange(THREADS), "sync"))
         return operations
+
+    def interlude(self):
+        """A round with draws of its own, so that the others of a seed stay the same with or without it."""
+        blocks = self.interludes.choice([1, 8, 24])
+        span = self.interludes.randint(0, self.blocks - blocks), blocks
+        field = self.interludes.randrange(MUTEX_FIELDS, FIELDS)
+        own = [Operation(thread, "bump_field", MAIN_TABLE, *span, (field + thread) % FIELDS) for thread in range(THREADS)]
+        check = [operation._replace(name="read_field") for operation in own]
+        return self.interludes.choice([latched(*span, field), together("follow", *span, field), own + check])
 
     def span(self, begin, end):
         blocks = min(end - begin, self.random.choice([1, 3, 8, 24, 64]))

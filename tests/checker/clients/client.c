@@ -236,6 +236,54 @@ OPERATION(select) {
     return answer;
 }
 
+// The first five fields of each picked row become the mutex of a later one. They hold no cells until they are written again.
+OPERATION(bump_latched) {
+    Answer answer = {0};
+    uint32_t *picks = worker->picks;
+    size_t count = shuffle_picks(picks, s);
+    if (worker->index == 0)
+        for (size_t i = 0; i < count; i++) pthread_mutex_init((pthread_mutex_t *)&s.rows[picks[i]], NULL);
+    pthread_barrier_wait(&batch_barrier);
+    for (size_t i = 0; i < count; i++) {
+        size_t row = picks[i];
+        pthread_mutex_lock((pthread_mutex_t *)&s.rows[row]);
+        s.rows[row].field[s.field] = bumped(&answer, s, row, s.rows[row].field[s.field]);
+        pthread_mutex_unlock((pthread_mutex_t *)&s.rows[row]);
+    }
+    pthread_barrier_wait(&batch_barrier);
+    return answer;
+}
+
+// The first thread bumps cells and says how far it has come. The others read each cell as soon as they may.
+OPERATION(follow) {
+    static size_t progress;
+    Answer answer = {0};
+    uint32_t *picks = worker->picks;
+    s.version = 0;  // The same shuffle for all.
+    size_t count = shuffle_picks(picks, s);
+    if (worker->index == 0) progress = 0;
+    pthread_barrier_wait(&batch_barrier);
+    if (worker->index == 0)
+        for (size_t i = 0; i < count; i++) {
+            uint64_t word = __atomic_add_fetch(&s.rows[picks[i]].field[s.field], ODD, __ATOMIC_RELAXED);
+            __atomic_store_n(&progress, i + 1, __ATOMIC_RELEASE);
+            see(&answer, s, picks[i], s.field, word);
+        }
+    else
+        for (size_t done = 0, ready; done < count; done = ready) {
+            while ((ready = __atomic_load_n(&progress, __ATOMIC_ACQUIRE)) == done) usleep(1000);
+            for (size_t i = done; i < ready; i++) see(&answer, s, picks[i], s.field, s.rows[picks[i]].field[s.field]);
+        }
+    return answer;
+}
+
+// Stores to one field of every row, but only a picked row's value changes.
+OPERATION(bump_field) {
+    for (size_t row = s.begin; row < s.end; row++)
+        s.rows[row].field[s.field] += ODD * (row == picked_row(row / PICK_SPACING));
+    return (Answer){0};
+}
+
 OPERATION(poke) {
     for (size_t group = s.begin / PICK_SPACING; group < s.end / PICK_SPACING; group++) {
         size_t row = picked_row(group);
@@ -376,7 +424,8 @@ static const struct { const char *name; Answer (*run)(Span, Worker *); } BY_NAME
     ENTRY(write), ENTRY(read), ENTRY(zeros), ENTRY(write_field), ENTRY(read_field), ENTRY(scatter), ENTRY(gather),
     ENTRY(echo), ENTRY(bump), ENTRY(bump_atomic), ENTRY(poke), ENTRY(peek), ENTRY(partition), ENTRY(write_tile),
     ENTRY(read_tile), ENTRY(tally), ENTRY(write_kernel), ENTRY(read_kernel), ENTRY(build_list), ENTRY(walk_list),
-    ENTRY(bump_locked), ENTRY(bump_cas), ENTRY(regroup), ENTRY(select), ENTRY(deal),
+    ENTRY(bump_locked), ENTRY(bump_cas), ENTRY(regroup), ENTRY(select), ENTRY(deal), ENTRY(bump_latched),
+    ENTRY(follow), ENTRY(bump_field),
 };
 
 static Answer outcome(int succeeded) { return (Answer){.count = succeeded, .sum = succeeded ? 0 : errno}; }

@@ -64,8 +64,11 @@ impl Operation {
                     version: self.version as u64,
                     key: key.wrapping_add(self.table as u64),
                 };
-                if name != "select" {
-                    return operations::by_name(name)(span, worker);
+                match name {
+                    "select" => {}
+                    "bump_latched" => return sharing::bump_latched(span, self.thread, worker),
+                    "follow" => return sharing::follow(span, self.thread, worker),
+                    _ => return operations::by_name(name)(span, worker),
                 }
                 let scratch = 1 + self.thread;
                 let index =

@@ -166,6 +166,7 @@ pub fn by_name(name: &str) -> fn(Span, &mut Worker) -> Answer {
         "bump_locked" => sharing::bump_locked,
         "bump_cas" => sharing::bump_cas,
         "regroup" => sharing::regroup,
+        "bump_field" => bump_field,
         "deal" => deal,
         "poke" => poke,
         "peek" => peek,
@@ -223,6 +224,14 @@ fn bump_atomic(s: Span, _: &mut Worker) -> Answer {
     for row in s.picked_rows() {
         // SAFETY: the cell is aligned, and in this round every thread uses it atomically.
         unsafe { AtomicU64::from_ptr(s.cell(row).as_ptr()) }.fetch_add(ODD, Ordering::Relaxed);
+    }
+    Answer::default()
+}
+
+fn bump_field(s: Span, _: &mut Worker) -> Answer {
+    for (index, row) in s.numbered_rows() {
+        let is_picked = index % PICK_SPACING == mix(index / PICK_SPACING) % PICK_SPACING;
+        row.0[s.field].set(row.0[s.field].get().wrapping_add(ODD * u64::from(is_picked)));
     }
     Answer::default()
 }
