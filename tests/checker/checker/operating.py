@@ -51,6 +51,30 @@ def dead_lender_forgotten(stage):
     restart()
 
 
+def host_lost(stage):
+    """The lenders are started again, two to a host. Each host in turn then dies whole, which must lose nothing."""
+    cluster = stage.cluster
+    stage.finish_jobs()
+    hosts = [cluster.lenders[first : first + 2] for first in range(0, len(cluster.lenders), 2)]
+    for index, host in enumerate(hosts):
+        for lender in host:
+            lender.kill()
+            lender.command[lender.command.index("--host") + 1] = f"host{index}"
+            lender.start()
+    cluster.wait_until_whole()
+    stage.start_jobs()
+    for host in hosts:
+        stage.settle()
+        with stage.record.condition("troubled"):
+            stage.fault("a host of two lenders killed")
+            with stage.uncounted():
+                restarts = [faults.kill(stage, lender) for lender in host]
+            stage.read_back()
+            stage.settle()
+            for restart in restarts:
+                restart()
+
+
 def looks_like_cells(data):
     """Cells of one version agree in their four low bytes. Cipher text has no such run."""
     middle = len(data) // 2

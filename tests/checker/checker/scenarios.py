@@ -24,7 +24,7 @@ PASSING = [name for name in ON_A_LENDER if name != "kill"]
 
 def lenders_lost(names):
     """The most lenders that these scenarios do without at once, while allowing no refusal."""
-    return 1 if {"second-fault-after-repair", "kill-after-drain", "kill-during-drain"}.isdisjoint(names) else 2
+    return 1 if {"second-fault-after-repair", "kill-after-drain", "kill-during-drain", "host-lost"}.isdisjoint(names) else 2
 
 
 def live_with(stage, cure):
@@ -457,5 +457,6 @@ def catalogue():
         "job-given-up": job_given_up,
         "dead-lender-forgotten": operating.dead_lender_forgotten,
         "tls-switched-on": operating.tls_switched_on,
+        "host-lost": operating.host_lost,
     }
     return scenarios | lengthy, list(lengthy)
