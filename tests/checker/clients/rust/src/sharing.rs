@@ -105,7 +105,7 @@ pub fn bump_latched(s: Span, thread: usize, worker: &mut Worker) -> Answer {
     let rows = worker.shuffle_picks(s).iter().map(|&row| row as usize);
     if thread == 0 {
         for row in rows.clone() {
-            // SAFETY: a mutex fits in a row's first five fields, which this round uses for nothing else until the last barrier.
+            // SAFETY: a mutex fits in a row's first five fields, which nothing else uses before the last barrier.
             unsafe { pthread_mutex_init(&s.rows[row], std::ptr::null()) };
         }
     }
