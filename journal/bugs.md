@@ -96,3 +96,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** `arg_sort`, `volcano`, `dijkstra` and `hooking` wait a round trip for most of their random accesses, and did not end in seven times their all-local time: see [what is left](generality-sorts-lists-and-growth.md#what-is-left).
 - **Open.** The join of `top_items` fetches 9.3 GB through its streams on 1778434, where it fetched 3.9 GB earlier. Its vectors now lie in lines of their own thread, and streams put runs on trial; neither has been ruled out. Found by timing the corpus again.
 - **Open.** Standard C++ hash tables that themselves lie in a large array thrash by faults: the library's own code touches each table when it may have to grow. Found by `neighbour_sets`; see [the misses](generality-small-shared-objects.md).
+- **Open.** With a hot lender, the real join of `bench/fleet/skewed` took 1.22x as long as the better of its runs without skew, against a mark of 1.1x. Those two differed by a fifth. See [the fleet](fleet-on-one-machine.md).

@@ -45,22 +45,36 @@ among others at 4,096, got 90% of a greedy one's share.
 
 ## Hot lenders
 
-`bench/fleet/hot`: 40 jobs of 16 threads, each with a table on all 120 lenders. Two lenders each get 30% of the reads, first for one key and then for
-a range larger than a job's buffers. Nothing is kept local. The figures are for the whole run, with the time to react: 180 s, or 30 s without balancing.
+Both benchmarks ran on e3074e9, on an idle virtual machine of 8 cores, with 120 lenders of 200 Mbit/s. Without skew the cores are the limit, not the
+links, and that speed wanders by a fifth. Times are against the better of two runs without skew, one before and one after, and include the time to react.
+
+`bench/fleet/hot` has 40 jobs of 16 threads that read straight through the store, each with a table on all 120 lenders. Two lenders each get 30% of the
+reads, first for one key and then for a range larger than a job's buffers. Nothing is kept local. Each lasts 180 s, or 30 s without balancing.
 
 ![The busiest lender's share, and throughput](../docs/hot-lender.svg)
 
 | Links | Balancing | No skew, MB/s | Key: busiest lender | took | Range: busiest lender | took |
 |---|---|---|---|---|---|---|
-| 200 Mbit/s | off | 795 | 29.7% | 9.65x | 29.7% | 9.69x |
-| 200 Mbit/s | on | 803 | 1.0% | 1.00x | 1.0% | 0.98x |
-| 100 Mbit/s | off | 803 | 29.4% | 19.5x | 29.4% | 19.3x |
-| 100 Mbit/s | on | 760 | 1.0% | 1.09x | 1.0% | 1.00x |
+| 200 Mbit/s | off | 1,014 | 29.7% | 12.7x | 29.7% | 12.3x |
+| 200 Mbit/s | on | 894 | 1.0% | 0.90x | 1.0% | 0.92x |
+| 100 Mbit/s, on 4eb0b54 | on | 760 | 1.0% | 1.09x | 1.0% | 1.00x |
 | 50 Mbit/s, on an earlier build | on | 423 | 1.0% | **1.21x** | 1.0% | **1.15x** |
 
-Both marks are met, but that on time depends on the run's length. The first copy of 80 MiB must come through the two links that are full, so the
-jobs all but stand still for 5-10 s at 200 Mbit/s, and for 15-20 s at 50. A job of under a minute would miss it. Without skew the 8 cores are the limit, not the
-links, and that speed wanders by a tenth. No real join was run with all jobs' keys on one lender, as a program cannot choose where its table goes.
+Both marks are met; that the times are under 1 is the wandering. The mark on time depends on the run's length. The first copy of 80 MiB must come through the
+two links that are full, so the jobs all but stand still for 5 s at 200 Mbit/s, and for 15-20 s at 50. A job of under a minute would miss it.
+
+`bench/fleet/skewed` has one real program: a tuned join of four threads in 64 MiB, against 60 partitions of 32 MiB, each on a pair of lenders. 30% of its
+400 million probes are for one key, or all over one partition.
+
+![The busiest lender's share under a real join](../docs/skewed-join.svg)
+
+| Balancing | No skew, million probes a second, before and after | Key: busiest lender | took | Range: busiest lender | took |
+|---|---|---|---|---|---|
+| off | 3.37, 3.69 | 31.1% | 3.36x | 31.1% | 3.13x |
+| on | 3.28, 3.95 | 2.6% | **1.22x** | 2.6% | **1.21x** |
+
+**The share is met, and the time is missed.** Against the run before, it would be 1.01x, and against the mean of the two 1.11x. About 8 s of the 120 go
+on reacting, and the rest cannot be told from the wandering. It led to [three changes](store-credits-and-balancing.md).
 
 ## Admission, joins and drains
 

@@ -106,5 +106,6 @@ Those threads read straight through the store, each read for itself. A compiled 
 - **Staying put.** Sixteen copies of a slab that takes 60% of all reads still make their lenders look hot, so it moved for ever.
 - **Copying.** Every round touched the lender that was sending the next copy, and waited behind its turn, although each slab there had another copy.
 
+The first row had twice the skew of the others, so it is not a fair start; the mark's own is 30%. [A longer run](fleet-on-one-machine.md) still misses the mark on time.
 A hot key is still fetched each time that it is wanted, for [looking for duplicates costs more](sections-gathers.md). What remains is the time to react,
 about 8 s of the job's on these links: the slab must be read for its whole size, and then copied two or three times.
