@@ -42,6 +42,12 @@ sections that the pass made and those that moved bytes, and fails if any kind mo
 | gather | 887 | 101 |
 | scatter | 66 | 9 |
 
+Counting kinds of section was not enough. The pass and the runtime were once built with `-C instrument-coverage`, and 40 programs
+ran none of the 109 lines of forecasts, no probe of several tables, and no copy or string in slivers, although every kind had moved
+bytes. A last phase of *lookups* now makes those loops, and 24 programs ran them all, with 89 of the 109 lines. That count was made
+by hand, and no test holds it. The fuzzer also has a blind spot: 168 programs passed on a commit whose indexed gathers could keep a
+shared line past an acquire. A review found that, and `shared_lines.rs` holds it.
+
 ## What it found
 
 No wrong answer, in 12,217 programs on 24 machines of 8 cores. That took three campaigns, on successive versions. The
