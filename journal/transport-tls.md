@@ -40,7 +40,15 @@ So each end that encrypts or decrypts a gigabyte pays 0.2 to 0.3 s for it. A rel
 
 At 1 GiB in 164 MiB, with 4 threads and 6 lenders, `pagerank` and `rollup` gave the same answers and kept the same peak. The tunnels
 took 3 to 5 MiB of the budget. The lenders' busy time for `pagerank` rose from 6.2-8.9 s to 11.0-13.6 s; the jobs' own CPU times
-were too noisy to compare (12.1-16.0 s against 14.8-19.8 s). The slowdown of the main job under TLS has not been measured on a quiet machine.
+were too noisy to compare (12.1-16.0 s against 14.8-19.8 s).
+
+On the main jobs at 4 GiB and 8% local, with four lenders on an idle virtual machine of 8 cores; seconds, three alternating pairs:
+
+| | TLS off | TLS on | |
+|---|---|---|---|
+| `join` | 6.2-7.7 | 7.8-8.8 | 10% more at the median |
+| `rollup` | 3.8-4.1 | 5.6-6.6 | 46% more |
+| `pagerank` | 7.5-8.6 | 10.2-11.1 | 31% more |
 
 The checker's short form found no violation in 44 faults with `FARSIDE_TLS=true`, and `make soak` repeats that. The torture
 suite passed too, once, with `--tls` added to its lenders by hand.
