@@ -69,9 +69,13 @@ One line each: what, how it was found, and the subject of the commit that mended
 - A scout that had strayed made a system call at each trip of an inner loop, for a million trips a window. Found by the differential fuzzer, as seed 14 passing its time limit. "Serve random accesses that can be neither buffered nor resident from slivers that all threads share"
 - A record's stores through slivers could pass an access to a stack slot that aliased it, on a far stack. Found in review, before it landed. The same commit.
 - An arena that a loop with slivers filled stayed resident when it no longer fitted, and thrashed by whole lines. Found by running `components`. "End the stay of an arena that outgrows the budget under a loop with slivers"
-- **Open.** `url_counts`, and the group-by of `polars_join` after its pushes, still thrash by faults at 1 GiB with 8% local. Found while measuring [slivers](cache-slivers.md).
+- `url_counts`, and the group-by of `polars_join` after its pushes, did not end at 1 GiB with 8% local. Found while measuring [slivers](cache-slivers.md). [No scout foresaw](generality-thrashers.md) a rehash along a list, or the rows of a very large group. "Let scouts run ahead along long linked lists", "Let an inner loop's scout relieve the outer one along a hub"
+- **Open.** At 1 GiB in 82 MiB those two end, but take 14x and 12x, and `url_counts` still fetches 9 GB by faults; on a busy machine it had not ended after 60 s. At 4 GiB they take 2.6x and 2.5x. See [the results](generality-thrashers.md).
 - Accesses that were sent to one copy on the stack kept their alias metadata, so the optimiser was free to reorder them there. Found in review; no wrong answer was seen. "Drop the alias promises of accesses that go through slivers"
-- **Open.** `word_groups` thrashes at 256 MB in 48 MiB, and does not end in 30 s at 1 GiB in 100 MiB; the cause is not known. Found by running [the new programs](generality-fourteen-more.md).
+- `word_groups` thrashed at 256 MB in 48 MiB, and did not end in 30 s at 1 GiB. Found by running [the new programs](generality-fourteen-more.md). It now ends in both, in 5 s and 24 s. Several mends came together, and we did not find out which it needed; one was "Read a string's words and its last bytes from one stream"
+- **Open.** At 4 GiB `word_groups` took 47 s, 69 s, and once over 90 s, against 23 to 28 s all-local. The first was on an earlier build. We suspect a busy host, but have not shown it.
+- Two residents with different limits displaced each other thousands of times a second. Found in a trace of `grown_rank`, minutes after the limits came to differ. "Let residents that keep faulting make room for each other"
+- A gather of atomic loads ran in place, by faults, on lines that an earlier phase had left shared. Found by timing `batch_join`. "Recall the shared lines of a gather that needs them to be current"
 - Under a random plan, appends to 512 cursors over 16 MiB thrashed for over two minutes, once in 1,803 faults. Found by the checker's [run on 2bb1ea9](checker-last-run.md), and reproduced with random plan 5. There were three causes. The records of requests in flight grew to 35 of 48 MiB; lines that did not all fit [came back whole for ever](cache-fallback.md); and pages were evicted for slivers that could not be had. That plan hung in 4 runs of 12 before, and in none of 12 after. "Bound the requests in flight on a lane, whose records ate the budget", "Serve by pages a line that keeps coming back whole", and "Evict nothing for slivers that the budget cannot give"
 - The fuzzer's generator left the parentheses off an index, so some programs had a data race, and seeds 1448 and 1466 failed `make soak`. Found in [the run on 2bb1ea9](checker-last-run.md). Every seventh program now runs under ThreadSanitizer first. "Put the generator's indices in parentheses, so that no thread strays into another's records"
 - With the plant `recall-drops-a-dirty-sliver`, one test did not end, and `tests/plants/check` waited half an hour for it. Found in [the run on 2bb1ea9](checker-last-run.md). "End a planted run at its first complaint, and fail a lock that is never released"

@@ -21,7 +21,7 @@ the address itself is thus right at any time, and the pass may send any access t
 | How is a `realloc` inside a callee foreseen? | The scout passes the call's pointers on. If one is, or leads to, a small block, that block is fetched. | A copy that completes later needs an order between its source's write-back and its read. |
 | How large? | An eighth of the budget, given back after 25 ms without use. | With Zipf(0.75) keys a cache hits seldom at any size. It is mostly a place to stage. |
 
-The planner chooses slivers only where the stuck sites hold over 6% of the heap; below that they are resident, as before. The plans
+The planner chooses slivers only where the stuck sites hold over 6% of the heap, or [3% in a nest that makes calls](generality-thrashers.md); below that they are resident, as before. The plans
 of `join`, `rollup`, `pagerank` and `graph_rank` have none.
 
 ## What went wrong

@@ -22,6 +22,8 @@ next chunk, so each costs a round trip; and at 1 GiB a quarter of all samples we
 
 ## polars: a miss
 
+This was before slivers. [Later results](generality-thrashers.md) are about 2.5x.
+
 Tuning takes 6 min 8 s on 12 cores. The plan is as one would write it by hand: streams, cursors, and gathers for the probe and for `take`.
 At 1 GiB with 400 MiB local the output is right. With 8% local the job did not finish in 170 s, against about 3 s all-local.
 

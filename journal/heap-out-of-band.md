@@ -47,3 +47,13 @@ shared buffer. So a class of millions stops at half, and the next size still fin
 - The heap committed a quarter ahead, and the cache reserved a half ahead. With what we reckon was 280 MiB live, a cluster that holds
   two copies of 384 MiB refused an allocation. It is now a sixteenth and an eighth. Only an arena that is striped
   narrowly still grows by half, as a gather costs a request for each slab.
+
+
+## Plots
+
+Threads refilled their caches from the same spans, a few KiB at a time. So a thread that later swept its own strings used a quarter of each line that it fetched.
+Now a thread that has taken 2 MiB of new spans at one site cuts further ones from a line of its own. At 4 GiB, `url_counts` fetched 14.6 GB instead of 36.9, and
+`name_totals` 9.3 instead of 15.6. The first took 32 s instead of 35, in single runs.
+
+Each plot is a half-filled line that stays in use, so an arena's plots may take a sixteenth of the budget, and later threads do without. Free slots are still used
+first. And no plot is begun while the arena has many gaps, or vectors that grow would never fill those that they leave.
