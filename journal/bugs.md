@@ -86,7 +86,6 @@ One line each: what, how it was found, and the subject of the commit that mended
 - A trail asked its survey twice whether a landmark had a successor. If another thread freed that successor's span in between, the job would have aborted. Found by reading; never seen. "Ask a survey only once what follows a landmark"
 - Sections that took one object from each other at every iteration were never stopped if each turn took over 3 ms, as a wasted window does with distant lenders. Found by the differential fuzzer, as seed 20014 passing its time limit in a build that counted coverage. With 500 µs of latency its phase had not ended after 22 s, and now takes under one. "Count a quarrel that wastes window after window, however long those take"
 - No generated program reached a forecast, a probe of several tables, or a copy or a string in slivers. Found by counting the lines of the pass and the sections that 40 programs ran. "Generate forecasts, probes of several tables and strings under a lock, which the fuzzer never reached"
-- Under a random plan, random accesses could pass for a stream's long runs for ever, at a round trip each: a line counted as read once the loop had entered it. Found by running the checker's client under many random plans. "Put a stream's runs on trial, so that random accesses cannot pass for long ones"
 - An indexed gather that had read a shared line kept its copy over an acquire, although stores to slivers move no version, and so gave stale values. Found in review, minutes after gathers began to read such lines; `shared_lines.rs` now shows it. "Clear an indexed gather that has read a shared line at each acquire"
 - Under a random plan, random accesses could pass for a stream's long runs for ever, at a round trip each: a line counted as read once the loop had entered it. Found by running the checker's client under many random plans. Of plans 25, 54 and 118, each had a round that passed 30 s; now none takes 10, and the core jobs are no slower. "Put a stream's runs on trial, so that random accesses cannot pass for long ones"
 - A skewed join gained little from a hot slab's copies, as each round asked one of them for everything, and the slab never stopped moving. Found by `bench/fleet/skewed`. "Ask for a window's hot slab in pieces, which can go to different copies", and "Leave a slab where it is once it has all its copies"

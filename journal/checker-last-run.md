@@ -1,36 +1,41 @@
-# The long checks on 2bb1ea9
+# The long checks on 144767f
 
 Each was run once, with `make soak SOAK='--shard I/N PART'` on virtual machines of eight cores. No count was cut short.
-**Two parts failed:** the checker, with one hang, and the compiler's fuzzer, with two programs that have a data race.
+**All passed.**
 
-| Check | Done | Result |
-|---|---|---|
-| The checker's long form, six shards | 1,803 faults, 8.8e10 cells read, 24,377 syncs | **One hang.** No wrong read, no loss, no budget exceeded. |
-| Its short form under TLS | 47 faults | No violation |
-| The checker attached: 3 compute machines, 6 lenders, 3 etcd members. Partitions, pauses, packet loss, power loss of two lenders and of all etcd; two lenders and a member destroyed. | 12 faults, 9 jobs, 8.2e9 cells, 2,121 syncs | No violation |
-| The same on what was left, with overlapping failures | 4 faults, 6 jobs, 1.8e9 cells, 484 syncs | No violation |
-| Generated programs, twenty shards | 5,000 | **Two differ** from the stock build; 4,998 agree |
-| The simulator | 100,000 seeds | Passed |
-| Fuzz targets | 10 million inputs to the wire's decoders, 2 million to each of three readers, 300,000 to the relay | Passed |
-| Planted bugs | 13 | All caught; one run was ended by hand |
-| The slow tests | | Passed |
-
-**The hang** was in cluster 5014 of `check long --seed 5`, during `hidden-during-sync`. The C client, under a random plan,
-had not finished `deal` (512 cursors over 16 MiB, with 48 MiB local) after two minutes. Its thread was in that loop, and the
-job said that it was thrashing. The cause was not found, and the limit was not changed.
-
-**Seeds 1448 and 1466** are the generator's mistake. It writes an index as `a + b * THREADS + owner` where it means
-`(a + b) * THREADS + owner`, so a thread reads rows that another writes. The stock build of 1466 gave 19 different outputs
-in 20 runs. With the parentheses put in by hand, each program's tuned build agreed with its stock build in five far runs of five.
-
-**The plant** `recall-drops-a-dirty-sliver` failed four tests with wrong values, but `a_lock_in_one_line_guards_bytes_in_others`
-then ran on and on. It was ended after six minutes; `tests/plants/check` would have waited for thirty.
+| Check | Done |
+|---|---|
+| The checker's long form, four shards | 1,513 faults, 382 jobs, 6.7e10 cells read, 17,508 syncs |
+| Its short form under TLS | 47 faults |
+| The scenarios of the cluster that hung last time, with its seed and random plan 5 | 21 faults |
+| The checker attached: 3 compute machines, 6 lenders, 3 etcd members. Partitions, pauses, packet loss, power loss of two lenders and of all etcd; two lenders and a member destroyed. | 12 faults, 9 jobs, 7.7e9 cells, 1,942 syncs |
+| The same on what was left, with overlapping failures | 4 faults, 6 jobs, 1.5e9 cells, 404 syncs |
+| Generated programs, forty shards | 5,000 agree with their stock builds |
+| The simulator | 100,000 seeds |
+| Fuzz targets | 10 million inputs to the wire's decoders, 2 million to each of three readers, 300,000 to the relay |
+| Planted bugs | 15 of 15 caught |
+| The slow tests, and polars untuned and tuned | |
 
 ## What the checker gained before this run
 
-Shared sections (a lock, a compare-and-swap or a `realloc` for each update), 512 cursors, and batches whose column is rewritten
-between barriers: in every sixth round of the load, and under each fault (`-during-updates`). Also TLS switched on lender by
-lender with an eavesdropper listening, and `drain` with `--cancel` and `--forget`. On sixteen busy cores the short form went
-from 34 s to 36, and from 222 CPU seconds to 367.
+| New promise | How it is checked |
+|---|---|
+| A pthread mutex may lie among far data | `bump_latched` locks a mutex in the cell's own row, then writes cells over it. |
+| A gather may read what another thread is writing | `follow`: one thread bumps cells and publishes its progress; three read close behind, plainly in C and atomically in Rust. |
+| Stores that change nothing need not be sent | `bump_field` stores to every row, and changes one in 64. |
+| Copies are on different hosts | `host-lost` kills each of three hosts of two lenders. With a host for each lender, as a control, its first read had not ended after about 90 s; the whole scenario otherwise takes under 20 s. |
 
-Only the C client's batches get a forecast. The Rust twin took 2 to 8 s for 4,096 rows a thread, where the C took 0.1 to 0.7.
+The three operations are in extra rounds with draws of their own, so a seed's other rounds are as they were. `host-lost` is
+a cluster more in the long form, which moves the later clusters' seeds up by one; hence the third row of results.
+The short form takes three minutes on two cores.
+
+**What it does not show.** It sees that every kind of section moved bytes, but not which loop used which. Trails moved only
+6 MB in all, so they rest on the generated programs. The long form tries one random plan for each shard, four here.
+
+## The run before, on 2bb1ea9
+
+It found no wrong read and no loss in 1,803 faults, but three other things. Each has its cure in [bugs.md](bugs.md).
+
+- One hang, in cluster 5014 of `check long --seed 5`: under a random plan, `deal` (512 cursors over 16 MiB) thrashed for over two minutes.
+- Two of 5,000 generated programs, seeds 1448 and 1466, differed from their stock builds. The generator had given them a data race.
+- With the plant `recall-drops-a-dirty-sliver`, one test never ended.
