@@ -100,3 +100,5 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** The join of `top_items` fetches 9.3 GB through its streams on 1778434, where it fetched 3.9 GB earlier. Its vectors now lie in lines of their own thread, and streams put runs on trial; neither has been ruled out. Found by timing the corpus again.
 - **Open.** Standard C++ hash tables that themselves lie in a large array thrash by faults: the library's own code touches each table when it may have to grow. Found by `neighbour_sets`; see [the misses](generality-small-shared-objects.md).
 - **Open.** With a hot lender, the real join of `bench/fleet/skewed` took 1.22x as long as the better of its runs without skew, against a mark of 1.1x. Those two differed by a fifth. See [the fleet](fleet-on-one-machine.md).
+- **Open.** The held-out `csv_join` thrashes in its join, and six programs of the corpus do not end in 100 s for want of a scout or for a cause not known. Found by [running them all](generality-table.md).
+- The sliver model's return to any number of stays was read by someone who did not write it: it only adds states.

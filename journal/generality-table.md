@@ -1,0 +1,54 @@
+# Every program, on one commit
+
+`bench/slowdown` at 4 GiB, 8% local and 4 threads, tuned at a tenth, on the code of 144767f. The machines were idle virtual ones of 8 cores (an EPYC), so there were
+**4 lenders, not 12.** Each figure is **one** pair of runs, and another pair may differ by a fifth or more: `asof_join` and `brandes` had taken 3.1x and 3.8x.
+A run had 100 s. Every run that ended gave the right output, and kept under the cap.
+
+## The held-out programs: their first and only result
+
+Three of five are within the mark of 3x. Nothing has been changed since. They were a third of the first corpus, which has grown; and it had not met its mark when they were measured.
+
+| Program | All-local, far | Slowdown |
+|---|---|---|
+| `window_rank` | 2.3, 5.2 s | 2.27x |
+| `components` | 5.7, 14.2 s | 2.47x |
+| `radix_join` | 1.8, 4.9 s | 2.76x |
+| `unordered_join` | 7.1, 23.7 s | **3.32x** |
+| `csv_join` | | **did not end** |
+
+`csv_join` thrashes in its join, and says so. That loop hands the strings of each customer that it finds to `core::fmt::write`, and no scout
+follows them there; that this is the cause is read from its plan, not measured.
+
+Programs that were written later give the same picture or a worse one. At their first runs, 10 [of 22](generality-sorts-lists-and-growth.md) were within 3x, 2
+[of 11](generality-small-shared-objects.md), and at most 1 [of 5](generality-thrashers.md); most of the last two groups did not end. **So expect about half of unseen programs to miss, and a
+fifth or more to meet a cliff.**
+
+## The two libraries
+
+| Program | Slowdown | Mark |
+|---|---|---|
+| `graph_rank` | 1.79x (3.1, 5.6 s) | 2x |
+| `polars_join` | **2.45x** (1.9 to 2.9), [three pairs on f191b91](generality-thrashers.md#results); tuned in 329 s on 8 cores | 2x |
+
+## The corpus, which the pass was mended for
+
+52 of 75 are within 3x, and the median is 2.3x. Ratios under 1 are of programs that wait for memory one load at a time, which scouts overlap.
+
+| Slowdown | Programs |
+|---|---|
+| To 1.5x | `two_steps` 0.52, `neighbour_means` 0.53, `communities` 0.61, `random_walks` 0.67, `bucket_join` 0.90, `cores` 0.90, `map_join` 0.92, `multi_join` 0.99, `mutual_friends` 1.09, `filter_sort` 1.16, `late_orders` 1.33, `triangles` 1.41, `pair_list` 1.45 |
+| To 2x | `bfs` 1.51, `csv_frame` 1.52, `distinct_pairs` 1.54, `relabel` 1.55, `kruskal` 1.60, `run_merge` 1.63, `bitmap_bfs` 1.64, `push_rank` 1.70, `chained_join` 1.76, `tag_index` 1.78, `string_join` 1.84, `list_join` 1.87, `radix_join` 1.93, `star_join` 1.95, `word_groups` 1.97, `name_totals` 1.99, `multimap_join` 2.00, `shard_join` 2.00, `shortest_paths` 2.00 |
+| To 3x | `rolling` 2.05, `pivot` 2.16, `shard_totals` 2.18, `tree_join` 2.21, `url_counts` 2.29, `index_join` 2.33, `merge_join` 2.35, `chunked_frame` 2.45, `sparse_pull` 2.47, `edge_list` 2.55, `grown_rank` 2.55, `wide_table` 2.55, `user_visits` 2.61, `hubs` 2.66, `linear_join` 2.79, `order_totals` 2.81, `string_frame` 2.84, `robin_join` 2.87, `merge_maps` 2.89, `sort_groups` 2.97 |
+
+| Misses | Why |
+|---|---|
+| `friend_lists` 3.21, `tag_groups` 3.41, `locked_lists` 3.42, `group_by` 3.64, `ledger_chains` 3.73, `edge_rank` 7.21; `card_totals` and `components` passed the 100 s, and had taken 3.2x and 3.7x | The processor's own work on [slivers](generality-small-shared-objects.md#the-misses). |
+| `followers` 3.63 | A round trip for each rehash of a small table. |
+| `batch_join` 3.13, `top_items` 3.26, `spill_join` 4.09 | Windows that overflow; [pushes onto many vectors](generality-sorts-lists-and-growth.md#pushes-onto-many-vectors). |
+| `record_sort` 3.86 | Its input file is written to pages that the virtual machine has never touched. It took 1.9x with warm ones. |
+| `tickets` 4.74 | Six passes of a merge sort over wide rows. |
+| `union_find` 5.40, `brandes` 6.05 | Scouts that must load much to decide their branches. |
+| `asof_join` 6.02 | Eleven rounds for each chunk of 512 rows. |
+| `arg_sort`, `dijkstra`, `hooking` and `volcano` did not end | [No loop can run ahead](generality-sorts-lists-and-growth.md#what-is-left) of their accesses. |
+| `neighbour_sets` did not end | Faults in the C++ library's own code. |
+| `forward_star` passed the 100 s | Not looked into. Its lists are linked by indices, and its all-local run is long too. |
