@@ -41,7 +41,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - More large writes at once than a lender's buffers hold displaced each other for ever. Found by reading, and reproduced by `writes_that_would_not_fit_a_lenders_buffers…`. The same commit.
 - A lender that fell silent during a reservation looked full of what it had just been asked for, so the allocation was refused instead of waiting for it. Found by `with_no_room_for_repair…` on crowded cores; the cause is inferred from the code. The test is unchanged. The same commit.
 - Streams fetched past the ends of short chunks, and the inlined copies of a loop threw away each other's look-ahead. Found by `bench/fleet/mixed`. "Stop a stream's look-ahead where another thread's chunk begins", and "Let the inlined copies of a loop share a frame, and with it their look-ahead"
-- **Open.** With 16 threads in 128 MiB the core jobs together drop under 1% of what they prefetch, but the join alone drops 2.5%, and pagerank about 1%: see [short chunks](sections-short-chunks.md).
+- **Open.** With 16 threads in 128 MiB the core jobs together drop under 1% of what they prefetch, but the join alone drops 2.5-3.6%, and pagerank about 1%. On a network of 4 ms they drop 12% and 2.3%: see [short chunks](sections-short-chunks.md).
 - While a hot slab gained copies, each fence failed the reads under way, until jobs on healthy lenders of 25 Mbit/s ended with `Unreachable`. Found by `bench/fleet/hot`. "Let reads that are under way survive a fence, and probe slow links less often"
 - A hot lender that was nearly full was never relieved. Found by `bench/fleet/hot` at its full load. "Cut prefetch turns to the size of demand reads, tell delays by class, and let a full lender's hot slabs leave"
 - Tuned `join` thrashed in its probe, at 1 GiB in 82 MiB and with 16 threads in 128 MiB; `bench/fleet/mixed` and the runs on [separate machines](checker-separate-machines.md) found it. One cause was faults that turned drains away. Another showed in 3 runs of 12, which took 85 s for 4: three threads had borrowed all that buffers may have, the budget then shrank, and the fourth thread's scout could not get 1,280 bytes for its records, so each probe waited for its own round trip. None of 16 runs did so afterwards. "Keep a reserve of buffers for threads that came late"
@@ -102,3 +102,5 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** With a hot lender, the real join of `bench/fleet/skewed` took 1.22x as long as the better of its runs without skew, against a mark of 1.1x. Those two differed by a fifth. See [the fleet](fleet-on-one-machine.md).
 - **Open.** The held-out `csv_join` thrashes in its join, and six programs of the corpus do not end in 100 s for want of a scout or for a cause not known. Found by [running them all](generality-table.md).
 - The sliver model's return to any number of stays was read by someone who did not write it: it only adds states.
+- **Open.** With `--without credits`, forty jobs that wrote their tables at once over links of 100 Mbit/s ended with `Unreachable`, although no lender had failed. With credits they do not. Found by `bench/fleet/flood`; the cause was not looked into.
+- **Open.** In the flood through the cache, depth 1 is 4-13% slower than no prefetching, and on a busy machine the load `quick-lines` missed the mark on throughput twice. See [the fleet](fleet-on-one-machine.md).

@@ -38,18 +38,19 @@ Two wrong guesses:
 
 `bench/storm/run`: a section fills local memory, all dirty, and a scan needs its room. Without pacing, running out of
 clean lines writes back every dirty one at once. The program is untuned, so no hint helps it, and it times its own pauses.
-The section is 10 GiB; four threads and 12 lenders, one run each, on 4eb0b54 and a machine that ran nothing else.
+The section is 10 GiB; four threads and 12 lenders, one run each, on 144767f and a machine that ran nothing else.
 
 ![The next phase's speed](../docs/eviction-storm.svg)
 
 | The section is | Pacing | Longest pause | Worst second, of steady speed | Of the section, written |
 |---|---|---|---|---|
-| live | off | 731 ms | 22% | 100% |
-| live | on | 26 ms | 94% | 100% |
-| freed | off | 32 ms | 98% | 95% |
-| freed | on | 31 ms | 89% | 0% |
+| live | off | 165 ms | 22% | 100% |
+| live | on | 26 ms | 83% | 100% |
+| freed | off | 21 ms | 86% | 93% |
+| freed | on | 22 ms | 95% | 0% |
 
-All three marks are met. An earlier run of 5 GiB on a busy machine paused for 58 ms with pacing. Nothing was changed for that, so it was probably
+All three marks are met. On earlier builds the pause without pacing was 731 ms, and 1,624 ms on a busy machine, where with pacing it was 40 ms, and the
+worst second 74%. An earlier run of 5 GiB on a busy machine paused for 58 ms with pacing. Nothing was changed for that, so it was probably
 the machine: 4 GiB on another quiet one paused for 17 ms.
 
 The first version of the benchmark had a table that fitted once the section was gone, so its "steady" speed was all-local,

@@ -1,6 +1,6 @@
 # The fleet on one machine
 
-Every figure is from one run, on 4eb0b54 and a machine that ran nothing else: 32 cores, or 8 for the hot lenders. Every answer is checked in every
+Every figure is from one run. Unless it says otherwise that was on 144767f, and on 32 cores that ran nothing else. Every answer is checked in every
 run. The cores are oversubscribed, so none is a measure of speed. [The storm](cache-budget-and-pacing.md) and
 [separate machines](fleet-on-separate-machines.md) have their own entries, and [what had to change](store-credits-and-balancing.md) too.
 
@@ -10,38 +10,78 @@ run. The cores are oversubscribed, so none is a measure of speed. [The storm](ca
 
 | Right | Took | Highest peak | Served | Busiest lender, over the mean | Connections | Prefetched, unused |
 |---|---|---|---|---|---|---|
-| 40 | 33-58 s | 117 MiB | 78 GB | 1.56x | 69,000 | **3.1%** |
+| 40 | 25-50 s | 118 MiB | 79 GB | 1.43x | 66,000 | 0.96% |
 
-**The unused share misses its mark of 1%.** It is 0.1% for the rollups, 2.4% for the pageranks and 13% for the joins. It was 35% in all, at
-256 MB: see [short chunks](sections-short-chunks.md). Before those changes the joins did not end at 384 MB.
+The unused share only just meets its mark of 1%, and **only in the sum**: it is 0.05% for the rollups, 1.04% for the pageranks and 3.6% for the joins.
+On an earlier build and a busy machine it was 0.84%, with the joins at 2.5%. It was 3.1% on 4eb0b54, and 35% at first, at 256 MB: see
+[short chunks](sections-short-chunks.md), which also says what the share leaves out.
 
 **A wrong guess:** that 2.25 times the peaks is room enough. The jobs allocate up to 8% more than `--mb`, and started together they all
 peak together, so two were refused memory, and said so. The benchmark has 2.7 times.
 
 ## The prefetch flood
 
-A job's depth of prefetch cannot be set, so this and the next use threads that read straight through the store. They use all that they
-prefetch and have no lines to push out, so the marks on those say nothing here. `bench/fleet/flood`: 40 jobs of 16 threads, on 120 lenders with
-links of 10 Mbit/s, 150 MB/s in all. Those are slow so that they are the bottleneck: the cores were 60% busy.
+A compiled job's depth of prefetch cannot be set, so `bench/fleet/flood` has programs of its own: 40 jobs of 16 threads, on 120 lenders whose links are
+slow, so that they are the bottleneck. Waits are the tops of buckets, four to a doubling.
 
-![Throughput and demand latency by depth](../docs/prefetch-flood.svg)
+### Straight through the store
+
+Here nothing but credits limits a thread. It reads 2 KiB at a time, over links of 10 Mbit/s, 150 MB/s in all.
+
+![Throughput and demand latency by depth](../docs/prefetch-flood-records.svg)
 
 | Depth | 0 | 1 | 8 | 64 | 512 | 4,096 |
 |---|---|---|---|---|---|---|
-| MB/s, credits | 25 | 122 | 133 | 138 | 140 | 141 |
-| MB/s, none | 25 | 126 | 139 | 143 | 147 | 149 |
-| a demand read's p99 in the queue is under, ms, credits | 2.4 | 2.9 | 2.9 | 2.9 | 2.9 | 3.4 |
-| the same, none | 2.4 | 93 | 623 | 3,500 | over 7,000 | over 7,000 |
-| its p99 at the job, ms, credits | 4.5 | 4.8 | 4.9 | 5.0 | 5.9 | 125 |
-| the same, none | 4.2 | 77 | 564 | 2,600 | 9,800 | over 15,000 |
+| MB/s, credits | 25 | 118 | 128 | 132 | 138 | 141 |
+| MB/s, none | 25 | 126 | 137 | 141 | 147 | 148 |
+| a demand read's p99 in the queue is under, ms, credits | 2.9 | 2.9 | 2.9 | 3.4 | 3.4 | 3.4 |
+| the same, none | 2.1 | 93 | 623 | 4,200 | over 7,000 | over 7,000 |
+| its p99 at the job, ms, credits | 4.7 | 4.9 | 5.0 | 5.6 | 6.5 | 131 |
+| the same, none | 4.2 | 75 | 541 | 2,900 | 10,700 | over 15,000 |
 
-With credits the wait is at most 1.4 times that without prefetching, for 5% less throughput, and more depth never costs any. A job at depth 64,
-among others at 4,096, got 90% of a greedy one's share.
+With credits the wait is at most 1.2 times that without prefetching, for 5-7% less throughput, and more depth never costs any. A job at depth 64,
+among others at 4,096, got 98% of a greedy one's share.
 
-- The 125 ms at the job are not spent in a lender's queue. Probably it is the start, when 640 threads each submit 4,096 requests; that was not shown.
+- The 131 ms at the job are not spent in a lender's queue. Probably it is the start, when 640 threads each submit 4,096 requests; that was not shown.
 - The mark needs cores to spare. On 8 cores, even with links half as fast, an earlier build collapsed, to waits of 500 ms. A quarter of it on 8 cores gave 1.4 and 1.7 times, and 2.8
   times on a machine whose host was taking its time.
 - It also needs demand reads that sometimes wait for each other, as these do, at a sixth of the links' capacity.
+
+### Through the cache
+
+Those threads use all that they prefetch, and have no lines to push out. These sweep a table of twice their budget in lines of 2 MiB, and each keeps
+a line of its own in use. They touch no line that they do not hold, so any fault means that one was pushed out. The links carry 100 Mbit/s, 1,500 MB/s in all.
+
+![The same, through the cache](../docs/prefetch-flood-lines.svg)
+
+| Depth, with credits | 0 | 1 | 8 | 64 | 512 | 4,096 |
+|---|---|---|---|---|---|---|
+| MB/s | 1,187 | 1,141 | 1,286 | 1,249 | 1,270 | 1,297 |
+| a demand read's p99 in the queue is under, ms | 46 | 33 | 39 | 46 | 46 | 46 |
+| prefetched, GB | 0 | 13.7 | 10.6 | 8.3 | 8.9 | 8.7 |
+| of that, unused | | 0.00% | 0.00% | 0.00% | 0.00% | 0.00% |
+| lines in use that were pushed out | 0 | 0 | 0 | 0 | 0 | 0 |
+
+All the marks are met, and a job at depth 1 got 90% of a greedy one's share. The cache lets a third of its budget be on its way, about 40 lines, so depths
+over 8 differ only in what they ask for. The wait without prefetching is long here, since every line is then a demand read.
+
+**Without credits the jobs did not get as far as the sweep.** In the one attempt, several ended with `Unreachable` while all were writing their tables, although
+no lender had failed. That was not looked into, and the benchmark now runs this load only with credits.
+
+### The first form of that load missed
+
+It had links of 200 Mbit/s, demand reads of one page, and 6 s at each depth for 12. It is kept as `--loads quick-lines`. With credits:
+
+| MB/s at depth | 0 | 1 | 8 | 64 | 512 | 4,096 | The modest job's share | |
+|---|---|---|---|---|---|---|---|---|
+| beside builds at idle priority | 1,863 | 1,141 | 1,814 | 1,766 | 1,826 | 1,706 | **11%** | **throughput missed** |
+| the same, with [the scheduler mended](store-credits-and-balancing.md) | 1,842 | 1,483 | 1,797 | 2,127 | 1,904 | 1,756 | 100% | **throughput missed** |
+| 144767f, idle machine | 2,320 | 2,088 | 2,283 | 2,448 | 2,453 | 2,476 | 78% | all met |
+
+No change between the last two rows was aimed at this, but the code differs as well as the machine's load: lines are now shuffled over their stripe. In the first run the demand wait without credits reached 220 ms, against 28 with no prefetching.
+
+**Depth 1 is slower than depth 0** in every run with credits, by 4-13% on idle machines. The mark holds because a greater depth is the best. The guess was that the short turns of prefetches
+cost too much processor time, and the second form was made to have long ones. The dip stayed, so the cause is not known.
 
 ## Hot lenders
 

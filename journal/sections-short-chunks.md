@@ -8,7 +8,7 @@ pagerank 9% and the join 65%. The figures here are from single runs on a busy ma
 | at first | 7.1% | 8.9% | 65% |
 | with borders | 0.1-0.2% | 2.4-2.6% | 56-64% |
 | and shared frames | | | 16% |
-| and lead times and bookings, in [forty jobs at once](fleet-on-one-machine.md) | 0.05% | 1.05% | 2.5% |
+| and lead times and bookings, in [forty jobs at once](fleet-on-one-machine.md) | 0.05% | 1.04% | 2.5-3.6% |
 
 **Borders.** A stream cannot take its end from its loop, for real code works in short batches, and look-ahead has to run on past those.
 But a chunk ends where another thread's begins. So each section remembers where its streams have lately begun, and none looks past such a
