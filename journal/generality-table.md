@@ -20,8 +20,8 @@ Three of five are within the mark of 3x. Nothing has been changed since. They we
 follows them there; that this is the cause is read from its plan, not measured.
 
 Programs that were written later give the same picture or a worse one. At their first runs, 10 [of 22](generality-sorts-lists-and-growth.md) were within 3x, 2
-[of 11](generality-small-shared-objects.md), and at most 1 [of 5](generality-thrashers.md); most of the last two groups did not end. **So expect about half of unseen programs to miss, and a
-fifth or more to meet a cliff.**
+[of 11](generality-small-shared-objects.md), and at most 1 [of 5](generality-thrashers.md); most of the last two groups did not end. Those were written to find cliffs, and many of
+the cliffs are mended. **Still, expect about half of unseen programs to miss, and a fifth to a half to meet a cliff.**
 
 ## The two libraries
 
