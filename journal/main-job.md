@@ -4,7 +4,9 @@
 Xeon, far against all-local: `join` 27.2 s against 10.3, `rollup` 9.4 against 9.0, `pagerank` 28.2 against 9.5. To build it on a
 fresh machine, install `libprotobuf-dev` first.
 
-All figures below are from `bench/slowdown`, with right output and under the cap, on virtual machines of 32 cores.
+All figures below are by the rules of `bench/slowdown`, with right output and under the cap, on virtual machines of 32 cores.
+
+## The first rounds
 
 | Case | Machine, commit | `join` | `rollup` | `pagerank` |
 |---|---|---|---|---|
@@ -19,15 +21,36 @@ All figures below are from `bench/slowdown`, with right output and under the cap
 12-13 s, where they take 7-9 s when it is quiet. The ratio depends on how slow the machine's own memory is.
 
 The last row is worse than the first. Size, machine and commit all differ, and we did not find out which matters; a
-regression from the changes to [residents](sections-residents.md) is not ruled out. 16 GiB and 16 threads were not measured.
+regression from the changes to [residents](sections-residents.md) is not ruled out.
 
-**Where the time goes** on the EPYC:
+## Since then
 
-| Job | Phase | All-local | Far | Why |
+Medians at the defaults, on an idle EPYC unless a row says otherwise. [Performance](../docs/performance.md) has the ranges and the other cases.
+
+| Commit | What had changed | `join` | `rollup` | `pagerank` |
 |---|---|---|---|---|
-| `join` | probe | 8.7 s | 16.9 s | Instructions, not waiting: [three replays of each row](sections-gathers.md), the sort, and seven rounds of sends a window. |
-| `pagerank` | build | 1.8 s | 6.4 s | It moves 9.6 GB in and 5.4 GB out, at 0.21 and 0.36 s/GB: 1.0 s over four threads. [The partitioning loop](sections-streams-and-cursors.md) loses about 1.5 s, for a reason that we have not found; tiles' mapping and checks are the rest. |
+| ac36cce, 3 pairs | | 1.91x, 15.3 s | 1.29x, 5.3 s | 1.98x, 13.0 s |
+| 2bb1ea9, 5 pairs, another host | [Suspended scouts](sections-suspended-scouts.md), [forecasts](pass-forecasts.md), a log for partitions | 1.29x, 9.9 s | 1.49x, 4.5 s | 1.73x, 10.6 s |
+| 144767f, 5 pairs, ac36cce's host | [Keyed partitions](sections-partitions.md), [silent stores](sections-silent-stores.md), [the checksum](store-data-path.md), [convoys](cache-convoys.md) | 1.35x, 9.7 s | 1.37x, 4.3 s | **1.63x**, 11.2 s |
+| 2bb1ea9, 5 pairs, a Xeon | | 0.99x, 11.5 s | 0.89x, 6.1 s | 1.51x, 12.8 s |
+| 144767f, 5 pairs, a Xeon | | 1.30x, 17.8 s | 0.66x, 4.7 s | 1.31x, 11.2 s |
 
-**Next,** in order of what each should give: keep a scout's state between rounds; stripe a table that takes many rounds over
-fewer lenders; find the partitioning loop's cost with hardware counters; release without waiting, so that short chunks can use
-cursors; and keep swept objects in the budget that residents leave unused (`rollup` uses 34 MiB of its 328).
+Hosts differ by more than most changes do, so only the first and third rows can be compared. On the Xeon the `join` of the last row was slow and
+uneven (0.94x to 1.67x). We put that down to the machine, as the EPYC shows no loss, but did not run both commits there side by side.
+
+## What is left: `pagerank`
+
+| Phase | All-local | Far | Why |
+|---|---|---|---|
+| build | 1.4 s | 4.1 s | It reads 9.6 GB and writes 5.4 GB through TCP, on the job's own four cores. [Three designs](sections-partitions.md) for its partitions took it from about 6 s. |
+| rank | 4.5 s | 6.0 s | It reads 13 GB. The loop itself is [at its floor](sections-partitions.md). |
+
+**The floor.** The job must receive 22.5 GB and send 8.1 GB, once each. At the measured 0.21 and 0.36 s/GB, over four threads, that is 1.9 s, or 1.29x. With the
+checksums, the checks in the loops and the mapping of tiles we estimate 1.44x for this design, and 1.57x with a lender killed. The rest is spread thinly: in a profile on a newer EPYC,
+no one removable cost was over 2%. At 16 GiB the all-local run is slower for each edge, and the ratio is 1.38x.
+
+**With 16 threads the lenders set the pace** wherever a job writes: its threads wait for most of such a phase, and [direct writes](cache-convoys.md), which spare the lenders, are a
+third quicker. In `pagerank`'s rank loop it is the job's own cores.
+
+**Next:** find why relays are slower than their cost explains, with many threads; receive without a copy, on a real network card; and pack the
+integers of a stream on the lender. Summing `a[b[i]]` on the lenders was rejected on paper: each would need the whole table, or the bytes on the wire would double.
