@@ -99,7 +99,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** `arg_sort`, `volcano`, `dijkstra` and `hooking` wait a round trip for most of their random accesses, and did not end in seven times their all-local time: see [what is left](generality-sorts-lists-and-growth.md#what-is-left).
 - **Open.** The join of `top_items` fetches 9.3 GB through its streams on 1778434, where it fetched 3.9 GB earlier. Its vectors now lie in lines of their own thread, and streams put runs on trial; neither has been ruled out. Found by timing the corpus again.
 - **Open.** Standard C++ hash tables that themselves lie in a large array thrash by faults: the library's own code touches each table when it may have to grow. Found by `neighbour_sets`; see [the misses](generality-small-shared-objects.md).
-- **Open.** With a hot lender, the real join of `bench/fleet/skewed` took 1.22x as long as the better of its runs without skew, against a mark of 1.1x. Those two differed by a fifth. See [the fleet](fleet-on-one-machine.md).
+- **Open.** With a hot lender, the real join of `bench/fleet/skewed` took 1.22x as long as the better of its runs without skew, against a mark of 1.1x. Those two differed by a fifth. On 144767f it took 1.14-1.20x, and `bench/fleet/hot` 1.14-1.24x, with a like drift. See [the fleet](fleet-on-one-machine.md).
 - **Open.** The held-out `csv_join` thrashes in its join, and six programs of the corpus do not end in 100 s for want of a scout or for a cause not known. Found by [running them all](generality-table.md).
 - The sliver model's return to any number of stays was read by someone who did not write it: it only adds states.
 - **Open.** With `--without credits`, forty jobs that wrote their tables at once over links of 100 Mbit/s ended with `Unreachable`, although no lender had failed. With credits they do not. Found by `bench/fleet/flood`; the cause was not looked into.

@@ -100,7 +100,7 @@ reads, first for one key and then for a range larger than a job's buffers. Nothi
 | 100 Mbit/s, on 4eb0b54 | on | 760 | 1.0% | 1.09x | 1.0% | 1.00x |
 | 50 Mbit/s, on an earlier build | on | 423 | 1.0% | **1.21x** | 1.0% | **1.15x** |
 
-Both marks are met; that the times are under 1 is the wandering. The mark on time depends on the run's length. The first copy of 80 MiB must come through the
+Both marks were met in that run, but see the last paragraph; that the times are under 1 is the wandering. The mark on time depends on the run's length. The first copy of 80 MiB must come through the
 two links that are full, so the jobs all but stand still for 5 s at 200 Mbit/s, and for 15-20 s at 50. A job of under a minute would miss it.
 
 `bench/fleet/skewed` has one real program: a tuned join of four threads in 64 MiB, against 60 partitions of 32 MiB, each on a pair of lenders. 30% of its
@@ -115,6 +115,10 @@ two links that are full, so the jobs all but stand still for 5 s at 200 Mbit/s, 
 
 **The share is met, and the time is missed.** Against the run before, it would be 1.01x, and against the mean of the two 1.11x. About 8 s of the 120 go
 on reacting, and the rest cannot be told from the wandering. It led to [three changes](store-credits-and-balancing.md).
+
+**On 144767f both missed the mark on time.** They ran once more, side by side, each on 16 cores of a Xeon. The shares were 1.0% (`hot`) and 2.7-2.9% (`skewed`).
+`hot` took **1.14x** for the key and **1.24x** for the range; `skewed` **1.14x** and **1.20x**. Again the speed without skew fell during the runs, from 1,413 to 1,044 MB/s and
+from 3.18 to 2.82 million probes a second, and against the later figure all four would pass. A load that is bound by links even without skew would settle it.
 
 ## Admission, joins and drains
 
