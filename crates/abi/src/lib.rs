@@ -321,6 +321,9 @@ pub struct LogHead {
     pub next: usize,
     /// 8: see above.
     pub end: usize,
+    /// 16: the end of the last atomic store's entry, written with release ordering once the entry has its bytes. Another
+    /// thread may read the entries before it while the loop runs.
+    pub published: usize,
 }
 
 impl LogHead {

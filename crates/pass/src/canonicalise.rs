@@ -22,6 +22,11 @@ const MAX_CALLEE_STACK_BYTES: u64 = 2048;
 /// Each round uncovers the calls that the last round's callees made.
 const MAX_ROUNDS: usize = 6;
 
+/// Splits C++ coroutines into ordinary functions, which clang leaves to the link. The inliner comes with it, as it does in
+/// `-O3`, so that a coroutine that ends within its caller still has its frame on the stack.
+const LOWER_COROUTINES: &str = "coro-cond(coro-early,cgscc(devirt<4>(inline,function(sroa,early-cse,\
+                                instcombine<no-verify-fixpoint>,simplifycfg,coro-elide),coro-split<reuse-storage>,\
+                                coro-annotation-elide)),coro-cleanup,globaldce)";
 /// All of `-O3` that comes before unrolling and vectorisation.
 const SIMPLIFY: &str = "thinlto-pre-link<O3>";
 /// Enough to turn a call through a closure or a known function pointer into a direct one.
@@ -37,6 +42,7 @@ pub fn canonicalise(module: &Module) -> Result<(), LlvmError> {
     allow_optimisation(module);
     // Its header does not say so, and a scout can replay only a plain call.
     module.unit().function(HASH_BYTES).filter(|hash| !hash.is_defined()).inspect(|hash| hash.add_attribute("nounwind"));
+    module.run_passes(LOWER_COROUTINES)?;
     module.run_passes(SIMPLIFY)?;
     let mut rounds = 0;
     while rounds < MAX_ROUNDS && mark_calls_in_loops(module) {

@@ -38,6 +38,7 @@ fn outputs_are_as_recorded() {
         );
         failures
             .extend(directives(input, "lacks").filter(|it| output.contains(it)).map(|it| format!("{name} holds {it}")));
+        failures.extend(effects_in_scouts(&output).map(|line| format!("a scout of {name} has an effect: {line}")));
         if env::var_os("BLESS").is_some() {
             fs::write(&path, format!("{input}{DIVIDER}{output}")).unwrap();
         } else if output != recorded {
@@ -45,6 +46,32 @@ fn outputs_are_as_recorded() {
         }
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// The lines of scouts that could be seen from outside, or that promise the optimiser something about a guessed value.
+fn effects_in_scouts(output: &str) -> impl Iterator<Item = &str> {
+    const FORBIDDEN: [&str; 15] = [
+        "volatile",
+        "atomic",
+        "cmpxchg",
+        "fence",
+        "asm",
+        "invoke",
+        "unreachable",
+        "llvm.assume",
+        "llvm.trap",
+        "stacksave",
+        "noundef",
+        "!range",
+        "!nonnull",
+        "!align",
+        "dereferenceable",
+    ];
+    let is_known_call = |line: &str| ["@farside.", "@llvm.", "@_ZSt11_Hash_bytes"].iter().any(|it| line.contains(it));
+    let scouts = output.split("\ndefine ").filter(|text| text.lines().next().is_some_and(|it| it.contains(".scout")));
+    scouts.flat_map(|scout| scout.lines().skip(1)).filter(move |line| {
+        FORBIDDEN.iter().any(|word| line.contains(word)) || line.contains("call ") && !is_known_call(line)
+    })
 }
 
 fn directives<'a>(input: &'a str, name: &str) -> impl Iterator<Item = &'a str> {

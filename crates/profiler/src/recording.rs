@@ -41,6 +41,7 @@ pub fn with_heap(work: impl FnOnce(&'static Heap)) {
     if let Some(recording) = recording()
         && let Some(_inside) = Inside::enter()
     {
+        let _floats = farside_shelter::floats::QuietSse::begin();
         work(&recording.heap);
     }
 }

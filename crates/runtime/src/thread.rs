@@ -109,10 +109,11 @@ impl Thread {
     }
 
     /// Runs `work` inside the runtime: what libc allocates for it is local, it is not cancelled half way, and it leaves
-    /// `errno` alone. A thread on a far stack, as a coroutine's may be, moves off it, for `work` may take locks that a
-    /// fault needs.
+    /// `errno` and the floating-point flags alone. A thread on a far stack, as a coroutine's may be, moves off it, for `work`
+    /// may take locks that a fault needs.
     pub(crate) fn inside<T>(&self, work: impl FnOnce() -> T) -> T {
         let (errno, mut cancel_state) = (glibc::errno(), 0);
+        let _floats = farside_shelter::floats::QuietSse::begin();
         // SAFETY: it writes one integer.
         unsafe { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &raw mut cancel_state) };
         let is_stack_far = is_far((&raw const cancel_state).addr());

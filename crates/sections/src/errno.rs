@@ -1,13 +1,20 @@
 //! The program may be about to read `errno`, and cannot know that we made system calls.
 
-/// Puts `errno` back when it is dropped.
-pub(crate) struct KeptErrno(*mut libc::c_int, libc::c_int);
+use farside_shelter::floats::QuietSse;
+
+/// Puts `errno` back when it is dropped, and likewise the [floating-point flags](farside_shelter::floats).
+pub(crate) struct KeptErrno {
+    location: *mut libc::c_int,
+    value: libc::c_int,
+    _floats: QuietSse,
+}
 
 impl KeptErrno {
     #[inline]
     pub fn new() -> Self {
         // SAFETY: the location is this thread's, and always valid.
-        unsafe { Self(libc::__errno_location(), *libc::__errno_location()) }
+        let (location, value) = unsafe { (libc::__errno_location(), *libc::__errno_location()) };
+        Self { location, value, _floats: QuietSse::begin() }
     }
 }
 
@@ -15,6 +22,6 @@ impl Drop for KeptErrno {
     #[inline]
     fn drop(&mut self) {
         // SAFETY: as above.
-        unsafe { *self.0 = self.1 };
+        unsafe { *self.location = self.value };
     }
 }

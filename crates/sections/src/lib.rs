@@ -27,6 +27,7 @@ mod hops;
 mod job;
 mod mutexes;
 mod nests;
+mod overdue;
 mod port;
 mod prefetch;
 mod readable;
@@ -51,4 +52,5 @@ pub fn start(cache: &'static farside_cache::Cache, config: Config) {
     cache.know_blocks(config.block_around);
     job::start(cache, config, thread::rest_other_frames);
     slivers::start(cache);
+    overdue::start();
 }

@@ -100,16 +100,30 @@ impl Snapshot {
     }
 
     /// Copies the page of `address`. Returns the addresses that could be read, and where their copy is.
-    pub fn take(&mut self, address: usize) -> (Range<usize>, usize) {
+    ///
+    /// `None` if that would bring the page in, which may allocate it, wait for a file, or reach the program's own
+    /// userfaultfd. That is left to the loop itself.
+    pub fn take(&mut self, address: usize) -> Option<(Range<usize>, usize)> {
         let page = address & !(PAGE_BYTES - 1);
+        if is_absent(page) {
+            return None;
+        }
+        let next = page.wrapping_add(PAGE_BYTES);
         let part = |start: usize, iov_len| libc::iovec { iov_base: start as *mut c_void, iov_len };
         let copy = self.0.as_mut_ptr() as usize;
-        let from = [part(page, PAGE_BYTES), part(page.wrapping_add(PAGE_BYTES), MAX_WIDTH)];
+        let from = [part(page, PAGE_BYTES), part(next, if is_absent(next) { 0 } else { MAX_WIDTH })];
         // SAFETY: the kernel checks the source, and the copy is ours.
         let copied =
             unsafe { libc::process_vm_readv(libc::getpid(), &part(copy, self.0.len()), 1, from.as_ptr(), 2, 0) };
-        (page..page + usize::try_from(copied).unwrap_or(0), copy)
+        Some((page..page + usize::try_from(copied).unwrap_or(0), copy))
     }
+}
+
+/// Whether a page belongs to a mapping, but is not in memory.
+fn is_absent(page: usize) -> bool {
+    let mut residence = 0u8;
+    // SAFETY: it writes one byte for the one page.
+    unsafe { libc::syscall(libc::SYS_mincore, page, PAGE_BYTES, &raw mut residence) == 0 && residence & 1 == 0 }
 }
 
 fn own_stack() -> Range<usize> {

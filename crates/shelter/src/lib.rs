@@ -1,8 +1,10 @@
-//! Keeps Farside's file descriptors out of the way of the program that it runs in.
+//! Keeps Farside's file descriptors, and its [floating-point arithmetic](floats), out of the way of the program that it runs in.
 //!
 //! A program believes that it owns every descriptor: it will `dup2` onto 3, or close all that it did not open. If that
 //! closed the userfaultfd, far memory would read as zeros; if it replaced a socket, heap data would go to a file. So each
 //! long-lived descriptor is moved to a high number and recorded here, and the runtime's `close` and its kin skip it.
+
+pub mod floats;
 
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::SeqCst};

@@ -1,9 +1,9 @@
-//! Whether a relaxed atomic store may wait in a buffer.
+//! Whether a relaxed atomic store is worth buffering. This decides only speed.
 //!
-//! A relaxed store orders nothing, so no thread can tell that it was late. But it must arrive in the end: a loop that
-//! raises a flag and then waits for an answer would hang if the flag stayed in its buffer. So the store is buffered
-//! only in a nest that cannot be waiting. What the nest reads from other threads may choose addresses, or make it
-//! fail, and nothing else; and each iteration that reads also stores, so that the buffer fills and drains regardless.
+//! A relaxed store orders nothing, so it may wait in a buffer, and the runtime sends it within some milliseconds whatever
+//! the loop does next. But a loop that raises a flag and waits for an answer would lose that long at every exchange. So the
+//! store is buffered only in a nest that does not seem to be waiting: what the nest reads from other threads may choose
+//! addresses, or make it fail, and nothing else; and each iteration that reads also stores.
 
 use super::access::Access;
 use super::loops::{Loop, Loops};

@@ -355,6 +355,21 @@ slow:
   ret ptr %found
 }
 
+; After an atomic store through %pointer. If it went to the log, another thread may now send it, and the entries before it.
+define linkonce_odr hidden void @farside.publish(ptr %w, ptr %address, ptr %pointer) alwaysinline nounwind {
+  %in_place = icmp eq ptr %pointer, %address
+  br i1 %in_place, label %done, label %logged
+logged:
+  %head.bits = call i64 @farside.get(ptr %w, i64 40)
+  %head = inttoptr i64 %head.bits to ptr
+  %published = getelementptr i8, ptr %head, i64 16
+  %end = getelementptr i8, ptr %pointer, i64 8
+  store atomic ptr %end, ptr %published release, align 8
+  br label %done
+done:
+  ret void
+}
+
 ; In a scouted loop's header. If true, spill the scout's arguments and look ahead.
 define linkonce_odr hidden i1 @farside.look_due(ptr %s) alwaysinline nounwind {
   %credit = call i64 @farside.get(ptr %s, i64 0)

@@ -126,6 +126,10 @@ impl Frame {
                 own = call(&builder, "farside.latest", &[self.slot(&builder, index), start, own, access.length, copy]);
             }
             instruction.set_operand(operand, own);
+            if access.is_atomic() && access.writes() {
+                let after = Builder::after(instruction);
+                call(&after, "farside.publish", &[self.slot(&after, index), start, pointer]);
+            }
             if instruction != anchor.instruction && !is_fill {
                 builder.adopt(instruction);
             }

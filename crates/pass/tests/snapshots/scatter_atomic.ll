@@ -1,5 +1,6 @@
 ; Relaxed stores may scatter, but the runtime must know that they are atomic.
 ; holds: farside.scatter
+; holds: farside.publish
 ; holds: (1, 2, 8, 0, 0, 0, -1)
 
 define void @f(ptr %a, ptr %b, i64 %n) {
@@ -58,6 +59,9 @@ loop:
   %11 = getelementptr i8, ptr %10, i64 128
   %12 = call ptr @farside.scatter(ptr %11, ptr %place, i64 8)
   store atomic i64 %i, ptr %12 monotonic, align 8
+  %13 = load ptr, ptr %frame, align 8
+  %14 = getelementptr i8, ptr %13, i64 128
+  call void @farside.publish(ptr %14, ptr %place, ptr %12)
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
   br i1 %more, label %count, label %exit

@@ -1,6 +1,7 @@
 //! A log of stores of one width, which compiled code appends to by itself: each is its address, and then its bytes.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Acquire};
 
 use farside_abi::LogHead;
 
@@ -14,6 +15,8 @@ pub(super) struct Log {
     ports: Vec<Port>,
     pub width: usize,
     memory: Loan,
+    /// The entries before this one have been taken.
+    taken: usize,
 }
 
 impl Log {
@@ -25,8 +28,9 @@ impl Log {
     pub fn new(job: &Job, ports: &[Port], capacity: usize) -> Option<Self> {
         let width = Self::width_of(ports)?;
         let bytes = size_of::<LogHead>() + capacity * LogHead::entry_bytes(width);
-        let mut log = Self { ports: ports.to_vec(), width, memory: Loan::new(job, bytes)? };
-        *log.head() = LogHead { next: log.first(), end: log.memory.address() + bytes };
+        let mut log = Self { ports: ports.to_vec(), width, memory: Loan::new(job, bytes)?, taken: 0 };
+        log.taken = log.first();
+        *log.head() = LogHead { next: log.first(), end: log.memory.address() + bytes, published: log.first() };
         Some(log)
     }
 
@@ -35,7 +39,7 @@ impl Log {
     }
 
     fn head(&mut self) -> &mut LogHead {
-        // SAFETY: the log owns it, and compiled code is not running.
+        // SAFETY: the log owns it, and compiled code is not running: only `take_published` may be called while it is.
         unsafe { &mut *(self.memory.address() as *mut LogHead) }
     }
 
@@ -70,11 +74,28 @@ impl Log {
     /// Empties the log. Its stores stay readable until the next is logged.
     #[inline]
     pub fn take(&mut self) -> impl ExactSizeIterator<Item = Element> + Clone + use<> {
-        let (first, entry_bytes) = (self.first(), LogHead::entry_bytes(self.width));
-        let len = (std::mem::replace(&mut self.head().next, first) - first) / entry_bytes;
-        (0..len).map(move |index| {
+        let first = self.first();
+        self.head().published = first;
+        let end = std::mem::replace(&mut self.head().next, first);
+        let start = std::mem::replace(&mut self.taken, first);
+        self.entries(start..end)
+    }
+
+    /// The stores up to the last atomic one that have not been taken yet. Compiled code may be appending meanwhile.
+    pub fn take_published(&mut self) -> impl ExactSizeIterator<Item = Element> + Clone + use<> {
+        let published = self.memory.address() + std::mem::offset_of!(LogHead, published);
+        // SAFETY: the word is the log's own, and compiled code stores to it atomically.
+        let end = unsafe { AtomicUsize::from_ptr(published as *mut usize) }.load(Acquire);
+        let start = std::mem::replace(&mut self.taken, end);
+        self.entries(start..end)
+    }
+
+    #[inline]
+    fn entries(&self, written: Range<usize>) -> impl ExactSizeIterator<Item = Element> + Clone + use<> {
+        let (first, entry_bytes) = (written.start, LogHead::entry_bytes(self.width));
+        (0..written.len() / entry_bytes).map(move |index| {
             let entry = first + index * entry_bytes;
-            // SAFETY: the entries before `next` had been written.
+            // SAFETY: these entries have been written.
             Element { address: unsafe { (entry as *const usize).read() }, data: entry + size_of::<usize>() }
         })
     }

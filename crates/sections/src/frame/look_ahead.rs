@@ -8,6 +8,7 @@ use std::ptr::NonNull;
 
 use farside_abi::Kind;
 use farside_cache::SignalMask;
+use farside_shelter::floats::QuietX87;
 
 use super::Frame;
 use crate::buffers::Buffers;
@@ -162,9 +163,10 @@ impl Scouting<'_> {
         let (route, arguments) = lead.walk.prepare(&mut slot, iterations);
         *lead.slot() = slot;
         let windows = frame.windows();
+        let quiet = QuietX87::begin();
         // SAFETY: the walk was launched with this frame's scout, and the frame is not borrowed.
         unsafe { (route.function)(windows, arguments) };
-        drop(stacks);
+        drop((quiet, stacks));
 
         let frame = self.frame();
         if frame.scouts.returned() {

@@ -117,7 +117,7 @@ impl Frame {
             (0, 0..0)
         } else {
             self.scouts.spend(SNAPSHOT_FUEL, order);
-            let (range, copy) = self.scouts.snapshot(index).take(address);
+            let Some((range, copy)) = self.scouts.snapshot(index).take(address) else { return 0 };
             (copy, range)
         };
         self.needs_renewal |= section.needs_renewal();

@@ -236,7 +236,10 @@ impl<'a> Variables<'a> {
         let copy = builder.copy_bare(instruction);
         operands.into_iter().enumerate().for_each(|(index, operand)| copy.set_operand(index, operand));
         if copy.is_call() {
-            ["noundef", "dereferenceable"].into_iter().for_each(|promise| copy.remove_call_attribute(promise));
+            // Breaking one of these is undefined behaviour. Breaking any other promise only makes poison.
+            for promise in ["noundef", "dereferenceable", "dereferenceable_or_null"] {
+                copy.remove_call_attribute(promise);
+            }
         }
         copy
     }

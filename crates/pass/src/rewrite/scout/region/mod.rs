@@ -373,6 +373,9 @@ pub fn is_comparison(value: Value) -> bool {
 }
 
 /// Whether an instruction can be run with any operands, without trapping and without a side effect.
+///
+/// A division gets a safe divisor. Floating-point arithmetic, and the calls to the maths library that some of it becomes,
+/// may raise exceptions and set `errno`: the runtime masks the first while a scout runs, and restores both afterwards.
 fn is_replayable(value: Value) -> bool {
     use Opcode::*;
     match value.opcode() {

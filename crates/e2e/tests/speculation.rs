@@ -1,0 +1,57 @@
+//! What runs ahead of a loop has no effect that the program can see, and what waits in a buffer does not wait for ever.
+//! `journal/effects-of-speculation.md` lists the effects.
+
+use std::path::Path;
+
+use farside_e2e::{Cluster, Program, Run, command};
+
+fn assert_far_run_agrees(program: &Program, tuned: &Path, arguments: &[&str]) {
+    let cluster = Cluster::start(4, "256MiB");
+    let output = cluster.run(&["--local-memory", "48MiB"], tuned).args(arguments).success();
+    assert_eq!(output, program.stock_output(arguments));
+}
+
+/// Counts the sections of one kind, without which a test would prove nothing.
+fn count_sections(tuned: &Path, kind: &str) -> usize {
+    let explanation = command("farside").arg("explain").arg(tuned).success();
+    explanation.lines().filter(|line| line.trim_start().starts_with(kind)).count()
+}
+
+#[test]
+fn scouts_that_run_on_harmful_values_have_no_effect() {
+    const SCOUTED: &str = "sse x87 rounding maths_library strict division undefined_behaviour endless_loop no_return \
+                           store atomic thread_local call allocation stack_array aligned_vector indirection";
+    let program = Program::compile("speculation/effects.c", &["-lm"]);
+    let tuned = program.tune(&[]);
+    let symbols = command("nm").arg(&tuned).success();
+    for name in SCOUTED.split_whitespace() {
+        assert!(symbols.contains(&format!(" {name}.scout")), "`{name}` has no scout, so it would prove nothing");
+    }
+    assert_far_run_agrees(&program, &tuned, &[]);
+}
+
+#[test]
+fn relaxed_and_volatile_stores_become_visible_while_their_loops_run_for_ever() {
+    let program = Program::compile("speculation/flags.c", &[]);
+    let tuned = program.tune(&[]);
+    assert_eq!(count_sections(&tuned, "scatter"), 2);
+    assert_far_run_agrees(&program, &tuned, &["for ever"]);
+}
+
+#[test]
+fn cpp_coroutines_are_tuned_at_any_level_of_optimisation() {
+    for level in ["-O0", "-O2"] {
+        let program = Program::compile("coroutines.cpp", &["-std=c++20", level]);
+        let tuned = program.tune(&[]);
+        assert!(count_sections(&tuned, "gather") > 0 && count_sections(&tuned, "cursor") > 0, "at {level}");
+        assert_far_run_agrees(&program, &tuned, &[]);
+    }
+}
+
+#[test]
+fn rust_futures_are_tuned() {
+    let program = Program::make("tests/programs/rust_async", "rust_async");
+    let tuned = program.tune(&[]);
+    assert!(count_sections(&tuned, "gather") > 0);
+    assert_far_run_agrees(&program, &tuned, &[]);
+}

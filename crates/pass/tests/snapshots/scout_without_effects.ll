@@ -1,0 +1,185 @@
+; The scout repeats the address's arithmetic with a safe divisor, and without what the loop promises about its values.
+; It leaves out the volatile load, the assembly, the atomic addition's store, the call, the trap and the stack array.
+; holds: @f.scout
+; holds: icmp sgt i64
+
+declare void @llvm.assume(i1)
+declare void @llvm.trap()
+declare i64 @llvm.ctlz.i64(i64, i1)
+declare void @log(ptr) nounwind willreturn nosync memory(argmem: read)
+
+define i64 @f(ptr %table, ptr %keys, ptr %device, ptr %counter, i64 %n) {
+entry:
+  br label %loop
+loop:
+  %i = phi i64 [ 0, %entry ], [ %next, %wanted ]
+  %sum = phi i64 [ 0, %entry ], [ %total, %wanted ]
+  %is_ready = load volatile i1, ptr %device
+  br i1 %is_ready, label %wanted, label %fail
+wanted:
+  %at = getelementptr inbounds i64, ptr %keys, i64 %i
+  %key = load i64, ptr %at, align 8, !range !{i64 1, i64 100}, !noundef !{} ; plan: stream
+  %is_positive = icmp sgt i64 %key, 0
+  call void @llvm.assume(i1 %is_positive)
+  %array = alloca i8, i64 %key
+  call void @log(ptr %array) ; plan: often
+  %noise = call i64 asm "divq $1", "={ax},r"(i64 %key)
+  %ticket = atomicrmw add ptr %counter, i64 1 monotonic
+  %zeros = call noundef i64 @llvm.ctlz.i64(i64 noundef %key, i1 true)
+  %quotient = sdiv exact i64 %ticket, %key
+  %index = add nsw i64 %quotient, %zeros
+  %place = getelementptr inbounds i64, ptr %table, i64 %index
+  %value = load i64, ptr %place ; plan: gather 8
+  %noisy = add i64 %value, %noise
+  %total = add i64 %sum, %noisy
+  %next = add nuw i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %loop, label %exit
+fail:
+  call void @llvm.trap()
+  unreachable
+exit:
+  ret i64 %total
+}
+
+; ---- Output ----
+; Stream [6]
+; Gather [17] of [(0, 8)]
+; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
+; @farside.accesses: (0, 0, 8, 0, 0, 0, -1) (2, 1, 8, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1)
+define i64 @f(ptr %table, ptr %keys, ptr %device, ptr %counter, i64 %n) #3 {
+choose:
+  %0 = alloca [5 x i64], align 8
+  %frame = alloca ptr, align 8
+  store ptr null, ptr %frame, align 8
+  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  br i1 %1, label %plain1, label %entry
+entry:
+  %2 = call i1 @farside.is_far(ptr %counter)
+  br label %count
+count:
+  %i = phi i64 [ 0, %entry ], [ %next, %wanted ]
+  %sum = phi i64 [ 0, %entry ], [ %total, %wanted ]
+  %3 = load ptr, ptr %frame, align 8
+  %4 = getelementptr i8, ptr %3, i64 384
+  %5 = call i1 @farside.look_due(ptr %4)
+  br i1 %5, label %look, label %loop, !prof !0
+look:
+  store ptr %keys, ptr %0, align 8
+  %6 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %6, align 8
+  %7 = getelementptr i8, ptr %0, i64 16
+  store ptr %counter, ptr %7, align 8
+  %8 = getelementptr i8, ptr %0, i64 24
+  store ptr %table, ptr %8, align 8
+  %9 = getelementptr i8, ptr %0, i64 32
+  store i64 %n, ptr %9, align 8
+  call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %0)
+  br label %loop
+loop:
+  %is_ready = load volatile i1, ptr %device, align 1
+  br i1 %is_ready, label %wanted, label %fail
+wanted:
+  %at = getelementptr inbounds i64, ptr %keys, i64 %i
+  %10 = load ptr, ptr %frame, align 8
+  %11 = call ptr @farside.stream(ptr %10, ptr %at)
+  %key = load i64, ptr %11, align 1, !range !1, !noundef !2
+  %is_positive = icmp sgt i64 %key, 0
+  call void @llvm.assume(i1 %is_positive)
+  call void @farside.leave(ptr %frame)
+  %noise = call i64 asm "divq $1", "={ax},r"(i64 %key)
+  call void @farside.resume(ptr %frame, ptr @farside.nest)
+  %12 = load ptr, ptr %frame, align 8
+  %13 = getelementptr i8, ptr %12, i64 128
+  call void @farside.mapped_if(ptr %13, ptr %counter, i64 8, i1 %2)
+  %ticket = atomicrmw add ptr %counter, i64 1 monotonic, align 8
+  %zeros = call noundef i64 @llvm.ctlz.i64(i64 noundef %key, i1 true)
+  %quotient = sdiv exact i64 %ticket, %key
+  %index = add nsw i64 %quotient, %zeros
+  %place = getelementptr inbounds i64, ptr %table, i64 %index
+  %14 = load ptr, ptr %frame, align 8
+  %15 = getelementptr i8, ptr %14, i64 256
+  %16 = call ptr @farside.gather(ptr %15, ptr %place, i64 0)
+  %value = load i64, ptr %16, align 1
+  %noisy = add i64 %value, %noise
+  %total = add i64 %sum, %noisy
+  %next = add nuw i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %count, label %exit
+fail:
+  call void @farside.leave(ptr %frame)
+  call void @llvm.trap()
+  unreachable
+exit:
+  %.0 = phi i64 [ %total16, %plain2 ], [ %total, %wanted ]
+  call void @farside.leave(ptr %frame)
+  ret i64 %.0
+}
+define internal void @f.scout(ptr %frame, ptr %0) #9 {
+entry:
+  %scout = getelementptr i8, ptr %frame, i64 384
+  %1 = load ptr, ptr %0, align 8
+  %2 = getelementptr i8, ptr %0, i64 8
+  %3 = load i64, ptr %2, align 8
+  %4 = getelementptr i8, ptr %0, i64 16
+  %5 = load ptr, ptr %4, align 8
+  %6 = getelementptr i8, ptr %0, i64 24
+  %7 = load ptr, ptr %6, align 8
+  %8 = getelementptr i8, ptr %0, i64 32
+  %9 = load i64, ptr %8, align 8
+  %10 = call i64 @farside.scout.first(ptr %scout)
+  %11 = call i32 @farside.scout.order(i64 %10)
+  br label %next
+stop:
+  %.09 = phi i32 [ %14, %begin ], [ %14, %found ], [ %.1, %pause ]
+  call void @farside.scout.return(ptr %scout, i32 %.09)
+  ret void
+next:
+  %.010 = phi i64 [ %3, %entry ], [ %36, %edge4 ]
+  %.1 = phi i32 [ %11, %entry ], [ %14, %edge4 ]
+  %.0 = phi i64 [ %10, %entry ], [ %13, %edge4 ]
+  %12 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  br i1 %12, label %begin, label %pause
+begin:
+  %13 = add i64 %.0, 1
+  %14 = call i32 @farside.scout.order(i64 %.0)
+  %15 = getelementptr inbounds i64, ptr %1, i64 %.010
+  %16 = freeze ptr %15
+  %17 = call ptr @farside.peek(ptr %frame, ptr %16, i32 %14)
+  %18 = icmp eq ptr %17, null
+  br i1 %18, label %stop, label %found
+pause:
+  %19 = freeze i64 %.010
+  %20 = getelementptr i8, ptr %0, i64 8
+  store i64 %19, ptr %20, align 8
+  call void @farside.scout.pause(ptr %scout)
+  br label %stop
+found:
+  %21 = load i64, ptr %17, align 1
+  %22 = getelementptr i8, ptr %frame, i64 128
+  %23 = freeze ptr %5
+  %24 = call ptr @farside.peek(ptr %22, ptr %23, i32 %14)
+  %25 = icmp eq ptr %24, null
+  br i1 %25, label %stop, label %found3
+found3:
+  %26 = load i64, ptr %24, align 1
+  %27 = call i64 @llvm.ctlz.i64(i64 %21, i1 true)
+  %28 = freeze i64 %21
+  %29 = icmp sgt i64 %28, 0
+  %30 = select i1 %29, i64 %28, i64 1
+  %31 = sdiv exact i64 %26, %30
+  %32 = add nsw i64 %31, %27
+  %33 = getelementptr inbounds i64, ptr %7, i64 %32
+  %34 = getelementptr i8, ptr %frame, i64 256
+  %35 = freeze ptr %33
+  call void @farside.want_gather(ptr %34, ptr %35, i32 %14, i64 0)
+  %36 = add nuw i64 %.010, 1
+  %37 = icmp ult i64 %36, %9
+  %38 = freeze i1 %37
+  br i1 %38, label %edge4, label %end, !prof !3
+end:
+  call void @farside.scout.end(ptr %scout, i32 %14)
+  br label %edge4
+edge4:
+  br label %next
+}

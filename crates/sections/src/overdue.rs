@@ -1,0 +1,52 @@
+//! The thread that sends atomic stores which have waited in a buffer for too long.
+//!
+//! C, C++ and Rust let a relaxed store be late, but not for ever, and the loop that buffered it may never call the runtime
+//! again: it can search on without another store, spin, or be stopped by a signal. So nothing is asked of that loop. This
+//! thread looks at every such buffer once a [`PERIOD`], and a store waits for two periods at most before it is sent.
+
+use std::sync::{OnceLock, Weak};
+use std::thread::Thread;
+use std::time::Duration;
+
+use farside_cache::SignalMask;
+use parking_lot::Mutex;
+
+/// Several times what a busy loop takes to fill its log, so that such a loop is left to send full batches by itself.
+const PERIOD: Duration = Duration::from_millis(20);
+const STACK_BYTES: usize = 512 << 10;
+
+/// A buffer of atomic stores.
+pub(crate) trait Watched: Send + Sync {
+    /// Sends what it holds, unless its own loop has done so since the last call.
+    fn send_overdue(&self);
+}
+
+static BUFFERS: Mutex<Vec<Weak<dyn Watched>>> = Mutex::new(Vec::new());
+static WATCHER: OnceLock<Option<Thread>> = OnceLock::new();
+
+/// Starts the thread, which sleeps for as long as there is nothing to watch.
+pub(crate) fn start() {
+    let _inherited = SignalMask::block();
+    let builder = std::thread::Builder::new().name("farside-overdue".into()).stack_size(STACK_BYTES);
+    WATCHER.get_or_init(|| Some(builder.spawn(run).ok()?.thread().clone()));
+}
+
+/// Watches a buffer until it is dropped. False if the thread could not be started: atomic stores must then run in place.
+pub(crate) fn watch(buffer: Weak<dyn Watched>) -> bool {
+    let Some(Some(watcher)) = WATCHER.get() else { return false };
+    BUFFERS.lock().push(buffer);
+    watcher.unpark();
+    true
+}
+
+fn run() {
+    loop {
+        let buffers = {
+            let mut buffers = BUFFERS.lock();
+            buffers.retain(|buffer| buffer.strong_count() > 0);
+            buffers.clone()
+        };
+        buffers.iter().filter_map(Weak::upgrade).for_each(|buffer| buffer.send_overdue());
+        if buffers.is_empty() { std::thread::park() } else { std::thread::sleep(PERIOD) }
+    }
+}
