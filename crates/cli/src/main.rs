@@ -64,6 +64,9 @@ enum Command {
     /// Hold a job's lease; started by `farside run`
     #[command(hide = true)]
     Agent,
+    /// Pass a job its system calls on far memory; started by `farside run`
+    #[command(hide = true)]
+    Gatekeeper,
 }
 
 /// The arguments of a command that another program parses.
@@ -108,6 +111,7 @@ fn execute(command: Command) -> anyhow::Result<i32> {
             std::io::Write::write_all(&mut std::io::stdout(), &script)?;
         }
         Command::Agent => run::agent::serve()?,
+        Command::Gatekeeper => run::gate::keep()?,
     }
     Ok(0)
 }

@@ -8,7 +8,6 @@ use farside_abi::LINE_BYTES;
 use farside_cache::{AllocError, Cache, Home, Intent, Object, ObjectSpec};
 use farside_heap::{Backing, Exhausted, ObjectRequest, Purpose};
 use parking_lot::Mutex;
-use rustix::mm::MprotectFlags;
 
 pub(crate) struct FarMemory {
     pub(crate) cache: &'static Cache,
@@ -53,10 +52,11 @@ impl FarMemory {
 
 /// It fails only if the process has too many mappings. The lines then keep the protection that they had.
 fn set_writable(lines: Range<usize>, is_writable: bool) -> Result<(), Exhausted> {
-    let protection = if is_writable { MprotectFlags::READ | MprotectFlags::WRITE } else { MprotectFlags::READ };
+    let protection = if is_writable { libc::PROT_READ | libc::PROT_WRITE } else { libc::PROT_READ };
     // SAFETY: only lines that are not committed are made read-only, and the cache never writes to those.
-    unsafe { rustix::mm::mprotect(ptr::without_provenance_mut(lines.start), lines.len(), protection) }
-        .map_err(|_| Exhausted("the process has more mappings than `sysctl vm.max_map_count` allows".into()))
+    (unsafe { libc::mprotect(ptr::without_provenance_mut(lines.start), lines.len(), protection) } == 0)
+        .then_some(())
+        .ok_or_else(|| Exhausted("the process has more mappings than `sysctl vm.max_map_count` allows".into()))
 }
 
 fn line_start(address: usize) -> usize {

@@ -7,7 +7,7 @@ use farside_launch::EXIT_REFUSED;
 use crate::glibc::{exit_now, say};
 use crate::mode::Mode;
 use crate::thread::Thread;
-use crate::{caller, descriptors, destructors, fork, job, pthread};
+use crate::{caller, descriptors, destructors, fork, job, pthread, syscalls};
 
 type Strings = *mut *mut c_char;
 
@@ -46,6 +46,7 @@ fn choose_mode() -> Result<(), Box<dyn std::error::Error>> {
         // Before any thread starts: that calls `calloc`, and a program's own allocator may then register its handlers.
         fork::watch()?;
         descriptors::open_shelter();
+        syscalls::start()?;
         job::start(settings, feed.sheltered())?;
         pthread::end_with_the_last_thread();
     } else if farside_profiler::start() {

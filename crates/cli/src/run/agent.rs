@@ -50,18 +50,23 @@ type Verdict = Result<(), String>;
 /// Starts an agent, and waits until it has admitted the job.
 pub fn start(request: &Request) -> Result<Link> {
     let (ours, theirs) = UnixStream::pair()?;
-    let mut command = Command::new(std::env::current_exe()?);
-    command.arg("agent").current_dir("/").stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null());
-    // SAFETY: `detach` makes only system calls that are allowed between `fork` and `exec`.
-    let mut go_between = unsafe { command.pre_exec(detach) }.spawn().context("cannot start the job's agent")?;
-    drop(command);
-    // This fails if our caller ignores SIGCHLD, and then there is nothing to reap.
-    let _ = go_between.wait();
+    spawn_detached("agent", theirs.into()).context("cannot start the job's agent")?;
 
     let link = Link::new(ours);
     let verdict = link.send(request).and_then(|()| link.receive::<Verdict>());
     verdict.map_err(|error| anyhow!("the job's agent ended unexpectedly: {error}"))?.map_err(anyhow::Error::msg)?;
     Ok(link)
+}
+
+/// Starts one of this program's hidden commands as nobody's child, with `socket` as its standard input.
+pub(super) fn spawn_detached(name: &str, socket: OwnedFd) -> io::Result<()> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.arg(name).current_dir("/").stdin(socket).stdout(Stdio::null()).stderr(Stdio::null());
+    // SAFETY: `detach` makes only system calls that are allowed between `fork` and `exec`.
+    let mut go_between = unsafe { command.pre_exec(detach) }.spawn()?;
+    // This fails if our caller ignores SIGCHLD, and then there is nothing to reap.
+    let _ = go_between.wait();
+    Ok(())
 }
 
 /// Goes on in a grandchild, which has its own session and will keep only the standard descriptors.

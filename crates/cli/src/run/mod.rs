@@ -4,6 +4,7 @@
 //! process is the very one that its caller started.
 
 pub mod agent;
+pub mod gate;
 mod program;
 
 use std::convert::Infallible;
@@ -103,6 +104,7 @@ pub fn run(options: Options) -> Result<Infallible> {
         pid: std::process::id(),
         metrics: options.metrics,
     })?;
+    gate::enter()?;
     rustix::io::fcntl_setfd(&link, FdFlags::empty())?;
     let handover = farside_launch::handover_value(&link)?;
     let error = Command::new(&program).arg0(name).args(arguments).env(HANDOVER_VARIABLE, handover).exec();

@@ -1,0 +1,139 @@
+//! The seccomp filter: the [`RULES`] in classic BPF.
+//!
+//! It looks at the call's number first, so the kernel can tell in advance that most numbers are always allowed, and
+//! does not run it for those.
+
+use std::io;
+use std::mem::offset_of;
+use std::os::fd::{FromRawFd, OwnedFd, RawFd};
+
+use farside_abi::FAR_RANGE;
+use libc::{BPF_ABS, BPF_ADD, BPF_ALU, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_MISC, BPF_RET, BPF_TAX};
+use libc::{BPF_W, BPF_X, seccomp_data, sock_filter};
+
+use crate::bypass::RETURN_ADDRESS;
+use crate::rules::{RULES, When};
+
+const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
+
+/// Puts the calling thread and all its descendants behind the gate, and returns the listener for the gatekeeper.
+///
+/// Returns `None` if a filter above it has a listener already. That is a gatekeeper's if the process descends from a job.
+pub fn install() -> io::Result<Option<OwnedFd>> {
+    let program = compile();
+    match load(&program) {
+        // Without `CAP_SYS_ADMIN`, the kernel takes a filter only from a process that can gain no privileges.
+        Err(error) if error.raw_os_error() == Some(libc::EACCES) => {
+            rustix::thread::set_no_new_privs(true)?;
+            load(&program)
+        }
+        loaded => loaded,
+    }
+}
+
+fn load(program: &[sock_filter]) -> io::Result<Option<OwnedFd>> {
+    let len = program.len().try_into().map_err(io::Error::other)?;
+    let program = libc::sock_fprog { len, filter: program.as_ptr().cast_mut() };
+    // A call that is being served must not be restarted by a signal, or it would be served twice. And the filter is no
+    // sandbox, so it is no reason for the kernel to slow the job down with defences against speculation.
+    let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER
+        | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
+        | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+    // SAFETY: the kernel copies the program.
+    let returned =
+        unsafe { libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &raw const program) };
+    match RawFd::try_from(returned) {
+        // SAFETY: the descriptor is new, and nobody else's.
+        Ok(listener @ 0..) => Ok(Some(unsafe { OwnedFd::from_raw_fd(listener) })),
+        _ => match io::Error::last_os_error() {
+            error if error.raw_os_error() == Some(libc::EBUSY) => Ok(None),
+            error => Err(error),
+        },
+    }
+}
+
+/// One instruction of a rule.
+enum Step {
+    Do(u32, u32),
+    /// Goes on to the next rule unless the comparison has this outcome.
+    Require(u32, u32, bool),
+}
+
+fn compile() -> Vec<sock_filter> {
+    let instruction_pointer = offset_of!(seccomp_data, instruction_pointer);
+    let mut program = Vec::new();
+    for &(number, when) in RULES {
+        let is_this_call = || {
+            vec![
+                load_word(offset_of!(seccomp_data, nr)),
+                Step::Require(BPF_JEQ, number.try_into().expect("a call's number is small"), true),
+                load_word(offset_of!(seccomp_data, arch)),
+                Step::Require(BPF_JEQ, AUDIT_ARCH_X86_64, true),
+            ]
+        };
+        let mut allow = is_this_call();
+        allow.extend([load_word(instruction_pointer), Step::Require(BPF_JEQ, low(RETURN_ADDRESS), true)]);
+        allow.extend([load_word(instruction_pointer + 4), Step::Require(BPF_JEQ, high(RETURN_ADDRESS), true)]);
+        append(&mut program, &allow, libc::SECCOMP_RET_ALLOW);
+        let mut stop = is_this_call();
+        stop.extend(steps(when));
+        append(&mut program, &stop, libc::SECCOMP_RET_USER_NOTIF);
+    }
+    append(&mut program, &[], libc::SECCOMP_RET_ALLOW);
+    program
+}
+
+fn steps(when: When) -> Vec<Step> {
+    let low_half = |argument| load_word(offset_of!(seccomp_data, args) + 8 * argument);
+    let high_half = |argument| load_word(offset_of!(seccomp_data, args) + 8 * argument + 4);
+    match when {
+        When::Always => Vec::new(),
+        When::Is { argument, value } => vec![low_half(argument), Step::Require(BPF_JEQ, value.cast_unsigned(), true)],
+        When::Has { argument, bits } => vec![low_half(argument), Step::Require(BPF_JSET, bits.cast_unsigned(), true)],
+        When::Lacks { argument, bits } => {
+            vec![low_half(argument), Step::Require(BPF_JSET, bits.cast_unsigned(), false)]
+        }
+        When::All(conditions) => conditions.iter().copied().flat_map(steps).collect(),
+        When::Far { address, bytes } => {
+            let mut steps = vec![high_half(address), Step::Require(BPF_JGE, high(FAR_RANGE.end), false)];
+            if let Some(bytes) = bytes {
+                steps.extend([
+                    Step::Do(BPF_MISC | BPF_TAX, 0),
+                    high_half(bytes),
+                    Step::Do(BPF_ALU | BPF_ADD | BPF_X, 0),
+                ]);
+            }
+            // One less, for the carry from the low halves.
+            steps.push(Step::Require(BPF_JGE, high(FAR_RANGE.start) - 1, true));
+            steps
+        }
+    }
+}
+
+/// Adds a rule that returns `action` if all that its steps require holds.
+fn append(program: &mut Vec<sock_filter>, steps: &[Step], action: u32) {
+    let instruction =
+        |code: u32, k, jt, jf| sock_filter { code: code.try_into().expect("a code has 16 bits"), jt, jf, k };
+    for (index, step) in steps.iter().enumerate() {
+        let to_next_rule = u8::try_from(steps.len() - index).expect("a rule is short");
+        program.push(match *step {
+            Step::Do(code, operand) => instruction(code, operand, 0, 0),
+            Step::Require(test, operand, true) => instruction(BPF_JMP | test, operand, 0, to_next_rule),
+            Step::Require(test, operand, false) => instruction(BPF_JMP | test, operand, to_next_rule, 0),
+        });
+    }
+    program.push(instruction(BPF_RET, action, 0, 0));
+}
+
+fn load_word(offset: usize) -> Step {
+    Step::Do(BPF_LD | BPF_W | BPF_ABS, low(offset))
+}
+
+#[expect(clippy::cast_possible_truncation, reason = "that is its purpose")]
+fn low(word: usize) -> u32 {
+    word as u32
+}
+
+fn high(word: usize) -> u32 {
+    low(word >> 32)
+}

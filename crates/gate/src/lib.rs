@@ -1,0 +1,60 @@
+//! The gate: brings a job the system calls that concern its far memory, however they are made.
+//!
+//! Standing in for the C library's functions is not enough. The C library calls itself directly, and programs use the
+//! `syscall` instruction. So `farside run` installs a seccomp filter, which stops the calls that match the [`RULES`].
+//!
+//! ```text
+//!  a thread's call ─► filter ─► gatekeeper ─► the job's `Gate` ─► a result, or "proceed"
+//!                       │           └─► "proceed", if the caller is not a job
+//!                       └─► the kernel, if no rule matches or the call comes through `bypass`
+//! ```
+//!
+//! A filter is inherited by every descendant, for good, and only one can have a listener. That is why the listener
+//! belongs to a process of its own, the [`gatekeeper`], which outlives them all and serves any of them that is a job.
+
+mod bypass;
+mod filter;
+pub mod gatekeeper;
+mod job;
+mod listener;
+mod rules;
+
+pub use bypass::bypass;
+pub use filter::install;
+pub use job::Gate;
+pub use rules::{RULES, When, is_gated};
+
+use std::ffi::{c_int, c_long};
+
+/// A system call.
+#[derive(Clone, Copy, Debug)]
+pub struct Call {
+    /// One of `libc::SYS_*`.
+    pub number: c_long,
+    /// The registers. Those that the call does not use, and the upper halves of its `int`s, hold garbage.
+    pub arguments: [usize; 6],
+    /// The id of the thread that waits for it, if that is not the thread that decides it.
+    pub thread: Option<i32>,
+}
+
+impl Call {
+    /// A call with up to six arguments.
+    pub fn new(number: c_long, given: &[usize]) -> Self {
+        Self { number, arguments: std::array::from_fn(|index| given.get(index).copied().unwrap_or(0)), thread: None }
+    }
+
+    /// An argument that the kernel reads as an `int`.
+    #[expect(clippy::cast_possible_truncation, reason = "so does the kernel")]
+    pub fn int(&self, index: usize) -> c_int {
+        (self.arguments[index] as u32).cast_signed()
+    }
+}
+
+/// What becomes of a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The kernel runs it unchanged, on the thread that made it.
+    Proceed,
+    /// It returns this value, or fails with this `errno`.
+    Return(Result<usize, c_int>),
+}

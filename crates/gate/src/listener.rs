@@ -1,0 +1,89 @@
+//! The kernel's end of the gate: taking stopped calls from the filter, and answering them.
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+
+use crate::{Call, Verdict};
+
+/// `struct seccomp_notif`: a call whose thread is waiting for an answer.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(crate) struct Stopped {
+    id: u64,
+    pub thread: i32,
+    flags: u32,
+    number: i32,
+    architecture: u32,
+    pub return_address: usize,
+    arguments: [usize; 6],
+}
+
+impl Stopped {
+    pub fn call(&self) -> Call {
+        Call { number: self.number.into(), arguments: self.arguments, thread: Some(self.thread) }
+    }
+}
+
+pub(crate) struct Listener(pub OwnedFd);
+
+impl Listener {
+    /// Fails if a signal has interrupted the call since it was stopped. It then comes again.
+    pub fn take(&self) -> io::Result<Stopped> {
+        let mut stopped = Stopped::new_zeroed();
+        // SAFETY: the request and its argument match.
+        unsafe { self.request(libc::SECCOMP_IOCTL_NOTIF_RECV, &mut stopped) }.map(|_| stopped)
+    }
+
+    pub fn answer(&self, stopped: &Stopped, verdict: Verdict) {
+        const PROCEED: u32 = 1;
+        let (value, error, flags) = match verdict {
+            Verdict::Proceed => (0, 0, PROCEED),
+            Verdict::Return(Ok(value)) => (value as u64, 0, 0),
+            Verdict::Return(Err(error)) => (0, -error, 0),
+        };
+        let mut answer = libc::seccomp_notif_resp { id: stopped.id, val: value.cast_signed(), error, flags };
+        // SAFETY: the request and its argument match. It fails only if the caller has been killed.
+        let _ = unsafe { self.request(libc::SECCOMP_IOCTL_NOTIF_SEND, &mut answer) };
+    }
+
+    /// Gives the caller's process a copy of `file`, and returns its number there.
+    pub fn give(&self, stopped: &Stopped, file: BorrowedFd) -> io::Result<usize> {
+        let (srcfd, newfd_flags) = (file.as_raw_fd().cast_unsigned(), libc::O_CLOEXEC.cast_unsigned());
+        let mut gift = libc::seccomp_notif_addfd { id: stopped.id, flags: 0, srcfd, newfd: 0, newfd_flags };
+        // SAFETY: the request and its argument match.
+        unsafe { self.request(libc::SECCOMP_IOCTL_NOTIF_ADDFD, &mut gift) }
+    }
+
+    /// # Safety
+    /// `T` is the request's argument.
+    unsafe fn request<T>(&self, request: libc::Ioctl, argument: &mut T) -> io::Result<usize> {
+        // SAFETY: passed on to the caller.
+        let returned = unsafe { libc::ioctl(self.0.as_raw_fd(), request, std::ptr::from_mut(argument)) };
+        usize::try_from(returned).map_err(|_| io::Error::last_os_error())
+    }
+
+    /// Sends a copy over a Unix socket.
+    pub fn send(&self, socket: impl AsFd) -> io::Result<()> {
+        let (mut space, files) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [self.0.as_fd()]);
+        let mut rights = SendAncillaryBuffer::new(&mut space);
+        rights.push(SendAncillaryMessage::ScmRights(&files));
+        rustix::net::sendmsg(socket, &[IoSlice::new(&[0])], &mut rights, SendFlags::NOSIGNAL)?;
+        Ok(())
+    }
+
+    /// Returns `None` if the socket was closed instead.
+    pub fn receive(socket: impl AsFd) -> io::Result<Option<Self>> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut rights = RecvAncillaryBuffer::new(&mut space);
+        rustix::io::retry_on_intr(|| {
+            rustix::net::recvmsg(&socket, &mut [IoSliceMut::new(&mut [0])], &mut rights, RecvFlags::CMSG_CLOEXEC)
+        })?;
+        let Some(RecvAncillaryMessage::ScmRights(mut files)) = rights.drain().next() else { return Ok(None) };
+        Ok(files.next().map(Self))
+    }
+}

@@ -1,0 +1,148 @@
+//! The one place where the program's system calls on far memory are given their meaning, however they were made.
+//!
+//! The C library's wrappers that we stand in for, and its `syscall`, come here directly. Every other route is stopped
+//! by the [gate](farside_gate), and is served by a thread of ours while the caller waits.
+
+use std::arch::naked_asm;
+use std::ffi::{c_int, c_long};
+use std::io;
+
+use farside_cache::SignalMask;
+use farside_gate::{Call, Gate, Verdict, bypass, is_gated};
+use farside_launch::EXIT_REFUSED;
+
+use crate::caller::Caller;
+use crate::glibc::{self, exit_now, say};
+use crate::mappings;
+use crate::mode::Mode;
+use crate::thread::Thread;
+
+/// One may be waiting for the lenders. They are not started on demand, as starting a thread calls the program's allocator.
+const GATE_THREADS: usize = 2;
+/// All of x86-64's calls have lower numbers.
+const CALL_NUMBERS: usize = 512;
+
+/// For each call's number, whether the gate has a rule for it.
+static IS_GATED: [bool; CALL_NUMBERS] = {
+    let (mut table, mut index, mut number) = ([false; CALL_NUMBERS], 0, 0);
+    while index < CALL_NUMBERS {
+        table[index] = is_gated(number);
+        (index, number) = (index + 1, number + 1);
+    }
+    table
+};
+
+/// Decides one of the program's calls. It runs inside the runtime with signals blocked, maybe on another thread than the
+/// caller, and must not wait for anything that the program has yet to do.
+fn serve(call: &Call) -> Verdict {
+    mappings::serve(call)
+}
+
+/// Joins the gate. Call it on the main thread, before the far range is mapped.
+pub(crate) fn start() -> Result<(), String> {
+    let gate = Gate::join().map_err(|error| {
+        format!(
+            "it cannot see its own system calls ({error}). That takes a seccomp listener, of which a process can have \
+             only one; start it outside the sandbox or container that has its own"
+        )
+    })?;
+    let gate: &Gate = Box::leak(Box::new(gate));
+    let serve_gate = || {
+        gate.serve(|call, from| if is_ours_to_serve(call, Caller(from)) { serve(call) } else { Verdict::Proceed });
+        say("the job's gatekeeper process was killed, and its system calls on far memory cannot be served without it");
+        exit_now(EXIT_REFUSED)
+    };
+    (0..GATE_THREADS)
+        .try_for_each(|_| std::thread::Builder::new().name("farside-gate".into()).spawn(serve_gate).map(drop))
+        .map_err(|error: io::Error| format!("cannot start a thread: {error}"))
+}
+
+fn is_ours_to_serve(call: &Call, caller: Caller) -> bool {
+    matches!(Mode::get(), Mode::Far | Mode::Forked) && !caller.is_runtime() && call.matches_a_rule()
+}
+
+/// Makes a call for `caller`, on this thread. The error is an `errno`.
+///
+/// # Safety
+/// Whatever the call itself requires.
+pub(crate) unsafe fn make(call: &Call, caller: Caller) -> Result<usize, c_int> {
+    // A handler may make such a call too, and must not find this thread holding a lock.
+    let decide = || {
+        let _signals = SignalMask::block();
+        Thread::current().inside(|| serve(call))
+    };
+    match is_ours_to_serve(call, caller).then(decide) {
+        Some(Verdict::Return(result)) => result,
+        // SAFETY: passed on to the caller.
+        Some(Verdict::Proceed) | None => unsafe { bypass(call) },
+    }
+}
+
+/// A call's result, in the C library's convention.
+pub(crate) fn returned(result: Result<usize, c_int>) -> c_long {
+    result.map_err(glibc::set_errno).map_or(-1, |value| (value as u64).cast_signed())
+}
+
+/// A call that the gate never stops is made right here, with no frame of ours on the stack: it may be a `clone`.
+#[unsafe(no_mangle)]
+#[unsafe(naked)]
+unsafe extern "C" fn syscall() {
+    naked_asm!(
+        ".cfi_startproc",
+        "cmp rdi, {numbers}",
+        "jae 2f",
+        "lea rax, [rip + {is_gated}]",
+        "cmp byte ptr [rax + rdi], 0",
+        "jne 3f",
+        "2:",
+        "mov rax, rdi",
+        "mov rdi, rsi",
+        "mov rsi, rdx",
+        "mov rdx, rcx",
+        "mov r10, r8",
+        "mov r8, r9",
+        "mov r9, [rsp + 8]",
+        "syscall",
+        "cmp rax, -4095",
+        "jae 4f",
+        "ret",
+        "4:",
+        "mov edi, eax",
+        "jmp {fail}",
+        // The caller's address and the last argument go on the stack again, as the eighth and the seventh.
+        "3:",
+        "sub rsp, 24",
+        ".cfi_adjust_cfa_offset 24",
+        "mov rax, [rsp + 32]",
+        "mov [rsp], rax",
+        "mov rax, [rsp + 24]",
+        "mov [rsp + 8], rax",
+        "call {gated}",
+        "add rsp, 24",
+        ".cfi_adjust_cfa_offset -24",
+        "ret",
+        ".cfi_endproc",
+        numbers = const CALL_NUMBERS,
+        is_gated = sym IS_GATED,
+        fail = sym fail,
+        gated = sym gated_syscall,
+    )
+}
+
+extern "C" fn fail(negated_error: c_int) -> c_long {
+    returned(Err(-negated_error))
+}
+
+unsafe extern "C" fn gated_syscall(
+    number: c_long,
+    first: usize,
+    second: usize,
+    third: usize,
+    fourth: usize,
+    fifth: usize,
+    sixth: usize,
+    caller: Caller,
+) -> c_long {
+    // SAFETY: the caller's contract is passed on.
+    returned(unsafe { make(&Call::new(number, &[first, second, third, fourth, fifth, sixth]), caller) })
+}
