@@ -18,6 +18,7 @@ but each picks its own 16, so a long job comes to use nearly all. Idle connectio
 | into a lender, from jobs | 40 x (40 x 3 + 1) | 4,840 |
 | relays, into a lender and again out of it | one for each of those connections that writes, two classes | about 3,200 |
 
+Those counts were before [the pool of sockets](store-pool-of-sockets.md), which bounds a job to 8,192, and a lender to 16,600 for forty jobs.
 Both ends raise their limit to 65,536 descriptors. Sessions are pinged each second: 4,800 small round trips in all, and
 as many again while jobs look for hot lenders, or four times as many while one seems hot. What is in flight is bounded by credits, at 64 MiB for each of a lender's workers.
 
@@ -78,8 +79,8 @@ With heaps of 6 TB, or with 400 jobs on 1,200 lenders, in the order in which thi
 
 1. **Repair.** A lender then holds 4 TB, so each survivor takes 34 GB: 23 s with one copy, and a sweep that writes waits for much of that.
    An object of 6 TB also outgrows the eight lenders of its first copies, and moves on only as they fill, one lot after another.
-2. **Descriptors.** A job with many objects may open 145,000 connections, and a lender accept 48,000 and as many again for relays.
-   It needs idle connections closed, and a job's objects kept to a subset of the lenders.
+2. **Descriptors.** A job's 8,192 sockets would no longer reach all lenders at once, so it would reconnect often, and 400 jobs could need
+   166,000 descriptors at a lender. A job's objects should be kept to a subset of the lenders.
 3. **Everybody talks to everybody.** 480,000 pings a second; a job's control thread polls every session each time that it wakes, and scans all
    lenders for each copy that it places.
 4. **Credits.** A worker's least budget, 2 MiB, is split between its jobs: 5 KiB each among 400, which is less than one request. They stop

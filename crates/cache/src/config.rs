@@ -52,6 +52,9 @@ pub enum StartError {
          not set vm.overcommit_memory to 2"
     )]
     NoAddresses(io::Error),
+    /// The sockets that must always be there could not be set aside.
+    #[error(transparent)]
+    TooFewDescriptors(#[from] farside_store::TooFewDescriptors),
     /// A thread, a descriptor or a table could not be had.
     #[error("cannot start the cache: {0}")]
     Os(#[from] io::Error),

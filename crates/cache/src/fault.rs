@@ -13,6 +13,7 @@ use farside_store::{Class, Op};
 
 use crate::Cache;
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, page_range};
+use crate::lane::MAX_HANDLERS;
 use crate::mapping::{Ahead, Cause, Waiter};
 use crate::object::Object;
 use crate::patience::Patience;
@@ -24,7 +25,6 @@ use crate::sys::{self, Fault};
 use crate::table::Home;
 use crate::transition::LineGuard;
 
-const MAX_HANDLERS: usize = 24;
 /// The most lines that a stream gets for one fault.
 const MAX_WINDOW_LINES: usize = 4;
 /// A stream over lines that come whole anyway may skip this many pages at their edge.

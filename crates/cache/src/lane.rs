@@ -3,6 +3,10 @@
 //! A lane is a store channel behind a lock. Its thread does the socket work, but anyone who needs one of its requests
 //! to complete may *pump* it, so a thread that sleeps with requests in flight holds nobody up. Whoever pumps also
 //! moves the lines of the completed requests on.
+//!
+//! Lanes are bounded, and with them a job's connections and its records of requests. The program's threads have one
+//! each while there are cores for them, and share them beyond that. Our own threads never share: no fault waits behind
+//! the program's requests.
 
 use std::cell::Cell;
 use std::fmt;
@@ -30,6 +34,21 @@ const SLEEP: Duration = Duration::from_millis(1);
 const BUDGET_BYTES_A_REQUEST: usize = 16 << 10;
 const FEWEST_REQUESTS: usize = 256;
 const MOST_REQUESTS: usize = 8192;
+
+/// The most threads that serve faults.
+pub(crate) const MAX_HANDLERS: usize = 24;
+/// The fault handlers, the janitor and the thread that tidies slivers.
+const MOST_OWN_THREADS: usize = MAX_HANDLERS + 2;
+
+/// The most lanes that a job has on a machine with so many cores.
+pub const fn most_lanes(cores: usize) -> usize {
+    program_lanes(cores) + MOST_OWN_THREADS
+}
+
+/// A thread for each core, and the one that started them.
+const fn program_lanes(cores: usize) -> usize {
+    cores + 1
+}
 
 thread_local! {
     static OWN: Cell<Option<&'static Lane>> = const { Cell::new(None) };
@@ -100,7 +119,8 @@ impl Ticket {
     /// Pumps its lane for a moment.
     pub(crate) fn pump(self, patience: &mut Patience) {
         let Some(Slot { lane, .. }) = self.slot else { return };
-        if lane.is_own() {
+        // Whoever sleeps on a lane keeps it locked, so only a thread that has it to itself does.
+        if lane.is_own() && lane.threads.load(Relaxed) == 1 {
             let mut guard = lane.lock();
             if !self.is_done() {
                 guard.wait();
@@ -139,15 +159,17 @@ struct Inner {
     completions: Vec<Completion>,
 }
 
-/// One thread's way to the lenders.
+/// A thread's way to the lenders.
 pub struct Lane {
     inner: Lock<Inner>,
-    has_thread: AtomicBool,
+    /// It is for the program's threads, not for one of ours.
+    is_for_program: bool,
+    threads: AtomicUsize,
     requests: AtomicUsize,
     most_requests: usize,
     writes: AtomicUsize,
     write_back_bytes: AtomicUsize,
-    /// How many lines its thread has booked.
+    /// How many lines its threads have booked.
     pub(crate) bookings: AtomicUsize,
     /// Set by every poll, and cleared by the janitor to find lanes that nobody tends.
     was_polled: AtomicBool,
@@ -369,6 +391,8 @@ impl Token {
 /// All lanes, in a list that only grows.
 pub(crate) struct Lanes {
     first: OnceLock<&'static Lane>,
+    /// Held while a thread chooses its lane.
+    choosing: Lock<()>,
     /// Frees a lane when its thread ends. A Rust thread-local's destructor would call the far allocator.
     exit_key: libc::pthread_key_t,
 }
@@ -377,13 +401,13 @@ impl Lanes {
     pub fn new() -> io::Result<Self> {
         extern "C" fn at_thread_exit(_: *mut libc::c_void) {
             if let Some(lane) = OWN.take() {
-                lane.has_thread.store(false, Release);
+                lane.threads.fetch_sub(1, Relaxed);
             }
         }
         let mut exit_key = 0;
         // SAFETY: `exit_key` outlives the call.
         match unsafe { libc::pthread_key_create(&mut exit_key, Some(at_thread_exit)) } {
-            0 => Ok(Self { first: OnceLock::new(), exit_key }),
+            0 => Ok(Self { first: OnceLock::new(), choosing: Lock::new(()), exit_key }),
             error => Err(io::Error::from_raw_os_error(error)),
         }
     }
@@ -402,22 +426,27 @@ impl Cache {
 
     #[cold]
     fn take_lane(&self) -> &'static Lane {
-        let _mask = sys::SignalMask::block();
-        let mut link = &self.lanes.first;
-        let lane = loop {
-            let lane = *link.get_or_init(|| Box::leak(Box::new(self.new_lane())));
-            if !lane.has_thread.swap(true, Acquire) {
-                break lane;
-            }
-            link = &lane.next;
-        };
+        let _choosing = self.lanes.choosing.lock();
+        // A signal handler may have taken one for this thread in the meantime.
+        if let Some(lane) = OWN.get() {
+            return lane;
+        }
+        let is_for_program = !sys::is_own_thread();
+        let kind = || self.lanes.iter().filter(|lane| lane.is_for_program == is_for_program);
+        let must_share = is_for_program && kind().count() >= program_lanes(self.cores);
+        let emptiest = kind().min_by_key(|lane| lane.threads.load(Relaxed));
+        let lane = emptiest.filter(|lane| must_share || lane.threads.load(Relaxed) == 0).unwrap_or_else(|| {
+            let end = self.lanes.iter().last().map_or(&self.lanes.first, |last| &last.next);
+            end.get_or_init(|| Box::leak(Box::new(self.new_lane(is_for_program))))
+        });
+        lane.threads.fetch_add(1, Relaxed);
         OWN.set(Some(lane));
         // SAFETY: the key is valid, and its value is never read; it only has to be other than null.
         unsafe { libc::pthread_setspecific(self.lanes.exit_key, ptr::from_ref(lane).cast()) };
         lane
     }
 
-    fn new_lane(&self) -> Lane {
+    fn new_lane(&self, is_for_program: bool) -> Lane {
         let channel = self.store.channel();
         let inner = Inner { channel, tokens: vec![], free_tokens: vec![], completions: vec![] };
         let requests = self.config.budget_bytes / BUDGET_BYTES_A_REQUEST / self.cores;
@@ -425,7 +454,8 @@ impl Cache {
             inner: Lock::new(inner),
             // Tables grow by doubling.
             most_requests: 1 << requests.clamp(FEWEST_REQUESTS, MOST_REQUESTS).ilog2(),
-            has_thread: AtomicBool::new(false),
+            is_for_program,
+            threads: AtomicUsize::new(0),
             requests: AtomicUsize::new(0),
             writes: AtomicUsize::new(0),
             write_back_bytes: AtomicUsize::new(0),

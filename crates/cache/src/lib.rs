@@ -54,7 +54,7 @@ pub use allocation::AllocError;
 pub use buffer::Buffer;
 pub use config::{Config, MIN_BUDGET_BYTES, StartError, check};
 pub use hints::{Booking, Hold};
-pub use lane::{Lane, LaneGuard, Ticket};
+pub use lane::{Lane, LaneGuard, Ticket, most_lanes};
 pub use object::{Object, ObjectSpec};
 pub use protocol::Intent;
 pub use slivers::{BlockAround, Outlook, Want, own_sliver_misses};
@@ -125,6 +125,7 @@ impl Cache {
         userfault.register(&far.range())?;
         userfault.register(&budget.frames())?;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        store.expect_channels(most_lanes(cores))?;
         // What the process holds already, such as large globals, is no part of what slivers may have a share of.
         let free_bytes = config.budget_bytes.saturating_sub(sys::ResidentSize::open()?.bytes()?);
         let cache = Cache {

@@ -17,8 +17,11 @@ use crate::{host, tools, variables};
 
 /// A stable Rust whose LLVM is the pass's.
 const FITTING_RUST: &str = "1.95.0";
-/// Enough for 16 threads and their faults on 120 lenders.
-const WANTED_DESCRIPTORS: u64 = 8192;
+/// The program's own, the most sockets that a job holds, and the runtime's few other files.
+const WANTED_DESCRIPTORS: u64 = (farside_shelter::USUAL_FLOOR as usize + farside_store::MOST_SOCKETS + 64) as u64;
+/// How many jobs a lender should be able to serve at once.
+const WANTED_JOBS: u64 = 40;
+const RAISING: &str = "LimitNOFILE= in a systemd unit, nofile in /etc/security/limits.conf";
 const HUGE_PAGES: &str = "/sys/kernel/mm/transparent_hugepage/enabled";
 
 const EXAMPLES: &str = "\
@@ -106,8 +109,8 @@ fn descriptors() -> Finding {
     match host::raise_descriptor_limit() {
         limit if limit >= WANTED_DESCRIPTORS => Good(format!("{limit} descriptors")),
         limit => Warning(format!(
-            "{limit} descriptors, and each thread needs one for each lender. Raise the hard limit to \
-             {WANTED_DESCRIPTORS}: LimitNOFILE= in a systemd unit, nofile in /etc/security/limits.conf"
+            "{limit} descriptors, so a job on many lenders loses time in reconnecting. Raise the hard limit to \
+             {WANTED_DESCRIPTORS}: {RAISING}"
         )),
     }
 }
@@ -176,6 +179,13 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
         hosts.extend((!member.draining).then_some(member.host.as_str()));
         in_the_clear.extend((!report.tls).then_some(member.address));
     }
+    let limits = roster.iter().zip(&answers).filter_map(|(record, answer)| {
+        answer.as_ref().ok().map(|(report, _)| (report.descriptor_limit, record.member.address))
+    });
+    if let Some((limit, address)) = limits.min() {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        examination.note("connections", lender_descriptors(address, limit, cores))?;
+    }
     examination.note("TLS", encryption(answers.iter().flatten().count(), &in_the_clear))?;
     examination.note("two copies", placement(&hosts))
 }
@@ -196,6 +206,19 @@ fn lender(member: &Member, answer: &io::Result<(Report, Duration)>) -> Finding {
                 member.host
             )
         })),
+    }
+}
+
+/// Judges the lender with the lowest limit on open files, for jobs on machines with so many cores.
+fn lender_descriptors(address: SocketAddr, limit: u64, cores: usize) -> Finding {
+    let per_job = farside_store::most_descriptors_at_a_lender(farside_cache::most_lanes(cores)) as u64;
+    match limit / per_job {
+        jobs if jobs >= WANTED_JOBS => Good(format!("every lender has descriptors for {jobs} jobs of {cores} cores")),
+        jobs => Warning(format!(
+            "{address} may run out of descriptors with more than {jobs} jobs of {cores} cores. For {WANTED_JOBS}, raise \
+             its hard limit to {}: {RAISING}",
+            WANTED_JOBS * per_job
+        )),
     }
 }
 
@@ -241,6 +264,15 @@ mod tests {
         assert!(matches!(rustc(Some("release: 1.95.0\nLLVM version: 22.1.2\n".into())), Good(_)));
         let newer = rustc(Some("release: 1.99.0\nLLVM version: 23.1.0\n".into()));
         assert!(matches!(newer, Failure(text) if text.contains("rustup toolchain install")));
+    }
+
+    #[test]
+    fn the_shipped_unit_gives_a_lender_enough_descriptors_and_the_usual_limit_does_not() {
+        let address = SocketAddr::from(([127, 0, 0, 1], 7400));
+        let unit = include_str!("../../../deploy/farside-lender.service");
+        let shipped = unit.lines().find_map(|line| line.strip_prefix("LimitNOFILE=")?.parse().ok()).unwrap();
+        assert!(matches!(lender_descriptors(address, shipped, 128), Good(_)));
+        assert!(matches!(lender_descriptors(address, 4096, 16), Warning(_)));
     }
 
     #[test]

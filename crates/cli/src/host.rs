@@ -19,8 +19,7 @@ pub fn available_bytes() -> Option<u64> {
     Some(available_bytes.min(limit.trim().parse().unwrap_or(u64::MAX)))
 }
 
-/// Raises the soft limit on descriptors, for each of a job's threads has its own connection to each lender that it uses.
-/// Returns the limit now in force.
+/// Raises the soft limit on descriptors, to make room for a job's sockets. Returns the limit now in force.
 pub fn raise_descriptor_limit() -> u64 {
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
     let (current, wanted) = (current.unwrap_or(u64::MAX), maximum.unwrap_or(u64::MAX).min(USEFUL_DESCRIPTORS));

@@ -74,7 +74,7 @@ pub fn default_workers() -> usize {
 
 /// Commits the memory, listens, and starts the threads.
 ///
-/// It also raises the process's limit on open files as far as allowed: each thread of each job opens connections.
+/// It also raises the process's limit on open files as far as allowed: each job may open hundreds of connections.
 pub fn start(config: Config) -> io::Result<Lender> {
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;

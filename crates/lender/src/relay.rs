@@ -34,7 +34,8 @@ impl Relay {
     pub fn connect(job: JobId, tail: LenderId, address: SocketAddr) -> io::Result<Self> {
         let handshake = Some(Caller::new(Role::Data(job, Class::WriteBack)));
         let (is_readable, is_writable, passed_bytes, own_trailers, tail_trailers) = Default::default();
-        let socket = Stream::new(tcp::connect(address)?);
+        let socket = Stream::new(tcp::open(address)?);
+        tcp::connect(&socket, address)?;
         Ok(Self { socket, tail, handshake, is_readable, is_writable, passed_bytes, own_trailers, tail_trailers })
     }
 

@@ -51,6 +51,8 @@ pub struct Report {
     pub id: LenderId,
     /// Whether connections to it are encrypted.
     pub tls: bool,
+    /// Its limit on open files.
+    pub descriptor_limit: u64,
     /// Its counters.
     pub counters: Counters,
     /// Its copies.
@@ -110,6 +112,7 @@ mod tests {
     #[test]
     fn a_stale_copy_is_no_second_copy() {
         let report = |copies: &[(u64, u32)]| Report {
+            descriptor_limit: 0,
             id: LenderId(0),
             tls: false,
             counters: Counters::default(),

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use farside_wire::{JobId, LenderId, SLAB_UNIT_BYTES, Secret, random_bytes};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
+use rustix::process::{Resource, getrlimit};
 
 use crate::ledger::Ledger;
 use crate::mailbox::Mailbox;
@@ -150,6 +151,7 @@ impl State {
         let ledger = self.ledger.read();
         let copies = ledger.complete_copies();
         let copies = copies.map(|(job, slab, copy)| CopyReport { job, slab, epoch: copy.epoch(), bytes: copy.bytes() });
-        Report { id: self.id, tls: self.config.tls, counters, copies: copies.collect() }
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        Report { id: self.id, tls: self.config.tls, descriptor_limit, counters, copies: copies.collect() }
     }
 }

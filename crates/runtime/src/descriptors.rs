@@ -4,27 +4,25 @@ use std::ffi::{c_int, c_long, c_uint};
 use std::io;
 use std::os::fd::{FromRawFd, OwnedFd, RawFd};
 
+use farside_shelter::USUAL_FLOOR;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::caller::{Caller, export_with_caller};
 use crate::glibc::{next, set_errno};
 use crate::mode::Mode;
 
-/// Above what programs choose for themselves, and what `select` can take.
-const FLOOR: c_int = 4096;
-
 unsafe extern "C" {
     fn __close(descriptor: c_int) -> c_int;
     fn __dup2(from: c_int, onto: c_int) -> c_int;
 }
 
-/// Makes room for a connection from each thread to each lender, above the program's own descriptors.
+/// Makes room for the job's sockets, above the program's own descriptors.
 pub(crate) fn open_shelter() {
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
     let raised = maximum.unwrap_or(u64::MAX).min(farside_shelter::LIMIT as u64).max(current.unwrap_or(0));
     // Raising it up to the hard limit cannot fail. If it did, descriptors would merely stay where they are.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: Some(raised), maximum });
-    farside_shelter::open(c_int::try_from(raised / 2).map_or(FLOOR, |half| half.min(FLOOR)));
+    farside_shelter::open(c_int::try_from(raised / 2).map_or(USUAL_FLOOR, |half| half.min(USUAL_FLOOR)));
 }
 
 /// A forked child must not hold its parent's connections open, and needs no shelter.

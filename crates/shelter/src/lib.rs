@@ -6,11 +6,16 @@
 
 pub mod floats;
 
+use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::SeqCst};
 
 /// Descriptors from this number on cannot be sheltered.
 pub const LIMIT: RawFd = 1 << 16;
+
+/// Where the shelter begins if the limit on open files allows: above what programs choose for themselves, and what
+/// `select` can take.
+pub const USUAL_FLOOR: RawFd = 4096;
 
 /// The lowest number of a sheltered descriptor; 0 while there is no shelter.
 static FLOOR: AtomicI32 = AtomicI32::new(0);
@@ -25,15 +30,24 @@ pub fn open(floor: RawFd) {
 ///
 /// Call it before the descriptor's number is handed to anything, such as an epoll set.
 pub fn shelter<T: AsFd + From<OwnedFd>>(file: T) -> T {
+    sheltered_copy(&file).ok().flatten().map_or(file, T::from)
+}
+
+/// Like [`shelter`], but if the shelter is full the file is closed.
+pub fn try_shelter(file: OwnedFd) -> io::Result<OwnedFd> {
+    Ok(sheltered_copy(&file)?.unwrap_or(file))
+}
+
+/// `None` while there is no shelter.
+fn sheltered_copy(file: &impl AsFd) -> io::Result<Option<OwnedFd>> {
     let floor = FLOOR.load(SeqCst);
     if floor == 0 {
-        return file;
+        return Ok(None);
     }
-    let Ok(moved) = rustix::io::fcntl_dupfd_cloexec(&file, floor) else { return file };
-    if let Some((word, bit)) = flag(moved.as_raw_fd()) {
-        word.fetch_or(bit, SeqCst);
-    }
-    moved.into()
+    let copy = rustix::io::fcntl_dupfd_cloexec(file, floor)?;
+    let (word, bit) = flag(copy.as_raw_fd()).ok_or(rustix::io::Errno::MFILE)?;
+    word.fetch_or(bit, SeqCst);
+    Ok(Some(copy))
 }
 
 /// Whether a descriptor is sheltered. It takes no lock.

@@ -1,6 +1,5 @@
-//! One thread's connections to the lenders. The thread that calls does the socket work; there is no other.
+//! A queue of requests to the lenders. The thread that calls does the socket work; there is no other.
 
-use std::collections::hash_map::Entry;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -14,7 +13,8 @@ use rustix::event::{PollFd, PollFlags};
 use crate::clock::Clock;
 use crate::control::{Control, Order};
 use crate::link::Link;
-use crate::protocol::{Completion, Dispatcher, LinkId, Loss};
+use crate::pool::Lease;
+use crate::protocol::{Completion, Contact, Dispatcher, LinkId, Loss};
 use crate::request::Request;
 use crate::socket::{self, Socket};
 use crate::transfer::Transfer;
@@ -36,7 +36,7 @@ enum Appetite {
     OneCompletion,
 }
 
-/// A queue of requests, with its own connections.
+/// A queue of requests, which has a connection to itself for as long as it has requests on it.
 ///
 /// It may be left alone for any time with requests in flight, and be pumped by another thread later. If it is dropped
 /// with writes in flight, the bytes that they address are undefined until their slabs are released.
@@ -87,6 +87,11 @@ impl Channel {
         }
         // A piece for each link in turn: a write's second copy is then sent from the cache.
         let mut order = std::mem::take(&mut self.order);
+        let mut is_refused = [false; Class::ALL.len()];
+        order.retain(|&id| {
+            let is_refused = &mut is_refused[id.class as usize];
+            self.links.contains_key(&id) || self.open(id, is_refused).unwrap_or_else(|_| self.lose(id))
+        });
         while !order.is_empty() {
             order.retain(|&id| self.send(id).unwrap_or_else(|_| self.lose(id)));
         }
@@ -144,10 +149,15 @@ impl Channel {
                     break;
                 }
             }
+            if self.requests.admitted(id) == 0
+                && let Some(link) = self.links.remove(&id)
+            {
+                self.control.shared.pool().put_back(id, link.socket);
+            }
         }
         self.requests.handle_time(self.clock.look(sleep));
         while let Some(id) = self.requests.poll_abandoned() {
-            self.links.remove(&id);
+            self.close(id);
         }
         self.flush();
         has_news
@@ -184,15 +194,30 @@ impl Channel {
         has_news
     }
 
+    /// Leases a connection for a link. False if it has to wait for one. Links get theirs in order, so after the first
+    /// that `is_refused` the pool is not asked again.
+    fn open(&mut self, id: LinkId, is_refused: &mut bool) -> Result<bool, Loss> {
+        let shared = &self.control.shared;
+        let (&Contact { id: lender, address, .. }, role) = self.requests.destination(id, shared.config.job);
+        let lease = if *is_refused { None } else { shared.pool().lease(id, address, self.links.is_empty()) };
+        match lease {
+            Some(Lease::Connected(socket)) => drop(self.links.insert(id, Link::new(id, socket))),
+            Some(Lease::Unconnected(socket)) => {
+                let link = Link::new(id, Socket::new(socket, lender, role));
+                self.links.entry(id).or_insert(link).socket.connect(address)?;
+            }
+            None => {
+                *is_refused = true;
+                // The lender has not been asked, so this is not its silence.
+                self.requests.handle_progress(id);
+            }
+        }
+        Ok(!*is_refused)
+    }
+
     /// True if there is more to send.
     fn send(&mut self, id: LinkId) -> Result<bool, Loss> {
-        let link = match self.links.entry(id) {
-            Entry::Occupied(open) => open.into_mut(),
-            Entry::Vacant(closed) => {
-                let (contact, role) = self.requests.destination(id, self.control.shared.config.job);
-                closed.insert(Link::new(id, Socket::connect(contact, role)?))
-            }
-        };
+        let link = self.links.get_mut(&id).expect("the link is open");
         if link.can_send(&self.requests) {
             link.send(&mut self.requests)?;
         }
@@ -210,12 +235,22 @@ impl Channel {
 
     /// Gives up a connection. Always false, as there is nothing more to do on it.
     fn lose(&mut self, id: LinkId) -> bool {
-        self.links.remove(&id);
+        self.close(id);
         self.requests.handle_loss(id);
         false
     }
 
+    fn close(&mut self, id: LinkId) {
+        self.control.shared.pool().discard(id, self.links.remove(&id).map(|link| link.socket));
+    }
+
     fn hand_out(&mut self, completions: &mut Vec<Completion>) {
         self.control.shared.count_traffic(self.requests.poll_completions(completions));
+    }
+}
+
+impl Drop for Channel {
+    fn drop(&mut self) {
+        self.links.drain().for_each(|(id, link)| self.control.shared.pool().discard(id, Some(link.socket)));
     }
 }

@@ -17,7 +17,10 @@ use farside_wire::{Member, random_bytes};
 use rustix::event::{EventfdFlags, eventfd};
 
 use crate::clock::Clock;
-use crate::protocol::{Action, Config, Coordinator, Grant, Loss, Notice, Peer, Placement, Slab, Traffic, View};
+use crate::pool::Pool;
+use crate::protocol::{
+    Action, Config, Contact, Coordinator, Grant, Loss, Notice, Peer, Placement, Slab, Traffic, View,
+};
 use crate::socket::{self, Socket};
 
 const STACK_BYTES: usize = 256 << 10;
@@ -51,6 +54,7 @@ pub(crate) struct Shared {
     pub lenders: AtomicUsize,
     /// By [`Peer`].
     traffic: Mutex<Vec<Traffic>>,
+    pool: Mutex<Pool>,
     desk: Mutex<Desk>,
     granted: Condvar,
     bell: OwnedFd,
@@ -60,6 +64,10 @@ impl Shared {
     /// Each lender's traffic so far, by [`Peer`].
     pub fn traffic(&self) -> MutexGuard<'_, Vec<Traffic>> {
         self.traffic.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn pool(&self) -> MutexGuard<'_, Pool> {
+        self.pool.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn count_traffic(&self, answered: impl Iterator<Item = (Peer, Traffic)>) {
@@ -119,6 +127,7 @@ impl Control {
             seed: AtomicU64::new(seed),
             lenders: AtomicUsize::new(0),
             traffic: Mutex::default(),
+            pool: Mutex::default(),
             desk: Mutex::default(),
             granted: Condvar::new(),
             bell: farside_shelter::shelter(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?),
@@ -241,8 +250,23 @@ impl Driver {
     }
 
     fn lose(&mut self, peer: Peer, loss: Loss) {
-        self.sessions.remove(&peer);
+        self.disconnect(peer);
         self.coordinator.handle_loss(peer, loss);
+    }
+
+    fn connect(&mut self, peer: Peer, contact: &Contact, number: u64) -> Result<(), Loss> {
+        // The pool has set a socket aside for each lender.
+        let socket = self.shared.pool().take_unconnected(contact.address).ok_or(Loss::Broken)?;
+        let socket = Socket::new(socket, contact.id, Role::Control(self.shared.config.job, number));
+        let result = socket.connect(contact.address);
+        self.sessions.insert(peer, Session { socket, unsent: Vec::new(), received: Vec::new() });
+        result
+    }
+
+    fn disconnect(&mut self, peer: Peer) {
+        if let Some(session) = self.sessions.remove(&peer) {
+            self.shared.pool().disconnect(session.socket);
+        }
     }
 
     /// Carries out the coordinator's actions, and returns the sessions that failed meanwhile.
@@ -251,13 +275,8 @@ impl Driver {
         while let Some(action) = self.coordinator.poll_action() {
             match action {
                 Action::Connect(peer, contact, number) => {
-                    match Socket::connect(&contact, Role::Control(self.shared.config.job, number)) {
-                        Ok(socket) => {
-                            self.sessions.insert(peer, Session { socket, unsent: Vec::new(), received: Vec::new() });
-                        }
-                        Err(loss) => {
-                            lost.insert(peer, loss);
-                        }
+                    if let Err(loss) = self.connect(peer, &contact, number) {
+                        lost.insert(peer, loss);
                     }
                 }
                 Action::Send(peer, command) => {
@@ -266,7 +285,7 @@ impl Driver {
                     }
                 }
                 Action::Disconnect(peer) => {
-                    self.sessions.remove(&peer);
+                    self.disconnect(peer);
                     lost.remove(&peer);
                 }
             }

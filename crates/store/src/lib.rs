@@ -1,7 +1,7 @@
 //! The client that keeps every byte on two lenders.
 //!
 //! A [`Store`] reserves slabs, and has one thread that watches the lenders and repairs what they lose. Data moves
-//! through [`Channel`]s, each with its own connections, on the threads that use them. What it promises:
+//! through [`Channel`]s, on the threads that use them, over connections from one bounded pool. What it promises:
 //!
 //! - A write completes when two lenders hold it.
 //! - One channel's writes to one slab apply in the order of their submission, through retries and failover too.
@@ -18,6 +18,7 @@ mod channel;
 mod clock;
 mod control;
 mod link;
+mod pool;
 mod protocol;
 mod request;
 #[cfg(test)]
@@ -38,6 +39,7 @@ pub use farside_wire::{
     Class, Field, Fields, JobId, MAX_ELEMENTS, MAX_FIELDS, MAX_PAYLOAD_BYTES, MAX_SLAB_BYTES, Member, SLAB_UNIT_BYTES,
     Secret,
 };
+pub use pool::{MOST_SOCKETS, TooFewDescriptors, most_descriptors_at_a_lender};
 pub use protocol::{Completion, Config, Placement, Refused, Slab, Traffic, Unreachable};
 pub use request::{Op, Request};
 
@@ -67,7 +69,8 @@ impl Store {
 
     /// Replaces the list of lenders. It decides where new copies go: a lender that is left out keeps those that it
     /// has for as long as it answers.
-    pub fn set_members(&self, members: Vec<Member>) {
+    pub fn set_members(&self, mut members: Vec<Member>) {
+        self.control.shared.pool().admit(&mut members);
         let lenders = members.iter().filter(|member| !member.draining).count();
         self.control.shared.lenders.store(lenders, Ordering::Relaxed);
         self.control.shared.post(Order::Members(members));
@@ -95,6 +98,17 @@ impl Store {
     /// How many pairs a placement of this width stripes over, in the cluster as it is now.
     pub fn stripe_width(&self, width: usize) -> usize {
         Placement::pairs_for(width, self.control.shared.lenders.load(Ordering::Relaxed))
+    }
+
+    /// Sets sockets aside, so that this many channels can go on even if the process has no descriptor left. Call it
+    /// once the members are known.
+    pub fn expect_channels(&self, channels: usize) -> Result<(), TooFewDescriptors> {
+        self.control.shared.pool().expect_channels(channels)
+    }
+
+    /// How many sockets it holds: at most [`MOST_SOCKETS`].
+    pub fn sockets(&self) -> usize {
+        self.control.shared.pool().held()
     }
 
     /// A new channel. It connects to a lender when it first needs to.

@@ -1,17 +1,16 @@
 //! A connection to a lender that never blocks, from `connect` through the handshake.
 
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut, Read, Write};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
 use farside_transport::{Stream, tcp};
 use farside_wire::handshake::{Caller, Role, Verdict};
 use farside_wire::{FrameError, LenderId, Secret};
 use rustix::event::{PollFd, PollFlags, Timespec};
-use rustix::io::Errno;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::protocol::{Contact, Loss};
+use crate::protocol::Loss;
 
 impl From<io::Error> for Loss {
     fn from(error: io::Error) -> Self {
@@ -32,18 +31,17 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    pub fn connect(contact: &Contact, role: Role) -> Result<Self, Loss> {
-        let socket = match tcp::connect(contact.address) {
-            // The program's soft limit on files was not meant for these.
-            Err(error) if Errno::from_io_error(&error) == Some(Errno::MFILE) => {
-                let files = getrlimit(Resource::Nofile);
-                setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).map_err(io::Error::from)?;
-                tcp::connect(contact.address)?
-            }
-            result => result?,
-        };
-        let handshake = Some(Box::new(Caller::new(role)));
-        Ok(Self { stream: Stream::new(farside_shelter::shelter(socket)), lender: contact.id, handshake })
+    /// Takes a socket that is not connected.
+    pub fn new(socket: OwnedFd, lender: LenderId, role: Role) -> Self {
+        Self { stream: Stream::new(socket), lender, handshake: Some(Box::new(Caller::new(role))) }
+    }
+
+    pub fn connect(&self, address: SocketAddr) -> Result<(), Loss> {
+        Ok(tcp::connect(self, address)?)
+    }
+
+    pub fn disconnect(self) -> io::Result<OwnedFd> {
+        self.stream.disconnect()
     }
 
     /// Whether the handshake is done.

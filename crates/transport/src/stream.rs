@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use farside_wire::handshake::{Caller, Next, TlsKey, Verdict};
 use farside_wire::{LenderId, Secret};
@@ -59,6 +59,12 @@ impl Stream {
     /// Whether a read would return bytes that have left the socket already, and of which `poll` therefore knows nothing.
     pub fn has_input(&self) -> bool {
         self.tunnel.as_ref().is_some_and(|tunnel| tunnel.has_input())
+    }
+
+    /// Resets the connection, and drops all that is unsent or unread. The socket can then connect anew.
+    pub fn disconnect(self) -> io::Result<OwnedFd> {
+        rustix::net::connect_unspec(&self.socket)?;
+        Ok(self.socket.into())
     }
 
     /// The other end's address, unless it has gone.

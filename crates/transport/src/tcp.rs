@@ -2,6 +2,7 @@
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -30,15 +31,25 @@ pub fn tune(socket: SockRef<'_>) -> io::Result<()> {
     Ok(())
 }
 
-/// Starts to connect. The socket never blocks, and drops what it has not sent when it is closed: an abandoned
-/// connection's requests are of no use to anyone.
-pub fn connect(address: SocketAddr) -> io::Result<Socket> {
+/// A socket for an address of this family. It never blocks, and drops what it has not sent when it is closed: an
+/// abandoned connection's requests are of no use to anyone.
+pub fn open(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     tune(SockRef::from(&socket))?;
     socket.set_linger(Some(Duration::ZERO))?;
-    match socket.connect(&address.into()) {
-        Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
-        _ => Ok(socket),
+    Ok(socket)
+}
+
+/// Whether a socket is of the address's family.
+pub fn suits(socket: &impl AsFd, address: SocketAddr) -> bool {
+    SockRef::from(socket).domain().is_ok_and(|domain| domain == Domain::for_address(address))
+}
+
+/// Starts to connect a socket from [`open`].
+pub fn connect(socket: impl AsFd, address: SocketAddr) -> io::Result<()> {
+    match rustix::net::connect(socket, &address) {
+        Ok(()) | Err(Errno::INPROGRESS) => Ok(()),
+        Err(error) => Err(error.into()),
     }
 }
 

@@ -252,8 +252,8 @@ impl Cache {
     }
 
     fn finish_own_writes(&self) {
-        while self.lane().is_writing() {
-            self.lane().lock().wait();
-        }
+        // Only those in flight now: another thread on this lane may keep adding more.
+        let writes: Vec<_> = self.lane().lock().writes().collect();
+        writes.into_iter().for_each(Ticket::finish);
     }
 }

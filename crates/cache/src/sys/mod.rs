@@ -13,7 +13,7 @@ use std::time::Instant;
 pub use brief::{Brief, postpone_signal};
 pub(crate) use memory::{Region, ResidentSize, Zeroable, ZeroedArray, drop_pages, populate, protect, resident_pages};
 pub use signals::SignalMask;
-pub(crate) use signals::{Guard, Lock, spawn};
+pub(crate) use signals::{Guard, Lock, is_own_thread, spawn};
 pub use userfault::{Fault, FaultListener, Userfault};
 
 /// The status of a job that the cache could not keep going (`EX_OSERR`).

@@ -14,6 +14,7 @@ const THREAD_STACK_BYTES: usize = 512 << 10;
 thread_local! {
     /// How many masks this thread holds, and the signals that were blocked before the first.
     static MASKS: Cell<(u32, u64)> = const { Cell::new((0, 0)) };
+    static IS_OWN: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Blocks this thread's signals while it lives. Nested ones, and the cache's own calls under it, cost nothing.
@@ -91,6 +92,11 @@ impl<T> DerefMut for Guard<'_, T> {
     }
 }
 
+/// Whether [`spawn`] started this thread.
+pub(crate) fn is_own_thread() -> bool {
+    IS_OWN.get()
+}
+
 /// Starts a detached thread that never takes a signal.
 pub(crate) fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<()> {
     let _inherited = SignalMask::block();
@@ -98,6 +104,7 @@ pub(crate) fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> io::Res
     thread
         .spawn(|| {
             let _for_life = SignalMask::block();
+            IS_OWN.set(true);
             body();
         })
         .map(drop)

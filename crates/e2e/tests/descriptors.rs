@@ -1,0 +1,43 @@
+//! A job's sockets are bounded whatever its threads, and a shortage of descriptors costs it only time.
+
+use std::process::Command;
+
+use farside_e2e::{Cluster, Program, Run};
+
+/// 256 threads on 96 MiB.
+const CROWD: [&str; 2] = ["96", "256"];
+
+/// A tuned job under a limit on open files, and what it has to print.
+fn crowd(cluster: &Cluster, file_limit: u32) -> (Command, String) {
+    let program = Program::compile("crowd.c", &[]);
+    let mut job = cluster.command("sh");
+    job.args(["-c", &format!("ulimit -n {file_limit} && exec \"$@\""), "sh"]);
+    job.args(["farside", "run", "--local-memory", "64MiB", "--"]).arg(program.tune(&["32", "4"])).args(CROWD);
+    (job, program.stock_output(&CROWD))
+}
+
+#[test]
+fn many_threads_go_on_under_a_low_limit_and_survive_a_lender() {
+    let cluster = Cluster::start(24, "32MiB");
+    let (mut job, expected) = crowd(&cluster, 1024);
+    let job = job.start();
+    job.wait_for_output("ready");
+    cluster.kill(cluster.wait_for_busiest());
+    assert_eq!(job.finish().success(), expected);
+}
+
+#[test]
+fn a_program_that_has_used_up_its_descriptors_survives_a_lender() {
+    let cluster = Cluster::start(24, "32MiB");
+    let (mut job, expected) = crowd(&cluster, 1024);
+    let job = job.arg("hog").start();
+    job.wait_for_output("ready");
+    cluster.kill(cluster.wait_for_busiest());
+    assert_eq!(job.finish().success(), expected);
+}
+
+#[test]
+fn a_limit_that_is_too_low_for_any_job_is_named_at_the_start() {
+    let cluster = Cluster::start(2, "32MiB");
+    crowd(&cluster, 64).0.finish().failure(78, &["limit on open files", "ulimit"]);
+}
