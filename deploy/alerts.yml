@@ -38,11 +38,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is turning connections away: a wrong secret, damaged frames, or a scan."
-      - alert: FarsideJobLivesOnFaults
-        expr: |
-          rate(farside_job_fault_bytes_total[5m]) > 0.5 * rate(farside_job_fetched_bytes_total[5m])
-          and rate(farside_job_stall_seconds_total[5m]) > 0.5
-        for: 15m
-        labels: { severity: info }
+      - alert: FarsideJobThrashing
+        expr: rate(farside_job_thrashing_seconds_total[5m]) > 0.5
+        for: 5m
+        labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} waits mostly on page faults. See docs/slow-jobs.md."
+          summary: "{{ $labels.instance }} is thrashing. Its standard error names the source line. See docs/slow-jobs.md."

@@ -111,6 +111,7 @@ impl Handler {
     fn serve(&mut self, fault: Fault) {
         let cache = self.cache;
         let Some(line) = LineId::of(fault.address) else { return };
+        let sampled = farside_sampler::serve_fault(fault.thread_id);
         let stall = cache.counters.stall();
         cache.counters.add(Counter::Faults, 1);
         // The first faults may come while the watch is still sorting touched lines from untouched ones.
@@ -135,8 +136,8 @@ impl Handler {
             && cache.home(fault.address) != Home::Zero
             && cache.object_at(fault.address).is_some_and(Object::is_kept);
         let is_whole = self.resolve(&access);
+        drop((stall, sampled));
         cache.userfault.wake(&line.range());
-        drop(stall);
         if is_lost_resident {
             cache.resident_faults.fetch_add(if is_whole { HOT_FAULTS.into() } else { 1 }, Relaxed);
         }
@@ -166,9 +167,6 @@ impl Handler {
             let machine = line.machine();
             if may_go_whole && self.goes_whole(&mut line, access, waiter.is_none()) {
                 drop(line);
-                if machine.may_fetch_pages() && access.stream(EDGE_PAGES).is_none() {
-                    cache.counters.add(Counter::Scattered, HOT_FAULTS as usize);
-                }
                 if cache.map_whole(access.line, access.intent, Cause::Fault) {
                     return true;
                 }
@@ -247,7 +245,6 @@ impl Handler {
         // SAFETY: the buffer is ours, and we wait for the ticket before we look at it.
         unsafe { cache.lane().read(place.slab, Class::Demand, op) }.finish();
         cache.counters.add(Counter::FaultBytes, range.len());
-        cache.counters.add(Counter::Scattered, usize::from(run.len() == 1));
         cache.charge(range.len());
 
         let mut line = cache.line(access.line);

@@ -1,5 +1,5 @@
-//! The one thread that looks after what nobody else does: the size of the process, lanes whose threads are busy or
-//! asleep, and telling the user when the job thrashes.
+//! The one thread that looks after what nobody else does: the size of the process, and lanes whose threads are busy or
+//! asleep.
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use crate::Cache;
 use crate::queue::Need;
-use crate::stats::Counter;
 use crate::sys::{self, ResidentSize};
 
 const TICK: Duration = Duration::from_millis(5);
@@ -16,9 +15,6 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// Ticks before a lane that is only reading counts as untended. Its own thread would rather receive the bytes itself,
 /// into its own processor cache.
 const READ_TICKS: u32 = 8;
-/// A job thrashes if it takes this many scattered faults in each of so many periods in a row.
-const THRASHING_FAULTS: u64 = 2000;
-const THRASHING_PERIODS: u32 = 5;
 
 /// What is kept free of the budget: for socket buffers, which are the kernel's memory, and for what the rest of the
 /// process may grow by between two measures.
@@ -33,8 +29,6 @@ pub(crate) fn start(cache: &'static Cache) -> io::Result<()> {
         period_start: Instant::now(),
         other_bytes: [0; 2],
         quiet_ticks: Vec::new(),
-        scattered_faults: 0,
-        thrashing_periods: 0,
     };
     janitor.measure();
     sys::spawn("farside-janitor", move || {
@@ -53,9 +47,6 @@ struct Janitor {
     other_bytes: [usize; 2],
     /// For each lane, how long it has had requests in flight without being polled.
     quiet_ticks: Vec<u32>,
-    /// The count at the start of this period.
-    scattered_faults: u64,
-    thrashing_periods: u32,
 }
 
 impl Janitor {
@@ -66,7 +57,6 @@ impl Janitor {
         self.tend_lanes();
         if self.period_start.elapsed() >= PERIOD {
             self.period_start = Instant::now();
-            self.notice_thrashing();
             // Before the watch, untouched lines make every measure too low.
             if self.cache.is_watching() {
                 self.other_bytes = [0, self.other_bytes[0]];
@@ -103,20 +93,6 @@ impl Janitor {
             if *quiet_ticks >= if lane.is_writing() { 1 } else { READ_TICKS } {
                 lane.tend();
                 lane.take_was_polled();
-            }
-        }
-    }
-
-    fn notice_thrashing(&mut self) {
-        let total = self.cache.counters.get(Counter::Scattered);
-        let faults = total - std::mem::replace(&mut self.scattered_faults, total);
-        if self.thrashing_periods < THRASHING_PERIODS {
-            self.thrashing_periods = if faults >= THRASHING_FAULTS { self.thrashing_periods + 1 } else { 0 };
-            if self.thrashing_periods == THRASHING_PERIODS {
-                sys::say(
-                    "this job is thrashing: it keeps waiting for scattered page faults. Tune it with `farside tune`; if \
-                     it is tuned, `farside explain` names the loops that were left alone. More --local-memory helps too",
-                );
             }
         }
     }

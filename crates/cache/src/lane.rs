@@ -157,6 +157,8 @@ struct Inner {
     tokens: Vec<Token>,
     free_tokens: Vec<usize>,
     completions: Vec<Completion>,
+    /// Reads are queued, and the next ones will be sent in the same round.
+    has_open_round: bool,
 }
 
 /// A thread's way to the lenders.
@@ -298,6 +300,7 @@ impl LaneGuard {
 
     /// Sends what is queued.
     pub fn flush(&mut self) {
+        self.inner.has_open_round = false;
         self.inner.channel.flush();
     }
 
@@ -328,6 +331,8 @@ impl LaneGuard {
         lane.requests.fetch_add(1, Relaxed);
         if purpose.is_write() {
             lane.writes.fetch_add(1, Relaxed);
+        } else if !std::mem::replace(&mut inner.has_open_round, true) {
+            farside_sampler::count(farside_sampler::Cost::FetchRounds);
         }
         if let Purpose::WriteBack(_, bytes) = purpose {
             lane.write_back_bytes.fetch_add(bytes, Relaxed);
@@ -347,6 +352,7 @@ impl LaneGuard {
 
     fn complete_all(&mut self) {
         self.lane.was_polled.store(true, Relaxed);
+        self.inner.has_open_round = false;
         let mut completions = std::mem::take(&mut self.inner.completions);
         completions.drain(..).for_each(|completion| self.complete(completion));
         self.inner.completions = completions;
@@ -448,7 +454,7 @@ impl Cache {
 
     fn new_lane(&self, is_for_program: bool) -> Lane {
         let channel = self.store.channel();
-        let inner = Inner { channel, tokens: vec![], free_tokens: vec![], completions: vec![] };
+        let inner = Inner { channel, tokens: vec![], free_tokens: vec![], completions: vec![], has_open_round: false };
         let requests = self.config.budget_bytes / BUDGET_BYTES_A_REQUEST / self.cores;
         Lane {
             inner: Lock::new(inner),

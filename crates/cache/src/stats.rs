@@ -4,6 +4,8 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use farside_sampler::{Cost, Scope};
+
 use crate::sys;
 
 /// Stalls are counted in four buckets for each power of two of nanoseconds.
@@ -62,8 +64,6 @@ pub struct Usage {
 #[derive(Clone, Copy)]
 pub(crate) enum Counter {
     Faults,
-    /// What faults outside any stream have fetched, in page fetches: a line counts as several.
-    Scattered,
     SliverMisses,
     SliverMissBytes,
     SliverMissNs,
@@ -86,6 +86,7 @@ pub(crate) struct Counters {
 pub(crate) struct Stall<'a> {
     counters: &'a Counters,
     since_ns: u64,
+    _scope: Scope,
 }
 
 impl Drop for Stall<'_> {
@@ -118,7 +119,7 @@ impl Counters {
     }
 
     pub fn stall(&self) -> Stall<'_> {
-        Stall { counters: self, since_ns: sys::now_ns() }
+        Stall { counters: self, since_ns: sys::now_ns(), _scope: farside_sampler::enter(Cost::WaitTime) }
     }
 
     fn note_stall(&self, ns: u64) {

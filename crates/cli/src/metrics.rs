@@ -111,6 +111,11 @@ impl Collector for JobMetrics {
         out.counter("fault_bytes", "Payload that no compiled loop had asked for.", stats.fault_bytes as f64)?;
         out.counter("written_bytes", "Payload written, counting both copies.", stats.written_bytes as f64)?;
         out.counter("faults", "Page faults served.", stats.faults as f64)?;
+        out.counter("misses", "Accesses of tuned loops that nothing had fetched ahead for.", stats.misses as f64)?;
+        out.counter("fetch_rounds", "Batches of reads sent to lenders.", stats.fetch_rounds as f64)?;
+        out.counter("program_seconds", "Its threads' time in the program's own code.", stats.program_seconds)?;
+        out.counter("overhead_seconds", "Their time waiting for far memory or in Farside.", stats.overhead.seconds())?;
+        out.counter("thrashing_seconds", "Wall time for which it has been thrashing.", stats.thrashing_seconds)?;
         out.counter("prefetch_used_bytes", "Prefetched in time.", stats.prefetch.used_bytes as f64)?;
         out.counter("prefetch_late_bytes", "Prefetched, but waited for.", stats.prefetch.late_bytes as f64)?;
         out.counter("prefetch_wasted_bytes", "Prefetched, and dropped unused.", stats.prefetch.wasted_bytes as f64)

@@ -97,6 +97,8 @@ fn rustc_arguments(cargos: &[OsString]) -> Vec<OsString> {
             "linker" => !is_for_target && value.ends_with("/farside-cc"),
             // rustc's own LTO would hand over loops that are already vectorised; the linker does it instead.
             "lto" | "linker-plugin-lto" | "embed-bitcode" => is_for_target,
+            // Cargo asks for this in every release build, and `farside run` needs the line tables.
+            "strip" => is_for_target && value == "debuginfo",
             _ => false,
         };
         if name == "debuginfo" {
@@ -139,6 +141,12 @@ mod tests {
             rewritten(&format!("a.rs -C lto=fat -Clto --target {TARGET} -C target-cpu=native")),
             format!("a.rs --target {TARGET} -C target-cpu=native -Clinker-plugin-lto -Cdebuginfo=line-tables-only")
         );
+    }
+
+    #[test]
+    fn line_tables_are_stripped_only_with_the_symbols() {
+        assert!(!rewritten(&format!("--target {TARGET} -C strip=debuginfo")).contains("strip"));
+        assert!(rewritten(&format!("--target {TARGET} -C strip=symbols")).contains("strip"));
     }
 
     #[test]

@@ -5,45 +5,74 @@ use std::os::fd::{AsFd, AsRawFd, FromRawFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use rustix::io::FdFlags;
+use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use serde::{Deserialize, Serialize};
 
-use crate::{Link, Member, Settings, Stats};
+use crate::{Findings, Link, Member, Samples, Settings, Stats};
 
 /// The environment variable that tells a job where its socket is. Its value holds nothing secret.
 pub const HANDOVER_VARIABLE: &str = "FARSIDE_JOB";
 
+/// An agent that reads nothing for this long has been stopped, and must not hold up the job's exit.
+const SEND_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// What the agent sends after the [`Settings`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
     /// The whole membership, after a change.
     Members(Vec<Member>),
-    /// Someone is reading the job's metrics; the job answers with its [`Stats`].
-    StatsWanted,
+    /// The job answers with a [`Report`].
+    ReportWanted,
+    /// The answer to a [`Report`].
+    Findings(Findings),
+    /// Something for the job to say on its standard error, which the agent does not have.
+    Notice(String),
+}
+
+/// What a job sends to its agent: when asked, and once more as it exits.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// The totals so far.
+    pub stats: Stats,
+    /// What has been sampled since the last report.
+    pub samples: Samples,
+    /// The job is exiting.
+    pub is_last: bool,
 }
 
 /// The stream of [`Event`]s from the agent.
 #[derive(Debug)]
-pub struct Feed(Link);
+pub struct Feed {
+    link: Link,
+    /// A report may have been sent in part, so no other can follow it.
+    has_failed: AtomicBool,
+}
 
 impl Feed {
-    /// Moves its socket out of the program's way.
-    pub fn sheltered(self) -> Self {
-        Self(farside_shelter::shelter(self.0))
+    fn new(link: Link) -> Self {
+        Self { link, has_failed: AtomicBool::new(false) }
     }
 
-    /// Serves the agent until it goes away. Give it a thread of its own, which sleeps nearly always.
+    /// Moves its socket out of the program's way.
+    pub fn sheltered(self) -> Self {
+        Self::new(farside_shelter::shelter(self.link))
+    }
+
+    /// The events, until the agent goes away. Give them a thread of their own, which sleeps nearly always.
     ///
     /// The job outlives its agent unharmed: it merely keeps the membership that it last heard.
-    pub fn follow(self, mut set_members: impl FnMut(Vec<Member>), mut stats: impl FnMut() -> Stats) {
-        while let Ok(event) = self.0.receive() {
-            match event {
-                Event::Members(members) => set_members(members),
-                Event::StatsWanted if self.0.send(&stats()).is_err() => return,
-                Event::StatsWanted => {}
-            }
-        }
+    pub fn events(&self) -> impl Iterator<Item = Event> {
+        std::iter::from_fn(|| self.link.receive().ok())
+    }
+
+    /// Says whether the report was sent.
+    pub fn report(&self, report: &Report) -> bool {
+        let is_sent = !self.has_failed.load(Ordering::Relaxed) && self.link.send(report).is_ok();
+        self.has_failed.fetch_or(!is_sent, Ordering::Relaxed);
+        is_sent
     }
 }
 
@@ -69,7 +98,8 @@ pub fn inherit() -> io::Result<Option<(Settings, Feed)>> {
     // in the process knows of it, and `TAKEN` lets only one caller own it.
     let link = Link::new(unsafe { UnixStream::from_raw_fd(descriptor) });
     rustix::io::fcntl_setfd(&link, FdFlags::CLOEXEC)?;
-    Ok(Some((link.receive()?, Feed(link))))
+    set_socket_timeout(&link, Timeout::Send, Some(SEND_TIMEOUT))?;
+    Ok(Some((link.receive()?, Feed::new(link))))
 }
 
 /// The descriptor that `value` names, if it was meant for this process and still is the same socket.
@@ -97,18 +127,15 @@ mod tests {
     }
 
     #[test]
-    fn the_feed_passes_on_members_and_answers_with_stats() {
+    fn the_feed_passes_on_events_and_reports_until_the_agent_goes() {
         let (agent, job) = UnixStream::pair().unwrap();
-        let job = std::thread::spawn(|| {
-            let mut updates = 0;
-            Feed(Link::new(job)).follow(|_| updates += 1, || Stats { faults: 7, ..Stats::default() });
-            updates
-        });
-        let agent = Link::new(agent);
-        agent.send(&Event::Members(Vec::new())).unwrap();
-        agent.send(&Event::StatsWanted).unwrap();
-        assert_eq!(agent.receive::<Stats>().unwrap().faults, 7);
+        let (agent, feed) = (Link::new(agent), Feed::new(Link::new(job)));
+        let report = Report { stats: Stats { faults: 7, ..Stats::default() }, ..Report::default() };
+        agent.send(&Event::ReportWanted).unwrap();
+        assert!(feed.report(&report));
+        assert_eq!(agent.receive::<Report>().unwrap(), report);
         drop(agent);
-        assert_eq!(job.join().unwrap(), 1);
+        assert_eq!(feed.events().collect::<Vec<_>>(), [Event::ReportWanted]);
+        assert!(!feed.report(&report));
     }
 }

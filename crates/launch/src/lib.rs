@@ -8,14 +8,16 @@
 
 mod feed;
 mod link;
+mod samples;
 mod settings;
 mod stats;
 
 pub use farside_wire::Member;
-pub use feed::{Event, Feed, HANDOVER_VARIABLE, handover_value, inherit};
+pub use feed::{Event, Feed, HANDOVER_VARIABLE, Report, handover_value, inherit};
 pub use link::Link;
+pub use samples::{Cost, Costs, Findings, Registers, Sample, Samples, ThreadTime};
 pub use settings::{Settings, Without};
-pub use stats::{BudgetSample, LenderStats, PrefetchStats, SectionStats, Stats};
+pub use stats::{BudgetSample, LenderStats, LineStats, Overhead, PrefetchStats, SectionStats, Stats};
 
 /// The status of a job that was refused before it started (`EX_CONFIG`).
 pub const EXIT_REFUSED: i32 = 78;

@@ -19,7 +19,7 @@ pub struct Settings {
     pub unreachable_timeout: Duration,
     /// The mechanisms that are switched off.
     pub without: Without,
-    /// Where to write [`Stats`](crate::Stats) at exit; absolute.
+    /// Where to write [`Stats`](crate::Stats); absolute.
     pub stats_path: Option<PathBuf>,
     /// The lenders at the job's start.
     pub members: Vec<Member>,

@@ -1,10 +1,12 @@
 //! The figures of one run: the file of `--stats`, and the source of a job's metrics and report.
 
-use std::fs::File;
-use std::io::{self, BufWriter, Write};
+use std::io;
 use std::path::Path;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+use crate::{Cost, Costs};
 
 /// A job's totals since its start.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -32,6 +34,20 @@ pub struct Stats {
     pub peak_far_bytes: u64,
     /// Page faults served.
     pub faults: u64,
+    /// Accesses of tuned loops that had to wait for bytes which nothing had fetched ahead.
+    pub misses: u64,
+    /// Batches of reads that were sent to lenders together.
+    pub fetch_rounds: u64,
+    /// The job had not reached its exit when these figures were taken. If it has ended, it was killed or has crashed.
+    pub cut_short: bool,
+    /// Time that threads ran the program's own code, summed over threads. Time asleep is not counted.
+    pub program_seconds: f64,
+    /// The rest of their time.
+    pub overhead: Overhead,
+    /// Wall time for which the job was thrashing.
+    pub thrashing_seconds: f64,
+    /// What each source line has cost, the costliest first.
+    pub lines: Vec<LineStats>,
     /// What became of prefetched bytes.
     pub prefetch: PrefetchStats,
     /// One entry for each section that was used.
@@ -43,13 +59,81 @@ pub struct Stats {
 }
 
 impl Stats {
-    /// Writes the statistics as JSON.
+    /// Writes the statistics as JSON. A plain file is replaced in one step, so that it is never seen half written.
     pub fn write(&self, path: &Path) -> io::Result<()> {
-        let mut file = BufWriter::new(File::create(path)?);
-        serde_json::to_writer_pretty(&mut file, self)?;
-        file.write_all(b"\n")?;
-        file.flush()
+        let json = serde_json::to_string_pretty(self)? + "\n";
+        if !Self::can_replace(path) {
+            return std::fs::write(path, json);
+        }
+        let draft = path.with_added_extension("part");
+        std::fs::write(&draft, &json).and_then(|()| std::fs::rename(&draft, path)).or_else(|error| {
+            let _ = std::fs::remove_file(&draft);
+            // The folder may be read-only, or the file a mount point. The final figures are worth writing in place.
+            if self.cut_short { Err(error) } else { std::fs::write(path, json) }
+        })
     }
+
+    /// Whether `path` can be written again and again. A pipe or a terminal gets only the final figures.
+    pub fn can_replace(path: &Path) -> bool {
+        path.symlink_metadata().map_or(true, |found| found.is_file())
+    }
+}
+
+/// The time that far memory took, summed over threads. It is sampled, and the parts do not overlap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Overhead {
+    /// Waiting in page faults.
+    pub fault_seconds: f64,
+    /// Serving misses.
+    pub miss_seconds: f64,
+    /// Waiting for bytes that were asked for ahead, for write-backs or for room.
+    pub wait_seconds: f64,
+    /// Looking ahead of loops.
+    pub look_ahead_seconds: f64,
+    /// Running the runtime.
+    pub runtime_seconds: f64,
+}
+
+impl Overhead {
+    /// The parts, in the order above.
+    pub fn parts(&self) -> [f64; 5] {
+        [self.fault_seconds, self.miss_seconds, self.wait_seconds, self.look_ahead_seconds, self.runtime_seconds]
+    }
+
+    /// Their sum.
+    pub fn seconds(&self) -> f64 {
+        self.parts().iter().sum()
+    }
+}
+
+impl From<Costs> for Overhead {
+    fn from(costs: Costs) -> Self {
+        let seconds = |cost| Duration::from_nanos(costs[cost]).as_secs_f64();
+        Self {
+            fault_seconds: seconds(Cost::FaultTime),
+            miss_seconds: seconds(Cost::MissTime),
+            wait_seconds: seconds(Cost::WaitTime),
+            look_ahead_seconds: seconds(Cost::LookAheadTime),
+            runtime_seconds: seconds(Cost::RuntimeTime),
+        }
+    }
+}
+
+/// One source line's part of the job's totals, estimated from samples.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LineStats {
+    /// A `file:line`, or a function and its library where there are no line tables.
+    pub site: String,
+    /// Its time.
+    pub overhead: Overhead,
+    /// Its page faults.
+    pub faults: u64,
+    /// Its misses.
+    pub misses: u64,
+    /// Its fetch rounds.
+    pub fetch_rounds: u64,
 }
 
 /// The fate of prefetched bytes. The three parts do not overlap.
@@ -64,7 +148,7 @@ pub struct PrefetchStats {
     pub wasted_bytes: u64,
 }
 
-/// One section of one loop, or the fallback.
+/// One section of one loop; or one line's faults, or its misses in the shared cache.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct SectionStats {
@@ -80,7 +164,7 @@ pub struct SectionStats {
     pub written_bytes: u64,
     /// Time that threads waited in it.
     pub stall_seconds: f64,
-    /// Accesses that its look-ahead had not foreseen.
+    /// Accesses whose bytes it had not fetched ahead.
     pub misses: u64,
 }
 

@@ -22,7 +22,7 @@ mod remark;
 mod report;
 
 pub use document::{Document, FormatError};
-pub use explain::{explain, summary};
+pub use explain::{demangle, explain, summary};
 pub use id::{FunctionId, InstructionId, Ordinal, SiteId};
 pub use location::{Location, SourceLine};
 pub use outline::{AccessKind, AccessOutline, CallOutline, FunctionOutline, LoopOutline, Outline};

@@ -38,6 +38,9 @@ pub struct SectionRemark {
     pub kind: SectionKind,
     /// The accesses that it serves.
     pub accesses: Vec<Ordinal>,
+    /// Those of them whose addresses its look-ahead cannot compute, although it computes the others.
+    #[serde(default)]
+    pub unpredicted: Vec<Ordinal>,
     /// The `(offset, width)` of each selected field, in bytes; empty if whole lines move.
     pub fields: Vec<(u32, u32)>,
     /// Why it is less than the plan asked for, if it is.

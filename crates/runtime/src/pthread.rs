@@ -49,6 +49,7 @@ unsafe extern "C" fn pthread_create(
 
 unsafe extern "C" fn run_own(start: *mut c_void) -> *mut c_void {
     Thread::current().leave_heap(true);
+    farside_sampler::mark_own_thread();
     // SAFETY: `pthread_create` boxed it for this thread alone.
     let (routine, argument) = *unsafe { Box::from_raw(start.cast::<(Routine, *mut c_void)>()) };
     OWN_THREADS.fetch_add(1, SeqCst);

@@ -112,6 +112,7 @@ impl Thread {
     /// `errno` and the floating-point flags alone. A thread on a far stack, as a coroutine's may be, moves off it, for `work`
     /// may take locks that a fault needs.
     pub(crate) fn inside<T>(&self, work: impl FnOnce() -> T) -> T {
+        let _sampled = farside_sampler::enter(farside_sampler::Cost::RuntimeTime);
         let (errno, mut cancel_state) = (glibc::errno(), 0);
         let _floats = farside_shelter::floats::QuietSse::begin();
         // SAFETY: it writes one integer.

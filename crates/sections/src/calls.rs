@@ -7,8 +7,9 @@ use std::ptr::NonNull;
 
 use farside_abi::{Nest, Order, Route, Scout, Window};
 use farside_cache::Intent;
+use farside_sampler::Cost;
 
-use crate::errno::KeptErrno;
+use crate::errno::Call;
 use crate::expect::expect;
 use crate::frame::{self, Frame};
 use crate::job::Job;
@@ -23,7 +24,7 @@ unsafe fn owner<'a>(window: *mut Window) -> Option<(&'a mut Frame, usize)> {
 }
 
 fn enter(nest: &'static Nest, job: &'static Job) -> Option<*mut Window> {
-    let _errno = KeptErrno::new();
+    let _call = Call::new(Cost::RuntimeTime);
     // SAFETY: the thread was inside no nest, so nothing borrows the frame.
     let frame = unsafe { thread::enter(job, nest)?.as_mut() };
     frame.enter();
@@ -45,7 +46,7 @@ extern "C" fn farside_resume(nest: &'static Nest) -> *mut Window {
 unsafe extern "C" fn farside_leave(windows: *mut Window) {
     // SAFETY: the slot before the windows names their frame.
     if let Some((frame, _)) = unsafe { owner(windows.sub(1)) } {
-        let _errno = KeptErrno::new();
+        let _call = Call::new(Cost::RuntimeTime);
         frame.leave();
         thread::leave();
     }
@@ -57,14 +58,14 @@ unsafe extern "C" fn farside_acquire(windows: *mut Window) {
     if let Some((frame, _)) = unsafe { owner(windows.sub(1)) }
         && frame.stale_section().is_some()
     {
-        let _errno = KeptErrno::new();
+        let _call = Call::new(Cost::RuntimeTime);
         frame.acquire();
     }
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_reach(window: *mut Window, address: usize, bytes: usize) {
-    let _errno = KeptErrno::new();
+    let _call = Call::new(Cost::RuntimeTime);
     // SAFETY: the caller's.
     if let Some((frame, index)) = unsafe { owner(window) } {
         frame.reach(index, address, bytes);
@@ -73,7 +74,7 @@ unsafe extern "C" fn farside_reach(window: *mut Window, address: usize, bytes: u
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_miss(window: *mut Window, address: usize) -> usize {
-    let _errno = KeptErrno::new();
+    let _call = Call::new(Cost::RuntimeTime);
     // SAFETY: the caller's.
     unsafe { owner(window) }.map_or(address, |(frame, index)| frame.miss(index, address))
 }
@@ -86,7 +87,7 @@ unsafe extern "C" fn farside_vouch(window: *mut Window, address: usize) -> u32 {
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_copy_out(window: *mut Window, address: usize, bytes: usize, copy: *mut u8) -> usize {
-    let _errno = KeptErrno::new();
+    let _call = Call::new(Cost::RuntimeTime);
     // SAFETY: the caller's.
     let found = unsafe { owner(window) }.and_then(|(frame, index)| frame.find_range(index, address, bytes));
     found.map_or(address, |found| {
@@ -111,7 +112,7 @@ unsafe extern "C" fn peek(window: *mut Window, address: usize, order: Order) -> 
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_look_ahead(scout: *mut Scout, route: &'static Route, arguments: *const u64) {
-    let _errno = KeptErrno::new();
+    let _call = Call::new(Cost::LookAheadTime);
     // SAFETY: compiled code passes its own thread's slot, with that scout's route and arguments.
     unsafe {
         let Scout { frame, index, .. } = *scout;

@@ -25,3 +25,16 @@ impl Drop for KeptErrno {
         unsafe { *self.location = self.value };
     }
 }
+
+/// The slow half of a call from compiled code: it keeps `errno`, and its time is charged to the calling line.
+pub(crate) struct Call {
+    _scope: farside_sampler::Scope,
+    _errno: KeptErrno,
+}
+
+impl Call {
+    #[inline]
+    pub fn new(activity: farside_sampler::Cost) -> Self {
+        Self { _errno: KeptErrno::new(), _scope: farside_sampler::enter(activity) }
+    }
+}

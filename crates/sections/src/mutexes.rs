@@ -67,6 +67,7 @@ impl Mutex {
     fn lock(&self) -> Option<()> {
         let (mut tries, mut since) = (0, None);
         while !(self.load(STATE)? == FREE && self.change_state(FREE, LOCKED)) {
+            let _programs_own_wait = farside_sampler::step_out();
             tries += 1;
             match (tries > SPINS).then(|| since.get_or_insert_with(Instant::now).elapsed()) {
                 None => std::hint::spin_loop(),

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicPtr, AtomicUsize};
 use farside_abi::{FAR_BITS, LINE_BYTES, MAX_WIDTH, SLIVER_BYTES, Scout};
 use farside_cache::Cache;
 
-use crate::errno::KeptErrno;
+use crate::errno::Call;
 use crate::job::Job;
 use crate::stack;
 
@@ -47,7 +47,7 @@ pub(crate) fn cache() -> Option<&'static Cache> {
 /// Runs what may make system calls. If that misses, the loop is made to call for credit at its next iteration.
 #[inline(never)]
 pub(crate) fn slowly<T>(work: impl FnOnce() -> T) -> T {
-    let _errno = KeptErrno::new();
+    let _call = Call::new(farside_sampler::Cost::RuntimeTime);
     let misses = farside_cache::own_sliver_misses();
     let result = work();
     if let Some(scout) = ALARM.get().filter(|_| farside_cache::own_sliver_misses() != misses) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use farside_abi::{Kind, Section};
 use farside_launch::{PrefetchStats, SectionStats};
+use farside_sampler::{Cost, Scope};
 use parking_lot::Mutex;
 
 use crate::borders::Borders;
@@ -66,6 +67,15 @@ impl Tally {
 
     pub fn missed(&self) {
         self.misses.fetch_add(1, Relaxed);
+        farside_sampler::count(Cost::BufferMisses);
+    }
+
+    /// Counts a miss, and the time for which the result lives as that of serving it.
+    #[must_use]
+    pub fn serve_miss(&self) -> Scope {
+        let serving = farside_sampler::enter(Cost::MissTime);
+        self.missed();
+        serving
     }
 
     /// A line that was fetched ahead has ended its life.

@@ -260,6 +260,7 @@ impl Cache {
     /// Fetches what nobody foresaw, and waits for it.
     #[cold]
     fn demand(&self, range: Range<usize>) {
+        let _miss = farside_sampler::enter(farside_sampler::Cost::MissTime);
         let (_stall, began_ns) = (self.counters.stall(), sys::now_ns());
         let wants: Vec<_> = pieces(range, SLIVER_BYTES).map(|piece| Want::insist(piece.start)).collect();
         let mut tickets = Vec::new();
@@ -267,6 +268,9 @@ impl Cache {
         tickets.into_iter().for_each(Ticket::finish);
         MISSES.set(MISSES.get() + usize::from(fetched > 0));
         self.counters.add(Counter::SliverMisses, usize::from(fetched > 0));
+        if fetched > 0 {
+            farside_sampler::count(farside_sampler::Cost::SharedMisses);
+        }
         self.counters.add(Counter::SliverMissBytes, fetched * SLIVER_BYTES);
         self.counters.add(Counter::SliverMissNs, usize::try_from(sys::now_ns() - began_ns).unwrap_or(0));
     }

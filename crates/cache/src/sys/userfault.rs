@@ -9,10 +9,10 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 
 use farside_shelter::shelter;
 use linux_raw_sys::general::{
-    UFFD_API, UFFD_FEATURE_MOVE, UFFD_FEATURE_PAGEFAULT_FLAG_WP, UFFD_PAGEFAULT_FLAG_WP, UFFD_PAGEFAULT_FLAG_WRITE,
-    UFFDIO_COPY_MODE_DONTWAKE, UFFDIO_COPY_MODE_WP, UFFDIO_REGISTER_MODE_MISSING, UFFDIO_REGISTER_MODE_WP,
-    UFFDIO_ZEROPAGE_MODE_DONTWAKE, uffd_msg, uffdio_api, uffdio_copy, uffdio_move, uffdio_range, uffdio_register,
-    uffdio_writeprotect, uffdio_zeropage,
+    UFFD_API, UFFD_FEATURE_MOVE, UFFD_FEATURE_PAGEFAULT_FLAG_WP, UFFD_FEATURE_THREAD_ID, UFFD_PAGEFAULT_FLAG_WP,
+    UFFD_PAGEFAULT_FLAG_WRITE, UFFDIO_COPY_MODE_DONTWAKE, UFFDIO_COPY_MODE_WP, UFFDIO_REGISTER_MODE_MISSING,
+    UFFDIO_REGISTER_MODE_WP, UFFDIO_ZEROPAGE_MODE_DONTWAKE, uffd_msg, uffdio_api, uffdio_copy, uffdio_move,
+    uffdio_range, uffdio_register, uffdio_writeprotect, uffdio_zeropage,
 };
 use linux_raw_sys::ioctl::{
     UFFDIO_API, UFFDIO_COPY, UFFDIO_REGISTER, UFFDIO_WAKE, UFFDIO_WRITEPROTECT, UFFDIO_ZEROPAGE,
@@ -44,6 +44,8 @@ pub struct Fault {
     pub write: bool,
     /// Nothing was mapped there; otherwise the page was write-protected.
     pub missing: bool,
+    /// The kernel's id for the thread.
+    pub thread_id: u32,
 }
 
 impl AsFd for Userfault {
@@ -67,7 +69,7 @@ impl Userfault {
             })?;
         // SAFETY: the descriptor is new, and nobody else's.
         let this = Self(shelter(unsafe { OwnedFd::from_raw_fd(descriptor) }));
-        let features = u64::from(UFFD_FEATURE_MOVE | UFFD_FEATURE_PAGEFAULT_FLAG_WP);
+        let features = u64::from(UFFD_FEATURE_MOVE | UFFD_FEATURE_PAGEFAULT_FLAG_WP | UFFD_FEATURE_THREAD_ID);
         // SAFETY: the request and its argument match.
         unsafe { this.request(UFFDIO_API, &mut uffdio_api { api: UFFD_API.into(), features, ioctls: 0 }) }
             .map_err(|error| io::Error::new(io::ErrorKind::Unsupported, error))?;
@@ -192,6 +194,8 @@ impl Userfault {
             address: usize::try_from(fault.address).ok()?,
             write: fault.flags & u64::from(UFFD_PAGEFAULT_FLAG_WRITE) != 0,
             missing: fault.flags & u64::from(UFFD_PAGEFAULT_FLAG_WP) == 0,
+            // SAFETY: the union has only this field.
+            thread_id: unsafe { fault.feat.ptid },
         })
     }
 

@@ -2,7 +2,7 @@
 
 use farside_launch::{PrefetchStats, Stats};
 
-use super::figures::{escape, percent};
+use super::figures::{escape, percent, show_time};
 
 /// A run whose threads together waited for less than this share of its time needs no advice.
 const HARMLESS_STALL_SHARE: f64 = 0.1;
@@ -13,7 +13,7 @@ const MANY_PASSES: u64 = 20;
 
 /// Sentences in HTML, the most useful first.
 pub fn advise(stats: &Stats) -> Vec<String> {
-    if stats.stall_seconds <= HARMLESS_STALL_SHARE * stats.elapsed_seconds {
+    if stats.stall_seconds <= HARMLESS_STALL_SHARE * stats.elapsed_seconds && stats.thrashing_seconds == 0.0 {
         return Vec::new();
     }
     let notable = |part: u64, whole: f64| (part as f64 > NOTABLE_SHARE * whole).then(|| percent(part as f64, whole));
@@ -21,10 +21,13 @@ pub fn advise(stats: &Stats) -> Vec<String> {
     let prefetched_bytes = used_bytes as f64 + late_bytes as f64 + wasted_bytes as f64;
     let passes = stats.fetched_bytes.checked_div(stats.peak_far_bytes).filter(|&passes| passes >= MANY_PASSES);
     let sentences = [
+        (stats.thrashing_seconds > 0.0)
+            .then(|| format!("The job was thrashing for {}.", show_time(stats.thrashing_seconds))),
+        worst_line(stats),
         notable(stats.fault_bytes, stats.fetched_bytes as f64).map(|share| {
             format!(
                 "{share} of the reads came by page faults, the slow way. Run <code>farside tune</code> on a typical \
-                 input; if that was done, <code>farside explain</code> says which loop was left alone, and why."
+                 input; if that was done, <code>farside explain</code> lists what is not fetched ahead, and why."
             )
         }),
         passes.map(|passes| {
@@ -33,7 +36,6 @@ pub fn advise(stats: &Stats) -> Vec<String> {
                  over and over does not fit: raise <code>--local-memory</code>."
             )
         }),
-        worst_section(stats),
         notable(wasted_bytes, prefetched_bytes).map(|share| {
             format!("{share} of the prefetched bytes were never used. Tuning on an input more like this one may help.")
         }),
@@ -44,13 +46,11 @@ pub fn advise(stats: &Stats) -> Vec<String> {
     sentences.into_iter().flatten().collect()
 }
 
-/// The section that has most of the stalls, if one has. The fallback has no source line to point at.
-fn worst_section(stats: &Stats) -> Option<String> {
-    let mut planned = stats.sections.iter().filter(|section| section.kind != "fallback");
-    let worst = planned.find(|section| section.stall_seconds > stats.stall_seconds / 2.0)?;
-    let (share, kind, site) =
-        (percent(worst.stall_seconds, stats.stall_seconds), escape(&worst.kind), escape(&worst.site));
-    Some(format!("{share} of the waiting was in one place, the {kind} at <code>{site}</code>."))
+/// The line that has most of the overhead, if one has.
+fn worst_line(stats: &Stats) -> Option<String> {
+    let worst = stats.lines.iter().find(|line| line.overhead.seconds() > stats.overhead.seconds() / 2.0)?;
+    let (share, site) = (percent(worst.overhead.seconds(), stats.overhead.seconds()), escape(&worst.site));
+    Some(format!("{share} of the time that far memory took was at <code>{site}</code>."))
 }
 
 #[cfg(test)]

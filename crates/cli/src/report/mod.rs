@@ -3,6 +3,7 @@
 mod advice;
 mod charts;
 mod figures;
+mod lines;
 
 use std::cmp::Reverse;
 use std::fmt::Write;
@@ -13,7 +14,7 @@ use farside_launch::{BudgetSample, Stats};
 
 use crate::values::show_size;
 use charts::{Band, bar, legend, stacked_areas};
-use figures::{escape, percent, show_time};
+use figures::{cell, escape, percent, show_time};
 
 const STYLE: &str = include_str!("style.css");
 
@@ -49,7 +50,7 @@ pub struct Options {
 pub fn run(options: &Options) -> Result<()> {
     let input = options.stats.display();
     let json = std::fs::read(&options.stats).with_context(|| format!("cannot read {input}"))?;
-    ensure!(!json.is_empty(), "{input} is empty: its job is still running, or was killed before it could write it");
+    ensure!(!json.is_empty(), "{input} is empty: its job could not write it. Is its folder writable?");
     let foreign = || format!("{input} is not from `farside run --stats`");
     let stats: Stats = serde_json::from_slice(&json).with_context(foreign)?;
     // Every key is optional, so any JSON object parses.
@@ -57,8 +58,16 @@ pub fn run(options: &Options) -> Result<()> {
     let output = options.output.clone().unwrap_or_else(|| options.stats.with_extension("html"));
     ensure!(output != options.stats, "the page would overwrite {input}. Name another file with -o");
     std::fs::write(&output, page(&stats)?).with_context(|| format!("cannot write {}", output.display()))?;
+    if stats.cut_short {
+        eprintln!("{}", cut_short(&stats));
+    }
     eprintln!("Wrote {}; open it in a browser.", output.display());
     Ok(())
+}
+
+fn cut_short(stats: &Stats) -> String {
+    let time = show_time(stats.elapsed_seconds);
+    format!("This run was cut short, or is still going on. The figures are those of its first {time}.")
 }
 
 fn page(stats: &Stats) -> Result<String, std::fmt::Error> {
@@ -67,7 +76,7 @@ fn page(stats: &Stats) -> Result<String, std::fmt::Error> {
     writeln!(html, "<meta name=\"viewport\" content=\"width=device-width, initial-scale=1\">")?;
     writeln!(html, "<title>{program} on Farside</title><style>\n{STYLE}</style></head>")?;
     writeln!(html, "<body><h1>{program} <small>on Farside</small></h1>")?;
-    for part in [summary, budget, sections, prefetches, lenders] {
+    for part in [summary, lines::table, budget, sections, prefetches, lenders] {
         part(&mut html, stats)?;
     }
     Ok(html + "</body></html>\n")
@@ -77,8 +86,9 @@ fn summary(html: &mut String, stats: &Stats) -> std::fmt::Result {
     let (local, far) = (show_size(stats.local_memory_bytes), show_size(stats.peak_far_bytes));
     let by_faults = percent(stats.fault_bytes as f64, stats.fetched_bytes as f64);
     let (longest, p99) = (show_time(stats.stall_max_seconds), show_time(stats.stall_p99_seconds));
+    let end = if stats.cut_short { "the last record" } else { "exit" };
     let figures = [
-        ("Run time", show_time(stats.elapsed_seconds), "from start to exit".to_owned()),
+        ("Run time", show_time(stats.elapsed_seconds), format!("from start to {end}")),
         ("Local memory", local, format!("for a peak of {far}")),
         ("Read", show_size(stats.fetched_bytes), format!("{by_faults} of it by faults")),
         ("Written", show_size(stats.written_bytes), "counting both copies".to_owned()),
@@ -89,7 +99,7 @@ fn summary(html: &mut String, stats: &Stats) -> std::fmt::Result {
         writeln!(html, "<div><dt>{name}</dt><dd><b>{figure}</b>{note}</dd></div>")?;
     }
     writeln!(html, "</dl>")?;
-    let advice = advice::advise(stats);
+    let advice: Vec<_> = stats.cut_short.then(|| cut_short(stats)).into_iter().chain(advice::advise(stats)).collect();
     if !advice.is_empty() {
         writeln!(html, "<ul class=\"advice\"><li>{}</ul>", advice.join("\n<li>"))?;
     }
@@ -117,7 +127,7 @@ fn budget(html: &mut String, stats: &Stats) -> std::fmt::Result {
 }
 
 fn sections(html: &mut String, stats: &Stats) -> std::fmt::Result {
-    writeln!(html, "<h2>Stalls by source line</h2>")?;
+    writeln!(html, "<h2>Traffic by section</h2>")?;
     let mut sections: Vec<_> = stats.sections.iter().collect();
     sections.sort_by(|a, b| b.stall_seconds.total_cmp(&a.stall_seconds).then(b.fetched_bytes.cmp(&a.fetched_bytes)));
     let Some(longest) = sections.first().map(|section| section.stall_seconds) else {
@@ -140,12 +150,7 @@ fn sections(html: &mut String, stats: &Stats) -> std::fmt::Result {
     for (kind, meaning) in KINDS.iter().filter(|(kind, _)| sections.iter().any(|section| section.kind == *kind)) {
         writeln!(html, "<b>{kind}</b>: {meaning}.")?;
     }
-    writeln!(html, "A <b>miss</b> is an access that was not foreseen.</p>")
-}
-
-/// Zeros are left out, so that the eye finds the rest.
-fn cell(html: &mut String, figure: Option<String>) -> std::fmt::Result {
-    write!(html, "<td class=n>{}", figure.as_deref().unwrap_or("·"))
+    writeln!(html, "A <b>miss</b> is an access whose bytes had not been fetched ahead.</p>")
 }
 
 fn prefetches(html: &mut String, stats: &Stats) -> std::fmt::Result {
@@ -197,6 +202,7 @@ mod tests {
     fn a_run_that_did_nothing_has_a_page_without_holes() {
         let idle = Stats {
             sections: vec![SectionStats::default()],
+            lines: vec![farside_launch::LineStats::default()],
             lenders: vec![LenderStats::default()],
             budget: vec![BudgetSample::default(); 2],
             ..Stats::default()

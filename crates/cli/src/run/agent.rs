@@ -9,7 +9,6 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -22,14 +21,13 @@ use rustix::event::{PollFd, PollFlags};
 use rustix::process::{Pid, PidfdFlags};
 use serde::{Deserialize, Serialize};
 
+use super::watch::Watch;
 use crate::metrics::{self, JobMetrics};
 use crate::{cluster, host};
 
 /// How long a lender has to answer before the next one is asked too.
 const QUERY_STAGGER: Duration = Duration::from_millis(20);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a scrape waits for the job's figures.
-const STATS_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long to go on trying to report an exit while etcd is down. After that, the lenders' grace takes over.
 const EXIT_REPORT_TIME: Duration = Duration::from_secs(3600);
 
@@ -93,7 +91,7 @@ pub fn serve() -> Result<()> {
     let link = Link::new(UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?));
     let mut request: Request = link.receive().context("an agent is started only by `farside run`")?;
     let link = Arc::new(link);
-    let Admission { directory, lease, process, scrapes_open } = match admit(&mut request, &link) {
+    let Admission { directory, lease, process, watch } = match admit(&mut request) {
         Ok(admission) => admission,
         Err(error) => return Ok(link.send(&Verdict::Err(format!("{error:#}")))?),
     };
@@ -101,14 +99,14 @@ pub fn serve() -> Result<()> {
     // A send fails if the job has gone or has closed its socket. Only the end of its process says which.
     let settings = request.settings;
     let _ = link.send(&Verdict::Ok(())).and_then(|()| link.send(&settings));
-    scrapes_open.store(true, Ordering::Release);
-    let mut watch = directory.watch_members(settings.members.clone());
-    thread::spawn(move || while link.send(&Event::Members(watch.next_change())).is_ok() {});
+    watch.begin(&link, request.pid, settings.stats_path.is_some());
+    let mut members = directory.watch_members(settings.members.clone());
+    thread::spawn(move || while link.send(&Event::Members(members.next_change())).is_ok() {});
 
     rustix::io::retry_on_intr(|| rustix::event::poll(&mut [PollFd::new(&process, PollFlags::IN)], None))?;
     drop(lease);
     report_exit(&directory, settings.job, &settings.members);
-    // The watch is still in use, so the directory must not be dropped.
+    // The members are still being watched, so the directory must not be dropped.
     std::process::exit(0)
 }
 
@@ -117,17 +115,17 @@ struct Admission {
     lease: Registration,
     /// Becomes readable when the job's process has ended.
     process: OwnedFd,
-    /// Set once the settings are sent, for nothing may precede them on the socket.
-    scrapes_open: Arc<AtomicBool>,
+    watch: Watch,
 }
 
 /// Checks the cluster, fills in its members, and takes out the job's lease.
-fn admit(request: &mut Request, link: &Arc<Link>) -> Result<Admission> {
+fn admit(request: &mut Request) -> Result<Admission> {
     let pid = Pid::from_raw(request.pid.cast_signed()).context("no such process")?;
     let process = rustix::process::pidfd_open(pid, PidfdFlags::empty()).context("cannot watch the job's process")?;
-    let scrapes_open = Arc::default();
+    let watch = Watch::new();
     if let Some(address) = request.metrics {
-        serve_metrics(address, link, &scrapes_open)?;
+        let scrape = watch.scraper();
+        metrics::serve(address, move || scrape().map(JobMetrics))?;
     }
 
     let directory = Directory::new(request.cluster.clone())?;
@@ -145,7 +143,7 @@ fn admit(request: &mut Request, link: &Arc<Link>) -> Result<Admission> {
         local_memory_bytes: settings.local_memory_bytes,
     };
     let lease = directory.register_job(&record).map_err(cluster::with_cure)?;
-    Ok(Admission { directory, lease, process, scrapes_open })
+    Ok(Admission { directory, lease, process, watch })
 }
 
 /// Succeeds as soon as one lender accepts the secret. A silent or misconfigured lender delays that only by a moment.
@@ -174,22 +172,6 @@ fn check_secret(members: &[Member], secret: &Secret) -> Result<()> {
     }
     let example = failures.first().map(|(member, error)| format!(" ({}: {error})", member.address)).unwrap_or_default();
     bail!("none of the cluster's {} lenders answers{example}. `farside doctor` shows why", members.len())
-}
-
-fn serve_metrics(address: SocketAddr, link: &Arc<Link>, open: &Arc<AtomicBool>) -> Result<()> {
-    let (sender, answers) = mpsc::channel();
-    let (reader, link, open) = (Arc::clone(link), Arc::clone(link), Arc::clone(open));
-    thread::spawn(move || while reader.receive().is_ok_and(|stats| sender.send(stats).is_ok()) {});
-    // At most one question is open, so that a stopped job's socket does not fill up.
-    let mut asked = false;
-    let sample = move || {
-        asked &= answers.try_recv().is_err();
-        asked = asked || (open.load(Ordering::Acquire) && link.send(&Event::StatsWanted).is_ok());
-        let stats = answers.recv_timeout(STATS_TIMEOUT).ok()?;
-        asked = false;
-        Some(JobMetrics(stats))
-    };
-    metrics::serve(address, sample).map(drop)
 }
 
 /// Tells the lenders, through etcd. It outwaits an outage, unless the lenders have gone too.

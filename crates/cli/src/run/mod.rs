@@ -6,6 +6,7 @@
 pub mod agent;
 pub mod gate;
 mod program;
+mod watch;
 
 use std::convert::Infallible;
 use std::ffi::OsString;
@@ -16,7 +17,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use farside_launch::{HANDOVER_VARIABLE, Settings, Without};
+use farside_launch::{HANDOVER_VARIABLE, Settings, Stats, Without};
 use rustix::io::FdFlags;
 
 use crate::cluster::{self, ClusterOptions};
@@ -43,7 +44,7 @@ pub struct Options {
     /// Switch mechanisms off, to measure what they are worth
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     without: Vec<Mechanism>,
-    /// Write the run's figures to this file at exit, as JSON
+    /// Write the run's figures to this file as JSON: every second, and at exit
     #[arg(long, value_name = "FILE")]
     stats: Option<PathBuf>,
     /// Serve Prometheus metrics at http://ADDRESS/metrics while the job runs
@@ -78,6 +79,13 @@ pub fn run(options: Options) -> Result<Infallible> {
     let program = program::find(name)?;
     let cluster = options.cluster.cluster()?;
     let off = |mechanism| options.without.contains(&mechanism);
+    let program_name = program.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    let first_stats = Stats {
+        program: program_name.clone(),
+        local_memory_bytes: options.local_memory,
+        cut_short: true,
+        ..Stats::default()
+    };
     let settings = Settings {
         job: farside_directory::new_job_id()?,
         secret: cluster::secret()?,
@@ -92,7 +100,7 @@ pub fn run(options: Options) -> Result<Infallible> {
             pacing: off(Mechanism::Pacing),
             balancing: off(Mechanism::Balancing),
         },
-        stats_path: options.stats.as_deref().map(prepare_stats_file).transpose()?,
+        stats_path: options.stats.as_deref().map(|path| prepare_stats_file(path, &first_stats)).transpose()?,
         members: Vec::new(),
     };
     host::raise_descriptor_limit();
@@ -100,7 +108,7 @@ pub fn run(options: Options) -> Result<Infallible> {
     let link = agent::start(&agent::Request {
         cluster,
         settings,
-        program: program.file_name().unwrap_or_default().to_string_lossy().into_owned(),
+        program: program_name,
         pid: std::process::id(),
         metrics: options.metrics,
     })?;
@@ -112,7 +120,18 @@ pub fn run(options: Options) -> Result<Infallible> {
 }
 
 /// Finds out now, not after hours, that the file cannot be written; and leaves no older run's figures in it.
-fn prepare_stats_file(path: &Path) -> Result<PathBuf> {
-    std::fs::File::create(path).with_context(|| format!("cannot write the --stats file {}", path.display()))?;
-    Ok(std::path::absolute(path)?)
+fn prepare_stats_file(path: &Path, first: &Stats) -> Result<PathBuf> {
+    let prepare = || {
+        let file = std::fs::File::create(path)?;
+        // A link is followed now, so that the file is replaced and not the link; but `/dev/stdout` stays as it is.
+        let is_stream = |target: PathBuf| target.starts_with("/proc") || target.starts_with("/dev/fd");
+        if !file.metadata()?.is_file() || is_stream(path.into()) || path.read_link().is_ok_and(is_stream) {
+            return std::path::absolute(path);
+        }
+        let path = path.canonicalize()?;
+        // Where the folder is read-only, the job can still write the file in place at its exit.
+        let _ = first.write(&path);
+        Ok(path)
+    };
+    prepare().with_context(|| format!("cannot write the --stats file {}", path.display()))
 }

@@ -1,7 +1,7 @@
 //! Puts what the rewrites did in the terms of `farside explain`.
 
 use super::advice::{Advice, Wish};
-use super::sections::Section;
+use super::sections::{Member, Section};
 use crate::analysis::{access::Access, loops::Loop, numbering::location};
 use crate::ir::Function;
 use farside_abi::Kind;
@@ -45,5 +45,13 @@ pub fn section(section: &Section) -> Option<SectionRemark> {
         Kind::Shared => SectionKind::Shared,
     };
     let accesses = section.members.iter().map(|member| member.wish.ordinal).collect();
-    Some(SectionRemark { kind, accesses, fields: section.columns.clone(), obstacle: section.obstacle.clone() })
+    let is_unpredicted = |member: &&Member| member.access.reads() && section.unpredicted.contains(&member.access);
+    let unpredicted = section.members.iter().filter(is_unpredicted).map(|member| member.wish.ordinal).collect();
+    Some(SectionRemark {
+        kind,
+        accesses,
+        unpredicted,
+        fields: section.columns.clone(),
+        obstacle: section.obstacle.clone(),
+    })
 }

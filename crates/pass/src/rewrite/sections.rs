@@ -80,6 +80,8 @@ pub struct Section {
     pub link: Option<Value>,
     pub scout: Option<u32>,
     pub obstacle: Option<Obstacle>,
+    /// The members whose addresses its scout cannot compute.
+    pub unpredicted: Vec<Access>,
 }
 
 impl Section {
@@ -103,6 +105,7 @@ impl Section {
             link: None,
             scout,
             obstacle,
+            unpredicted: Vec::new(),
         }
     }
 

@@ -281,6 +281,7 @@ fn explain_names_each_section_and_says_why_a_loop_was_left_alone() {
     let section = |kind, access, fields: &[_], obstacle| SectionRemark {
         kind,
         accesses: vec![access],
+        unpredicted: Vec::new(),
         fields: fields.into(),
         obstacle,
     };
@@ -346,4 +347,23 @@ fn the_growth_of_many_vectors_leaves_their_appends_to_cursors() {
     let growth = Motion { touches: GROWTHS, range_bytes: HEAP_BYTES as f64 * GROWTHS, ..Motion::default() };
     let case = Case::new().word(Store, 0, appends(128.0)).word(Load, 0, growth);
     assert_eq!(case.patterns(), [Pattern::Cursor { count: 128 }, Pattern::Guard]);
+}
+
+#[test]
+fn explain_counts_each_access_once_and_lists_those_of_rewritten_loops_that_nothing_fetches_ahead_for() {
+    let case = Case::new().word(Load, 0, random()).word(Load, 1, random());
+    let gather = |accesses: &[_], unpredicted: &[_]| SectionRemark {
+        kind: SectionKind::Gather,
+        accesses: accesses.into(),
+        unpredicted: unpredicted.into(),
+        fields: Vec::new(),
+        obstacle: None,
+    };
+    let outcome = Outcome::Rewritten(vec![gather(&[10], &[]), gather(&[10, 11], &[11])]);
+    let remark = Remark { function: case.outline.id(), nest: Some(3), location: at("/job/main.c", 9), outcome };
+    let text = explain(&Report { plan: case.plan_with(&[]), remarks: vec![remark] });
+    for words in ["main.c:9: 100.0% of far accesses", "Left alone: 1,", "main.c:11: 50.0%", "cannot be computed ahead"]
+    {
+        assert!(text.contains(words), "no {words:?} in {text}");
+    }
 }

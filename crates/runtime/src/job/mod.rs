@@ -1,12 +1,12 @@
 //! A job: a process that `farside run` started, and whose heap is far.
 
+mod reporting;
 mod stats;
 
 use std::error::Error;
 use std::ops::Range;
-use std::path::PathBuf;
 use std::ptr;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -22,6 +22,8 @@ use crate::backing::FarMemory;
 use crate::glibc::say;
 use crate::mode::{HEAP, Mode};
 use crate::thread::{HEIRLOOM_STACK_BYTES, Thread};
+use reporting::Reporter;
+pub(crate) use reporting::finish;
 use stats::Timeline;
 
 /// The pool of small, always local blocks has this fraction of the budget, in whole multiples of its unit.
@@ -45,7 +47,7 @@ pub(crate) struct Job {
     program: String,
     started: Instant,
     timeline: Timeline,
-    stats_path: Option<PathBuf>,
+    reporter: Reporter,
 }
 
 pub(crate) static JOB: OnceLock<Job> = OnceLock::new();
@@ -69,7 +71,7 @@ pub(crate) fn start(settings: Settings, feed: Feed) -> Result<(), Box<dyn Error>
         hints: !without.hints,
         sections: !without.sections,
         pacing: !without.pacing,
-        before_exit: finish,
+        before_exit: reporting::abandon,
         ..farside_cache::Config::new(budget_bytes)
     };
     let cache = Cache::start(config, Arc::clone(&store))?;
@@ -106,13 +108,9 @@ pub(crate) fn start(settings: Settings, feed: Feed) -> Result<(), Box<dyn Error>
         program: program.unwrap_or_default(),
         started: Instant::now(),
         timeline: Timeline::default(),
-        stats_path,
+        reporter: Reporter::new(feed, stats_path),
     });
-    if job.stats_path.is_some() {
-        std::thread::Builder::new().name("farside-stats".into()).spawn(|| job.timeline.record(job))?;
-    }
-    let follow = move || feed.follow(|members| job.store.set_members(members), || job.stats());
-    std::thread::Builder::new().name("farside-feed".into()).spawn(follow)?;
+    job.start_reporting()?;
     Mode::Far.set();
     Ok(())
 }
@@ -129,19 +127,6 @@ fn map_pool(budget_bytes: usize) -> Result<Range<usize>, String> {
     // SAFETY: the advice changes no contents.
     let _ = unsafe { rustix::mm::madvise(pool, bytes, Advice::LinuxNoHugepage) };
     Ok(pool.expose_provenance()..FAR_BASE)
-}
-
-/// Writes the statistics, if they were asked for. Nothing is written back: the heap dies with the job.
-pub(crate) fn finish() {
-    static FINISHED: AtomicBool = AtomicBool::new(false);
-    // A child of `vfork` shares our memory, so only its id tells it from the job.
-    if let Some(job) = JOB.get().filter(|job| job.process_id == std::process::id())
-        && let Some(path) = &job.stats_path
-        && !FINISHED.swap(true, Relaxed)
-        && let Err(error) = job.stats().write(path)
-    {
-        say(format_args!("cannot write the statistics to {}: {error}", path.display()));
-    }
 }
 
 /// Says why an allocation failed. A program that goes on may fail many more, and that is said once.

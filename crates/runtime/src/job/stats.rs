@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farside_launch::{BudgetSample, LenderStats, PrefetchStats, SectionStats, Stats};
+use farside_launch::{BudgetSample, Cost, Costs, LenderStats, LineStats, PrefetchStats, SectionStats, Stats};
 use parking_lot::Mutex;
 
 use super::Job;
@@ -12,23 +12,22 @@ const MAX_SAMPLES: usize = 256;
 
 /// The division of the budget over the whole run, however long, in bounded space.
 #[derive(Default)]
-pub(super) struct Timeline(Mutex<Vec<BudgetSample>>);
+pub(super) struct Timeline(Mutex<(Vec<BudgetSample>, u32)>);
 
 impl Timeline {
-    /// Samples for ever. Whenever it is full, it drops every other sample and goes on at half the rate.
-    pub(super) fn record(&self, job: &Job) {
-        let mut interval = FIRST_SAMPLE_INTERVAL;
-        loop {
-            let sample = job.budget_sample();
-            let mut samples = self.0.lock();
+    /// Takes a sample if one is due, and returns the time between samples. Whenever it is full, it drops every other
+    /// sample and goes on at half the rate.
+    pub(super) fn record(&self, job: &Job) -> Duration {
+        let sample = job.budget_sample();
+        let (samples, halvings) = &mut *self.0.lock();
+        let interval = FIRST_SAMPLE_INTERVAL * (1 << *halvings);
+        if samples.last().is_none_or(|last| sample.at_seconds - last.at_seconds >= interval.as_secs_f64()) {
             if samples.len() == MAX_SAMPLES {
-                *samples = samples.iter().step_by(2).copied().collect();
-                interval *= 2;
+                (*samples, *halvings) = (samples.iter().step_by(2).copied().collect(), *halvings + 1);
             }
             samples.push(sample);
-            drop(samples);
-            std::thread::sleep(interval);
         }
+        interval
     }
 }
 
@@ -36,8 +35,18 @@ impl Job {
     pub(super) fn stats(&self) -> Stats {
         let (cache, streams) = (self.cache.stats(), farside_sections::prefetch_stats());
         let mut sections = farside_sections::stats();
-        sections.extend(sliver_stats(&cache));
-        sections.extend(fallback_stats(&cache, &sections));
+        let (findings, totals) = (self.reporter.findings(), farside_sampler::totals());
+        let lines = findings.apportion(totals);
+        sections.extend(by_line(shared_misses(&cache), &lines, Cost::SharedMisses));
+        sections.extend(by_line(fallback(&cache, &sections), &lines, Cost::Faults));
+        let misses = |costs: Costs| costs[Cost::BufferMisses] + costs[Cost::SharedMisses];
+        let line = |&(site, costs): &(&str, Costs)| LineStats {
+            site: site.into(),
+            overhead: costs.into(),
+            faults: costs[Cost::Faults],
+            misses: misses(costs),
+            fetch_rounds: costs[Cost::FetchRounds],
+        };
         let lender = |(address, traffic): (std::net::SocketAddr, farside_store::Traffic)| LenderStats {
             address: address.to_string(),
             fetched_bytes: traffic.fetched_bytes,
@@ -54,7 +63,14 @@ impl Job {
             elapsed_seconds: self.started.elapsed().as_secs_f64(),
             local_memory_bytes: self.budget_bytes as u64,
             peak_far_bytes: cache.peak_far_bytes,
-            faults: cache.faults,
+            faults: totals[Cost::Faults],
+            misses: misses(totals),
+            fetch_rounds: totals[Cost::FetchRounds],
+            cut_short: true,
+            program_seconds: findings.program_seconds,
+            overhead: totals.into(),
+            thrashing_seconds: findings.thrashing_seconds,
+            lines: lines.iter().map(line).collect(),
             prefetch: PrefetchStats {
                 used_bytes: streams.used_bytes + cache.prefetch_used_bytes,
                 late_bytes: cache.prefetch_late_bytes,
@@ -62,7 +78,7 @@ impl Job {
             },
             sections,
             lenders: self.store.traffic().into_iter().map(lender).collect(),
-            budget: self.timeline.0.lock().clone(),
+            budget: self.timeline.0.lock().0.clone(),
         }
     }
 
@@ -79,29 +95,43 @@ impl Job {
     }
 }
 
+/// Divides what belongs to no loop's section among the source lines, in proportion to their `events`.
+fn by_line(whole: SectionStats, lines: &[(&str, Costs)], events: Cost) -> Vec<SectionStats> {
+    let all: u64 = lines.iter().map(|(_, costs)| costs[events]).sum();
+    let part = |&(site, costs): &(&str, Costs)| {
+        let share = |bytes| u64::try_from(u128::from(bytes) * u128::from(costs[events]) / u128::from(all));
+        SectionStats {
+            site: site.into(),
+            fetched_bytes: share(whole.fetched_bytes).unwrap_or(u64::MAX),
+            written_bytes: share(whole.written_bytes).unwrap_or(u64::MAX),
+            stall_seconds: whole.stall_seconds * costs[events] as f64 / all as f64,
+            misses: costs[events],
+            ..whole.clone()
+        }
+    };
+    lines.iter().filter(|(_, costs)| costs[events] > 0).map(part).collect()
+}
+
 /// The slivers that no scout asked for.
-fn sliver_stats(cache: &farside_cache::Stats) -> Option<SectionStats> {
-    (cache.sliver_misses > 0).then(|| SectionStats {
+fn shared_misses(cache: &farside_cache::Stats) -> SectionStats {
+    SectionStats {
         kind: "shared".into(),
-        site: "unforeseen".into(),
         line_bytes: farside_abi::SLIVER_BYTES as u64,
         fetched_bytes: cache.sliver_miss_bytes,
-        written_bytes: 0,
         stall_seconds: cache.sliver_miss_seconds,
-        misses: cache.sliver_misses,
-    })
+        ..SectionStats::default()
+    }
 }
 
 /// The faults, with the waits and write-backs that no section answers for.
-fn fallback_stats(cache: &farside_cache::Stats, sections: &[SectionStats]) -> Option<SectionStats> {
-    (cache.faults > 0).then(|| SectionStats {
+fn fallback(cache: &farside_cache::Stats, sections: &[SectionStats]) -> SectionStats {
+    SectionStats {
         kind: "fallback".into(),
-        site: "elsewhere".into(),
         line_bytes: farside_abi::PAGE_BYTES as u64,
         fetched_bytes: cache.fault_bytes,
         written_bytes: cache.written_bytes.saturating_sub(sections.iter().map(|section| section.written_bytes).sum()),
         stall_seconds: (cache.stall_seconds - sections.iter().map(|section| section.stall_seconds).sum::<f64>())
             .max(0.0),
-        misses: cache.faults,
-    })
+        ..SectionStats::default()
+    }
 }

@@ -74,7 +74,7 @@ impl Gather {
     /// window.
     #[cold]
     fn fetch_now(&mut self, line: usize, object: &Range<usize>) {
-        self.tally.missed();
+        let _miss = self.tally.serve_miss();
         if self.space.fetch_room() == 0 {
             self.space.empty(self.space.capacity);
         }

@@ -31,6 +31,8 @@ pub struct Route<'a> {
     pub region: Region<'a>,
     /// The accesses whose addresses it computes.
     pub targets: Vec<Access>,
+    /// Those whose addresses it cannot compute.
+    pub lost: Vec<Access>,
     /// The lists that it asks for whole. Their accesses are not among the targets.
     pub lists: Vec<List<'a>>,
     /// The same for small blocks.
@@ -152,6 +154,9 @@ pub fn choose<'a>(
         let walked = section.link.and_then(|link| loops.innermost(block_of(link)));
         let walks_it = |route: &Route| walked.is_some_and(|walked| walked.id == route.region.scouted.id);
         section.scout = scout.or((0..).zip(&routes).find_map(|(number, route)| walks_it(route).then_some(number)));
+        let own = routes.iter().zip(0..).find(|&(_, number)| scout == Some(number));
+        section.unpredicted = own.map_or(Vec::new(), |(route, _)| route.lost.clone());
+        section.unpredicted.retain(|access| routes.iter().all(|route| !route.targets.contains(access)));
         // A store to a sliver needs no fetch.
         let fetches = section.kind == Kind::Gather
             || section.kind == Kind::Shared && usual_accesses(section).any(|access| access.reads());
@@ -264,6 +269,7 @@ impl<'a> Chooser<'a, '_> {
         (!targets.is_empty() || !lists.is_empty() || !blocks.is_empty()).then_some(Route {
             region,
             targets,
+            lost,
             lists,
             blocks,
             ends,

@@ -134,7 +134,7 @@ impl Indexed {
     /// Fetches lines that nobody foresaw, and those that are likely to be missed next.
     #[cold]
     fn fetch_now(&mut self, missed: &Range<usize>, object: &Range<usize>) {
-        self.tally.missed();
+        let _miss = self.tally.serve_miss();
         let wished = self.strays.missed(missed, object, self.shelf.capacity / 3 * self.line_bytes);
         self.shelf.request();
         self.make_room((missed.len() + wished.len()) / self.line_bytes);

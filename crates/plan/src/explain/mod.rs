@@ -1,26 +1,32 @@
 //! The text of `farside explain`, and of the summary that `farside tune` prints.
 
+mod left_alone;
+
 use crate::{
     AccessPlan, FunctionPlan, Obstacle, Ordinal, Outcome, Pattern, Plan, Remark, Report, SectionKind, SectionRemark,
 };
-use std::collections::BTreeMap;
+use left_alone::LeftAlone;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
 
 /// The sites that the summary lists.
 const SUMMARY_SITES: usize = 10;
-/// Loops with a smaller share of the far accesses are only counted. One that faults is listed from a far smaller
-/// share, for each of its accesses may cost a thousand times more.
+/// Loops with a smaller share of the far accesses are only counted.
 const LEAST_REWRITTEN_SHARE: f64 = 1e-4;
-const LEAST_FAULTING_SHARE: f64 = 1e-6;
 
 /// The largest allocation sites of a plan, and how each will be reached.
 pub fn summary(plan: &Plan) -> String {
     SiteTable { plan, limit: SUMMARY_SITES }.to_string()
 }
 
-/// A tuned program's sites, the sections of each hot loop, and why any loop was left alone.
+/// A tuned program's sites, the sections of each hot loop, and the accesses that nothing fetches ahead for.
 pub fn explain(report: &Report) -> String {
-    format!("{}{}", SiteTable { plan: &report.plan, limit: usize::MAX }, LoopList::new(report))
+    format!(
+        "{}{}{}",
+        SiteTable { plan: &report.plan, limit: usize::MAX },
+        LoopList::new(report),
+        LeftAlone::new(report)
+    )
 }
 
 struct SiteTable<'a> {
@@ -63,15 +69,16 @@ impl Display for SiteTable<'_> {
     }
 }
 
-/// A remark, with what the plan knows about it.
+/// A rewritten loop, with what the plan knows about it.
 struct Entry<'a> {
     remark: &'a Remark,
+    sections: &'a [SectionRemark],
     function: &'a FunctionPlan,
     /// Of all far accesses.
     share: f64,
 }
 
-/// Every remark, hottest first.
+/// Every rewritten loop, hottest first.
 struct LoopList<'a> {
     plan: &'a Plan,
     entries: Vec<Entry<'a>>,
@@ -79,87 +86,72 @@ struct LoopList<'a> {
 
 impl<'a> LoopList<'a> {
     fn new(Report { plan, remarks }: &'a Report) -> Self {
-        let all = plan.functions.values().flat_map(|function| function.accesses.values());
-        let total = all.map(runs).sum::<f64>().max(1.0);
+        let total = all_runs(plan);
         let mut entries: Vec<_> = (remarks.iter())
             .filter_map(|remark| {
                 let function = plan.functions.get(&remark.function)?;
-                let count = match &remark.outcome {
-                    Outcome::Rewritten(sections) => {
-                        sections.iter().map(|section| count(function, &section.accesses)).sum()
-                    }
-                    Outcome::LeftAlone { accesses, .. } => count(function, accesses),
-                };
-                Some(Entry { remark, function, share: count / total })
+                let Outcome::Rewritten(sections) = &remark.outcome else { return None };
+                // A copy is one access, though its two sides may be in two sections.
+                let accesses: BTreeSet<_> = sections.iter().flat_map(|section| &section.accesses).collect();
+                let count: f64 =
+                    accesses.into_iter().filter_map(|ordinal| function.accesses.get(ordinal)).map(runs).sum();
+                Some(Entry { remark, sections, function, share: count / total })
             })
             .collect();
         entries.sort_by(|a, b| b.share.total_cmp(&a.share));
         Self { plan, entries }
     }
 
-    fn heading(f: &mut Formatter<'_>, Entry { remark, function, share }: &Entry) -> fmt::Result {
-        let percent = 100.0 * share;
-        let percent = if percent < 0.1 { "under 0.1".to_owned() } else { format!("{percent:.1}") };
-        write!(f, "\n{}: {percent}% of far accesses", remark.location)?;
+    fn heading(f: &mut Formatter<'_>, Entry { remark, function, share, .. }: &Entry) -> fmt::Result {
+        write!(f, "\n{}: {} of far accesses", remark.location, percent(*share))?;
         match remark.nest.and_then(|nest| function.loops.get(&nest)) {
             Some(nest) => writeln!(f, ", {} iterations at a time", nest.trip_count()),
             None => writeln!(f),
         }
     }
 
-    fn section(&self, f: &mut Formatter<'_>, function: &FunctionPlan, section: &SectionRemark) -> fmt::Result {
-        let Some(access) = busiest(function, &section.accesses) else { return Ok(()) };
+    fn section(&self, function: &FunctionPlan, section: &SectionRemark) -> Option<String> {
+        let access = busiest(function, &section.accesses)?;
         if section.kind == SectionKind::Guard && section.obstacle.is_none() {
-            return Ok(());
+            return None;
         }
-        let site = &self.plan.sites[access.site.index()].label;
-        writeln!(f, "  {:7} at {}, on {site}: {}", section.kind.name(), access.location, technique(section, access))?;
-        let Some(obstacle) = section.obstacle.as_ref().or(access.obstacle.as_ref()) else { return Ok(()) };
-        let (reason, advice) = describe(obstacle);
-        let lack = if section.kind == SectionKind::Shared { "It is not fetched ahead" } else { "It has no buffer" };
-        writeln!(f, "          {lack}, because {reason}.\n          {advice}")
-    }
-
-    fn left_alone(
-        &self,
-        f: &mut Formatter<'_>,
-        entry: &Entry,
-        accesses: &[Ordinal],
-        obstacle: &Obstacle,
-    ) -> fmt::Result {
-        if let Some(access) = busiest(entry.function, accesses) {
-            let site = &self.plan.sites[access.site.index()].label;
-            writeln!(f, "  The access at {}, to {site}, is served by page faults,", access.location)?;
+        let (kind, site) = (section.kind.name(), &self.plan.sites[access.site.index()].label);
+        let mut text = format!("  {kind:7} at {}, on {site}: {}", access.location, technique(section, access));
+        // The next list has those that are not fetched ahead at all.
+        if let Some(obstacle) = section.obstacle.as_ref().filter(|_| left_alone::is_fetched_ahead(section, access)) {
+            let (reason, advice) = describe(obstacle);
+            text += &format!("\n          It has no buffer, because {reason}.\n          {advice}");
         }
-        let (reason, advice) = describe(obstacle);
-        writeln!(f, "  because {reason}.\n  {advice}")
+        Some(text)
     }
 }
 
 impl Display for LoopList<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let (rewritten, left): (Vec<_>, Vec<_>) =
-            self.entries.iter().partition(|entry| matches!(entry.remark.outcome, Outcome::Rewritten(_)));
-        for (title, entries, least_share) in
-            [("Rewritten loops", rewritten, LEAST_REWRITTEN_SHARE), ("Left alone", left, LEAST_FAULTING_SHARE)]
-        {
-            writeln!(f, "\n{title}: {}", entries.len())?;
-            let (hot, cold) = entries.split_at(entries.partition_point(|entry| entry.share >= least_share));
-            for entry in hot {
-                Self::heading(f, entry)?;
-                match &entry.remark.outcome {
-                    Outcome::Rewritten(sections) => {
-                        sections.iter().try_for_each(|section| self.section(f, entry.function, section))?;
-                    }
-                    Outcome::LeftAlone { accesses, obstacle } => self.left_alone(f, entry, accesses, obstacle)?,
-                }
-            }
-            if !cold.is_empty() {
-                writeln!(f, "\n({} that hardly ran are not listed.)", cold.len())?;
-            }
+        writeln!(f, "\nRewritten loops: {}", self.entries.len())?;
+        let (hot, cold) =
+            self.entries.split_at(self.entries.partition_point(|entry| entry.share >= LEAST_REWRITTEN_SHARE));
+        for entry in hot {
+            Self::heading(f, entry)?;
+            let mut seen = BTreeSet::new();
+            let texts = entry.sections.iter().filter_map(|section| self.section(entry.function, section));
+            texts.filter(|text| seen.insert(text.clone())).try_for_each(|text| writeln!(f, "{text}"))?;
         }
-        Ok(())
+        mention_cold(f, cold.len())
     }
+}
+
+fn mention_cold(f: &mut Formatter<'_>, count: usize) -> fmt::Result {
+    if count == 0 { Ok(()) } else { writeln!(f, "\n({count} that hardly ran are not listed.)") }
+}
+
+fn percent(share: f64) -> String {
+    if share < 0.001 { "under 0.1%".to_owned() } else { format!("{:.1}%", 100.0 * share) }
+}
+
+/// How many far accesses the profiled run made, and at least one.
+fn all_runs(plan: &Plan) -> f64 {
+    plan.functions.values().flat_map(|function| function.accesses.values()).map(runs).sum::<f64>().max(1.0)
 }
 
 fn planned<'a>(function: &'a FunctionPlan, accesses: &'a [Ordinal]) -> impl Iterator<Item = &'a AccessPlan> {
@@ -168,10 +160,6 @@ fn planned<'a>(function: &'a FunctionPlan, accesses: &'a [Ordinal]) -> impl Iter
 
 fn runs(access: &AccessPlan) -> f64 {
     if access.inferred { 0.0 } else { access.count as f64 }
-}
-
-fn count(function: &FunctionPlan, accesses: &[Ordinal]) -> f64 {
-    planned(function, accesses).map(runs).sum()
 }
 
 fn busiest<'a>(function: &'a FunctionPlan, accesses: &'a [Ordinal]) -> Option<&'a AccessPlan> {
@@ -204,6 +192,9 @@ fn technique(section: &SectionRemark, access: &AccessPlan) -> String {
             format!("appends at about {count} places are sent on, and nothing is fetched")
         }
         (SectionKind::Cursor, _) => "appends are sent on, and nothing is fetched".to_owned(),
+        (SectionKind::Gather, _) if section.obstacle.is_some() => {
+            "resident if it fits, else fetched one record at a time".to_owned()
+        }
         (SectionKind::Gather, Pattern::Gather { writes: true, .. }) => {
             "resident if it fits, else fetched and written back in batches".to_owned()
         }
@@ -261,7 +252,7 @@ fn describe(obstacle: &Obstacle) -> (String, &'static str) {
 }
 
 /// A symbol as its Rust or C++ source spells it.
-fn demangle(symbol: &str) -> String {
+pub fn demangle(symbol: &str) -> String {
     let cpp =
         || cpp_demangle::Symbol::new(symbol).ok()?.demangle(&cpp_demangle::DemangleOptions::new().no_params()).ok();
     // A C++ name may pass for a Rust one, which then prints the same way.

@@ -1,0 +1,141 @@
+//! The agent's watch over its job: it collects the job's samples, charges them to source lines, and notices thrashing.
+//!
+//! This is done here, and not in the job, because line tables are large and the job's memory is bounded.
+
+mod image;
+mod stacks;
+mod thrashing;
+mod threads;
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread;
+use std::time::Duration;
+
+use farside_launch::{Event, Findings, Link, Report, Stats};
+
+use stacks::Program;
+use thrashing::{Detector, Period};
+use threads::Threads;
+
+const REPORT_PERIOD: Duration = Duration::from_millis(500);
+/// How long a scrape waits for the job's figures.
+const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
+
+enum Message {
+    Report(Box<Report>),
+    /// Someone is reading the job's metrics.
+    Scrape(Sender<Stats>),
+}
+
+/// A watch that has not begun.
+pub struct Watch {
+    sender: Sender<Message>,
+    messages: Receiver<Message>,
+}
+
+impl Watch {
+    pub fn new() -> Self {
+        let (sender, messages) = mpsc::channel();
+        Self { sender, messages }
+    }
+
+    /// A function that gets fresh figures from the job, or `None` if the job does not answer.
+    pub fn scraper(&self) -> impl Fn() -> Option<Stats> + use<> {
+        let watch = self.sender.clone();
+        move || {
+            let (sender, answer) = mpsc::channel();
+            watch.send(Message::Scrape(sender)).ok()?;
+            answer.recv_timeout(SCRAPE_TIMEOUT).ok()
+        }
+    }
+
+    /// Call it once the job's settings have been sent, for nothing may precede those on the socket.
+    pub fn begin(self, link: &Arc<Link>, pid: u32, keeps_lines: bool) {
+        let (Self { sender, messages }, reader, link) = (self, Arc::clone(link), Arc::clone(link));
+        thread::spawn(
+            move || while reader.receive().is_ok_and(|report| sender.send(Message::Report(report)).is_ok()) {},
+        );
+        thread::spawn(move || serve(&link, &messages, Analyst::new(pid, keeps_lines)));
+    }
+}
+
+fn serve(link: &Link, messages: &Receiver<Message>, mut analyst: Analyst) -> std::io::Result<()> {
+    // At most one question is open, so that a stopped job's socket does not fill up.
+    let (mut has_asked, mut scrape) = (false, None);
+    loop {
+        match messages.recv_timeout(REPORT_PERIOD) {
+            Ok(Message::Report(report)) => {
+                has_asked = false;
+                if let Some(scrape) = scrape.take() {
+                    // A scraper that has given up no longer listens.
+                    let _ = Sender::send(&scrape, report.stats.clone());
+                }
+                analyst.study(&report);
+                if let Some(notice) = analyst.detector.notice().filter(|_| !report.is_last) {
+                    link.send(&Event::Notice(notice))?;
+                }
+                link.send(&Event::Findings(analyst.findings.clone()))?;
+                continue;
+            }
+            Ok(Message::Scrape(sender)) => scrape = Some(sender),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+        }
+        if !std::mem::replace(&mut has_asked, true) {
+            link.send(&Event::ReportWanted)?;
+        }
+    }
+}
+
+struct Analyst {
+    program: Program,
+    threads: Threads,
+    detector: Detector,
+    findings: Findings,
+    /// The job writes statistics. Otherwise lines matter only while it may be thrashing.
+    keeps_lines: bool,
+    elapsed_seconds: f64,
+}
+
+impl Analyst {
+    fn new(pid: u32, keeps_lines: bool) -> Self {
+        let (detector, findings, elapsed_seconds) = Default::default();
+        Self {
+            program: Program::new(pid),
+            threads: Threads::new(pid),
+            detector,
+            findings,
+            keeps_lines,
+            elapsed_seconds,
+        }
+    }
+
+    fn study(&mut self, Report { stats, samples, is_last }: &Report) {
+        let seconds = |ns| Duration::from_nanos(ns).as_secs_f64();
+        let mut period = Period {
+            wall_seconds: (stats.elapsed_seconds - self.elapsed_seconds).max(0.0),
+            program_seconds: seconds(self.threads.program_ns(&samples.threads)),
+            costs: samples.costs,
+            ..Period::default()
+        };
+        self.elapsed_seconds += period.wall_seconds;
+        if self.keeps_lines || period.is_bad() {
+            self.program.expect_changes();
+            for sample in &samples.stacks {
+                let Some(site) = self.program.site(sample) else { continue };
+                if self.keeps_lines {
+                    *self.findings.lines.entry(site.clone()).or_default() += sample.costs;
+                }
+                *period.lines.entry(site).or_default() += sample.costs;
+            }
+        }
+        let wall_seconds = period.wall_seconds;
+        self.findings.program_seconds += period.program_seconds;
+        self.findings.are_final |= is_last;
+        self.detector.add(period);
+        if self.detector.is_thrashing() {
+            self.findings.thrashing_seconds += wall_seconds;
+        }
+    }
+}

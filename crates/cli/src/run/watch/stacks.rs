@@ -1,0 +1,170 @@
+//! From a sampled stack to the place in the program that it is charged to.
+
+use std::cell::OnceCell;
+use std::collections::HashMap;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+
+use farside_abi::RUNTIME_LIBRARY;
+use farside_launch::{Registers, Sample};
+use farside_plan::Location;
+
+use super::image::{Image, Step};
+
+const MOST_FRAMES: usize = 128;
+
+/// A range of the job's addresses that holds code from a file.
+struct Mapping {
+    range: Range<usize>,
+    offset: u64,
+    path: String,
+}
+
+/// What is known about one address of code.
+struct Code {
+    image: Rc<Image>,
+    file_name: String,
+    /// In the image's own terms.
+    address: u64,
+    step: Option<Step>,
+    location: OnceCell<Location>,
+    function: OnceCell<Option<String>>,
+}
+
+/// The code of a running process.
+pub struct Program {
+    folder: PathBuf,
+    mappings: Vec<Mapping>,
+    images: HashMap<String, Option<Rc<Image>>>,
+    known: HashMap<usize, Rc<Code>>,
+    /// An unknown address may be in a library that has been loaded since the mappings were read.
+    may_reread: bool,
+}
+
+impl Program {
+    pub fn new(pid: u32) -> Self {
+        let (mappings, images, known) = Default::default();
+        Self { folder: format!("/proc/{pid}").into(), mappings, images, known, may_reread: true }
+    }
+
+    /// Call it before each batch of samples.
+    pub fn expect_changes(&mut self) {
+        self.may_reread = true;
+    }
+
+    /// The innermost line of the user's own code, however deep in libraries the thread was. Failing that, a line of a
+    /// package; and for code without line tables, a function and its library.
+    pub fn site(&mut self, sample: &Sample) -> Option<String> {
+        let mut frames = self.unwind(sample);
+        frames.retain(|code| code.file_name != RUNTIME_LIBRARY);
+        let mut lines = Location::default();
+        for code in &frames {
+            lines.0.extend_from_slice(&code.location.get_or_init(|| code.image.location(code.address)).0);
+            if lines.users_lines().next().is_some() {
+                return Some(lines.to_string());
+            }
+        }
+        if !lines.0.is_empty() {
+            return Some(lines.to_string());
+        }
+        // `memcpy` and its kin say less than their caller does.
+        let in_libc = frames.iter().position(|code| !code.file_name.starts_with("libc.so")).unwrap_or(0);
+        let frames = &frames[in_libc..];
+        let innermost = frames.first()?;
+        let named = frames.iter().take_while(|code| code.file_name == innermost.file_name).find_map(|code| {
+            let function = code.function.get_or_init(|| code.image.function(code.address)).as_ref()?;
+            Some(format!("{function} in {}", code.file_name))
+        });
+        Some(named.unwrap_or_else(|| format!("{}+{:#x}", innermost.file_name, innermost.address)))
+    }
+
+    /// The frames, innermost first, as far as the copy of the stack goes.
+    fn unwind(&mut self, sample: &Sample) -> Vec<Rc<Code>> {
+        let (mut frames, mut registers) = (Vec::new(), Some(sample.registers));
+        while let Some(now) = registers.filter(|_| frames.len() < MOST_FRAMES) {
+            let code = self.code(now.instruction);
+            registers = match code.as_ref().and_then(|code| code.step) {
+                Some(Step::Outermost) => None,
+                Some(Step::Caller { is_from_frame, offset, saved_frame }) if !is_from_frame || now.frame != 0 => {
+                    let base = if is_from_frame { now.frame } else { now.stack };
+                    caller(sample, now, base, offset, saved_frame)
+                }
+                _ => self.search_for_caller(sample, now),
+            };
+            frames.extend(code);
+        }
+        frames
+    }
+
+    /// For code without tables, and for frames that need the frame pointer, which the kernel does not tell of a thread
+    /// in a fault: the next word that points just after a call is taken for the return address.
+    fn search_for_caller(&mut self, sample: &Sample, now: Registers) -> Option<Registers> {
+        let words = sample.words.iter().map(|&(index, word)| (sample.registers.stack + 8 * usize::from(index), word));
+        let mut words = words.filter(|&(at, _)| at >= now.stack);
+        let (at, word) =
+            words.find(|(_, word)| self.code(word - 1).is_some_and(|code| code.image.ends_call(code.address)))?;
+        let frame = word_at(sample, at - 8).filter(|&frame| frame > at).unwrap_or(0);
+        Some(Registers { instruction: word - 1, stack: at + 8, frame })
+    }
+
+    fn code(&mut self, address: usize) -> Option<Rc<Code>> {
+        if let Some(code) = self.known.get(&address) {
+            return Some(Rc::clone(code));
+        }
+        let holds = |mapping: &&Mapping| mapping.range.contains(&address);
+        if !self.mappings.iter().any(|mapping| holds(&mapping)) && std::mem::take(&mut self.may_reread) {
+            let text = std::fs::read_to_string(self.folder.join("maps")).unwrap_or_default();
+            // A process that has ended has none, and its last samples need the old ones.
+            if !text.is_empty() {
+                self.mappings = text.lines().filter_map(parse_mapping).collect();
+            }
+        }
+        let mapping = self.mappings.iter().find(holds)?;
+        let open = || {
+            // A program that has been rebuilt since it started can still be read through its process.
+            let executable = self.folder.join("exe");
+            let is_executable = executable.read_link().is_ok_and(|path| path == Path::new(&mapping.path));
+            Image::open(if is_executable { &executable } else { Path::new(&mapping.path) }).map(Rc::new)
+        };
+        let image = self.images.entry(mapping.path.clone()).or_insert_with(open).clone()?;
+        let own_address = image.address_at(mapping.offset + (address - mapping.range.start) as u64)?;
+        let code = Rc::new(Code {
+            file_name: mapping.path.trim_end_matches(" (deleted)").rsplit('/').next()?.to_owned(),
+            address: own_address,
+            step: image.step(own_address),
+            image,
+            location: OnceCell::new(),
+            function: OnceCell::new(),
+        });
+        self.known.insert(address, Rc::clone(&code));
+        Some(code)
+    }
+}
+
+/// The caller's registers. Its instruction is the last byte of the call, which has the call's line.
+fn caller(sample: &Sample, now: Registers, base: usize, offset: i64, saved_frame: Option<i64>) -> Option<Registers> {
+    let add = |address: usize, offset: i64| address.checked_add_signed(offset.try_into().ok()?);
+    let stack = add(base, offset).filter(|&stack| stack > now.stack)?;
+    let frame = saved_frame.map_or(Some(now.frame), |offset| word_at(sample, add(stack, offset)?));
+    Some(Registers { instruction: word_at(sample, stack - 8)? - 1, stack, frame: frame.unwrap_or(0) })
+}
+
+fn word_at(sample: &Sample, address: usize) -> Option<usize> {
+    let index = u16::try_from(address.checked_sub(sample.registers.stack)? / 8).ok()?;
+    Some(sample.words[sample.words.binary_search_by_key(&index, |&(index, _)| index).ok()?].1)
+}
+
+/// A line of `/proc/PID/maps`, if it is of code from a file.
+fn parse_mapping(line: &str) -> Option<Mapping> {
+    let mut fields = line.splitn(6, ' ');
+    let ((start, end), rights, offset) = (fields.next()?.split_once('-')?, fields.next()?, fields.next()?);
+    let path = fields.nth(2)?.trim_start();
+    let address = |text| usize::from_str_radix(text, 16).ok();
+    let mapping = Mapping {
+        range: address(start)?..address(end)?,
+        offset: u64::from_str_radix(offset, 16).ok()?,
+        path: path.into(),
+    };
+    (rights.contains('x') && path.starts_with('/')).then_some(mapping)
+}

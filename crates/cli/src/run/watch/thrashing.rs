@@ -1,0 +1,168 @@
+//! When a job is thrashing, and what to tell its user. It has no clock and does no I/O.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use farside_launch::{Cost, Costs};
+
+/// The verdict is on the last so many seconds.
+const WINDOW_SECONDS: f64 = 5.0;
+/// How many seconds of each kind a job may spend for each second in its own code. It thrashes if together they take
+/// more than this allows. A tuned loop's cache misses move into its look-ahead, so a join that is as fast as in local
+/// memory spends five times as long there as in its own code. Faults and misses it hardly has.
+const TOLERATED: [(Cost, f64); 5] = [
+    (Cost::FaultTime, 2.0),
+    (Cost::MissTime, 2.0),
+    (Cost::LookAheadTime, 10.0),
+    (Cost::RuntimeTime, 10.0),
+    (Cost::WaitTime, 20.0),
+];
+/// Far memory must also keep at least this many threads busy. A job that mostly sleeps is not held up by far memory.
+const FEWEST_THREADS: f64 = 0.4;
+/// Each line is named once, and two notices are at least this far apart.
+const QUIET_SECONDS: f64 = 10.0;
+
+/// The time between two of the job's reports.
+#[derive(Clone, Default)]
+pub struct Period {
+    pub wall_seconds: f64,
+    /// In the program's own code, summed over threads.
+    pub program_seconds: f64,
+    /// Waiting for far memory or running Farside's code, summed over threads.
+    pub costs: Costs,
+    pub lines: BTreeMap<String, Costs>,
+}
+
+impl Period {
+    pub fn overhead_seconds(&self) -> f64 {
+        self.costs.time_ns() as f64 / 1e9
+    }
+
+    pub fn is_bad(&self) -> bool {
+        self.due_seconds() > self.program_seconds
+    }
+
+    /// The time in its own code that a healthy job would have for these costs.
+    fn due_seconds(&self) -> f64 {
+        TOLERATED.iter().map(|&(cost, ratio)| self.costs[cost] as f64 / 1e9 / ratio).sum()
+    }
+}
+
+#[derive(Default)]
+pub struct Detector {
+    window: VecDeque<Period>,
+    blamed: BTreeSet<String>,
+    quiet_seconds: f64,
+}
+
+impl Detector {
+    pub fn add(&mut self, period: Period) {
+        self.quiet_seconds -= period.wall_seconds;
+        self.window.push_back(period);
+        while self.sum(|period| period.wall_seconds) - self.window[0].wall_seconds >= WINDOW_SECONDS {
+            self.window.pop_front();
+        }
+    }
+
+    pub fn is_thrashing(&self) -> bool {
+        let wall_seconds = self.sum(|period| period.wall_seconds);
+        wall_seconds >= WINDOW_SECONDS
+            && self.sum(Period::overhead_seconds) >= FEWEST_THREADS * wall_seconds
+            && self.sum(Period::due_seconds) > self.sum(|period| period.program_seconds)
+            // A short, sharp stall in a healthy job is not enough.
+            && self.sum(|period| if period.is_bad() { period.wall_seconds } else { 0.0 }) > wall_seconds / 2.0
+    }
+
+    /// What to say now, if anything.
+    pub fn notice(&mut self) -> Option<String> {
+        if !self.is_thrashing() || self.quiet_seconds > 0.0 {
+            return None;
+        }
+        let mut lines = BTreeMap::<&str, Costs>::new();
+        // The window may begin in an earlier, healthy phase, whose lines are not to blame.
+        for (site, &costs) in self.window.iter().filter(|period| period.is_bad()).flat_map(|period| &period.lines) {
+            *lines.entry(site).or_default() += costs;
+        }
+        let all_ns: u64 = lines.values().map(Costs::time_ns).sum();
+        let worst = lines.into_iter().max_by_key(|(_, costs)| costs.time_ns()).filter(|_| all_ns > 0);
+        let blame = worst.map_or(String::new(), |(site, costs)| {
+            let how = match Cost::TIMES.into_iter().max_by_key(|&cost| costs[cost]) {
+                Some(Cost::FaultTime) => "waiting for page faults",
+                Some(Cost::MissTime) => "waiting for data that was not fetched ahead",
+                Some(Cost::WaitTime) => "waiting for lenders",
+                Some(Cost::LookAheadTime) => "looking ahead",
+                _ => "running Farside's runtime",
+            };
+            format!(", {:.0}% of that at {site}, mostly {how}", 100.0 * costs.time_ns() as f64 / all_ns as f64)
+        });
+        let percent = 100.0 * self.overhead_share();
+        let is_new = self.blamed.insert(worst.map_or("", |(site, _)| site).to_owned());
+        is_new.then(|| {
+            self.quiet_seconds = QUIET_SECONDS;
+            format!(
+                "this job is thrashing: far memory takes {percent:.0}% of its time{blame}. Tune it with `farside tune`; \
+                 if it is tuned, `farside explain` lists what is not fetched ahead. More --local-memory helps too"
+            )
+        })
+    }
+
+    fn overhead_share(&self) -> f64 {
+        self.sum(Period::overhead_seconds) / self.sum(|period| period.overhead_seconds() + period.program_seconds)
+    }
+
+    fn sum(&self, figure: impl Fn(&Period) -> f64) -> f64 {
+        self.window.iter().map(figure).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A second of a healthy join, and of four kinds of trouble: the percentages of its threads' time in the
+    /// program, and then in each of [`Cost::TIMES`].
+    const JOIN: [u64; 6] = [12, 3, 60, 24, 1, 0];
+    const FAULTS: [u64; 6] = [1, 0, 0, 0, 0, 99];
+    const MISSES: [u64; 6] = [5, 2, 10, 15, 68, 0];
+    const LOOKS_AHEAD: [u64; 6] = [4, 4, 88, 4, 0, 0];
+    const WAITS: [u64; 6] = [1, 4, 0, 95, 0, 0];
+
+    /// Replays phases of `(seconds, busy threads, percentages, line)`. Returns each notice, after its time.
+    fn notices(phases: &[(usize, u64, [u64; 6], &str)]) -> Vec<(u32, String)> {
+        let periods = phases.iter().flat_map(|&(seconds, threads, percentages, site)| {
+            let [program_ns, times @ ..] = percentages.map(|percent| threads * percent * 10_000_000);
+            let mut costs = Costs::default();
+            Cost::TIMES.into_iter().zip(times).for_each(|(cost, ns)| costs[cost] = ns);
+            let lines = [(site.to_owned(), costs)].into();
+            vec![Period { wall_seconds: 1.0, program_seconds: program_ns as f64 / 1e9, costs, lines }; seconds]
+        });
+        let mut detector = Detector::default();
+        let step = |(second, period)| {
+            detector.add(period);
+            Some((second, detector.notice()?))
+        };
+        (1..).zip(periods).filter_map(step).collect()
+    }
+
+    #[test]
+    fn one_thread_in_trouble_after_sixteen_have_worked_is_named_within_ten_seconds_and_once() {
+        let troubles =
+            [(FAULTS, "page faults"), (MISSES, "not fetched"), (LOOKS_AHEAD, "looking ahead"), (WAITS, "for lenders")];
+        for (trouble, words) in troubles {
+            let said = notices(&[(100, 16, JOIN, "a.c:2"), (500, 1, trouble, "a.c:3")]);
+            let [(101..=110, text)] = &said[..] else { panic!("{said:?}") };
+            assert!(text.contains("at a.c:3") && text.contains(words), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_second_line_is_named_after_a_pause() {
+        let said = notices(&[(10, 4, FAULTS, "a.c:2"), (100, 4, FAULTS, "a.c:3")]);
+        assert!(matches!(&said[..], [(5, _), (15, text)] if text.contains("a.c:3")), "{said:?}");
+    }
+
+    #[test]
+    fn healthy_jobs_short_stalls_and_idle_jobs_are_left_in_peace() {
+        assert_eq!(notices(&[(100, 16, JOIN, "a.c:2"), (2, 16, FAULTS, "a.c:2"), (100, 16, JOIN, "a.c:2")]), []);
+        assert_eq!(notices(&[(100, 1, [0, 0, 0, 0, 0, 5], "a.c:2")]), []);
+    }
+}

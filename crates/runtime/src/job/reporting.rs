@@ -1,0 +1,117 @@
+//! Talking to the job's agent, and keeping the file of `--stats` up to date.
+//!
+//! Nothing can be done when a job is killed, so the file is rewritten every second and says that the run was cut short.
+//! Only the version that is written at the exit does not.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use farside_launch::{Event, Feed, Findings, Report, Stats};
+use parking_lot::{Condvar, Mutex};
+
+use super::{JOB, Job};
+use crate::glibc::say;
+
+const WRITE_PERIOD: Duration = Duration::from_secs(1);
+/// How long an exit waits for the agent to find the lines of the last samples.
+const FINDINGS_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) struct Reporter {
+    feed: Feed,
+    stats_path: Option<PathBuf>,
+    findings: Mutex<Findings>,
+    new_findings: Condvar,
+    has_finished: AtomicBool,
+    /// Held while the file is written, so that the final version is the last.
+    writing: Mutex<()>,
+}
+
+impl Reporter {
+    pub(super) fn new(feed: Feed, stats_path: Option<PathBuf>) -> Self {
+        let (findings, new_findings, has_finished, writing) = Default::default();
+        Self { feed, stats_path, findings, new_findings, has_finished, writing }
+    }
+
+    pub(super) fn findings(&self) -> Findings {
+        self.findings.lock().clone()
+    }
+}
+
+impl Job {
+    pub(super) fn start_reporting(&'static self) -> io::Result<()> {
+        farside_sampler::start()?;
+        if let Some(path) = &self.reporter.stats_path {
+            std::thread::Builder::new().name("farside-stats".into()).spawn(|| self.keep_stats(path))?;
+        }
+        std::thread::Builder::new().name("farside-feed".into()).spawn(|| self.follow_agent()).map(drop)
+    }
+
+    fn follow_agent(&self) {
+        let reporter = &self.reporter;
+        for event in reporter.feed.events() {
+            match event {
+                Event::Members(members) => self.store.set_members(members),
+                Event::ReportWanted => _ = self.report(false),
+                Event::Findings(findings) => {
+                    *reporter.findings.lock() = findings;
+                    reporter.new_findings.notify_all();
+                }
+                Event::Notice(text) => say(format_args!("{text}")),
+            }
+        }
+        reporter.findings.lock().are_final = true;
+        reporter.new_findings.notify_all();
+    }
+
+    fn report(&self, is_last: bool) -> bool {
+        // The agent needs only the totals.
+        let stats = Stats { lines: Vec::new(), sections: Vec::new(), budget: Vec::new(), ..self.stats() };
+        self.reporter.feed.report(&Report { stats, samples: farside_sampler::take_samples(), is_last })
+    }
+
+    fn keep_stats(&self, path: &Path) {
+        // SAFETY: this thread only reads counters, and writes a file that it opens itself.
+        unsafe { farside_sampler::use_private_descriptors() };
+        let mut written_at = Instant::now();
+        loop {
+            std::thread::sleep(self.timeline.record(self).min(WRITE_PERIOD));
+            if written_at.elapsed() >= WRITE_PERIOD && Stats::can_replace(path) {
+                written_at = Instant::now();
+                let (stats, _writing) = (self.stats(), self.reporter.writing.lock());
+                if !self.reporter.has_finished.load(Relaxed) {
+                    // If the trouble lasts, the write at the exit reports it.
+                    let _ = stats.write(path);
+                }
+            }
+        }
+    }
+}
+
+/// Writes the final statistics, if they were asked for. Nothing is written back: the heap dies with the job.
+pub(crate) fn finish() {
+    write_last_stats(false);
+}
+
+/// Likewise for a job that the runtime has to end.
+pub(super) fn abandon() {
+    write_last_stats(true);
+}
+
+fn write_last_stats(cut_short: bool) {
+    // A child of `vfork` shares our memory, so only its id tells it from the job.
+    let Some(job) = JOB.get().filter(|job| job.process_id == std::process::id()) else { return };
+    let reporter = &job.reporter;
+    let Some(path) = reporter.stats_path.as_ref().filter(|_| !reporter.has_finished.swap(true, Relaxed)) else {
+        return;
+    };
+    if job.report(true) {
+        let is_awaited = |findings: &mut Findings| !findings.are_final;
+        reporter.new_findings.wait_while_for(&mut reporter.findings.lock(), is_awaited, FINDINGS_TIMEOUT);
+    }
+    let (stats, _writing) = (Stats { cut_short, ..job.stats() }, reporter.writing.lock());
+    if let Err(error) = stats.write(path) {
+        say(format_args!("cannot write the statistics to {}: {error}", path.display()));
+    }
+}

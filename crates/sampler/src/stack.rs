@@ -1,0 +1,103 @@
+//! Copying the top of a thread's stack: one's own, or that of a thread which is blocked in the kernel.
+
+use std::arch::asm;
+use std::sync::Mutex;
+
+use farside_abi::FAR_RANGE;
+use farside_launch::{Costs, Registers, Sample};
+
+/// How much of a stack is copied: enough for a few dozen frames.
+const STACK_WORDS: usize = 2048;
+/// No code and no stack lies outside these addresses.
+const USER_ADDRESSES: std::ops::Range<usize> = 1 << 16..1 << 47;
+
+/// Stacks that threads have copied and the sampler has not yet collected. It asks for about two between collections.
+static TRAYS: [Mutex<Tray>; 4] = [const { Mutex::new(Tray::EMPTY) }; 4];
+
+struct Tray {
+    is_full: bool,
+    costs: Costs,
+    registers: Registers,
+    length: usize,
+    words: [usize; STACK_WORDS],
+}
+
+impl Tray {
+    const EMPTY: Self = Self {
+        is_full: false,
+        costs: Costs([0; _]),
+        registers: Registers { instruction: 0, stack: 0, frame: 0 },
+        length: 0,
+        words: [0; _],
+    };
+}
+
+/// Leaves the calling thread's stack for the sampler, with the costs that it stands for, unless there is no room.
+#[inline(never)]
+pub(crate) fn copy_own(costs: impl FnOnce() -> Costs) {
+    let Some(mut tray) = TRAYS.iter().filter_map(|tray| tray.try_lock().ok()).find(|tray| !tray.is_full) else {
+        return;
+    };
+    let (instruction, stack, frame): (usize, usize, usize);
+    // SAFETY: it only reads three registers. The outputs are named so that none of them can be `rbp`.
+    unsafe {
+        asm!("lea rax, [rip]", "mov rcx, rsp", "mov rdx, rbp", out("rax") instruction, out("rcx") stack, out("rdx") frame);
+    }
+    tray.length = read_stack(stack, &mut tray.words);
+    (tray.is_full, tray.costs, tray.registers) = (true, costs(), Registers { instruction, stack, frame });
+}
+
+/// Takes the stacks that threads have left.
+pub(crate) fn collect() -> impl Iterator<Item = Sample> {
+    TRAYS.iter().filter_map(|tray| {
+        let mut tray = tray.try_lock().ok()?;
+        std::mem::take(&mut tray.is_full).then(|| sample(tray.costs, tray.registers, &tray.words[..tray.length]))
+    })
+}
+
+/// The stack of a thread that is blocked, in a page fault or in a system call. `None` if it is running.
+pub(crate) fn copy_blocked(thread_id: u32, costs: impl FnOnce() -> Costs) -> Option<Sample> {
+    // The line ends with the stack pointer and the instruction pointer.
+    let line = std::fs::read_to_string(format!("/proc/self/task/{thread_id}/syscall")).ok()?;
+    let mut numbers =
+        line.split_whitespace().rev().map(|word| usize::from_str_radix(word.strip_prefix("0x")?, 16).ok());
+    let registers = Registers { instruction: numbers.next()??, stack: numbers.next()??, frame: 0 };
+    let mut words = [0; STACK_WORDS];
+    let length = read_stack(registers.stack, &mut words);
+    Some(sample(costs(), registers, &words[..length]))
+}
+
+/// Keeps only the words that could be a return address or a saved frame pointer.
+fn sample(costs: Costs, registers: Registers, words: &[usize]) -> Sample {
+    let is_link = |(_, word): &(u16, usize)| USER_ADDRESSES.contains(word) && !FAR_RANGE.contains(word);
+    Sample { costs, registers, words: (0..).zip(words.iter().copied()).filter(is_link).collect() }
+}
+
+/// Returns how many words it has read. The kernel makes the copy, because it stops where the stack's mapping ends.
+fn read_stack(start: usize, words: &mut [usize; STACK_WORDS]) -> usize {
+    // A coroutine's stack may be far, and reading that could fault.
+    if FAR_RANGE.contains(&start) {
+        return 0;
+    }
+    let local = libc::iovec { iov_base: words.as_mut_ptr().cast(), iov_len: size_of_val(words) };
+    let remote = libc::iovec { iov_base: std::ptr::without_provenance_mut(start), ..local };
+    // SAFETY: the call writes only to `words`, and `errno` is this thread's.
+    let bytes = unsafe {
+        let errno = *libc::__errno_location();
+        let bytes = libc::process_vm_readv(libc::gettid(), &raw const local, 1, &raw const remote, 1, 0);
+        *libc::__errno_location() = errno;
+        bytes
+    };
+    usize::try_from(bytes).unwrap_or(0) / size_of::<usize>()
+}
+
+/// Gives the calling thread an empty descriptor table of its own. The files that it then opens take no number that the
+/// program might expect, and the program cannot close them. Says whether the kernel agreed.
+///
+/// # Safety
+///
+/// The thread must never again use a descriptor that it has not opened itself.
+pub unsafe fn use_private_descriptors() -> bool {
+    // SAFETY: other threads keep their descriptors.
+    unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) == 0 }
+}
