@@ -13,6 +13,24 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} lenders are down. Jobs that had both copies there wait for one, then end with status 69."
+      - alert: FarsideOneCopy
+        expr: farside_job_under_replicated_bytes > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanize1024 }}B of {{ $labels.instance }} has only one copy. The job's log says why."
+      - alert: FarsideCopiesOnOneHost
+        expr: farside_job_same_host_bytes > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanize1024 }}B of {{ $labels.instance }} has both copies on one host. Add room on another."
+      - alert: FarsideNoRoomForRepair
+        expr: farside_job_no_standby_bytes > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanize1024 }}B of {{ $labels.instance }} may find no room if a lender is lost. Add a lender."
       - alert: FarsideClusterNearlyFull
         expr: sum(farside_lender_used_bytes) / sum(farside_lender_capacity_bytes - farside_lender_slack_bytes) > 0.9
         for: 5m

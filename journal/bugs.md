@@ -104,3 +104,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - The sliver model's return to any number of stays was read by someone who did not write it: it only adds states.
 - **Open.** With `--without credits`, forty jobs that wrote their tables at once over links of 100 Mbit/s ended with `Unreachable`, although no lender had failed. With credits they do not. Found by `bench/fleet/flood`; the cause was not looked into.
 - **Open.** In the flood through the cache, depth 1 is 4-13% slower than no prefetching, and on a busy machine the load `quick-lines` missed the mark on throughput twice. See [the fleet](fleet-on-one-machine.md).
+- One crash in a full cluster ended the job: no lender's tenth of slack held a whole slab. Found by a test from outside. "Set room aside for every slab's repair, and part copies that share a host"
+- One crash on slow links ended jobs with "no room", although there was room: pulls timed out, and a moment without a target ended writes that had waited long. Found and mended likewise.
+- Copies that a repair had put on one host stayed there, and `status` and `doctor` said that all was well. Found and mended likewise.
+- An allocation of over 4 GiB was refused if its large slabs did not fit, although smaller ones would have. Found by reading, and mended likewise.

@@ -4,6 +4,8 @@
 crowded that a healthy lender is silent for longer than a dead one takes to notice. No timeout is right for all of these, so a wrong
 verdict has to be harmless. The argument for the answers is at the top of `crates/store/src/protocol/mod.rs`.
 
+Where a repair finds room, and what slow links changed, is in [store-room-for-repair](store-room-for-repair.md).
+
 | Question | Chosen | Rejected, on paper |
 |---|---|---|
 | When does a silent copy stop counting? | When two others are complete. Until then the slab takes no writes, so the copy stays good, and a lender that returns only needs a fence. | Dropping it at the verdict: with no room for repair, or a second failure, that throws away good data. |

@@ -9,7 +9,7 @@ use farside_store::{Placement, Refused};
 
 use crate::Cache;
 use crate::address::{LineId, addresses, lines_inside, lines_touched, narrow};
-use crate::extent::{Extent, Gaps, SLAB_LINES, Stripe, slab_sizes};
+use crate::extent::{Extent, Gaps, Stripe, slab_sizes};
 use crate::object::{MAX_OBJECTS, Object, ObjectSpec};
 use crate::patience::Patience;
 use crate::protocol::{Backing, Event, State};
@@ -19,6 +19,8 @@ use crate::transition::LineGuard;
 
 /// Slabs this small find room in a cluster that is nearly full.
 const SMALL_SLAB_LINES: usize = 4;
+/// But an extent is not cut into more slabs than this for it.
+const MAX_SMALL_SLABS: usize = 4096;
 /// A planned stripe is wide enough for so many busy cores.
 const CORES_PER_STRIPE: usize = 4;
 
@@ -198,11 +200,10 @@ impl Cache {
                 let slabs = self.store.reserve(&slab_sizes(lines, slabs), &mut reservation.placement)?;
                 Ok(Extent::new(next..next + lines, slabs, stripe.pairs))
             };
-            let (count, small_count) = (stripe.slab_count(generous), needed.div_ceil(SMALL_SLAB_LINES));
+            let count = stripe.slab_count(generous);
+            let small_count = needed.div_ceil(SMALL_SLAB_LINES).min(MAX_SMALL_SLABS).max(stripe.slab_count(needed));
             let extent = attempt(generous, count).or_else(|refused| {
-                // Small slabs only help if the cluster may hold them at all; a hopeless request is not sent twice.
-                let is_worth_it = (generous > needed || small_count > count) && needed <= 64 * SLAB_LINES;
-                if is_worth_it { attempt(needed, small_count) } else { Err(refused) }
+                if generous > needed || small_count > count { attempt(needed, small_count) } else { Err(refused) }
             });
             let extent = extent.inspect_err(|_| self.release_unused(reservation))?;
             reservation.extents.insert(next, extent);

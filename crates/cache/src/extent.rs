@@ -9,7 +9,7 @@ use rangemap::RangeSet;
 use crate::address::{FAR_LINES, narrow};
 
 /// Slabs of this size (64 MiB) are placed easily and repaired quickly.
-pub(crate) const SLAB_LINES: usize = 32;
+const SLAB_LINES: usize = 32;
 const NARROW_SLAB_LINES: usize = 2 * SLAB_LINES;
 /// A huge object has larger slabs rather than more than this many, up to the largest that the store has.
 const MANY_SLABS: usize = 256;

@@ -9,7 +9,7 @@ use anyhow::Result;
 use farside_abi::{LLVM_MAJOR, RUNTIME_LIBRARY};
 use farside_directory::LenderRecord;
 use farside_lender::Report;
-use farside_wire::Member;
+use farside_wire::{Member, Risks};
 
 use crate::cluster::{self, ClusterOptions};
 use crate::values::show_size;
@@ -172,10 +172,11 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
         let start = Instant::now();
         cluster::query(member, &secret, cluster::QUERY_TIMEOUT).map(|report| (report, start.elapsed()))
     });
-    let (mut hosts, mut in_the_clear) = (Vec::new(), Vec::new());
+    let (mut hosts, mut in_the_clear, mut reports) = (Vec::new(), Vec::new(), Vec::new());
     for (LenderRecord { member, .. }, answer) in roster.iter().zip(&answers) {
         examination.note("lender", lender(member, answer))?;
         let Ok((report, _)) = answer else { continue };
+        reports.push((member.host.as_str(), report));
         hosts.extend((!member.draining).then_some(member.host.as_str()));
         in_the_clear.extend((!report.tls).then_some(member.address));
     }
@@ -187,7 +188,8 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
         examination.note("connections", lender_descriptors(address, limit, cores))?;
     }
     examination.note("TLS", encryption(answers.iter().flatten().count(), &in_the_clear))?;
-    examination.note("two copies", placement(&hosts))
+    examination.note("two copies", placement(&hosts))?;
+    data_at_risk(Report::risks(reports)).into_iter().try_for_each(|finding| examination.note("data", finding))
 }
 
 fn lender(member: &Member, answer: &io::Result<(Report, Duration)>) -> Finding {
@@ -246,7 +248,29 @@ fn placement(hosts: &[&str]) -> Finding {
             Warning(format!("every lender is on {first}, whose failure would lose both. Add lenders on other machines"))
         }
         [_, _] => Warning("with two lenders, nothing can be repaired after a failure. Add a third".into()),
-        _ => Good("they go to different hosts".into()),
+        _ => Good("new ones go to different hosts".into()),
+    }
+}
+
+/// Judges the slabs that exist now.
+fn data_at_risk(risks: Risks) -> Vec<Finding> {
+    let risks = [
+        (
+            risks.under_replicated_bytes,
+            "has only one copy. If that lasts, its job is stopped or finds no room: add a lender",
+        ),
+        (
+            risks.same_host_bytes,
+            "has both copies on one host. Jobs move one as soon as another host has room: add some",
+        ),
+        (risks.no_standby_bytes, "has no room set aside for its repair, should a lender be lost. Add a lender"),
+    ];
+    let found = risks.into_iter().filter(|&(bytes, _)| bytes > 0);
+    let warnings: Vec<_> = found.map(|(bytes, text)| Warning(format!("{} {text}", show_size(bytes)))).collect();
+    if warnings.is_empty() {
+        vec![Good("all of it has copies on two hosts, and room for its repair".into())]
+    } else {
+        warnings
     }
 }
 

@@ -94,7 +94,8 @@ fn wait_until_empty(member: &Member, secret: &Secret, patience: Duration) -> Res
     let (mut last_bytes, mut changed, mut told) = (u64::MAX, Instant::now(), None::<Instant>);
     loop {
         let report = ask(member, secret)?;
-        let bytes = report.counters.used_bytes;
+        // Jobs rely on the room that it has promised for repairs, too.
+        let bytes = report.counters.used_bytes + report.counters.slack_bytes;
         if bytes != last_bytes {
             (last_bytes, changed) = (bytes, Instant::now());
         }
@@ -102,9 +103,10 @@ fn wait_until_empty(member: &Member, secret: &Secret, patience: Duration) -> Res
             return Ok(());
         }
         if bytes > 0 && changed.elapsed() >= patience {
-            let jobs: std::collections::BTreeSet<_> = report.copies.iter().map(|copy| copy.job.to_string()).collect();
+            let jobs = report.copies.iter().map(|copy| copy.job).chain(report.standbys.iter().map(|&(job, _)| job));
+            let jobs: std::collections::BTreeSet<_> = jobs.map(|job| job.to_string()).collect();
             bail!(
-                "{} still holds {} of the jobs {}. They are paused or dead, or find no room; see `farside status`",
+                "{} still holds, or keeps free for repair, {} of the jobs {}. They are paused or dead, or find no room; see `farside status`",
                 member.address,
                 show_size(bytes),
                 Vec::from_iter(jobs).join(", "),

@@ -105,6 +105,14 @@ impl Collector for JobMetrics {
         let (stats, mut out) = (&self.0, Family(encoder, "farside_job"));
         out.gauge("local_memory_bytes", "Its --local-memory.", stats.local_memory_bytes as f64)?;
         out.gauge("peak_far_bytes", "The most that it has had allocated at once.", stats.peak_far_bytes as f64)?;
+        out.gauge(
+            "under_replicated_bytes",
+            "Fewer than two copies are in reach.",
+            stats.under_replicated_bytes as f64,
+        )?;
+        out.gauge("same_host_bytes", "All copies are on one host.", stats.same_host_bytes as f64)?;
+        out.gauge("no_standby_bytes", "No lender keeps room for their repair.", stats.no_standby_bytes as f64)?;
+        out.counter("repaired_bytes", "Copied from lender to lender.", stats.repaired_bytes as f64)?;
         out.gauge("stall_max_seconds", "Its longest single wait for far memory.", stats.stall_max_seconds)?;
         out.counter("stall_seconds", "Waits for far memory, summed over threads.", stats.stall_seconds)?;
         out.counter("fetched_bytes", "Payload read from lenders.", stats.fetched_bytes as f64)?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use farside_directory::{Directory, JobRecord, LenderRecord};
 use farside_lender::{Counters, Report};
-use farside_wire::{Member, Secret};
+use farside_wire::{Member, Risks, Secret};
 use serde::Serialize;
 
 use crate::cluster::{self, ClusterOptions};
@@ -56,8 +56,9 @@ pub fn run(options: &Options) -> Result<()> {
 
 #[derive(Serialize)]
 struct Status {
-    /// Slabs with only one current copy on the lenders that answered.
-    under_replicated_bytes: u64,
+    /// Judged by the current copies on the lenders that answered.
+    #[serde(flatten)]
+    risks: Risks,
     lenders: Vec<LenderStatus>,
     jobs: Vec<JobStatus>,
 }
@@ -102,11 +103,13 @@ impl Status {
                 bail!(message);
             }
         }
+        let hosts = roster.iter().map(|record| record.member.host.as_str());
+        let risks = Report::risks(hosts.zip(&answers).filter_map(|(host, answer)| Some((host, answer.as_ref().ok()?))));
         let lenders =
             roster.into_iter().zip(&answers).map(|(record, answer)| LenderStatus::new(record, answer)).collect();
         let reports: Vec<_> = answers.into_iter().flatten().collect();
         let jobs = jobs.into_iter().map(|job| JobStatus::new(job, &reports)).collect();
-        Ok(Self { under_replicated_bytes: farside_lender::under_replicated_bytes(&reports), lenders, jobs })
+        Ok(Self { risks, lenders, jobs })
     }
 }
 
@@ -171,9 +174,16 @@ impl fmt::Display for Status {
         let used = show_size(up.iter().map(|counters| counters.used_bytes).sum());
         let capacity = show_size(up.iter().map(|counters| counters.capacity_bytes).sum());
         write!(f, "{} of {} lenders are up, with {used} of {capacity} in use. ", up.len(), self.lenders.len())?;
-        match self.under_replicated_bytes {
-            0 => writeln!(f, "Nothing awaits repair."),
-            bytes => writeln!(f, "{} has only one copy.", show_size(bytes)),
+        match self.risks.under_replicated_bytes {
+            0 => writeln!(f, "Nothing awaits repair.")?,
+            bytes => writeln!(f, "{} has only one copy.", show_size(bytes))?,
         }
+        if self.risks.same_host_bytes > 0 {
+            writeln!(f, "{} has both copies on one host.", show_size(self.risks.same_host_bytes))?;
+        }
+        if self.risks.no_standby_bytes > 0 {
+            writeln!(f, "{} has no room set aside for its repair.", show_size(self.risks.no_standby_bytes))?;
+        }
+        Ok(())
     }
 }

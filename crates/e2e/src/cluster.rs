@@ -16,6 +16,8 @@ use crate::{Proxy, Run, Running, Signal, command, scratch, wait_for, wait_until}
 #[allow(missing_docs, reason = "the keys of `farside status --json`")]
 pub struct Status {
     pub under_replicated_bytes: u64,
+    pub same_host_bytes: u64,
+    pub no_standby_bytes: u64,
     pub lenders: Vec<LenderStatus>,
     pub jobs: Vec<JobStatus>,
 }
@@ -30,6 +32,7 @@ pub struct LenderStatus {
     pub draining: bool,
     pub capacity_bytes: u64,
     pub used_bytes: u64,
+    pub slack_bytes: u64,
     pub served_bytes: u64,
     pub written_bytes: u64,
 }
@@ -96,6 +99,15 @@ impl Cluster {
         let lender = self.start_lender("127.0.0.1:0", self.proxied.then(Proxy::listen));
         self.lenders.push(lender);
         self.lenders.len() - 1
+    }
+
+    /// Starts one more lender, with a host and a capacity of its own instead of the cluster's options.
+    pub fn add_lender_on(&mut self, host: &str, capacity: &str) -> usize {
+        let own = ["--host", host, "--capacity", capacity].map(String::from).into();
+        let usual = std::mem::replace(&mut self.lender_options, own);
+        let lender = self.add_lender();
+        self.lender_options = usual;
+        lender
     }
 
     /// Kills a lender if it still runs, and starts a new one at its address.

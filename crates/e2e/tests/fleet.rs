@@ -21,7 +21,8 @@ fn forty_jobs_that_allocate_at_once_in_a_nearly_full_cluster_are_each_granted_or
     jobs.iter_mut().for_each(|job| job.run(&["write"]));
     let status = cluster.status();
     assert!(status.used_bytes() >= 2 * (240 + 16 * granted) * MIB, "all that was granted has two copies");
-    assert!(status.lenders.iter().all(|lender| lender.used_bytes <= lender.capacity_bytes / 10 * 9 + 2 * MIB));
+    assert!(status.lenders.iter().all(|lender| lender.used_bytes + lender.slack_bytes <= lender.capacity_bytes));
+    assert!(status.no_standby_bytes == 0 && status.used_bytes() <= 5 * 128 * MIB, "any five could hold it all");
     first.run(&["check"]);
     for mut job in jobs {
         job.run(&["check"]);
@@ -33,7 +34,8 @@ fn forty_jobs_that_allocate_at_once_in_a_nearly_full_cluster_are_each_granted_or
 
 #[test]
 fn lenders_join_and_all_the_old_ones_are_drained_under_several_busy_jobs() {
-    let mut cluster = Cluster::start(3, "256MiB");
+    // Of three lenders, each must be able to hold all three heaps.
+    let mut cluster = Cluster::start(3, "320MiB");
     let mut jobs: Vec<_> = (0..3).map(|_| Ledger::filled(&cluster, &[])).collect();
     jobs.iter_mut().for_each(|job| job.begin("churn"));
     for old in 0..3 {

@@ -149,7 +149,7 @@ fn a_full_cluster_refuses_and_accepts_again_after_a_free() {
     let cluster = Cluster::start(3, "64MiB");
     let mut ledger = Ledger::start(&cluster, &[]);
     let granted = (0..).take_while(|_| ledger.ask("allocate 16") == "ok").count();
-    assert!((3..=5).contains(&granted), "{granted} blocks of 16 MiB, twice each, in nine tenths of 192 MiB");
+    assert!((3..=4).contains(&granted), "{granted} blocks of 16 MiB, twice each, in any two lenders of 64 MiB");
     assert!(ledger.process.stderr().contains("farside"), "a refusal says why");
     assert!(cluster.status().lenders.iter().all(|lender| lender.used_bytes <= lender.capacity_bytes));
     ledger.run(&["write", "check", "free", "allocate 16", "check", "write", "check"]);

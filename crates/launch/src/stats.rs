@@ -32,6 +32,14 @@ pub struct Stats {
     pub local_memory_bytes: u64,
     /// The most that was allocated in far memory at once.
     pub peak_far_bytes: u64,
+    /// Far memory that has fewer than two copies in reach now.
+    pub under_replicated_bytes: u64,
+    /// Far memory whose copies are all on one host now.
+    pub same_host_bytes: u64,
+    /// Far memory for whose repair no lender keeps room now.
+    pub no_standby_bytes: u64,
+    /// Copied from lender to lender.
+    pub repaired_bytes: u64,
     /// Page faults served.
     pub faults: u64,
     /// Accesses of tuned loops that had to wait for bytes which nothing had fetched ahead.

@@ -13,11 +13,11 @@ use std::time::Duration;
 
 use farside_wire::control::{Answer, Command, Outcome, Pull, Room};
 use farside_wire::data::Status;
-use farside_wire::{Epoch, JobId, SLAB_UNIT_BYTES, SlabId, is_slab_size};
+use farside_wire::{Epoch, JobId, LenderId, SlabId, is_slab_size};
 use rustc_hash::FxHashMap;
 
-/// One part in this many is slack. That absorbs the loss of one lender in a full cluster of ten or more.
-const SLACK_DIVISOR: u64 = 10;
+use crate::slack::{Promise, Slack};
+
 /// How many reclaimed jobs are remembered. One that is forgotten still finds none of its slabs.
 const REMEMBERED_JOBS: usize = 1 << 16;
 
@@ -95,6 +95,8 @@ pub enum Step<M> {
 struct Account<M> {
     session: u64,
     copies: FxHashMap<SlabId, Arc<Replica<M>>>,
+    /// One counts towards the slack unless its slab has a copy here. So a pull that fails leaves the promise as it was.
+    promises: FxHashMap<SlabId, Promise>,
 }
 
 /// A lender's books.
@@ -102,6 +104,7 @@ struct Account<M> {
 pub struct Ledger<M> {
     capacity_bytes: u64,
     used_bytes: u64,
+    slack: Slack,
     served_bytes: AtomicU64,
     accounts: BTreeMap<JobId, Account<M>>,
     reclaimed: BTreeSet<JobId>,
@@ -111,8 +114,8 @@ pub struct Ledger<M> {
 impl<M> Ledger<M> {
     /// The books of an empty lender.
     pub fn new(capacity_bytes: u64) -> Self {
-        let (served_bytes, accounts, reclaimed, reclaimed_in_order) = Default::default();
-        Self { capacity_bytes, used_bytes: 0, served_bytes, accounts, reclaimed, reclaimed_in_order }
+        let (slack, served_bytes, accounts, reclaimed, reclaimed_in_order) = Default::default();
+        Self { capacity_bytes, used_bytes: 0, slack, served_bytes, accounts, reclaimed, reclaimed_in_order }
     }
 
     /// All that may be granted, slack included.
@@ -120,9 +123,9 @@ impl<M> Ledger<M> {
         self.capacity_bytes
     }
 
-    /// What only repair may use.
+    /// What only repair may use: the most that has been promised against the loss of any one lender.
     pub fn slack_bytes(&self) -> u64 {
-        self.capacity_bytes / SLACK_DIVISOR / SLAB_UNIT_BYTES * SLAB_UNIT_BYTES
+        self.slack.bytes(None)
     }
 
     /// The size of all copies, complete or not.
@@ -152,12 +155,30 @@ impl<M> Ledger<M> {
         copies.filter(|(_, _, copy)| copy.is_complete())
     }
 
+    /// Whether there is a copy of the slab here, complete or not.
+    pub fn holds(&self, job: JobId, slab: SlabId) -> bool {
+        self.accounts.get(&job).is_some_and(|account| account.copies.contains_key(&slab))
+    }
+
+    /// The slabs for whose repair there is room here, whichever of the two lenders named with each is lost.
+    pub fn sound_promises(&self) -> impl Iterator<Item = (JobId, SlabId, [LenderId; 2])> {
+        let is_sound = |promise: &Promise| promise.copies.iter().all(|&it| self.slack.against(it) <= self.free_bytes());
+        self.accounts.iter().flat_map(move |(&job, account)| {
+            account
+                .promises
+                .iter()
+                .filter(move |(_, promise)| is_sound(promise))
+                .map(move |(&slab, it)| (job, slab, it.copies))
+        })
+    }
+
     /// Fences the job's earlier sessions. False if the job was reclaimed.
     pub fn open_session(&mut self, job: JobId, session: u64) -> bool {
         if self.reclaimed.contains(&job) {
             return false;
         }
-        let account = self.accounts.entry(job).or_insert_with(|| Account { session, copies: FxHashMap::default() });
+        let (copies, promises) = Default::default();
+        let account = self.accounts.entry(job).or_insert(Account { session, copies, promises });
         account.session = account.session.max(session);
         true
     }
@@ -195,15 +216,26 @@ impl<M> Ledger<M> {
                 Err(_) => Outcome::Missing(slab, epoch),
             },
             Command::Pull(pull) => {
-                let room_bytes = if pull.is_repair { self.room().repair_bytes } else { self.room().bytes };
+                let room_bytes = self.room_to_pull(job, &pull);
                 match self.create(job, pull.slab, pull.bytes, pull.epoch, room_bytes, allocate) {
                     Some(copy) => return Step::Pull(pull, copy),
+                    None if pull.bytes > room_bytes => Outcome::NoRoomToPull(pull.slab, pull.epoch),
                     None => Outcome::NotPulled(pull.slab, pull.epoch),
                 }
             }
             Command::Free { slab } => {
                 self.discard(job, slab);
                 Outcome::Freed(slab)
+            }
+            Command::StandBy { slab, bytes, copies, ticket } => {
+                match self.promise(job, slab, Promise { bytes, copies }) {
+                    Some(()) => Outcome::Promised(slab, ticket),
+                    None => Outcome::Declined(slab, ticket),
+                }
+            }
+            Command::StandDown { slab } => {
+                self.end_promise(job, slab);
+                Outcome::StoodDown(slab)
             }
         };
         Step::Answer(self.answer(outcome))
@@ -242,6 +274,8 @@ impl<M> Ledger<M> {
 
     /// Drops all of a job's copies and returns their size. The job gets no session afterwards.
     pub fn reclaim(&mut self, job: JobId) -> u64 {
+        let promised = self.accounts.get(&job).into_iter().flat_map(|account| account.promises.keys().copied());
+        promised.collect::<Vec<_>>().into_iter().for_each(|slab| self.end_promise(job, slab));
         let mut bytes = 0;
         for copy in self.accounts.remove(&job).into_iter().flat_map(|account| account.copies.into_values()) {
             copy.is_discarded.store(true, Ordering::Relaxed);
@@ -263,9 +297,44 @@ impl<M> Ledger<M> {
         Answer { outcome, room: self.room(), served_bytes: self.served_bytes(), slowest_request: Duration::ZERO }
     }
 
+    fn free_bytes(&self) -> u64 {
+        self.capacity_bytes - self.used_bytes
+    }
+
     fn room(&self) -> Room {
-        let repair_bytes = self.capacity_bytes - self.used_bytes;
-        Room { bytes: repair_bytes.saturating_sub(self.slack_bytes()), repair_bytes }
+        let (free_bytes, slack_bytes) = (self.free_bytes(), self.slack_bytes());
+        Room { bytes: free_bytes.saturating_sub(slack_bytes), free_bytes, is_overpromised: slack_bytes > free_bytes }
+    }
+
+    fn room_to_pull(&self, job: JobId, pull: &Pull) -> u64 {
+        let own = self.accounts[&job].promises.get(&pull.slab);
+        self.free_bytes().saturating_sub(match pull.replaces {
+            Some(lost) if own.is_some_and(|promise| promise.copies.contains(&lost)) => 0,
+            Some(lost) => self.slack.against(lost),
+            None => self.slack.bytes(own),
+        })
+    }
+
+    fn promise(&mut self, job: JobId, slab: SlabId, promise: Promise) -> Option<()> {
+        let free_bytes = self.free_bytes();
+        let account = self.accounts.get_mut(&job)?;
+        if !is_slab_size(promise.bytes) || account.promises.contains_key(&slab) {
+            return None;
+        }
+        if !account.copies.contains_key(&slab) {
+            self.slack.admits(&promise, free_bytes).then(|| self.slack.add(&promise))?;
+        }
+        account.promises.insert(slab, promise);
+        Some(())
+    }
+
+    fn end_promise(&mut self, job: JobId, slab: SlabId) {
+        if let Some(account) = self.accounts.get_mut(&job)
+            && let Some(promise) = account.promises.remove(&slab)
+            && !account.copies.contains_key(&slab)
+        {
+            self.slack.remove(&promise);
+        }
     }
 
     fn complete_copy(&self, job: JobId, slab: SlabId) -> Result<&Arc<Replica<M>>, Status> {
@@ -299,6 +368,7 @@ impl<M> Ledger<M> {
             writers,
         });
         account.copies.insert(slab, Arc::clone(&copy));
+        account.promises.get(&slab).inspect(|promise| self.slack.remove(promise));
         self.used_bytes += bytes;
         Some(copy)
     }
@@ -306,6 +376,7 @@ impl<M> Ledger<M> {
     fn discard(&mut self, job: JobId, slab: SlabId) {
         if let Some(copy) = self.accounts.get_mut(&job).and_then(|account| account.copies.remove(&slab)) {
             copy.is_discarded.store(true, Ordering::Relaxed);
+            self.accounts[&job].promises.get(&slab).inspect(|promise| self.slack.add(promise));
             self.used_bytes -= copy.bytes;
         }
     }
@@ -313,6 +384,8 @@ impl<M> Ledger<M> {
 
 #[cfg(test)]
 mod tests {
+    use farside_wire::SLAB_UNIT_BYTES;
+
     use super::*;
 
     const JOB: JobId = JobId(1);
@@ -333,17 +406,41 @@ mod tests {
         ledger
     }
 
+    fn stands_by(ledger: &mut Ledger<()>, slab: u64, copies: [u64; 2]) -> bool {
+        let (slab, bytes, copies) = (SlabId(slab), SLAB_UNIT_BYTES, copies.map(LenderId));
+        run(ledger, Command::StandBy { slab, bytes, copies, ticket: 0 }) == Some(Outcome::Promised(slab, 0))
+    }
+
+    fn starts_pull(ledger: &mut Ledger<()>, slab: u64, replaces: Option<u64>) -> bool {
+        let (slab, epoch, bytes, replaces) = (SlabId(slab), Epoch(1), SLAB_UNIT_BYTES, replaces.map(LenderId));
+        let (source, address, patience) = (LenderId(0), ([127, 0, 0, 1], 1).into(), Duration::ZERO);
+        run(ledger, Command::Pull(Pull { slab, epoch, bytes, source, address, replaces, patience })).is_none()
+    }
+
     #[test]
-    fn only_repair_gets_the_slack() {
+    fn promises_share_their_room_unless_one_loss_calls_on_both() {
         let mut ledger = ledger_with_slab(9);
-        let (slab, bytes) = (SlabId(2), SLAB_UNIT_BYTES);
-        assert_eq!(run(&mut ledger, Command::Reserve { slab, bytes }), Some(Outcome::Refused(slab)));
-        let (epoch, source, address) = (Epoch(1), farside_wire::LenderId(0), ([127, 0, 0, 1], 1).into());
-        let pull = Pull { slab, epoch, bytes, source, address, is_repair: false, patience: Default::default() };
-        assert_eq!(run(&mut ledger, Command::Pull(pull)), Some(Outcome::NotPulled(slab, epoch)));
-        assert_eq!(run(&mut ledger, Command::Pull(Pull { is_repair: true, ..pull })), None);
-        assert_eq!(ledger.used_bytes(), ledger.capacity_bytes());
-        assert_eq!(ledger.admit_read(JOB, slab, epoch).err(), Some(Status::UnknownSlab), "it is not filled yet");
+        assert!(stands_by(&mut ledger, 2, [1, 2]) && stands_by(&mut ledger, 3, [3, 4]));
+        assert!(!stands_by(&mut ledger, 4, [2, 5]));
+        assert_eq!(ledger.slack_bytes(), SLAB_UNIT_BYTES);
+        ledger.reclaim(JOB);
+        assert_eq!(ledger.slack_bytes(), 0);
+    }
+
+    #[test]
+    fn only_the_promised_repair_gets_the_slack() {
+        let mut ledger = ledger_with_slab(9);
+        assert!(stands_by(&mut ledger, 2, [1, 2]));
+        for _ in 0..2 {
+            let (slab, bytes) = (SlabId(3), SLAB_UNIT_BYTES);
+            assert_eq!(run(&mut ledger, Command::Reserve { slab, bytes }), Some(Outcome::Refused(slab)));
+            assert!(!starts_pull(&mut ledger, 3, None) && !starts_pull(&mut ledger, 3, Some(1)));
+            assert!(starts_pull(&mut ledger, 2, Some(1)));
+            assert_eq!(ledger.used_bytes(), ledger.capacity_bytes());
+            assert_eq!(ledger.admit_read(JOB, SlabId(2), Epoch(1)).err(), Some(Status::UnknownSlab), "not filled yet");
+            // The promise outlives a pull that is called off.
+            run(&mut ledger, Command::Free { slab: SlabId(2) });
+        }
     }
 
     #[test]

@@ -2,7 +2,7 @@
 //!
 //! A lender is passive: it keeps copies of slabs, checks each request against its copy's epoch, and copies a slab
 //! from another lender when the slab's job tells it to. It knows nothing of the directory, and of a slab's
-//! other copy only what a job tells it for one pull or one relayed connection.
+//! other copies only what a job tells it for a pull, a relayed connection or a promise of room for repair.
 //!
 //! The decisions have no sockets and no clock in them: the [`ledger`] (capacity, ownership, fencing), the
 //! [`credits`] and the scheduler. Each worker thread drives them from an event loop over its share of the connections.
@@ -25,6 +25,7 @@ mod relay;
 mod report;
 mod scheduler;
 mod service;
+mod slack;
 mod slowest;
 mod state;
 mod tempo;
@@ -43,7 +44,7 @@ use farside_wire::{JobId, LenderId, Member, Secret};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
-pub use report::{CopyReport, Counters, Report, query, under_replicated_bytes};
+pub use report::{CopyReport, Counters, Report, query};
 pub use state::Config;
 use state::State;
 

@@ -3,12 +3,16 @@
 //! Each pull has a thread and a connection of its own, and reads like any client of the job. The source was fenced
 //! and the job holds its writes, so the slab stands still. Nobody can read the new copy until it is complete, so the
 //! bytes go straight into it.
+//!
+//! A source that is silent may be cut off, or just serving many others over a slow link. A new handshake tells which, as
+//! handshakes are served first. If it succeeds, the pull goes on from the piece where it was, with twice the patience.
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::time::Duration;
 
+use farside_transport::Stream;
 use farside_wire::control::Pull;
 use farside_wire::data::{Header, Request, Shape, Status, Trailer};
 use farside_wire::handshake::Role;
@@ -26,6 +30,8 @@ const MAX_RUNNING: usize = 128;
 /// Divides every slab's size, and stays in the cache until it is summed.
 const PIECE_BYTES: u32 = 512 << 10;
 const PIECES_IN_FLIGHT: u32 = 8;
+/// A pull fails when its patience has been doubled so often, and has run out again.
+const MAX_DOUBLINGS: u32 = 5;
 
 /// Starts the pull. Its answer comes by post to the connection `asker` of `worker`.
 pub(crate) fn start(
@@ -62,13 +68,42 @@ pub(crate) fn start(
 }
 
 fn fill(state: &State, worker: usize, job: JobId, order: &Pull, copy: &Replica<Region>) -> io::Result<()> {
-    let (mut stream, source) = dial(order.address, &state.config.secret, Role::Pull(job), order.patience)?;
+    let (mut done_pieces, mut doublings) = (0, 0);
+    loop {
+        let mut stream = connect(state, job, order, order.patience.saturating_mul(1 << doublings))?;
+        let done_before = done_pieces;
+        match receive_pieces(&mut stream, &mut done_pieces, state, worker, order, copy) {
+            Err(error) if is_silence(&error) && (doublings < MAX_DOUBLINGS || done_pieces > done_before) => {
+                doublings = MAX_DOUBLINGS.min(doublings + 1);
+            }
+            result => return result,
+        }
+    }
+}
+
+fn is_silence(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut)
+}
+
+fn connect(state: &State, job: JobId, order: &Pull, patience: Duration) -> io::Result<Stream> {
+    let (stream, source) = dial(order.address, &state.config.secret, Role::Pull(job), patience)?;
     if source != order.source {
         return Err(io::Error::other("the source has been replaced by another lender"));
     }
+    Ok(stream)
+}
+
+fn receive_pieces(
+    stream: &mut Stream,
+    done_pieces: &mut u32,
+    state: &State,
+    worker: usize,
+    order: &Pull,
+    copy: &Replica<Region>,
+) -> io::Result<()> {
     let pieces = u32::try_from(order.bytes / u64::from(PIECE_BYTES)).map_err(io::Error::other)?;
-    let mut asked = 0;
-    for piece in 0..pieces {
+    let mut asked = *done_pieces;
+    for piece in *done_pieces..pieces {
         if copy.is_discarded() || state.is_stopping.load(Ordering::Acquire) {
             return Err(io::Error::other("the copy is no longer wanted"));
         }
@@ -83,13 +118,13 @@ fn fill(state: &State, worker: usize, job: JobId, order: &Pull, copy: &Replica<R
         // SAFETY: the range was opened, and the ledger gives an incomplete copy to nobody else.
         let data = unsafe { std::slice::from_raw_parts_mut(start.add(offset as usize), PIECE_BYTES as usize) };
         stream.read_exact(data)?;
-        let reply = receive::<Trailer>(&mut stream)?.decode(piece, Checksum::of(data))?;
+        let reply = receive::<Trailer>(stream)?.decode(piece, Checksum::of(data))?;
         if reply.status != Status::Done {
             return Err(io::Error::other(format!("the source answered {:?}", reply.status)));
         }
+        *done_pieces = piece + 1;
         state.tallies[worker].written_bytes.add(PIECE_BYTES.into());
-        let now = Instant::now();
-        std::thread::sleep(state.inbound.carry(data.len(), now) - now);
+        state.inbound.wait_to_carry(data.len());
     }
     Ok(())
 }

@@ -1,12 +1,12 @@
 //! What a lender says about itself, and what follows from all lenders' reports.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, Read};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use farside_wire::handshake::Role;
-use farside_wire::{Epoch, JobId, LenderId, Secret, SlabId, control};
+use farside_wire::{Epoch, JobId, LenderId, Risks, Secret, SlabId, control};
 use serde::{Deserialize, Serialize};
 
 use crate::dial::dial;
@@ -57,6 +57,8 @@ pub struct Report {
     pub counters: Counters,
     /// Its copies.
     pub copies: Vec<CopyReport>,
+    /// The slabs for whose repair it keeps room.
+    pub standbys: Vec<(JobId, SlabId)>,
 }
 
 /// One complete copy of a slab.
@@ -92,17 +94,27 @@ pub fn query(address: SocketAddr, secret: &Secret, timeout: Duration) -> io::Res
     }
 }
 
-/// The size of the slabs that have only one current copy among the lenders that answered.
-pub fn under_replicated_bytes(reports: &[Report]) -> u64 {
-    let mut newest: HashMap<(JobId, SlabId), (&CopyReport, usize)> = HashMap::new();
-    for copy in reports.iter().flat_map(|report| &report.copies) {
-        let (known, count) = newest.entry((copy.job, copy.slab)).or_insert((copy, 0));
-        if copy.epoch > known.epoch {
-            (*known, *count) = (copy, 0);
+impl Report {
+    /// Judges the slabs by their current copies on the lenders that answered, each of which comes with its host.
+    pub fn risks<'a>(reports: impl IntoIterator<Item = (&'a str, &'a Self)>) -> Risks {
+        let mut newest: HashMap<(JobId, SlabId), (&CopyReport, Vec<&str>)> = HashMap::new();
+        let mut standbys = HashSet::<&(JobId, SlabId)>::new();
+        for (host, report) in reports {
+            standbys.extend(&report.standbys);
+            for copy in &report.copies {
+                let (known, hosts) = newest.entry((copy.job, copy.slab)).or_insert((copy, Vec::new()));
+                if copy.epoch > known.epoch {
+                    (*known, *hosts) = (copy, Vec::new());
+                }
+                hosts.extend((copy.epoch == known.epoch).then_some(host));
+            }
         }
-        *count += usize::from(copy.epoch == known.epoch);
+        let mut risks = Risks::default();
+        for (slab, (copy, hosts)) in &newest {
+            risks.count(copy.bytes, hosts, standbys.contains(slab));
+        }
+        risks
     }
-    newest.values().filter(|(_, count)| *count < 2).map(|(copy, _)| copy.bytes).sum()
 }
 
 #[cfg(test)]
@@ -122,8 +134,11 @@ mod tests {
                 epoch: Epoch(epoch),
                 bytes: slab,
             })),
+            standbys: Vec::new(),
         };
         let reports = [report(&[(1, 0), (10, 0), (100, 0)]), report(&[(1, 0), (10, 1)])];
-        assert_eq!(under_replicated_bytes(&reports), 110);
+        let risks = |hosts: [&str; 2]| Report::risks(hosts.into_iter().zip(&reports));
+        assert_eq!(risks(["a", "b"]), Risks { under_replicated_bytes: 110, same_host_bytes: 0, no_standby_bytes: 1 });
+        assert_eq!(risks(["a", "a"]).same_host_bytes, 1);
     }
 }

@@ -26,7 +26,7 @@ const WAIT_BUCKETS: usize = 93;
 pub struct Config {
     /// Where to listen. Port 0 takes a free one.
     pub listen: SocketAddr,
-    /// The memory to commit at start, rounded down to 2 MiB. A tenth of it is slack, granted only for repair.
+    /// The memory to commit at start, rounded down to 2 MiB. It includes the slack for repair.
     pub capacity_bytes: u64,
     /// What every connection must prove that it knows.
     pub secret: Secret,
@@ -152,6 +152,7 @@ impl State {
         let copies = ledger.complete_copies();
         let copies = copies.map(|(job, slab, copy)| CopyReport { job, slab, epoch: copy.epoch(), bytes: copy.bytes() });
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        Report { id: self.id, tls: self.config.tls, descriptor_limit, counters, copies: copies.collect() }
+        let standbys = ledger.sound_promises().map(|(job, slab, _)| (job, slab)).collect();
+        Report { id: self.id, tls: self.config.tls, descriptor_limit, counters, copies: copies.collect(), standbys }
     }
 }

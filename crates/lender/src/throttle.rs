@@ -7,6 +7,8 @@ use parking_lot::Mutex;
 /// Work may be queued this far ahead of the link, so that it never idles while a worker wakes up. No further, so
 /// that it is the scheduler that decides what goes next.
 const LEAD: Duration = Duration::from_micros(200);
+/// A blocking transfer holds the link for at most one part in this many of a second.
+const BURSTS_PER_SECOND: u64 = 100;
 
 pub(crate) struct Throttle {
     /// The rate in bytes a second, and when the link will have carried all that it was given.
@@ -24,6 +26,16 @@ impl Throttle {
         let mut free_at = free_at.lock();
         *free_at = now.max(*free_at) + Duration::from_secs_f64(bytes as f64 / *bytes_per_s as f64);
         *free_at
+    }
+
+    /// Blocks until the bytes have crossed. They go a little at a time, so that others' bytes pass between, as packets do.
+    pub fn wait_to_carry(&self, bytes: usize) {
+        let Some((bytes_per_s, _)) = self.link else { return };
+        let burst_bytes = usize::try_from(bytes_per_s / BURSTS_PER_SECOND).unwrap_or(usize::MAX).max(1);
+        for start in (0..bytes).step_by(burst_bytes) {
+            let now = Instant::now();
+            std::thread::sleep(self.carry(burst_bytes.min(bytes - start), now) - now);
+        }
     }
 
     /// When the link takes more, if it does not now.

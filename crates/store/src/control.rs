@@ -205,6 +205,7 @@ impl Driver {
                 }
             }
             sleep = self.coordinator.advance();
+            self.coordinator.poll_news().for_each(|line| (self.shared.config.log)(&line));
             for (peer, loss) in self.act() {
                 self.lose(peer, loss);
                 sleep = Duration::ZERO;

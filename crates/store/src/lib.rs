@@ -54,6 +54,10 @@ pub struct Stats {
     pub repaired_bytes: u64,
     /// The size of the slabs that are known to have fewer than two reachable copies now.
     pub under_replicated_bytes: u64,
+    /// The size of the slabs whose copies were all on one host, a second ago at most.
+    pub same_host_bytes: u64,
+    /// Likewise, of the slabs for whose repair no lender kept room.
+    pub no_standby_bytes: u64,
 }
 
 /// A job's slabs. Those that are not released stay with the lenders until they reclaim the job.
@@ -76,7 +80,7 @@ impl Store {
         self.control.shared.post(Order::Members(members));
     }
 
-    /// Reserves two copies of each slab, all or nothing. They read as zeros.
+    /// Reserves two copies of each slab, and room for its repair if there is a third lender: all or nothing. They read as zeros.
     ///
     /// It takes one round trip if the chosen lenders have room. If only silent lenders might have, it waits for them
     /// for up to the unreachable timeout.
@@ -133,6 +137,8 @@ impl Store {
             written_bytes: traffic.iter().map(|lender| lender.written_bytes).sum(),
             repaired_bytes: tables.repaired_bytes,
             under_replicated_bytes: tables.under_replicated_bytes(),
+            same_host_bytes: tables.risks.same_host_bytes,
+            no_standby_bytes: tables.risks.no_standby_bytes,
         }
     }
 }

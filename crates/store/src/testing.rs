@@ -18,7 +18,7 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    /// Starts lenders of `capacity_bytes` each, a tenth of which is slack.
+    /// Starts lenders of `capacity_bytes` each.
     ///
     /// # Panics
     /// If one cannot start.

@@ -147,7 +147,7 @@ fn a_full_cluster_refuses_and_accepts_again_with_zeros() {
     let (mut channel, mut placement) = (store.channel(), Placement::new(1));
     let slabs: Vec<_> =
         std::iter::from_fn(|| store.reserve(&[SLAB_UNIT_BYTES], &mut placement).ok()).flatten().collect();
-    assert_eq!(slabs.len(), 13, "three lenders of nine units and one of slack");
+    assert_eq!(slabs.len(), 10, "any two of the three lenders must be able to hold everything");
     for &slab in &slabs {
         testing::write(&mut channel, slab, 0, &vec![7; MAX_PAYLOAD_BYTES]).unwrap();
     }

@@ -42,6 +42,22 @@ pub enum Command {
         /// The slab.
         slab: SlabId,
     },
+    /// Asks for a promise of room for a copy, should either of two other lenders be lost.
+    StandBy {
+        /// The slab.
+        slab: SlabId,
+        /// Its size.
+        bytes: u64,
+        /// The lenders that have its copies.
+        copies: [LenderId; 2],
+        /// Comes back in the answer.
+        ticket: u64,
+    },
+    /// Ends such a promise, if there is one.
+    StandDown {
+        /// The slab.
+        slab: SlabId,
+    },
 }
 
 /// A lender-to-lender copy.
@@ -57,9 +73,10 @@ pub struct Pull {
     pub source: LenderId,
     /// Where the source listens.
     pub address: SocketAddr,
-    /// The slab is down to one copy, so the new one may use the lender's slack.
-    pub is_repair: bool,
-    /// How long the source may be silent.
+    /// The lender whose loss this repairs. The new copy may then use the slack, but not what other slabs were promised
+    /// against that same loss.
+    pub replaces: Option<LenderId>,
+    /// How long the source may be silent, at first. One that can still be reached is given longer.
     pub patience: Duration,
 }
 
@@ -82,8 +99,10 @@ pub struct Answer {
 pub struct Room {
     /// For new slabs.
     pub bytes: u64,
-    /// For repair, which may use the slack too.
-    pub repair_bytes: u64,
+    /// All that no copy uses, the slack for repair included.
+    pub free_bytes: u64,
+    /// A repair has taken so much that not all promises could be kept, if one more lender were lost.
+    pub is_overpromised: bool,
 }
 
 /// What became of a [`Command`].
@@ -101,10 +120,25 @@ pub enum Outcome {
     Missing(SlabId, Epoch),
     /// The new copy is complete.
     Pulled(SlabId, Epoch),
-    /// There was no room for the new copy, or the source did not deliver. Nothing is left of it.
+    /// There is no room for the new copy.
+    NoRoomToPull(SlabId, Epoch),
+    /// The source did not deliver. Nothing is left of the new copy.
     NotPulled(SlabId, Epoch),
     /// There is no copy any more.
     Freed(SlabId),
+    /// The promise with this ticket is made.
+    Promised(SlabId, u64),
+    /// There is no room for the promise with this ticket.
+    Declined(SlabId, u64),
+    /// There is no promise any more.
+    StoodDown(SlabId),
+}
+
+impl Outcome {
+    /// Whether it answers a [`Command::Pull`], which may take any time.
+    pub fn ends_pull(self) -> bool {
+        matches!(self, Self::Pulled(..) | Self::NoRoomToPull(..) | Self::NotPulled(..))
+    }
 }
 
 /// Frames a message.

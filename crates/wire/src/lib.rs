@@ -15,11 +15,13 @@ pub mod data;
 mod fields;
 pub mod handshake;
 mod ids;
+mod risks;
 mod secret;
 
 pub use checksum::Checksum;
 pub use fields::{Field, Fields, MAX_FIELDS};
 pub use ids::{Class, Epoch, JobId, LenderId, Member, SlabId};
+pub use risks::Risks;
 pub use secret::{Secret, random_bytes};
 
 /// A slab's size is a multiple of this.

@@ -28,7 +28,7 @@ use reclaim::Reclaimer;
 /// The longest time between two looks at the jobs, and at the signals.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Less would leave nothing beside the slack for repair.
+/// The smallest slab, and the slack to repair another.
 const MIN_CAPACITY_BYTES: u64 = 2 * SLAB_UNIT_BYTES;
 
 const EXAMPLES: &str = "\
@@ -41,7 +41,7 @@ Stopping a lender is like its crash: jobs repair what it held. `farside drain` e
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Options {
-    /// The memory to commit and lend. A tenth of it is slack, which only repair may use
+    /// The memory to commit and lend. That includes the room which it keeps free to repair other lenders' copies
     #[arg(long, value_name = "SIZE", value_parser = values::size)]
     capacity: u64,
     /// Where to listen; port 0 takes a free one

@@ -44,7 +44,7 @@ pub struct Options {
     /// How many lenders to start
     #[arg(long, value_name = "COUNT", default_value = "4", value_parser = values::count)]
     lenders: NonZeroUsize,
-    /// Each lender's memory. A job can use 45% of the total: there are two copies, and slack for repair
+    /// Each lender's memory. Jobs can use nearly half of all but one lender's: there are two copies, and room for repair
     #[arg(long, value_name = "SIZE", default_value = "512MiB", value_parser = values::size)]
     capacity: u64,
     /// Added to each round trip

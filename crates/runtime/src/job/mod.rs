@@ -62,6 +62,7 @@ pub(crate) fn start(settings: Settings, feed: Feed) -> Result<(), Box<dyn Error>
         unreachable_timeout,
         credits: !without.credits,
         balancing: !without.balancing,
+        log: |line| say(line),
         ..farside_store::Config::new(job, secret)
     })?;
     store.set_members(members);

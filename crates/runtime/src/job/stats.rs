@@ -52,6 +52,7 @@ impl Job {
             fetched_bytes: traffic.fetched_bytes,
             written_bytes: traffic.written_bytes,
         };
+        let store = self.store.stats();
         Stats {
             fetched_bytes: cache.fetched_bytes,
             fault_bytes: cache.fault_bytes,
@@ -71,6 +72,10 @@ impl Job {
             overhead: totals.into(),
             thrashing_seconds: findings.thrashing_seconds,
             lines: lines.iter().map(line).collect(),
+            under_replicated_bytes: store.under_replicated_bytes,
+            same_host_bytes: store.same_host_bytes,
+            no_standby_bytes: store.no_standby_bytes,
+            repaired_bytes: store.repaired_bytes,
             prefetch: PrefetchStats {
                 used_bytes: streams.used_bytes + cache.prefetch_used_bytes,
                 late_bytes: cache.prefetch_late_bytes,

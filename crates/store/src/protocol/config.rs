@@ -19,11 +19,21 @@ pub struct Config {
     pub balancing: bool,
     /// Whether a write that is not urgent is sent to one lender, which passes it on, rather than to both.
     pub relays: bool,
+    /// Tells the user of lost lenders and of repairs, a line at a time. It is called on the store's thread.
+    pub log: fn(&str),
 }
 
 impl Config {
     /// Every defence on, and a minute's patience.
     pub fn new(job: JobId, secret: Secret) -> Self {
-        Self { job, secret, unreachable_timeout: Duration::from_secs(60), credits: true, balancing: true, relays: true }
+        Self {
+            job,
+            secret,
+            unreachable_timeout: Duration::from_secs(60),
+            credits: true,
+            balancing: true,
+            relays: true,
+            log: |_| (),
+        }
     }
 }

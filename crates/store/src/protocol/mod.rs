@@ -13,6 +13,8 @@
 //!    the slab's copies were fenced, together with all that followed it on its channel, in order.
 //! 4. **Suspicion is never fatal.** A silent lender's copy stays on the route, and the slab takes no writes, until two
 //!    other copies are complete. If the lender comes back before that, its copy is as good as it was.
+//!
+//! Why there is always room for those copies is at the top of `coordinator/standby.rs`.
 
 mod config;
 mod coordinator;
@@ -28,4 +30,6 @@ pub(crate) use dispatcher::FIRST_CREDIT_BYTES;
 pub(crate) use dispatcher::{Dispatcher, LinkId, Payload};
 pub use outcome::{Completion, Refused, Traffic, Unreachable};
 pub use view::Slab;
+#[cfg(test)]
+pub(crate) use view::Writing;
 pub(crate) use view::{Contact, Notice, Peer, View};

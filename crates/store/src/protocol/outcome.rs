@@ -17,15 +17,21 @@ pub struct Completion {
 pub struct Unreachable {
     /// The lenders that held the slab and did not answer.
     pub lenders: Vec<SocketAddr>,
-    /// One copy is still there, but a write found no lender with room for a second.
+    /// One copy is still there, but a write needs a second.
     pub lacks_second_copy: bool,
+    /// The reason is that no lender in reach has room for one.
+    pub lacks_room: bool,
 }
 
 impl fmt::Display for Unreachable {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let lenders = self.lenders.iter().map(ToString::to_string).collect::<Vec<_>>().join(" and ");
         if self.lacks_second_copy {
-            write!(f, "far memory cannot be written twice: {lenders} is unreachable, and no other lender has room")
+            let why = match self.lacks_room {
+                true => "no other lender that answers has room",
+                false => "no new copy could be made. Check that the other lenders answer, and can reach each other",
+            };
+            write!(f, "far memory cannot be written twice: {lenders} is unreachable, and {why}")
         } else {
             write!(f, "far memory is unreachable: its copies are on lenders {lenders}, which do not answer for it")
         }
@@ -34,13 +40,26 @@ impl fmt::Display for Unreachable {
 
 impl std::error::Error for Unreachable {}
 
-/// The cluster has no room for two copies of the slabs.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the lenders have no room for two copies of {bytes} more bytes")]
+/// The lenders in reach have no room for two copies of the slabs, and for their repair.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Refused {
     /// What was asked for.
     pub bytes: u64,
+    /// How many lenders do not answer, and might have had room.
+    pub silent_lenders: usize,
 }
+
+impl fmt::Display for Refused {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.silent_lenders {
+            0 => write!(f, "the lenders have no room")?,
+            silent => write!(f, "no answer comes from {silent} of the lenders, and the others have no room")?,
+        }
+        write!(f, " for two copies of {} more bytes and for their repair", self.bytes)
+    }
+}
+
+impl std::error::Error for Refused {}
 
 /// The payload of the requests that one lender has answered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

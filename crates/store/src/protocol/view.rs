@@ -6,7 +6,7 @@ use std::sync::{PoisonError, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use farside_wire::{Epoch, LenderId, SlabId};
+use farside_wire::{Epoch, LenderId, Risks, SlabId};
 
 /// The most copies of one slab. More than two are for slabs that are hot, or on the move.
 pub(crate) const MAX_COPIES: usize = 16;
@@ -49,7 +49,7 @@ pub(crate) enum Writing {
     Open,
     /// Not until a change of its copies is done.
     Held,
-    /// Not until a lender comes back, or has room.
+    /// Not until a lender comes back, or has room, and that has been so for the unreachable timeout.
     Stuck,
 }
 
@@ -62,6 +62,8 @@ pub(crate) struct Route {
     /// At least two.
     pub copies: Copies,
     pub writing: Writing,
+    /// It has one copy, and no lender in reach has room for a second.
+    pub lacks_room: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,6 +87,8 @@ pub(crate) struct Tables {
     /// How long a lender may take to answer a command, on this network and under this load.
     pub patience: Duration,
     pub repaired_bytes: u64,
+    /// As of the coordinator's last review.
+    pub risks: Risks,
 }
 
 impl Tables {

@@ -4,11 +4,14 @@
 //! acknowledgement is checked as it happens. When the faults have stopped, every request must complete, every slab must
 //! be back to two equal copies, and no lender may be left with a copy that nobody owns.
 //!
+//! Each seed also plays a story of several jobs in a full cluster: see [`capacity`].
+//!
 //! ```sh
 //! SIMULATOR_SEEDS=100000 cargo test -p farside-store --lib -- --ignored --nocapture   # the long form
 //! SIMULATOR_FIRST_SEED=7 SIMULATOR_SEEDS=1 cargo test -p farside-store --lib -- --ignored   # replays seed 7
 //! ```
 
+mod capacity;
 mod job;
 mod lender;
 mod model;
@@ -25,11 +28,22 @@ use world::World;
 type Tally = BTreeMap<&'static str, u64>;
 
 fn run(seeds: Range<u64>) -> Tally {
+    run_each(seeds, |seed| World::new(seed).run())
+}
+
+fn run_in_full_clusters(seeds: Range<u64>) {
+    run_each(seeds, |seed| {
+        capacity::run(seed);
+        Tally::new()
+    });
+}
+
+fn run_each(seeds: Range<u64>, play: fn(u64) -> Tally) -> Tally {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let share = |thread| {
         let mut tally = Tally::new();
         for seed in seeds.clone().skip(thread).step_by(threads) {
-            add(&mut tally, catch_unwind(|| World::new(seed).run()).map_err(|_| seed)?);
+            add(&mut tally, catch_unwind(|| play(seed)).map_err(|_| seed)?);
         }
         Ok::<_, u64>(tally)
     };
@@ -66,6 +80,11 @@ fn a_thousand_seeds_lose_nothing() {
 }
 
 #[test]
+fn whatever_is_granted_leaves_room_for_its_repair() {
+    run_in_full_clusters(0..200);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     assert_eq!(run(0..10), run(0..10));
 }
@@ -75,5 +94,7 @@ fn a_seed_replays_exactly() {
 fn many_seeds_lose_nothing() {
     let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().expect("a number"));
     let first = number("SIMULATOR_FIRST_SEED", 0);
-    println!("{:#?}", run(first..first + number("SIMULATOR_SEEDS", 100_000)));
+    let seeds = first..first + number("SIMULATOR_SEEDS", 100_000);
+    println!("{:#?}", run(seeds.clone()));
+    run_in_full_clusters(seeds);
 }

@@ -256,6 +256,15 @@ impl World {
             if living > 0 && (living != 2 || holders.clone().any(|holder| !holder.is_alive || holder.member.draining)) {
                 return Some("a slab does not have just two copies, on lenders that stay");
             }
+            let hosts: Vec<_> = holders.map(|holder| &holder.member.host).collect();
+            let has_room_elsewhere = |it: &Lender| {
+                let spare_bytes =
+                    (it.member.capacity_bytes - it.ledger.used_bytes()).saturating_sub(it.ledger.slack_bytes());
+                it.is_alive && !it.member.draining && it.member.host != *hosts[0] && spare_bytes >= route.bytes
+            };
+            if living == 2 && hosts[0] == hosts[1] && self.lenders.iter().any(has_room_elsewhere) {
+                return Some("two copies share a host, although another has room");
+            }
             owned_bytes += living as u64 * route.bytes;
         }
         let copies = self.lenders.iter().filter(|lender| lender.is_alive).map(|lender| {

@@ -222,6 +222,18 @@ fn jobs_that_race_for_the_last_memory_are_each_granted_or_refused() {
     assert!((1..=18).contains(&granted) && cluster.used_bytes() <= 36 * SLAB_UNIT_BYTES, "{granted}");
 }
 
+/// The repairs queue up, and together take longer than the timeout. That is no reason to give up.
+#[test]
+fn a_death_on_slow_links_costs_only_time() {
+    let config = farside_lender::Config::new(64 << 20, farside_wire::Secret::from_bytes(b"only for tests"));
+    let mut cluster =
+        LocalCluster::start_with(3, &farside_lender::Config { bandwidth_bytes_per_s: Some(1_250_000), ..config });
+    let store = || cluster.store_with(Config { unreachable_timeout: Duration::from_secs(4), ..cluster.config() });
+    let mut heaps: Vec<_> = (0..3).map(|_| Heap::new(&store(), 3)).collect();
+    cluster.kill(0);
+    std::thread::scope(|scope| heaps.iter_mut().for_each(|heap| _ = scope.spawn(|| heap.write(|| ()))));
+}
+
 /// Each of so many jobs writes a whole slab at once, every other one through a relay, to the same two slow lenders.
 fn crowd_slow_lenders(jobs: u8, bits_per_s: u64) {
     let secret = farside_wire::Secret::from_bytes(b"only for tests");

@@ -99,7 +99,7 @@ impl Heat {
         });
 
         for &(id, _) in eligible.iter().filter(|&&(_, bytes)| bytes > busiest_bytes / 2) {
-            if let Some(slab) = find(slabs, id).filter(|slab| slab.is_settled(peers) && slab.wanted < MAX_COPIES) {
+            if let Some(slab) = find(slabs, id).filter(|slab| slab.has_its_copies(peers) && slab.wanted < MAX_COPIES) {
                 let factor = |peer: &Peer| hot.get(peer).copied().unwrap_or(0);
                 slab.wanted = MAX_COPIES.min(slab.wanted * slab.copies.iter().map(factor).fold(2, usize::max));
                 slab.leaving = slab.copies.iter().copied().filter(|peer| factor(peer) >= HOT_SPOT_FACTOR).collect();

@@ -1,17 +1,20 @@
 //! The authority on where a job's slabs are. A heap has one writer, so no consensus is needed: just this.
 
+mod events;
 mod heat;
 mod peers;
 mod placement;
 mod replicas;
 mod reservation;
+mod standby;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use events::Events;
 use farside_wire::control::{Answer, Outcome};
-use farside_wire::{Member, SlabId};
+use farside_wire::{Member, Risks, SlabId};
 use heat::Heat;
 use peers::Peers;
 pub(crate) use peers::{Action, Loss};
@@ -26,6 +29,10 @@ use super::view::{Notice, Peer, Slab, View};
 /// The longest that [`Coordinator::advance`] should be put off while an answer is due, and otherwise.
 const WATCHFUL_TICK: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_millis(100);
+/// How often every slab is looked at, for room that has come free and for the count of risks.
+const REVIEW_PERIOD: Duration = Duration::from_secs(1);
+/// Lenders that declined to stand by, and show no new room, are asked again in one review of so many.
+const REVIEWS_PER_RETRY: u64 = 8;
 
 /// The end of a reservation: its slabs, and its placement after them.
 pub(crate) type Grant = Result<(Vec<Slab>, Placement), Refused>;
@@ -43,6 +50,9 @@ pub(crate) struct Coordinator {
     reservations: Vec<Reservation>,
     grants: Vec<(u64, Grant)>,
     heat: Heat,
+    events: Events,
+    reviews: u64,
+    review_at: Duration,
     rng: fastrand::Rng,
 }
 
@@ -59,6 +69,9 @@ impl Coordinator {
             reservations: Vec::new(),
             grants: Vec::new(),
             heat: Heat::default(),
+            events: Events::default(),
+            reviews: 0,
+            review_at: Duration::ZERO,
             rng: fastrand::Rng::with_seed(seed),
         }
     }
@@ -72,7 +85,7 @@ impl Coordinator {
         let bytes: u64 = sizes.iter().sum();
         let usable = self.peers.iter().filter(|(_, lender)| lender.takes_copies() || lender.may_return());
         if bytes > usable.map(|(_, lender)| lender.member.capacity_bytes).sum::<u64>() / 2 {
-            return self.grants.push((ticket, Err(Refused { bytes })));
+            return self.grants.push((ticket, Err(self.refusal(bytes))));
         }
         let slabs: Vec<_> = sizes.iter().map(|&bytes| (self.new_id(), bytes)).collect();
         let deadline = self.peers.now.saturating_add(self.unreachable_timeout);
@@ -117,23 +130,36 @@ impl Coordinator {
             return;
         }
         if self.peers.handle_answer(peer, answer) {
+            self.events.handle_return(peer, &self.peers);
             self.unsettle(|replicas| replicas.copies.contains(&peer));
         }
         let (slabs, peers) = (&mut self.slabs, &mut self.peers);
         let copied_bytes = match answer.outcome {
-            Outcome::Pong | Outcome::Freed(_) => None,
+            Outcome::Pong | Outcome::Freed(_) | Outcome::StoodDown(_) => None,
             Outcome::Reserved(id) | Outcome::Refused(id) => {
                 let is_granted = answer.outcome == Outcome::Reserved(id);
                 self.reservations.iter_mut().for_each(|r| r.handle_answer(peer, id, is_granted, peers));
                 None
             }
             Outcome::Fenced(id, epoch) => find(slabs, id).and_then(|slab| slab.handle_fenced(peer, epoch, peers)),
-            Outcome::Pulled(id, epoch) => find(slabs, id).and_then(|slab| slab.handle_pulled(peer, epoch, true, peers)),
-            Outcome::NotPulled(id, epoch) => find(slabs, id).and_then(|s| s.handle_pulled(peer, epoch, false, peers)),
+            Outcome::Pulled(id, epoch) | Outcome::NoRoomToPull(id, epoch) | Outcome::NotPulled(id, epoch) => {
+                find(slabs, id).and_then(|slab| slab.handle_pulled(peer, epoch, answer.outcome, peers))
+            }
+            Outcome::Promised(id, ticket) | Outcome::Declined(id, ticket) => {
+                let is_promised = matches!(answer.outcome, Outcome::Promised(..));
+                if let Some(replicas) = find(slabs, id) {
+                    replicas.standby.handle_answer(ticket, is_promised, peers);
+                    self.unsettled.insert(Slab::of(id));
+                } else if let Some(standby) = self.reservations.iter_mut().find_map(|r| r.standby(id)) {
+                    standby.handle_answer(ticket, is_promised, peers);
+                }
+                None
+            }
             // Only reclaiming takes a copy away unasked, and that takes them all.
             Outcome::Missing(..) => return self.handle_loss(peer, Loss::Gone),
         };
         if let Some(bytes) = copied_bytes.filter(|&bytes| bytes > 0) {
+            self.events.handle_copied(bytes);
             self.view.change(|tables| tables.repaired_bytes += bytes);
         }
     }
@@ -144,10 +170,14 @@ impl Coordinator {
         for reservation in &mut self.reservations {
             reservation.withdraw_from(|holder| holder == peer, &mut self.peers);
         }
+        self.unsettle(|replicas| replicas.copies.contains(&peer) || replicas.standby.involves(|it| it == peer));
         for replicas in self.slabs.iter_mut().flatten() {
             replicas.handle_loss(peer, &mut self.peers);
         }
-        self.unsettle(|replicas| replicas.copies.contains(&peer));
+        if !self.peers[peer].is_up() {
+            let held = self.slabs.iter().flatten().filter(|replicas| replicas.copies.contains(&peer));
+            self.events.handle_loss(peer, held.map(|replicas| replicas.bytes).sum(), &self.peers);
+        }
     }
 
     /// Tells the time, before the events that happened at it. Only time in which the sessions were attended to counts.
@@ -161,6 +191,9 @@ impl Coordinator {
             self.handle_loss(peer, Loss::Silent);
         }
         self.unsettled.extend(self.heat.balance(&mut self.slabs, &mut self.peers));
+        if self.peers.now >= self.review_at {
+            self.review();
+        }
         self.mend();
         for reservation in std::mem::take(&mut self.reservations) {
             self.pursue(reservation);
@@ -181,6 +214,34 @@ impl Coordinator {
         self.grants.pop()
     }
 
+    /// What the job's user should be told.
+    pub fn poll_news(&mut self) -> std::vec::Drain<'_, String> {
+        self.events.lines.drain(..)
+    }
+
+    fn refusal(&self, bytes: u64) -> Refused {
+        Refused { bytes, silent_lenders: self.peers.iter().filter(|(_, lender)| lender.may_return()).count() }
+    }
+
+    fn review(&mut self) {
+        (self.reviews, self.review_at) = (self.reviews + 1, self.peers.now + REVIEW_PERIOD);
+        let usable = self.peers.iter().filter(|(_, lender)| lender.takes_copies());
+        let (most_room_bytes, mut risks) = (usable.map(|(_, it)| it.room.bytes).max().unwrap_or(0), Risks::default());
+        for replicas in self.slabs.iter_mut().flatten() {
+            replicas.count_risks(&mut risks, &self.peers);
+            if self.reviews.is_multiple_of(REVIEWS_PER_RETRY) {
+                replicas.standby.forget_declines();
+            }
+            if replicas.review(most_room_bytes, &self.peers) {
+                self.unsettled.insert(Slab::of(replicas.id));
+            }
+        }
+        self.events.handle_review(&risks, &self.peers);
+        if self.view.read().risks != risks {
+            self.view.change(|tables| tables.risks = risks);
+        }
+    }
+
     fn new_id(&mut self) -> SlabId {
         let slab = self.free_handles.pop().unwrap_or_else(|| {
             self.slabs.push(None);
@@ -196,16 +257,17 @@ impl Coordinator {
             Progress::Refused => {
                 reservation.withdraw_from(|_| true, &mut self.peers);
                 self.free_handles.extend(reservation.parts.iter().map(|part| Slab::of(part.id)));
-                Err(Refused { bytes: reservation.parts.iter().map(|part| part.bytes).sum() })
+                Err(self.refusal(reservation.parts.iter().map(|part| part.bytes).sum()))
             }
             Progress::Granted => {
-                for part in &reservation.parts {
+                let slabs = reservation.parts.iter().map(|part| Slab::of(part.id)).collect();
+                for part in reservation.parts {
                     let (slab, copies) = (Slab::of(part.id), part.holders.iter().map(|&(peer, _)| peer).collect());
-                    self.slabs[slab.index()] = Some(Replicas::new(part.id, part.bytes, copies));
+                    self.slabs[slab.index()] = Some(Replicas::new(part.id, part.bytes, copies, part.standby));
                     self.unsettled.insert(slab);
                     self.publish(slab);
                 }
-                Ok((reservation.parts.iter().map(|part| Slab::of(part.id)).collect(), reservation.placement))
+                Ok((slabs, reservation.placement))
             }
         };
         self.grants.push((reservation.ticket, grant));
@@ -216,24 +278,31 @@ impl Coordinator {
         self.unsettled.extend(affected.map(|replicas| Slab::of(replicas.id)));
     }
 
-    /// Starts what changes it can, for the slabs that writes are waiting for first, and publishes how things stand.
+    /// Starts what changes it can, the most pressing first, and publishes how things stand.
     fn mend(&mut self) {
         let mut slabs: Vec<Slab> = self.unsettled.iter().copied().collect();
-        slabs.sort_by_key(|slab| self.slabs[slab.index()].as_ref().is_none_or(|replicas| !replicas.is_urgent));
+        slabs.sort_by_cached_key(|slab| {
+            self.slabs[slab.index()].as_ref().map(|replicas| replicas.precedence(&self.peers))
+        });
+        let (mut risks, mut lacks_room) = (Risks::default(), false);
         for slab in slabs {
             if let Some(replicas) = &mut self.slabs[slab.index()] {
                 replicas.plan(&mut self.peers, &mut self.rng);
+                replicas.count_risks(&mut risks, &self.peers);
+                lacks_room |= replicas.awaits_room(&self.peers);
             }
             if self.slabs[slab.index()].as_ref().is_none_or(|replicas| replicas.is_settled(&self.peers)) {
                 self.unsettled.remove(&slab);
             }
             self.publish(slab);
         }
+        self.events.handle_progress(risks.under_replicated_bytes, lacks_room, self.peers.now);
         self.peers.publish();
     }
 
     fn publish(&self, slab: Slab) {
-        let route = self.slabs[slab.index()].as_ref().map(|replicas| replicas.route(&self.peers));
+        let route =
+            self.slabs[slab.index()].as_ref().map(|replicas| replicas.route(&self.peers, self.unreachable_timeout));
         if self.view.read().routes.get(slab.index()) != Some(&route) {
             self.view.change(|tables| {
                 tables.routes.resize(self.slabs.len(), None);

@@ -4,7 +4,7 @@
 //! through. The time allowed follows the slowest answers that any lender has lately given. A suspect is asked again and
 //! again, and is trusted as soon as it answers: a lender is *gone* only when that has been proved to the job.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,7 +27,7 @@ const PULL_HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 /// Between attempts to reach a suspect that holds copies, and one that does not.
 const RETRY_HOLDER: Duration = Duration::from_millis(100);
 const RETRY_OTHER: Duration = Duration::from_secs(1);
-/// Two copies that go to one host stay there. So the last lenders on other hosts may be suspects for this long first.
+/// Two copies on one host are at risk, and must be moved again. So the last lenders on other hosts may be suspects for this long first.
 const OTHER_HOST_GRACE: Duration = Duration::from_secs(3);
 
 /// What the coordinator wants done with its connections.
@@ -77,8 +77,10 @@ pub(super) struct Lender {
     pub shunned_until: Duration,
     /// The job's copies on it, those being made included.
     copies: usize,
-    /// Copies to drop that it has not confirmed dropping, oldest first.
-    frees: VecDeque<SlabId>,
+    /// For each other lender, the room that the job has asked this one to keep against its loss.
+    pub promised: BTreeMap<Peer, u64>,
+    /// Commands to drop a copy or a promise that it has not confirmed, oldest first.
+    frees: VecDeque<Command>,
     pub has_session: bool,
     /// Sessions lost since its last answer.
     strikes: u32,
@@ -131,6 +133,7 @@ pub(super) struct Peers {
     lenders: Vec<Lender>,
     actions: VecDeque<Action>,
     session: u64,
+    ticket: u64,
     slowest_answer: Duration,
     pub patience: Duration,
     pub now: Duration,
@@ -154,8 +157,8 @@ impl std::ops::IndexMut<Peer> for Peers {
 impl Peers {
     pub fn new(view: Arc<View>) -> Self {
         view.change(|tables| tables.patience = MIN_PATIENCE);
-        let (lenders, actions, session, slowest_answer, now, beat_at) = Default::default();
-        Self { view, lenders, actions, session, slowest_answer, patience: MIN_PATIENCE, now, beat_at }
+        let (lenders, actions, session, ticket, slowest_answer, now, beat_at) = Default::default();
+        Self { view, lenders, actions, session, ticket, slowest_answer, patience: MIN_PATIENCE, now, beat_at }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Peer, &Lender)> + Clone {
@@ -184,7 +187,11 @@ impl Peers {
             match self.lenders.iter_mut().find(|lender| lender.member.id == member.id) {
                 Some(lender) => (lender.member, lender.is_listed) = (member, true),
                 None => self.lenders.push(Lender {
-                    room: Room { bytes: member.capacity_bytes, repair_bytes: member.capacity_bytes },
+                    room: Room {
+                        bytes: member.capacity_bytes,
+                        free_bytes: member.capacity_bytes,
+                        is_overpromised: false,
+                    },
                     member,
                     is_listed: true,
                     health: Health::Up,
@@ -194,6 +201,7 @@ impl Peers {
                     pulls_in: 0,
                     shunned_until: Duration::ZERO,
                     copies: 0,
+                    promised: BTreeMap::new(),
                     frees: VecDeque::new(),
                     has_session: false,
                     strikes: 0,
@@ -241,7 +249,7 @@ impl Peers {
         let lender = &mut self[peer];
         lender.copies += 1;
         lender.room.bytes = lender.room.bytes.saturating_sub(bytes);
-        lender.room.repair_bytes = lender.room.repair_bytes.saturating_sub(bytes);
+        lender.room.free_bytes = lender.room.free_bytes.saturating_sub(bytes);
     }
 
     /// Ends a copy that the lender has said it does not have.
@@ -249,15 +257,26 @@ impl Peers {
         self[peer].copies -= 1;
     }
 
-    /// Has the lender drop its copy: now, or first thing in a later session.
+    /// Has the lender drop its copy.
     pub fn free(&mut self, peer: Peer, slab: SlabId) {
         self.forget(peer);
+        self.send_surely(peer, Command::Free { slab });
+    }
+
+    /// Sends a command that gives memory back: now, or first thing in a later session.
+    pub fn send_surely(&mut self, peer: Peer, command: Command) {
         if self[peer].has_session {
-            self.send(peer, Command::Free { slab });
+            self.send(peer, command);
         }
         if self[peer].health != Health::Gone {
-            self[peer].frees.push_back(slab);
+            self[peer].frees.push_back(command);
         }
+    }
+
+    /// A number by which the answer to one command is told from those to earlier ones like it.
+    pub fn next_ticket(&mut self) -> u64 {
+        self.ticket += 1;
+        self.ticket
     }
 
     pub fn handle_handshake(&mut self, peer: Peer) {
@@ -267,13 +286,15 @@ impl Peers {
     /// True if the lender was a suspect until now.
     pub fn handle_answer(&mut self, peer: Peer, answer: &Answer) -> bool {
         let lender = &mut self.lenders[peer.index()];
-        if !matches!(answer.outcome, Outcome::Pulled(..) | Outcome::NotPulled(..)) {
+        if !answer.outcome.ends_pull() {
             lender.awaited = lender.awaited.saturating_sub(1);
             self.slowest_answer = self.slowest_answer.max(self.now - lender.quiet_since);
         }
-        if let Outcome::Freed(slab) = answer.outcome {
-            lender.frees.pop_front_if(|oldest| *oldest == slab);
-        }
+        lender.frees.pop_front_if(|oldest| match answer.outcome {
+            Outcome::Freed(slab) => *oldest == Command::Free { slab },
+            Outcome::StoodDown(slab) => *oldest == Command::StandDown { slab },
+            _ => false,
+        });
         (lender.room, lender.quiet_since, lender.strikes, lender.was_refused) = (answer.room, self.now, 0, false);
         lender.served_bytes = Some(answer.served_bytes);
         let was_suspect = std::mem::replace(&mut lender.health, Health::Up) == Health::Suspect;
@@ -343,8 +364,8 @@ impl Peers {
         self.session += 1;
         self[peer].has_session = true;
         self.actions.push_back(Action::Connect(peer, self[peer].contact(), self.session));
-        for slab in self[peer].frees.clone() {
-            self.send(peer, Command::Free { slab });
+        for command in self[peer].frees.clone() {
+            self.send(peer, command);
         }
     }
 

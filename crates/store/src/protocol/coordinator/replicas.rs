@@ -2,31 +2,39 @@
 //!
 //! A change raises the epoch and holds the slab's writes; fences the copies that are to be kept; has at most one new
 //! copy pulled from a fenced one; and only then replaces the route, and frees what is no longer on it. Failover,
-//! draining, spreading a hot slab and merely fencing off a broken connection are all such changes. One that fails at
+//! draining, parting copies that share a host, spreading a hot slab and merely fencing off a broken connection are all such changes. One that fails at
 //! any point leaves the old copies on the route, none of which has missed a completed write.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use farside_wire::control::{Command, Pull};
-use farside_wire::{Epoch, SlabId};
+use arrayvec::ArrayVec;
+use farside_wire::control::{Command, Outcome, Pull};
+use farside_wire::{Epoch, Risks, SlabId};
 
-use super::peers::Peers;
+use super::peers::{Lender, Peers};
+use super::standby::Standby;
 use crate::protocol::view::{Copies, MAX_COPIES, Peer, Route, Slab, Writing};
 
 /// Few, so that each pull is soon done. A source keeps the last of them for a slab that writes are waiting for.
 const MAX_PULLS_PER_LENDER: usize = 2;
 /// How long a lender that failed to pull is not asked again.
 const SHUN_FOR: Duration = Duration::from_millis(500);
-/// After so many failed pulls in a row, writes start to count the slab as unreachable.
+/// After so many failed pulls in a row, the time that further ones take counts towards the unreachable timeout.
 const HOPELESS_PULLS: u32 = 4;
-/// A source may be silent for this many times the patience. If it is for the job too, the pull is called off sooner.
+/// A source may be silent for this many times the patience, and twice as long after each failure until it is hopeless.
+/// If it is silent for the job too, the pull is called off sooner.
 const PULL_PATIENCES: u32 = 2;
+/// A pull holds writes. So after one has failed that was no repair, the next waits this many times as long as it took.
+const REST_FACTOR: u32 = 4;
 
 #[derive(Clone, Copy, Debug)]
 struct NewCopy {
     source: Peer,
     target: Peer,
+    /// The lost lender, if the copy is to go into the target's slack.
+    replaces: Option<Peer>,
+    began: Duration,
     is_done: bool,
 }
 
@@ -35,6 +43,24 @@ struct Change {
     kept: Copies,
     unfenced: Copies,
     new: Option<NewCopy>,
+}
+
+/// Why a slab needs one more copy.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Repair,
+    Drain,
+    OtherHost,
+    Speed,
+}
+
+/// Which of a target's memory a new copy would take.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Memory {
+    Unpromised,
+    PromisedToThisSlab,
+    /// The last resort of a repair. It may be refused, as the job does not know against whose loss that was promised.
+    PromisedToOthers,
 }
 
 enum Search {
@@ -57,32 +83,92 @@ pub(super) struct Replicas {
     pub is_urgent: bool,
     /// Its copies are not known to be in `epoch`, or a write of `epoch` may be astray.
     needs_fence: bool,
+    pub standby: Standby,
+    /// The latest search for a target found none with room, or found all of them busy.
     lacks_room: bool,
+    is_queued: bool,
+    /// The lenders that have had no room for it since the last review.
+    refusals: Vec<Peer>,
     failed_pulls: u32,
+    rests_until: Duration,
+    /// Since its last change, the time in which nothing could be done for it, as of `planned_at`.
+    hopeless_for: Duration,
+    planned_at: Option<Duration>,
     change: Option<Change>,
 }
 
 impl Replicas {
-    pub fn new(id: SlabId, bytes: u64, copies: Copies) -> Self {
-        let (epoch, leaving, is_urgent, needs_fence, lacks_room, failed_pulls, change) = Default::default();
-        Self { id, bytes, epoch, copies, wanted: 2, leaving, is_urgent, needs_fence, lacks_room, failed_pulls, change }
+    pub fn new(id: SlabId, bytes: u64, copies: Copies, standby: Standby) -> Self {
+        Self {
+            id,
+            bytes,
+            epoch: Epoch::default(),
+            copies,
+            wanted: 2,
+            leaving: Copies::new(),
+            is_urgent: false,
+            needs_fence: false,
+            standby,
+            lacks_room: false,
+            is_queued: false,
+            refusals: Vec::new(),
+            failed_pulls: 0,
+            rests_until: Duration::ZERO,
+            hopeless_for: Duration::ZERO,
+            planned_at: None,
+            change: None,
+        }
     }
 
-    pub fn route(&self, peers: &Peers) -> Route {
+    /// A repair may take any time, and so may the wait for its turn. Only the time without either counts against `timeout`.
+    pub fn route(&self, peers: &Peers, timeout: Duration) -> Route {
         let reachable = self.reachable(peers).len();
         let writing = if !self.needs_fence && reachable == self.copies.len() {
             Writing::Open
-        } else if reachable == 0 || (reachable == 1 && (self.lacks_room || self.failed_pulls >= HOPELESS_PULLS)) {
+        } else if self.hopeless_for >= timeout && self.is_hopeless(peers) {
             Writing::Stuck
         } else {
             Writing::Held
         };
-        Route { id: self.id, bytes: self.bytes, epoch: self.epoch, copies: self.copies.clone(), writing }
+        let (copies, lacks_room) = (self.copies.clone(), self.awaits_room(peers));
+        Route { id: self.id, bytes: self.bytes, epoch: self.epoch, copies, writing, lacks_room }
     }
 
-    /// Whether its copies are as they should be.
-    pub fn is_settled(&self, peers: &Peers) -> bool {
+    /// Whether it has as many copies as it should, on lenders that stay.
+    pub fn has_its_copies(&self, peers: &Peers) -> bool {
         !self.needs_fence && self.copies.len() == self.wanted && self.copies.iter().all(|&peer| self.stays(peer, peers))
+    }
+
+    /// Whether there is nothing to do for it before the next review.
+    pub fn is_settled(&self, peers: &Peers) -> bool {
+        self.has_its_copies(peers) && !self.is_queued
+    }
+
+    /// Sorts first the slabs that writes are waiting for, and then those that have lost a copy.
+    pub fn precedence(&self, peers: &Peers) -> impl Ord + use<> {
+        (!self.is_urgent, self.reachable(peers).len() >= 2)
+    }
+
+    /// Whether it has one copy, and no lender has room for a second, not even one that is silent for now.
+    pub fn awaits_room(&self, peers: &Peers) -> bool {
+        let may_have_room = |(peer, lender): (Peer, &Lender)| {
+            lender.may_return()
+                && !lender.seems_dead()
+                && lender.room.free_bytes >= self.bytes
+                && !self.copies.contains(&peer)
+        };
+        self.lacks_room && self.reachable(peers).len() == 1 && !peers.iter().any(may_have_room)
+    }
+
+    pub fn count_risks(&self, risks: &mut Risks, peers: &Peers) {
+        let hosts = self.reachable(peers).into_iter().map(|peer| peers[peer].member.host.as_str());
+        risks.count(self.bytes, &hosts.collect::<ArrayVec<_, MAX_COPIES>>(), self.standby.is_sound(peers));
+    }
+
+    /// Forgets who had no room. True if that may let it be made safer.
+    pub fn review(&mut self, most_room_bytes: u64, peers: &Peers) -> bool {
+        self.refusals.clear();
+        self.standby.could_improve(most_room_bytes, peers) || needs_other_host(&self.copies, peers)
     }
 
     pub fn request_fence(&mut self, failed_in: Epoch) {
@@ -92,30 +178,48 @@ impl Replicas {
 
     /// Starts the change that brings it closer to being settled, if one can be started now.
     pub fn plan(&mut self, peers: &mut Peers, rng: &mut fastrand::Rng) {
-        let reachable = self.reachable(peers);
-        if self.change.is_some() || reachable.is_empty() || self.is_settled(peers) {
-            return;
+        if self.change.is_none() {
+            self.plan_change(peers, rng);
         }
-        let staying: Copies = reachable.iter().copied().filter(|&peer| self.stays(peer, peers)).collect();
-        if staying.len() >= self.wanted {
-            return self.start(staying.into_iter().take(self.wanted).collect(), None, peers);
+        let is_waiting_in_vain = self.change.is_none() && self.is_hopeless(peers);
+        if let Some(then) = std::mem::replace(&mut self.planned_at, is_waiting_in_vain.then_some(peers.now)) {
+            self.hopeless_for += peers.now - then;
         }
+    }
+
+    fn plan_change(&mut self, peers: &mut Peers, rng: &mut fastrand::Rng) {
+        let (reachable, staying) = (self.reachable(peers), self.staying(peers));
         let kept = if staying.len() >= 2 { &staying } else { &reachable };
-        let search = self.search(kept, &staying, peers, rng);
-        self.lacks_room = matches!(search, Search::NoRoom);
-        if self.lacks_room {
+        let may_drop_copies = match kept[..] {
+            [] => return,
+            [_] => false,
+            [first, second, ..] => self.standby.tend([first, second], &self.copies, peers, rng),
+        };
+        let purpose = if kept.len() < 2 {
+            Some(Purpose::Repair)
+        } else if kept.iter().filter(|&&peer| !peers[peer].member.draining).count() < 2 {
+            Some(Purpose::Drain)
+        } else if staying.len() < self.wanted {
+            Some(Purpose::Speed)
+        } else {
+            needs_other_host(&staying, peers).then_some(Purpose::OtherHost)
+        };
+        let search = purpose.map(|purpose| self.search(purpose, kept, &staying, peers, rng));
+        (self.lacks_room, self.is_queued) =
+            (matches!(search, Some(Search::NoRoom)), matches!(search, Some(Search::Busy)));
+        if self.lacks_room && staying.len() < self.wanted {
             self.wanted = staying.len().max(2);
             if staying.len() < 2 {
                 self.leaving.clear();
             }
         }
-        match search {
-            Search::Found(new) => self.start(kept.clone(), Some(new), peers),
+        if let Some(Search::Found(new)) = search {
+            self.start(kept.clone(), Some(new), peers);
+        } else if may_drop_copies && staying.len() >= self.wanted && self.copies.len() > self.wanted {
+            self.start(staying.into_iter().take(self.wanted).collect(), None, peers);
+        } else if reachable.len() >= 2 && (self.needs_fence || reachable != self.copies) {
             // Two copies are enough to let writes go on meanwhile.
-            _ if reachable.len() >= 2 && (self.needs_fence || reachable != self.copies) => {
-                self.start(reachable, None, peers);
-            }
-            Search::Busy | Search::NoRoom => {}
+            self.start(reachable, None, peers);
         }
     }
 
@@ -130,8 +234,8 @@ impl Replicas {
                 bytes: self.bytes,
                 source: peers[peer].member.id,
                 address: peers[peer].member.address,
-                is_repair: change.kept.len() < 2,
-                patience: peers.patience * PULL_PATIENCES,
+                replaces: new.replaces.map(|lost| peers[lost].member.id),
+                patience: peers.patience * (PULL_PATIENCES << self.failed_pulls.min(HOPELESS_PULLS)),
             };
             peers.send(new.target, Command::Pull(pull));
         }
@@ -139,11 +243,18 @@ impl Replicas {
     }
 
     /// Returns the bytes that were copied, if this completes a change.
-    pub fn handle_pulled(&mut self, peer: Peer, epoch: Epoch, is_done: bool, peers: &mut Peers) -> Option<u64> {
+    pub fn handle_pulled(&mut self, peer: Peer, epoch: Epoch, outcome: Outcome, peers: &mut Peers) -> Option<u64> {
         let new = self.change.as_mut()?.new.as_mut().filter(|new| new.target == peer && epoch == self.epoch)?;
-        new.is_done = is_done;
-        if !is_done {
-            self.failed_pulls += 1;
+        new.is_done = matches!(outcome, Outcome::Pulled(..));
+        if matches!(outcome, Outcome::NoRoomToPull(..)) {
+            self.refusals.push(peer);
+            self.abort(peers);
+        } else if !new.is_done {
+            let took = peers.now - new.began;
+            if self.failed_pulls >= HOPELESS_PULLS && self.copies.iter().any(|&peer| !peers[peer].is_up()) {
+                self.hopeless_for += took;
+            }
+            (self.failed_pulls, self.rests_until) = (self.failed_pulls + 1, peers.now + took * REST_FACTOR);
             peers[peer].shunned_until = peers.now + SHUN_FOR;
             self.abort(peers);
         }
@@ -152,6 +263,7 @@ impl Replicas {
 
     /// The session with a lender has ended, so what it was asked will not be answered.
     pub fn handle_loss(&mut self, peer: Peer, peers: &mut Peers) {
+        self.standby.handle_loss(peer, peers);
         let takes_part = |change: &Change| change.kept.contains(&peer) || change.new.is_some_and(|n| n.target == peer);
         if self.change.as_ref().is_some_and(takes_part) {
             self.abort(peers);
@@ -160,6 +272,7 @@ impl Replicas {
 
     pub fn release(mut self, peers: &mut Peers) {
         self.abort(peers);
+        self.standby.release(peers);
         self.copies.iter().for_each(|&peer| peers.free(peer, self.id));
     }
 
@@ -171,37 +284,84 @@ impl Replicas {
         peers[peer].is_up() && !peers[peer].member.draining && !self.leaving.contains(&peer)
     }
 
+    /// The copies that are to stay. If they are on several hosts, so are the first two, which are the last to be dropped.
+    fn staying(&self, peers: &Peers) -> Copies {
+        let mut staying: Copies = self.copies.iter().copied().filter(|&peer| self.stays(peer, peers)).collect();
+        if let Some(other) = staying.iter().position(|&peer| peers[peer].member.host != peers[staying[0]].member.host) {
+            staying.swap(1, other);
+        }
+        staying
+    }
+
+    fn is_hopeless(&self, peers: &Peers) -> bool {
+        let reachable = self.reachable(peers).len();
+        reachable == 0 || (reachable == 1 && (self.lacks_room || self.failed_pulls >= HOPELESS_PULLS))
+    }
+
+    /// The memory that a lender seems to have for a new copy.
+    fn memory_on(&self, peer: Peer, purpose: Purpose, peers: &Peers) -> Option<Memory> {
+        let (lender, is_standby) = (&peers[peer], self.standby.lender() == Some(peer));
+        // A standby keeps its promise even while it is being drained.
+        if !(lender.takes_copies() || (purpose == Purpose::Repair && is_standby && lender.is_up())) {
+            return None;
+        }
+        if purpose == Purpose::Speed {
+            // A copy that is only for speed must not take memory that an allocation could need.
+            let has_spare = lender.room.bytes >= self.bytes + lender.member.capacity_bytes / 4;
+            (has_spare && !self.leaving.contains(&peer)).then_some(Memory::Unpromised)
+        } else if lender.room.bytes >= self.bytes {
+            Some(Memory::Unpromised)
+        } else if self.refusals.contains(&peer) {
+            None
+        } else if is_standby && (purpose == Purpose::Repair || self.standby.is_sound(peers)) {
+            Some(Memory::PromisedToThisSlab)
+        } else {
+            (purpose == Purpose::Repair && lender.room.free_bytes >= self.bytes).then_some(Memory::PromisedToOthers)
+        }
+    }
+
     /// Looks for a source among the copies to be `kept`, and a target for one more.
-    fn search(&self, kept: &[Peer], staying: &[Peer], peers: &Peers, rng: &mut fastrand::Rng) -> Search {
+    fn search(
+        &self,
+        purpose: Purpose,
+        kept: &[Peer],
+        staying: &[Peer],
+        peers: &Peers,
+        rng: &mut fastrand::Rng,
+    ) -> Search {
+        if purpose != Purpose::Repair && peers.now < self.rests_until {
+            return Search::Busy;
+        }
         let source =
             kept.iter().copied().min_by_key(|peer| (self.leaving.contains(peer), peers[*peer].pulls_out, rng.u32(..)));
         let max_pulls = MAX_PULLS_PER_LENDER - usize::from(!self.is_urgent);
         let Some(source) = source.filter(|&peer| peers[peer].pulls_out < max_pulls) else {
             return Search::Busy;
         };
-        let is_for_speed = kept.iter().filter(|&&peer| !peers[peer].member.draining).count() >= 2;
+        let shares_host = |lender: &Lender| staying.iter().any(|&peer| peers[peer].member.host == lender.member.host);
         let candidates = peers.iter().filter(|(peer, lender)| {
-            let room_bytes = match is_for_speed {
-                _ if kept.len() < 2 => lender.room.repair_bytes,
-                false => lender.room.bytes,
-                // A copy that is only for speed must not take memory that an allocation could need.
-                true => lender.room.bytes.saturating_sub(lender.member.capacity_bytes / 4),
-            };
-            let is_willing = lender.takes_copies() && peers.now >= lender.shunned_until;
-            let is_cool = !is_for_speed || !self.leaving.contains(peer);
-            is_willing && is_cool && room_bytes >= self.bytes && !self.copies.contains(peer) && kept.len() < MAX_COPIES
+            !self.copies.contains(peer)
+                && kept.len() < MAX_COPIES
+                && !(purpose == Purpose::OtherHost && shares_host(lender))
         });
-        let target = candidates.min_by_key(|(_, lender)| {
-            let shares_host = staying.iter().any(|&peer| peers[peer].member.host == lender.member.host);
+        let candidates =
+            candidates.filter_map(|(peer, lender)| Some((peer, lender, self.memory_on(peer, purpose, peers)?)));
+        let is_shunned = |lender: &Lender| peers.now < lender.shunned_until;
+        let target = candidates.min_by_key(|&(_, lender, memory)| {
             // All the jobs on a hot lender move at once, and would make the emptiest one the next.
-            let emptiness = if is_for_speed { 0 } else { lender.emptiness() };
-            (shares_host, lender.pulls_in, Reverse(emptiness), rng.u32(..))
+            let emptiness = if purpose == Purpose::Speed { 0 } else { lender.emptiness() };
+            let is_last_resort = memory == Memory::PromisedToOthers;
+            (is_shunned(lender), is_last_resort, shares_host(lender), lender.pulls_in, Reverse(emptiness), rng.u32(..))
         });
         match target {
             None => Search::NoRoom,
-            Some((_, lender)) if lender.pulls_in >= MAX_PULLS_PER_LENDER => Search::Busy,
+            Some((_, lender, _)) if is_shunned(lender) || lender.pulls_in >= MAX_PULLS_PER_LENDER => Search::Busy,
             Some(_) if peers.awaits_other_host(source) => Search::Busy,
-            Some((target, _)) => Search::Found(NewCopy { source, target, is_done: false }),
+            Some((target, _, memory)) => {
+                let lost = self.copies.iter().copied().find(|&peer| !peers[peer].is_up());
+                let replaces = lost.filter(|_| purpose == Purpose::Repair && memory != Memory::Unpromised);
+                Search::Found(NewCopy { source, target, replaces, began: peers.now, is_done: false })
+            }
         }
     }
 
@@ -229,6 +389,7 @@ impl Replicas {
         }
         self.copies.iter().filter(|peer| !kept.contains(peer)).for_each(|&peer| peers.free(peer, self.id));
         (self.copies, self.needs_fence, self.is_urgent) = (kept, false, false);
+        self.hopeless_for = Duration::ZERO;
         Some(if new.is_some() { self.bytes } else { 0 })
     }
 
@@ -245,6 +406,13 @@ impl NewCopy {
         peers[self.source].pulls_out -= 1;
         peers[self.target].pulls_in -= 1;
     }
+}
+
+/// Whether the copies are all on one host, although another takes copies.
+fn needs_other_host(copies: &[Peer], peers: &Peers) -> bool {
+    let is_elsewhere = |lender: &Lender| lender.member.host != peers[copies[0]].member.host;
+    !copies.iter().any(|&peer| is_elsewhere(&peers[peer]))
+        && peers.iter().any(|(_, lender)| lender.takes_copies() && is_elsewhere(lender))
 }
 
 /// `None` if the slab has been released.

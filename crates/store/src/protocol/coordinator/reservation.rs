@@ -1,4 +1,4 @@
-//! Getting two copies of each of some slabs, or none.
+//! Getting two copies and a standby for each of some slabs, or nothing.
 //!
 //! All lenders are asked at once. Each is the authority on its own room, and answers at once, so jobs that compete for
 //! the last of it are each granted or refused, and none waits for another.
@@ -12,6 +12,7 @@ use farside_wire::control::Command;
 
 use super::peers::Peers;
 use super::placement::Placement;
+use super::standby::Standby;
 use crate::protocol::view::Peer;
 
 /// One slab of a reservation.
@@ -22,6 +23,7 @@ pub(super) struct Part {
     number: usize,
     /// The lenders that were asked, and whether each has granted its copy.
     pub holders: ArrayVec<(Peer, bool), 2>,
+    pub standby: Standby,
 }
 
 pub(super) enum Progress {
@@ -48,7 +50,13 @@ impl Reservation {
         deadline: Duration,
         peers: &Peers,
     ) -> Self {
-        let part = |(id, bytes)| Part { id, bytes, number: placement.next_slab(peers), holders: ArrayVec::new() };
+        let part = |(id, bytes)| Part {
+            id,
+            bytes,
+            number: placement.next_slab(peers),
+            holders: ArrayVec::new(),
+            standby: Standby::new(id, bytes),
+        };
         Self { ticket, parts: slabs.map(part).collect(), placement, refusals: BTreeMap::new(), deadline }
     }
 
@@ -59,25 +67,33 @@ impl Reservation {
             part.holders[place].1 = true;
         } else {
             part.holders.remove(place);
+            part.standby.release(peers);
             peers.forget(peer);
             let smallest = self.refusals.entry(peer).or_insert(part.bytes);
             *smallest = part.bytes.min(*smallest);
         }
     }
 
+    pub fn standby(&mut self, id: SlabId) -> Option<&mut Standby> {
+        self.parts.iter_mut().find(|part| part.id == id).map(|part| &mut part.standby)
+    }
+
     /// Gives back what the lender has or may have granted. Nothing has been written yet, so nothing is lost.
     pub fn withdraw_from(&mut self, is_left: impl Fn(Peer) -> bool, peers: &mut Peers) {
-        for Part { id, bytes, holders, .. } in &mut self.parts {
+        for Part { id, bytes, holders, standby, .. } in &mut self.parts {
             for &(peer, _) in holders.iter().filter(|(peer, _)| is_left(*peer)) {
                 peers.free(peer, *id);
                 // A silent lender must not look full, and so not worth waiting for, of what we asked of it ourselves.
                 peers[peer].room.bytes = peers[peer].room.bytes.saturating_add(*bytes);
             }
             holders.retain(|(peer, _)| !is_left(*peer));
+            if !holders.is_full() || standby.involves(&is_left) {
+                standby.release(peers);
+            }
         }
     }
 
-    /// Asks for the copies that nobody has been asked for.
+    /// Asks for the copies and the standbys that nobody has been asked for.
     pub fn advance(&mut self, peers: &mut Peers, rng: &mut fastrand::Rng) -> Progress {
         for part in &mut self.parts {
             while !part.holders.is_full() {
@@ -88,22 +104,28 @@ impl Reservation {
                 let has_refused = |peer| self.refusals.get(&peer).is_some_and(|&smallest| smallest <= part.bytes);
                 let Some(peer) = self.placement.choose(part.number, part.bytes, partner, has_refused, peers, rng)
                 else {
-                    let may_wait = peers.now < self.deadline && is_worth_waiting(part.bytes, peers);
-                    return if may_wait { Progress::Waiting } else { Progress::Refused };
+                    return lacking_room(part.bytes, self.deadline, peers);
                 };
                 part.holders.push((peer, false));
                 peers.charge(peer, part.bytes);
                 peers.send(peer, Command::Reserve { slab: part.id, bytes: part.bytes });
             }
+            // A lender with room for a copy can always stand by. So if all decline, no other pair would have done better.
+            let pair = [part.holders[0].0, part.holders[1].0];
+            if !part.standby.ask_anyone(pair, peers, rng) && Standby::is_possible(pair, peers) {
+                return lacking_room(part.bytes, self.deadline, peers);
+            }
         }
-        let is_granted = self.parts.iter().flat_map(|part| &part.holders).all(|&(_, is_granted)| is_granted);
-        if is_granted { Progress::Granted } else { Progress::Waiting }
+        let is_granted =
+            |part: &Part| !part.standby.is_asking() && part.holders.iter().all(|&(_, has_granted)| has_granted);
+        if self.parts.iter().all(is_granted) { Progress::Granted } else { Progress::Waiting }
     }
 }
 
 /// A pause or a partition should cost a job time, not an allocation. But a full cluster with a dead lender is full.
-fn is_worth_waiting(bytes: u64, peers: &Peers) -> bool {
+fn lacking_room(bytes: u64, deadline: Duration, peers: &Peers) -> Progress {
     let is_cut_off = peers.iter().filter(|(_, lender)| lender.takes_copies()).count() < 2;
     let mut absent = peers.iter().filter(|(_, lender)| lender.may_return() && lender.room.bytes >= bytes);
-    absent.any(|(_, lender)| is_cut_off || !lender.seems_dead())
+    let is_worth_waiting = peers.now < deadline && absent.any(|(_, lender)| is_cut_off || !lender.seems_dead());
+    if is_worth_waiting { Progress::Waiting } else { Progress::Refused }
 }

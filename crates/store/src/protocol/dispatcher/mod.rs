@@ -451,12 +451,12 @@ impl<P: Payload> Dispatcher<P> {
 
     /// `None` if the slab was released.
     fn blame(&mut self, id: SlabId, is_write: bool) -> Option<Unreachable> {
-        let copies = self.route(Slab::of(id)).filter(|route| route.id == id)?.copies.clone();
+        let Route { copies, lacks_room, .. } = self.route(Slab::of(id)).filter(|route| route.id == id)?.clone();
         let contacts = copies.iter().map(|&peer| self.lenders.contact(peer));
         let (up, down): (Vec<&Contact>, Vec<_>) = contacts.partition(|contact| contact.is_up);
         let lacks_second_copy = is_write && up.len() == 1;
         let blamed = down.iter().chain(up.iter().filter(|_| !lacks_second_copy));
-        Some(Unreachable { lenders: blamed.map(|contact| contact.address).collect(), lacks_second_copy })
+        Some(Unreachable { lenders: blamed.map(|contact| contact.address).collect(), lacks_second_copy, lacks_room })
     }
 
     fn complete(&mut self, slot: usize, result: Result<(), Unreachable>) {

@@ -1,0 +1,58 @@
+//! The loss of a lender where that is hardest: in a full cluster, and where only one other host is left.
+
+use farside_e2e::{Cluster, Ledger, Run, wait_until};
+
+/// The large blocks make slabs that are far more than a tenth of a lender, and the small ones take what is left.
+#[test]
+fn a_job_that_has_filled_the_cluster_outlives_any_lender_and_says_what_happened() {
+    for (capacities, victim) in
+        [(&["64MiB"; 3][..], 0), (&["24MiB", "96MiB", "48MiB", "64MiB"], 1), (&["32MiB"; 12], 5)]
+    {
+        let mut cluster = Cluster::start(0, "0");
+        for (host, capacity) in capacities.iter().enumerate() {
+            cluster.add_lender_on(&format!("h{host}"), capacity);
+        }
+        let mut ledger = Ledger::start(&cluster, &[]);
+        for size in ["allocate 48", "allocate 4"] {
+            while ledger.ask(size) == "ok" {}
+        }
+        ledger.run(&["write"]);
+        assert_eq!(cluster.status().no_standby_bytes, 0);
+        cluster.kill(victim);
+        ledger.run(&["check", "write", "check"]);
+        cluster.wait_for_repair();
+        ledger.process.wait_for_output(&format!("lost lender {}", cluster.address(victim)));
+        ledger.process.wait_for_output("repaired: ");
+        ledger.finish().success();
+    }
+}
+
+#[test]
+fn copies_that_share_a_host_are_told_of_until_they_can_part() {
+    for is_killed in [true, false] {
+        let mut cluster = Cluster::start(0, "0");
+        let [first, second, other] = ["a", "a", "b"].map(|host| cluster.add_lender_on(host, "128MiB"));
+        let mut ledger = Ledger::filled(&cluster, &[]);
+        assert_eq!(cluster.status().same_host_bytes, 0);
+        if is_killed {
+            cluster.kill(other)
+        } else {
+            cluster.pause(other)
+        }
+        ledger.run(&["write"]);
+        ledger.process.wait_for_output("has both copies on one host");
+        if is_killed {
+            assert!(cluster.status().same_host_bytes >= 96 << 20);
+            for command in ["status", "doctor"] {
+                assert!(cluster.farside(&[command]).finish().stdout.contains("has both copies on one host"));
+            }
+            cluster.add_lender_on("b", "128MiB");
+        } else {
+            cluster.resume(other);
+        }
+        wait_until("the copies to part", || cluster.status().same_host_bytes == 0);
+        ledger.process.wait_for_output("no two copies share a host any more");
+        [first, second].into_iter().for_each(|lender| cluster.kill(lender));
+        ledger.run(&["check"]);
+    }
+}

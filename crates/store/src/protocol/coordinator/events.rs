@@ -1,0 +1,100 @@
+//! What a job tells its user about its lenders: a line for each one lost, and a few for each repair, however many slabs.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use farside_wire::Risks;
+
+use super::peers::Peers;
+use crate::protocol::view::Peer;
+
+/// A lesser risk is told of only if so many reviews in a row have found it. Most are gone within a round trip.
+const LASTING_REVIEWS: u32 = 3;
+
+struct Repair {
+    began: Duration,
+    copied_bytes: u64,
+    has_told_of_no_room: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Events {
+    /// The lenders whose loss was told of, and not yet their return.
+    lost: BTreeSet<Peer>,
+    repair: Option<Repair>,
+    same_host_reviews: u32,
+    no_standby_reviews: u32,
+    pub lines: Vec<String>,
+}
+
+impl Events {
+    /// A lender that held so many of the job's bytes is not up.
+    pub fn handle_loss(&mut self, peer: Peer, held_bytes: u64, peers: &Peers) {
+        if held_bytes > 0 && self.lost.insert(peer) {
+            let (member, held) = (&peers[peer].member, mib(held_bytes));
+            self.lines.push(format!(
+                "lost lender {} on {}, which held copies of {held}. Making new ones from the other copies",
+                member.address, member.host
+            ));
+            self.repair.get_or_insert(Repair { began: peers.now, copied_bytes: 0, has_told_of_no_room: false });
+        }
+    }
+
+    pub fn handle_return(&mut self, peer: Peer, peers: &Peers) {
+        if self.lost.remove(&peer) {
+            self.lines.push(format!("lender {} answers again", peers[peer].member.address));
+        }
+    }
+
+    pub fn handle_copied(&mut self, bytes: u64) {
+        self.repair.iter_mut().for_each(|repair| repair.copied_bytes += bytes);
+    }
+
+    /// So many bytes have fewer than two copies in reach, and for some of them no room may have been found.
+    pub fn handle_progress(&mut self, single_bytes: u64, lacks_room: bool, now: Duration) {
+        let Some(repair) = &mut self.repair else { return };
+        if single_bytes == 0 {
+            let (copied, took) = (mib(repair.copied_bytes), now - repair.began);
+            self.lines.push(format!("repaired: copied {copied} in {took:.1?}, and everything has two copies again"));
+            self.repair = None;
+        } else if lacks_room && !std::mem::replace(&mut repair.has_told_of_no_room, true) {
+            self.lines.push(format!(
+                "{} has one copy, and no other lender that answers has room for a second. Writes to it wait: add a lender",
+                mib(single_bytes)
+            ));
+        }
+    }
+
+    /// A cluster that has only ever had one host, or two lenders, is as its operator made it, so nothing is said.
+    pub fn handle_review(&mut self, risks: &Risks, peers: &Peers) {
+        let hosts: BTreeSet<_> = peers.iter().map(|(_, lender)| &lender.member.host).collect();
+        match lasting(&mut self.same_host_reviews, risks.same_host_bytes > 0 && hosts.len() > 1) {
+            Some(true) => self.lines.push(format!(
+                "{} has both copies on one host. One will move as soon as another host has room",
+                mib(risks.same_host_bytes)
+            )),
+            Some(false) => self.lines.push("no two copies share a host any more".into()),
+            None => {}
+        }
+        let has_third = peers.iter().filter(|(_, lender)| lender.takes_copies()).count() > 2;
+        match lasting(&mut self.no_standby_reviews, risks.no_standby_bytes > 0 && has_third) {
+            Some(true) => self.lines.push(format!(
+                "no room is set aside to repair {} if another lender is lost. Add a lender",
+                mib(risks.no_standby_bytes)
+            )),
+            Some(false) if has_third => self.lines.push("room is set aside for every repair again".into()),
+            _ => {}
+        }
+    }
+}
+
+/// Counts the reviews in a row that found a risk. `Some(true)` when it has just become lasting, `Some(false)` when that ends.
+fn lasting(reviews: &mut u32, is_found: bool) -> Option<bool> {
+    let was_lasting = *reviews >= LASTING_REVIEWS;
+    *reviews = if is_found { reviews.saturating_add(1) } else { 0 };
+    (was_lasting != (*reviews >= LASTING_REVIEWS)).then_some(!was_lasting)
+}
+
+fn mib(bytes: u64) -> String {
+    format!("{} MiB", bytes >> 20)
+}
