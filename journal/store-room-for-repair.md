@@ -46,8 +46,6 @@ With links of 10 Mbit/s one crash ended half the jobs with "no room", although t
 - A write that had waited out the timeout behind a healthy repair failed in the first moment in which its slab looked hopeless. Now the slab adds up the time in which nothing could be done for it, and only that counts.
 - A pull put 512 KiB on the emulated link at once, and the lender's commands waited behind it for 0.4 s, so jobs suspected healthy lenders.
 
-SLOWRESULT
-
 ## Copies on one host
 
 A repair takes the same host if no other has room, since two copies there are better than one. They used to stay so. Now each slab is looked at once a second, and a copy

@@ -1,6 +1,6 @@
 //! What a job tells its user about its lenders: a line for each one lost, and a few for each repair, however many slabs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use farside_wire::Risks;
@@ -10,6 +10,8 @@ use crate::protocol::view::Peer;
 
 /// A lesser risk is told of only if so many reviews in a row have found it. Most are gone within a round trip.
 const LASTING_REVIEWS: u32 = 3;
+/// A lender that keeps falling silent and coming back is told of only so often.
+const RETELL_AFTER: Duration = Duration::from_secs(60);
 
 struct Repair {
     began: Duration,
@@ -21,6 +23,8 @@ struct Repair {
 pub(super) struct Events {
     /// The lenders whose loss was told of, and not yet their return.
     lost: BTreeSet<Peer>,
+    /// When each lender's loss was last told of.
+    told_at: BTreeMap<Peer, Duration>,
     repair: Option<Repair>,
     same_host_reviews: u32,
     no_standby_reviews: u32,
@@ -30,13 +34,19 @@ pub(super) struct Events {
 impl Events {
     /// A lender that held so many of the job's bytes is not up.
     pub fn handle_loss(&mut self, peer: Peer, held_bytes: u64, peers: &Peers) {
-        if held_bytes > 0 && self.lost.insert(peer) {
+        if held_bytes == 0 {
+            return;
+        }
+        self.repair.get_or_insert(Repair { began: peers.now, copied_bytes: 0, has_told_of_no_room: false });
+        let is_news =
+            peers[peer].seems_dead() || self.told_at.get(&peer).is_none_or(|&at| peers.now >= at + RETELL_AFTER);
+        if is_news && self.lost.insert(peer) {
+            self.told_at.insert(peer, peers.now);
             let (member, held) = (&peers[peer].member, mib(held_bytes));
             self.lines.push(format!(
                 "lost lender {} on {}, which held copies of {held}. Making new ones from the other copies",
                 member.address, member.host
             ));
-            self.repair.get_or_insert(Repair { began: peers.now, copied_bytes: 0, has_told_of_no_room: false });
         }
     }
 
@@ -55,7 +65,8 @@ impl Events {
         let Some(repair) = &mut self.repair else { return };
         if single_bytes == 0 {
             let (copied, took) = (mib(repair.copied_bytes), now - repair.began);
-            self.lines.push(format!("repaired: copied {copied} in {took:.1?}, and everything has two copies again"));
+            let line = format!("repaired: copied {copied} in {took:.1?}, and everything has two copies again");
+            self.lines.extend((repair.copied_bytes > 0).then_some(line));
             self.repair = None;
         } else if lacks_room && !std::mem::replace(&mut repair.has_told_of_no_room, true) {
             self.lines.push(format!(
