@@ -42,6 +42,9 @@ use std::sync::atomic::AtomicU32;
 pub const RUNTIME_LIBRARY: &str = "libfarside_runtime.so";
 /// The status of a job whose data stayed unreachable for the whole timeout (`EX_UNAVAILABLE`).
 pub const EXIT_UNREACHABLE: i32 = 69;
+
+/// The status of a job that needs what cannot be made right on far memory, or that cannot start (`EX_CONFIG`).
+pub const EXIT_REFUSED: i32 = 78;
 /// The LLVM that the pass links. It cannot read the bitcode of a later one.
 pub const LLVM_MAJOR: u32 = 22;
 

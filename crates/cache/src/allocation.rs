@@ -33,6 +33,9 @@ pub enum AllocError {
     /// The far range has no gap that large.
     #[error("the far address range has no room for {0} more bytes")]
     NoAddresses(usize),
+    /// The object would have to move, and cannot.
+    #[error("the block would have to move, but the kernel or a device is using part of it")]
+    Stuck,
 }
 
 /// An object's slabs.
@@ -166,6 +169,10 @@ impl Cache {
             may_move.then(|| space.gaps.take(count, 1)).flatten()
         };
         let taken = taken.ok_or(AllocError::NoAddresses(new_bytes))?;
+        if taken.start != old.end && old.clone().map(LineId::new).any(|id| self.stays_split(id)) {
+            space.gaps.give_back(taken);
+            return Err(AllocError::Stuck);
+        }
         if let Err(refused) = self.reserve(space.reservation(object), old.len()..count, count) {
             space.gaps.give_back(taken);
             return Err(refused.into());
@@ -273,6 +280,12 @@ impl Cache {
         self.committed_bytes.fetch_sub(bytes, Relaxed);
     }
 
+    /// Tries to evict a line that is mapped in part, and says whether that is impossible.
+    fn stays_split(&self, id: LineId) -> bool {
+        let is_split = |line: &LineGuard| matches!(line.state(), State::CleanPages | State::DirtyPages);
+        !self.evict(id, is_split) && Some(self.line(id)).is_some_and(|line| is_split(&line) && line.is_stuck)
+    }
+
     /// Moves committed lines to the vacant ones from `to` on.
     fn relocate(&self, lines: &Range<usize>, to: usize) {
         for (from, to) in lines.clone().map(LineId::new).zip((to..).map(LineId::new)) {
@@ -284,6 +297,7 @@ impl Cache {
                 let (machine, ticket) = (line.machine(), line.ticket);
                 if matches!(machine.state, State::Absent | State::Staged | State::Clean | State::Dirty)
                     && machine.pins == 0
+                    && self.forks.may_spoil(self.forks.now())
                 {
                     // SAFETY: the line is vacant; a stray read may have mapped zeros there.
                     unsafe { sys::drop_pages(&to.range()) };

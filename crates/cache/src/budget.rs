@@ -5,8 +5,8 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use farside_abi::LINE_BYTES;
 
@@ -69,6 +69,7 @@ pub(crate) struct Budget {
     ledger: Lock<Ledger>,
     /// The most that may be charged.
     capacity_bytes: AtomicUsize,
+    is_recycling: AtomicBool,
     region: Region,
 }
 
@@ -82,7 +83,12 @@ pub(crate) struct Attempts<'a> {
 impl Budget {
     pub fn new(budget_bytes: usize) -> io::Result<Self> {
         let region = Region::aligned((budget_bytes / LINE_BYTES + SPARSE_SLOTS) * LINE_BYTES)?.for_frames()?;
-        Ok(Self { ledger: Lock::default(), capacity_bytes: AtomicUsize::new(0), region })
+        Ok(Self {
+            ledger: Lock::default(),
+            capacity_bytes: AtomicUsize::new(0),
+            is_recycling: AtomicBool::new(true),
+            region,
+        })
     }
 
     /// The addresses of all frames.
@@ -135,7 +141,20 @@ impl Budget {
 
     /// Takes back a full frame, with its charge, for the next line to use.
     pub fn recycle(&self, frame: Frame) {
-        self.ledger.lock().pool.push(Frame { is_zeroed: false, ..frame });
+        if self.is_recycling() {
+            self.ledger.lock().pool.push(Frame { is_zeroed: false, ..frame });
+        } else {
+            self.release(frame, LINE_BYTES);
+        }
+    }
+
+    pub fn is_recycling(&self) -> bool {
+        self.is_recycling.load(SeqCst)
+    }
+
+    /// Makes `recycle` give memory back to the kernel, for good.
+    pub fn stop_recycling(&self) {
+        self.is_recycling.store(false, SeqCst);
     }
 
     /// Gives a frame's memory, for which `bytes` were charged, back to the kernel.
@@ -229,6 +248,7 @@ impl Budget {
                 Rank::Fetching,
                 Rank::Writing,
                 Rank::Spare,
+                Rank::Stuck,
             ]),
             fallback_bytes: sum(&[Rank::Split]),
             buffer_bytes: ledger.borrowed_bytes,

@@ -20,7 +20,7 @@ pub struct Config {
     pub sections: bool,
     /// Whether dirty bytes are bounded and cleaned continuously.
     pub pacing: bool,
-    /// Called once, just before the cache ends the job (status 69). It may call `stats` and `usage`, and nothing else.
+    /// Called once, just before the cache ends the job (status 69 or 78). It may call `stats` and `usage`, and nothing else.
     pub before_exit: fn(),
 }
 

@@ -18,7 +18,6 @@ use crate::lane::Purpose;
 use crate::patience::Patience;
 use crate::protocol::{Backing, Event, State};
 use crate::queue::{Need, Rank, Victim};
-use crate::sys;
 use crate::transition::LineGuard;
 
 /// The most write-back that one lane has in flight: enough to keep two lenders busy while the thread fills a line.
@@ -27,7 +26,7 @@ const MAX_WINDOW_BYTES: usize = 3 * LINE_BYTES;
 const BLOCK_PAGES: usize = 16;
 /// How long a prefetch waits for write-backs to free a frame.
 const PREFETCH_PATIENCE_NS: u64 = 2_000_000;
-/// How long a demand finds nothing to evict, with no write in flight, before the job is told.
+/// How long a demand finds nothing to evict, with no write in flight, before it gives up.
 const STUCK_NS: u64 = 10_000_000_000;
 
 impl Cache {
@@ -53,7 +52,7 @@ impl Cache {
             }
             let is_writing = self.budget.bytes_in(&[Rank::Writing]) > 0;
             match (need, patience.waited_ns()) {
-                (Need::Demand, STUCK_NS..) if !is_writing => self.say_stuck(),
+                (Need::Demand, STUCK_NS..) if !is_writing => self.end_if_all_is_stuck(),
                 (Need::Demand, _) => {}
                 (_, ..PREFETCH_PATIENCE_NS) if is_writing => {}
                 _ => return None,
@@ -184,14 +183,16 @@ impl Cache {
         line.must(Event::WriteFailed);
     }
 
-    fn say_stuck(&self) {
-        static ONCE: std::sync::Once = std::sync::Once::new();
-        ONCE.call_once(|| {
-            sys::say(
-                "the job is waiting for local memory, all of which it has locked, protected or pinned for a device; \
-                 it needs a larger --local-memory",
+    /// Ends the job if no line can leave, and no memory can therefore be had.
+    fn end_if_all_is_stuck(&self) {
+        let stuck_bytes = self.budget.bytes_in(&[Rank::Stuck]);
+        if stuck_bytes > 0 && stuck_bytes == self.budget.bytes_in(&Rank::ALL) {
+            self.end_with(
+                farside_abi::EXIT_REFUSED,
+                "all of the job's local memory has to stay local: it is pinned for a device (io_uring_register, direct \
+                 I/O, RDMA), or holds a robust mutex or a futex that is in use. Give the job a larger --local-memory",
             );
-        });
+        }
     }
 }
 

@@ -27,6 +27,7 @@ mod config;
 mod eviction;
 mod extent;
 mod fault;
+mod forks;
 mod guard;
 mod hints;
 mod janitor;
@@ -39,6 +40,7 @@ pub mod protocol;
 mod queue;
 mod readahead;
 mod recalls;
+mod references;
 mod slivers;
 mod stats;
 mod sync;
@@ -53,10 +55,12 @@ pub use address::{PAGE_BYTES, PageSet};
 pub use allocation::AllocError;
 pub use buffer::Buffer;
 pub use config::{Config, MIN_BUDGET_BYTES, StartError, check};
+pub use forks::{Fork, set_inherited};
 pub use hints::{Booking, Hold};
 pub use lane::{Lane, LaneGuard, Ticket, most_lanes};
 pub use object::{Object, ObjectSpec};
 pub use protocol::Intent;
+pub use references::Wire;
 pub use slivers::{BlockAround, Outlook, Want, own_sliver_misses};
 pub use stats::{Stats, Usage};
 pub use sys::{Brief, Fault, FaultListener, SignalMask, Userfault, postpone_signal};
@@ -72,6 +76,7 @@ use crate::budget::Budget;
 use crate::buffer::Returned;
 use crate::config::open_userfault;
 use crate::fault::Strays;
+use crate::forks::Forks;
 use crate::lane::Lanes;
 use crate::object::Objects;
 use crate::slivers::Slivers;
@@ -98,6 +103,8 @@ pub struct Cache {
     watching: AtomicBool,
     /// A line has had to give up its memory.
     was_short: AtomicBool,
+    /// A device may have pinned pages only to read them.
+    has_devices: AtomicBool,
     committed_bytes: AtomicUsize,
     guarded_lines: AtomicUsize,
     /// What the rest of the process was last measured to use.
@@ -107,6 +114,7 @@ pub struct Cache {
     strays: Box<Lock<Strays>>,
     syncs: Box<Lock<Syncs>>,
     returned: Box<Lock<Returned>>,
+    forks: Box<Forks>,
     budget: Box<Budget>,
     counters: Box<Counters>,
     /// Faults that were served with less than a line.
@@ -140,6 +148,7 @@ impl Cache {
             lanes: Lanes::new()?,
             watching: AtomicBool::new(false),
             was_short: AtomicBool::new(false),
+            has_devices: AtomicBool::new(false),
             committed_bytes: AtomicUsize::new(0),
             guarded_lines: AtomicUsize::new(0),
             other_bytes: AtomicUsize::new(0),
@@ -147,6 +156,7 @@ impl Cache {
             strays: Box::default(),
             syncs: Box::default(),
             returned: Box::default(),
+            forks: Box::default(),
             budget: Box::new(budget),
             counters: Box::new(Counters::new()),
             page_faults: Box::default(),
@@ -229,11 +239,15 @@ impl Cache {
 
     /// Ends the job, since bytes that it needs are out of reach.
     fn end_job(&self, error: &Unreachable) -> ! {
+        self.end_with(farside_abi::EXIT_UNREACHABLE, error)
+    }
+
+    fn end_with(&self, status: i32, error: impl std::fmt::Display) -> ! {
         static ONCE: Once = Once::new();
         ONCE.call_once(|| {
             sys::say(error);
             (self.config.before_exit)();
         });
-        sys::exit(farside_abi::EXIT_UNREACHABLE)
+        sys::exit(status)
     }
 }

@@ -106,8 +106,11 @@ impl Cache {
                 }
                 State::CleanPages | State::DirtyPages => {
                     let is_split = |line: &LineGuard| matches!(line.state(), State::CleanPages | State::DirtyPages);
-                    if !self.evict(id, is_split) && is_split(&self.line(id)) {
-                        return false;
+                    if !self.evict(id, is_split) {
+                        if self.line(id).is_stuck {
+                            return false;
+                        }
+                        patience.pause();
                     }
                 }
                 // Of a split line's write-back this is only the last request.
@@ -200,7 +203,7 @@ impl Cache {
         }
     }
 
-    /// Blocks until the line was not `Unsettled` for a moment.
+    /// Blocks until the line was not `Unsettled` for a moment, unless it has to stay so because the kernel is using a page.
     pub fn settle(&self, address: usize) {
         let (mut stall, mut patience, mut awaited_epoch) = (None, Patience::default(), None);
         while let Some(line) = self.line_at(address) {
@@ -213,6 +216,9 @@ impl Cache {
                 }
                 State::DirtyPages if awaited_epoch.is_none() => {
                     if !self.evict(id, |line| line.state() == State::DirtyPages) {
+                        if self.line(id).is_stuck {
+                            return;
+                        }
                         self.help_writes(&mut patience);
                     }
                 }

@@ -19,6 +19,9 @@ const LAPSED_NS: u64 = 100_000_000;
 /// The newest ordinary lines are spared for this long at the cost of all others: faults must have some room,
 /// however greedy the hints are.
 const FLOOR_NS: u64 = 50_000_000;
+/// Nothing announces that a page is no longer pinned. A stuck line is tried again this often, and sooner when there is
+/// no other.
+const RETRY_NS: u64 = 1_000_000_000;
 const MAX_FLOOR_BYTES: usize = 8 * LINE_BYTES;
 
 /// What a line's memory is being used for.
@@ -42,10 +45,12 @@ pub(crate) enum Rank {
     Fetching,
     /// Being written back.
     Writing,
+    /// It would not move out when that was last tried: the kernel or a device is using it.
+    Stuck,
 }
 
 impl Rank {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Spare,
         Self::Ordinary,
         Self::Split,
@@ -55,6 +60,7 @@ impl Rank {
         Self::Held,
         Self::Fetching,
         Self::Writing,
+        Self::Stuck,
     ];
 }
 
@@ -126,6 +132,7 @@ impl Queues {
 
         let cheap = (oldest(Rank::Spare, 0).filter(|_| need != Need::Cleaning))
             .or_else(|| oldest(Rank::Ahead, ABANDONED_NS))
+            .or_else(|| oldest(Rank::Stuck, RETRY_NS))
             .or_else(|| ordinary(if above_floor { GRACE_NS } else { FLOOR_NS }));
         // A write-back in flight, or the end of a grace, will soon give room at less cost than any of the rest.
         if cheap.is_some() || need != Need::Demand || above_floor || self.bytes(Rank::Writing) > 0 {
@@ -137,6 +144,7 @@ impl Queues {
             .or_else(|| oldest(Rank::Kept, GRACE_NS))
             .or_else(|| ordinary(GRACE_NS))
             .or_else(|| oldest(Rank::Held, GRACE_NS))
+            .or_else(|| oldest(Rank::Stuck, GRACE_NS))
     }
 }
 

@@ -86,7 +86,7 @@ impl Cache {
     }
 
     /// Saves a copy of a line whose dirty pages cannot be moved. It stays dirty. Returns false if it is not, or if an
-    /// earlier copy is still in flight.
+    /// earlier copy or a fault is still under way.
     fn send_snapshot(&self, id: LineId) -> bool {
         if !is_dirty(&self.line(id)) {
             return false;
@@ -101,7 +101,8 @@ impl Cache {
     fn snapshot(&self, id: LineId, frame: &Frame) -> Vec<Ticket> {
         let mut lane = self.lane().lock();
         let mut line = self.line(id);
-        if !line.fire(Event::Snapshot) {
+        // Each copy turns away the pages that are on their way to the line, so syncs in a row would starve its faults.
+        if line.waiters > 0 || !line.fire(Event::Snapshot) {
             return Vec::new();
         }
         let (dirty, place) = (line.pages().dirty.without(&line.unreadable), line.place());

@@ -62,6 +62,15 @@ pub(crate) struct Record {
     /// Its faults have turned a drain away since it was last fetched whole. Those stores were made in place, by faults
     /// that turn the next drain away, and so on for as long as the line stays in pages.
     pub is_contested: bool,
+    /// While it has any, its dirty pages stay mapped.
+    pub wires: u32,
+    /// It would not move out when that was last tried.
+    pub is_stuck: bool,
+    /// By the clock of [forks](crate::forks): when it last got memory, when any of it was last mapped, and the time up to
+    /// which forks can no longer read it from the lenders.
+    filled_at: u64,
+    pub mapped_at: u64,
+    pub spoilt_until: u64,
     pub heat: Heat,
     pub churn: Churn,
     pub recalls: Recalls,
@@ -109,10 +118,13 @@ impl Cache {
         LineGuard { cache: self, id, record: self.records.get(id).expect("the line was never committed").lock() }
     }
 
+    pub(crate) fn line_if_ever_committed(&self, id: LineId) -> Option<LineGuard<'_>> {
+        Some(LineGuard { cache: self, id, record: self.records.get(id)?.lock() })
+    }
+
     /// Locks the line that holds an address, if it is committed.
     pub(crate) fn line_at(&self, address: usize) -> Option<LineGuard<'_>> {
-        let id = LineId::of(address).filter(|&id| self.records.get(id).is_some())?;
-        Some(self.line(id)).filter(|line| line.state() != State::Vacant)
+        self.line_if_ever_committed(LineId::of(address)?).filter(|line| line.state() != State::Vacant)
     }
 }
 
@@ -166,9 +178,19 @@ impl LineGuard<'_> {
 
     /// Fires an event that concerns only some pages. To map them, the caller has charged them and passes their bytes.
     pub fn fire_on(&mut self, event: Event, pages: Range<usize>, bytes: &[u8]) -> bool {
+        if matches!(event, Event::Evict | Event::Pin) {
+            self.dirty_pages_that_devices_may_read();
+        }
         let Some((next, effects)) = self.line.on(event) else { return false };
         let (cache, range) = (self.cache, page_range(self.id.start(), &pages));
         let (was_whole, pins) = (matches!(self.state(), State::Clean | State::Dirty), self.line.pins);
+        let spoils = if next.epoch == self.line.epoch { 0 } else { self.spoils(event, cache.forks.now()) };
+        if !cache.forks.may_spoil(spoils) {
+            return false;
+        }
+        if self.standing.is_none() {
+            self.filled_at = cache.forks.now();
+        }
         for &effect in effects {
             match effect {
                 Effect::Publish => self.publish(next),
@@ -194,7 +216,7 @@ impl LineGuard<'_> {
                     cache.userfault.set_protected(&range, false);
                 }
                 Effect::MoveOutDirty => {
-                    if self.is_guarded() || !self.move_out(self.pages().dirty) {
+                    if !self.move_out_dirty() {
                         return false;
                     }
                 }
@@ -203,6 +225,9 @@ impl LineGuard<'_> {
                 Effect::DropFrame => self.drop_frame(),
             }
         }
+        // A failed write-back may have reached the lenders in any part.
+        let spoils = if event == Event::WriteFailed { cache.forks.now() } else { spoils };
+        self.spoilt_until = self.spoilt_until.max(spoils);
         if next.pins != pins {
             cache.objects.get(self.place().object).count_pins(pins, next.pins);
         }
@@ -219,6 +244,7 @@ impl LineGuard<'_> {
 
     fn publish(&mut self, next: Line) {
         self.fingerprint.take_if(|_| !matches!(next.state, State::Staged | State::Clean));
+        self.is_stuck &= matches!(next.state, State::Dirty | State::DirtyPages);
         self.line = next;
         let place = self.place.filter(|_| next.state != State::Vacant);
         self.cache.table.publish(self.id, Summary::new(place, next.home()));
@@ -258,6 +284,7 @@ impl LineGuard<'_> {
             State::Staged if self.is_ahead && self.bookings + self.holds > 0 => Rank::Booked,
             State::Staged if self.is_ahead => Rank::Ahead,
             State::Staged => Rank::Spare,
+            State::Dirty | State::DirtyPages if self.is_stuck => Rank::Stuck,
             State::CleanPages | State::DirtyPages => Rank::Split,
             State::Clean | State::Dirty if self.holds > 0 => Rank::Held,
             State::Clean | State::Dirty if self.is_kept() => Rank::Kept,
@@ -285,6 +312,7 @@ impl LineGuard<'_> {
                 self.cache.move_or_copy(&page_range(frame.start(), &run), page_range(self.id.start(), &run).start)
             };
         }
+        self.mapped_at = self.cache.forks.now();
         self.cache.budget.return_slot(frame);
     }
 
@@ -299,29 +327,83 @@ impl LineGuard<'_> {
         let range = page_range(self.id.start(), pages);
         // SAFETY: the pages are this line's, and `bytes` is as long as they are.
         unsafe { self.cache.userfault.copy(bytes.as_ptr() as usize, &range, intent == Intent::Write) };
+        self.mapped_at = self.cache.forks.now();
+    }
+
+    /// Whether a forked child has shared its memory. That will not move as it is, and may no longer be one huge page.
+    fn was_inherited(&self) -> bool {
+        self.cache.forks.any_since(self.filled_at)
+    }
+
+    /// Moves some of the line's pages to the same offsets from `to`. The error is the number of bytes that did move.
+    ///
+    /// # Safety
+    /// The pages are mapped, and dirty or in a whole line. Nothing is mapped at their destination.
+    unsafe fn try_move(&self, pages: &Range<usize>, to: usize) -> Result<(), usize> {
+        let (from, to) = (page_range(self.id.start(), pages), page_range(to, pages).start);
+        let (mut moved_bytes, mut tried_at, mut failures) = (0, 0, 0);
+        loop {
+            let rest = from.start + moved_bytes..from.end;
+            // SAFETY: passed on to the caller.
+            let Err(bytes) = (unsafe { self.cache.userfault.try_move(&rest, to + moved_bytes) }) else { return Ok(()) };
+            moved_bytes += bytes;
+            // Each tick of the clock copies the process once at most, so two failures in a row may be its doing.
+            let now = self.cache.forks.now();
+            failures = if std::mem::replace(&mut tried_at, now) == now { failures + 1 } else { 1 };
+            if !self.was_inherited() || failures > 2 {
+                return Err(moved_bytes);
+            }
+            // A write fault makes a page ours alone again. It must not come to our own handlers, which need this lock.
+            // As when a line is mapped, its fingerprint catches a store that slips past the protection.
+            self.cache.userfault.set_protected(&(from.start + moved_bytes..from.end), false);
+            let holes = PageSet::ALL.without(&sys::resident_pages(self.id));
+            for run in PageSet::from(pages.clone()).without(&holes).runs() {
+                let _ = sys::populate(&page_range(self.id.start(), &run));
+            }
+        }
+    }
+
+    /// Notes that bytes which the lenders lack have been unmapped for a moment, from `time` on. A fork may have missed them.
+    fn note_absence(&mut self, time: u64) {
+        if self.cache.forks.any_since(time) {
+            self.spoilt_until = self.cache.forks.now();
+        }
+    }
+
+    fn move_out_dirty(&mut self) -> bool {
+        self.is_stuck = self.wires > 0 || self.is_guarded() || !self.move_out(self.pages().dirty);
+        if self.is_stuck {
+            self.requeue(None);
+        }
+        !self.is_stuck
     }
 
     /// Only a move tells us that no device is still writing to the pages, so dirty ones are never just copied.
     fn move_out(&mut self, pages: PageSet) -> bool {
         let (cache, start, frame) = (self.cache, self.id.start(), self.cache.budget.slot());
+        let began_at = cache.forks.now();
         for run in pages.runs() {
             // SAFETY: the pages are this line's, and the slot is empty.
-            let result =
-                unsafe { cache.userfault.try_move(&page_range(start, &run), page_range(frame.start(), &run).start) };
-            let Err(moved_bytes) = result else { continue };
+            let Err(moved_bytes) = (unsafe { self.try_move(&run, frame.start()) }) else { continue };
             let unmoved = PageSet::from(run.start + moved_bytes / PAGE_BYTES..LINE_PAGES);
             for run in pages.without(&unmoved).runs() {
                 // SAFETY: these pages have just left, and nothing else maps a locked line.
                 unsafe { cache.move_or_copy(&page_range(frame.start(), &run), page_range(start, &run).start) };
+                self.note_absence(began_at);
             }
             cache.budget.release(frame, 0);
             return false;
+        }
+        if pages == PageSet::ALL && self.was_inherited() {
+            // SAFETY: nothing is left there but perhaps a page table, which would split the next huge page.
+            unsafe { sys::drop_pages(&self.id.range()) };
         }
         self.frame = Some(frame);
         true
     }
 
     fn move_out_clean(&mut self) -> bool {
+        let began_at = self.cache.forks.now();
         if !self.move_out(PageSet::ALL) {
             return false;
         }
@@ -330,6 +412,7 @@ impl LineGuard<'_> {
             Some(unsafe { fingerprint_of(self.frame.as_ref().expect("moved out").start()) }) == self.fingerprint;
         if !is_clean {
             self.move_in();
+            self.note_absence(began_at);
         }
         is_clean
     }
@@ -347,7 +430,10 @@ impl LineGuard<'_> {
         let (cache, frame) = (self.cache, self.cache.budget.slot());
         // SAFETY: the slot is empty, and the line's bytes are dead.
         unsafe {
-            if cache.is_watching() && cache.userfault.try_move(&self.id.range(), frame.start()).is_ok() {
+            if cache.is_watching()
+                && !self.was_inherited()
+                && cache.userfault.try_move(&self.id.range(), frame.start()).is_ok()
+            {
                 return cache.budget.recycle(frame);
             }
             sys::drop_pages(&self.id.range());
@@ -373,6 +459,7 @@ impl LineGuard<'_> {
         }
         match (self.frame.take(), self.record.pages.take()) {
             (Some(frame), Some(split)) => self.cache.budget.release(frame, split.dirty.bytes()),
+            (Some(frame), None) if self.was_inherited() => self.cache.budget.release(frame, LINE_BYTES),
             (Some(frame), None) => self.cache.budget.recycle(frame),
             (None, _) => {}
         }
@@ -405,7 +492,9 @@ impl LineGuard<'_> {
             self.cache.userfault.set_protected(&to.id.range(), true);
         }
         (to.place, to.frame, to.is_ahead) = (self.place, self.frame.take(), std::mem::take(&mut self.is_ahead));
-        to.fingerprint = self.fingerprint;
+        (to.fingerprint, to.filled_at) = (self.fingerprint, self.filled_at);
+        let now = self.cache.forks.now();
+        (to.mapped_at, to.spoilt_until, self.spoilt_until) = (now, now, now);
         let next_epoch = |side: &Self| side.line.epoch.wrapping_add(1);
         to.publish(Line { epoch: next_epoch(to), ..line });
         self.publish(Line { epoch: next_epoch(self), ..Line::default() });

@@ -38,7 +38,48 @@ pub const RULES: &[(c_long, When)] = &[
     (libc::SYS_mprotect, FAR),
     (libc::SYS_madvise, FAR),
     (libc::SYS_mlockall, When::Always),
+    // After these the kernel refers to the caller's memory.
+    (libc::SYS_sendto, When::All(&[When::Has { argument: 3, bits: libc::MSG_ZEROCOPY }, far_pointer(1)])),
+    (libc::SYS_sendmsg, When::Has { argument: 2, bits: libc::MSG_ZEROCOPY }),
+    (libc::SYS_sendmmsg, When::Has { argument: 3, bits: libc::MSG_ZEROCOPY }),
+    (libc::SYS_vmsplice, When::Always),
+    (libc::SYS_io_uring_setup, When::Always),
+    (libc::SYS_ioctl, When::Is { argument: 1, value: DEVICE_MAPPINGS[0] }),
+    (libc::SYS_ioctl, When::Is { argument: 1, value: DEVICE_MAPPINGS[1] }),
+    (libc::SYS_ioctl, When::Is { argument: 1, value: DEVICE_MAPPINGS[2] }),
+    (libc::SYS_ioctl, When::Is { argument: 1, value: DEVICE_MAPPINGS[3] }),
+    (libc::SYS_open, When::Has { argument: 1, bits: libc::O_DIRECT }),
+    (libc::SYS_openat, When::Has { argument: 2, bits: libc::O_DIRECT }),
+    (
+        libc::SYS_fcntl,
+        When::All(&[When::Is { argument: 1, value: libc::F_SETFL }, When::Has { argument: 2, bits: libc::O_DIRECT }]),
+    ),
+    (libc::SYS_rseq, far_pointer(0)),
+    (libc::SYS_set_tid_address, far_pointer(0)),
+    (libc::SYS_set_robust_list, far_pointer(0)),
+    (libc::SYS_clone, When::All(&[When::Has { argument: 0, bits: libc::CLONE_CHILD_CLEARTID }, far_pointer(3)])),
+    // Forks other than glibc's own, which has the second flag.
+    (libc::SYS_fork, When::Always),
+    (libc::SYS_clone, When::Lacks { argument: 0, bits: libc::CLONE_VM | libc::CLONE_CHILD_SETTID }),
 ];
+
+/// These hold only for calls made through the C library's `syscall`. The filter cannot tell them from glibc's own, which
+/// must not be stopped: they are frequent, and a signal would make a stopped one fail with `EINTR`.
+const WRAPPER_RULES: &[(c_long, When)] = &[
+    (libc::SYS_futex, far_pointer(0)),
+    (libc::SYS_futex, far_pointer(4)),
+    (libc::SYS_set_robust_list, When::Always),
+    (libc::SYS_clone, When::Lacks { argument: 0, bits: libc::CLONE_VM }),
+    (libc::SYS_clone3, When::Always),
+];
+
+/// The requests that give memory to a device: `RDMA_VERBS_IOCTL`, `VFIO_IOMMU_MAP_DMA`, `IOMMU_IOAS_MAP` and
+/// `VHOST_SET_OWNER`.
+pub const DEVICE_MAPPINGS: [i32; 4] = [0xc018_1b01_u32.cast_signed(), 0x3b71, 0x3b85, 0xaf01];
+
+const fn far_pointer(address: usize) -> When {
+    When::Far { address, bytes: None }
+}
 
 impl When {
     fn holds(self, call: &Call) -> bool {
@@ -59,15 +100,19 @@ impl When {
 impl Call {
     /// Whether a rule holds for it. Unlike the filter, this is exact.
     pub fn matches_a_rule(&self) -> bool {
-        RULES.iter().any(|(number, when)| *number == self.number && when.holds(self))
+        RULES.iter().chain(WRAPPER_RULES).any(|(number, when)| *number == self.number && when.holds(self))
     }
 }
 
 /// Whether any rule has this number.
 pub const fn is_gated(number: c_long) -> bool {
+    has_number(RULES, number) || has_number(WRAPPER_RULES, number)
+}
+
+const fn has_number(rules: &[(c_long, When)], number: c_long) -> bool {
     let mut index = 0;
-    while index < RULES.len() && RULES[index].0 != number {
+    while index < rules.len() && rules[index].0 != number {
         index += 1;
     }
-    index < RULES.len()
+    index < rules.len()
 }

@@ -40,6 +40,7 @@ impl FarMemory {
 
     /// Zeroes part of one line, unless it was never written.
     fn zero_part(&self, part: Range<usize>) {
+        self.cache.replace_referenced_pages(&part);
         if self.cache.is_shared(part.start) {
             // SAFETY: as below.
             unsafe { self.cache.fill(part.start, 0, part.len()) };

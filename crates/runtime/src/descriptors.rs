@@ -1,8 +1,7 @@
 //! Hides the runtime's descriptors from a program that closes or replaces descriptors that it did not open.
 
 use std::ffi::{c_int, c_long, c_uint};
-use std::io;
-use std::os::fd::{FromRawFd, OwnedFd, RawFd};
+use std::os::fd::RawFd;
 
 use farside_shelter::USUAL_FLOOR;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -25,28 +24,12 @@ pub(crate) fn open_shelter() {
     farside_shelter::open(c_int::try_from(raised / 2).map_or(USUAL_FLOOR, |half| half.min(USUAL_FLOOR)));
 }
 
-/// A forked child must not hold its parent's connections open, and needs no shelter.
-pub(crate) fn close_sheltered(except: Option<RawFd>) {
-    farside_shelter::open(0);
-    for descriptor in farside_shelter::all().filter(|&descriptor| Some(descriptor) != except) {
+/// A forked child must not hold its parent's connections open.
+pub(crate) fn close_sheltered(except: &[RawFd]) {
+    for descriptor in farside_shelter::all().filter(|descriptor| !except.contains(descriptor)) {
         farside_shelter::forget(descriptor);
         // SAFETY: the threads that owned it are not in this process.
-        unsafe { __close(descriptor) };
-    }
-}
-
-/// Gives the calling thread a descriptor table of its own, which holds only its copy of `kept`.
-pub(crate) fn unshare_all_but(kept: RawFd) -> io::Result<OwnedFd> {
-    // SAFETY: the first call makes the table private, so the calls close only copies, which nobody owns. That leaves the
-    // copy of `kept` as this thread's alone.
-    unsafe {
-        if !close_plainly(kept.cast_unsigned() + 1, c_uint::MAX, libc::CLOSE_RANGE_UNSHARE.cast_signed()) {
-            return Err(io::Error::last_os_error());
-        }
-        if kept > 0 {
-            close_plainly(0, kept.cast_unsigned() - 1, 0);
-        }
-        Ok(OwnedFd::from_raw_fd(kept))
+        unsafe { libc::syscall(libc::SYS_close, c_long::from(descriptor)) };
     }
 }
 
@@ -106,7 +89,7 @@ unsafe extern "C" fn close_range(mut first: c_uint, last: c_uint, flags: c_int) 
 unsafe extern "C" fn closefrom(first: c_int) {
     // SAFETY: the caller's contract is passed on. Outside a job the kernel may be too old for `close_range`.
     unsafe {
-        if Mode::get() == Mode::Far {
+        if matches!(Mode::get(), Mode::Far | Mode::Forked) {
             close_range(first.max(0).cast_unsigned(), c_uint::MAX, 0);
         } else {
             next!(c"closefrom" as unsafe extern "C" fn(c_int))(first);

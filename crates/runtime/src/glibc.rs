@@ -21,7 +21,11 @@ unsafe extern "C" {
     fn real_realloc(block: *mut c_void, bytes: usize) -> *mut c_void;
     #[link_name = "__libc_free"]
     fn real_free(block: *mut c_void);
+    pub(crate) fn __clone(start: Start, stack: *mut c_void, flags: c_int, argument: *mut c_void, ...) -> c_int;
 }
+
+/// What the child of `clone` runs.
+pub(crate) type Start = unsafe extern "C" fn(*mut c_void) -> c_int;
 
 /// In a profiling run a signal handler's own probes may allocate, so no handler runs inside the allocator.
 #[inline]

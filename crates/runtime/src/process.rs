@@ -47,7 +47,8 @@ fn choose_mode() -> Result<(), Box<dyn std::error::Error>> {
         fork::watch()?;
         descriptors::open_shelter();
         syscalls::start()?;
-        job::start(settings, feed.sheltered())?;
+        job::start(settings, feed.sheltered(), crate::wires::sweep)?;
+        fork::start_server()?;
         pthread::end_with_the_last_thread();
     } else if farside_profiler::start() {
         Mode::Profiling.set();
@@ -63,7 +64,10 @@ extern "C" fn exit() {
 
 extern "C" fn finish() {
     match Mode::get() {
-        Mode::Far => Thread::current().inside(job::finish),
+        Mode::Far => Thread::current().inside(|| {
+            fork::await_children();
+            job::finish();
+        }),
         Mode::Profiling => Thread::current().inside(farside_profiler::finish),
         Mode::Plain | Mode::Forked => {}
     }

@@ -73,6 +73,15 @@ unsafe extern "C" fn pthread_attr_setstack(attributes: *mut pthread_attr_t, stac
     }
 }
 
+/// glibc allocates the slots of all keys but the first 32. In a forked child it clears those of the other threads
+/// before it calls any handler, and so before far memory can be fetched there.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_setspecific(key: libc::pthread_key_t, value: *const c_void) -> c_int {
+    type SetSpecific = unsafe extern "C" fn(libc::pthread_key_t, *const c_void) -> c_int;
+    // SAFETY: that is its signature, and the caller's contract is passed on.
+    Thread::current().locally(|| unsafe { next!(c"pthread_setspecific" as SetSpecific)(key, value) })
+}
+
 /// After `pthread_exit` on the main thread, a process ends with its last thread. Ours must not count.
 ///
 /// Call this on the main thread.

@@ -13,9 +13,9 @@ use farside_launch::EXIT_REFUSED;
 
 use crate::caller::Caller;
 use crate::glibc::{self, exit_now, say};
-use crate::mappings;
 use crate::mode::Mode;
 use crate::thread::Thread;
+use crate::{mappings, references};
 
 /// One may be waiting for the lenders. They are not started on demand, as starting a thread calls the program's allocator.
 const GATE_THREADS: usize = 2;
@@ -35,7 +35,7 @@ static IS_GATED: [bool; CALL_NUMBERS] = {
 /// Decides one of the program's calls. It runs inside the runtime with signals blocked, maybe on another thread than the
 /// caller, and must not wait for anything that the program has yet to do.
 fn serve(call: &Call) -> Verdict {
-    mappings::serve(call)
+    references::serve(call).unwrap_or_else(|| mappings::serve(call))
 }
 
 /// Joins the gate. Call it on the main thread, before the far range is mapped.
@@ -71,7 +71,12 @@ pub(crate) unsafe fn make(call: &Call, caller: Caller) -> Result<usize, c_int> {
         let _signals = SignalMask::block();
         Thread::current().inside(|| serve(call))
     };
-    match is_ours_to_serve(call, caller).then(decide) {
+    let is_ours = is_ours_to_serve(call, caller);
+    // SAFETY: passed on to the caller.
+    if let Some(result) = is_ours.then(|| unsafe { references::make(call) }).flatten() {
+        return result;
+    }
+    match is_ours.then(decide) {
         Some(Verdict::Return(result)) => result,
         // SAFETY: passed on to the caller.
         Some(Verdict::Proceed) | None => unsafe { bypass(call) },
@@ -93,7 +98,13 @@ unsafe extern "C" fn syscall() {
         "jae 2f",
         "lea rax, [rip + {is_gated}]",
         "cmp byte ptr [rax + rdi], 0",
+        "je 2f",
+        // Ordinary futex operations are too frequent to go by the rules.
+        "cmp rdi, {futex}",
         "jne 3f",
+        "mov eax, {writing_futex_operations}",
+        "bt eax, edx",
+        "jc 3f",
         "2:",
         "mov rax, rdi",
         "mov rdi, rsi",
@@ -123,6 +134,8 @@ unsafe extern "C" fn syscall() {
         "ret",
         ".cfi_endproc",
         numbers = const CALL_NUMBERS,
+        futex = const libc::SYS_futex,
+        writing_futex_operations = const references::WRITING_FUTEX_OPERATIONS,
         is_gated = sym IS_GATED,
         fail = sym fail,
         gated = sym gated_syscall,

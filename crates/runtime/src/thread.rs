@@ -17,10 +17,6 @@ use crate::mode::{HEAP, Mode};
 
 /// Enough for the runtime's deepest call.
 const LOCAL_STACK_BYTES: usize = 256 << 10;
-/// The stack size of a forked child's thread, and of one that the job always has. glibc gives a new thread the stack
-/// and tables that a thread of that size left behind. Otherwise it would call `calloc`, and a program's own allocator
-/// would touch far memory before there is a thread to fetch it.
-pub(crate) const HEIRLOOM_STACK_BYTES: usize = 332 << 10;
 const PTHREAD_CANCEL_DISABLE: c_int = 1;
 
 unsafe extern "C" {

@@ -38,9 +38,6 @@ static FORKED: AtomicBool = AtomicBool::new(false);
 static STOPPED: AtomicBool = AtomicBool::new(false);
 
 pub(crate) fn start(cache: &'static Cache, config: Config, rest_other_frames: fn()) {
-    extern "C" fn in_child() {
-        FORKED.store(true, Relaxed);
-    }
     let readable = Readable::new(config.local_pool.clone());
     JOB.get_or_init(|| Job {
         cache,
@@ -50,8 +47,11 @@ pub(crate) fn start(cache: &'static Cache, config: Config, rest_other_frames: fn
         rest_other_frames,
         started: Instant::now(),
     });
-    // SAFETY: the handler is async-signal-safe.
-    unsafe { libc::pthread_atfork(None, None, Some(in_child)) };
+}
+
+/// Says that this process is a forked child, whose loops run their original code. It is async-signal-safe.
+pub fn note_forked() {
+    FORKED.store(true, Relaxed);
 }
 
 /// Makes loops run their original code from now on. Look-ahead reads, and buffers write, any far memory that is mapped,

@@ -42,7 +42,7 @@ mod thrift;
 mod tile;
 
 pub use expect::expect;
-pub use job::{Config, stop};
+pub use job::{Config, note_forked, stop};
 pub use stack::run_handler;
 pub use tally::{prefetch_stats, stats};
 pub use thread::empty_buffers;

@@ -89,5 +89,5 @@ CASE(late_child_is_never_misled) {
     fill(data, BYTES, 2);
     CHECK(write(go[1], "", 1) == 1);
     int status = wait_for(child);
-    CHECK(status == 0 || WIFSIGNALED(status));
+    CHECK(status == 0 || (WIFEXITED(status) && WEXITSTATUS(status) == 78));
 }

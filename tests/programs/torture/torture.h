@@ -22,6 +22,9 @@ static inline int farside_sync(void) { return 0; }
 #define PAGE (4 * KIB)
 #define LINE (2 * MIB)
 
+// The status of what cannot be made right on far memory.
+#define REFUSED 78
+
 #define CHECK(condition) ((condition) ? (void)0 : fail(__FILE__, __LINE__, #condition))
 
 // Defines a case that the command line can name.
@@ -62,3 +65,10 @@ static inline uint64_t mix(uint64_t x) {
 }
 
 static inline uint64_t next_random(uint64_t *state) { return mix(*state += 0x9e3779b97f4a7c15); }
+
+// A system call that no library sees. It returns the negated errno.
+static inline long bare_syscall(long number, long a, long b, long c, long d) {
+    register long r10 __asm__("r10") = d, r8 __asm__("r8") = 0, r9 __asm__("r9") = 0;
+    __asm__ volatile("syscall" : "+a"(number) : "D"(a), "S"(b), "d"(c), "r"(r10), "r"(r8), "r"(r9) : "rcx", "r11", "memory");
+    return number;
+}

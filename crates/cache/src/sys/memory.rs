@@ -42,8 +42,7 @@ impl Region {
         Ok(Self(start..start + bytes))
     }
 
-    /// Asks for huge pages, and keeps the region from forked children. A child would read zeros for every absent
-    /// line, and pages that had been shared with it could no longer be moved.
+    /// Asks for huge pages, and keeps the region from forked children.
     pub fn for_frames(self) -> io::Result<Self> {
         // SAFETY: neither piece of advice changes what this process reads.
         unsafe {
@@ -83,6 +82,16 @@ unsafe fn advise(range: &Range<usize>, advice: i32) -> io::Result<()> {
 pub(crate) unsafe fn drop_pages(range: &Range<usize>) {
     // SAFETY: passed on to the caller. The `LOCKED` variant also works if the program has called `mlock`.
     unsafe { advise(range, libc::MADV_DONTNEED_LOCKED) }.unwrap_or_else(|error| broken("unmap a line", &error));
+}
+
+/// Says whether forked children get `range`.
+pub(crate) fn set_inherited(range: &Range<usize>, is_inherited: bool) {
+    // SAFETY: the advice changes no byte.
+    match unsafe { advise(range, if is_inherited { libc::MADV_DOFORK } else { libc::MADV_DONTFORK }) } {
+        // That only reports holes, which a forked child may have made. The rest has been advised.
+        Err(error) if error.raw_os_error() != Some(libc::ENOMEM) => broken("prepare far memory for a fork", &error),
+        _ => {}
+    }
 }
 
 /// Puts writable memory behind all of `range`, keeping what is there.

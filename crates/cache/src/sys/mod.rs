@@ -11,7 +11,9 @@ use std::sync::LazyLock;
 use std::time::Instant;
 
 pub use brief::{Brief, postpone_signal};
-pub(crate) use memory::{Region, ResidentSize, Zeroable, ZeroedArray, drop_pages, populate, protect, resident_pages};
+pub(crate) use memory::{
+    Region, ResidentSize, Zeroable, ZeroedArray, drop_pages, populate, protect, resident_pages, set_inherited,
+};
 pub use signals::SignalMask;
 pub(crate) use signals::{Guard, Lock, is_own_thread, spawn};
 pub use userfault::{Fault, FaultListener, Userfault};

@@ -57,6 +57,11 @@ impl AsFd for Userfault {
 impl Userfault {
     /// Opens one that also takes the kernel's faults. Fails with `Unsupported` if the kernel cannot move pages.
     pub fn open() -> io::Result<Self> {
+        Self::open_with(0)
+    }
+
+    /// The same with more features. Whoever asks for events must read the descriptor itself.
+    pub fn open_with(features: u32) -> io::Result<Self> {
         let flags = libc::O_CLOEXEC | libc::O_NONBLOCK;
         // SAFETY: the call takes no pointer.
         let by_call = checked(unsafe { libc::syscall(libc::SYS_userfaultfd, flags) });
@@ -69,7 +74,8 @@ impl Userfault {
             })?;
         // SAFETY: the descriptor is new, and nobody else's.
         let this = Self(shelter(unsafe { OwnedFd::from_raw_fd(descriptor) }));
-        let features = u64::from(UFFD_FEATURE_MOVE | UFFD_FEATURE_PAGEFAULT_FLAG_WP | UFFD_FEATURE_THREAD_ID);
+        let features =
+            u64::from(features | UFFD_FEATURE_MOVE | UFFD_FEATURE_PAGEFAULT_FLAG_WP | UFFD_FEATURE_THREAD_ID);
         // SAFETY: the request and its argument match.
         unsafe { this.request(UFFDIO_API, &mut uffdio_api { api: UFFD_API.into(), features, ioctls: 0 }) }
             .map_err(|error| io::Error::new(io::ErrorKind::Unsupported, error))?;

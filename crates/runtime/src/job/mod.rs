@@ -21,7 +21,7 @@ use rustix::mm::{Advice, MapFlags, ProtFlags};
 use crate::backing::FarMemory;
 use crate::glibc::say;
 use crate::mode::{HEAP, Mode};
-use crate::thread::{HEIRLOOM_STACK_BYTES, Thread};
+use crate::thread::Thread;
 use reporting::Reporter;
 pub(crate) use reporting::finish;
 use stats::Timeline;
@@ -50,10 +50,17 @@ pub(crate) struct Job {
     reporter: Reporter,
 }
 
+impl Job {
+    /// A child of `vfork` shares our memory, so only its id tells it from the job.
+    pub(crate) fn is_this_process(&self) -> bool {
+        self.process_id == std::process::id()
+    }
+}
+
 pub(crate) static JOB: OnceLock<Job> = OnceLock::new();
 
-/// Connects to the cluster, and makes the heap far. The error names its cure.
-pub(crate) fn start(settings: Settings, feed: Feed) -> Result<(), Box<dyn Error>> {
+/// Connects to the cluster, and makes the heap far. `tidy` is called every second. The error names its cure.
+pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn()) -> Result<(), Box<dyn Error>> {
     let Settings { job, secret, local_memory_bytes, unreachable_timeout, without, stats_path, members } = settings;
     let budget_bytes = usize::try_from(local_memory_bytes)?;
     farside_cache::check(budget_bytes)?;
@@ -93,10 +100,11 @@ pub(crate) fn start(settings: Settings, feed: Feed) -> Result<(), Box<dyn Error>
     };
     let heap = Heap::new(config, FarMemory::new(cache))?;
     let heap = HEAP.get_or_init(|| heap);
-    std::thread::Builder::new().name("farside-trim".into()).stack_size(HEIRLOOM_STACK_BYTES).spawn(|| {
+    std::thread::Builder::new().name("farside-trim".into()).spawn(move || {
         loop {
             std::thread::sleep(TRIM_PERIOD);
             heap.trim();
+            tidy();
         }
     })?;
 

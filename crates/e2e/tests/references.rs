@@ -1,0 +1,64 @@
+//! System calls that keep a reference to memory, and `fork`, give the stock build's result or are refused aloud.
+//!
+//! There is a case for each row of `journal/system-calls-that-keep-references.md`, in `tests/programs/torture`.
+
+use farside_e2e::{Cluster, Outcome, Program, Run, command, root};
+
+const BUDGET_MIB: u64 = 48;
+
+/// What the stock build prints, and how the job ends.
+fn run(case: &str) -> (String, Outcome) {
+    let parts = ["forks.c", "futexes.c", "references.c"].map(|part| root().join("tests/programs/torture").join(part));
+    let program = Program::compile("torture/main.c", &parts.each_ref().map(|part| part.to_str().unwrap()));
+    // Direct I/O needs a folder on a disk.
+    let (arguments, folder) = ([case, "4", &BUDGET_MIB.to_string()], program.far.parent().unwrap());
+    let stock = command(&program.stock).args(arguments).current_dir(folder).success();
+    let cluster = Cluster::start(3, "256MiB");
+    let mut job = cluster.run(&["--local-memory", &format!("{BUDGET_MIB}MiB")], &program.far);
+    (stock, job.args(arguments).current_dir(folder).finish())
+}
+
+fn is_as_stock(case: &str) {
+    let (stock, job) = run(case);
+    assert_eq!(job.success_within(BUDGET_MIB), stock);
+}
+
+fn is_refused(case: &str, message: &str) {
+    let (stock, job) = run(case);
+    if stock != "unavailable\n" {
+        assert!(job.status == 78 && job.stderr.contains(message), "status {}: {}", job.status, job.stderr);
+    }
+}
+
+#[test]
+fn direct_io_elsewhere() {
+    let (stock, job) = run("direct_io_elsewhere");
+    assert!(job.stdout == stock && job.stderr.matches("refused O_DIRECT").count() == 2, "{}", job.stderr);
+}
+
+macro_rules! cases {
+    (as_stock: $($same:ident)*, refused: $($refused:ident $message:literal)*) => {
+        $(#[test] fn $same() { is_as_stock(stringify!($same)) })*
+        $(#[test] fn $refused() { is_refused(stringify!($refused), $message) })*
+    };
+}
+
+cases! {
+    as_stock:
+        zero_copy_send zero_copy_receive vmsplice_into_a_pipe vmsplice_of_a_gift vmsplice_out_of_a_pipe
+        direct_io linux_aio io_uring_reads io_uring_registered_buffers io_uring_buffer_ring io_uring_zero_copy_send
+        xdp_memory device_mappings process_vm_calls proc_self_mem ptrace_peeks
+
+        futex_waits futex_wake_op futex_by_a_bare_instruction futex_priority_inheritance priority_inheritance_mutexes
+        robust_mutexes robust_mutexes_are_let_go robust_list_of_a_dying_process
+        cleared_thread_ids restartable_sequences far_signal_stack
+
+        snapshot_is_of_one_instant snapshot_of_a_heap_that_fits late_child_of_a_heap_that_fits
+        late_child_reads_what_has_not_changed every_way_to_fork orphaned_grandchild child_discards_memory
+        libc_state_on_the_heap,
+    refused:
+        pinning_more_than_the_budget "io_uring_register"
+        late_child_reads_what_has_changed "`fork`"
+        own_robust_list "`set_robust_list`"
+        fork_by_a_bare_instruction "`fork`"
+}

@@ -1,0 +1,189 @@
+//! The thread of a forked child that fetches the far pages which the child did not inherit.
+//!
+//! It is made by a bare `clone`, because after `_Fork` the C library's locks may be held by threads that no longer
+//! exist. It therefore has no thread-local variables of its own, and must not call the C library, allocate or panic.
+//!
+//! It has its own descriptor table: a child that closed the userfaultfd would read zeros, and many children close
+//! everything. `exec` and `exit` end the thread and so close its socket, which is how the job learns of them.
+
+use std::ffi::{c_int, c_long, c_void};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::ptr;
+use std::sync::atomic::{AtomicPtr, AtomicU8, Ordering::Relaxed};
+
+use farside_abi::{EXIT_REFUSED, FAR_BASE, FAR_RANGE, PAGE_BYTES};
+use farside_cache::Userfault;
+use farside_gate::{Call, bypass};
+use linux_raw_sys::general::{
+    UFFD_EVENT_PAGEFAULT, UFFD_EVENT_REMOVE, UFFD_FEATURE_EVENT_REMAP, UFFD_FEATURE_EVENT_REMOVE,
+    UFFDIO_COPY_MODE_DONTWAKE, uffd_msg, uffdio_copy, uffdio_range,
+};
+use linux_raw_sys::ioctl::{UFFDIO_COPY, UFFDIO_WAKE};
+use rustix::event::{PollFd, PollFlags};
+use rustix::mm::{MapFlags, ProtFlags};
+use rustix::process::{PidfdFlags, PidfdGetfdFlags};
+
+use super::messages::{self, CHUNK_BYTES};
+use crate::glibc::__clone;
+
+const STACK_BYTES: usize = 256 << 10;
+const FAR_PAGES: usize = (FAR_RANGE.end - FAR_RANGE.start) / PAGE_BYTES;
+
+/// A bit for each far page that this process or an ancestor has given up by `madvise`, and that now reads as zeros.
+static DISCARDED: AtomicPtr<AtomicU8> = AtomicPtr::new(ptr::null_mut());
+
+/// The descriptors are those of the pager's own table.
+#[derive(Clone, Copy)]
+struct Pager {
+    userfault: RawFd,
+    /// Absent if the job could not be told of this child.
+    socket: Option<RawFd>,
+    /// The child has no cache to evict pages, so it may fetch only so much.
+    allowance_bytes: usize,
+}
+
+/// Takes over the missing pages of the far range. The caller has blocked its signals, and so the pager's.
+pub(super) fn start(socket: Option<BorrowedFd>, allowance_bytes: usize) -> io::Result<()> {
+    const THREAD: c_int = libc::CLONE_VM | libc::CLONE_SIGHAND | libc::CLONE_THREAD;
+    if let Some(socket) = socket {
+        // If the job has gone, the first fetch will tell.
+        let _ = messages::send_number(socket, std::process::id() as usize);
+    }
+    let userfault = Userfault::open_with(UFFD_FEATURE_EVENT_REMOVE | UFFD_FEATURE_EVENT_REMAP)?;
+    userfault.watch(&FAR_RANGE)?;
+    if DISCARDED.load(Relaxed).is_null() {
+        DISCARDED.store(map_untouched(FAR_PAGES / 8)?.cast(), Relaxed);
+    }
+    let (userfault_number, socket) = (userfault.as_fd().as_raw_fd(), socket.map(|socket| socket.as_raw_fd()));
+    let stack = map_untouched(STACK_BYTES)?;
+    // SAFETY: the stack is new and never freed. The thread's argument lies at its far end.
+    let thread = unsafe {
+        stack.cast::<Pager>().write(Pager { userfault: userfault_number, socket, allowance_bytes });
+        __clone(run, stack.byte_add(STACK_BYTES), THREAD, stack)
+    };
+    if thread < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+}
+
+fn map_untouched(bytes: usize) -> io::Result<*mut c_void> {
+    let (protection, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
+    // SAFETY: the mapping replaces nothing.
+    Ok(unsafe { rustix::mm::mmap_anonymous(ptr::null_mut(), bytes, protection, flags) }?)
+}
+
+unsafe extern "C" fn run(pager: *mut c_void) -> c_int {
+    // SAFETY: `start` has put it there.
+    let mut pager = unsafe { pager.cast::<Pager>().read() };
+    pager.close_other_descriptors();
+    loop {
+        if let Err(what_it_did) = pager.serve_next() {
+            end_child(what_it_did);
+        }
+    }
+}
+
+impl Pager {
+    fn close_other_descriptors(self) {
+        let [one, other] =
+            [self.userfault, self.socket.unwrap_or(self.userfault)].map(|kept| kept.unsigned_abs() as usize);
+        let (low, high) = (one.min(other), one.max(other));
+        for gap in [0..low, low + 1..high, high + 1..u32::MAX as usize].into_iter().filter(|gap| !gap.is_empty()) {
+            // SAFETY: the table is a copy, and nobody owns what is closed here.
+            unsafe { system_call(libc::SYS_close_range, [gap.start, gap.end - 1, 0]) };
+        }
+    }
+
+    #[expect(clippy::cast_possible_truncation, reason = "addresses are 64 bits wide")]
+    fn serve_next(&mut self) -> Result<(), &'static str> {
+        // SAFETY: this thread never closes it.
+        let userfault = unsafe { BorrowedFd::borrow_raw(self.userfault) };
+        let _ = rustix::event::poll(&mut [PollFd::new(&userfault, PollFlags::IN)], None);
+        let mut bytes = [0_u8; size_of::<uffd_msg>()];
+        if rustix::io::read(userfault, &mut bytes) != Ok(bytes.len()) {
+            return Ok(());
+        }
+        // SAFETY: a message is plain integers, and its event says which member of the union is meant.
+        unsafe {
+            let message: uffd_msg = std::mem::transmute(bytes);
+            match u32::from(message.event) {
+                UFFD_EVENT_PAGEFAULT => self.fetch(message.arg.pagefault.address as usize / PAGE_BYTES * PAGE_BYTES),
+                UFFD_EVENT_REMOVE => {
+                    let pages =
+                        (message.arg.remove.start as usize..message.arg.remove.end as usize).step_by(PAGE_BYTES);
+                    pages.map(discarded_flag).for_each(|(byte, bit)| _ = byte.fetch_or(bit, Relaxed));
+                    Ok(())
+                }
+                _ => Err("moved far memory with `mremap`"),
+            }
+        }
+    }
+
+    fn fetch(&mut self, wanted_page: usize) -> Result<(), &'static str> {
+        let is_discarded = |page| Some(discarded_flag(page)).is_some_and(|(byte, bit)| byte.load(Relaxed) & bit != 0);
+        let (start, mut chunk) = (wanted_page / CHUNK_BYTES * CHUNK_BYTES, [0; CHUNK_BYTES]);
+        if is_discarded(wanted_page) {
+            self.map(wanted_page, &chunk[..PAGE_BYTES]);
+        } else {
+            let left_bytes = self.allowance_bytes.checked_sub(CHUNK_BYTES);
+            self.allowance_bytes = left_bytes.ok_or("fetched more far memory than half of --local-memory")?;
+            self.ask(start, &mut chunk)?;
+            let pages = (start..).step_by(PAGE_BYTES).zip(chunk.chunks(PAGE_BYTES));
+            pages.filter(|&(page, _)| !is_discarded(page)).for_each(|(page, bytes)| self.map(page, bytes));
+        }
+        self.request(UFFDIO_WAKE, &mut uffdio_range { start: start as u64, len: CHUNK_BYTES as u64 });
+        Ok(())
+    }
+
+    fn ask(self, start: usize, chunk: &mut [u8; CHUNK_BYTES]) -> Result<(), &'static str> {
+        // SAFETY: this thread never closes it.
+        let socket =
+            unsafe { BorrowedFd::borrow_raw(self.socket.ok_or("touched far memory, but could not reach the job")?) };
+        match messages::send_number(socket, start).and_then(|()| rustix::io::read(socket, chunk)) {
+            Ok(CHUNK_BYTES) => Ok(()),
+            Ok(1) => Err("touched far memory that the job has changed since"),
+            _ => Err("touched far memory after the job had ended"),
+        }
+    }
+
+    /// Does nothing if the page is there already. If it fails otherwise, the child faults again.
+    fn map(self, page: usize, bytes: &[u8]) {
+        let (src, mode) = (bytes.as_ptr().expose_provenance() as u64, UFFDIO_COPY_MODE_DONTWAKE.into());
+        self.request(UFFDIO_COPY, &mut uffdio_copy { dst: page as u64, src, len: PAGE_BYTES as u64, mode, copy: 0 });
+    }
+
+    fn request<T>(self, request: u32, argument: &mut T) {
+        let arguments =
+            [self.userfault.unsigned_abs() as usize, request as usize, ptr::from_mut(argument).expose_provenance()];
+        // SAFETY: both callers pass the request's own argument, and the far range is this thread's to fill.
+        unsafe { system_call(libc::SYS_ioctl, arguments) };
+    }
+}
+
+fn discarded_flag(page: usize) -> (&'static AtomicU8, u8) {
+    let index = page.wrapping_sub(FAR_BASE) / PAGE_BYTES % FAR_PAGES;
+    // SAFETY: `start` has mapped a bit for each page, for good.
+    (unsafe { &*DISCARDED.load(Relaxed).add(index / 8) }, 1 << (index % 8))
+}
+
+fn end_child(what_it_did: &str) -> ! {
+    // This thread's table has no standard error. It borrows the child's.
+    let borrowed = rustix::process::pidfd_open(rustix::process::getpid(), PidfdFlags::empty())
+        .and_then(|child| rustix::process::pidfd_getfd(child, libc::STDERR_FILENO, PidfdGetfdFlags::empty()));
+    if let Ok(stderr) = &borrowed {
+        let advice = ", and ends here rather than read wrong data. Far memory belongs to one process: use threads, or \
+                      call `exec` soon after `fork`\n";
+        let parts =
+            ["farside: the child of a `fork` ", what_it_did, advice].map(|part| io::IoSlice::new(part.as_bytes()));
+        let _ = rustix::io::writev(stderr, &parts);
+    }
+    loop {
+        // SAFETY: it takes no pointer.
+        unsafe { system_call(libc::SYS_exit_group, [EXIT_REFUSED as usize, 0, 0]) };
+    }
+}
+
+/// Unlike the C library's `syscall`, it leaves `errno` alone, which is the child's own thread's.
+unsafe fn system_call(number: c_long, arguments: [usize; 3]) {
+    // SAFETY: the caller's contract is passed on.
+    let _ = unsafe { bypass(&Call::new(number, &arguments)) };
+}

@@ -1,0 +1,70 @@
+//! Keeps far words writable that the kernel uses on a thread's behalf where it cannot wait for a fault to be served:
+//! while the thread exits, and in the futex operations that write.
+//!
+//! Nothing tells us when the kernel has finished with a dead thread. So a wire belongs to a thread and a purpose, and
+//! a sweep takes away those of threads that have gone.
+
+use std::collections::BTreeMap;
+
+use farside_cache::{Cache, SignalMask, Wire};
+use libc::pid_t;
+use parking_lot::Mutex;
+
+use crate::job::JOB;
+use crate::mode::Mode;
+use crate::thread::Thread;
+
+/// Why the kernel may use a word.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Purpose {
+    /// The thread holds or awaits the mutex at this address, or is in a futex operation on it. These nest.
+    Futex(usize),
+    /// The kernel clears the word when a thread exits: this thread if the number is 0, else the one whose word is there.
+    ThreadId(usize),
+    /// The kernel updates it whenever the thread has been preempted, which may be under a lock that a fault needs.
+    RestartableSequences,
+}
+
+struct Entry {
+    _wire: Wire,
+    /// How many more times it has been set.
+    depth: usize,
+}
+
+static WIRES: Mutex<BTreeMap<(pid_t, Purpose), Entry>> = Mutex::new(BTreeMap::new());
+
+pub(crate) fn this_thread() -> pid_t {
+    rustix::thread::gettid().as_raw_pid()
+}
+
+/// Enters the runtime to set or clear the calling thread's wires. A forked child needs none: its pages stay.
+pub(crate) fn on_this_thread(work: impl FnOnce(&Cache, pid_t)) {
+    if let Some(job) = JOB.get().filter(|_| Mode::get() == Mode::Far) {
+        let _signals = SignalMask::block();
+        Thread::current().inside(|| work(job.cache, this_thread()));
+    }
+}
+
+/// Wires the word at `address`, if it is far, in place of the thread's last for that purpose.
+pub(crate) fn set(cache: &Cache, thread: pid_t, purpose: Purpose, address: usize) {
+    let wire = cache.wire(address);
+    let mut wires = WIRES.lock();
+    let old = wires.remove(&(thread, purpose));
+    let depth = old.filter(|_| matches!(purpose, Purpose::Futex(_))).map_or(0, |old| old.depth + 1);
+    wires.extend(wire.map(|wire| ((thread, purpose), Entry { _wire: wire, depth })));
+}
+
+/// Undoes one `set`.
+pub(crate) fn clear(thread: pid_t, purpose: Purpose) {
+    let mut wires = WIRES.lock();
+    match wires.get_mut(&(thread, purpose)) {
+        Some(entry) if entry.depth > 0 => entry.depth -= 1,
+        _ => drop(wires.remove(&(thread, purpose))),
+    }
+}
+
+/// Takes away the wires of threads that have gone.
+pub(crate) fn sweep() {
+    // SAFETY: signal 0 is not sent. The kernel only looks for the thread.
+    WIRES.lock().retain(|&(thread, _), _| unsafe { libc::syscall(libc::SYS_tgkill, libc::getpid(), thread, 0) } == 0);
+}

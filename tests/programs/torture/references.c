@@ -1,0 +1,324 @@
+// System calls after which the kernel refers to pages of far memory, and other ways in which it reaches them.
+#include "torture.h"
+
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <linux/aio_abi.h>
+#include <linux/if_xdp.h>
+#include <linux/io_uring.h>
+#include <linux/tcp.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/ptrace.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <sys/wait.h>
+
+#define BYTES (64 * KIB)
+
+static uint8_t received[LINE];
+
+static uint8_t *map(size_t bytes) {
+    uint8_t *memory = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    CHECK(memory != MAP_FAILED);
+    return memory;
+}
+
+// Mapped whole, as one huge page.
+static uint8_t *fresh(uint64_t seed) {
+    uint8_t *data = map(2 * LINE);
+    fill(data, 2 * LINE, seed);
+    return data;
+}
+
+// It comes back page by page.
+static uint8_t *evicted(uint64_t seed) {
+    uint8_t *data = fresh(seed);
+    evict_all();
+    return data;
+}
+
+// Other bytes go through every frame.
+static void overwrite_all_frames(void) {
+    for (int round = 0; round < 2; round++) evict_all();
+}
+
+// A machine may lack a call, or forbid it. Then both builds say so, and there is nothing to compare.
+static void require(int is_available) {
+    if (!is_available) puts("unavailable"), exit(0);
+}
+
+// A connection whose reader has so little room that what is sent stays queued at the sender.
+static void connect_slow_reader(int *sender, int *receiver) {
+    struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    socklen_t length = sizeof address;
+    int listener = socket(AF_INET, SOCK_STREAM, 0);
+    CHECK(!setsockopt(listener, SOL_SOCKET, SO_RCVBUF, &(int){16384}, sizeof(int)));
+    CHECK(!bind(listener, (void *)&address, length) && !listen(listener, 1) && !getsockname(listener, (void *)&address, &length));
+    CHECK(!connect(*sender = socket(AF_INET, SOCK_STREAM, 0), (void *)&address, length) && (*receiver = accept(listener, NULL, NULL)) >= 0);
+}
+
+static void check_late_reader(int receiver, ssize_t sent, uint64_t seed) {
+    overwrite_all_frames();
+    CHECK(sent > 0 && recv(receiver, received, sent, MSG_WAITALL) == sent && is_filled(received, sent & -8, seed));
+}
+
+CASE(zero_copy_send) {
+    int sender, receiver;
+    connect_slow_reader(&sender, &receiver);
+    CHECK(!setsockopt(sender, SOL_SOCKET, SO_ZEROCOPY, &(int){1}, sizeof(int)));
+    evict_all();
+    check_late_reader(receiver, send(sender, fresh(1), LINE, MSG_ZEROCOPY | MSG_DONTWAIT), 1);
+    struct msghdr message = {.msg_iov = &(struct iovec){evicted(2), LINE}, .msg_iovlen = 1};
+    check_late_reader(receiver, sendmsg(sender, &message, MSG_ZEROCOPY | MSG_DONTWAIT), 2);
+}
+
+CASE(zero_copy_receive) {
+    int sender, receiver;
+    connect_slow_reader(&sender, &receiver);
+    fill(received, 1000, 1);
+    CHECK(write(sender, received, 1000) == 1000 && recv(receiver, received, 1000, MSG_PEEK | MSG_WAITALL) == 1000);
+    // Pages are mapped only into a mapping of the socket, which is never far. The rest is copied.
+    void *window = mmap(NULL, MIB, PROT_READ, MAP_SHARED, receiver, 0), *rest = evicted(2);
+    struct tcp_zerocopy_receive request = {(uintptr_t)window, MIB, .copybuf_address = (uintptr_t)rest, .copybuf_len = PAGE};
+    CHECK(window != MAP_FAILED && !getsockopt(receiver, IPPROTO_TCP, TCP_ZEROCOPY_RECEIVE, &request, &(socklen_t){sizeof request}));
+    evict_all();
+    CHECK(request.copybuf_len == 1000 && is_filled(rest, 1000, 1));
+}
+
+static int ends[2];
+
+static void check_pipe(uint64_t seed) {
+    overwrite_all_frames();
+    CHECK(read(ends[0], received, BYTES) == BYTES && is_filled(received, BYTES, seed));
+}
+
+CASE(vmsplice_into_a_pipe) {
+    evict_all();
+    CHECK(!pipe(ends) && bare_syscall(SYS_vmsplice, ends[1], (long)&(struct iovec){fresh(1), BYTES}, 1, 0) == BYTES);
+    check_pipe(1);
+    CHECK(vmsplice(ends[1], &(struct iovec){evicted(2), BYTES}, 1, 0) == BYTES);
+    check_pipe(2);
+}
+
+// The pages are given away and unmapped, and their addresses are used again.
+static void give_away(size_t mapped_bytes) {
+    uint8_t *gift = map(mapped_bytes);
+    fill(gift, mapped_bytes, 1);
+    CHECK(vmsplice(ends[1], &(struct iovec){gift, BYTES}, 1, SPLICE_F_GIFT) == BYTES && !munmap(gift, mapped_bytes));
+    for (int round = 0; round < 4; round++) fill(map(mapped_bytes), mapped_bytes, 2);
+    check_pipe(1);
+}
+
+CASE(vmsplice_of_a_gift) {
+    CHECK(!pipe(ends));
+    give_away(256 * KIB);
+    give_away(256 * KIB);
+    give_away(2 * LINE);
+    uint8_t *data = fresh(1);
+    CHECK(vmsplice(ends[1], &(struct iovec){data, BYTES}, 1, SPLICE_F_GIFT) == BYTES && !madvise(data, BYTES, MADV_DONTNEED));
+    CHECK(is_zero(data, BYTES));
+    fill(data, BYTES, 2);
+    check_pipe(1);
+}
+
+CASE(vmsplice_out_of_a_pipe) {
+    uint8_t *data = evicted(1);
+    fill(received, BYTES, 2);
+    CHECK(!pipe(ends) && write(ends[1], received, BYTES) == BYTES && vmsplice(ends[0], &(struct iovec){data, BYTES}, 1, 0) == BYTES);
+    evict_all();
+    CHECK(is_filled(data, BYTES, 2));
+}
+
+static int direct_file(void) {
+    int file = open(".", O_TMPFILE | O_RDWR | O_DIRECT, 0600);
+    require(file >= 0);
+    return file;
+}
+
+static void copy_directly(size_t thread) {
+    int file = direct_file();
+    uint8_t *out = fresh(thread), *in = fresh(99);
+    for (int round = 0; round < 4; round++) {
+        fill(out, 2 * LINE, thread + round);
+        CHECK(pwrite(file, out, 2 * LINE, 0) == 2 * LINE && pread(file, in, 2 * LINE, 0) == 2 * LINE);
+        CHECK(is_filled(in, 2 * LINE, thread + round));
+    }
+}
+
+CASE(direct_io) {
+    close(direct_file());
+    under_pressure(copy_directly);
+}
+
+// /proc stands for any file system that is not known to pin pages. The kernel refuses this one too.
+CASE(direct_io_elsewhere) {
+    CHECK(open("/proc/self/stat", O_RDONLY | O_DIRECT) < 0 && errno == EINVAL);
+    CHECK(fcntl(open("/proc/self/stat", O_RDONLY), F_SETFL, O_DIRECT) < 0 && errno == EINVAL);
+}
+
+CASE(linux_aio) {
+    aio_context_t context = 0;
+    require(!syscall(SYS_io_setup, 1, &context));
+    uint8_t *out = fresh(1), *in = evicted(2);
+    struct iocb request = {.aio_fildes = direct_file(), .aio_nbytes = 2 * LINE};
+    struct io_event event;
+    for (int is_read = 0; is_read < 2; is_read++) {
+        request.aio_lio_opcode = is_read ? IOCB_CMD_PREAD : IOCB_CMD_PWRITE;
+        request.aio_buf = (uintptr_t)(is_read ? in : out);
+        CHECK(syscall(SYS_io_submit, context, 1, &(struct iocb *){&request}) == 1);
+        evict_all();
+        CHECK(syscall(SYS_io_getevents, context, 1, 1, &event, NULL) == 1 && event.res == 2 * LINE);
+    }
+    CHECK(is_filled(in, 2 * LINE, 1));
+}
+
+static int ring;
+static struct io_uring_params layout;
+static char *queues;
+static struct io_uring_sqe *entries;
+
+static void open_ring(void) {
+    require((ring = syscall(SYS_io_uring_setup, 1, &layout)) >= 0);
+    queues = mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, ring, IORING_OFF_SQ_RING);
+    entries = mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, ring, IORING_OFF_SQES);
+}
+
+static void submit(struct io_uring_sqe entry) {
+    *entries = entry;
+    atomic_fetch_add((atomic_uint *)(queues + layout.sq_off.tail), 1);
+    CHECK(syscall(SYS_io_uring_enter, ring, 1, 0, 0, NULL, 0) == 1);
+}
+
+static int next_result(void) {
+    atomic_uint *head = (atomic_uint *)(queues + layout.cq_off.head);
+    CHECK(syscall(SYS_io_uring_enter, ring, 0, 1, IORING_ENTER_GETEVENTS, NULL, 0) == 0);
+    int result = ((struct io_uring_cqe *)(queues + layout.cq_off.cqes))[*head % layout.cq_entries].res;
+    ++*head;
+    return result;
+}
+
+// The read waits until the buffer has been evicted, and its result is evicted too.
+static void read_late(struct io_uring_sqe entry, const uint8_t *buffer, uint64_t seed) {
+    entry.fd = ends[0], entry.len = BYTES, entry.off = -1;
+    submit(entry);
+    evict_all();
+    fill(received, BYTES, seed);
+    CHECK(write(ends[1], received, BYTES) == BYTES && next_result() == BYTES && !farside_sync());
+    evict_all();
+    CHECK(is_filled(buffer, BYTES, seed));
+}
+
+CASE(io_uring_reads) {
+    open_ring();
+    uint8_t *buffer = fresh(1);
+    CHECK(!pipe(ends));
+    read_late((struct io_uring_sqe){IORING_OP_READ, .addr = (uintptr_t)buffer}, buffer, 2);
+    read_late((struct io_uring_sqe){IORING_OP_READ, IOSQE_ASYNC, .addr = (uintptr_t)buffer}, buffer, 3);
+}
+
+CASE(io_uring_registered_buffers) {
+    open_ring();
+    uint8_t *split = evicted(1), *whole = fresh(1);
+    CHECK(!pipe(ends) && !syscall(SYS_io_uring_register, ring, IORING_REGISTER_BUFFERS, (struct iovec[]){{whole, BYTES}, {split, BYTES}}, 2));
+    read_late((struct io_uring_sqe){IORING_OP_READ_FIXED, .addr = (uintptr_t)whole, .buf_index = 0}, whole, 2);
+    read_late((struct io_uring_sqe){IORING_OP_READ_FIXED, .addr = (uintptr_t)split, .buf_index = 1}, split, 3);
+    // A child keeps the bytes of the fork's moment, though the kernel goes on writing to the parent's page.
+    int go[2], status;
+    CHECK(!pipe(go));
+    if (!fork()) _exit(read(go[0], &(char){0}, 1) != 1 || !is_filled(whole, BYTES, 2));
+    read_late((struct io_uring_sqe){IORING_OP_READ_FIXED, .addr = (uintptr_t)whole, .buf_index = 0}, whole, 4);
+    CHECK(write(go[1], "", 1) == 1 && wait(&status) > 0 && !status);
+}
+
+CASE(io_uring_buffer_ring) {
+    open_ring();
+    struct io_uring_buf_ring *offers = (void *)map(LINE);
+    struct io_uring_buf_reg registration = {.ring_addr = (uintptr_t)offers, .ring_entries = 1};
+    CHECK(!pipe(ends) && !syscall(SYS_io_uring_register, ring, IORING_REGISTER_PBUF_RING, &registration, 1));
+    uint8_t *buffer = evicted(1);
+    offers->bufs[0].addr = (uintptr_t)buffer, offers->bufs[0].len = BYTES;
+    atomic_store((_Atomic uint16_t *)&offers->tail, 1);
+    read_late((struct io_uring_sqe){IORING_OP_READ, IOSQE_BUFFER_SELECT}, buffer, 2);
+}
+
+CASE(io_uring_zero_copy_send) {
+    int sender, receiver;
+    connect_slow_reader(&sender, &receiver);
+    open_ring();
+    evict_all();
+    submit((struct io_uring_sqe){IORING_OP_SEND_ZC, .fd = sender, .addr = (uintptr_t)fresh(1), .len = LINE, .msg_flags = MSG_DONTWAIT});
+    check_late_reader(receiver, next_result(), 1);
+}
+
+// It works on local memory. A job must end, and say why.
+CASE(pinning_more_than_the_budget) {
+    open_ring();
+    long result = syscall(SYS_io_uring_register, ring, IORING_REGISTER_BUFFERS, &(struct iovec){map(64 * MIB), 64 * MIB}, 1);
+    require(!result);
+}
+
+// No packet is received here, so this shows only that the pinned pages stay, and that the job goes on beside them.
+CASE(xdp_memory) {
+    int socket_ = socket(AF_XDP, SOCK_RAW, 0);
+    uint8_t *frames = evicted(1);
+    unsigned char is_resident[BYTES / PAGE];
+    static struct xdp_umem_reg registration = {.len = BYTES, .chunk_size = PAGE}; // Its padding must be zeros.
+    registration.addr = (uintptr_t)frames;
+    require(socket_ >= 0);
+    // This call does not wait for faults, so it works only on pages that were written a moment ago.
+    while (setsockopt(socket_, SOL_XDP, XDP_UMEM_REG, &registration, sizeof registration)) {
+        require(errno == EFAULT || errno == ENOMEM);
+        fill(frames, BYTES, 1);
+    }
+    overwrite_all_frames();
+    CHECK(!mincore(frames, BYTES, is_resident) && !memchr(is_resident, 0, sizeof is_resident));
+    CHECK(!farside_sync() && is_filled(frames, 2 * LINE, 1));
+}
+
+// There is no device here, so this shows only that far memory still works after the request.
+CASE(device_mappings) {
+    const unsigned long vfio_iommu_map_dma = 0x3b71;
+    uint8_t *data = evicted(1);
+    CHECK(ioctl(open("/dev/null", O_RDWR), vfio_iommu_map_dma, NULL) < 0);
+    for (int round = 0; round < 2; round++) CHECK(is_filled(data, BYTES, 1)), evict_all();
+}
+
+CASE(process_vm_calls) {
+    uint8_t *from = fresh(1), *to = evicted(2);
+    CHECK(process_vm_readv(getpid(), &(struct iovec){received, LINE}, 1, &(struct iovec){from, LINE}, 1, 0) == LINE);
+    CHECK(process_vm_writev(getpid(), &(struct iovec){received, LINE}, 1, &(struct iovec){to, LINE}, 1, 0) == LINE);
+    evict_all();
+    CHECK(is_filled(to, LINE, 1));
+}
+
+// These two do not wait for faults. They give the right bytes, or fail.
+CASE(proc_self_mem) {
+    uint8_t *data = evicted(1);
+    int memory = open("/proc/self/mem", O_RDWR);
+    ssize_t moved = pread(memory, received, PAGE, (off_t)data);
+    CHECK(moved == PAGE ? is_filled(received, PAGE, 1) : moved < 0 && errno == EIO);
+    CHECK(is_filled(data, PAGE, 1));
+    fill(received, PAGE, 2);
+    moved = pwrite(memory, received, PAGE, (off_t)data);
+    CHECK(moved == PAGE || (moved < 0 && errno == EIO));
+    evict_all();
+    CHECK(is_filled(data, PAGE, moved == PAGE ? 2 : 1));
+}
+
+CASE(ptrace_peeks) {
+    uint8_t *data = evicted(1);
+    pid_t job = getpid();
+    int status;
+    prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY);
+    if (!fork()) {
+        if (ptrace(PTRACE_SEIZE, job, 0, 0)) _exit(0);
+        CHECK(!ptrace(PTRACE_INTERRUPT, job, 0, 0) && waitpid(job, NULL, 0) == job);
+        errno = 0;
+        long word = ptrace(PTRACE_PEEKDATA, job, data, 0);
+        _exit(!(errno ? errno == EIO : is_filled(&word, sizeof word, 1)));
+    }
+    CHECK(wait(&status) > 0 && !status);
+}
