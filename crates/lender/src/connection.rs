@@ -14,7 +14,7 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::buffers::Buffers;
 use crate::inbox::Inbox;
 use crate::ledger::Step;
-use crate::mailbox::ConnectionId;
+use crate::mailbox::{ConnectionId, Letter};
 use crate::outbox::Outbox;
 use crate::pull;
 use crate::relay::Relay;
@@ -52,6 +52,8 @@ pub(crate) struct Connection {
     /// When all that it has received will have crossed a limited link. No later reply may leave before that.
     pub crossed_at: Instant,
     opened_at: Instant,
+    /// Its next command is a fence that has had to wait, and the workers have been told.
+    is_fencing: bool,
     phase: Phase,
 }
 
@@ -66,7 +68,18 @@ impl Connection {
             None => outbox.push(buffers.copy(challenge.as_bytes())),
         }
         let phase = Phase::Greeting(challenge);
-        Ok(Self { id, socket, inbox, outbox, is_queued: false, moved_at: now, crossed_at: now, opened_at: now, phase })
+        Ok(Self {
+            id,
+            socket,
+            inbox,
+            outbox,
+            is_queued: false,
+            moved_at: now,
+            crossed_at: now,
+            opened_at: now,
+            is_fencing: false,
+            phase,
+        })
     }
 
     pub fn job(&self) -> Option<JobId> {
@@ -148,7 +161,15 @@ impl Connection {
         self.outbox.push(buffers.copy(&control::encode(&answer)));
     }
 
-    pub fn close(self, state: &State) {
+    pub fn finish_write(&mut self) {
+        if let Phase::Data(service) = &mut self.phase {
+            service.finish_write(&self.inbox);
+        }
+    }
+
+    /// A write that was begun is completed first.
+    pub fn close(mut self, state: &State) {
+        self.finish_write();
         if let Some(job) = self.job() {
             let mut connected = state.connected.lock();
             let count = connected.get_mut(&job).expect("counted at its handshake");
@@ -156,9 +177,6 @@ impl Connection {
             if *count == 0 {
                 connected.remove(&job);
             }
-        }
-        if let Phase::Data(service) = self.phase {
-            service.close(&self.inbox);
         }
     }
 
@@ -221,10 +239,16 @@ impl Connection {
             Step::Pull(order, copy) => pull::start(state, turn.worker, self.id, job, order, copy),
             Step::Close => return Err(io::ErrorKind::ConnectionAborted.into()),
             Step::Retry => {
+                // In their own turns those writes could take many seconds on a crowded link. This session would be
+                // silent for that long, and its job would take the lender for dead.
+                if !std::mem::replace(&mut self.is_fencing, true) {
+                    state.mailboxes.iter().for_each(|mailbox| mailbox.post(Letter::Fencing(job)));
+                }
                 turn.work_bytes = 0;
                 return Ok(true);
             }
         }
+        self.is_fencing = false;
         self.inbox.consume(frame_bytes);
         turn.spend(COMMAND_WORK_BYTES);
         Ok(true)

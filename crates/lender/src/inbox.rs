@@ -40,6 +40,11 @@ impl Inbox {
         self.readable_since.is_some()
     }
 
+    /// Since when unread bytes may have been in the socket.
+    pub fn readable_since(&self) -> Instant {
+        self.readable_since.unwrap_or(self.arrived_at)
+    }
+
     /// Whether it has made room for a frame that is larger than a batch.
     pub fn is_large(&self) -> bool {
         self.buffer.as_ref().is_some_and(|buffer| buffer.len() > BATCH_BYTES)

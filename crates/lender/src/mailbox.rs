@@ -4,6 +4,7 @@ use std::io;
 use std::net::TcpStream;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
+use farside_wire::JobId;
 use farside_wire::control::Answer;
 use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, eventfd};
@@ -20,6 +21,8 @@ pub(crate) enum Letter {
     Accepted(TcpStream),
     /// The answer to a pull that this connection asked for.
     Pulled(ConnectionId, Answer),
+    /// A fence is waiting for this job's half-applied writes.
+    Fencing(JobId),
 }
 
 pub(crate) struct Mailbox {

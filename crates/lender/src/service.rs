@@ -161,13 +161,14 @@ impl Service {
         self.task.as_ref().filter(is_range_read).map_or(0, |task| task.done_items)
     }
 
-    /// Ends the service. A write that was begun is completed first.
-    pub fn close(self, inbox: &Inbox) {
-        if let Some(Task { request: Request { shape, .. }, done_items, permit: Some(permit), .. }) = self.task
-            && let Ok(body) = Body::parse(&shape, &inbox.bytes()[HEADER_BYTES..])
-            && let Some(rest) = Access::new(permit.replica().memory(), &shape, &body, done_items..shape.count as usize)
+    /// Applies all that is left of a half-applied write. Its reply goes in the connection's next turn.
+    pub fn finish_write(&mut self, inbox: &Inbox) {
+        if let Some(Task { request: Request { shape, .. }, done_items, permit, .. }) = &mut self.task
+            && let Some(permit) = permit.take()
+            && let Ok(body) = Body::parse(shape, &inbox.bytes()[HEADER_BYTES..])
         {
-            rest.write();
+            let rest = std::mem::replace(done_items, shape.count as usize)..shape.count as usize;
+            Access::new(permit.replica().memory(), shape, &body, rest).expect("its reach was checked").write();
         }
     }
 }

@@ -184,6 +184,10 @@ impl Worker {
                     tracing::warn!(%error, "could not take a connection");
                 }
             }
+            Letter::Fencing(job) => {
+                let of_job = self.connections.iter_mut().filter(|(_, connection)| connection.job() == Some(job));
+                of_job.for_each(|(_, connection)| connection.finish_write());
+            }
             Letter::Pulled(id, answer) => {
                 if let Some(connection) = find(&mut self.connections, id) {
                     connection.answer(answer, &self.state, &self.buffers);
@@ -275,8 +279,12 @@ impl Worker {
                 (self.now, self.state.inbound.carry(received_bytes, self.now));
         }
         connection.crossed_at = connection.crossed_at.max(self.state.outbound.carry(relayed_bytes, self.now));
+        let has_written = received_bytes > 0 && connection.is_for_writes();
         if connection.queue() != Queue::Control {
             self.poll_until = self.now + self.tempo.poll_after_request;
+        }
+        if has_written {
+            self.note_postponed();
         }
         match result {
             Ok(true) => self.enqueue(id),
@@ -288,6 +296,16 @@ impl Worker {
         self.send_due();
         self.shed();
         true
+    }
+
+    /// While the writes that hold the buffers move, so do those that are queued behind them. Their jobs must hear of that.
+    fn note_postponed(&mut self) {
+        while let Some(&id) = self.postponed.front() {
+            if let Some(oldest) = find(&mut self.connections, id) {
+                return self.state.slowest.note(oldest.moved_at.max(oldest.inbox.readable_since()), self.now);
+            }
+            self.postponed.pop_front();
+        }
     }
 
     /// Sets the time at which a connection's new output leaves.

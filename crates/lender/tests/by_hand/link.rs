@@ -3,9 +3,12 @@
 use std::time::{Duration, Instant};
 
 use farside_lender::Config;
-use farside_wire::data::Shape;
+use farside_wire::control::{Command, Outcome};
+use farside_wire::data::{Pattern, Shape};
+use farside_wire::handshake::Role;
+use farside_wire::{Class, Epoch};
 
-use crate::client::{Client, JOB, SLAB_BYTES, config, frame, start};
+use crate::client::{Client, JOB, SLAB, SLAB_BYTES, config, frame, start};
 
 #[test]
 fn every_round_trip_takes_at_least_the_latency() {
@@ -40,4 +43,26 @@ fn the_bandwidth_limit_holds_both_ways() {
     assert!(started_at.elapsed() >= Duration::from_millis(100));
     client.read(0, SLAB_BYTES);
     assert!(started_at.elapsed() >= Duration::from_millis(200));
+}
+
+/// A job that hears nothing on its session takes the lender for dead.
+#[test]
+fn a_fence_does_not_wait_while_a_half_applied_write_shares_the_link() {
+    // Quick to arrive, but applied in 24 turns. The rival's write needs 15, of over a second each.
+    const ELEMENTS: u32 = 12_000;
+    let lender = start(Config { bandwidth_bytes_per_s: Some(50_000), ..config() });
+    let [mut writer, mut rival] = [(); 2].map(|()| Client::connect(&lender, Role::Data(JOB, Class::WriteBack)));
+    let (mut reader, mut control) = (Client::data(&lender, JOB), Client::connect(&lender, Role::Control(JOB, 2)));
+    let offsets = (0..ELEMENTS).flat_map(u32::to_le_bytes);
+    let shape = Shape { pattern: Pattern::Elements, ..Shape::range(true, 0, ELEMENTS) };
+    writer.send(&frame(shape, &Vec::from_iter(offsets.chain((0..ELEMENTS).map(|_| 7)))));
+    std::thread::spawn(move || {
+        rival.send(&frame(Shape::range(true, 1 << 20, 1 << 20), &vec![1; 1 << 20]));
+        rival.wait_for_the_end();
+    });
+    while reader.read(0, 1).1 != [7] {}
+
+    assert_eq!(control.command(Command::Fence { slab: SLAB, epoch: Epoch(1) }), Outcome::Fenced(SLAB, Epoch(1)));
+    assert_eq!(reader.read(ELEMENTS - 1, 1).1, [7]);
+    assert!(lender.counters().written_bytes < 1 << 20, "the rival's write was done first");
 }

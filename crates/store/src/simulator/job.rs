@@ -89,6 +89,7 @@ struct Link {
     sent: usize,
     sent_bytes: u64,
     most_credit_bytes: u64,
+    has_replied: bool,
 }
 
 pub struct Channel {
@@ -129,6 +130,11 @@ impl Channel {
         completions
     }
 
+    /// The connections on which a reply has come.
+    pub fn answered_connections(&self) -> impl Iterator<Item = u64> {
+        self.links.values().filter(|link| link.has_replied).map(|link| link.connection)
+    }
+
     /// False if the connection has ended.
     fn receive(&mut self, id: LinkId, network: &mut Network) -> bool {
         let Some(link) = self.links.get_mut(&id) else { return true };
@@ -149,6 +155,7 @@ impl Channel {
                     self.received.insert(frame.token, cells);
                     (link.sent, link.sent_bytes) = (link.sent - 1, link.sent_bytes - u64::from(frame.bytes));
                     link.most_credit_bytes = link.most_credit_bytes.max(replies[0].credit_bytes.into());
+                    link.has_replied = true;
                     self.dispatcher.handle_replies(id, &replies);
                 }
                 ToJob::Welcome(_) | ToJob::End(_) => return false,
@@ -162,7 +169,14 @@ impl Channel {
         let link = self.links.entry(id).or_insert_with(|| {
             let (contact, role) = self.dispatcher.destination(id, JOB);
             let connection = network.connect(contact.address, role);
-            Link { connection, is_open: false, sent: 0, sent_bytes: 0, most_credit_bytes: FIRST_CREDIT_BYTES }
+            Link {
+                connection,
+                is_open: false,
+                sent: 0,
+                sent_bytes: 0,
+                most_credit_bytes: FIRST_CREDIT_BYTES,
+                has_replied: false,
+            }
         });
         while link.is_open && link.sent < self.dispatcher.admitted(id) {
             let frame = *self.dispatcher.payload(id, link.sent);

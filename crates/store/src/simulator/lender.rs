@@ -51,6 +51,8 @@ pub struct Lender {
     pub ledger: Ledger<Memory>,
     pub is_alive: bool,
     pub paused_until: Duration,
+    /// What each write takes. If it is zero, a few take seconds.
+    pub write_time: Duration,
     credits: Credits,
     accepted: BTreeMap<u64, Accepted>,
     pulls: Vec<Pulling>,
@@ -58,9 +60,9 @@ pub struct Lender {
 
 impl Lender {
     pub fn new(member: Member, machine: usize) -> Self {
-        let (paused_until, credits, accepted, pulls) = Default::default();
+        let (paused_until, write_time, credits, accepted, pulls) = Default::default();
         let ledger = Ledger::new(member.capacity_bytes);
-        Self { member, machine, ledger, is_alive: true, paused_until, credits, accepted, pulls }
+        Self { member, machine, ledger, is_alive: true, paused_until, write_time, credits, accepted, pulls }
     }
 
     pub fn cells(&self, slab: SlabId) -> Option<Cells> {
@@ -179,7 +181,11 @@ impl Lender {
             Ok(permit) => {
                 let accepted = self.accepted.get_mut(&id).unwrap();
                 accepted.applying = Some((permit, frame));
-                accepted.applied_at = if network.one_in(300) { network.later() } else { network.now };
+                accepted.applied_at = if self.write_time.is_zero() && network.one_in(300) {
+                    network.later()
+                } else {
+                    network.now + self.write_time
+                };
             }
             Err(status) => {
                 network.count(if is_late { "late write refused" } else { "write refused" });

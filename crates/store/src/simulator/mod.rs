@@ -85,6 +85,14 @@ fn whatever_is_granted_leaves_room_for_its_repair() {
 }
 
 #[test]
+fn slow_lenders_that_shed_connections_are_never_unreachable() {
+    for seed in 0..100 {
+        let tally = catch_unwind(|| World::new(seed).run_congested(seed));
+        assert!(tally.is_ok_and(|tally| tally.contains_key("write")), "seed {seed} failed");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     assert_eq!(run(0..10), run(0..10));
 }

@@ -86,6 +86,25 @@ impl World {
         world
     }
 
+    /// No lender fails, but all are slow, and shed connections as a crowded one does. Each write takes a little of the
+    /// unreachable timeout, and a queue of them far more than all of it. No request may fail.
+    pub fn run_congested(mut self, seed: u64) -> Tally {
+        let unreachable_timeout = Duration::from_secs(1);
+        let config = Config { unreachable_timeout, credits: false, ..Config::new(JOB, Secret::from_bytes(b"")) };
+        self.channels = (0..3).map(|index| Channel::new(&self.view, &config, seed ^ index)).collect();
+        (self.is_reckless, self.is_skewed) = (false, false);
+        self.lenders.iter_mut().for_each(|lender| lender.write_time = unreachable_timeout / 10);
+        while self.network.now < 3 * FAULTY_TIME {
+            let connections: Vec<_> = self.channels.iter().flat_map(Channel::answered_connections).collect();
+            if let Some(id) = self.network.rng.choice(connections).filter(|_| self.network.one_in(4)) {
+                self.network.cut(id, Loss::Broken);
+            }
+            self.allocate();
+            self.step(true);
+        }
+        self.recover()
+    }
+
     pub fn run(mut self) -> Tally {
         while self.network.now < FAULTY_TIME {
             if self.network.one_in(self.calm_steps) {
@@ -94,6 +113,10 @@ impl World {
             self.allocate();
             self.step(true);
         }
+        self.recover()
+    }
+
+    fn recover(mut self) -> Tally {
         // However full the cluster was, there is room for repair now.
         self.add_lender(None, 100);
         self.add_lender(None, 100);

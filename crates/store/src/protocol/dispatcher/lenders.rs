@@ -36,6 +36,7 @@ struct Lender {
     /// By class.
     delays_us: [u16; 3],
     shunned_until: Duration,
+    replied_at: Duration,
 }
 
 impl Lender {
@@ -91,6 +92,7 @@ impl Lenders {
                     batches: [0; 3],
                     delays_us: [0; 3],
                     shunned_until: Duration::ZERO,
+                    replied_at: Duration::ZERO,
                 });
             }
         }
@@ -98,6 +100,11 @@ impl Lenders {
 
     pub fn contact(&self, peer: Peer) -> &Contact {
         &self.all[peer.index()].contact
+    }
+
+    /// Since when one of the link's lenders has not replied to anything on this channel.
+    pub fn mute_since(&self, link: LinkId) -> Duration {
+        link.peers().map(|peer| self.all[peer.index()].replied_at).min().unwrap_or_default()
     }
 
     pub fn busy(&self) -> &[LinkId] {
@@ -149,7 +156,8 @@ impl Lenders {
         self.queue_mut(link).push(slot, bytes);
     }
 
-    pub fn pop(&mut self, link: LinkId, credit_bytes: u32, delay_us: u16) -> usize {
+    pub fn pop(&mut self, link: LinkId, credit_bytes: u32, delay_us: u16, now: Duration) -> usize {
+        link.peers().for_each(|peer| self.all[peer.index()].replied_at = now);
         self.all[link.peer.index()].delays_us[link.class as usize] = delay_us;
         let slot = self.queue_mut(link).pop(credit_bytes);
         if self.queue(link).is_empty() {

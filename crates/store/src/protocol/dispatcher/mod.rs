@@ -7,6 +7,9 @@
 //! A write goes either to each copy directly, or to one of two, which relays it. All writes to a slab that are in
 //! flight together take the same links, and so arrive in order. If one fails, it and every later write to its slab are
 //! parked, and go again in their first order once the slab is in a later epoch.
+//!
+//! The unreachable timeout measures a lack of progress, never a request's age. It runs while a request stays parked with
+//! nowhere to go, or while it keeps losing connections to a lender that replies to nothing.
 
 mod lenders;
 mod links;
@@ -37,8 +40,8 @@ const CHECK_PERIOD: Duration = Duration::from_millis(1);
 const PROMPT_TRIES: u32 = 3;
 /// The longest such wait is 2 to this power, in milliseconds.
 const MAX_BACKOFF_LOG_MS: u32 = 7;
-/// A request that has failed this often may time out even though its slab's lenders seem well.
-const MANY_FAILURES: u32 = 8;
+/// A request may time out although its lenders seem well, if it has lost this many connections with no reply between.
+const MANY_LOSSES: u32 = 8;
 
 /// What a dispatcher needs to know of a request's contents.
 pub(crate) trait Payload {
@@ -61,8 +64,30 @@ struct Pending<P> {
     links: usize,
     has_failed: bool,
     failures: u32,
-    first_parked_at: Option<Duration>,
+    losses: Losses,
+    parked_at: Duration,
     next_try_at: Duration,
+}
+
+/// The connections that a request has lost since their lender last replied.
+#[derive(Default)]
+struct Losses {
+    count: u32,
+    first_at: Duration,
+    last_at: Duration,
+}
+
+impl Losses {
+    fn add(&mut self, now: Duration, mute_since: Duration) {
+        if self.count == 0 || mute_since > self.last_at {
+            (self.count, self.first_at) = (0, now);
+        }
+        (self.count, self.last_at) = (self.count + 1, now);
+    }
+
+    fn are_hopeless(&self, timeout: Duration) -> bool {
+        self.count >= MANY_LOSSES && self.last_at - self.first_at >= timeout
+    }
 }
 
 /// This channel's incomplete writes to one slab.
@@ -157,7 +182,7 @@ impl<P: Payload> Dispatcher<P> {
         }
         let class = if self.separates_classes || is_write { class } else { Class::Demand };
         self.serial += 1;
-        let (epoch, links, has_failed, failures, first_parked_at, next_try_at) = Default::default();
+        let (epoch, links, has_failed, failures, losses, parked_at, next_try_at) = Default::default();
         let serial = self.serial;
         let slot = self.pending.insert(Pending {
             payload,
@@ -169,7 +194,8 @@ impl<P: Payload> Dispatcher<P> {
             links,
             has_failed,
             failures,
-            first_parked_at,
+            losses,
+            parked_at,
             next_try_at,
         });
         let is_behind = is_write && self.writes.entry(id).or_default().parked > 0;
@@ -185,7 +211,7 @@ impl<P: Payload> Dispatcher<P> {
     pub fn handle_replies(&mut self, link: LinkId, replies: &[Reply]) {
         assert_eq!(replies.len(), link.peers().count());
         let credit_bytes = replies.iter().map(|reply| reply.credit_bytes).min().unwrap_or(0);
-        let slot = self.lenders.pop(link, credit_bytes, replies[0].delay_us);
+        let slot = self.lenders.pop(link, credit_bytes, replies[0].delay_us, self.now);
         let request = &self.pending[slot];
         let is_done = replies.iter().all(|reply| match (reply.status, request.payload.is_write()) {
             (Status::OutOfRange, true) => panic!("a write reached past the end of {:?}", Slab::of(request.id)),
@@ -359,6 +385,7 @@ impl<P: Payload> Dispatcher<P> {
 
     fn clear(&mut self, link: LinkId) {
         for slot in self.lenders.clear(link) {
+            self.pending[slot].losses.add(self.now, self.lenders.mute_since(link));
             self.leave_link(slot, false);
         }
     }
@@ -391,7 +418,7 @@ impl<P: Payload> Dispatcher<P> {
 
     fn park(&mut self, slot: usize) {
         let request = &mut self.pending[slot];
-        request.first_parked_at.get_or_insert(self.now);
+        request.parked_at = self.now;
         if let Some(writes) = self.writes.get_mut(&request.id).filter(|_| request.payload.is_write()) {
             writes.parked += 1;
             if writes.parked == 1 {
@@ -418,9 +445,9 @@ impl<P: Payload> Dispatcher<P> {
         if is_write && self.writes[&id].blocked_in_pass == self.pass {
             return false;
         }
-        let waited = self.now - request.first_parked_at.expect("it is parked");
-        let is_overdue = waited >= self.unreachable_timeout;
-        let attempt = if is_overdue && request.failures >= MANY_FAILURES {
+        let is_hopeless = request.losses.are_hopeless(self.unreachable_timeout);
+        let is_overdue = is_hopeless || self.now - request.parked_at >= self.unreachable_timeout;
+        let attempt = if is_hopeless {
             Try::Stuck
         } else if self.now < request.next_try_at {
             Try::Waiting
