@@ -48,7 +48,7 @@ fn the_bandwidth_limit_holds_both_ways() {
 /// A job that hears nothing on its session takes the lender for dead.
 #[test]
 fn a_fence_does_not_wait_while_a_half_applied_write_shares_the_link() {
-    // Quick to arrive, but applied in 24 turns. The rival's write needs 15, of over a second each.
+    // Quick to arrive, but applied in 24 turns. The rival's write needs 13, of over a second each.
     const ELEMENTS: u32 = 12_000;
     let lender = start(Config { bandwidth_bytes_per_s: Some(50_000), ..config() });
     let [mut writer, mut rival] = [(); 2].map(|()| Client::connect(&lender, Role::Data(JOB, Class::WriteBack)));
@@ -57,12 +57,15 @@ fn a_fence_does_not_wait_while_a_half_applied_write_shares_the_link() {
     let shape = Shape { pattern: Pattern::Elements, ..Shape::range(true, 0, ELEMENTS) };
     writer.send(&frame(shape, &Vec::from_iter(offsets.chain((0..ELEMENTS).map(|_| 7)))));
     std::thread::spawn(move || {
-        rival.send(&frame(Shape::range(true, 1 << 20, 1 << 20), &vec![1; 1 << 20]));
+        // With a wrong checksum, so that the lender's counters show the moment when all of it has arrived.
+        let mut write = frame(Shape::range(true, 1 << 20, 1 << 20), &vec![1; 1 << 20]);
+        write[1000] = 2;
+        rival.send(&write);
         rival.wait_for_the_end();
     });
     while reader.read(0, 1).1 != [7] {}
 
     assert_eq!(control.command(Command::Fence { slab: SLAB, epoch: Epoch(1) }), Outcome::Fenced(SLAB, Epoch(1)));
     assert_eq!(reader.read(ELEMENTS - 1, 1).1, [7]);
-    assert!(lender.counters().written_bytes < 1 << 20, "the rival's write was done first");
+    assert_eq!(lender.counters().rejected_connections, 0, "the rival's write arrived first");
 }
