@@ -103,6 +103,10 @@ impl Connection {
         }
     }
 
+    pub fn is_relay(&self) -> bool {
+        matches!(&self.phase, Phase::Data(service) if service.relay.is_some())
+    }
+
     pub fn holds_buffers(&self) -> bool {
         !self.inbox.bytes().is_empty() || !self.outbox.is_empty()
     }

@@ -47,7 +47,11 @@ impl Inbox {
 
     /// Whether it has made room for a frame that is larger than a batch.
     pub fn is_large(&self) -> bool {
-        self.buffer.as_ref().is_some_and(|buffer| buffer.len() > BATCH_BYTES)
+        self.held_bytes() > BATCH_BYTES
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.buffer.as_ref().map_or(0, |buffer| buffer.len())
     }
 
     pub fn bytes(&self) -> &[u8] {

@@ -39,8 +39,8 @@ const HELD_LIMIT_BYTES: usize = 128 << 20;
 /// Above this no further write is begun while those that hold the buffers are moving. Otherwise each newcomer would
 /// displace a write that is half received, and on a slow link none would ever be complete.
 const CROWDED_BYTES: usize = HELD_LIMIT_BYTES / 16 * 15;
-/// Above this a relay takes no further write, and its job sends both copies itself. Were it postponed, two lenders
-/// could fill up with writes that wait to be passed on to each other.
+/// While relays hold more than this, none begins a further write. Otherwise two lenders could fill up with writes that
+/// wait to be passed on to each other.
 const RELAY_LIMIT_BYTES: usize = HELD_LIMIT_BYTES / 4 * 3;
 /// A connection that has had nothing to do for this long is not moving.
 const STALLED_AFTER: Duration = Duration::from_secs(1);
@@ -62,6 +62,17 @@ pub(crate) fn spawn(state: Arc<State>, index: usize, listener: Option<TcpListene
     }
     let thread = std::thread::Builder::new().name(format!("lender-{index}"));
     thread.spawn(move || Worker::new(state, index, epoll, listener).run())
+}
+
+/// Whether a relay may begin a write.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RelayRoom {
+    Enough,
+    /// Not before others are done, and some of those are moving.
+    Coming,
+    /// It may never come. The relay is closed, and its job sends both copies itself. That is the last resort, as it
+    /// takes a fence, after which every write to the slab that was on its way must be sent again.
+    Stuck,
 }
 
 struct Worker {
@@ -233,25 +244,22 @@ impl Worker {
     fn give_turn(&mut self) -> bool {
         let started_at = self.now;
         let is_open = |class| Self::closed_until(&self.state, class, started_at).is_none();
-        let resumed = if self.postponed.is_empty() || !is_open(Class::WriteBack) || self.is_crowded() {
-            None
-        } else {
-            self.postponed.pop_front()
-        };
+        let resumable = if is_open(Class::WriteBack) { self.resumable() } else { None };
+        let resumed = resumable.and_then(|place| self.postponed.remove(place));
         let popped = || self.scheduler.pop(is_open).map(|(id, queue)| (id, Some(queue)));
         let Some((id, queue)) = resumed.map(|id| (id, None)).or_else(popped) else { return false };
-        let is_crowded = self.is_crowded();
-        let Some(connection) = find(&mut self.connections, id) else { return true };
-        if connection.may_begin_write() {
-            if connection.relay().is_some() && self.buffers.held_bytes() > RELAY_LIMIT_BYTES {
+        if let Some(writer) = find(&mut self.connections, id).filter(|connection| connection.may_begin_write()) {
+            let room = if writer.is_relay() { self.relay_room() } else { RelayRoom::Enough };
+            if room == RelayRoom::Stuck {
                 self.close(id);
                 return true;
             }
-            if is_crowded {
+            if room == RelayRoom::Coming || self.is_crowded() {
                 self.postponed.push_back(id);
                 return true;
             }
         }
+        let Some(connection) = find(&mut self.connections, id) else { return true };
         connection.is_queued = false;
         self.credits.handle_time(started_at - self.started_at);
         let mut turn = Turn {
@@ -352,8 +360,7 @@ impl Worker {
     /// Uses a moment without work, and returns how long the worker may sleep.
     fn idle(&mut self) -> Duration {
         let waiting = Class::ALL.into_iter().filter(|&class| {
-            self.scheduler.is_waiting(class)
-                || (class == Class::WriteBack && !self.postponed.is_empty() && !self.is_crowded())
+            self.scheduler.is_waiting(class) || (class == Class::WriteBack && self.resumable().is_some())
         });
         let openings = waiting.map(|class| Self::closed_until(&self.state, class, self.now).unwrap_or(self.now));
         let departure = self.departures.peek().map(|Reverse((due, _))| *due);
@@ -362,6 +369,30 @@ impl Worker {
             return Duration::ZERO;
         }
         if self.now < self.poll_until && self.spinner.pause(self.now) { Duration::ZERO } else { sleep }
+    }
+
+    /// The place of the oldest postponed connection that need not wait any longer.
+    fn resumable(&self) -> Option<usize> {
+        if self.postponed.is_empty() || self.is_crowded() {
+            return None;
+        }
+        let relays_wait = self.relay_room() == RelayRoom::Coming;
+        let is_relay =
+            |id: &ConnectionId| self.connections.get(id.slot).is_some_and(|it| it.id == *id && it.is_relay());
+        self.postponed.iter().position(|id| !(relays_wait && is_relay(id)))
+    }
+
+    fn relay_room(&self) -> RelayRoom {
+        let relays = || self.holders().filter(|holder| holder.is_relay() && holder.inbox.is_large());
+        if self.buffers.held_bytes() <= RELAY_LIMIT_BYTES
+            || relays().map(|relay| relay.inbox.held_bytes()).sum::<usize>() <= RELAY_LIMIT_BYTES
+        {
+            RelayRoom::Enough
+        } else if relays().any(|relay| relay.is_queued || self.now <= relay.moved_at + STALLED_AFTER) {
+            RelayRoom::Coming
+        } else {
+            RelayRoom::Stuck
+        }
     }
 
     /// Whether buffers are short, and will come free by themselves.
