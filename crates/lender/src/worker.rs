@@ -412,7 +412,9 @@ impl Worker {
     /// Keeps the buffers bounded. A client that is cut off only has to connect again and repeat its requests.
     fn shed(&mut self) {
         while self.buffers.held_bytes() > HELD_LIMIT_BYTES {
-            let stalled = self.holders().min_by_key(|holder| (holder.waits_for_lenders(), holder.moved_at));
+            // A session goes last: it holds little, and its job would come to suspect this lender.
+            let is_session = |it: &Connection| it.queue() == Queue::Control && it.job().is_some();
+            let stalled = self.holders().min_by_key(|it| (is_session(it), it.waits_for_lenders(), it.moved_at));
             let Some(stalled) = stalled else { return };
             self.reject(stalled.id, &"it has stood still the longest, and buffers are short");
         }
