@@ -5,6 +5,7 @@
 //! | `farside_enter(*Nest) -> frame` | Before a nest. Null means: run the original loop. It is an acquire. |
 //! | `farside_leave(frame)` | On every exit, and before every call or atomic that may synchronise. It is a release. |
 //! | `farside_resume(*Nest) -> frame` | After such a call, on its unwind edge too. Never null, but maybe another frame. |
+//! | `farside_poll(frame, *Nest) -> frame` | Between iterations, if the frame's [`REQUEST`] byte is set. It may leave, let a signal in, and resume. |
 //! | `farside_acquire(frame)` | After such an atomic, instead of both, if the nest buffers no store. |
 //! | `farside_reach(*Window, address, bytes)` | A guard or a tile missed its window. The access then runs unchanged. |
 //! | `farside_miss(*Window, address) -> pointer` | A buffered access missed. It must use the pointer before any other call. |
@@ -61,6 +62,8 @@ pub const LINE_BYTES: usize = 2 << 20;
 
 /// The size of a [`Window`] and of a [`Scout`].
 pub const SLOT_BYTES: usize = 128;
+/// Where a byte lies, relative to a frame, that is set while a signal is waiting for the thread to leave its nest.
+pub const REQUEST: isize = -128;
 /// The widest access that a section may buffer, and the widest gathered line.
 pub const MAX_WIDTH: usize = 256;
 /// The most columns that a fields section may select.

@@ -15,7 +15,7 @@
 //! - Locks are taken in the order: space, slivers, lane, strays, line, budget, set, way. Nobody holds two lanes, and nobody waits for
 //!   the network or touches an unmapped far address while holding a line.
 //! - Signals are blocked under every lock that a fault may need, since a signal handler may touch far memory. A
-//!   set or a way of slivers is locked too briefly for that, so there they are [postponed](postpone_signal).
+//!   set or a way of slivers is locked too briefly for that, so there they are [postponed](farside_critical::Critical).
 //! - Nobody depends on a sleeping thread: whoever waits for a request pumps the lane that it is on.
 //! - The thread that wants a line does the work. Other threads only serve faults and tidy up.
 
@@ -63,7 +63,7 @@ pub use protocol::Intent;
 pub use references::Wire;
 pub use slivers::{BlockAround, Outlook, Want, own_sliver_misses};
 pub use stats::{Stats, Usage};
-pub use sys::{Brief, Fault, FaultListener, SignalMask, Userfault, postpone_signal};
+pub use sys::{Fault, FaultListener, SignalMask, Userfault};
 pub use table::{Home, Homes};
 
 use std::sync::atomic::Ordering::Relaxed;

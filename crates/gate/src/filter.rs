@@ -9,12 +9,14 @@ use std::os::fd::{FromRawFd, OwnedFd, RawFd};
 
 use farside_abi::FAR_RANGE;
 use libc::{BPF_ABS, BPF_ADD, BPF_ALU, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_MISC, BPF_RET, BPF_TAX};
-use libc::{BPF_W, BPF_X, seccomp_data, sock_filter};
+use libc::{BPF_K, BPF_W, BPF_X, seccomp_data, sock_filter};
 
 use crate::bypass::RETURN_ADDRESS;
 use crate::rules::{RULES, When};
 
 const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
+/// Where the kernel may put a position-independent executable. Libraries lie above, or below if the stack has no limit.
+const EXECUTABLES: std::ops::Range<usize> = 0x5555 << 32..0x6557 << 32;
 
 /// Puts the calling thread and all its descendants behind the gate, and returns the listener for the gatekeeper.
 ///
@@ -93,6 +95,13 @@ fn steps(when: When) -> Vec<Step> {
         When::Lacks { argument, bits } => {
             vec![low_half(argument), Step::Require(BPF_JSET, bits.cast_unsigned(), false)]
         }
+        When::InExecutable => vec![
+            load_word(offset_of!(seccomp_data, instruction_pointer) + 4),
+            Step::Require(BPF_JGE, high(EXECUTABLES.end), false),
+            // One that is not position-independent lies in the first 4 GiB, whose high half now wraps around.
+            Step::Do(BPF_ALU | BPF_ADD | BPF_K, u32::MAX),
+            Step::Require(BPF_JGE, high(EXECUTABLES.start) - 1, true),
+        ],
         When::All(conditions) => conditions.iter().copied().flat_map(steps).collect(),
         When::Far { address, bytes } => {
             let mut steps = vec![high_half(address), Step::Require(BPF_JGE, high(FAR_RANGE.end), false)];

@@ -20,6 +20,9 @@ pub enum When {
     Has { argument: usize, bits: i32 },
     /// It has none of them.
     Lacks { argument: usize, bits: i32 },
+    /// It may come from an executable's own `syscall` instruction. The filter lets pass those of shared libraries, the C
+    /// library's among them, which it tells by where the kernel maps them.
+    InExecutable,
     /// All of these hold.
     All(&'static [When]),
 }
@@ -61,6 +64,8 @@ pub const RULES: &[(c_long, When)] = &[
     // Forks other than glibc's own, which has the second flag.
     (libc::SYS_fork, When::Always),
     (libc::SYS_clone, When::Lacks { argument: 0, bits: libc::CLONE_VM | libc::CLONE_CHILD_SETTID }),
+    // The handler that this sets must get a stand-in.
+    (libc::SYS_rt_sigaction, When::InExecutable),
 ];
 
 /// These hold only for calls made through the C library's `syscall`. The filter cannot tell them from glibc's own, which
@@ -84,7 +89,7 @@ const fn far_pointer(address: usize) -> When {
 impl When {
     fn holds(self, call: &Call) -> bool {
         match self {
-            Self::Always => true,
+            Self::Always | Self::InExecutable => true,
             Self::Far { address, bytes } => {
                 let (start, bytes) = (call.arguments[address], bytes.map_or(0, |bytes| call.arguments[bytes]));
                 start < FAR_RANGE.end && start.saturating_add(bytes.max(1)) > FAR_RANGE.start

@@ -48,6 +48,10 @@ unsafe extern "C" fn close_for(descriptor: c_int, caller: Caller) -> c_int {
         }
         farside_shelter::forget(descriptor);
     }
+    if caller.is_runtime() {
+        // SAFETY: the caller's contract is passed on. Unlike glibc's `close`, this is no cancellation point.
+        return if unsafe { libc::syscall(libc::SYS_close, descriptor) } == 0 { 0 } else { -1 };
+    }
     // SAFETY: the caller's contract is passed on.
     unsafe { __close(descriptor) }
 }

@@ -44,6 +44,7 @@ unsafe extern "C" fn __cxa_thread_atexit_impl(
 }
 
 extern "C" fn thread_ended(_: *mut c_void) {
+    farside_sections::end_fault_handler();
     run();
 }
 

@@ -5,7 +5,7 @@ use std::ffi::{c_int, c_void};
 use std::fmt::Display;
 use std::os::fd::AsFd;
 
-use farside_cache::Brief;
+use farside_critical::Critical;
 use farside_heap::MIN_ALIGN_BYTES;
 
 use crate::mode::Mode;
@@ -27,13 +27,13 @@ unsafe extern "C" {
 /// What the child of `clone` runs.
 pub(crate) type Start = unsafe extern "C" fn(*mut c_void) -> c_int;
 
-/// In a profiling run a signal handler's own probes may allocate, so no handler runs inside the allocator.
+/// The runtime may allocate on behalf of a signal handler, so no handler runs inside the allocator.
 #[inline]
 fn undisturbed<T>(call: impl FnOnce() -> T) -> T {
-    if Mode::get() != Mode::Profiling {
+    if Mode::get() == Mode::Plain {
         return call();
     }
-    let _section = Brief::begin();
+    let _section = Critical::begin();
     call()
 }
 

@@ -7,7 +7,7 @@ use farside_launch::EXIT_REFUSED;
 use crate::glibc::{exit_now, say};
 use crate::mode::Mode;
 use crate::thread::Thread;
-use crate::{caller, descriptors, destructors, fork, job, pthread, syscalls};
+use crate::{caller, descriptors, destructors, fork, job, jumps, pthread, syscalls};
 
 type Strings = *mut *mut c_char;
 
@@ -33,6 +33,7 @@ extern "C" fn start(_: c_int, _: Strings, environment: Strings) {
     }
     caller::locate();
     destructors::prepare();
+    jumps::prepare();
     Thread::current().inside(|| {
         if let Err(error) = choose_mode() {
             say(format_args!("cannot start the job: {error}"));
@@ -63,6 +64,8 @@ extern "C" fn exit() {
 }
 
 extern "C" fn finish() {
+    // This ends the job with another status if the program has gone on without some of its stores.
+    farside_sections::has_stranded_stores();
     match Mode::get() {
         Mode::Far => Thread::current().inside(|| {
             fork::await_children();
@@ -75,7 +78,7 @@ extern "C" fn finish() {
 
 #[unsafe(no_mangle)]
 extern "C" fn _exit(status: c_int) -> ! {
-    // A signal handler that interrupted the runtime may call this, and must not wait for a lock that it holds itself.
+    // The handler of a fault in the runtime may call this, and must not wait for a lock that it holds itself.
     if !Thread::current().is_inside() {
         finish();
     }

@@ -48,6 +48,7 @@ unsafe extern "C" fn pthread_create(
 }
 
 unsafe extern "C" fn run_own(start: *mut c_void) -> *mut c_void {
+    farside_critical::stay_on_this_stack();
     Thread::current().leave_heap(true);
     farside_sampler::mark_own_thread();
     // SAFETY: `pthread_create` boxed it for this thread alone.

@@ -1,62 +1,125 @@
 //! The program's signal handlers, each behind a stand-in.
 //!
-//! A handler may touch far memory, so it must not run while its thread holds a set of slivers; nor, in a profiling
-//! run, while it is in the allocator. The stand-in asks the cache, and sends the signal again if it has to wait.
+//! A handler may touch far memory, jump away or never return, so it must not run while its thread is in the runtime or in
+//! a rewritten nest. Both are critical sections. There the stand-in sends the signal again, to arrive when the section has
+//! ended. Anywhere else it jumps to the handler, and leaves no trace on the stack.
+//!
 //! Only the handler's address is swapped, never a flag or a mask, and it is swapped back in whatever the program reads.
-//! Rewritten code that a handler runs uses far memory in place.
 
+use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::mem::{transmute, zeroed};
 use std::ptr;
+use std::sync::Once;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
+use farside_critical::FAULTS;
+use farside_gate::{Call, Verdict};
 use libc::{sighandler_t, siginfo_t};
 
 use crate::glibc::{self, next};
 use crate::mode::Mode;
+use crate::thread::Thread;
 
-type Handler = unsafe extern "C-unwind" fn(c_int, *mut siginfo_t, *mut c_void);
+/// On x86-64 every handler is given all three arguments, though `info` is filled only if it was asked for. It may unwind;
+/// but under `panic = "abort"`, saying so here would make the compiler stop it.
+type Handler = unsafe extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
 
 /// `SIG_DFL`, `SIG_IGN` and `SIG_HOLD` are below this.
 const FIRST_HANDLER: sighandler_t = 3;
-/// These come from the instruction that is running, which is then the program's. Its handler may want our frame gone.
-const SYNCHRONOUS: [c_int; 6] = [libc::SIGSEGV, libc::SIGBUS, libc::SIGFPE, libc::SIGILL, libc::SIGTRAP, libc::SIGSYS];
+/// The signal by which glibc cancels a thread.
+const SIGCANCEL: c_int = 32;
+/// From this one on, the kernel queues signals of one number instead of merging them.
+const FIRST_QUEUED_SIGNAL: c_int = 34;
+/// In `si_errno`: this is the queued signal that was sent again.
+const SENT_AGAIN: c_int = c_int::MIN;
 
 /// By signal: the handler that the program set last.
 static HANDLERS: [AtomicUsize; 65] = [const { AtomicUsize::new(0) }; 65];
 
+thread_local! {
+    /// The information that is due to the next handler of its signal, while one that was sent again is queued.
+    static OVERTAKEN: Cell<Option<siginfo_t>> = const { Cell::new(None) };
+}
+
+/// The kernel's `struct sigaction`.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+struct Action {
+    handler: sighandler_t,
+    flags: c_int,
+    high_flags: c_int,
+    restorer: usize,
+    mask: u64,
+}
+
 unsafe extern "C" {
     #[link_name = "__sigaction"]
     fn real_sigaction(signal: c_int, new: *const libc::sigaction, old: *mut libc::sigaction) -> c_int;
+    fn pthread_setcancelstate(state: c_int, old_state: *mut c_int) -> c_int;
 }
 
-/// On x86-64 every handler is given all three arguments, though `info` is filled only if it was asked for.
-unsafe extern "C-unwind" fn stand_in(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
-    // SAFETY: the kernel has called us for this signal, and the program has set a handler for it.
+unsafe fn kernel_sigaction(signal: c_int, new: *const Action, old: *mut Action) -> bool {
+    // SAFETY: the caller's pointers are null or valid.
+    unsafe { libc::syscall(libc::SYS_rt_sigaction, signal, new, old, size_of::<u64>()) == 0 }
+}
+
+#[unsafe(naked)]
+unsafe extern "C" fn stand_in(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    std::arch::naked_asm!(
+        ".cfi_startproc",
+        "push rdi", "push rsi", "push rdx", ".cfi_adjust_cfa_offset 24",
+        "call {choose}",
+        "pop rdx", "pop rsi", "pop rdi", ".cfi_adjust_cfa_offset -24",
+        "jmp rax",
+        ".cfi_endproc",
+        choose = sym choose,
+    )
+}
+
+/// What is to handle a signal now.
+unsafe extern "C" fn choose(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> Handler {
+    // SAFETY: the kernel has called the stand-in with these arguments.
     unsafe {
-        if farside_cache::postpone_signal(signal, context.cast()) {
-            return send_again(signal, info);
+        if FAULTS.contains(&signal) {
+            return if farside_critical::is_critical() { handle_fault } else { handler_of(signal) };
         }
-        let handler = transmute::<usize, Handler>(HANDLERS[signal.unsigned_abs() as usize].load(SeqCst));
-        farside_sections::run_handler((*context.cast::<libc::ucontext_t>()).uc_stack, || {
-            handler(signal, info, context)
-        });
+        if farside_critical::postpone_signal(context.cast()) {
+            return send_again;
+        }
+        if signal >= FIRST_QUEUED_SIGNAL {
+            restore_order(signal, &mut *info);
+        }
+        handler_of(signal)
     }
 }
 
-#[cold]
-unsafe fn send_again(signal: c_int, info: *mut siginfo_t) {
-    let errno = glibc::errno();
+/// The program has set one for this signal.
+unsafe fn handler_of(signal: c_int) -> Handler {
+    // SAFETY: the caller's.
+    unsafe { transmute::<usize, Handler>(HANDLERS[signal.unsigned_abs() as usize].load(SeqCst)) }
+}
+
+unsafe extern "C" fn handle_fault(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    // SAFETY: the kernel has called the stand-in with these arguments.
+    unsafe { farside_sections::run_fault_handler(context.cast(), || handler_of(signal)(signal, info, context)) }
+}
+
+unsafe extern "C" fn send_again(signal: c_int, info: *mut siginfo_t, _: *mut c_void) {
+    let (errno, mut action) = (glibc::errno(), Action::default());
     // SAFETY: each call is given what it expects, and a thread may send itself any information.
     unsafe {
-        let mut action: libc::sigaction = zeroed();
-        real_sigaction(signal, ptr::null(), &raw mut action);
-        if action.sa_flags & libc::SA_RESETHAND != 0 && action.sa_sigaction == libc::SIG_DFL {
-            action.sa_sigaction = stand_in as Handler as usize;
-            real_sigaction(signal, &raw const action, ptr::null_mut());
+        kernel_sigaction(signal, ptr::null(), &raw mut action);
+        if action.flags & libc::SA_RESETHAND != 0 && action.handler == libc::SIG_DFL {
+            action.handler = stand_in as Handler as usize;
+            kernel_sigaction(signal, &raw const action, ptr::null_mut());
         }
-        if action.sa_flags & libc::SA_SIGINFO != 0 {
+        if action.flags & libc::SA_SIGINFO != 0 {
+            if signal >= FIRST_QUEUED_SIGNAL && OVERTAKEN.get().is_none() {
+                OVERTAKEN.set(Some(*info));
+                (*info).si_errno = SENT_AGAIN;
+            }
             libc::syscall(libc::SYS_rt_tgsigqueueinfo, libc::getpid(), libc::gettid(), signal, info);
         } else {
             libc::syscall(libc::SYS_tgkill, libc::getpid(), libc::gettid(), signal);
@@ -65,18 +128,30 @@ unsafe fn send_again(signal: c_int, info: *mut siginfo_t) {
     glibc::set_errno(errno);
 }
 
+/// A signal that is sent again joins the back of its queue. Each of those that it finds there takes the information of the
+/// one before, and it takes the last one's.
+#[inline(never)]
+fn restore_order(signal: c_int, info: &mut siginfo_t) {
+    if let Some(due) = OVERTAKEN.get().filter(|due| due.si_signo == signal) {
+        OVERTAKEN.set((info.si_errno != SENT_AGAIN).then_some(*info));
+        *info = due;
+    }
+}
+
 /// Calls `set` with what the kernel is to have in place of `handler`. It returns what the kernel had, and this returns
 /// what the program thinks it had.
 fn swap(signal: c_int, handler: sighandler_t, set: impl FnOnce(sighandler_t) -> sighandler_t) -> sighandler_t {
     let ours = stand_in as Handler as usize;
     let Some(slot) = usize::try_from(signal).ok().and_then(|signal| HANDLERS.get(signal)) else { return set(handler) };
     let is_handler = (FIRST_HANDLER..libc::SIG_ERR).contains(&handler) && handler != ours;
-    let (before, old) =
-        if is_handler && matches!(Mode::get(), Mode::Far | Mode::Profiling) && !SYNCHRONOUS.contains(&signal) {
-            (slot.swap(handler, SeqCst), set(ours))
-        } else {
-            (slot.load(SeqCst), set(handler))
-        };
+    let (before, old) = if is_handler && matches!(Mode::get(), Mode::Far | Mode::Profiling) {
+        if [libc::SIGSEGV, libc::SIGBUS, libc::SIGFPE].contains(&signal) {
+            farside_sections::note_fault_handler();
+        }
+        (slot.swap(handler, SeqCst), set(ours))
+    } else {
+        (slot.load(SeqCst), set(handler))
+    };
     if old == ours { before } else { old }
 }
 
@@ -112,3 +187,65 @@ macro_rules! handler_setters {
 
 handler_setters!(signal c"signal", bsd_signal c"bsd_signal", ssignal c"ssignal", sigset c"sigset");
 handler_setters!(sysv_signal c"sysv_signal", __sysv_signal c"__sysv_signal");
+
+/// Sets an action in the kernel's own form, with the stand-in for its handler. Returns the action that there was.
+fn replace_action(signal: c_int, mut new: Option<Action>) -> Result<Action, c_int> {
+    let (mut old, mut is_set) = (Action::default(), false);
+    let handler = swap(signal, new.map_or(libc::SIG_DFL, |new| new.handler), |handler| {
+        new.iter_mut().for_each(|new| new.handler = handler);
+        // SAFETY: both are ours.
+        is_set = unsafe { kernel_sigaction(signal, new.as_ref().map_or(ptr::null(), ptr::from_ref), &raw mut old) };
+        old.handler
+    });
+    if is_set { Ok(Action { handler, ..old }) } else { Err(glibc::errno()) }
+}
+
+/// Serves an `rt_sigaction` that has not come by the C library.
+pub(crate) fn serve(call: &Call) -> Verdict {
+    let ([_, new, old, set_bytes, ..], mut action) = (call.arguments, Action::default());
+    let piece = |iov_base| libc::iovec { iov_base, iov_len: size_of::<Action>() };
+    let (ours, theirs) = (piece((&raw mut action).cast()), |address| piece(ptr::with_exposed_provenance_mut(address)));
+    let is_whole = |bytes: isize| usize::try_from(bytes) == Ok(size_of::<Action>());
+    // SAFETY: the kernel checks the program's addresses, and the action is ours.
+    unsafe {
+        if set_bytes != size_of::<u64>()
+            || new != 0 && !is_whole(libc::process_vm_readv(libc::getpid(), &ours, 1, &theirs(new), 1, 0))
+        {
+            return Verdict::Proceed;
+        }
+        Verdict::Return(replace_action(call.int(0), (new != 0).then_some(action)).and_then(|mut found| {
+            let ours = piece((&raw mut found).cast());
+            let is_told = old == 0 || is_whole(libc::process_vm_writev(libc::getpid(), &ours, 1, &theirs(old), 1, 0));
+            if is_told { Ok(0) } else { Err(libc::EFAULT) }
+        }))
+    }
+}
+
+/// An asynchronous cancellation is a signal, whose handler glibc sets by itself in the first `pthread_cancel`. So before
+/// any thread can be cancelled that way, we make such a call, and put the stand-in in front of that handler too.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_setcanceltype(kind: c_int, old_kind: *mut c_int) -> c_int {
+    const DEFERRED: c_int = 0;
+    const DISABLED: c_int = 1;
+    static STOOD_IN: Once = Once::new();
+
+    fn stand_in_for_glibc() {
+        let (done, is_done) = std::sync::mpsc::channel::<()>();
+        let _ = std::thread::Builder::new().spawn(move || {
+            // SAFETY: the old state may be null, and the thread is this one, which never acts on the request.
+            unsafe {
+                pthread_setcancelstate(DISABLED, ptr::null_mut());
+                libc::pthread_cancel(libc::pthread_self());
+            }
+            drop(done);
+        });
+        let _ = is_done.recv();
+        let _ = replace_action(SIGCANCEL, None).and_then(|action| replace_action(SIGCANCEL, Some(action)));
+    }
+
+    if kind != DEFERRED && Mode::get() == Mode::Far && !STOOD_IN.is_completed() {
+        Thread::current().inside(|| STOOD_IN.call_once(stand_in_for_glibc));
+    }
+    // SAFETY: the caller's contract is passed on.
+    unsafe { next!(c"pthread_setcanceltype" as unsafe extern "C" fn(c_int, *mut c_int) -> c_int)(kind, old_kind) }
+}

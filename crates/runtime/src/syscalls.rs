@@ -15,7 +15,7 @@ use crate::caller::Caller;
 use crate::glibc::{self, exit_now, say};
 use crate::mode::Mode;
 use crate::thread::Thread;
-use crate::{mappings, references};
+use crate::{mappings, references, signals};
 
 /// One may be waiting for the lenders. They are not started on demand, as starting a thread calls the program's allocator.
 const GATE_THREADS: usize = 2;
@@ -35,7 +35,10 @@ static IS_GATED: [bool; CALL_NUMBERS] = {
 /// Decides one of the program's calls. It runs inside the runtime with signals blocked, maybe on another thread than the
 /// caller, and must not wait for anything that the program has yet to do.
 fn serve(call: &Call) -> Verdict {
-    references::serve(call).unwrap_or_else(|| mappings::serve(call))
+    match call.number {
+        libc::SYS_rt_sigaction => signals::serve(call),
+        _ => references::serve(call).unwrap_or_else(|| mappings::serve(call)),
+    }
 }
 
 /// Joins the gate. Call it on the main thread, before the far range is mapped.

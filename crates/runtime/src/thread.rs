@@ -5,23 +5,15 @@
 
 use std::arch::{asm, global_asm};
 use std::cell::Cell;
-use std::ffi::{c_int, c_void};
-use std::ptr::{self, NonNull};
+use std::ffi::c_void;
+use std::ptr::NonNull;
 use std::sync::OnceLock;
 
+use farside_critical::Critical;
 use farside_heap::{Tag, ThreadCache};
 
-use crate::backing::is_far;
 use crate::glibc;
 use crate::mode::{HEAP, Mode};
-
-/// Enough for the runtime's deepest call.
-const LOCAL_STACK_BYTES: usize = 256 << 10;
-const PTHREAD_CANCEL_DISABLE: c_int = 1;
-
-unsafe extern "C" {
-    fn pthread_setcancelstate(state: c_int, old_state: *mut c_int) -> c_int;
-}
 
 /// All zeros is its first value.
 pub(crate) struct Thread {
@@ -104,21 +96,17 @@ impl Thread {
         result
     }
 
-    /// Runs `work` inside the runtime: what libc allocates for it is local, it is not cancelled half way, and it leaves
-    /// `errno` and the floating-point flags alone. A thread on a far stack, as a coroutine's may be, moves off it, for `work`
-    /// may take locks that a fault needs.
+    /// Runs `work` inside the runtime: on the runtime's stack, with signals postponed. What libc allocates for it is
+    /// local, and it leaves `errno` and the floating-point flags alone.
     pub(crate) fn inside<T>(&self, work: impl FnOnce() -> T) -> T {
-        let _sampled = farside_sampler::enter(farside_sampler::Cost::RuntimeTime);
-        let (errno, mut cancel_state) = (glibc::errno(), 0);
-        let _floats = farside_shelter::floats::QuietSse::begin();
-        // SAFETY: it writes one integer.
-        unsafe { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &raw mut cancel_state) };
-        let is_stack_far = is_far((&raw const cancel_state).addr());
-        let result = self.locally(|| if is_stack_far { stacker::grow(LOCAL_STACK_BYTES, work) } else { work() });
-        // SAFETY: the old state may be null.
-        unsafe { pthread_setcancelstate(cancel_state, ptr::null_mut()) };
-        glibc::set_errno(errno);
-        result
+        farside_critical::run(|| {
+            let _sampled = farside_sampler::enter(farside_sampler::Cost::RuntimeTime);
+            let errno = glibc::errno();
+            let _floats = farside_shelter::floats::QuietSse::begin();
+            let result = self.locally(work);
+            glibc::set_errno(errno);
+            result
+        })
     }
 
     /// The slow path: runs `work` inside the runtime, with the thread's cache.
@@ -131,6 +119,7 @@ impl Thread {
                 result
             });
         }
+        let _section = Critical::begin();
         let mut cache = self.cache.take().unwrap_or_else(|| self.inside(new_cache));
         // SAFETY: the cache is this thread's, and is out of its cell.
         let result = self.inside(|| work(unsafe { cache.as_mut() }));

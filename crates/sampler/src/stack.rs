@@ -43,8 +43,8 @@ pub(crate) fn copy_own(costs: impl FnOnce() -> Costs) {
     unsafe {
         asm!("lea rax, [rip]", "mov rcx, rsp", "mov rdx, rbp", out("rax") instruction, out("rcx") stack, out("rdx") frame);
     }
-    tray.length = read_stack(stack, &mut tray.words);
-    (tray.is_full, tray.costs, tray.registers) = (true, costs(), Registers { instruction, stack, frame });
+    (tray.registers, tray.length) = read_programs_stack(Registers { instruction, stack, frame }, &mut tray.words);
+    (tray.is_full, tray.costs) = (true, costs());
 }
 
 /// Takes the stacks that threads have left.
@@ -63,7 +63,7 @@ pub(crate) fn copy_blocked(thread_id: u32, costs: impl FnOnce() -> Costs) -> Opt
         line.split_whitespace().rev().map(|word| usize::from_str_radix(word.strip_prefix("0x")?, 16).ok());
     let registers = Registers { instruction: numbers.next()??, stack: numbers.next()??, frame: 0 };
     let mut words = [0; STACK_WORDS];
-    let length = read_stack(registers.stack, &mut words);
+    let (registers, length) = read_programs_stack(registers, &mut words);
     Some(sample(costs(), registers, &words[..length]))
 }
 
@@ -71,6 +71,16 @@ pub(crate) fn copy_blocked(thread_id: u32, costs: impl FnOnce() -> Costs) -> Opt
 fn sample(costs: Costs, registers: Registers, words: &[usize]) -> Sample {
     let is_link = |(_, word): &(u16, usize)| USER_ADDRESSES.contains(word) && !FAR_RANGE.contains(word);
     Sample { costs, registers, words: (0..).zip(words.iter().copied()).filter(is_link).collect() }
+}
+
+/// Reads the stack that `registers` point to, or if that is the runtime's own, the one that the thread came from.
+fn read_programs_stack(registers: Registers, words: &mut [usize; STACK_WORDS]) -> (Registers, usize) {
+    let length = read_stack(registers.stack, words);
+    let Some(link) = farside_critical::way_back(registers.stack, &words[..length]) else { return (registers, length) };
+    let Some(length) = read_stack(link, words).checked_sub(2) else { return (registers, 0) };
+    let registers = Registers { instruction: words[1], stack: link + 2 * size_of::<usize>(), frame: words[0] };
+    words.copy_within(2.., 0);
+    (registers, length)
 }
 
 /// Returns how many words it has read. The kernel makes the copy, because it stops where the stack's mapping ends.

@@ -2,19 +2,24 @@
 //!
 //! A nest that is resumed where no frame can be had, as in a forked child, gets slots that belong to no frame. Every
 //! access through them runs in place.
+//!
+//! All but the shortest answers are worked out on the runtime's own stack, and scouts run there too.
 
+use std::ops::Range;
 use std::ptr::NonNull;
+use std::sync::atomic::AtomicBool;
 
-use farside_abi::{Nest, Order, Route, Scout, Window};
+use farside_abi::{Nest, Order, REQUEST, Route, Scout, Window};
 use farside_cache::Intent;
+use farside_critical::Critical;
 use farside_sampler::Cost;
 
 use crate::errno::Call;
-use crate::expect::expect;
+use crate::expect::start_sweep;
 use crate::frame::{self, Frame};
 use crate::job::Job;
 use crate::scout::Launch;
-use crate::{buffers, stack, thread};
+use crate::{buffers, faults, polls, stack, thread};
 
 /// The frame that a window belongs to, and its index there.
 #[inline]
@@ -23,73 +28,127 @@ unsafe fn owner<'a>(window: *mut Window) -> Option<(&'a mut Frame, usize)> {
     unsafe { Some((((*window).frame as *mut Frame).as_mut()?, (*window).index)) }
 }
 
-fn enter(nest: &'static Nest, job: &'static Job) -> Option<*mut Window> {
-    let _call = Call::new(Cost::RuntimeTime);
-    // SAFETY: the thread was inside no nest, so nothing borrows the frame.
-    let frame = unsafe { thread::enter(job, nest)?.as_mut() };
-    frame.enter();
-    Some(frame.windows())
+/// Runs the slow half of an access.
+///
+/// # Safety
+///
+/// The caller is a nest that has a frame.
+#[inline(always)]
+unsafe fn in_nest<T>(work: impl FnOnce() -> T) -> T {
+    // SAFETY: a stay in a nest is a critical section.
+    unsafe {
+        farside_critical::on_own_stack(move || {
+            let _call = Call::new(Cost::RuntimeTime);
+            work()
+        })
+    }
+}
+
+#[inline(always)]
+fn enter(nest: &'static Nest, job: &'static Job) -> Option<NonNull<Window>> {
+    let section = Critical::begin();
+    let enter = || {
+        let _call = Call::new(Cost::RuntimeTime);
+        // SAFETY: the thread was inside no nest, so nothing borrows the frame, which outlives its stay.
+        unsafe {
+            let frame = thread::enter(job, nest)?.as_mut();
+            frame.enter();
+            section.begin_long_section(AtomicBool::from_ptr(frame.windows().byte_offset(REQUEST).cast()));
+            NonNull::new(frame.windows())
+        }
+    };
+    // SAFETY: a section is open.
+    unsafe { farside_critical::on_own_stack(enter) }
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn farside_enter(nest: &'static Nest) -> *mut Window {
-    let job = Job::with_sections().filter(|job| !job.cache.is_roomy() && !stack::is_unfit());
-    job.and_then(|job| enter(nest, job)).unwrap_or(std::ptr::null_mut())
+extern "C" fn farside_enter(nest: &'static Nest) -> Option<NonNull<Window>> {
+    enter(nest, Job::with_sections().filter(|job| !job.cache.is_roomy() && !stack::is_unfit())?)
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn farside_resume(nest: &'static Nest) -> *mut Window {
-    Job::with_sections().and_then(|job| enter(nest, job)).unwrap_or_else(|| thread::open_windows(nest))
+    let entered = Job::with_sections().filter(|_| !stack::is_unfit()).and_then(|job| enter(nest, job));
+    entered.map_or_else(|| farside_critical::run(|| thread::open_windows(nest)), NonNull::as_ptr)
 }
 
+/// Signals that have been waiting are handled just before this returns.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_leave(windows: *mut Window) {
     // SAFETY: the slot before the windows names their frame.
     if let Some((frame, _)) = unsafe { owner(windows.sub(1)) } {
-        let _call = Call::new(Cost::RuntimeTime);
-        frame.leave();
-        thread::leave();
+        let section = Critical::begin();
+        let leave = || {
+            if !section.end_long_section() {
+                faults::end_for_coming_back();
+            }
+            frame.leave();
+            thread::leave();
+        };
+        // SAFETY: the caller is a nest, and it has a frame.
+        unsafe { in_nest(leave) };
     }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_poll(windows: *mut Window, nest: &'static Nest) -> *mut Window {
+    if !polls::is_due() {
+        return windows;
+    }
+    // SAFETY: the caller's.
+    unsafe { farside_leave(windows) };
+    let windows = farside_resume(nest);
+    polls::begin_stay();
+    windows
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_acquire(windows: *mut Window) {
     // SAFETY: the slot before the windows names their frame.
-    if let Some((frame, _)) = unsafe { owner(windows.sub(1)) }
-        && frame.stale_section().is_some()
-    {
-        let _call = Call::new(Cost::RuntimeTime);
-        frame.acquire();
+    unsafe {
+        if let Some((frame, _)) = owner(windows.sub(1))
+            && frame.stale_section().is_some()
+        {
+            in_nest(|| frame.acquire());
+        }
     }
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_reach(window: *mut Window, address: usize, bytes: usize) {
-    let _call = Call::new(Cost::RuntimeTime);
     // SAFETY: the caller's.
-    if let Some((frame, index)) = unsafe { owner(window) } {
-        frame.reach(index, address, bytes);
+    unsafe {
+        if let Some((frame, index)) = owner(window) {
+            in_nest(move || frame.reach(index, address, bytes));
+        }
     }
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_miss(window: *mut Window, address: usize) -> usize {
-    let _call = Call::new(Cost::RuntimeTime);
     // SAFETY: the caller's.
-    unsafe { owner(window) }.map_or(address, |(frame, index)| frame.miss(index, address))
+    unsafe { owner(window).map_or(address, |(frame, index)| in_nest(move || frame.miss(index, address))) }
 }
 
+/// Whether all that an access's section has buffered is the latest at this moment, as an atomic load's value must be.
+/// If not, the access is prepared to run in place.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_vouch(window: *mut Window, address: usize) -> u32 {
     // SAFETY: the caller's.
-    unsafe { owner(window) }.is_some_and(|(frame, index)| frame.vouch(index, address)).into()
+    let Some((frame, index)) = (unsafe { owner(window) }) else { return 0 };
+    if frame.is_current(index) {
+        return 1;
+    }
+    // SAFETY: the caller's.
+    unsafe { in_nest(move || frame.reach_past_stale(index, address)) };
+    0
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_copy_out(window: *mut Window, address: usize, bytes: usize, copy: *mut u8) -> usize {
-    let _call = Call::new(Cost::RuntimeTime);
     // SAFETY: the caller's.
-    let found = unsafe { owner(window) }.and_then(|(frame, index)| frame.find_range(index, address, bytes));
+    let found =
+        unsafe { owner(window).and_then(|(frame, index)| in_nest(move || frame.find_range(index, address, bytes))) };
     found.map_or(address, |found| {
         // SAFETY: a range that is found is no wider than the caller's copy.
         unsafe { copy.copy_from_nonoverlapping(found as *const u8, bytes) };
@@ -112,13 +171,15 @@ unsafe extern "C" fn peek(window: *mut Window, address: usize, order: Order) -> 
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_look_ahead(scout: *mut Scout, route: &'static Route, arguments: *const u64) {
-    let _call = Call::new(Cost::LookAheadTime);
     // SAFETY: compiled code passes its own thread's slot, with that scout's route and arguments.
     unsafe {
         let Scout { frame, index, .. } = *scout;
         let launch = Launch { route, arguments: std::slice::from_raw_parts(arguments, route.argument_words as usize) };
         match NonNull::new(frame as *mut Frame) {
-            Some(frame) => thread::with_reader(|reader| frame::look_ahead(frame, reader, index, launch)),
+            Some(frame) => farside_critical::on_own_stack(|| {
+                let _call = Call::new(Cost::LookAheadTime);
+                thread::with_reader(|reader| frame::look_ahead(frame, reader, index, launch));
+            }),
             None => (*scout).credit = i64::MAX,
         }
     }
@@ -128,4 +189,11 @@ unsafe extern "C" fn farside_look_ahead(scout: *mut Scout, route: &'static Route
 extern "C" fn farside_expect(address: usize, bytes: usize, writes: u32) {
     let intent = if writes == 0 { Intent::Read } else { Intent::Write };
     expect(address..address.saturating_add(bytes), intent);
+}
+
+/// Gives the fallback's read-ahead a running start on a range that is about to be swept.
+pub fn expect(bytes: Range<usize>, intent: Intent) {
+    if !stack::is_unfit() {
+        start_sweep(bytes, intent);
+    }
 }

@@ -7,22 +7,23 @@ use farside_cache::Intent;
 
 use crate::errno::KeptErrno;
 use crate::job::Job;
-use crate::stack;
 
 /// Gives the fallback's read-ahead a running start on a range that is about to be swept.
 #[inline]
-pub fn expect(bytes: Range<usize>, intent: Intent) {
+pub(crate) fn start_sweep(bytes: Range<usize>, intent: Intent) {
     const FIRST_LINES: usize = 2;
     if bytes.len() < LINE_BYTES / 8 {
         return;
     }
-    let wanted = |job: &&Job| job.config.prefetch && !job.cache.is_roomy() && !stack::is_unfit();
+    let wanted = |job: &&Job| job.config.prefetch && !job.cache.is_roomy();
     let Some(job) = Job::current().filter(wanted) else { return };
     let Some(object) = job.cache.object_at(bytes.start) else { return };
-    let _errno = KeptErrno::new();
-    let lines = bytes.start & !(LINE_BYTES - 1)..bytes.end.min(object.range().end);
-    for line in lines.step_by(LINE_BYTES).take(FIRST_LINES) {
-        job.cache.prefetch(line, intent);
-    }
-    job.cache.require(bytes.start, intent);
+    farside_critical::run(|| {
+        let _errno = KeptErrno::new();
+        let lines = bytes.start & !(LINE_BYTES - 1)..bytes.end.min(object.range().end);
+        for line in lines.step_by(LINE_BYTES).take(FIRST_LINES) {
+            job.cache.prefetch(line, intent);
+        }
+        job.cache.require(bytes.start, intent);
+    });
 }

@@ -14,20 +14,26 @@
 //!    covers an address that conflicts with a claim. So a conflicting access misses, and the claim is given up first.
 //! 3. **Look-ahead.** Every buffered byte is found by its address, so a wrong prediction is only a miss.
 //!
+//! A stay in a nest is a critical section, so a signal handler never finds buffers half written: the loop [`polls`],
+//! and leaves before the handler runs. Only [`faults`] cannot wait for that.
+//!
 //! This crate knows nothing of LLVM, profiles or plans, and nothing of how lines are mapped.
 
+mod alarm;
 mod borders;
 mod buffers;
 mod calls;
 mod claims;
 mod errno;
 mod expect;
+mod faults;
 mod frame;
 mod hops;
 mod job;
 mod mutexes;
 mod nests;
 mod overdue;
+mod polls;
 mod port;
 mod prefetch;
 mod readable;
@@ -36,14 +42,16 @@ mod scout;
 mod section;
 mod slivers;
 mod stack;
+mod store_policy;
 mod tally;
 mod thread;
 mod thrift;
 mod tile;
 
-pub use expect::expect;
+pub use calls::expect;
+pub use faults::{end_fault_handler, has_stranded_stores, run_fault_handler};
 pub use job::{Config, note_forked, stop};
-pub use stack::run_handler;
+pub use store_policy::{note_fault_handler, note_jump_target};
 pub use tally::{prefetch_stats, stats};
 pub use thread::empty_buffers;
 

@@ -2,19 +2,17 @@
 //!
 //! Each falls back on the address itself, which is always right: in a forked child, and on an unfit [`stack`].
 
-use std::cell::Cell;
 use std::ffi::c_int;
-use std::ptr::NonNull;
 use std::slice::{from_raw_parts, from_raw_parts_mut};
 use std::sync::atomic::Ordering::Release;
 use std::sync::atomic::{AtomicPtr, AtomicUsize};
 
-use farside_abi::{FAR_BITS, LINE_BYTES, MAX_WIDTH, SLIVER_BYTES, Scout};
+use farside_abi::{FAR_BITS, LINE_BYTES, MAX_WIDTH, SLIVER_BYTES};
 use farside_cache::Cache;
 
 use crate::errno::Call;
 use crate::job::Job;
-use crate::stack;
+use crate::{alarm, stack};
 
 /// How many far lines there are, and their [`farside_abi::Reach`]es. Outside a job there are none.
 #[repr(C)]
@@ -22,16 +20,6 @@ struct Reaches(AtomicUsize, AtomicPtr<u8>);
 
 #[unsafe(export_name = "farside_reaches")]
 static REACHES: Reaches = Reaches(AtomicUsize::new(0), AtomicPtr::new(std::ptr::null_mut()));
-
-thread_local! {
-    /// The scout that asks for the slivers of the nest that this thread is in.
-    static ALARM: Cell<Option<NonNull<Scout>>> = const { Cell::new(None) };
-}
-
-#[inline]
-pub(crate) fn set_alarm(scout: Option<NonNull<Scout>>) {
-    ALARM.set(scout);
-}
 
 /// Call it before any rewritten code runs.
 pub(crate) fn start(cache: &Cache) {
@@ -47,20 +35,15 @@ pub(crate) fn cache() -> Option<&'static Cache> {
 /// Runs what may make system calls. If that misses, the loop is made to call for credit at its next iteration.
 #[inline(never)]
 pub(crate) fn slowly<T>(work: impl FnOnce() -> T) -> T {
-    let _call = Call::new(farside_sampler::Cost::RuntimeTime);
-    let misses = farside_cache::own_sliver_misses();
-    let result = work();
-    if let Some(scout) = ALARM.get().filter(|_| farside_cache::own_sliver_misses() != misses) {
-        let scout = scout.as_ptr();
-        // SAFETY: the slot outlives the thread's stay in its nest. These fields only pace the scout, so a signal
-        // handler that disturbs them costs a wasted window.
-        unsafe {
-            let credit = (*scout).credit.max(0);
-            ((*scout).credit, (*scout).suspended) = ((*scout).credit - credit, (*scout).suspended + credit);
-            (*scout).has_missed = true;
+    farside_critical::run(move || {
+        let _call = Call::new(farside_sampler::Cost::RuntimeTime);
+        let misses = farside_cache::own_sliver_misses();
+        let result = work();
+        if farside_cache::own_sliver_misses() != misses {
+            alarm::raise();
         }
-    }
-    result
+        result
+    })
 }
 
 /// How many of these bytes lie in the sliver that they start in.
@@ -148,7 +131,7 @@ extern "C" fn farside_load_atomic(address: usize, width: usize, [new, old]: &mut
 unsafe extern "C" fn farside_exchange(address: usize, width: usize, [new, old]: &[[u8; 8]; 2]) -> c_int {
     let Some(cache) = cache() else { return 0 };
     // SAFETY: the program writes these bytes.
-    unsafe { cache.exchange(address, &old[..width], &new[..width]) }.into()
+    farside_critical::run(|| unsafe { cache.exchange(address, &old[..width], &new[..width]) }).into()
 }
 
 #[unsafe(no_mangle)]

@@ -10,12 +10,12 @@ use std::collections::BTreeMap;
 use std::mem::ManuallyDrop;
 use std::ptr::NonNull;
 use std::sync::Arc;
-use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
 use std::time::Duration;
 
 use farside_abi::{Nest, Window};
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::alarm;
 use crate::frame::{self, Frame};
 use crate::job::Job;
 use crate::nests::number_of;
@@ -55,17 +55,16 @@ static ALL_FRAMES: Mutex<Vec<Arc<Mutex<Frames>>>> = Mutex::new(Vec::new());
 
 thread_local! {
     static THREAD: Thread = const { Thread(OnceCell::new()) };
-    /// Set between an entry and its leave. Only a signal handler can find it set.
+    /// Set between an entry and its leave. Only the handler of a fault or of a refused `new` can find it set.
     static INSIDE: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Enters a nest. `None` in a signal handler that has interrupted another, and in a thread that is ending.
+/// Enters a nest. `None` in a handler that has interrupted another, and in a thread that is ending.
 #[inline]
 pub(crate) fn enter(job: &'static Job, nest: &'static Nest) -> Option<NonNull<Frame>> {
     if INSIDE.replace(true) {
         return None;
     }
-    compiler_fence(SeqCst);
     let frame = THREAD.try_with(|thread| {
         let own = thread.0.get_or_init(|| Own::new(job));
         MutexGuard::leak(own.frames.lock()).turn_to(job, nest)
@@ -78,7 +77,6 @@ pub(crate) fn enter(job: &'static Job, nest: &'static Nest) -> Option<NonNull<Fr
 pub(crate) fn leave() {
     // SAFETY: `enter` leaked this lock.
     THREAD.with(|thread| thread.0.get().map(|own| unsafe { own.frames.force_unlock() }));
-    compiler_fence(SeqCst);
     INSIDE.set(false);
 }
 
@@ -122,7 +120,35 @@ fn rest_idle_threads(number: usize) {
 pub unsafe fn empty_buffers() {
     if INSIDE.get() && Job::current().is_some() {
         // SAFETY: the caller's.
-        with_frames(|frames| unsafe { frames.rest(&frames.awake[frames.awake.len().saturating_sub(1)..]) });
+        let rest = |frames: &Frames| unsafe { frames.rest(&frames.awake[frames.awake.len().saturating_sub(1)..]) };
+        farside_critical::run(|| with_frames(rest));
+    }
+}
+
+/// Whether this thread is in a nest whose buffers may hold stores.
+pub(crate) fn may_hold_stores() -> bool {
+    let mut holds = false;
+    if INSIDE.get() {
+        with_frames(|frames| {
+            let current = frames.awake.last().and_then(|&number| frames.known.get(number)?.as_ref());
+            // SAFETY: whatever borrows the frame has been interrupted.
+            holds = current.is_some_and(|known| unsafe { known.frame.as_ref() }.may_hold_stores());
+        });
+    }
+    holds
+}
+
+/// Leaves the nest that this thread is in, if it is in one, on behalf of a loop that will never go on.
+///
+/// # Safety
+///
+/// No call into the frame is under way.
+pub(crate) unsafe fn abandon_nest() {
+    if INSIDE.get() {
+        // SAFETY: the caller's.
+        unsafe { empty_buffers() };
+        alarm::set(None);
+        leave();
     }
 }
 
@@ -196,7 +222,7 @@ impl Frames {
 impl Drop for Thread {
     fn drop(&mut self) {
         let Some(own) = self.0.take() else { return };
-        // A forked child must not wait for its parent's requests, nor a signal handler's `exit` disturb a nest.
+        // A forked child must not wait for its parent's requests, nor a fault handler's `exit` disturb a nest.
         if Job::current().is_none() || INSIDE.replace(true) {
             return std::mem::forget(own);
         }

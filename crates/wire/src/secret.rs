@@ -2,6 +2,8 @@
 
 use std::{fmt, io};
 
+use rustix::io::retry_on_intr;
+use rustix::rand::{GetRandomFlags, getrandom};
 use serde::{Deserialize, Serialize};
 
 /// A key derived from the contents of the cluster's secret file.
@@ -39,7 +41,10 @@ impl fmt::Debug for Secret {
 
 /// Bytes from the operating system's generator, for ids and nonces.
 pub fn random_bytes<const N: usize>() -> io::Result<[u8; N]> {
-    let mut bytes = [0; N];
-    getrandom::fill(&mut bytes).map_err(|error| io::Error::other(error.to_string()))?;
+    let (mut bytes, mut filled) = ([0; N], 0);
+    // The C library's `getrandom` is a cancellation point, and this may run on a thread of a job's program.
+    while filled < N {
+        filled += retry_on_intr(|| getrandom(&mut bytes[filled..], GetRandomFlags::empty()))?;
+    }
     Ok(bytes)
 }

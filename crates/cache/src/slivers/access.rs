@@ -7,6 +7,7 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use farside_abi::SLIVER_BYTES;
+use farside_critical::Critical;
 
 use super::foresight::Want;
 use super::ring::Way;
@@ -14,7 +15,7 @@ use super::way::{Sliver, copy_short};
 use crate::Cache;
 use crate::lane::Ticket;
 use crate::stats::Counter;
-use crate::sys::{self, Brief};
+use crate::sys;
 
 /// A longer copy is quicker by faults and whole lines.
 const MOST_COPY_BYTES: usize = 512 << 10;
@@ -131,8 +132,8 @@ impl Cache {
     /// Changes a way's sliver, if that is an address's and its line is shared.
     #[inline(always)]
     fn edit<R>(&self, way: &Way, address: usize, change: impl FnOnce(&mut Sliver) -> R) -> Option<R> {
-        let brief = Brief::begin();
-        let mut sliver = way.lock_if(&brief, |tag| tag.is_for(address))?;
+        let critical = Critical::begin();
+        let mut sliver = way.lock_if(&critical, |tag| tag.is_for(address))?;
         self.is_shared(address).then(|| change(&mut sliver))
     }
 

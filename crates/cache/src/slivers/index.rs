@@ -13,12 +13,13 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
 
 use farside_abi::{INDEX_FACTOR, LINE_BYTES, SLIVER_BYTES};
+use farside_critical::Critical;
 
 use super::ring::{WAY_BITS, WAY_MASK, prefetch};
 use crate::address::narrow;
 use crate::patience::Patience;
 use crate::protocol::Intent;
-use crate::sys::{Brief, Region};
+use crate::sys::Region;
 
 pub(super) const ENTRIES: usize = 15;
 
@@ -73,7 +74,7 @@ impl Set {
     }
 
     #[inline]
-    pub fn lock<'a>(&'a self, _: &'a Brief) -> SetGuard<'a> {
+    pub fn lock<'a>(&'a self, _: &'a Critical) -> SetGuard<'a> {
         while self.lock.swap(1, SeqCst) != 0 {
             self.quiet();
         }

@@ -14,12 +14,12 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicU64, compiler_fence, fence};
 
 use farside_abi::SLIVER_BYTES;
+use farside_critical::Critical;
 
 use super::way::{Sliver, Tag, copy_short};
 use crate::address::narrow;
 use crate::patience::Patience;
 use crate::protocol::Intent;
-use crate::sys::Brief;
 
 pub(super) const BLOCK_WAYS: usize = 256;
 /// The width of a way's number.
@@ -91,7 +91,7 @@ impl Way {
     /// Locks it if it still has this tag, and that is not locked. The order of the lock is sequentially consistent, and
     /// loads wait for it, which makes each store and exchange so.
     #[inline(always)]
-    pub fn try_lock<'a>(&'a self, tag: Tag, _: &'a Brief) -> Option<WayGuard<'a>> {
+    pub fn try_lock<'a>(&'a self, tag: Tag, _: &'a Critical) -> Option<WayGuard<'a>> {
         self.tag.compare_exchange(tag.0 & !Tag::LOCKED, tag.0 | Tag::LOCKED, SeqCst, Relaxed).ok()?;
         // SAFETY: the way is locked, and readers without the lock use only bytes that no holder of it takes back.
         let bytes = unsafe { &mut *self.bytes.get() };
@@ -101,9 +101,9 @@ impl Way {
 
     /// Locks it, for as long as its tag is `wanted`.
     #[inline(always)]
-    pub fn lock_if<'a>(&'a self, brief: &'a Brief, wanted: impl Fn(Tag) -> bool) -> Option<WayGuard<'a>> {
+    pub fn lock_if<'a>(&'a self, critical: &'a Critical, wanted: impl Fn(Tag) -> bool) -> Option<WayGuard<'a>> {
         loop {
-            if let Some(guard) = self.try_lock(Some(self.quiet()).filter(|&tag| wanted(tag))?, brief) {
+            if let Some(guard) = self.try_lock(Some(self.quiet()).filter(|&tag| wanted(tag))?, critical) {
                 return Some(guard);
             }
         }

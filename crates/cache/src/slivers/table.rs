@@ -4,13 +4,15 @@ use std::cell::Cell;
 use std::io;
 use std::ops::Range;
 
+use farside_critical::Critical;
+
 use super::index::{Index, Set};
 use super::memo::{BUCKET_BYTES, Memo, Memos, Note};
 use super::ring::{BLOCK_WAYS, Block, Ring, WAY_BITS, Way, WayGuard};
 use super::way::Tag;
 use crate::parcel::Stay;
 use crate::protocol::Intent;
-use crate::sys::{Brief, Region};
+use crate::sys::Region;
 
 /// With more ways for each set, sets would often be full.
 const WAYS_PER_SET: Range<usize> = 3..5;
@@ -110,8 +112,8 @@ impl Table {
     /// had begun already is spared for another lap.
     #[inline]
     pub fn find_or_add(&self, address: usize, is_shared: impl FnOnce() -> bool) -> Result<Stay, Refusal> {
-        let brief = Brief::begin();
-        let set = self.index.set_of(address).lock(&brief);
+        let critical = Critical::begin();
+        let set = self.index.set_of(address).lock(&critical);
         if let Some((way, tag)) = self.find(address) {
             if !tag.has(Tag::SPARED) {
                 self.ring.way(way).set_spared(tag, true);
@@ -122,7 +124,7 @@ impl Table {
             return Err(Refusal::Unshared);
         }
         let vacancy = set.vacancy().ok_or(Refusal::NoEntry)?;
-        let (way, mut guard, lap) = self.take_way(&brief).ok_or(Refusal::NoBlock)?;
+        let (way, mut guard, lap) = self.take_way(&critical).ok_or(Refusal::NoBlock)?;
         vacancy.fill(address, way);
         guard.tag = Tag::new(address, lap);
         Ok(Stay { way, name: guard.tag.name() })
@@ -130,7 +132,7 @@ impl Table {
 
     /// Vacates the next way of this thread's block that is idle and has not been spared.
     #[inline]
-    fn take_way<'a>(&'a self, brief: &'a Brief) -> Option<(u32, WayGuard<'a>, u64)> {
+    fn take_way<'a>(&'a self, critical: &'a Critical) -> Option<(u32, WayGuard<'a>, u64)> {
         let own = Own::get();
         loop {
             let block @ Block { next, end, lap } = Some(own.block.get()).filter(|block| block.next < block.end)?;
@@ -145,7 +147,7 @@ impl Table {
             if tag.has(Tag::SPARED) {
                 way.set_spared(tag, false);
             } else if tag.is_idle()
-                && let Some(mut guard) = way.try_lock(tag, brief)
+                && let Some(mut guard) = way.try_lock(tag, critical)
                 && self.vacate(next, &mut guard)
             {
                 return Some((next, guard, lap));
@@ -204,7 +206,7 @@ mod tests {
     }
 
     fn edit<R>(table: &Table, stay: Stay, change: impl FnOnce(&mut WayGuard) -> R) -> R {
-        change(&mut table.ring.way(stay.way).lock_if(&Brief::begin(), |tag| tag.name() == stay.name).unwrap())
+        change(&mut table.ring.way(stay.way).lock_if(&Critical::begin(), |tag| tag.name() == stay.name).unwrap())
     }
 
     fn sliver(number: usize) -> usize {

@@ -3,6 +3,7 @@
 use std::ptr::{slice_from_raw_parts, slice_from_raw_parts_mut};
 
 use farside_abi::SLIVER_BYTES;
+use farside_critical::Critical;
 use farside_store::{Class, Op, Slab};
 
 use super::foresight::Want;
@@ -15,7 +16,7 @@ use crate::lane::{Purpose, Ticket};
 use crate::parcel::{PART_BYTES, Parcel, Stay};
 use crate::patience::Patience;
 use crate::protocol::Intent;
-use crate::sys::{Brief, SignalMask};
+use crate::sys::SignalMask;
 
 /// How many slivers ahead the processor is asked to prefetch.
 const AHEAD: usize = 12;
@@ -182,7 +183,7 @@ impl Cache {
     fn pack(&self, parcel: &mut Parcel) {
         /// Room is made for so many parts of each sliver at first.
         const USUAL_PARTS: usize = 2;
-        let (ring, brief) = (&self.slivers.table.ring, Brief::begin());
+        let (ring, critical) = (&self.slivers.table.ring, Critical::begin());
         let Parcel { stays, offsets, .. } = std::mem::take(parcel);
         parcel.stays.reserve_exact(stays.len());
         parcel.offsets.reserve_exact(USUAL_PARTS * stays.len());
@@ -190,7 +191,7 @@ impl Cache {
         parcel.masks.reserve_exact(USUAL_PARTS * stays.len());
         for (index, (&stay, start)) in stays.iter().zip(offsets).enumerate() {
             stays.get(index + AHEAD).inspect(|later| ring.prefetch(later.way, Intent::Write));
-            if let Some(mut sliver) = ring.way(stay.way).lock_if(&brief, |tag| tag.name() == stay.name)
+            if let Some(mut sliver) = ring.way(stay.way).lock_if(&critical, |tag| tag.name() == stay.name)
                 && let Some(parts) = sliver.begin_send()
             {
                 parcel.stays.push(stay);
@@ -205,12 +206,12 @@ impl Cache {
 
     /// Takes in a completed fetch.
     pub(crate) fn slivers_fetched(&self, mut parcel: Parcel) {
-        let (ring, brief) = (&self.slivers.table.ring, Brief::begin());
+        let (ring, critical) = (&self.slivers.table.ring, Critical::begin());
         // SAFETY: the reply has filled the room that was reserved for it.
         unsafe { parcel.bytes.set_len(parcel.stays.len() * SLIVER_BYTES) };
         for (index, (stay, reply)) in parcel.stays.iter().zip(parcel.bytes.as_chunks().0).enumerate() {
             parcel.stays.get(index + AHEAD).inspect(|later| ring.prefetch(later.way, Intent::Write));
-            if let Some(mut sliver) = ring.way(stay.way).lock_if(&brief, |tag| tag.address() != 0) {
+            if let Some(mut sliver) = ring.way(stay.way).lock_if(&critical, |tag| tag.address() != 0) {
                 sliver.learn(stay.name, reply);
             }
         }
@@ -218,18 +219,18 @@ impl Cache {
 
     /// Takes in a completed write-back.
     pub(crate) fn slivers_sent(&self, parcel: &Parcel) {
-        let (ring, brief) = (&self.slivers.table.ring, Brief::begin());
+        let (ring, critical) = (&self.slivers.table.ring, Critical::begin());
         for (index, stay) in parcel.stays.iter().enumerate() {
             parcel.stays.get(index + AHEAD).inspect(|later| ring.prefetch(later.way, Intent::Write));
-            let sliver = ring.way(stay.way).lock_if(&brief, |tag| tag.name() == stay.name);
+            let sliver = ring.way(stay.way).lock_if(&critical, |tag| tag.name() == stay.name);
             sliver.expect("a sliver stays while it is being sent").end_send();
         }
     }
 
     /// Vacates a way whose sliver's address `is_meant`, if it is idle. False if that sliver stays.
     fn try_to_vacate(&self, way: u32, is_meant: impl Fn(usize) -> bool) -> bool {
-        let (table, brief) = (&self.slivers.table, Brief::begin());
-        let guard = table.ring.way(way).lock_if(&brief, |tag| tag.address() != 0 && is_meant(tag.address()));
+        let (table, critical) = (&self.slivers.table, Critical::begin());
+        let guard = table.ring.way(way).lock_if(&critical, |tag| tag.address() != 0 && is_meant(tag.address()));
         guard.is_none_or(|mut guard| table.vacate(way, &mut guard))
     }
 

@@ -1,6 +1,5 @@
 //! The kernel, as the cache uses it.
 
-mod brief;
 mod memory;
 mod signals;
 mod userfault;
@@ -10,7 +9,6 @@ use std::io;
 use std::sync::LazyLock;
 use std::time::Instant;
 
-pub use brief::{Brief, postpone_signal};
 pub(crate) use memory::{
     Region, ResidentSize, Zeroable, ZeroedArray, drop_pages, populate, protect, resident_pages, set_inherited,
 };

@@ -8,6 +8,7 @@
 declare ptr @farside_enter(ptr) nounwind nonlazybind
 declare ptr @farside_resume(ptr) nounwind nonlazybind
 declare void @farside_leave(ptr) nounwind nonlazybind
+declare ptr @farside_poll(ptr, ptr) nounwind cold nonlazybind
 declare void @farside_acquire(ptr) nounwind nonlazybind
 declare void @farside_expect(ptr, i64, i32) nounwind nonlazybind
 declare void @farside_reach(ptr, ptr, i64) nounwind cold nonlazybind
@@ -124,6 +125,21 @@ define linkonce_odr hidden void @farside.resume(ptr %holder, ptr %nest) alwaysin
   br i1 %left, label %resume, label %done
 resume:
   %resumed = call nonnull ptr @farside_resume(ptr %nest)
+  store ptr %resumed, ptr %holder
+  br label %done
+done:
+  ret void
+}
+
+; At the top of an iteration: whether a signal is waiting.
+define linkonce_odr hidden void @farside.poll(ptr %holder, ptr %nest) alwaysinline nounwind {
+  %frame = load ptr, ptr %holder
+  %flag = getelementptr i8, ptr %frame, i64 -128
+  %request = load volatile i8, ptr %flag
+  %quiet = icmp eq i8 %request, 0
+  br i1 %quiet, label %done, label %poll, !prof !0
+poll:
+  %resumed = call nonnull ptr @farside_poll(ptr %frame, ptr %nest)
   store ptr %resumed, ptr %holder
   br label %done
 done:

@@ -2,7 +2,7 @@
 //!
 //! For each nest: [`grouping`] forms its [`sections`], [`checks`] decides what is checked, [`scout`] builds the code that
 //! runs ahead of it, and [`protocol`] versions it and inserts the calls. Then [`stretch`] takes the
-//! checks out of its innermost loops, and [`sharing`] sends accesses through slivers.
+//! checks out of its innermost loops, [`polls`] let signals in, and [`sharing`] sends accesses through slivers.
 //!
 //! **Invariant:** a plan decides only speed. So does every analysis, apart from
 //! [`Effect`](crate::analysis::effects::Effect) and the functions that call themselves exact.
@@ -18,6 +18,7 @@ mod gathers;
 mod grouping;
 mod nests;
 mod partitions;
+mod polls;
 mod protocol;
 mod remarks;
 mod scout;
@@ -143,6 +144,7 @@ fn rewrite_nest(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines, p
     let (barriers, exits) = (protocol::barriers(nest, &layout, defines), nest.exits());
 
     let stretched = stretch::candidates(loops, nest, advice, defines);
+    let mut polled = polls::places(loops, nest, &layout, advice);
 
     let frame = Frame::enter(nest, &layout, descriptor, may_grow(&layout, &barriers, advice));
     if sharing::is_wanted(&nest.blocks, advice) {
@@ -156,7 +158,9 @@ fn rewrite_nest(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines, p
         let scout = scouts.iter_mut().find(|scout| scout.header == inner.header);
         let head = stretch::add(&checked, inner, scout.as_ref().map(|scout| scout.slot));
         scout.into_iter().for_each(|scout| scout.header = head);
+        polled.iter_mut().filter(|block| **block == inner.header).for_each(|block| *block = head);
     }
+    polled.into_iter().for_each(|block| frame.poll(block));
     scouts.iter().for_each(|scout| scout.launch(&frame));
     frame.bracket(&layout, &barriers, &exits);
     Outcome::Rewritten(layout.sections.iter().filter_map(remarks::section).collect())

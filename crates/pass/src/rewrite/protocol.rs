@@ -145,6 +145,11 @@ impl Frame {
         pointer
     }
 
+    /// Makes a block begin by asking whether a signal is waiting. The frame may be left and resumed there.
+    pub fn poll(&self, block: Block) {
+        call(&Builder::before(block.first_insertion_point()), "farside.poll", &[self.holder, self.descriptor]);
+    }
+
     /// Leaves the frame on each exit and before each barrier, and resumes it after each barrier. Nothing may be
     /// inserted into the nest afterwards, or it could come before a resumption.
     pub fn bracket(&self, layout: &Layout, barriers: &[Value], exits: &[Block]) {

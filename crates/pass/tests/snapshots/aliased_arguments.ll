@@ -36,6 +36,7 @@ entry:
   br label %loop
 loop:
   %i = phi i64 [ 0, %entry ], [ %next, %loop ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %2 = load ptr, ptr %frame, align 8
   call void @farside.mapped_if(ptr %2, ptr %c, i64 8, i1 %1)
   %step = load i64, ptr %c, align 8

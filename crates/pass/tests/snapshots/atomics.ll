@@ -59,6 +59,7 @@ look:
   call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
   br label %loop
 loop:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %to = getelementptr i64, ptr %a, i64 %i
   %8 = load ptr, ptr %frame, align 8
   %9 = call ptr @farside.append(ptr %8, ptr %to, i64 8)

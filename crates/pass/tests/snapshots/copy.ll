@@ -31,6 +31,7 @@ choose:
   br i1 %0, label %plain1, label %loop
 loop:
   %i = phi i64 [ %next, %loop ], [ 0, %choose ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %from = getelementptr [24 x i8], ptr %b, i64 %i
   %to = getelementptr [24 x i8], ptr %a, i64 %i
   %1 = load ptr, ptr %frame, align 8

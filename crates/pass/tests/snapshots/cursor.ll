@@ -34,6 +34,7 @@ choose:
   br i1 %0, label %plain1, label %loop
 loop:
   %i = phi i64 [ %next, %loop ], [ 0, %choose ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %bin = and i64 %i, 255
   %counter = getelementptr i64, ptr %b, i64 %bin
   %1 = load ptr, ptr %frame, align 8

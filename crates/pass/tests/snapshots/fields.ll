@@ -33,6 +33,7 @@ choose:
   br i1 %0, label %plain1, label %loop
 loop:
   %i = phi i64 [ %next, %loop ], [ 0, %choose ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %row = getelementptr [96 x i8], ptr %a, i64 %i
   %day.at = getelementptr i8, ptr %row, i64 16
   %1 = load ptr, ptr %frame, align 8

@@ -30,6 +30,7 @@ choose:
   br i1 %0, label %plain1, label %loop
 loop:
   %i = phi i64 [ %next, %loop ], [ 0, %choose ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %row = getelementptr [64 x i8], ptr %a, i64 %i
   %1 = load ptr, ptr %frame, align 8
   call void @farside.mapped(ptr %1, ptr %row, i64 8)

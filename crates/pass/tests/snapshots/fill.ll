@@ -38,6 +38,7 @@ choose:
   br i1 %1, label %plain1, label %head
 head:
   %i = phi i64 [ %next13, %end ], [ %next, %loop ], [ 0, %choose ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %2 = load ptr, ptr %frame, align 8
   %3 = ptrtoint ptr %a to i64
   %4 = mul i64 %3, 1
@@ -64,21 +65,22 @@ head:
   %25 = select i1 %24, i64 %23, i64 0
   %26 = udiv i64 %25, 1
   %27 = add i64 %26, 1
-  %length = call i64 @farside.least(i64 %18, i64 %27)
-  %28 = icmp ne i64 %length, 0
-  br i1 %28, label %quick16, label %loop, !prof !0
+  %28 = call i64 @farside.least(i64 65536, i64 %18)
+  %length = call i64 @farside.least(i64 %28, i64 %27)
+  %29 = icmp ne i64 %length, 0
+  br i1 %29, label %quick16, label %loop, !prof !0
 loop:
   %row = getelementptr [32 x i8], ptr %a, i64 %i
   %rest = getelementptr i8, ptr %row, i64 8
-  %29 = getelementptr i8, ptr %rest, i64 -8
-  %30 = load ptr, ptr %frame, align 8
-  %31 = call ptr @farside.append(ptr %30, ptr %29, i64 32)
-  %32 = getelementptr i8, ptr %31, i64 8
-  %33 = getelementptr i8, ptr %31, i64 16
-  call void @llvm.memset.p0.i64(ptr %32, i8 0, i64 24, i1 false)
-  store i8 1, ptr %33, align 1
+  %30 = getelementptr i8, ptr %rest, i64 -8
+  %31 = load ptr, ptr %frame, align 8
+  %32 = call ptr @farside.append(ptr %31, ptr %30, i64 32)
+  %33 = getelementptr i8, ptr %32, i64 8
+  %34 = getelementptr i8, ptr %32, i64 16
+  call void @llvm.memset.p0.i64(ptr %33, i8 0, i64 24, i1 false)
+  store i8 1, ptr %34, align 1
   %id = load i64, ptr %b, align 8
-  store i64 %id, ptr %31, align 1
+  store i64 %id, ptr %32, align 1
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
   br i1 %more, label %head, label %exit
@@ -86,33 +88,33 @@ exit:
   call void @farside.leave(ptr %frame)
   ret void
 quick16:
-  %done = phi i64 [ %40, %quick16 ], [ 0, %head ]
-  %35 = phi i64 [ %next13, %quick16 ], [ %i, %head ]
-  %36 = mul i64 32, %done
-  %37 = getelementptr i8, ptr %16, i64 %36
-  %38 = getelementptr i8, ptr %37, i64 8
-  %39 = getelementptr i8, ptr %37, i64 16
-  call void @llvm.memset.p0.i64(ptr %38, i8 0, i64 24, i1 false)
-  store i8 1, ptr %39, align 1
+  %done = phi i64 [ %41, %quick16 ], [ 0, %head ]
+  %36 = phi i64 [ %next13, %quick16 ], [ %i, %head ]
+  %37 = mul i64 32, %done
+  %38 = getelementptr i8, ptr %16, i64 %37
+  %39 = getelementptr i8, ptr %38, i64 8
+  %40 = getelementptr i8, ptr %38, i64 16
+  call void @llvm.memset.p0.i64(ptr %39, i8 0, i64 24, i1 false)
+  store i8 1, ptr %40, align 1
   %id12 = load i64, ptr %b, align 8
-  store i64 %id12, ptr %37, align 1
-  %next13 = add i64 %35, 1
+  store i64 %id12, ptr %38, align 1
+  %next13 = add i64 %36, 1
   %more14 = icmp ult i64 %next13, %n
-  %40 = add i64 %done, 1
-  %41 = icmp ne i64 %40, %length
-  br i1 %41, label %quick16, label %quick
+  %41 = add i64 %done, 1
+  %42 = icmp ne i64 %41, %length
+  br i1 %42, label %quick16, label %quick
 quick:
   br i1 %more14, label %end, label %end15
 end:
-  %42 = add i64 %done, 1
-  %43 = mul i64 32, %42
-  %44 = getelementptr i8, ptr %9, i64 %43
-  call void @farside.advance(ptr %13, ptr %44, i1 %12)
+  %43 = add i64 %done, 1
+  %44 = mul i64 32, %43
+  %45 = getelementptr i8, ptr %9, i64 %44
+  call void @farside.advance(ptr %13, ptr %45, i1 %12)
   br label %head
 end15:
-  %45 = add i64 %done, 1
-  %46 = mul i64 32, %45
-  %47 = getelementptr i8, ptr %9, i64 %46
-  call void @farside.advance(ptr %13, ptr %47, i1 %12)
+  %46 = add i64 %done, 1
+  %47 = mul i64 32, %46
+  %48 = getelementptr i8, ptr %9, i64 %47
+  call void @farside.advance(ptr %13, ptr %48, i1 %12)
   br label %exit
 }

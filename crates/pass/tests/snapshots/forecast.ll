@@ -63,6 +63,7 @@ choose:
   br i1 %4, label %plain1, label %batch
 batch:
   %first = phi i64 [ %last, %done ], [ 0, %choose ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %last = add i64 %first, 1024
   br label %count
 count:
@@ -71,7 +72,7 @@ count:
   %5 = load ptr, ptr %frame, align 8
   %6 = getelementptr i8, ptr %5, i64 768
   %7 = call i1 @farside.look_due(ptr %6)
-  br i1 %7, label %look, label %stretch, !prof !0
+  br i1 %7, label %look, label %head, !prof !0
 look:
   store ptr %keys, ptr %1, align 8
   %8 = getelementptr i8, ptr %1, i64 8
@@ -81,33 +82,39 @@ look:
   %10 = getelementptr i8, ptr %1, i64 24
   store i64 %last, ptr %10, align 8
   call void @farside.look_ahead(ptr %6, ptr @farside.route, ptr %1)
-  br label %stretch
+  br label %head
+head:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
+  %11 = load ptr, ptr %frame, align 8
+  %12 = getelementptr i8, ptr %11, i64 128
+  %13 = call i1 @farside.is_open(ptr %12)
+  br i1 %13, label %stretch24, label %checked
 checked:
   %key.at = getelementptr i64, ptr %keys, i64 %i
-  %11 = load ptr, ptr %frame, align 8
-  %12 = call ptr @farside.stream(ptr %11, ptr %key.at)
-  %key = load i64, ptr %12, align 1
+  %14 = load ptr, ptr %frame, align 8
+  %15 = call ptr @farside.stream(ptr %14, ptr %key.at)
+  %key = load i64, ptr %15, align 1
   %slot = getelementptr i64, ptr %table, i64 %key
-  %13 = load ptr, ptr %frame, align 8
-  %14 = getelementptr i8, ptr %13, i64 128
+  %16 = load ptr, ptr %frame, align 8
+  %17 = getelementptr i8, ptr %16, i64 128
   br label %checked44
 checked44:
-  %.153 = phi i64 [ %107, %end39 ], [ %i, %checked ]
-  %.1 = phi i64 [ %108, %end39 ], [ %noted, %checked ]
+  %.153 = phi i64 [ %108, %end39 ], [ %i, %checked ]
+  %.1 = phi i64 [ %109, %end39 ], [ %noted, %checked ]
   %.050 = phi ptr [ %slot28, %end39 ], [ %slot, %checked ]
-  %.049 = phi ptr [ %112, %end39 ], [ %14, %checked ]
-  %15 = call ptr @farside.gather(ptr %.049, ptr %.050, i64 0)
-  %row = load i64, ptr %15, align 1
+  %.049 = phi ptr [ %113, %end39 ], [ %17, %checked ]
+  %18 = call ptr @farside.gather(ptr %.049, ptr %.050, i64 0)
+  %row = load i64, ptr %18, align 1
   %note = getelementptr i64, ptr %rows, i64 %.1
-  %16 = load ptr, ptr %frame, align 8
-  %17 = getelementptr i8, ptr %16, i64 256
+  %19 = load ptr, ptr %frame, align 8
+  %20 = getelementptr i8, ptr %19, i64 256
   br label %probe
 probe:
-  %.052 = phi i64 [ %107, %end41 ], [ %.153, %checked44 ]
-  %.051 = phi i64 [ %108, %end41 ], [ %.1, %checked44 ]
+  %.052 = phi i64 [ %108, %end41 ], [ %.153, %checked44 ]
+  %.051 = phi i64 [ %109, %end41 ], [ %.1, %checked44 ]
   %.048 = phi i64 [ %row29, %end41 ], [ %row, %checked44 ]
   %.047 = phi ptr [ %note30, %end41 ], [ %note, %checked44 ]
-  %.0 = phi ptr [ %122, %end41 ], [ %17, %checked44 ]
+  %.0 = phi ptr [ %123, %end41 ], [ %20, %checked44 ]
   call void @farside.mapped(ptr %.0, ptr %.047, i64 8)
   store i64 %.048, ptr %.047, align 8
   %matches = icmp ne i64 %.048, 0
@@ -120,26 +127,27 @@ between:
   br label %count45
 count45:
   %j = phi i64 [ 0, %between ], [ %j.next, %read ]
-  %18 = load ptr, ptr %frame, align 8
-  %19 = getelementptr i8, ptr %18, i64 896
-  %20 = call i1 @farside.look_due(ptr %19)
-  br i1 %20, label %look46, label %read, !prof !0
+  %21 = load ptr, ptr %frame, align 8
+  %22 = getelementptr i8, ptr %21, i64 896
+  %23 = call i1 @farside.look_due(ptr %22)
+  br i1 %23, label %look46, label %read, !prof !0
 look46:
   store ptr %rows, ptr %0, align 8
-  %21 = getelementptr i8, ptr %0, i64 8
-  store i64 %j, ptr %21, align 8
-  %22 = getelementptr i8, ptr %0, i64 16
-  store ptr %column, ptr %22, align 8
-  call void @farside.look_ahead(ptr %19, ptr @farside.route.5, ptr %0)
+  %24 = getelementptr i8, ptr %0, i64 8
+  store i64 %j, ptr %24, align 8
+  %25 = getelementptr i8, ptr %0, i64 16
+  store ptr %column, ptr %25, align 8
+  call void @farside.look_ahead(ptr %22, ptr @farside.route.5, ptr %0)
   br label %read
 read:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %match = getelementptr i64, ptr %rows, i64 %j
   %index = load i64, ptr %match, align 8
   %cell = getelementptr i64, ptr %column, i64 %index
-  %23 = load ptr, ptr %frame, align 8
-  %24 = getelementptr i8, ptr %23, i64 384
-  %25 = call ptr @farside.gather(ptr %24, ptr %cell, i64 0)
-  %value = load i64, ptr %25, align 1
+  %26 = load ptr, ptr %frame, align 8
+  %27 = getelementptr i8, ptr %26, i64 384
+  %28 = call ptr @farside.gather(ptr %27, ptr %cell, i64 0)
+  %value = load i64, ptr %28, align 1
   store i64 %value, ptr @result, align 8
   %j.next = add i64 %j, 1
   %reading = icmp ne i64 %j.next, 1024
@@ -150,11 +158,6 @@ done:
 exit:
   call void @farside.leave(ptr %frame)
   ret void
-stretch:
-  %30 = load ptr, ptr %frame, align 8
-  %31 = getelementptr i8, ptr %30, i64 128
-  %32 = call i1 @farside.is_open(ptr %31)
-  br i1 %32, label %stretch24, label %checked
 stretch24:
   %33 = load ptr, ptr %frame, align 8
   %34 = ptrtoint ptr %keys to i64
@@ -180,133 +183,134 @@ stretch24:
   %54 = select i1 %53, i64 %52, i64 0
   %55 = udiv i64 %54, 1
   %56 = add i64 %55, 1
-  %57 = call i64 @farside.least(i64 %44, i64 %47)
-  %length = call i64 @farside.least(i64 %57, i64 %56)
-  %58 = load ptr, ptr %frame, align 8
-  %59 = getelementptr i8, ptr %58, i64 128
-  %60 = load i64, ptr %59, align 8
-  store i64 %60, ptr %3, align 8
-  %61 = getelementptr i8, ptr %59, i64 8
-  %62 = load i64, ptr %61, align 8
-  %63 = getelementptr i8, ptr %3, i64 8
-  store i64 %62, ptr %63, align 8
-  %64 = getelementptr i8, ptr %59, i64 16
-  %65 = load i64, ptr %64, align 8
-  %66 = getelementptr i8, ptr %3, i64 16
-  store i64 %65, ptr %66, align 8
-  %67 = getelementptr i8, ptr %59, i64 24
-  %68 = load i64, ptr %67, align 8
-  %69 = getelementptr i8, ptr %3, i64 24
-  store i64 %68, ptr %69, align 8
-  %70 = getelementptr i8, ptr %59, i64 32
-  %71 = load i64, ptr %70, align 8
-  %72 = getelementptr i8, ptr %3, i64 32
-  store i64 %71, ptr %72, align 8
-  %73 = getelementptr i8, ptr %59, i64 40
-  %74 = load i64, ptr %73, align 8
-  %75 = getelementptr i8, ptr %3, i64 40
-  store i64 %74, ptr %75, align 8
-  %76 = getelementptr i8, ptr %59, i64 48
-  %77 = load i64, ptr %76, align 8
-  %78 = getelementptr i8, ptr %3, i64 48
-  store i64 %77, ptr %78, align 8
-  %79 = getelementptr i8, ptr %59, i64 56
-  %80 = load i64, ptr %79, align 8
-  %81 = getelementptr i8, ptr %3, i64 56
-  store i64 %80, ptr %81, align 8
-  %82 = load ptr, ptr %frame, align 8
-  %83 = getelementptr i8, ptr %82, i64 256
-  %84 = load i64, ptr %83, align 8
-  store i64 %84, ptr %2, align 8
-  %85 = getelementptr i8, ptr %83, i64 8
-  %86 = load i64, ptr %85, align 8
-  %87 = getelementptr i8, ptr %2, i64 8
-  store i64 %86, ptr %87, align 8
-  %88 = getelementptr i8, ptr %83, i64 16
-  %89 = load i64, ptr %88, align 8
-  %90 = getelementptr i8, ptr %2, i64 16
-  store i64 %89, ptr %90, align 8
-  %91 = getelementptr i8, ptr %83, i64 24
-  %92 = load i64, ptr %91, align 8
-  %93 = getelementptr i8, ptr %2, i64 24
-  store i64 %92, ptr %93, align 8
-  %94 = getelementptr i8, ptr %83, i64 32
-  %95 = load i64, ptr %94, align 8
-  %96 = getelementptr i8, ptr %2, i64 32
-  store i64 %95, ptr %96, align 8
-  %97 = getelementptr i8, ptr %83, i64 40
-  %98 = load i64, ptr %97, align 8
-  %99 = getelementptr i8, ptr %2, i64 40
-  store i64 %98, ptr %99, align 8
-  %100 = getelementptr i8, ptr %83, i64 48
-  %101 = load i64, ptr %100, align 8
-  %102 = getelementptr i8, ptr %2, i64 48
-  store i64 %101, ptr %102, align 8
-  %103 = getelementptr i8, ptr %83, i64 56
-  %104 = load i64, ptr %103, align 8
-  %105 = getelementptr i8, ptr %2, i64 56
-  store i64 %104, ptr %105, align 8
-  %106 = icmp ne i64 %length, 0
-  br i1 %106, label %quick40, label %checked, !prof !1
+  %57 = call i64 @farside.least(i64 65536, i64 %44)
+  %58 = call i64 @farside.least(i64 %57, i64 %47)
+  %length = call i64 @farside.least(i64 %58, i64 %56)
+  %59 = load ptr, ptr %frame, align 8
+  %60 = getelementptr i8, ptr %59, i64 128
+  %61 = load i64, ptr %60, align 8
+  store i64 %61, ptr %3, align 8
+  %62 = getelementptr i8, ptr %60, i64 8
+  %63 = load i64, ptr %62, align 8
+  %64 = getelementptr i8, ptr %3, i64 8
+  store i64 %63, ptr %64, align 8
+  %65 = getelementptr i8, ptr %60, i64 16
+  %66 = load i64, ptr %65, align 8
+  %67 = getelementptr i8, ptr %3, i64 16
+  store i64 %66, ptr %67, align 8
+  %68 = getelementptr i8, ptr %60, i64 24
+  %69 = load i64, ptr %68, align 8
+  %70 = getelementptr i8, ptr %3, i64 24
+  store i64 %69, ptr %70, align 8
+  %71 = getelementptr i8, ptr %60, i64 32
+  %72 = load i64, ptr %71, align 8
+  %73 = getelementptr i8, ptr %3, i64 32
+  store i64 %72, ptr %73, align 8
+  %74 = getelementptr i8, ptr %60, i64 40
+  %75 = load i64, ptr %74, align 8
+  %76 = getelementptr i8, ptr %3, i64 40
+  store i64 %75, ptr %76, align 8
+  %77 = getelementptr i8, ptr %60, i64 48
+  %78 = load i64, ptr %77, align 8
+  %79 = getelementptr i8, ptr %3, i64 48
+  store i64 %78, ptr %79, align 8
+  %80 = getelementptr i8, ptr %60, i64 56
+  %81 = load i64, ptr %80, align 8
+  %82 = getelementptr i8, ptr %3, i64 56
+  store i64 %81, ptr %82, align 8
+  %83 = load ptr, ptr %frame, align 8
+  %84 = getelementptr i8, ptr %83, i64 256
+  %85 = load i64, ptr %84, align 8
+  store i64 %85, ptr %2, align 8
+  %86 = getelementptr i8, ptr %84, i64 8
+  %87 = load i64, ptr %86, align 8
+  %88 = getelementptr i8, ptr %2, i64 8
+  store i64 %87, ptr %88, align 8
+  %89 = getelementptr i8, ptr %84, i64 16
+  %90 = load i64, ptr %89, align 8
+  %91 = getelementptr i8, ptr %2, i64 16
+  store i64 %90, ptr %91, align 8
+  %92 = getelementptr i8, ptr %84, i64 24
+  %93 = load i64, ptr %92, align 8
+  %94 = getelementptr i8, ptr %2, i64 24
+  store i64 %93, ptr %94, align 8
+  %95 = getelementptr i8, ptr %84, i64 32
+  %96 = load i64, ptr %95, align 8
+  %97 = getelementptr i8, ptr %2, i64 32
+  store i64 %96, ptr %97, align 8
+  %98 = getelementptr i8, ptr %84, i64 40
+  %99 = load i64, ptr %98, align 8
+  %100 = getelementptr i8, ptr %2, i64 40
+  store i64 %99, ptr %100, align 8
+  %101 = getelementptr i8, ptr %84, i64 48
+  %102 = load i64, ptr %101, align 8
+  %103 = getelementptr i8, ptr %2, i64 48
+  store i64 %102, ptr %103, align 8
+  %104 = getelementptr i8, ptr %84, i64 56
+  %105 = load i64, ptr %104, align 8
+  %106 = getelementptr i8, ptr %2, i64 56
+  store i64 %105, ptr %106, align 8
+  %107 = icmp ne i64 %length, 0
+  br i1 %107, label %quick40, label %checked, !prof !1
 quick40:
-  %done25 = phi i64 [ %124, %quick38 ], [ 0, %stretch24 ]
-  %107 = phi i64 [ %i.next34, %quick38 ], [ %i, %stretch24 ]
-  %108 = phi i64 [ %noted.next33, %quick38 ], [ %noted, %stretch24 ]
-  %109 = mul i64 8, %done25
-  %110 = getelementptr i8, ptr %43, i64 %109
-  %key27 = load i64, ptr %110, align 1
+  %done25 = phi i64 [ %125, %quick38 ], [ 0, %stretch24 ]
+  %108 = phi i64 [ %i.next34, %quick38 ], [ %i, %stretch24 ]
+  %109 = phi i64 [ %noted.next33, %quick38 ], [ %noted, %stretch24 ]
+  %110 = mul i64 8, %done25
+  %111 = getelementptr i8, ptr %43, i64 %110
+  %key27 = load i64, ptr %111, align 1
   %slot28 = getelementptr i64, ptr %table, i64 %key27
-  %111 = load ptr, ptr %frame, align 8
-  %112 = getelementptr i8, ptr %111, i64 128
-  %113 = select i1 %41, i64 48, i64 0
-  %114 = mul i64 8, %113
-  %115 = getelementptr i8, ptr %43, i64 %114
-  %116 = mul i64 8, %done25
-  %117 = getelementptr i8, ptr %115, i64 %116
-  %118 = load i64, ptr %117, align 1
-  %slot36 = getelementptr i64, ptr %table, i64 %118
+  %112 = load ptr, ptr %frame, align 8
+  %113 = getelementptr i8, ptr %112, i64 128
+  %114 = select i1 %41, i64 48, i64 0
+  %115 = mul i64 8, %114
+  %116 = getelementptr i8, ptr %43, i64 %115
+  %117 = mul i64 8, %done25
+  %118 = getelementptr i8, ptr %116, i64 %117
+  %119 = load i64, ptr %118, align 1
+  %slot36 = getelementptr i64, ptr %table, i64 %119
   call void @farside.prefetch(ptr %slot36)
-  %119 = call i1 @farside.in_view(ptr %3, ptr %slot28)
-  br i1 %119, label %quick42, label %end39, !prof !2
+  %120 = call i1 @farside.in_view(ptr %3, ptr %slot28)
+  br i1 %120, label %quick42, label %end39, !prof !2
 quick42:
-  %120 = freeze ptr %slot28
-  %row29 = load i64, ptr %120, align 1
-  %note30 = getelementptr i64, ptr %rows, i64 %108
-  %121 = load ptr, ptr %frame, align 8
-  %122 = getelementptr i8, ptr %121, i64 256
-  %123 = call i1 @farside.in_view(ptr %2, ptr %note30)
-  br i1 %123, label %quick38, label %end41, !prof !2
+  %121 = freeze ptr %slot28
+  %row29 = load i64, ptr %121, align 1
+  %note30 = getelementptr i64, ptr %rows, i64 %109
+  %122 = load ptr, ptr %frame, align 8
+  %123 = getelementptr i8, ptr %122, i64 256
+  %124 = call i1 @farside.in_view(ptr %2, ptr %note30)
+  br i1 %124, label %quick38, label %end41, !prof !2
 quick38:
   store i64 %row29, ptr %note30, align 8
   %matches31 = icmp ne i64 %row29, 0
   %kept32 = zext i1 %matches31 to i64
-  %noted.next33 = add i64 %108, %kept32
-  %i.next34 = add i64 %107, 1
+  %noted.next33 = add i64 %109, %kept32
+  %i.next34 = add i64 %108, 1
   %probing35 = icmp ne i64 %i.next34, %last
-  %124 = add i64 %done25, 1
-  %125 = icmp ne i64 %124, %length
-  br i1 %125, label %quick40, label %quick
+  %125 = add i64 %done25, 1
+  %126 = icmp ne i64 %125, %length
+  br i1 %126, label %quick40, label %quick
 quick:
   br i1 %probing35, label %end, label %end37
 end:
-  %126 = load ptr, ptr %frame, align 8
-  %127 = getelementptr i8, ptr %126, i64 768
-  call void @farside.spend(ptr %127, i64 %done25)
+  %127 = load ptr, ptr %frame, align 8
+  %128 = getelementptr i8, ptr %127, i64 768
+  call void @farside.spend(ptr %128, i64 %done25)
   br label %count
 end37:
-  %128 = load ptr, ptr %frame, align 8
-  %129 = getelementptr i8, ptr %128, i64 768
-  call void @farside.spend(ptr %129, i64 %done25)
+  %129 = load ptr, ptr %frame, align 8
+  %130 = getelementptr i8, ptr %129, i64 768
+  call void @farside.spend(ptr %130, i64 %done25)
   br label %between
 end39:
-  %130 = load ptr, ptr %frame, align 8
-  %131 = getelementptr i8, ptr %130, i64 768
-  call void @farside.spend(ptr %131, i64 %done25)
+  %131 = load ptr, ptr %frame, align 8
+  %132 = getelementptr i8, ptr %131, i64 768
+  call void @farside.spend(ptr %132, i64 %done25)
   br label %checked44
 end41:
-  %132 = load ptr, ptr %frame, align 8
-  %133 = getelementptr i8, ptr %132, i64 768
-  call void @farside.spend(ptr %133, i64 %done25)
+  %133 = load ptr, ptr %frame, align 8
+  %134 = getelementptr i8, ptr %133, i64 768
+  call void @farside.spend(ptr %134, i64 %done25)
   br label %probe
 }
 define internal void @f.scout(ptr %frame, ptr %0) #8 {

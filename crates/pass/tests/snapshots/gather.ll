@@ -55,6 +55,7 @@ look:
   call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
   br label %loop
 loop:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %at = getelementptr i32, ptr %b, i64 %i
   %8 = load ptr, ptr %frame, align 8
   %9 = call ptr @farside.stream(ptr %8, ptr %at)

@@ -49,6 +49,7 @@ look:
   call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
   br label %loop
 loop:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %at = getelementptr ptr, ptr %b, i64 %i
   %7 = load ptr, ptr %frame, align 8
   %8 = call ptr @farside.stream(ptr %7, ptr %at)

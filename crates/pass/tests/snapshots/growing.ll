@@ -50,6 +50,7 @@ look:
   call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %0)
   br label %loop
 loop:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %node = call ptr @malloc(i64 16)
   %key = urem i64 %i, 7919
   %at = getelementptr ptr, ptr %table, i64 %key

@@ -34,6 +34,7 @@ choose:
   br i1 %0, label %plain1, label %head
 head:
   %i = phi i64 [ 0, %choose ], [ %next, %loop ], [ %next15, %quick ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %1 = load ptr, ptr %frame, align 8
   %2 = ptrtoint ptr %a to i64
   %3 = mul i64 %2, 1
@@ -54,14 +55,15 @@ head:
   %18 = select i1 %17, i64 %16, i64 0
   %19 = udiv i64 %18, 1
   %20 = add i64 %19, 1
-  %length = call i64 @farside.least(i64 %11, i64 %20)
-  %21 = icmp ne i64 %length, 0
-  br i1 %21, label %quick18, label %loop, !prof !0
+  %21 = call i64 @farside.least(i64 65536, i64 %11)
+  %length = call i64 @farside.least(i64 %21, i64 %20)
+  %22 = icmp ne i64 %length, 0
+  br i1 %22, label %quick18, label %loop, !prof !0
 loop:
   %row = getelementptr [32 x i8], ptr %a, i64 %i
   %rest = getelementptr i8, ptr %row, i64 8
-  %22 = load ptr, ptr %frame, align 8
-  call void @farside.mapped(ptr %22, ptr %rest, i64 24)
+  %23 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %23, ptr %rest, i64 24)
   call void @llvm.memset.p0.i64(ptr align 8 %rest, i8 0, i64 24, i1 false)
   %flag = getelementptr i8, ptr %row, i64 16
   store i8 1, ptr %flag, align 1
@@ -75,21 +77,21 @@ exit:
   call void @farside.leave(ptr %frame)
   ret void
 quick18:
-  %done = phi i64 [ %25, %quick18 ], [ 0, %head ]
-  %24 = phi i64 [ %next15, %quick18 ], [ %i, %head ]
-  %row10 = getelementptr [32 x i8], ptr %a, i64 %24
+  %done = phi i64 [ %26, %quick18 ], [ 0, %head ]
+  %25 = phi i64 [ %next15, %quick18 ], [ %i, %head ]
+  %row10 = getelementptr [32 x i8], ptr %a, i64 %25
   %rest11 = getelementptr i8, ptr %row10, i64 8
   call void @llvm.memset.p0.i64(ptr align 8 %rest11, i8 0, i64 24, i1 false)
   %flag12 = getelementptr i8, ptr %row10, i64 16
   store i8 1, ptr %flag12, align 1
-  %id.at13 = getelementptr i64, ptr %b, i64 %24
+  %id.at13 = getelementptr i64, ptr %b, i64 %25
   %id14 = load i64, ptr %id.at13, align 8
   store i64 %id14, ptr %row10, align 8
-  %next15 = add i64 %24, 1
+  %next15 = add i64 %25, 1
   %more16 = icmp ult i64 %next15, %n
-  %25 = add i64 %done, 1
-  %26 = icmp ne i64 %25, %length
-  br i1 %26, label %quick18, label %quick
+  %26 = add i64 %done, 1
+  %27 = icmp ne i64 %26, %length
+  br i1 %27, label %quick18, label %quick
 quick:
   br i1 %more16, label %head, label %exit
 }

@@ -29,6 +29,7 @@ choose:
 loop:
   %i = phi i64 [ %next, %loop ], [ 0, %choose ]
   %node = phi ptr [ %link, %loop ], [ %a, %choose ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %1 = load ptr, ptr %frame, align 8
   %2 = call ptr @farside.gather(ptr %1, ptr %node, i64 0)
   %link = load ptr, ptr %2, align 1

@@ -33,6 +33,7 @@ choose:
   br i1 %0, label %plain1, label %loop
 loop:
   %i = phi i64 [ %next, %loop ], [ 0, %choose ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   call void @farside.leave(ptr %frame)
   %hash = call i64 @hash(i64 %i)
   call void @farside.resume(ptr %frame, ptr @farside.nest)

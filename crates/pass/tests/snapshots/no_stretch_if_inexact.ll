@@ -34,6 +34,7 @@ choose:
 loop:
   %i = phi i64 [ %next, %loop ], [ 0, %choose ]
   %narrow = phi i32 [ %narrow.next, %loop ], [ -5, %choose ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %narrow.next = add i32 %narrow, 1
   %wide = zext i32 %narrow to i64
   %at = getelementptr i64, ptr %a, i64 %wide

@@ -31,6 +31,7 @@ choose:
   br i1 %0, label %plain1, label %loop
 loop:
   %i = phi i64 [ %next, %loop ], [ 0, %choose ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %to = getelementptr i64, ptr %a, i64 %i
   %1 = load ptr, ptr %frame, align 8
   %2 = call ptr @farside.append(ptr %1, ptr %to, i64 8)

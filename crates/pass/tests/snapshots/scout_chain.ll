@@ -62,6 +62,7 @@ look:
   call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
   br label %loop
 loop:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %at = getelementptr i64, ptr %b, i64 %i
   %8 = load ptr, ptr %frame, align 8
   %9 = call ptr @farside.stream(ptr %8, ptr %at)
@@ -71,6 +72,7 @@ loop:
   br label %walk
 walk:
   %link = phi ptr [ %bucket, %loop ], [ %node, %compare ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %10 = load ptr, ptr %frame, align 8
   %11 = getelementptr i8, ptr %10, i64 128
   %12 = call ptr @farside.gather(ptr %11, ptr %link, i64 0)

@@ -46,9 +46,11 @@ choose:
 key:
   %i = phi i64 [ %next, %advance ], [ 0, %choose ]
   %head = phi i32 [ %next.head, %advance ], [ %first, %choose ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   br label %chain
 chain:
   %row = phi i32 [ %head, %key ], [ %link, %chain ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %link.at = getelementptr i32, ptr %links, i32 %row
   %2 = load ptr, ptr %frame, align 8
   %3 = call ptr @farside.gather(ptr %2, ptr %link.at, i64 0)

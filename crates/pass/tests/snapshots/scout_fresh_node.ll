@@ -55,6 +55,7 @@ look:
   call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %0)
   br label %before12
 before12:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %node = call ptr @malloc(i64 32)
   %key = mul i64 %i, 2654435761
   %8 = call ptr @farside.check_out(ptr %node, i64 0, i64 0, ptr %sliver)

@@ -63,6 +63,7 @@ look:
   call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %1)
   br label %loop
 loop:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %group = getelementptr [2 x i64], ptr %groups, i64 %i
   %9 = load ptr, ptr %frame, align 8
   %10 = call ptr @farside.stream(ptr %9, ptr %group)

@@ -73,6 +73,7 @@ look:
   call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
   br label %row
 row:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %at = getelementptr [4 x ptr], ptr %rows, i64 %i
   %7 = load ptr, ptr %frame, align 8
   %8 = call ptr @farside.stream(ptr %7, ptr %at)
@@ -96,6 +97,7 @@ row:
 merge:
   %p = phi ptr [ %left, %row ], [ %p.next, %merge ]
   %j = phi i64 [ 0, %row ], [ %j.next, %merge ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %18 = load ptr, ptr %frame, align 8
   %19 = getelementptr i8, ptr %18, i64 512
   %20 = call ptr @farside.indexed(ptr %19, ptr %p, i64 4, i64 64, i1 false)

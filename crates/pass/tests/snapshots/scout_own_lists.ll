@@ -70,6 +70,7 @@ look:
   call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %1)
   br label %loop
 loop:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %first.at = getelementptr i64, ptr %offsets, i64 %i
   %11 = load ptr, ptr %frame, align 8
   %12 = call ptr @farside.stream(ptr %11, ptr %first.at)
@@ -113,9 +114,9 @@ checked:
   %29 = getelementptr i8, ptr %28, i64 384
   br label %edges
 edges:
-  %.037 = phi i64 [ %87, %end31 ], [ %e, %checked ]
+  %.037 = phi i64 [ %88, %end31 ], [ %e, %checked ]
   %.036 = phi ptr [ %share.at23, %end31 ], [ %share.at, %checked ]
-  %.0 = phi ptr [ %91, %end31 ], [ %29, %checked ]
+  %.0 = phi ptr [ %92, %end31 ], [ %29, %checked ]
   %30 = call ptr @farside.gather(ptr %.0, ptr %.036, i64 0)
   %share = load i32, ptr %30, align 1
   store i32 %share, ptr @result, align 4
@@ -160,88 +161,89 @@ stretch19:
   %58 = select i1 %57, i64 %56, i64 0
   %59 = udiv i64 %58, 1
   %60 = add i64 %59, 1
-  %61 = call i64 @farside.least(i64 %48, i64 %51)
-  %length = call i64 @farside.least(i64 %61, i64 %60)
-  %62 = load ptr, ptr %frame, align 8
-  %63 = getelementptr i8, ptr %62, i64 384
-  %64 = load i64, ptr %63, align 8
-  store i64 %64, ptr %2, align 8
-  %65 = getelementptr i8, ptr %63, i64 8
-  %66 = load i64, ptr %65, align 8
-  %67 = getelementptr i8, ptr %2, i64 8
-  store i64 %66, ptr %67, align 8
-  %68 = getelementptr i8, ptr %63, i64 16
-  %69 = load i64, ptr %68, align 8
-  %70 = getelementptr i8, ptr %2, i64 16
-  store i64 %69, ptr %70, align 8
-  %71 = getelementptr i8, ptr %63, i64 24
-  %72 = load i64, ptr %71, align 8
-  %73 = getelementptr i8, ptr %2, i64 24
-  store i64 %72, ptr %73, align 8
-  %74 = getelementptr i8, ptr %63, i64 32
-  %75 = load i64, ptr %74, align 8
-  %76 = getelementptr i8, ptr %2, i64 32
-  store i64 %75, ptr %76, align 8
-  %77 = getelementptr i8, ptr %63, i64 40
-  %78 = load i64, ptr %77, align 8
-  %79 = getelementptr i8, ptr %2, i64 40
-  store i64 %78, ptr %79, align 8
-  %80 = getelementptr i8, ptr %63, i64 48
-  %81 = load i64, ptr %80, align 8
-  %82 = getelementptr i8, ptr %2, i64 48
-  store i64 %81, ptr %82, align 8
-  %83 = getelementptr i8, ptr %63, i64 56
-  %84 = load i64, ptr %83, align 8
-  %85 = getelementptr i8, ptr %2, i64 56
-  store i64 %84, ptr %85, align 8
-  %86 = icmp ne i64 %length, 0
-  br i1 %86, label %quick32, label %checked, !prof !1
+  %61 = call i64 @farside.least(i64 65536, i64 %48)
+  %62 = call i64 @farside.least(i64 %61, i64 %51)
+  %length = call i64 @farside.least(i64 %62, i64 %60)
+  %63 = load ptr, ptr %frame, align 8
+  %64 = getelementptr i8, ptr %63, i64 384
+  %65 = load i64, ptr %64, align 8
+  store i64 %65, ptr %2, align 8
+  %66 = getelementptr i8, ptr %64, i64 8
+  %67 = load i64, ptr %66, align 8
+  %68 = getelementptr i8, ptr %2, i64 8
+  store i64 %67, ptr %68, align 8
+  %69 = getelementptr i8, ptr %64, i64 16
+  %70 = load i64, ptr %69, align 8
+  %71 = getelementptr i8, ptr %2, i64 16
+  store i64 %70, ptr %71, align 8
+  %72 = getelementptr i8, ptr %64, i64 24
+  %73 = load i64, ptr %72, align 8
+  %74 = getelementptr i8, ptr %2, i64 24
+  store i64 %73, ptr %74, align 8
+  %75 = getelementptr i8, ptr %64, i64 32
+  %76 = load i64, ptr %75, align 8
+  %77 = getelementptr i8, ptr %2, i64 32
+  store i64 %76, ptr %77, align 8
+  %78 = getelementptr i8, ptr %64, i64 40
+  %79 = load i64, ptr %78, align 8
+  %80 = getelementptr i8, ptr %2, i64 40
+  store i64 %79, ptr %80, align 8
+  %81 = getelementptr i8, ptr %64, i64 48
+  %82 = load i64, ptr %81, align 8
+  %83 = getelementptr i8, ptr %2, i64 48
+  store i64 %82, ptr %83, align 8
+  %84 = getelementptr i8, ptr %64, i64 56
+  %85 = load i64, ptr %84, align 8
+  %86 = getelementptr i8, ptr %2, i64 56
+  store i64 %85, ptr %86, align 8
+  %87 = icmp ne i64 %length, 0
+  br i1 %87, label %quick32, label %checked, !prof !1
 quick32:
-  %done = phi i64 [ %100, %quick30 ], [ 0, %stretch19 ]
-  %87 = phi i64 [ %e.next25, %quick30 ], [ %e, %stretch19 ]
-  %88 = mul i64 4, %done
-  %89 = getelementptr i8, ptr %47, i64 %88
-  %index21 = load i32, ptr %89, align 1
+  %done = phi i64 [ %101, %quick30 ], [ 0, %stretch19 ]
+  %88 = phi i64 [ %e.next25, %quick30 ], [ %e, %stretch19 ]
+  %89 = mul i64 4, %done
+  %90 = getelementptr i8, ptr %47, i64 %89
+  %index21 = load i32, ptr %90, align 1
   %wide22 = zext i32 %index21 to i64
   %share.at23 = getelementptr i32, ptr %a, i64 %wide22
-  %90 = load ptr, ptr %frame, align 8
-  %91 = getelementptr i8, ptr %90, i64 384
-  %92 = select i1 %45, i64 48, i64 0
-  %93 = mul i64 4, %92
-  %94 = getelementptr i8, ptr %47, i64 %93
-  %95 = mul i64 4, %done
-  %96 = getelementptr i8, ptr %94, i64 %95
-  %97 = load i32, ptr %96, align 1
-  %wide27 = zext i32 %97 to i64
+  %91 = load ptr, ptr %frame, align 8
+  %92 = getelementptr i8, ptr %91, i64 384
+  %93 = select i1 %45, i64 48, i64 0
+  %94 = mul i64 4, %93
+  %95 = getelementptr i8, ptr %47, i64 %94
+  %96 = mul i64 4, %done
+  %97 = getelementptr i8, ptr %95, i64 %96
+  %98 = load i32, ptr %97, align 1
+  %wide27 = zext i32 %98 to i64
   %share.at28 = getelementptr i32, ptr %a, i64 %wide27
   call void @farside.prefetch(ptr %share.at28)
-  %98 = call i1 @farside.in_view(ptr %2, ptr %share.at23)
-  br i1 %98, label %quick30, label %end31, !prof !2
+  %99 = call i1 @farside.in_view(ptr %2, ptr %share.at23)
+  br i1 %99, label %quick30, label %end31, !prof !2
 quick30:
-  %99 = freeze ptr %share.at23
-  %share24 = load i32, ptr %99, align 1
+  %100 = freeze ptr %share.at23
+  %share24 = load i32, ptr %100, align 1
   store i32 %share24, ptr @result, align 4
-  %e.next25 = add i64 %87, 1
+  %e.next25 = add i64 %88, 1
   %more.edges26 = icmp ult i64 %e.next25, %last
-  %100 = add i64 %done, 1
-  %101 = icmp ne i64 %100, %length
-  br i1 %101, label %quick32, label %quick
+  %101 = add i64 %done, 1
+  %102 = icmp ne i64 %101, %length
+  br i1 %102, label %quick32, label %quick
 quick:
   br i1 %more.edges26, label %end, label %end29
 end:
-  %102 = load ptr, ptr %frame, align 8
-  %103 = getelementptr i8, ptr %102, i64 640
-  call void @farside.spend(ptr %103, i64 %done)
+  %103 = load ptr, ptr %frame, align 8
+  %104 = getelementptr i8, ptr %103, i64 640
+  call void @farside.spend(ptr %104, i64 %done)
   br label %count34
 end29:
-  %104 = load ptr, ptr %frame, align 8
-  %105 = getelementptr i8, ptr %104, i64 640
-  call void @farside.spend(ptr %105, i64 %done)
+  %105 = load ptr, ptr %frame, align 8
+  %106 = getelementptr i8, ptr %105, i64 640
+  call void @farside.spend(ptr %106, i64 %done)
   br label %latch
 end31:
-  %106 = load ptr, ptr %frame, align 8
-  %107 = getelementptr i8, ptr %106, i64 640
-  call void @farside.spend(ptr %107, i64 %done)
+  %107 = load ptr, ptr %frame, align 8
+  %108 = getelementptr i8, ptr %107, i64 640
+  call void @farside.spend(ptr %108, i64 %done)
   br label %edges
 }
 define internal void @f.scout(ptr %frame, ptr %0) #8 {

@@ -62,6 +62,7 @@ look:
   call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
   br label %before
 before:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %at = getelementptr i64, ptr %edges, i64 %i
   %10 = load ptr, ptr %frame, align 8
   call void @farside.mapped(ptr %10, ptr %at, i64 8)

@@ -50,6 +50,7 @@ choose:
   br i1 %2, label %plain1, label %loop
 loop:
   %i = phi i64 [ %next, %latch ], [ 0, %choose ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %first.at = getelementptr i64, ptr %offsets, i64 %i
   %3 = load ptr, ptr %frame, align 8
   %4 = call ptr @farside.stream(ptr %3, ptr %first.at)
@@ -83,9 +84,9 @@ checked:
   %15 = getelementptr i8, ptr %14, i64 256
   br label %edges
 edges:
-  %.033 = phi i64 [ %73, %end29 ], [ %e, %checked ]
+  %.033 = phi i64 [ %74, %end29 ], [ %e, %checked ]
   %.032 = phi ptr [ %share.at21, %end29 ], [ %share.at, %checked ]
-  %.0 = phi ptr [ %77, %end29 ], [ %15, %checked ]
+  %.0 = phi ptr [ %78, %end29 ], [ %15, %checked ]
   %16 = call ptr @farside.gather(ptr %.0, ptr %.032, i64 0)
   %share = load i32, ptr %16, align 1
   store i32 %share, ptr @result, align 4
@@ -130,88 +131,89 @@ stretch17:
   %44 = select i1 %43, i64 %42, i64 0
   %45 = udiv i64 %44, 1
   %46 = add i64 %45, 1
-  %47 = call i64 @farside.least(i64 %34, i64 %37)
-  %length = call i64 @farside.least(i64 %47, i64 %46)
-  %48 = load ptr, ptr %frame, align 8
-  %49 = getelementptr i8, ptr %48, i64 256
-  %50 = load i64, ptr %49, align 8
-  store i64 %50, ptr %1, align 8
-  %51 = getelementptr i8, ptr %49, i64 8
-  %52 = load i64, ptr %51, align 8
-  %53 = getelementptr i8, ptr %1, i64 8
-  store i64 %52, ptr %53, align 8
-  %54 = getelementptr i8, ptr %49, i64 16
-  %55 = load i64, ptr %54, align 8
-  %56 = getelementptr i8, ptr %1, i64 16
-  store i64 %55, ptr %56, align 8
-  %57 = getelementptr i8, ptr %49, i64 24
-  %58 = load i64, ptr %57, align 8
-  %59 = getelementptr i8, ptr %1, i64 24
-  store i64 %58, ptr %59, align 8
-  %60 = getelementptr i8, ptr %49, i64 32
-  %61 = load i64, ptr %60, align 8
-  %62 = getelementptr i8, ptr %1, i64 32
-  store i64 %61, ptr %62, align 8
-  %63 = getelementptr i8, ptr %49, i64 40
-  %64 = load i64, ptr %63, align 8
-  %65 = getelementptr i8, ptr %1, i64 40
-  store i64 %64, ptr %65, align 8
-  %66 = getelementptr i8, ptr %49, i64 48
-  %67 = load i64, ptr %66, align 8
-  %68 = getelementptr i8, ptr %1, i64 48
-  store i64 %67, ptr %68, align 8
-  %69 = getelementptr i8, ptr %49, i64 56
-  %70 = load i64, ptr %69, align 8
-  %71 = getelementptr i8, ptr %1, i64 56
-  store i64 %70, ptr %71, align 8
-  %72 = icmp ne i64 %length, 0
-  br i1 %72, label %quick30, label %checked, !prof !1
+  %47 = call i64 @farside.least(i64 65536, i64 %34)
+  %48 = call i64 @farside.least(i64 %47, i64 %37)
+  %length = call i64 @farside.least(i64 %48, i64 %46)
+  %49 = load ptr, ptr %frame, align 8
+  %50 = getelementptr i8, ptr %49, i64 256
+  %51 = load i64, ptr %50, align 8
+  store i64 %51, ptr %1, align 8
+  %52 = getelementptr i8, ptr %50, i64 8
+  %53 = load i64, ptr %52, align 8
+  %54 = getelementptr i8, ptr %1, i64 8
+  store i64 %53, ptr %54, align 8
+  %55 = getelementptr i8, ptr %50, i64 16
+  %56 = load i64, ptr %55, align 8
+  %57 = getelementptr i8, ptr %1, i64 16
+  store i64 %56, ptr %57, align 8
+  %58 = getelementptr i8, ptr %50, i64 24
+  %59 = load i64, ptr %58, align 8
+  %60 = getelementptr i8, ptr %1, i64 24
+  store i64 %59, ptr %60, align 8
+  %61 = getelementptr i8, ptr %50, i64 32
+  %62 = load i64, ptr %61, align 8
+  %63 = getelementptr i8, ptr %1, i64 32
+  store i64 %62, ptr %63, align 8
+  %64 = getelementptr i8, ptr %50, i64 40
+  %65 = load i64, ptr %64, align 8
+  %66 = getelementptr i8, ptr %1, i64 40
+  store i64 %65, ptr %66, align 8
+  %67 = getelementptr i8, ptr %50, i64 48
+  %68 = load i64, ptr %67, align 8
+  %69 = getelementptr i8, ptr %1, i64 48
+  store i64 %68, ptr %69, align 8
+  %70 = getelementptr i8, ptr %50, i64 56
+  %71 = load i64, ptr %70, align 8
+  %72 = getelementptr i8, ptr %1, i64 56
+  store i64 %71, ptr %72, align 8
+  %73 = icmp ne i64 %length, 0
+  br i1 %73, label %quick30, label %checked, !prof !1
 quick30:
-  %done = phi i64 [ %86, %quick28 ], [ 0, %stretch17 ]
-  %73 = phi i64 [ %e.next23, %quick28 ], [ %e, %stretch17 ]
-  %74 = mul i64 4, %done
-  %75 = getelementptr i8, ptr %33, i64 %74
-  %index19 = load i32, ptr %75, align 1
+  %done = phi i64 [ %87, %quick28 ], [ 0, %stretch17 ]
+  %74 = phi i64 [ %e.next23, %quick28 ], [ %e, %stretch17 ]
+  %75 = mul i64 4, %done
+  %76 = getelementptr i8, ptr %33, i64 %75
+  %index19 = load i32, ptr %76, align 1
   %wide20 = zext i32 %index19 to i64
   %share.at21 = getelementptr i32, ptr %a, i64 %wide20
-  %76 = load ptr, ptr %frame, align 8
-  %77 = getelementptr i8, ptr %76, i64 256
-  %78 = select i1 %31, i64 48, i64 0
-  %79 = mul i64 4, %78
-  %80 = getelementptr i8, ptr %33, i64 %79
-  %81 = mul i64 4, %done
-  %82 = getelementptr i8, ptr %80, i64 %81
-  %83 = load i32, ptr %82, align 1
-  %wide25 = zext i32 %83 to i64
+  %77 = load ptr, ptr %frame, align 8
+  %78 = getelementptr i8, ptr %77, i64 256
+  %79 = select i1 %31, i64 48, i64 0
+  %80 = mul i64 4, %79
+  %81 = getelementptr i8, ptr %33, i64 %80
+  %82 = mul i64 4, %done
+  %83 = getelementptr i8, ptr %81, i64 %82
+  %84 = load i32, ptr %83, align 1
+  %wide25 = zext i32 %84 to i64
   %share.at26 = getelementptr i32, ptr %a, i64 %wide25
   call void @farside.prefetch(ptr %share.at26)
-  %84 = call i1 @farside.in_view(ptr %1, ptr %share.at21)
-  br i1 %84, label %quick28, label %end29, !prof !2
+  %85 = call i1 @farside.in_view(ptr %1, ptr %share.at21)
+  br i1 %85, label %quick28, label %end29, !prof !2
 quick28:
-  %85 = freeze ptr %share.at21
-  %share22 = load i32, ptr %85, align 1
+  %86 = freeze ptr %share.at21
+  %share22 = load i32, ptr %86, align 1
   store i32 %share22, ptr @result, align 4
-  %e.next23 = add i64 %73, 1
+  %e.next23 = add i64 %74, 1
   %more.edges24 = icmp ult i64 %e.next23, %last
-  %86 = add i64 %done, 1
-  %87 = icmp ne i64 %86, %length
-  br i1 %87, label %quick30, label %quick
+  %87 = add i64 %done, 1
+  %88 = icmp ne i64 %87, %length
+  br i1 %88, label %quick30, label %quick
 quick:
   br i1 %more.edges24, label %end, label %end27
 end:
-  %88 = load ptr, ptr %frame, align 8
-  %89 = getelementptr i8, ptr %88, i64 384
-  call void @farside.spend(ptr %89, i64 %done)
+  %89 = load ptr, ptr %frame, align 8
+  %90 = getelementptr i8, ptr %89, i64 384
+  call void @farside.spend(ptr %90, i64 %done)
   br label %count
 end27:
-  %90 = load ptr, ptr %frame, align 8
-  %91 = getelementptr i8, ptr %90, i64 384
-  call void @farside.spend(ptr %91, i64 %done)
+  %91 = load ptr, ptr %frame, align 8
+  %92 = getelementptr i8, ptr %91, i64 384
+  call void @farside.spend(ptr %92, i64 %done)
   br label %latch
 end29:
-  %92 = load ptr, ptr %frame, align 8
-  %93 = getelementptr i8, ptr %92, i64 384
-  call void @farside.spend(ptr %93, i64 %done)
+  %93 = load ptr, ptr %frame, align 8
+  %94 = getelementptr i8, ptr %93, i64 384
+  call void @farside.spend(ptr %94, i64 %done)
   br label %edges
 }
 define internal void @f.scout(ptr %frame, ptr %0) #8 {

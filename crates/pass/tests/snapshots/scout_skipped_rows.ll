@@ -75,6 +75,7 @@ look:
   call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %1)
   br label %loop
 loop:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %first.at = getelementptr i64, ptr %offsets, i64 %i
   %12 = load ptr, ptr %frame, align 8
   %13 = call ptr @farside.stream(ptr %12, ptr %first.at)
@@ -121,9 +122,9 @@ checked:
   %30 = getelementptr i8, ptr %29, i64 384
   br label %edges
 edges:
-  %.039 = phi i64 [ %88, %end33 ], [ %e, %checked ]
+  %.039 = phi i64 [ %89, %end33 ], [ %e, %checked ]
   %.038 = phi ptr [ %share.at25, %end33 ], [ %share.at, %checked ]
-  %.0 = phi ptr [ %92, %end33 ], [ %30, %checked ]
+  %.0 = phi ptr [ %93, %end33 ], [ %30, %checked ]
   %31 = call ptr @farside.gather(ptr %.0, ptr %.038, i64 0)
   %share = load i32, ptr %31, align 1
   store i32 %share, ptr @result, align 4
@@ -168,88 +169,89 @@ stretch21:
   %59 = select i1 %58, i64 %57, i64 0
   %60 = udiv i64 %59, 1
   %61 = add i64 %60, 1
-  %62 = call i64 @farside.least(i64 %49, i64 %52)
-  %length = call i64 @farside.least(i64 %62, i64 %61)
-  %63 = load ptr, ptr %frame, align 8
-  %64 = getelementptr i8, ptr %63, i64 384
-  %65 = load i64, ptr %64, align 8
-  store i64 %65, ptr %2, align 8
-  %66 = getelementptr i8, ptr %64, i64 8
-  %67 = load i64, ptr %66, align 8
-  %68 = getelementptr i8, ptr %2, i64 8
-  store i64 %67, ptr %68, align 8
-  %69 = getelementptr i8, ptr %64, i64 16
-  %70 = load i64, ptr %69, align 8
-  %71 = getelementptr i8, ptr %2, i64 16
-  store i64 %70, ptr %71, align 8
-  %72 = getelementptr i8, ptr %64, i64 24
-  %73 = load i64, ptr %72, align 8
-  %74 = getelementptr i8, ptr %2, i64 24
-  store i64 %73, ptr %74, align 8
-  %75 = getelementptr i8, ptr %64, i64 32
-  %76 = load i64, ptr %75, align 8
-  %77 = getelementptr i8, ptr %2, i64 32
-  store i64 %76, ptr %77, align 8
-  %78 = getelementptr i8, ptr %64, i64 40
-  %79 = load i64, ptr %78, align 8
-  %80 = getelementptr i8, ptr %2, i64 40
-  store i64 %79, ptr %80, align 8
-  %81 = getelementptr i8, ptr %64, i64 48
-  %82 = load i64, ptr %81, align 8
-  %83 = getelementptr i8, ptr %2, i64 48
-  store i64 %82, ptr %83, align 8
-  %84 = getelementptr i8, ptr %64, i64 56
-  %85 = load i64, ptr %84, align 8
-  %86 = getelementptr i8, ptr %2, i64 56
-  store i64 %85, ptr %86, align 8
-  %87 = icmp ne i64 %length, 0
-  br i1 %87, label %quick34, label %checked, !prof !1
+  %62 = call i64 @farside.least(i64 65536, i64 %49)
+  %63 = call i64 @farside.least(i64 %62, i64 %52)
+  %length = call i64 @farside.least(i64 %63, i64 %61)
+  %64 = load ptr, ptr %frame, align 8
+  %65 = getelementptr i8, ptr %64, i64 384
+  %66 = load i64, ptr %65, align 8
+  store i64 %66, ptr %2, align 8
+  %67 = getelementptr i8, ptr %65, i64 8
+  %68 = load i64, ptr %67, align 8
+  %69 = getelementptr i8, ptr %2, i64 8
+  store i64 %68, ptr %69, align 8
+  %70 = getelementptr i8, ptr %65, i64 16
+  %71 = load i64, ptr %70, align 8
+  %72 = getelementptr i8, ptr %2, i64 16
+  store i64 %71, ptr %72, align 8
+  %73 = getelementptr i8, ptr %65, i64 24
+  %74 = load i64, ptr %73, align 8
+  %75 = getelementptr i8, ptr %2, i64 24
+  store i64 %74, ptr %75, align 8
+  %76 = getelementptr i8, ptr %65, i64 32
+  %77 = load i64, ptr %76, align 8
+  %78 = getelementptr i8, ptr %2, i64 32
+  store i64 %77, ptr %78, align 8
+  %79 = getelementptr i8, ptr %65, i64 40
+  %80 = load i64, ptr %79, align 8
+  %81 = getelementptr i8, ptr %2, i64 40
+  store i64 %80, ptr %81, align 8
+  %82 = getelementptr i8, ptr %65, i64 48
+  %83 = load i64, ptr %82, align 8
+  %84 = getelementptr i8, ptr %2, i64 48
+  store i64 %83, ptr %84, align 8
+  %85 = getelementptr i8, ptr %65, i64 56
+  %86 = load i64, ptr %85, align 8
+  %87 = getelementptr i8, ptr %2, i64 56
+  store i64 %86, ptr %87, align 8
+  %88 = icmp ne i64 %length, 0
+  br i1 %88, label %quick34, label %checked, !prof !1
 quick34:
-  %done = phi i64 [ %101, %quick32 ], [ 0, %stretch21 ]
-  %88 = phi i64 [ %e.next27, %quick32 ], [ %e, %stretch21 ]
-  %89 = mul i64 4, %done
-  %90 = getelementptr i8, ptr %48, i64 %89
-  %index23 = load i32, ptr %90, align 1
+  %done = phi i64 [ %102, %quick32 ], [ 0, %stretch21 ]
+  %89 = phi i64 [ %e.next27, %quick32 ], [ %e, %stretch21 ]
+  %90 = mul i64 4, %done
+  %91 = getelementptr i8, ptr %48, i64 %90
+  %index23 = load i32, ptr %91, align 1
   %wide24 = zext i32 %index23 to i64
   %share.at25 = getelementptr i32, ptr %a, i64 %wide24
-  %91 = load ptr, ptr %frame, align 8
-  %92 = getelementptr i8, ptr %91, i64 384
-  %93 = select i1 %46, i64 48, i64 0
-  %94 = mul i64 4, %93
-  %95 = getelementptr i8, ptr %48, i64 %94
-  %96 = mul i64 4, %done
-  %97 = getelementptr i8, ptr %95, i64 %96
-  %98 = load i32, ptr %97, align 1
-  %wide29 = zext i32 %98 to i64
+  %92 = load ptr, ptr %frame, align 8
+  %93 = getelementptr i8, ptr %92, i64 384
+  %94 = select i1 %46, i64 48, i64 0
+  %95 = mul i64 4, %94
+  %96 = getelementptr i8, ptr %48, i64 %95
+  %97 = mul i64 4, %done
+  %98 = getelementptr i8, ptr %96, i64 %97
+  %99 = load i32, ptr %98, align 1
+  %wide29 = zext i32 %99 to i64
   %share.at30 = getelementptr i32, ptr %a, i64 %wide29
   call void @farside.prefetch(ptr %share.at30)
-  %99 = call i1 @farside.in_view(ptr %2, ptr %share.at25)
-  br i1 %99, label %quick32, label %end33, !prof !2
+  %100 = call i1 @farside.in_view(ptr %2, ptr %share.at25)
+  br i1 %100, label %quick32, label %end33, !prof !2
 quick32:
-  %100 = freeze ptr %share.at25
-  %share26 = load i32, ptr %100, align 1
+  %101 = freeze ptr %share.at25
+  %share26 = load i32, ptr %101, align 1
   store i32 %share26, ptr @result, align 4
-  %e.next27 = add i64 %88, 1
+  %e.next27 = add i64 %89, 1
   %more.edges28 = icmp ult i64 %e.next27, %last
-  %101 = add i64 %done, 1
-  %102 = icmp ne i64 %101, %length
-  br i1 %102, label %quick34, label %quick
+  %102 = add i64 %done, 1
+  %103 = icmp ne i64 %102, %length
+  br i1 %103, label %quick34, label %quick
 quick:
   br i1 %more.edges28, label %end, label %end31
 end:
-  %103 = load ptr, ptr %frame, align 8
-  %104 = getelementptr i8, ptr %103, i64 640
-  call void @farside.spend(ptr %104, i64 %done)
+  %104 = load ptr, ptr %frame, align 8
+  %105 = getelementptr i8, ptr %104, i64 640
+  call void @farside.spend(ptr %105, i64 %done)
   br label %count36
 end31:
-  %105 = load ptr, ptr %frame, align 8
-  %106 = getelementptr i8, ptr %105, i64 640
-  call void @farside.spend(ptr %106, i64 %done)
+  %106 = load ptr, ptr %frame, align 8
+  %107 = getelementptr i8, ptr %106, i64 640
+  call void @farside.spend(ptr %107, i64 %done)
   br label %latch
 end33:
-  %107 = load ptr, ptr %frame, align 8
-  %108 = getelementptr i8, ptr %107, i64 640
-  call void @farside.spend(ptr %108, i64 %done)
+  %108 = load ptr, ptr %frame, align 8
+  %109 = getelementptr i8, ptr %108, i64 640
+  call void @farside.spend(ptr %109, i64 %done)
   br label %edges
 }
 define internal void @f.scout(ptr %frame, ptr %0) #8 {

@@ -87,6 +87,7 @@ look:
   call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %1)
   br label %batch
 batch:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %last = add i64 %first, 32
   br label %head
 head:
@@ -113,14 +114,15 @@ head:
   %28 = select i1 %27, i64 %26, i64 0
   %29 = udiv i64 %28, 1
   %30 = add i64 %29, 1
-  %length = call i64 @farside.least(i64 %21, i64 %30)
-  %31 = icmp ne i64 %length, 0
-  br i1 %31, label %quick38, label %hash, !prof !1
+  %31 = call i64 @farside.least(i64 65536, i64 %21)
+  %length = call i64 @farside.least(i64 %31, i64 %30)
+  %32 = icmp ne i64 %length, 0
+  br i1 %32, label %quick38, label %hash, !prof !1
 hash:
   %key.at = getelementptr i64, ptr %keys, i64 %i
-  %32 = load ptr, ptr %frame, align 8
-  %33 = call ptr @farside.stream(ptr %32, ptr %key.at)
-  %key = load i64, ptr %33, align 1
+  %33 = load ptr, ptr %frame, align 8
+  %34 = call ptr @farside.stream(ptr %33, ptr %key.at)
+  %key = load i64, ptr %34, align 1
   %hashed = urem i64 %key, %n
   store i64 %hashed, ptr %end, align 8
   %end.next = getelementptr i8, ptr %end, i64 8
@@ -134,41 +136,41 @@ probe:
   %own = getelementptr i64, ptr %rows, i64 %j
   %bucket = load i64, ptr %own, align 8
   %slot = getelementptr i64, ptr %table, i64 %bucket
-  %34 = load ptr, ptr %frame, align 8
-  %35 = getelementptr i8, ptr %34, i64 128
-  %36 = call ptr @farside.gather(ptr %35, ptr %slot, i64 0)
-  %row = load i64, ptr %36, align 1
+  %35 = load ptr, ptr %frame, align 8
+  %36 = getelementptr i8, ptr %35, i64 128
+  %37 = call ptr @farside.gather(ptr %36, ptr %slot, i64 0)
+  %row = load i64, ptr %37, align 1
   store i64 %row, ptr %own, align 8
   %j.next = add i64 %j, 1
   %probing = icmp ne i64 %j.next, 32
   br i1 %probing, label %probe, label %matches
 matches:
-  %37 = load ptr, ptr %frame, align 8
-  %38 = getelementptr i8, ptr %37, i64 640
-  call void @farside.grant(ptr %38, i64 256)
+  %38 = load ptr, ptr %frame, align 8
+  %39 = getelementptr i8, ptr %38, i64 640
+  call void @farside.grant(ptr %39, i64 256)
   br label %count40
 count40:
   %k = phi i64 [ 0, %matches ], [ %k.next, %read ]
-  %39 = load ptr, ptr %frame, align 8
-  %40 = getelementptr i8, ptr %39, i64 640
-  %41 = call i1 @farside.look_due(ptr %40)
-  br i1 %41, label %look41, label %read, !prof !0
+  %40 = load ptr, ptr %frame, align 8
+  %41 = getelementptr i8, ptr %40, i64 640
+  %42 = call i1 @farside.look_due(ptr %41)
+  br i1 %42, label %look41, label %read, !prof !0
 look41:
   store ptr %rows, ptr %0, align 8
-  %42 = getelementptr i8, ptr %0, i64 8
-  store i64 %k, ptr %42, align 8
-  %43 = getelementptr i8, ptr %0, i64 16
-  store ptr %column, ptr %43, align 8
-  call void @farside.look_ahead(ptr %40, ptr @farside.route.5, ptr %0)
+  %43 = getelementptr i8, ptr %0, i64 8
+  store i64 %k, ptr %43, align 8
+  %44 = getelementptr i8, ptr %0, i64 16
+  store ptr %column, ptr %44, align 8
+  call void @farside.look_ahead(ptr %41, ptr @farside.route.5, ptr %0)
   br label %read
 read:
   %match = getelementptr i64, ptr %rows, i64 %k
   %index = load i64, ptr %match, align 8
   %cell = getelementptr i64, ptr %column, i64 %index
-  %44 = load ptr, ptr %frame, align 8
-  %45 = getelementptr i8, ptr %44, i64 256
-  %46 = call ptr @farside.gather(ptr %45, ptr %cell, i64 0)
-  %value = load i64, ptr %46, align 1
+  %45 = load ptr, ptr %frame, align 8
+  %46 = getelementptr i8, ptr %45, i64 256
+  %47 = call ptr @farside.gather(ptr %46, ptr %cell, i64 0)
+  %value = load i64, ptr %47, align 1
   store i64 %value, ptr @result, align 8
   %k.next = add i64 %k, 1
   %reading = icmp ne i64 %k.next, 32
@@ -180,20 +182,20 @@ exit:
   call void @farside.leave(ptr %frame)
   ret void
 quick38:
-  %done29 = phi i64 [ %56, %quick38 ], [ 0, %head ]
-  %52 = phi i64 [ %i.next34, %quick38 ], [ %i, %head ]
-  %53 = phi ptr [ %end.next33, %quick38 ], [ %end, %head ]
-  %54 = mul i64 8, %done29
-  %55 = getelementptr i8, ptr %20, i64 %54
-  %key31 = load i64, ptr %55, align 1
+  %done29 = phi i64 [ %57, %quick38 ], [ 0, %head ]
+  %53 = phi i64 [ %i.next34, %quick38 ], [ %i, %head ]
+  %54 = phi ptr [ %end.next33, %quick38 ], [ %end, %head ]
+  %55 = mul i64 8, %done29
+  %56 = getelementptr i8, ptr %20, i64 %55
+  %key31 = load i64, ptr %56, align 1
   %hashed32 = urem i64 %key31, %n
-  store i64 %hashed32, ptr %53, align 8
-  %end.next33 = getelementptr i8, ptr %53, i64 8
-  %i.next34 = add i64 %52, 1
+  store i64 %hashed32, ptr %54, align 8
+  %end.next33 = getelementptr i8, ptr %54, i64 8
+  %i.next34 = add i64 %53, 1
   %hashing35 = icmp ne i64 %i.next34, %last
-  %56 = add i64 %done29, 1
-  %57 = icmp ne i64 %56, %length
-  br i1 %57, label %quick38, label %quick
+  %57 = add i64 %done29, 1
+  %58 = icmp ne i64 %57, %length
+  br i1 %58, label %quick38, label %quick
 quick:
   br i1 %hashing35, label %head, label %hashes
 }

@@ -55,6 +55,7 @@ look:
   call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %0)
   br label %loop
 loop:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %at = load ptr, ptr %b, align 8
   %after = getelementptr i8, ptr %at, i64 8
   %9 = load ptr, ptr %frame, align 8

@@ -47,6 +47,7 @@ look:
   call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
   br label %loop
 loop:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %6 = load ptr, ptr %frame, align 8
   %7 = call ptr @farside.indexed(ptr %6, ptr %node, i64 8, i64 16, i1 false)
   %key = load i64, ptr %7, align 1
@@ -120,12 +121,12 @@ found1:
   call void @farside.want_indexed(ptr %26, ptr %27, i32 %10, i64 8, i64 16)
   %28 = icmp ne ptr %24, null
   %29 = freeze i1 %28
-  br i1 %29, label %edge, label %end, !prof !2
+  br i1 %29, label %edge, label %end, !prof !1
 found2:
   %30 = load ptr, ptr %40, align 1
   %31 = icmp ne ptr %30, null
   %32 = freeze i1 %31
-  br i1 %32, label %edge5, label %end3, !prof !2
+  br i1 %32, label %edge5, label %end3, !prof !1
 suspend:
   %33 = call ptr @farside.scout.suspend(ptr %scout, i64 16)
   %34 = icmp eq ptr %33, null

@@ -77,6 +77,7 @@ look:
   call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %0)
   br label %loop
 loop:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %is_ready = load volatile i1, ptr %device, align 1
   br i1 %is_ready, label %wanted, label %fail
 wanted:

@@ -56,6 +56,7 @@ look:
   call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %0)
   br label %loop
 loop:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %key = urem i64 %i, 7919
   %mutex = getelementptr [40 x i8], ptr %mutexes, i64 %key
   call void @farside.leave(ptr %frame)

@@ -56,6 +56,7 @@ look:
   call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
   br label %before
 before:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %key.at = getelementptr i64, ptr %keys, i64 %i
   %8 = load ptr, ptr %frame, align 8
   call void @farside.mapped(ptr %8, ptr %key.at, i64 8)

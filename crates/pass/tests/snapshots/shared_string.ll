@@ -54,6 +54,7 @@ look:
   call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
   br label %loop
 loop:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %row.at = getelementptr i64, ptr %rows, i64 %i
   %8 = load ptr, ptr %frame, align 8
   call void @farside.mapped(ptr %8, ptr %row.at, i64 8)

@@ -36,6 +36,7 @@ choose:
   br i1 %0, label %plain1, label %loop
 loop:
   %i = phi i64 [ %next, %loop ], [ 0, %choose ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %row = getelementptr [2 x i32], ptr %a, i64 %i
   %1 = load ptr, ptr %frame, align 8
   %2 = call ptr @farside.stream(ptr %1, ptr %row)

@@ -44,6 +44,7 @@ choose:
   br i1 %0, label %plain1, label %loop
 loop:
   %i = phi i64 [ %next, %tail ], [ 0, %choose ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %offset.at = getelementptr i64, ptr %offsets, i64 %i
   %1 = load ptr, ptr %frame, align 8
   %2 = call ptr @farside.stream(ptr %1, ptr %offset.at)
@@ -52,6 +53,7 @@ loop:
   br label %word
 word:
   %done = phi i64 [ 0, %loop ], [ %more, %word ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %word.at = getelementptr i8, ptr %string, i64 %done
   %3 = load ptr, ptr %frame, align 8
   %4 = getelementptr i8, ptr %3, i64 128

@@ -41,7 +41,7 @@ count:
   %3 = load ptr, ptr %frame, align 8
   %4 = getelementptr i8, ptr %3, i64 256
   %5 = call i1 @farside.look_due(ptr %4)
-  br i1 %5, label %look, label %stretch, !prof !0
+  br i1 %5, label %look, label %head, !prof !0
 look:
   store ptr %b, ptr %0, align 8
   %6 = getelementptr i8, ptr %0, i64 8
@@ -51,23 +51,29 @@ look:
   %8 = getelementptr i8, ptr %0, i64 24
   store i64 %n, ptr %8, align 8
   call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %0)
-  br label %stretch
+  br label %head
+head:
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
+  %9 = load ptr, ptr %frame, align 8
+  %10 = getelementptr i8, ptr %9, i64 128
+  %11 = call i1 @farside.is_open(ptr %10)
+  br i1 %11, label %stretch9, label %checked
 checked:
   %at = getelementptr i32, ptr %b, i64 %i
-  %9 = load ptr, ptr %frame, align 8
-  %10 = call ptr @farside.stream(ptr %9, ptr %at)
-  %index = load i32, ptr %10, align 1
+  %12 = load ptr, ptr %frame, align 8
+  %13 = call ptr @farside.stream(ptr %12, ptr %at)
+  %index = load i32, ptr %13, align 1
   %wide = zext i32 %index to i64
   %place = getelementptr i64, ptr %a, i64 %wide
-  %11 = load ptr, ptr %frame, align 8
-  %12 = getelementptr i8, ptr %11, i64 128
+  %14 = load ptr, ptr %frame, align 8
+  %15 = getelementptr i8, ptr %14, i64 128
   br label %loop
 loop:
-  %.025 = phi i64 [ %68, %end21 ], [ %i, %checked ]
+  %.025 = phi i64 [ %69, %end21 ], [ %i, %checked ]
   %.024 = phi ptr [ %place13, %end21 ], [ %place, %checked ]
-  %.0 = phi ptr [ %72, %end21 ], [ %12, %checked ]
-  %13 = call ptr @farside.gather(ptr %.0, ptr %.024, i64 0)
-  %value = load i64, ptr %13, align 1
+  %.0 = phi ptr [ %73, %end21 ], [ %15, %checked ]
+  %16 = call ptr @farside.gather(ptr %.0, ptr %.024, i64 0)
+  %value = load i64, ptr %16, align 1
   store i64 %value, ptr @result, align 8
   %next = add i64 %.025, 1
   %more = icmp ult i64 %next, %n
@@ -75,11 +81,6 @@ loop:
 exit:
   call void @farside.leave(ptr %frame)
   ret void
-stretch:
-  %15 = load ptr, ptr %frame, align 8
-  %16 = getelementptr i8, ptr %15, i64 128
-  %17 = call i1 @farside.is_open(ptr %16)
-  br i1 %17, label %stretch9, label %checked
 stretch9:
   %18 = load ptr, ptr %frame, align 8
   %19 = ptrtoint ptr %b to i64
@@ -105,88 +106,89 @@ stretch9:
   %39 = select i1 %38, i64 %37, i64 0
   %40 = udiv i64 %39, 1
   %41 = add i64 %40, 1
-  %42 = call i64 @farside.least(i64 %29, i64 %32)
-  %length = call i64 @farside.least(i64 %42, i64 %41)
-  %43 = load ptr, ptr %frame, align 8
-  %44 = getelementptr i8, ptr %43, i64 128
-  %45 = load i64, ptr %44, align 8
-  store i64 %45, ptr %1, align 8
-  %46 = getelementptr i8, ptr %44, i64 8
-  %47 = load i64, ptr %46, align 8
-  %48 = getelementptr i8, ptr %1, i64 8
-  store i64 %47, ptr %48, align 8
-  %49 = getelementptr i8, ptr %44, i64 16
-  %50 = load i64, ptr %49, align 8
-  %51 = getelementptr i8, ptr %1, i64 16
-  store i64 %50, ptr %51, align 8
-  %52 = getelementptr i8, ptr %44, i64 24
-  %53 = load i64, ptr %52, align 8
-  %54 = getelementptr i8, ptr %1, i64 24
-  store i64 %53, ptr %54, align 8
-  %55 = getelementptr i8, ptr %44, i64 32
-  %56 = load i64, ptr %55, align 8
-  %57 = getelementptr i8, ptr %1, i64 32
-  store i64 %56, ptr %57, align 8
-  %58 = getelementptr i8, ptr %44, i64 40
-  %59 = load i64, ptr %58, align 8
-  %60 = getelementptr i8, ptr %1, i64 40
-  store i64 %59, ptr %60, align 8
-  %61 = getelementptr i8, ptr %44, i64 48
-  %62 = load i64, ptr %61, align 8
-  %63 = getelementptr i8, ptr %1, i64 48
-  store i64 %62, ptr %63, align 8
-  %64 = getelementptr i8, ptr %44, i64 56
-  %65 = load i64, ptr %64, align 8
-  %66 = getelementptr i8, ptr %1, i64 56
-  store i64 %65, ptr %66, align 8
-  %67 = icmp ne i64 %length, 0
-  br i1 %67, label %quick22, label %checked, !prof !1
+  %42 = call i64 @farside.least(i64 65536, i64 %29)
+  %43 = call i64 @farside.least(i64 %42, i64 %32)
+  %length = call i64 @farside.least(i64 %43, i64 %41)
+  %44 = load ptr, ptr %frame, align 8
+  %45 = getelementptr i8, ptr %44, i64 128
+  %46 = load i64, ptr %45, align 8
+  store i64 %46, ptr %1, align 8
+  %47 = getelementptr i8, ptr %45, i64 8
+  %48 = load i64, ptr %47, align 8
+  %49 = getelementptr i8, ptr %1, i64 8
+  store i64 %48, ptr %49, align 8
+  %50 = getelementptr i8, ptr %45, i64 16
+  %51 = load i64, ptr %50, align 8
+  %52 = getelementptr i8, ptr %1, i64 16
+  store i64 %51, ptr %52, align 8
+  %53 = getelementptr i8, ptr %45, i64 24
+  %54 = load i64, ptr %53, align 8
+  %55 = getelementptr i8, ptr %1, i64 24
+  store i64 %54, ptr %55, align 8
+  %56 = getelementptr i8, ptr %45, i64 32
+  %57 = load i64, ptr %56, align 8
+  %58 = getelementptr i8, ptr %1, i64 32
+  store i64 %57, ptr %58, align 8
+  %59 = getelementptr i8, ptr %45, i64 40
+  %60 = load i64, ptr %59, align 8
+  %61 = getelementptr i8, ptr %1, i64 40
+  store i64 %60, ptr %61, align 8
+  %62 = getelementptr i8, ptr %45, i64 48
+  %63 = load i64, ptr %62, align 8
+  %64 = getelementptr i8, ptr %1, i64 48
+  store i64 %63, ptr %64, align 8
+  %65 = getelementptr i8, ptr %45, i64 56
+  %66 = load i64, ptr %65, align 8
+  %67 = getelementptr i8, ptr %1, i64 56
+  store i64 %66, ptr %67, align 8
+  %68 = icmp ne i64 %length, 0
+  br i1 %68, label %quick22, label %checked, !prof !1
 quick22:
-  %done = phi i64 [ %81, %quick20 ], [ 0, %stretch9 ]
-  %68 = phi i64 [ %next15, %quick20 ], [ %i, %stretch9 ]
-  %69 = mul i64 4, %done
-  %70 = getelementptr i8, ptr %28, i64 %69
-  %index11 = load i32, ptr %70, align 1
+  %done = phi i64 [ %82, %quick20 ], [ 0, %stretch9 ]
+  %69 = phi i64 [ %next15, %quick20 ], [ %i, %stretch9 ]
+  %70 = mul i64 4, %done
+  %71 = getelementptr i8, ptr %28, i64 %70
+  %index11 = load i32, ptr %71, align 1
   %wide12 = zext i32 %index11 to i64
   %place13 = getelementptr i64, ptr %a, i64 %wide12
-  %71 = load ptr, ptr %frame, align 8
-  %72 = getelementptr i8, ptr %71, i64 128
-  %73 = select i1 %26, i64 48, i64 0
-  %74 = mul i64 4, %73
-  %75 = getelementptr i8, ptr %28, i64 %74
-  %76 = mul i64 4, %done
-  %77 = getelementptr i8, ptr %75, i64 %76
-  %78 = load i32, ptr %77, align 1
-  %wide17 = zext i32 %78 to i64
+  %72 = load ptr, ptr %frame, align 8
+  %73 = getelementptr i8, ptr %72, i64 128
+  %74 = select i1 %26, i64 48, i64 0
+  %75 = mul i64 4, %74
+  %76 = getelementptr i8, ptr %28, i64 %75
+  %77 = mul i64 4, %done
+  %78 = getelementptr i8, ptr %76, i64 %77
+  %79 = load i32, ptr %78, align 1
+  %wide17 = zext i32 %79 to i64
   %place18 = getelementptr i64, ptr %a, i64 %wide17
   call void @farside.prefetch(ptr %place18)
-  %79 = call i1 @farside.in_view(ptr %1, ptr %place13)
-  br i1 %79, label %quick20, label %end21, !prof !2
+  %80 = call i1 @farside.in_view(ptr %1, ptr %place13)
+  br i1 %80, label %quick20, label %end21, !prof !2
 quick20:
-  %80 = freeze ptr %place13
-  %value14 = load i64, ptr %80, align 1
+  %81 = freeze ptr %place13
+  %value14 = load i64, ptr %81, align 1
   store i64 %value14, ptr @result, align 8
-  %next15 = add i64 %68, 1
+  %next15 = add i64 %69, 1
   %more16 = icmp ult i64 %next15, %n
-  %81 = add i64 %done, 1
-  %82 = icmp ne i64 %81, %length
-  br i1 %82, label %quick22, label %quick
+  %82 = add i64 %done, 1
+  %83 = icmp ne i64 %82, %length
+  br i1 %83, label %quick22, label %quick
 quick:
   br i1 %more16, label %end, label %end19
 end:
-  %83 = load ptr, ptr %frame, align 8
-  %84 = getelementptr i8, ptr %83, i64 256
-  call void @farside.spend(ptr %84, i64 %done)
+  %84 = load ptr, ptr %frame, align 8
+  %85 = getelementptr i8, ptr %84, i64 256
+  call void @farside.spend(ptr %85, i64 %done)
   br label %count
 end19:
-  %85 = load ptr, ptr %frame, align 8
-  %86 = getelementptr i8, ptr %85, i64 256
-  call void @farside.spend(ptr %86, i64 %done)
+  %86 = load ptr, ptr %frame, align 8
+  %87 = getelementptr i8, ptr %86, i64 256
+  call void @farside.spend(ptr %87, i64 %done)
   br label %exit
 end21:
-  %87 = load ptr, ptr %frame, align 8
-  %88 = getelementptr i8, ptr %87, i64 256
-  call void @farside.spend(ptr %88, i64 %done)
+  %88 = load ptr, ptr %frame, align 8
+  %89 = getelementptr i8, ptr %88, i64 256
+  call void @farside.spend(ptr %89, i64 %done)
   br label %loop
 }
 define internal void @f.scout(ptr %frame, ptr %0) #8 {

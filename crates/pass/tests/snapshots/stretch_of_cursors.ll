@@ -44,6 +44,7 @@ entry:
 head:
   %.147 = phi ptr [ null, %entry ], [ %.046, %loop ], [ %.147, %quick ]
   %i = phi i64 [ 0, %entry ], [ %next, %loop ], [ %next21, %quick ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %4 = load ptr, ptr %frame, align 8
   %5 = getelementptr i8, ptr %4, i64 384
   %6 = call i1 @farside.is_closed(ptr %5)
@@ -57,10 +58,10 @@ checked:
   %9 = getelementptr i8, ptr %8, i64 128
   br label %checked33
 checked33:
-  %.145 = phi i64 [ %i, %checked ], [ %101, %quick27 ]
+  %.145 = phi i64 [ %i, %checked ], [ %102, %quick27 ]
   %.043 = phi ptr [ %base, %checked ], [ %base13, %quick27 ]
   %.042 = phi ptr [ %at, %checked ], [ %at14, %quick27 ]
-  %.041 = phi ptr [ %9, %checked ], [ %103, %quick27 ]
+  %.041 = phi ptr [ %9, %checked ], [ %104, %quick27 ]
   %10 = call ptr @farside.stream(ptr %.041, ptr %.042)
   %value = load i64, ptr %10, align 1
   %bin = and i64 %value, 255
@@ -70,11 +71,11 @@ checked33:
   br label %checked34
 checked34:
   %.248 = phi ptr [ %.043, %checked33 ], [ %.147, %quick29 ]
-  %.2 = phi i64 [ %.145, %checked33 ], [ %101, %quick29 ]
+  %.2 = phi i64 [ %.145, %checked33 ], [ %102, %quick29 ]
   %.140 = phi i64 [ %value, %checked33 ], [ %value15, %quick29 ]
   %.1 = phi i64 [ %bin, %checked33 ], [ %bin16, %quick29 ]
   %.037 = phi ptr [ %counter, %checked33 ], [ %counter17, %quick29 ]
-  %.036 = phi ptr [ %12, %checked33 ], [ %109, %quick29 ]
+  %.036 = phi ptr [ %12, %checked33 ], [ %110, %quick29 ]
   call void @farside.mapped(ptr %.036, ptr %.037, i64 8)
   %end = load i64, ptr %.037, align 8
   %longer = add i64 %end, 1
@@ -85,11 +86,11 @@ checked34:
   br label %loop
 loop:
   %.046 = phi ptr [ %.248, %checked34 ], [ %.147, %quick31 ]
-  %.044 = phi i64 [ %.2, %checked34 ], [ %101, %quick31 ]
+  %.044 = phi i64 [ %.2, %checked34 ], [ %102, %quick31 ]
   %.039 = phi i64 [ %.140, %checked34 ], [ %value15, %quick31 ]
   %.038 = phi i64 [ %.1, %checked34 ], [ %bin16, %quick31 ]
   %.035 = phi ptr [ %place, %checked34 ], [ %place20, %quick31 ]
-  %.0 = phi ptr [ %14, %checked34 ], [ %112, %quick31 ]
+  %.0 = phi ptr [ %14, %checked34 ], [ %113, %quick31 ]
   %15 = call ptr @farside.deal(ptr %.0, ptr %.035, i64 8, i64 %.038)
   store i64 %.039, ptr %15, align 1
   %next = add i64 %.044, 1
@@ -133,111 +134,112 @@ stretch12:
   %48 = select i1 %47, i64 %46, i64 0
   %49 = udiv i64 %48, 1
   %50 = add i64 %49, 1
-  %51 = call i64 @farside.least(i64 %40, i64 %41)
-  %length = call i64 @farside.least(i64 %51, i64 %50)
-  %52 = load ptr, ptr %frame, align 8
-  %53 = getelementptr i8, ptr %52, i64 256
-  %54 = load i64, ptr %53, align 8
-  store i64 %54, ptr %1, align 8
-  %55 = getelementptr i8, ptr %53, i64 8
-  %56 = load i64, ptr %55, align 8
-  %57 = getelementptr i8, ptr %1, i64 8
-  store i64 %56, ptr %57, align 8
-  %58 = getelementptr i8, ptr %53, i64 16
-  %59 = load i64, ptr %58, align 8
-  %60 = getelementptr i8, ptr %1, i64 16
-  store i64 %59, ptr %60, align 8
-  %61 = getelementptr i8, ptr %53, i64 24
-  %62 = load i64, ptr %61, align 8
-  %63 = getelementptr i8, ptr %1, i64 24
-  store i64 %62, ptr %63, align 8
-  %64 = getelementptr i8, ptr %53, i64 32
-  %65 = load i64, ptr %64, align 8
-  %66 = getelementptr i8, ptr %1, i64 32
-  store i64 %65, ptr %66, align 8
-  %67 = getelementptr i8, ptr %53, i64 40
-  %68 = load i64, ptr %67, align 8
-  %69 = getelementptr i8, ptr %1, i64 40
-  store i64 %68, ptr %69, align 8
-  %70 = getelementptr i8, ptr %53, i64 48
-  %71 = load i64, ptr %70, align 8
-  %72 = getelementptr i8, ptr %1, i64 48
-  store i64 %71, ptr %72, align 8
-  %73 = getelementptr i8, ptr %53, i64 56
-  %74 = load i64, ptr %73, align 8
-  %75 = getelementptr i8, ptr %1, i64 56
-  store i64 %74, ptr %75, align 8
-  %76 = load ptr, ptr %frame, align 8
-  %77 = getelementptr i8, ptr %76, i64 384
-  %78 = load i64, ptr %77, align 8
-  store i64 %78, ptr %0, align 8
-  %79 = getelementptr i8, ptr %77, i64 8
-  %80 = load i64, ptr %79, align 8
-  %81 = getelementptr i8, ptr %0, i64 8
-  store i64 %80, ptr %81, align 8
-  %82 = getelementptr i8, ptr %77, i64 16
-  %83 = load i64, ptr %82, align 8
-  %84 = getelementptr i8, ptr %0, i64 16
-  store i64 %83, ptr %84, align 8
-  %85 = getelementptr i8, ptr %77, i64 24
-  %86 = load i64, ptr %85, align 8
-  %87 = getelementptr i8, ptr %0, i64 24
-  store i64 %86, ptr %87, align 8
-  %88 = getelementptr i8, ptr %77, i64 32
-  %89 = load i64, ptr %88, align 8
-  %90 = getelementptr i8, ptr %0, i64 32
-  store i64 %89, ptr %90, align 8
-  %91 = getelementptr i8, ptr %77, i64 40
-  %92 = load i64, ptr %91, align 8
-  %93 = getelementptr i8, ptr %0, i64 40
-  store i64 %92, ptr %93, align 8
-  %94 = getelementptr i8, ptr %77, i64 48
-  %95 = load i64, ptr %94, align 8
-  %96 = getelementptr i8, ptr %0, i64 48
-  store i64 %95, ptr %96, align 8
-  %97 = getelementptr i8, ptr %77, i64 56
-  %98 = load i64, ptr %97, align 8
-  %99 = getelementptr i8, ptr %0, i64 56
-  store i64 %98, ptr %99, align 8
-  %100 = icmp ne i64 %length, 0
-  br i1 %100, label %quick27, label %checked, !prof !0
+  %51 = call i64 @farside.least(i64 65536, i64 %40)
+  %52 = call i64 @farside.least(i64 %51, i64 %41)
+  %length = call i64 @farside.least(i64 %52, i64 %50)
+  %53 = load ptr, ptr %frame, align 8
+  %54 = getelementptr i8, ptr %53, i64 256
+  %55 = load i64, ptr %54, align 8
+  store i64 %55, ptr %1, align 8
+  %56 = getelementptr i8, ptr %54, i64 8
+  %57 = load i64, ptr %56, align 8
+  %58 = getelementptr i8, ptr %1, i64 8
+  store i64 %57, ptr %58, align 8
+  %59 = getelementptr i8, ptr %54, i64 16
+  %60 = load i64, ptr %59, align 8
+  %61 = getelementptr i8, ptr %1, i64 16
+  store i64 %60, ptr %61, align 8
+  %62 = getelementptr i8, ptr %54, i64 24
+  %63 = load i64, ptr %62, align 8
+  %64 = getelementptr i8, ptr %1, i64 24
+  store i64 %63, ptr %64, align 8
+  %65 = getelementptr i8, ptr %54, i64 32
+  %66 = load i64, ptr %65, align 8
+  %67 = getelementptr i8, ptr %1, i64 32
+  store i64 %66, ptr %67, align 8
+  %68 = getelementptr i8, ptr %54, i64 40
+  %69 = load i64, ptr %68, align 8
+  %70 = getelementptr i8, ptr %1, i64 40
+  store i64 %69, ptr %70, align 8
+  %71 = getelementptr i8, ptr %54, i64 48
+  %72 = load i64, ptr %71, align 8
+  %73 = getelementptr i8, ptr %1, i64 48
+  store i64 %72, ptr %73, align 8
+  %74 = getelementptr i8, ptr %54, i64 56
+  %75 = load i64, ptr %74, align 8
+  %76 = getelementptr i8, ptr %1, i64 56
+  store i64 %75, ptr %76, align 8
+  %77 = load ptr, ptr %frame, align 8
+  %78 = getelementptr i8, ptr %77, i64 384
+  %79 = load i64, ptr %78, align 8
+  store i64 %79, ptr %0, align 8
+  %80 = getelementptr i8, ptr %78, i64 8
+  %81 = load i64, ptr %80, align 8
+  %82 = getelementptr i8, ptr %0, i64 8
+  store i64 %81, ptr %82, align 8
+  %83 = getelementptr i8, ptr %78, i64 16
+  %84 = load i64, ptr %83, align 8
+  %85 = getelementptr i8, ptr %0, i64 16
+  store i64 %84, ptr %85, align 8
+  %86 = getelementptr i8, ptr %78, i64 24
+  %87 = load i64, ptr %86, align 8
+  %88 = getelementptr i8, ptr %0, i64 24
+  store i64 %87, ptr %88, align 8
+  %89 = getelementptr i8, ptr %78, i64 32
+  %90 = load i64, ptr %89, align 8
+  %91 = getelementptr i8, ptr %0, i64 32
+  store i64 %90, ptr %91, align 8
+  %92 = getelementptr i8, ptr %78, i64 40
+  %93 = load i64, ptr %92, align 8
+  %94 = getelementptr i8, ptr %0, i64 40
+  store i64 %93, ptr %94, align 8
+  %95 = getelementptr i8, ptr %78, i64 48
+  %96 = load i64, ptr %95, align 8
+  %97 = getelementptr i8, ptr %0, i64 48
+  store i64 %96, ptr %97, align 8
+  %98 = getelementptr i8, ptr %78, i64 56
+  %99 = load i64, ptr %98, align 8
+  %100 = getelementptr i8, ptr %0, i64 56
+  store i64 %99, ptr %100, align 8
+  %101 = icmp ne i64 %length, 0
+  br i1 %101, label %quick27, label %checked, !prof !0
 quick27:
-  %done = phi i64 [ %115, %quick25 ], [ 0, %stretch12 ]
-  %101 = phi i64 [ %next21, %quick25 ], [ %i, %stretch12 ]
+  %done = phi i64 [ %116, %quick25 ], [ 0, %stretch12 ]
+  %102 = phi i64 [ %next21, %quick25 ], [ %i, %stretch12 ]
   %base13 = load ptr, ptr %input, align 8, !noalias !1
-  %at14 = getelementptr i64, ptr %base13, i64 %101
-  %102 = load ptr, ptr %frame, align 8, !noalias !1
-  %103 = getelementptr i8, ptr %102, i64 128
-  %104 = freeze ptr %base13
-  %105 = icmp eq ptr %104, %27
-  br i1 %105, label %quick29, label %checked33, !prof !4
+  %at14 = getelementptr i64, ptr %base13, i64 %102
+  %103 = load ptr, ptr %frame, align 8, !noalias !1
+  %104 = getelementptr i8, ptr %103, i64 128
+  %105 = freeze ptr %base13
+  %106 = icmp eq ptr %105, %27
+  br i1 %106, label %quick29, label %checked33, !prof !4
 quick29:
-  %106 = mul i64 8, %done
-  %107 = getelementptr i8, ptr %39, i64 %106
-  %value15 = load i64, ptr %107, align 1, !noalias !1
+  %107 = mul i64 8, %done
+  %108 = getelementptr i8, ptr %39, i64 %107
+  %value15 = load i64, ptr %108, align 1, !noalias !1
   %bin16 = and i64 %value15, 255
   %counter17 = getelementptr i64, ptr %ends, i64 %bin16
-  %108 = load ptr, ptr %frame, align 8, !noalias !1
-  %109 = getelementptr i8, ptr %108, i64 256
-  %110 = call i1 @farside.in_view(ptr %1, ptr %counter17)
-  br i1 %110, label %quick31, label %checked34, !prof !4
+  %109 = load ptr, ptr %frame, align 8, !noalias !1
+  %110 = getelementptr i8, ptr %109, i64 256
+  %111 = call i1 @farside.in_view(ptr %1, ptr %counter17)
+  br i1 %111, label %quick31, label %checked34, !prof !4
 quick31:
   %end18 = load i64, ptr %counter17, align 8, !noalias !1
   %longer19 = add i64 %end18, 1
   store i64 %longer19, ptr %counter17, align 8, !noalias !1
   %place20 = getelementptr i64, ptr %out, i64 %end18
-  %111 = load ptr, ptr %frame, align 8, !noalias !1
-  %112 = getelementptr i8, ptr %111, i64 384
-  %113 = call i1 @farside.is_next_of(ptr %0, ptr %place20, i64 8, i64 %bin16)
-  br i1 %113, label %quick25, label %loop, !prof !4
+  %112 = load ptr, ptr %frame, align 8, !noalias !1
+  %113 = getelementptr i8, ptr %112, i64 384
+  %114 = call i1 @farside.is_next_of(ptr %0, ptr %place20, i64 8, i64 %bin16)
+  br i1 %114, label %quick25, label %loop, !prof !4
 quick25:
-  %114 = call ptr @farside.append_next_of(ptr %0, ptr %place20, i64 8, i64 %bin16), !alias.scope !1
-  store i64 %value15, ptr %114, align 1, !alias.scope !1
-  %next21 = add i64 %101, 1
+  %115 = call ptr @farside.append_next_of(ptr %0, ptr %place20, i64 8, i64 %bin16), !alias.scope !1
+  store i64 %value15, ptr %115, align 1, !alias.scope !1
+  %next21 = add i64 %102, 1
   %more22 = icmp ult i64 %next21, %n
-  %115 = add i64 %done, 1
-  %116 = icmp ne i64 %115, %length
-  br i1 %116, label %quick27, label %quick
+  %116 = add i64 %done, 1
+  %117 = icmp ne i64 %116, %length
+  br i1 %117, label %quick27, label %quick
 quick:
   br i1 %more22, label %head, label %exit
 }

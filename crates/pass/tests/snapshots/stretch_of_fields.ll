@@ -29,6 +29,7 @@ choose:
   br i1 %0, label %plain1, label %head
 head:
   %i = phi i64 [ 0, %choose ], [ %next, %loop ], [ %next7, %quick ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %1 = load ptr, ptr %frame, align 8
   %2 = ptrtoint ptr %a to i64
   %3 = mul i64 %2, 1
@@ -54,14 +55,15 @@ head:
   %23 = select i1 %22, i64 %21, i64 0
   %24 = udiv i64 %23, 1
   %25 = add i64 %24, 1
-  %length = call i64 @farside.least(i64 %16, i64 %25)
-  %26 = icmp ne i64 %length, 0
-  br i1 %26, label %quick10, label %loop, !prof !0
+  %26 = call i64 @farside.least(i64 65536, i64 %16)
+  %length = call i64 @farside.least(i64 %26, i64 %25)
+  %27 = icmp ne i64 %length, 0
+  br i1 %27, label %quick10, label %loop, !prof !0
 loop:
   %row = getelementptr [96 x i8], ptr %a, i64 %i
-  %27 = load ptr, ptr %frame, align 8
-  %28 = call ptr @farside.field(ptr %27, ptr %row, i64 -6148914691236517205, i64 5, i1 true)
-  store i64 %i, ptr %28, align 1
+  %28 = load ptr, ptr %frame, align 8
+  %29 = call ptr @farside.field(ptr %28, ptr %row, i64 -6148914691236517205, i64 5, i1 true)
+  store i64 %i, ptr %29, align 1
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
   br i1 %more, label %head, label %exit
@@ -69,19 +71,19 @@ exit:
   call void @farside.leave(ptr %frame)
   ret void
 quick10:
-  %done = phi i64 [ %35, %quick10 ], [ 0, %head ]
-  %30 = phi i64 [ %next7, %quick10 ], [ %i, %head ]
-  %31 = mul i64 1, %done
-  %32 = getelementptr i8, ptr %14, i64 %31
-  store i8 -1, ptr %32, align 1
-  %33 = mul i64 %13, %done
-  %34 = getelementptr i8, ptr %11, i64 %33
-  store i64 %30, ptr %34, align 1
-  %next7 = add i64 %30, 1
+  %done = phi i64 [ %36, %quick10 ], [ 0, %head ]
+  %31 = phi i64 [ %next7, %quick10 ], [ %i, %head ]
+  %32 = mul i64 1, %done
+  %33 = getelementptr i8, ptr %14, i64 %32
+  store i8 -1, ptr %33, align 1
+  %34 = mul i64 %13, %done
+  %35 = getelementptr i8, ptr %11, i64 %34
+  store i64 %31, ptr %35, align 1
+  %next7 = add i64 %31, 1
   %more8 = icmp ult i64 %next7, %n
-  %35 = add i64 %done, 1
-  %36 = icmp ne i64 %35, %length
-  br i1 %36, label %quick10, label %quick
+  %36 = add i64 %done, 1
+  %37 = icmp ne i64 %36, %length
+  br i1 %37, label %quick10, label %quick
 quick:
   br i1 %more8, label %head, label %exit
 }

@@ -37,6 +37,7 @@ choose:
   br i1 %0, label %plain1, label %head
 head:
   %i = phi i64 [ 0, %choose ], [ %next, %latch ], [ %next21, %quick14 ]
+  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %1 = load ptr, ptr %frame, align 8
   %2 = ptrtoint ptr %a to i64
   %3 = mul i64 %2, 1
@@ -57,13 +58,14 @@ head:
   %18 = select i1 %17, i64 %16, i64 0
   %19 = udiv i64 %18, 1
   %20 = add i64 %19, 1
-  %length = call i64 @farside.least(i64 %11, i64 %20)
-  %21 = icmp ne i64 %length, 0
-  br i1 %21, label %quick, label %loop, !prof !0
+  %21 = call i64 @farside.least(i64 65536, i64 %11)
+  %length = call i64 @farside.least(i64 %21, i64 %20)
+  %22 = icmp ne i64 %length, 0
+  br i1 %22, label %quick, label %loop, !prof !0
 loop:
   %row = getelementptr [2 x i64], ptr %a, i64 %i
-  %22 = load ptr, ptr %frame, align 8
-  call void @farside.mapped(ptr %22, ptr %row, i64 8)
+  %23 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %23, ptr %row, i64 8)
   %key = load i64, ptr %row, align 8
   %limit = load i64, ptr %b, align 8
   %small = icmp ult i64 %key, %limit
@@ -81,9 +83,9 @@ exit:
   call void @farside.leave(ptr %frame)
   ret void
 quick:
-  %done = phi i64 [ %25, %quick24 ], [ 0, %head ]
-  %24 = phi i64 [ %next21, %quick24 ], [ %i, %head ]
-  %row15 = getelementptr [2 x i64], ptr %a, i64 %24
+  %done = phi i64 [ %26, %quick24 ], [ 0, %head ]
+  %25 = phi i64 [ %next21, %quick24 ], [ %i, %head ]
+  %row15 = getelementptr [2 x i64], ptr %a, i64 %25
   %key16 = load i64, ptr %row15, align 8
   %limit17 = load i64, ptr %b, align 8
   %small18 = icmp ult i64 %key16, %limit17
@@ -94,11 +96,11 @@ quick13:
   store i64 %twice20, ptr %field19, align 8
   br label %quick24
 quick24:
-  %next21 = add i64 %24, 1
+  %next21 = add i64 %25, 1
   %more22 = icmp ult i64 %next21, %n
-  %25 = add i64 %done, 1
-  %26 = icmp ne i64 %25, %length
-  br i1 %26, label %quick, label %quick14
+  %26 = add i64 %done, 1
+  %27 = icmp ne i64 %26, %length
+  br i1 %27, label %quick, label %quick14
 quick14:
   br i1 %more22, label %head, label %exit
 }

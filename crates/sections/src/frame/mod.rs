@@ -19,11 +19,11 @@ pub(crate) use self::look_ahead::look_ahead;
 use self::scouts::{Lead, Scouts};
 use crate::buffers::{Ask, Served};
 use crate::claims::{Claim, Claims};
-use crate::errno::KeptErrno;
-use crate::expect::expect;
+use crate::expect::start_sweep;
 use crate::job::Job;
 use crate::port::{Port, Side};
 use crate::section::Section;
+use crate::store_policy;
 
 /// Two accesses that take an object from each other this quickly, this often, both run in place instead.
 const QUARREL_GAP: Duration = Duration::from_millis(3);
@@ -134,7 +134,7 @@ impl Frame {
     #[inline]
     fn set_alarm(&self) {
         if let Some(scout) = self.sharing.and_then(|section| self.sections[section].scout()) {
-            crate::slivers::set_alarm(Some(self.scouts.leads[scout].alarm()));
+            crate::alarm::set(Some(self.scouts.leads[scout].alarm()));
         }
     }
 
@@ -157,12 +157,12 @@ impl Frame {
         self.clear(index);
     }
 
-    /// A section whose buffered loads cannot survive an acquire.
+    /// A section whose buffered loads cannot survive an acquire, or which may no longer buffer its stores.
     #[inline]
     pub fn stale_section(&self) -> Option<usize> {
         let is_stale = |claim: &&Claim<Object>| {
             let fragile = || self.sections[claim.section].buffers.as_ref().is_some_and(|buffers| buffers.is_fragile());
-            claim.object.version() != claim.version || fragile()
+            claim.object.version() != claim.version || fragile() || claim.writes && !store_policy::may_buffer()
         };
         self.claims.iter().find(is_stale).map(|claim| claim.section)
     }
@@ -172,17 +172,22 @@ impl Frame {
     pub fn leave(&mut self) {
         self.release();
         if self.sharing.is_some() {
-            crate::slivers::set_alarm(None);
+            crate::alarm::set(None);
         }
     }
 
     /// A release: this thread's stores must become visible.
     #[inline]
     pub fn release(&mut self) {
-        if self.claims.iter().any(|claim| claim.writes) {
+        if self.may_hold_stores() {
             let writing = self.sections.iter_mut().filter(|section| section.writes);
             writing.flat_map(|section| &mut section.buffers).for_each(|buffers| buffers.release());
         }
+    }
+
+    #[inline]
+    pub fn may_hold_stores(&self) -> bool {
+        self.claims.iter().any(|claim| claim.writes)
     }
 
     /// Gives back all memory. The frame is as good as new.
@@ -206,20 +211,19 @@ impl Frame {
         })
     }
 
-    /// Whether all that an access's section has buffered is the latest at this moment, as an atomic load's value must be.
-    /// If not, the access is prepared to run in place.
+    /// Whether all that an access's section has buffered is the latest at this moment.
     #[inline]
-    pub fn vouch(&mut self, index: usize, address: usize) -> bool {
+    pub fn is_current(&self, index: usize) -> bool {
         let section = self.ports[index].access.section as usize;
         let stands = |claim: &Claim<Object>| claim.section != section || claim.object.has_stood_since(claim.version);
-        let is_current = self.claims.iter().all(stands)
-            && self.sections[section].buffers.as_ref().is_some_and(|buffers| !buffers.is_fragile());
-        if !is_current {
-            let _errno = KeptErrno::new();
-            self.clear_stale(section);
-            self.reach(index, address, self.ports[index].width());
-        }
-        is_current
+        self.claims.iter().all(stands)
+            && self.sections[section].buffers.as_ref().is_some_and(|buffers| !buffers.is_fragile())
+    }
+
+    /// Forgets what an access's section has buffered, and prepares for the access to run in place.
+    pub fn reach_past_stale(&mut self, index: usize, address: usize) {
+        self.clear_stale(self.ports[index].access.section as usize);
+        self.reach(index, address, self.ports[index].width());
     }
 
     /// Serves a call that reads `bytes` from an indexed gather. Returns where they are, unless that is in place.
@@ -270,7 +274,7 @@ impl Frame {
         let section = &mut self.sections[port.access.section as usize];
         let hinted = match self.job.cache.object_at(address) {
             _ if section.spec.kind == Kind::Guard => {
-                expect(bytes, if port.stores() { Intent::Write } else { Intent::Read });
+                start_sweep(bytes, if port.stores() { Intent::Write } else { Intent::Read });
                 gap.clone()
             }
             Some(_) if section.hops(index, address, self.job) => gap.clone(),
@@ -314,6 +318,11 @@ impl Frame {
     #[cold]
     fn claim_anew(&mut self, index: usize, address: usize) -> Option<Range<usize>> {
         let section = &mut self.sections[index];
+        if section.writes && section.spec.kind != Kind::Shared && section.may_buffer() && !store_policy::may_buffer() {
+            self.clear(index);
+            self.sections[index].stop_buffering(self.job.now());
+            return None;
+        }
         let object = self.job.cache.object_at(address).filter(|_| section.may_buffer())?;
         let (range, writes) = (object.range(), section.writes);
         let is_contested = |quarrel: &Quarrel| quarrel.start == range.start && quarrel.count >= MOST_QUARRELS;

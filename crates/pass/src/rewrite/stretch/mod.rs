@@ -29,6 +29,8 @@ use track::{LastSeen, Track};
 const MOST_INSTRUCTIONS: usize = 300;
 /// Nor does one with fewer iterations for each entry.
 const FEWEST_TRIPS: u64 = 6;
+/// A stretch ends after so many, so that the checked loop can [poll](super::polls) for signals.
+const MOST_ITERATIONS: u64 = 1 << 16;
 /// The alias scope of cursors' tables and buffers.
 const APPENDS: &str = "farside.appends";
 
@@ -116,8 +118,8 @@ pub fn add(nest: &Checked, inner: &Loop, scout: Option<usize>) -> Block {
     limits.extend(scout.map(|slot| call(&builder, "farside.credit", &[nest.frame.slot(&builder, slot)])));
     let countdown = Countdown::of(unit, inner);
     limits.extend(countdown.as_ref().map(|countdown| certain_iterations(&builder, countdown)));
-    let length = limits.into_iter().reduce(|left, right| call(&builder, "farside.least", &[left, right]));
-    let length = length.expect("there is a track").named("length");
+    let least = |left, right| call(&builder, "farside.least", &[left, right]);
+    let length = limits.into_iter().fold(unit.i64(MOST_ITERATIONS), least).named("length");
     quick.connect(length, countdown.is_some());
     let misses = quick.settle_checks(&builder);
     quick.set_appends_apart();

@@ -1,0 +1,25 @@
+//! Lets the runtime borrow one of the program's threads without the program being able to tell.
+//!
+//! The program may be on a stack of a few hundred bytes, and its signal handlers may do anything: touch far memory, jump
+//! away, switch to another fiber, or never return. So work that is done on its behalf goes through [`run`]:
+//!
+//! - In a [`Critical`] section, the program's handlers are postponed.
+//! - [`on_own_stack`] moves to a stack that the runtime keeps for each thread.
+//!
+//! Neither makes a system call unless a signal comes. This crate knows nothing of far memory or of particular handlers.
+
+mod section;
+mod stack;
+mod state;
+
+pub use section::{Critical, FAULTS, Suspension, forget_suspension, is_critical, is_suspended, postpone_signal};
+pub use stack::{on_own_stack, own_stack, stay_on_this_stack, way_back};
+
+/// Runs `work` in a critical section, on the runtime's stack. A signal that came meanwhile is handled just before this
+/// returns, on the caller's stack.
+#[inline(always)]
+pub fn run<T>(work: impl FnOnce() -> T) -> T {
+    let _section = Critical::begin();
+    // SAFETY: a section is open.
+    unsafe { on_own_stack(work) }
+}

@@ -1,0 +1,131 @@
+//! However control leaves a rewritten loop or interrupts it, the loop's stores are all there.
+//!
+//! Each way is a row of the table in `journal/exits-from-rewritten-code.md`, and is tried on three kinds of store buffer.
+
+use std::path::PathBuf;
+
+use farside_e2e::{Cluster, Outcome, Program, Run, command, scratch, tools};
+use farside_launch::{EXIT_REFUSED, Stats};
+
+/// In the order of the program's patterns.
+const BUFFERS: [&str; 3] = ["cursor", "scatter", "gather"];
+
+struct Exits {
+    program: Program,
+    tuned: PathBuf,
+    cluster: Cluster,
+}
+
+impl Exits {
+    fn new() -> Self {
+        // The dynamic linker's lazy binding would need more than the small stacks have, in the stock build too.
+        let program = Program::compile("exits/exits.cpp", &["-std=c++20", "-Wl,-z,now"]);
+        Self { tuned: program.tune(&[]), program, cluster: Cluster::start(4, "256MiB") }
+    }
+
+    /// Returns what the stock build prints, how the tuned one ends, and whether the loop's stores went through its buffer.
+    fn run(&self, way: &str, pattern: usize) -> (String, Outcome, bool) {
+        let (folder, arguments) = (scratch(), [way, &pattern.to_string()].map(str::to_owned));
+        let stats = folder.path().join("stats.json");
+        let options = ["--local-memory", "48MiB", "--stats", stats.to_str().unwrap()];
+        let outcome = self.cluster.run(&options, &self.tuned).args(&arguments).finish();
+        let stats = std::fs::read(stats).ok().and_then(|text| serde_json::from_slice::<Stats>(&text).ok());
+        let mut sections = stats.iter().flat_map(|stats| &stats.sections);
+        let was_buffered = sections.any(|section| section.kind == BUFFERS[pattern] && section.written_bytes > 0);
+        (self.program.stock_output(&[way, &arguments[1]]), outcome, was_buffered)
+    }
+
+    fn work(&self, ways: &[&str], is_buffered: bool) {
+        for (way, pattern) in ways.iter().flat_map(|way| (0..BUFFERS.len()).map(move |pattern| (way, pattern))) {
+            println!("{way}, with a {}", BUFFERS[pattern]);
+            let (expected, outcome, was_buffered) = self.run(way, pattern);
+            assert_eq!(outcome.success(), expected);
+            assert!(was_buffered || !is_buffered, "no store was buffered, so this proves nothing");
+        }
+    }
+}
+
+fn work_with_buffers(ways: &[&str]) {
+    Exits::new().work(ways, true);
+}
+
+#[test]
+fn a_loop_may_return_or_be_left_by_a_callee() {
+    work_with_buffers(&["return", "callee-throws", "callee-jumps", "callee-ends-thread", "callee-exits"]);
+}
+
+#[test]
+fn a_handler_may_jump_out_of_a_loop() {
+    work_with_buffers(&["handler-siglongjmp", "handler-longjmp", "handler-_longjmp", "handler-__longjmp_chk"]);
+    work_with_buffers(&["handler-setcontext", "handler-throws", "handler-redirects", "handler-nested"]);
+}
+
+#[test]
+fn a_handler_sees_the_stores_of_the_loop_that_it_interrupts() {
+    work_with_buffers(&["handler-reads", "handler-syncs", "handler-forks", "handler-blocks"]);
+}
+
+#[test]
+fn a_handler_may_end_its_thread_or_the_process() {
+    work_with_buffers(&["handler-exits", "handler-_exits", "handler-ends-thread"]);
+}
+
+#[test]
+fn a_handler_may_be_set_by_any_route() {
+    work_with_buffers(&["handler-by-sigset", "handler-by-sysv_signal", "handler-by-syscall", "handler-by-instruction"]);
+}
+
+#[test]
+fn signals_that_find_the_thread_in_the_runtime_come_whole_and_in_order() {
+    work_with_buffers(&["handler-jumps-often", "signals-queued"]);
+}
+
+#[test]
+fn a_fiber_may_be_preempted_and_resumed_on_another_thread() {
+    work_with_buffers(&["callee-switches", "handler-swapcontext", "handler-switches-by-hand"]);
+}
+
+#[test]
+fn a_thread_is_cancelled_only_where_the_program_allows_it() {
+    work_with_buffers(&["cancel-deferred", "cancel-asynchronous"]);
+}
+
+#[test]
+fn a_loop_runs_on_any_stack() {
+    work_with_buffers(&["stack-least-thread", "stack-small-fiber", "handler-on-least-stack"]);
+    Exits::new().work(&["stack-far-fiber"], false);
+}
+
+#[test]
+fn a_program_may_recover_from_a_fault_in_a_loop() {
+    work_with_buffers(&["sigsegv-returns"]);
+    Exits::new().work(&["sigbus-jumps", "sigsegv-jumps", "sigfpe-jumps"], false);
+}
+
+#[test]
+fn a_job_ends_rather_than_go_on_without_the_stores_that_a_fault_stranded() {
+    let exits = Exits::new();
+    for way in ["sigsegv-throws", "sigsegv-redirects"] {
+        for pattern in 0..BUFFERS.len() {
+            let (_, outcome, _) = exits.run(way, pattern);
+            assert_eq!(outcome.status, EXIT_REFUSED, "{way}: {}", outcome.stderr);
+            assert!(outcome.stdout.is_empty() && outcome.stderr.contains("SIGSEGV, SIGBUS or SIGFPE left"));
+        }
+    }
+}
+
+#[test]
+fn the_runtime_imports_no_cancellation_point() {
+    // glibc's. The runtime passes the program's own `close` on as `__close`, and joins no thread on the program's.
+    const POINTS: &str = "accept accept4 aio_suspend clock_nanosleep close connect copy_file_range creat epoll_pwait \
+        epoll_wait fallocate fallocate64 fdatasync fsync getaddrinfo getrandom lockf mq_receive mq_send msgrcv msgsnd msync \
+        nanosleep open open64 openat openat64 pause poll ppoll pread pread64 preadv preadv64 pselect pthread_cond_timedwait \
+        pthread_cond_wait pthread_testcancel pwrite pwrite64 pwritev pwritev64 read readv recv recvfrom recvmmsg recvmsg \
+        select sem_timedwait sem_wait send sendmmsg sendmsg sendto sigsuspend sigtimedwait sigwait sigwaitinfo sleep splice \
+        system tee usleep vmsplice wait wait4 waitid waitpid write writev";
+    let library = tools().join("libfarside_runtime.so");
+    let imports = command("nm").args(["-D", "--undefined-only", "--format=just-symbols"]).arg(library).success();
+    let names = imports.lines().filter_map(|line| line.split('@').next());
+    let points: Vec<_> = names.filter(|name| POINTS.split_whitespace().any(|point| point == *name)).collect();
+    assert!(imports.contains("memcpy") && points.is_empty(), "add {points:?} to the runtime's uncancellable.rs");
+}

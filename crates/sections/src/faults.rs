@@ -1,0 +1,151 @@
+//! Handlers of faults: signals such as `SIGSEGV` and `SIGFPE`, which an instruction raises, and which cannot be postponed.
+//!
+//! The interrupted nest can be neither drained nor left: an entry may lack its bytes, and registers point into its buffers.
+//! So it is set aside as it is, and the handler runs without sections. If the handler returns, the nest goes on. If it
+//! leaves another way, the thread's next call finds itself outside the handler's stack, and gives the nest up.
+//!
+//! That loses nothing unless the nest had buffered stores, which [`store_policy`] avoids wherever a program can be seen to
+//! recover from faults. If it had, the job says so at the fault, and ends with a message if the program goes on.
+
+use std::cell::Cell;
+use std::ops::Range;
+
+use farside_critical::Suspension;
+use farside_launch::EXIT_REFUSED;
+use libc::{REG_RIP, REG_RSP, ucontext_t};
+
+use crate::{store_policy, thread};
+
+const LONGEST_INSTRUCTION_BYTES: u64 = 15;
+
+#[derive(Clone, Default, PartialEq)]
+struct Fault {
+    /// Where the handler may be running, and where the handlers of other signals may.
+    stacks: [Range<usize>; 2],
+    has_stranded_stores: bool,
+}
+
+thread_local! {
+    /// The latest fault that has interrupted a critical section, unless its handler has returned.
+    static FAULT: Cell<Option<Fault>> = const { Cell::new(None) };
+}
+
+/// It is not inlined, as a handler may have moved its caller to another thread.
+#[inline(never)]
+fn replace(fault: Option<Fault>) -> Option<Fault> {
+    FAULT.replace(fault)
+}
+
+fn current() -> Fault {
+    let fault = replace(None);
+    replace(fault.clone());
+    fault.unwrap_or_default()
+}
+
+#[inline(always)]
+pub(crate) fn stack_pointer() -> usize {
+    let pointer;
+    // SAFETY: it reads a register.
+    unsafe { std::arch::asm!("mov {}, rsp", out(reg) pointer, options(nomem, nostack, preserves_flags)) };
+    pointer
+}
+
+/// Calls the program's handler for a fault that came in a critical section.
+///
+/// # Safety
+///
+/// The caller is the signal's handler, and `context` is its third argument.
+pub unsafe fn run_fault_handler(context: *mut ucontext_t, handler: impl FnOnce()) {
+    // SAFETY: the caller's.
+    let (registers, alternate) = unsafe {
+        (
+            || [REG_RIP, REG_RSP].map(|name| (*context).uc_mcontext.gregs[name.unsigned_abs() as usize]),
+            (*context).uc_stack,
+        )
+    };
+    let (here, alternate) = (stack_pointer(), alternate.ss_sp.addr()..alternate.ss_sp.addr() + alternate.ss_size);
+    let known = [alternate.clone(), farside_critical::own_stack()].into_iter().find(|stack| stack.contains(&here));
+    let stacks = [known.map_or(0, |stack| stack.start)..here, alternate];
+    let fault = Fault { stacks, has_stranded_stores: thread::may_hold_stores() };
+    if fault.has_stranded_stores && store_policy::note_fault() {
+        say("farside: a rewritten loop has raised SIGSEGV, SIGBUS or SIGFPE. Its latest stores are still in buffers, \
+             where the signal's handler cannot see them\n");
+    }
+
+    let (outer, [instruction, stack]) = (replace(Some(fault.clone())), registers());
+    let suspension = Suspension::begin();
+    handler();
+    if current() != fault {
+        end_for_coming_back();
+    }
+    // A handler may step over the instruction. To return anywhere else is to leave the loop.
+    let [next_instruction, next_stack] = registers();
+    if next_stack == stack && next_instruction.wrapping_sub(instruction).cast_unsigned() <= LONGEST_INSTRUCTION_BYTES {
+        suspension.end();
+        replace(outer);
+    } else if fault.has_stranded_stores {
+        end_for_lost_stores();
+    } else {
+        replace(Some(Fault::default()));
+    }
+}
+
+/// Whether the caller is the handler of a fault that interrupted a critical section. If that handler has left without
+/// returning, this cleans up after it.
+#[inline]
+pub(crate) fn is_in_handler() -> bool {
+    #[cold]
+    fn is_still_in_handler() -> bool {
+        let is_inside = current().stacks.iter().any(|stack| stack.contains(&stack_pointer()));
+        if !is_inside {
+            end_fault_handler();
+        }
+        is_inside
+    }
+    farside_critical::is_suspended() && is_still_in_handler()
+}
+
+/// Gives up whatever a fault has interrupted on this thread, if anything: its handler has left, or the thread is ending.
+pub fn end_fault_handler() {
+    let _section = farside_critical::Critical::begin();
+    let Some(fault) = replace(None) else { return };
+    if fault.has_stranded_stores {
+        end_for_lost_stores();
+    }
+    // SAFETY: the handler has left, and `run_fault_handler` ends the job if it ever returns.
+    unsafe {
+        farside_critical::forget_suspension();
+        farside_critical::run(|| thread::abandon_nest());
+    }
+}
+
+/// Whether the caller is the handler of a fault that left stores in buffers. If the program has gone on without those
+/// stores, this ends the job.
+pub fn has_stranded_stores() -> bool {
+    is_in_handler() && current().has_stranded_stores
+}
+
+fn end_for_lost_stores() -> ! {
+    end("farside: the handler of a SIGSEGV, SIGBUS or SIGFPE left a rewritten loop without returning, and the loop's \
+         latest stores are lost. Leave such a handler by `siglongjmp`, or run the program untuned\n")
+}
+
+/// A loop goes on after the thread has given it up, or on another thread.
+#[cold]
+pub(crate) fn end_for_coming_back() -> ! {
+    end("farside: the handler of a SIGSEGV, SIGBUS or SIGFPE switched away from a rewritten loop, which cannot be \
+         resumed. Run the program untuned\n")
+}
+
+fn say(message: &str) {
+    // SAFETY: the text is that long.
+    unsafe { libc::syscall(libc::SYS_write, libc::STDERR_FILENO, message.as_ptr(), message.len()) };
+}
+
+fn end(message: &str) -> ! {
+    say(message);
+    loop {
+        // SAFETY: it takes no pointer.
+        unsafe { libc::syscall(libc::SYS_exit_group, EXIT_REFUSED) };
+    }
+}

@@ -1,0 +1,318 @@
+// Leaves or interrupts a loop in the way that the first argument names, and checks that its stores are all there.
+// The second argument is the loop's pattern. A loop runs until it is stopped, so no signal can come too late.
+
+#include <pthread.h>
+#include <setjmp.h>
+#include <signal.h>
+#include <sys/auxv.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <ucontext.h>
+
+#include <atomic>
+#include <map>
+#include <string>
+#include <thread>
+
+#include "loops.h"
+
+#pragma clang diagnostic ignored "-Wdeprecated-declarations"
+
+extern "C" [[gnu::weak]] int farside_sync();
+extern "C" [[noreturn]] void __longjmp_chk(sigjmp_buf, int);
+
+using Handler = void (*)(int);
+using InfoHandler = void (*)(int, siginfo_t *, void *);
+
+constexpr size_t FAULTY_BYTE = 4096, SMALL_STACK = 512;
+
+static Loop *loop;
+static sigjmp_buf target;
+static ucontext_t home;
+static std::atomic<int> handled;
+struct Thrown {};
+
+template <class Condition> static void wait_until(Condition holds) {
+    while (!holds()) usleep(100);
+}
+
+static void wait_for_progress(Loop *running = loop) {
+    wait_until([running, from = running->done] { return running->done > from + BATCH / 9; });
+}
+
+static void signal_soon() { std::thread([to = pthread_self()] { wait_for_progress(), pthread_kill(to, SIGUSR1); }).detach(); }
+
+static void handle(int number, InfoHandler handler, int flags = 0) {
+    struct sigaction action = {};
+    action.sa_sigaction = handler, action.sa_flags = SA_SIGINFO | flags;
+    REQUIRE(sigaction(number, &action, nullptr) == 0);
+}
+
+static void interrupt(Handler handler) { signal(SIGUSR1, handler), signal_soon(), loop->run(); }
+
+static void stop() { loop->limit = 0; }
+static void jump_out(int) { siglongjmp(target, 1); }
+
+[[noreturn]] static void finish() {
+    loop->check();
+    dprintf(1, "all stores are there\n");
+    _exit(0);
+}
+
+static void jump_out_of(void (*body)()) {
+    if (!sigsetjmp(target, 1)) body();
+    REQUIRE(!farside_sync || farside_sync() == 0);
+}
+
+static void catch_from(void (*body)()) {
+    try {
+        body();
+    } catch (Thrown) {
+    }
+}
+
+static pthread_t start(void (*body)(), size_t stack_bytes = 1 << 20) {
+    pthread_t thread;
+    pthread_attr_t attributes;
+    pthread_attr_init(&attributes), pthread_attr_setstacksize(&attributes, stack_bytes);
+    auto routine = [](void *body) -> void * { return reinterpret_cast<void (*)()>(body)(), nullptr; };
+    REQUIRE(pthread_create(&thread, &attributes, routine, reinterpret_cast<void *>(body)) == 0);
+    return thread;
+}
+
+static void join(pthread_t thread) { REQUIRE(pthread_join(thread, nullptr) == 0); }
+static void run_loop() { loop->run(); }
+static void run_briefly() { loop->limit = loop->done + BATCH, loop->run(); }
+static void call_from_loop(void (*callee)()) { loop->callee = callee, loop->run(); }
+
+static void make_fiber(ucontext_t &fiber, void (*body)(), char *stack, size_t bytes) {
+    getcontext(&fiber);
+    fiber.uc_stack = {stack, 0, bytes}, fiber.uc_link = &home;
+    makecontext(&fiber, body, 0);
+}
+
+// Gives `use` a stack with nothing but a pattern below it, which must survive.
+template <class Use> static void with_unguarded_stack(size_t bytes, Use use) {
+    alignas(64) static char block[128 << 10];
+    size_t below = (sizeof block - bytes) / 64 * 64;
+    memset(block, 0x5a, sizeof block);
+    use(block + below, sizeof block - below);
+    for (size_t i = 0; i < below; i++) REQUIRE(block[i] == 0x5a);
+}
+
+// Saves the registers that a call preserves, and exchanges the stack pointer with the one at its argument.
+extern "C" void switch_stacks(void **);
+asm(".text; switch_stacks: push %rbp; push %rbx; push %r12; push %r13; push %r14; push %r15; xchg (%rdi), %rsp;"
+    "pop %r15; pop %r14; pop %r13; pop %r12; pop %rbx; pop %rbp; ret");
+
+// Two fibers run the same loop's code. A signal suspends each in turn, and each turn is taken on a new thread.
+static void preempt_fibers() {
+    static char stacks[2][64 << 10];
+    static ucontext_t fibers[2];
+    static int turn;
+    static Loop other(loop->pattern), *loops[] = {loop, &other};
+    for (int i : {0, 1}) make_fiber(fibers[i], [] { loops[turn]->run(); }, stacks[i], sizeof stacks[i]);
+    signal(SIGUSR1, [](int) { swapcontext(&fibers[turn], &home); });
+    for (int i = 0; i < 6; i++) {
+        turn = i % 2;
+        pthread_t thread = start([] { swapcontext(&home, &fibers[turn]); });
+        wait_for_progress(loops[turn]), pthread_kill(thread, SIGUSR1), join(thread);
+    }
+    other.check();
+}
+
+static void preempt_by_hand() {
+    alignas(16) static void *stack[8 << 10], **top = std::end(stack) - 8, *saved = top;
+    top[6] = reinterpret_cast<void *>(run_loop);
+    handle(SIGUSR1, [](int, siginfo_t *, void *) { switch_stacks(&saved); }, SA_NODEFER);
+    for (int turn = 0; turn < 3; turn++) signal_soon(), switch_stacks(&saved), loop->check();
+}
+
+static void redirect_to_finish(int, siginfo_t *, void *context) {
+    greg_t *registers = static_cast<ucontext_t *>(context)->uc_mcontext.gregs;
+    registers[REG_RSP] = (registers[REG_RSP] - 256) / 16 * 16 - 8;
+    registers[REG_RIP] = reinterpret_cast<greg_t>(finish);
+}
+
+extern "C" void return_from_handler();
+asm(".text; return_from_handler: mov $15, %eax; syscall");
+
+struct KernelAction {
+    Handler handler;
+    unsigned long flags = 0x04000000;  // SA_RESTORER
+    void (*restorer)() = return_from_handler;
+    uint64_t mask = 0;
+};
+
+static long sigaction_by_instruction(const KernelAction *action, KernelAction *old) {
+    long result = SYS_rt_sigaction;
+    register long set_bytes asm("r10") = 8;
+    asm volatile("syscall" : "+a"(result) : "D"(SIGUSR1), "S"(action), "d"(old), "r"(set_bytes) : "rcx", "r11", "memory");
+    return result;
+}
+
+static void jump_with_raw_handler(long (*set)(const KernelAction *, KernelAction *)) {
+    KernelAction action{jump_out}, found{};
+    REQUIRE(set(&action, nullptr) == 0 && set(nullptr, &found) == 0 && found.handler == jump_out);
+    jump_out_of([] { signal_soon(), loop->run(); });
+}
+
+// Most of these find the thread in the runtime, as it spends most of its time there.
+static void jump_often() {
+    signal(SIGUSR1, jump_out);
+    for (int jumps = 0; jumps < 40; jumps++) {
+        if (!sigsetjmp(target, 1)) signal_soon(), loop->run();
+        loop->cells[loop->place(loop->done)] = loop->done / CELLS;
+    }
+}
+
+static void queue_signals() {
+    constexpr int COUNT = 300;
+    handle(SIGRTMIN, [](int, siginfo_t *info, void *) {
+        REQUIRE(info->si_value.sival_int == handled++ && info->si_errno == 0);
+        if (handled == COUNT) stop();
+    });
+    pthread_t thread = start(run_loop);
+    for (int i = 0; i < COUNT; i++) {
+        if (i % 50 == 0) wait_for_progress();
+        REQUIRE(pthread_sigqueue(thread, SIGRTMIN, {i}) == 0);
+    }
+    join(thread);
+}
+
+// The request is pending throughout, and the only cancellation point comes after the lock is free.
+static void cancel_deferred() {
+    static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+    join(start([] {
+        pthread_cancel(pthread_self());
+        pthread_mutex_lock(&lock), run_briefly(), free(calloc(1, 8 << 20)), pthread_mutex_unlock(&lock);
+        pthread_testcancel();
+        REQUIRE(false);
+    }));
+    REQUIRE(loop->done == BATCH && pthread_mutex_trylock(&lock) == 0);
+}
+
+static void cancel_asynchronously() {
+    pthread_t thread = start([] { pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, nullptr), loop->run(); });
+    wait_for_progress(), pthread_cancel(thread), join(thread);
+}
+
+static void protect_input(int access) { REQUIRE(mprotect((void *)(input + FAULTY_BYTE), 4096, access) == 0); }
+
+// Afterwards the thread must be able to take signals, and to run rewritten loops.
+static void jump_from_fault(int number) {
+    signal(number, jump_out);
+    for (int i = 0; i < 2; i++) jump_out_of(run_loop), REQUIRE(loop->done == FAULTY_BYTE);
+    signal(SIGUSR1, [](int) { handled++; }), raise(SIGUSR1), REQUIRE(handled == 1);
+}
+
+static const std::map<std::string, void (*)()> WAYS = {
+    {"return", run_briefly},
+    {"callee-throws", [] { catch_from([] { call_from_loop([] { throw Thrown(); }); }); }},
+    {"callee-jumps", [] { jump_out_of([] { call_from_loop([] { longjmp(target, 1); }); }); }},
+    {"callee-ends-thread", [] { join(start([] { call_from_loop([] { pthread_exit(nullptr); }); })); }},
+    {"callee-exits", [] { atexit(finish), call_from_loop([] { exit(1); }); }},
+    {"callee-switches", [] {
+         static char stack[64 << 10];
+         static ucontext_t fiber;
+         make_fiber(fiber, [] { call_from_loop([] { swapcontext(&fiber, &home); }); }, stack, sizeof stack);
+         for (int turn = 0; turn < 3; turn++) join(start([] { swapcontext(&home, &fiber); }));
+     }},
+
+    {"handler-reads", [] { interrupt([](int) { loop->check(), stop(); }); }},
+    {"handler-siglongjmp", [] { jump_out_of([] { interrupt(jump_out); }); }},
+    {"handler-longjmp", [] { jump_out_of([] { interrupt([](int) { longjmp(target, 1); }); }); }},
+    {"handler-_longjmp", [] { jump_out_of([] { interrupt([](int) { _longjmp(target, 1); }); }); }},
+    {"handler-__longjmp_chk", [] { jump_out_of([] { interrupt([](int) { __longjmp_chk(target, 1); }); }); }},
+    {"handler-setcontext", [] {
+         getcontext(&home);
+         if (!handled++) interrupt([](int) { setcontext(&home); });
+     }},
+    {"handler-throws", [] { catch_from([] { interrupt([](int) { throw Thrown(); }); }); }},
+    {"handler-redirects", [] { handle(SIGUSR1, redirect_to_finish), signal_soon(), loop->run(); }},
+    {"handler-exits", [] {
+         thread_local struct Last {
+             ~Last() { loop->check(), handled++; }
+         } last;
+         atexit([] { REQUIRE(handled == 1), finish(); }), interrupt([](int) { exit(1); });
+     }},
+    {"handler-_exits", [] { interrupt([](int) { finish(); }); }},
+    {"handler-ends-thread", [] { join(start([] { interrupt([](int) { pthread_exit(nullptr); }); })); }},
+    {"handler-syncs", [] { interrupt([](int) { REQUIRE(!farside_sync || farside_sync() == 0), stop(); }); }},
+    {"handler-forks", [] {
+         interrupt([](int) {
+             if (fork() == 0) _exit(loop->cells[loop->place(loop->done - 1)] != (loop->done - 1) / CELLS + 1);
+             int status;
+             REQUIRE(wait(&status) > 0 && status == 0), stop();
+         });
+     }},
+    {"handler-blocks", [] {
+         start([] { interrupt([](int) { for (handled++;;) pause(); }); });
+         wait_until([] { return handled > 0; });
+     }},
+    {"handler-nested", [] {
+         signal(SIGUSR2, jump_out);
+         jump_out_of([] { interrupt([](int) { raise(SIGUSR2); }); });
+     }},
+    {"handler-on-least-stack", [] {
+         with_unguarded_stack(getauxval(AT_MINSIGSTKSZ) + SMALL_STACK, [](char *bytes, size_t count) {
+             stack_t stack = {bytes, 0, count};
+             REQUIRE(sigaltstack(&stack, nullptr) == 0);
+             static Loop own(loop->pattern);
+             handle(SIGUSR1, [](int, siginfo_t *, void *) { own.limit = BATCH, own.run(), stop(); }, SA_ONSTACK);
+             signal_soon(), loop->run(), own.check();
+         });
+     }},
+    {"handler-by-sigset", [] { jump_out_of([] { sigset(SIGUSR1, jump_out), signal_soon(), loop->run(); }); }},
+    {"handler-by-sysv_signal", [] { jump_out_of([] { sysv_signal(SIGUSR1, jump_out), signal_soon(), loop->run(); }); }},
+    {"handler-by-syscall", [] {
+         jump_with_raw_handler([](auto action, auto old) { return syscall(SYS_rt_sigaction, SIGUSR1, action, old, 8); });
+     }},
+    {"handler-by-instruction", [] { jump_with_raw_handler(sigaction_by_instruction); }},
+    {"handler-jumps-often", jump_often},
+    {"handler-swapcontext", preempt_fibers},
+    {"handler-switches-by-hand", preempt_by_hand},
+    {"signals-queued", queue_signals},
+
+    {"cancel-deferred", cancel_deferred},
+    {"cancel-asynchronous", cancel_asynchronously},
+
+    {"sigbus-jumps", [] { REQUIRE(ftruncate(input_file, FAULTY_BYTE) == 0), jump_from_fault(SIGBUS); }},
+    {"sigsegv-jumps", [] { protect_input(PROT_NONE), jump_from_fault(SIGSEGV); }},
+    {"sigfpe-jumps", [] { input[FAULTY_BYTE] = 0, jump_from_fault(SIGFPE); }},
+    {"sigsegv-returns", [] {
+         protect_input(PROT_NONE), signal(SIGSEGV, [](int) { protect_input(PROT_READ), stop(); }), loop->run();
+     }},
+    {"sigsegv-throws", [] {
+         protect_input(PROT_NONE), signal(SIGSEGV, [](int) { throw Thrown(); }), catch_from(run_loop);
+     }},
+    {"sigsegv-redirects", [] { protect_input(PROT_NONE), handle(SIGSEGV, redirect_to_finish), loop->run(); }},
+
+    {"stack-least-thread", [] { join(start(run_briefly, PTHREAD_STACK_MIN)); }},
+    {"stack-small-fiber", [] {
+         with_unguarded_stack(SMALL_STACK, [](char *stack, size_t bytes) {
+             ucontext_t fiber;
+             make_fiber(fiber, run_briefly, stack, bytes), swapcontext(&home, &fiber);
+         });
+     }},
+    {"stack-far-fiber", [] {
+         ucontext_t fiber;
+         signal(SIGUSR1, [](int) { stop(); }), signal_soon();
+         make_fiber(fiber, run_loop, static_cast<char *>(malloc(8 << 20)), 8 << 20), swapcontext(&home, &fiber);
+     }},
+};
+
+int main(int argument_count, char **arguments) {
+    map_input();
+    if (argument_count < 3) {
+        for (Pattern pattern : {APPEND, SCATTER, UPDATE}) {
+            Loop profiled(pattern);
+            profiled.limit = CELLS / 4, profiled.run(), profiled.check();
+        }
+        return 0;
+    }
+    static Loop chosen{Pattern(atoi(arguments[2]))};
+    loop = &chosen;
+    WAYS.at(arguments[1])();
+    finish();
+}
