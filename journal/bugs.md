@@ -108,3 +108,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - One crash on slow links ended jobs with "no room", although there was room: pulls timed out, and a moment without a target ended writes that had waited long. Found and mended likewise.
 - Copies that a repair had put on one host stayed there, and `status` and `doctor` said that all was well. Found and mended likewise.
 - An allocation of over 4 GiB was refused if its large slabs did not fit, although smaller ones would have. Found by reading, and mended likewise.
+- A tuned job could thrash for minutes in silence, as only scattered faults were watched; its faults and shared misses had no source line; and a killed job left an empty `--stats` file. Found in review, with `hooking` and `arg_sort`. "Charge far memory's costs to source lines, notice thrashing of any kind, and keep the statistics of a killed job"
+- `explain` said "Left alone: 0" of a program whose rewritten loops had accesses that nothing fetched ahead for, and counted a copy twice, so that a loop had 116.7% of the accesses. Found in review. The same commit.
+- `cargo farside build --release` compiled line tables and then let cargo's default strip them. Found when the sampler named no line in a Rust job. The same commit.
+- **Open.** `explain` lists nothing for `hooking`, whose look-ahead computes every address but is wrong about the one at line 32. Only a run shows those misses. See [the sampler](runtime-sampler.md).

@@ -4,7 +4,7 @@
 
 use std::path::{Path, PathBuf};
 
-use farside_e2e::{Cluster, Program, Run, Running, Signal, command, root, scratch, wait_for};
+use farside_e2e::{Cluster, Program, Run, Running, Signal, command, processes_with, root, scratch, wait_for};
 use farside_launch::Stats;
 
 const FOR_EVER: [&str; 2] = ["192", "0"];
@@ -106,4 +106,19 @@ fn a_run_that_ends_has_a_source_line_for_every_fault_and_is_not_cut_short() {
     assert!(!stats.cut_short && !report(&file).contains("cut short"));
     assert!(stats.faults > 0 && stats.lines.iter().map(|line| line.faults).sum::<u64>() == stats.faults, "{stats:#?}");
     assert!(stats.sections.iter().all(|section| section.site.starts_with("thrasher.cpp:")), "{stats:#?}");
+}
+
+#[test]
+fn the_statistics_stay_fresh_after_the_agent_is_killed() {
+    let (cluster, folder) = (Cluster::start(2, "320MiB"), scratch());
+    let file = folder.path().join("run.json");
+    let mark = file.to_str().unwrap();
+    let mut run = cluster.run(&["--local-memory=48MiB", "--stats", mark], thrasher(&[]).far);
+    let job = run.args(FOR_EVER).env("MARK", mark).start();
+    let before = wait_for_stats(&job, &file, |stats| !stats.lines.is_empty());
+    let is_agent =
+        |pid: &u32| std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| line.ends_with(b"agent\0"));
+    farside_e2e::signal(processes_with(mark).into_iter().find(is_agent).unwrap(), Signal::KILL);
+    let after = wait_for_stats(&job, &file, |stats| stats.elapsed_seconds > before.elapsed_seconds + 1.5);
+    assert!(after.faults > before.faults && !after.lines.is_empty(), "{after:#?}");
 }
