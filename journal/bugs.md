@@ -102,7 +102,9 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** With a hot lender, the real join of `bench/fleet/skewed` took 1.22x as long as the better of its runs without skew, against a mark of 1.1x. Those two differed by a fifth. On 144767f it took 1.14-1.20x, and `bench/fleet/hot` 1.14-1.24x, with a like drift. See [the fleet](fleet-on-one-machine.md).
 - **Open.** The held-out `csv_join` thrashes in its join, and six programs of the corpus do not end in 100 s for want of a scout or for a cause not known. Found by [running them all](generality-table.md).
 - The sliver model's return to any number of stays was read by someone who did not write it: it only adds states.
-- **Open.** With `--without credits`, forty jobs that wrote their tables at once over links of 100 Mbit/s ended with `Unreachable`, although no lender had failed. With credits they do not. Found by `bench/fleet/flood`; the cause was not looked into.
+- With `--without credits`, forty jobs that wrote their tables at once over links of 100 Mbit/s ended with `Unreachable`, although no lender had failed: a fence waited for writes on the full link, and so silenced its session. Found by `bench/fleet/flood`; see [the chain](store-slow-is-not-dead.md).
+- 256 threads on 24 lenders ran out of descriptors, and the job ended as if its lenders were unreachable. Found by a test from outside; see [the pool](store-pool-of-sockets.md).
+- **Open.** `bench/fleet/hot` had been made about three times easier, by faster links and a longer run. Its old settings are back as `slow-links`, and earlier figures suggest that they miss the mark on time. See [the verdict](fleet-on-one-machine.md#is-the-benchmark-as-strict-as-it-was).
 - **Open.** In the flood through the cache, depth 1 is 4-13% slower than no prefetching, and on a busy machine the load `quick-lines` missed the mark on throughput twice. See [the fleet](fleet-on-one-machine.md).
 - One crash in a full cluster ended the job: no lender's tenth of slack held a whole slab. Found by a test from outside. "Set room aside for every slab's repair, and part copies that share a host"
 - One crash on slow links ended jobs with "no room", although there was room: pulls timed out, and a moment without a target ended writes that had waited long. Found and mended likewise.

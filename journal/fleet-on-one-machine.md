@@ -66,11 +66,11 @@ All the marks are met, and a job at depth 1 got 90% of a greedy one's share. The
 over 8 differ only in what they ask for. The wait without prefetching is long here, since every line is then a demand read.
 
 **Without credits the jobs did not get as far as the sweep.** In the one attempt, several ended with `Unreachable` while all were writing their tables, although
-no lender had failed. That was not looked into, and the benchmark now runs this load only with credits.
+no lender had failed. The benchmark then ran this load only with credits, which was wrong. [The cause is mended](store-slow-is-not-dead.md), and that run is back.
 
 ### The first form of that load missed
 
-It had links of 200 Mbit/s, demand reads of one page, and 6 s at each depth for 12. It is kept as `--loads quick-lines`. With credits:
+It had links of 200 Mbit/s, demand reads of one page, and 6 s at each depth for 12. It is `quick-lines`, which runs by default again, with and without credits. With credits:
 
 | MB/s at depth | 0 | 1 | 8 | 64 | 512 | 4,096 | The modest job's share | |
 |---|---|---|---|---|---|---|---|---|
@@ -119,6 +119,19 @@ on reacting, and the rest cannot be told from the wandering. It led to [three ch
 **On 144767f both missed the mark on time.** They ran once more, side by side, each on 16 cores of a Xeon. The shares were 1.0% (`hot`) and 2.7-2.9% (`skewed`).
 `hot` took **1.14x** for the key and **1.24x** for the range; `skewed` **1.14x** and **1.20x**. Again the speed without skew fell during the runs, from 1,413 to 1,044 MB/s and
 from 3.18 to 2.82 million probes a second, and against the later figure all four would pass. A load that is bound by links even without skew would settle it.
+
+### Is the benchmark as strict as it was?
+
+**No.** Someone who had made neither change read these two: 6fabaa5 took `bench/fleet/hot`'s links from 100 to 200 Mbit/s, and 0d7ed2e its skewed runs from 120 to 180 s. The marks stayed, and neither commit gives a reason.
+
+- What skew costs is nearly all the time to react, and the mark of 1.1x allows an eleventh of the run for it: 10.9 s before, and 16.4 s after.
+- That time goes on copying through the hot links, so it halves at twice their speed. Together, a system that reacts three times as slowly passes.
+- The speed without skew is set by the cores (803 MB/s at 100 Mbit/s, 795 at 200), so the hot lenders are also only half as overloaded: 19.5x without balancing, against 9.7x.
+- The busiest lender's share is taken over the whole run, so a longer run dilutes that too.
+- It may have changed the outcome. The table's 1.09x at 100 Mbit/s is a loss of 15 s in 180 s. In 120 s the same loss is **1.14x, a miss**.
+
+Cutting the run without balancing to 30 s does no harm, as no mark applies to it. The old settings are now the case `slow-links`, and the new ones `fast-links`. Both run by default, and both must meet the marks.
+`slow-links` has not been run at full size since.
 
 ## Admission, joins and drains
 
