@@ -114,3 +114,6 @@ One line each: what, how it was found, and the subject of the commit that mended
 - `explain` said "Left alone: 0" of a program whose rewritten loops had accesses that nothing fetched ahead for, and counted a copy twice, so that a loop had 116.7% of the accesses. Found in review. The same commit.
 - `cargo farside build --release` compiled line tables and then let cargo's default strip them. Found when the sampler named no line in a Rust job. The same commit.
 - **Open.** `explain` lists nothing for `hooking`, whose look-ahead computes every address but is wrong about the one at line 32. Only a run shows those misses. See [the sampler](runtime-sampler.md).
+- A job that freed every other 16-byte block of 4 GiB reached 53.5 MiB at `--local-memory 48MiB`, by the heap's bitmaps; one that touched a page of every line had 10 MiB of page tables on top of 41. Found by a test from outside. See [the footprint](cache-footprint.md).
+- Without huge pages, each evicted line left an empty page table behind. Socket buffers were neither bounded nor measured. The process was measured through its main thread, which may have exited. Found while mending the last.
+- The least budget was 32 MiB in an error and 48 in the documents, and a budget larger than the machine was accepted in silence.

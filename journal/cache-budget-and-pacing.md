@@ -10,6 +10,8 @@ C library) grows without telling us. Memory is charged before it is touched. Eve
 buffers and for growth between two readings. Peaks measured: 73.7 MiB under a cap of 82, 151 under 164, and 308 under 328.
 The rest of the process was 4-6 MiB for three of the five jobs, 20 for join and 36 for polars.
 
+Page tables, sockets and our own metadata were [brought into the cap later](cache-footprint.md).
+
 A program that grows faster than the slack in 5 ms outside the heap (by touching a huge static array, say) can overshoot.
 
 ## A job that fits is left to the kernel

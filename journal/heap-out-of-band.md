@@ -12,7 +12,7 @@ And a hundred million live blocks have to fit beside a 48 MiB cap.
 |---|---|
 | An existing allocator over our arenas | Those with free lists in the blocks fail the first need. jemalloc does not, but it is C, and it purges by the page where we can discard only whole lines. It does run *on* Farside, through `mmap`. None was timed for this choice. |
 | A bit for every slot | 0.78% of the heap for 16-byte blocks: 12.5 MB for a hundred million, a quarter of the smallest cap. |
-| A bit for every slot of *partly free* spans only | Chosen. A full span has one word for each 16 KiB (0.05%), and nothing else. The worst case is still 0.78%, when every span of 16-byte blocks is partly free. |
+| A bit for every slot of *partly free* spans only | Chosen. A full span has one word for each 16 KiB (0.05%), and nothing else. The worst case is still 0.78%, when every span of 16-byte blocks is partly free. Past an eighth of the budget, bitmaps are now [kept in far memory](cache-footprint.md). |
 
 Thread caches are stacks of addresses, so they touch no block either.
 

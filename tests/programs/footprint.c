@@ -1,4 +1,5 @@
 // Programs whose traffic and resident size can be foretold. usage: footprint CASE AMOUNT
+#include <errno.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -43,6 +44,51 @@ static uint64_t small_blocks(size_t count) {
         free(list);
     }
     return total;
+}
+
+static char globals[64 * MIB];
+
+// Leaves a free slot in every page of many small blocks, takes those slots again, and returns how many blocks came twice.
+// Its globals take so much of a small budget that a modest heap's bitmaps do not fit beside them.
+static uint64_t scattered_frees(size_t mib) {
+    memset(checked(globals), 1, 22 * MIB);
+    size_t count = mib * MIB / 4096;
+    void **chosen = checked(malloc(count * sizeof *chosen));
+    for (size_t i = 0; i < count * 256; i++) {
+        void *block = checked(malloc(16));
+        if (i % 256 == 0) chosen[i / 256] = block;
+    }
+    for (size_t i = 0; i < count; i++) free(chosen[i]);
+    for (size_t i = 0; i < count; i++) chosen[i] = checked(malloc(16));
+    uint64_t twice = 0;
+    for (size_t i = 0; i < count; i += 4096)
+        for (size_t j = 0; j < count; j++) twice += i != j && chosen[i] == chosen[j];
+    for (size_t i = 0; i < count; i++) free(chosen[i]);
+    return twice;
+}
+
+// Touches one page of every 2 MiB, over and over, so that each page needs a page table of its own.
+static uint64_t scattered_pages(size_t mib) {
+    volatile char *bytes = checked(calloc(mib, MIB));
+    uint64_t total = 0;
+    for (size_t round = 0; round < 6; round++)
+        for (size_t i = 0, count = mib / 2; i < count; i++)
+            total += ++bytes[i * 1009 % count * 2 * MIB + (round % 3 * 37 + 20) * 4096];
+    return total;
+}
+
+// Counts the refusals of a new block and of a growing one.
+static uint64_t refused(size_t mib) {
+    void *volatile block = malloc(mib * MIB);
+    uint64_t count = !block && *(volatile int *)&errno == ENOMEM;
+    block = realloc(checked(malloc(8 * MIB)), mib * MIB);
+    return count + (!block && *(volatile int *)&errno == ENOMEM);
+}
+
+// Fills a global array, and waits for the end of its input.
+static uint64_t large_globals(size_t mib) {
+    memset(checked(globals), 1, mib * MIB);
+    return getchar() == EOF;
 }
 
 // Half is one large block, and half is many middling ones.
@@ -105,7 +151,8 @@ int main(int argc, char **argv) {
         const char *name;
         uint64_t (*run)(size_t amount);
     } cases[] = {CASE(small_blocks), CASE(never_written), CASE(short_lived),  CASE(growing),
-                 CASE(synced),       CASE(giving_back),   CASE(reading_later)};
+                 CASE(synced),       CASE(giving_back),   CASE(reading_later),
+                 CASE(scattered_frees), CASE(scattered_pages), CASE(large_globals), CASE(refused)};
     for (size_t i = 0; argc == 3 && i < sizeof cases / sizeof *cases; i++)
         if (!strcmp(argv[1], cases[i].name)) return printf("%lu\n", cases[i].run(strtoul(argv[2], NULL, 10))) < 0;
     return 2;

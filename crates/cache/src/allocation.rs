@@ -10,6 +10,7 @@ use farside_store::{Placement, Refused};
 use crate::Cache;
 use crate::address::{LineId, addresses, lines_inside, lines_touched, narrow};
 use crate::extent::{Extent, Gaps, Stripe, slab_sizes};
+use crate::footprint::most_committed_bytes;
 use crate::object::{MAX_OBJECTS, Object, ObjectSpec};
 use crate::patience::Patience;
 use crate::protocol::{Backing, Event, State};
@@ -36,6 +37,12 @@ pub enum AllocError {
     /// The object would have to move, and cannot.
     #[error("the block would have to move, but the kernel or a device is using part of it")]
     Stuck,
+    /// The local metadata of a larger heap would leave the budget no room to work in.
+    #[error(
+        "a --local-memory of {} MiB can hold the metadata of {} GiB of heap at most; raise --local-memory",
+        .0 >> 20, most_committed_bytes(*.0) >> 30
+    )]
+    NoLocalMemory(usize),
 }
 
 /// An object's slabs.
@@ -117,6 +124,7 @@ impl Cache {
         let mut space = self.space.lock();
         let all = lines_of(object);
         let lines = overlap(lines_touched(&range), all.clone());
+        self.admit_lines(lines.clone().filter(|&index| self.object_at(LineId::new(index).start()).is_none()).count())?;
         self.reserve(space.reservation(object), lines.start - all.start..lines.end - all.start, all.len())?;
         self.commit_lines(&mut space, object, lines);
         Ok(())
@@ -162,6 +170,7 @@ impl Cache {
             object.set_range(addresses(&(old.start..old.start + count)));
             return Ok(());
         }
+        self.admit_lines(count - old.len())?;
         let tail = old.end..old.start + count;
         let taken = if space.gaps.take_exactly(&tail) {
             Some(tail)
@@ -218,6 +227,25 @@ impl Cache {
         Ok(())
     }
 
+    /// Refuses `count` more lines if their metadata would not fit.
+    fn admit_lines(&self, count: usize) -> Result<(), AllocError> {
+        let budget_bytes = self.config.budget_bytes;
+        let fits =
+            self.committed_bytes.load(Relaxed) / LINE_BYTES + count <= most_committed_bytes(budget_bytes) / LINE_BYTES;
+        if fits { Ok(()) } else { Err(AllocError::NoLocalMemory(budget_bytes)) }
+    }
+
+    /// Makes sure that lines have records, after making room for the new ones. Before the watch its margin covers them.
+    fn prepare_records(&self, lines: impl IntoIterator<Item = LineId>) {
+        for id in lines {
+            self.records.prepare(id, |bytes| {
+                if self.is_watching() {
+                    self.expect_metadata(bytes);
+                }
+            });
+        }
+    }
+
     fn release_unused(&self, reservation: &mut Reservation) {
         for (_, extent) in reservation.extents.extract_if(.., |_, extent| extent.committed_lines == 0) {
             self.store.release(&extent.slabs);
@@ -230,13 +258,13 @@ impl Cache {
         let bytes = vacant.len() * LINE_BYTES;
         let is_unwatched = self.charge_unwatched(space, bytes);
         let (first, reservation) = (lines_of(object).start, space.reservation(object));
+        self.prepare_records(vacant.iter().copied());
         let _strays = self.clear_strays(&vacant);
         for &id in &vacant {
             let extent = reservation.extent_at(id.index() - first).expect("the line has been reserved");
             let (slab, offset) = extent.place(id.index() - first);
             let is_stale = extent.stale[id.index() - first - extent.lines.start];
             extent.committed_lines += 1;
-            self.records.prepare(id);
             let mut line = self.line(id);
             line.commit(
                 Place { object: object.id(), slab, offset },
@@ -289,7 +317,7 @@ impl Cache {
     /// Moves committed lines to the vacant ones from `to` on.
     fn relocate(&self, lines: &Range<usize>, to: usize) {
         for (from, to) in lines.clone().map(LineId::new).zip((to..).map(LineId::new)) {
-            self.records.prepare(to);
+            self.prepare_records([to]);
             let mut patience = Patience::default();
             loop {
                 let strays = self.strays.lock();

@@ -16,7 +16,7 @@ use crate::stats::Usage;
 use crate::sys::{self, Lock, Region};
 
 /// Lines get this much beside what is borrowed, even if the rest of the process leaves them nothing.
-const MIN_LINE_BYTES: usize = 4 * LINE_BYTES;
+pub(crate) const MIN_LINE_BYTES: usize = 4 * LINE_BYTES;
 const MAX_RESERVE_BYTES: usize = 64 * LINE_BYTES;
 /// A split line's write-back takes a whole slot for a few pages. Eviction has at most half this many in flight.
 pub(crate) const SPARSE_SLOTS: usize = 8192;
@@ -105,6 +105,12 @@ impl Budget {
         self.capacity_bytes.store(bytes.max(self.ledger.lock().borrowed_bytes + MIN_LINE_BYTES), Relaxed);
     }
 
+    /// Turns a charge into a smaller capacity, until the next measure sets that afresh.
+    pub fn give_up(&self, bytes: usize) {
+        self.set_capacity(self.capacity_bytes().saturating_sub(bytes));
+        self.refund(bytes);
+    }
+
     pub fn charged_bytes(&self) -> usize {
         self.ledger.lock().charged_bytes
     }
@@ -126,12 +132,6 @@ impl Budget {
             ledger.slots_made += 1;
             Frame { start, is_zeroed: false }
         })
-    }
-
-    /// How many more slots can be had.
-    pub fn free_slots(&self) -> usize {
-        let ledger = self.ledger.lock();
-        self.frames().len() / LINE_BYTES - ledger.slots_made + ledger.slots.len()
     }
 
     /// Takes back a frame whose memory has been moved away.
@@ -202,6 +202,16 @@ impl Budget {
         self.ledger.lock().queues.victim(need, self.capacity_bytes(), sys::now_ns())
     }
 
+    /// The oldest line that is mapped in part, if there are at least `most_lines` of those.
+    pub fn surplus_split_line(&self, most_lines: usize) -> Option<Victim> {
+        self.ledger.lock().queues.surplus_split_line(most_lines)
+    }
+
+    /// How many write-backs of parts of lines are in flight.
+    pub fn split_writes(&self) -> usize {
+        self.ledger.lock().queues.split_writes()
+    }
+
     pub fn lines(&self, ranks: &[Rank]) -> Vec<LineId> {
         self.ledger.lock().queues.lines(ranks)
     }
@@ -235,7 +245,7 @@ impl Budget {
         Some(victim)
     }
 
-    pub fn usage(&self, other_bytes: usize) -> Usage {
+    pub fn usage(&self) -> Usage {
         let ledger = self.ledger.lock();
         let sum = |ranks: &[Rank]| ranks.iter().map(|&rank| ledger.queues.bytes(rank)).sum();
         Usage {
@@ -252,7 +262,7 @@ impl Budget {
             ]),
             fallback_bytes: sum(&[Rank::Split]),
             buffer_bytes: ledger.borrowed_bytes,
-            other_bytes,
+            ..Usage::default()
         }
     }
 }

@@ -5,12 +5,12 @@ use std::io;
 use crate::sys::Userfault;
 
 /// The least budget in which a process, its sockets and a few lines fit.
-pub const MIN_BUDGET_BYTES: usize = 32 << 20;
+pub const MIN_BUDGET_BYTES: usize = 48 << 20;
 
 /// How a job's cache behaves.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The bound on the whole process's resident size.
+    /// The bound on the whole process's resident size, with its page tables and socket buffers.
     pub budget_bytes: usize,
     /// Whether `prefetch` and the fallback's read-ahead fetch anything.
     pub prefetch: bool,

@@ -14,6 +14,7 @@ use farside_store::{Class, Op, Unreachable};
 use crate::Cache;
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, narrow, page_range};
 use crate::budget::{Attempts, Frame, SPARSE_SLOTS};
+use crate::footprint::most_split_lines;
 use crate::lane::Purpose;
 use crate::patience::Patience;
 use crate::protocol::{Backing, Event, State};
@@ -38,6 +39,20 @@ impl Cache {
     /// Charges memory that the caller is about to touch, evicting lines until it fits.
     pub(crate) fn charge(&self, bytes: usize) {
         self.make_room(Need::Demand, bytes, |attempts| attempts.charge(bytes).then_some(()));
+    }
+
+    /// Evicts split lines until there may be one more, with its page table. If the oldest cannot be evicted, as when a device
+    /// has pinned it, the fault goes ahead all the same, and the next one tries another line.
+    pub(crate) fn make_room_to_split(&self) {
+        let mut patience = Patience::default();
+        while let Some(victim) = self.budget.surplus_split_line(most_split_lines(self.config.budget_bytes)) {
+            let is_dirty = self.line(victim.line).state() == State::DirtyPages;
+            if is_dirty && self.is_window_full() {
+                self.help_writes(&mut patience);
+            } else if !self.evict_victim(victim) {
+                return;
+            }
+        }
     }
 
     /// Evicts until `take` succeeds. Pooled frames are given up if `loose_bytes` more do not fit beside them.
@@ -106,7 +121,9 @@ impl Cache {
     pub(crate) fn is_window_full(&self) -> bool {
         let lane = self.lane();
         let window_bytes = (self.budget.capacity_bytes() / 16).clamp(LINE_BYTES, MAX_WINDOW_BYTES);
-        let is_full = || lane.write_back_bytes() >= window_bytes || self.budget.free_slots() < SPARSE_SLOTS / 2;
+        // A split line's write-back needs a page table too, in its slot.
+        let most_split_writes = (most_split_lines(self.config.budget_bytes) / 4).min(SPARSE_SLOTS / 2);
+        let is_full = || lane.write_back_bytes() >= window_bytes || self.budget.split_writes() >= most_split_writes;
         is_full() && {
             lane.poll();
             is_full()

@@ -246,6 +246,9 @@ impl Handler {
         unsafe { cache.lane().read(place.slab, Class::Demand, op) }.finish();
         cache.counters.add(Counter::FaultBytes, range.len());
         cache.charge(range.len());
+        if mapped == PageSet::default() {
+            cache.make_room_to_split();
+        }
 
         let mut line = cache.line(access.line);
         let fetched =

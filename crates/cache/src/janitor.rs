@@ -2,12 +2,13 @@
 //! asleep.
 
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use crate::Cache;
+use crate::footprint::Measure;
 use crate::queue::Need;
-use crate::sys::{self, ResidentSize};
+use crate::sys::{self, StatusFile};
 
 const TICK: Duration = Duration::from_millis(5);
 /// A measure of the rest of the process stands for at least this long, unless a higher one comes.
@@ -15,41 +16,66 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// Ticks before a lane that is only reading counts as untended. Its own thread would rather receive the bytes itself,
 /// into its own processor cache.
 const READ_TICKS: u32 = 8;
+/// Sockets are measured at one system call each, and so many a tick on average.
+const SOCKETS_PER_TICK: usize = 128;
 
-/// What is kept free of the budget: for socket buffers, which are the kernel's memory, and for what the rest of the
-/// process may grow by between two measures.
-fn slack_bytes(budget_bytes: usize) -> usize {
-    ((4 << 20) + budget_bytes / 20).min((32 << 20) + budget_bytes / 200)
-}
-
+/// Returns once the process has been measured, and so the budget has a capacity.
 pub(crate) fn start(cache: &'static Cache) -> io::Result<()> {
-    let mut janitor = Janitor {
-        cache,
-        resident: ResidentSize::open()?,
-        period_start: Instant::now(),
-        other_bytes: [0; 2],
-        quiet_ticks: Vec::new(),
-    };
-    janitor.measure();
+    let (started, has_started) = mpsc::channel();
     sys::spawn("farside-janitor", move || {
+        let mut janitor = match StatusFile::open() {
+            Ok(status) => Janitor::new(cache, status),
+            Err(error) => return drop(started.send(Err(error))),
+        };
+        janitor.measure();
+        drop(started.send(Ok(())));
         loop {
             std::thread::sleep(TICK);
             janitor.tick();
         }
-    })
+    })?;
+    has_started.recv().map_err(io::Error::other)?
+}
+
+/// The highest of some measures, in this period and in the last.
+#[derive(Default)]
+struct RecentPeak([usize; 2]);
+
+impl RecentPeak {
+    fn with(&mut self, bytes: usize) -> usize {
+        self.0[0] = self.0[0].max(bytes);
+        self.0[0].max(self.0[1])
+    }
+
+    fn begin_period(&mut self) {
+        self.0 = [0, self.0[0]];
+    }
 }
 
 struct Janitor {
     cache: &'static Cache,
-    resident: ResidentSize,
+    status: StatusFile,
     period_start: Instant,
-    /// The highest measure of the rest of the process, in this period and in the last.
-    other_bytes: [usize; 2],
+    other: RecentPeak,
+    sockets: RecentPeak,
+    ticks_until_sockets: usize,
     /// For each lane, how long it has had requests in flight without being polled.
     quiet_ticks: Vec<u32>,
 }
 
 impl Janitor {
+    fn new(cache: &'static Cache, status: StatusFile) -> Self {
+        Self {
+            cache,
+            status,
+            period_start: Instant::now(),
+            other: RecentPeak::default(),
+            sockets: RecentPeak::default(),
+            ticks_until_sockets: 0,
+            quiet_ticks: Vec::new(),
+        }
+    }
+
     fn tick(&mut self) {
         self.measure();
         while self.cache.free_returned(|| false) {}
@@ -59,22 +85,29 @@ impl Janitor {
             self.period_start = Instant::now();
             // Before the watch, untouched lines make every measure too low.
             if self.cache.is_watching() {
-                self.other_bytes = [0, self.other_bytes[0]];
+                self.other.begin_period();
             }
+            self.sockets.begin_period();
         }
     }
 
-    /// Takes what is not ours from the budget. A measure is too low while memory is charged but not yet touched, which
-    /// is why the highest recent one counts.
+    /// Takes what is neither lines nor buffers from the budget.
     fn measure(&mut self) {
-        let cache = self.cache;
+        let (cache, socket_bytes) = (self.cache, self.measure_sockets());
         let charged_before = cache.budget.charged_bytes();
-        let resident_bytes = self.resident.bytes().unwrap_or_else(|error| sys::broken("measure the process", &error));
-        let charged_bytes = charged_before.max(cache.budget.charged_bytes());
-        self.other_bytes[0] = self.other_bytes[0].max(resident_bytes.saturating_sub(charged_bytes));
-        let (other_bytes, budget_bytes) = (self.other_bytes[0].max(self.other_bytes[1]), cache.config.budget_bytes);
-        cache.other_bytes.store(other_bytes, Relaxed);
-        cache.budget.set_capacity(budget_bytes.saturating_sub(other_bytes + slack_bytes(budget_bytes)));
+        let size = self.status.size().unwrap_or_else(|error| sys::broken("measure the process", &error));
+        let measure = Measure { size, socket_bytes, charged_bytes: charged_before.max(cache.budget.charged_bytes()) };
+        cache.apply_measure(&measure, self.other.with(measure.other_bytes()), self.sockets.with(socket_bytes));
+    }
+
+    /// What our sockets hold, or held when they were last looked at.
+    fn measure_sockets(&mut self) -> usize {
+        if self.ticks_until_sockets > 0 {
+            self.ticks_until_sockets -= 1;
+            return self.cache.footprint.sockets.bytes();
+        }
+        self.ticks_until_sockets = farside_shelter::all().count() / SOCKETS_PER_TICK;
+        farside_shelter::all().map(sys::socket_bytes).sum()
     }
 
     /// Evicts until the charge fits again, after the rest of the process has grown.

@@ -9,6 +9,7 @@
 //! the program's requests.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::fmt;
 use std::io;
 use std::ptr;
@@ -24,6 +25,7 @@ use crate::address::LineId;
 use crate::budget::Frame;
 use crate::parcel::Parcel;
 use crate::patience::Patience;
+use crate::prefetch_window::window_bytes;
 use crate::protocol::{Backing, Event, Intent, State};
 use crate::sys::{self, Guard, Lock};
 
@@ -79,6 +81,7 @@ impl Purpose {
 /// Counts the requests that have completed under one token.
 struct Slot {
     completed: AtomicU64,
+    token: u64,
     lane: &'static Lane,
 }
 
@@ -118,15 +121,20 @@ impl Ticket {
 
     /// Pumps its lane for a moment.
     pub(crate) fn pump(self, patience: &mut Patience) {
-        let Some(Slot { lane, .. }) = self.slot else { return };
+        let Some(&Slot { lane, token, .. }) = self.slot else { return };
         // Whoever sleeps on a lane keeps it locked, so only a thread that has it to itself does.
         if lane.is_own() && lane.threads.load(Relaxed) == 1 {
             let mut guard = lane.lock();
             if !self.is_done() {
+                guard.hurry(token);
                 guard.wait();
             }
         } else {
-            lane.tend();
+            if let Some(mut guard) = lane.try_lock() {
+                guard.hurry(token);
+                guard.flush();
+                guard.poll();
+            }
             if !self.is_done() {
                 patience.pause();
             }
@@ -150,10 +158,14 @@ impl fmt::Debug for Ticket {
 struct Token {
     slot: &'static Slot,
     purpose: Option<Purpose>,
+    /// The room that it takes in the window of prefetches.
+    window_bytes: usize,
 }
 
 struct Inner {
     channel: Channel,
+    /// Prefetches for which the window had no room, oldest first.
+    waiting: VecDeque<Request>,
     tokens: Vec<Token>,
     free_tokens: Vec<usize>,
     completions: Vec<Completion>,
@@ -247,7 +259,12 @@ impl Lane {
         let mut stall = None;
         while self.requests.load(Relaxed) >= self.most_requests {
             stall.get_or_insert_with(|| Cache::get().counters.stall());
-            self.lock().wait();
+            let mut guard = self.lock();
+            if let Some(oldest) = guard.inner.waiting.front().filter(|_| guard.inner.channel.in_flight() == 0) {
+                let token = oldest.token;
+                guard.hurry(token);
+            }
+            guard.wait();
         }
     }
 
@@ -274,11 +291,14 @@ impl Lane {
 
     /// Sends and receives what it can, unless someone else is at it.
     pub(crate) fn tend(&'static self) {
-        if let Some(inner) = self.inner.try_lock() {
-            let mut guard = LaneGuard { lane: self, inner };
+        if let Some(mut guard) = self.try_lock() {
             guard.flush();
             guard.poll();
         }
+    }
+
+    fn try_lock(&'static self) -> Option<LaneGuard> {
+        Some(LaneGuard { lane: self, inner: self.inner.try_lock()? })
     }
 }
 
@@ -301,6 +321,7 @@ impl LaneGuard {
     /// Sends what is queued.
     pub fn flush(&mut self) {
         self.inner.has_open_round = false;
+        self.admit_waiting();
         self.inner.channel.flush();
     }
 
@@ -324,8 +345,9 @@ impl LaneGuard {
     pub(crate) unsafe fn submit(&mut self, slab: Slab, class: Class, op: Op, purpose: Purpose) -> Ticket {
         let (lane, inner) = (self.lane, &mut *self.inner);
         let index = inner.free_tokens.pop().unwrap_or_else(|| {
-            let slot = Box::leak(Box::new(Slot { completed: AtomicU64::new(0), lane }));
-            inner.tokens.push(Token { slot, purpose: None });
+            let slot =
+                Box::leak(Box::new(Slot { completed: AtomicU64::new(0), token: inner.tokens.len() as u64, lane }));
+            inner.tokens.push(Token { slot, purpose: None, window_bytes: 0 });
             inner.tokens.len() - 1
         });
         lane.requests.fetch_add(1, Relaxed);
@@ -339,8 +361,13 @@ impl LaneGuard {
         }
         let request = Request { slab, class, op, token: index as u64 };
         inner.tokens[index].purpose = Some(purpose);
-        // SAFETY: passed on to the caller.
-        unsafe { inner.channel.submit(request) };
+        inner.tokens[index].window_bytes = window_bytes(&request);
+        if Cache::get().prefetch_window.admit(&request) {
+            // SAFETY: passed on to the caller.
+            unsafe { inner.channel.submit(request) };
+        } else {
+            inner.waiting.push_back(request);
+        }
         inner.tokens[index].ticket()
     }
 
@@ -356,6 +383,27 @@ impl LaneGuard {
         let mut completions = std::mem::take(&mut self.inner.completions);
         completions.drain(..).for_each(|completion| self.complete(completion));
         self.inner.completions = completions;
+        if self.admit_waiting() {
+            self.inner.channel.flush();
+        }
+    }
+
+    /// Queues the waiting prefetches that now fit in the window, and says whether there were any.
+    fn admit_waiting(&mut self) -> bool {
+        let Inner { channel, waiting, .. } = &mut *self.inner;
+        let count = waiting.len();
+        while let Some(request) = waiting.pop_front_if(|request| Cache::get().prefetch_window.admit(request)) {
+            // SAFETY: its submitter has vouched for its memory until it is done.
+            unsafe { channel.submit(request) };
+        }
+        waiting.len() < count
+    }
+
+    /// Queues a request that somebody needs now, if it is waiting for the window.
+    fn hurry(&mut self, token: u64) {
+        let Inner { channel, waiting, .. } = &mut *self.inner;
+        // SAFETY: its submitter has vouched for its memory until it is done.
+        Cache::get().prefetch_window.hurry(waiting, token, |request| unsafe { channel.submit(request) });
     }
 
     fn complete(&mut self, Completion { token, result }: Completion) {
@@ -371,6 +419,7 @@ impl LaneGuard {
         if purpose.is_write() {
             lane.writes.fetch_sub(1, Relaxed);
         }
+        cache.prefetch_window.release(token.window_bytes);
         match purpose {
             Purpose::Read => {}
             Purpose::Fetch(line, frame, intent) => cache.fetched(line, frame, intent, token.ticket()),
@@ -454,7 +503,14 @@ impl Cache {
 
     fn new_lane(&self, is_for_program: bool) -> Lane {
         let channel = self.store.channel();
-        let inner = Inner { channel, tokens: vec![], free_tokens: vec![], completions: vec![], has_open_round: false };
+        let inner = Inner {
+            channel,
+            waiting: VecDeque::new(),
+            tokens: vec![],
+            free_tokens: vec![],
+            completions: vec![],
+            has_open_round: false,
+        };
         let requests = self.config.budget_bytes / BUDGET_BYTES_A_REQUEST / self.cores;
         Lane {
             inner: Lock::new(inner),

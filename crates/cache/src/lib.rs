@@ -27,6 +27,7 @@ mod config;
 mod eviction;
 mod extent;
 mod fault;
+mod footprint;
 mod forks;
 mod guard;
 mod hints;
@@ -36,6 +37,7 @@ mod mapping;
 mod object;
 mod parcel;
 mod patience;
+mod prefetch_window;
 pub mod protocol;
 mod queue;
 mod readahead;
@@ -62,7 +64,7 @@ pub use object::{Object, ObjectSpec};
 pub use protocol::Intent;
 pub use references::Wire;
 pub use slivers::{BlockAround, Outlook, Want, own_sliver_misses};
-pub use stats::{Stats, Usage};
+pub use stats::{Peaks, Stats, Usage};
 pub use sys::{Fault, FaultListener, SignalMask, Userfault};
 pub use table::{Home, Homes};
 
@@ -76,9 +78,11 @@ use crate::budget::Budget;
 use crate::buffer::Returned;
 use crate::config::open_userfault;
 use crate::fault::Strays;
+use crate::footprint::Footprint;
 use crate::forks::Forks;
 use crate::lane::Lanes;
 use crate::object::Objects;
+use crate::prefetch_window::PrefetchWindow;
 use crate::slivers::Slivers;
 use crate::stats::Counters;
 use crate::sync::Syncs;
@@ -107,8 +111,6 @@ pub struct Cache {
     has_devices: AtomicBool,
     committed_bytes: AtomicUsize,
     guarded_lines: AtomicUsize,
-    /// What the rest of the process was last measured to use.
-    other_bytes: AtomicUsize,
     // Boxed, to keep what is written all the time off the cache lines that every look-up reads.
     space: Box<Lock<Space>>,
     strays: Box<Lock<Strays>>,
@@ -116,6 +118,8 @@ pub struct Cache {
     returned: Box<Lock<Returned>>,
     forks: Box<Forks>,
     budget: Box<Budget>,
+    footprint: Box<Footprint>,
+    prefetch_window: Box<PrefetchWindow>,
     counters: Box<Counters>,
     /// Faults that were served with less than a line.
     page_faults: Box<AtomicU64>,
@@ -135,9 +139,10 @@ impl Cache {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         store.expect_channels(most_lanes(cores))?;
         // What the process holds already, such as large globals, is no part of what slivers may have a share of.
-        let free_bytes = config.budget_bytes.saturating_sub(sys::ResidentSize::open()?.bytes()?);
+        let free_bytes = config.budget_bytes.saturating_sub(sys::StatusFile::open()?.size()?.resident_bytes);
         let cache = Cache {
             slivers: Slivers::new(free_bytes, cores)?,
+            prefetch_window: Box::new(PrefetchWindow::new(footprint::socket_share_bytes(config.budget_bytes))),
             config,
             cores,
             store,
@@ -151,7 +156,7 @@ impl Cache {
             has_devices: AtomicBool::new(false),
             committed_bytes: AtomicUsize::new(0),
             guarded_lines: AtomicUsize::new(0),
-            other_bytes: AtomicUsize::new(0),
+            footprint: Box::default(),
             space: Box::new(Lock::new(Space::new())),
             strays: Box::default(),
             syncs: Box::default(),
@@ -234,7 +239,16 @@ impl Cache {
 
     /// How the budget is divided now.
     pub fn usage(&self) -> Usage {
-        self.budget.usage(self.other_bytes.load(Relaxed))
+        let Footprint { other, page_tables, sockets, .. } = &*self.footprint;
+        let (other_bytes, page_table_bytes, socket_bytes) = (other.bytes(), page_tables.bytes(), sockets.bytes());
+        Usage { other_bytes, page_table_bytes, socket_bytes, ..self.budget.usage() }
+    }
+
+    /// The highest measures so far.
+    pub fn peaks(&self) -> Peaks {
+        let Footprint { total, page_tables, sockets, .. } = &*self.footprint;
+        let (page_table_bytes, socket_bytes) = (page_tables.peak_bytes(), sockets.peak_bytes());
+        Peaks { total_bytes: total.peak_bytes(), page_table_bytes, socket_bytes }
     }
 
     /// Ends the job, since bytes that it needs are out of reach.

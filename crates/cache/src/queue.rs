@@ -98,6 +98,7 @@ pub(crate) struct Victim {
 pub(crate) struct Queues {
     lines: [BTreeSet<Victim>; RANKS],
     bytes: [usize; RANKS],
+    split_writes: usize,
 }
 
 impl Queues {
@@ -105,15 +106,26 @@ impl Queues {
         if let Some(Standing { rank, since_ns, bytes }) = old {
             self.lines[rank as usize].remove(&Victim { since_ns, line, bytes });
             self.bytes[rank as usize] -= bytes;
+            self.split_writes -= usize::from(rank == Rank::Writing && bytes < LINE_BYTES);
         }
         if let Some(Standing { rank, since_ns, bytes }) = new {
             self.lines[rank as usize].insert(Victim { since_ns, line, bytes });
             self.bytes[rank as usize] += bytes;
+            self.split_writes += usize::from(rank == Rank::Writing && bytes < LINE_BYTES);
         }
     }
 
     pub fn bytes(&self, rank: Rank) -> usize {
         self.bytes[rank as usize]
+    }
+
+    pub fn split_writes(&self) -> usize {
+        self.split_writes
+    }
+
+    pub fn surplus_split_line(&self, most_lines: usize) -> Option<Victim> {
+        let lines = &self.lines[Rank::Split as usize];
+        lines.first().copied().filter(|_| lines.len() >= most_lines)
     }
 
     /// The lines of some ranks, each oldest first.

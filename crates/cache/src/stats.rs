@@ -59,6 +59,21 @@ pub struct Usage {
     pub buffer_bytes: usize,
     /// Code, stacks, metadata and all else outside the cache.
     pub other_bytes: usize,
+    /// The process's page tables.
+    pub page_table_bytes: usize,
+    /// The kernel's buffers for our sockets.
+    pub socket_bytes: usize,
+}
+
+/// The highest measures of a job's local memory. They are samples, milliseconds apart.
+#[derive(Clone, Copy, Debug)]
+pub struct Peaks {
+    /// The resident size, page tables and socket buffers together.
+    pub total_bytes: usize,
+    /// The process's page tables.
+    pub page_table_bytes: usize,
+    /// The kernel's buffers for our sockets.
+    pub socket_bytes: usize,
 }
 
 #[derive(Clone, Copy)]

@@ -96,9 +96,10 @@ impl Records {
         Some(&chunk[line.index() % CHUNK_LINES])
     }
 
-    /// Makes sure that a line has a record. Only the holder of the space's lock calls this.
-    pub fn prepare(&self, line: LineId) {
+    /// Makes sure that a line has a record, and first tells `make_room` what that takes. The caller holds the space's lock.
+    pub fn prepare(&self, line: LineId, make_room: impl FnOnce(usize)) {
         if self.get(line).is_none() {
+            make_room(size_of::<Chunk>());
             let chunk = Box::new(std::array::from_fn(|_| Lock::default()));
             self.0[line.index() / CHUNK_LINES].store(Box::into_raw(chunk), Release);
         }
@@ -394,12 +395,18 @@ impl LineGuard<'_> {
             cache.budget.release(frame, 0);
             return false;
         }
-        if pages == PageSet::ALL && self.was_inherited() {
-            // SAFETY: nothing is left there but perhaps a page table, which would split the next huge page.
-            unsafe { sys::drop_pages(&self.id.range()) };
+        if pages == PageSet::ALL {
+            self.drop_page_table();
         }
         self.frame = Some(frame);
         true
+    }
+
+    /// A huge page takes its page table along when it moves, but small pages leave an empty one behind. That would take
+    /// memory, and split the next huge page.
+    fn drop_page_table(&self) {
+        // SAFETY: all of the line's pages have just been moved away, and nothing else maps a locked line.
+        unsafe { sys::drop_pages(&self.id.range()) };
     }
 
     fn move_out_clean(&mut self) -> bool {
@@ -434,6 +441,7 @@ impl LineGuard<'_> {
                 && !self.was_inherited()
                 && cache.userfault.try_move(&self.id.range(), frame.start()).is_ok()
             {
+                self.drop_page_table();
                 return cache.budget.recycle(frame);
             }
             sys::drop_pages(&self.id.range());

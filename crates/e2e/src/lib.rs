@@ -14,6 +14,7 @@
 //! Everything here panics on failure, and every process dies with the value that started it.
 
 mod cluster;
+mod footprint;
 mod ledger;
 mod process;
 mod program;

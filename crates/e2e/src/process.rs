@@ -10,6 +10,7 @@ use std::sync::Once;
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal};
 
+use crate::footprint::footprint_bytes;
 use crate::{wait_for, wait_until};
 
 /// More ways to run a [`Command`].
@@ -105,6 +106,19 @@ impl Running {
             assert!(found || was_running, "{} ended without {text:?}:\n{stdout}\n{stderr}", self.name);
             found
         });
+    }
+
+    /// Like `finish`, but the outcome's peak includes page tables and socket buffers, which are sampled meanwhile.
+    #[track_caller]
+    pub fn finish_measured(mut self) -> Outcome {
+        drop(self.child.stdin.take());
+        let mut peak_bytes = 0;
+        wait_until(&format!("the end of {}", self.name), || {
+            peak_bytes = peak_bytes.max(footprint_bytes(self.pid()).unwrap_or(0));
+            !self.is_running()
+        });
+        let outcome = self.finish();
+        Outcome { peak_bytes: outcome.peak_bytes.max(peak_bytes), ..outcome }
     }
 
     /// Closes its input and waits for its end.

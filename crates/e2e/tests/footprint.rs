@@ -1,23 +1,72 @@
 //! What a program costs: in local memory, in bytes moved, and in lenders' memory.
 
+use std::sync::Mutex;
+
 use farside_e2e::{Cluster, Program, Run, scratch, wait_until};
 use farside_launch::Stats;
 
 const MIB: u64 = 1 << 20;
 
-/// Runs a case of `footprint.c`, and checks its output and its peak.
+/// Runs a case of `footprint.c`, and checks its output and its peak, with page tables and socket buffers.
 fn run(case: &str, amount: u64, budget_mib: u64, capacity: &str) -> Stats {
     let (program, cluster, folder) = (Program::compile("footprint.c", &[]), Cluster::start(4, capacity), scratch());
     let (stats, budget, amount) = (folder.path().join("stats.json"), format!("{budget_mib}MiB"), amount.to_string());
     let options = ["--local-memory", &budget, "--stats", stats.to_str().unwrap()];
-    let output = cluster.run(&options, &program.far).args([case, &amount]).finish().success_within(budget_mib);
+    let outcome = cluster.run(&options, &program.far).args([case, &amount]).start().finish_measured();
+    assert!(!outcome.stderr.contains("exceeded"), "{outcome:?}");
+    let output = outcome.success_within(budget_mib);
     assert_eq!(output, program.stock_output(&[case, &amount]));
     serde_json::from_slice(&std::fs::read(stats).unwrap()).unwrap()
 }
 
+/// The same for a heap of up to 2 GiB in the least budget. One at a time, for the lenders take 6 GiB.
+fn run_large(case: &str, amount: u64) -> Stats {
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock();
+    run(case, amount, 48, "1600MiB")
+}
+
 #[test]
 fn a_hundred_million_small_blocks_stay_under_the_cap() {
-    run("small_blocks", 100_000_000, 48, "1200MiB");
+    run_large("small_blocks", 100_000_000);
+}
+
+#[test]
+fn the_bitmaps_of_scattered_frees_stay_under_the_cap() {
+    run_large("scattered_frees", 2048);
+}
+
+#[test]
+fn the_page_tables_of_scattered_faults_stay_under_the_cap() {
+    let stats = run_large("scattered_pages", 2048);
+    // A table for each line would be 4 MiB.
+    assert!((MIB..7 * MIB / 2).contains(&stats.peak_page_table_bytes) && stats.peak_socket_bytes > 0, "{stats:?}");
+}
+
+#[test]
+fn a_job_whose_globals_do_not_fit_says_so_once() {
+    let (program, cluster) = (Program::compile("footprint.c", &[]), Cluster::start(2, "64MiB"));
+    let job = cluster.run(&["--local-memory", "48MiB"], &program.far).args(["large_globals", "64"]).start();
+    job.wait_for_output("exceeded its --local-memory of 48 MiB");
+    let outcome = job.finish();
+    assert_eq!(outcome.stderr.matches("global variables").count(), 1);
+    outcome.success();
+}
+
+#[test]
+fn a_heap_whose_metadata_would_not_fit_is_refused() {
+    let (program, cluster) = (Program::compile("footprint.c", &[]), Cluster::start(2, "64MiB"));
+    let outcome = cluster.run(&["--local-memory", "48MiB"], &program.far).args(["refused", "17000"]).finish();
+    outcome.failure(0, &["can hold the metadata of 16 GiB of heap at most"]);
+    assert_eq!((outcome.stdout.as_str(), outcome.stderr.lines().count()), ("2\n", 1));
+}
+
+#[test]
+fn a_budget_that_is_too_small_is_refused_and_one_beyond_the_machine_is_named() {
+    let (program, cluster) = (Program::compile("footprint.c", &[]), Cluster::start(2, "64MiB"));
+    let run = |budget| cluster.run(&["--local-memory", budget], &program.far).args(["synced", "1"]).finish();
+    run("47MiB").failure(78, &["at least 48 MiB"]);
+    run("15TiB").failure(0, &["this machine or its cgroup allows only"]);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use crate::GRANULE_BYTES;
 use crate::backing::{Backing, Exhausted};
+use crate::bitmaps::Bitmaps;
 use crate::class::Class;
 use crate::pages::{Memory, Pages, Run};
 use crate::plot::Plot;
@@ -24,6 +25,7 @@ const POOL_RUN_DIVISOR: usize = 16;
 pub(crate) struct Ground<B> {
     pub(crate) backing: B,
     pub(crate) table: Table,
+    pub(crate) bitmaps: Bitmaps,
     /// How many threads may have plots in one arena.
     pub(crate) most_plots: usize,
 }
@@ -68,7 +70,7 @@ impl Arena {
             return Ok(());
         }
         let mut spans = self.classes[class.index()].lock();
-        spans.take(slots, wanted);
+        spans.take(&ground.bitmaps, &ground.backing, slots, wanted);
         if !slots.is_empty() {
             return Ok(());
         }
@@ -83,8 +85,8 @@ impl Arena {
         let weight = spans.held_bytes() + spans.span_bytes();
         if let Some(span) = self.take_pages(ground, spans.span_bytes(), GRANULE_BYTES, weight)? {
             self.enter_span(ground, span.range.clone(), class);
-            spans.add(span.range.start);
-            spans.take(slots, wanted);
+            spans.add(&ground.bitmaps, &ground.backing, span.range.start);
+            spans.take(&ground.bitmaps, &ground.backing, slots, wanted);
         }
         Ok(())
     }
@@ -126,7 +128,7 @@ impl Arena {
     /// Takes back slots of the span at `span`.
     pub(crate) fn give_slots(&self, ground: &Ground<impl Backing>, class: Class, span: usize, slots: &[usize]) {
         let mut spans = self.classes[class.index()].lock();
-        let Ok(is_empty) = spans.give(span, slots) else { invalid_block(slots[0]) };
+        let Ok(is_empty) = spans.give(&ground.bitmaps, &ground.backing, span, slots) else { invalid_block(slots[0]) };
         if is_empty {
             let range = span..span + spans.span_bytes();
             drop(spans);

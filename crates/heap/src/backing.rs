@@ -71,4 +71,10 @@ pub trait Backing {
 
     /// Copies `from` to the distinct block at `to`. It may fault.
     fn copy(&self, from: Range<usize>, to: usize);
+
+    /// Lends out committed words of an object that holds the heap's metadata, to one caller at a time. It may fault.
+    fn with_words<T>(&self, range: Range<usize>, work: impl FnOnce(&mut [u64]) -> T) -> T;
+
+    /// Makes room in local memory for `bytes` more of the heap's metadata.
+    fn expect_metadata(&self, bytes: usize);
 }

@@ -19,14 +19,27 @@ pub(crate) struct State {
     /// The pages that hold anything but zeros.
     pub(crate) written: BTreeSet<usize>,
     pub(crate) touched_bytes: usize,
+    words: BTreeMap<usize, u64>,
 }
 
 pub(crate) struct Fake(pub(crate) Mutex<State>);
 
+impl Fake {
+    pub(crate) fn new(capacity_bytes: usize) -> Self {
+        let capacity_lines = capacity_bytes / LINE_BYTES;
+        Self(Mutex::new(State { capacity_lines, next: FAR_BASE + LINE_BYTES, ..State::default() }))
+    }
+}
+
 pub(crate) fn heap(capacity_bytes: usize) -> Heap<Fake> {
-    let state = State { capacity_lines: capacity_bytes / LINE_BYTES, next: FAR_BASE + LINE_BYTES, ..State::default() };
-    let config = Config { pool: POOL, far: FAR_RANGE, idle_bytes: LINE_BYTES, plot_bytes: 2 * LINE_BYTES };
-    Heap::new(config, Fake(Mutex::new(state))).unwrap()
+    let config = Config {
+        pool: POOL,
+        far: FAR_RANGE,
+        idle_bytes: LINE_BYTES,
+        plot_bytes: 2 * LINE_BYTES,
+        bitmap_bytes: 16 << 10,
+    };
+    Heap::new(config, Fake::new(capacity_bytes)).unwrap()
 }
 
 fn touched(range: &Range<usize>, unit: usize) -> Range<usize> {
@@ -131,4 +144,15 @@ impl Backing for Fake {
         state.touched_bytes += from.len();
         state.write(to..to + from.len());
     }
+
+    fn with_words<T>(&self, range: Range<usize>, work: impl FnOnce(&mut [u64]) -> T) -> T {
+        let (mut state, addresses) = (self.0.lock(), range.clone().step_by(size_of::<u64>()));
+        state.write(range);
+        let mut words: Vec<_> = addresses.clone().map(|address| state.words.remove(&address).unwrap_or(0)).collect();
+        let result = work(&mut words);
+        state.words.extend(addresses.zip(words));
+        result
+    }
+
+    fn expect_metadata(&self, _bytes: usize) {}
 }

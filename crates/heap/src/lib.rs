@@ -10,14 +10,16 @@
 //! general arena comes the *pool*, a little ordinary memory, so that locks, queues and short-lived temporaries are
 //! never evicted. A thread that allocates a lot at one site gets lines of its own there, its *plots*.
 //!
-//! **Invariant:** no metadata lives in the memory that is handed out, and this crate never dereferences it. So `malloc`
-//! and `free` never fault, and an evicted block costs nothing to free. Zeroing and copying are the [`Backing`]'s, and
-//! are asked for with no lock held.
+//! **Invariant:** no metadata lives in the memory that is handed out, and this crate never dereferences it. So an
+//! evicted block costs nothing to free. Zeroing and copying are the [`Backing`]'s, and are asked for with no lock held.
+//! `malloc` and `free` fault only on `bitmaps` that did not fit in local memory. They then hold a size class's lock,
+//! which is safe because serving a fault never calls the heap.
 //!
-//! **Lock order:** mappings, then a size class, then an arena's pages.
+//! **Lock order:** mappings, then a size class, then an arena's pages or the far bitmaps.
 
 mod arena;
 mod backing;
+mod bitmaps;
 mod class;
 mod extents;
 #[cfg(test)]

@@ -30,6 +30,12 @@ pub struct Stats {
     pub elapsed_seconds: f64,
     /// The job's `--local-memory`.
     pub local_memory_bytes: u64,
+    /// The highest sum that was measured of the resident size, page tables and socket buffers: what `--local-memory` bounds.
+    pub peak_local_bytes: u64,
+    /// The most that page tables took.
+    pub peak_page_table_bytes: u64,
+    /// The most that the buffers of Farside's sockets took.
+    pub peak_socket_bytes: u64,
     /// The most that was allocated in far memory at once.
     pub peak_far_bytes: u64,
     /// Far memory that has fewer than two copies in reach now.
@@ -204,4 +210,8 @@ pub struct BudgetSample {
     pub buffer_bytes: u64,
     /// Code, stacks, metadata and all else outside the cache.
     pub other_bytes: u64,
+    /// The process's page tables.
+    pub page_table_bytes: u64,
+    /// The kernel's buffers for Farside's sockets.
+    pub socket_bytes: u64,
 }

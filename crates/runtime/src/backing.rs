@@ -65,7 +65,10 @@ fn line_start(address: usize) -> usize {
 }
 
 fn exhausted(error: AllocError) -> Exhausted {
-    Exhausted(error.to_string())
+    Exhausted(match error {
+        AllocError::Refused(_) => format!("{error}. `farside status` shows the cluster's capacity"),
+        _ => error.to_string(),
+    })
 }
 
 impl Backing for FarMemory {
@@ -152,6 +155,16 @@ impl Backing for FarMemory {
         let (source, target) = (ptr::with_exposed_provenance::<u8>(from.start), ptr::with_exposed_provenance_mut(to));
         // SAFETY: the heap copies only between two distinct blocks, both at least that long.
         unsafe { ptr::copy_nonoverlapping(source, target, from.len()) };
+    }
+
+    fn with_words<T>(&self, range: Range<usize>, work: impl FnOnce(&mut [u64]) -> T) -> T {
+        let first = ptr::with_exposed_provenance_mut::<u64>(range.start);
+        // SAFETY: the words are committed and aligned, the program does not know them, and the heap has one user of them.
+        work(unsafe { std::slice::from_raw_parts_mut(first, range.len() / size_of::<u64>()) })
+    }
+
+    fn expect_metadata(&self, bytes: usize) {
+        self.cache.expect_metadata(bytes);
     }
 }
 

@@ -13,6 +13,16 @@ use socket2::{Domain, SockRef, Socket, Type};
 /// Enough for a few whole lines to wait in the socket, so that neither end has to attend to the other.
 const BUFFER_BYTES: usize = 4 << 20;
 
+/// The size that [`limit_send_buffers`] asks for.
+static SEND_LIMIT_BYTES: OnceLock<usize> = OnceLock::new();
+
+/// Bounds what the kernel holds for each socket that this process tunes from now on, when its peer is slow or cut off.
+/// Only the first call counts.
+pub fn limit_send_buffers(bytes: usize) {
+    // The kernel grants twice what is asked for.
+    SEND_LIMIT_BYTES.get_or_init(|| bytes / 2);
+}
+
 /// Prepares a socket, best before it connects or listens. Accepted sockets inherit their listener's options.
 pub fn tune(socket: SockRef<'_>) -> io::Result<()> {
     static MAY_GROW: OnceLock<[bool; 2]> = OnceLock::new();
@@ -25,8 +35,11 @@ pub fn tune(socket: SockRef<'_>) -> io::Result<()> {
     if receive {
         socket.set_recv_buffer_size(BUFFER_BYTES)?;
     }
-    if send {
-        socket.set_send_buffer_size(BUFFER_BYTES)?;
+    match SEND_LIMIT_BYTES.get() {
+        // The kernel's own tuning stops at about `BUFFER_BYTES` in all, so only a lower limit is worth turning it off for.
+        Some(&bytes) if send || 2 * bytes < BUFFER_BYTES => socket.set_send_buffer_size(bytes.min(BUFFER_BYTES))?,
+        None if send => socket.set_send_buffer_size(BUFFER_BYTES)?,
+        _ => {}
     }
     Ok(())
 }

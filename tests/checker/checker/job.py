@@ -4,7 +4,6 @@ import contextlib
 import json
 import os
 import queue
-import re
 import shutil
 import signal
 import subprocess
@@ -15,6 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from . import workload
+from .footprint import footprint_bytes
 from .record import Broken
 from .workload import Operation
 
@@ -56,6 +56,7 @@ class Job:
         self.on_syncing = None
         self.pid = None
         self.next_id = self.peak_bytes = 0
+        self.peak_lock = threading.Lock()
         self.ended = threading.Event()
         command = [farside, "run", "--local-memory", f"{shape.local_mib}MiB", "--stats", self.stats]
         command += ["--unreachable-timeout", f"{shape.unreachable_seconds}s"]
@@ -108,6 +109,7 @@ class Job:
     def drive(self):
         with contextlib.suppress(EOFError, BrokenPipeError):
             self.pid = int(self.read_line()[1])
+            threading.Thread(target=self.sample_peak, daemon=True).start()
             while True:
                 try:
                     operations, future = self.requests.get(block=not self.loaded, timeout=0.05)
@@ -149,9 +151,13 @@ class Job:
         return [count for _, count in sorted(counts.items())]
 
     def note_peak(self):
-        with contextlib.suppress(OSError):
-            if peak := re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{self.pid}/status").read_text()):
-                self.peak_bytes = max(self.peak_bytes, int(peak[1]) << 10)
+        with self.peak_lock:
+            self.peak_bytes = max(self.peak_bytes, footprint_bytes(self.pid))
+
+    def sample_peak(self):
+        """Socket buffers are fullest in the middle of a round, and above all during a fault."""
+        while not self.ended.wait(0.05):
+            self.note_peak()
 
     def dump_stacks(self):
         if shutil.which("gdb"):

@@ -206,7 +206,7 @@ class Judge:
         subject = f"{event['job']} ({heap.start['variant']})"
         self.verdict.counts["jobs"] += 1
         if event["peak_bytes"] > heap.start["local_bytes"]:
-            self.violation("budget", f"{subject} had {event['peak_bytes']} bytes resident")
+            self.violation("budget", f"{subject} had {event['peak_bytes']} bytes resident, in page tables and in sockets")
         if event["status"] == UNREACHABLE_STATUS and self.conditions["lost"]:
             if not event["named_lenders"]:
                 self.violation("never guess", f"{subject} named no lender: {event['errors']}")

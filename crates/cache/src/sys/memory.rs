@@ -1,15 +1,13 @@
 //! Anonymous memory, by direct system calls: the runtime interposes on the C library's `mmap` and its kin.
 
-use std::fs::File;
 use std::io;
 use std::marker::PhantomData;
 use std::ops::{Deref, Range};
-use std::os::unix::fs::FileExt;
 
 use farside_abi::LINE_BYTES;
 
 use super::{broken, checked};
-use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet};
+use crate::address::{LINE_PAGES, LineId, PageSet};
 
 /// Private, writable addresses that cost nothing until they are touched. Unmapped on drop.
 pub(crate) struct Region(Range<usize>);
@@ -149,21 +147,5 @@ impl<T, const N: usize> Deref for ZeroedArray<T, N> {
     fn deref(&self) -> &[T; N] {
         // SAFETY: the region is as large as the array, and started as zeros, which `Zeroable` makes valid.
         unsafe { &*(self.region.0.start as *const [T; N]) }
-    }
-}
-
-/// The kernel's count of this process's resident memory.
-pub(crate) struct ResidentSize(File);
-
-impl ResidentSize {
-    pub fn open() -> io::Result<Self> {
-        File::open("/proc/self/statm").map(farside_shelter::shelter).map(Self)
-    }
-
-    pub fn bytes(&self) -> io::Result<usize> {
-        let mut text = [0; 128];
-        let length = self.0.read_at(&mut text, 0)?;
-        let pages = str::from_utf8(&text[..length]).ok().and_then(|text| text.split(' ').nth(1)?.parse::<usize>().ok());
-        pages.map(|pages| pages * PAGE_BYTES).ok_or_else(|| io::ErrorKind::InvalidData.into())
     }
 }

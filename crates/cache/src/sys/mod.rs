@@ -2,6 +2,7 @@
 
 mod memory;
 mod signals;
+mod size;
 mod userfault;
 
 use std::fmt::Display;
@@ -9,11 +10,10 @@ use std::io;
 use std::sync::LazyLock;
 use std::time::Instant;
 
-pub(crate) use memory::{
-    Region, ResidentSize, Zeroable, ZeroedArray, drop_pages, populate, protect, resident_pages, set_inherited,
-};
+pub(crate) use memory::{Region, Zeroable, ZeroedArray, drop_pages, populate, protect, resident_pages, set_inherited};
 pub use signals::SignalMask;
 pub(crate) use signals::{Guard, Lock, is_own_thread, spawn};
+pub(crate) use size::{ProcessSize, StatusFile, socket_bytes};
 pub use userfault::{Fault, FaultListener, Userfault};
 
 /// The status of a job that the cache could not keep going (`EX_OSERR`).

@@ -113,7 +113,9 @@ fn budget(html: &mut String, stats: &Stats) -> std::fmt::Result {
     }
     let band = |name, bytes: fn(&BudgetSample) -> u64| Band { name, bytes: stats.budget.iter().map(bytes).collect() };
     let bands = [
-        band("code, stacks and metadata", |sample| sample.other_bytes),
+        band("code, stacks, metadata, page tables and sockets", |sample| {
+            sample.other_bytes + sample.page_table_bytes + sample.socket_bytes
+        }),
         band("resident objects", |sample| sample.resident_bytes),
         band("loops' buffers", |sample| sample.buffer_bytes),
         band("mapped lines", |sample| sample.mapped_bytes),

@@ -33,7 +33,7 @@ The exit status is the program's; or 78 if it was refused at the start; or 69 if
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Options {
-    /// Bound the peak resident size of the whole process, with room left for its socket buffers
+    /// Bound the peak resident size of the whole process, plus its page tables and socket buffers
     #[arg(long, value_name = "SIZE", value_parser = values::size)]
     local_memory: u64,
     #[command(flatten)]
@@ -75,6 +75,7 @@ enum Mechanism {
 
 pub fn run(options: Options) -> Result<Infallible> {
     farside_cache::check(usize::try_from(options.local_memory)?)?;
+    warn_if_over_the_machine(options.local_memory);
     let (name, arguments) = options.command.split_first().context("no program was given")?;
     let program = program::find(name)?;
     let cluster = options.cluster.cluster()?;
@@ -117,6 +118,18 @@ pub fn run(options: Options) -> Result<Infallible> {
     let handover = farside_launch::handover_value(&link)?;
     let error = Command::new(&program).arg0(name).args(arguments).env(HANDOVER_VARIABLE, handover).exec();
     Err(error).with_context(|| format!("cannot run {}", program.display()))
+}
+
+/// The job may still be fine, for it takes only what it needs. So it is not refused.
+fn warn_if_over_the_machine(budget_bytes: u64) {
+    if let Some(limit_bytes) = host::memory_limit_bytes().filter(|&limit_bytes| limit_bytes < budget_bytes) {
+        eprintln!(
+            "farside: --local-memory is {}, but this machine or its cgroup allows only {}. The kernel will kill the job if it \
+             grows past that; lower --local-memory",
+            values::show_size(budget_bytes),
+            values::show_size(limit_bytes)
+        );
+    }
 }
 
 /// Finds out now, not after hours, that the file cannot be written; and leaves no older run's figures in it.

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 use crate::arena::{Arena, Ground};
 use crate::backing::{Backing, Exhausted, ObjectRequest, Purpose, Site};
+use crate::bitmaps::Bitmaps;
 use crate::class::{Class, MAX_SLOT_BYTES, MIN_ALIGN_BYTES};
 use crate::pages::{Memory, Run};
 use crate::table::{ArenaId, Entry, Table, invalid_block};
@@ -40,6 +41,8 @@ pub struct Config {
     pub idle_bytes: usize,
     /// How much the lines that threads have to themselves may take in one arena, half filled as they are.
     pub plot_bytes: usize,
+    /// How much local memory the bitmaps of partly free spans may take. Further ones are kept in far memory.
+    pub bitmap_bytes: usize,
 }
 
 /// A block that is wanted.
@@ -90,6 +93,7 @@ impl<B: Backing> Heap<B> {
             ground: Ground {
                 backing,
                 table: Table::new(config.pool.start..config.far.end)?,
+                bitmaps: Bitmaps::new(config.far, config.bitmap_bytes),
                 most_plots: config.plot_bytes / LINE_BYTES,
             },
             mappings: Mutex::default(),
@@ -234,6 +238,7 @@ impl<B: Backing> Heap<B> {
     pub fn trim(&self) {
         let planned = self.sites.get().into_iter().flatten().filter_map(|site| site.arena.get()?.as_ref());
         planned.chain([&self.general]).for_each(|arena| arena.trim(&self.ground));
+        self.ground.bitmaps.trim(&self.ground.backing);
     }
 
     fn allocate_slot(&self, cache: &mut ThreadCache, class: Class, request: Request) -> Result<usize, Exhausted> {

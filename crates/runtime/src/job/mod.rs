@@ -34,7 +34,11 @@ const MAX_POOL_BYTES: usize = 256 << 20;
 const IDLE_DIVISOR: usize = 32;
 /// Each thread's plot is a line that stays in use while it fills.
 const PLOT_DIVISOR: usize = 16;
-/// It gives that back too, this often: lenders reclaim whole slabs, so one idle line may hold many.
+/// The heap's bitmaps may take this fraction of the budget. At 8% local, that is all that they can ever need.
+const BITMAP_DIVISOR: usize = 8;
+/// A socket's send buffer has this fraction, so that a dozen that are full fit in what the cache leaves free.
+const SEND_BUFFER_DIVISOR: usize = 256;
+/// The heap gives idle lines back, this often: lenders reclaim whole slabs, so one idle line may hold many.
 const TRIM_PERIOD: Duration = Duration::from_secs(1);
 /// Refusals that come closer together than this are reported as one.
 const REFUSAL_QUIET_SECONDS: u64 = 10;
@@ -65,6 +69,7 @@ pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn()) -> Result<(), Bo
     let budget_bytes = usize::try_from(local_memory_bytes)?;
     farside_cache::check(budget_bytes)?;
 
+    farside_transport::tcp::limit_send_buffers(budget_bytes / SEND_BUFFER_DIVISOR);
     let store = Store::new(farside_store::Config {
         unreachable_timeout,
         credits: !without.credits,
@@ -97,6 +102,7 @@ pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn()) -> Result<(), Bo
         far: FAR_RANGE,
         idle_bytes: budget_bytes / IDLE_DIVISOR,
         plot_bytes: budget_bytes / PLOT_DIVISOR,
+        bitmap_bytes: budget_bytes / BITMAP_DIVISOR,
     };
     let heap = Heap::new(config, FarMemory::new(cache))?;
     let heap = HEAP.get_or_init(|| heap);
@@ -145,10 +151,7 @@ pub(crate) fn report_refusal(bytes: usize, why: &Exhausted) {
     let now_seconds = JOB.get().map_or(0, |job| job.started.elapsed().as_secs());
     if QUIET_UNTIL_SECONDS.swap(now_seconds + REFUSAL_QUIET_SECONDS, Relaxed) <= now_seconds {
         Thread::current().inside(|| {
-            say(format_args!(
-                "refused an allocation of {}: {why}. `farside status` shows the cluster's capacity",
-                ByteSize(bytes as u64)
-            ));
+            say(format_args!("refused an allocation of {}: {why}", ByteSize(bytes as u64)));
         });
     }
 }

@@ -34,6 +34,7 @@ impl Timeline {
 impl Job {
     pub(super) fn stats(&self) -> Stats {
         let (cache, streams) = (self.cache.stats(), farside_sections::prefetch_stats());
+        let peaks = self.cache.peaks();
         let mut sections = farside_sections::stats();
         let (findings, totals) = (self.reporter.findings(), farside_sampler::totals());
         let lines = findings.apportion(totals);
@@ -63,6 +64,9 @@ impl Job {
             program: self.program.clone(),
             elapsed_seconds: self.started.elapsed().as_secs_f64(),
             local_memory_bytes: self.budget_bytes as u64,
+            peak_local_bytes: peaks.total_bytes as u64,
+            peak_page_table_bytes: peaks.page_table_bytes as u64,
+            peak_socket_bytes: peaks.socket_bytes as u64,
             peak_far_bytes: cache.peak_far_bytes,
             faults: totals[Cost::Faults],
             misses: misses(totals),
@@ -96,6 +100,8 @@ impl Job {
             fallback_bytes: usage.fallback_bytes as u64,
             buffer_bytes: usage.buffer_bytes as u64,
             other_bytes: usage.other_bytes as u64,
+            page_table_bytes: usage.page_table_bytes as u64,
+            socket_bytes: usage.socket_bytes as u64,
         }
     }
 }
