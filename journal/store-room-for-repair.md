@@ -27,8 +27,10 @@ lender, get this much of that bound (`little_more_is_set_aside_than_any_repair_n
 
 So three lenders grant 26% less than before, and forty about 4% more. The cluster of the outside test now grants four of its blocks of 552 MiB, not five; five would be 98% of the bound.
 
-**A choice with a price.** The rule holds for the lenders that are left after a loss, too. So a job may then be refused memory for which two copies would still fit.
-We considered waiving the rule for a job that has lost a lender. But it would have had to give up the standbys of its older slabs as well, and a refusal that a program can handle is better than a grant that the next crash ends.
+**After a loss.** At first the rule held unchanged for the lenders that were left. Then four lenders that were sized for two copies with one lender gone, and a kill 0.4 s after the start,
+ended `join` and `pagerank`: the repair succeeded, the three others set a third of their memory aside for the next loss, and an allocation was refused. So the loss ended the job after all.
+Now a job that has lost a lender, and would be refused, gives up its own standbys until that capacity is back ([`shortfall.rs`](../crates/store/src/protocol/coordinator/shortfall.rs)), and says what is at risk.
+It never takes what was promised to another job, so among many jobs in a nearly full cluster it may still be refused. A job that starts after the loss gets no such exception.
 
 **What the simulator found.** [`capacity.rs`](../crates/store/src/simulator/capacity.rs) has several jobs race for unequal lenders that join, drain and die, and checks the room at every step.
 

@@ -28,6 +28,16 @@ fn a_job_that_has_filled_the_cluster_outlives_any_lender_and_says_what_happened(
 }
 
 #[test]
+fn a_job_still_gets_the_memory_that_it_would_have_had_without_the_loss() {
+    let cluster = Cluster::start(4, "96MiB");
+    let mut ledger = Ledger::start(&cluster, &[]);
+    ledger.run(&["allocate 64", "write"]);
+    cluster.kill(0);
+    ledger.run(&["write", "allocate 56", "write", "check"]);
+    assert!(cluster.status().no_standby_bytes > 0, "three such lenders cannot also keep room for a second loss");
+}
+
+#[test]
 fn copies_that_share_a_host_are_told_of_until_they_can_part() {
     for is_killed in [true, false] {
         let mut cluster = Cluster::start(0, "0");

@@ -272,7 +272,7 @@ pub fn run(seed: u64) {
         cluster.lose(lost);
 
         cluster.lenders[drained].member.draining = false;
-        let units = cluster.granted_units() + 1;
+        let units = cluster.granted_units() + cluster.lenders[lost].member.capacity_bytes / SLAB_UNIT_BYTES;
         (0..2).for_each(|host| cluster.join(format!("new {host}"), units));
         cluster.run_until("safe again", |it| it.is_spread() && it.has_room_for_any_loss());
         (0..300).for_each(|_| cluster.step());
@@ -328,6 +328,27 @@ fn pulls_that_fail_are_not_taken_for_want_of_room_and_keep_their_promises() {
     }
     cluster.are_pulls_failing = false;
     cluster.run_until("repaired", Cluster::is_repaired);
+}
+
+#[test]
+fn a_loss_takes_nothing_from_what_a_job_may_be_granted_and_nothing_from_another_jobs_standbys() {
+    let mut cluster = Cluster::new(1, &[(0, 60), (1, 60), (2, 60), (3, 60)], 2, 1);
+    let reserve = |cluster: &mut Cluster, job: usize, slabs: usize| {
+        cluster.jobs[job].coordinator.handle_reserve(0, &vec![SLAB_UNIT_BYTES; slabs], Placement::new(0));
+        cluster.jobs[job].is_reserving = true;
+        cluster.run_until("answered", |it| !it.jobs[job].is_reserving);
+    };
+    reserve(&mut cluster, 0, 20);
+    reserve(&mut cluster, 1, 6);
+    cluster.lose(0);
+    (0..100).for_each(|_| cluster.step());
+    (0..70).for_each(|_| reserve(&mut cluster, 0, 1));
+    assert!(cluster.granted_units() >= 84, "{}", cluster.granted_units());
+    let promises = cluster.living().flat_map(|(_, ledger)| ledger.sound_promises());
+    assert_eq!(promises.filter(|&(job, ..)| job == cluster.jobs[1].id).count(), 6);
+
+    cluster.join("0".into(), 100);
+    cluster.run_until("safe again", Cluster::has_room_for_any_loss);
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod peers;
 mod placement;
 mod replicas;
 mod reservation;
+mod shortfall;
 mod standby;
 
 use std::collections::BTreeSet;
@@ -21,6 +22,7 @@ pub(crate) use peers::{Action, Loss};
 pub use placement::Placement;
 use replicas::{Replicas, find};
 use reservation::{Progress, Reservation};
+use shortfall::Shortfall;
 
 use super::config::Config;
 use super::outcome::Refused;
@@ -51,6 +53,7 @@ pub(crate) struct Coordinator {
     grants: Vec<(u64, Grant)>,
     heat: Heat,
     events: Events,
+    shortfall: Shortfall,
     reviews: u64,
     review_at: Duration,
     rng: fastrand::Rng,
@@ -70,6 +73,7 @@ impl Coordinator {
             grants: Vec::new(),
             heat: Heat::default(),
             events: Events::default(),
+            shortfall: Shortfall::default(),
             reviews: 0,
             review_at: Duration::ZERO,
             rng: fastrand::Rng::with_seed(seed),
@@ -166,6 +170,7 @@ impl Coordinator {
 
     /// The session with a lender has ended.
     pub fn handle_loss(&mut self, peer: Peer, loss: Loss) {
+        self.shortfall.handle_loss(peer, &self.peers);
         self.peers.handle_loss(peer, loss);
         for reservation in &mut self.reservations {
             reservation.withdraw_from(|holder| holder == peer, &mut self.peers);
@@ -190,6 +195,7 @@ impl Coordinator {
         for peer in self.peers.watch() {
             self.handle_loss(peer, Loss::Silent);
         }
+        self.peers.are_standbys_waived = self.shortfall.is_waived(&self.peers);
         self.unsettled.extend(self.heat.balance(&mut self.slabs, &mut self.peers));
         if self.peers.now >= self.review_at {
             self.review();
@@ -253,8 +259,13 @@ impl Coordinator {
 
     fn pursue(&mut self, mut reservation: Reservation) {
         let grant = match reservation.advance(&mut self.peers, &mut self.rng) {
-            Progress::Waiting => return self.reservations.push(reservation),
-            Progress::Refused => {
+            Progress::NoRoom { .. } if reservation.could_fit(&self.peers) && self.shortfall.waive(&self.peers) => {
+                self.waive_standbys();
+                reservation.waive_standbys(&mut self.peers);
+                return self.pursue(reservation);
+            }
+            Progress::Waiting | Progress::NoRoom { may_wait: true } => return self.reservations.push(reservation),
+            Progress::NoRoom { may_wait: false } => {
                 reservation.withdraw_from(|_| true, &mut self.peers);
                 self.free_handles.extend(reservation.parts.iter().map(|part| Slab::of(part.id)));
                 Err(self.refusal(reservation.parts.iter().map(|part| part.bytes).sum()))
@@ -271,6 +282,15 @@ impl Coordinator {
             }
         };
         self.grants.push((reservation.ticket, grant));
+    }
+
+    fn waive_standbys(&mut self) {
+        self.peers.are_standbys_waived = true;
+        self.slabs.iter_mut().flatten().for_each(|replicas| replicas.waive_standby(&mut self.peers));
+        // A lender hears of that before it is asked for more. Until it answers, this is the better guess of its room.
+        for peer in (0..).map(Peer).take(self.peers.iter().count()) {
+            self.peers[peer].room.bytes = self.peers[peer].room.free_bytes;
+        }
     }
 
     fn unsettle(&mut self, is_affected: impl Fn(&Replicas) -> bool) {

@@ -86,7 +86,7 @@ pub(super) struct Lender {
     strikes: u32,
     was_refused: bool,
     /// When it was last taken to be up.
-    suspected_at: Duration,
+    pub suspected_at: Duration,
     /// Answers that are due at once, which a pull's is not.
     awaited: usize,
     /// When it last answered, or began to be awaited.
@@ -136,6 +136,8 @@ pub(super) struct Peers {
     ticket: u64,
     slowest_answer: Duration,
     pub patience: Duration,
+    /// No lender is asked to stand by for now. See [`super::shortfall`].
+    pub are_standbys_waived: bool,
     pub now: Duration,
     beat_at: Duration,
 }
@@ -158,7 +160,18 @@ impl Peers {
     pub fn new(view: Arc<View>) -> Self {
         view.change(|tables| tables.patience = MIN_PATIENCE);
         let (lenders, actions, session, ticket, slowest_answer, now, beat_at) = Default::default();
-        Self { view, lenders, actions, session, ticket, slowest_answer, patience: MIN_PATIENCE, now, beat_at }
+        Self {
+            view,
+            lenders,
+            actions,
+            session,
+            ticket,
+            slowest_answer,
+            patience: MIN_PATIENCE,
+            are_standbys_waived: false,
+            now,
+            beat_at,
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Peer, &Lender)> + Clone {

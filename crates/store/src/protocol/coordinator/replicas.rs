@@ -165,6 +165,13 @@ impl Replicas {
         risks.count(self.bytes, &hosts.collect::<ArrayVec<_, MAX_COPIES>>(), self.standby.is_sound(peers));
     }
 
+    /// Gives up its standby, unless it has lost a copy and is about to need it.
+    pub fn waive_standby(&mut self, peers: &mut Peers) {
+        if self.reachable(peers).len() >= 2 {
+            self.standby.release(peers);
+        }
+    }
+
     /// Forgets who had no room. True if that may let it be made safer.
     pub fn review(&mut self, most_room_bytes: u64, peers: &Peers) -> bool {
         self.refusals.clear();

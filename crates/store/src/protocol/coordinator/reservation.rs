@@ -29,7 +29,10 @@ pub(super) struct Part {
 pub(super) enum Progress {
     Waiting,
     Granted,
-    Refused,
+    /// The lenders in reach have no room. One that is silent may be worth waiting for.
+    NoRoom {
+        may_wait: bool,
+    },
 }
 
 pub(super) struct Reservation {
@@ -72,6 +75,19 @@ impl Reservation {
             let smallest = self.refusals.entry(peer).or_insert(part.bytes);
             *smallest = part.bytes.min(*smallest);
         }
+    }
+
+    /// Whether the lenders' free memory would hold the copies that are still missing, were none of it set aside.
+    pub fn could_fit(&self, peers: &Peers) -> bool {
+        let missing_bytes: u64 = self.parts.iter().map(|it| it.bytes * it.holders.remaining_capacity() as u64).sum();
+        let usable = peers.iter().filter(|(_, lender)| lender.takes_copies());
+        missing_bytes <= usable.map(|(_, lender)| lender.room.free_bytes).sum()
+    }
+
+    /// Gives up its standbys, and lets the lenders that have refused be asked again.
+    pub fn waive_standbys(&mut self, peers: &mut Peers) {
+        self.refusals.clear();
+        self.parts.iter_mut().for_each(|part| part.standby.release(peers));
     }
 
     pub fn standby(&mut self, id: SlabId) -> Option<&mut Standby> {
@@ -127,5 +143,5 @@ fn lacking_room(bytes: u64, deadline: Duration, peers: &Peers) -> Progress {
     let is_cut_off = peers.iter().filter(|(_, lender)| lender.takes_copies()).count() < 2;
     let mut absent = peers.iter().filter(|(_, lender)| lender.may_return() && lender.room.bytes >= bytes);
     let is_worth_waiting = peers.now < deadline && absent.any(|(_, lender)| is_cut_off || !lender.seems_dead());
-    if is_worth_waiting { Progress::Waiting } else { Progress::Refused }
+    Progress::NoRoom { may_wait: is_worth_waiting }
 }

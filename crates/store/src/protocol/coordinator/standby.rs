@@ -12,6 +12,7 @@
 //!
 //! A repair uses up promises, and may leave a lender unable to keep those against a second loss. The lender says so, and
 //! the slabs look for other standbys. An old promise is given back only when a new one has been made.
+//! All this is for a first loss. [`super::shortfall`] says what a job may do after it.
 
 use std::cmp::Reverse;
 
@@ -64,15 +65,15 @@ impl Standby {
         self.lender().is_some_and(|peer| peers[peer].is_up() && !peers[peer].room.is_overpromised)
     }
 
-    /// Whether the cluster has a third lender at all.
+    /// Whether the cluster has a third lender at all, and the job has not waived its standbys.
     pub fn is_possible(pair: [Peer; 2], peers: &Peers) -> bool {
-        peers.iter().any(|(peer, lender)| lender.takes_copies() && !pair.contains(&peer))
+        !peers.are_standbys_waived && peers.iter().any(|(peer, lender)| lender.takes_copies() && !pair.contains(&peer))
     }
 
     /// Asks for a new slab's standby. What lenders have said of their room is only a hint, so it is false only when
     /// every one of them has declined.
     pub fn ask_anyone(&mut self, pair: [Peer; 2], peers: &mut Peers, rng: &mut fastrand::Rng) -> bool {
-        if self.made.is_none() && self.asked.is_none() {
+        if self.made.is_none() && self.asked.is_none() && Self::is_possible(pair, peers) {
             let lender =
                 self.choose(pair, |peer, lender| lender.takes_copies() && !self.declined.contains(&peer), peers, rng);
             self.asked = lender.map(|lender| self.ask(lender, pair, peers));
@@ -93,9 +94,9 @@ impl Standby {
         if holds_up_drain || self.made.iter().chain(&self.asked).any(is_outdated) {
             self.release(peers);
         }
-        if self.asked.is_none() {
+        if self.asked.is_none() && is_possible {
             let least_room_bytes = self.room_worth_moving_for(peers);
-            let is_needed = is_possible && !self.is_sound(peers);
+            let is_needed = !self.is_sound(peers);
             let may_have_room = |peer: Peer, lender: &Lender| match least_room_bytes {
                 _ if lender.room.is_overpromised => false,
                 // A lender that is about to drop its copy can always promise that copy's room.
