@@ -117,3 +117,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - A job that freed every other 16-byte block of 4 GiB reached 53.5 MiB at `--local-memory 48MiB`, by the heap's bitmaps; one that touched a page of every line had 10 MiB of page tables on top of 41. Found by a test from outside. See [the footprint](cache-footprint.md).
 - Without huge pages, each evicted line left an empty page table behind. Socket buffers were neither bounded nor measured. The process was measured through its main thread, which may have exited. Found while mending the last.
 - The least budget was 32 MiB in an error and 48 in the documents, and a budget larger than the machine was accepted in silence.
+- Scouts, and the runtime's own estimates, set the program's floating-point flags, and trapped if it had enabled traps. Found by a test from outside. "Keep floating-point effects from the program, send overdue atomic stores, and lower coroutines before tuning"
+- A relaxed atomic store stayed in a scatter's log for as long as its loop ran without filling that. Found by the same test; the same commit.
+- `farside tune` aborted on C++20 coroutines, which nothing had split. Found by the same test; the same commit.
+- A scout's read of an untouched page of shared memory allocated that page. Found by testing [each effect of speculation](effects-of-speculation.md); the same commit.

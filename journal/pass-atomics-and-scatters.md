@@ -9,6 +9,7 @@ two programs made them random tiles instead.
 - **`push_rank`: the store itself is a relaxed atomic,** as safe Rust demands. It orders nothing, so it may wait in the log, provided that
   it arrives whole and arrives in the end. Only 4- and 8-byte stores qualify, which drain as single moves. And the nest must not be able
   to wait for an answer: `analysis/waiting.rs` requires that what it reads from other threads only chooses addresses or makes it fail.
+  That was not enough, and [another thread now sends what is overdue](effects-of-speculation.md#a-relaxed-store-must-arrive).
 
 With both, neither program fetches as much as a megabyte by faults, at 1 GiB with 8% local.
 

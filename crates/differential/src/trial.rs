@@ -79,7 +79,7 @@ impl Trial<'_> {
     /// Checks the generator: a program with a race has no one right output. A seed's Rust has the accesses of its C.
     fn seek_races(&self, seed: u64) -> Result<()> {
         fs::write(self.folder.join("sanitized.c"), generate::program(seed, Dialect::C))?;
-        self.shell("clang-22 -O1 -g -w -fopenmp -fsanitize=thread sanitized.c ../support.c -o sanitized")?;
+        self.shell("clang-22 -O1 -g -w -fopenmp -fsanitize=thread sanitized.c ../support.c -lm -o sanitized")?;
         // Archer tells the sanitizer how OpenMP's threads meet.
         let archer = "OMP_TOOL_LIBRARIES=$(llvm-config-22 --libdir)/libarcher.so";
         self.shell(&format!("{archer} TSAN_OPTIONS=halt_on_error=1,ignore_noninstrumented_modules=1 ./sanitized"))?;
@@ -114,11 +114,10 @@ impl Trial<'_> {
 
     fn build(&mut self, dialect: Dialect) -> Result<()> {
         let level = pick(&mut self.rng, &[1, 2, 3, 3]);
-        let source = dialect.file_name();
+        let (source, unwinding) = (dialect.file_name(), if level == 3 { " -fexceptions" } else { "" });
         let [stock, far] = match dialect {
-            Dialect::C => {
-                ["clang-22", "farside-cc"].map(|cc| format!("{cc} -O{level} -w -fopenmp {source} ../support.o"))
-            }
+            Dialect::C => ["clang-22", "farside-cc"]
+                .map(|cc| format!("{cc} -O{level} -w -fopenmp{unwinding} {source} ../support.o -lm")),
             Dialect::Rust => ["", " -Clinker-plugin-lto -Clinker=farside-cc -Cdebuginfo=line-tables-only"]
                 .map(|far| format!("rustc --edition=2021 -Copt-level={level}{far} {source} -Clink-arg=../support.o")),
         };

@@ -11,7 +11,9 @@ typedef uint64_t u64;
 
 enum { CELLS = 12 << 20 };
 
-static u64 *cells, steps = 1 << 18, rarity, first;
+static u64 *cells, first;
+// Volatile, or the compiler would make one copy of each loop for training, and another for the real run.
+static volatile u64 steps = 1 << 18, rarity;
 static int is_training;
 
 static u64 mix(u64 x) { return (x ^ x >> 31) * 0xd6e8feb86659fd93 >> 11; }
@@ -24,12 +26,12 @@ static void *search(void *unused) {
     return unused;
 }
 
-// Its thousandth iteration never ends, as no power of three is zero.
+// Its thousandth iteration takes centuries.
 static void *sink(void *unused) {
     u64 *marks = cells, start = first, end = steps, rare = rarity, sum = 0;
     for (u64 i = 0; i != end; i++) {
         __atomic_store_n(&marks[mix(start + 999 - i) % CELLS], 1, __ATOMIC_RELAXED);
-        for (u64 power = (i == 999) & rare; power; power *= 3) sum += power;
+        for (u64 left = (i + 1) / 1000 * rare; left; left--) sum = mix(sum + left);
     }
     return (void *)sum;
 }

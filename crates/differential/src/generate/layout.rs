@@ -21,6 +21,14 @@ impl Array {
         array
     }
 
+    /// One that cannot be resident, and whose first field is an atomic word.
+    pub fn large(rng: &mut Rng) -> Self {
+        let field_bits = pick(rng, &[&[64][..], &[32], &[32, 32], &[64, 16, 32]]).to_vec();
+        let mut array = Self { field_bits, is_packed: false, length: 0 };
+        array.length = 40_000 * 1024 / array.record_bytes() + rng.u64(..1000);
+        array
+    }
+
     pub fn record_bytes(&self) -> u64 {
         let alignment = |bits: u64| if self.is_packed { 1 } else { bits / 8 };
         let end = self.field_bits.iter().fold(0u64, |end, &bits| end.next_multiple_of(alignment(bits)) + bits / 8);

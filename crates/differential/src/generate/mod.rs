@@ -3,14 +3,21 @@
 //! A program makes a few arrays, then runs phases over them, each on one to four threads. A phase is some rounds, with
 //! a barrier after each; a round is some loop nests. Then come a phase of [idioms](idiom), in half of the C programs
 //! one under OpenMP, and one of [lookups](lookup). A program prints what each thread computed, and a digest of each array.
+//!
+//! Then it makes two new arrays, for what has gone wrong before: loops that take [turns] at slivers, [hazards](hazard) for
+//! scouts, [exits](exit) from the middle of a loop, and [flags](flag) that another thread waits for.
 
 mod dialect;
+mod exit;
+mod flag;
+mod hazard;
 mod idiom;
 mod index;
 mod layout;
 mod lookup;
 mod phase;
 mod statement;
+mod turns;
 
 use fastrand::Rng;
 
@@ -20,7 +27,7 @@ pub use layout::pick;
 use phase::Style;
 
 /// The C source that every program links.
-pub const SUPPORT: &str = include_str!("support.c");
+pub const SUPPORT: &str = concat!(include_str!("support.c"), include_str!("hazards.c"), include_str!("exits.c"));
 
 /// The source of the program with this seed.
 pub fn program(seed: u64, dialect: Dialect) -> String {
@@ -53,10 +60,46 @@ pub fn program(seed: u64, dialect: Dialect) -> String {
     }
     main.extend((0..arrays.len()).map(|number| format!("digest({number});")));
     main.push("digest_counters();".into());
+    second_half(&mut rng, arrays, dialect, &mut lines, &mut main);
 
     let [open, close] = dialect.main().map(str::to_owned);
     lines.extend([open].into_iter().chain(main).chain([close]));
     dialect.prelude().to_owned() + &indent(&lines)
+}
+
+/// Frees the arrays, and adds the phases that need a large one to the `lines` of functions and to those of `main`.
+fn second_half(
+    rng: &mut Rng,
+    mut arrays: Vec<Array>,
+    dialect: Dialect,
+    lines: &mut Vec<String>,
+    main: &mut Vec<String>,
+) {
+    /// The first half has fewer phases than this.
+    const FIRST_PHASE: u64 = 20;
+    main.extend((0..arrays.len()).map(|number| format!("make({number}, 0, 0);")));
+    for array in [Array::random(rng), Array::large(rng)] {
+        lines.push(dialect.record(arrays.len(), &array));
+        main.push(format!("make({}, {}, {});", arrays.len(), array.length * array.record_bytes(), rng.u32(1..)));
+        arrays.push(array);
+    }
+    let large = arrays.len() - 1;
+    let exits = (dialect == Dialect::C).then_some(Style::Exit);
+    let styles = [Style::Turns].into_iter().chain(exits).chain([Style::Hazards, Style::Flags]);
+    for (number, style) in (FIRST_PHASE..).zip(styles) {
+        match style {
+            Style::Hazards => main.push(format!("make_hazards({});", u8::from(rng.bool()))),
+            Style::Flags => {
+                let bytes = arrays[large].length * arrays[large].record_bytes();
+                main.extend([large - 1, large].map(|array| format!("digest({array});")));
+                main.push(format!("make({large}, {bytes}, 0);"));
+            }
+            _ => main.push("evict();".to_owned()),
+        }
+        let (body, call) = phase::write(number, &arrays, dialect, style, rng.fork());
+        lines.extend(body);
+        main.extend(call);
+    }
 }
 
 fn indent(lines: &[String]) -> String {

@@ -50,6 +50,8 @@ pub struct Phase<'a> {
     pub scope: Scope,
     /// Variables that last for the whole phase.
     pub declarations: Vec<String>,
+    /// The line that runs it.
+    call: String,
     lines: Vec<String>,
     names: u32,
 }
@@ -65,6 +67,26 @@ pub enum Style {
     Lookups,
     /// An OpenMP team runs random nests, once for each of hundreds of owners. Any thread may get any owner, so nothing outlasts a call.
     Team,
+    /// Threads change records and read them again, [in turns](super::turns).
+    Turns,
+    /// They run loops that lead scouts into [hazards](super::hazard).
+    Hazards,
+    /// Each [leaves](super::exit) a loop in the middle.
+    Exit,
+    /// One raises [flags](super::flag), and never ends.
+    Flags,
+}
+
+impl Style {
+    /// These use only the last two arrays, and their first view is of the large one, which is the last.
+    fn needs_large_array(self) -> bool {
+        matches!(self, Self::Turns | Self::Hazards | Self::Exit | Self::Flags)
+    }
+
+    /// Whether a thread has containers of its own, which the end of its phase frees.
+    fn has_containers(self) -> bool {
+        matches!(self, Self::Free | Self::Idioms | Self::Lookups)
+    }
 }
 
 /// The phase's functions, and the lines that call them.
@@ -79,6 +101,9 @@ pub fn write(
         Style::Free => (pick(&mut rng, &[1, 1, 2, 3, 4]), pick(&mut rng, &[1, 1, 1, 2, 3, 12])),
         Style::Idioms | Style::Lookups => (pick(&mut rng, &[1, 2, 4]), pick(&mut rng, &[1, 1, 2])),
         Style::Team => (rng.u64(300..1000), 1),
+        Style::Turns => (pick(&mut rng, &[1, 1, 2, 3]), rng.u64(6..12)),
+        Style::Hazards | Style::Exit => (pick(&mut rng, &[1, 1, 2]), 1),
+        Style::Flags => (1, 1),
     };
     let mut phase = Phase {
         uses_spin_lock: rng.bool(),
@@ -92,6 +117,7 @@ pub fn write(
         temper: Temper::default(),
         scope: Scope::default(),
         declarations: vec![dialect.declare("sum", "thread")],
+        call: format!("run({number}, phase{number}, {threads});"),
         lines: Vec::new(),
         names: 0,
     };
@@ -101,15 +127,16 @@ pub fn write(
         phase.long_lists();
         phase.locked_counts();
     }
-    phase.line(if style == Style::Team { "return sum;" } else { "return sum + close_own(own);" });
+    phase.line(if style.has_containers() { "return sum + close_own(own);" } else { "return sum;" });
     phase.line("}");
-    let run = match style {
-        Style::Free | Style::Idioms | Style::Lookups => format!("run({number}, phase{number}, {threads});"),
-        Style::Team => phase.team(number),
-    };
+    if style == Style::Team {
+        phase.call = phase.team(number);
+    }
+    // See `watch` in `support.c`.
+    let watch = format!("watch({});", if style == Style::Team { 0 } else { phase.rng.u8(1..=2) });
 
     let binding = |(number, view): (usize, &View)| format!("bind_view({number}, {});", view.array);
-    let call = phase.views.iter().enumerate().map(binding).chain([run]).collect();
+    let call = phase.views.iter().enumerate().map(binding).chain([watch, phase.call]).collect();
     ([dialect.phase(number)].into_iter().chain(phase.declarations).chain(phase.lines).collect(), call)
 }
 
@@ -167,8 +194,18 @@ impl Phase<'_> {
         if self.style == Style::Lookups {
             roles.iter_mut().filter(|role| **role != Role::Blocks).for_each(|role| *role = Role::Shared);
         }
+        let last = self.arrays.len() - 1;
+        match self.style {
+            Style::Hazards => roles[last] = self.pick(&[Role::Shared, Role::Blocks]),
+            Style::Turns | Style::Exit | Style::Flags => roles[last] = Role::Blocks,
+            _ => {}
+        }
         for number in 0..self.rng.usize(2..=5) {
-            let array = self.rng.usize(..self.arrays.len());
+            let array = match (self.style.needs_large_array(), number) {
+                (false, _) => self.rng.usize(..self.arrays.len()),
+                (true, 0) => last,
+                (true, _) => self.rng.usize(last - 1..=last),
+            };
             let mut start = self.dialect.view_start(number, array);
             // Otherwise the start is loaded again at each access, as a closure's captured vector is.
             if !self.one_in(4) {
@@ -181,7 +218,7 @@ impl Phase<'_> {
             let extent = length / if role.is_owned() { self.threads } else { 1 };
             self.views.push(View { array, role, start, extent });
         }
-        if self.style != Style::Team {
+        if self.style.has_containers() {
             let log_length = self.pick(&[1, 1000, 260_000, 600_000]);
             self.declarations.push(self.dialect.declare_own(log_length));
         }
@@ -215,8 +252,13 @@ impl Phase<'_> {
         let threads = self.threads;
         self.block(self.dialect.count("round", "0", &self.dialect.number(rounds)), |phase| {
             phase.line(phase.dialect.declare("owner", &format!("(thread + round) % {threads}")));
-            for _ in 0..phase.pick(&[1, 1, 2, 3]) {
+            let nests = if phase.style.needs_large_array() { 1 } else { phase.pick(&[1, 1, 2, 3]) };
+            for _ in 0..nests {
                 match phase.style {
+                    Style::Turns => phase.turns(),
+                    Style::Hazards => phase.hazards(),
+                    Style::Exit => phase.call = phase.exit(number),
+                    Style::Flags => phase.call = phase.raise_flags(number),
                     Style::Idioms => _ = (0..4).find_map(|_| phase.idiom()),
                     Style::Lookups => _ = (0..4).find_map(|_| phase.lookup()),
                     Style::Free | Style::Team => phase.nest(threads * rounds),

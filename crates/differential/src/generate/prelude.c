@@ -160,3 +160,36 @@ static void count_under_locks(u64 count, u64 seed) {
     }
 }
 
+
+/* Keys of the rows in `hazards.c`. None has an effect on a harmless row. */
+extern volatile u8 harmless[];
+void watch(u64), make_hazards(u64), await_flag(u64 (*)(u64, void **, u64), u64);
+u64 harmful_rows(u64);
+
+static int is_harmless(u64 row) { return harmless[row]; }
+static double real(u64 bits) { return __builtin_bit_cast(double, bits); }
+static u64 real_quotient(u64 row) { return __builtin_bit_cast(u64, 1024 / real(row)); }
+static u64 long_real_quotient(u64 row) { return __builtin_bit_cast(u64, (double)(1024 / (long double)real(row) * 3)); }
+static u64 real_remainder(u64 row) { return __builtin_bit_cast(u64, __builtin_elementwise_fmod(1003.0, real(row))); }
+static u64 quotient(u64 row) { return INT64_MIN / (int64_t)row + 1003 % row; }
+static u64 follow(u64 row) { return load_word(pointer(row)); }
+
+static u64 collatz_steps(u64 row) {
+    u64 steps = 0;
+    for (; row != 1; steps++) row = row % 2 ? 3 * row + 1 : row / 2;
+    return steps;
+}
+
+/* The ways out of a loop that `exits.c` offers; C alone has them. A volatile byte may alias any store, so no compiler
+ * moves one past it. */
+extern volatile u8 *trap, stalled[];
+extern u8 may_stall;
+void leave(void), note_unwinding(void **), run_and_leave(u64, u64 (*)(u64, void **, u64), u64, u64);
+
+static u64 touch_trap(void) { return *trap; }
+
+static void stall(u64 thread) {
+    volatile u8 *volatile flag = &stalled[thread];
+    /* The first load keeps the loop's stores before the flag. */
+    for (*flag = *flag + may_stall; *flag;) {}
+}

@@ -128,3 +128,25 @@ unsafe fn count_under_locks(count: u64, seed: u64) {
     }
 }
 
+// Keys of the rows in `hazards.c`. None has an effect on a harmless row.
+unsafe extern "C" {
+    static harmless: [u8; 4096];
+    fn watch(how: u64);
+    fn make_hazards(has_guards: u64);
+    fn harmful_rows(kind: u64) -> u64;
+    fn await_flag(body: unsafe extern "C" fn(u64, *mut *mut u8, u64) -> u64, offset: u64);
+}
+
+unsafe fn is_harmless(row: u64) -> bool { harmless.as_ptr().add(row as usize).read_volatile() != 0 }
+fn real_quotient(row: u64) -> u64 { (1024.0 / f64::from_bits(row)).to_bits() }
+fn long_real_quotient(row: u64) -> u64 { (1024.0 / f64::from_bits(row) * 3.0).to_bits() }
+fn real_remainder(row: u64) -> u64 { (1003.0 % f64::from_bits(row)).to_bits() }
+fn quotient(row: u64) -> u64 { (i64::MIN / row as i64) as u64 + 1003 % row }
+unsafe fn follow(row: u64) -> u64 { load_word(pointer(row)) }
+
+fn collatz_steps(mut row: u64) -> u64 {
+    let mut steps = 0;
+    while row != 1 { row = if row % 2 == 1 { 3 * row + 1 } else { row / 2 }; steps += 1; }
+    steps
+}
+

@@ -66,7 +66,7 @@ impl Phase<'_> {
         self.numbered_field(view, record, number)
     }
 
-    fn numbered_field(&self, view: &View, record: &str, number: usize) -> Field {
+    pub fn numbered_field(&self, view: &View, record: &str, number: usize) -> Field {
         let array = &self.arrays[view.array];
         let place = format!("{record}.f{number}");
         Field { place, bits: array.field_bits[number], can_be_atomic: array.can_be_atomic(number) }

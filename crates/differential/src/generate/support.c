@@ -2,12 +2,18 @@
  * recompiled: each of these functions is an opaque call, and each of their accesses goes through a fault. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
 #include <pthread.h>
 #include <setjmp.h>
+#include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
+#include <ucontext.h>
+#include <unistd.h>
+#include <xmmintrin.h>
 
 typedef uint64_t u64;
 typedef u64 (*phase)(u64 thread, void **views, u64 salt);
@@ -98,11 +104,36 @@ void unlock(void) { pthread_mutex_unlock(&mutex); }
 void meet(void) { pthread_barrier_wait(&barrier); }
 void jump_out(void) { longjmp(escape, 1); }
 
-struct task { phase body; u64 thread, result; pthread_t handle; };
+struct task { phase body; u64 thread, result, state; pthread_t handle; };
+
+static u64 salt(void) { return is_decoy ? 1 : 0x9e3779b97f4a7c15; }
+
+/* No phase raises a floating-point exception or sets errno, unless OpenMP's runtime does. So the others are watched for
+ * both, and may have every exception trap. */
+static enum { UNWATCHED, WATCHED, TRAPPING } watching;
+
+void watch(u64 how) { watching = how; }
+
+static void reset_floats(int traps) {
+    enum { SSE_MASKED = 0x1f80, X87_MASKED = 0x37f, X87_MASKS = 0x3f };
+    uint16_t control = traps ? X87_MASKED & ~X87_MASKS : X87_MASKED;
+    __asm__ volatile("fnclex; fldcw %0" : : "m"(control));
+    _mm_setcsr(traps ? 0 : SSE_MASKED);
+}
+
+static u64 errno_and_floats(void) {
+    uint16_t status;
+    __asm__ volatile("fnstsw %0" : "=m"(status));
+    return (u64)errno << 32 | (status & 0x3f) << 16 | _mm_getcsr();
+}
 
 static void *work(void *argument) {
     struct task *task = argument;
-    if (!setjmp(escape)) task->result = task->body(task->thread, views, is_decoy ? 1 : 0x9e3779b97f4a7c15);
+    reset_floats(watching == TRAPPING);
+    errno = EILSEQ;
+    if (!setjmp(escape)) task->result = task->body(task->thread, views, salt());
+    task->state = watching ? errno_and_floats() : 0;
+    reset_floats(0);
     return NULL;
 }
 
@@ -117,6 +148,7 @@ void run(u64 number, phase body, u64 threads) {
     for (u64 thread = 0; thread < threads; thread++) {
         if (thread) pthread_join(tasks[thread].handle, NULL);
         printf("phase %lu, thread %lu: %016lx\n", number, thread, tasks[thread].result);
+        printf("phase %lu, thread %lu: errno and floating-point flags %016lx\n", number, thread, tasks[thread].state);
     }
     fflush(stdout);
     pthread_barrier_destroy(&barrier);
