@@ -121,3 +121,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - A relaxed atomic store stayed in a scatter's log for as long as its loop ran without filling that. Found by the same test; the same commit.
 - `farside tune` aborted on C++20 coroutines, which nothing had split. Found by the same test; the same commit.
 - A scout's read of an untouched page of shared memory allocated that page. Found by testing [each effect of speculation](effects-of-speculation.md); the same commit.
+- `farside tune` hung if a signal handler's jump or an asynchronous cancellation left a thread inside the profiler, with a lock held. Found by the differential fuzzer, in the sixth program after it learnt those exits. "Postpone signals while a thread is in the profiler"

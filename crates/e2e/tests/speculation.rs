@@ -55,3 +55,9 @@ fn rust_futures_are_tuned() {
     assert!(count_sections(&tuned, "gather") > 0);
     assert_far_run_agrees(&program, &tuned, &[]);
 }
+
+#[test]
+fn a_program_whose_threads_are_ended_inside_the_profiler_can_be_tuned() {
+    let program = Program::compile("speculation/interrupted.c", &[]);
+    assert_far_run_agrees(&program, &program.tune(&[]), &[]);
+}

@@ -38,12 +38,23 @@ pub fn recording() -> Option<&'static Recording> {
 
 /// Runs `work` if a profile is being recorded, unless the profiler's own work has led here.
 pub fn with_heap(work: impl FnOnce(&'static Heap)) {
-    if let Some(recording) = recording()
-        && let Some(_inside) = Inside::enter()
-    {
-        let _floats = farside_shelter::floats::QuietSse::begin();
-        work(&recording.heap);
+    if let Some(recording) = recording() {
+        unseen(|was_inside| {
+            if !was_inside {
+                work(&recording.heap);
+            }
+        });
     }
+}
+
+/// Runs the profiler's own work such that the program cannot tell: on another stack, with its floating-point flags kept,
+/// and with its signal handlers postponed, as one that jumped away would leave our locks held. What `work` allocates is
+/// not recorded. It is told whether the thread was in the profiler already.
+pub fn unseen<T>(work: impl FnOnce(bool) -> T) -> T {
+    farside_critical::run(|| {
+        let (inside, _floats) = (Inside::enter(), farside_shelter::floats::QuietSse::begin());
+        work(inside.is_none())
+    })
 }
 
 /// Marks this thread as inside the profiler, so that the profiler's own allocations are not recorded.

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use crate::heap::{CallStack, Heap};
 use crate::probe::{Probe, Sampler, bump};
-use crate::recording::{Inside, recording, with_heap};
+use crate::recording::{Inside, recording, unseen, with_heap};
 
 /// Tables of functions grow by this many at a time.
 const SHELF_LENGTH: usize = 1024;
@@ -66,12 +66,11 @@ pub struct Thread {
 impl Thread {
     #[inline]
     pub fn current() -> &'static Self {
-        CURRENT.get().unwrap_or_else(Self::adopt)
+        CURRENT.get().unwrap_or_else(|| unseen(|_| Self::adopt()))
     }
 
     #[cold]
     fn adopt() -> &'static Self {
-        let _inside = Inside::enter();
         let thread = IDLE_THREADS.lock().pop().unwrap_or_else(|| {
             Box::leak(Box::new(Self {
                 stack: ShadowStack { depth: AtomicU64::new(0), calls: [const { AtomicU64::new(0) }; STACK_DEPTH] },
@@ -102,7 +101,6 @@ impl Thread {
 
     #[cold]
     fn add_record(&'static self, function: &Descriptor) -> &'static Record {
-        let _inside = Inside::enter();
         if function.slot.load(Relaxed) == 0 {
             let _ = function.slot.compare_exchange(0, NEXT_SLOT.fetch_add(1, Relaxed), Relaxed, Relaxed);
         }
@@ -165,7 +163,8 @@ pub fn collect(heap: &Heap) -> BTreeMap<FunctionId, FunctionProfile> {
 #[unsafe(no_mangle)]
 extern "C" fn farside_profile_enter(function: &Descriptor) -> &'static Record {
     let thread = Thread::current();
-    let record = thread.record(function.slot.load(Relaxed) as usize).unwrap_or_else(|| thread.add_record(function));
+    let known = thread.record(function.slot.load(Relaxed) as usize);
+    let record = known.unwrap_or_else(|| unseen(|_| thread.add_record(function)));
     bump(&record.entries, 1);
     record
 }

@@ -243,7 +243,7 @@ unsafe extern "C" fn pthread_setcanceltype(kind: c_int, old_kind: *mut c_int) ->
         let _ = replace_action(SIGCANCEL, None).and_then(|action| replace_action(SIGCANCEL, Some(action)));
     }
 
-    if kind != DEFERRED && Mode::get() == Mode::Far && !STOOD_IN.is_completed() {
+    if kind != DEFERRED && matches!(Mode::get(), Mode::Far | Mode::Profiling) && !STOOD_IN.is_completed() {
         Thread::current().inside(|| STOOD_IN.call_once(stand_in_for_glibc));
     }
     // SAFETY: the caller's contract is passed on.
