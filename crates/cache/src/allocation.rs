@@ -143,7 +143,7 @@ impl Cache {
             return self.discard_unwatched(&lines);
         }
         for id in lines.map(LineId::new).filter(|id| self.object_at(id.start()).is_some()) {
-            self.when_possible(id, |line| line.fire(Event::Discard));
+            self.when_possible(id, |line| line.drop_if_ceded() || line.fire(Event::Discard));
         }
     }
 

@@ -12,7 +12,7 @@
 //!
 //! - The cache knows nothing of loops, and never calls the far allocator.
 //! - Only `transition` changes a line's state or mapping, under that line's lock, as [`protocol`] tells it to.
-//! - Locks are taken in the order: space, slivers, lane, strays, line, budget, set, way. Nobody holds two lanes, and nobody waits for
+//! - Locks are taken in the order: space, slivers, lane, strays, line, attributes, budget, set, way. Nobody holds two lanes, and nobody waits for
 //!   the network or touches an unmapped far address while holding a line.
 //! - Signals are blocked under every lock that a fault may need, since a signal handler may touch far memory. A
 //!   set or a way of slivers is locked too briefly for that, so there they are [postponed](farside_critical::Critical).
@@ -21,6 +21,7 @@
 
 mod address;
 mod allocation;
+mod attributes;
 mod budget;
 mod buffer;
 mod config;
@@ -29,7 +30,6 @@ mod extent;
 mod fault;
 mod footprint;
 mod forks;
-mod guard;
 mod hints;
 mod janitor;
 mod lane;
@@ -55,6 +55,7 @@ pub use farside_store::{Class, Op, Refused, Slab, Store, Unreachable};
 
 pub use address::{PAGE_BYTES, PageSet};
 pub use allocation::AllocError;
+pub use attributes::{Attributes, Change};
 pub use buffer::Buffer;
 pub use config::{Config, MIN_BUDGET_BYTES, StartError, check};
 pub use forks::{Fork, set_inherited};
@@ -102,6 +103,7 @@ pub struct Cache {
     table: Table,
     objects: Objects,
     records: Records,
+    attributes: attributes::Directory,
     lanes: Lanes,
     slivers: Slivers,
     watching: AtomicBool,
@@ -110,7 +112,6 @@ pub struct Cache {
     /// A device may have pinned pages only to read them.
     has_devices: AtomicBool,
     committed_bytes: AtomicUsize,
-    guarded_lines: AtomicUsize,
     // Boxed, to keep what is written all the time off the cache lines that every look-up reads.
     space: Box<Lock<Space>>,
     strays: Box<Lock<Strays>>,
@@ -150,12 +151,12 @@ impl Cache {
             table: Table::new()?,
             objects: Objects::new()?,
             records: Records::new()?,
+            attributes: attributes::Directory::new()?,
             lanes: Lanes::new()?,
             watching: AtomicBool::new(false),
             was_short: AtomicBool::new(false),
             has_devices: AtomicBool::new(false),
             committed_bytes: AtomicUsize::new(0),
-            guarded_lines: AtomicUsize::new(0),
             footprint: Box::default(),
             space: Box::new(Lock::new(Space::new())),
             strays: Box::default(),

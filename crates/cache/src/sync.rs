@@ -35,7 +35,7 @@ impl Syncs {
 }
 
 fn is_dirty(line: &LineGuard) -> bool {
-    matches!(line.state(), State::Dirty | State::DirtyPages)
+    matches!(line.state(), State::Dirty | State::DirtyPages) && !line.is_ceded()
 }
 
 impl Cache {
@@ -102,13 +102,14 @@ impl Cache {
         let mut lane = self.lane().lock();
         let mut line = self.line(id);
         // Each copy turns away the pages that are on their way to the line, so syncs in a row would starve its faults.
-        if line.waiters > 0 || !line.fire(Event::Snapshot) {
+        if line.waiters > 0 || line.is_ceded() || !line.fire(Event::Snapshot) {
             return Vec::new();
         }
-        let (dirty, place) = (line.pages().dirty.without(&line.unreadable), line.place());
+        let (dirty, place) = (line.pages().dirty, line.place());
         line.mend(dirty);
-        let runs: Vec<Range<usize>> = dirty.runs().map(|run| page_range(0, &run)).collect();
-        let send = |(index, run): (usize, &Range<usize>)| {
+        let (runs, frozen) = (dirty.runs().collect::<Vec<_>>(), self.frozen(id));
+        let send = |(index, pages): (usize, &Range<usize>)| {
+            let run = page_range(0, pages);
             let copy = (frame.start() + run.start) as *mut u8;
             let op = Op::Write {
                 offset: place.offset + narrow(run.start),
@@ -119,7 +120,7 @@ impl Cache {
             // SAFETY: the pages stay mapped while the line is locked; a write that races with the copy came after the
             // sync began. The caller keeps the frame until the tickets are done.
             unsafe {
-                libc::memcpy(copy.cast(), (id.start() + run.start) as *const _, run.len());
+                frozen.read(pages, std::slice::from_raw_parts_mut(copy, run.len()));
                 lane.submit(place.slab, Class::WriteBack, op, Purpose::Drain(unpins))
             }
         };

@@ -74,10 +74,6 @@ pub(crate) struct Record {
     pub heat: Heat,
     pub churn: Churn,
     pub recalls: Recalls,
-    /// The pages that the program has protected.
-    pub guarded: PageSet,
-    /// Those of them that cannot even be read. They are never all of the line.
-    pub unreadable: PageSet,
 }
 
 type Chunk = [Lock<Record>; CHUNK_LINES];
@@ -279,6 +275,7 @@ impl LineGuard<'_> {
     fn rank(&self) -> Option<Rank> {
         Some(match self.state() {
             State::Vacant | State::Absent | State::Shared | State::Recalling => return None,
+            _ if self.is_ceded() => return None,
             State::Fetching => Rank::Fetching,
             State::WritingLine | State::WritingPages => Rank::Writing,
             State::Staged if self.waiters > 0 => Rank::Held,
@@ -365,24 +362,29 @@ impl LineGuard<'_> {
     }
 
     /// Notes that bytes which the lenders lack have been unmapped for a moment, from `time` on. A fork may have missed them.
-    fn note_absence(&mut self, time: u64) {
+    pub fn note_absence(&mut self, time: u64) {
         if self.cache.forks.any_since(time) {
             self.spoilt_until = self.cache.forks.now();
         }
     }
 
     fn move_out_dirty(&mut self) -> bool {
-        self.is_stuck = self.wires > 0 || self.is_guarded() || !self.move_out(self.pages().dirty);
+        self.is_stuck = self.wires > 0 || !self.move_out(self.pages().dirty);
         if self.is_stuck {
             self.requeue(None);
         }
         !self.is_stuck
     }
 
-    /// Only a move tells us that no device is still writing to the pages, so dirty ones are never just copied.
-    fn move_out(&mut self, pages: PageSet) -> bool {
+    /// Only a move tells us that no device is still writing to the pages, so writable ones are never just copied.
+    fn move_out(&mut self, all_pages: PageSet) -> bool {
+        if self.is_ceded() {
+            return false;
+        }
         let (cache, start, frame) = (self.cache, self.id.start(), self.cache.budget.slot());
         let began_at = cache.forks.now();
+        let frozen = cache.frozen(self.id);
+        let pages = all_pages.without(&frozen.pages);
         for run in pages.runs() {
             // SAFETY: the pages are this line's, and the slot is empty.
             let Err(moved_bytes) = (unsafe { self.try_move(&run, frame.start()) }) else { continue };
@@ -395,7 +397,9 @@ impl LineGuard<'_> {
             cache.budget.release(frame, 0);
             return false;
         }
-        if pages == PageSet::ALL {
+        // SAFETY: those pages are mapped, and nothing has moved to their places in the slot.
+        unsafe { frozen.move_to_frame(all_pages, frame.start()) };
+        if all_pages == PageSet::ALL {
             self.drop_page_table();
         }
         self.frame = Some(frame);
@@ -407,6 +411,24 @@ impl LineGuard<'_> {
     fn drop_page_table(&self) {
         // SAFETY: all of the line's pages have just been moved away, and nothing else maps a locked line.
         unsafe { sys::drop_pages(&self.id.range()) };
+    }
+
+    /// Whether none of these dirty pages is pinned. They are moved out and back again to find out.
+    pub fn would_move(&mut self, pages: PageSet) -> bool {
+        let began_at = self.cache.forks.now();
+        if !self.move_out(pages) {
+            return false;
+        }
+        let frame = self.frame.take().expect("moved out");
+        for run in pages.runs() {
+            // SAFETY: these pages have just left, and nothing else maps a locked line.
+            unsafe {
+                self.cache.move_or_copy(&page_range(frame.start(), &run), page_range(self.id.start(), &run).start)
+            };
+        }
+        self.note_absence(began_at);
+        self.cache.budget.release(frame, 0);
+        true
     }
 
     fn move_out_clean(&mut self) -> bool {
@@ -426,6 +448,10 @@ impl LineGuard<'_> {
 
     fn verify(&mut self) -> bool {
         self.mend(PageSet::ALL);
+        let frozen = self.cache.frozen(self.id);
+        if frozen.hidden != PageSet::default() {
+            return false;
+        }
         // SAFETY: the line is mapped, without holes, and stays so while it is locked. If it is still clean it is
         // write-protected; a device's write that races with the reading came after the sync began.
         self.state() == State::Clean && Some(unsafe { fingerprint_of(self.id.start()) }) == self.fingerprint
@@ -433,7 +459,10 @@ impl LineGuard<'_> {
 
     /// Frees a whole line's bytes, and keeps its huge page for another line if it can.
     fn unmap_whole(&mut self) {
-        self.unguard(0..LINE_PAGES);
+        if self.is_ceded() {
+            // SAFETY: the line's bytes are dead.
+            return unsafe { sys::drop_pages(&self.id.range()) };
+        }
         let (cache, frame) = (self.cache, self.cache.budget.slot());
         // SAFETY: the slot is empty, and the line's bytes are dead.
         unsafe {
@@ -489,7 +518,6 @@ impl LineGuard<'_> {
     /// Gives this line's bytes and place to the vacant line `to`, for `realloc`. The line is whole or absent, with
     /// nothing in flight, and the program knows neither address at the moment.
     pub fn relocate(&mut self, to: &mut Self) {
-        self.unguard(0..LINE_PAGES);
         let line = self.line;
         assert!(matches!(line.state, State::Absent | State::Staged | State::Clean | State::Dirty) && line.pins == 0);
         if matches!(line.state, State::Clean | State::Dirty) {

@@ -22,7 +22,7 @@ mod rules;
 pub use bypass::bypass;
 pub use filter::install;
 pub use job::Gate;
-pub use rules::{DEVICE_MAPPINGS, RULES, When, is_gated};
+pub use rules::{DEVICE_MAPPINGS, MADV_GUARD_INSTALL, RULES, When, is_gated};
 
 use std::ffi::{c_int, c_long};
 

@@ -30,16 +30,43 @@ pub enum When {
 /// A job asks for its calls with this advice to `madvise`, which no kernel knows.
 pub(crate) const JOIN_ADVICE: i32 = 0x4641_5253;
 
+/// Advice to `madvise`, since Linux 6.13.
+pub const MADV_GUARD_INSTALL: i32 = 102;
+const UFFDIO_UNREGISTER: i32 = 0x8010_aa01_u32.cast_signed();
+
 const FAR: When = When::Far { address: 0, bytes: Some(1) };
+const FIXED: When = When::Has { argument: 3, bits: libc::MAP_FIXED };
+/// Look-ahead must keep out of such pages wherever they are.
+const UNREADABLE: When = When::Lacks { argument: 2, bits: libc::PROT_READ };
 
 /// A call is stopped if any row with its number holds.
 pub const RULES: &[(c_long, When)] = &[
     (libc::SYS_madvise, When::Is { argument: 2, value: JOIN_ADVICE }),
-    (libc::SYS_mmap, When::All(&[When::Has { argument: 3, bits: libc::MAP_FIXED }, FAR])),
+    (libc::SYS_mmap, When::All(&[FIXED, FAR])),
+    (libc::SYS_mmap, When::All(&[FIXED, UNREADABLE])),
     (libc::SYS_munmap, FAR),
     (libc::SYS_mremap, FAR),
+    (
+        libc::SYS_mremap,
+        When::All(&[When::Has { argument: 3, bits: libc::MREMAP_FIXED }, When::Far { address: 4, bytes: Some(2) }]),
+    ),
+    (
+        libc::SYS_shmat,
+        When::All(&[When::Has { argument: 2, bits: libc::SHM_REMAP }, When::Far { address: 1, bytes: None }]),
+    ),
     (libc::SYS_mprotect, FAR),
+    (libc::SYS_mprotect, UNREADABLE),
+    (libc::SYS_pkey_mprotect, When::Always),
     (libc::SYS_madvise, FAR),
+    (libc::SYS_madvise, When::Is { argument: 2, value: MADV_GUARD_INSTALL }),
+    (libc::SYS_process_madvise, When::Always),
+    (libc::SYS_ioctl, When::Is { argument: 1, value: UFFDIO_UNREGISTER }),
+    (libc::SYS_mbind, FAR),
+    (libc::SYS_mseal, FAR),
+    (libc::SYS_mlock, FAR),
+    (libc::SYS_mlock2, FAR),
+    (libc::SYS_munlock, FAR),
+    (libc::SYS_munlockall, When::Always),
     (libc::SYS_mlockall, When::Always),
     // After these the kernel refers to the caller's memory.
     (libc::SYS_sendto, When::All(&[When::Has { argument: 3, bits: libc::MSG_ZEROCOPY }, far_pointer(1)])),

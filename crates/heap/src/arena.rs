@@ -155,6 +155,7 @@ impl Arena {
 
     /// Takes back a run, or any pages of one.
     pub(crate) fn give_run(&self, ground: &Ground<impl Backing>, range: Range<usize>) {
+        ground.backing.release(range.clone());
         self.pages.lock().release(&ground.backing, range);
     }
 

@@ -24,7 +24,7 @@ pub enum Purpose {
     Block,
     /// An arena, which commits its lines before it hands them out.
     Arena,
-    /// A mapping that the program opens piecemeal. It may touch a line that is not committed, and expect a signal.
+    /// A mapping that the program opens piecemeal.
     Reservation,
 }
 
@@ -62,6 +62,9 @@ pub trait Backing {
 
     /// Takes the memory from the lines wholly inside `range`.
     fn decommit(&self, object: usize, range: Range<usize>);
+
+    /// The program has given up these whole pages. Whatever it did to them, such as `mprotect`, must not outlast that.
+    fn release(&self, _range: Range<usize>) {}
 
     /// Makes the lines wholly inside `range` read as zeros, without touching them.
     fn discard(&self, range: Range<usize>);

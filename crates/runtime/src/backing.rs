@@ -5,21 +5,14 @@ use std::ops::Range;
 use std::ptr;
 
 use farside_abi::LINE_BYTES;
-use farside_cache::{AllocError, Cache, Home, Intent, Object, ObjectSpec};
+use farside_cache::{AllocError, Cache, Change, Home, Intent, Object, ObjectSpec};
 use farside_heap::{Backing, Exhausted, ObjectRequest, Purpose};
 use parking_lot::Mutex;
 
 pub(crate) struct FarMemory {
     pub(crate) cache: &'static Cache,
     /// By their start. The cache can find only an object that has a committed line.
-    objects: Mutex<HashMap<usize, Entry>>,
-}
-
-#[derive(Clone, Copy)]
-struct Entry {
-    object: Object,
-    /// Its lines are read-only while they are not committed, for a write there would be lost without a word.
-    is_sealed: bool,
+    objects: Mutex<HashMap<usize, Object>>,
 }
 
 impl FarMemory {
@@ -28,36 +21,30 @@ impl FarMemory {
     }
 
     /// Call it before the object's addresses can become another's.
-    fn forget(&self, start: usize) -> Entry {
+    fn forget(&self, start: usize) -> Object {
         self.objects.lock().remove(&start).expect("the heap names only objects that it made")
     }
 
-    fn remember(&self, entry: Entry) -> usize {
-        let start = entry.object.range().start;
-        self.objects.lock().insert(start, entry);
+    fn remember(&self, object: Object) -> usize {
+        let start = object.range().start;
+        self.objects.lock().insert(start, object);
         start
     }
 
     /// Zeroes part of one line, unless it was never written.
     fn zero_part(&self, part: Range<usize>) {
+        if part.is_empty() || is_far(part.start) && self.cache.home(part.start) == Home::Zero {
+            return;
+        }
         self.cache.replace_referenced_pages(&part);
         if self.cache.is_shared(part.start) {
             // SAFETY: as below.
             unsafe { self.cache.fill(part.start, 0, part.len()) };
-        } else if !part.is_empty() && (!is_far(part.start) || self.cache.home(part.start) != Home::Zero) {
+        } else if !self.cache.zero_unless_plain(&part) {
             // SAFETY: the heap zeroes only memory that it owns or is handing out.
             unsafe { ptr::write_bytes(ptr::with_exposed_provenance_mut::<u8>(part.start), 0, part.len()) };
         }
     }
-}
-
-/// It fails only if the process has too many mappings. The lines then keep the protection that they had.
-fn set_writable(lines: Range<usize>, is_writable: bool) -> Result<(), Exhausted> {
-    let protection = if is_writable { libc::PROT_READ | libc::PROT_WRITE } else { libc::PROT_READ };
-    // SAFETY: only lines that are not committed are made read-only, and the cache never writes to those.
-    (unsafe { libc::mprotect(ptr::without_provenance_mut(lines.start), lines.len(), protection) } == 0)
-        .then_some(())
-        .ok_or_else(|| Exhausted("the process has more mappings than `sysctl vm.max_map_count` allows".into()))
 }
 
 fn line_start(address: usize) -> usize {
@@ -81,52 +68,49 @@ impl Backing for FarMemory {
             density: site.density,
         };
         let object = if purpose == Purpose::Block { self.cache.allocate(spec) } else { self.cache.create(spec) };
-        let object = object.map_err(exhausted)?;
-        let is_sealed = purpose == Purpose::Reservation;
-        if is_sealed {
-            set_writable(object.range(), false).inspect_err(|_| self.cache.destroy(object))?;
-        }
-        Ok(self.remember(Entry { object, is_sealed }))
+        object.map(|object| self.remember(object)).map_err(exhausted)
     }
 
     fn destroy(&self, object: usize) {
-        let Entry { object, is_sealed } = self.forget(object);
-        if is_sealed && set_writable(object.range(), true).is_err() {
-            // Its addresses are of no use to another object.
-            return self.cache.decommit(object, object.range());
-        }
+        let object = self.forget(object);
+        self.release(object.range());
         self.cache.destroy(object);
     }
 
     fn resize(&self, object: usize, bytes: usize, may_move: bool) -> Result<usize, Exhausted> {
-        let entry = self.forget(object);
-        let resized = self.cache.resize(entry.object, bytes, may_move);
-        let start = self.remember(entry);
+        let range = self.objects.lock()[&object].range();
+        if !self.cache.is_plain(&range) {
+            if self.cache.attributes(&range).iter().any(|(_, attributes)| attributes.is_overlaid) {
+                return Err(Exhausted("a block cannot be resized while a file is mapped over it".into()));
+            }
+            let reset = self.cache.change(range, Change::Reset, || {});
+            reset
+                .map_err(|_| Exhausted("the process has more mappings than `sysctl vm.max_map_count` allows".into()))?;
+        }
+        let object = self.forget(object);
+        let resized = self.cache.resize(object, bytes, may_move);
+        let start = self.remember(object);
         resized.map(|()| start).map_err(exhausted)
     }
 
     fn commit(&self, object: usize, range: Range<usize>) -> Result<(), Exhausted> {
-        let Entry { object, is_sealed } = self.objects.lock()[&object];
-        if !is_sealed {
-            return self.cache.commit(object, range).map_err(exhausted);
-        }
-        // Lines that are committed already may have guard pages, which must stay.
-        let lines = (line_start(range.start)..range.end).step_by(LINE_BYTES);
-        let is_vacant = |line: &usize| self.cache.object_at(*line).is_none();
-        let (first, last) = (lines.clone().find(is_vacant), lines.rev().find(is_vacant));
-        let Some((first, last)) = first.zip(last) else { return Ok(()) };
-        self.cache.commit(object, range).map_err(exhausted)?;
-        set_writable(first..last + LINE_BYTES, true)
+        let object = self.objects.lock()[&object];
+        self.cache.commit(object, range).map_err(exhausted)
     }
 
     fn decommit(&self, object: usize, range: Range<usize>) {
-        let Entry { object, is_sealed } = self.objects.lock()[&object];
-        self.cache.decommit(object, range.clone());
-        let lines = range.start.next_multiple_of(LINE_BYTES)..line_start(range.end);
-        if is_sealed && !lines.is_empty() {
-            // Without the seal a stray write is lost, but a correct program makes none.
-            let _ = set_writable(lines, false);
+        let (object, lines) =
+            (self.objects.lock()[&object], range.start.next_multiple_of(LINE_BYTES)..line_start(range.end));
+        // A small block may have been freed while it was locked. Mere protection outlasts its memory.
+        if !lines.is_empty() && !self.cache.is_plain(&lines) {
+            let local = self.cache.attributes(&lines).into_iter().filter(|(_, attributes)| attributes.stays_local());
+            local.for_each(|(piece, _)| self.release(piece));
         }
+        self.cache.decommit(object, range);
+    }
+
+    fn release(&self, range: Range<usize>) {
+        self.cache.free_attributes(range);
     }
 
     fn discard(&self, range: Range<usize>) {

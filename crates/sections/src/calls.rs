@@ -63,12 +63,12 @@ fn enter(nest: &'static Nest, job: &'static Job) -> Option<NonNull<Window>> {
 
 #[unsafe(no_mangle)]
 extern "C" fn farside_enter(nest: &'static Nest) -> Option<NonNull<Window>> {
-    enter(nest, Job::with_sections().filter(|job| !job.cache.is_roomy() && !stack::is_unfit())?)
+    enter(nest, Job::current().filter(|job| !job.cache.is_roomy() && !stack::is_unfit())?)
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn farside_resume(nest: &'static Nest) -> *mut Window {
-    let entered = Job::with_sections().filter(|_| !stack::is_unfit()).and_then(|job| enter(nest, job));
+    let entered = Job::current().filter(|_| !stack::is_unfit()).and_then(|job| enter(nest, job));
     entered.map_or_else(|| farside_critical::run(|| thread::open_windows(nest)), NonNull::as_ptr)
 }
 

@@ -35,7 +35,6 @@ pub(crate) struct Job {
 
 static JOB: OnceLock<Job> = OnceLock::new();
 static FORKED: AtomicBool = AtomicBool::new(false);
-static STOPPED: AtomicBool = AtomicBool::new(false);
 
 pub(crate) fn start(cache: &'static Cache, config: Config, rest_other_frames: fn()) {
     let readable = Readable::new(config.local_pool.clone());
@@ -54,18 +53,14 @@ pub fn note_forked() {
     FORKED.store(true, Relaxed);
 }
 
-/// Makes loops run their original code from now on. Look-ahead reads, and buffers write, any far memory that is mapped,
-/// which they must not once the program has protected some of it.
-pub fn stop() {
-    STOPPED.store(true, Relaxed);
+/// Keeps look-ahead out of local memory that is about to become unreadable.
+pub fn avoid(range: Range<usize>) {
+    if Job::current().is_some_and(|job| job.readable.avoid(range)) {
+        crate::restrictions::quiesce();
+    }
 }
 
 impl Job {
-    /// The job, if its loops may use sections.
-    pub fn with_sections() -> Option<&'static Job> {
-        Self::current().filter(|_| !STOPPED.load(Relaxed))
-    }
-
     /// The job, unless this process is not one. A forked child is not: the connections are its parent's.
     pub fn current() -> Option<&'static Job> {
         JOB.get().filter(|_| !FORKED.load(Relaxed))

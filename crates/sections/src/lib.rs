@@ -38,6 +38,7 @@ mod port;
 mod prefetch;
 mod readable;
 mod resident;
+mod restrictions;
 mod scout;
 mod section;
 mod slivers;
@@ -50,7 +51,8 @@ mod tile;
 
 pub use calls::expect;
 pub use faults::{end_fault_handler, has_stranded_stores, run_fault_handler};
-pub use job::{Config, note_forked, stop};
+pub use job::{Config, avoid, note_forked};
+pub use restrictions::quiesce;
 pub use store_policy::{note_fault_handler, note_jump_target};
 pub use tally::{prefetch_stats, stats};
 pub use thread::empty_buffers;

@@ -2,7 +2,7 @@
 //!
 //! The program's image and the allocator's pool are there for good. A thread's stack is there until the thread ends,
 //! which waits for every look-ahead that may know of it. Anything else is copied by the kernel, which reports a bad
-//! address instead of raising a signal.
+//! address instead of raising a signal. That goes for any part of these which the program has ever made unreadable.
 
 use std::ffi::{c_int, c_void};
 use std::mem::MaybeUninit;
@@ -12,12 +12,14 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::Seq
 
 use farside_abi::{MAX_WIDTH, PAGE_BYTES};
 use parking_lot::{Mutex, MutexGuard};
+use rangemap::RangeSet;
 
 /// The main thread's stack has no fixed end, and a read below it would make it grow.
 const MAIN_STACK_BYTES: usize = 1 << 20;
 
 pub(crate) struct Readable {
     lasting: Vec<Range<usize>>,
+    avoided: Mutex<RangeSet<usize>>,
     threads: Mutex<Vec<Arc<Member>>>,
     thread_count: AtomicUsize,
     /// Moves on when a stack goes.
@@ -43,7 +45,13 @@ impl Readable {
             vec![local_pool, main_stack.start.max(main_stack.end.saturating_sub(MAIN_STACK_BYTES))..main_stack.end];
         // SAFETY: the callback is given a pointer to `lasting`.
         unsafe { libc::dl_iterate_phdr(Some(add_program), (&raw mut lasting).cast()) };
-        Self { lasting, threads: Mutex::default(), thread_count: AtomicUsize::new(0), epoch: AtomicU64::new(0) }
+        Self {
+            lasting,
+            avoided: Mutex::default(),
+            threads: Mutex::default(),
+            thread_count: AtomicUsize::new(0),
+            epoch: AtomicU64::new(0),
+        }
     }
 
     /// Makes the calling thread's stack readable, and lets it scout.
@@ -64,9 +72,23 @@ impl Readable {
     /// The range around `address` that stays readable while the caller scouts, and after that while the epoch stands.
     pub fn around(&self, address: usize) -> Option<Range<usize>> {
         let lasting = self.lasting.iter().find(|range| range.contains(&address)).cloned();
-        lasting.or_else(|| {
+        let range = lasting.or_else(|| {
             self.threads.lock().iter().map(|member| member.stack.clone()).find(|stack| stack.contains(&address))
-        })
+        })?;
+        self.avoided.lock().gaps(&range).find(|gap| gap.contains(&address))
+    }
+
+    /// Takes pages out of every range from now on. Returns whether a scout may know a range that has them.
+    pub fn avoid(&self, range: Range<usize>) -> bool {
+        let pages = range.start..range.end.checked_next_multiple_of(PAGE_BYTES).unwrap_or(usize::MAX);
+        let mut avoided = self.avoided.lock();
+        if pages.is_empty() || avoided.gaps(&pages).next().is_none() {
+            return false;
+        }
+        avoided.insert(pages.clone());
+        drop(avoided);
+        let overlaps = |other: &Range<usize>| other.start < pages.end && pages.start < other.end;
+        self.lasting.iter().any(overlaps) || self.threads.lock().iter().any(|member| overlaps(&member.stack))
     }
 }
 

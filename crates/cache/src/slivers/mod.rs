@@ -44,7 +44,7 @@ use self::table::Table;
 use crate::Cache;
 use crate::address::{LineId, PAGE_BYTES, narrow};
 use crate::patience::Patience;
-use crate::protocol::{Backing, Event, State};
+use crate::protocol::{Backing, Event, Intent, State};
 use crate::sys::{self, Lock, SignalMask};
 use crate::table::Home;
 use crate::transition::LineGuard;
@@ -134,6 +134,7 @@ impl Cache {
     fn may_share(&self, address: usize) -> bool {
         self.home(address) != Home::Zero
             && !self.is_roomy()
+            && !self.is_restricted(address, Intent::Write)
             && self.object_at(address).is_some_and(|object| !object.is_kept())
     }
 
@@ -165,6 +166,10 @@ impl Cache {
                     }
                     self.note_use();
                     let mut line = self.line(id);
+                    // Whoever restricts the line after this test finds it shared, and recalls it.
+                    if self.is_restricted(address, Intent::Write) {
+                        break;
+                    }
                     if is_unchanged(&line) && line.fire(Event::Share) {
                         ledger.lines.insert(id);
                         return true;

@@ -34,7 +34,7 @@ impl Region {
     fn map(address: usize, bytes: usize, flags: i32) -> io::Result<Self> {
         let flags = flags | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
         let access = libc::PROT_READ | libc::PROT_WRITE;
-        // SAFETY: without `MAP_FIXED`, a new mapping replaces nothing.
+        // SAFETY: a new mapping replaces nothing, unless the caller has vouched for that with `MAP_FIXED`.
         let start = checked(unsafe { libc::syscall(libc::SYS_mmap, address, bytes, access, flags, -1, 0_usize) })?;
         let start = usize::try_from(start).map_err(io::Error::other)?;
         Ok(Self(start..start + bytes))
@@ -98,11 +98,38 @@ pub(crate) fn populate(range: &Range<usize>) -> io::Result<()> {
     unsafe { advise(range, libc::MADV_POPULATE_WRITE) }
 }
 
+/// Sets the protection of `range`, and perhaps its protection key. The error is an `errno`, here and below.
+///
 /// # Safety
-/// The cache will not access `range` in a way that `protection` forbids.
-pub(crate) unsafe fn protect(range: &Range<usize>, protection: i32) -> io::Result<()> {
+/// The cache will not access `range` in a way that they forbid.
+pub(crate) unsafe fn protect(range: &Range<usize>, protection: i32, key: Option<i32>) -> Result<(), i32> {
+    let call = if key.is_some() { libc::SYS_pkey_mprotect } else { libc::SYS_mprotect };
+    let (protection, key) = (libc::c_long::from(protection), libc::c_long::from(key.unwrap_or(0)));
     // SAFETY: passed on to the caller.
-    checked(unsafe { libc::syscall(libc::SYS_mprotect, range.start, range.len(), protection) }).map(drop)
+    status(unsafe { libc::syscall(call, range.start, range.len(), protection, key) })
+}
+
+pub(crate) fn lock(range: &Range<usize>, flags: i32) -> Result<(), i32> {
+    // SAFETY: locking changes no byte.
+    status(unsafe { libc::syscall(libc::SYS_mlock2, range.start, range.len(), flags) })
+}
+
+pub(crate) fn unlock(range: &Range<usize>) -> Result<(), i32> {
+    // SAFETY: unlocking changes no byte.
+    status(unsafe { libc::syscall(libc::SYS_munlock, range.start, range.len()) })
+}
+
+/// Puts fresh memory, made as the far range was, in the place of whatever is mapped at `range`.
+///
+/// # Safety
+/// The range is far, and its bytes are dead.
+pub(crate) unsafe fn replace_with_zeros(range: &Range<usize>) -> Result<(), i32> {
+    let region = Region::map(range.start, range.len(), libc::MAP_FIXED).and_then(Region::for_frames);
+    region.map(std::mem::forget).map_err(|_| libc::ENOMEM)
+}
+
+fn status(returned: libc::c_long) -> Result<(), i32> {
+    checked(returned).map(drop).map_err(|error| error.raw_os_error().unwrap_or(libc::ENOMEM))
 }
 
 /// The pages of a line that the kernel has in memory.

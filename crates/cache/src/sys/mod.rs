@@ -10,9 +10,10 @@ use std::io;
 use std::sync::LazyLock;
 use std::time::Instant;
 
-pub(crate) use memory::{Region, Zeroable, ZeroedArray, drop_pages, populate, protect, resident_pages, set_inherited};
+pub(crate) use memory::{Region, Zeroable, ZeroedArray, drop_pages, populate, resident_pages};
+pub(crate) use memory::{lock, protect, replace_with_zeros, set_inherited, unlock};
 pub use signals::SignalMask;
-pub(crate) use signals::{Guard, Lock, is_own_thread, spawn};
+pub(crate) use signals::{Guard, Lock, SharedGuard, SharedLock, is_own_thread, spawn};
 pub(crate) use size::{ProcessSize, StatusFile, socket_bytes};
 pub use userfault::{Fault, FaultListener, Userfault};
 

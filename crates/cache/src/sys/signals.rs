@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::io;
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 const THREAD_STACK_BYTES: usize = 512 << 10;
 
@@ -95,6 +95,40 @@ impl<T> DerefMut for Guard<'_, T> {
 /// Whether [`spawn`] started this thread.
 pub(crate) fn is_own_thread() -> bool {
     IS_OWN.get()
+}
+
+/// The same for a lock that readers share.
+#[derive(Default)]
+pub(crate) struct SharedLock<T>(RwLock<T>);
+
+pub(crate) struct Masked<G> {
+    guard: G,
+    _mask: SignalMask,
+}
+pub(crate) type SharedGuard<'a, T> = Masked<RwLockReadGuard<'a, T>>;
+
+impl<T> SharedLock<T> {
+    pub fn read(&self) -> SharedGuard<'_, T> {
+        Masked { _mask: SignalMask::block(), guard: self.0.read().unwrap_or_else(PoisonError::into_inner) }
+    }
+
+    pub fn write(&self) -> Masked<RwLockWriteGuard<'_, T>> {
+        Masked { _mask: SignalMask::block(), guard: self.0.write().unwrap_or_else(PoisonError::into_inner) }
+    }
+}
+
+impl<G: Deref> Deref for Masked<G> {
+    type Target = G::Target;
+
+    fn deref(&self) -> &G::Target {
+        &self.guard
+    }
+}
+
+impl<G: DerefMut> DerefMut for Masked<G> {
+    fn deref_mut(&mut self) -> &mut G::Target {
+        &mut self.guard
+    }
 }
 
 /// Starts a detached thread that never takes a signal.

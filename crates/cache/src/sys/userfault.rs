@@ -15,7 +15,7 @@ use linux_raw_sys::general::{
     uffdio_range, uffdio_register, uffdio_writeprotect, uffdio_zeropage,
 };
 use linux_raw_sys::ioctl::{
-    UFFDIO_API, UFFDIO_COPY, UFFDIO_REGISTER, UFFDIO_WAKE, UFFDIO_WRITEPROTECT, UFFDIO_ZEROPAGE,
+    UFFDIO_API, UFFDIO_COPY, UFFDIO_REGISTER, UFFDIO_UNREGISTER, UFFDIO_WAKE, UFFDIO_WRITEPROTECT, UFFDIO_ZEROPAGE,
 };
 
 use super::{broken, checked};
@@ -99,6 +99,13 @@ impl Userfault {
         self.register_modes(range, UFFDIO_REGISTER_MODE_WP | UFFDIO_REGISTER_MODE_MISSING)
     }
 
+    /// Leaves all of the faults in `range` to the kernel.
+    pub fn unregister(&self, range: &Range<usize>) -> io::Result<()> {
+        // SAFETY: the request and its argument match. It is made by `syscall`, which the job's gate does not stop.
+        checked(unsafe { libc::syscall(libc::SYS_ioctl, self.0.as_raw_fd(), UFFDIO_UNREGISTER, &span(range)) })
+            .map(drop)
+    }
+
     fn register_modes(&self, range: &Range<usize>, modes: u32) -> io::Result<()> {
         let mut argument = uffdio_register { range: span(range), mode: modes.into(), ioctls: 0 };
         // SAFETY: the request and its argument match.
@@ -111,15 +118,26 @@ impl Userfault {
     /// # Safety
     /// Both ranges are the cache's, and nothing is mapped at `to`.
     pub unsafe fn try_move(&self, from: &Range<usize>, to: usize) -> Result<(), usize> {
-        let (mut moved, mut attempts) = (0, 0);
+        let (mut moved, mut attempts, mut step_bytes) = (0, 0, from.len());
         while attempts < MOVE_ATTEMPTS {
-            let (dst, src, len) = ((to + moved) as u64, (from.start + moved) as u64, (from.len() - moved) as u64);
+            let bytes = step_bytes.min(from.len() - moved);
+            let (dst, src, len) = ((to + moved) as u64, (from.start + moved) as u64, bytes as u64);
             let mut argument = uffdio_move { dst, src, len, mode: MOVE_DONTWAKE | MOVE_ALLOW_SOURCE_HOLES, move_: 0 };
             // SAFETY: the request and its argument match, and the caller vouches for the ranges.
-            let Err(error) = (unsafe { self.request(UFFDIO_MOVE, &mut argument) }) else { return Ok(()) };
+            let Err(error) = (unsafe { self.request(UFFDIO_MOVE, &mut argument) }) else {
+                (moved, step_bytes) = (moved + bytes, from.len());
+                if moved == from.len() {
+                    return Ok(());
+                }
+                continue;
+            };
             match usize::try_from(argument.move_) {
                 Ok(bytes) if bytes > 0 => moved += bytes,
                 _ if matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::EINTR)) => attempts += 1,
+                // A move cannot span two of the kernel's mappings, and the program's calls may have split ours.
+                _ if error.raw_os_error() == Some(libc::EINVAL) && bytes > PAGE_BYTES => {
+                    step_bytes = (bytes / 2).next_multiple_of(PAGE_BYTES);
+                }
                 _ => break,
             }
         }

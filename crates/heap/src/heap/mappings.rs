@@ -10,8 +10,8 @@ use farside_abi::LINE_BYTES;
 
 use super::Heap;
 use crate::backing::{Backing, Exhausted, ObjectRequest, Purpose};
-use crate::table::ArenaId;
-use crate::{PAGE_BYTES, Tag};
+use crate::table::{ArenaId, Entry};
+use crate::{GRANULE_BYTES, PAGE_BYTES, Tag};
 
 /// What a new mapping is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,10 +115,31 @@ impl<B: Backing> Heap<B> {
                 Owner::Arena(arena) => self.arena(arena).give_run(&self.ground, part),
                 Owner::Object { start, end } => match mappings.gap(&(start..end), part.start) {
                     gap if gap == (start..end) => self.ground.backing.destroy(start),
-                    gap => self.ground.backing.decommit(start, gap),
+                    gap => {
+                        self.ground.backing.release(part);
+                        self.ground.backing.decommit(start, gap);
+                    }
                 },
             }
         }
+    }
+
+    /// Whether all of `range` is in mappings, or else in blocks or next to them. `object_of` finds the start of the object
+    /// that a committed address is in.
+    pub fn holds(&self, range: &Range<usize>, object_of: impl Fn(usize) -> Option<usize>) -> bool {
+        if self.mappings.lock().covering(range).is_ok() {
+            return true;
+        }
+        let end_of_block = |address: usize| {
+            let object = object_of(address)?;
+            match (self.ground.table.get(object), self.ground.table.get(address)) {
+                (Some(Entry::Object { bytes }), _) => Some(object + bytes),
+                // The pages around a small block hold others.
+                (_, Some(Entry::Span { .. })) => Some((address + 1).next_multiple_of(GRANULE_BYTES)),
+                _ => self.block_around(address, address - object + GRANULE_BYTES).map(|run| run.end),
+            }
+        };
+        std::iter::successors(Some(range.start), |&address| end_of_block(address)).any(|end| end >= range.end)
     }
 
     /// Gives lenders' memory to a mapped range, which keeps its contents.

@@ -118,7 +118,7 @@ extern "C" fn in_child() {
         descriptors::close_sheltered(&[socket.map_or(-1, AsRawFd::as_raw_fd), births.as_raw_fd()]);
         ANCESTRY.store(forking.fork.0, Relaxed);
         farside_cache::set_inherited(false);
-        if let Err(error) = pager::start(socket.map(AsFd::as_fd), job.budget_bytes / 2) {
+        if let Err(error) = pager::start(job.cache, socket.map(AsFd::as_fd), job.budget_bytes / 2) {
             say(format_args!("the child of a `fork` cannot reach its parent's far memory: {error}"));
             exit_now(EXIT_REFUSED);
         }

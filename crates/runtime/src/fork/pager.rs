@@ -13,7 +13,7 @@ use std::ptr;
 use std::sync::atomic::{AtomicPtr, AtomicU8, Ordering::Relaxed};
 
 use farside_abi::{EXIT_REFUSED, FAR_BASE, FAR_RANGE, PAGE_BYTES};
-use farside_cache::Userfault;
+use farside_cache::{Cache, Userfault};
 use farside_gate::{Call, bypass};
 use linux_raw_sys::general::{
     UFFD_EVENT_PAGEFAULT, UFFD_EVENT_REMOVE, UFFD_FEATURE_EVENT_REMAP, UFFD_FEATURE_EVENT_REMOVE,
@@ -44,14 +44,15 @@ struct Pager {
 }
 
 /// Takes over the missing pages of the far range. The caller has blocked its signals, and so the pager's.
-pub(super) fn start(socket: Option<BorrowedFd>, allowance_bytes: usize) -> io::Result<()> {
+pub(super) fn start(cache: &Cache, socket: Option<BorrowedFd>, allowance_bytes: usize) -> io::Result<()> {
     const THREAD: c_int = libc::CLONE_VM | libc::CLONE_SIGHAND | libc::CLONE_THREAD;
     if let Some(socket) = socket {
         // If the job has gone, the first fetch will tell.
         let _ = messages::send_number(socket, std::process::id() as usize);
     }
     let userfault = Userfault::open_with(UFFD_FEATURE_EVENT_REMOVE | UFFD_FEATURE_EVENT_REMAP)?;
-    userfault.watch(&FAR_RANGE)?;
+    // The child has inherited all of a ceded line, which may not even be anonymous memory.
+    cache.unceded_ranges().try_for_each(|range| userfault.watch(&range))?;
     if DISCARDED.load(Relaxed).is_null() {
         DISCARDED.store(map_untouched(FAR_PAGES / 8)?.cast(), Relaxed);
     }

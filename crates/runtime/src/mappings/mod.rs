@@ -1,160 +1,98 @@
 //! What the calls that change a mapping do to far memory.
 //!
-//! The kernel knows the far range as one mapping, which belongs to the cache. So the program's calls on far addresses
-//! never reach the kernel: each is given its meaning here.
+//! The kernel knows the far range as anonymous memory that is mostly missing. Left to itself it would drop, move or
+//! replace only the pages that happen to be local. So the program's calls on far addresses are given their meaning here:
+//! the heap knows what is mapped, and the cache knows the bytes and the [`Attributes`](farside_cache::Attributes) of pages.
+//!
+//! `journal/system-calls-that-change-mappings.md` has a row for each call. Errors are `errno`s.
+
+mod advice;
+mod far;
+mod io_uring;
+mod placement;
 
 use std::ffi::c_int;
-use std::ops::Range;
 
-use farside_gate::{Call, Verdict, bypass};
-use farside_heap::{Access, Backing, Heap, MappingError, PAGE_BYTES, Tag};
-use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_PRIVATE, PROT_NONE, PROT_READ, PROT_WRITE};
+use farside_abi::FAR_RANGE;
+use farside_cache::Change;
+use farside_gate::{Call, MADV_GUARD_INSTALL, Verdict};
+use farside_heap::PAGE_BYTES;
+use libc::PROT_READ;
 
-use crate::backing::{FarMemory, is_far};
-use crate::glibc::say;
-use crate::job;
-use crate::mode::{HEAP, Mode};
-use crate::thread::Thread;
-
-/// `PROT_NONE` is enforced on ranges up to this size.
-const MAX_GUARD_BYTES: usize = 64 << 10;
-/// Flags that say nothing of what a mapping means.
-const INDIFFERENT_FLAGS: c_int = libc::MAP_NORESERVE | libc::MAP_POPULATE | libc::MAP_NONBLOCK;
-const READ_WRITE: c_int = PROT_READ | PROT_WRITE;
-const MADV_GUARD_INSTALL: c_int = 102;
-
-fn heap() -> &'static Heap<FarMemory> {
-    HEAP.get().expect("a job has a heap")
-}
-
-pub(crate) fn may_be_far(protection: c_int, flags: c_int) -> bool {
-    flags & !INDIFFERENT_FLAGS == MAP_PRIVATE | MAP_ANONYMOUS && matches!(protection, PROT_NONE | READ_WRITE)
-}
-
-/// Makes a new far mapping.
-pub(crate) fn map(tag: Tag, bytes: usize, protection: c_int) -> Result<usize, c_int> {
-    let access = if protection == PROT_NONE { Access::Reserved } else { Access::Open };
-    heap().map(tag, pages(0, bytes)?.len(), access).map_err(|why| errno_of(why.into(), bytes))
-}
+use self::far::{change, holds, pages, refuse};
+pub(crate) use self::placement::{map, may_be_far};
+use crate::backing::is_far;
+use crate::mode::Mode;
 
 pub(crate) fn serve(call: &Call) -> Verdict {
-    let [address, bytes, new_bytes, ..] = call.arguments;
-    if call.number == libc::SYS_mlockall {
-        return Verdict::Return(Err(libc::ENOMEM));
+    let [address, bytes, ..] = call.arguments;
+    let touches_far = address < FAR_RANGE.end && address.saturating_add(bytes) > FAR_RANGE.start;
+    let done = |result: Result<(), c_int>| Verdict::Return(result.map(|()| 0));
+    // These calls take any address, and round it down.
+    let around = || pages(address - address % PAGE_BYTES, bytes.saturating_add(address % PAGE_BYTES));
+    match call.number {
+        libc::SYS_mlockall => done(Err(refuse("mlockall", "a job cannot keep all of its memory local", libc::ENOMEM))),
+        _ if Mode::get() == Mode::Forked => in_forked_child(call),
+        libc::SYS_io_uring_setup => io_uring::set_up(call),
+        libc::SYS_process_madvise => advice::advise_process(call),
+        libc::SYS_mremap => placement::remap(call),
+        libc::SYS_shmat => placement::attach(call),
+        libc::SYS_ioctl => placement::unregister_userfaults(call),
+        libc::SYS_munlockall => {
+            let _ = change(FAR_RANGE, Change::Unlock);
+            Verdict::Proceed
+        }
+        _ if !touches_far => {
+            note_local(call);
+            Verdict::Proceed
+        }
+        libc::SYS_mmap => Verdict::Return(placement::map_fixed(call).map(|()| address)),
+        libc::SYS_munmap => done(pages(address, bytes).and_then(placement::unmap)),
+        libc::SYS_mprotect => done(protect(call, None)),
+        libc::SYS_pkey_mprotect => done(protect(call, Some(call.int(3)).filter(|&key| key != -1))),
+        libc::SYS_madvise => done(advice::advise(address, bytes, call.int(2))),
+        libc::SYS_mlock => done(around().and_then(|range| far::open_and_change(range, Change::Lock(0)))),
+        libc::SYS_mlock2 => done(around().and_then(|range| far::open_and_change(range, Change::Lock(call.int(2))))),
+        libc::SYS_munlock => done(around().and_then(|range| change(range, Change::Unlock))),
+        // Which node a page is on changes no result, and the cache's frames serve many addresses in turn.
+        libc::SYS_mbind => done(pages(address, bytes).map(drop)),
+        libc::SYS_mseal => done(Err(refuse("mseal", "the cache must be able to unmap far memory", libc::EPERM))),
+        _ => Verdict::Proceed,
     }
-    if !is_far(address) {
-        return Verdict::Proceed;
-    }
-    if Mode::get() == Mode::Forked {
-        return match (call.number, call.int(2)) {
-            (libc::SYS_mremap, _) => Verdict::Return(Err(libc::ENOMEM)),
-            (libc::SYS_madvise, libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED) => {
-                let flags = (MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | libc::MAP_NORESERVE) as usize;
-                let zeros = Call::new(libc::SYS_mmap, &[address, bytes, READ_WRITE as usize, flags, usize::MAX]);
-                // SAFETY: the caller has given up the contents.
-                Verdict::Return(unsafe { bypass(&zeros) }.map(|_| 0))
-            }
-            _ => Verdict::Proceed,
-        };
-    }
-    let range = pages(address, bytes);
-    Verdict::Return(match call.number {
-        libc::SYS_mmap => range.and_then(|range| replace(range, call.int(2), call.int(3))).map(|()| address),
-        libc::SYS_munmap => range.and_then(unmap).map(|()| 0),
-        libc::SYS_mremap => range.and_then(|range| remap(range, new_bytes, call.int(3))),
-        libc::SYS_mprotect => range.and_then(|range| protect(range, call.int(2))).map(|()| 0),
-        libc::SYS_madvise => range.and_then(|range| advise(range, call.int(2))).map(|()| 0),
-        _ => return Verdict::Proceed,
-    })
 }
 
-fn replace(range: Range<usize>, protection: c_int, flags: c_int) -> Result<(), c_int> {
-    if !may_be_far(protection, flags & !MAP_FIXED) {
-        say("refused to map a file, or shared or executable memory, over a far mapping");
-        return Err(libc::ENOMEM);
+/// A forked child has no cache. The kernel does what it asks, unless the child's pager could not follow that.
+fn in_forked_child(call: &Call) -> Verdict {
+    match (call.number, call.int(2)) {
+        _ if !is_far(call.arguments[0]) => Verdict::Proceed,
+        (libc::SYS_mremap, _) => Verdict::Return(Err(libc::ENOMEM)),
+        (libc::SYS_madvise, MADV_GUARD_INSTALL | advice::MADV_GUARD_REMOVE) => Verdict::Return(Err(libc::EINVAL)),
+        _ => Verdict::Proceed,
     }
-    let (heap, bytes) = (heap(), range.len());
-    heap.backing().cache.unguard(range.clone());
-    let replaced = if protection == PROT_NONE {
-        heap.close(range)
-    } else {
-        heap.open(range.clone()).map(|()| heap.backing().zero(range))
+}
+
+fn protect(call: &Call, key: Option<c_int>) -> Result<(), c_int> {
+    let (range, protection) = (pages(call.arguments[0], call.arguments[1])?, call.int(2));
+    if protection & !(PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC) != 0 {
+        return Err(libc::EINVAL);
+    }
+    // What nobody may access needs no memory that it does not have already.
+    if protection == libc::PROT_NONE && key.is_none_or(|key| key == 0) {
+        holds(&range).then_some(()).ok_or(libc::ENOMEM)?;
+        return change(range, Change::Protect(protection, key));
+    }
+    far::open_and_change(range, Change::Protect(protection, key))
+}
+
+/// Look-ahead reads global variables and stacks too, so it must hear of those that are about to become unreadable.
+fn note_local(call: &Call) {
+    let [address, bytes, ..] = call.arguments;
+    let hides = match call.number {
+        libc::SYS_mmap | libc::SYS_mprotect => call.int(2) & PROT_READ == 0,
+        libc::SYS_madvise => call.int(2) == MADV_GUARD_INSTALL,
+        number => number == libc::SYS_pkey_mprotect,
     };
-    replaced.map_err(|error| errno_of(error, bytes))
-}
-
-fn unmap(range: Range<usize>) -> Result<(), c_int> {
-    if range.is_empty() {
-        return Err(libc::EINVAL);
+    if hides && !is_far(address) {
+        farside_sections::avoid(address..address.saturating_add(bytes));
     }
-    heap().backing().cache.unguard(range.clone());
-    heap().unmap(range);
-    Ok(())
-}
-
-fn remap(old: Range<usize>, new_bytes: usize, flags: c_int) -> Result<usize, c_int> {
-    if flags & !libc::MREMAP_MAYMOVE != 0 || old.is_empty() || new_bytes == 0 {
-        return Err(libc::EINVAL);
-    }
-    let new_bytes = new_bytes.checked_next_multiple_of(PAGE_BYTES).ok_or(libc::EINVAL)?;
-    heap().backing().cache.unguard(old.clone());
-    heap().remap(old, Thread::current().tag.get(), new_bytes, flags != 0).map_err(|error| match error {
-        MappingError::NotMapped => libc::EFAULT,
-        MappingError::Exhausted(_) if flags == 0 => libc::ENOMEM,
-        error => errno_of(error, new_bytes),
-    })
-}
-
-fn protect(range: Range<usize>, protection: c_int) -> Result<(), c_int> {
-    let cache = heap().backing().cache;
-    if protection == PROT_NONE && range.len() > MAX_GUARD_BYTES {
-        return Ok(());
-    }
-    match if protection == PROT_NONE { Ok(()) } else { heap().open(range.clone()) } {
-        Ok(()) | Err(MappingError::NotMapped) => {}
-        Err(error) => return Err(errno_of(error, range.len())),
-    }
-    if matches!(protection, PROT_WRITE | READ_WRITE) {
-        cache.unguard(range);
-        return Ok(());
-    }
-    farside_sections::stop();
-    match (cache.guard(range, protection), protection & libc::PROT_EXEC) {
-        (true, _) => Ok(()),
-        (false, 0) => {
-            say("protected memory has to stay local, and there is too much; some is left writable");
-            Ok(())
-        }
-        (false, _) => Err(libc::ENOMEM),
-    }
-}
-
-fn advise(range: Range<usize>, advice: c_int) -> Result<(), c_int> {
-    let backing = heap().backing();
-    match advice {
-        libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED => {
-            backing.cache.unguard(range.clone());
-            backing.zero(range);
-        }
-        libc::MADV_FREE => backing.discard(range),
-        libc::MADV_REMOVE | libc::MADV_WIPEONFORK | MADV_GUARD_INSTALL => return Err(libc::EINVAL),
-        _ => {}
-    }
-    Ok(())
-}
-
-/// The whole pages that a call names.
-fn pages(start: usize, bytes: usize) -> Result<Range<usize>, c_int> {
-    if !start.is_multiple_of(PAGE_BYTES) {
-        return Err(libc::EINVAL);
-    }
-    let end = bytes.checked_next_multiple_of(PAGE_BYTES).and_then(|bytes| start.checked_add(bytes));
-    Ok(start..end.ok_or(libc::ENOMEM)?)
-}
-
-fn errno_of(error: MappingError, bytes: usize) -> c_int {
-    if let MappingError::Exhausted(why) = error {
-        job::report_refusal(bytes, &why);
-    }
-    libc::ENOMEM
 }

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use farside_abi::{ARGUMENT, FAR_RANGE, MAX_WIDTH, SLIVER_BYTES, UPDATE, View, Window};
-use farside_cache::{Cache, Outlook, Ticket, Want};
+use farside_cache::{Cache, Intent, Outlook, Ticket, Want};
 
 use super::{Ask, Buffers, Peeked, Served, copy};
 use crate::job::Job;
@@ -94,7 +94,7 @@ impl Shared {
     fn find(&mut self, address: usize) -> Option<usize> {
         let cache = self.cache;
         if !cache.wants_sliver(address) {
-            return Some(address);
+            return (!cache.is_restricted(address, Intent::Read)).then_some(address);
         }
         let mut place = cache.glimpse(self.outlook, address);
         if place.is_none() && self.looks {
@@ -119,7 +119,7 @@ impl Shared {
         while start < range.end {
             let end = (start + 1).next_multiple_of(SLIVER_BYTES).min(range.end);
             match self.find(start).filter(|_| is_whole && FAR_RANGE.contains(&start)) {
-                // SAFETY: any far address may be read, and so may any sliver; the piece fits.
+                // SAFETY: what was found may be read; the piece fits.
                 Some(found) => unsafe {
                     copy(found, self.joined[start - range.start..].as_mut_ptr() as usize, end - start)
                 },

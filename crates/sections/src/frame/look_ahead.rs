@@ -44,6 +44,7 @@ struct Scouting<'a> {
 /// `launch` must be of this scout of this frame, and nothing may borrow the frame.
 pub(crate) unsafe fn look_ahead(frame: NonNull<Frame>, reader: &Reader, scout: usize, launch: Launch) {
     let mut scouting = Scouting { frame, reader };
+    let _reading = scouting.frame().begin_reading();
     if !scouting.frame().take_charge(scout, launch.route) {
         return;
     }

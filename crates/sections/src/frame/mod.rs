@@ -22,6 +22,7 @@ use crate::claims::{Claim, Claims};
 use crate::expect::start_sweep;
 use crate::job::Job;
 use crate::port::{Port, Side};
+use crate::restrictions::{Lookout, Reading};
 use crate::section::Section;
 use crate::store_policy;
 
@@ -46,6 +47,7 @@ pub(crate) struct Frame {
     sections: Vec<Section>,
     claims: Claims<Object>,
     quarrels: Vec<Quarrel>,
+    lookout: Lookout,
     /// The first section that has slivers and a scout.
     sharing: Option<usize>,
     needs_renewal: bool,
@@ -94,6 +96,7 @@ impl Frame {
             sections,
             claims: Claims::new(),
             quarrels: Vec::new(),
+            lookout: Lookout::new(),
             sharing: specs.iter().position(|spec| spec.kind == Kind::Shared && spec.scout != NO_SCOUT),
             needs_renewal: false,
             entries: Entries::default(),
@@ -201,6 +204,23 @@ impl Frame {
         (self.needs_renewal, self.entries) = (false, Entries::default());
     }
 
+    /// Begins a call that may read what the loop itself has not asked for.
+    #[inline]
+    fn begin_reading(&mut self) -> Reading {
+        loop {
+            match self.lookout.begin() {
+                Some(reading) => return reading,
+                None => self.forget_ranges(),
+            }
+        }
+    }
+
+    #[cold]
+    fn forget_ranges(&mut self) {
+        (0..self.sections.len()).for_each(|section| self.clear(section));
+        self.scouts.forget_residents();
+    }
+
     /// Serves an access of a buffering section that has missed its window.
     #[inline]
     pub fn miss(&mut self, index: usize, address: usize) -> usize {
@@ -239,7 +259,7 @@ impl Frame {
     /// Where the buffers have the bytes of an access.
     #[inline]
     fn serve(&mut self, port: Port, address: usize) -> Option<usize> {
-        let section = port.access.section as usize;
+        let (_reading, section) = (self.begin_reading(), port.access.section as usize);
         if self.sections[section].is_impatient() {
             self.sections[section].renew(self.job.cache, self.job.now());
         }
@@ -326,7 +346,9 @@ impl Frame {
         let object = self.job.cache.object_at(address).filter(|_| section.may_buffer())?;
         let (range, writes) = (object.range(), section.writes);
         let is_contested = |quarrel: &Quarrel| quarrel.start == range.start && quarrel.count >= MOST_QUARRELS;
+        let intent = if writes { Intent::Write } else { Intent::Read };
         if !range.contains(&address)
+            || self.job.cache.is_restricted(address, intent)
             || !section.appends() && self.quarrels.iter().any(is_contested)
             || !section.holds_arguments() && section.reside(self.job, object) && !section.is_interleaved
             || !section.prepare_buffers(self.job)
@@ -342,7 +364,11 @@ impl Frame {
         self.make_way(&range, writes, Some(index));
         // Windows in place may cover the object.
         self.ports.iter().for_each(|port| port.close_views());
-        self.claims.add(Claim { object, range: range.clone(), version: object.version(), section: index, writes });
+        // The version comes first, as a later restriction moves it on.
+        let version = object.version();
+        let range =
+            Some(self.job.cache.unrestricted_around(address, range, intent)).filter(|range| !range.is_empty())?;
+        self.claims.add(Claim { object, range: range.clone(), version, section: index, writes });
         Some(range)
     }
 

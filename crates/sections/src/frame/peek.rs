@@ -1,6 +1,7 @@
 //! The accesses of a running scout.
 
 use farside_abi::{FAR_RANGE, Kind, LINE_BYTES, MAX_WIDTH, Order, PAGE_BYTES};
+use farside_cache::Intent;
 
 use super::Frame;
 use crate::buffers::{Ask, Peeked};
@@ -81,8 +82,10 @@ impl Frame {
             let committed_end = object.range().start + object.committed_bytes();
             let line_end = (address + port.width()).next_multiple_of(LINE_BYTES);
             let range = range.start..range.end.min(committed_end.max(line_end));
+            let range = job.cache.unrestricted_around(address, range, Intent::Read);
             if section.is_warmed(self.sharing.is_some())
                 && object.is_kept()
+                && range.start <= address
                 && address + port.width() <= range.end
                 && self.scouts.warmth().adopt(&range)
             {

@@ -209,6 +209,10 @@ impl Scouts {
         }
     }
 
+    pub fn forget_residents(&mut self) {
+        self.leads.iter_mut().for_each(|lead| lead.walk.warmth.forget_residents());
+    }
+
     pub fn adopt(&mut self, frame: usize) {
         self.leads
             .iter_mut()

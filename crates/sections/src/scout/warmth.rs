@@ -89,6 +89,11 @@ impl Warmth {
         (self.resumed, self.is_noting) = (0..0, self.is_wanted);
     }
 
+    /// Gives up the residents that it has adopted.
+    pub fn forget_residents(&mut self) {
+        self.objects.clear();
+    }
+
     /// Takes charge of the scout's loads from a resident, if that is worth while.
     pub fn adopt(&mut self, object: &Range<usize>) -> bool {
         let adopts = self.is_wanted && object.len() >= LEAST_OBJECT_BYTES && self.objects.len() < MOST_OBJECTS;

@@ -3,7 +3,7 @@
 //! It reads without a claim or a version, so a link may be out of date. That only makes a wrong prediction.
 
 use farside_abi::FAR_RANGE;
-use farside_cache::{Class, Op, SignalMask, Slab};
+use farside_cache::{Class, Intent, Op, SignalMask, Slab};
 
 use crate::buffers::by_slab::BySlab;
 use crate::buffers::transfer::{Settled, Transfer, settled};
@@ -72,7 +72,7 @@ impl Links {
     #[inline]
     fn locate(&self, link: usize) -> Result<usize, (Slab, u32)> {
         let cache = self.transfer.cache;
-        if !is_link(link) {
+        if !is_link(link) || cache.is_restricted(link, Intent::Read) {
             return Ok(0);
         }
         if cache.is_shared(link) {
@@ -80,7 +80,7 @@ impl Links {
         }
         match settled(cache, link) {
             Settled::Lenders { slab, offset } => Err((slab, offset)),
-            // SAFETY: any far address may be read.
+            // SAFETY: any far address that is not restricted may be read.
             Settled::Mapped => Ok(unsafe { (link as *const usize).read_volatile() }),
             Settled::Zero => Ok(0),
         }

@@ -1,0 +1,143 @@
+//! Lines that have been ceded to the kernel, because a page of theirs has to stay local.
+//!
+//! A ceded line counts as dirty, but is in no queue, is not charged, and is not registered with the userfaultfd. It is
+//! local memory like a stack: the kernel fills it as it is touched, and the janitor's measure takes it out of the budget.
+
+use std::ffi::c_int;
+use std::ops::Range;
+use std::sync::Once;
+use std::sync::atomic::Ordering::SeqCst;
+
+use farside_abi::{FAR_RANGE, LINE_BYTES};
+
+use super::{Attributes, Change};
+use crate::Cache;
+use crate::address::{LineId, PageSet, addresses, lines_inside, lines_touched};
+use crate::mapping::Cause;
+use crate::patience::Patience;
+use crate::protocol::{Event, Intent, State};
+use crate::sys;
+use crate::table::Home;
+use crate::transition::LineGuard;
+
+/// Ceding must leave this fraction of the budget to the cache.
+const KEPT_DIVISOR: usize = 4;
+
+impl Cache {
+    /// Cedes every line that `range` touches, unless their bytes would take too much of the budget.
+    pub(super) fn cede(&self, range: &Range<usize>, change: Change) -> Result<(), c_int> {
+        self.watch(&self.space.lock());
+        let dead_lines = if matches!(change, Change::Overlay(..)) { lines_inside(range) } else { 0..0 };
+        let lines = || lines_touched(range).map(LineId::new);
+        let takes_memory = |id: &LineId| {
+            (matches!(change, Change::Lock(_)) || self.home(id.start()) != Home::Zero)
+                && !dead_lines.contains(&id.index())
+                && self.line_at(id.start()).is_some_and(|line| !line.is_ceded())
+        };
+        let room_bytes = self.budget.capacity_bytes().saturating_sub(self.config.budget_bytes / KEPT_DIVISOR);
+        if lines().filter(takes_memory).count() * LINE_BYTES > room_bytes {
+            static ONCE: Once = Once::new();
+            ONCE.call_once(|| {
+                sys::say(
+                    "refused an mlock, mprotect or mmap of far memory. Pages that are locked, pinned, under a protection \
+                     key, both writable and executable, or next to a file's have to stay local, and these would take too \
+                     much of --local-memory",
+                );
+            });
+            return Err(libc::ENOMEM);
+        }
+        lines().try_for_each(|id| self.cede_line(id, dead_lines.contains(&id.index())))
+    }
+
+    fn cede_line(&self, id: LineId, is_dead: bool) -> Result<(), c_int> {
+        let mut patience = Patience::default();
+        loop {
+            let mut line = self.line_at(id.start()).ok_or(libc::ENOMEM)?;
+            if line.is_ceded() {
+                return Ok(());
+            }
+            if is_dead {
+                line.fire(Event::Discard);
+            }
+            let machine = line.machine();
+            let is_blank = machine.on(Event::Release).is_some();
+            if machine.pins == 0 && (is_blank || machine.state == State::Dirty) {
+                self.userfault.unregister(&id.range()).map_err(|_| libc::ENOMEM)?;
+                line.set_ceded(true);
+                if is_blank {
+                    line.must(Event::Release);
+                } else {
+                    line.requeue(None);
+                    self.budget.refund(LINE_BYTES);
+                }
+                return Ok(());
+            }
+            drop(line);
+            if machine.pins > 0 {
+                self.help_writes(&mut patience);
+            } else if !self.map_whole(id, Intent::Write, Cause::Fault) {
+                return Err(libc::ENOMEM);
+            }
+        }
+    }
+
+    /// Takes a line back from the kernel, if it was ceded and nothing calls for that any more.
+    pub(super) fn take_back(&self, id: LineId, is_dead: bool) {
+        let is_due = |line: &LineGuard| {
+            line.is_ceded() && !self.attributes.ranges.read().of_line(id).any(Attributes::stays_local)
+        };
+        if !is_due(&self.line(id)) {
+            return;
+        }
+        if !is_dead {
+            self.charge(LINE_BYTES);
+        }
+        let mut line = self.line(id);
+        if !is_due(&line) {
+            return self.budget.refund(if is_dead { 0 } else { LINE_BYTES });
+        }
+        self.userfault.watch(&id.range()).unwrap_or_else(|error| sys::broken("watch far memory", &error));
+        // A fork, or a drain that raced with the free, may stand in the way for a while.
+        let mut patience = Patience::default();
+        while is_dead && !line.fire(Event::Discard) {
+            drop(line);
+            self.help_writes(&mut patience);
+            line = self.line(id);
+        }
+        if !is_dead {
+            line.mend(PageSet::ALL);
+        }
+        line.set_ceded(false);
+        line.requeue(None);
+    }
+}
+
+impl Cache {
+    /// All of the far range but the ceded lines, in order. It takes no lock and allocates nothing.
+    pub fn unceded_ranges(&self) -> impl Iterator<Item = Range<usize>> {
+        let ceded = self.attributes.suspects(&FAR_RANGE).filter(|&line| self.attributes.ceded[line].load(SeqCst) != 0);
+        let gaps = ceded.map(|line| addresses(&(line..line + 1))).chain(std::iter::once(FAR_RANGE.end..FAR_RANGE.end));
+        let ranges = gaps.scan(FAR_RANGE.start, |start, gap| Some(std::mem::replace(start, gap.end)..gap.start));
+        ranges.filter(|range| !range.is_empty())
+    }
+}
+
+impl LineGuard<'_> {
+    pub fn is_ceded(&self) -> bool {
+        let directory = &Cache::get().attributes;
+        directory.suspects(&self.id.range()).any(|line| directory.ceded[line].load(SeqCst) != 0)
+    }
+
+    fn set_ceded(&mut self, is_ceded: bool) {
+        Cache::get().attributes.ceded[self.id.index()].store(is_ceded.into(), SeqCst);
+    }
+
+    /// Makes a ceded line read as zeros, and says whether it is one.
+    pub fn drop_if_ceded(&self) -> bool {
+        if self.is_ceded() {
+            // SAFETY: the caller has freed its bytes.
+            unsafe { sys::drop_pages(&self.id.range()) };
+        }
+        self.is_ceded()
+    }
+}

@@ -1,0 +1,81 @@
+//! Every system call that changes a mapping does in a job what it does in the stock build, however it is made.
+//!
+//! `journal/system-calls-that-change-mappings.md` has the table that these tests stand for.
+
+use farside_e2e::{Cluster, Program, Run, command, scratch, tools};
+use farside_launch::Stats;
+
+const BUDGET_MIB: u64 = 48;
+const OPTIONS: [&str; 2] = ["--local-memory", "48MiB"];
+const ROUTES: [&str; 3] = ["wrapper", "syscall", "inline"];
+
+fn calls() -> (Program, Cluster) {
+    (Program::compile("mappings/calls.c", &["-pthread"]), Cluster::start(3, "512MiB"))
+}
+
+macro_rules! as_in_the_stock_build {
+    ($($case:ident)*) => {$(
+        #[test]
+        fn $case() {
+            let (program, cluster) = calls();
+            for route in ROUTES {
+                let arguments = [stringify!($case), route];
+                let output = cluster.run(&OPTIONS, &program.far).args(arguments).finish().success_within(BUDGET_MIB);
+                assert_eq!(output, program.stock_output(&arguments), "by {route}");
+            }
+        }
+    )*};
+}
+
+as_in_the_stock_build! {
+    protection_outlasts_eviction write_barrier reserve_then_commit protection_while_others_read generated_code
+    guards_of_fiber_stacks guard_advice protection_keys protection_of_pinned_pages every_advice advice_by_process locking
+    files_at_fixed_addresses shared_memory_segments moving placement_and_queries children_stay_ordinary
+    attributes_in_a_forked_child
+}
+
+#[test]
+fn what_cannot_be_granted_fails_and_says_why() {
+    let (program, cluster) = calls();
+    for route in ROUTES {
+        let outcome = cluster.run(&OPTIONS, &program.far).args(["refused_calls", route]).finish();
+        for call in ["mlockall", "an mlock", "mseal", "madvise", "a mapping at a fixed address"] {
+            assert!(outcome.stderr.contains(&format!("refused {call}")), "{}\n{}", outcome.stdout, outcome.stderr);
+        }
+        assert_eq!(outcome.success(), "done\n");
+    }
+}
+
+#[test]
+fn a_job_may_start_another() {
+    let ((program, cluster), inner) = (calls(), ["every_advice", "inline"]);
+    let mut outer = cluster.run(&OPTIONS, &program.far);
+    outer
+        .args(["parent_of", "inline"])
+        .arg(tools().join("farside"))
+        .arg("run")
+        .args(OPTIONS)
+        .arg(&program.far)
+        .args(inner);
+    assert_eq!(outer.finish().success(), program.stock_output(&inner) + "done\n");
+}
+
+#[test]
+fn rewritten_loops_neither_touch_protected_pages_nor_go_round_them() {
+    let program = Program::compile("mappings/loops.c", &["-pthread"]);
+    let tuned = program.tune(&["32", "all"]);
+    let explanation = command("farside").arg("explain").arg(&tuned).success();
+    for kind in ["gather", "shared"] {
+        let is_there = explanation.lines().any(|line| line.trim_start().starts_with(kind));
+        assert!(is_there, "no section is {kind}, so this test would prove nothing:\n{explanation}");
+    }
+    let (cluster, folder) = (Cluster::start(3, "512MiB"), scratch());
+    let stats = folder.path().join("stats.json");
+    for case in ["guards", "racing_guards", "barriers", "frozen"] {
+        let mut job = cluster.run(&["--local-memory", "64MiB", "--stats", stats.to_str().unwrap()], &tuned);
+        assert_eq!(job.args(["128", case]).finish().success_within(64), program.stock_output(&["128", case]), "{case}");
+    }
+    // The last case makes 300,000 reads of a read-only table, which are still gathered.
+    let stats: Stats = serde_json::from_slice(&std::fs::read(stats).unwrap()).unwrap();
+    assert!(stats.faults < 30_000, "{} faults", stats.faults);
+}

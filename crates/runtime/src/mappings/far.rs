@@ -1,0 +1,89 @@
+//! What all the calls on far memory have in common.
+
+use std::collections::BTreeSet;
+use std::ffi::c_int;
+use std::ops::Range;
+
+use farside_abi::FAR_RANGE;
+use farside_cache::{Cache, Change};
+use farside_heap::{Heap, MappingError, PAGE_BYTES};
+use parking_lot::Mutex;
+
+use crate::backing::FarMemory;
+use crate::glibc::say;
+use crate::job;
+use crate::mode::HEAP;
+
+pub(super) fn heap() -> &'static Heap<FarMemory> {
+    HEAP.get().expect("a job has a heap")
+}
+
+pub(super) fn cache() -> &'static Cache {
+    heap().backing().cache
+}
+
+/// The whole far pages that a call names. Nothing is mapped just outside the far range, so it must not reach there.
+pub(super) fn pages(start: usize, bytes: usize) -> Result<Range<usize>, c_int> {
+    if !start.is_multiple_of(PAGE_BYTES) {
+        return Err(libc::EINVAL);
+    }
+    let end = bytes.checked_next_multiple_of(PAGE_BYTES).and_then(|bytes| start.checked_add(bytes));
+    end.filter(|&end| FAR_RANGE.start <= start && end <= FAR_RANGE.end).map(|end| start..end).ok_or(libc::ENOMEM)
+}
+
+/// Whether all of `range` is the program's: in its mappings, or in its blocks from `malloc`.
+pub(super) fn holds(range: &Range<usize>) -> bool {
+    heap().holds(range, |address| cache().object_at(address).map(|object| object.range().start))
+}
+
+pub(super) fn change(range: Range<usize>, change: Change) -> Result<(), c_int> {
+    cache().change(range, change, farside_sections::quiesce)
+}
+
+/// Gives lenders' memory to whatever in `range` is only reserved.
+pub(super) fn open(range: &Range<usize>) -> Result<(), c_int> {
+    match heap().open(range.clone()) {
+        // A block from `malloc` is committed already.
+        Err(MappingError::NotMapped) if holds(range) => Ok(()),
+        opened => opened.map_err(|error| errno_of(error, range.len())),
+    }
+}
+
+pub(super) fn open_and_change(range: Range<usize>, wanted: Change) -> Result<(), c_int> {
+    open(&range).and_then(|()| change(range, wanted))
+}
+
+pub(super) fn errno_of(error: MappingError, bytes: usize) -> c_int {
+    if let MappingError::Exhausted(why) = error {
+        job::report_refusal(bytes, &why);
+    }
+    libc::ENOMEM
+}
+
+/// Says, the first time, why a call that the kernel would have granted fails with `error`.
+pub(super) fn refuse(call: &'static str, why: &str, error: c_int) -> c_int {
+    static SAID: Mutex<BTreeSet<&str>> = Mutex::new(BTreeSet::new());
+    if SAID.try_lock().is_none_or(|mut said| said.insert(call)) {
+        say(format_args!("refused {call}: {why}"));
+    }
+    error
+}
+
+/// Reads one of a call's arguments from the program's memory, as the kernel would.
+pub(super) fn read<T: Copy>(address: usize) -> Result<T, c_int> {
+    let mut value = std::mem::MaybeUninit::<T>::uninit();
+    let part = |start: usize| libc::iovec { iov_base: start as *mut _, iov_len: size_of::<T>() };
+    // A far page may be missing, which only a plain access waits for. It is readable unless the program has protected it.
+    if FAR_RANGE.contains(&address) {
+        let pieces = cache().attributes(&(address..address + size_of::<T>()));
+        let is_readable = pieces.iter().all(|(_, page)| page.protection & libc::PROT_READ != 0 && !page.is_guard);
+        // SAFETY: likewise; and the callers' types are plain integers.
+        return is_readable.then(|| unsafe { (address as *const T).read_unaligned() }).ok_or(libc::EFAULT);
+    }
+    // SAFETY: the kernel checks the source, and has filled the value if it copied that many bytes.
+    unsafe {
+        let copied =
+            libc::process_vm_readv(libc::gettid(), &part(value.as_mut_ptr() as usize), 1, &part(address), 1, 0);
+        (usize::try_from(copied) == Ok(size_of::<T>())).then(|| value.assume_init()).ok_or(libc::EFAULT)
+    }
+}

@@ -1,0 +1,93 @@
+//! Keeping look-ahead out of memory that the program is about to protect.
+//!
+//! A frame reads memory that its loop may never touch, in ranges that it found to be readable some time before. So before
+//! the kernel is told of a new restriction, every frame must have forgotten those ranges, or be sure to forget them before
+//! it reads again. A frame checks an epoch at the start of each call that may read ahead, and [`quiesce`] waits only for
+//! the calls that are under way. The barrier that this needs is the waiter's to pay for, by `membarrier`.
+
+use std::ptr::NonNull;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicU64, compiler_fence};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+const POLL: Duration = Duration::from_micros(50);
+const IDLE: u64 = u64::MAX;
+
+/// Moves on with each new restriction.
+static EPOCH: AtomicU64 = AtomicU64::new(0);
+static LOOKOUTS: Mutex<Vec<Weak<Post>>> = Mutex::new(Vec::new());
+
+/// Alone on its line of memory, as its frame writes to it at every miss.
+#[repr(align(64))]
+struct Post {
+    /// The epoch that the call under way knows of, or [`IDLE`].
+    epoch: AtomicU64,
+    thread: libc::pid_t,
+}
+
+/// One frame's watch for new restrictions.
+pub(crate) struct Lookout {
+    post: Arc<Post>,
+    epoch: u64,
+}
+
+/// A call that may read ahead. It must not outlive its frame.
+pub(crate) struct Reading(NonNull<Post>);
+
+impl Lookout {
+    pub fn new() -> Self {
+        // SAFETY: the call has no preconditions.
+        let post = Arc::new(Post { epoch: AtomicU64::new(IDLE), thread: unsafe { libc::gettid() } });
+        let mut all = LOOKOUTS.lock();
+        all.retain(|other| other.strong_count() > 0);
+        all.push(Arc::downgrade(&post));
+        Self { post, epoch: EPOCH.load(SeqCst) }
+    }
+
+    /// `None` means that the frame must forget every range that it knows, and then ask again.
+    #[inline]
+    pub fn begin(&mut self) -> Option<Reading> {
+        self.post.epoch.store(self.epoch, Relaxed);
+        compiler_fence(SeqCst);
+        let epoch = EPOCH.load(Acquire);
+        let reading = Reading(NonNull::from(&*self.post));
+        (std::mem::replace(&mut self.epoch, epoch) == epoch).then_some(reading)
+    }
+}
+
+impl Drop for Reading {
+    #[inline]
+    fn drop(&mut self) {
+        // SAFETY: the frame is alive, and so is its post.
+        unsafe { self.0.as_ref() }.epoch.store(IDLE, Release);
+    }
+}
+
+/// Returns when no other thread will read ahead in memory that has been restricted before this call.
+pub fn quiesce() {
+    let epoch = EPOCH.fetch_add(1, SeqCst) + 1;
+    let posts: Vec<_> = LOOKOUTS.lock().iter().filter_map(Weak::upgrade).collect();
+    // SAFETY: the call has no preconditions.
+    let own_thread = unsafe { libc::gettid() };
+    let others = || posts.iter().filter(|post| post.thread != own_thread);
+    if others().next().is_some() {
+        barrier_on_every_thread();
+    }
+    while others().any(|post| post.epoch.load(Acquire) < epoch) {
+        std::thread::sleep(POLL);
+    }
+}
+
+fn barrier_on_every_thread() {
+    // SAFETY: the call takes no pointer.
+    let membarrier = |command: libc::c_int| unsafe { libc::syscall(libc::SYS_membarrier, command, 0, 0) } == 0;
+    if !(membarrier(libc::MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED)
+        && membarrier(libc::MEMBARRIER_CMD_PRIVATE_EXPEDITED))
+    {
+        // Where a sandbox forbids it, no store stays in a processor's buffer for this long.
+        std::thread::sleep(20 * POLL);
+    }
+}
