@@ -378,12 +378,12 @@ impl LineGuard<'_> {
 
     /// Only a move tells us that no device is still writing to the pages, so writable ones are never just copied.
     fn move_out(&mut self, all_pages: PageSet) -> bool {
-        if self.is_ceded() {
+        let frozen = self.cache.frozen(self.id);
+        if self.is_ceded() || frozen.is_pinned {
             return false;
         }
         let (cache, start, frame) = (self.cache, self.id.start(), self.cache.budget.slot());
         let began_at = cache.forks.now();
-        let frozen = cache.frozen(self.id);
         let pages = all_pages.without(&frozen.pages);
         for run in pages.runs() {
             // SAFETY: the pages are this line's, and the slot is empty.

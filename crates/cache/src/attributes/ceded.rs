@@ -39,7 +39,7 @@ impl Cache {
             static ONCE: Once = Once::new();
             ONCE.call_once(|| {
                 sys::say(
-                    "refused an mlock, mprotect or mmap of far memory. Pages that are locked, pinned, under a protection \
+                    "refused an mlock, mprotect or mmap of far memory. Pages that are locked, under a protection \
                      key, both writable and executable, or next to a file's have to stay local, and these would take too \
                      much of --local-memory",
                 );

@@ -162,7 +162,7 @@ impl Cache {
         lines.filter(|id| self.object_at(id.start()).is_some())
     }
 
-    /// Cedes the lines that a step needs to stay local. Returns the parts that do so only because they are pinned.
+    /// Cedes the lines that a step needs to stay local. Returns the parts that it freezes while they are pinned.
     fn prepare(&self, step: &Step, change: Change) -> Result<Vec<Range<usize>>, c_int> {
         if step.new.stays_local() {
             return self.cede(&step.range, change).map(|()| Vec::new());
@@ -171,7 +171,7 @@ impl Cache {
             return Ok(Vec::new());
         }
         let parts = self.committed_lines(std::slice::from_ref(step)).map(|id| overlap(&id.range(), &step.range));
-        parts.filter(|part| self.is_pinned(part)).map(|part| self.cede(&part, change).map(|()| part)).collect()
+        Ok(parts.filter(|part| self.is_pinned(part)).collect())
     }
 }
 

@@ -1,7 +1,7 @@
 //! Reading and unmapping pages that the program has protected against writing.
 //!
-//! Writable pages leave only by a move, which tells us that no device has them pinned. A frozen page is found not to be
-//! pinned as it is frozen, and cannot be pinned for writing afterwards. So it is safe to copy, and then to drop.
+//! Writable pages leave only by a move, which tells us that no device has them pinned. A page is tested for pins as it is
+//! frozen, and cannot be pinned for writing afterwards. So if it had none, it is safe to copy, and then to drop.
 
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -25,6 +25,8 @@ pub(crate) struct Frozen<'a> {
     pub pages: PageSet,
     /// Those of them that cannot be read either.
     pub hidden: PageSet,
+    /// Whether one of them was pinned. The line then stays.
+    pub is_pinned: bool,
     _ranges: Option<SharedGuard<'a, Ranges>>,
 }
 
@@ -32,15 +34,16 @@ impl Cache {
     /// The caller has locked the line. A change that begins later waits for that lock.
     pub(crate) fn frozen(&self, id: LineId) -> Frozen<'_> {
         let ranges = (!self.is_plain(&id.range())).then(|| self.attributes.ranges.read());
-        let (mut pages, mut hidden) = Default::default();
+        let (mut pages, mut hidden, mut is_pinned) = (PageSet::default(), PageSet::default(), false);
         for (piece, attributes) in ranges.iter().flat_map(|ranges| ranges.pieces(&id.range())) {
+            is_pinned |= attributes.is_pinned;
             for (set, access) in [(&mut pages, PROT_WRITE), (&mut hidden, PROT_READ)] {
                 if !attributes.allows(access) {
-                    PageSet::insert(set, pages_of(id, &piece));
+                    set.insert(pages_of(id, &piece));
                 }
             }
         }
-        Frozen { cache: self, id, pages, hidden, _ranges: ranges }
+        Frozen { cache: self, id, pages, hidden, is_pinned, _ranges: ranges }
     }
 
     /// Whether a device has pinned a page in this part of a line.

@@ -47,7 +47,7 @@ pub struct Attributes {
     pub is_locked: bool,
     /// Another mapping has taken its place: a file's, or shared memory.
     pub is_overlaid: bool,
-    /// It was pinned when it stopped being writable, so a device may still write to it.
+    /// It was pinned when it stopped being writable, so a device may still write to it, and a copy would not do.
     is_pinned: bool,
 }
 
@@ -73,7 +73,7 @@ impl Attributes {
 
     /// Whether the page can be neither moved nor safely copied.
     pub fn stays_local(self) -> bool {
-        self.is_locked || self.is_overlaid || self.is_pinned || self.key != 0 || self.allows(PROT_WRITE | PROT_EXEC)
+        self.is_locked || self.is_overlaid || self.key != 0 || self.allows(PROT_WRITE | PROT_EXEC)
     }
 
     fn restrictions(self) -> u8 {
