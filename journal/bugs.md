@@ -2,6 +2,9 @@
 
 One line each: what, how it was found, and the subject of the commit that mended it.
 
+- After a raw `MADV_DONTNEED` old data came back, and after a raw `mprotect` or a `pkey_mprotect` of a reservation every store was lost. Found by a test from outside. "Bring a job its system calls on far memory by one gate, however they are made"
+- `mprotect` returned 0 and was not enforced on large ranges, and look-ahead read into guard pages in globals and small blocks. Found by a test from outside. [The cure](system-calls-that-change-mappings.md): "Enforce protections on far memory, and give every call that changes a mapping its meaning"
+- `MADV_DONTNEED` lifted a page's protection, and io_uring's `MADVISE` and `process_madvise` dropped only what was local. Found by reading, and mended likewise.
 - A direct read was lost if the kernel pinned its pages between a clean line's move and its protection. Found by the cache's `direct_reads_into_far_memory_survive_eviction` (8 runs in 200). "Believe a clean line only when it leaves: a device may have pinned it before it was protected"
 - A wrongly planned tile wrote back and remapped a line for every row, for minutes. Found by the checker, with a random plan. "Stop retiring a line that comes straight back, and time a tile's stay without its retirements"
 - Mapping a spare line again made the cleaner unmap another, so a working set that just fitted was remapped for ever (55,000 faults in join). Found in a profile of join. "Clean ahead only in return for memory that was taken"

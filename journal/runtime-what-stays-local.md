@@ -19,11 +19,5 @@ Looking at the return address and the mode costs 2-3 ns a pair of calls outside 
 
 ## Protections
 
-The kernel moves only pages that are readable and writable, so at first `mprotect` on far memory did nothing. That is
-wrong for a program that catches the signal, or runs generated code. Now a line with a protected page stays local, up
-to a quarter of the budget, and the job's loops stop using sections, whose look-ahead reads any mapped address. A
-reservation's lines are read-only until they are opened. What is left:
-
-- `PROT_NONE` on more than 64 KiB is taken for an allocator's way of decommitting, and is not enforced.
-- A file cannot be mapped over part of a far mapping: that fails, and says so.
-- Mappings under 256 KiB, and those made by raw system calls, stay local.
+At first a line with a protected page stayed local, and large ranges were not protected at all.
+[system-calls-that-change-mappings](system-calls-that-change-mappings.md) says what replaced that.
