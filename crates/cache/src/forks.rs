@@ -14,6 +14,7 @@
 //! While a fork is *protected*, changes that would spoil it are refused, and their threads wait or use the memory in
 //! place. Afterwards they are only recorded, and a read of a spoilt line fails. So a child never sees a later value.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
@@ -21,10 +22,11 @@ use std::time::Duration;
 use farside_store::{Class, Op};
 
 use crate::Cache;
-use crate::address::{FAR_LINES, LineId, addresses};
+use crate::address::{FAR_LINES, LineId, PAGE_BYTES, PageSet, addresses, lines_touched, page_range};
 use crate::patience::Patience;
 use crate::protocol::{Backing, Event, State};
 use crate::sys::{self, Lock};
+use crate::table::Home;
 use crate::transition::LineGuard;
 
 /// What threads that were held up by one fork get before the next begins. They look again every millisecond.
@@ -109,6 +111,24 @@ impl Cache {
     /// In the child: whether it has inherited all of far memory, because none had ever left the machine.
     pub fn is_wholly_inherited(&self) -> bool {
         !self.is_watching()
+    }
+
+    /// In the child: unmaps and reports the pages that it has touched before it could fetch them. The kernel has filled
+    /// them with zeros. Without `/proc` nothing is found.
+    pub fn unmap_premature_pages(&self, mut report: impl FnMut(Range<usize>)) {
+        let _ = sys::visit_present(&addresses(&(0..FAR_LINES)), |present| {
+            let lines = lines_touched(&present).map(LineId::new).filter(|id| self.home(id.start()) != Home::Mapped);
+            for line in lines.filter_map(|id| self.try_line(id)).filter(|line| line.state() != State::Vacant) {
+                let (start, end) = (line.id.start(), line.id.range().end);
+                let pages =
+                    (present.start.max(start) - start) / PAGE_BYTES..(present.end.min(end) - start) / PAGE_BYTES;
+                for run in PageSet::from(pages).without(&line.pages().mapped).runs() {
+                    // SAFETY: these are not the program's bytes.
+                    unsafe { sys::drop_pages(&page_range(start, &run)) };
+                    report(page_range(start, &run));
+                }
+            }
+        });
     }
 
     /// Keeps what is left of a fork's memory on the lenders, until a matching [`release_fork`](Self::release_fork).

@@ -119,6 +119,11 @@ impl Cache {
         Some(LineGuard { cache: self, id, record: self.records.get(id)?.lock() })
     }
 
+    /// The same without waiting, as a forked child must: whoever held the lock is not in that process.
+    pub(crate) fn try_line(&self, id: LineId) -> Option<LineGuard<'_>> {
+        Some(LineGuard { cache: self, id, record: self.records.get(id)?.try_lock()? })
+    }
+
     /// Locks the line that holds an address, if it is committed.
     pub(crate) fn line_at(&self, address: usize) -> Option<LineGuard<'_>> {
         self.line_if_ever_committed(LineId::of(address)?).filter(|line| line.state() != State::Vacant)

@@ -6,10 +6,15 @@ use farside_e2e::{Cluster, Outcome, Program, Run, command, root};
 
 const BUDGET_MIB: u64 = 48;
 
-/// What the stock build prints, and how the job ends.
-fn run(case: &str) -> (String, Outcome) {
+fn compile(allocator: &[&str]) -> Program {
     let parts = ["forks.c", "futexes.c", "references.c"].map(|part| root().join("tests/programs/torture").join(part));
-    let program = Program::compile("torture/main.c", &parts.each_ref().map(|part| part.to_str().unwrap()));
+    let parts = parts.each_ref().map(|part| part.to_str().unwrap());
+    Program::compile("torture/main.c", &[&parts, allocator].concat())
+}
+
+/// What the stock build prints, and how the job ends.
+fn run(case: &str, allocator: &[&str]) -> (String, Outcome) {
+    let program = compile(allocator);
     // Direct I/O needs a folder on a disk.
     let (arguments, folder) = ([case, "4", &BUDGET_MIB.to_string()], program.far.parent().unwrap());
     let stock = command(&program.stock).args(arguments).current_dir(folder).success();
@@ -19,21 +24,48 @@ fn run(case: &str) -> (String, Outcome) {
 }
 
 fn is_as_stock(case: &str) {
-    let (stock, job) = run(case);
+    let (stock, job) = run(case, &[]);
     assert_eq!(job.success_within(BUDGET_MIB), stock);
 }
 
 fn is_refused(case: &str, message: &str) {
-    let (stock, job) = run(case);
+    let (stock, job) = run(case, &[]);
     if stock != "unavailable\n" {
         assert!(job.status == 78 && job.stderr.contains(message), "status {}: {}", job.status, job.stderr);
     }
 }
 
+/// The answer comes from a process that outlives the job, so this reads until the last writer has gone.
+#[test]
+fn orphans() {
+    let (program, cluster) = (compile(&[]), Cluster::start(3, "256MiB"));
+    for case in ["orphaned_grandchild", "robust_list_of_a_dying_process"] {
+        for mut run in [command(&program.stock), cluster.run(&["--local-memory", "48MiB"], &program.far)] {
+            let output = run.args([case, "4", "48"]).output().unwrap();
+            assert!(output.status.success() && output.stdout == b"ok\n", "{case}: {output:?}");
+        }
+    }
+}
+
 #[test]
 fn direct_io_elsewhere() {
-    let (stock, job) = run("direct_io_elsewhere");
+    let (stock, job) = run("direct_io_elsewhere", &[]);
     assert!(job.stdout == stock && job.stderr.matches("refused O_DIRECT").count() == 2, "{}", job.stderr);
+}
+
+#[test]
+fn late_keys_on_the_heap_of_jemalloc() {
+    let jemalloc = ["-Wl,--whole-archive,-l:libjemalloc_pic.a,--no-whole-archive", "-lm", "-lstdc++"];
+    let (stock, job) = run("late_keys_on_the_heap", &jemalloc);
+    assert_eq!(job.success_within(BUDGET_MIB), stock);
+}
+
+#[test]
+fn rewritten_loops_see_what_the_kernel_sees() {
+    let program = Program::compile("pinned_loops.c", &[]);
+    let (tuned, cluster) = (program.tune(&["32"]), Cluster::start(3, "256MiB"));
+    let job = cluster.run(&["--local-memory", "96MiB"], &tuned).arg("192").finish();
+    assert_eq!(job.success_within(96), program.stock_output(&["192"]));
 }
 
 macro_rules! cases {
@@ -50,11 +82,11 @@ cases! {
         xdp_memory device_mappings process_vm_calls proc_self_mem ptrace_peeks
 
         futex_waits futex_wake_op futex_by_a_bare_instruction futex_priority_inheritance priority_inheritance_mutexes
-        robust_mutexes robust_mutexes_are_let_go robust_list_of_a_dying_process
+        robust_mutexes robust_mutexes_are_let_go
         cleared_thread_ids restartable_sequences far_signal_stack
 
         snapshot_is_of_one_instant snapshot_of_a_heap_that_fits late_child_of_a_heap_that_fits
-        late_child_reads_what_has_not_changed every_way_to_fork orphaned_grandchild child_discards_memory
+        late_child_reads_what_has_not_changed every_way_to_fork child_discards_memory
         libc_state_on_the_heap,
     refused:
         pinning_more_than_the_budget "io_uring_register"

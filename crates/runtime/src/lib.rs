@@ -28,7 +28,6 @@ mod process;
 mod pthread;
 mod references;
 mod signals;
-mod stdio;
 mod syscalls;
 mod thread;
 mod uncancellable;

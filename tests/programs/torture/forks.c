@@ -1,6 +1,7 @@
 // What forked children see, by every way of forking.
 #include "torture.h"
 
+#include <mntent.h>
 #include <pwd.h>
 #include <sched.h>
 #include <signal.h>
@@ -168,6 +169,7 @@ static pthread_barrier_t barrier;
 static pthread_key_t keys[40];
 
 static void *set_a_late_key(void *neighbour) {
+    for (size_t bytes = 0; bytes < 8 * MIB; bytes += 512) allocate(512);
     CHECK(!pthread_setspecific(keys[39], keys));
     fill(*(void **)neighbour = allocate(512), 512, 1);
     pthread_barrier_wait(&barrier);
@@ -181,11 +183,27 @@ CASE(libc_state_on_the_heap) {
     pthread_t thread;
     void *neighbour;
     for (int i = 0; i < 40; i++) CHECK(!pthread_key_create(&keys[i], NULL));
-    CHECK(getpwuid(0) && !pthread_barrier_init(&barrier, NULL, 2) && !pthread_create(&thread, NULL, set_a_late_key, &neighbour));
+    CHECK(setmntent("/proc/mounts", "r") && getpwuid(0) && !pthread_barrier_init(&barrier, NULL, 2) && !pthread_create(&thread, NULL, set_a_late_key, &neighbour));
     pthread_barrier_wait(&barrier);
     evict_all();
     pid_t child = fork();
     if (!child) _exit(!is_filled(neighbour, 512, 1) || !getpwuid(0));
     pthread_barrier_wait(&barrier);
+    CHECK(status_of(child) == 0);
+}
+
+// For a program with a malloc of its own, where the slots of late keys are far. The child may be ended, but not misled.
+CASE(late_keys_on_the_heap) {
+    void *neighbour;
+    pthread_t thread;
+    for (int i = 0; i < 40; i++) CHECK(!pthread_key_create(&keys[i], NULL));
+    CHECK(setmntent("/proc/mounts", "r") && !pthread_barrier_init(&barrier, NULL, 2) && !pthread_create(&thread, NULL, set_a_late_key, &neighbour));
+    pthread_barrier_wait(&barrier);
+    evict_all();
+    pid_t child = fork();
+    if (!child) _exit(!is_filled(neighbour, 512, 1));
+    int status = status_of(child);
+    CHECK(status == 0 || status == REFUSED);
+    if (!(child = fork())) _exit(execl("/bin/true", "true", NULL));
     CHECK(status_of(child) == 0);
 }

@@ -1,10 +1,13 @@
 //! Anonymous memory, by direct system calls: the runtime interposes on the C library's `mmap` and its kin.
 
+use std::fs::File;
 use std::io;
 use std::marker::PhantomData;
 use std::ops::{Deref, Range};
+use std::os::fd::AsRawFd;
 
 use farside_abi::LINE_BYTES;
+use linux_raw_sys::general::{PAGE_IS_PRESENT, page_region, pm_scan_arg};
 
 use super::{broken, checked};
 use crate::address::{LINE_PAGES, LineId, PageSet};
@@ -141,6 +144,33 @@ pub(crate) fn resident_pages(line: LineId) -> PageSet {
     let mut pages = PageSet::default();
     (0..LINE_PAGES).filter(|&page| flags[page] & 1 == 1).for_each(|page| pages.insert(page..page + 1));
     pages
+}
+
+/// Visits each run of mapped pages in `range`. It takes time only for those, and allocates nothing.
+#[expect(clippy::cast_possible_truncation, reason = "addresses are 64 bits wide")]
+pub(crate) fn visit_present(range: &Range<usize>, mut visit: impl FnMut(Range<usize>)) -> io::Result<()> {
+    const PAGEMAP_SCAN: libc::Ioctl = 0xc060_6610;
+    let (pagemap, mut runs) =
+        (File::open("/proc/self/pagemap")?, [page_region { start: 0, end: 0, categories: 0 }; 64]);
+    let mut start = range.start as u64;
+    while start < range.end as u64 {
+        let mut scan = pm_scan_arg {
+            size: size_of::<pm_scan_arg>() as u64,
+            start,
+            end: range.end as u64,
+            vec: runs.as_mut_ptr().expose_provenance() as u64,
+            vec_len: runs.len() as u64,
+            category_mask: PAGE_IS_PRESENT.into(),
+            return_mask: PAGE_IS_PRESENT.into(),
+            // SAFETY: the other fields are integers.
+            ..unsafe { std::mem::zeroed() }
+        };
+        // SAFETY: the request and its argument match, and the kernel fills at most `runs`.
+        let count = checked(unsafe { libc::ioctl(pagemap.as_raw_fd(), PAGEMAP_SCAN, &raw mut scan) })?;
+        runs[..count.unsigned_abs() as usize].iter().for_each(|run| visit(run.start as usize..run.end as usize));
+        start = scan.walk_end;
+    }
+    Ok(())
 }
 
 /// A type for which all zero bytes are a value.

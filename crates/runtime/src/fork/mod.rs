@@ -9,6 +9,7 @@
 mod messages;
 mod pager;
 mod server;
+mod streams;
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
@@ -50,8 +51,16 @@ thread_local! {
 
 /// Registers the handlers. Ours come first, so they run nearest to the system call, before and after it.
 pub(crate) fn watch() -> io::Result<()> {
+    extern "C" fn before() {
+        streams::hold();
+        prepare();
+    }
+    extern "C" fn after() {
+        in_parent();
+        streams::release();
+    }
     // SAFETY: the handlers live as long as the process.
-    match unsafe { libc::pthread_atfork(Some(prepare), Some(in_parent), Some(in_child)) } {
+    match unsafe { libc::pthread_atfork(Some(before), Some(after), Some(in_child)) } {
         0 => Ok(()),
         error => Err(io::Error::from_raw_os_error(error)),
     }
@@ -72,7 +81,7 @@ pub(crate) fn await_children() {
     }
 }
 
-extern "C" fn prepare() {
+fn prepare() {
     static TURN: Mutex<()> = Mutex::new(());
     let (Some(job), Some(births)) = (JOB.get(), BIRTHS.get()) else { return };
     let (is_job, ancestry) = (Mode::get() == Mode::Far, ANCESTRY.load(Relaxed));
@@ -97,7 +106,7 @@ fn take_forking() -> Option<Forking> {
     FORKING.take().map(std::mem::ManuallyDrop::into_inner)
 }
 
-extern "C" fn in_parent() {
+fn in_parent() {
     Thread::current().inside(|| {
         let (Some(_forking), Some(job)) = (take_forking(), JOB.get()) else { return };
         if Mode::get() == Mode::Far { job.cache.end_fork() } else { farside_cache::set_inherited(false) }
@@ -107,7 +116,7 @@ extern "C" fn in_parent() {
 /// It takes no lock and allocates nothing, for only `fork` itself makes the C library's locks usable in a child.
 extern "C" fn in_child() {
     let (Some(forking), Some(job), Some(births)) = (take_forking(), JOB.get(), BIRTHS.get()) else { return };
-    let errno = glibc::errno();
+    let (errno, is_jobs_child) = (glibc::errno(), Mode::get() == Mode::Far);
     Mode::Forked.set();
     farside_sections::note_forked();
     Thread::current().leave_heap(false);
@@ -118,7 +127,7 @@ extern "C" fn in_child() {
         descriptors::close_sheltered(&[socket.map_or(-1, AsRawFd::as_raw_fd), births.as_raw_fd()]);
         ANCESTRY.store(forking.fork.0, Relaxed);
         farside_cache::set_inherited(false);
-        if let Err(error) = pager::start(job.cache, socket.map(AsFd::as_fd), job.budget_bytes / 2) {
+        if let Err(error) = pager::start(job.cache, socket.map(AsFd::as_fd), job.budget_bytes / 2, is_jobs_child) {
             say(format_args!("the child of a `fork` cannot reach its parent's far memory: {error}"));
             exit_now(EXIT_REFUSED);
         }

@@ -8,6 +8,7 @@
 
 use std::ffi::{c_int, c_long, c_void};
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::ptr;
 use std::sync::atomic::{AtomicPtr, AtomicU8, Ordering::Relaxed};
@@ -30,8 +31,34 @@ use crate::glibc::__clone;
 const STACK_BYTES: usize = 256 << 10;
 const FAR_PAGES: usize = (FAR_RANGE.end - FAR_RANGE.start) / PAGE_BYTES;
 
-/// A bit for each far page that this process or an ancestor has given up by `madvise`, and that now reads as zeros.
-static DISCARDED: AtomicPtr<AtomicU8> = AtomicPtr::new(ptr::null_mut());
+/// A [`Mark`] of each kind for each far page, as bits. Descendants inherit them.
+static MARKS: AtomicPtr<AtomicU8> = AtomicPtr::new(ptr::null_mut());
+
+/// Why a missing page is not to be fetched.
+#[derive(Clone, Copy)]
+enum Mark {
+    /// It was given up by `madvise`, and reads as zeros.
+    Discarded,
+    /// The C library wrote to it before there was a pager, and what it wrote is lost.
+    Premature,
+}
+
+impl Mark {
+    fn flag(self, page: usize) -> (&'static AtomicU8, u8) {
+        let index = page.wrapping_sub(FAR_BASE) / PAGE_BYTES % FAR_PAGES * 2 + self as usize;
+        // SAFETY: `start` has mapped two bits for each page, for good.
+        (unsafe { &*MARKS.load(Relaxed).add(index / 8) }, 1 << (index % 8))
+    }
+
+    fn set(self, pages: Range<usize>) {
+        pages.step_by(PAGE_BYTES).map(|page| self.flag(page)).for_each(|(byte, bit)| _ = byte.fetch_or(bit, Relaxed));
+    }
+
+    fn is_on(self, page: usize) -> bool {
+        let (byte, bit) = self.flag(page);
+        byte.load(Relaxed) & bit != 0
+    }
+}
 
 /// The descriptors are those of the pager's own table.
 #[derive(Clone, Copy)]
@@ -44,18 +71,27 @@ struct Pager {
 }
 
 /// Takes over the missing pages of the far range. The caller has blocked its signals, and so the pager's.
-pub(super) fn start(cache: &Cache, socket: Option<BorrowedFd>, allowance_bytes: usize) -> io::Result<()> {
+pub(super) fn start(
+    cache: &Cache,
+    socket: Option<BorrowedFd>,
+    allowance_bytes: usize,
+    is_jobs_child: bool,
+) -> io::Result<()> {
     const THREAD: c_int = libc::CLONE_VM | libc::CLONE_SIGHAND | libc::CLONE_THREAD;
     if let Some(socket) = socket {
         // If the job has gone, the first fetch will tell.
         let _ = messages::send_number(socket, std::process::id() as usize);
     }
     let userfault = Userfault::open_with(UFFD_FEATURE_EVENT_REMOVE | UFFD_FEATURE_EVENT_REMAP)?;
+    if MARKS.load(Relaxed).is_null() {
+        MARKS.store(map_untouched(FAR_PAGES / 4)?.cast(), Relaxed);
+    }
+    // Only there do the cache's records say which pages were inherited.
+    if is_jobs_child {
+        cache.unmap_premature_pages(|pages| Mark::Premature.set(pages));
+    }
     // The child has inherited all of a ceded line, which may not even be anonymous memory.
     cache.unceded_ranges().try_for_each(|range| userfault.watch(&range))?;
-    if DISCARDED.load(Relaxed).is_null() {
-        DISCARDED.store(map_untouched(FAR_PAGES / 8)?.cast(), Relaxed);
-    }
     let (userfault_number, socket) = (userfault.as_fd().as_raw_fd(), socket.map(|socket| socket.as_raw_fd()));
     let stack = map_untouched(STACK_BYTES)?;
     // SAFETY: the stack is new and never freed. The thread's argument lies at its far end.
@@ -109,9 +145,7 @@ impl Pager {
             match u32::from(message.event) {
                 UFFD_EVENT_PAGEFAULT => self.fetch(message.arg.pagefault.address as usize / PAGE_BYTES * PAGE_BYTES),
                 UFFD_EVENT_REMOVE => {
-                    let pages =
-                        (message.arg.remove.start as usize..message.arg.remove.end as usize).step_by(PAGE_BYTES);
-                    pages.map(discarded_flag).for_each(|(byte, bit)| _ = byte.fetch_or(bit, Relaxed));
+                    Mark::Discarded.set(message.arg.remove.start as usize..message.arg.remove.end as usize);
                     Ok(())
                 }
                 _ => Err("moved far memory with `mremap`"),
@@ -120,16 +154,19 @@ impl Pager {
     }
 
     fn fetch(&mut self, wanted_page: usize) -> Result<(), &'static str> {
-        let is_discarded = |page| Some(discarded_flag(page)).is_some_and(|(byte, bit)| byte.load(Relaxed) & bit != 0);
         let (start, mut chunk) = (wanted_page / CHUNK_BYTES * CHUNK_BYTES, [0; CHUNK_BYTES]);
-        if is_discarded(wanted_page) {
+        if Mark::Discarded.is_on(wanted_page) {
             self.map(wanted_page, &chunk[..PAGE_BYTES]);
+        } else if Mark::Premature.is_on(wanted_page) {
+            return Err("touched far memory that the C library had used before it could be fetched");
         } else {
             let left_bytes = self.allowance_bytes.checked_sub(CHUNK_BYTES);
             self.allowance_bytes = left_bytes.ok_or("fetched more far memory than half of --local-memory")?;
             self.ask(start, &mut chunk)?;
             let pages = (start..).step_by(PAGE_BYTES).zip(chunk.chunks(PAGE_BYTES));
-            pages.filter(|&(page, _)| !is_discarded(page)).for_each(|(page, bytes)| self.map(page, bytes));
+            pages
+                .filter(|&(page, _)| !Mark::Discarded.is_on(page) && !Mark::Premature.is_on(page))
+                .for_each(|(page, bytes)| self.map(page, bytes));
         }
         self.request(UFFDIO_WAKE, &mut uffdio_range { start: start as u64, len: CHUNK_BYTES as u64 });
         Ok(())
@@ -158,12 +195,6 @@ impl Pager {
         // SAFETY: both callers pass the request's own argument, and the far range is this thread's to fill.
         unsafe { system_call(libc::SYS_ioctl, arguments) };
     }
-}
-
-fn discarded_flag(page: usize) -> (&'static AtomicU8, u8) {
-    let index = page.wrapping_sub(FAR_BASE) / PAGE_BYTES % FAR_PAGES;
-    // SAFETY: `start` has mapped a bit for each page, for good.
-    (unsafe { &*DISCARDED.load(Relaxed).add(index / 8) }, 1 << (index % 8))
 }
 
 fn end_child(what_it_did: &str) -> ! {

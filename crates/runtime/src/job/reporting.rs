@@ -100,8 +100,7 @@ pub(super) fn abandon() {
 }
 
 fn write_last_stats(cut_short: bool) {
-    // A child of `vfork` shares our memory, so only its id tells it from the job.
-    let Some(job) = JOB.get().filter(|job| job.process_id == std::process::id()) else { return };
+    let Some(job) = JOB.get().filter(|job| job.is_this_process()) else { return };
     let reporter = &job.reporter;
     let Some(path) = reporter.stats_path.as_ref().filter(|_| !reporter.has_finished.swap(true, Relaxed)) else {
         return;
