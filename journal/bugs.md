@@ -125,3 +125,9 @@ One line each: what, how it was found, and the subject of the commit that mended
 - `farside tune` aborted on C++20 coroutines, which nothing had split. Found by the same test; the same commit.
 - A scout's read of an untouched page of shared memory allocated that page. Found by testing [each effect of speculation](effects-of-speculation.md); the same commit.
 - `farside tune` hung if a signal handler's jump or an asynchronous cancellation left a thread inside the profiler, with a lock held. Found by the differential fuzzer, in the sixth program after it learnt those exits. "Postpone signals while a thread is in the profiler"
+- `MSG_ZEROCOPY`, `vmsplice` and `io_uring`'s `SEND_ZC` sent other heap data, as frames that the kernel still referred to were recycled. Found by a test from outside. "Give forked children a true snapshot, and respect the kernel's references to far pages"
+- A robust mutex never reported its dead owner, and one with priority inheritance aborted the job. Found and mended likewise.
+- A forked child saw states of the heap that never existed. Found and mended likewise.
+- `FUTEX_WAKE_OP` failed with `EFAULT`, a dead thread's id was not cleared, and the child of a raw `fork` had no heap. Found by [going through such calls](system-calls-that-keep-references.md), and mended likewise.
+- Syncs in a row starved the faults of a line that could not move; and a buffer or `realloc` would have waited for ever for such a line. Found and mended likewise.
+- **Open.** A few uses of far memory by the kernel are not seen: a bare `clone3` or `set_robust_list` instruction, direct I/O on network file systems by some routes, and a race in `/proc/PID/mem`. See [what is left](system-calls-that-keep-references.md#what-is-left).
