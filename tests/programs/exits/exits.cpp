@@ -272,6 +272,10 @@ static const std::map<std::string, void (*)()> WAYS = {
     {"handler-jumps-often", jump_often},
     {"handler-swapcontext", preempt_fibers},
     {"handler-switches-by-hand", preempt_by_hand},
+    {"signals-tick", [] {
+         signal(SIGALRM, [](int) { handled++; }), ualarm(100, 100);
+         loop->limit = 32 * BATCH, loop->run(), ualarm(0, 0);
+     }},
     {"signals-queued", queue_signals},
 
     {"cancel-deferred", cancel_deferred},
