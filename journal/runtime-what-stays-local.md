@@ -12,7 +12,7 @@ enough.
 | The same, under a program's own `malloc` | They never reach ours | Our variables are found without the tables |
 | Records of our thread-local destructors | glibc calls `calloc` at first use. Under jemalloc that deadlocked, inside jemalloc's own `mmap` | We keep that list ourselves |
 | Our threads | They start with the flag clear | `pthread_create` knows our start routines by address |
-| A coroutine's stack | It is the program's | The slow paths move to a local stack; compiled loops run their original code |
+| A coroutine's stack | It is the program's | The runtime has [a stack of its own](exits-from-rewritten-code.md); compiled loops run their original code |
 | A thread's stack from `malloc` | It holds the thread's variables | The thread gets a local one of the same size |
 
 Looking at the return address and the mode costs 2-3 ns a pair of calls outside a job (`heap-out-of-band.md`).

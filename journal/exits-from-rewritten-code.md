@@ -1,0 +1,94 @@
+# Every way out of rewritten code
+
+A test from outside found three faults of one kind. `siglongjmp` out of a signal handler lost up to 31,000 buffered stores, and
+`farside_sync` then returned 0. A deferred `pthread_cancel` acted inside the runtime's own `read`, with the program's mutex held.
+And the runtime took 14,152 bytes of a fiber's stack of 8,192. We had thought about the exits that the pass can see, and no others.
+
+So we listed the ways, and wrote [one program](../tests/programs/exits/exits.cpp) that takes each of them out of three loops: one that
+appends, one that scatters and one that updates. Before the changes below, 77 of its 126 cases went wrong.
+
+## The design
+
+1. **A stay in a nest, and every call into the runtime, is a [critical section](../crates/critical/src/section.rs).** That is a counter
+   in the thread. Our [stand-in](../crates/runtime/src/signals.rs) for each handler finds it set, blocks signals, and sends its own again.
+2. **Nests [poll](../crates/pass/src/rewrite/polls.rs).** If a signal is waiting, the loop leaves its frame between two iterations, just as it does
+   around a call. The kernel then delivers the signal to a thread that holds no lock of ours and has no store in a buffer. The stand-in jumps to the
+   handler. What that does is no concern of ours, so `longjmp`, `swapcontext` and the unwinder are not interposed. Resuming looks the frame up
+   again, which is why a fiber may come back on another thread.
+3. **The runtime works on [its own stack](../crates/critical/src/stack.rs),** one for each thread. The fiber above now uses 256 bytes.
+4. **The runtime's `read`, `poll` and the like are [plain system calls](../crates/runtime/src/uncancellable.rs),** so none is a cancellation point.
+   An asynchronous cancellation is a signal, and gets the stand-in too.
+
+| Option that lost | Why |
+|---|---|
+| The stand-in drains the buffers and runs the handler at once | Our first plan. At an arbitrary instruction a log entry has an address and no bytes, and a stretch has its cursor in a register. Draining would write garbage, and a handler that returned would go on into freed buffers. |
+| Drain in `longjmp`, `setcontext`, `exit` and the unwinder | The same half-written state, and a hand-written switch calls none of them. |
+| Close the windows, and wait for the next miss | It needs no polls, but a loop that spins on a flag which its handler sets never misses. |
+| Block signals for the whole stay | Two system calls around each call in a loop, and the loop would still have to ask. |
+| Disable cancellation in each call | Two atomic operations on the miss path; and enabling it again acts at once on an asynchronous request. |
+| Stop every `rt_sigaction` at the gate | Every child would pay, and a stopped call can fail with `EINTR`, which no shell expects. The gate stops only an executable's own instruction. |
+
+A nest that has let a signal in [stays for 10 ms](../crates/sections/src/polls.rs) before it lets in the next, because leaving often wastes a window of
+look-ahead. TICKS
+
+**Wrong guess: that a list of the library's imports shows every cancellation point.** The list was clean and `cancel-deferred` still failed: the
+`getrandom` crate finds glibc's function by `dlsym`. Nonces now come from the system call.
+
+## The table
+
+The tests are in [`exits.rs`](../crates/e2e/tests/exits.rs). Each way runs tuned, with 64 MiB of data in 48 MiB, for a cursor, a scatter and a gather, against the
+stock build. Unless the row says otherwise, the job's statistics must show that stores went through that buffer.
+
+| Exit | What happens | Way in the test |
+|---|---|---|
+| The loop ends or returns | It leaves its frame | `return` |
+| A callee throws, or panics in Rust | The frame was left before the call | `callee-throws`; Rust in the [fuzzer](differential-fuzzer.md) |
+| A callee calls `longjmp`, `pthread_exit` or `exit` | The same | `callee-jumps`, `callee-ends-thread`, `callee-exits` |
+| A callee switches fibers, and is resumed on another thread | The same; the loop resumes with that thread's frame | `callee-switches` |
+| A handler reads what the loop stored, and sets a flag that stops it | It runs after the drain, and sees every store | `handler-reads` |
+| A handler calls `siglongjmp`, `longjmp`, `_longjmp`, `__longjmp_chk` or `setcontext` | Nothing is left to lose | `handler-siglongjmp` and so on |
+| A handler throws, or changes its `ucontext` | The same | `handler-throws`, `handler-redirects` |
+| A handler calls `exit`, with `atexit` functions and `thread_local` destructors; `_exit`; `pthread_exit` | The same | `handler-exits`, `handler-_exits`, `handler-ends-thread` |
+| A handler calls `farside_sync` or `fork` | They cover the loop's stores | `handler-syncs`, `handler-forks` |
+| A handler blocks for ever | Other threads see the loop's stores | `handler-blocks` |
+| A handler is interrupted by another, which jumps | Neither is in a critical section | `handler-nested` |
+| Fibers are preempted by a handler, and move between threads | Each is outside its nest when it is suspended | `handler-swapcontext`, `handler-switches-by-hand` |
+| A handler is set by `signal`, `sigset`, `sysv_signal`, `syscall` or the executable's own instruction | It gets the stand-in, and reads back as the program's | `handler-by-*` |
+| A handler runs a tuned loop on an alternate stack of `AT_MINSIGSTKSZ` + 512 bytes | The runtime moves to its own | `handler-on-least-stack` |
+| Signals find the thread in the runtime | They wait. Queued ones keep their order and their values | `handler-jumps-often`, `signals-queued`, `signals-tick` |
+| Deferred cancellation | It acts only at the program's own points | `cancel-deferred`; `the_runtime_imports_no_cancellation_point` |
+| Asynchronous cancellation | It acts at the next poll | `cancel-asynchronous` |
+| A thread of `PTHREAD_STACK_MIN`, a fiber of 512 bytes | The runtime moves to its own stack | `stack-least-thread`, `stack-small-fiber` |
+| A fiber whose stack is far | Its loops run their original code, unbuffered | `stack-far-fiber` |
+| The loop raises `SIGBUS`, `SIGSEGV` or `SIGFPE`, and the handler jumps out | The thread had not buffered its stores | `sigbus-jumps`, `sigsegv-jumps`, `sigfpe-jumps` |
+| That handler mends the cause and returns | The loop goes on. The job says once that the handler could not see the latest stores | `sigsegv-returns` |
+| That handler throws, or returns somewhere else, with stores in buffers | **Status 78**, and a message | `sigsegv-throws`, `sigsegv-redirects` |
+
+## Faults
+
+A signal that the loop's own instruction raises cannot wait for a poll, and finds the buffers half written. Nothing at run time can tell how far a stretch
+had got: that is in registers that the optimiser chose. So a program that recovers from faults must not have had stores in buffers.
+
+| Which programs run without store buffers | |
+|---|---|
+| All that have such a handler | Rust's standard library sets one in every program, and so do crash reporters. Unbuffered, 20,480 random stores and a sweep took 9 s, against 0.2 s for 16,384 buffered. |
+| Those whose loops touch memory that might fault | It would spare few: that is any mapped input file, and any division. |
+| None: the pass records progress at each store | It would stop appends from being vectorised, and every kind of buffer would need a drain that leaves it usable. Not built. |
+| **Threads that have called `setjmp` or `getcontext`, if there is such a handler; and all threads after a first fault** | Chosen. A handler that recovers needs somewhere to jump to, or else returns. |
+
+That leaves a handler which gets out with no saved context. The job prints a line at the fault, so it is never silent. It ends with status 78 at once if the handler
+changed its `ucontext`, and otherwise when the thread next enters a tuned loop, syncs or exits. Until then the program can read old values.
+`farside_sync` inside such a handler fails with `EIO`; that has no test. A crash handler that ends the process keeps its own status.
+
+## What it costs
+
+COSTS
+
+## What is left
+
+- A handler that a *shared library* sets by its own `syscall` instruction gets no stand-in. The gate's filter cannot tell that call from glibc's.
+- A handler's `ucontext` shows the poll, so a profiler that samples by `SIGPROF` charges a nest's time to `farside_leave`.
+- A signal waits for the end of an inner loop that has a fixed count and no poll: one without checks, or one that the profile found short.
+- A postponed real-time signal is lost if the user's queue of signals fills up in the instant before it is sent again.
+- A C++ new-handler runs inside the nest, with its buffers emptied. The standard lets it return, throw or end the program, and those work. One that calls `longjmp` leaves
+  the thread's signals waiting for ever.
