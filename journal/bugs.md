@@ -134,5 +134,5 @@ One line each: what, how it was found, and the subject of the commit that mended
 - `siglongjmp` out of a handler lost a loop's buffered stores, and `farside_sync` then returned 0. So did every other way out of a handler. Found by a test from outside; see [exits](exits-from-rewritten-code.md).
 - A deferred cancellation acted inside the runtime's own `connect`, `read` or `getrandom`, and left the program's mutex held. Found and mended likewise.
 - The runtime took 14 KB of the program's stack: a small thread crashed, and a fiber overwrote its neighbour. Found and mended likewise.
-- **Open.** A handler that a shared library sets by a `syscall` instruction of its own has no stand-in, and loses stores silently if it jumps out of a tuned loop. Found by reading; see [exits](exits-from-rewritten-code.md#what-is-left).
+- **Open.** A handler that a shared library sets by a `syscall` instruction of its own has no stand-in. A tuned job ends with status 78 when it finds one, but looks only each second and at exit. Found by reading; see [exits](exits-from-rewritten-code.md#what-is-left).
 - **Open.** A thread that has called `setjmp`, in a program that handles `SIGSEGV`, makes its random stores by page faults. That is right, but costs about 100 µs a store. See [exits](exits-from-rewritten-code.md#faults).

@@ -54,6 +54,7 @@ stock build. Unless the row says otherwise, the job's statistics must show that 
 | A handler is interrupted by another, which jumps | Neither is in a critical section | `handler-nested` |
 | Fibers are preempted by a handler, and move between threads | Each is outside its nest when it is suspended | `handler-swapcontext`, `handler-switches-by-hand` |
 | A handler is set by `signal`, `sigset`, `sysv_signal`, `syscall` or the executable's own instruction | It gets the stand-in, and reads back as the program's | `handler-by-*` |
+| A handler is set by a shared library's own instruction | The gate cannot tell that from glibc's. A look at all handlers, each second and at exit, ends a tuned job with **status 78** | `handler-by-private-name` |
 | A handler runs a tuned loop on an alternate stack of `AT_MINSIGSTKSZ` + 512 bytes | The runtime moves to its own | `handler-on-least-stack` |
 | Signals find the thread in the runtime | They wait. Queued ones keep their order and their values | `handler-jumps-often`, `signals-queued`, `signals-tick` |
 | Deferred cancellation | It acts only at the program's own points | `cancel-deferred`; `the_runtime_imports_no_cancellation_point` |
@@ -86,7 +87,7 @@ COSTS
 
 ## What is left
 
-- A handler that a *shared library* sets by its own `syscall` instruction gets no stand-in. The gate's filter cannot tell that call from glibc's.
+- A handler that a shared library sets by its own `syscall` instruction, and takes away again within a second, may go unnoticed.
 - A handler's `ucontext` shows the poll, so a profiler that samples by `SIGPROF` charges a nest's time to `farside_leave`.
 - A signal waits for the end of an inner loop that has a fixed count and no poll: one without checks, or one that the profile found short.
 - A postponed real-time signal is lost if the user's queue of signals fills up in the instant before it is sent again.

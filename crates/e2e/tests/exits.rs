@@ -115,6 +115,12 @@ fn a_job_ends_rather_than_go_on_without_the_stores_that_a_fault_stranded() {
 }
 
 #[test]
+fn a_handler_that_was_set_unseen_is_refused() {
+    let (_, outcome, _) = Exits::new().run("handler-by-private-name", 0);
+    assert!(outcome.status == EXIT_REFUSED && outcome.stderr.contains("rt_sigaction"), "{}", outcome.stderr);
+}
+
+#[test]
 fn the_runtime_imports_no_cancellation_point() {
     // glibc's. The runtime passes the program's own `close` on as `__close`, and joins no thread on the program's.
     const POINTS: &str = "accept accept4 aio_suspend clock_nanosleep close connect copy_file_range creat epoll_pwait \

@@ -7,7 +7,7 @@ use farside_launch::EXIT_REFUSED;
 use crate::glibc::{exit_now, say};
 use crate::mode::Mode;
 use crate::thread::Thread;
-use crate::{caller, descriptors, destructors, fork, job, jumps, pthread, syscalls};
+use crate::{caller, descriptors, destructors, fork, job, jumps, pthread, signals, syscalls};
 
 type Strings = *mut *mut c_char;
 
@@ -48,7 +48,10 @@ fn choose_mode() -> Result<(), Box<dyn std::error::Error>> {
         fork::watch()?;
         descriptors::open_shelter();
         syscalls::start()?;
-        job::start(settings, feed.sheltered(), crate::wires::sweep)?;
+        job::start(settings, feed.sheltered(), || {
+            crate::wires::sweep();
+            signals::refuse_unseen_handlers();
+        })?;
         fork::start_server()?;
         pthread::end_with_the_last_thread();
     } else if farside_profiler::start() {
@@ -68,6 +71,7 @@ extern "C" fn finish() {
     farside_sections::has_stranded_stores();
     match Mode::get() {
         Mode::Far => Thread::current().inside(|| {
+            signals::refuse_unseen_handlers();
             fork::await_children();
             job::finish();
         }),

@@ -221,6 +221,28 @@ pub(crate) fn serve(call: &Call) -> Verdict {
     }
 }
 
+/// Ends a job that has run rewritten loops while a handler had no stand-in, for that may have left one half way. Only a
+/// shared library's own `syscall` instruction, or a private name of glibc's, can set such a handler unseen.
+pub(crate) fn refuse_unseen_handlers() {
+    let is_unseen = |&signal: &c_int| {
+        let mut action = Action::default();
+        // SAFETY: the action is ours.
+        let is_known = unsafe { kernel_sigaction(signal, ptr::null(), &raw mut action) };
+        is_known && action.handler >= FIRST_HANDLER && action.handler != stand_in as Handler as usize
+    };
+    // glibc keeps two signals for itself.
+    let mut signals = (1..SIGCANCEL).chain(FIRST_QUEUED_SIGNAL..=libc::SIGRTMAX());
+    if farside_sections::has_entered_a_nest()
+        && let Some(signal) = signals.find(is_unseen)
+    {
+        glibc::say(format_args!(
+            "a library has set a handler for signal {signal} by a raw `rt_sigaction`, which tuned loops cannot allow \
+             for. Have it call `sigaction`, or run the program untuned"
+        ));
+        glibc::exit_now(farside_launch::EXIT_REFUSED);
+    }
+}
+
 /// An asynchronous cancellation is a signal, whose handler glibc sets by itself in the first `pthread_cancel`. So before
 /// any thread can be cancelled that way, we make such a call, and put the stand-in in front of that handler too.
 #[unsafe(no_mangle)]

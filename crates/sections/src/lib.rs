@@ -52,6 +52,7 @@ mod tile;
 pub use calls::expect;
 pub use faults::{end_fault_handler, has_stranded_stores, run_fault_handler};
 pub use job::{Config, avoid, note_forked};
+pub use nests::has_entered_a_nest;
 pub use restrictions::quiesce;
 pub use store_policy::{note_fault_handler, note_jump_target};
 pub use tally::{prefetch_stats, stats};

@@ -35,6 +35,11 @@ struct Outline {
 /// By number, less one.
 static DESCRIPTIONS: Mutex<Vec<Description>> = Mutex::new(Vec::new());
 
+/// Whether any thread has run the rewritten version of a loop.
+pub fn has_entered_a_nest() -> bool {
+    !DESCRIPTIONS.lock().is_empty()
+}
+
 /// Never zero.
 #[inline]
 pub(crate) fn number_of(nest: &Nest) -> usize {

@@ -20,6 +20,7 @@
 
 extern "C" [[gnu::weak]] int farside_sync();
 extern "C" [[noreturn]] void __longjmp_chk(sigjmp_buf, int);
+extern "C" int __sigaction(int, const struct sigaction *, struct sigaction *);
 
 using Handler = void (*)(int);
 using InfoHandler = void (*)(int, siginfo_t *, void *);
@@ -269,6 +270,10 @@ static const std::map<std::string, void (*)()> WAYS = {
          jump_with_raw_handler([](auto action, auto old) { return syscall(SYS_rt_sigaction, SIGUSR1, action, old, 8); });
      }},
     {"handler-by-instruction", [] { jump_with_raw_handler(sigaction_by_instruction); }},
+    {"handler-by-private-name", [] {
+         struct sigaction action = {};
+         action.sa_handler = jump_out, __sigaction(SIGUSR1, &action, nullptr), run_briefly();
+     }},
     {"handler-jumps-often", jump_often},
     {"handler-swapcontext", preempt_fibers},
     {"handler-switches-by-hand", preempt_by_hand},
