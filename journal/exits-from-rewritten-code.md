@@ -29,7 +29,7 @@ appends, one that scatters and one that updates. Before the changes below, 77 of
 | Stop every `rt_sigaction` at the gate | Every child would pay, and a stopped call can fail with `EINTR`, which no shell expects. The gate stops only an executable's own instruction. |
 
 A nest that has let a signal in [stays for 10 ms](../crates/sections/src/polls.rs) before it lets in the next, because leaving often wastes a window of
-look-ahead. TICKS
+look-ahead. Under a timer of 100 µs, half a million updates take 0.3 s with that rule, and had not ended after 20 s without it.
 
 **Wrong guess: that a list of the library's imports shows every cancellation point.** The list was clean and `cancel-deferred` still failed: the
 `getrandom` crate finds glibc's function by `dlsym`. Nonces now come from the system call.
@@ -83,13 +83,20 @@ changed its `ucontext`, and otherwise when the thread next enters a tuned loop, 
 
 ## What it costs
 
-COSTS
+The job's own processor seconds, with one thread and 512 MiB of data in 128 MiB: the median of 24 runs, each made at the same time as its
+counterpart. The machine was overloaded, and single runs were up to 30% from the median, so this shows only that the cost is not large.
+
+| Job | User, before | User, after | User and system, before | User and system, after |
+|---|---|---|---|---|
+| `join` | 2.79 | 2.84 | 3.87 | 3.86 |
+| `rollup` | 0.87 | 0.86 | 1.69 | 1.64 |
 
 ## What is left
 
 - A handler that a shared library sets by its own `syscall` instruction, and takes away again within a second, may go unnoticed.
 - A handler's `ucontext` shows the poll, so a profiler that samples by `SIGPROF` charges a nest's time to `farside_leave`.
 - A signal waits for the end of an inner loop that has a fixed count and no poll: one without checks, or one that the profile found short.
+- A handler that interrupts glibc's allocator, which a job enters only rarely, as when a thread ends, could deadlock if it runs a tuned loop.
 - A postponed real-time signal is lost if the user's queue of signals fills up in the instant before it is sent again.
 - A C++ new-handler runs inside the nest, with its buffers emptied. The standard lets it return, throw or end the program, and those work. One that calls `longjmp` leaves
   the thread's signals waiting for ever.
