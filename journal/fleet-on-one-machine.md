@@ -83,6 +83,17 @@ No change between the last two rows was aimed at this, but the code differs as w
 **Depth 1 is slower than depth 0** in every run with credits, by 4-13% on idle machines. The mark holds because a greater depth is the best. The guess was that the short turns of prefetches
 cost too much processor time, and the second form was made to have long ones. The dip stayed, so the cause is not known.
 
+### All three loads, restored
+
+One run on 82d5992, of 6 jobs on 18 lenders, while other work kept the 32 cores three to five times oversubscribed. It took 9 minutes, and 29 of processor time, so the full size needs about
+22 idle cores on average. No job failed, with credits or without. **The times say little, and the full size has not been run since.**
+
+| With credits | MB/s at depth 0, 1, 8, 64, 512 and 4,096 | Throughput | Demand wait | The other marks |
+|---|---|---|---|---|
+| `quick-lines` | 381, 340, 369, 388, 283, 216 | **missed** | **missed**: 46 ms against 19 | met |
+| `lines` | 144, 164, 195, 166, 163, 186 | **missed** | met | met |
+| `records` | 4, 19, 21, 21, 22, 22 | met | met | met |
+
 ## Hot lenders
 
 Both benchmarks ran on e3074e9, on an idle virtual machine of 8 cores, with 120 lenders of 200 Mbit/s. Without skew the cores are the limit, not the

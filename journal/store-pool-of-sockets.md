@@ -24,6 +24,24 @@ connection, so the job ended with "far memory is unreachable". Relays grow with 
   the job needs before `main`, and reuses those. If even that is refused, the job does not start, and says why.
 - **`doctor`** works out both limits from the pool's constants, and lenders report theirs.
 
+## What it costs
+
+The commit against its parent, at 640 MB in 128 MiB: medians of four alternating runs, on a machine so busy that only processor time means anything.
+
+| The job's CPU seconds, after over before | join | pagerank | rollup | Descriptors, before | after |
+|---|---|---|---|---|---|
+| 4 threads, 4 lenders | 0.94 | 0.89 | 0.96 | 89-105 | 125 |
+| 16 threads, 120 lenders | 0.99 | 0.97 | 1.03 | 1,480-3,490 | 1,060-2,140 |
+
+So no cost shows through the noise. Contention for the pool's one lock was not measured on an idle machine.
+
+256 threads updated 800 MiB on 120 lenders, one of which was killed meanwhile. The answer was right under each limit, in one run each:
+
+| Limit on open files | 12,352 | 8,192 | 1,024 |
+|---|---|---|---|
+| most descriptors seen | 3,837 | 4,101 | 517 |
+| seconds | 4 | 4 | 7 |
+
 ## What is left
 
 - If more than 32 lenders join while the program has used up its descriptors, the later ones are not used until the list of members next changes.
