@@ -2,22 +2,24 @@
 
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 /// Work may be queued this far ahead of the link, so that it never idles while a worker wakes up. No further, so
 /// that it is the scheduler that decides what goes next.
 const LEAD: Duration = Duration::from_micros(200);
-/// A blocking transfer holds the link for at most one part in this many of a second.
-const BURSTS_PER_SECOND: u64 = 100;
+/// Blocking transfers put this much on the link at a time, one after another.
+const BURST: Duration = Duration::from_millis(10);
 
 pub(crate) struct Throttle {
     /// The rate in bytes a second, and when the link will have carried all that it was given.
     link: Option<(u64, Mutex<Instant>)>,
+    /// Held while a burst is on the link.
+    burst: Mutex<()>,
 }
 
 impl Throttle {
     pub fn new(bytes_per_s: Option<u64>) -> Self {
-        Self { link: bytes_per_s.map(|rate| (rate, Mutex::new(Instant::now()))) }
+        Self { link: bytes_per_s.map(|rate| (rate, Mutex::new(Instant::now()))), burst: Mutex::new(()) }
     }
 
     /// Puts bytes on the link, and returns when they will have crossed it.
@@ -31,16 +33,34 @@ impl Throttle {
     /// Blocks until the bytes have crossed. They go a little at a time, so that others' bytes pass between, as packets do.
     pub fn wait_to_carry(&self, bytes: usize) {
         let Some((bytes_per_s, _)) = self.link else { return };
-        let burst_bytes = usize::try_from(bytes_per_s / BURSTS_PER_SECOND).unwrap_or(usize::MAX).max(1);
+        let burst_bytes = usize::try_from(u128::from(bytes_per_s) * BURST.as_millis() / 1000).unwrap_or(usize::MAX).max(1);
         for start in (0..bytes).step_by(burst_bytes) {
-            let now = Instant::now();
+            let (burst, now) = (self.burst.lock(), Instant::now());
             std::thread::sleep(self.carry(burst_bytes.min(bytes - start), now) - now);
+            MutexGuard::unlock_fair(burst);
         }
     }
 
     /// When the link takes more, if it does not now.
     pub fn closed_until(&self, now: Instant) -> Option<Instant> {
         let free_at = *self.link.as_ref()?.1.lock();
-        (free_at > now + LEAD).then(|| free_at - LEAD)
+        // Bursts follow each other without a gap. If they closed the link, nothing else would cross it until they ended.
+        let lead = if self.burst.is_locked() { LEAD + BURST } else { LEAD };
+        (free_at > now + lead).then(|| free_at - lead)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_leaves_the_link_open_for_one_turn_of_other_work() {
+        let link = Throttle::new(Some(1_000_000));
+        let (_burst, now) = (link.burst.lock(), Instant::now());
+        link.carry(10_000, now);
+        assert_eq!(link.closed_until(now), None);
+        link.carry(16_000, now);
+        assert!(link.closed_until(now).is_some());
     }
 }
