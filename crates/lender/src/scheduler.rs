@@ -7,7 +7,8 @@
 //! take the lender from jobs that prefetch. So then the prefetches of a job that has no demand waiting count as demand.
 //!
 //! A job's pulls are demand, since its writes wait for them, and take turns as if they were another job. Among its own
-//! reads they would be slowest just when the lender is hot, and they are the cure.
+//! reads they would be slowest just when the lender is hot, and they are the cure. But a repair fills a slow link for
+//! minutes, and the writes and prefetches of healthy slabs must move meanwhile, or their jobs give their connections up.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -18,6 +19,8 @@ use rustc_hash::FxHashMap;
 
 /// A waiting class gets at least one turn in this many.
 const MAX_PASSED_OVER: u32 = 16;
+/// How many turns one of a pull's counts as, for a class that it passes over. A write takes little of the way out.
+const PULL_PASSES: [(Class, u32); 2] = [(Class::WriteBack, MAX_PASSED_OVER), (Class::Prefetch, 4)];
 
 /// The queue in which a connection waits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -96,6 +99,14 @@ impl<T: Ord> Scheduler<T> {
         let rounds = &mut self.queues[index];
         let Reverse((round, _, connection, own)) = rounds.waiting.pop()?;
         (rounds.round, rounds.passed_over) = (round, 0);
+        if let Queue::Pull(_) = own {
+            for (class, passes) in PULL_PASSES {
+                let rounds = &mut self.queues[1 + class as usize];
+                if !rounds.waiting.is_empty() {
+                    rounds.passed_over = rounds.passed_over.saturating_add(passes - 1);
+                }
+            }
+        }
         let Queue::Data(job, class) = own else { return Some((connection, own)) };
         if class == Class::Demand
             && let Entry::Occupied(mut count) = self.demands.entry(job)
@@ -169,6 +180,16 @@ mod tests {
         let mut queues = vec![Queue::Data(JobId(1), Class::Demand); 16];
         queues[0] = Queue::Pull(JobId(1));
         assert!(turns(&queues)[0].abs_diff(800) <= 2);
+    }
+
+    #[test]
+    fn pulls_leave_turns_for_writes_and_prefetches() {
+        let turns = turns(&[
+            Queue::Pull(JobId(1)),
+            Queue::Data(JobId(1), Class::WriteBack),
+            Queue::Data(JobId(1), Class::Prefetch),
+        ]);
+        assert!(turns[0] >= 600 && turns[1] >= 600 && turns[2] >= 200, "{turns:?}");
     }
 
     #[test]

@@ -33,7 +33,8 @@ impl Throttle {
     /// Blocks until the bytes have crossed. They go a little at a time, so that others' bytes pass between, as packets do.
     pub fn wait_to_carry(&self, bytes: usize) {
         let Some((bytes_per_s, _)) = self.link else { return };
-        let burst_bytes = usize::try_from(u128::from(bytes_per_s) * BURST.as_millis() / 1000).unwrap_or(usize::MAX).max(1);
+        let burst_bytes =
+            usize::try_from(u128::from(bytes_per_s) * BURST.as_millis() / 1000).unwrap_or(usize::MAX).max(1);
         for start in (0..bytes).step_by(burst_bytes) {
             let (burst, now) = (self.burst.lock(), Instant::now());
             std::thread::sleep(self.carry(burst_bytes.min(bytes - start), now) - now);
