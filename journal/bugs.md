@@ -137,3 +137,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** A handler that a shared library sets by a `syscall` instruction of its own has no stand-in. A tuned job ends with status 78 when it finds one, but looks only each second and at exit. Found by reading; see [exits](exits-from-rewritten-code.md#what-is-left).
 - **Open.** A thread that has called `setjmp`, in a program that handles `SIGSEGV`, makes its random stores by page faults. That is right, but costs about 100 µs a store. See [exits](exits-from-rewritten-code.md#faults).
 - **Open.** `lists.cpp` in 48 MiB sits at a cliff: with about a line less for data it falls back to page faults, and `trails.rs` (at most 187,500 waits) then fails. On a machine at a load of 100 it waited 3,400-13,000 times on e79b322 (6 runs), 3,400-41,000 times on b973115 (5 runs), and 4,100-288,000 times once [the footprint](cache-footprint.md) was counted too (12 runs, 3 over the limit). The rest of the process has grown from 8 MiB to 10-12, for reasons not found, and page tables now take 0.3 MiB.
+- During a long repair on a slow link, pulls starved the writes of healthy slabs, and jobs ended as if those lenders did not answer. Found by the same test of slow links. "Keep pulls from starving the writes and prefetches of healthy slabs"

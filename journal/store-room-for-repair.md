@@ -30,7 +30,7 @@ So three lenders grant 26% less than before, and forty about 4% more. The cluste
 **After a loss.** At first the rule held unchanged for the lenders that were left. Then four lenders that were sized for two copies with one lender gone, and a kill 0.4 s after the start,
 ended `join` and `pagerank`: the repair succeeded, the three others set a third of their memory aside for the next loss, and an allocation was refused. So the loss ended the job after all.
 Now a job that has lost a lender, and would be refused, gives up its own standbys until that capacity is back ([`shortfall.rs`](../crates/store/src/protocol/coordinator/shortfall.rs)), and says what is at risk.
-It never takes what was promised to another job, so among many jobs in a nearly full cluster it may still be refused. A job that starts after the loss gets no such exception.
+All three core jobs then finish. It never takes what was promised to another job, so among many jobs in a nearly full cluster it may still be refused. A job that starts after the loss gets no such exception.
 
 **What the simulator found.** [`capacity.rs`](../crates/store/src/simulator/capacity.rs) has several jobs race for unequal lenders that join, drain and die, and checks the room at every step.
 
@@ -41,12 +41,18 @@ It never takes what was promised to another job, so among many jobs in a nearly 
 
 ## Slow links
 
-With links of 10 Mbit/s one crash ended half the jobs with "no room", although there was room. There were four causes.
+With links of 10 Mbit/s one crash ended half the jobs with "no room", although there was room. There were several causes, found one behind the other.
 
 - A pull gave up after 0.8 s of silence, which a busy source exceeds, and began again from the first byte. Now it shakes hands again, which tells slow from cut off, and goes on where it was with twice the patience.
 - A lender that had failed a pull was left out of the search for half a second, and an empty search counted as no room.
 - A write that had waited out the timeout behind a healthy repair failed in the first moment in which its slab looked hopeless. Now the slab adds up the time in which nothing could be done for it, and only that counts.
-- A pull put 512 KiB on the emulated link at once, and the lender's commands waited behind it for 0.4 s, so jobs suspected healthy lenders.
+- A pull put 512 KiB on the emulated link at once, and the lender's commands waited behind it for 0.4 s, so jobs could suspect healthy lenders.
+- With those mended, and the fence that waited behind the link too, two to four of six jobs still ended, now naming two healthy lenders. Pulls count as demand and have long turns, so
+  writes to healthy slabs got 20 to 30 KB/s of a lender's 1,250, and their connections were given up again and again. Our first guess, that pulls kept the inward link closed, led to
+  a change in the emulated link that did not help by itself. Now a waiting write gets a turn after each of a pull's, and about 170 KB/s.
+
+Six jobs on four lenders, one killed: before, two or three ended after 124 s, with over 500 failed pulls. Now all six were running after 260 s, in both of two runs, with no failed pull
+and no healthy lender suspected. In one run all six repairs were done, after 149 to 228 s; in the other only one was.
 
 ## Copies on one host
 
