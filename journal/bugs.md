@@ -4,6 +4,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 
 - After a raw `MADV_DONTNEED` old data came back, and after a raw `mprotect` or a `pkey_mprotect` of a reservation every store was lost. Found by a test from outside. "Bring a job its system calls on far memory by one gate, however they are made"
 - `mprotect` returned 0 and was not enforced on large ranges, and look-ahead read into guard pages in globals and small blocks. Found by a test from outside. [The cure](system-calls-that-change-mappings.md): "Enforce protections on far memory, and give every call that changes a mapping its meaning"
+- Protected pages were written back as zeros if a stray read had touched the empty frame that they were copied to. Found by `protection_while_others_read`. "Clear a frame that a stray read has filled before copying protected pages to it"
 - `MADV_DONTNEED` lifted a page's protection, and io_uring's `MADVISE` and `process_madvise` dropped only what was local. Found by reading, and mended likewise.
 - A direct read was lost if the kernel pinned its pages between a clean line's move and its protection. Found by the cache's `direct_reads_into_far_memory_survive_eviction` (8 runs in 200). "Believe a clean line only when it leaves: a device may have pinned it before it was protected"
 - A wrongly planned tile wrote back and remapped a line for every row, for minutes. Found by the checker, with a random plan. "Stop retiring a line that comes straight back, and time a tile's stay without its retirements"

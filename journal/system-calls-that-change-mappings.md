@@ -50,6 +50,9 @@ program's `mprotect` as it is, with the right `si_addr`, whether or not the page
 out and dropped, through `/proc/self/mem` if they cannot be read either. A copy would miss a device's later write to a pinned
 page. So pages are tested for pins as they lose the right to be written, by moving them out and back; a pinned one stays.
 The first version ceded such a line (below), which failed, as a line that is split into pages cannot be made whole while one is pinned.
+The copy had a bug that lost data in about one run in fifty of `protection_while_others_read`. It skipped pages that were already
+in the empty frame, and a stray read can map zeros there. (We suspect the sampler's read past the top of a stack: it was always the
+same frame.) With a thread that makes such reads on purpose, none of 8 runs gave the right answer; since the cure, all do.
 
 **Pages that can be neither moved nor copied** are those that are writable and executable, under a protection key, locked, or
 replaced by a file. Their 2 MiB line is *ceded* to the kernel, and is ordinary local memory until the last such page is gone. If its
@@ -67,7 +70,7 @@ instruction), and must print what its stock build prints. "Says why" means a lin
 
 | Call on far memory | What happens | Test |
 |---|---|---|
-| `mprotect`, `pkey_mprotect` with key -1 | Enforced, also after eviction, also against the kernel's own accesses | `protection_outlasts_eviction`, `protection_while_others_read` |
+| `mprotect`, `pkey_mprotect` with key -1 | Enforced, also after eviction, also against the kernel's own accesses | `protection_outlasts_eviction`, `protection_while_others_read`, `protection_under_stray_reads` |
 | … with a handler that opens the page and retries | Works, from several threads | `write_barrier` |
 | … as guard pages in blocks from `malloc` | Work, and are lifted when a large block is freed | `guards_of_fiber_stacks` |
 | … on pages that a device has pinned | They stay local | `protection_of_pinned_pages` |
@@ -107,7 +110,8 @@ instruction), and must print what its stock build prints. "Says why" means a lin
   restrictions that allow everything else. A ring takes only one set, so a program cannot add its own.
 - **A stopped call can fail with `EINTR`.** The kernel lets a signal interrupt it until the gatekeeper has taken it, and restarts it
   only if the handler has `SA_RESTART`. The call has then done nothing. In a loop of inline `madvise` under a 1 kHz timer without
-  that flag, 56 and 77 of 10,000 calls failed so. The handler cannot restart it, for the call's number is gone by then.
+  that flag, 56 and 77 of 10,000 calls failed so. The listener's `SYNC_WAKE_UP` flag did not end that (16 to 24 failures).
+  The handler cannot restart it, for the call's number is gone by then.
   The wrappers of `mmap`, `munmap`, `mremap`, `mprotect` and `madvise`, and `syscall()`, are never stopped in a job.
 - **Without `CAP_SYS_ADMIN`, a filter needs `no_new_privs`.** Set-user-id programs that the job starts gain no privileges.
 - **One listener.** Under a sandbox that has its own, a job ends at the start with status 78. A job's own gets `EBUSY`.

@@ -421,7 +421,8 @@ impl LineGuard<'_> {
     /// Whether none of these dirty pages is pinned. They are moved out and back again to find out.
     pub fn would_move(&mut self, pages: PageSet) -> bool {
         let began_at = self.cache.forks.now();
-        if !self.move_out(pages) {
+        // A move also fails if a stray read has mapped zeros in the empty frame, and the failure clears those away.
+        if !(0..2).any(|_| self.move_out(pages)) {
             return false;
         }
         let frame = self.frame.take().expect("moved out");

@@ -31,7 +31,7 @@ as_in_the_stock_build! {
     protection_outlasts_eviction write_barrier reserve_then_commit protection_while_others_read generated_code
     guards_of_fiber_stacks guard_advice protection_keys protection_of_pinned_pages every_advice advice_by_process locking
     files_at_fixed_addresses shared_memory_segments moving placement_and_queries children_stay_ordinary
-    attributes_in_a_forked_child
+    attributes_in_a_forked_child protection_under_stray_reads
 }
 
 #[test]

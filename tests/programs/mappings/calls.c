@@ -129,6 +129,7 @@ static void protection_outlasts_eviction(void) {
     SHOW(CALL(mprotect, start + 63 * MIB, PAGE, PROT_WRITE));
     for (int round = 0; round < 2; round++, evict())
         for (long at = 7; at < BIG; at += MIB) putchar('0' + access_at(start + at));
+    SHOW(CALL(mprotect, start + 40 * MIB, 0, RW) + CALL(madvise, start + 40 * MIB, 0, MADV_DONTNEED));
     int pipes[2];
     CHECK(pipe(pipes) == 0);
     SHOW(CALL(write, pipes[1], start + 40 * MIB, 8));
@@ -210,6 +211,29 @@ static void protection_while_others_read(void) {
     pthread_join(reader, 0);
     evict();
     SHOW(sum(shared, BIG));
+}
+
+// A profiler's or look-ahead's read at a wild address may fall on the cache's empty frames, and map zeros there.
+static void *read_frames(void *stop) {
+    char line[256], byte;
+    long start = 0, frames = 0, low, high;
+    FILE *maps = fopen("/proc/self/smaps", "r");
+    while (fgets(line, sizeof line, maps)) {
+        if (sscanf(line, "%lx-%lx", &low, &high) == 2) start = low;
+        if (!strncmp(line, "VmFlags", 7) && strstr(line, " uw") && start >> 44 != 1) frames = start;
+    }
+    for (long at = 0; !*(_Atomic int *)stop; at = (at + 2 * MIB + PAGE) % (32 * MIB), usleep(200))
+        process_vm_readv(getpid(), &(struct iovec){&byte, 1}, 1, &(struct iovec){(void *)(frames + at), 1}, 1, 0);
+    return 0;
+}
+
+static void protection_under_stray_reads(void) {
+    _Atomic int stop = 0;
+    pthread_t reader;
+    pthread_create(&reader, 0, read_frames, &stop);
+    protection_while_others_read();
+    stop = 1;
+    pthread_join(reader, 0);
 }
 
 static void generated_code(void) {
@@ -512,6 +536,7 @@ int main(int count, char **words) {
     CASE(generated_code) CASE(guards_of_fiber_stacks) CASE(guard_advice) CASE(protection_keys) CASE(every_advice)
     CASE(advice_by_process) CASE(locking) CASE(files_at_fixed_addresses) CASE(shared_memory_segments) CASE(moving)
     CASE(placement_and_queries) CASE(protection_of_pinned_pages) CASE(children_stay_ordinary) CASE(child)
-    CASE(attributes_in_a_forked_child) CASE(parent_of) CASE(refused_calls)
+    CASE(attributes_in_a_forked_child) CASE(protection_under_stray_reads)
+    CASE(parent_of) CASE(refused_calls)
     return 2;
 }

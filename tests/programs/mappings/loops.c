@@ -36,6 +36,11 @@ LOOP void number(uint64_t *table, size_t count, uint64_t factor) {
     for (size_t i = 0; i < count; i++) table[i] = factor * i;
 }
 
+// Some of these straddle the border of a line that has a protected page.
+LOOP void number_unaligned(char *bytes, size_t count) {
+    for (uint64_t i = 0; i < count; i++) memcpy(bytes + 8 * i + 4, &(uint64_t){i * 0x9e3779b97f4a7c15}, 8);
+}
+
 LOOP void count_up(const uint32_t *rows, size_t count, uint64_t *table) {
     for (size_t i = 0; i < count; i++) __atomic_fetch_add(&table[rows[i]], 1, __ATOMIC_ACQ_REL);
 }
@@ -98,6 +103,7 @@ int main(int count, char **words) {
         sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = unprotect, .sa_flags = SA_SIGINFO}, 0);
         protect_some(PROT_NONE), printf("%lu\n", scan(table, cells));
         protect_some(PROT_READ), number(table, cells, 5);
+        protect_some(PROT_NONE), number_unaligned((char *)table, cells - 1);
         protect_some(PROT_NONE), batches(global_rows, cells, 0);
         batches(global_rows, cells, 1);
         protect_some(PROT_READ), batches(global_rows, cells, 1);

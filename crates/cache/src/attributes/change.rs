@@ -73,6 +73,9 @@ impl Change<'_> {
             if old.is_locked && !new.is_locked {
                 sys::unlock(range)?;
             }
+            if (old.enforced(), old.key) == (new.enforced(), new.key) {
+                return Ok(());
+            }
             sys::protect(range, new.enforced(), Some(new.key).filter(|&key| key != old.key))
         }
     }

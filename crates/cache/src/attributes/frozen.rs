@@ -98,19 +98,26 @@ impl Frozen<'_> {
             return;
         }
         let (userfault, start) = (&self.cache.userfault, self.id.start());
+        // SAFETY: the source is readable, and the frame is the caller's.
+        let copy = |from: usize, to: Range<usize>| unsafe {
+            // Even a stray read of the empty frame maps zeros there, which the kernel's copy would leave as they are.
+            while !userfault.copy(from, &to, true) {
+                sys::drop_pages(&to);
+            }
+        };
         // SAFETY: passed on to the caller. Once the holes are filled, reading the pages cannot fault.
         unsafe {
             for hole in pages.without(&sys::resident_pages(self.id)).runs() {
                 page_range(start, &hole).step_by(PAGE_BYTES).for_each(|page| userfault.map_zeros(page));
             }
             for run in pages.without(&self.hidden).runs() {
-                userfault.copy(page_range(start, &run).start, &page_range(to, &run), true);
+                copy(page_range(start, &run).start, page_range(to, &run));
             }
             let mut bounce = vec![0; BOUNCE_PAGES * PAGE_BYTES];
             for run in pages.without(&pages.without(&self.hidden)).runs() {
                 for run in run.clone().step_by(BOUNCE_PAGES).map(|first| first..run.end.min(first + BOUNCE_PAGES)) {
                     self.read(&run, &mut bounce[..run.len() * PAGE_BYTES]);
-                    userfault.copy(bounce.as_ptr().addr(), &page_range(to, &run), true);
+                    copy(bounce.as_ptr().expose_provenance(), page_range(to, &run));
                 }
             }
             all_pages.runs().for_each(|run| sys::drop_pages(&page_range(start, &run)));

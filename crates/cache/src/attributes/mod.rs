@@ -98,6 +98,7 @@ impl Ranges {
     fn pieces(&self, range: &Range<usize>) -> Vec<(Range<usize>, Attributes)> {
         let unusual = self.current.overlapping(range).map(|(piece, &attributes)| (overlap(piece, range), attributes));
         let mut pieces: Vec<_> = unusual.chain(self.current.gaps(range).map(|gap| (gap, Attributes::PLAIN))).collect();
+        pieces.retain(|(piece, _)| !piece.is_empty());
         pieces.sort_by_key(|(piece, _)| piece.start);
         pieces
     }

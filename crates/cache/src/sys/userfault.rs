@@ -144,13 +144,13 @@ impl Userfault {
         Err(moved)
     }
 
-    /// Maps a copy of the bytes at `from` at each page of `to` that has nothing mapped.
+    /// Maps a copy of the bytes at `from` at each page of `to` that has nothing mapped. Returns whether that was all.
     ///
     /// # Safety
     /// `to` is the cache's, and `from` is readable for as many bytes.
-    pub unsafe fn copy(&self, from: usize, to: &Range<usize>, writable: bool) {
+    pub unsafe fn copy(&self, from: usize, to: &Range<usize>, writable: bool) -> bool {
         let mode = u64::from(UFFDIO_COPY_MODE_DONTWAKE | if writable { 0 } else { UFFDIO_COPY_MODE_WP });
-        let (mut done, mut step_bytes) = (0, to.len());
+        let (mut done, mut step_bytes, mut was_empty) = (0, to.len(), true);
         while done < to.len() {
             let bytes = step_bytes.min(to.len() - done);
             let (dst, src) = ((to.start + done) as u64, (from + done) as u64);
@@ -160,7 +160,10 @@ impl Userfault {
                 Ok(()) => bytes,
                 Err(error) => match error.raw_os_error() {
                     Some(libc::EAGAIN | libc::EINTR) => usize::try_from(argument.copy).unwrap_or(0),
-                    Some(libc::EEXIST) => PAGE_BYTES,
+                    Some(libc::EEXIST) => {
+                        was_empty = false;
+                        PAGE_BYTES
+                    }
                     // The program has changed the protection of a part, and a copy cannot span two mappings.
                     Some(libc::ENOENT) if bytes > PAGE_BYTES => {
                         step_bytes = PAGE_BYTES;
@@ -170,6 +173,7 @@ impl Userfault {
                 },
             };
         }
+        was_empty
     }
 
     /// Maps the shared page of zeros at `page`, unless something is there. A write makes it private, without a fault
