@@ -45,8 +45,8 @@ sections that the pass made and those that moved bytes, and fails if any kind mo
 Counting kinds of section was not enough. The pass and the runtime were once built with `-C instrument-coverage`, and 40 programs
 ran none of the 109 lines of forecasts, no probe of several tables, and no copy or string in slivers, although every kind had moved
 bytes. A last phase of *lookups* now makes those loops, and 24 programs ran them all, with 89 of the 109 lines. That count was made
-by hand, and no test holds it. The fuzzer also has a blind spot: 168 programs passed on a commit whose indexed gathers could keep a
-shared line past an acquire. A review found that, and `shared_lines.rs` holds it.
+by hand, and no test holds it. The fuzzer also had a blind spot: 168 programs passed on a commit whose indexed gathers could keep a
+shared line past an acquire. A review found that; see [below](#what-it-had-missed).
 
 ## What it found
 
@@ -73,3 +73,36 @@ Sixteen programs take about 20 s on 8 idle cores. What it did find was cliffs in
   seed, 103205, 206002 and 2,148 more have passed. At the old rate, about two of those would have failed.
 - The first campaign also stopped 42 programs at the runtime's new warning of thrashing, as the fuzzer took any word on
   standard error for a failure. It now lets that one line pass.
+
+## What it had missed
+
+The generator's programs had only integers, left loops only by calls, and always came to an end. So it found none of the bugs that a review and
+a test from outside did. Each program now has a second half, on a fresh array of 40 MB. The first half of each seed is what it was.
+
+| Phase | What it does |
+|---|---|
+| Turns | One loop changes a few hundred records through slivers, and the next gathers the same ones, for 6 to 11 short rounds. Random statements had hardly ever read the same records again so soon. |
+| Exit, in C | A loop with buffered stores is left by `pthread_exit`, deferred or asynchronous cancellation, a jump from the handler of a raised signal, of a fault or of another thread's signal, or `swapcontext` from a stack of 12 KiB. Half are built with `-fexceptions`, and have a landing pad that reads the stores. |
+| Hazards | Scouts meet zero divisors, signalling NaNs, endless loops, freed memory, the end of a file and guard pages. |
+| Flags | A thread makes relaxed stores and then spins, while the main thread waits for the last of them. |
+
+Every phase that is run in the ordinary way, apart from OpenMP's, also prints `errno` and both units' floating-point flags, and half of them run with all traps on.
+There is no C++ dialect: Rust's panics and the forced unwinding of `pthread_exit` stand for its exceptions.
+
+To see that this works, each bug was [planted](../tests/plants/README.md) again, and seeds 0 to 7 were run once.
+
+| Plant | First seed that fails | Of the eight |
+|---|---|---|
+| `indexed-gather-keeps-a-shared-line` | 1 | 5 |
+| `relaxed-store-waits-for-ever` | 0 | 8 |
+| `scout-raises-sse-flags` | 0 | 8 |
+| `scout-raises-x87-flags` | 0 | 7 |
+| `scout-sets-errno` | 0 | 8 |
+| `scout-divides-by-zero` | 0 | 8 |
+| `scout-follows-a-wild-pointer` | 0 | 4 |
+| `scout-reads-a-guard-page` | 1 | 5 |
+| `runtime-on-a-small-stack` | 3 | 1 |
+| `handler-runs-inside-a-loop` | 5 | 1 |
+
+At first each program drew three hazards out of six, and eight programs missed the x87 plant; now each has all six. Before the exits were mended, seeds 3, 5 and 6
+failed with nothing planted: on a small stack, an asynchronous cancellation, and a jump from a fault's handler. Afterwards seed 5 found a new bug, a thread cancelled inside the profiler.

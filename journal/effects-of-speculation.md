@@ -35,7 +35,7 @@ Each loop skips its harmful rows on the strength of a volatile load. A scout may
 | A load from unmapped, protected or non-canonical local addresses | The kernel copies unknown local memory, and reports an error instead of a signal. | `indirection`; plant |
 | A load beyond the end of a file (`SIGBUS`) | The same. | `indirection` |
 | A load from a device | The kernel refuses to copy from such a mapping. | `indirection`, on the kernel's clock pages |
-| A load from a guard page, in far memory or in the program's image or stacks | See [limits](../docs/limits.md). | the fuzzer's hazards |
+| A load from a guard page, in far memory or in the program's image or stacks | The runtime hears of every protection, [keeps look-ahead out](system-calls-that-change-mappings.md), and waits for any that is under way. | `mappings.rs`; plant |
 | A page fault in local memory, which may allocate, wait for a file, or reach the program's own userfaultfd | A scout stops at a page that `mincore` says is absent. | `indirection`: a page that only a scout wants stays absent |
 | Growth of the main stack by a stray load | Only its top megabyte is read in place; the rest is unknown memory. | `indirection` |
 | Far memory that is free, or that another thread frees meanwhile | The far range stays mapped, and a fault outside any object is given zeros. | `indirection`, `vanishing_memory` |
@@ -53,8 +53,10 @@ Each loop skips its harmful rows on the strength of a volatile load. A scout may
 | Undefined behaviour from `!range`, `!nonnull`, `noundef`, `assume` or `unreachable` | Loads are made afresh, copies lose their metadata and those attributes, and the other two are left out. | `undefined_behaviour`; snapshots |
 | A misaligned vector load | Every load of a scout has an alignment of one. | `aligned_vector` |
 
-Two effects remain, and neither changes a result. Scouts use time and far memory's traffic. And a scout reads the program's
-image and stacks in place, so it can bring in a page of those, or hit a debugger's watchpoint.
+"Plant" means that the [fuzzer](differential-fuzzer.md#what-it-had-missed) finds the bug when it is put back.
+
+What remains is that a scout reads the program's image and stacks in place. So it can bring in a page of those, or hit a debugger's
+watchpoint; and it could crash on a hole that the program had made in its own globals or stacks by `munmap`.
 
 Writing the tests found one more bug than the report had: a scout's copy of an untouched page of shared memory allocated that page.
 It could as well have waited for a file server. A scout now stops there, and the loop's own access brings the page in. Giving the scout
@@ -65,7 +67,9 @@ zeros instead would have had it mispredict a whole window of a file that is not 
 Scouts could refuse floating-point instructions. But a histogram's bin and a grid's cell are computed that way, and those loops would
 be left to a round trip for each access. Nor would it have been enough, as the runtime divides too. So the exceptions are masked.
 Reading the SSE register is cheap, and it is written only if it has to change. Saving the x87 environment is slow, so that is done only
-round a scout's run, which lasts hundreds or thousands of iterations. No rewritten loop has an instruction more.
+round a scout's run, which lasts hundreds or thousands of iterations. The machine code of the tuned `join`, `rollup` and `pagerank` is byte for byte
+what it was before this page's changes. In three alternating runs on a crowded machine (512 MB in 64 MiB, two threads), `join` took a median of 7.9 CPU seconds
+after them and 8.8 before, and `push_rank`, which gains the store described below, 3.6 after and 3.4 before. Both differences are within the spread.
 
 ## A relaxed store must arrive
 
