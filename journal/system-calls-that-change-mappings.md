@@ -103,6 +103,10 @@ instruction), and must print what its stock build prints. "Says why" means a lin
 | In the child of a `fork` | It inherits protections and files. `mremap` and guard advice fail | `attributes_in_a_forked_child` |
 | In a program that the job starts, or becomes | The kernel's own, even at far addresses; or that job's, if it is one | `children_stay_ordinary`, `a_job_may_start_another` |
 
+The loops' test has teeth. Without the wait for look-ahead, its `guards` case crashed, and so did one of three runs of `racing_guards`.
+Without restrictions, `guards` crashed and `barriers` printed wrong results. By hand, a job that used the Boehm collector in incremental
+mode, and then started Node.js and a JVM, printed what its stock build did.
+
 ## What cannot be had
 
 - **io_uring's operations pass no filter,** and a polled ring needs no system call at all. Only the userfaultfd's `REMOVE` event would
