@@ -106,3 +106,4 @@ To see that this works, each bug was [planted](../tests/plants/README.md) again,
 
 At first each program drew three hazards out of six, and eight programs missed the x87 plant; now each has all six. Before the exits were mended, seeds 3, 5 and 6
 failed with nothing planted: on a small stack, an asynchronous cancellation, and a jump from a fault's handler. Afterwards seed 5 found a new bug, a thread cancelled inside the profiler.
+With that mended, 390 new programs passed: 134 from seed 1000, and 256 from seed 2000, once protections on far memory were enforced too.
