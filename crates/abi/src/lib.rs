@@ -2,10 +2,11 @@
 //!
 //! | Call | When |
 //! |---|---|
-//! | `farside_enter(*Nest) -> frame` | Before a nest. Null means: run the original loop. It is an acquire. |
+//! | `farside_enter(*Nest) -> Entry` | Before a nest. The [`Entry`] says which version to run. It is an acquire. |
+//! | `farside_ran(*Nest, iterations)` | The original version has stopped, and its entry asked for it to be timed. |
 //! | `farside_leave(frame)` | On every exit, and before every call or atomic that may synchronise. It is a release. |
 //! | `farside_resume(*Nest) -> frame` | After such a call, on its unwind edge too. Never null, but maybe another frame. |
-//! | `farside_poll(frame, *Nest) -> frame` | Between iterations, if the frame's [`REQUEST`] byte is set. It may leave, let a signal in, and resume. |
+//! | `farside_poll(frame, *Nest, may_switch) -> frame` | Between iterations, when [`Header::countdown`] has run out. It may leave, let a signal in, and resume. Null, which only a loop that may switch gets, means that it has left and must enter again. |
 //! | `farside_acquire(frame)` | After such an atomic, instead of both, if the nest buffers no store. |
 //! | `farside_reach(*Window, address, bytes)` | A guard or a tile missed its window. The access then runs unchanged. |
 //! | `farside_miss(*Window, address) -> pointer` | A buffered access missed. It must use the pointer before any other call. |
@@ -37,7 +38,7 @@
 pub mod profile;
 
 use std::ffi::c_char;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicBool, AtomicPtr};
 
 /// The file name and soname of the library that every program built with Farside's compilers depends on.
 pub const RUNTIME_LIBRARY: &str = "libfarside_runtime.so";
@@ -62,8 +63,8 @@ pub const LINE_BYTES: usize = 2 << 20;
 
 /// The size of a [`Window`] and of a [`Scout`].
 pub const SLOT_BYTES: usize = 128;
-/// Where a byte lies, relative to a frame, that is set while a signal is waiting for the thread to leave its nest.
-pub const REQUEST: isize = -128;
+/// The allowance of an original version that nobody is timing. Any smaller one is timed.
+pub const UNTIMED_ALLOWANCE: usize = 1 << 16;
 /// The widest access that a section may buffer, and the widest gathered line.
 pub const MAX_WIDTH: usize = 256;
 /// The most columns that a fields section may select.
@@ -132,8 +133,11 @@ pub enum Kind {
 #[repr(C)]
 #[derive(Debug)]
 pub struct Nest {
-    /// Zero at first; the runtime numbers the nests that run, and copies of one loop alike.
-    pub number: AtomicU32,
+    /// Null at first. The runtime keeps its own record of the nest here.
+    pub state: AtomicPtr<()>,
+    /// Non-zero if either version can hand over to the other between two iterations of the outermost loop. If not, the
+    /// version is chosen only when the nest is entered.
+    pub may_switch: u32,
     /// The length of `sections`.
     pub section_count: u32,
     /// The length of `accesses`.
@@ -144,6 +148,28 @@ pub struct Nest {
     pub sections: *const Section,
     /// The nest's accesses, in the order of their windows. A scout's loads are among them.
     pub accesses: *const Access,
+}
+
+/// Which version of a nest is to run. It is returned in two registers.
+#[repr(C)]
+#[derive(Clone, Copy, Debug)]
+pub struct Entry {
+    /// The frame of the planned version, or null for the original.
+    pub frame: *mut Window,
+    /// After so many iterations, an original version that may switch enters again.
+    pub allowance: usize,
+}
+
+/// The slot before a frame's first window.
+#[repr(C, align(64))]
+#[derive(Debug, Default)]
+pub struct Header {
+    /// 0: iterations that may begin before the next poll. Each of the nest's loops counts it down.
+    pub countdown: i64,
+    /// 8: the runtime's own: a signal is waiting for the thread to leave the nest.
+    pub has_signal: AtomicBool,
+    /// 16: the runtime's own: the frame, or zero if these slots belong to none.
+    pub frame: usize,
 }
 
 /// Accesses that share buffers and a policy.
@@ -410,4 +436,4 @@ pub struct Route {
 }
 
 const _: () = assert!(size_of::<Window>() == SLOT_BYTES && size_of::<Scout>() == SLOT_BYTES);
-const _: () = assert!(size_of::<TraceHead>() == 64);
+const _: () = assert!(size_of::<TraceHead>() == 64 && size_of::<Header>() <= SLOT_BYTES);

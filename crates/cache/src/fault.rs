@@ -19,7 +19,7 @@ use crate::object::Object;
 use crate::patience::Patience;
 use crate::protocol::{Backing, Event, Intent, State};
 use crate::queue::Need;
-use crate::readahead::{self, Direction, HOT_FAULTS, MAX_RUN_PAGES};
+use crate::readahead::{self, Direction, MAX_RUN_PAGES};
 use crate::stats::Counter;
 use crate::sys::{self, Fault};
 use crate::table::Home;
@@ -58,11 +58,6 @@ impl Cache {
     #[inline]
     pub fn fault_count(&self) -> u64 {
         self.counters.get(Counter::Faults)
-    }
-
-    /// The cost of the faults that have fetched parts of resident objects, in faults of a page.
-    pub fn resident_fault_count(&self) -> u64 {
-        self.resident_faults.load(Relaxed)
     }
 
     /// What has been fetched in order to be mapped: the clock by which lines age.
@@ -132,15 +127,9 @@ impl Handler {
                 Some((direction, previous.pages().mapped))
             }),
         };
-        let is_lost_resident = fault.missing
-            && cache.home(fault.address) != Home::Zero
-            && cache.object_at(fault.address).is_some_and(Object::is_kept);
         let is_whole = self.resolve(&access);
         drop((stall, sampled));
         cache.userfault.wake(&line.range());
-        if is_lost_resident {
-            cache.resident_faults.fetch_add(if is_whole { HOT_FAULTS.into() } else { 1 }, Relaxed);
-        }
         if let Some(direction) = access.stream(EDGE_PAGES).filter(|_| is_whole && access.missing) {
             self.read_ahead(&access, direction);
         }

@@ -124,7 +124,6 @@ pub struct Cache {
     counters: Box<Counters>,
     /// Faults that were served with less than a line.
     page_faults: Box<AtomicU64>,
-    resident_faults: Box<AtomicU64>,
     _far: Region,
 }
 
@@ -166,7 +165,6 @@ impl Cache {
             budget: Box::new(budget),
             counters: Box::new(Counters::new()),
             page_faults: Box::default(),
-            resident_faults: Box::default(),
             _far: far,
         };
         // A second start has failed by now, as the far range is taken.

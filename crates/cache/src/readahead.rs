@@ -13,7 +13,7 @@ pub(crate) const MAX_RUN_PAGES: usize = 32;
 /// A stream that has come this far without a gap gets its next line whole.
 const WHOLE_LINE_PAGES: usize = LINE_PAGES / 2;
 /// A line costs about as much as this many faults.
-pub(crate) const HOT_FAULTS: u32 = 12;
+const HOT_FAULTS: u32 = 12;
 /// A line that is wanted again before the job has fetched this many times its budget has come straight back.
 const SOON_BUDGETS: u64 = 4;
 /// After so many such fetches it must have this many pages in use, and twice as many after each further one.

@@ -15,11 +15,14 @@ pub const TLS: &str = "FARSIDE_TLS";
 /// How much a lender logs.
 pub const LOG: &str = "FARSIDE_LOG";
 
+/// For tests of the governor: see `farside run`'s hidden option of that name.
+pub const GOVERNOR: &str = "FARSIDE_GOVERNOR";
+
 /// Set by Farside's own tools, for the processes that they start.
 const INTERNAL: &[&str] =
     &[farside_launch::HANDOVER_VARIABLE, "FARSIDE_PROFILE", "FARSIDE_INNER_RUSTC_WRAPPER", "FARSIDE_USER_LTO"];
 
-const KNOWN: &[&str] = &[CLUSTER, SECRET_FILE, ETCD_CA_FILE, ETCD_CERT_FILE, ETCD_KEY_FILE, TLS, LOG];
+const KNOWN: &[&str] = &[CLUSTER, SECRET_FILE, ETCD_CA_FILE, ETCD_CERT_FILE, ETCD_KEY_FILE, TLS, LOG, GOVERNOR];
 
 /// Says on standard error which `FARSIDE_` variables are set to no effect.
 pub fn warn_of_unknown() {

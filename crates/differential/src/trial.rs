@@ -129,8 +129,10 @@ impl Trial<'_> {
         let budget = pick(&mut self.rng, &["48MiB", "48MiB", "48MiB", "64MiB"]);
         let switch = pick(&mut self.rng, &["prefetch", "hints", "fields", "sections", "credits", "pacing"]);
         let without = if self.rng.u8(..6) == 0 { format!(" --without {switch}") } else { String::new() };
-        let actual =
-            self.shell(&format!("farside run --local-memory {budget}{without} --stats {name}.json -- ./{name}"))?;
+        let governor = if self.rng.u8(..3) == 0 { " --governor restless" } else { "" };
+        let actual = self.shell(&format!(
+            "farside run --local-memory {budget}{without}{governor} --stats {name}.json -- ./{name}"
+        ))?;
         if actual != expected {
             fs::write(self.folder.join(format!("{name}.txt")), &actual)?;
             let line = expected.lines().zip(actual.lines().chain([""])).find(|(right, wrong)| right != wrong);

@@ -16,7 +16,7 @@ pub use farside_wire::Member;
 pub use feed::{Event, Feed, HANDOVER_VARIABLE, Report, handover_value, inherit};
 pub use link::Link;
 pub use samples::{Cost, Costs, Findings, Registers, Sample, Samples, ThreadTime};
-pub use settings::{Settings, Without};
+pub use settings::{Governing, Settings, Without};
 pub use stats::{BudgetSample, LenderStats, LineStats, Overhead, PrefetchStats, SectionStats, Stats};
 
 /// The status of a job that was refused before it started (`EX_CONFIG`).

@@ -19,10 +19,26 @@ pub struct Settings {
     pub unreachable_timeout: Duration,
     /// The mechanisms that are switched off.
     pub without: Without,
+    /// How the governor chooses.
+    pub governing: Governing,
     /// Where to write [`Stats`](crate::Stats); absolute.
     pub stats_path: Option<PathBuf>,
     /// The lenders at the job's start.
     pub members: Vec<Member>,
+}
+
+/// How a job chooses among the ways of running each loop.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Governing {
+    /// By timing them.
+    #[default]
+    Measured,
+    /// Likewise, and every report goes to this file as a line of JSON, to be replayed in a test.
+    Recorded(PathBuf),
+    /// It keeps to the plan.
+    Off,
+    /// At random, once a millisecond. That tests that no change of mode alters a result.
+    Restless,
 }
 
 /// The switches of `--without`. `true` means switched *off*.

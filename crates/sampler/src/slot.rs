@@ -33,6 +33,8 @@ pub(crate) struct Slot {
     pub owner: AtomicU32,
     /// The program's thread that the activity delays: the owner, or the one whose fault it serves.
     pub subject: AtomicU32,
+    /// How long the owner has waited for faults, exactly. The threads that serve them add to it.
+    fault_ns: AtomicU64,
     /// Each has one writer: the sampler for times, the owner for events.
     totals: [AtomicU64; Cost::COUNT],
     /// The part of each total that stacks already stand for.
@@ -65,6 +67,7 @@ impl Slot {
             is_own: AtomicBool::new(false),
             owner: AtomicU32::new(0),
             subject: AtomicU32::new(0),
+            fault_ns: AtomicU64::new(0),
             totals: [const { AtomicU64::new(0) }; Cost::COUNT],
             charged: [const { AtomicU64::new(0) }; Cost::COUNT],
         }
@@ -174,19 +177,28 @@ pub fn count(event: Cost) {
 }
 
 /// A thread of the program is waiting in a page fault while this lives. Drop it before waking that thread.
-pub struct FaultScope(Scope);
+pub struct FaultScope(Scope, Instant);
 
 /// Counts a fault of the thread with this id, which the calling thread is about to serve.
 pub fn serve_fault(thread_id: u32) -> FaultScope {
     Slot::own().subject.store(thread_id, Relaxed);
     let scope = enter(Cost::FaultTime);
     count(Cost::Faults);
-    FaultScope(scope)
+    FaultScope(scope, Instant::now())
+}
+
+/// How long the calling thread has waited for faults. Only the difference between two readings means anything.
+pub fn own_fault_time() -> Duration {
+    Duration::from_nanos(Slot::own().fault_ns.load(Relaxed))
 }
 
 impl Drop for FaultScope {
     /// The faulting thread cannot copy its own stack. The sampler does, and needs it to stay where it is.
     fn drop(&mut self) {
+        let subject = self.0.slot.subject.load(Relaxed);
+        if let Some(slot) = slots().iter().find(|slot| slot.owner.load(Relaxed) == subject) {
+            slot.fault_ns.fetch_add(self.1.elapsed().as_nanos().try_into().unwrap_or(0), Relaxed);
+        }
         let is_wanted = || self.0.slot.wanted.load(Acquire) != 0;
         if let Some(sampler) = SAMPLER.get().filter(|_| is_wanted()) {
             sampler.unpark();

@@ -7,9 +7,9 @@
 
 use std::ops::Range;
 use std::ptr::NonNull;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
-use farside_abi::{Nest, Order, REQUEST, Route, Scout, Window};
+use farside_abi::{Entry, Header, Nest, Order, Route, Scout, UNTIMED_ALLOWANCE, Window};
 use farside_cache::Intent;
 use farside_critical::Critical;
 use farside_sampler::Cost;
@@ -18,14 +18,25 @@ use crate::errno::Call;
 use crate::expect::start_sweep;
 use crate::frame::{self, Frame};
 use crate::job::Job;
+use crate::meter::OriginalMeter;
 use crate::scout::Launch;
-use crate::{buffers, faults, polls, stack, thread};
+use crate::{buffers, faults, nests, polls, stack, thread};
 
 /// The frame that a window belongs to, and its index there.
 #[inline]
 unsafe fn owner<'a>(window: *mut Window) -> Option<(&'a mut Frame, usize)> {
     // SAFETY: compiled code passes its own thread's windows, and no other call into their frame is under way.
     unsafe { Some((((*window).frame as *mut Frame).as_mut()?, (*window).index)) }
+}
+
+/// The header of the slots that begin with `windows`, and their frame.
+#[inline]
+unsafe fn header<'a>(windows: *mut Window) -> (&'a mut Header, Option<&'a mut Frame>) {
+    // SAFETY: as above, and the header comes before the windows.
+    unsafe {
+        let header = windows.sub(1).cast::<Header>();
+        (&mut *header, ((*header).frame as *mut Frame).as_mut())
+    }
 }
 
 /// Runs the slow half of an access.
@@ -45,7 +56,7 @@ unsafe fn in_nest<T>(work: impl FnOnce() -> T) -> T {
 }
 
 #[inline(always)]
-fn enter(nest: &'static Nest, job: &'static Job) -> Option<NonNull<Window>> {
+fn enter(nest: &'static Nest, job: &'static Job, is_from_outside: bool) -> Option<NonNull<Window>> {
     let section = Critical::begin();
     let enter = || {
         let _call = Call::new(Cost::RuntimeTime);
@@ -53,7 +64,10 @@ fn enter(nest: &'static Nest, job: &'static Job) -> Option<NonNull<Window>> {
         unsafe {
             let frame = thread::enter(job, nest)?.as_mut();
             frame.enter();
-            section.begin_long_section(AtomicBool::from_ptr(frame.windows().byte_offset(REQUEST).cast()));
+            if is_from_outside {
+                frame.note_entry();
+            }
+            section.begin_long_section(&frame.header().has_signal);
             NonNull::new(frame.windows())
         }
     };
@@ -62,21 +76,52 @@ fn enter(nest: &'static Nest, job: &'static Job) -> Option<NonNull<Window>> {
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn farside_enter(nest: &'static Nest) -> Option<NonNull<Window>> {
-    enter(nest, Job::current().filter(|job| !job.cache.is_roomy() && !stack::is_unfit())?)
+extern "C" fn farside_enter(nest: &'static Nest) -> Entry {
+    let original = |allowance: Option<usize>| Entry {
+        frame: std::ptr::null_mut(),
+        allowance: allowance.unwrap_or(UNTIMED_ALLOWANCE),
+    };
+    let Some(job) = Job::current().filter(|job| !job.cache.is_roomy() && !stack::is_unfit()) else {
+        return original(None);
+    };
+    if let Some(known) = nests::find(nest).filter(|known| known.governed.runs_original()) {
+        let _section = Critical::begin();
+        let allowance = thread::with_original(known, |meter| meter.allowance()).flatten();
+        return original(allowance.or_else(|| outside_nest(|| thread::begin_original(job, known))));
+    }
+    enter(nest, job, true).map_or(original(None), |frame| Entry { frame: frame.as_ptr(), allowance: 0 })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn farside_ran(nest: &'static Nest, iterations: usize) {
+    let _section = Critical::begin();
+    if let Some(known) = nests::find(nest).filter(|_| Job::current().is_some())
+        && thread::with_original(known, |meter| meter.ran(iterations)) == Some(true)
+    {
+        outside_nest(|| thread::with_original(known, OriginalMeter::poll));
+    }
+}
+
+/// Runs the slow half of a call from a nest's original version.
+#[inline(never)]
+fn outside_nest<T>(work: impl FnOnce() -> T) -> T {
+    farside_critical::run(|| {
+        let _call = Call::new(Cost::RuntimeTime);
+        work()
+    })
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn farside_resume(nest: &'static Nest) -> *mut Window {
-    let entered = Job::current().filter(|_| !stack::is_unfit()).and_then(|job| enter(nest, job));
+    let entered = Job::current().filter(|_| !stack::is_unfit()).and_then(|job| enter(nest, job, false));
     entered.map_or_else(|| farside_critical::run(|| thread::open_windows(nest)), NonNull::as_ptr)
 }
 
 /// Signals that have been waiting are handled just before this returns.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_leave(windows: *mut Window) {
-    // SAFETY: the slot before the windows names their frame.
-    if let Some((frame, _)) = unsafe { owner(windows.sub(1)) } {
+    // SAFETY: the caller's.
+    if let (_, Some(frame)) = unsafe { header(windows) } {
         let section = Critical::begin();
         let leave = || {
             if !section.end_long_section() {
@@ -91,12 +136,24 @@ unsafe extern "C" fn farside_leave(windows: *mut Window) {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn farside_poll(windows: *mut Window, nest: &'static Nest) -> *mut Window {
-    if !polls::is_due() {
+unsafe extern "C" fn farside_poll(windows: *mut Window, nest: &'static Nest, may_switch: bool) -> *mut Window {
+    // SAFETY: the caller's.
+    let (header, frame) = unsafe { header(windows) };
+    let Some(frame) = frame else {
+        header.countdown = UNTIMED_ALLOWANCE.cast_signed() as i64;
+        return if may_switch { std::ptr::null_mut() } else { windows };
+    };
+    let poll = || (frame.poll(may_switch), frame.header().has_signal.load(Relaxed) && polls::is_due());
+    // SAFETY: the caller is a nest, and it has a frame.
+    let (switches, lets_signal_in) = unsafe { in_nest(poll) };
+    if !switches && !lets_signal_in {
         return windows;
     }
     // SAFETY: the caller's.
     unsafe { farside_leave(windows) };
+    if switches {
+        return std::ptr::null_mut();
+    }
     let windows = farside_resume(nest);
     polls::begin_stay();
     windows
@@ -104,9 +161,9 @@ unsafe extern "C" fn farside_poll(windows: *mut Window, nest: &'static Nest) -> 
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_acquire(windows: *mut Window) {
-    // SAFETY: the slot before the windows names their frame.
+    // SAFETY: the caller's.
     unsafe {
-        if let Some((frame, _)) = owner(windows.sub(1))
+        if let (_, Some(frame)) = header(windows)
             && frame.stale_section().is_some()
         {
             in_nest(|| frame.acquire());
@@ -119,7 +176,7 @@ unsafe extern "C" fn farside_reach(window: *mut Window, address: usize, bytes: u
     // SAFETY: the caller's.
     unsafe {
         if let Some((frame, index)) = owner(window) {
-            in_nest(move || frame.reach(index, address, bytes));
+            in_nest(move || frame.miss_in_place(index, address, bytes));
         }
     }
 }

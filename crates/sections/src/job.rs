@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use farside_cache::{BlockAround, Cache};
+use farside_governor::budget::Use;
+use farside_launch::Governing;
 
 use crate::readable::Readable;
 use crate::resident::Residents;
@@ -17,6 +19,8 @@ pub struct Config {
     pub prefetch: bool,
     /// Whether fields are selected. Without, their loops use tiles.
     pub fields: bool,
+    /// How modes are chosen.
+    pub governing: Governing,
     /// Local memory that stays readable for the job's whole life, such as the allocator's own pool.
     pub local_pool: Range<usize>,
     /// Finds the program's blocks.
@@ -73,14 +77,13 @@ impl Job {
         self.cache.budget_bytes() / self.readable.thread_count().max(FEWEST_THREADS)
     }
 
-    pub fn rest_other_frames(&self) {
-        (self.rest_other_frames)()
+    /// The most of its part that a thread may put to one use.
+    pub fn most_bytes(&self, purpose: Use) -> usize {
+        purpose.most_bytes(self.thread_share_bytes())
     }
 
-    /// Whether every thread can have a few tiles of whole lines, and leave the residents alone.
-    pub fn has_room_for_tiles(&self) -> bool {
-        const FEWEST_LINES: usize = 16;
-        self.thread_share_bytes() >= FEWEST_LINES * farside_abi::LINE_BYTES
+    pub fn rest_other_frames(&self) {
+        (self.rest_other_frames)()
     }
 
     /// Time since the job's start.

@@ -28,8 +28,9 @@ mod errno;
 mod expect;
 mod faults;
 mod frame;
-mod hops;
 mod job;
+mod meter;
+mod modes;
 mod mutexes;
 mod nests;
 mod overdue;
@@ -46,7 +47,6 @@ mod stack;
 mod store_policy;
 mod tally;
 mod thread;
-mod thrift;
 mod tile;
 
 pub use calls::expect;

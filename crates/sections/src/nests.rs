@@ -1,15 +1,25 @@
-//! Numbers for the nests that run. A thread has one frame for each number.
+//! The job's record of each nest that runs. A thread has one frame for each record.
 //!
 //! Inlining makes copies of a loop, and a program may go from one to another in the middle of a sweep: the two halves of
 //! a recursive split do. With a frame each, every change would throw away one look-ahead and start another. So copies
-//! that fetch into buffers share a number. That is as safe as entering one nest twice, since a frame knows nothing of a
+//! that fetch into buffers share a record. That is as safe as entering one nest twice, since a frame knows nothing of a
 //! nest but its description.
 
 use std::ffi::{CStr, CString};
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Release};
 
 use farside_abi::{Access, Kind, Nest, Section};
 use parking_lot::Mutex;
+
+use crate::job::Job;
+use crate::modes::Governed;
+
+pub(crate) struct Known {
+    /// Records are numbered from zero.
+    pub number: usize,
+    pub governed: Governed,
+    description: Description,
+}
 
 /// All that is said of a nest, but for the profile's estimates, in which copies differ.
 #[derive(PartialEq)]
@@ -17,6 +27,7 @@ struct Description {
     sections: Vec<Outline>,
     accesses: Vec<Access>,
     scout_count: u32,
+    may_switch: u32,
 }
 
 /// A [`Section`], in the same way.
@@ -32,44 +43,58 @@ struct Outline {
     site: CString,
 }
 
-/// By number, less one.
-static DESCRIPTIONS: Mutex<Vec<Description>> = Mutex::new(Vec::new());
+static ALL: Mutex<Vec<&'static Known>> = Mutex::new(Vec::new());
 
 /// Whether any thread has run the rewritten version of a loop.
 pub fn has_entered_a_nest() -> bool {
-    !DESCRIPTIONS.lock().is_empty()
+    !ALL.lock().is_empty()
 }
 
-/// Never zero.
+/// A nest's record, if it has run before.
 #[inline]
-pub(crate) fn number_of(nest: &Nest) -> usize {
-    match nest.number.load(Relaxed) {
-        0 => assign(nest),
-        number => number as usize,
-    }
+pub(crate) fn find(nest: &Nest) -> Option<&'static Known> {
+    // SAFETY: only `record` stores here, and records live for ever.
+    unsafe { nest.state.load(Acquire).cast::<Known>().as_ref() }
+}
+
+/// A nest's record.
+#[inline]
+pub(crate) fn get(nest: &Nest) -> &'static Known {
+    find(nest).unwrap_or_else(|| record(nest))
 }
 
 #[cold]
-fn assign(nest: &Nest) -> usize {
-    let (description, mut all) = (describe(nest), DESCRIPTIONS.lock());
+fn record(nest: &Nest) -> &'static Known {
+    let (description, mut all) = (describe(nest), ALL.lock());
     let looks_ahead = description
         .sections
         .iter()
         .any(|section| matches!(section.kind, Kind::Stream | Kind::Fields | Kind::Gather | Kind::Shared));
-    let number = 1 + all.iter().take_while(|other| !looks_ahead || **other != description).count();
-    if number > all.len() {
-        all.push(description);
+    let copy = all.iter().copied().find(|other| looks_ahead && other.description == description);
+    let known = find(nest).or(copy).unwrap_or_else(|| {
+        let site = description.sections.first().map(|section| section.site.to_string_lossy()).unwrap_or_default();
+        let site = format!("{site} ({})", all.len());
+        let age = Job::current().map(Job::now).unwrap_or_default();
+        let governed = Governed::new(site, parts(nest), nest.scout_count, age);
+        let known = &*Box::leak(Box::new(Known { number: all.len(), governed, description }));
+        all.push(known);
+        known
+    });
+    nest.state.store(std::ptr::from_ref(known).cast_mut().cast(), Release);
+    known
+}
+
+/// A nest's sections and accesses.
+pub(crate) fn parts(nest: &Nest) -> (&[Section], &[Access]) {
+    // SAFETY: the pass emits these arrays with these lengths.
+    unsafe {
+        let sections = std::slice::from_raw_parts(nest.sections, nest.section_count as usize);
+        (sections, std::slice::from_raw_parts(nest.accesses, nest.access_count as usize))
     }
-    nest.number.store(u32::try_from(number).expect("a program has fewer nests"), Relaxed);
-    number
 }
 
 fn describe(nest: &Nest) -> Description {
-    // SAFETY: the pass emits these arrays with these lengths.
-    let (sections, accesses) = unsafe {
-        let sections = std::slice::from_raw_parts(nest.sections, nest.section_count as usize);
-        (sections, std::slice::from_raw_parts(nest.accesses, nest.access_count as usize))
-    };
+    let (sections, accesses) = parts(nest);
     // Every field is named, so that a new one cannot be forgotten.
     let section = |&Section { kind, scout, stride, line_bytes, aligned, range_share, density, site }| {
         // SAFETY: the pass emits a C string.
@@ -80,5 +105,6 @@ fn describe(nest: &Nest) -> Description {
         sections: sections.iter().map(section).collect(),
         accesses: accesses.to_vec(),
         scout_count: nest.scout_count,
+        may_switch: nest.may_switch,
     }
 }

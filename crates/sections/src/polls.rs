@@ -9,24 +9,14 @@ use std::time::{Duration, Instant};
 
 /// About one time slice, and many windows.
 const SHORTEST_STAY: Duration = Duration::from_millis(10);
-/// A poll may come in every iteration, so the clock is read only now and then.
-const POLLS_PER_READING: u32 = 64;
 
 thread_local! {
     static STAY_ENDS: Cell<Option<Instant>> = const { Cell::new(None) };
-    static POLLS_UNTIL_READING: Cell<u32> = const { Cell::new(0) };
 }
 
-/// Counts a poll that found a signal waiting.
-#[inline(never)]
+/// Whether a poll that has found a signal waiting lets it in.
 pub(crate) fn is_due() -> bool {
-    if let Some(left) = POLLS_UNTIL_READING.get().checked_sub(1) {
-        POLLS_UNTIL_READING.set(left);
-        return false;
-    }
-    let is_due = farside_critical::run(|| STAY_ENDS.get().is_none_or(|end| Instant::now() >= end));
-    POLLS_UNTIL_READING.set(if is_due { 0 } else { POLLS_PER_READING });
-    is_due
+    STAY_ENDS.get().is_none_or(|end| Instant::now() >= end)
 }
 
 /// The handler has returned, and the nest goes on.

@@ -4,30 +4,22 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use farside_abi::{ARGUMENT, Kind, LINE_BYTES, NO_SCOUT, UPDATE};
+use farside_abi::{ARGUMENT, Kind, NO_SCOUT, UPDATE};
 use farside_cache::{Cache, Intent, Object};
-use rustc_hash::FxHashMap;
+use farside_governor::budget::{Bid, Fallback};
+use farside_governor::trials::PERIOD;
 
 use crate::buffers::{self, Buffers};
-use crate::hops::Hops;
 use crate::job::Job;
+use crate::meter;
+use crate::modes::Mode;
 use crate::port::{Port, RowLimit, Side};
-use crate::resident::{self, Bid, Stay};
+use crate::resident::Stay;
 use crate::tally::Tally;
 use crate::tile::Tile;
 
 /// The rows of a fields section's view in place: its stores still mark their rows, if only in scrap memory.
 const SCRAP_ROWS: usize = 16 << 10;
-
-const FIRST_PAUSE: Duration = Duration::from_millis(50);
-const LONGEST_PAUSE: Duration = Duration::from_millis(400);
-
-/// Loading an object takes so long that its rivals look idle, so two of them can take each other's place for ever.
-/// A section that has fetched one this often in one phase does without.
-const MOST_LOADS: u32 = 8;
-
-/// A bid takes a lock that all threads share, and an access in place may ask for one at every page.
-const BID_GAP: Duration = Duration::from_millis(1);
 
 /// A gather that turns from one object to another this often in a window is taken to pick among them.
 const MOST_TURNS: u32 = 32;
@@ -36,7 +28,12 @@ pub(crate) struct Section {
     pub spec: &'static farside_abi::Section,
     pub ports: Vec<Port>,
     pub writes: bool,
-    forecaster: Option<usize>,
+    pub mode: Mode,
+    /// The time that it has taken since the frame's last report.
+    pub cycles: u64,
+    /// The earlier loop's scout that may fetch for it, and whether the governor lets it.
+    pub forecaster: Option<usize>,
+    pub takes_forecasts: bool,
     /// The scout that feeds it for the moment, in place of its own.
     pub relief: Option<usize>,
     pub buffers: Option<Box<dyn Buffers>>,
@@ -48,18 +45,10 @@ pub(crate) struct Section {
     pub is_interleaved: bool,
     /// A range that holds every object that it has reached through slivers.
     shared: Option<Range<usize>>,
-    /// Buffers have been tried, and do not suit it.
-    unbuffered: bool,
-    /// It could get no buffers, though they may suit it.
+    /// It can have no buffers for the moment, whatever its mode. It asks again when it is renewed.
     is_starved: bool,
-    buffer_again_at: Option<Duration>,
-    pause: Duration,
     tile: Option<Tile>,
-    /// By access.
-    hops: FxHashMap<usize, Hops>,
     stays: Vec<Arc<Stay>>,
-    /// How often it has fetched each resident, by the object's start.
-    loads: FxHashMap<usize, u32>,
     /// The start of the object that it was refused last, and when.
     refused: (usize, Duration),
     scrap: Vec<u8>,
@@ -71,6 +60,9 @@ impl Section {
             spec,
             writes: ports.iter().any(|port| port.stores()),
             forecaster: ports.iter().find_map(|port| port.forecaster()),
+            mode: Mode::all(spec.kind)[0],
+            cycles: 0,
+            takes_forecasts: false,
             relief: None,
             ports,
             buffers: None,
@@ -78,14 +70,9 @@ impl Section {
             turns: (0, 0),
             is_interleaved: false,
             shared: None,
-            unbuffered: matches!(spec.kind, Kind::Guard | Kind::Tile),
             is_starved: false,
-            buffer_again_at: None,
-            pause: Duration::ZERO,
             tile: None,
-            hops: FxHashMap::default(),
             stays: Vec::new(),
-            loads: FxHashMap::default(),
             refused: (0, Duration::ZERO),
             scrap: Vec::new(),
         }
@@ -97,7 +84,8 @@ impl Section {
 
     /// The buffers that a scout fills for it, if it has claimed an object.
     pub fn fed_by(&mut self, scout: usize) -> Option<&mut dyn Buffers> {
-        let (is_own, is_forecast) = (self.scout() == Some(scout), self.forecaster == Some(scout));
+        let (is_own, is_forecast) =
+            (self.scout() == Some(scout), self.takes_forecasts && self.forecaster == Some(scout));
         let buffers = self.buffers.as_deref_mut().filter(|_| !self.claimed.is_empty())?;
         if is_own { Some(buffers) } else { buffers.forecast().filter(|_| is_forecast) }
     }
@@ -137,38 +125,24 @@ impl Section {
         self.turns.1 = 0;
     }
 
-    /// Whether it is for cursors. Those judge for themselves whether they are interrupted too often.
-    pub fn appends(&self) -> bool {
-        matches!(self.spec.kind, Kind::Cursor | Kind::Partition)
-    }
-
-    /// Whether it asks for buffers again even in the middle of a loop. Vectors that were small will not stay so.
-    #[inline]
-    pub fn is_impatient(&self) -> bool {
-        self.is_starved || self.unbuffered && self.appends()
-    }
-
-    /// Notes that an access in place has missed. True if it is one of a tile's that are better off without hints.
-    pub fn hops(&mut self, index: usize, address: usize, job: &Job) -> bool {
-        self.spec.kind == Kind::Tile
-            && self.spec.density == 0.0
-            && self.hops.entry(index).or_default().note(address / LINE_BYTES, || job.now())
-    }
-
     pub fn may_buffer(&self) -> bool {
-        !self.unbuffered
+        self.mode == Mode::Buffered && !self.is_starved
+    }
+
+    /// Whether its mode makes any difference, if it has just taken so many cycles.
+    pub fn is_in_use(&self, cycles: u64) -> bool {
+        cycles > 0 && (self.buffers.is_some() || self.tile.is_some()) || self.mode != Mode::all(self.spec.kind)[0]
     }
 
     /// Makes the buffers if there are none yet. False if there can be none.
     pub fn prepare_buffers(&mut self, job: &'static Job) -> bool {
-        if self.buffers.is_none() && !self.unbuffered {
+        if self.buffers.is_none() && self.may_buffer() {
             self.buffers = buffers::create(job, self.spec, &self.ports);
             if self.buffers.is_none() {
-                self.stop_buffering(job.now());
-                self.is_starved = true;
+                self.do_without_buffers();
             }
         }
-        !self.unbuffered
+        self.may_buffer()
     }
 
     /// Drains and forgets what is buffered.
@@ -178,28 +152,40 @@ impl Section {
         self.claimed = 0..0;
     }
 
-    /// Works in place for a while, which grows each time. It has been cleared.
-    pub fn stop_buffering(&mut self, now: Duration) {
-        self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
-        self.buffer_again_at = Some(now + self.pause);
+    /// Works in place until it is renewed. It has been cleared.
+    pub fn do_without_buffers(&mut self) {
         self.ports.iter().for_each(|port| port.close());
-        (self.buffers, self.unbuffered, self.is_interleaved) = (None, true, false);
+        (self.buffers, self.is_starved, self.is_interleaved) = (None, true, false);
+    }
+
+    /// Changes how it is served. It has been cleared.
+    pub fn set_mode(&mut self, mode: Mode, takes_forecasts: bool) {
+        if std::mem::replace(&mut self.mode, mode) != mode {
+            self.do_without_buffers();
+            (self.is_starved, self.tile) = (false, None);
+        }
+        self.takes_forecasts = takes_forecasts;
     }
 
     /// Gives back all memory, and forgets what it has learnt. It has been cleared.
     pub fn rest(&mut self) {
         self.ports.iter().for_each(|port| port.close());
-        *self = Self::new(self.spec, std::mem::take(&mut self.ports));
+        let (mode, takes_forecasts) = (self.mode, self.takes_forecasts);
+        *self = Self { mode, takes_forecasts, ..Self::new(self.spec, std::mem::take(&mut self.ports)) };
     }
 
-    /// Whether nearly every access to an object that is not resident would wait for a lender. A gather that has turned
-    /// to a tile has done so because its accesses are not random; and a section that is only waiting for buffers must
-    /// not displace the object of a loop that can never have any.
-    fn is_needy(&self) -> bool {
+    /// How it reaches a random object that is not pinned. This goes by its kind and not by its mode, or a trial of page
+    /// faults would displace the object of a loop that has no other way to run.
+    fn fallback(&self) -> Fallback {
+        let needs_scout = match self.spec.kind {
+            Kind::Shared => self.ports.iter().any(|port| port.access.stores == UPDATE),
+            kind => kind == Kind::Gather,
+        };
         match self.spec.kind {
-            Kind::Gather => self.scout().is_none(),
-            Kind::Shared if self.ports.iter().any(|port| port.access.stores == UPDATE) => self.scout().is_none(),
-            _ => self.unbuffered && !self.is_starved,
+            Kind::Guard | Kind::Tile => Fallback::RoundTrips,
+            _ if needs_scout && self.scout().is_none() => Fallback::RoundTrips,
+            Kind::Shared => Fallback::SharedCache,
+            _ => Fallback::Buffers,
         }
     }
 
@@ -211,15 +197,12 @@ impl Section {
         if self.spec.density == 0.0 && !object.is_kept() {
             return false;
         }
-        if self.loads.get(&object.range().start).is_some_and(|&loads| loads >= MOST_LOADS) {
-            return false;
-        }
         // A copy of a loop that hardly ran in the profile has a low density, but its object knows better.
         let density = self.spec.density.max(object.density());
-        let shares = self.spec.kind == Kind::Shared;
-        let bid = (self.spec.density > 0.0).then_some(Bid { density, needy: self.is_needy(), shares });
+        let bid = (self.spec.density > 0.0).then_some(Bid { density, fallback: self.fallback() });
         let (start, now) = (object.range().start, job.now());
-        if self.refused.0 == start && now < self.refused.1 + BID_GAP && !object.is_kept() {
+        // A bid takes a lock that all threads share, and an access in place may ask for one at every line.
+        if self.refused.0 == start && now < self.refused.1 + PERIOD && !object.is_kept() {
             return false;
         }
         let Some(stay) = job.residents.admit(job.cache, object, bid, now) else {
@@ -228,29 +211,21 @@ impl Section {
         };
         let tally = Tally::named(self.spec, "resident");
         tally.set_line(object.committed_bytes());
-        if resident::load(job.cache, object, self.intent(), tally) {
-            *self.loads.entry(start).or_default() += 1;
-        }
+        meter::invest(|| job.residents.load(job.cache, object, self.intent(), tally));
+        stay.renew(job.now());
         self.stays.retain(|old| old.range != stay.range);
         self.stays.push(stay);
         true
     }
 
-    /// Whether it has views that `renew` may close.
-    pub fn needs_renewal(&self) -> bool {
-        !self.stays.is_empty() || self.buffer_again_at.is_some() || self.tile.as_ref().is_some_and(Tile::has_given_up)
-    }
-
-    /// Notes that its residents are in use, and stops relying on those that are resident no more. A tile that
-    /// has given up gets another chance.
+    /// Notes that its pinned objects are in use, and stops relying on those that are pinned no more. If it was refused
+    /// buffers or a pin, its next access in place asks again.
     pub fn renew(&mut self, cache: &Cache, now: Duration) {
-        if self.buffer_again_at.take_if(|at| *at < now).is_some() {
-            (self.unbuffered, self.is_starved) = (false, false);
-            self.ports.iter().for_each(|port| port.close_views());
-        }
         let before = self.stays.len();
         self.stays.retain(|stay| stay.renew(now) && stay.fits(cache));
-        if self.tile.take_if(|tile| tile.is_due_a_retry(now)).is_some() || self.stays.len() < before {
+        let was_refused = self.refused.0 != 0 && now >= self.refused.1 + PERIOD;
+        let is_in_place = self.buffers.is_none() || self.spec.kind == Kind::Shared;
+        if std::mem::take(&mut self.is_starved) || was_refused && is_in_place || self.stays.len() < before {
             self.ports.iter().for_each(|port| port.close_views());
         }
     }
@@ -269,26 +244,24 @@ impl Section {
 
     /// Prepares for an access in place, as [`Tile::reach`] does.
     pub fn reach(&mut self, job: &Job, object: Object, bytes: Range<usize>, nest_lines: usize) -> Range<usize> {
-        // A tile's window may be narrower than its line, and a bid for each page would be dear.
-        if !self.tile.as_ref().is_some_and(|tile| tile.is_watching(bytes.start)) && self.reside(job, object) {
+        if self.reside(job, object) {
             return object.range();
         }
         if self.spec.kind == Kind::Shared {
             return self.share(object.range());
         }
-        let (spec, accesses, intent) = (self.spec, self.ports.len(), self.intent());
-        let tile = self.tile.get_or_insert_with(|| Tile::new(spec, accesses, intent));
-        let (retired, line) = (tile.last_retired(), bytes.start & !(LINE_BYTES - 1));
+        // A random access that has no buffers for the moment would waste nearly all of each line.
+        if self.mode == Mode::Faulting || self.mode == Mode::Buffered && self.spec.density > 0.0 {
+            return object.range();
+        }
+        let (spec, intent) = (self.spec, self.intent());
+        let tile = self.tile.get_or_insert_with(|| Tile::new(spec, intent));
+        let retired = tile.last_retired();
         let range = tile.reach(job, &object.range(), bytes, nest_lines);
         if tile.last_retired() != retired {
             self.ports.iter().for_each(|port| port.close_views());
         }
-        // A view of the whole object would never miss again.
-        match tile.has_given_up() {
-            true if self.is_starved => line..line + LINE_BYTES,
-            true if self.appends() => range.start..(range.start + object.committed_bytes()).max(line + LINE_BYTES),
-            _ => range,
-        }
+        range
     }
 
     /// Lets a port use `range`, which holds `address`, at `first_byte` without a call.

@@ -12,6 +12,7 @@ use farside_cache::Cache;
 
 use crate::errno::Call;
 use crate::job::Job;
+use crate::meter::{self, Stopwatch};
 use crate::{alarm, stack};
 
 /// How many far lines there are, and their [`farside_abi::Reach`]es. Outside a job there are none.
@@ -29,7 +30,12 @@ pub(crate) fn start(cache: &Cache) {
 
 #[inline]
 pub(crate) fn cache() -> Option<&'static Cache> {
-    Job::current().filter(|_| !stack::is_unfit()).map(|job| job.cache)
+    let job = Job::current().filter(|_| !stack::is_unfit())?;
+    if meter::declines_sharing() {
+        farside_critical::run(|| meter::expire_declining(job.now()));
+        return None;
+    }
+    Some(job.cache)
 }
 
 /// Runs what may make system calls. If that misses, the loop is made to call for credit at its next iteration.
@@ -38,7 +44,8 @@ pub(crate) fn slowly<T>(work: impl FnOnce() -> T) -> T {
     farside_critical::run(move || {
         let _call = Call::new(farside_sampler::Cost::RuntimeTime);
         let misses = farside_cache::own_sliver_misses();
-        let result = work();
+        let (stopwatch, result) = (Stopwatch::start(), work());
+        stopwatch.charge_shared_cache();
         if farside_cache::own_sliver_misses() != misses {
             alarm::raise();
         }

@@ -18,7 +18,8 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::alarm;
 use crate::frame::{self, Frame};
 use crate::job::Job;
-use crate::nests::number_of;
+use crate::meter::OriginalMeter;
+use crate::nests;
 use crate::readable::Reader;
 
 /// Nests that take turns more quickly than this are parts of one phase.
@@ -46,6 +47,8 @@ struct Own {
     /// Locked between an entry and its leave.
     frames: Arc<Mutex<Frames>>,
     reader: Reader,
+    /// By the nest's number.
+    originals: RefCell<Vec<Option<Box<OriginalMeter>>>>,
 }
 
 struct Thread(OnceCell<Own>);
@@ -78,6 +81,27 @@ pub(crate) fn leave() {
     // SAFETY: `enter` leaked this lock.
     THREAD.with(|thread| thread.0.get().map(|own| unsafe { own.frames.force_unlock() }));
     INSIDE.set(false);
+}
+
+/// Lends this thread's meter for a nest's original version, if it has one. Call it in a critical section.
+#[inline]
+pub(crate) fn with_original<T>(known: &nests::Known, visit: impl FnOnce(&mut OriginalMeter) -> T) -> Option<T> {
+    let lend = |thread: &Thread| {
+        Some(visit(thread.0.get()?.originals.try_borrow_mut().ok()?.get_mut(known.number)?.as_mut()?))
+    };
+    THREAD.try_with(lend).ok()?
+}
+
+/// Starts to time a nest's original version in the governor's present modes. Returns the first allowance.
+pub(crate) fn begin_original(job: &'static Job, known: &'static nests::Known) -> Option<usize> {
+    let begin = |thread: &Thread| {
+        let own = thread.0.get_or_init(|| Own::new(job));
+        let mut originals = own.originals.try_borrow_mut().ok()?;
+        let len = originals.len().max(known.number + 1);
+        originals.resize_with(len, || None);
+        Some(originals[known.number].get_or_insert_with(|| Box::new(OriginalMeter::new(job, &known.governed))).adopt())
+    };
+    THREAD.try_with(begin).ok()?
 }
 
 /// Lends the reader of a thread that is inside a nest.
@@ -166,7 +190,7 @@ impl Own {
     fn new(job: &'static Job) -> Self {
         let frames = Arc::default();
         ALL_FRAMES.lock().push(Arc::clone(&frames));
-        Self { frames, reader: job.readable.join() }
+        Self { frames, reader: job.readable.join(), originals: RefCell::default() }
     }
 }
 
@@ -184,7 +208,7 @@ impl Frames {
 
     #[inline]
     fn turn_to(&mut self, job: &'static Job, nest: &'static Nest) -> NonNull<Frame> {
-        let number = number_of(nest);
+        let number = nests::get(nest).number;
         if self.awake.last() != Some(&number) {
             self.switch_to(job, number, nest);
         }

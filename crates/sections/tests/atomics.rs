@@ -22,7 +22,13 @@ fn a_gathered_atomic_load_sees_every_store_that_has_ended() {
     let cache = support::start(BUDGET_BYTES);
     farside_sections::start(
         cache,
-        farside_sections::Config { prefetch: true, fields: true, local_pool: 0..0, block_around: |_, _| None },
+        farside_sections::Config {
+            prefetch: true,
+            fields: true,
+            governing: farside_launch::Governing::Off,
+            local_pool: 0..0,
+            block_around: |_, _| None,
+        },
     );
     let in_place = |word: usize, value| unsafe { AtomicU64::from_ptr(word as *mut u64) }.store(value, SeqCst);
     let by_sliver = |word: usize, value: u64| unsafe { cache.store(word, &value.to_ne_bytes()) };

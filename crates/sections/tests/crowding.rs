@@ -14,8 +14,6 @@ use farside_cache::{Cache, Class, Object, ObjectSpec, Op};
 use farside_store::testing::LocalCluster;
 use parking_lot::Mutex;
 
-const TILED_LINES: usize = 56;
-
 /// The tests take turns at the one budget.
 static CACHE: LazyLock<Mutex<&'static Cache>> = LazyLock::new(|| {
     let cluster = Box::leak(Box::new(LocalCluster::start(2, 512 << 20)));
@@ -24,7 +22,13 @@ static CACHE: LazyLock<Mutex<&'static Cache>> = LazyLock::new(|| {
     let cache = Cache::start(farside_cache::Config::new(resident_bytes + (128 << 20)), cluster.store()).unwrap();
     farside_sections::start(
         cache,
-        farside_sections::Config { prefetch: true, fields: true, local_pool: 0..0, block_around: |_, _| None },
+        farside_sections::Config {
+            prefetch: true,
+            fields: true,
+            governing: farside_launch::Governing::Off,
+            local_pool: 0..0,
+            block_around: |_, _| None,
+        },
     );
     // More than the budget, so that lines start as zeros on the lenders.
     allocate(cache, 160 << 20);
@@ -66,7 +70,7 @@ fn cursors_that_were_refused_buffers_get_them_in_the_same_loop() {
     let borrowed: Vec<_> = std::iter::from_fn(|| cache.borrow_from_reserve(16 << 10)).collect();
     unsafe {
         nest.enter();
-        let is_buffered = |address| nest.pointer(0, address) as usize != address;
+        let is_buffered = |address| (nest.poll(), nest.pointer(0, address)).1 as usize != address;
         addresses.by_ref().take(200).for_each(|address| _ = is_buffered(address));
         drop(borrowed);
         let deadline = Instant::now() + Duration::from_secs(60);
@@ -109,40 +113,6 @@ fn both_copies_agree_after_threads_scatter_atomically_to_the_same_words() {
         let threads: Vec<_> = (0..THREADS).map(|thread| scope.spawn(move || disagreements(thread))).collect();
         threads.into_iter().for_each(|thread| assert_eq!(thread.join().unwrap(), 0));
     });
-}
-
-/// How many lines a tile fetches in some passes over an object that does not fit, using one word in `stride_bytes`.
-fn lines_fetched_by_tile(passes: usize, stride_bytes: usize) -> u64 {
-    let fetched_lines = || {
-        let tiles = farside_sections::stats().into_iter().filter(|section| section.kind == "tile");
-        tiles.map(|tile| tile.fetched_bytes / LINE_BYTES as u64).sum::<u64>()
-    };
-    let cache = CACHE.lock();
-    let _borrowed = cache.borrow(cache.budget_bytes() / 100 * 45).unwrap();
-    let object = allocate(&cache, TILED_LINES * LINE_BYTES);
-    object.range().step_by(LINE_BYTES).for_each(|line| unsafe { (line as *mut u64).write_volatile(1) });
-    let (mut nest, before) = (simple_loop(Kind::Tile, 0, 0.0), fetched_lines());
-    for _ in 0..passes {
-        unsafe {
-            nest.enter();
-            object.range().step_by(stride_bytes).for_each(|address| _ = nest.pointer(0, address).read_volatile());
-            nest.leave();
-        }
-    }
-    cache.destroy(object);
-    fetched_lines() - before
-}
-
-#[test]
-fn a_tile_that_uses_little_of_its_lines_gives_up() {
-    const PASSES: usize = 100;
-    assert!(lines_fetched_by_tile(PASSES, LINE_BYTES / 4) < (PASSES * TILED_LINES / 10) as u64);
-}
-
-#[test]
-fn a_tile_that_uses_its_lines_goes_on() {
-    const PASSES: usize = 6;
-    assert!(lines_fetched_by_tile(PASSES, 1024) > (PASSES * TILED_LINES / 4) as u64);
 }
 
 #[test]

@@ -24,7 +24,13 @@ fn a_gather_sees_every_store_to_a_sliver_and_leaves_its_line_shared() {
     let cache = support::start(BUDGET_BYTES);
     farside_sections::start(
         cache,
-        farside_sections::Config { prefetch: true, fields: true, local_pool: 0..0, block_around: |_, _| None },
+        farside_sections::Config {
+            prefetch: true,
+            fields: true,
+            governing: farside_launch::Governing::Off,
+            local_pool: 0..0,
+            block_around: |_, _| None,
+        },
     );
     let far = Far::new(cache, 3 * BUDGET_BYTES / LINE_BYTES);
     far.lines().for_each(|line| unsafe { (line as *mut u64).write_volatile(1) });

@@ -17,7 +17,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use farside_launch::{HANDOVER_VARIABLE, Settings, Stats, Without};
+use farside_launch::{Governing, HANDOVER_VARIABLE, Settings, Stats, Without};
 use rustix::io::FdFlags;
 
 use crate::cluster::{self, ClusterOptions};
@@ -44,6 +44,9 @@ pub struct Options {
     /// Switch mechanisms off, to measure what they are worth
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     without: Vec<Mechanism>,
+    /// For tests: `restless` changes how each loop runs at random, and a file's name records the governor's reports
+    #[arg(long, hide = true, env = crate::variables::GOVERNOR)]
+    governor: Option<PathBuf>,
     /// Write the run's figures to this file as JSON: every second, and at exit
     #[arg(long, value_name = "FILE")]
     stats: Option<PathBuf>,
@@ -65,6 +68,8 @@ enum Mechanism {
     Fields,
     /// All sections but one generic mapped one, with read-ahead
     Sections,
+    /// Timing each loop, and changing how it runs: every loop keeps to its plan
+    Governor,
     /// The lenders' limits on requests in flight
     Credits,
     /// Cleaning dirty lines continuously
@@ -100,6 +105,12 @@ pub fn run(options: Options) -> Result<Infallible> {
             credits: off(Mechanism::Credits),
             pacing: off(Mechanism::Pacing),
             balancing: off(Mechanism::Balancing),
+        },
+        governing: match &options.governor {
+            _ if off(Mechanism::Governor) => Governing::Off,
+            Some(word) if word.as_os_str() == "restless" => Governing::Restless,
+            Some(path) => Governing::Recorded(std::path::absolute(path)?),
+            None => Governing::Measured,
         },
         stats_path: options.stats.as_deref().map(|path| prepare_stats_file(path, &first_stats)).transpose()?,
         members: Vec::new(),

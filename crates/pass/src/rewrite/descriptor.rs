@@ -7,13 +7,14 @@ use crate::ir::{Unit, Value};
 use farside_abi::{ARGUMENT, ATOMIC_STORE, Kind, NO_SCOUT, UPDATE};
 
 /// Emits a [`farside_abi::Nest`], and returns its address. Sections without accesses of their own are labelled `place`.
-pub fn emit(unit: Unit, layout: &Layout, scout_count: usize, place: &str) -> Value {
+pub fn emit(unit: Unit, layout: &Layout, scout_count: usize, may_switch: bool, place: &str) -> Value {
     let table = |name, rows: Vec<Value>| unit.add_constant(name, rows[0].ty().constant_array(&rows)).aligned(8);
     let sections = table("farside.sections", layout.sections.iter().map(|one| section(unit, one, place)).collect());
     let accesses = table("farside.accesses", layout.checks.iter().map(|one| access(unit, layout, one)).collect());
-    let [number, section_count, access_count, scout_count] =
-        [0, layout.sections.len(), layout.checks.len(), scout_count].map(|count| index(unit, count));
-    let nest = unit.constant_struct(&[number, section_count, access_count, scout_count, sections, accesses]);
+    let counts = [may_switch.into(), layout.sections.len(), layout.checks.len(), scout_count];
+    let [may_switch, section_count, access_count, scout_count] = counts.map(|count| index(unit, count));
+    let state = unit.pointer().zero();
+    let nest = unit.constant_struct(&[state, may_switch, section_count, access_count, scout_count, sections, accesses]);
     unit.add_variable("farside.nest", nest).aligned(8)
 }
 

@@ -5,10 +5,11 @@
 ;
 ; The runtime's functions are bound at the start: the first call may come from a signal handler, on a small stack.
 
-declare ptr @farside_enter(ptr) nounwind nonlazybind
+declare { ptr, i64 } @farside_enter(ptr) nounwind nonlazybind
+declare void @farside_ran(ptr, i64) nounwind nonlazybind
 declare ptr @farside_resume(ptr) nounwind nonlazybind
 declare void @farside_leave(ptr) nounwind nonlazybind
-declare ptr @farside_poll(ptr, ptr) nounwind cold nonlazybind
+declare ptr @farside_poll(ptr, ptr, i1 zeroext) nounwind cold nonlazybind
 declare void @farside_acquire(ptr) nounwind nonlazybind
 declare void @farside_expect(ptr, i64, i32) nounwind nonlazybind
 declare void @farside_reach(ptr, ptr, i64) nounwind cold nonlazybind
@@ -96,15 +97,38 @@ define linkonce_odr hidden ptr @farside.nonnull(ptr %pointer) alwaysinline nounw
 ; ---- The real loop ----
 
 ; %holder is a stack slot with the nest's frame, or with null while the frame is left. True: run the original loop.
-define linkonce_odr hidden i1 @farside.enter(ptr %holder, ptr %nest, i1 %declines) alwaysinline nounwind {
+; That counts its iterations in %done, and is timed unless %allowance holds 65536.
+define linkonce_odr hidden i1 @farside.enter(ptr %holder, ptr %done, ptr %allowance, ptr %nest, i1 %declines) alwaysinline nounwind {
+  call void @farside.ran(ptr %done, ptr %allowance, ptr %nest)
+  store i64 0, ptr %done
   br i1 %declines, label %decline, label %ask, !prof !2
 decline:
   ret i1 true
 ask:
-  %frame = call ptr @farside_enter(ptr %nest)
+  %entry = call { ptr, i64 } @farside_enter(ptr %nest)
+  %frame = extractvalue { ptr, i64 } %entry, 0
   store ptr %frame, ptr %holder
   %plain = icmp eq ptr %frame, null
-  ret i1 %plain
+  br i1 %plain, label %original, label %planned
+original:
+  %allowed = extractvalue { ptr, i64 } %entry, 1
+  store i64 %allowed, ptr %allowance
+  ret i1 true
+planned:
+  ret i1 false
+}
+
+define linkonce_odr hidden void @farside.ran(ptr %done, ptr %allowance, ptr %nest) alwaysinline nounwind {
+  %allowed = load i64, ptr %allowance
+  %untimed = icmp eq i64 %allowed, 65536
+  br i1 %untimed, label %end, label %report
+report:
+  %iterations = load i64, ptr %done
+  call void @farside_ran(ptr %nest, i64 %iterations)
+  br label %end
+end:
+  store i64 65536, ptr %allowance
+  ret void
 }
 
 define linkonce_odr hidden void @farside.leave(ptr %holder) alwaysinline nounwind {
@@ -131,19 +155,19 @@ done:
   ret void
 }
 
-; At the top of an iteration: whether a signal is waiting.
-define linkonce_odr hidden void @farside.poll(ptr %holder, ptr %nest) alwaysinline nounwind {
+; At the top of an iteration. True if the frame has been left, so that the nest can switch to another version.
+define linkonce_odr hidden i1 @farside.poll(ptr %holder, ptr %nest, i1 %may_switch) alwaysinline nounwind {
   %frame = load ptr, ptr %holder
-  %flag = getelementptr i8, ptr %frame, i64 -128
-  %request = load volatile i8, ptr %flag
-  %quiet = icmp eq i8 %request, 0
-  br i1 %quiet, label %done, label %poll, !prof !0
+  %header = getelementptr i8, ptr %frame, i64 -128
+  %due = call i1 @farside.look_due(ptr %header)
+  br i1 %due, label %poll, label %done, !prof !2
 poll:
-  %resumed = call nonnull ptr @farside_poll(ptr %frame, ptr %nest)
+  %resumed = call ptr @farside_poll(ptr %frame, ptr %nest, i1 zeroext %may_switch)
   store ptr %resumed, ptr %holder
-  br label %done
+  %left = icmp eq ptr %resumed, null
+  ret i1 %left
 done:
-  ret void
+  ret i1 false
 }
 
 define linkonce_odr hidden void @farside.acquire(ptr %holder) alwaysinline nounwind {

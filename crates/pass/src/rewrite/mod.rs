@@ -2,7 +2,7 @@
 //!
 //! For each nest: [`grouping`] forms its [`sections`], [`checks`] decides what is checked, [`scout`] builds the code that
 //! runs ahead of it, and [`protocol`] versions it and inserts the calls. Then [`stretch`] takes the
-//! checks out of its innermost loops, [`polls`] let signals in, and [`sharing`] sends accesses through slivers.
+//! checks out of its innermost loops, [`polls`] count iterations, and [`sharing`] sends accesses through slivers.
 //!
 //! **Invariant:** a plan decides only speed. So does every analysis, apart from
 //! [`Effect`](crate::analysis::effects::Effect) and the functions that call themselves exact.
@@ -37,7 +37,6 @@ use crate::ir::{Block, Builder, Function, Value};
 use crate::module::{LlvmError, Module};
 use advice::Advice;
 use checks::Layout;
-use farside_abi::Kind;
 use farside_plan::{FunctionId, FunctionPlan, Obstacle, Outcome, Plan, Remark};
 use protocol::Frame;
 
@@ -131,22 +130,24 @@ fn left_alone(nest: &Loop, advice: &Advice, obstacle: Obstacle) -> Outcome {
     }
 }
 
-/// Whether a nest may fill a table that fits locally when it begins, and not when it ends.
-fn may_grow(layout: &Layout, barriers: &[Value], advice: &Advice) -> bool {
-    layout.sections.iter().any(|section| matches!(section.kind, Kind::Gather | Kind::Shared) && section.stores())
-        && (layout.allocates || barriers.iter().any(|&barrier| advice.call_count(barrier) > 0))
+/// Whether a nest's versions can hand over to each other while it runs. A single loop that only sweeps cannot: a second
+/// exit would keep its original from being vectorised, and page faults serve a sweep tolerably.
+fn may_switch(nest: &Loop, layout: &Layout, barriers: &[Value]) -> bool {
+    !nest.children.is_empty() || !barriers.is_empty() || layout.sections.iter().any(sections::Section::wants_scout)
 }
 
 fn rewrite_nest(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines, place: &str) -> Outcome {
     let mut layout = Layout::new(loops, nest, grouping::form(loops, nest, advice, defines), defines);
     let mut scouts = scout::build(loops, nest, advice, &mut layout);
-    let descriptor = descriptor::emit(nest.header.function().unit(), &layout, scouts.len(), place);
     let (barriers, exits) = (protocol::barriers(nest, &layout, defines), nest.exits());
+    let may_switch = may_switch(nest, &layout, &barriers);
+    let descriptor = descriptor::emit(nest.header.function().unit(), &layout, scouts.len(), may_switch, place);
 
     let stretched = stretch::candidates(loops, nest, advice, defines);
-    let mut polled = polls::places(loops, nest, &layout, advice);
+    let (mut counted, polls): (Vec<_>, Vec<_>) = polls::places(loops, nest, &layout, advice).into_iter().unzip();
+    let outermost = counted.iter().position(|&block| block == nest.header);
 
-    let frame = Frame::enter(nest, &layout, descriptor, may_grow(&layout, &barriers, advice));
+    let frame = Frame::enter(nest, &layout, descriptor, &counted, may_switch);
     if sharing::is_wanted(&nest.blocks, advice) {
         sharing::mark(&nest.blocks, advice);
     } else {
@@ -156,11 +157,15 @@ fn rewrite_nest(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines, p
     let checked = stretch::Checked { loops, layout: &layout, advice, frame: &frame, calls: &calls };
     for inner in stretched {
         let scout = scouts.iter_mut().find(|scout| scout.header == inner.header);
-        let head = stretch::add(&checked, inner, scout.as_ref().map(|scout| scout.slot));
+        let place = counted.iter().position(|&block| block == inner.header);
+        let head =
+            stretch::add(&checked, inner, scout.as_ref().map(|scout| scout.slot), place.map(|place| polls[place]));
         scout.into_iter().for_each(|scout| scout.header = head);
-        polled.iter_mut().filter(|block| **block == inner.header).for_each(|block| *block = head);
+        place.into_iter().for_each(|place| counted[place] = head);
     }
-    polled.into_iter().for_each(|block| frame.poll(block));
+    for (place, block) in counted.into_iter().enumerate() {
+        if polls[place] { frame.poll(block, Some(place) == outermost) } else { frame.count(block) }
+    }
     scouts.iter().for_each(|scout| scout.launch(&frame));
     frame.bracket(&layout, &barriers, &exits);
     Outcome::Rewritten(layout.sections.iter().filter_map(remarks::section).collect())

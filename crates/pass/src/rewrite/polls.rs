@@ -1,9 +1,8 @@
-//! Chooses where a nest asks whether a signal is waiting.
+//! Chooses where a nest counts its iterations, and now and then calls the runtime.
 //!
-//! Between a check and its access, a buffer holds an entry without its bytes, and a stretch keeps its cursors in
-//! registers. A handler that came then could neither see the loop's stores nor leave the loop. So the runtime postpones
-//! signals while a thread is in a nest, and the nest polls at the top of an iteration, where nothing is half done. If
-//! it finds a signal waiting, it leaves its frame and resumes it, just as it does around a call.
+//! The count is the measure of work by which the governor compares ways of running the nest. The call comes about once
+//! a millisecond, at the top of an iteration, where nothing is half done. There the runtime may change how sections are
+//! served, and it lets in signals: anywhere else a handler could neither see the loop's buffered stores nor leave the loop.
 //!
 //! Every cycle has a poll, except an inner loop that is sure to end by its own count and would feel the cost.
 
@@ -16,8 +15,8 @@ use std::collections::HashMap;
 /// A loop with fewer iterations for each entry is soon back at the poll of the loop around it.
 const SHORT_RUN: u64 = 256;
 
-/// The blocks that must begin with a poll. Ask before the checks are inserted.
-pub fn places(loops: &Loops, nest: &Loop, layout: &Layout, advice: &Advice) -> Vec<Block> {
+/// Where a nest counts iterations, each with whether it also polls there. Ask before the checks are inserted.
+pub fn places(loops: &Loops, nest: &Loop, layout: &Layout, advice: &Advice) -> Vec<(Block, bool)> {
     let blocks = loops.cfg.blocks().iter().copied().filter(|&block| nest.contains(block));
     let ranks: HashMap<_, _> = blocks.clone().zip(0..).collect();
     // Each cycle has an edge that goes back in this order, even one that is no natural loop.
@@ -26,18 +25,23 @@ pub fn places(loops: &Loops, nest: &Loop, layout: &Layout, advice: &Advice) -> V
         blocks.flat_map(|from| from.successors().into_iter().filter(move |&to| goes_back(from, to))).collect();
     targets.sort_by_key(|block| ranks[block]);
     targets.dedup();
-    let is_spared = |inner: &Loop| inner.header != nest.header && needs_no_poll(inner, layout, advice);
-    targets.retain(|&block| !loops.headed_by(block).is_some_and(is_spared));
-    targets
+    let place = |block: Block| match loops.headed_by(block).filter(|inner| block != nest.header && ends_by_count(inner))
+    {
+        // A loop without checks may be vectorised, unless it counts.
+        Some(inner) if !has_checks(inner, layout) => None,
+        Some(inner) => Some((block, advice.runs(inner).trip_count() >= SHORT_RUN)),
+        None => Some((block, true)),
+    };
+    targets.into_iter().filter_map(place).collect()
 }
 
-fn needs_no_poll(inner: &Loop, layout: &Layout, advice: &Advice) -> bool {
-    let instructions = inner.instructions();
+fn ends_by_count(inner: &Loop) -> bool {
     let may_hear_a_handler = |one: &Value| one.is_load() && Access::of(*one).iter().any(|access| !access.is_plain());
-    let is_checked = |one: &Value| Access::of(*one).iter().any(|access| layout.place(access).is_some());
-    // A loop without checks may be vectorised, unless it polls.
     inner.children.is_empty()
         && Countdown::of(inner.header.function().unit(), inner).is_some()
-        && !instructions.iter().any(may_hear_a_handler)
-        && (advice.runs(inner).trip_count() < SHORT_RUN || !instructions.iter().any(is_checked))
+        && !inner.instructions().iter().any(may_hear_a_handler)
+}
+
+fn has_checks(inner: &Loop, layout: &Layout) -> bool {
+    inner.instructions().into_iter().flat_map(Access::of).any(|access| layout.place(&access).is_some())
 }

@@ -12,11 +12,11 @@
 use super::checks::{Check, Layout};
 use super::fast_paths::{Shape, call, shift, slot};
 use super::sections::Section;
-use super::version;
+use super::version::{self, Progress, Switch};
 use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::{access::Access, address::split_offset, loops::Loop};
 use crate::ir::{Block, Builder, Function, Opcode, Ordering, Value};
-use farside_abi::{Kind, MAX_WIDTH};
+use farside_abi::{Kind, MAX_WIDTH, SLOT_BYTES, UNTIMED_ALLOWANCE};
 use std::collections::HashMap;
 
 /// A nest that has been given two versions, of which one has a frame.
@@ -24,20 +24,33 @@ pub struct Frame {
     /// The stack slot.
     holder: Value,
     descriptor: Value,
+    /// See [`Progress`].
+    done: Value,
+    allowance: Value,
+    switch: Option<Switch>,
 }
 
 impl Frame {
-    /// Versions the nest, and enters the frame before it. If it `grows`, it may also do so once that is worth while.
-    pub fn enter(nest: &Loop, layout: &Layout, descriptor: Value, grows: bool) -> Self {
-        let function = nest.header.function();
-        let null = function.unit().pointer().zero();
-        let holder = function.add_stack_slot(null.ty()).named("frame");
-        Builder::after(holder).store(null, holder);
-        version::duplicate(nest, grows, |builder| {
-            let declines = any_far(builder, layout.local_pointers()).unwrap_or(function.unit().int(1).zero());
-            call(builder, "farside.enter", &[holder, descriptor, declines])
+    /// Versions the nest, and enters the frame before it. Both versions count iterations at the `counted` blocks.
+    pub fn enter(nest: &Loop, layout: &Layout, descriptor: Value, counted: &[Block], may_switch: bool) -> Self {
+        let (function, unit) = (nest.header.function(), nest.header.function().unit());
+        let variable = |name, first: Value| {
+            let slot = function.add_stack_slot(first.ty()).named(name);
+            Builder::after(slot).store(first, slot);
+            slot
+        };
+        let (holder, done) = (variable("frame", unit.pointer().zero()), variable("done", unit.i64(0)));
+        let allowance = variable("allowance", unit.i64(UNTIMED_ALLOWANCE as u64));
+        let switch = version::duplicate(nest, &Progress { counted, done, allowance }, may_switch, |builder| {
+            let declines = any_far(builder, layout.local_pointers()).unwrap_or(unit.int(1).zero());
+            call(builder, "farside.enter", &[holder, done, allowance, descriptor, declines])
         });
-        Self { holder, descriptor }
+        Self { holder, descriptor, done, allowance, switch }
+    }
+
+    /// The address of the current frame's [`farside_abi::Header`].
+    pub fn header(&self, builder: &Builder) -> Value {
+        shift(builder, self.slot(builder, 0), -(SLOT_BYTES.cast_signed() as i64))
     }
 
     /// The address of one of the current frame's slots.
@@ -145,9 +158,22 @@ impl Frame {
         pointer
     }
 
-    /// Makes a block begin by asking whether a signal is waiting. The frame may be left and resumed there.
-    pub fn poll(&self, block: Block) {
-        call(&Builder::before(block.first_insertion_point()), "farside.poll", &[self.holder, self.descriptor]);
+    /// Makes a block begin by counting an iteration.
+    pub fn count(&self, block: Block) {
+        let builder = Builder::before(block.first_insertion_point());
+        call(&builder, "farside.spend", &[self.header(&builder), builder.unit().i64(1)]);
+    }
+
+    /// Makes a block begin by counting an iteration, and now and then by calling the runtime. The frame may be left
+    /// and resumed there. If the block begins the outermost loop, the nest may also switch versions.
+    pub fn poll(&self, block: Block, is_outermost: bool) {
+        let switch = self.switch.filter(|_| is_outermost);
+        let may_switch = block.function().unit().int(1).constant(switch.is_some().into());
+        let poll = |builder: &Builder| call(builder, "farside.poll", &[self.holder, self.descriptor, may_switch]);
+        match switch {
+            Some(switch) => switch.leave_if(block, poll),
+            None => _ = poll(&Builder::before(block.first_insertion_point())),
+        }
     }
 
     /// Leaves the frame on each exit and before each barrier, and resumes it after each barrier. Nothing may be
@@ -173,7 +199,9 @@ impl Frame {
             }
         }
         for exit in exits {
-            call(&Builder::before(exit.first_insertion_point()), "farside.leave", &[self.holder]);
+            let builder = Builder::before(exit.first_insertion_point());
+            call(&builder, "farside.leave", &[self.holder]);
+            call(&builder, "farside.ran", &[self.done, self.allowance, self.descriptor]);
         }
     }
 }

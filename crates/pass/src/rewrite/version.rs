@@ -1,18 +1,42 @@
-//! Gives a loop a second, untouched version, for when memory is not short.
+//! Gives a loop two versions: the original, and the one that is rewritten as planned.
 //!
 //! The copy is the one that stays untouched, so that everything known about the loop's instructions still holds for
 //! the version that is rewritten. Both leave through the same exits.
+//!
+//! ```text
+//! before ──► choose ──► planned version ──► exits
+//!              ▲  └───► original version ──► exits
+//!              └── either version, between two iterations of the outermost loop, if the nest may switch
+//! ```
 
 use crate::analysis::loops::Loop;
 use crate::ir::{Block, Builder, Opcode, Predicate, Value};
 use std::collections::HashMap;
 
-/// The copy of a loop that may outgrow memory goes back to choose again after so many iterations.
-const ITERATIONS_BETWEEN_CHOICES: u64 = 4096;
+/// How the original version measures its progress.
+pub struct Progress<'a> {
+    /// The blocks at whose tops an iteration is counted. The planned version counts at the same ones.
+    pub counted: &'a [Block],
+    /// Stack slots: the iterations so far, and after how many the version is chosen again.
+    pub done: Value,
+    pub allowance: Value,
+}
 
-/// Copies the loop. `choose` adds code to the end of the old preheader, and returns whether to run the copy. If the loop
-/// `grows`, that code also runs now and then between two iterations of the copy.
-pub fn duplicate(nest: &Loop, grows: bool, choose: impl FnOnce(&Builder) -> Value) {
+/// The block that chooses between the versions of a nest that may switch.
+#[derive(Clone, Copy)]
+pub struct Switch {
+    choice: Block,
+    preheader: Block,
+}
+
+/// Copies the loop. `choose` adds code to the end of the old preheader, and returns whether to run the copy. If the nest
+/// `may_switch`, that code also runs whenever the copy has used up its allowance.
+pub fn duplicate(
+    nest: &Loop,
+    progress: &Progress,
+    may_switch: bool,
+    choose: impl FnOnce(&Builder) -> Value,
+) -> Option<Switch> {
     let preheader = nest.preheader.expect("a nest has a preheader");
     let exits = nest.exits();
     spill_escaping_values(nest);
@@ -20,12 +44,12 @@ pub fn duplicate(nest: &Loop, grows: bool, choose: impl FnOnce(&Builder) -> Valu
     let function = preheader.function();
     let blocks: HashMap<_, _> =
         [preheader].iter().chain(&nest.blocks).map(|&block| (block, function.add_block("plain"))).collect();
-    let before = grows.then(|| Block::split_before(preheader.terminator(), "before"));
+    let before = may_switch.then(|| Block::split_before(preheader.terminator(), "before"));
     before.into_iter().for_each(|before| _ = Builder::at_end(before).jump(preheader));
     let choice = Block::split_before(preheader.terminator(), "choose");
     let chooser = Builder::at_end(choice);
     chooser.locate_at(preheader.terminator());
-    let starts = before.map(|before| add_starts(nest, &chooser, before));
+    before.into_iter().for_each(|before| add_starts(nest, &chooser, before));
     chooser.branch(choose(&chooser), blocks[&preheader], preheader);
     Builder::at_end(blocks[&preheader]).jump(blocks[&nest.header]);
 
@@ -38,35 +62,50 @@ pub fn duplicate(nest: &Loop, grows: bool, choose: impl FnOnce(&Builder) -> Valu
             phi.add_incoming(copy_of(value), blocks[&from]);
         }
     }
-    if let Some(starts) = starts {
-        let header = return_now_and_then(blocks[&preheader], blocks[&nest.header], choice);
-        starts.into_iter().for_each(|(phi, start)| start.add_incoming(copy_of(phi), header));
+    progress.counted.iter().for_each(|block| progress.count(blocks[block]));
+    may_switch.then(|| {
+        let copy = Switch { choice, preheader: blocks[&preheader] };
+        copy.leave_if(blocks[&nest.header], |builder| progress.is_used_up(builder));
+        Switch { choice, preheader }
+    })
+}
+
+impl Progress<'_> {
+    fn count(&self, block: Block) {
+        let builder = Builder::before(block.first_insertion_point());
+        let unit = builder.unit();
+        builder.store(builder.binary(Opcode::LLVMAdd, builder.load(unit.int(64), self.done), unit.i64(1)), self.done);
+    }
+
+    fn is_used_up(&self, builder: &Builder) -> Value {
+        let [done, allowance] = [self.done, self.allowance].map(|slot| builder.load(builder.unit().int(64), slot));
+        builder.compare(Predicate::LLVMIntUGE, done, allowance)
+    }
+}
+
+impl Switch {
+    /// Makes a version go back to choose again, before an iteration of its outermost loop, if `test` says so. `header`
+    /// has that loop's phis, which are all of its state.
+    pub fn leave_if(self, header: Block, test: impl FnOnce(&Builder) -> Value) {
+        let first = header.first_insertion_point();
+        let builder = Builder::at_end(Block::split_before(first, "switch"));
+        builder.locate_at(first);
+        builder.branch(test(&builder), self.choice, header).set_branch_weights(&[1, 2000]);
+        for phi in builder.block().phis() {
+            let start = phi.incoming_from(self.preheader).expect("a nest is entered from its preheader");
+            start.add_incoming(phi, builder.block());
+        }
     }
 }
 
 /// Has each of the loop's phis start from a new phi of the builder's block, which gets its old start from `before`.
-fn add_starts(nest: &Loop, builder: &Builder, before: Block) -> Vec<(Value, Value)> {
-    let add = |phi: Value| {
+fn add_starts(nest: &Loop, builder: &Builder, before: Block) {
+    for phi in nest.header.phis() {
         let index = phi.incoming().iter().position(|&(_, from)| Some(from) == nest.preheader);
         let (index, start) = (index.expect("a nest is entered from its preheader"), builder.phi(phi.ty()));
         start.add_incoming(phi.operand(index), before);
         phi.set_operand(index, start);
-        (phi, start)
-    };
-    nest.header.phis().into_iter().map(add).collect()
-}
-
-/// Makes a loop count its iterations, and leave for `choice` before one of them. Returns the block from which it does.
-fn return_now_and_then(preheader: Block, header: Block, choice: Block) -> Block {
-    let unit = header.function().unit();
-    let count = header.function().add_stack_slot(unit.int(64));
-    Builder::before(preheader.terminator()).store(unit.i64(0), count);
-    let builder = Builder::at_end(Block::split_before(header.first_insertion_point(), "count"));
-    let done = builder.load(unit.int(64), count);
-    builder.store(builder.binary(Opcode::LLVMAdd, done, unit.i64(1)), count);
-    let is_due = builder.compare(Predicate::LLVMIntEQ, done, unit.i64(ITERATIONS_BETWEEN_CHOICES));
-    builder.branch(is_due, choice, header).set_branch_weights(&[1, 2000]);
-    builder.block()
+    }
 }
 
 /// Fills the loop's counterparts in `blocks`, and adds each instruction's copy to `values`, through which operands are

@@ -36,44 +36,53 @@ exit:
 ; @farside.sections: (4, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (1, 0, 0, 0, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 1, 8, 0, 0, 0, -1) (1, 0, 4, 0, 0, 0, -1) (2, 1, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, ptr %c, i64 %n) #0 {
-choose:
+before:
   %0 = alloca [4 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %1, label %plain1, label %count
+  br label %choose
+choose:
+  %1 = phi i64 [ 0, %before ], [ %17, %switch ], [ %i, %switch13 ]
+  %2 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %2, label %switch, label %switch13
+switch13:
+  %i = phi i64 [ %next, %latch ], [ %1, %choose ]
+  %3 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %3, label %choose, label %count, !prof !0
 count:
-  %i = phi i64 [ %next, %latch ], [ 0, %choose ]
-  %2 = load ptr, ptr %frame, align 8
-  %3 = getelementptr i8, ptr %2, i64 384
-  %4 = call i1 @farside.look_due(ptr %3)
-  br i1 %4, label %look, label %loop, !prof !0
+  %4 = load ptr, ptr %frame, align 8
+  %5 = getelementptr i8, ptr %4, i64 384
+  %6 = call i1 @farside.look_due(ptr %5)
+  br i1 %6, label %look, label %loop, !prof !0
 look:
   store ptr %b, ptr %0, align 8
-  %5 = getelementptr i8, ptr %0, i64 8
-  store i64 %i, ptr %5, align 8
-  %6 = getelementptr i8, ptr %0, i64 16
-  store ptr %c, ptr %6, align 8
-  %7 = getelementptr i8, ptr %0, i64 24
-  store i64 %n, ptr %7, align 8
-  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
+  %7 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %7, align 8
+  %8 = getelementptr i8, ptr %0, i64 16
+  store ptr %c, ptr %8, align 8
+  %9 = getelementptr i8, ptr %0, i64 24
+  store i64 %n, ptr %9, align 8
+  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %0)
   br label %loop
 loop:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %to = getelementptr i64, ptr %a, i64 %i
-  %8 = load ptr, ptr %frame, align 8
-  %9 = call ptr @farside.append(ptr %8, ptr %to, i64 8)
-  store i64 %i, ptr %9, align 1
-  %at = getelementptr i32, ptr %b, i64 %i
   %10 = load ptr, ptr %frame, align 8
-  %11 = getelementptr i8, ptr %10, i64 128
-  %12 = call ptr @farside.stream(ptr %11, ptr %at)
-  %index = load i32, ptr %12, align 1
+  %11 = call ptr @farside.append(ptr %10, ptr %to, i64 8)
+  store i64 %i, ptr %11, align 1
+  %at = getelementptr i32, ptr %b, i64 %i
+  %12 = load ptr, ptr %frame, align 8
+  %13 = getelementptr i8, ptr %12, i64 128
+  %14 = call ptr @farside.stream(ptr %13, ptr %at)
+  %index = load i32, ptr %14, align 1
   %wide = zext i32 %index to i64
   %counter = getelementptr i64, ptr %c, i64 %wide
-  %13 = load ptr, ptr %frame, align 8
-  %14 = getelementptr i8, ptr %13, i64 256
-  call void @farside.mapped(ptr %14, ptr %counter, i64 8)
+  %15 = load ptr, ptr %frame, align 8
+  %16 = getelementptr i8, ptr %15, i64 256
+  call void @farside.mapped(ptr %16, ptr %counter, i64 8)
   %old = atomicrmw add ptr %counter, i64 1 monotonic, align 8
   %first = icmp eq i64 %old, 0
   br i1 %first, label %publish, label %latch
@@ -85,10 +94,17 @@ publish:
 latch:
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %count, label %exit
+  br i1 %more, label %switch13, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
+switch:
+  %17 = phi i64 [ %next11, %plain3 ], [ %1, %choose ]
+  %18 = load i64, ptr %done, align 8
+  %19 = load i64, ptr %allowance, align 8
+  %20 = icmp uge i64 %18, %19
+  br i1 %20, label %choose, label %plain1, !prof !0
 }
 define internal void @f.scout(ptr %frame, ptr %0) #7 {
 entry:

@@ -28,31 +28,36 @@ exit:
 ; @farside.accesses: (1, 1, 8, 0, 0, 0, -1) (0, 1, 16, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %0 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  %0 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %0, label %plain1, label %loop
 loop:
   %i = phi i64 [ %next, %loop ], [ 0, %choose ]
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
+  %1 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 false)
   %bin = and i64 %i, 255
   %counter = getelementptr i64, ptr %b, i64 %bin
-  %1 = load ptr, ptr %frame, align 8
-  call void @farside.mapped(ptr %1, ptr %counter, i64 8)
+  %2 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %2, ptr %counter, i64 8)
   %length = load i64, ptr %counter, align 8
   %longer = add i64 %length, 1
   store i64 %longer, ptr %counter, align 8
   %pair = getelementptr [2 x i64], ptr %a, i64 %length
-  %2 = load ptr, ptr %frame, align 8
-  %3 = getelementptr i8, ptr %2, i64 128
-  %4 = call ptr @farside.deal(ptr %3, ptr %pair, i64 16, i64 %bin)
-  %5 = getelementptr i8, ptr %4, i64 8
-  store i64 %i, ptr %5, align 1
-  store i64 %bin, ptr %4, align 1
+  %3 = load ptr, ptr %frame, align 8
+  %4 = getelementptr i8, ptr %3, i64 128
+  %5 = call ptr @farside.deal(ptr %4, ptr %pair, i64 16, i64 %bin)
+  %6 = getelementptr i8, ptr %5, i64 8
+  store i64 %i, ptr %6, align 1
+  store i64 %bin, ptr %5, align 1
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
   br i1 %more, label %loop, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 }

@@ -24,16 +24,20 @@ exit:
 ; @farside.accesses: (0, 1, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %0 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  %0 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %0, label %plain1, label %loop
 loop:
   %i = phi i64 [ %next, %loop ], [ 0, %choose ]
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
+  %1 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 false)
   %row = getelementptr [64 x i8], ptr %a, i64 %i
-  %1 = load ptr, ptr %frame, align 8
-  call void @farside.mapped(ptr %1, ptr %row, i64 8)
+  %2 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %2, ptr %row, i64 8)
   %whole = load i64, ptr %row, align 8
   %part = trunc i64 %whole to i16
   store i16 %part, ptr %row, align 2
@@ -42,5 +46,6 @@ loop:
   br i1 %more, label %loop, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 }

@@ -52,265 +52,296 @@ exit:
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (5, 1, 0, 8, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 8, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1) (3, 1, 8, 0, 0, 0, -1) (2, 0, 8, 0, 0, 0, -1) (2, 0, 8, 0, 0, 0, 0) (3, 0, 8, 0, 0, 0, -1)
 define void @f(ptr %keys, ptr %table, ptr %column, ptr %rows, i64 %n) #0 {
-choose:
+before:
   %0 = alloca [3 x i64], align 8
   %1 = alloca [4 x i64], align 8
   %2 = alloca [8 x i64], align 8
   %3 = alloca [8 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done1 = alloca i64, align 8
+  store i64 0, ptr %done1, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %4 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %4, label %plain1, label %batch
+  br label %choose
+choose:
+  %4 = phi i64 [ 0, %before ], [ %33, %switch ], [ %first, %switch46 ]
+  %5 = call i1 @farside.enter(ptr %frame, ptr %done1, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %5, label %switch, label %switch46
+switch46:
+  %first = phi i64 [ %last, %done ], [ %4, %choose ]
+  %6 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %6, label %choose, label %batch, !prof !0
 batch:
-  %first = phi i64 [ %last, %done ], [ 0, %choose ]
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %last = add i64 %first, 1024
   br label %count
 count:
-  %i = phi i64 [ %first, %batch ], [ %i.next, %probe ], [ %i.next34, %end ]
-  %noted = phi i64 [ 0, %batch ], [ %noted.next, %probe ], [ %noted.next33, %end ]
-  %5 = load ptr, ptr %frame, align 8
-  %6 = getelementptr i8, ptr %5, i64 768
-  %7 = call i1 @farside.look_due(ptr %6)
-  br i1 %7, label %look, label %head, !prof !0
+  %i = phi i64 [ %first, %batch ], [ %i.next, %probe ], [ %i.next35, %end ]
+  %noted = phi i64 [ 0, %batch ], [ %noted.next, %probe ], [ %noted.next34, %end ]
+  %7 = load ptr, ptr %frame, align 8
+  %8 = getelementptr i8, ptr %7, i64 768
+  %9 = call i1 @farside.look_due(ptr %8)
+  br i1 %9, label %look, label %head, !prof !0
 look:
   store ptr %keys, ptr %1, align 8
-  %8 = getelementptr i8, ptr %1, i64 8
-  store i64 %i, ptr %8, align 8
-  %9 = getelementptr i8, ptr %1, i64 16
-  store ptr %table, ptr %9, align 8
-  %10 = getelementptr i8, ptr %1, i64 24
-  store i64 %last, ptr %10, align 8
-  call void @farside.look_ahead(ptr %6, ptr @farside.route, ptr %1)
+  %10 = getelementptr i8, ptr %1, i64 8
+  store i64 %i, ptr %10, align 8
+  %11 = getelementptr i8, ptr %1, i64 16
+  store ptr %table, ptr %11, align 8
+  %12 = getelementptr i8, ptr %1, i64 24
+  store i64 %last, ptr %12, align 8
+  call void @farside.look_ahead(ptr %8, ptr @farside.route, ptr %1)
   br label %head
 head:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
-  %11 = load ptr, ptr %frame, align 8
-  %12 = getelementptr i8, ptr %11, i64 128
-  %13 = call i1 @farside.is_open(ptr %12)
-  br i1 %13, label %stretch24, label %checked
+  %13 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 false)
+  %14 = load ptr, ptr %frame, align 8
+  %15 = getelementptr i8, ptr %14, i64 128
+  %16 = call i1 @farside.is_open(ptr %15)
+  br i1 %16, label %stretch25, label %checked
 checked:
   %key.at = getelementptr i64, ptr %keys, i64 %i
-  %14 = load ptr, ptr %frame, align 8
-  %15 = call ptr @farside.stream(ptr %14, ptr %key.at)
-  %key = load i64, ptr %15, align 1
+  %17 = load ptr, ptr %frame, align 8
+  %18 = call ptr @farside.stream(ptr %17, ptr %key.at)
+  %key = load i64, ptr %18, align 1
   %slot = getelementptr i64, ptr %table, i64 %key
-  %16 = load ptr, ptr %frame, align 8
-  %17 = getelementptr i8, ptr %16, i64 128
-  br label %checked44
-checked44:
-  %.153 = phi i64 [ %108, %end39 ], [ %i, %checked ]
-  %.1 = phi i64 [ %109, %end39 ], [ %noted, %checked ]
-  %.050 = phi ptr [ %slot28, %end39 ], [ %slot, %checked ]
-  %.049 = phi ptr [ %113, %end39 ], [ %17, %checked ]
-  %18 = call ptr @farside.gather(ptr %.049, ptr %.050, i64 0)
-  %row = load i64, ptr %18, align 1
-  %note = getelementptr i64, ptr %rows, i64 %.1
   %19 = load ptr, ptr %frame, align 8
-  %20 = getelementptr i8, ptr %19, i64 256
+  %20 = getelementptr i8, ptr %19, i64 128
+  br label %checked45
+checked45:
+  %.155 = phi i64 [ %124, %end40 ], [ %i, %checked ]
+  %.1 = phi i64 [ %125, %end40 ], [ %noted, %checked ]
+  %.052 = phi ptr [ %slot29, %end40 ], [ %slot, %checked ]
+  %.051 = phi ptr [ %129, %end40 ], [ %20, %checked ]
+  %21 = call ptr @farside.gather(ptr %.051, ptr %.052, i64 0)
+  %row = load i64, ptr %21, align 1
+  %note = getelementptr i64, ptr %rows, i64 %.1
+  %22 = load ptr, ptr %frame, align 8
+  %23 = getelementptr i8, ptr %22, i64 256
   br label %probe
 probe:
-  %.052 = phi i64 [ %108, %end41 ], [ %.153, %checked44 ]
-  %.051 = phi i64 [ %109, %end41 ], [ %.1, %checked44 ]
-  %.048 = phi i64 [ %row29, %end41 ], [ %row, %checked44 ]
-  %.047 = phi ptr [ %note30, %end41 ], [ %note, %checked44 ]
-  %.0 = phi ptr [ %123, %end41 ], [ %20, %checked44 ]
-  call void @farside.mapped(ptr %.0, ptr %.047, i64 8)
-  store i64 %.048, ptr %.047, align 8
-  %matches = icmp ne i64 %.048, 0
+  %.054 = phi i64 [ %124, %end42 ], [ %.155, %checked45 ]
+  %.053 = phi i64 [ %125, %end42 ], [ %.1, %checked45 ]
+  %.050 = phi i64 [ %row30, %end42 ], [ %row, %checked45 ]
+  %.049 = phi ptr [ %note31, %end42 ], [ %note, %checked45 ]
+  %.0 = phi ptr [ %139, %end42 ], [ %23, %checked45 ]
+  call void @farside.mapped(ptr %.0, ptr %.049, i64 8)
+  store i64 %.050, ptr %.049, align 8
+  %matches = icmp ne i64 %.050, 0
   %kept = zext i1 %matches to i64
-  %noted.next = add i64 %.051, %kept
-  %i.next = add i64 %.052, 1
+  %noted.next = add i64 %.053, %kept
+  %i.next = add i64 %.054, 1
   %probing = icmp ne i64 %i.next, %last
   br i1 %probing, label %count, label %between
 between:
-  br label %count45
-count45:
+  br label %count47
+count47:
   %j = phi i64 [ 0, %between ], [ %j.next, %read ]
-  %21 = load ptr, ptr %frame, align 8
-  %22 = getelementptr i8, ptr %21, i64 896
-  %23 = call i1 @farside.look_due(ptr %22)
-  br i1 %23, label %look46, label %read, !prof !0
-look46:
+  %24 = load ptr, ptr %frame, align 8
+  %25 = getelementptr i8, ptr %24, i64 896
+  %26 = call i1 @farside.look_due(ptr %25)
+  br i1 %26, label %look48, label %read, !prof !0
+look48:
   store ptr %rows, ptr %0, align 8
-  %24 = getelementptr i8, ptr %0, i64 8
-  store i64 %j, ptr %24, align 8
-  %25 = getelementptr i8, ptr %0, i64 16
-  store ptr %column, ptr %25, align 8
-  call void @farside.look_ahead(ptr %22, ptr @farside.route.5, ptr %0)
+  %27 = getelementptr i8, ptr %0, i64 8
+  store i64 %j, ptr %27, align 8
+  %28 = getelementptr i8, ptr %0, i64 16
+  store ptr %column, ptr %28, align 8
+  call void @farside.look_ahead(ptr %25, ptr @farside.route.5, ptr %0)
   br label %read
 read:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
+  %29 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 false)
   %match = getelementptr i64, ptr %rows, i64 %j
   %index = load i64, ptr %match, align 8
   %cell = getelementptr i64, ptr %column, i64 %index
-  %26 = load ptr, ptr %frame, align 8
-  %27 = getelementptr i8, ptr %26, i64 384
-  %28 = call ptr @farside.gather(ptr %27, ptr %cell, i64 0)
-  %value = load i64, ptr %28, align 1
+  %30 = load ptr, ptr %frame, align 8
+  %31 = getelementptr i8, ptr %30, i64 384
+  %32 = call ptr @farside.gather(ptr %31, ptr %cell, i64 0)
+  %value = load i64, ptr %32, align 1
   store i64 %value, ptr @result, align 8
   %j.next = add i64 %j, 1
   %reading = icmp ne i64 %j.next, 1024
-  br i1 %reading, label %count45, label %done
+  br i1 %reading, label %count47, label %done
 done:
   %more = icmp ult i64 %last, %n
-  br i1 %more, label %batch, label %exit
+  br i1 %more, label %switch46, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done1, ptr %allowance, ptr @farside.nest)
   ret void
-stretch24:
-  %33 = load ptr, ptr %frame, align 8
-  %34 = ptrtoint ptr %keys to i64
-  %35 = mul i64 %34, 1
-  %36 = add i64 0, %35
-  %37 = mul i64 %i, 8
-  %38 = add i64 %36, %37
-  %39 = freeze i64 %38
-  %40 = inttoptr i64 %39 to ptr
-  %41 = call i1 @farside.is_far(ptr %40)
-  %42 = call i64 @farside.steps_inside(ptr %33, ptr %40, i64 8)
-  %43 = call ptr @farside.buffered(ptr %33, ptr %40)
-  %44 = call i64 @farside.less(i64 %42, i64 48)
-  %45 = load ptr, ptr %frame, align 8
-  %46 = getelementptr i8, ptr %45, i64 768
-  %47 = call i64 @farside.credit(ptr %46)
-  %48 = mul i64 %i, 1
-  %49 = add i64 1, %48
-  %50 = freeze i64 %49
-  %51 = freeze i64 %last
-  %52 = sub i64 %51, %50
-  %53 = icmp ne i64 %50, %51
-  %54 = select i1 %53, i64 %52, i64 0
-  %55 = udiv i64 %54, 1
-  %56 = add i64 %55, 1
-  %57 = call i64 @farside.least(i64 65536, i64 %44)
-  %58 = call i64 @farside.least(i64 %57, i64 %47)
-  %length = call i64 @farside.least(i64 %58, i64 %56)
-  %59 = load ptr, ptr %frame, align 8
-  %60 = getelementptr i8, ptr %59, i64 128
-  %61 = load i64, ptr %60, align 8
-  store i64 %61, ptr %3, align 8
-  %62 = getelementptr i8, ptr %60, i64 8
-  %63 = load i64, ptr %62, align 8
-  %64 = getelementptr i8, ptr %3, i64 8
-  store i64 %63, ptr %64, align 8
-  %65 = getelementptr i8, ptr %60, i64 16
-  %66 = load i64, ptr %65, align 8
-  %67 = getelementptr i8, ptr %3, i64 16
-  store i64 %66, ptr %67, align 8
-  %68 = getelementptr i8, ptr %60, i64 24
-  %69 = load i64, ptr %68, align 8
-  %70 = getelementptr i8, ptr %3, i64 24
-  store i64 %69, ptr %70, align 8
-  %71 = getelementptr i8, ptr %60, i64 32
-  %72 = load i64, ptr %71, align 8
-  %73 = getelementptr i8, ptr %3, i64 32
-  store i64 %72, ptr %73, align 8
-  %74 = getelementptr i8, ptr %60, i64 40
-  %75 = load i64, ptr %74, align 8
-  %76 = getelementptr i8, ptr %3, i64 40
-  store i64 %75, ptr %76, align 8
-  %77 = getelementptr i8, ptr %60, i64 48
-  %78 = load i64, ptr %77, align 8
-  %79 = getelementptr i8, ptr %3, i64 48
-  store i64 %78, ptr %79, align 8
-  %80 = getelementptr i8, ptr %60, i64 56
-  %81 = load i64, ptr %80, align 8
-  %82 = getelementptr i8, ptr %3, i64 56
-  store i64 %81, ptr %82, align 8
-  %83 = load ptr, ptr %frame, align 8
-  %84 = getelementptr i8, ptr %83, i64 256
+switch:
+  %33 = phi i64 [ %last7, %plain6 ], [ %4, %choose ]
+  %34 = load i64, ptr %done1, align 8
+  %35 = load i64, ptr %allowance, align 8
+  %36 = icmp uge i64 %34, %35
+  br i1 %36, label %choose, label %plain2, !prof !0
+stretch25:
+  %46 = load ptr, ptr %frame, align 8
+  %47 = ptrtoint ptr %keys to i64
+  %48 = mul i64 %47, 1
+  %49 = add i64 0, %48
+  %50 = mul i64 %i, 8
+  %51 = add i64 %49, %50
+  %52 = freeze i64 %51
+  %53 = inttoptr i64 %52 to ptr
+  %54 = call i1 @farside.is_far(ptr %53)
+  %55 = call i64 @farside.steps_inside(ptr %46, ptr %53, i64 8)
+  %56 = call ptr @farside.buffered(ptr %46, ptr %53)
+  %57 = call i64 @farside.less(i64 %55, i64 48)
+  %58 = load ptr, ptr %frame, align 8
+  %59 = getelementptr i8, ptr %58, i64 768
+  %60 = load ptr, ptr %frame, align 8
+  %61 = getelementptr i8, ptr %60, i64 -128
+  %62 = call i64 @farside.credit(ptr %59)
+  %63 = call i64 @farside.credit(ptr %61)
+  %64 = mul i64 %i, 1
+  %65 = add i64 1, %64
+  %66 = freeze i64 %65
+  %67 = freeze i64 %last
+  %68 = sub i64 %67, %66
+  %69 = icmp ne i64 %66, %67
+  %70 = select i1 %69, i64 %68, i64 0
+  %71 = udiv i64 %70, 1
+  %72 = add i64 %71, 1
+  %73 = call i64 @farside.least(i64 %57, i64 %62)
+  %74 = call i64 @farside.least(i64 %73, i64 %63)
+  %length = call i64 @farside.least(i64 %74, i64 %72)
+  %75 = load ptr, ptr %frame, align 8
+  %76 = getelementptr i8, ptr %75, i64 128
+  %77 = load i64, ptr %76, align 8
+  store i64 %77, ptr %3, align 8
+  %78 = getelementptr i8, ptr %76, i64 8
+  %79 = load i64, ptr %78, align 8
+  %80 = getelementptr i8, ptr %3, i64 8
+  store i64 %79, ptr %80, align 8
+  %81 = getelementptr i8, ptr %76, i64 16
+  %82 = load i64, ptr %81, align 8
+  %83 = getelementptr i8, ptr %3, i64 16
+  store i64 %82, ptr %83, align 8
+  %84 = getelementptr i8, ptr %76, i64 24
   %85 = load i64, ptr %84, align 8
-  store i64 %85, ptr %2, align 8
-  %86 = getelementptr i8, ptr %84, i64 8
-  %87 = load i64, ptr %86, align 8
-  %88 = getelementptr i8, ptr %2, i64 8
-  store i64 %87, ptr %88, align 8
-  %89 = getelementptr i8, ptr %84, i64 16
-  %90 = load i64, ptr %89, align 8
-  %91 = getelementptr i8, ptr %2, i64 16
-  store i64 %90, ptr %91, align 8
-  %92 = getelementptr i8, ptr %84, i64 24
-  %93 = load i64, ptr %92, align 8
-  %94 = getelementptr i8, ptr %2, i64 24
-  store i64 %93, ptr %94, align 8
-  %95 = getelementptr i8, ptr %84, i64 32
-  %96 = load i64, ptr %95, align 8
-  %97 = getelementptr i8, ptr %2, i64 32
-  store i64 %96, ptr %97, align 8
-  %98 = getelementptr i8, ptr %84, i64 40
-  %99 = load i64, ptr %98, align 8
-  %100 = getelementptr i8, ptr %2, i64 40
-  store i64 %99, ptr %100, align 8
-  %101 = getelementptr i8, ptr %84, i64 48
-  %102 = load i64, ptr %101, align 8
-  %103 = getelementptr i8, ptr %2, i64 48
-  store i64 %102, ptr %103, align 8
-  %104 = getelementptr i8, ptr %84, i64 56
-  %105 = load i64, ptr %104, align 8
-  %106 = getelementptr i8, ptr %2, i64 56
-  store i64 %105, ptr %106, align 8
-  %107 = icmp ne i64 %length, 0
-  br i1 %107, label %quick40, label %checked, !prof !1
-quick40:
-  %done25 = phi i64 [ %125, %quick38 ], [ 0, %stretch24 ]
-  %108 = phi i64 [ %i.next34, %quick38 ], [ %i, %stretch24 ]
-  %109 = phi i64 [ %noted.next33, %quick38 ], [ %noted, %stretch24 ]
-  %110 = mul i64 8, %done25
-  %111 = getelementptr i8, ptr %43, i64 %110
-  %key27 = load i64, ptr %111, align 1
-  %slot28 = getelementptr i64, ptr %table, i64 %key27
-  %112 = load ptr, ptr %frame, align 8
-  %113 = getelementptr i8, ptr %112, i64 128
-  %114 = select i1 %41, i64 48, i64 0
-  %115 = mul i64 8, %114
-  %116 = getelementptr i8, ptr %43, i64 %115
-  %117 = mul i64 8, %done25
-  %118 = getelementptr i8, ptr %116, i64 %117
-  %119 = load i64, ptr %118, align 1
-  %slot36 = getelementptr i64, ptr %table, i64 %119
-  call void @farside.prefetch(ptr %slot36)
-  %120 = call i1 @farside.in_view(ptr %3, ptr %slot28)
-  br i1 %120, label %quick42, label %end39, !prof !2
-quick42:
-  %121 = freeze ptr %slot28
-  %row29 = load i64, ptr %121, align 1
-  %note30 = getelementptr i64, ptr %rows, i64 %109
-  %122 = load ptr, ptr %frame, align 8
-  %123 = getelementptr i8, ptr %122, i64 256
-  %124 = call i1 @farside.in_view(ptr %2, ptr %note30)
-  br i1 %124, label %quick38, label %end41, !prof !2
-quick38:
-  store i64 %row29, ptr %note30, align 8
-  %matches31 = icmp ne i64 %row29, 0
-  %kept32 = zext i1 %matches31 to i64
-  %noted.next33 = add i64 %109, %kept32
-  %i.next34 = add i64 %108, 1
-  %probing35 = icmp ne i64 %i.next34, %last
-  %125 = add i64 %done25, 1
-  %126 = icmp ne i64 %125, %length
-  br i1 %126, label %quick40, label %quick
+  %86 = getelementptr i8, ptr %3, i64 24
+  store i64 %85, ptr %86, align 8
+  %87 = getelementptr i8, ptr %76, i64 32
+  %88 = load i64, ptr %87, align 8
+  %89 = getelementptr i8, ptr %3, i64 32
+  store i64 %88, ptr %89, align 8
+  %90 = getelementptr i8, ptr %76, i64 40
+  %91 = load i64, ptr %90, align 8
+  %92 = getelementptr i8, ptr %3, i64 40
+  store i64 %91, ptr %92, align 8
+  %93 = getelementptr i8, ptr %76, i64 48
+  %94 = load i64, ptr %93, align 8
+  %95 = getelementptr i8, ptr %3, i64 48
+  store i64 %94, ptr %95, align 8
+  %96 = getelementptr i8, ptr %76, i64 56
+  %97 = load i64, ptr %96, align 8
+  %98 = getelementptr i8, ptr %3, i64 56
+  store i64 %97, ptr %98, align 8
+  %99 = load ptr, ptr %frame, align 8
+  %100 = getelementptr i8, ptr %99, i64 256
+  %101 = load i64, ptr %100, align 8
+  store i64 %101, ptr %2, align 8
+  %102 = getelementptr i8, ptr %100, i64 8
+  %103 = load i64, ptr %102, align 8
+  %104 = getelementptr i8, ptr %2, i64 8
+  store i64 %103, ptr %104, align 8
+  %105 = getelementptr i8, ptr %100, i64 16
+  %106 = load i64, ptr %105, align 8
+  %107 = getelementptr i8, ptr %2, i64 16
+  store i64 %106, ptr %107, align 8
+  %108 = getelementptr i8, ptr %100, i64 24
+  %109 = load i64, ptr %108, align 8
+  %110 = getelementptr i8, ptr %2, i64 24
+  store i64 %109, ptr %110, align 8
+  %111 = getelementptr i8, ptr %100, i64 32
+  %112 = load i64, ptr %111, align 8
+  %113 = getelementptr i8, ptr %2, i64 32
+  store i64 %112, ptr %113, align 8
+  %114 = getelementptr i8, ptr %100, i64 40
+  %115 = load i64, ptr %114, align 8
+  %116 = getelementptr i8, ptr %2, i64 40
+  store i64 %115, ptr %116, align 8
+  %117 = getelementptr i8, ptr %100, i64 48
+  %118 = load i64, ptr %117, align 8
+  %119 = getelementptr i8, ptr %2, i64 48
+  store i64 %118, ptr %119, align 8
+  %120 = getelementptr i8, ptr %100, i64 56
+  %121 = load i64, ptr %120, align 8
+  %122 = getelementptr i8, ptr %2, i64 56
+  store i64 %121, ptr %122, align 8
+  %123 = icmp ne i64 %length, 0
+  br i1 %123, label %quick41, label %checked, !prof !1
+quick41:
+  %done26 = phi i64 [ %141, %quick39 ], [ 0, %stretch25 ]
+  %124 = phi i64 [ %i.next35, %quick39 ], [ %i, %stretch25 ]
+  %125 = phi i64 [ %noted.next34, %quick39 ], [ %noted, %stretch25 ]
+  %126 = mul i64 8, %done26
+  %127 = getelementptr i8, ptr %56, i64 %126
+  %key28 = load i64, ptr %127, align 1
+  %slot29 = getelementptr i64, ptr %table, i64 %key28
+  %128 = load ptr, ptr %frame, align 8
+  %129 = getelementptr i8, ptr %128, i64 128
+  %130 = select i1 %54, i64 48, i64 0
+  %131 = mul i64 8, %130
+  %132 = getelementptr i8, ptr %56, i64 %131
+  %133 = mul i64 8, %done26
+  %134 = getelementptr i8, ptr %132, i64 %133
+  %135 = load i64, ptr %134, align 1
+  %slot37 = getelementptr i64, ptr %table, i64 %135
+  call void @farside.prefetch(ptr %slot37)
+  %136 = call i1 @farside.in_view(ptr %3, ptr %slot29)
+  br i1 %136, label %quick43, label %end40, !prof !2
+quick43:
+  %137 = freeze ptr %slot29
+  %row30 = load i64, ptr %137, align 1
+  %note31 = getelementptr i64, ptr %rows, i64 %125
+  %138 = load ptr, ptr %frame, align 8
+  %139 = getelementptr i8, ptr %138, i64 256
+  %140 = call i1 @farside.in_view(ptr %2, ptr %note31)
+  br i1 %140, label %quick39, label %end42, !prof !2
+quick39:
+  store i64 %row30, ptr %note31, align 8
+  %matches32 = icmp ne i64 %row30, 0
+  %kept33 = zext i1 %matches32 to i64
+  %noted.next34 = add i64 %125, %kept33
+  %i.next35 = add i64 %124, 1
+  %probing36 = icmp ne i64 %i.next35, %last
+  %141 = add i64 %done26, 1
+  %142 = icmp ne i64 %141, %length
+  br i1 %142, label %quick41, label %quick
 quick:
-  br i1 %probing35, label %end, label %end37
+  br i1 %probing36, label %end, label %end38
 end:
-  %127 = load ptr, ptr %frame, align 8
-  %128 = getelementptr i8, ptr %127, i64 768
-  call void @farside.spend(ptr %128, i64 %done25)
+  %143 = load ptr, ptr %frame, align 8
+  %144 = getelementptr i8, ptr %143, i64 768
+  %145 = load ptr, ptr %frame, align 8
+  %146 = getelementptr i8, ptr %145, i64 -128
+  call void @farside.spend(ptr %144, i64 %done26)
+  call void @farside.spend(ptr %146, i64 %done26)
   br label %count
-end37:
-  %129 = load ptr, ptr %frame, align 8
-  %130 = getelementptr i8, ptr %129, i64 768
-  call void @farside.spend(ptr %130, i64 %done25)
+end38:
+  %147 = load ptr, ptr %frame, align 8
+  %148 = getelementptr i8, ptr %147, i64 768
+  %149 = load ptr, ptr %frame, align 8
+  %150 = getelementptr i8, ptr %149, i64 -128
+  call void @farside.spend(ptr %148, i64 %done26)
+  call void @farside.spend(ptr %150, i64 %done26)
   br label %between
-end39:
-  %131 = load ptr, ptr %frame, align 8
-  %132 = getelementptr i8, ptr %131, i64 768
-  call void @farside.spend(ptr %132, i64 %done25)
-  br label %checked44
-end41:
-  %133 = load ptr, ptr %frame, align 8
-  %134 = getelementptr i8, ptr %133, i64 768
-  call void @farside.spend(ptr %134, i64 %done25)
+end40:
+  %151 = load ptr, ptr %frame, align 8
+  %152 = getelementptr i8, ptr %151, i64 768
+  %153 = load ptr, ptr %frame, align 8
+  %154 = getelementptr i8, ptr %153, i64 -128
+  call void @farside.spend(ptr %152, i64 %done26)
+  call void @farside.spend(ptr %154, i64 %done26)
+  br label %checked45
+end42:
+  %155 = load ptr, ptr %frame, align 8
+  %156 = getelementptr i8, ptr %155, i64 768
+  %157 = load ptr, ptr %frame, align 8
+  %158 = getelementptr i8, ptr %157, i64 -128
+  call void @farside.spend(ptr %156, i64 %done26)
+  call void @farside.spend(ptr %158, i64 %done26)
   br label %probe
 }
 define internal void @f.scout(ptr %frame, ptr %0) #8 {

@@ -30,59 +30,77 @@ exit:
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 4, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1) (2, 0, 8, 0, 0, 0, -1)
 define i64 @f(ptr %a, ptr %b, i64 %n) #0 {
-choose:
+before:
   %0 = alloca [4 x i64], align 8
   %1 = alloca i64, align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %2 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %2, label %plain1, label %count
+  br label %choose
+choose:
+  %2 = phi i64 [ 0, %before ], [ %23, %switch ], [ %i, %switch13 ]
+  %3 = phi i64 [ 0, %before ], [ %24, %switch ], [ %sum, %switch13 ]
+  %4 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %4, label %switch, label %switch13
+switch13:
+  %i = phi i64 [ %next, %loop ], [ %2, %choose ]
+  %sum = phi i64 [ %total, %loop ], [ %3, %choose ]
+  %5 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %5, label %choose, label %count, !prof !0
 count:
-  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
-  %sum = phi i64 [ %total, %loop ], [ 0, %choose ]
-  %3 = load ptr, ptr %frame, align 8
-  %4 = getelementptr i8, ptr %3, i64 384
-  %5 = call i1 @farside.look_due(ptr %4)
-  br i1 %5, label %look, label %loop, !prof !0
+  %6 = load ptr, ptr %frame, align 8
+  %7 = getelementptr i8, ptr %6, i64 384
+  %8 = call i1 @farside.look_due(ptr %7)
+  br i1 %8, label %look, label %loop, !prof !0
 look:
   store ptr %b, ptr %0, align 8
-  %6 = getelementptr i8, ptr %0, i64 8
-  store i64 %i, ptr %6, align 8
-  %7 = getelementptr i8, ptr %0, i64 16
-  store ptr %a, ptr %7, align 8
-  %8 = getelementptr i8, ptr %0, i64 24
-  store i64 %n, ptr %8, align 8
-  call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %0)
+  %9 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %9, align 8
+  %10 = getelementptr i8, ptr %0, i64 16
+  store ptr %a, ptr %10, align 8
+  %11 = getelementptr i8, ptr %0, i64 24
+  store i64 %n, ptr %11, align 8
+  call void @farside.look_ahead(ptr %7, ptr @farside.route, ptr %0)
   br label %loop
 loop:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %at = getelementptr i32, ptr %b, i64 %i
-  %9 = load ptr, ptr %frame, align 8
-  %10 = call ptr @farside.stream(ptr %9, ptr %at)
-  %index = load i32, ptr %10, align 1
+  %12 = load ptr, ptr %frame, align 8
+  %13 = call ptr @farside.stream(ptr %12, ptr %at)
+  %index = load i32, ptr %13, align 1
   %wide = zext i32 %index to i64
   %slot = getelementptr [2 x i64], ptr %a, i64 %wide
-  %11 = load ptr, ptr %frame, align 8
-  %12 = getelementptr i8, ptr %11, i64 128
-  %13 = call ptr @farside.gather(ptr %12, ptr %slot, i64 0)
   %14 = load ptr, ptr %frame, align 8
   %15 = getelementptr i8, ptr %14, i64 128
-  %16 = call ptr @farside.latest(ptr %15, ptr %slot, ptr %13, i64 8, ptr %1)
-  %key = load atomic i64, ptr %16 monotonic, align 8
-  %field = getelementptr i8, ptr %slot, i64 8
+  %16 = call ptr @farside.gather(ptr %15, ptr %slot, i64 0)
   %17 = load ptr, ptr %frame, align 8
-  %18 = getelementptr i8, ptr %17, i64 256
-  %19 = call ptr @farside.gather(ptr %18, ptr %field, i64 0)
-  %row = load i64, ptr %19, align 1
+  %18 = getelementptr i8, ptr %17, i64 128
+  %19 = call ptr @farside.latest(ptr %18, ptr %slot, ptr %16, i64 8, ptr %1)
+  %key = load atomic i64, ptr %19 monotonic, align 8
+  %field = getelementptr i8, ptr %slot, i64 8
+  %20 = load ptr, ptr %frame, align 8
+  %21 = getelementptr i8, ptr %20, i64 256
+  %22 = call ptr @farside.gather(ptr %21, ptr %field, i64 0)
+  %row = load i64, ptr %22, align 1
   %both = xor i64 %key, %row
   %total = add i64 %sum, %both
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %count, label %exit
+  br i1 %more, label %switch13, label %exit
 exit:
   %.0 = phi i64 [ %total10, %plain1 ], [ %total, %loop ]
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret i64 %.0
+switch:
+  %23 = phi i64 [ %next11, %plain1 ], [ %2, %choose ]
+  %24 = phi i64 [ %total10, %plain1 ], [ %3, %choose ]
+  %25 = load i64, ptr %done, align 8
+  %26 = load i64, ptr %allowance, align 8
+  %27 = icmp uge i64 %25, %26
+  br i1 %27, label %choose, label %plain1, !prof !0
 }
 define internal void @f.scout(ptr %frame, ptr %0) #8 {
 entry:

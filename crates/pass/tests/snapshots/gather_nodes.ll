@@ -28,48 +28,64 @@ exit:
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 32, 1, 0.000000e+00, 2.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 8, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
-choose:
+before:
   %0 = alloca [3 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %1, label %plain1, label %count
+  br label %choose
+choose:
+  %1 = phi i64 [ 0, %before ], [ %17, %switch ], [ %i, %switch9 ]
+  %2 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %2, label %switch, label %switch9
+switch9:
+  %i = phi i64 [ %next, %loop ], [ %1, %choose ]
+  %3 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %3, label %choose, label %count, !prof !0
 count:
-  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
-  %2 = load ptr, ptr %frame, align 8
-  %3 = getelementptr i8, ptr %2, i64 384
-  %4 = call i1 @farside.look_due(ptr %3)
-  br i1 %4, label %look, label %loop, !prof !0
+  %4 = load ptr, ptr %frame, align 8
+  %5 = getelementptr i8, ptr %4, i64 384
+  %6 = call i1 @farside.look_due(ptr %5)
+  br i1 %6, label %look, label %loop, !prof !0
 look:
   store ptr %b, ptr %0, align 8
-  %5 = getelementptr i8, ptr %0, i64 8
-  store i64 %i, ptr %5, align 8
-  %6 = getelementptr i8, ptr %0, i64 16
-  store i64 %n, ptr %6, align 8
-  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
+  %7 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %7, align 8
+  %8 = getelementptr i8, ptr %0, i64 16
+  store i64 %n, ptr %8, align 8
+  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %0)
   br label %loop
 loop:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %at = getelementptr ptr, ptr %b, i64 %i
-  %7 = load ptr, ptr %frame, align 8
-  %8 = call ptr @farside.stream(ptr %7, ptr %at)
-  %node = load ptr, ptr %8, align 1
   %9 = load ptr, ptr %frame, align 8
-  %10 = getelementptr i8, ptr %9, i64 128
-  %11 = call ptr @farside.indexed(ptr %10, ptr %node, i64 8, i64 32, i1 false)
-  %other = load ptr, ptr %11, align 1
+  %10 = call ptr @farside.stream(ptr %9, ptr %at)
+  %node = load ptr, ptr %10, align 1
+  %11 = load ptr, ptr %frame, align 8
+  %12 = getelementptr i8, ptr %11, i64 128
+  %13 = call ptr @farside.indexed(ptr %12, ptr %node, i64 8, i64 32, i1 false)
+  %other = load ptr, ptr %13, align 1
   %value.at = getelementptr i8, ptr %other, i64 16
-  %12 = load ptr, ptr %frame, align 8
-  %13 = getelementptr i8, ptr %12, i64 256
-  %14 = call ptr @farside.indexed(ptr %13, ptr %value.at, i64 8, i64 32, i1 false)
-  %value = load i64, ptr %14, align 1
+  %14 = load ptr, ptr %frame, align 8
+  %15 = getelementptr i8, ptr %14, i64 256
+  %16 = call ptr @farside.indexed(ptr %15, ptr %value.at, i64 8, i64 32, i1 false)
+  %value = load i64, ptr %16, align 1
   store i64 %value, ptr @result, align 8
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %count, label %exit
+  br i1 %more, label %switch9, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
+switch:
+  %17 = phi i64 [ %next7, %plain1 ], [ %1, %choose ]
+  %18 = load i64, ptr %done, align 8
+  %19 = load i64, ptr %allowance, align 8
+  %20 = icmp uge i64 %18, %19
+  br i1 %20, label %choose, label %plain1, !prof !0
 }
 define internal void @f.scout(ptr %frame, ptr %0) #9 {
 entry:

@@ -31,47 +31,63 @@ exit:
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 32, 1, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 16, 0, 0, 0, -1) (1, 0, 0, 0, 0, 0, -1)
 define void @f(ptr %rows, i64 %n) #1 {
-choose:
+before:
   %0 = alloca [3 x i64], align 8
   %1 = alloca [256 x i8], align 1
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
   %pattern = alloca [64 x i8], align 1
-  %2 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %2, label %plain1, label %count
+  br label %choose
+choose:
+  %2 = phi i64 [ 0, %before ], [ %16, %switch ], [ %i, %switch9 ]
+  %3 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %3, label %switch, label %switch9
+switch9:
+  %i = phi i64 [ %next, %loop ], [ %2, %choose ]
+  %4 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %4, label %choose, label %count, !prof !0
 count:
-  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
-  %3 = load ptr, ptr %frame, align 8
-  %4 = getelementptr i8, ptr %3, i64 256
-  %5 = call i1 @farside.look_due(ptr %4)
-  br i1 %5, label %look, label %loop, !prof !0
+  %5 = load ptr, ptr %frame, align 8
+  %6 = getelementptr i8, ptr %5, i64 256
+  %7 = call i1 @farside.look_due(ptr %6)
+  br i1 %7, label %look, label %loop, !prof !0
 look:
   store ptr %rows, ptr %0, align 8
-  %6 = getelementptr i8, ptr %0, i64 8
-  store i64 %i, ptr %6, align 8
-  %7 = getelementptr i8, ptr %0, i64 16
-  store i64 %n, ptr %7, align 8
-  call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %0)
+  %8 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %8, align 8
+  %9 = getelementptr i8, ptr %0, i64 16
+  store i64 %n, ptr %9, align 8
+  call void @farside.look_ahead(ptr %6, ptr @farside.route, ptr %0)
   br label %loop
 loop:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %at = getelementptr [2 x i64], ptr %rows, i64 %i
-  %8 = load ptr, ptr %frame, align 8
-  %9 = call ptr @farside.stream(ptr %8, ptr %at)
-  %10 = getelementptr i8, ptr %9, i64 8
-  %length = load i64, ptr %10, align 1
-  %string = load ptr, ptr %9, align 1
-  %11 = load ptr, ptr %frame, align 8
-  %12 = getelementptr i8, ptr %11, i64 128
-  %13 = call ptr @farside.range(ptr %12, ptr %string, i64 %length, ptr %1)
-  %differs = call i32 @bcmp(ptr %13, ptr %pattern, i64 %length)
+  %10 = load ptr, ptr %frame, align 8
+  %11 = call ptr @farside.stream(ptr %10, ptr %at)
+  %12 = getelementptr i8, ptr %11, i64 8
+  %length = load i64, ptr %12, align 1
+  %string = load ptr, ptr %11, align 1
+  %13 = load ptr, ptr %frame, align 8
+  %14 = getelementptr i8, ptr %13, i64 128
+  %15 = call ptr @farside.range(ptr %14, ptr %string, i64 %length, ptr %1)
+  %differs = call i32 @bcmp(ptr %15, ptr %pattern, i64 %length)
   store i32 %differs, ptr @matches, align 4
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %count, label %exit
+  br i1 %more, label %switch9, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
+switch:
+  %16 = phi i64 [ %next7, %plain1 ], [ %2, %choose ]
+  %17 = load i64, ptr %done, align 8
+  %18 = load i64, ptr %allowance, align 8
+  %19 = icmp uge i64 %17, %18
+  br i1 %19, label %choose, label %plain1, !prof !0
 }
 define internal void @f.scout(ptr %frame, ptr %0) #9 {
 entry:

@@ -27,51 +27,67 @@ exit:
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 8, 1, 0.000000e+00, 2.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 4, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1) (1, 1, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
-choose:
+before:
   %0 = alloca [4 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %1, label %plain1, label %count
+  br label %choose
+choose:
+  %1 = phi i64 [ 0, %before ], [ %18, %switch ], [ %i, %switch10 ]
+  %2 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %2, label %switch, label %switch10
+switch10:
+  %i = phi i64 [ %next, %loop ], [ %1, %choose ]
+  %3 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %3, label %choose, label %count, !prof !0
 count:
-  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
-  %2 = load ptr, ptr %frame, align 8
-  %3 = getelementptr i8, ptr %2, i64 384
-  %4 = call i1 @farside.look_due(ptr %3)
-  br i1 %4, label %look, label %loop, !prof !0
+  %4 = load ptr, ptr %frame, align 8
+  %5 = getelementptr i8, ptr %4, i64 384
+  %6 = call i1 @farside.look_due(ptr %5)
+  br i1 %6, label %look, label %loop, !prof !0
 look:
   store ptr %b, ptr %0, align 8
-  %5 = getelementptr i8, ptr %0, i64 8
-  store i64 %i, ptr %5, align 8
-  %6 = getelementptr i8, ptr %0, i64 16
-  store ptr %a, ptr %6, align 8
-  %7 = getelementptr i8, ptr %0, i64 24
-  store i64 %n, ptr %7, align 8
-  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
+  %7 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %7, align 8
+  %8 = getelementptr i8, ptr %0, i64 16
+  store ptr %a, ptr %8, align 8
+  %9 = getelementptr i8, ptr %0, i64 24
+  store i64 %n, ptr %9, align 8
+  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %0)
   br label %loop
 loop:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %at = getelementptr i32, ptr %b, i64 %i
-  %8 = load ptr, ptr %frame, align 8
-  %9 = call ptr @farside.stream(ptr %8, ptr %at)
-  %index = load i32, ptr %9, align 1
+  %10 = load ptr, ptr %frame, align 8
+  %11 = call ptr @farside.stream(ptr %10, ptr %at)
+  %index = load i32, ptr %11, align 1
   %wide = zext i32 %index to i64
   %counter = getelementptr i64, ptr %a, i64 %wide
-  %10 = load ptr, ptr %frame, align 8
-  %11 = getelementptr i8, ptr %10, i64 128
-  %12 = call ptr @farside.indexed(ptr %11, ptr %counter, i64 8, i64 8, i1 false)
-  %old = load i64, ptr %12, align 1
+  %12 = load ptr, ptr %frame, align 8
+  %13 = getelementptr i8, ptr %12, i64 128
+  %14 = call ptr @farside.indexed(ptr %13, ptr %counter, i64 8, i64 8, i1 false)
+  %old = load i64, ptr %14, align 1
   %new = add i64 %old, 1
-  %13 = load ptr, ptr %frame, align 8
-  %14 = getelementptr i8, ptr %13, i64 256
-  %15 = call ptr @farside.indexed(ptr %14, ptr %counter, i64 8, i64 8, i1 true)
-  store i64 %new, ptr %15, align 1
+  %15 = load ptr, ptr %frame, align 8
+  %16 = getelementptr i8, ptr %15, i64 256
+  %17 = call ptr @farside.indexed(ptr %16, ptr %counter, i64 8, i64 8, i1 true)
+  store i64 %new, ptr %17, align 1
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %count, label %exit
+  br i1 %more, label %switch10, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
+switch:
+  %18 = phi i64 [ %next8, %plain1 ], [ %1, %choose ]
+  %19 = load i64, ptr %done, align 8
+  %20 = load i64, ptr %allowance, align 8
+  %21 = icmp uge i64 %19, %20
+  br i1 %21, label %choose, label %plain1, !prof !0
 }
 define internal void @f.scout(ptr %frame, ptr %0) #9 {
 entry:

@@ -28,50 +28,57 @@ define i64 @f(ptr %table, i64 %n) #1 {
 before:
   %sliver = alloca [256 x i8], align 16
   %0 = alloca [3 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
   br label %choose
 choose:
-  %1 = phi i64 [ 0, %before ], [ %10, %count ]
-  %2 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %2, label %count, label %count7
-count7:
+  %1 = phi i64 [ 0, %before ], [ %11, %switch ], [ %i, %switch7 ]
+  %2 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %2, label %switch, label %switch7
+switch7:
   %i = phi i64 [ %next, %loop ], [ %1, %choose ]
-  %3 = load ptr, ptr %frame, align 8
-  %4 = getelementptr i8, ptr %3, i64 128
-  %5 = call i1 @farside.look_due(ptr %4)
-  br i1 %5, label %look, label %loop, !prof !0
+  %3 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %3, label %choose, label %count, !prof !0
+count:
+  %4 = load ptr, ptr %frame, align 8
+  %5 = getelementptr i8, ptr %4, i64 128
+  %6 = call i1 @farside.look_due(ptr %5)
+  br i1 %6, label %look, label %loop, !prof !0
 look:
   store i64 %i, ptr %0, align 8
-  %6 = getelementptr i8, ptr %0, i64 8
-  store ptr %table, ptr %6, align 8
-  %7 = getelementptr i8, ptr %0, i64 16
-  store i64 %n, ptr %7, align 8
-  call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %0)
+  %7 = getelementptr i8, ptr %0, i64 8
+  store ptr %table, ptr %7, align 8
+  %8 = getelementptr i8, ptr %0, i64 16
+  store i64 %n, ptr %8, align 8
+  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %0)
   br label %loop
 loop:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %node = call ptr @malloc(i64 16)
   %key = urem i64 %i, 7919
   %at = getelementptr ptr, ptr %table, i64 %key
-  %8 = load ptr, ptr %frame, align 8
-  call void @farside.mapped(ptr %8, ptr %at, i64 8)
-  %9 = call ptr @farside.check_out(ptr %at, i64 0, i64 0, ptr %sliver)
-  store ptr %node, ptr %9, align 1
-  call void @farside.check_in(ptr %at, i64 0, i64 8, ptr %sliver, ptr %9)
+  %9 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %9, ptr %at, i64 8)
+  %10 = call ptr @farside.check_out(ptr %at, i64 0, i64 0, ptr %sliver)
+  store ptr %node, ptr %10, align 1
+  call void @farside.check_in(ptr %at, i64 0, i64 8, ptr %sliver, ptr %10)
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %count7, label %exit
+  br i1 %more, label %switch7, label %exit
 exit:
   %last = phi i64 [ %key, %loop ], [ %key3, %plain1 ]
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret i64 %last
-count:
-  %.0 = phi i64 [ %11, %plain1 ], [ 0, %choose ]
-  %10 = phi i64 [ %next5, %plain1 ], [ %1, %choose ]
-  %11 = add i64 %.0, 1
-  %12 = icmp eq i64 %.0, 4096
-  br i1 %12, label %choose, label %plain1, !prof !0
+switch:
+  %11 = phi i64 [ %next5, %plain1 ], [ %1, %choose ]
+  %12 = load i64, ptr %done, align 8
+  %13 = load i64, ptr %allowance, align 8
+  %14 = icmp uge i64 %12, %13
+  br i1 %14, label %choose, label %plain1, !prof !0
 }
 define internal void @f.scout(ptr %frame, ptr %0) #0 {
 entry:

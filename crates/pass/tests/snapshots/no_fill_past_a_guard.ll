@@ -28,42 +28,49 @@ exit:
 ; @farside.accesses: (0, 1, 24, 0, 0, 0, -1) (0, 1, 17, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %0 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  %0 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %0, label %plain1, label %head
 head:
-  %i = phi i64 [ 0, %choose ], [ %next, %loop ], [ %next15, %quick ]
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
-  %1 = load ptr, ptr %frame, align 8
-  %2 = ptrtoint ptr %a to i64
-  %3 = mul i64 %2, 1
-  %4 = add i64 8, %3
-  %5 = mul i64 %i, 32
-  %6 = add i64 %4, %5
-  %7 = freeze i64 %6
-  %8 = inttoptr i64 %7 to ptr
-  %9 = call i1 @farside.is_far(ptr %8)
-  %10 = call i64 @farside.steps_inside(ptr %1, ptr %8, i64 32)
-  %11 = call i64 @farside.less(i64 %10, i64 0)
-  %12 = mul i64 %i, 1
-  %13 = add i64 1, %12
-  %14 = freeze i64 %13
-  %15 = freeze i64 %n
-  %16 = sub i64 %15, %14
-  %17 = icmp ult i64 %14, %15
-  %18 = select i1 %17, i64 %16, i64 0
-  %19 = udiv i64 %18, 1
-  %20 = add i64 %19, 1
-  %21 = call i64 @farside.least(i64 65536, i64 %11)
-  %length = call i64 @farside.least(i64 %21, i64 %20)
-  %22 = icmp ne i64 %length, 0
-  br i1 %22, label %quick18, label %loop, !prof !0
+  %i = phi i64 [ %next16, %end ], [ %next, %loop ], [ 0, %choose ]
+  %1 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 false)
+  %2 = load ptr, ptr %frame, align 8
+  %3 = ptrtoint ptr %a to i64
+  %4 = mul i64 %3, 1
+  %5 = add i64 8, %4
+  %6 = mul i64 %i, 32
+  %7 = add i64 %5, %6
+  %8 = freeze i64 %7
+  %9 = inttoptr i64 %8 to ptr
+  %10 = call i1 @farside.is_far(ptr %9)
+  %11 = call i64 @farside.steps_inside(ptr %2, ptr %9, i64 32)
+  %12 = call i64 @farside.less(i64 %11, i64 0)
+  %13 = load ptr, ptr %frame, align 8
+  %14 = getelementptr i8, ptr %13, i64 -128
+  %15 = call i64 @farside.credit(ptr %14)
+  %16 = mul i64 %i, 1
+  %17 = add i64 1, %16
+  %18 = freeze i64 %17
+  %19 = freeze i64 %n
+  %20 = sub i64 %19, %18
+  %21 = icmp ult i64 %18, %19
+  %22 = select i1 %21, i64 %20, i64 0
+  %23 = udiv i64 %22, 1
+  %24 = add i64 %23, 1
+  %25 = call i64 @farside.least(i64 %12, i64 %15)
+  %length = call i64 @farside.least(i64 %25, i64 %24)
+  %26 = icmp ne i64 %length, 0
+  br i1 %26, label %quick19, label %loop, !prof !0
 loop:
   %row = getelementptr [32 x i8], ptr %a, i64 %i
   %rest = getelementptr i8, ptr %row, i64 8
-  %23 = load ptr, ptr %frame, align 8
-  call void @farside.mapped(ptr %23, ptr %rest, i64 24)
+  %27 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %27, ptr %rest, i64 24)
   call void @llvm.memset.p0.i64(ptr align 8 %rest, i8 0, i64 24, i1 false)
   %flag = getelementptr i8, ptr %row, i64 16
   store i8 1, ptr %flag, align 1
@@ -75,23 +82,34 @@ loop:
   br i1 %more, label %head, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
-quick18:
-  %done = phi i64 [ %26, %quick18 ], [ 0, %head ]
-  %25 = phi i64 [ %next15, %quick18 ], [ %i, %head ]
-  %row10 = getelementptr [32 x i8], ptr %a, i64 %25
-  %rest11 = getelementptr i8, ptr %row10, i64 8
-  call void @llvm.memset.p0.i64(ptr align 8 %rest11, i8 0, i64 24, i1 false)
-  %flag12 = getelementptr i8, ptr %row10, i64 16
-  store i8 1, ptr %flag12, align 1
-  %id.at13 = getelementptr i64, ptr %b, i64 %25
-  %id14 = load i64, ptr %id.at13, align 8
-  store i64 %id14, ptr %row10, align 8
-  %next15 = add i64 %25, 1
-  %more16 = icmp ult i64 %next15, %n
-  %26 = add i64 %done, 1
-  %27 = icmp ne i64 %26, %length
-  br i1 %27, label %quick18, label %quick
+quick19:
+  %done10 = phi i64 [ %32, %quick19 ], [ 0, %head ]
+  %31 = phi i64 [ %next16, %quick19 ], [ %i, %head ]
+  %row11 = getelementptr [32 x i8], ptr %a, i64 %31
+  %rest12 = getelementptr i8, ptr %row11, i64 8
+  call void @llvm.memset.p0.i64(ptr align 8 %rest12, i8 0, i64 24, i1 false)
+  %flag13 = getelementptr i8, ptr %row11, i64 16
+  store i8 1, ptr %flag13, align 1
+  %id.at14 = getelementptr i64, ptr %b, i64 %31
+  %id15 = load i64, ptr %id.at14, align 8
+  store i64 %id15, ptr %row11, align 8
+  %next16 = add i64 %31, 1
+  %more17 = icmp ult i64 %next16, %n
+  %32 = add i64 %done10, 1
+  %33 = icmp ne i64 %32, %length
+  br i1 %33, label %quick19, label %quick
 quick:
-  br i1 %more16, label %head, label %exit
+  br i1 %more17, label %end, label %end18
+end:
+  %34 = load ptr, ptr %frame, align 8
+  %35 = getelementptr i8, ptr %34, i64 -128
+  call void @farside.spend(ptr %35, i64 %done10)
+  br label %head
+end18:
+  %36 = load ptr, ptr %frame, align 8
+  %37 = getelementptr i8, ptr %36, i64 -128
+  call void @farside.spend(ptr %37, i64 %done10)
+  br label %exit
 }

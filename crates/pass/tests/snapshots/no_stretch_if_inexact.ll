@@ -27,29 +27,34 @@ exit:
 ; @farside.accesses: (0, 0, 8, 0, 0, 0, -1) (1, 1, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %0 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  %0 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %0, label %plain1, label %loop
 loop:
   %i = phi i64 [ %next, %loop ], [ 0, %choose ]
   %narrow = phi i32 [ %narrow.next, %loop ], [ -5, %choose ]
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
+  %1 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 false)
   %narrow.next = add i32 %narrow, 1
   %wide = zext i32 %narrow to i64
   %at = getelementptr i64, ptr %a, i64 %wide
-  %1 = load ptr, ptr %frame, align 8
-  %2 = call ptr @farside.stream(ptr %1, ptr %at)
-  %x = load i64, ptr %2, align 1
+  %2 = load ptr, ptr %frame, align 8
+  %3 = call ptr @farside.stream(ptr %2, ptr %at)
+  %x = load i64, ptr %3, align 1
   %other = getelementptr i64, ptr %b, i64 %wide
-  %3 = load ptr, ptr %frame, align 8
-  %4 = getelementptr i8, ptr %3, i64 128
-  call void @farside.mapped(ptr %4, ptr %other, i64 8)
+  %4 = load ptr, ptr %frame, align 8
+  %5 = getelementptr i8, ptr %4, i64 128
+  call void @farside.mapped(ptr %5, ptr %other, i64 8)
   store i64 %x, ptr %other, align 8
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
   br i1 %more, label %loop, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 }

@@ -37,63 +37,79 @@ exit:
 ; @farside.sections: (5, 0, 0, 4, 0, 0.000000e+00, 1.000000e+00) (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 4, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 4, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1) (2, 0, 4, 0, 0, 0, -1)
 define void @f(ptr %keys, ptr %heads, ptr %links, i32 %first, i64 %n) #0 {
-choose:
+before:
   %0 = alloca [6 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %1, label %plain1, label %key
-key:
-  %i = phi i64 [ %next, %advance ], [ 0, %choose ]
-  %head = phi i32 [ %next.head, %advance ], [ %first, %choose ]
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
-  br label %chain
+  br label %choose
+choose:
+  %1 = phi i64 [ 0, %before ], [ %22, %switch ], [ %i, %switch13 ]
+  %2 = phi i32 [ %first, %before ], [ %23, %switch ], [ %head, %switch13 ]
+  %3 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %3, label %switch, label %switch13
+switch13:
+  %i = phi i64 [ %next, %advance ], [ %1, %choose ]
+  %head = phi i32 [ %next.head, %advance ], [ %2, %choose ]
+  %4 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %4, label %choose, label %chain, !prof !0
 chain:
-  %row = phi i32 [ %head, %key ], [ %link, %chain ]
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
+  %row = phi i32 [ %link, %chain ], [ %head, %switch13 ]
+  %5 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 false)
   %link.at = getelementptr i32, ptr %links, i32 %row
-  %2 = load ptr, ptr %frame, align 8
-  %3 = call ptr @farside.gather(ptr %2, ptr %link.at, i64 0)
-  %link = load i32, ptr %3, align 1
+  %6 = load ptr, ptr %frame, align 8
+  %7 = call ptr @farside.gather(ptr %6, ptr %link.at, i64 0)
+  %link = load i32, ptr %7, align 1
   store i32 %link, ptr @found, align 4
   %goes_on = icmp ne i32 %link, 0
   br i1 %goes_on, label %chain, label %count
 count:
-  %4 = load ptr, ptr %frame, align 8
-  %5 = getelementptr i8, ptr %4, i64 384
-  %6 = call i1 @farside.look_due(ptr %5)
-  br i1 %6, label %look, label %advance, !prof !0
+  %8 = load ptr, ptr %frame, align 8
+  %9 = getelementptr i8, ptr %8, i64 384
+  %10 = call i1 @farside.look_due(ptr %9)
+  br i1 %10, label %look, label %advance, !prof !0
 look:
   store i32 %head, ptr %0, align 8
-  %7 = getelementptr i8, ptr %0, i64 8
-  store ptr %links, ptr %7, align 8
-  %8 = getelementptr i8, ptr %0, i64 16
-  store ptr %keys, ptr %8, align 8
-  %9 = getelementptr i8, ptr %0, i64 24
-  store i64 %i, ptr %9, align 8
-  %10 = getelementptr i8, ptr %0, i64 32
-  store ptr %heads, ptr %10, align 8
-  %11 = getelementptr i8, ptr %0, i64 40
-  store i64 %n, ptr %11, align 8
-  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %0)
+  %11 = getelementptr i8, ptr %0, i64 8
+  store ptr %links, ptr %11, align 8
+  %12 = getelementptr i8, ptr %0, i64 16
+  store ptr %keys, ptr %12, align 8
+  %13 = getelementptr i8, ptr %0, i64 24
+  store i64 %i, ptr %13, align 8
+  %14 = getelementptr i8, ptr %0, i64 32
+  store ptr %heads, ptr %14, align 8
+  %15 = getelementptr i8, ptr %0, i64 40
+  store i64 %n, ptr %15, align 8
+  call void @farside.look_ahead(ptr %9, ptr @farside.route, ptr %0)
   br label %advance
 advance:
   %key.at = getelementptr i64, ptr %keys, i64 %i
-  %12 = load ptr, ptr %frame, align 8
-  %13 = getelementptr i8, ptr %12, i64 128
-  %14 = call ptr @farside.stream(ptr %13, ptr %key.at)
-  %bucket = load i64, ptr %14, align 1
+  %16 = load ptr, ptr %frame, align 8
+  %17 = getelementptr i8, ptr %16, i64 128
+  %18 = call ptr @farside.stream(ptr %17, ptr %key.at)
+  %bucket = load i64, ptr %18, align 1
   %head.at = getelementptr i32, ptr %heads, i64 %bucket
-  %15 = load ptr, ptr %frame, align 8
-  %16 = getelementptr i8, ptr %15, i64 256
-  %17 = call ptr @farside.gather(ptr %16, ptr %head.at, i64 0)
-  %next.head = load i32, ptr %17, align 1
+  %19 = load ptr, ptr %frame, align 8
+  %20 = getelementptr i8, ptr %19, i64 256
+  %21 = call ptr @farside.gather(ptr %20, ptr %head.at, i64 0)
+  %next.head = load i32, ptr %21, align 1
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %key, label %exit
+  br i1 %more, label %switch13, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
+switch:
+  %22 = phi i64 [ %next11, %plain3 ], [ %1, %choose ]
+  %23 = phi i32 [ %next.head10, %plain3 ], [ %2, %choose ]
+  %24 = load i64, ptr %done, align 8
+  %25 = load i64, ptr %allowance, align 8
+  %26 = icmp uge i64 %24, %25
+  br i1 %26, label %choose, label %plain1, !prof !0
 }
 define internal void @f.scout(ptr %frame, ptr %0) #7 {
 entry:

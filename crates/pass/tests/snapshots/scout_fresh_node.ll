@@ -33,62 +33,69 @@ define void @f(ptr %buckets, i64 %n) #1 {
 before:
   %sliver = alloca [256 x i8], align 16
   %0 = alloca [3 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
   br label %choose
 choose:
-  %1 = phi i64 [ 0, %before ], [ %13, %count ]
-  %2 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %2, label %count, label %count10
-count10:
+  %1 = phi i64 [ 0, %before ], [ %14, %switch ], [ %i, %switch10 ]
+  %2 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %2, label %switch, label %switch10
+switch10:
   %i = phi i64 [ %next, %loop ], [ %1, %choose ]
-  %3 = load ptr, ptr %frame, align 8
-  %4 = getelementptr i8, ptr %3, i64 128
-  %5 = call i1 @farside.look_due(ptr %4)
-  br i1 %5, label %look, label %before12, !prof !0
+  %3 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %3, label %choose, label %count, !prof !0
+count:
+  %4 = load ptr, ptr %frame, align 8
+  %5 = getelementptr i8, ptr %4, i64 128
+  %6 = call i1 @farside.look_due(ptr %5)
+  br i1 %6, label %look, label %before12, !prof !0
 look:
   store i64 %i, ptr %0, align 8
-  %6 = getelementptr i8, ptr %0, i64 8
-  store ptr %buckets, ptr %6, align 8
-  %7 = getelementptr i8, ptr %0, i64 16
-  store i64 %n, ptr %7, align 8
-  call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %0)
+  %7 = getelementptr i8, ptr %0, i64 8
+  store ptr %buckets, ptr %7, align 8
+  %8 = getelementptr i8, ptr %0, i64 16
+  store i64 %n, ptr %8, align 8
+  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %0)
   br label %before12
 before12:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %node = call ptr @malloc(i64 32)
   %key = mul i64 %i, 2654435761
-  %8 = call ptr @farside.check_out(ptr %node, i64 0, i64 0, ptr %sliver)
-  store i64 %key, ptr %8, align 1
-  call void @farside.check_in(ptr %node, i64 0, i64 8, ptr %sliver, ptr %8)
+  %9 = call ptr @farside.check_out(ptr %node, i64 0, i64 0, ptr %sliver)
+  store i64 %key, ptr %9, align 1
+  call void @farside.check_in(ptr %node, i64 0, i64 8, ptr %sliver, ptr %9)
   call void @farside.leave(ptr %frame)
   call void @name(ptr %node)
   call void @farside.resume(ptr %frame, ptr @farside.nest)
-  %9 = call ptr @farside.check_out(ptr %node, i64 0, i64 8, ptr %sliver)
-  %again = load i64, ptr %9, align 1
+  %10 = call ptr @farside.check_out(ptr %node, i64 0, i64 8, ptr %sliver)
+  %again = load i64, ptr %10, align 1
   %hash = lshr i64 %again, 40
   %bucket = getelementptr ptr, ptr %buckets, i64 %hash
-  %10 = load ptr, ptr %frame, align 8
-  call void @farside.mapped(ptr %10, ptr %bucket, i64 8)
+  %11 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %11, ptr %bucket, i64 8)
   br label %attempt
 attempt:
-  %11 = call ptr @farside.attempt(ptr %bucket, i64 8, ptr %sliver)
-  %head = atomicrmw xchg ptr %11, ptr %node monotonic, align 8
-  %12 = call i1 @farside.commit(ptr %bucket, i64 8, ptr %sliver, ptr %11)
-  br i1 %12, label %loop, label %attempt, !prof !1
+  %12 = call ptr @farside.attempt(ptr %bucket, i64 8, ptr %sliver)
+  %head = atomicrmw xchg ptr %12, ptr %node monotonic, align 8
+  %13 = call i1 @farside.commit(ptr %bucket, i64 8, ptr %sliver, ptr %12)
+  br i1 %13, label %loop, label %attempt, !prof !1
 loop:
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %count10, label %exit
+  br i1 %more, label %switch10, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
-count:
-  %.0 = phi i64 [ %14, %plain1 ], [ 0, %choose ]
-  %13 = phi i64 [ %next8, %plain1 ], [ %1, %choose ]
-  %14 = add i64 %.0, 1
-  %15 = icmp eq i64 %.0, 4096
-  br i1 %15, label %choose, label %plain1, !prof !0
+switch:
+  %14 = phi i64 [ %next8, %plain1 ], [ %1, %choose ]
+  %15 = load i64, ptr %done, align 8
+  %16 = load i64, ptr %allowance, align 8
+  %17 = icmp uge i64 %15, %16
+  br i1 %17, label %choose, label %plain1, !prof !0
 }
 define internal void @f.scout(ptr %frame, ptr %0) #0 {
 entry:

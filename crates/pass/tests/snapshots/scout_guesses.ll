@@ -33,53 +33,71 @@ exit:
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 4, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
-choose:
+before:
   %0 = alloca [4 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %1, label %plain1, label %count
+  br label %choose
+choose:
+  %1 = phi i64 [ 0, %before ], [ %16, %switch ], [ %i, %switch12 ]
+  %2 = phi i64 [ 0, %before ], [ %17, %switch ], [ %best, %switch12 ]
+  %3 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %3, label %switch, label %switch12
+switch12:
+  %i = phi i64 [ %next, %latch ], [ %1, %choose ]
+  %best = phi i64 [ %best.next, %latch ], [ %2, %choose ]
+  %4 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %4, label %choose, label %count, !prof !0
 count:
-  %i = phi i64 [ %next, %latch ], [ 0, %choose ]
-  %best = phi i64 [ %best.next, %latch ], [ 0, %choose ]
-  %2 = load ptr, ptr %frame, align 8
-  %3 = getelementptr i8, ptr %2, i64 256
-  %4 = call i1 @farside.look_due(ptr %3)
-  br i1 %4, label %look12, label %loop, !prof !0
-look12:
+  %5 = load ptr, ptr %frame, align 8
+  %6 = getelementptr i8, ptr %5, i64 256
+  %7 = call i1 @farside.look_due(ptr %6)
+  br i1 %7, label %look13, label %loop, !prof !0
+look13:
   store ptr %b, ptr %0, align 8
-  %5 = getelementptr i8, ptr %0, i64 8
-  store i64 %i, ptr %5, align 8
-  %6 = getelementptr i8, ptr %0, i64 16
-  store ptr %a, ptr %6, align 8
-  %7 = getelementptr i8, ptr %0, i64 24
-  store i64 %n, ptr %7, align 8
-  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
+  %8 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %8, align 8
+  %9 = getelementptr i8, ptr %0, i64 16
+  store ptr %a, ptr %9, align 8
+  %10 = getelementptr i8, ptr %0, i64 24
+  store i64 %n, ptr %10, align 8
+  call void @farside.look_ahead(ptr %6, ptr @farside.route, ptr %0)
   br label %loop
 loop:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %at = getelementptr i32, ptr %b, i64 %i
-  %8 = load ptr, ptr %frame, align 8
-  %9 = call ptr @farside.stream(ptr %8, ptr %at)
-  %index = load i32, ptr %9, align 1
+  %11 = load ptr, ptr %frame, align 8
+  %12 = call ptr @farside.stream(ptr %11, ptr %at)
+  %index = load i32, ptr %12, align 1
   %wide = zext i32 %index to i64
   %better = icmp ult i64 %best, %wide
   br i1 %better, label %look, label %latch
 look:
   %place = getelementptr i64, ptr %a, i64 %wide
-  %10 = load ptr, ptr %frame, align 8
-  %11 = getelementptr i8, ptr %10, i64 128
-  %12 = call ptr @farside.gather(ptr %11, ptr %place, i64 0)
-  %value = load i64, ptr %12, align 1
+  %13 = load ptr, ptr %frame, align 8
+  %14 = getelementptr i8, ptr %13, i64 128
+  %15 = call ptr @farside.gather(ptr %14, ptr %place, i64 0)
+  %value = load i64, ptr %15, align 1
   br label %latch
 latch:
   %best.next = phi i64 [ %best, %loop ], [ %value, %look ]
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %count, label %exit
+  br i1 %more, label %switch12, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
+switch:
+  %16 = phi i64 [ %next10, %plain3 ], [ %1, %choose ]
+  %17 = phi i64 [ %23, %plain3 ], [ %2, %choose ]
+  %18 = load i64, ptr %done, align 8
+  %19 = load i64, ptr %allowance, align 8
+  %20 = icmp uge i64 %18, %19
+  br i1 %20, label %choose, label %plain1, !prof !0
 }
 define internal void @f.scout(ptr %frame, ptr %0) #7 {
 entry:

@@ -39,79 +39,98 @@ exit:
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 64, 1, 0.000000e+00, 1.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 16, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1) (2, 0, 8, 0, 0, 0, -1)
 define void @f(ptr %values, ptr %groups, i64 %n) #0 {
-choose:
+before:
   %0 = alloca [4 x i64], align 8
   %1 = alloca [4 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %2 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %2, label %plain1, label %count16
-count16:
-  %i = phi i64 [ %next, %latch ], [ 0, %choose ]
-  %3 = load ptr, ptr %frame, align 8
-  %4 = getelementptr i8, ptr %3, i64 384
-  %5 = call i1 @farside.look_due(ptr %4)
-  br i1 %5, label %look, label %loop, !prof !0
+  br label %choose
+choose:
+  %2 = phi i64 [ 0, %before ], [ %30, %switch ], [ %i, %switch16 ]
+  %3 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %3, label %switch, label %switch16
+switch16:
+  %i = phi i64 [ %next, %latch ], [ %2, %choose ]
+  %4 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %4, label %choose, label %count17, !prof !0
+count17:
+  %5 = load ptr, ptr %frame, align 8
+  %6 = getelementptr i8, ptr %5, i64 384
+  %7 = call i1 @farside.look_due(ptr %6)
+  br i1 %7, label %look, label %loop, !prof !0
 look:
   store ptr %groups, ptr %1, align 8
-  %6 = getelementptr i8, ptr %1, i64 8
-  store i64 %i, ptr %6, align 8
-  %7 = getelementptr i8, ptr %1, i64 16
-  store ptr %values, ptr %7, align 8
-  %8 = getelementptr i8, ptr %1, i64 24
-  store i64 %n, ptr %8, align 8
-  call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %1)
+  %8 = getelementptr i8, ptr %1, i64 8
+  store i64 %i, ptr %8, align 8
+  %9 = getelementptr i8, ptr %1, i64 16
+  store ptr %values, ptr %9, align 8
+  %10 = getelementptr i8, ptr %1, i64 24
+  store i64 %n, ptr %10, align 8
+  call void @farside.look_ahead(ptr %6, ptr @farside.route, ptr %1)
   br label %loop
 loop:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %group = getelementptr [2 x i64], ptr %groups, i64 %i
-  %9 = load ptr, ptr %frame, align 8
-  %10 = call ptr @farside.stream(ptr %9, ptr %group)
-  %11 = getelementptr i8, ptr %10, i64 8
-  %count = load i64, ptr %11, align 1
-  %rows = load ptr, ptr %10, align 1
-  %12 = load ptr, ptr %frame, align 8
-  %13 = getelementptr i8, ptr %12, i64 512
-  call void @farside.grant(ptr %13, i64 256)
-  br label %count17
-count17:
-  %r = phi i64 [ 0, %loop ], [ %r.next, %sum ]
+  %11 = load ptr, ptr %frame, align 8
+  %12 = call ptr @farside.stream(ptr %11, ptr %group)
+  %13 = getelementptr i8, ptr %12, i64 8
+  %count = load i64, ptr %13, align 1
+  %rows = load ptr, ptr %12, align 1
   %14 = load ptr, ptr %frame, align 8
   %15 = getelementptr i8, ptr %14, i64 512
-  %16 = call i1 @farside.look_due(ptr %15)
-  br i1 %16, label %look18, label %sum, !prof !0
-look18:
+  call void @farside.grant(ptr %15, i64 256)
+  br label %count18
+count18:
+  %r = phi i64 [ 0, %loop ], [ %r.next, %sum ]
+  %16 = load ptr, ptr %frame, align 8
+  %17 = getelementptr i8, ptr %16, i64 512
+  %18 = call i1 @farside.look_due(ptr %17)
+  br i1 %18, label %look19, label %sum, !prof !0
+look19:
   store ptr %rows, ptr %0, align 8
-  %17 = getelementptr i8, ptr %0, i64 8
-  store i64 %r, ptr %17, align 8
-  %18 = getelementptr i8, ptr %0, i64 16
-  store ptr %values, ptr %18, align 8
-  %19 = getelementptr i8, ptr %0, i64 24
-  store i64 %count, ptr %19, align 8
-  call void @farside.look_ahead(ptr %15, ptr @farside.route.5, ptr %0)
+  %19 = getelementptr i8, ptr %0, i64 8
+  store i64 %r, ptr %19, align 8
+  %20 = getelementptr i8, ptr %0, i64 16
+  store ptr %values, ptr %20, align 8
+  %21 = getelementptr i8, ptr %0, i64 24
+  store i64 %count, ptr %21, align 8
+  call void @farside.look_ahead(ptr %17, ptr @farside.route.5, ptr %0)
   br label %sum
 sum:
+  %22 = load ptr, ptr %frame, align 8
+  %23 = getelementptr i8, ptr %22, i64 -128
+  call void @farside.spend(ptr %23, i64 1)
   %at = getelementptr i64, ptr %rows, i64 %r
-  %20 = load ptr, ptr %frame, align 8
-  %21 = getelementptr i8, ptr %20, i64 128
-  %22 = call ptr @farside.indexed(ptr %21, ptr %at, i64 8, i64 64, i1 false)
-  %row = load i64, ptr %22, align 1
+  %24 = load ptr, ptr %frame, align 8
+  %25 = getelementptr i8, ptr %24, i64 128
+  %26 = call ptr @farside.indexed(ptr %25, ptr %at, i64 8, i64 64, i1 false)
+  %row = load i64, ptr %26, align 1
   %value.at = getelementptr i64, ptr %values, i64 %row
-  %23 = load ptr, ptr %frame, align 8
-  %24 = getelementptr i8, ptr %23, i64 256
-  %25 = call ptr @farside.gather(ptr %24, ptr %value.at, i64 0)
-  %value = load i64, ptr %25, align 1
+  %27 = load ptr, ptr %frame, align 8
+  %28 = getelementptr i8, ptr %27, i64 256
+  %29 = call ptr @farside.gather(ptr %28, ptr %value.at, i64 0)
+  %value = load i64, ptr %29, align 1
   store i64 %value, ptr @result, align 8
   %r.next = add i64 %r, 1
   %more.rows = icmp ult i64 %r.next, %count
-  br i1 %more.rows, label %count17, label %latch
+  br i1 %more.rows, label %count18, label %latch
 latch:
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %count16, label %exit
+  br i1 %more, label %switch16, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
+switch:
+  %30 = phi i64 [ %next14, %plain3 ], [ %2, %choose ]
+  %31 = load i64, ptr %done, align 8
+  %32 = load i64, ptr %allowance, align 8
+  %33 = icmp uge i64 %31, %32
+  br i1 %33, label %choose, label %plain1, !prof !0
 }
 define internal void @f.scout(ptr %frame, ptr %0) #9 {
 entry:

@@ -52,61 +52,70 @@ exit:
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 64, 1, 0.000000e+00, 2.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 8, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1) (2, 0, 8, 0, 0, 0, -1) (3, 0, 8, 0, 0, 0, -1) (4, 0, 4, 0, 0, 0, -1) (4, 0, 4, 0, 0, 0, -1)
 define i64 @f(ptr %rows, i64 %n) #0 {
-choose:
+before:
   %0 = alloca [3 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done1 = alloca i64, align 8
+  store i64 0, ptr %done1, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %1, label %plain1, label %count26
-count26:
-  %i = phi i64 [ %next, %done ], [ 0, %choose ]
-  %2 = load ptr, ptr %frame, align 8
-  %3 = getelementptr i8, ptr %2, i64 768
-  %4 = call i1 @farside.look_due(ptr %3)
-  br i1 %4, label %look, label %row, !prof !0
+  br label %choose
+choose:
+  %1 = phi i64 [ 0, %before ], [ %27, %switch ], [ %i, %switch27 ]
+  %2 = call i1 @farside.enter(ptr %frame, ptr %done1, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %2, label %switch, label %switch27
+switch27:
+  %i = phi i64 [ %next, %done ], [ %1, %choose ]
+  %3 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %3, label %choose, label %count28, !prof !0
+count28:
+  %4 = load ptr, ptr %frame, align 8
+  %5 = getelementptr i8, ptr %4, i64 768
+  %6 = call i1 @farside.look_due(ptr %5)
+  br i1 %6, label %look, label %row, !prof !0
 look:
   store ptr %rows, ptr %0, align 8
-  %5 = getelementptr i8, ptr %0, i64 8
-  store i64 %i, ptr %5, align 8
-  %6 = getelementptr i8, ptr %0, i64 16
-  store i64 %n, ptr %6, align 8
-  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
+  %7 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %7, align 8
+  %8 = getelementptr i8, ptr %0, i64 16
+  store i64 %n, ptr %8, align 8
+  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %0)
   br label %row
 row:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %at = getelementptr [4 x ptr], ptr %rows, i64 %i
-  %7 = load ptr, ptr %frame, align 8
-  %8 = call ptr @farside.stream(ptr %7, ptr %at)
-  %left = load ptr, ptr %8, align 1
-  %at.1 = getelementptr i8, ptr %at, i64 8
   %9 = load ptr, ptr %frame, align 8
-  %10 = getelementptr i8, ptr %9, i64 128
-  %11 = call ptr @farside.stream(ptr %10, ptr %at.1)
-  %left.end = load ptr, ptr %11, align 1
+  %10 = call ptr @farside.stream(ptr %9, ptr %at)
+  %left = load ptr, ptr %10, align 1
+  %at.1 = getelementptr i8, ptr %at, i64 8
+  %11 = load ptr, ptr %frame, align 8
+  %12 = getelementptr i8, ptr %11, i64 128
+  %13 = call ptr @farside.stream(ptr %12, ptr %at.1)
+  %left.end = load ptr, ptr %13, align 1
   %at.2 = getelementptr i8, ptr %at, i64 16
-  %12 = load ptr, ptr %frame, align 8
-  %13 = getelementptr i8, ptr %12, i64 256
-  %14 = call ptr @farside.stream(ptr %13, ptr %at.2)
-  %right = load ptr, ptr %14, align 1
+  %14 = load ptr, ptr %frame, align 8
+  %15 = getelementptr i8, ptr %14, i64 256
+  %16 = call ptr @farside.stream(ptr %15, ptr %at.2)
+  %right = load ptr, ptr %16, align 1
   %at.3 = getelementptr i8, ptr %at, i64 24
-  %15 = load ptr, ptr %frame, align 8
-  %16 = getelementptr i8, ptr %15, i64 384
-  %17 = call ptr @farside.stream(ptr %16, ptr %at.3)
-  %count = load i64, ptr %17, align 1
+  %17 = load ptr, ptr %frame, align 8
+  %18 = getelementptr i8, ptr %17, i64 384
+  %19 = call ptr @farside.stream(ptr %18, ptr %at.3)
+  %count = load i64, ptr %19, align 1
   br label %merge
 merge:
   %p = phi ptr [ %left, %row ], [ %p.next, %merge ]
   %j = phi i64 [ 0, %row ], [ %j.next, %merge ]
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
-  %18 = load ptr, ptr %frame, align 8
-  %19 = getelementptr i8, ptr %18, i64 512
-  %20 = call ptr @farside.indexed(ptr %19, ptr %p, i64 4, i64 64, i1 false)
-  %x = load i32, ptr %20, align 1
-  %q = getelementptr i32, ptr %right, i64 %j
+  %20 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 false)
   %21 = load ptr, ptr %frame, align 8
-  %22 = getelementptr i8, ptr %21, i64 640
-  %23 = call ptr @farside.indexed(ptr %22, ptr %q, i64 4, i64 64, i1 false)
-  %y = load i32, ptr %23, align 1
+  %22 = getelementptr i8, ptr %21, i64 512
+  %23 = call ptr @farside.indexed(ptr %22, ptr %p, i64 4, i64 64, i1 false)
+  %x = load i32, ptr %23, align 1
+  %q = getelementptr i32, ptr %right, i64 %j
+  %24 = load ptr, ptr %frame, align 8
+  %25 = getelementptr i8, ptr %24, i64 640
+  %26 = call ptr @farside.indexed(ptr %25, ptr %q, i64 4, i64 64, i1 false)
+  %y = load i32, ptr %26, align 1
   %less = icmp ult i32 %x, %y
   %p.on = getelementptr i8, ptr %p, i64 4
   %p.next = select i1 %less, ptr %p.on, ptr %p
@@ -121,11 +130,18 @@ done:
   %last = phi i64 [ %j.next, %merge ]
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %count26, label %exit
+  br i1 %more, label %switch27, label %exit
 exit:
-  %result = phi i64 [ %last, %done ], [ %27, %plain3 ]
+  %result = phi i64 [ %last, %done ], [ %37, %plain4 ]
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done1, ptr %allowance, ptr @farside.nest)
   ret i64 %result
+switch:
+  %27 = phi i64 [ %next25, %plain4 ], [ %1, %choose ]
+  %28 = load i64, ptr %done1, align 8
+  %29 = load i64, ptr %allowance, align 8
+  %30 = icmp uge i64 %28, %29
+  br i1 %30, label %choose, label %plain2, !prof !0
 }
 define internal void @f.scout(ptr %frame, ptr %0) #9 {
 entry:

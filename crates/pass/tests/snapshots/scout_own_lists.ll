@@ -43,207 +43,234 @@ exit:
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 4, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 16, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1) (2, 0, 4, 0, 0, 0, -1) (3, 0, 4, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %lists, ptr %offsets, i64 %n) #0 {
-choose:
+before:
   %0 = alloca [4 x i64], align 8
   %1 = alloca [5 x i64], align 8
   %2 = alloca [8 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %3 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %3, label %plain1, label %count
+  br label %choose
+choose:
+  %3 = phi i64 [ 0, %before ], [ %38, %switch ], [ %i, %switch35 ]
+  %4 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %4, label %switch, label %switch35
+switch35:
+  %i = phi i64 [ %next, %latch ], [ %3, %choose ]
+  %5 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %5, label %choose, label %count, !prof !0
 count:
-  %i = phi i64 [ %next, %latch ], [ 0, %choose ]
-  %4 = load ptr, ptr %frame, align 8
-  %5 = getelementptr i8, ptr %4, i64 512
-  %6 = call i1 @farside.look_due(ptr %5)
-  br i1 %6, label %look, label %loop, !prof !0
+  %6 = load ptr, ptr %frame, align 8
+  %7 = getelementptr i8, ptr %6, i64 512
+  %8 = call i1 @farside.look_due(ptr %7)
+  br i1 %8, label %look, label %loop, !prof !0
 look:
   store ptr %offsets, ptr %1, align 8
-  %7 = getelementptr i8, ptr %1, i64 8
-  store i64 %i, ptr %7, align 8
-  %8 = getelementptr i8, ptr %1, i64 16
-  store ptr %lists, ptr %8, align 8
-  %9 = getelementptr i8, ptr %1, i64 24
-  store ptr %a, ptr %9, align 8
-  %10 = getelementptr i8, ptr %1, i64 32
-  store i64 %n, ptr %10, align 8
-  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %1)
+  %9 = getelementptr i8, ptr %1, i64 8
+  store i64 %i, ptr %9, align 8
+  %10 = getelementptr i8, ptr %1, i64 16
+  store ptr %lists, ptr %10, align 8
+  %11 = getelementptr i8, ptr %1, i64 24
+  store ptr %a, ptr %11, align 8
+  %12 = getelementptr i8, ptr %1, i64 32
+  store i64 %n, ptr %12, align 8
+  call void @farside.look_ahead(ptr %7, ptr @farside.route, ptr %1)
   br label %loop
 loop:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %first.at = getelementptr i64, ptr %offsets, i64 %i
-  %11 = load ptr, ptr %frame, align 8
-  %12 = call ptr @farside.stream(ptr %11, ptr %first.at)
-  %13 = getelementptr i8, ptr %12, i64 8
-  %last = load i64, ptr %13, align 1
-  %first = load i64, ptr %12, align 1
+  %13 = load ptr, ptr %frame, align 8
+  %14 = call ptr @farside.stream(ptr %13, ptr %first.at)
+  %15 = getelementptr i8, ptr %14, i64 8
+  %last = load i64, ptr %15, align 1
+  %first = load i64, ptr %14, align 1
   %list.at = getelementptr ptr, ptr %lists, i64 %i
-  %14 = load ptr, ptr %frame, align 8
-  %15 = getelementptr i8, ptr %14, i64 128
-  %16 = call ptr @farside.stream(ptr %15, ptr %list.at)
-  %b = load ptr, ptr %16, align 1
-  %17 = load ptr, ptr %frame, align 8
-  %18 = getelementptr i8, ptr %17, i64 640
-  call void @farside.grant(ptr %18, i64 256)
-  br label %count34
-count34:
-  %e = phi i64 [ %first, %loop ], [ %e.next, %edges ], [ %e.next25, %end ]
+  %16 = load ptr, ptr %frame, align 8
+  %17 = getelementptr i8, ptr %16, i64 128
+  %18 = call ptr @farside.stream(ptr %17, ptr %list.at)
+  %b = load ptr, ptr %18, align 1
   %19 = load ptr, ptr %frame, align 8
   %20 = getelementptr i8, ptr %19, i64 640
-  %21 = call i1 @farside.look_due(ptr %20)
-  br i1 %21, label %look35, label %stretch, !prof !0
-look35:
+  call void @farside.grant(ptr %20, i64 256)
+  br label %count36
+count36:
+  %e = phi i64 [ %first, %loop ], [ %e.next, %edges ], [ %e.next26, %end ]
+  %21 = load ptr, ptr %frame, align 8
+  %22 = getelementptr i8, ptr %21, i64 640
+  %23 = call i1 @farside.look_due(ptr %22)
+  br i1 %23, label %look37, label %head, !prof !0
+look37:
   store ptr %b, ptr %0, align 8
-  %22 = getelementptr i8, ptr %0, i64 8
-  store i64 %e, ptr %22, align 8
-  %23 = getelementptr i8, ptr %0, i64 16
-  store ptr %a, ptr %23, align 8
-  %24 = getelementptr i8, ptr %0, i64 24
-  store i64 %last, ptr %24, align 8
-  call void @farside.look_ahead(ptr %20, ptr @farside.route.6, ptr %0)
-  br label %stretch
+  %24 = getelementptr i8, ptr %0, i64 8
+  store i64 %e, ptr %24, align 8
+  %25 = getelementptr i8, ptr %0, i64 16
+  store ptr %a, ptr %25, align 8
+  %26 = getelementptr i8, ptr %0, i64 24
+  store i64 %last, ptr %26, align 8
+  call void @farside.look_ahead(ptr %22, ptr @farside.route.6, ptr %0)
+  br label %head
+head:
+  %27 = load ptr, ptr %frame, align 8
+  %28 = getelementptr i8, ptr %27, i64 -128
+  call void @farside.spend(ptr %28, i64 1)
+  %29 = load ptr, ptr %frame, align 8
+  %30 = getelementptr i8, ptr %29, i64 384
+  %31 = call i1 @farside.is_open(ptr %30)
+  br i1 %31, label %stretch19, label %checked
 checked:
   %at = getelementptr i32, ptr %b, i64 %e
-  %25 = load ptr, ptr %frame, align 8
-  %26 = getelementptr i8, ptr %25, i64 256
-  %27 = call ptr @farside.stream(ptr %26, ptr %at)
-  %index = load i32, ptr %27, align 1
+  %32 = load ptr, ptr %frame, align 8
+  %33 = getelementptr i8, ptr %32, i64 256
+  %34 = call ptr @farside.stream(ptr %33, ptr %at)
+  %index = load i32, ptr %34, align 1
   %wide = zext i32 %index to i64
   %share.at = getelementptr i32, ptr %a, i64 %wide
-  %28 = load ptr, ptr %frame, align 8
-  %29 = getelementptr i8, ptr %28, i64 384
+  %35 = load ptr, ptr %frame, align 8
+  %36 = getelementptr i8, ptr %35, i64 384
   br label %edges
 edges:
-  %.037 = phi i64 [ %88, %end31 ], [ %e, %checked ]
-  %.036 = phi ptr [ %share.at23, %end31 ], [ %share.at, %checked ]
-  %.0 = phi ptr [ %92, %end31 ], [ %29, %checked ]
-  %30 = call ptr @farside.gather(ptr %.0, ptr %.036, i64 0)
-  %share = load i32, ptr %30, align 1
+  %.039 = phi i64 [ %98, %end32 ], [ %e, %checked ]
+  %.038 = phi ptr [ %share.at24, %end32 ], [ %share.at, %checked ]
+  %.0 = phi ptr [ %102, %end32 ], [ %36, %checked ]
+  %37 = call ptr @farside.gather(ptr %.0, ptr %.038, i64 0)
+  %share = load i32, ptr %37, align 1
   store i32 %share, ptr @result, align 4
-  %e.next = add i64 %.037, 1
+  %e.next = add i64 %.039, 1
   %more.edges = icmp ult i64 %e.next, %last
-  br i1 %more.edges, label %count34, label %latch
+  br i1 %more.edges, label %count36, label %latch
 latch:
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %count, label %exit
+  br i1 %more, label %switch35, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
-stretch:
-  %33 = load ptr, ptr %frame, align 8
-  %34 = getelementptr i8, ptr %33, i64 384
-  %35 = call i1 @farside.is_open(ptr %34)
-  br i1 %35, label %stretch19, label %checked
+switch:
+  %38 = phi i64 [ %next17, %plain3 ], [ %3, %choose ]
+  %39 = load i64, ptr %done, align 8
+  %40 = load i64, ptr %allowance, align 8
+  %41 = icmp uge i64 %39, %40
+  br i1 %41, label %choose, label %plain1, !prof !0
 stretch19:
-  %36 = load ptr, ptr %frame, align 8
-  %37 = getelementptr i8, ptr %36, i64 256
-  %38 = ptrtoint ptr %b to i64
-  %39 = mul i64 %38, 1
-  %40 = add i64 0, %39
-  %41 = mul i64 %e, 4
-  %42 = add i64 %40, %41
-  %43 = freeze i64 %42
-  %44 = inttoptr i64 %43 to ptr
-  %45 = call i1 @farside.is_far(ptr %44)
-  %46 = call i64 @farside.steps_inside(ptr %37, ptr %44, i64 4)
-  %47 = call ptr @farside.buffered(ptr %37, ptr %44)
-  %48 = call i64 @farside.less(i64 %46, i64 48)
-  %49 = load ptr, ptr %frame, align 8
-  %50 = getelementptr i8, ptr %49, i64 640
-  %51 = call i64 @farside.credit(ptr %50)
-  %52 = mul i64 %e, 1
-  %53 = add i64 1, %52
+  %47 = load ptr, ptr %frame, align 8
+  %48 = getelementptr i8, ptr %47, i64 256
+  %49 = ptrtoint ptr %b to i64
+  %50 = mul i64 %49, 1
+  %51 = add i64 0, %50
+  %52 = mul i64 %e, 4
+  %53 = add i64 %51, %52
   %54 = freeze i64 %53
-  %55 = freeze i64 %last
-  %56 = sub i64 %55, %54
-  %57 = icmp ult i64 %54, %55
-  %58 = select i1 %57, i64 %56, i64 0
-  %59 = udiv i64 %58, 1
-  %60 = add i64 %59, 1
-  %61 = call i64 @farside.least(i64 65536, i64 %48)
-  %62 = call i64 @farside.least(i64 %61, i64 %51)
-  %length = call i64 @farside.least(i64 %62, i64 %60)
-  %63 = load ptr, ptr %frame, align 8
-  %64 = getelementptr i8, ptr %63, i64 384
-  %65 = load i64, ptr %64, align 8
-  store i64 %65, ptr %2, align 8
-  %66 = getelementptr i8, ptr %64, i64 8
-  %67 = load i64, ptr %66, align 8
-  %68 = getelementptr i8, ptr %2, i64 8
-  store i64 %67, ptr %68, align 8
-  %69 = getelementptr i8, ptr %64, i64 16
-  %70 = load i64, ptr %69, align 8
-  %71 = getelementptr i8, ptr %2, i64 16
-  store i64 %70, ptr %71, align 8
-  %72 = getelementptr i8, ptr %64, i64 24
-  %73 = load i64, ptr %72, align 8
-  %74 = getelementptr i8, ptr %2, i64 24
-  store i64 %73, ptr %74, align 8
-  %75 = getelementptr i8, ptr %64, i64 32
-  %76 = load i64, ptr %75, align 8
-  %77 = getelementptr i8, ptr %2, i64 32
-  store i64 %76, ptr %77, align 8
-  %78 = getelementptr i8, ptr %64, i64 40
-  %79 = load i64, ptr %78, align 8
-  %80 = getelementptr i8, ptr %2, i64 40
-  store i64 %79, ptr %80, align 8
-  %81 = getelementptr i8, ptr %64, i64 48
-  %82 = load i64, ptr %81, align 8
-  %83 = getelementptr i8, ptr %2, i64 48
-  store i64 %82, ptr %83, align 8
-  %84 = getelementptr i8, ptr %64, i64 56
-  %85 = load i64, ptr %84, align 8
-  %86 = getelementptr i8, ptr %2, i64 56
-  store i64 %85, ptr %86, align 8
-  %87 = icmp ne i64 %length, 0
-  br i1 %87, label %quick32, label %checked, !prof !1
-quick32:
-  %done = phi i64 [ %101, %quick30 ], [ 0, %stretch19 ]
-  %88 = phi i64 [ %e.next25, %quick30 ], [ %e, %stretch19 ]
-  %89 = mul i64 4, %done
-  %90 = getelementptr i8, ptr %47, i64 %89
-  %index21 = load i32, ptr %90, align 1
-  %wide22 = zext i32 %index21 to i64
-  %share.at23 = getelementptr i32, ptr %a, i64 %wide22
-  %91 = load ptr, ptr %frame, align 8
-  %92 = getelementptr i8, ptr %91, i64 384
-  %93 = select i1 %45, i64 48, i64 0
-  %94 = mul i64 4, %93
-  %95 = getelementptr i8, ptr %47, i64 %94
-  %96 = mul i64 4, %done
-  %97 = getelementptr i8, ptr %95, i64 %96
-  %98 = load i32, ptr %97, align 1
-  %wide27 = zext i32 %98 to i64
-  %share.at28 = getelementptr i32, ptr %a, i64 %wide27
-  call void @farside.prefetch(ptr %share.at28)
-  %99 = call i1 @farside.in_view(ptr %2, ptr %share.at23)
-  br i1 %99, label %quick30, label %end31, !prof !2
-quick30:
-  %100 = freeze ptr %share.at23
-  %share24 = load i32, ptr %100, align 1
-  store i32 %share24, ptr @result, align 4
-  %e.next25 = add i64 %88, 1
-  %more.edges26 = icmp ult i64 %e.next25, %last
-  %101 = add i64 %done, 1
-  %102 = icmp ne i64 %101, %length
-  br i1 %102, label %quick32, label %quick
+  %55 = inttoptr i64 %54 to ptr
+  %56 = call i1 @farside.is_far(ptr %55)
+  %57 = call i64 @farside.steps_inside(ptr %48, ptr %55, i64 4)
+  %58 = call ptr @farside.buffered(ptr %48, ptr %55)
+  %59 = call i64 @farside.less(i64 %57, i64 48)
+  %60 = load ptr, ptr %frame, align 8
+  %61 = getelementptr i8, ptr %60, i64 640
+  %62 = call i64 @farside.credit(ptr %61)
+  %63 = mul i64 %e, 1
+  %64 = add i64 1, %63
+  %65 = freeze i64 %64
+  %66 = freeze i64 %last
+  %67 = sub i64 %66, %65
+  %68 = icmp ult i64 %65, %66
+  %69 = select i1 %68, i64 %67, i64 0
+  %70 = udiv i64 %69, 1
+  %71 = add i64 %70, 1
+  %72 = call i64 @farside.least(i64 %59, i64 %62)
+  %length = call i64 @farside.least(i64 %72, i64 %71)
+  %73 = load ptr, ptr %frame, align 8
+  %74 = getelementptr i8, ptr %73, i64 384
+  %75 = load i64, ptr %74, align 8
+  store i64 %75, ptr %2, align 8
+  %76 = getelementptr i8, ptr %74, i64 8
+  %77 = load i64, ptr %76, align 8
+  %78 = getelementptr i8, ptr %2, i64 8
+  store i64 %77, ptr %78, align 8
+  %79 = getelementptr i8, ptr %74, i64 16
+  %80 = load i64, ptr %79, align 8
+  %81 = getelementptr i8, ptr %2, i64 16
+  store i64 %80, ptr %81, align 8
+  %82 = getelementptr i8, ptr %74, i64 24
+  %83 = load i64, ptr %82, align 8
+  %84 = getelementptr i8, ptr %2, i64 24
+  store i64 %83, ptr %84, align 8
+  %85 = getelementptr i8, ptr %74, i64 32
+  %86 = load i64, ptr %85, align 8
+  %87 = getelementptr i8, ptr %2, i64 32
+  store i64 %86, ptr %87, align 8
+  %88 = getelementptr i8, ptr %74, i64 40
+  %89 = load i64, ptr %88, align 8
+  %90 = getelementptr i8, ptr %2, i64 40
+  store i64 %89, ptr %90, align 8
+  %91 = getelementptr i8, ptr %74, i64 48
+  %92 = load i64, ptr %91, align 8
+  %93 = getelementptr i8, ptr %2, i64 48
+  store i64 %92, ptr %93, align 8
+  %94 = getelementptr i8, ptr %74, i64 56
+  %95 = load i64, ptr %94, align 8
+  %96 = getelementptr i8, ptr %2, i64 56
+  store i64 %95, ptr %96, align 8
+  %97 = icmp ne i64 %length, 0
+  br i1 %97, label %quick33, label %checked, !prof !1
+quick33:
+  %done20 = phi i64 [ %111, %quick31 ], [ 0, %stretch19 ]
+  %98 = phi i64 [ %e.next26, %quick31 ], [ %e, %stretch19 ]
+  %99 = mul i64 4, %done20
+  %100 = getelementptr i8, ptr %58, i64 %99
+  %index22 = load i32, ptr %100, align 1
+  %wide23 = zext i32 %index22 to i64
+  %share.at24 = getelementptr i32, ptr %a, i64 %wide23
+  %101 = load ptr, ptr %frame, align 8
+  %102 = getelementptr i8, ptr %101, i64 384
+  %103 = select i1 %56, i64 48, i64 0
+  %104 = mul i64 4, %103
+  %105 = getelementptr i8, ptr %58, i64 %104
+  %106 = mul i64 4, %done20
+  %107 = getelementptr i8, ptr %105, i64 %106
+  %108 = load i32, ptr %107, align 1
+  %wide28 = zext i32 %108 to i64
+  %share.at29 = getelementptr i32, ptr %a, i64 %wide28
+  call void @farside.prefetch(ptr %share.at29)
+  %109 = call i1 @farside.in_view(ptr %2, ptr %share.at24)
+  br i1 %109, label %quick31, label %end32, !prof !2
+quick31:
+  %110 = freeze ptr %share.at24
+  %share25 = load i32, ptr %110, align 1
+  store i32 %share25, ptr @result, align 4
+  %e.next26 = add i64 %98, 1
+  %more.edges27 = icmp ult i64 %e.next26, %last
+  %111 = add i64 %done20, 1
+  %112 = icmp ne i64 %111, %length
+  br i1 %112, label %quick33, label %quick
 quick:
-  br i1 %more.edges26, label %end, label %end29
+  br i1 %more.edges27, label %end, label %end30
 end:
-  %103 = load ptr, ptr %frame, align 8
-  %104 = getelementptr i8, ptr %103, i64 640
-  call void @farside.spend(ptr %104, i64 %done)
-  br label %count34
-end29:
-  %105 = load ptr, ptr %frame, align 8
-  %106 = getelementptr i8, ptr %105, i64 640
-  call void @farside.spend(ptr %106, i64 %done)
+  %113 = load ptr, ptr %frame, align 8
+  %114 = getelementptr i8, ptr %113, i64 640
+  %115 = load ptr, ptr %frame, align 8
+  %116 = getelementptr i8, ptr %115, i64 -128
+  call void @farside.spend(ptr %114, i64 %done20)
+  call void @farside.spend(ptr %116, i64 %done20)
+  br label %count36
+end30:
+  %117 = load ptr, ptr %frame, align 8
+  %118 = getelementptr i8, ptr %117, i64 640
+  %119 = load ptr, ptr %frame, align 8
+  %120 = getelementptr i8, ptr %119, i64 -128
+  call void @farside.spend(ptr %118, i64 %done20)
+  call void @farside.spend(ptr %120, i64 %done20)
   br label %latch
-end31:
-  %107 = load ptr, ptr %frame, align 8
-  %108 = getelementptr i8, ptr %107, i64 640
-  call void @farside.spend(ptr %108, i64 %done)
+end32:
+  %121 = load ptr, ptr %frame, align 8
+  %122 = getelementptr i8, ptr %121, i64 640
+  %123 = load ptr, ptr %frame, align 8
+  %124 = getelementptr i8, ptr %123, i64 -128
+  call void @farside.spend(ptr %122, i64 %done20)
+  call void @farside.spend(ptr %124, i64 %done20)
   br label %edges
 }
 define internal void @f.scout(ptr %frame, ptr %0) #8 {

@@ -34,72 +34,88 @@ exit:
 ; @farside.sections: (1, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (7, 0, 0, 0, 0, 0.000000e+00, 2.000000e+00) (7, 0, 0, 0, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 8, 0, 0, 0, -1) (1, 3, 4, 0, 0, 0, -1) (2, 3, 8, 0, 0, 0, -1)
 define void @f(ptr %edges, ptr %depths, ptr %paths, i32 %depth, i64 %n) #0 {
-choose:
+before:
   %sliver = alloca [256 x i8], align 16
   %0 = alloca [6 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %1, label %plain1, label %count
+  br label %choose
+choose:
+  %1 = phi i64 [ 0, %before ], [ %22, %switch ], [ %i, %switch14 ]
+  %2 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %2, label %switch, label %switch14
+switch14:
+  %i = phi i64 [ %next, %latch ], [ %1, %choose ]
+  %3 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %3, label %choose, label %count, !prof !0
 count:
-  %i = phi i64 [ %next, %latch ], [ 0, %choose ]
-  %2 = load ptr, ptr %frame, align 8
-  %3 = getelementptr i8, ptr %2, i64 384
-  %4 = call i1 @farside.look_due(ptr %3)
-  br i1 %4, label %look, label %before, !prof !0
+  %4 = load ptr, ptr %frame, align 8
+  %5 = getelementptr i8, ptr %4, i64 384
+  %6 = call i1 @farside.look_due(ptr %5)
+  br i1 %6, label %look, label %before16, !prof !0
 look:
   store ptr %edges, ptr %0, align 8
-  %5 = getelementptr i8, ptr %0, i64 8
-  store i64 %i, ptr %5, align 8
-  %6 = getelementptr i8, ptr %0, i64 16
-  store ptr %depths, ptr %6, align 8
-  %7 = getelementptr i8, ptr %0, i64 24
-  store i32 %depth, ptr %7, align 8
-  %8 = getelementptr i8, ptr %0, i64 32
-  store ptr %paths, ptr %8, align 8
-  %9 = getelementptr i8, ptr %0, i64 40
-  store i64 %n, ptr %9, align 8
-  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
-  br label %before
-before:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
+  %7 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %7, align 8
+  %8 = getelementptr i8, ptr %0, i64 16
+  store ptr %depths, ptr %8, align 8
+  %9 = getelementptr i8, ptr %0, i64 24
+  store i32 %depth, ptr %9, align 8
+  %10 = getelementptr i8, ptr %0, i64 32
+  store ptr %paths, ptr %10, align 8
+  %11 = getelementptr i8, ptr %0, i64 40
+  store i64 %n, ptr %11, align 8
+  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %0)
+  br label %before16
+before16:
   %at = getelementptr i64, ptr %edges, i64 %i
-  %10 = load ptr, ptr %frame, align 8
-  call void @farside.mapped(ptr %10, ptr %at, i64 8)
+  %12 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %12, ptr %at, i64 8)
   %vertex = load i64, ptr %at, align 8
   %depth.at = getelementptr i32, ptr %depths, i64 %vertex
-  %11 = load ptr, ptr %frame, align 8
-  %12 = getelementptr i8, ptr %11, i64 128
-  call void @farside.mapped(ptr %12, ptr %depth.at, i64 4)
+  %13 = load ptr, ptr %frame, align 8
+  %14 = getelementptr i8, ptr %13, i64 128
+  call void @farside.mapped(ptr %14, ptr %depth.at, i64 4)
   br label %attempt
 attempt:
-  %13 = call ptr @farside.attempt(ptr %depth.at, i64 4, ptr %sliver)
-  %claim = cmpxchg ptr %13, i32 0, i32 %depth monotonic monotonic, align 4
-  %14 = call i1 @farside.commit(ptr %depth.at, i64 4, ptr %sliver, ptr %13)
-  br i1 %14, label %loop, label %attempt, !prof !1
-loop:
   %15 = call ptr @farside.attempt(ptr %depth.at, i64 4, ptr %sliver)
-  %now = load atomic i32, ptr %15 monotonic, align 4
+  %claim = cmpxchg ptr %15, i32 0, i32 %depth monotonic monotonic, align 4
+  %16 = call i1 @farside.commit(ptr %depth.at, i64 4, ptr %sliver, ptr %15)
+  br i1 %16, label %loop, label %attempt, !prof !1
+loop:
+  %17 = call ptr @farside.attempt(ptr %depth.at, i64 4, ptr %sliver)
+  %now = load atomic i32, ptr %17 monotonic, align 4
   %is_new = icmp eq i32 %now, %depth
-  br i1 %is_new, label %before15, label %latch
-before15:
+  br i1 %is_new, label %before17, label %latch
+before17:
   %paths.at = getelementptr i64, ptr %paths, i64 %vertex
-  %16 = load ptr, ptr %frame, align 8
-  %17 = getelementptr i8, ptr %16, i64 256
-  call void @farside.mapped(ptr %17, ptr %paths.at, i64 8)
-  br label %attempt16
-attempt16:
-  %18 = call ptr @farside.attempt(ptr %paths.at, i64 8, ptr %sliver)
-  %old = atomicrmw add ptr %18, i64 1 monotonic, align 8
-  %19 = call i1 @farside.commit(ptr %paths.at, i64 8, ptr %sliver, ptr %18)
-  br i1 %19, label %latch, label %attempt16, !prof !1
+  %18 = load ptr, ptr %frame, align 8
+  %19 = getelementptr i8, ptr %18, i64 256
+  call void @farside.mapped(ptr %19, ptr %paths.at, i64 8)
+  br label %attempt18
+attempt18:
+  %20 = call ptr @farside.attempt(ptr %paths.at, i64 8, ptr %sliver)
+  %old = atomicrmw add ptr %20, i64 1 monotonic, align 8
+  %21 = call i1 @farside.commit(ptr %paths.at, i64 8, ptr %sliver, ptr %20)
+  br i1 %21, label %latch, label %attempt18, !prof !1
 latch:
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %count, label %exit
+  br i1 %more, label %switch14, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
+switch:
+  %22 = phi i64 [ %next12, %plain3 ], [ %1, %choose ]
+  %23 = load i64, ptr %done, align 8
+  %24 = load i64, ptr %allowance, align 8
+  %25 = icmp uge i64 %23, %24
+  br i1 %25, label %choose, label %plain1, !prof !0
 }
 define internal void @f.scout(ptr %frame, ptr %0) #7 {
 entry:

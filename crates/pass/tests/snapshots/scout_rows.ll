@@ -41,179 +41,206 @@ exit:
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 4, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 16, 0, 0, 0, -1) (1, 0, 4, 0, 0, 0, -1) (2, 0, 4, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, ptr %offsets, i64 %n) #0 {
-choose:
+before:
   %0 = alloca [3 x i64], align 8
   %1 = alloca [8 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %2 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %2, label %plain1, label %loop
+  br label %choose
+choose:
+  %2 = phi i64 [ 0, %before ], [ %24, %switch ], [ %i, %switch33 ]
+  %3 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %3, label %switch, label %switch33
+switch33:
+  %i = phi i64 [ %next, %latch ], [ %2, %choose ]
+  %4 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %4, label %choose, label %loop, !prof !0
 loop:
-  %i = phi i64 [ %next, %latch ], [ 0, %choose ]
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %first.at = getelementptr i64, ptr %offsets, i64 %i
-  %3 = load ptr, ptr %frame, align 8
-  %4 = call ptr @farside.stream(ptr %3, ptr %first.at)
-  %5 = getelementptr i8, ptr %4, i64 8
-  %last = load i64, ptr %5, align 1
-  %first = load i64, ptr %4, align 1
+  %5 = load ptr, ptr %frame, align 8
+  %6 = call ptr @farside.stream(ptr %5, ptr %first.at)
+  %7 = getelementptr i8, ptr %6, i64 8
+  %last = load i64, ptr %7, align 1
+  %first = load i64, ptr %6, align 1
   br label %count
 count:
-  %e = phi i64 [ %first, %loop ], [ %e.next, %edges ], [ %e.next23, %end ]
-  %6 = load ptr, ptr %frame, align 8
-  %7 = getelementptr i8, ptr %6, i64 384
-  %8 = call i1 @farside.look_due(ptr %7)
-  br i1 %8, label %look, label %stretch, !prof !0
+  %e = phi i64 [ %first, %loop ], [ %e.next, %edges ], [ %e.next24, %end ]
+  %8 = load ptr, ptr %frame, align 8
+  %9 = getelementptr i8, ptr %8, i64 384
+  %10 = call i1 @farside.look_due(ptr %9)
+  br i1 %10, label %look, label %head, !prof !0
 look:
   store ptr %b, ptr %0, align 8
-  %9 = getelementptr i8, ptr %0, i64 8
-  store i64 %e, ptr %9, align 8
-  %10 = getelementptr i8, ptr %0, i64 16
-  store ptr %a, ptr %10, align 8
-  call void @farside.look_ahead(ptr %7, ptr @farside.route, ptr %0)
-  br label %stretch
+  %11 = getelementptr i8, ptr %0, i64 8
+  store i64 %e, ptr %11, align 8
+  %12 = getelementptr i8, ptr %0, i64 16
+  store ptr %a, ptr %12, align 8
+  call void @farside.look_ahead(ptr %9, ptr @farside.route, ptr %0)
+  br label %head
+head:
+  %13 = load ptr, ptr %frame, align 8
+  %14 = getelementptr i8, ptr %13, i64 -128
+  call void @farside.spend(ptr %14, i64 1)
+  %15 = load ptr, ptr %frame, align 8
+  %16 = getelementptr i8, ptr %15, i64 256
+  %17 = call i1 @farside.is_open(ptr %16)
+  br i1 %17, label %stretch17, label %checked
 checked:
   %at = getelementptr i32, ptr %b, i64 %e
-  %11 = load ptr, ptr %frame, align 8
-  %12 = getelementptr i8, ptr %11, i64 128
-  %13 = call ptr @farside.stream(ptr %12, ptr %at)
-  %index = load i32, ptr %13, align 1
+  %18 = load ptr, ptr %frame, align 8
+  %19 = getelementptr i8, ptr %18, i64 128
+  %20 = call ptr @farside.stream(ptr %19, ptr %at)
+  %index = load i32, ptr %20, align 1
   %wide = zext i32 %index to i64
   %share.at = getelementptr i32, ptr %a, i64 %wide
-  %14 = load ptr, ptr %frame, align 8
-  %15 = getelementptr i8, ptr %14, i64 256
+  %21 = load ptr, ptr %frame, align 8
+  %22 = getelementptr i8, ptr %21, i64 256
   br label %edges
 edges:
-  %.033 = phi i64 [ %74, %end29 ], [ %e, %checked ]
-  %.032 = phi ptr [ %share.at21, %end29 ], [ %share.at, %checked ]
-  %.0 = phi ptr [ %78, %end29 ], [ %15, %checked ]
-  %16 = call ptr @farside.gather(ptr %.0, ptr %.032, i64 0)
-  %share = load i32, ptr %16, align 1
+  %.035 = phi i64 [ %84, %end30 ], [ %e, %checked ]
+  %.034 = phi ptr [ %share.at22, %end30 ], [ %share.at, %checked ]
+  %.0 = phi ptr [ %88, %end30 ], [ %22, %checked ]
+  %23 = call ptr @farside.gather(ptr %.0, ptr %.034, i64 0)
+  %share = load i32, ptr %23, align 1
   store i32 %share, ptr @result, align 4
-  %e.next = add i64 %.033, 1
+  %e.next = add i64 %.035, 1
   %more.edges = icmp ult i64 %e.next, %last
   br i1 %more.edges, label %count, label %latch
 latch:
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %loop, label %exit
+  br i1 %more, label %switch33, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
-stretch:
-  %19 = load ptr, ptr %frame, align 8
-  %20 = getelementptr i8, ptr %19, i64 256
-  %21 = call i1 @farside.is_open(ptr %20)
-  br i1 %21, label %stretch17, label %checked
+switch:
+  %24 = phi i64 [ %next15, %plain3 ], [ %2, %choose ]
+  %25 = load i64, ptr %done, align 8
+  %26 = load i64, ptr %allowance, align 8
+  %27 = icmp uge i64 %25, %26
+  br i1 %27, label %choose, label %plain1, !prof !0
 stretch17:
-  %22 = load ptr, ptr %frame, align 8
-  %23 = getelementptr i8, ptr %22, i64 128
-  %24 = ptrtoint ptr %b to i64
-  %25 = mul i64 %24, 1
-  %26 = add i64 0, %25
-  %27 = mul i64 %e, 4
-  %28 = add i64 %26, %27
-  %29 = freeze i64 %28
-  %30 = inttoptr i64 %29 to ptr
-  %31 = call i1 @farside.is_far(ptr %30)
-  %32 = call i64 @farside.steps_inside(ptr %23, ptr %30, i64 4)
-  %33 = call ptr @farside.buffered(ptr %23, ptr %30)
-  %34 = call i64 @farside.less(i64 %32, i64 48)
-  %35 = load ptr, ptr %frame, align 8
-  %36 = getelementptr i8, ptr %35, i64 384
-  %37 = call i64 @farside.credit(ptr %36)
-  %38 = mul i64 %e, 1
-  %39 = add i64 1, %38
+  %33 = load ptr, ptr %frame, align 8
+  %34 = getelementptr i8, ptr %33, i64 128
+  %35 = ptrtoint ptr %b to i64
+  %36 = mul i64 %35, 1
+  %37 = add i64 0, %36
+  %38 = mul i64 %e, 4
+  %39 = add i64 %37, %38
   %40 = freeze i64 %39
-  %41 = freeze i64 %last
-  %42 = sub i64 %41, %40
-  %43 = icmp ult i64 %40, %41
-  %44 = select i1 %43, i64 %42, i64 0
-  %45 = udiv i64 %44, 1
-  %46 = add i64 %45, 1
-  %47 = call i64 @farside.least(i64 65536, i64 %34)
-  %48 = call i64 @farside.least(i64 %47, i64 %37)
-  %length = call i64 @farside.least(i64 %48, i64 %46)
-  %49 = load ptr, ptr %frame, align 8
-  %50 = getelementptr i8, ptr %49, i64 256
-  %51 = load i64, ptr %50, align 8
-  store i64 %51, ptr %1, align 8
-  %52 = getelementptr i8, ptr %50, i64 8
-  %53 = load i64, ptr %52, align 8
-  %54 = getelementptr i8, ptr %1, i64 8
-  store i64 %53, ptr %54, align 8
-  %55 = getelementptr i8, ptr %50, i64 16
-  %56 = load i64, ptr %55, align 8
-  %57 = getelementptr i8, ptr %1, i64 16
-  store i64 %56, ptr %57, align 8
-  %58 = getelementptr i8, ptr %50, i64 24
-  %59 = load i64, ptr %58, align 8
-  %60 = getelementptr i8, ptr %1, i64 24
-  store i64 %59, ptr %60, align 8
-  %61 = getelementptr i8, ptr %50, i64 32
-  %62 = load i64, ptr %61, align 8
-  %63 = getelementptr i8, ptr %1, i64 32
-  store i64 %62, ptr %63, align 8
-  %64 = getelementptr i8, ptr %50, i64 40
-  %65 = load i64, ptr %64, align 8
-  %66 = getelementptr i8, ptr %1, i64 40
-  store i64 %65, ptr %66, align 8
-  %67 = getelementptr i8, ptr %50, i64 48
-  %68 = load i64, ptr %67, align 8
-  %69 = getelementptr i8, ptr %1, i64 48
-  store i64 %68, ptr %69, align 8
-  %70 = getelementptr i8, ptr %50, i64 56
-  %71 = load i64, ptr %70, align 8
-  %72 = getelementptr i8, ptr %1, i64 56
-  store i64 %71, ptr %72, align 8
-  %73 = icmp ne i64 %length, 0
-  br i1 %73, label %quick30, label %checked, !prof !1
-quick30:
-  %done = phi i64 [ %87, %quick28 ], [ 0, %stretch17 ]
-  %74 = phi i64 [ %e.next23, %quick28 ], [ %e, %stretch17 ]
-  %75 = mul i64 4, %done
-  %76 = getelementptr i8, ptr %33, i64 %75
-  %index19 = load i32, ptr %76, align 1
-  %wide20 = zext i32 %index19 to i64
-  %share.at21 = getelementptr i32, ptr %a, i64 %wide20
-  %77 = load ptr, ptr %frame, align 8
-  %78 = getelementptr i8, ptr %77, i64 256
-  %79 = select i1 %31, i64 48, i64 0
-  %80 = mul i64 4, %79
-  %81 = getelementptr i8, ptr %33, i64 %80
-  %82 = mul i64 4, %done
-  %83 = getelementptr i8, ptr %81, i64 %82
-  %84 = load i32, ptr %83, align 1
-  %wide25 = zext i32 %84 to i64
-  %share.at26 = getelementptr i32, ptr %a, i64 %wide25
-  call void @farside.prefetch(ptr %share.at26)
-  %85 = call i1 @farside.in_view(ptr %1, ptr %share.at21)
-  br i1 %85, label %quick28, label %end29, !prof !2
-quick28:
-  %86 = freeze ptr %share.at21
-  %share22 = load i32, ptr %86, align 1
-  store i32 %share22, ptr @result, align 4
-  %e.next23 = add i64 %74, 1
-  %more.edges24 = icmp ult i64 %e.next23, %last
-  %87 = add i64 %done, 1
-  %88 = icmp ne i64 %87, %length
-  br i1 %88, label %quick30, label %quick
+  %41 = inttoptr i64 %40 to ptr
+  %42 = call i1 @farside.is_far(ptr %41)
+  %43 = call i64 @farside.steps_inside(ptr %34, ptr %41, i64 4)
+  %44 = call ptr @farside.buffered(ptr %34, ptr %41)
+  %45 = call i64 @farside.less(i64 %43, i64 48)
+  %46 = load ptr, ptr %frame, align 8
+  %47 = getelementptr i8, ptr %46, i64 384
+  %48 = call i64 @farside.credit(ptr %47)
+  %49 = mul i64 %e, 1
+  %50 = add i64 1, %49
+  %51 = freeze i64 %50
+  %52 = freeze i64 %last
+  %53 = sub i64 %52, %51
+  %54 = icmp ult i64 %51, %52
+  %55 = select i1 %54, i64 %53, i64 0
+  %56 = udiv i64 %55, 1
+  %57 = add i64 %56, 1
+  %58 = call i64 @farside.least(i64 %45, i64 %48)
+  %length = call i64 @farside.least(i64 %58, i64 %57)
+  %59 = load ptr, ptr %frame, align 8
+  %60 = getelementptr i8, ptr %59, i64 256
+  %61 = load i64, ptr %60, align 8
+  store i64 %61, ptr %1, align 8
+  %62 = getelementptr i8, ptr %60, i64 8
+  %63 = load i64, ptr %62, align 8
+  %64 = getelementptr i8, ptr %1, i64 8
+  store i64 %63, ptr %64, align 8
+  %65 = getelementptr i8, ptr %60, i64 16
+  %66 = load i64, ptr %65, align 8
+  %67 = getelementptr i8, ptr %1, i64 16
+  store i64 %66, ptr %67, align 8
+  %68 = getelementptr i8, ptr %60, i64 24
+  %69 = load i64, ptr %68, align 8
+  %70 = getelementptr i8, ptr %1, i64 24
+  store i64 %69, ptr %70, align 8
+  %71 = getelementptr i8, ptr %60, i64 32
+  %72 = load i64, ptr %71, align 8
+  %73 = getelementptr i8, ptr %1, i64 32
+  store i64 %72, ptr %73, align 8
+  %74 = getelementptr i8, ptr %60, i64 40
+  %75 = load i64, ptr %74, align 8
+  %76 = getelementptr i8, ptr %1, i64 40
+  store i64 %75, ptr %76, align 8
+  %77 = getelementptr i8, ptr %60, i64 48
+  %78 = load i64, ptr %77, align 8
+  %79 = getelementptr i8, ptr %1, i64 48
+  store i64 %78, ptr %79, align 8
+  %80 = getelementptr i8, ptr %60, i64 56
+  %81 = load i64, ptr %80, align 8
+  %82 = getelementptr i8, ptr %1, i64 56
+  store i64 %81, ptr %82, align 8
+  %83 = icmp ne i64 %length, 0
+  br i1 %83, label %quick31, label %checked, !prof !1
+quick31:
+  %done18 = phi i64 [ %97, %quick29 ], [ 0, %stretch17 ]
+  %84 = phi i64 [ %e.next24, %quick29 ], [ %e, %stretch17 ]
+  %85 = mul i64 4, %done18
+  %86 = getelementptr i8, ptr %44, i64 %85
+  %index20 = load i32, ptr %86, align 1
+  %wide21 = zext i32 %index20 to i64
+  %share.at22 = getelementptr i32, ptr %a, i64 %wide21
+  %87 = load ptr, ptr %frame, align 8
+  %88 = getelementptr i8, ptr %87, i64 256
+  %89 = select i1 %42, i64 48, i64 0
+  %90 = mul i64 4, %89
+  %91 = getelementptr i8, ptr %44, i64 %90
+  %92 = mul i64 4, %done18
+  %93 = getelementptr i8, ptr %91, i64 %92
+  %94 = load i32, ptr %93, align 1
+  %wide26 = zext i32 %94 to i64
+  %share.at27 = getelementptr i32, ptr %a, i64 %wide26
+  call void @farside.prefetch(ptr %share.at27)
+  %95 = call i1 @farside.in_view(ptr %1, ptr %share.at22)
+  br i1 %95, label %quick29, label %end30, !prof !2
+quick29:
+  %96 = freeze ptr %share.at22
+  %share23 = load i32, ptr %96, align 1
+  store i32 %share23, ptr @result, align 4
+  %e.next24 = add i64 %84, 1
+  %more.edges25 = icmp ult i64 %e.next24, %last
+  %97 = add i64 %done18, 1
+  %98 = icmp ne i64 %97, %length
+  br i1 %98, label %quick31, label %quick
 quick:
-  br i1 %more.edges24, label %end, label %end27
+  br i1 %more.edges25, label %end, label %end28
 end:
-  %89 = load ptr, ptr %frame, align 8
-  %90 = getelementptr i8, ptr %89, i64 384
-  call void @farside.spend(ptr %90, i64 %done)
+  %99 = load ptr, ptr %frame, align 8
+  %100 = getelementptr i8, ptr %99, i64 384
+  %101 = load ptr, ptr %frame, align 8
+  %102 = getelementptr i8, ptr %101, i64 -128
+  call void @farside.spend(ptr %100, i64 %done18)
+  call void @farside.spend(ptr %102, i64 %done18)
   br label %count
-end27:
-  %91 = load ptr, ptr %frame, align 8
-  %92 = getelementptr i8, ptr %91, i64 384
-  call void @farside.spend(ptr %92, i64 %done)
+end28:
+  %103 = load ptr, ptr %frame, align 8
+  %104 = getelementptr i8, ptr %103, i64 384
+  %105 = load ptr, ptr %frame, align 8
+  %106 = getelementptr i8, ptr %105, i64 -128
+  call void @farside.spend(ptr %104, i64 %done18)
+  call void @farside.spend(ptr %106, i64 %done18)
   br label %latch
-end29:
-  %93 = load ptr, ptr %frame, align 8
-  %94 = getelementptr i8, ptr %93, i64 384
-  call void @farside.spend(ptr %94, i64 %done)
+end30:
+  %107 = load ptr, ptr %frame, align 8
+  %108 = getelementptr i8, ptr %107, i64 384
+  %109 = load ptr, ptr %frame, align 8
+  %110 = getelementptr i8, ptr %109, i64 -128
+  call void @farside.spend(ptr %108, i64 %done18)
+  call void @farside.spend(ptr %110, i64 %done18)
   br label %edges
 }
 define internal void @f.scout(ptr %frame, ptr %0) #8 {

@@ -46,212 +46,239 @@ exit:
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 4, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 16, 0, 0, 0, -1) (1, 0, 1, 0, 0, 0, -1) (2, 0, 4, 0, 0, 0, -1) (3, 0, 4, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, ptr %offsets, ptr %flags, i64 %n) #0 {
-choose:
+before:
   %0 = alloca [4 x i64], align 8
   %1 = alloca [6 x i64], align 8
   %2 = alloca [8 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %3 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %3, label %plain1, label %count
+  br label %choose
+choose:
+  %3 = phi i64 [ 0, %before ], [ %39, %switch ], [ %i, %switch37 ]
+  %4 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %4, label %switch, label %switch37
+switch37:
+  %i = phi i64 [ %next, %latch ], [ %3, %choose ]
+  %5 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %5, label %choose, label %count, !prof !0
 count:
-  %i = phi i64 [ %next, %latch ], [ 0, %choose ]
-  %4 = load ptr, ptr %frame, align 8
-  %5 = getelementptr i8, ptr %4, i64 512
-  %6 = call i1 @farside.look_due(ptr %5)
-  br i1 %6, label %look, label %loop, !prof !0
+  %6 = load ptr, ptr %frame, align 8
+  %7 = getelementptr i8, ptr %6, i64 512
+  %8 = call i1 @farside.look_due(ptr %7)
+  br i1 %8, label %look, label %loop, !prof !0
 look:
   store ptr %offsets, ptr %1, align 8
-  %7 = getelementptr i8, ptr %1, i64 8
-  store i64 %i, ptr %7, align 8
-  %8 = getelementptr i8, ptr %1, i64 16
-  store ptr %flags, ptr %8, align 8
-  %9 = getelementptr i8, ptr %1, i64 24
-  store ptr %b, ptr %9, align 8
-  %10 = getelementptr i8, ptr %1, i64 32
-  store ptr %a, ptr %10, align 8
-  %11 = getelementptr i8, ptr %1, i64 40
-  store i64 %n, ptr %11, align 8
-  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %1)
+  %9 = getelementptr i8, ptr %1, i64 8
+  store i64 %i, ptr %9, align 8
+  %10 = getelementptr i8, ptr %1, i64 16
+  store ptr %flags, ptr %10, align 8
+  %11 = getelementptr i8, ptr %1, i64 24
+  store ptr %b, ptr %11, align 8
+  %12 = getelementptr i8, ptr %1, i64 32
+  store ptr %a, ptr %12, align 8
+  %13 = getelementptr i8, ptr %1, i64 40
+  store i64 %n, ptr %13, align 8
+  call void @farside.look_ahead(ptr %7, ptr @farside.route, ptr %1)
   br label %loop
 loop:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %first.at = getelementptr i64, ptr %offsets, i64 %i
-  %12 = load ptr, ptr %frame, align 8
-  %13 = call ptr @farside.stream(ptr %12, ptr %first.at)
-  %14 = getelementptr i8, ptr %13, i64 8
-  %last = load i64, ptr %14, align 1
-  %first = load i64, ptr %13, align 1
+  %14 = load ptr, ptr %frame, align 8
+  %15 = call ptr @farside.stream(ptr %14, ptr %first.at)
+  %16 = getelementptr i8, ptr %15, i64 8
+  %last = load i64, ptr %16, align 1
+  %first = load i64, ptr %15, align 1
   %flag.at = getelementptr i8, ptr %flags, i64 %i
-  %15 = load ptr, ptr %frame, align 8
-  %16 = getelementptr i8, ptr %15, i64 128
-  %17 = call ptr @farside.stream(ptr %16, ptr %flag.at)
-  %flag = load i8, ptr %17, align 1
+  %17 = load ptr, ptr %frame, align 8
+  %18 = getelementptr i8, ptr %17, i64 128
+  %19 = call ptr @farside.stream(ptr %18, ptr %flag.at)
+  %flag = load i8, ptr %19, align 1
   %is_done = icmp eq i8 %flag, 0
   br i1 %is_done, label %latch, label %active
 active:
-  %18 = load ptr, ptr %frame, align 8
-  %19 = getelementptr i8, ptr %18, i64 640
-  call void @farside.grant(ptr %19, i64 256)
-  br label %count36
-count36:
-  %e = phi i64 [ %first, %active ], [ %e.next, %edges ], [ %e.next27, %end ]
   %20 = load ptr, ptr %frame, align 8
   %21 = getelementptr i8, ptr %20, i64 640
-  %22 = call i1 @farside.look_due(ptr %21)
-  br i1 %22, label %look37, label %stretch, !prof !0
-look37:
+  call void @farside.grant(ptr %21, i64 256)
+  br label %count38
+count38:
+  %e = phi i64 [ %first, %active ], [ %e.next, %edges ], [ %e.next28, %end ]
+  %22 = load ptr, ptr %frame, align 8
+  %23 = getelementptr i8, ptr %22, i64 640
+  %24 = call i1 @farside.look_due(ptr %23)
+  br i1 %24, label %look39, label %head, !prof !0
+look39:
   store ptr %b, ptr %0, align 8
-  %23 = getelementptr i8, ptr %0, i64 8
-  store i64 %e, ptr %23, align 8
-  %24 = getelementptr i8, ptr %0, i64 16
-  store ptr %a, ptr %24, align 8
-  %25 = getelementptr i8, ptr %0, i64 24
-  store i64 %last, ptr %25, align 8
-  call void @farside.look_ahead(ptr %21, ptr @farside.route.6, ptr %0)
-  br label %stretch
+  %25 = getelementptr i8, ptr %0, i64 8
+  store i64 %e, ptr %25, align 8
+  %26 = getelementptr i8, ptr %0, i64 16
+  store ptr %a, ptr %26, align 8
+  %27 = getelementptr i8, ptr %0, i64 24
+  store i64 %last, ptr %27, align 8
+  call void @farside.look_ahead(ptr %23, ptr @farside.route.6, ptr %0)
+  br label %head
+head:
+  %28 = load ptr, ptr %frame, align 8
+  %29 = getelementptr i8, ptr %28, i64 -128
+  call void @farside.spend(ptr %29, i64 1)
+  %30 = load ptr, ptr %frame, align 8
+  %31 = getelementptr i8, ptr %30, i64 384
+  %32 = call i1 @farside.is_open(ptr %31)
+  br i1 %32, label %stretch21, label %checked
 checked:
   %at = getelementptr i32, ptr %b, i64 %e
-  %26 = load ptr, ptr %frame, align 8
-  %27 = getelementptr i8, ptr %26, i64 256
-  %28 = call ptr @farside.stream(ptr %27, ptr %at)
-  %index = load i32, ptr %28, align 1
+  %33 = load ptr, ptr %frame, align 8
+  %34 = getelementptr i8, ptr %33, i64 256
+  %35 = call ptr @farside.stream(ptr %34, ptr %at)
+  %index = load i32, ptr %35, align 1
   %wide = zext i32 %index to i64
   %share.at = getelementptr i32, ptr %a, i64 %wide
-  %29 = load ptr, ptr %frame, align 8
-  %30 = getelementptr i8, ptr %29, i64 384
+  %36 = load ptr, ptr %frame, align 8
+  %37 = getelementptr i8, ptr %36, i64 384
   br label %edges
 edges:
-  %.039 = phi i64 [ %89, %end33 ], [ %e, %checked ]
-  %.038 = phi ptr [ %share.at25, %end33 ], [ %share.at, %checked ]
-  %.0 = phi ptr [ %93, %end33 ], [ %30, %checked ]
-  %31 = call ptr @farside.gather(ptr %.0, ptr %.038, i64 0)
-  %share = load i32, ptr %31, align 1
+  %.041 = phi i64 [ %99, %end34 ], [ %e, %checked ]
+  %.040 = phi ptr [ %share.at26, %end34 ], [ %share.at, %checked ]
+  %.0 = phi ptr [ %103, %end34 ], [ %37, %checked ]
+  %38 = call ptr @farside.gather(ptr %.0, ptr %.040, i64 0)
+  %share = load i32, ptr %38, align 1
   store i32 %share, ptr @result, align 4
-  %e.next = add i64 %.039, 1
+  %e.next = add i64 %.041, 1
   %more.edges = icmp ult i64 %e.next, %last
-  br i1 %more.edges, label %count36, label %latch
+  br i1 %more.edges, label %count38, label %latch
 latch:
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %count, label %exit
+  br i1 %more, label %switch37, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
-stretch:
-  %34 = load ptr, ptr %frame, align 8
-  %35 = getelementptr i8, ptr %34, i64 384
-  %36 = call i1 @farside.is_open(ptr %35)
-  br i1 %36, label %stretch21, label %checked
+switch:
+  %39 = phi i64 [ %next19, %plain4 ], [ %3, %choose ]
+  %40 = load i64, ptr %done, align 8
+  %41 = load i64, ptr %allowance, align 8
+  %42 = icmp uge i64 %40, %41
+  br i1 %42, label %choose, label %plain1, !prof !0
 stretch21:
-  %37 = load ptr, ptr %frame, align 8
-  %38 = getelementptr i8, ptr %37, i64 256
-  %39 = ptrtoint ptr %b to i64
-  %40 = mul i64 %39, 1
-  %41 = add i64 0, %40
-  %42 = mul i64 %e, 4
-  %43 = add i64 %41, %42
-  %44 = freeze i64 %43
-  %45 = inttoptr i64 %44 to ptr
-  %46 = call i1 @farside.is_far(ptr %45)
-  %47 = call i64 @farside.steps_inside(ptr %38, ptr %45, i64 4)
-  %48 = call ptr @farside.buffered(ptr %38, ptr %45)
-  %49 = call i64 @farside.less(i64 %47, i64 48)
-  %50 = load ptr, ptr %frame, align 8
-  %51 = getelementptr i8, ptr %50, i64 640
-  %52 = call i64 @farside.credit(ptr %51)
-  %53 = mul i64 %e, 1
-  %54 = add i64 1, %53
+  %48 = load ptr, ptr %frame, align 8
+  %49 = getelementptr i8, ptr %48, i64 256
+  %50 = ptrtoint ptr %b to i64
+  %51 = mul i64 %50, 1
+  %52 = add i64 0, %51
+  %53 = mul i64 %e, 4
+  %54 = add i64 %52, %53
   %55 = freeze i64 %54
-  %56 = freeze i64 %last
-  %57 = sub i64 %56, %55
-  %58 = icmp ult i64 %55, %56
-  %59 = select i1 %58, i64 %57, i64 0
-  %60 = udiv i64 %59, 1
-  %61 = add i64 %60, 1
-  %62 = call i64 @farside.least(i64 65536, i64 %49)
-  %63 = call i64 @farside.least(i64 %62, i64 %52)
-  %length = call i64 @farside.least(i64 %63, i64 %61)
-  %64 = load ptr, ptr %frame, align 8
-  %65 = getelementptr i8, ptr %64, i64 384
-  %66 = load i64, ptr %65, align 8
-  store i64 %66, ptr %2, align 8
-  %67 = getelementptr i8, ptr %65, i64 8
-  %68 = load i64, ptr %67, align 8
-  %69 = getelementptr i8, ptr %2, i64 8
-  store i64 %68, ptr %69, align 8
-  %70 = getelementptr i8, ptr %65, i64 16
-  %71 = load i64, ptr %70, align 8
-  %72 = getelementptr i8, ptr %2, i64 16
-  store i64 %71, ptr %72, align 8
-  %73 = getelementptr i8, ptr %65, i64 24
-  %74 = load i64, ptr %73, align 8
-  %75 = getelementptr i8, ptr %2, i64 24
-  store i64 %74, ptr %75, align 8
-  %76 = getelementptr i8, ptr %65, i64 32
-  %77 = load i64, ptr %76, align 8
-  %78 = getelementptr i8, ptr %2, i64 32
-  store i64 %77, ptr %78, align 8
-  %79 = getelementptr i8, ptr %65, i64 40
-  %80 = load i64, ptr %79, align 8
-  %81 = getelementptr i8, ptr %2, i64 40
-  store i64 %80, ptr %81, align 8
-  %82 = getelementptr i8, ptr %65, i64 48
-  %83 = load i64, ptr %82, align 8
-  %84 = getelementptr i8, ptr %2, i64 48
-  store i64 %83, ptr %84, align 8
-  %85 = getelementptr i8, ptr %65, i64 56
-  %86 = load i64, ptr %85, align 8
-  %87 = getelementptr i8, ptr %2, i64 56
-  store i64 %86, ptr %87, align 8
-  %88 = icmp ne i64 %length, 0
-  br i1 %88, label %quick34, label %checked, !prof !1
-quick34:
-  %done = phi i64 [ %102, %quick32 ], [ 0, %stretch21 ]
-  %89 = phi i64 [ %e.next27, %quick32 ], [ %e, %stretch21 ]
-  %90 = mul i64 4, %done
-  %91 = getelementptr i8, ptr %48, i64 %90
-  %index23 = load i32, ptr %91, align 1
-  %wide24 = zext i32 %index23 to i64
-  %share.at25 = getelementptr i32, ptr %a, i64 %wide24
-  %92 = load ptr, ptr %frame, align 8
-  %93 = getelementptr i8, ptr %92, i64 384
-  %94 = select i1 %46, i64 48, i64 0
-  %95 = mul i64 4, %94
-  %96 = getelementptr i8, ptr %48, i64 %95
-  %97 = mul i64 4, %done
-  %98 = getelementptr i8, ptr %96, i64 %97
-  %99 = load i32, ptr %98, align 1
-  %wide29 = zext i32 %99 to i64
-  %share.at30 = getelementptr i32, ptr %a, i64 %wide29
-  call void @farside.prefetch(ptr %share.at30)
-  %100 = call i1 @farside.in_view(ptr %2, ptr %share.at25)
-  br i1 %100, label %quick32, label %end33, !prof !2
-quick32:
-  %101 = freeze ptr %share.at25
-  %share26 = load i32, ptr %101, align 1
-  store i32 %share26, ptr @result, align 4
-  %e.next27 = add i64 %89, 1
-  %more.edges28 = icmp ult i64 %e.next27, %last
-  %102 = add i64 %done, 1
-  %103 = icmp ne i64 %102, %length
-  br i1 %103, label %quick34, label %quick
+  %56 = inttoptr i64 %55 to ptr
+  %57 = call i1 @farside.is_far(ptr %56)
+  %58 = call i64 @farside.steps_inside(ptr %49, ptr %56, i64 4)
+  %59 = call ptr @farside.buffered(ptr %49, ptr %56)
+  %60 = call i64 @farside.less(i64 %58, i64 48)
+  %61 = load ptr, ptr %frame, align 8
+  %62 = getelementptr i8, ptr %61, i64 640
+  %63 = call i64 @farside.credit(ptr %62)
+  %64 = mul i64 %e, 1
+  %65 = add i64 1, %64
+  %66 = freeze i64 %65
+  %67 = freeze i64 %last
+  %68 = sub i64 %67, %66
+  %69 = icmp ult i64 %66, %67
+  %70 = select i1 %69, i64 %68, i64 0
+  %71 = udiv i64 %70, 1
+  %72 = add i64 %71, 1
+  %73 = call i64 @farside.least(i64 %60, i64 %63)
+  %length = call i64 @farside.least(i64 %73, i64 %72)
+  %74 = load ptr, ptr %frame, align 8
+  %75 = getelementptr i8, ptr %74, i64 384
+  %76 = load i64, ptr %75, align 8
+  store i64 %76, ptr %2, align 8
+  %77 = getelementptr i8, ptr %75, i64 8
+  %78 = load i64, ptr %77, align 8
+  %79 = getelementptr i8, ptr %2, i64 8
+  store i64 %78, ptr %79, align 8
+  %80 = getelementptr i8, ptr %75, i64 16
+  %81 = load i64, ptr %80, align 8
+  %82 = getelementptr i8, ptr %2, i64 16
+  store i64 %81, ptr %82, align 8
+  %83 = getelementptr i8, ptr %75, i64 24
+  %84 = load i64, ptr %83, align 8
+  %85 = getelementptr i8, ptr %2, i64 24
+  store i64 %84, ptr %85, align 8
+  %86 = getelementptr i8, ptr %75, i64 32
+  %87 = load i64, ptr %86, align 8
+  %88 = getelementptr i8, ptr %2, i64 32
+  store i64 %87, ptr %88, align 8
+  %89 = getelementptr i8, ptr %75, i64 40
+  %90 = load i64, ptr %89, align 8
+  %91 = getelementptr i8, ptr %2, i64 40
+  store i64 %90, ptr %91, align 8
+  %92 = getelementptr i8, ptr %75, i64 48
+  %93 = load i64, ptr %92, align 8
+  %94 = getelementptr i8, ptr %2, i64 48
+  store i64 %93, ptr %94, align 8
+  %95 = getelementptr i8, ptr %75, i64 56
+  %96 = load i64, ptr %95, align 8
+  %97 = getelementptr i8, ptr %2, i64 56
+  store i64 %96, ptr %97, align 8
+  %98 = icmp ne i64 %length, 0
+  br i1 %98, label %quick35, label %checked, !prof !1
+quick35:
+  %done22 = phi i64 [ %112, %quick33 ], [ 0, %stretch21 ]
+  %99 = phi i64 [ %e.next28, %quick33 ], [ %e, %stretch21 ]
+  %100 = mul i64 4, %done22
+  %101 = getelementptr i8, ptr %59, i64 %100
+  %index24 = load i32, ptr %101, align 1
+  %wide25 = zext i32 %index24 to i64
+  %share.at26 = getelementptr i32, ptr %a, i64 %wide25
+  %102 = load ptr, ptr %frame, align 8
+  %103 = getelementptr i8, ptr %102, i64 384
+  %104 = select i1 %57, i64 48, i64 0
+  %105 = mul i64 4, %104
+  %106 = getelementptr i8, ptr %59, i64 %105
+  %107 = mul i64 4, %done22
+  %108 = getelementptr i8, ptr %106, i64 %107
+  %109 = load i32, ptr %108, align 1
+  %wide30 = zext i32 %109 to i64
+  %share.at31 = getelementptr i32, ptr %a, i64 %wide30
+  call void @farside.prefetch(ptr %share.at31)
+  %110 = call i1 @farside.in_view(ptr %2, ptr %share.at26)
+  br i1 %110, label %quick33, label %end34, !prof !2
+quick33:
+  %111 = freeze ptr %share.at26
+  %share27 = load i32, ptr %111, align 1
+  store i32 %share27, ptr @result, align 4
+  %e.next28 = add i64 %99, 1
+  %more.edges29 = icmp ult i64 %e.next28, %last
+  %112 = add i64 %done22, 1
+  %113 = icmp ne i64 %112, %length
+  br i1 %113, label %quick35, label %quick
 quick:
-  br i1 %more.edges28, label %end, label %end31
+  br i1 %more.edges29, label %end, label %end32
 end:
-  %104 = load ptr, ptr %frame, align 8
-  %105 = getelementptr i8, ptr %104, i64 640
-  call void @farside.spend(ptr %105, i64 %done)
-  br label %count36
-end31:
-  %106 = load ptr, ptr %frame, align 8
-  %107 = getelementptr i8, ptr %106, i64 640
-  call void @farside.spend(ptr %107, i64 %done)
+  %114 = load ptr, ptr %frame, align 8
+  %115 = getelementptr i8, ptr %114, i64 640
+  %116 = load ptr, ptr %frame, align 8
+  %117 = getelementptr i8, ptr %116, i64 -128
+  call void @farside.spend(ptr %115, i64 %done22)
+  call void @farside.spend(ptr %117, i64 %done22)
+  br label %count38
+end32:
+  %118 = load ptr, ptr %frame, align 8
+  %119 = getelementptr i8, ptr %118, i64 640
+  %120 = load ptr, ptr %frame, align 8
+  %121 = getelementptr i8, ptr %120, i64 -128
+  call void @farside.spend(ptr %119, i64 %done22)
+  call void @farside.spend(ptr %121, i64 %done22)
   br label %latch
-end33:
-  %108 = load ptr, ptr %frame, align 8
-  %109 = getelementptr i8, ptr %108, i64 640
-  call void @farside.spend(ptr %109, i64 %done)
+end34:
+  %122 = load ptr, ptr %frame, align 8
+  %123 = getelementptr i8, ptr %122, i64 640
+  %124 = load ptr, ptr %frame, align 8
+  %125 = getelementptr i8, ptr %124, i64 -128
+  call void @farside.spend(ptr %123, i64 %done22)
+  call void @farside.spend(ptr %125, i64 %done22)
   br label %edges
 }
 define internal void @f.scout(ptr %frame, ptr %0) #8 {

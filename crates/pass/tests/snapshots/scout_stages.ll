@@ -60,69 +60,80 @@ exit:
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 8, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1) (2, 0, 8, 0, 0, 0, -1) (3, 0, 8, 0, 0, 0, -1)
 define void @f(ptr %keys, ptr %table, ptr %column, i64 %n) #0 {
-choose:
+before:
   %0 = alloca [3 x i64], align 8
   %1 = alloca [5 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done1 = alloca i64, align 8
+  store i64 0, ptr %done1, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
   %rows = alloca [32 x i64], align 8
-  %2 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %2, label %plain1, label %count
+  br label %choose
+choose:
+  %2 = phi i64 [ 0, %before ], [ %55, %switch ], [ %first, %switch41 ]
+  %3 = call i1 @farside.enter(ptr %frame, ptr %done1, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %3, label %switch, label %switch41
+switch41:
+  %first = phi i64 [ %last, %done ], [ %2, %choose ]
+  %4 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %4, label %choose, label %count, !prof !0
 count:
-  %first = phi i64 [ %last, %done ], [ 0, %choose ]
-  %3 = load ptr, ptr %frame, align 8
-  %4 = getelementptr i8, ptr %3, i64 512
-  %5 = call i1 @farside.look_due(ptr %4)
-  br i1 %5, label %look, label %batch, !prof !0
+  %5 = load ptr, ptr %frame, align 8
+  %6 = getelementptr i8, ptr %5, i64 512
+  %7 = call i1 @farside.look_due(ptr %6)
+  br i1 %7, label %look, label %batch, !prof !0
 look:
   store i64 %first, ptr %1, align 8
-  %6 = getelementptr i8, ptr %1, i64 8
-  store ptr %keys, ptr %6, align 8
-  %7 = getelementptr i8, ptr %1, i64 16
-  store i64 %n, ptr %7, align 8
-  %8 = getelementptr i8, ptr %1, i64 24
-  store ptr %table, ptr %8, align 8
-  %9 = getelementptr i8, ptr %1, i64 32
-  store ptr %column, ptr %9, align 8
-  call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %1)
+  %8 = getelementptr i8, ptr %1, i64 8
+  store ptr %keys, ptr %8, align 8
+  %9 = getelementptr i8, ptr %1, i64 16
+  store i64 %n, ptr %9, align 8
+  %10 = getelementptr i8, ptr %1, i64 24
+  store ptr %table, ptr %10, align 8
+  %11 = getelementptr i8, ptr %1, i64 32
+  store ptr %column, ptr %11, align 8
+  call void @farside.look_ahead(ptr %6, ptr @farside.route, ptr %1)
   br label %batch
 batch:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %last = add i64 %first, 32
   br label %head
 head:
-  %i = phi i64 [ %first, %batch ], [ %i.next, %hash ], [ %i.next34, %quick ]
-  %end = phi ptr [ %rows, %batch ], [ %end.next, %hash ], [ %end.next33, %quick ]
-  %10 = load ptr, ptr %frame, align 8
-  %11 = ptrtoint ptr %keys to i64
-  %12 = mul i64 %11, 1
-  %13 = add i64 0, %12
-  %14 = mul i64 %i, 8
-  %15 = add i64 %13, %14
-  %16 = freeze i64 %15
-  %17 = inttoptr i64 %16 to ptr
-  %18 = call i1 @farside.is_far(ptr %17)
-  %19 = call i64 @farside.steps_inside(ptr %10, ptr %17, i64 8)
-  %20 = call ptr @farside.buffered(ptr %10, ptr %17)
-  %21 = call i64 @farside.less(i64 %19, i64 0)
-  %22 = mul i64 %i, 1
-  %23 = add i64 1, %22
-  %24 = freeze i64 %23
-  %25 = freeze i64 %last
-  %26 = sub i64 %25, %24
-  %27 = icmp ne i64 %24, %25
-  %28 = select i1 %27, i64 %26, i64 0
-  %29 = udiv i64 %28, 1
-  %30 = add i64 %29, 1
-  %31 = call i64 @farside.least(i64 65536, i64 %21)
-  %length = call i64 @farside.least(i64 %31, i64 %30)
-  %32 = icmp ne i64 %length, 0
-  br i1 %32, label %quick38, label %hash, !prof !1
+  %i = phi i64 [ %first, %batch ], [ %i.next, %hash ], [ %i.next35, %end37 ]
+  %end = phi ptr [ %rows, %batch ], [ %end.next, %hash ], [ %end.next34, %end37 ]
+  %12 = load ptr, ptr %frame, align 8
+  %13 = getelementptr i8, ptr %12, i64 -128
+  call void @farside.spend(ptr %13, i64 1)
+  %14 = load ptr, ptr %frame, align 8
+  %15 = ptrtoint ptr %keys to i64
+  %16 = mul i64 %15, 1
+  %17 = add i64 0, %16
+  %18 = mul i64 %i, 8
+  %19 = add i64 %17, %18
+  %20 = freeze i64 %19
+  %21 = inttoptr i64 %20 to ptr
+  %22 = call i1 @farside.is_far(ptr %21)
+  %23 = call i64 @farside.steps_inside(ptr %14, ptr %21, i64 8)
+  %24 = call ptr @farside.buffered(ptr %14, ptr %21)
+  %25 = call i64 @farside.less(i64 %23, i64 0)
+  %26 = mul i64 %i, 1
+  %27 = add i64 1, %26
+  %28 = freeze i64 %27
+  %29 = freeze i64 %last
+  %30 = sub i64 %29, %28
+  %31 = icmp ne i64 %28, %29
+  %32 = select i1 %31, i64 %30, i64 0
+  %33 = udiv i64 %32, 1
+  %34 = add i64 %33, 1
+  %length = call i64 @farside.least(i64 %25, i64 %34)
+  %35 = icmp ne i64 %length, 0
+  br i1 %35, label %quick39, label %hash, !prof !1
 hash:
   %key.at = getelementptr i64, ptr %keys, i64 %i
-  %33 = load ptr, ptr %frame, align 8
-  %34 = call ptr @farside.stream(ptr %33, ptr %key.at)
-  %key = load i64, ptr %34, align 1
+  %36 = load ptr, ptr %frame, align 8
+  %37 = call ptr @farside.stream(ptr %36, ptr %key.at)
+  %key = load i64, ptr %37, align 1
   %hashed = urem i64 %key, %n
   store i64 %hashed, ptr %end, align 8
   %end.next = getelementptr i8, ptr %end, i64 8
@@ -133,71 +144,94 @@ hashes:
   br label %probe
 probe:
   %j = phi i64 [ 0, %hashes ], [ %j.next, %probe ]
+  %38 = load ptr, ptr %frame, align 8
+  %39 = getelementptr i8, ptr %38, i64 -128
+  call void @farside.spend(ptr %39, i64 1)
   %own = getelementptr i64, ptr %rows, i64 %j
   %bucket = load i64, ptr %own, align 8
   %slot = getelementptr i64, ptr %table, i64 %bucket
-  %35 = load ptr, ptr %frame, align 8
-  %36 = getelementptr i8, ptr %35, i64 128
-  %37 = call ptr @farside.gather(ptr %36, ptr %slot, i64 0)
-  %row = load i64, ptr %37, align 1
+  %40 = load ptr, ptr %frame, align 8
+  %41 = getelementptr i8, ptr %40, i64 128
+  %42 = call ptr @farside.gather(ptr %41, ptr %slot, i64 0)
+  %row = load i64, ptr %42, align 1
   store i64 %row, ptr %own, align 8
   %j.next = add i64 %j, 1
   %probing = icmp ne i64 %j.next, 32
   br i1 %probing, label %probe, label %matches
 matches:
-  %38 = load ptr, ptr %frame, align 8
-  %39 = getelementptr i8, ptr %38, i64 640
-  call void @farside.grant(ptr %39, i64 256)
-  br label %count40
-count40:
+  %43 = load ptr, ptr %frame, align 8
+  %44 = getelementptr i8, ptr %43, i64 640
+  call void @farside.grant(ptr %44, i64 256)
+  br label %count42
+count42:
   %k = phi i64 [ 0, %matches ], [ %k.next, %read ]
-  %40 = load ptr, ptr %frame, align 8
-  %41 = getelementptr i8, ptr %40, i64 640
-  %42 = call i1 @farside.look_due(ptr %41)
-  br i1 %42, label %look41, label %read, !prof !0
-look41:
+  %45 = load ptr, ptr %frame, align 8
+  %46 = getelementptr i8, ptr %45, i64 640
+  %47 = call i1 @farside.look_due(ptr %46)
+  br i1 %47, label %look43, label %read, !prof !0
+look43:
   store ptr %rows, ptr %0, align 8
-  %43 = getelementptr i8, ptr %0, i64 8
-  store i64 %k, ptr %43, align 8
-  %44 = getelementptr i8, ptr %0, i64 16
-  store ptr %column, ptr %44, align 8
-  call void @farside.look_ahead(ptr %41, ptr @farside.route.5, ptr %0)
+  %48 = getelementptr i8, ptr %0, i64 8
+  store i64 %k, ptr %48, align 8
+  %49 = getelementptr i8, ptr %0, i64 16
+  store ptr %column, ptr %49, align 8
+  call void @farside.look_ahead(ptr %46, ptr @farside.route.5, ptr %0)
   br label %read
 read:
+  %50 = load ptr, ptr %frame, align 8
+  %51 = getelementptr i8, ptr %50, i64 -128
+  call void @farside.spend(ptr %51, i64 1)
   %match = getelementptr i64, ptr %rows, i64 %k
   %index = load i64, ptr %match, align 8
   %cell = getelementptr i64, ptr %column, i64 %index
-  %45 = load ptr, ptr %frame, align 8
-  %46 = getelementptr i8, ptr %45, i64 256
-  %47 = call ptr @farside.gather(ptr %46, ptr %cell, i64 0)
-  %value = load i64, ptr %47, align 1
+  %52 = load ptr, ptr %frame, align 8
+  %53 = getelementptr i8, ptr %52, i64 256
+  %54 = call ptr @farside.gather(ptr %53, ptr %cell, i64 0)
+  %value = load i64, ptr %54, align 1
   store i64 %value, ptr @result, align 8
   %k.next = add i64 %k, 1
   %reading = icmp ne i64 %k.next, 32
-  br i1 %reading, label %count40, label %done
+  br i1 %reading, label %count42, label %done
 done:
   %more = icmp ult i64 %last, %n
-  br i1 %more, label %count, label %exit
+  br i1 %more, label %switch41, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done1, ptr %allowance, ptr @farside.nest)
   ret void
-quick38:
-  %done29 = phi i64 [ %57, %quick38 ], [ 0, %head ]
-  %53 = phi i64 [ %i.next34, %quick38 ], [ %i, %head ]
-  %54 = phi ptr [ %end.next33, %quick38 ], [ %end, %head ]
-  %55 = mul i64 8, %done29
-  %56 = getelementptr i8, ptr %20, i64 %55
-  %key31 = load i64, ptr %56, align 1
-  %hashed32 = urem i64 %key31, %n
-  store i64 %hashed32, ptr %54, align 8
-  %end.next33 = getelementptr i8, ptr %54, i64 8
-  %i.next34 = add i64 %53, 1
-  %hashing35 = icmp ne i64 %i.next34, %last
-  %57 = add i64 %done29, 1
-  %58 = icmp ne i64 %57, %length
-  br i1 %58, label %quick38, label %quick
+switch:
+  %55 = phi i64 [ %last9, %plain8 ], [ %2, %choose ]
+  %56 = load i64, ptr %done1, align 8
+  %57 = load i64, ptr %allowance, align 8
+  %58 = icmp uge i64 %56, %57
+  br i1 %58, label %choose, label %plain2, !prof !0
+quick39:
+  %done30 = phi i64 [ %75, %quick39 ], [ 0, %head ]
+  %71 = phi i64 [ %i.next35, %quick39 ], [ %i, %head ]
+  %72 = phi ptr [ %end.next34, %quick39 ], [ %end, %head ]
+  %73 = mul i64 8, %done30
+  %74 = getelementptr i8, ptr %24, i64 %73
+  %key32 = load i64, ptr %74, align 1
+  %hashed33 = urem i64 %key32, %n
+  store i64 %hashed33, ptr %72, align 8
+  %end.next34 = getelementptr i8, ptr %72, i64 8
+  %i.next35 = add i64 %71, 1
+  %hashing36 = icmp ne i64 %i.next35, %last
+  %75 = add i64 %done30, 1
+  %76 = icmp ne i64 %75, %length
+  br i1 %76, label %quick39, label %quick
 quick:
-  br i1 %hashing35, label %head, label %hashes
+  br i1 %hashing36, label %end37, label %end38
+end37:
+  %77 = load ptr, ptr %frame, align 8
+  %78 = getelementptr i8, ptr %77, i64 -128
+  call void @farside.spend(ptr %78, i64 %done30)
+  br label %head
+end38:
+  %79 = load ptr, ptr %frame, align 8
+  %80 = getelementptr i8, ptr %79, i64 -128
+  call void @farside.spend(ptr %80, i64 %done30)
+  br label %hashes
 }
 define internal void @f.scout(ptr %frame, ptr %0) #8 {
 entry:

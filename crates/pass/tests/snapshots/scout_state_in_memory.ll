@@ -29,54 +29,70 @@ exit:
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (2, 1, 8, 0, 0, 0, -1) (0, 0, 8, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1) (2, 0, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
-choose:
+before:
   %0 = alloca [4 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %1, label %plain1, label %entry
+  br label %choose
+choose:
+  %1 = phi i64 [ 0, %before ], [ %18, %switch ], [ %i, %switch9 ]
+  %2 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %2, label %switch, label %entry
 entry:
-  %2 = call i1 @farside.is_far(ptr %b)
-  br label %count
+  %3 = call i1 @farside.is_far(ptr %b)
+  br label %switch9
+switch9:
+  %i = phi i64 [ %1, %entry ], [ %next, %loop ]
+  %4 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %4, label %choose, label %count, !prof !0
 count:
-  %i = phi i64 [ 0, %entry ], [ %next, %loop ]
-  %3 = load ptr, ptr %frame, align 8
-  %4 = getelementptr i8, ptr %3, i64 512
-  %5 = call i1 @farside.look_due(ptr %4)
-  br i1 %5, label %look, label %loop, !prof !0
+  %5 = load ptr, ptr %frame, align 8
+  %6 = getelementptr i8, ptr %5, i64 512
+  %7 = call i1 @farside.look_due(ptr %6)
+  br i1 %7, label %look, label %loop, !prof !0
 look:
   store ptr %b, ptr %0, align 8
-  %6 = getelementptr i8, ptr %0, i64 8
-  store ptr %a, ptr %6, align 8
-  %7 = getelementptr i8, ptr %0, i64 16
-  store i64 %i, ptr %7, align 8
-  %8 = getelementptr i8, ptr %0, i64 24
-  store i64 %n, ptr %8, align 8
-  call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %0)
+  %8 = getelementptr i8, ptr %0, i64 8
+  store ptr %a, ptr %8, align 8
+  %9 = getelementptr i8, ptr %0, i64 16
+  store i64 %i, ptr %9, align 8
+  %10 = getelementptr i8, ptr %0, i64 24
+  store i64 %n, ptr %10, align 8
+  call void @farside.look_ahead(ptr %6, ptr @farside.route, ptr %0)
   br label %loop
 loop:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %at = load ptr, ptr %b, align 8
   %after = getelementptr i8, ptr %at, i64 8
-  %9 = load ptr, ptr %frame, align 8
-  call void @farside.mapped_if(ptr %9, ptr %b, i64 8, i1 %2)
+  %11 = load ptr, ptr %frame, align 8
+  call void @farside.mapped_if(ptr %11, ptr %b, i64 8, i1 %3)
   store ptr %after, ptr %b, align 8
-  %10 = load ptr, ptr %frame, align 8
-  %11 = getelementptr i8, ptr %10, i64 128
-  %12 = call ptr @farside.stream(ptr %11, ptr %at)
-  %index = load i64, ptr %12, align 1
+  %12 = load ptr, ptr %frame, align 8
+  %13 = getelementptr i8, ptr %12, i64 128
+  %14 = call ptr @farside.stream(ptr %13, ptr %at)
+  %index = load i64, ptr %14, align 1
   %place = getelementptr i64, ptr %a, i64 %index
-  %13 = load ptr, ptr %frame, align 8
-  %14 = getelementptr i8, ptr %13, i64 256
-  %15 = call ptr @farside.gather(ptr %14, ptr %place, i64 0)
-  %value = load i64, ptr %15, align 1
+  %15 = load ptr, ptr %frame, align 8
+  %16 = getelementptr i8, ptr %15, i64 256
+  %17 = call ptr @farside.gather(ptr %16, ptr %place, i64 0)
+  %value = load i64, ptr %17, align 1
   store i64 %value, ptr @result, align 8
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %count, label %exit
+  br i1 %more, label %switch9, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
+switch:
+  %18 = phi i64 [ %next7, %plain1 ], [ %1, %choose ]
+  %19 = load i64, ptr %done, align 8
+  %20 = load i64, ptr %allowance, align 8
+  %21 = icmp uge i64 %19, %20
+  br i1 %21, label %choose, label %plain1, !prof !0
 }
 define internal void @f.scout(ptr %frame, ptr %0) #7 {
 entry:

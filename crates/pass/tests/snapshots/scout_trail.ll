@@ -28,45 +28,61 @@ exit:
 ; @farside.sections: (5, 0, 0, 16, 1, 0.000000e+00, 2.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (9, 0, 8, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 8, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1) (0, 0, 8, 0, 0, 0, -1) (2, 0, 8, 0, 0, 0, -1)
 define void @f(ptr %first, ptr %table) #0 {
-choose:
+before:
   %0 = alloca [2 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %1, label %plain1, label %count
+  br label %choose
+choose:
+  %1 = phi ptr [ %first, %before ], [ %16, %switch ], [ %node, %switch8 ]
+  %2 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %2, label %switch, label %switch8
+switch8:
+  %node = phi ptr [ %link, %loop ], [ %1, %choose ]
+  %3 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %3, label %choose, label %count, !prof !0
 count:
-  %node = phi ptr [ %link, %loop ], [ %first, %choose ]
-  %2 = load ptr, ptr %frame, align 8
-  %3 = getelementptr i8, ptr %2, i64 512
-  %4 = call i1 @farside.look_due(ptr %3)
-  br i1 %4, label %look, label %loop, !prof !0
+  %4 = load ptr, ptr %frame, align 8
+  %5 = getelementptr i8, ptr %4, i64 512
+  %6 = call i1 @farside.look_due(ptr %5)
+  br i1 %6, label %look, label %loop, !prof !0
 look:
   store ptr %node, ptr %0, align 8
-  %5 = getelementptr i8, ptr %0, i64 8
-  store ptr %table, ptr %5, align 8
-  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
+  %7 = getelementptr i8, ptr %0, i64 8
+  store ptr %table, ptr %7, align 8
+  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %0)
   br label %loop
 loop:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
-  %6 = load ptr, ptr %frame, align 8
-  %7 = call ptr @farside.indexed(ptr %6, ptr %node, i64 8, i64 16, i1 false)
-  %key = load i64, ptr %7, align 1
-  %at = getelementptr i64, ptr %table, i64 %key
   %8 = load ptr, ptr %frame, align 8
-  %9 = getelementptr i8, ptr %8, i64 128
-  %10 = call ptr @farside.gather(ptr %9, ptr %at, i64 0)
-  %value = load i64, ptr %10, align 1
+  %9 = call ptr @farside.indexed(ptr %8, ptr %node, i64 8, i64 16, i1 false)
+  %key = load i64, ptr %9, align 1
+  %at = getelementptr i64, ptr %table, i64 %key
+  %10 = load ptr, ptr %frame, align 8
+  %11 = getelementptr i8, ptr %10, i64 128
+  %12 = call ptr @farside.gather(ptr %11, ptr %at, i64 0)
+  %value = load i64, ptr %12, align 1
   store i64 %value, ptr @result, align 8
   %link.at = getelementptr i8, ptr %node, i64 8
-  %11 = load ptr, ptr %frame, align 8
-  %12 = getelementptr i8, ptr %11, i64 256
-  %13 = call ptr @farside.indexed(ptr %12, ptr %link.at, i64 8, i64 16, i1 false)
-  %link = load ptr, ptr %13, align 1
+  %13 = load ptr, ptr %frame, align 8
+  %14 = getelementptr i8, ptr %13, i64 256
+  %15 = call ptr @farside.indexed(ptr %14, ptr %link.at, i64 8, i64 16, i1 false)
+  %link = load ptr, ptr %15, align 1
   %more = icmp ne ptr %link, null
-  br i1 %more, label %count, label %exit
+  br i1 %more, label %switch8, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
+switch:
+  %16 = phi ptr [ %link6, %plain1 ], [ %1, %choose ]
+  %17 = load i64, ptr %done, align 8
+  %18 = load i64, ptr %allowance, align 8
+  %19 = icmp uge i64 %17, %18
+  br i1 %19, label %choose, label %plain1, !prof !0
 }
 define internal void @f.scout(ptr %frame, ptr %0) #9 {
 entry:
@@ -121,12 +137,12 @@ found1:
   call void @farside.want_indexed(ptr %26, ptr %27, i32 %10, i64 8, i64 16)
   %28 = icmp ne ptr %24, null
   %29 = freeze i1 %28
-  br i1 %29, label %edge, label %end, !prof !1
+  br i1 %29, label %edge, label %end, !prof !2
 found2:
   %30 = load ptr, ptr %40, align 1
   %31 = icmp ne ptr %30, null
   %32 = freeze i1 %31
-  br i1 %32, label %edge5, label %end3, !prof !1
+  br i1 %32, label %edge5, label %end3, !prof !2
 suspend:
   %33 = call ptr @farside.scout.suspend(ptr %scout, i64 16)
   %34 = icmp eq ptr %33, null

@@ -48,73 +48,92 @@ exit:
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 8, 0, 0, 0, -1) (2, 1, 8, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1)
 define i64 @f(ptr %table, ptr %keys, ptr %device, ptr %counter, i64 %n) #3 {
-choose:
+before:
   %0 = alloca [5 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %1, label %plain1, label %entry
+  br label %choose
+choose:
+  %1 = phi i64 [ 0, %before ], [ %20, %switch ], [ %i, %switch19 ]
+  %2 = phi i64 [ 0, %before ], [ %21, %switch ], [ %sum, %switch19 ]
+  %3 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %3, label %switch, label %entry
 entry:
-  %2 = call i1 @farside.is_far(ptr %counter)
-  br label %count
+  %4 = call i1 @farside.is_far(ptr %counter)
+  br label %switch19
+switch19:
+  %i = phi i64 [ %1, %entry ], [ %next, %wanted ]
+  %sum = phi i64 [ %2, %entry ], [ %total, %wanted ]
+  %5 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %5, label %choose, label %count, !prof !0
 count:
-  %i = phi i64 [ 0, %entry ], [ %next, %wanted ]
-  %sum = phi i64 [ 0, %entry ], [ %total, %wanted ]
-  %3 = load ptr, ptr %frame, align 8
-  %4 = getelementptr i8, ptr %3, i64 384
-  %5 = call i1 @farside.look_due(ptr %4)
-  br i1 %5, label %look, label %loop, !prof !0
+  %6 = load ptr, ptr %frame, align 8
+  %7 = getelementptr i8, ptr %6, i64 384
+  %8 = call i1 @farside.look_due(ptr %7)
+  br i1 %8, label %look, label %loop, !prof !0
 look:
   store ptr %keys, ptr %0, align 8
-  %6 = getelementptr i8, ptr %0, i64 8
-  store i64 %i, ptr %6, align 8
-  %7 = getelementptr i8, ptr %0, i64 16
-  store ptr %counter, ptr %7, align 8
-  %8 = getelementptr i8, ptr %0, i64 24
-  store ptr %table, ptr %8, align 8
-  %9 = getelementptr i8, ptr %0, i64 32
-  store i64 %n, ptr %9, align 8
-  call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %0)
+  %9 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %9, align 8
+  %10 = getelementptr i8, ptr %0, i64 16
+  store ptr %counter, ptr %10, align 8
+  %11 = getelementptr i8, ptr %0, i64 24
+  store ptr %table, ptr %11, align 8
+  %12 = getelementptr i8, ptr %0, i64 32
+  store i64 %n, ptr %12, align 8
+  call void @farside.look_ahead(ptr %7, ptr @farside.route, ptr %0)
   br label %loop
 loop:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %is_ready = load volatile i1, ptr %device, align 1
   br i1 %is_ready, label %wanted, label %fail
 wanted:
   %at = getelementptr inbounds i64, ptr %keys, i64 %i
-  %10 = load ptr, ptr %frame, align 8
-  %11 = call ptr @farside.stream(ptr %10, ptr %at)
-  %key = load i64, ptr %11, align 1, !range !1, !noundef !2
+  %13 = load ptr, ptr %frame, align 8
+  %14 = call ptr @farside.stream(ptr %13, ptr %at)
+  %key = load i64, ptr %14, align 1, !range !1, !noundef !2
   %is_positive = icmp sgt i64 %key, 0
   call void @llvm.assume(i1 %is_positive)
   call void @farside.leave(ptr %frame)
   %noise = call i64 asm "divq $1", "={ax},r"(i64 %key)
   call void @farside.resume(ptr %frame, ptr @farside.nest)
-  %12 = load ptr, ptr %frame, align 8
-  %13 = getelementptr i8, ptr %12, i64 128
-  call void @farside.mapped_if(ptr %13, ptr %counter, i64 8, i1 %2)
+  %15 = load ptr, ptr %frame, align 8
+  %16 = getelementptr i8, ptr %15, i64 128
+  call void @farside.mapped_if(ptr %16, ptr %counter, i64 8, i1 %4)
   %ticket = atomicrmw add ptr %counter, i64 1 monotonic, align 8
   %zeros = call noundef i64 @llvm.ctlz.i64(i64 noundef %key, i1 true)
   %quotient = sdiv exact i64 %ticket, %key
   %index = add nsw i64 %quotient, %zeros
   %place = getelementptr inbounds i64, ptr %table, i64 %index
-  %14 = load ptr, ptr %frame, align 8
-  %15 = getelementptr i8, ptr %14, i64 256
-  %16 = call ptr @farside.gather(ptr %15, ptr %place, i64 0)
-  %value = load i64, ptr %16, align 1
+  %17 = load ptr, ptr %frame, align 8
+  %18 = getelementptr i8, ptr %17, i64 256
+  %19 = call ptr @farside.gather(ptr %18, ptr %place, i64 0)
+  %value = load i64, ptr %19, align 1
   %noisy = add i64 %value, %noise
   %total = add i64 %sum, %noisy
   %next = add nuw i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %count, label %exit
+  br i1 %more, label %switch19, label %exit
 fail:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   call void @llvm.trap()
   unreachable
 exit:
   %.0 = phi i64 [ %total16, %plain2 ], [ %total, %wanted ]
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret i64 %.0
+switch:
+  %20 = phi i64 [ %next17, %plain2 ], [ %1, %choose ]
+  %21 = phi i64 [ %total16, %plain2 ], [ %2, %choose ]
+  %22 = load i64, ptr %done, align 8
+  %23 = load i64, ptr %allowance, align 8
+  %24 = icmp uge i64 %22, %23
+  br i1 %24, label %choose, label %plain1, !prof !0
 }
 define internal void @f.scout(ptr %frame, ptr %0) #9 {
 entry:

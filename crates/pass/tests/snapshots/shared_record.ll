@@ -32,68 +32,84 @@ done:
 ; @farside.sections: (1, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (7, 0, 0, 0, 0, 0.000000e+00, 5.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 8, 0, 0, 0, -1) (1, 3, 4, 0, 0, 0, -1) (1, 3, 24, 0, 0, 0, -1) (1, 3, 4, 0, 0, 0, -1)
 define void @f(ptr %keys, ptr %table, i64 %n) #0 {
-choose:
+before:
   %sliver = alloca [256 x i8], align 16
   %0 = alloca [4 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done1 = alloca i64, align 8
+  store i64 0, ptr %done1, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %1, label %plain1, label %count12
-count12:
-  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
-  %2 = load ptr, ptr %frame, align 8
-  %3 = getelementptr i8, ptr %2, i64 512
-  %4 = call i1 @farside.look_due(ptr %3)
-  br i1 %4, label %look, label %before, !prof !0
+  br label %choose
+choose:
+  %1 = phi i64 [ 0, %before ], [ %19, %switch ], [ %i, %switch13 ]
+  %2 = call i1 @farside.enter(ptr %frame, ptr %done1, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %2, label %switch, label %switch13
+switch13:
+  %i = phi i64 [ %next, %loop ], [ %1, %choose ]
+  %3 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %3, label %choose, label %count14, !prof !0
+count14:
+  %4 = load ptr, ptr %frame, align 8
+  %5 = getelementptr i8, ptr %4, i64 512
+  %6 = call i1 @farside.look_due(ptr %5)
+  br i1 %6, label %look, label %before16, !prof !0
 look:
   store ptr %keys, ptr %0, align 8
-  %5 = getelementptr i8, ptr %0, i64 8
-  store i64 %i, ptr %5, align 8
-  %6 = getelementptr i8, ptr %0, i64 16
-  store ptr %table, ptr %6, align 8
-  %7 = getelementptr i8, ptr %0, i64 24
-  store i64 %n, ptr %7, align 8
-  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
-  br label %before
-before:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
+  %7 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %7, align 8
+  %8 = getelementptr i8, ptr %0, i64 16
+  store ptr %table, ptr %8, align 8
+  %9 = getelementptr i8, ptr %0, i64 24
+  store i64 %n, ptr %9, align 8
+  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %0)
+  br label %before16
+before16:
   %key.at = getelementptr i64, ptr %keys, i64 %i
-  %8 = load ptr, ptr %frame, align 8
-  call void @farside.mapped(ptr %8, ptr %key.at, i64 8)
+  %10 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %10, ptr %key.at, i64 8)
   %key = load i64, ptr %key.at, align 8
   %lock = getelementptr [4 x i64], ptr %table, i64 %key
-  %9 = load ptr, ptr %frame, align 8
-  %10 = getelementptr i8, ptr %9, i64 128
-  call void @farside.mapped(ptr %10, ptr %lock, i64 4)
+  %11 = load ptr, ptr %frame, align 8
+  %12 = getelementptr i8, ptr %11, i64 128
+  call void @farside.mapped(ptr %12, ptr %lock, i64 4)
   br label %attempt
 attempt:
-  %11 = call ptr @farside.attempt(ptr %lock, i64 4, ptr %sliver)
-  %was = atomicrmw xchg ptr %11, i32 1 acquire, align 4
-  %12 = call i1 @farside.commit(ptr %lock, i64 4, ptr %sliver, ptr %11)
-  br i1 %12, label %before14, label %attempt, !prof !1
-before14:
+  %13 = call ptr @farside.attempt(ptr %lock, i64 4, ptr %sliver)
+  %was = atomicrmw xchg ptr %13, i32 1 acquire, align 4
+  %14 = call i1 @farside.commit(ptr %lock, i64 4, ptr %sliver, ptr %13)
+  br i1 %14, label %before17, label %attempt, !prof !1
+before17:
   %count.at = getelementptr i8, ptr %lock, i64 8
-  %13 = call ptr @farside.check_out(ptr %count.at, i64 0, i64 8, ptr %sliver)
-  %14 = getelementptr i8, ptr %13, i64 16
-  %count = load i64, ptr %13, align 1
+  %15 = call ptr @farside.check_out(ptr %count.at, i64 0, i64 8, ptr %sliver)
+  %16 = getelementptr i8, ptr %15, i64 16
+  %count = load i64, ptr %15, align 1
   %more = add i64 %count, 1
-  store i64 %more, ptr %13, align 1
-  store i64 %i, ptr %14, align 1
-  call void @farside.check_in(ptr %count.at, i64 0, i64 8, ptr %sliver, ptr %13)
-  call void @farside.check_in(ptr %count.at, i64 16, i64 8, ptr %sliver, ptr %13)
-  br label %attempt15
-attempt15:
-  %15 = call ptr @farside.attempt(ptr %lock, i64 4, ptr %sliver)
-  store atomic i32 0, ptr %15 release, align 4
-  %16 = call i1 @farside.commit(ptr %lock, i64 4, ptr %sliver, ptr %15)
-  br i1 %16, label %loop, label %attempt15, !prof !1
+  store i64 %more, ptr %15, align 1
+  store i64 %i, ptr %16, align 1
+  call void @farside.check_in(ptr %count.at, i64 0, i64 8, ptr %sliver, ptr %15)
+  call void @farside.check_in(ptr %count.at, i64 16, i64 8, ptr %sliver, ptr %15)
+  br label %attempt18
+attempt18:
+  %17 = call ptr @farside.attempt(ptr %lock, i64 4, ptr %sliver)
+  store atomic i32 0, ptr %17 release, align 4
+  %18 = call i1 @farside.commit(ptr %lock, i64 4, ptr %sliver, ptr %17)
+  br i1 %18, label %loop, label %attempt18, !prof !1
 loop:
   %next = add i64 %i, 1
   %again = icmp ult i64 %next, %n
-  br i1 %again, label %count12, label %done
+  br i1 %again, label %switch13, label %done
 done:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done1, ptr %allowance, ptr @farside.nest)
   ret void
+switch:
+  %19 = phi i64 [ %next11, %plain2 ], [ %1, %choose ]
+  %20 = load i64, ptr %done1, align 8
+  %21 = load i64, ptr %allowance, align 8
+  %22 = icmp uge i64 %20, %21
+  br i1 %22, label %choose, label %plain2, !prof !0
 }
 define internal void @f.scout(ptr %frame, ptr %0) #7 {
 entry:

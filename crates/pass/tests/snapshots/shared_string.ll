@@ -30,51 +30,67 @@ exit:
 ; @farside.sections: (1, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (7, 0, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 8, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1) (2, 4, 1, 0, 0, 0, -1)
 define void @f(ptr %names, ptr %rows, i64 %n) #1 {
-choose:
+before:
   %sliver = alloca [256 x i8], align 16
   %0 = alloca [4 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %1 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %1, label %plain1, label %count
+  br label %choose
+choose:
+  %1 = phi i64 [ 0, %before ], [ %15, %switch ], [ %i, %switch9 ]
+  %2 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %2, label %switch, label %switch9
+switch9:
+  %i = phi i64 [ %next, %loop ], [ %1, %choose ]
+  %3 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %3, label %choose, label %count, !prof !0
 count:
-  %i = phi i64 [ %next, %loop ], [ 0, %choose ]
-  %2 = load ptr, ptr %frame, align 8
-  %3 = getelementptr i8, ptr %2, i64 384
-  %4 = call i1 @farside.look_due(ptr %3)
-  br i1 %4, label %look, label %loop, !prof !0
+  %4 = load ptr, ptr %frame, align 8
+  %5 = getelementptr i8, ptr %4, i64 384
+  %6 = call i1 @farside.look_due(ptr %5)
+  br i1 %6, label %look, label %loop, !prof !0
 look:
   store ptr %rows, ptr %0, align 8
-  %5 = getelementptr i8, ptr %0, i64 8
-  store i64 %i, ptr %5, align 8
-  %6 = getelementptr i8, ptr %0, i64 16
-  store ptr %names, ptr %6, align 8
-  %7 = getelementptr i8, ptr %0, i64 24
-  store i64 %n, ptr %7, align 8
-  call void @farside.look_ahead(ptr %3, ptr @farside.route, ptr %0)
+  %7 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %7, align 8
+  %8 = getelementptr i8, ptr %0, i64 16
+  store ptr %names, ptr %8, align 8
+  %9 = getelementptr i8, ptr %0, i64 24
+  store i64 %n, ptr %9, align 8
+  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %0)
   br label %loop
 loop:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %row.at = getelementptr i64, ptr %rows, i64 %i
-  %8 = load ptr, ptr %frame, align 8
-  call void @farside.mapped(ptr %8, ptr %row.at, i64 8)
+  %10 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %10, ptr %row.at, i64 8)
   %row = load i64, ptr %row.at, align 8
   %name.at = getelementptr ptr, ptr %names, i64 %row
-  %9 = load ptr, ptr %frame, align 8
-  %10 = getelementptr i8, ptr %9, i64 128
-  %11 = call ptr @farside.gather(ptr %10, ptr %name.at, i64 0)
-  %name = load ptr, ptr %11, align 1
+  %11 = load ptr, ptr %frame, align 8
+  %12 = getelementptr i8, ptr %11, i64 128
+  %13 = call ptr @farside.gather(ptr %12, ptr %name.at, i64 0)
+  %name = load ptr, ptr %13, align 1
   call void @farside.leave(ptr %frame)
-  %12 = call ptr @farside.check_out_string(ptr %name, ptr %sliver)
-  %length = call i64 @strlen(ptr %12)
+  %14 = call ptr @farside.check_out_string(ptr %name, ptr %sliver)
+  %length = call i64 @strlen(ptr %14)
   call void @farside.resume(ptr %frame, ptr @farside.nest)
   store i64 %length, ptr @result, align 8
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %count, label %exit
+  br i1 %more, label %switch9, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
+switch:
+  %15 = phi i64 [ %next7, %plain1 ], [ %1, %choose ]
+  %16 = load i64, ptr %done, align 8
+  %17 = load i64, ptr %allowance, align 8
+  %18 = icmp uge i64 %16, %17
+  br i1 %18, label %choose, label %plain1, !prof !0
 }
 define internal void @f.scout(ptr %frame, ptr %0) #8 {
 entry:

@@ -30,19 +30,23 @@ exit:
 ; @farside.accesses: (0, 0, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %0 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  %0 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %0, label %plain1, label %loop
 loop:
   %i = phi i64 [ %next, %loop ], [ 0, %choose ]
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
+  %1 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 false)
   %row = getelementptr [2 x i32], ptr %a, i64 %i
-  %1 = load ptr, ptr %frame, align 8
-  %2 = call ptr @farside.stream(ptr %1, ptr %row)
-  %3 = getelementptr i8, ptr %2, i64 4
-  %y = load i32, ptr %3, align 1
-  %x = load i32, ptr %2, align 1
+  %2 = load ptr, ptr %frame, align 8
+  %3 = call ptr @farside.stream(ptr %2, ptr %row)
+  %4 = getelementptr i8, ptr %3, i64 4
+  %y = load i32, ptr %4, align 1
+  %x = load i32, ptr %3, align 1
   %scale = load i32, ptr %b, align 4
   %product = mul i32 %x, %scale
   %total = add i32 %product, %y
@@ -52,5 +56,6 @@ loop:
   br i1 %more, label %loop, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 }

@@ -29,166 +29,194 @@ exit:
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (5, 0, 0, 8, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 4, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
-choose:
+before:
   %0 = alloca [4 x i64], align 8
   %1 = alloca [8 x i64], align 8
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %2 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %2, label %plain1, label %count
+  br label %choose
+choose:
+  %2 = phi i64 [ 0, %before ], [ %16, %switch ], [ %i, %switch25 ]
+  %3 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %3, label %switch, label %switch25
+switch25:
+  %i = phi i64 [ %next16, %end ], [ %next, %loop ], [ %2, %choose ]
+  %4 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %4, label %choose, label %count, !prof !0
 count:
-  %i = phi i64 [ %next15, %end ], [ %next, %loop ], [ 0, %choose ]
-  %3 = load ptr, ptr %frame, align 8
-  %4 = getelementptr i8, ptr %3, i64 256
-  %5 = call i1 @farside.look_due(ptr %4)
-  br i1 %5, label %look, label %head, !prof !0
+  %5 = load ptr, ptr %frame, align 8
+  %6 = getelementptr i8, ptr %5, i64 256
+  %7 = call i1 @farside.look_due(ptr %6)
+  br i1 %7, label %look, label %stretch, !prof !0
 look:
   store ptr %b, ptr %0, align 8
-  %6 = getelementptr i8, ptr %0, i64 8
-  store i64 %i, ptr %6, align 8
-  %7 = getelementptr i8, ptr %0, i64 16
-  store ptr %a, ptr %7, align 8
-  %8 = getelementptr i8, ptr %0, i64 24
-  store i64 %n, ptr %8, align 8
-  call void @farside.look_ahead(ptr %4, ptr @farside.route, ptr %0)
-  br label %head
-head:
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
-  %9 = load ptr, ptr %frame, align 8
-  %10 = getelementptr i8, ptr %9, i64 128
-  %11 = call i1 @farside.is_open(ptr %10)
-  br i1 %11, label %stretch9, label %checked
+  %8 = getelementptr i8, ptr %0, i64 8
+  store i64 %i, ptr %8, align 8
+  %9 = getelementptr i8, ptr %0, i64 16
+  store ptr %a, ptr %9, align 8
+  %10 = getelementptr i8, ptr %0, i64 24
+  store i64 %n, ptr %10, align 8
+  call void @farside.look_ahead(ptr %6, ptr @farside.route, ptr %0)
+  br label %stretch
 checked:
   %at = getelementptr i32, ptr %b, i64 %i
-  %12 = load ptr, ptr %frame, align 8
-  %13 = call ptr @farside.stream(ptr %12, ptr %at)
-  %index = load i32, ptr %13, align 1
+  %11 = load ptr, ptr %frame, align 8
+  %12 = call ptr @farside.stream(ptr %11, ptr %at)
+  %index = load i32, ptr %12, align 1
   %wide = zext i32 %index to i64
   %place = getelementptr i64, ptr %a, i64 %wide
-  %14 = load ptr, ptr %frame, align 8
-  %15 = getelementptr i8, ptr %14, i64 128
+  %13 = load ptr, ptr %frame, align 8
+  %14 = getelementptr i8, ptr %13, i64 128
   br label %loop
 loop:
-  %.025 = phi i64 [ %69, %end21 ], [ %i, %checked ]
-  %.024 = phi ptr [ %place13, %end21 ], [ %place, %checked ]
-  %.0 = phi ptr [ %73, %end21 ], [ %15, %checked ]
-  %16 = call ptr @farside.gather(ptr %.0, ptr %.024, i64 0)
-  %value = load i64, ptr %16, align 1
+  %.027 = phi i64 [ %79, %end22 ], [ %i, %checked ]
+  %.026 = phi ptr [ %place14, %end22 ], [ %place, %checked ]
+  %.0 = phi ptr [ %83, %end22 ], [ %14, %checked ]
+  %15 = call ptr @farside.gather(ptr %.0, ptr %.026, i64 0)
+  %value = load i64, ptr %15, align 1
   store i64 %value, ptr @result, align 8
-  %next = add i64 %.025, 1
+  %next = add i64 %.027, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %count, label %exit
+  br i1 %more, label %switch25, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
+switch:
+  %16 = phi i64 [ %next7, %plain1 ], [ %2, %choose ]
+  %17 = load i64, ptr %done, align 8
+  %18 = load i64, ptr %allowance, align 8
+  %19 = icmp uge i64 %17, %18
+  br i1 %19, label %choose, label %plain1, !prof !0
+stretch:
+  %22 = load ptr, ptr %frame, align 8
+  %23 = getelementptr i8, ptr %22, i64 128
+  %24 = call i1 @farside.is_open(ptr %23)
+  br i1 %24, label %stretch9, label %checked
 stretch9:
-  %18 = load ptr, ptr %frame, align 8
-  %19 = ptrtoint ptr %b to i64
-  %20 = mul i64 %19, 1
-  %21 = add i64 0, %20
-  %22 = mul i64 %i, 4
-  %23 = add i64 %21, %22
-  %24 = freeze i64 %23
-  %25 = inttoptr i64 %24 to ptr
-  %26 = call i1 @farside.is_far(ptr %25)
-  %27 = call i64 @farside.steps_inside(ptr %18, ptr %25, i64 4)
-  %28 = call ptr @farside.buffered(ptr %18, ptr %25)
-  %29 = call i64 @farside.less(i64 %27, i64 48)
-  %30 = load ptr, ptr %frame, align 8
-  %31 = getelementptr i8, ptr %30, i64 256
-  %32 = call i64 @farside.credit(ptr %31)
-  %33 = mul i64 %i, 1
-  %34 = add i64 1, %33
-  %35 = freeze i64 %34
-  %36 = freeze i64 %n
-  %37 = sub i64 %36, %35
-  %38 = icmp ult i64 %35, %36
-  %39 = select i1 %38, i64 %37, i64 0
-  %40 = udiv i64 %39, 1
-  %41 = add i64 %40, 1
-  %42 = call i64 @farside.least(i64 65536, i64 %29)
-  %43 = call i64 @farside.least(i64 %42, i64 %32)
-  %length = call i64 @farside.least(i64 %43, i64 %41)
-  %44 = load ptr, ptr %frame, align 8
-  %45 = getelementptr i8, ptr %44, i64 128
-  %46 = load i64, ptr %45, align 8
-  store i64 %46, ptr %1, align 8
-  %47 = getelementptr i8, ptr %45, i64 8
-  %48 = load i64, ptr %47, align 8
-  %49 = getelementptr i8, ptr %1, i64 8
-  store i64 %48, ptr %49, align 8
-  %50 = getelementptr i8, ptr %45, i64 16
-  %51 = load i64, ptr %50, align 8
-  %52 = getelementptr i8, ptr %1, i64 16
-  store i64 %51, ptr %52, align 8
-  %53 = getelementptr i8, ptr %45, i64 24
-  %54 = load i64, ptr %53, align 8
-  %55 = getelementptr i8, ptr %1, i64 24
-  store i64 %54, ptr %55, align 8
-  %56 = getelementptr i8, ptr %45, i64 32
-  %57 = load i64, ptr %56, align 8
-  %58 = getelementptr i8, ptr %1, i64 32
-  store i64 %57, ptr %58, align 8
-  %59 = getelementptr i8, ptr %45, i64 40
-  %60 = load i64, ptr %59, align 8
-  %61 = getelementptr i8, ptr %1, i64 40
-  store i64 %60, ptr %61, align 8
-  %62 = getelementptr i8, ptr %45, i64 48
-  %63 = load i64, ptr %62, align 8
-  %64 = getelementptr i8, ptr %1, i64 48
-  store i64 %63, ptr %64, align 8
-  %65 = getelementptr i8, ptr %45, i64 56
-  %66 = load i64, ptr %65, align 8
-  %67 = getelementptr i8, ptr %1, i64 56
-  store i64 %66, ptr %67, align 8
-  %68 = icmp ne i64 %length, 0
-  br i1 %68, label %quick22, label %checked, !prof !1
-quick22:
-  %done = phi i64 [ %82, %quick20 ], [ 0, %stretch9 ]
-  %69 = phi i64 [ %next15, %quick20 ], [ %i, %stretch9 ]
-  %70 = mul i64 4, %done
-  %71 = getelementptr i8, ptr %28, i64 %70
-  %index11 = load i32, ptr %71, align 1
-  %wide12 = zext i32 %index11 to i64
-  %place13 = getelementptr i64, ptr %a, i64 %wide12
-  %72 = load ptr, ptr %frame, align 8
-  %73 = getelementptr i8, ptr %72, i64 128
-  %74 = select i1 %26, i64 48, i64 0
-  %75 = mul i64 4, %74
-  %76 = getelementptr i8, ptr %28, i64 %75
-  %77 = mul i64 4, %done
-  %78 = getelementptr i8, ptr %76, i64 %77
-  %79 = load i32, ptr %78, align 1
-  %wide17 = zext i32 %79 to i64
-  %place18 = getelementptr i64, ptr %a, i64 %wide17
-  call void @farside.prefetch(ptr %place18)
-  %80 = call i1 @farside.in_view(ptr %1, ptr %place13)
-  br i1 %80, label %quick20, label %end21, !prof !2
-quick20:
-  %81 = freeze ptr %place13
-  %value14 = load i64, ptr %81, align 1
-  store i64 %value14, ptr @result, align 8
-  %next15 = add i64 %69, 1
-  %more16 = icmp ult i64 %next15, %n
-  %82 = add i64 %done, 1
-  %83 = icmp ne i64 %82, %length
-  br i1 %83, label %quick22, label %quick
+  %25 = load ptr, ptr %frame, align 8
+  %26 = ptrtoint ptr %b to i64
+  %27 = mul i64 %26, 1
+  %28 = add i64 0, %27
+  %29 = mul i64 %i, 4
+  %30 = add i64 %28, %29
+  %31 = freeze i64 %30
+  %32 = inttoptr i64 %31 to ptr
+  %33 = call i1 @farside.is_far(ptr %32)
+  %34 = call i64 @farside.steps_inside(ptr %25, ptr %32, i64 4)
+  %35 = call ptr @farside.buffered(ptr %25, ptr %32)
+  %36 = call i64 @farside.less(i64 %34, i64 48)
+  %37 = load ptr, ptr %frame, align 8
+  %38 = getelementptr i8, ptr %37, i64 256
+  %39 = load ptr, ptr %frame, align 8
+  %40 = getelementptr i8, ptr %39, i64 -128
+  %41 = call i64 @farside.credit(ptr %38)
+  %42 = call i64 @farside.credit(ptr %40)
+  %43 = mul i64 %i, 1
+  %44 = add i64 1, %43
+  %45 = freeze i64 %44
+  %46 = freeze i64 %n
+  %47 = sub i64 %46, %45
+  %48 = icmp ult i64 %45, %46
+  %49 = select i1 %48, i64 %47, i64 0
+  %50 = udiv i64 %49, 1
+  %51 = add i64 %50, 1
+  %52 = call i64 @farside.least(i64 %36, i64 %41)
+  %53 = call i64 @farside.least(i64 %52, i64 %42)
+  %length = call i64 @farside.least(i64 %53, i64 %51)
+  %54 = load ptr, ptr %frame, align 8
+  %55 = getelementptr i8, ptr %54, i64 128
+  %56 = load i64, ptr %55, align 8
+  store i64 %56, ptr %1, align 8
+  %57 = getelementptr i8, ptr %55, i64 8
+  %58 = load i64, ptr %57, align 8
+  %59 = getelementptr i8, ptr %1, i64 8
+  store i64 %58, ptr %59, align 8
+  %60 = getelementptr i8, ptr %55, i64 16
+  %61 = load i64, ptr %60, align 8
+  %62 = getelementptr i8, ptr %1, i64 16
+  store i64 %61, ptr %62, align 8
+  %63 = getelementptr i8, ptr %55, i64 24
+  %64 = load i64, ptr %63, align 8
+  %65 = getelementptr i8, ptr %1, i64 24
+  store i64 %64, ptr %65, align 8
+  %66 = getelementptr i8, ptr %55, i64 32
+  %67 = load i64, ptr %66, align 8
+  %68 = getelementptr i8, ptr %1, i64 32
+  store i64 %67, ptr %68, align 8
+  %69 = getelementptr i8, ptr %55, i64 40
+  %70 = load i64, ptr %69, align 8
+  %71 = getelementptr i8, ptr %1, i64 40
+  store i64 %70, ptr %71, align 8
+  %72 = getelementptr i8, ptr %55, i64 48
+  %73 = load i64, ptr %72, align 8
+  %74 = getelementptr i8, ptr %1, i64 48
+  store i64 %73, ptr %74, align 8
+  %75 = getelementptr i8, ptr %55, i64 56
+  %76 = load i64, ptr %75, align 8
+  %77 = getelementptr i8, ptr %1, i64 56
+  store i64 %76, ptr %77, align 8
+  %78 = icmp ne i64 %length, 0
+  br i1 %78, label %quick23, label %checked, !prof !1
+quick23:
+  %done10 = phi i64 [ %92, %quick21 ], [ 0, %stretch9 ]
+  %79 = phi i64 [ %next16, %quick21 ], [ %i, %stretch9 ]
+  %80 = mul i64 4, %done10
+  %81 = getelementptr i8, ptr %35, i64 %80
+  %index12 = load i32, ptr %81, align 1
+  %wide13 = zext i32 %index12 to i64
+  %place14 = getelementptr i64, ptr %a, i64 %wide13
+  %82 = load ptr, ptr %frame, align 8
+  %83 = getelementptr i8, ptr %82, i64 128
+  %84 = select i1 %33, i64 48, i64 0
+  %85 = mul i64 4, %84
+  %86 = getelementptr i8, ptr %35, i64 %85
+  %87 = mul i64 4, %done10
+  %88 = getelementptr i8, ptr %86, i64 %87
+  %89 = load i32, ptr %88, align 1
+  %wide18 = zext i32 %89 to i64
+  %place19 = getelementptr i64, ptr %a, i64 %wide18
+  call void @farside.prefetch(ptr %place19)
+  %90 = call i1 @farside.in_view(ptr %1, ptr %place14)
+  br i1 %90, label %quick21, label %end22, !prof !2
+quick21:
+  %91 = freeze ptr %place14
+  %value15 = load i64, ptr %91, align 1
+  store i64 %value15, ptr @result, align 8
+  %next16 = add i64 %79, 1
+  %more17 = icmp ult i64 %next16, %n
+  %92 = add i64 %done10, 1
+  %93 = icmp ne i64 %92, %length
+  br i1 %93, label %quick23, label %quick
 quick:
-  br i1 %more16, label %end, label %end19
+  br i1 %more17, label %end, label %end20
 end:
-  %84 = load ptr, ptr %frame, align 8
-  %85 = getelementptr i8, ptr %84, i64 256
-  call void @farside.spend(ptr %85, i64 %done)
-  br label %count
-end19:
-  %86 = load ptr, ptr %frame, align 8
-  %87 = getelementptr i8, ptr %86, i64 256
-  call void @farside.spend(ptr %87, i64 %done)
+  %94 = load ptr, ptr %frame, align 8
+  %95 = getelementptr i8, ptr %94, i64 256
+  %96 = load ptr, ptr %frame, align 8
+  %97 = getelementptr i8, ptr %96, i64 -128
+  call void @farside.spend(ptr %95, i64 %done10)
+  call void @farside.spend(ptr %97, i64 %done10)
+  br label %switch25
+end20:
+  %98 = load ptr, ptr %frame, align 8
+  %99 = getelementptr i8, ptr %98, i64 256
+  %100 = load ptr, ptr %frame, align 8
+  %101 = getelementptr i8, ptr %100, i64 -128
+  call void @farside.spend(ptr %99, i64 %done10)
+  call void @farside.spend(ptr %101, i64 %done10)
   br label %exit
-end21:
-  %88 = load ptr, ptr %frame, align 8
-  %89 = getelementptr i8, ptr %88, i64 256
-  call void @farside.spend(ptr %89, i64 %done)
+end22:
+  %102 = load ptr, ptr %frame, align 8
+  %103 = getelementptr i8, ptr %102, i64 256
+  %104 = load ptr, ptr %frame, align 8
+  %105 = getelementptr i8, ptr %104, i64 -128
+  call void @farside.spend(ptr %103, i64 %done10)
+  call void @farside.spend(ptr %105, i64 %done10)
   br label %loop
 }
 define internal void @f.scout(ptr %frame, ptr %0) #8 {

@@ -23,67 +23,85 @@ exit:
 ; @farside.accesses: (0, 3, 8, 0, 0, 8, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %0 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  %0 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %0, label %plain1, label %head
 head:
-  %i = phi i64 [ 0, %choose ], [ %next, %loop ], [ %next7, %quick ]
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
-  %1 = load ptr, ptr %frame, align 8
-  %2 = ptrtoint ptr %a to i64
-  %3 = mul i64 %2, 1
-  %4 = add i64 0, %3
-  %5 = mul i64 %i, 96
-  %6 = add i64 %4, %5
-  %7 = freeze i64 %6
-  %8 = inttoptr i64 %7 to ptr
-  %9 = call i1 @farside.is_far(ptr %8)
-  %10 = call i64 @farside.row(ptr %1, ptr %8, i64 -6148914691236517205, i64 5)
-  %11 = call ptr @farside.cell(ptr %1, i64 %10)
-  %12 = call i64 @farside.pitch(ptr %1)
-  %13 = mul i64 %12, 1
-  %14 = call ptr @farside.mark(ptr %1, i64 %10)
-  %15 = call i64 @farside.rows_inside(ptr %1, i64 %10, i64 1)
-  %16 = call i64 @farside.less(i64 %15, i64 0)
-  %17 = mul i64 %i, 1
-  %18 = add i64 1, %17
-  %19 = freeze i64 %18
-  %20 = freeze i64 %n
-  %21 = sub i64 %20, %19
-  %22 = icmp ult i64 %19, %20
-  %23 = select i1 %22, i64 %21, i64 0
-  %24 = udiv i64 %23, 1
-  %25 = add i64 %24, 1
-  %26 = call i64 @farside.least(i64 65536, i64 %16)
-  %length = call i64 @farside.least(i64 %26, i64 %25)
-  %27 = icmp ne i64 %length, 0
-  br i1 %27, label %quick10, label %loop, !prof !0
+  %i = phi i64 [ %next8, %end ], [ %next, %loop ], [ 0, %choose ]
+  %1 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 false)
+  %2 = load ptr, ptr %frame, align 8
+  %3 = ptrtoint ptr %a to i64
+  %4 = mul i64 %3, 1
+  %5 = add i64 0, %4
+  %6 = mul i64 %i, 96
+  %7 = add i64 %5, %6
+  %8 = freeze i64 %7
+  %9 = inttoptr i64 %8 to ptr
+  %10 = call i1 @farside.is_far(ptr %9)
+  %11 = call i64 @farside.row(ptr %2, ptr %9, i64 -6148914691236517205, i64 5)
+  %12 = call ptr @farside.cell(ptr %2, i64 %11)
+  %13 = call i64 @farside.pitch(ptr %2)
+  %14 = mul i64 %13, 1
+  %15 = call ptr @farside.mark(ptr %2, i64 %11)
+  %16 = call i64 @farside.rows_inside(ptr %2, i64 %11, i64 1)
+  %17 = call i64 @farside.less(i64 %16, i64 0)
+  %18 = load ptr, ptr %frame, align 8
+  %19 = getelementptr i8, ptr %18, i64 -128
+  %20 = call i64 @farside.credit(ptr %19)
+  %21 = mul i64 %i, 1
+  %22 = add i64 1, %21
+  %23 = freeze i64 %22
+  %24 = freeze i64 %n
+  %25 = sub i64 %24, %23
+  %26 = icmp ult i64 %23, %24
+  %27 = select i1 %26, i64 %25, i64 0
+  %28 = udiv i64 %27, 1
+  %29 = add i64 %28, 1
+  %30 = call i64 @farside.least(i64 %17, i64 %20)
+  %length = call i64 @farside.least(i64 %30, i64 %29)
+  %31 = icmp ne i64 %length, 0
+  br i1 %31, label %quick11, label %loop, !prof !0
 loop:
   %row = getelementptr [96 x i8], ptr %a, i64 %i
-  %28 = load ptr, ptr %frame, align 8
-  %29 = call ptr @farside.field(ptr %28, ptr %row, i64 -6148914691236517205, i64 5, i1 true)
-  store i64 %i, ptr %29, align 1
+  %32 = load ptr, ptr %frame, align 8
+  %33 = call ptr @farside.field(ptr %32, ptr %row, i64 -6148914691236517205, i64 5, i1 true)
+  store i64 %i, ptr %33, align 1
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
   br i1 %more, label %head, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
-quick10:
-  %done = phi i64 [ %36, %quick10 ], [ 0, %head ]
-  %31 = phi i64 [ %next7, %quick10 ], [ %i, %head ]
-  %32 = mul i64 1, %done
-  %33 = getelementptr i8, ptr %14, i64 %32
-  store i8 -1, ptr %33, align 1
-  %34 = mul i64 %13, %done
-  %35 = getelementptr i8, ptr %11, i64 %34
-  store i64 %31, ptr %35, align 1
-  %next7 = add i64 %31, 1
-  %more8 = icmp ult i64 %next7, %n
-  %36 = add i64 %done, 1
-  %37 = icmp ne i64 %36, %length
-  br i1 %37, label %quick10, label %quick
+quick11:
+  %done6 = phi i64 [ %42, %quick11 ], [ 0, %head ]
+  %37 = phi i64 [ %next8, %quick11 ], [ %i, %head ]
+  %38 = mul i64 1, %done6
+  %39 = getelementptr i8, ptr %15, i64 %38
+  store i8 -1, ptr %39, align 1
+  %40 = mul i64 %14, %done6
+  %41 = getelementptr i8, ptr %12, i64 %40
+  store i64 %37, ptr %41, align 1
+  %next8 = add i64 %37, 1
+  %more9 = icmp ult i64 %next8, %n
+  %42 = add i64 %done6, 1
+  %43 = icmp ne i64 %42, %length
+  br i1 %43, label %quick11, label %quick
 quick:
-  br i1 %more8, label %head, label %exit
+  br i1 %more9, label %end, label %end10
+end:
+  %44 = load ptr, ptr %frame, align 8
+  %45 = getelementptr i8, ptr %44, i64 -128
+  call void @farside.spend(ptr %45, i64 %done6)
+  br label %head
+end10:
+  %46 = load ptr, ptr %frame, align 8
+  %47 = getelementptr i8, ptr %46, i64 -128
+  call void @farside.spend(ptr %47, i64 %done6)
+  br label %exit
 }

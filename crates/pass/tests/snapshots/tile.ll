@@ -31,41 +31,48 @@ exit:
 ; @farside.accesses: (0, 1, 8, 0, 0, 0, -1) (0, 1, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %0 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
+  %0 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %0, label %plain1, label %head
 head:
-  %i = phi i64 [ 0, %choose ], [ %next, %latch ], [ %next21, %quick14 ]
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
-  %1 = load ptr, ptr %frame, align 8
-  %2 = ptrtoint ptr %a to i64
-  %3 = mul i64 %2, 1
-  %4 = add i64 0, %3
-  %5 = mul i64 %i, 16
-  %6 = add i64 %4, %5
-  %7 = freeze i64 %6
-  %8 = inttoptr i64 %7 to ptr
-  %9 = call i1 @farside.is_far(ptr %8)
-  %10 = call i64 @farside.steps_inside(ptr %1, ptr %8, i64 16)
-  %11 = call i64 @farside.less(i64 %10, i64 0)
-  %12 = mul i64 %i, 1
-  %13 = add i64 1, %12
-  %14 = freeze i64 %13
-  %15 = freeze i64 %n
-  %16 = sub i64 %15, %14
-  %17 = icmp ult i64 %14, %15
-  %18 = select i1 %17, i64 %16, i64 0
-  %19 = udiv i64 %18, 1
-  %20 = add i64 %19, 1
-  %21 = call i64 @farside.least(i64 65536, i64 %11)
-  %length = call i64 @farside.least(i64 %21, i64 %20)
-  %22 = icmp ne i64 %length, 0
-  br i1 %22, label %quick, label %loop, !prof !0
+  %i = phi i64 [ %next22, %end ], [ %next, %latch ], [ 0, %choose ]
+  %1 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 false)
+  %2 = load ptr, ptr %frame, align 8
+  %3 = ptrtoint ptr %a to i64
+  %4 = mul i64 %3, 1
+  %5 = add i64 0, %4
+  %6 = mul i64 %i, 16
+  %7 = add i64 %5, %6
+  %8 = freeze i64 %7
+  %9 = inttoptr i64 %8 to ptr
+  %10 = call i1 @farside.is_far(ptr %9)
+  %11 = call i64 @farside.steps_inside(ptr %2, ptr %9, i64 16)
+  %12 = call i64 @farside.less(i64 %11, i64 0)
+  %13 = load ptr, ptr %frame, align 8
+  %14 = getelementptr i8, ptr %13, i64 -128
+  %15 = call i64 @farside.credit(ptr %14)
+  %16 = mul i64 %i, 1
+  %17 = add i64 1, %16
+  %18 = freeze i64 %17
+  %19 = freeze i64 %n
+  %20 = sub i64 %19, %18
+  %21 = icmp ult i64 %18, %19
+  %22 = select i1 %21, i64 %20, i64 0
+  %23 = udiv i64 %22, 1
+  %24 = add i64 %23, 1
+  %25 = call i64 @farside.least(i64 %12, i64 %15)
+  %length = call i64 @farside.least(i64 %25, i64 %24)
+  %26 = icmp ne i64 %length, 0
+  br i1 %26, label %quick, label %loop, !prof !0
 loop:
   %row = getelementptr [2 x i64], ptr %a, i64 %i
-  %23 = load ptr, ptr %frame, align 8
-  call void @farside.mapped(ptr %23, ptr %row, i64 8)
+  %27 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %27, ptr %row, i64 8)
   %key = load i64, ptr %row, align 8
   %limit = load i64, ptr %b, align 8
   %small = icmp ult i64 %key, %limit
@@ -81,26 +88,37 @@ latch:
   br i1 %more, label %head, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 quick:
-  %done = phi i64 [ %26, %quick24 ], [ 0, %head ]
-  %25 = phi i64 [ %next21, %quick24 ], [ %i, %head ]
-  %row15 = getelementptr [2 x i64], ptr %a, i64 %25
-  %key16 = load i64, ptr %row15, align 8
-  %limit17 = load i64, ptr %b, align 8
-  %small18 = icmp ult i64 %key16, %limit17
-  br i1 %small18, label %quick13, label %quick24
+  %done15 = phi i64 [ %32, %quick25 ], [ 0, %head ]
+  %31 = phi i64 [ %next22, %quick25 ], [ %i, %head ]
+  %row16 = getelementptr [2 x i64], ptr %a, i64 %31
+  %key17 = load i64, ptr %row16, align 8
+  %limit18 = load i64, ptr %b, align 8
+  %small19 = icmp ult i64 %key17, %limit18
+  br i1 %small19, label %quick13, label %quick25
 quick13:
-  %field19 = getelementptr i8, ptr %row15, i64 8
-  %twice20 = add i64 %key16, %key16
-  store i64 %twice20, ptr %field19, align 8
-  br label %quick24
-quick24:
-  %next21 = add i64 %25, 1
-  %more22 = icmp ult i64 %next21, %n
-  %26 = add i64 %done, 1
-  %27 = icmp ne i64 %26, %length
-  br i1 %27, label %quick, label %quick14
+  %field20 = getelementptr i8, ptr %row16, i64 8
+  %twice21 = add i64 %key17, %key17
+  store i64 %twice21, ptr %field20, align 8
+  br label %quick25
+quick25:
+  %next22 = add i64 %31, 1
+  %more23 = icmp ult i64 %next22, %n
+  %32 = add i64 %done15, 1
+  %33 = icmp ne i64 %32, %length
+  br i1 %33, label %quick, label %quick14
 quick14:
-  br i1 %more22, label %head, label %exit
+  br i1 %more23, label %end, label %end24
+end:
+  %34 = load ptr, ptr %frame, align 8
+  %35 = getelementptr i8, ptr %34, i64 -128
+  call void @farside.spend(ptr %35, i64 %done15)
+  br label %head
+end24:
+  %36 = load ptr, ptr %frame, align 8
+  %37 = getelementptr i8, ptr %36, i64 -128
+  call void @farside.spend(ptr %37, i64 %done15)
+  br label %exit
 }

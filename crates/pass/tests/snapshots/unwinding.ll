@@ -33,18 +33,27 @@ escaped:
 ; @farside.sections: (4, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 1, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 personality ptr @personality {
-choose:
+before:
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %0 = call i1 @farside.enter(ptr %frame, ptr @farside.nest, i1 false)
-  br i1 %0, label %plain1, label %loop
+  br label %choose
+choose:
+  %0 = phi i64 [ 0, %before ], [ %5, %switch ], [ %i, %switch9 ]
+  %1 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %1, label %switch, label %switch9
+switch9:
+  %i = phi i64 [ %next, %latch ], [ %0, %choose ]
+  %2 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %2, label %choose, label %loop, !prof !0
 loop:
-  %i = phi i64 [ %next, %latch ], [ 0, %choose ]
-  call void @farside.poll(ptr %frame, ptr @farside.nest)
   %to = getelementptr i64, ptr %a, i64 %i
-  %1 = load ptr, ptr %frame, align 8
-  %2 = call ptr @farside.append(ptr %1, ptr %to, i64 8)
-  store i64 %i, ptr %2, align 1
+  %3 = load ptr, ptr %frame, align 8
+  %4 = call ptr @farside.append(ptr %3, ptr %to, i64 8)
+  store i64 %i, ptr %4, align 1
   call void @farside.leave(ptr %frame)
   invoke void @risky()
           to label %again unwind label %caught
@@ -62,13 +71,21 @@ latch:
   call void @farside.resume(ptr %frame, ptr @farside.nest)
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
-  br i1 %more, label %loop, label %exit
+  br i1 %more, label %switch9, label %exit
 exit:
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 escaped:
   %error = landingpad { ptr, i32 }
           cleanup
   call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   resume { ptr, i32 } %error
+switch:
+  %5 = phi i64 [ %next7, %plain4 ], [ %0, %choose ]
+  %6 = load i64, ptr %done, align 8
+  %7 = load i64, ptr %allowance, align 8
+  %8 = icmp uge i64 %6, %7
+  br i1 %8, label %choose, label %plain1, !prof !0
 }

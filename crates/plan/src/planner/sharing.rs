@@ -7,14 +7,9 @@ use super::nests::{ACCESSES_PER_DRAIN, Nests};
 use super::program::{Function, Program};
 use super::shape::{FarAccess, TINY_SHARE};
 use super::sites::Sites;
-use crate::{AccessKind, AccessPlan, FunctionId, FunctionPlan, Obstacle, Pattern, Plan, SiteId};
+use crate::{AccessKind, AccessPlan, FunctionId, FunctionPlan, Pattern, Plan, SiteId};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Sites with at most this share of the heap's peak are expected to be resident, where they need no translation.
-const RESIDENT_SHARE: f32 = 0.06;
-/// The same for a table that another input may catch at twice its share: one whose length is a power of two, or that a nest
-/// with calls may be growing.
-const DOUBLING_RESIDENT_SHARE: f32 = RESIDENT_SHARE / 2.0;
 /// An access that runs this many times less often than its nest's busiest is left to fault.
 const SELDOM: u64 = 4096;
 /// A callee's nest with so many iterations for each entry is a phase of its own, such as a rehash.
@@ -27,7 +22,7 @@ pub fn share(plan: &mut Plan, program: &Program, sites: &Sites) {
         let accesses = FarAccess::all(function, sites);
         let nests = Nests::new(function, &accesses);
         for nest in (0..function.outline.loops.len()).filter(|&nest| nests.is_nest(nest)) {
-            let shared = share_nest(plan, sites, function, &accesses, nest);
+            let shared = share_nest(plan, function, &accesses, nest);
             if !shared.is_empty() {
                 share_callees(plan, program, sites, (function, nest), &shared);
             }
@@ -62,13 +57,7 @@ fn is_random(pattern: Pattern) -> bool {
 }
 
 /// Returns the sites that the nest now shares.
-fn share_nest(
-    plan: &mut Plan,
-    sites: &Sites,
-    function: &Function,
-    accesses: &[FarAccess],
-    nest: usize,
-) -> BTreeSet<SiteId> {
+fn share_nest(plan: &mut Plan, function: &Function, accesses: &[FarAccess], nest: usize) -> BTreeSet<SiteId> {
     let Some(planned) = plan.functions.get_mut(&function.id) else { return BTreeSet::new() };
     let inside: Vec<_> = accesses.iter().filter(|access| function.encloses(nest, access.outline.within)).collect();
     let calls = function.outline.calls.iter().filter(|call| function.encloses(nest, call.within));
@@ -86,12 +75,8 @@ fn share_nest(
     };
     let stuck: Vec<_> =
         inside.iter().filter(|access| access.profile.count >= busiest / SELDOM && is_stuck(access)).collect();
-    let obstacle = |access: &FarAccess| planned.accesses.get(&access.outline.ordinal)?.obstacle.as_ref();
-    let calls_often = stuck.iter().any(|access| matches!(obstacle(access), None | Some(Obstacle::Synchronises)));
     let mut shared: BTreeSet<_> = stuck.iter().map(|access| access.site).collect();
-    let may_double = calls_often || shared.iter().any(|site| sites.all()[site.index()].is_rounded());
-    let resident_share = if may_double { DOUBLING_RESIDENT_SHARE } else { RESIDENT_SHARE };
-    if shared.iter().map(|site| plan.sites[site.index()].peak_share).sum::<f32>() <= resident_share {
+    if shared.is_empty() {
         return BTreeSet::new();
     }
 
@@ -105,6 +90,8 @@ fn share_nest(
                     || range_share > 0.0 && shared.contains(&access.site)
                     || f64::from(range_share) > TINY_SHARE && growing.contains(&access.site)
             }
+            // What is only read stays valid through a synchronisation, as long as nobody writes its object.
+            Some(Pattern::Gather { writes: false, .. }) => shared.contains(&access.site),
             Some(Pattern::Gather { .. } | Pattern::Scatter) => {
                 shared.contains(&access.site) || drains > access.profile.count / ACCESSES_PER_DRAIN
             }

@@ -18,8 +18,6 @@ const BATCH_BYTES: f64 = 256.0 * 1024.0;
 const BATCH_TURNOVER: f64 = 16.0;
 /// Temporaries, and what only uninstrumented code touches, are better off local, up to this share.
 const LARGE_SHARE: f64 = 0.02;
-/// What a table may have beyond its slots.
-const MOST_SPARE_BYTES: f64 = 256.0;
 /// How far from the allocator the user's own code is looked for, and how far to go if it is not there.
 const USER_DEPTH: usize = 5;
 const LIBRARY_DEPTH: usize = 3;
@@ -32,13 +30,6 @@ pub struct Site {
     pub label: String,
     pub peak_bytes: f64,
     pub lifetime_share: f64,
-}
-
-impl Site {
-    /// Whether its length seems to have been rounded up to a power of two, with perhaps a few elements more.
-    pub fn is_rounded(&self) -> bool {
-        self.peak_bytes % LEAST_BYTES <= MOST_SPARE_BYTES
-    }
 }
 
 /// What a call says of the allocations made during it.

@@ -65,7 +65,8 @@ pub(crate) static JOB: OnceLock<Job> = OnceLock::new();
 
 /// Connects to the cluster, and makes the heap far. `tidy` is called every second. The error names its cure.
 pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn()) -> Result<(), Box<dyn Error>> {
-    let Settings { job, secret, local_memory_bytes, unreachable_timeout, without, stats_path, members } = settings;
+    let Settings { job, secret, local_memory_bytes, unreachable_timeout, without, governing, stats_path, members } =
+        settings;
     let budget_bytes = usize::try_from(local_memory_bytes)?;
     farside_cache::check(budget_bytes)?;
 
@@ -93,6 +94,7 @@ pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn()) -> Result<(), Bo
     let config = farside_sections::Config {
         prefetch: !without.prefetch,
         fields: !without.fields,
+        governing,
         local_pool: pool.clone(),
         block_around: |address, reach_bytes| HEAP.get()?.block_around(address, reach_bytes),
     };

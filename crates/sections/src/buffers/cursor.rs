@@ -8,9 +8,10 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use farside_abi::{Kind, LINE_BYTES, MAX_WIDTH};
-use farside_cache::{Home, SignalMask};
-use rustc_hash::{FxHashMap, FxHashSet};
+use farside_abi::{Kind, MAX_WIDTH};
+use farside_cache::SignalMask;
+use farside_governor::budget::Use;
+use rustc_hash::FxHashMap;
 
 use super::loan::{Array, Loan};
 use super::transfer::Transfer;
@@ -35,12 +36,6 @@ const MOST_EXTENTS: usize = 64;
 const BATCH_BYTES: usize = 1 << 20;
 /// One cursor writes to one pair of lenders for a whole line, so it takes several lines' worth to keep a few busy.
 const MOST_SENT_BYTES: usize = 5 << 20;
-/// A release costs a round trip. With less than this between them, a tile is quicker.
-const SHORT_STAY_BYTES: usize = 256 << 10;
-const MOST_SHORT_STAYS: u32 = 8;
-/// Where tiles would crowd each other out, they are quicker only if the stays go on being short. Threads that steal the
-/// last of each other's work make dozens of such.
-const MOST_CROWDED_STAYS: u32 = 256;
 const FEW_CURSORS: usize = 4;
 
 struct Line {
@@ -78,19 +73,17 @@ pub(super) struct Cursors {
     sent: VecDeque<Batch>,
     free: Vec<usize>,
     collisions: u32,
-    stay_bytes: usize,
-    short_stays: u32,
-    /// Stays in a row that shared their line with faults, as a merge does whose tail is copied after it.
-    visited_stays: u32,
-    /// Lines in a row whose few cursors did not append: they skipped padding, or went backwards.
-    ragged_lines: u32,
     /// Last, so that it outlives the requests.
     memory: Vec<Loan>,
 }
 
 impl Cursors {
     pub fn new(job: &'static Job, kind: Kind, ports: &[Port], tally: &'static Tally) -> Option<Self> {
-        let level = SHIFTS.iter().position(|shift| 1 << shift <= job.thread_share_bytes() / 128).unwrap_or(2).min(2);
+        let level = SHIFTS
+            .iter()
+            .position(|shift| 1 << shift <= job.most_bytes(Use::WriteCombining) / MOST_LARGE_LINES)
+            .unwrap_or(2)
+            .min(2);
         let mut cursors = Self {
             job,
             tally,
@@ -105,10 +98,6 @@ impl Cursors {
             sent: VecDeque::new(),
             free: Vec::new(),
             collisions: 0,
-            stay_bytes: 0,
-            short_stays: 0,
-            visited_stays: 0,
-            ragged_lines: 0,
             memory: Vec::new(),
         };
         cursors.set_level(level);
@@ -124,7 +113,7 @@ impl Cursors {
     }
 
     fn most_bytes(&self) -> usize {
-        self.job.thread_share_bytes() / 5 * 2
+        self.job.most_bytes(Use::WriteCombining)
     }
 
     /// No line is open or in flight.
@@ -184,8 +173,6 @@ impl Cursors {
         };
         let mut extents: Vec<_> = extents.into_iter().map(vacate).collect();
         let _signals = SignalMask::block();
-        let is_ragged = extents.len() >= MOST_EXTENTS && self.open.len() < FEW_CURSORS;
-        self.ragged_lines = if is_ragged { self.ragged_lines + 1 } else { 0 };
         extents.sort_unstable_by_key(|extent| extent.start);
         extents.dedup_by(|next, extent| {
             let touches = next.start <= extent.end;
@@ -193,7 +180,6 @@ impl Cursors {
             touches
         });
         for extent in extents {
-            self.stay_bytes += extent.len();
             // SAFETY: the program stored the extent, and the batch keeps the buffer.
             unsafe { self.filling.transfer.drain(extent.clone(), buffer + (extent.start - (line << self.shift()))) };
         }
@@ -236,19 +222,6 @@ impl Cursors {
         lines.into_iter().for_each(|line| self.close(line));
         self.send_batch();
         while self.finish_batch() {}
-    }
-
-    /// Whether the whole lines around its cursors could all be mapped. Threads that grow small vectors share such lines.
-    fn would_fit_in_place(&self) -> bool {
-        let whole_lines: FxHashSet<_> = self.open.keys().map(|line| (line << self.shift()) / LINE_BYTES).collect();
-        whole_lines.len() <= FEW_CURSORS.max(self.job.cache.budget_bytes() / LINE_BYTES / 2)
-    }
-
-    /// Whether it has few cursors, and other code uses their lines in place.
-    fn is_visited(&self) -> bool {
-        let is_local =
-            |line: &usize| matches!(self.job.cache.home(line << self.shift()), Home::Mapped | Home::Unsettled);
-        self.open.len() <= FEW_CURSORS && self.open.keys().any(is_local)
     }
 
     /// Cursors that keep a constant distance, as in columns of one size, may share an entry for good. A longer table
@@ -344,22 +317,10 @@ impl Buffers for Cursors {
     }
 
     fn release(&mut self) {
-        let is_visited = self.is_visited();
-        let would_fit = self.would_fit_in_place();
-        let short_bytes = if self.job.has_room_for_tiles() { SHORT_STAY_BYTES } else { SHORT_STAY_BYTES / 32 };
         self.drain_all();
-        if let bytes @ 1.. = std::mem::take(&mut self.stay_bytes) {
-            self.short_stays = if bytes < short_bytes && would_fit { self.short_stays + 1 } else { 0 };
-            self.visited_stays = if bytes < LINE_BYTES / 2 && is_visited { self.visited_stays + 1 } else { 0 };
-        }
     }
 
     fn clear(&mut self) {
         self.release();
-    }
-
-    fn prefers_tile(&self) -> bool {
-        self.ragged_lines.max(self.visited_stays) >= MOST_SHORT_STAYS
-            || self.short_stays >= if self.job.has_room_for_tiles() { MOST_SHORT_STAYS } else { MOST_CROWDED_STAYS }
     }
 }

@@ -17,8 +17,6 @@ use crate::tally::Tally;
 const MOST_READY: usize = 2;
 /// The gather may skip so many lines in a row.
 const NEAR_ENTRIES: usize = 8;
-/// Forecasts stop once they have fetched this many more lines than twice those that were used.
-const MOST_WASTED_LINES: usize = 1 << 20;
 
 pub(super) struct Forecast {
     job: &'static Job,
@@ -33,13 +31,12 @@ pub(super) struct Forecast {
     next: (usize, usize),
     /// The lines and the iterations of the last window.
     last: (usize, usize),
-    wasted_lines: usize,
 }
 
 impl Forecast {
     pub fn new(job: &'static Job, line_bytes: usize, ports: Vec<Port>, tally: &'static Tally) -> Self {
-        let (filling, ready, spare, next, wasted_lines) = Default::default();
-        Self { job, tally, ports, line_bytes, filling, ready, spare, next, last: (1, 1), wasted_lines }
+        let (filling, ready, spare, next) = Default::default();
+        Self { job, tally, ports, line_bytes, filling, ready, spare, next, last: (1, 1) }
     }
 
     /// Frees the spaces that the gather has passed. Its trace is empty.
@@ -103,7 +100,6 @@ impl Source for Forecast {
                 index += 1;
             }
         }
-        self.wasted_lines = self.wasted_lines.saturating_sub(2 * (wants.len() - unforeseen.len()));
         unforeseen
     }
 }
@@ -140,7 +136,7 @@ impl Buffers for Forecast {
 
     fn begin_window(&mut self, iterations: usize) {
         let old = self.set_filling(None).or_else(|| self.spare.pop());
-        if self.ready.len() > MOST_READY || self.wasted_lines > MOST_WASTED_LINES {
+        if self.ready.len() > MOST_READY {
             return self.spare.extend(old);
         }
         let lines = (self.last.0 * iterations / self.last.1).max(iterations);
@@ -163,7 +159,6 @@ impl Buffers for Forecast {
         let Some(mut space) = self.set_filling(None) else { return };
         space.seal();
         self.last = (space.used() << u32::from(space.overflowed), space.iterations);
-        self.wasted_lines += space.used();
         self.ready.push_back(space);
     }
 

@@ -129,10 +129,6 @@ impl Buffers for Gather {
             || self.forecast.as_ref().is_some_and(Forecast::is_fragile)
     }
 
-    fn prefers_tile(&self) -> bool {
-        self.strays.keep_to_few_lines()
-    }
-
     fn begin_window(&mut self, iterations: usize) {
         let last = self.other.as_ref().filter(|_| self.faces_ahead).unwrap_or(&self.space);
         let lines = if last.overflowed { 3 } else { 1 } * last.used() * iterations / last.iterations.max(1);
@@ -173,7 +169,6 @@ impl Buffers for Gather {
     }
 
     fn send(&mut self) -> bool {
-        self.strays.foreseen(self.space.trace.unrequested());
         self.space.request(self.forecast.as_mut().map(|forecast| forecast as &mut dyn Source))
     }
 

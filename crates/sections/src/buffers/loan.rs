@@ -6,17 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use farside_cache::Buffer;
+use farside_governor::budget::Use;
 use zerocopy::FromZeros;
 
 use super::{span, zero};
 use crate::job::Job;
-
-/// A thread that would hold more than this share of its part of the budget first empties its other frames.
-const MOST_PERCENT: usize = 25;
-/// Early threads can take all that there is to borrow, and the budget may shrink afterwards. The reserve is for a thread
-/// that holds less than this share of its part, and for any loan of a trifle.
-const FAIR_PERCENT: usize = 45;
-const TRIFLE_DIVISOR: usize = 64;
 
 thread_local! {
     /// Shared, as another thread may end the loans of one that is idle.
@@ -41,13 +35,14 @@ impl Loan {
     /// Its bytes are arbitrary.
     pub fn new(job: &Job, bytes: usize) -> Option<Self> {
         let held_bytes = HELD_BYTES.try_with(Arc::clone).ok()?;
-        let would_exceed = |percent: usize| held_bytes.load(Relaxed) + bytes > job.thread_share_bytes() / 100 * percent;
-        if would_exceed(MOST_PERCENT) {
+        let would_exceed = |purpose| held_bytes.load(Relaxed) + bytes > job.most_bytes(purpose);
+        if would_exceed(Use::Buffers) {
             job.rest_other_frames();
         }
         let buffer = job.cache.borrow(bytes).or_else(|| {
             job.rest_other_frames();
-            let is_modest = !would_exceed(FAIR_PERCENT) || bytes <= job.thread_share_bytes() / TRIFLE_DIVISOR;
+            // Early threads can take all that there is to borrow, and the budget may shrink afterwards.
+            let is_modest = !would_exceed(Use::BuffersWithReserve) || bytes <= job.most_bytes(Use::Trifle);
             if is_modest { job.cache.borrow_from_reserve(bytes) } else { job.cache.borrow(bytes) }
         })?;
         held_bytes.fetch_add(buffer.bytes(), Relaxed);

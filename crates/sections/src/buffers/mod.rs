@@ -61,11 +61,6 @@ pub(crate) trait Buffers {
         false
     }
 
-    /// Whether experience says that a tile would serve this section better.
-    fn prefers_tile(&self) -> bool {
-        false
-    }
-
     /// Its accesses keep going from one object to another. True if it does best by serving them all, residents too.
     fn interleave(&mut self) -> bool {
         false

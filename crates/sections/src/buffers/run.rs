@@ -4,10 +4,6 @@
 //! which bounds the waste at a jump by what was used. Runs of one loop tend to be alike, so the length of the last ones
 //! is fetched at once, and nothing beyond it until the loop goes there.
 
-/// One run in so many is on trial, and passes after so many accesses.
-const RUNS_A_TRIAL: u32 = 16;
-const TRIAL_ACCESSES: u32 = 64;
-
 /// Lengths are in rows.
 pub(super) struct Run {
     fewest_rows: usize,
@@ -26,15 +22,14 @@ impl Run {
         Self { fewest_rows, most_rows, expected_rows: 0, last_rows: 0, planned_rows: 0, reached_rows: 0 }
     }
 
-    /// Starts a new run. Returns the length of the old one.
-    pub fn restart(&mut self) -> usize {
+    /// Starts a new run.
+    pub fn restart(&mut self) {
         let rows = std::mem::take(&mut self.reached_rows);
         if rows > 0 {
             self.expected_rows = rows.min(self.last_rows);
             self.last_rows = rows;
         }
         self.planned_rows = 0;
-        rows
     }
 
     /// The size of the next line.
@@ -67,33 +62,6 @@ impl Run {
     }
 }
 
-/// Whether runs are as long as they seem.
-///
-/// A line counts as read once the loop has entered it, and the next run starts with a line as long. So random accesses
-/// can pass for long runs for ever, at a round trip each. A run on trial therefore makes a call for each of its first
-/// accesses, and if it has too few, so does the next.
-#[derive(Default)]
-pub(super) struct Trial {
-    runs: u32,
-    owed_accesses: u32,
-}
-
-impl Trial {
-    /// Starts a new run. Returns whether the old one has failed.
-    pub fn restart(&mut self) -> bool {
-        let has_failed = self.owed_accesses > 0;
-        self.runs = (self.runs + 1) % RUNS_A_TRIAL;
-        self.owed_accesses = if has_failed || self.runs == 0 { TRIAL_ACCESSES } else { 0 };
-        has_failed
-    }
-
-    /// Notes an access. True if the next must be seen too.
-    pub fn counts_access(&mut self) -> bool {
-        self.owed_accesses = self.owed_accesses.saturating_sub(1);
-        self.owed_accesses > 0
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -110,18 +78,6 @@ mod tests {
             run.reached(lines.pop_front().unwrap());
         }
         run.planned_rows
-    }
-
-    #[test]
-    fn runs_of_few_accesses_soon_fail_and_keep_failing_until_one_is_long() {
-        let mut trial = Trial::default();
-        let mut run = |accesses| {
-            let calls = 1 + (1..accesses).take_while(|_| trial.counts_access()).count();
-            (calls, trial.restart())
-        };
-        assert!((0..RUNS_A_TRIAL).all(|_| run(3) == (1, false)));
-        assert!((0..100).all(|_| run(3) == (3, true)));
-        assert_eq!([run(1000), run(1000)], [(TRIAL_ACCESSES as usize, false), (1, false)]);
     }
 
     #[test]

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use farside_abi::ATOMIC_STORE;
+use farside_governor::budget::Use;
 use parking_lot::Mutex;
 
 use super::log::Log;
@@ -37,7 +38,7 @@ impl Scatter {
     pub fn new(job: &Job, ports: &[Port], tally: &'static Tally) -> Option<Self> {
         let width = Log::width_of(ports)?;
         let capacity =
-            (job.thread_share_bytes() / 8 / (2 * width + 40)).min(MOST_LOG_BYTES / width).clamp(64, MOST_ELEMENTS);
+            (job.most_bytes(Use::WriteLog) / (2 * width + 40)).min(MOST_LOG_BYTES / width).clamp(64, MOST_ELEMENTS);
         tally.set_line(width);
         let mut outbox = Outbox::new(job, capacity, width, None, tally)?;
         let is_atomic = ports.iter().any(|port| port.access.stores == ATOMIC_STORE);

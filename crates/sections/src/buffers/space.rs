@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use farside_abi::{MAX_WIDTH, Order, Traced};
+use farside_governor::budget::Use;
 
 use super::lines::Lines;
 use super::loan::Loan;
@@ -46,7 +47,7 @@ impl Space {
     /// The largest window that the budget allows. A gather may have two.
     pub fn most_lines(job: &Job, line_bytes: usize) -> usize {
         const BOOKKEEPING_BYTES: usize = 26;
-        let lines = job.thread_share_bytes() / 16 / (2 * (BOOKKEEPING_BYTES + line_bytes));
+        let lines = job.most_bytes(Use::OrderedGather) / (2 * (BOOKKEEPING_BYTES + line_bytes));
         lines.min(MOST_DATA_BYTES / line_bytes).clamp(FEWEST_LINES, MOST_LINES)
     }
 

@@ -2,26 +2,16 @@
 
 use std::ops::Range;
 
-use farside_abi::LINE_BYTES;
-
 /// Runs that are followed at once: a merge reads two, and a rehash reads one and writes two.
 const RUNS: usize = 6;
 const RUN_GROWTH: usize = 4;
 /// A run may skip this much, or its own length, as over the empty slots of a table.
 const SKIPPED_BYTES: usize = 512;
-/// Misses that keep to a few whole lines cost more than fetching those lines would.
-const WHOLE_LINES: usize = 8;
-const MOST_NEARBY_MISSES: usize = 256;
-/// So many lines that were foreseen make up for one such miss.
-const FORESEEN_PER_MISS: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Strays {
     /// What the last few misses fetched, the newest first, and whether their runs descend.
     runs: [(Range<usize>, bool); RUNS],
-    /// The last whole lines that misses fell in, the newest first, and how many more have fallen there than elsewhere.
-    whole_lines: [usize; WHOLE_LINES],
-    nearby_misses: usize,
 }
 
 impl Strays {
@@ -30,13 +20,6 @@ impl Strays {
     /// A miss that follows on from an earlier one is in a run too long for a window, such as a hub's edges. Each such
     /// miss fetches more of what comes next, up to `most_bytes`.
     pub fn missed(&mut self, missed: &Range<usize>, object: &Range<usize>, most_bytes: usize) -> Range<usize> {
-        let whole_line = missed.start / LINE_BYTES;
-        let known = self.whole_lines.iter().position(|&line| line == whole_line);
-        self.nearby_misses =
-            if known.is_some() { self.nearby_misses + 1 } else { self.nearby_misses.saturating_sub(WHOLE_LINES) };
-        self.whole_lines[..=known.unwrap_or(WHOLE_LINES - 1)].rotate_right(1);
-        self.whole_lines[0] = whole_line;
-
         let margin = |run: &Range<usize>| run.len().max(SKIPPED_BYTES);
         let is_near = |(run, _): &(Range<usize>, bool)| {
             (run.start.saturating_sub(margin(run))..run.end + margin(run)).contains(&missed.start)
@@ -51,16 +34,6 @@ impl Strays {
         self.runs[..=followed.unwrap_or(RUNS - 1)].rotate_right(1);
         self.runs[0] = (run.clone(), descends);
         run
-    }
-
-    /// The scout has asked for so many lines.
-    pub fn foreseen(&mut self, lines: usize) {
-        self.nearby_misses = self.nearby_misses.saturating_sub(lines / FORESEEN_PER_MISS);
-    }
-
-    /// Whether a tile would serve the misses better.
-    pub fn keep_to_few_lines(&self) -> bool {
-        self.nearby_misses >= MOST_NEARBY_MISSES
     }
 }
 

@@ -4,13 +4,14 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Instant;
 
-use farside_abi::{LINE_BYTES, MAX_WIDTH, View};
+use farside_abi::{LINE_BYTES, MAX_WIDTH};
 use farside_cache::{Class, Hold, Home, SignalMask};
+use farside_governor::budget::Use;
 
 use super::lead_time::LeadTime;
 use super::loan::Loan;
 use super::rows::{Rows, Shape};
-use super::run::{Run, Trial};
+use super::run::Run;
 use super::transfer::Transfer;
 use super::{Ask, Buffers, Peeked, Served, copy};
 use crate::job::Job;
@@ -25,11 +26,6 @@ const LARGEST_LINE_BYTES: usize = 256 << 10;
 const SMALLEST_LINE_BYTES: usize = 16 << 10;
 /// A stream starts a little before its first byte, for loops that look at their neighbours.
 const START_BYTES: usize = 4096;
-/// Short runs that lie close together are several threads' turns at one sweep, or a walk inside a tile.
-const NEARBY_BYTES: usize = 32 << 20;
-const SHORT_RUN_BYTES: usize = 1 << 20;
-/// Threads that steal the last of each other's work make a few short runs too.
-const MOST_SHORT_RUNS: u32 = 24;
 
 struct Line {
     rows: Rows,
@@ -45,7 +41,6 @@ pub(super) struct Stream {
     ports: Vec<Port>,
     shape: Shape,
     run: Run,
-    trial: Trial,
     lead_time: LeadTime,
     /// In the order in which the loop will reach them. Those that it has reached come first.
     lines: VecDeque<Line>,
@@ -60,7 +55,6 @@ pub(super) struct Stream {
     object: Range<usize>,
     backwards: bool,
     fragile: bool,
-    short_runs: u32,
     /// For an access that straddles two lines.
     joined: Box<[u8; MAX_WIDTH]>,
     /// Last, so that it outlives the lines' requests.
@@ -70,7 +64,8 @@ pub(super) struct Stream {
 impl Stream {
     pub fn new(job: &'static Job, shape: Shape, ports: &[Port], tally: &'static Tally) -> Option<Self> {
         let slots = SLOTS + if shape.writes() { DRAINING_SLOTS } else { 0 };
-        let line_bytes = (job.thread_share_bytes() / 16 / slots).clamp(SMALLEST_LINE_BYTES, LARGEST_LINE_BYTES) & !63;
+        let line_bytes =
+            (job.most_bytes(Use::StreamBuffer) / slots).clamp(SMALLEST_LINE_BYTES, LARGEST_LINE_BYTES) & !63;
         let most_rows = (line_bytes / shape.row_bytes).min(LINE_BYTES.div_ceil(shape.stride));
         let slot_bytes = (most_rows * shape.slot_bytes_per_row()).next_multiple_of(64);
         let fewest_rows = (SMALLEST_LINE_BYTES / shape.row_bytes).min(most_rows);
@@ -84,7 +79,6 @@ impl Stream {
             tally,
             ports: ports.to_vec(),
             run: Run::new(fewest_rows, most_rows),
-            trial: Trial::default(),
             lead_time: LeadTime::new(Instant::now()),
             lines: VecDeque::new(),
             reached_lines: 0,
@@ -95,7 +89,6 @@ impl Stream {
             object: 0..0,
             backwards: shape.backwards,
             fragile: false,
-            short_runs: 0,
             joined: Box::new([0; MAX_WIDTH]),
             shape,
             _memory: memory,
@@ -171,19 +164,8 @@ impl Stream {
             self.backwards ^= turned;
             self.tally.missed();
         }
-        let nearby = row.abs_diff(self.frontier) < NEARBY_BYTES;
-        // A run that another thread's store has cut short says nothing about this loop.
-        let jumped = !self.lines.is_empty() || self.shape.writes();
         self.clear();
-        let run_bytes = self.run.restart() * self.shape.row_bytes;
-        let is_short = if self.shape.is_whole() && nearby && self.job.has_room_for_tiles() {
-            SHORT_RUN_BYTES
-        } else {
-            SMALLEST_LINE_BYTES + 1
-        };
-        let has_failed = self.trial.restart();
-        self.short_runs = if run_bytes < is_short || has_failed { self.short_runs + u32::from(jumped) } else { 0 };
-
+        self.run.restart();
         self.object = object.clone();
         self.frontier = match (self.shape.is_whole(), self.backwards) {
             (false, _) => row,
@@ -309,11 +291,8 @@ impl Stream {
 
 impl Buffers for Stream {
     fn access(&mut self, &Ask { port, address, ref object, .. }: &Ask) -> Served {
-        let served = self.serve(port, Side::Loop, address, |stream, row| stream.move_to(row, object));
-        if self.trial.counts_access() {
-            port.set_view(Side::Loop, View::default());
-        }
-        served.map_or(Served::Refused, Served::At)
+        self.serve(port, Side::Loop, address, |stream, row| stream.move_to(row, object))
+            .map_or(Served::Refused, Served::At)
     }
 
     fn peek(&mut self, &Ask { port, address, ref object, .. }: &Ask, now: bool) -> Peeked {
@@ -350,9 +329,5 @@ impl Buffers for Stream {
 
     fn is_fragile(&self) -> bool {
         self.fragile
-    }
-
-    fn prefers_tile(&self) -> bool {
-        self.short_runs >= MOST_SHORT_RUNS
     }
 }

@@ -6,14 +6,15 @@
 
 use std::ptr::NonNull;
 
-use farside_abi::Kind;
 use farside_cache::SignalMask;
+use farside_governor::batch::{Batch, Outcome};
 use farside_shelter::floats::QuietX87;
 
 use super::Frame;
 use crate::buffers::Buffers;
+use crate::meter::Stopwatch;
 use crate::readable::Reader;
-use crate::scout::{Launch, Outcome, Phase, Stride, Warmth};
+use crate::scout::{Launch, Phase, Warmth};
 use crate::section::Section;
 
 /// Enough for the rounds of a hash probe.
@@ -24,12 +25,8 @@ const FEWEST_AHEAD_ITERATIONS: usize = 4096;
 const FEWEST_SHARING_AHEAD_ITERATIONS: usize = 512;
 /// About a round trip's worth.
 const SLICE_ITERATIONS: usize = 4096;
-/// A loop that has not renewed its residents looks idle. And until it does, it faults on one that has left.
-const ITERATIONS_BETWEEN_RENEWALS: i64 = 4096;
-/// A loop that runs without its scout still calls this often in a window, for the sake of those renewals.
-const RESTING_INSTALMENTS: i64 = 32;
-/// Now and then an object that is being gathered gets another chance to become one.
-const ITERATIONS_BETWEEN_BIDS: usize = 1 << 20;
+/// A scout that rests is given so many iterations at a time. A miss ends its rest early.
+const RESTING_ITERATIONS: usize = 1 << 40;
 
 /// A frame while its scouts run. They call back into it, so it is borrowed only between their runs.
 struct Scouting<'a> {
@@ -50,7 +47,9 @@ pub(crate) unsafe fn look_ahead(frame: NonNull<Frame>, reader: &Reader, scout: u
     }
     let lead = &mut scouting.frame().scouts.leads[scout];
     if !lead.resume() && !lead.pay_step() {
+        let stopwatch = Stopwatch::start();
         scouting.give_credit(scout, launch);
+        scouting.frame().scouts.leads[scout].cycles += stopwatch.overhead_cycles();
     }
 }
 
@@ -62,7 +61,6 @@ impl Scouting<'_> {
     }
 
     fn give_credit(&mut self, scout: usize, launch: Launch) {
-        self.frame().renew_if_due(scout);
         let lead = &mut self.frame().scouts.leads[scout];
         if lead.withheld == 0 {
             return self.next_window(scout, launch);
@@ -75,23 +73,18 @@ impl Scouting<'_> {
 
     fn next_window(&mut self, scout: usize, launch: Launch) {
         let frame = self.frame();
-        frame.bid_again(scout);
         frame.sections.iter_mut().filter(|section| section.scout() == Some(scout)).for_each(Section::forget_turns);
         if std::mem::take(&mut frame.scouts.leads[scout].is_ahead) {
             frame.fed_by(scout).for_each(|buffers| buffers.promote());
         } else {
-            match frame.stride(scout) {
-                Stride::Rest { iterations } => {
-                    return frame.scouts.leads[scout]
-                        .open(Outcome { visited: iterations, ..Outcome::default() }, RESTING_INSTALMENTS);
-                }
-                Stride::Scout { iterations, past_end, fuel } => {
-                    frame.fed_by(scout).for_each(|buffers| buffers.begin_window(iterations));
-                    let walk = &mut frame.scouts.leads[scout].walk;
-                    walk.launch(launch);
-                    walk.begin(frame.job, iterations, past_end, fuel);
-                }
-            }
+            let Some(batch) = frame.next_batch(scout) else {
+                return frame.scouts.leads[scout]
+                    .open(Outcome { visited: RESTING_ITERATIONS, ..Outcome::default() }, 1);
+            };
+            frame.fed_by(scout).for_each(|buffers| buffers.begin_window(batch.iterations));
+            let walk = &mut frame.scouts.leads[scout].walk;
+            walk.launch(launch);
+            walk.begin(frame.job, batch);
             self.run(scout, usize::MAX, true);
         }
         self.finish(scout);
@@ -99,7 +92,7 @@ impl Scouting<'_> {
         let frame = self.frame();
         let walk = &frame.scouts.leads[scout].walk;
         let outcome = walk.outcome;
-        let fewest = if frame.sharing.is_some() { FEWEST_SHARING_AHEAD_ITERATIONS } else { FEWEST_AHEAD_ITERATIONS };
+        let fewest = if frame.is_sharing { FEWEST_SHARING_AHEAD_ITERATIONS } else { FEWEST_AHEAD_ITERATIONS };
         let goes_on = outcome.gathered && walk.breadth() >= fewest && walk.can_go_on();
         frame.scouts.leads[scout].open(outcome, if goes_on { INSTALMENTS } else { 1 });
         if goes_on {
@@ -182,19 +175,19 @@ impl Frame {
         self.sections.iter_mut().filter_map(move |section| section.fed_by(scout))
     }
 
-    fn stride(&mut self, scout: usize) -> Stride {
-        let job = self.job;
-        if !job.config.prefetch {
-            return Stride::Rest { iterations: 1 << 40 };
+    /// What a scout is to do next, unless it is to rest.
+    fn next_batch(&mut self, scout: usize) -> Option<Batch> {
+        let (lead, misses) = (&mut self.scouts.leads[scout], farside_cache::own_sliver_misses());
+        let batch = lead.batches.next(misses.saturating_sub(std::mem::replace(&mut lead.sliver_misses, misses)));
+        lead.is_local = batch.is_local;
+        if !self.job.config.prefetch || batch.is_local && !lead.prefetches {
+            return None;
         }
-        let pace = &mut self.scouts.leads[scout].pace;
-        pace.note_misses(farside_cache::own_sliver_misses());
-        let stride = pace.next(|| job.now());
-        if matches!(stride, Stride::Scout { iterations, .. } if Warmth::is_for(iterations)) {
-            let warmed = self.sections.iter().filter(|section| section.is_warmed(self.sharing.is_some()));
+        if Warmth::is_for(batch.iterations) {
+            let warmed = self.sections.iter().filter(|section| section.is_warmed(self.is_sharing));
             warmed.flat_map(|section| &section.ports).for_each(|port| port.edit(|window| window.peek.span = 0));
         }
-        stride
+        Some(batch)
     }
 
     /// Turns a scout's sections to their second buffers, or back. If one has none, the scout stops running ahead.
@@ -212,11 +205,11 @@ impl Frame {
 
     fn begin_ahead(&mut self, scout: usize) {
         if self.face_ahead(scout, true)
-            && let Stride::Scout { iterations, past_end, fuel } = self.stride(scout)
+            && let Some(batch) = self.next_batch(scout)
         {
-            self.fed_by(scout).for_each(|buffers| buffers.begin_window(iterations));
+            self.fed_by(scout).for_each(|buffers| buffers.begin_window(batch.iterations));
             let lead = &mut self.scouts.leads[scout];
-            lead.walk.begin(self.job, iterations, past_end, fuel);
+            lead.walk.begin(self.job, batch);
             lead.is_ahead = true;
         }
         self.face_ahead(scout, false);
@@ -237,30 +230,5 @@ impl Frame {
     /// The same ahead of the real loop. Nobody waits for these, so they must go only to buffers that it cannot see.
     fn send_ahead(&mut self, scout: usize) -> bool {
         self.scouts.leads[scout].is_ahead && self.face_ahead(scout, true) && self.send(scout)
-    }
-
-    #[inline]
-    fn renew_if_due(&mut self, scout: usize) {
-        self.iterations_since_renewal += self.scouts.leads[scout].instalment;
-        if self.iterations_since_renewal >= ITERATIONS_BETWEEN_RENEWALS {
-            self.iterations_since_renewal = 0;
-            self.renew();
-            let gathered = self.claims.iter().filter(|claim| self.sections[claim.section].spec.kind == Kind::Gather);
-            gathered.for_each(|claim| claim.object.note_gather());
-        }
-    }
-
-    fn bid_again(&mut self, scout: usize) {
-        self.iterations_since_bid += self.scouts.leads[scout].pace.window_iterations();
-        if self.iterations_since_bid < ITERATIONS_BETWEEN_BIDS {
-            return;
-        }
-        self.iterations_since_bid = 0;
-        let claims = self.claims.iter().filter(|claim| self.sections[claim.section].spec.kind == Kind::Gather);
-        for (section, object) in claims.map(|claim| (claim.section, claim.object)).collect::<Vec<_>>() {
-            if !object.is_kept() && self.sections[section].reside(self.job, object) {
-                self.clear(section);
-            }
-        }
     }
 }

@@ -1,7 +1,7 @@
 //! A frame: one thread's state for one nest. It decides, miss by miss, which accesses are buffered and which run in
 //! place, and keeps the two apart.
 
-mod entries;
+mod governing;
 mod look_ahead;
 mod peek;
 mod relief;
@@ -9,53 +9,38 @@ mod scouts;
 
 use std::ops::Range;
 use std::ptr::NonNull;
-use std::time::Duration;
 
-use farside_abi::{FAR_RANGE, Kind, LINE_BYTES, MAX_WIDTH, NO_SCOUT, Nest, Order, Window};
+use farside_abi::{FAR_RANGE, Header, Kind, LINE_BYTES, MAX_WIDTH, NO_SCOUT, Nest, Order, Window};
 use farside_cache::{Intent, Object};
 
-use self::entries::Entries;
+use self::governing::Departure;
 pub(crate) use self::look_ahead::look_ahead;
 use self::scouts::{Lead, Scouts};
 use crate::buffers::{Ask, Served};
 use crate::claims::{Claim, Claims};
 use crate::expect::start_sweep;
 use crate::job::Job;
+use crate::meter::{Meter, Stopwatch};
 use crate::port::{Port, Side};
 use crate::restrictions::{Lookout, Reading};
 use crate::section::Section;
-use crate::store_policy;
-
-/// Two accesses that take an object from each other this quickly, this often, both run in place instead.
-const QUARREL_GAP: Duration = Duration::from_millis(3);
-const MOST_QUARRELS: u32 = 8;
-/// How often a nest checks that the residents still fit.
-const EXPIRY_GAP: Duration = Duration::from_millis(2);
-
-/// The conflicts over one object.
-struct Quarrel {
-    start: usize,
-    count: u32,
-    at: Duration,
-}
+use crate::{nests, store_policy};
 
 pub(crate) struct Frame {
     job: &'static Job,
-    /// A slot that points to this frame, then the windows, then the scouts.
+    /// The header, then the windows, then the scouts.
     slots: NonNull<[Window]>,
     ports: Vec<Port>,
     sections: Vec<Section>,
     claims: Claims<Object>,
-    quarrels: Vec<Quarrel>,
     lookout: Lookout,
     /// The first section that has slivers and a scout.
     sharing: Option<usize>,
-    needs_renewal: bool,
-    entries: Entries,
-    expired_at: Duration,
+    /// Such a section has met an object that is not pinned.
+    is_sharing: bool,
     scouts: Scouts,
-    iterations_since_bid: usize,
-    iterations_since_renewal: i64,
+    meter: Meter,
+    departure: Departure,
 }
 
 /// Slots for a nest that belong to no frame: every access misses, and runs in place.
@@ -69,11 +54,7 @@ pub(crate) fn open_slots(nest: &Nest) -> Box<[Window]> {
 impl Frame {
     /// The frame must not move, as its slots point to it.
     pub fn new(job: &'static Job, nest: &'static Nest) -> NonNull<Self> {
-        // SAFETY: the pass emits these arrays with these lengths.
-        let (specs, accesses) = unsafe {
-            let specs = std::slice::from_raw_parts(nest.sections, nest.section_count as usize);
-            (specs, std::slice::from_raw_parts(nest.accesses, nest.access_count as usize))
-        };
+        let (specs, accesses) = nests::parts(nest);
         let count = 1 + accesses.len() + nest.scout_count as usize;
         let slots = NonNull::from(Box::leak(vec![Window::default(); count].into_boxed_slice()));
         // SAFETY: there are `count` slots, which live as long as the frame.
@@ -95,25 +76,22 @@ impl Frame {
             ports,
             sections,
             claims: Claims::new(),
-            quarrels: Vec::new(),
             lookout: Lookout::new(),
             sharing: specs.iter().position(|spec| spec.kind == Kind::Shared && spec.scout != NO_SCOUT),
-            needs_renewal: false,
-            entries: Entries::default(),
-            expired_at: Duration::ZERO,
+            is_sharing: false,
             scouts,
-            iterations_since_bid: 0,
-            iterations_since_renewal: 0,
+            meter: Meter::new(job, &nests::get(nest).governed),
+            departure: Departure::default(),
         };
         let frame = Box::leak(Box::new(frame));
         let address = std::ptr::from_mut(frame) as usize;
-        // SAFETY: the first slot is ours.
-        unsafe { slot(0).as_mut().frame = address };
+        frame.header().frame = address;
         for (index, port) in frame.ports.iter().enumerate() {
             port.close();
             port.edit(|window| (window.frame, window.index) = (address, index));
         }
         frame.scouts.adopt(address);
+        frame.adopt_modes();
         NonNull::from(frame)
     }
 
@@ -122,13 +100,16 @@ impl Frame {
         self.slots.as_ptr().cast::<Window>().wrapping_add(1)
     }
 
+    #[inline]
+    pub fn header(&mut self) -> &mut Header {
+        // SAFETY: the first slot is the header, and compiled code is not running while the runtime is.
+        unsafe { self.slots.cast().as_mut() }
+    }
+
     /// The loop begins, or goes on after a call.
     #[inline]
     pub fn enter(&mut self) {
         self.acquire();
-        if self.needs_renewal && self.entries.is_due(|| self.job.now()) {
-            self.renew();
-        }
         self.scouts.entered();
         self.set_alarm();
     }
@@ -145,7 +126,9 @@ impl Frame {
     #[inline]
     pub fn acquire(&mut self) {
         while let Some(section) = self.stale_section() {
+            let stopwatch = Stopwatch::start();
             self.clear_stale(section);
+            self.sections[section].cycles += stopwatch.overhead_cycles();
         }
     }
 
@@ -183,8 +166,12 @@ impl Frame {
     #[inline]
     pub fn release(&mut self) {
         if self.may_hold_stores() {
-            let writing = self.sections.iter_mut().filter(|section| section.writes);
-            writing.flat_map(|section| &mut section.buffers).for_each(|buffers| buffers.release());
+            for section in self.sections.iter_mut().filter(|section| section.writes) {
+                let Some(buffers) = &mut section.buffers else { continue };
+                let stopwatch = Stopwatch::start();
+                buffers.release();
+                section.cycles += stopwatch.overhead_cycles();
+            }
         }
     }
 
@@ -200,8 +187,7 @@ impl Frame {
             self.sections[section].rest();
         }
         self.scouts.leads.iter_mut().for_each(Lead::rest);
-        self.quarrels.clear();
-        (self.needs_renewal, self.entries) = (false, Entries::default());
+        self.is_sharing = false;
     }
 
     /// Begins a call that may read what the loop itself has not asked for.
@@ -225,10 +211,26 @@ impl Frame {
     #[inline]
     pub fn miss(&mut self, index: usize, address: usize) -> usize {
         let port = self.ports[index];
-        self.serve(port, address).unwrap_or_else(|| {
-            self.reach(index, address, port.width());
-            address
+        self.timed(index, |frame| {
+            frame.serve(port, address).unwrap_or_else(|| {
+                frame.reach(index, address, port.width());
+                address
+            })
         })
+    }
+
+    /// The same for an access that always runs in place.
+    #[inline]
+    pub fn miss_in_place(&mut self, index: usize, address: usize, bytes: usize) {
+        self.timed(index, |frame| frame.reach(index, address, bytes));
+    }
+
+    /// Charges the time of a call to the section of the access that made it.
+    #[inline(always)]
+    fn timed<T>(&mut self, index: usize, call: impl FnOnce(&mut Self) -> T) -> T {
+        let (stopwatch, result) = (Stopwatch::start(), call(self));
+        self.sections[self.ports[index].access.section as usize].cycles += stopwatch.overhead_cycles();
+        result
     }
 
     /// Whether all that an access's section has buffered is the latest at this moment.
@@ -242,51 +244,43 @@ impl Frame {
 
     /// Forgets what an access's section has buffered, and prepares for the access to run in place.
     pub fn reach_past_stale(&mut self, index: usize, address: usize) {
-        self.clear_stale(self.ports[index].access.section as usize);
-        self.reach(index, address, self.ports[index].width());
+        self.timed(index, |frame| {
+            frame.clear_stale(frame.ports[index].access.section as usize);
+            frame.reach(index, address, frame.ports[index].width());
+        });
     }
 
     /// Serves a call that reads `bytes` from an indexed gather. Returns where they are, unless that is in place.
     pub fn find_range(&mut self, index: usize, address: usize, bytes: usize) -> Option<usize> {
         let width = u32::try_from(bytes).ok().filter(|_| (1..=MAX_WIDTH).contains(&bytes));
-        let found = width.and_then(|width| self.serve(self.ports[index].with_width(width), address));
-        if found.is_none() && bytes > 0 {
-            self.reach(index, address, bytes);
-        }
-        found
+        self.timed(index, |frame| {
+            let found = width.and_then(|width| frame.serve(frame.ports[index].with_width(width), address));
+            if found.is_none() && bytes > 0 {
+                frame.reach(index, address, bytes);
+            }
+            found
+        })
     }
 
     /// Where the buffers have the bytes of an access.
     #[inline]
     fn serve(&mut self, port: Port, address: usize) -> Option<usize> {
         let (_reading, section) = (self.begin_reading(), port.access.section as usize);
-        if self.sections[section].is_impatient() {
-            self.sections[section].renew(self.job.cache, self.job.now());
-        }
         let order = Order::of(self.sections[section].scout().map_or(0, |scout| self.scouts.leads[scout].iteration()));
-        if let Some(object) = self.claim(section, address)
-            && let Some(buffers) = &mut self.sections[section].buffers
-        {
-            if buffers.prefers_tile() {
-                self.clear(section);
-                self.sections[section].stop_buffering(self.job.now());
-            } else {
-                match buffers.access(&Ask { port, address, object, order }) {
-                    Served::At(pointer) => return Some(pointer),
-                    Served::Unforeseen(pointer) => {
-                        self.sections[section].scout().into_iter().for_each(|scout| self.scouts.leads[scout].missed());
-                        self.scouts.leads.iter_mut().for_each(Lead::hear_of_miss);
-                        return Some(pointer);
-                    }
-                    Served::Refused => {}
-                }
+        let object = self.claim(section, address)?;
+        match self.sections[section].buffers.as_mut()?.access(&Ask { port, address, object, order }) {
+            Served::At(pointer) => Some(pointer),
+            Served::Unforeseen(pointer) => {
+                self.sections[section].scout().into_iter().for_each(|scout| self.scouts.leads[scout].missed());
+                self.scouts.leads.iter_mut().for_each(Lead::hear_of_miss);
+                Some(pointer)
             }
+            Served::Refused => None,
         }
-        None
     }
 
     /// Prepares for an access in place, and widens its window as far as the claims allow.
-    pub fn reach(&mut self, index: usize, address: usize, bytes: usize) {
+    fn reach(&mut self, index: usize, address: usize, bytes: usize) {
         let (port, bytes) = (self.ports[index], address..address.saturating_add(bytes.max(1)));
         self.make_way(&bytes, port.stores(), None);
         let gap = self.claims.gap(address, port.stores());
@@ -297,11 +291,9 @@ impl Frame {
                 start_sweep(bytes, if port.stores() { Intent::Write } else { Intent::Read });
                 gap.clone()
             }
-            Some(_) if section.hops(index, address, self.job) => gap.clone(),
             Some(object) => section.reach(self.job, object, bytes, nest_lines),
             None => unallocated_around(address),
         };
-        self.needs_renewal |= section.needs_renewal();
         let range = gap.start.max(hinted.start)..gap.end.min(hinted.end);
         if range.contains(&address) {
             section.open(port, Side::Loop, &range, range.start, address);
@@ -340,16 +332,14 @@ impl Frame {
         let section = &mut self.sections[index];
         if section.writes && section.spec.kind != Kind::Shared && section.may_buffer() && !store_policy::may_buffer() {
             self.clear(index);
-            self.sections[index].stop_buffering(self.job.now());
+            self.sections[index].do_without_buffers();
             return None;
         }
         let object = self.job.cache.object_at(address).filter(|_| section.may_buffer())?;
         let (range, writes) = (object.range(), section.writes);
-        let is_contested = |quarrel: &Quarrel| quarrel.start == range.start && quarrel.count >= MOST_QUARRELS;
         let intent = if writes { Intent::Write } else { Intent::Read };
         if !range.contains(&address)
             || self.job.cache.is_restricted(address, intent)
-            || !section.appends() && self.quarrels.iter().any(is_contested)
             || !section.holds_arguments() && section.reside(self.job, object) && !section.is_interleaved
             || !section.prepare_buffers(self.job)
         {
@@ -357,7 +347,10 @@ impl Frame {
         }
         // Slivers are no buffer of ours, a trail is only a guess, and nothing can conflict with either.
         match section.spec.kind {
-            Kind::Shared => return Some(section.share(range)),
+            Kind::Shared => {
+                self.is_sharing |= !section.holds_arguments();
+                return Some(section.share(range));
+            }
             Kind::Trail => return Some(range),
             _ => {}
         }
@@ -376,17 +369,10 @@ impl Frame {
     fn make_way(&mut self, range: &Range<usize>, writes: bool, spared: Option<usize>) {
         loop {
             let rival = self.claims.rivals(range, writes).find(|claim| Some(claim.section) != spared);
-            let Some((section, start)) = rival.map(|claim| (claim.section, claim.range.start)) else { return };
+            let Some(section) = rival.map(|claim| claim.section) else { return };
+            let stopwatch = Stopwatch::start();
             self.clear(section);
-            let now = self.job.now();
-            // With distant lenders, the windows that a quarrel wastes take longer than any gap.
-            let goes_on = self.sections[section].scout().is_some_and(|scout| self.scouts.leads[scout].is_thwarted());
-            let is_recent = |quarrel: &Quarrel| now - quarrel.at < QUARREL_GAP || goes_on && quarrel.start == start;
-            self.quarrels.retain(|quarrel| quarrel.count >= MOST_QUARRELS || is_recent(quarrel));
-            match self.quarrels.iter_mut().find(|quarrel| quarrel.start == start) {
-                Some(quarrel) => (quarrel.count, quarrel.at) = (quarrel.count + 1, now),
-                None => self.quarrels.push(Quarrel { start, count: 1, at: now }),
-            }
+            self.sections[section].cycles += stopwatch.cycles();
         }
     }
 
@@ -397,19 +383,6 @@ impl Frame {
         self.claims.remove(index);
         if let Some(scout) = section.scout().filter(|_| section.spec.kind == Kind::Gather) {
             self.scouts.leads[scout].give_up();
-        }
-    }
-
-    #[inline]
-    fn renew(&mut self) {
-        if self.needs_renewal {
-            let now = self.job.now();
-            self.sections.iter_mut().for_each(|section| section.renew(self.job.cache, now));
-            // Its residents may be squeezed, or be arenas that the loop itself is filling.
-            if now - self.expired_at >= EXPIRY_GAP {
-                self.expired_at = now;
-                self.job.residents.expire(self.job.cache, now);
-            }
         }
     }
 }

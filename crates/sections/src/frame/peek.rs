@@ -24,7 +24,7 @@ impl Frame {
     pub fn peek(&mut self, index: usize, address: usize, order: Order) -> usize {
         let port = self.ports[index];
         if self.scouts.warmth().covers(address, port.width())
-            && self.sections[port.access.section as usize].is_warmed(self.sharing.is_some())
+            && self.sections[port.access.section as usize].is_warmed(self.is_sharing)
         {
             return self.peek_warmly(address, order);
         }
@@ -83,13 +83,12 @@ impl Frame {
             let line_end = (address + port.width()).next_multiple_of(LINE_BYTES);
             let range = range.start..range.end.min(committed_end.max(line_end));
             let range = job.cache.unrestricted_around(address, range, Intent::Read);
-            if section.is_warmed(self.sharing.is_some())
+            if section.is_warmed(self.is_sharing)
                 && object.is_kept()
                 && range.start <= address
                 && address + port.width() <= range.end
                 && self.scouts.warmth().adopt(&range)
             {
-                self.needs_renewal |= section.needs_renewal();
                 return self.peek_warmly(address, order);
             }
             // What is scattered is only ever prefetched, which cannot fault.
@@ -99,7 +98,7 @@ impl Frame {
                 // What the loop buffers, a guard touches only on some rare path, which the scout may have taken for granted.
                 let is_buffered = || self.claims.rivals(&(address..address + 1), true).next().is_some();
                 let is_rare = section.spec.kind == Kind::Guard && is_buffered();
-                let near = if !is_rare && self.scouts.caution.may_fault(job.cache.fault_count(), job.now()) {
+                let near = if !is_rare && self.scouts.may_fault(job.cache.fault_count()) {
                     address & !(LINE_BYTES - 1)..line_end
                 } else {
                     job.cache.mapped_around(address)
@@ -123,7 +122,6 @@ impl Frame {
             let Some((range, copy)) = self.scouts.snapshot(index).take(address) else { return 0 };
             (copy, range)
         };
-        self.needs_renewal |= section.needs_renewal();
         if !range.contains(&address) || range.end - address < port.width() {
             port.edit(|window| window.peek.span = 0);
             return if section.takes_rounds() || section.spec.kind == Kind::Trail {

@@ -3,9 +3,10 @@
 use std::ptr::NonNull;
 
 use farside_abi::{Order, Scout};
+use farside_governor::batch::{Batches, Outcome};
 
 use crate::readable::Snapshot;
-use crate::scout::{Caution, Outcome, Pace, Walk, Warmth};
+use crate::scout::{Walk, Warmth};
 
 /// So many misses of slivers, none further from the last than this, mean that the loop is not where the scout went.
 const LOST_STREAK: u32 = 4;
@@ -17,6 +18,9 @@ const ANCHOR_ITERATIONS: usize = 64;
 const STANDBY_CREDIT: i64 = 1 << 50;
 /// A relief costs the outer scout its window, which is worth a few misses.
 const MOST_STANDBY_MISSES: u32 = 4;
+/// A fault in a scout usually only spares the real loop one, and read-ahead keeps a sweep under this many in a run. A
+/// scout that takes more has probably strayed.
+const MOST_FAULTS: u64 = 16;
 /// What a scout may spend on strays for each iteration that it gets through, and how many it starts with.
 const STRAYED_FUEL: i64 = 2048;
 const FIRST_STRAYS: i64 = 8;
@@ -24,7 +28,14 @@ const FIRST_STRAYS: i64 = 8;
 /// One scout, and the real loop's place behind it.
 pub(super) struct Lead {
     slot: NonNull<Scout>,
-    pub pace: Pace,
+    pub batches: Batches,
+    /// The time that it has taken since the frame's last report.
+    pub cycles: u64,
+    /// Its last window needed nothing from lenders. Then it runs only if the governor says that it `prefetches`.
+    pub is_local: bool,
+    pub prefetches: bool,
+    /// How many slivers the thread had missed when its last window began.
+    pub sliver_misses: usize,
     pub walk: Walk,
     /// The walk is for the window after the real loop's.
     pub is_ahead: bool,
@@ -44,7 +55,8 @@ pub(super) struct Lead {
 
 pub(super) struct Scouts {
     pub leads: Vec<Lead>,
-    pub caution: Caution,
+    /// The job's count of faults when the running scout first turned to memory that may not be mapped.
+    first_faults: Option<u64>,
     /// The scout that is running, and whether it has run out of room.
     running: usize,
     full: bool,
@@ -73,7 +85,8 @@ impl Lead {
 
     /// Starts the real loop on a window, which it gets in `instalments`. Its first iteration has begun already.
     pub fn open(&mut self, outcome: Outcome, instalments: i64) {
-        self.withheld = self.pace.finish(outcome) + 1;
+        self.batches.finish(outcome);
+        self.withheld = outcome.visited.cast_signed() as i64;
         self.instalment = (self.withheld / instalments).max(1);
         self.step = self.walk.warmth.hand_over(outcome.visited).and_then(|step| i64::try_from(step).ok());
         self.pay();
@@ -96,7 +109,7 @@ impl Lead {
         self.slot().credit = iterations - 1;
         if let Some(step) = self.step {
             let unwarmed = usize::try_from(self.withheld - step).unwrap_or(0);
-            self.walk.warmth.prefetch_up_to(self.pace.window_iterations().saturating_sub(unwarmed));
+            self.walk.warmth.prefetch_up_to(self.batches.iterations().saturating_sub(unwarmed));
         }
         true
     }
@@ -104,14 +117,14 @@ impl Lead {
     /// Which iteration of its window the real loop is in.
     #[inline]
     pub fn iteration(&mut self) -> u16 {
-        let left = self.left();
-        self.pace.iteration(left)
+        let left = usize::try_from(self.left()).unwrap_or(0);
+        u16::try_from(self.batches.iterations().saturating_sub(left + 1)).unwrap_or(0)
     }
 
     /// An access was not foreseen.
     pub fn missed(&mut self) {
         let left = self.left();
-        if self.pace.is_lost(left) {
+        if self.batches.is_lost(left) {
             self.give_up();
         }
     }
@@ -161,20 +174,22 @@ impl Lead {
 
     /// Gives back its memory. Its sections' buffers have gone.
     pub fn rest(&mut self) {
-        self.pace.start_again();
+        self.batches.start_again();
         (self.walk, self.is_ahead) = (Walk::default(), false);
     }
 
     /// Makes the loop look ahead afresh at its next iteration.
     pub fn give_up(&mut self) {
         let left = self.left();
-        self.pace.give_up(left);
+        self.batches.give_up(left);
         (self.slot().credit, self.withheld, self.is_ahead) = (0, 0, false);
         self.slot().suspended = 0;
     }
 
-    pub fn is_thwarted(&self) -> bool {
-        self.pace.is_thwarted()
+    /// The same, after its sections have changed their modes.
+    pub fn start_over(&mut self) {
+        self.give_up();
+        self.batches.start_again();
     }
 }
 
@@ -185,7 +200,11 @@ impl Scouts {
     pub unsafe fn new(slots: impl Iterator<Item = NonNull<Scout>>, accesses: usize, sections: usize) -> Self {
         let lead = |slot| Lead {
             slot,
-            pace: Pace::new(),
+            batches: Batches::default(),
+            cycles: 0,
+            is_local: false,
+            prefetches: true,
+            sliver_misses: 0,
             walk: Walk::default(),
             is_ahead: false,
             has_moved: false,
@@ -199,7 +218,7 @@ impl Scouts {
         let snapshots = std::iter::repeat_with(|| None).take(accesses).collect();
         Self {
             leads: slots.map(lead).collect(),
-            caution: Caution::default(),
+            first_faults: None,
             running: 0,
             full: false,
             strayed_fuel: 0,
@@ -224,14 +243,14 @@ impl Scouts {
     pub fn entered(&mut self) {
         for lead in &mut self.leads {
             let left = lead.left();
-            lead.pace.entered(left);
+            lead.batches.entered(left);
         }
     }
 
     /// A scout is about to run, from where the real loop is if `from_loop`. True if its views are out of date.
     pub fn start(&mut self, scout: usize, from_loop: bool, epoch: u64) -> bool {
         (self.running, self.full, self.strayed_fuel) = (scout, false, 0);
-        self.caution.start();
+        self.first_faults = None;
         if from_loop {
             self.anchored.fill(false);
         }
@@ -244,6 +263,11 @@ impl Scouts {
         order.iteration() < ANCHOR_ITERATIONS
             && !self.leads[self.running].is_ahead
             && !std::mem::replace(&mut self.anchored[section], true)
+    }
+
+    /// Whether the running scout may turn to memory that is not mapped, now that the job has had so many faults.
+    pub fn may_fault(&mut self, faults: u64) -> bool {
+        faults - *self.first_faults.get_or_insert(faults) < MOST_FAULTS
     }
 
     /// The running scout's.

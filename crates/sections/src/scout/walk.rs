@@ -4,8 +4,9 @@
 use std::ops::Range;
 
 use farside_abi::{PAGE_BYTES, Route, Scout};
+use farside_governor::batch::{Batch, Outcome};
+use farside_governor::budget::Use;
 
-use super::pace::Outcome;
 use super::warmth::Warmth;
 use crate::buffers::Loan;
 use crate::job::Job;
@@ -14,8 +15,6 @@ use crate::job::Job;
 const MOST_ROUNDS: usize = 64;
 /// No trace has more entries to wait for.
 const MOST_RECORDS: usize = 64 << 10;
-/// The part of a thread's share of the budget that its records may take.
-const SHARE_DIVISOR: usize = 24;
 
 /// What a walk does next.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -79,10 +78,10 @@ impl Walk {
         self.route().goes_on != 0 && self.at == self.outcome.visited && (self.past_end || self.outcome.end.is_none())
     }
 
-    pub fn begin(&mut self, job: &Job, iterations: usize, past_end: bool, fuel: i64) {
+    pub fn begin(&mut self, job: &Job, Batch { iterations, past_end, fuel, .. }: Batch) {
         self.make_room(job, iterations);
         self.warmth.begin(iterations);
-        (self.past_end, self.fuel, self.rounds, self.needed_bytes) = (past_end, fuel, 0, 0);
+        (self.past_end, self.fuel, self.rounds, self.needed_bytes) = (past_end, fuel.cast_signed() as i64, 0, 0);
         self.outcome = Outcome { visited: iterations, ..Outcome::default() };
         let start = self.memory.as_ref().map_or(0, Loan::address);
         (self.phase, self.at, self.waiting, self.suspended) = (Phase::Scouting, 0, 0..0, start..start);
@@ -92,7 +91,7 @@ impl Walk {
         let record_bytes = self.route().record_bytes as usize;
         let expected_bytes = self.needed_bytes * iterations / self.outcome.visited.max(1);
         let wanted_bytes = if self.route().branches == 0 { 0 } else { expected_bytes };
-        let most_bytes = (job.thread_share_bytes() / SHARE_DIVISOR / self.parts()).min(MOST_RECORDS * record_bytes);
+        let most_bytes = (job.most_bytes(Use::Runahead) / self.parts()).min(MOST_RECORDS * record_bytes);
         let wanted_bytes = wanted_bytes.max(iterations * record_bytes).min(most_bytes);
         if wanted_bytes > self.part_bytes() {
             self.memory = None;

@@ -2,15 +2,16 @@
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicPtr, AtomicU64};
 
 use farside_abi::{
-    Access, Append, INDEX_FACTOR, IndexHead, Kind, LINE_BYTES, LogHead, NO_SCOUT, Nest, Order, Route, Scout, Section,
-    TraceHead, Traced, View, Window,
+    Access, Append, Header, INDEX_FACTOR, IndexHead, Kind, LINE_BYTES, LogHead, NO_SCOUT, Nest, Order, Route, Scout,
+    Section, TraceHead, Traced, View, Window,
 };
 
 unsafe extern "C" {
     fn farside_resume(nest: *const Nest) -> *mut Window;
+    fn farside_poll(frame: *mut Window, nest: *const Nest, may_switch: bool) -> *mut Window;
     fn farside_leave(frame: *mut Window);
     fn farside_reach(window: *mut Window, address: usize, bytes: usize);
     fn farside_miss(window: *mut Window, address: usize) -> usize;
@@ -51,7 +52,8 @@ impl Loop {
         let scouts =
             sections.iter().map(|section| section.scout).chain(accesses.iter().map(|access| access.forecaster));
         let nest = Box::leak(Box::new(Nest {
-            number: AtomicU32::new(0),
+            state: AtomicPtr::default(),
+            may_switch: 0,
             section_count: sections.len() as u32,
             access_count: accesses.len() as u32,
             scout_count: scouts.filter(|&scout| scout != NO_SCOUT).max().unwrap_or(0) + 1,
@@ -69,8 +71,18 @@ impl Loop {
         farside_leave(self.frame);
     }
 
+    /// Counts an iteration.
+    pub unsafe fn poll(&self) {
+        let header = self.frame.sub(1).cast::<Header>();
+        (*header).countdown -= 1;
+        if (*header).countdown < 0 {
+            assert_eq!(farside_poll(self.frame, self.nest, false), self.frame);
+        }
+    }
+
     /// The loop's header. The scouts will predict `ahead`, one step an iteration.
     pub unsafe fn header(&self, ahead: &[Step]) {
+        self.poll();
         for number in (0..self.nest.scout_count as usize).rev() {
             let scout = self.frame.add(self.accesses.len() + number).cast::<Scout>();
             (*scout).credit -= 1;

@@ -192,7 +192,13 @@ fn sections_are_invisible() {
     let cache = support::start(resident_pages * 4096 + (44 << 20));
     farside_sections::start(
         cache,
-        farside_sections::Config { prefetch: true, fields: true, local_pool: 0..0, block_around: |_, _| None },
+        farside_sections::Config {
+            prefetch: true,
+            fields: true,
+            governing: farside_launch::Governing::Restless,
+            local_pool: 0..0,
+            block_around: |_, _| None,
+        },
     );
     let spec = ObjectSpec {
         address_bytes: OBJECT_BYTES,

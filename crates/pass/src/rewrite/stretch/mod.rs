@@ -29,8 +29,6 @@ use track::{LastSeen, Track};
 const MOST_INSTRUCTIONS: usize = 300;
 /// Nor does one with fewer iterations for each entry.
 const FEWEST_TRIPS: u64 = 6;
-/// A stretch ends after so many, so that the checked loop can [poll](super::polls) for signals.
-const MOST_ITERATIONS: u64 = 1 << 16;
 /// The alias scope of cursors' tables and buffers.
 const APPENDS: &str = "farside.appends";
 
@@ -72,6 +70,8 @@ struct Quick<'a> {
     inner: &'a Loop,
     /// The slot of the scout that replays this loop, if one does.
     scout: Option<usize>,
+    /// The checked loop counts its iterations towards the next [poll](super::polls).
+    counts: bool,
     /// The calls of the loop's checks, in order, each with its check's index.
     checks: &'a [(Value, usize)],
     /// By check.
@@ -83,7 +83,9 @@ struct Quick<'a> {
 }
 
 /// Gives a loop its quick copy, if that would spare it any check. Returns the block that now has the loop's phis.
-pub fn add(nest: &Checked, inner: &Loop, scout: Option<usize>) -> Block {
+///
+/// `polls` is `None` if the loop does not count its iterations, and otherwise says whether it polls too.
+pub fn add(nest: &Checked, inner: &Loop, scout: Option<usize>, polls: Option<bool>) -> Block {
     let checks: Vec<_> =
         inner.instructions().into_iter().filter_map(|call| Some((call, *nest.calls.get(&call)?))).collect();
     let motions: Vec<_> = checks.iter().map(|&(call, index)| track::motion(nest, inner, call, index)).collect();
@@ -108,18 +110,33 @@ pub fn add(nest: &Checked, inner: &Loop, scout: Option<usize>) -> Block {
     let tracks: HashMap<_, _> = tracks.collect();
     let blocks: HashMap<_, _> = inner.blocks.iter().map(|&block| (block, function.add_block("quick"))).collect();
     let done = Builder::at_end(blocks[&inner.header]).phi(unit.int(64)).named("done");
-    let mut quick = Quick { nest, inner, scout, checks: &checks, tracks, blocks, twins: HashMap::new(), done };
+    let mut quick = Quick {
+        nest,
+        inner,
+        scout,
+        counts: polls.is_some(),
+        checks: &checks,
+        tracks,
+        blocks,
+        twins: HashMap::new(),
+        done,
+    };
 
     copy_instructions(inner, &quick.blocks, &mut quick.twins, Some(inner.header));
     let margin = prefetch::insert(&quick);
 
     let mut limits: Vec<_> =
         checks.iter().filter_map(|(_, index)| Some(quick.tracks.get(index)?.iterations(&builder, margin))).collect();
-    limits.extend(scout.map(|slot| call(&builder, "farside.credit", &[nest.frame.slot(&builder, slot)])));
+    limits.extend(
+        quick
+            .counters(&builder, polls == Some(true))
+            .into_iter()
+            .map(|counter| call(&builder, "farside.credit", &[counter])),
+    );
     let countdown = Countdown::of(unit, inner);
     limits.extend(countdown.as_ref().map(|countdown| certain_iterations(&builder, countdown)));
     let least = |left, right| call(&builder, "farside.least", &[left, right]);
-    let length = limits.into_iter().fold(unit.i64(MOST_ITERATIONS), least).named("length");
+    let length = limits.into_iter().reduce(least).expect("there is a track").named("length");
     quick.connect(length, countdown.is_some());
     let misses = quick.settle_checks(&builder);
     quick.set_appends_apart();
@@ -164,6 +181,12 @@ impl Quick<'_> {
         self.twins.get(&value).copied().unwrap_or(value)
     }
 
+    /// What the checked loop counts down in each iteration, and a stretch only at its end.
+    fn counters(&self, builder: &Builder, with_poll: bool) -> Vec<Value> {
+        let scout = self.scout.map(|slot| self.nest.frame.slot(builder, slot));
+        scout.into_iter().chain(with_poll.then(|| self.nest.frame.header(builder))).collect()
+    }
+
     /// Points the copy's branches at its own blocks, and makes it go round only while the stretch lasts. If the
     /// stretch is `counted`, it ends no later than the loop would, so the loop's own test waits until then.
     fn connect(&self, length: Value, counted: bool) {
@@ -204,11 +227,11 @@ impl Quick<'_> {
     }
 
     /// A block that ends the stretch just before the checked loop's instruction `at`. The header has counted one
-    /// iteration against the scout's credit already.
+    /// iteration against its counters already.
     fn end(&self, at: Value) -> Builder {
         let builder = Builder::at_end(self.inner.header.function().add_block("end"));
-        if let Some(slot) = self.scout {
-            call(&builder, "farside.spend", &[self.nest.frame.slot(&builder, slot), self.done]);
+        for counter in self.counters(&builder, self.counts) {
+            call(&builder, "farside.spend", &[counter, self.done]);
         }
         let last = at.block().expect("an instruction");
         for (fast_path, track) in self.checks.iter().filter_map(|(call, index)| Some((*call, self.tracks.get(index)?)))

@@ -14,6 +14,7 @@ mod shelf;
 use std::ops::Range;
 
 use farside_abi::{MAX_WIDTH, Section};
+use farside_governor::budget::Use;
 
 use self::shelf::Shelf;
 use super::strays::Strays;
@@ -33,10 +34,6 @@ const MOST_LINES: usize = 60 << 10;
 const MOST_STORED_LINES: usize = 16 << 10;
 /// More would not stay in the processor's cache between its arrival and its use.
 const MOST_DATA_BYTES: usize = 2 << 20;
-/// A gather's shelves take at most this part of their thread's share of the budget, or the larger one while most of the
-/// budget is neither resident nor borrowed.
-const SHARE_DIVISOR: usize = 8;
-const AMPLE_SHARE_DIVISOR: usize = 3;
 
 pub(super) struct Indexed {
     job: &'static Job,
@@ -98,9 +95,9 @@ impl Indexed {
     /// The largest shelf that the budget allows.
     fn most_lines(&self) -> usize {
         let (usage, budget_bytes) = (self.job.cache.usage(), self.job.cache.budget_bytes());
-        let is_ample = usage.resident_bytes + usage.buffer_bytes < budget_bytes / AMPLE_SHARE_DIVISOR;
-        let divisor = if is_ample { AMPLE_SHARE_DIVISOR } else { SHARE_DIVISOR };
-        let bytes = self.job.thread_share_bytes() / divisor / if self.stores { 1 } else { 2 };
+        let is_ample = usage.resident_bytes + usage.buffer_bytes < Use::AmpleHashedGather.most_bytes(budget_bytes);
+        let purpose = if is_ample { Use::AmpleHashedGather } else { Use::HashedGather };
+        let bytes = self.job.most_bytes(purpose) / if self.stores { 1 } else { 2 };
         let lines = bytes / Shelf::bytes_per_line(self.line_bytes, self.stores);
         lines
             .min(MOST_DATA_BYTES / self.line_bytes)
@@ -238,10 +235,6 @@ impl Buffers for Indexed {
         std::iter::once(&self.shelf).chain(&self.other).any(|shelf| shelf.lines.fragile)
     }
 
-    fn prefers_tile(&self) -> bool {
-        self.strays.keep_to_few_lines()
-    }
-
     fn begin_window(&mut self, iterations: usize) {
         self.commit();
         let last = std::mem::replace(&mut self.window, Demand { iterations, ..Demand::default() });
@@ -281,7 +274,6 @@ impl Buffers for Indexed {
         }
         let sent = self.shelf.request();
         self.window.lines += self.shelf.len() - before;
-        self.strays.foreseen(self.shelf.len() - before);
         sent
     }
 

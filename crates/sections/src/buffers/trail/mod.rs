@@ -14,12 +14,14 @@ mod survey;
 use std::sync::Arc;
 
 use farside_abi::Section;
+use farside_governor::budget::Use;
 
 use self::links::{Links, is_link};
 use self::survey::{Ground, Onward, Survey};
 use super::loan::Array;
 use super::{Ask, Buffers, Peeked, Served, narrow};
 use crate::job::Job;
+use crate::meter;
 use crate::tally::Tally;
 
 /// A survey is made when one round trip has been wasted for so many of its slots.
@@ -34,9 +36,8 @@ const FORGIVING_LINKS: usize = 256;
 const GROWTH: usize = 8;
 const FEWEST_STRETCHES: usize = 32;
 const MOST_STRETCHES: usize = 16 << 10;
-/// How many links are found at once, and the part of a thread's share of the budget that they may take.
+/// How many links are found at once.
 const BATCH_LINKS: std::ops::Range<usize> = 16 << 10..256 << 10;
-const SHARE_DIVISOR: usize = 24;
 /// A scout starts again from where the real loop is, which is at most a window back.
 const REMEMBERED_LINKS: usize = 32 << 10;
 /// So many links tell how far apart an array's nodes are.
@@ -65,7 +66,7 @@ pub(super) struct Trail {
 
 impl Trail {
     pub fn new(job: &'static Job, section: &Section, tally: &'static Tally) -> Option<Self> {
-        let batch = job.thread_share_bytes() / SHARE_DIVISOR / size_of::<usize>();
+        let batch = job.most_bytes(Use::Runahead) / size_of::<usize>();
         let batch = batch.clamp(BATCH_LINKS.start, BATCH_LINKS.end);
         tally.set_line(size_of::<usize>());
         Some(Self {
@@ -200,7 +201,7 @@ impl Trail {
         if newer.is_some() || is_due {
             (self.survey, self.wasted_rounds) = (None, 0);
             self.survey = newer.or_else(|| Survey::begin(self.job, ground, bytes));
-            self.survey.iter().for_each(|survey| survey.complete(&mut self.links));
+            meter::invest(|| self.survey.iter().for_each(|survey| survey.complete(&mut self.links)));
         }
     }
 }

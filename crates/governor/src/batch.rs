@@ -1,0 +1,244 @@
+//! How many iterations a runahead slice covers at once. All of it is learnt from what became of the last batches.
+//!
+//! A slice that fetches from lenders needs batches of thousands of iterations to pay for its round trips. Their length
+//! doubles while the loop uses them up, and stays under what the buffers can hold. The slice runs on past its loop's
+//! end for as long as the next run of the loop turns out to continue there.
+//!
+//! A slice that finds all its data local only issues processor prefetches, a few dozen iterations ahead.
+
+use crate::backoff::Backoff;
+
+/// The first batch is short, as nothing is known of the buffers that it needs.
+const FIRST_ITERATIONS: usize = 256;
+const FEWEST_ITERATIONS: usize = 16;
+/// Longer batches leave the processor's cache (journal/sections-gathers.md).
+const MOST_ITERATIONS: usize = 32 << 10;
+/// A slice cannot see the stores of its own batch, so a loop that updates its data surprises it more in a longer one.
+/// Beyond this length, a batch saves less than a few such misses cost.
+const AMPLE_ITERATIONS: usize = 8 << 10;
+/// So many misses in a batch are chance. Misses that are so few iterations apart mean that the slice has lost the loop.
+const FEW: usize = 3;
+/// About as many iterations as it takes to hide a miss of the processor's cache.
+const LOCAL_ITERATIONS: usize = 64;
+/// The trips that a slice's inner loops may make for each iteration of its longest batch. This ends a slice that is
+/// going round in circles.
+const TRIPS_PER_ITERATION: usize = 32;
+
+/// What the slice is to do next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Batch {
+    /// How many iterations it covers.
+    pub iterations: usize,
+    /// Whether it runs on past the end of its loop.
+    pub past_end: bool,
+    /// The trips that its inner loops may make in all.
+    pub fuel: usize,
+    /// Its last batch needed nothing from lenders, so this one is expected to issue only processor prefetches.
+    pub is_local: bool,
+}
+
+/// What a slice found in one batch.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Outcome {
+    /// The iterations that it got through.
+    pub visited: usize,
+    /// The iterations that the loop had left, if that is at most `visited`.
+    pub end: Option<usize>,
+    /// It stopped for want of room.
+    pub full: bool,
+    /// It wanted something from lenders.
+    pub gathered: bool,
+}
+
+/// The policy of one slice in one thread. Positions in a batch are given as the number of iterations that are `left`.
+pub struct Batches {
+    iterations: usize,
+    ceiling: usize,
+    /// The length at which a batch last ran out of room.
+    overflow_iterations: usize,
+    /// How long its batches were when its buffers last went.
+    former_iterations: usize,
+    last: Outcome,
+    /// The iterations of the last batch that ran, if it was given up.
+    used: Option<usize>,
+    /// The position of the loop's last entry or miss.
+    landmark: i64,
+    /// The three guesses: that the buffers can hold more, that the loop goes on past its end, and that a miss in a
+    /// local batch means that there is something to fetch again.
+    growth: Backoff,
+    past_end: Backoff,
+    fetching: Backoff,
+}
+
+impl Default for Batches {
+    fn default() -> Self {
+        Self {
+            iterations: FIRST_ITERATIONS,
+            ceiling: MOST_ITERATIONS,
+            overflow_iterations: 0,
+            former_iterations: 0,
+            last: Outcome { gathered: true, ..Outcome::default() },
+            used: None,
+            landmark: 0,
+            growth: Backoff::default(),
+            past_end: Backoff::default(),
+            fetching: Backoff::default(),
+        }
+    }
+}
+
+impl Batches {
+    /// The buffers have gone, and will be small at first.
+    pub fn start_again(&mut self) {
+        let former_iterations =
+            if self.iterations == FIRST_ITERATIONS { self.former_iterations } else { self.iterations };
+        *self = Self { former_iterations, past_end: self.past_end, fetching: self.fetching, ..Self::default() };
+    }
+
+    /// Plans the next batch. During the last one, the thread had `misses` in the shared cache.
+    pub fn next(&mut self, misses: usize) -> Batch {
+        let given_up = self.used.take();
+        let Outcome { visited, end, full, gathered } = self.last;
+        if !gathered {
+            let fuel = TRIPS_PER_ITERATION * LOCAL_ITERATIONS;
+            return Batch { iterations: LOCAL_ITERATIONS, past_end: false, fuel, is_local: true };
+        }
+        if misses >= FEW {
+            self.ceiling = self.ceiling.min((self.iterations / 4 * 3).max(AMPLE_ITERATIONS));
+        }
+        if full {
+            self.overflow(visited);
+        } else if self.ceiling < self.overflow_iterations / 8 * 7 || self.growth.take_chance() {
+            self.ceiling += self.ceiling / 16 + 1;
+        }
+        self.ceiling = self.ceiling.clamp(FEWEST_ITERATIONS, MOST_ITERATIONS);
+
+        let used = given_up.unwrap_or(visited);
+        let wanted = match given_up {
+            Some(_) => (2 * used).max(self.iterations / 2),
+            None => (2 * used).max(self.iterations).max(self.former_iterations.min(4 * used)),
+        };
+        self.iterations = wanted.clamp(FEWEST_ITERATIONS, self.ceiling);
+
+        match end.filter(|&end| end < visited && end <= used) {
+            Some(end) if given_up.is_some() && used < end + FEWEST_ITERATIONS => self.past_end.fail(),
+            Some(_) => self.past_end.succeed(),
+            None => {}
+        }
+        let (past_end, fuel) = (self.past_end.take_chance(), TRIPS_PER_ITERATION * MOST_ITERATIONS);
+        Batch { iterations: self.iterations, past_end, fuel, is_local: false }
+    }
+
+    /// A batch that runs out of room in an early round has none for the later ones, and all that it has fetched is
+    /// wasted. Buffers grow when that happens. If it happens again at the same length, they have stopped growing.
+    fn overflow(&mut self, visited: usize) {
+        let earlier_iterations = std::mem::replace(&mut self.overflow_iterations, self.iterations);
+        if earlier_iterations.abs_diff(self.iterations) <= self.iterations / 8 {
+            self.growth.fail();
+        } else {
+            self.growth = Backoff::default();
+        }
+        self.ceiling = (visited + self.iterations) / 2 * 7 / 8;
+    }
+
+    /// The slice has finished a batch.
+    pub fn finish(&mut self, outcome: Outcome) {
+        match (self.last.gathered, outcome.gathered) {
+            (true, false) => self.fetching.fail(),
+            (true, true) => self.fetching = Backoff::default(),
+            (false, _) => {}
+        }
+        (self.last, self.landmark) = (outcome, i64::MAX);
+    }
+
+    /// The length of the batch that the loop is in.
+    #[inline]
+    pub fn iterations(&self) -> usize {
+        self.last.visited
+    }
+
+    /// The loop is entered again.
+    #[inline]
+    pub fn entered(&mut self, left: i64) {
+        self.landmark = left;
+    }
+
+    /// An access has missed. True if the rest of the batch is unlikely to be of use.
+    pub fn is_lost(&mut self, left: i64) -> bool {
+        let since = std::mem::replace(&mut self.landmark, left).saturating_sub(left);
+        usize::try_from(since).is_ok_and(|since| (1..=FEW).contains(&since)) || !self.last.gathered
+    }
+
+    /// The rest of the batch will not be used.
+    pub fn give_up(&mut self, left: i64) {
+        if let Ok(left @ 1..) = usize::try_from(left) {
+            self.used = Some(self.last.visited.saturating_sub(left));
+        }
+        self.last.gathered |= self.fetching.take_chance();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Enters a loop of 1,000 iterations `entries` times. Returns the number of batches, and their iterations in all.
+    fn run(entries: usize, is_continuous: bool) -> (usize, usize) {
+        let (mut batches, mut credit, mut count, mut covered) = (Batches::default(), 0, 0, 0);
+        for _ in 0..entries {
+            batches.entered(credit);
+            let mut is_astray = !is_continuous;
+            for left in (1..=1000).rev() {
+                credit -= 1;
+                if credit < 0 {
+                    let Batch { iterations, past_end, .. } = batches.next(0);
+                    let visited = if past_end { iterations } else { iterations.min(left) };
+                    let end = (left <= visited).then_some(left);
+                    batches.finish(Outcome { visited, end, full: false, gathered: true });
+                    credit = i64::try_from(visited).unwrap() - 1;
+                    (count, covered, is_astray) = (count + 1, covered + visited, false);
+                }
+                if is_astray && batches.is_lost(credit) {
+                    batches.give_up(credit);
+                    credit = 0;
+                }
+            }
+        }
+        (count, covered)
+    }
+
+    #[test]
+    fn batches_span_runs_of_a_loop_that_follow_each_other() {
+        let (count, _) = run(1000, true);
+        assert!(count < 80, "{count}");
+    }
+
+    #[test]
+    fn batches_end_with_runs_that_do_not() {
+        let (count, covered) = run(1000, false);
+        assert!(count < 1030 && covered < 1_050_000, "{count} {covered}");
+    }
+
+    #[test]
+    fn a_slice_that_never_wants_anything_is_seldom_sent_far() {
+        let (mut batches, mut far) = (Batches::default(), 0);
+        for _ in 0..10_000 {
+            far += usize::from(!batches.next(0).is_local);
+            batches.finish(Outcome { visited: 1, ..Outcome::default() });
+            batches.give_up(0);
+        }
+        assert!((20..200).contains(&far), "{far}");
+    }
+
+    #[test]
+    fn batches_seldom_outgrow_buffers_that_stay_the_same() {
+        let (mut batches, mut overflows, mut visited) = (Batches::default(), 0, 0);
+        for _ in 0..1000 {
+            let iterations = batches.next(0).iterations;
+            let full = iterations > 5000;
+            batches.finish(Outcome { visited: if full { 1 } else { iterations }, end: None, full, gathered: true });
+            (overflows, visited) = (overflows + usize::from(full), visited + batches.iterations());
+        }
+        assert!(overflows < 12 && visited > 4_000_000, "{overflows} {visited}");
+    }
+}

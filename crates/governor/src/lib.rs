@@ -1,0 +1,19 @@
+//! The run-time policy. The plan proposes, and the run decides.
+//!
+//! A profile of a small input is only a guess about the large one. So nothing in a plan is trusted for long:
+//!
+//! | Module | Decides | From |
+//! |---|---|---|
+//! | [`trials`] | which version of a loop runs, and how each of its sections is served | measured time for each iteration |
+//! | [`batch`] | how many iterations a runahead slice covers at once | what became of its last batches |
+//! | [`budget`] | which objects are pinned, and how large buffers may grow | time saved for each byte |
+//!
+//! **Invariant:** this crate has no clock, no I/O and no `unsafe`, and knows nothing of addresses. Figures go in and
+//! decisions come out, so recorded runs can be replayed through it. No decision can change a program's results.
+
+#![forbid(unsafe_code)]
+
+pub mod backoff;
+pub mod batch;
+pub mod budget;
+pub mod trials;

@@ -1,0 +1,338 @@
+//! Chooses how one loop nest runs, by trying the alternatives and timing them.
+//!
+//! A nest has a few [`Choice`]s: its version, and a way of serving each section. Each choice has numbered *modes*, of
+//! which mode 0 is the plan's. The nest's threads [`Report`] how many iterations they ran in how much time, and how much
+//! of that time each choice was to blame for. The *cost* of the current modes is time for each iteration.
+//!
+//! Every mode that is not in use earns *credit* as time passes, and earns it faster the more its choice is to blame.
+//! When its credit reaches its price, it gets a *trial*: a period to warm up, and a period that is timed. It stays if it
+//! is cheaper. Each trial makes the next four times as dear, and twice as long.
+//!
+//! For example, a stream buffer that meets random addresses takes 99% of its loop's time. After 32 ms its section is
+//! tried with mapped lines, which cost no less. Next it is tried with page faults, which cost a third, and stay. The
+//! stream buffer is tried again after a quarter of a second, then after one second, four, and so on.
+//!
+//! # What a wrong guess can cost
+//!
+//! - A trial that loses is followed by a pause of [`PAUSE_FACTOR`] times the loss. So trials of the plan's rivals take
+//!   a bounded share of the time, even when all of them are hopeless.
+//! - A trial that wins by chance is undone by the next trial of the plan's own mode, which never waits for that pause.
+//! - When a mode that lost once would now be far cheaper, the program has changed its behaviour. That mode's price starts
+//!   again from the lowest.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The shortest time over which a cost is measured. It spans several batches of a runahead slice, and several lines.
+pub const PERIOD: Duration = Duration::from_millis(4);
+/// The credit that a mode needs for its first trial, in periods. A loop's first periods are slow in any mode.
+const FIRST_PRICE_PERIODS: f64 = 8.0;
+/// A nest that begins late in a job waits this share of the job's age instead, if that is longer. The plan's modes
+/// may have to invest before they pay, by pinning an object or sampling a list, and such work grows with the job's data.
+const FIRST_PRICE_OF_AGE: f64 = 1.0 / 64.0;
+/// For the same reason, each period of a trial that leads back towards the plan lasts this share of the overhead
+/// that the nest has suffered since the last one, at least.
+const RETURN_SHARE: f64 = 1.0 / 16.0;
+/// Prices stop growing after this many trials, at about a quarter of an hour.
+const MOST_TRIALS: u32 = 8;
+/// A choice whose overhead is this many times the program's own time earns its rivals credit as fast as time passes.
+/// Below that, credit falls quickly, to this fraction of the overhead: a loop that merely waits for a busy link is first
+/// disturbed after about a second.
+const URGENT_OVERHEAD: f64 = 8.0;
+/// The credit for each second of a mode that is likely to be good: one that is nearer the plan's, or of a keen choice.
+const KEEN_RATE: f64 = 1.0 / 4.0;
+/// The same for another version of the loop. Inline checks and lost optimisations do not show up as overhead.
+const IDLE_RATE: f64 = 1.0 / 128.0;
+/// A mode that costs this many times as much as another is clearly worse, whatever the noise. At the square of this it is
+/// hopeless: its trial ends after a quarter of a period, and counts twice.
+const CLEARLY: f64 = 4.0;
+/// How many times its loss a lost trial makes the nest wait. It holds such losses to 3% of the nest's time.
+pub const PAUSE_FACTOR: f64 = 32.0;
+/// A mode that leads away from the plan must save this part of the overhead that it replaces, and this much of the time
+/// at least. One that leads back may cost half as much more: timings are noisy, and the plan is the better guess.
+const MARGIN_OF_OVERHEAD: f64 = 0.25;
+const LEAST_MARGIN: f64 = 0.05;
+/// The weight that earlier periods keep in the usual cost, each time that a period ends.
+const MEMORY: f64 = 0.875;
+
+/// See [`Choice::curiosity`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Curiosity {
+    /// Never: whatever it costs shows up as its overhead.
+    None,
+    /// Now and then: it may cost more than its overhead shows.
+    Idle,
+    /// Often, and the cheaper mode wins by any margin: neither can be much slower than the other.
+    Keen,
+}
+
+/// One thing that can be done in several ways.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Choice {
+    /// How many modes it has. Mode 0 is the plan's, and higher ones rely less and less on the plan.
+    pub modes: u8,
+    /// How often its modes are tried when it is not to blame for anything.
+    pub curiosity: Curiosity,
+    /// Choices of one family tend to fail together, as when eight sections thrash the same lines. Mending one alone
+    /// would then show no gain, so every other trial moves all of them that are about equally to blame.
+    pub family: u8,
+}
+
+/// What one thread did since its last report, in the modes of one [generation](Governor::generation).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// When it ended, on any clock that all threads share.
+    pub now: Duration,
+    /// How long it took.
+    pub time: Duration,
+    /// The iterations that it ran.
+    pub work: u64,
+    /// The part of the time in which the thread ran the program's own code, and did not wait.
+    pub own_time: Duration,
+    /// For each choice, the part of the time that it was to blame for. `None` if it made no difference.
+    pub overheads: Vec<Option<Duration>>,
+}
+
+/// Reports, summed. Times are in seconds.
+#[derive(Clone, Default)]
+struct Period {
+    began: Option<Duration>,
+    /// By the clock, but without the gaps in which no thread ran the nest.
+    elapsed: f64,
+    time: f64,
+    work: f64,
+    own_time: f64,
+    overheads: Vec<Option<f64>>,
+}
+
+impl Period {
+    fn add(&mut self, report: &Report) {
+        let began = *self.began.get_or_insert(report.now.saturating_sub(report.time));
+        self.time += report.time.as_secs_f64();
+        self.elapsed = report.now.saturating_sub(began).as_secs_f64().min(self.time);
+        self.work += report.work as f64;
+        self.own_time += report.own_time.as_secs_f64();
+        self.overheads.resize(report.overheads.len(), None);
+        for (sum, overhead) in self.overheads.iter_mut().zip(&report.overheads) {
+            *sum = overhead.map(|overhead| sum.unwrap_or(0.0) + overhead.as_secs_f64()).or(*sum);
+        }
+    }
+
+    fn cost(&self) -> f64 {
+        self.time / self.work.max(1.0)
+    }
+}
+
+/// One mode of one choice, as a candidate for a trial.
+struct Candidate {
+    choice: usize,
+    mode: u8,
+    /// In seconds.
+    credit: f64,
+    trials: u32,
+    /// The nest's overhead since this mode was last in use, in seconds.
+    suffered: f64,
+    /// The nest's cost when this mode was last in use.
+    last_cost: Option<f64>,
+}
+
+struct Trial {
+    /// The choices that it has changed, each with its earlier mode.
+    changed: Vec<(usize, u8)>,
+    /// The length of each of its two periods, in seconds.
+    length: f64,
+    /// How long it goes on even if it looks hopeless.
+    least_length: f64,
+    is_warm: bool,
+    /// The cost of the earlier modes, and the cost that it must beat.
+    baseline: f64,
+    mark: f64,
+    /// The seconds that it has lost against the baseline so far.
+    loss: f64,
+}
+
+/// The policy of one nest, for all its threads.
+pub struct Governor {
+    choices: Vec<Choice>,
+    modes: Vec<u8>,
+    generation: u32,
+    /// In seconds.
+    first_price: f64,
+    candidates: Vec<Candidate>,
+    period: Period,
+    /// The time and the work of recent periods in the current modes, with the older ones fading.
+    usual: (f64, f64),
+    trial: Option<Trial>,
+    /// The seconds that must pass before a mode further from the plan is tried.
+    pause: f64,
+}
+
+impl Governor {
+    /// Starts with the plan's modes, in a job that has run for `age`.
+    pub fn new(choices: Vec<Choice>, age: Duration) -> Self {
+        let modes = choices.iter().enumerate().flat_map(|(choice, of)| (0..of.modes).map(move |mode| (choice, mode)));
+        let candidate =
+            |(choice, mode)| Candidate { choice, mode, credit: 0.0, trials: 0, suffered: 0.0, last_cost: None };
+        Self {
+            candidates: modes.map(candidate).collect(),
+            modes: vec![0; choices.len()],
+            choices,
+            generation: 0,
+            first_price: FIRST_PRICE_OF_AGE * age.as_secs_f64(),
+            period: Period::default(),
+            usual: (0.0, 0.0),
+            trial: None,
+            pause: 0.0,
+        }
+    }
+
+    /// What there is to choose.
+    pub fn choices(&self) -> &[Choice] {
+        &self.choices
+    }
+
+    /// The mode that each choice should be in.
+    pub fn modes(&self) -> &[u8] {
+        &self.modes
+    }
+
+    /// Moves on whenever the modes change. A report of an earlier generation must not be handed in.
+    pub fn generation(&self) -> u32 {
+        self.generation
+    }
+
+    /// Takes in a report. It may change the modes.
+    pub fn report(&mut self, report: &Report) {
+        self.period.add(report);
+        let length = |trial: &Trial| match self.period.cost() > CLEARLY * CLEARLY * trial.baseline {
+            true => (trial.length / CLEARLY).max(trial.least_length),
+            false => trial.length,
+        };
+        if self.period.elapsed >= self.trial.as_ref().map_or(PERIOD.as_secs_f64(), length) {
+            let period = std::mem::take(&mut self.period);
+            match self.trial.take() {
+                Some(trial) => self.judge(trial, &period),
+                None => self.observe(&period),
+            }
+        }
+    }
+
+    /// Says that a thread cannot safely run a choice in its current mode. The choice goes back to the plan's.
+    pub fn refuse(&mut self, choice: usize) {
+        let is_changed = |trial: &mut Trial| trial.changed.iter().any(|&(changed, _)| changed == choice);
+        match self.trial.take_if(is_changed) {
+            Some(trial) => self.set(trial.changed),
+            None if self.trial.is_none() => self.set([(choice, 0)]),
+            None => {}
+        }
+    }
+
+    /// Puts choices into modes. Besides the governor itself, tests use this to change modes at awkward moments.
+    pub fn set(&mut self, modes: impl IntoIterator<Item = (usize, u8)>) {
+        modes.into_iter().for_each(|(choice, mode)| self.modes[choice] = mode % self.choices[choice].modes);
+        self.generation = self.generation.wrapping_add(1);
+        self.period = Period::default();
+    }
+
+    /// Ends a period outside any trial.
+    fn observe(&mut self, period: &Period) {
+        self.usual = (MEMORY * self.usual.0 + period.time, MEMORY * self.usual.1 + period.work);
+        let usual_cost = self.usual.0 / self.usual.1.max(1.0);
+        self.pause -= period.elapsed;
+
+        let mut due: Option<(usize, f64)> = None;
+        for (index, candidate) in self.candidates.iter_mut().enumerate() {
+            let current = self.modes[candidate.choice];
+            let Some(overhead) = period.overheads[candidate.choice].filter(|_| candidate.mode != current) else {
+                continue;
+            };
+            let is_nearer = candidate.mode < current;
+            let is_keen = self.choices[candidate.choice].curiosity == Curiosity::Keen;
+            let curiosity = match self.choices[candidate.choice].curiosity {
+                _ if is_nearer || is_keen => KEEN_RATE,
+                Curiosity::Idle => IDLE_RATE,
+                _ => 0.0,
+            };
+            let against_own_time = overhead / (URGENT_OVERHEAD * period.own_time).max(f64::MIN_POSITIVE);
+            let blame = against_own_time.powi(2) + overhead / (URGENT_OVERHEAD * period.time);
+            let regret = candidate.last_cost.map_or(0.0, |last_cost| (1.0 - last_cost / usual_cost).max(0.0));
+            if candidate.last_cost.is_some_and(|last_cost| CLEARLY * last_cost < usual_cost) {
+                candidate.trials = 0;
+            }
+            candidate.credit += period.elapsed * (curiosity + blame + regret).min(1.0);
+            candidate.suffered += period.elapsed * (1.0 - period.own_time / period.time);
+            let price = FIRST_PRICE_PERIODS * PERIOD.as_secs_f64() * f64::from(1 << (2 * candidate.trials));
+            let is_patient =
+                is_nearer && !is_keen || self.pause <= 0.0 && (is_keen || candidate.credit >= self.first_price);
+            let is_due = candidate.credit >= price && is_patient;
+            if is_due && due.is_none_or(|(_, most)| overhead > most) {
+                due = Some((index, overhead));
+            }
+        }
+        if let Some((index, overhead)) = due {
+            self.begin_trial(index, overhead, period, usual_cost);
+        }
+    }
+
+    fn begin_trial(&mut self, index: usize, overhead: f64, period: &Period, usual_cost: f64) {
+        let Candidate { choice, mode, trials, suffered, .. } = self.candidates[index];
+        let current = self.modes[choice];
+        let is_companion = |other: usize| {
+            trials % 2 == 0
+                && self.choices[choice].curiosity == Curiosity::None
+                && self.choices[other] == self.choices[choice]
+                && self.modes[other] == current
+                && mode > current
+                && period.overheads[other].is_some_and(|others| 2.0 * others > overhead)
+        };
+        let moved: Vec<_> = (0..self.modes.len()).filter(|&other| other == choice || is_companion(other)).collect();
+        for candidate in self.candidates.iter_mut().filter(|one| one.mode == mode && moved.contains(&one.choice)) {
+            (candidate.credit, candidate.trials) = (0.0, (candidate.trials + 1).min(MOST_TRIALS));
+        }
+
+        // One slow period, such as the one that pins an object, must not make any rival look good.
+        let baseline = if mode < current { usual_cost } else { usual_cost.min(period.cost()) };
+        let margin = match (mode < current, self.choices[choice].curiosity == Curiosity::Keen) {
+            (_, true) => 0.0,
+            (true, false) => -LEAST_MARGIN / 2.0,
+            (false, false) => LEAST_MARGIN.max(MARGIN_OF_OVERHEAD * (overhead / period.time).min(1.0)),
+        };
+        let least_length = if mode < current { RETURN_SHARE * suffered } else { 0.0 };
+        self.trial = Some(Trial {
+            changed: moved.iter().map(|&choice| (choice, current)).collect(),
+            length: (PERIOD.as_secs_f64() * f64::from(1 << trials)).max(least_length),
+            least_length,
+            is_warm: false,
+            baseline,
+            mark: baseline * (1.0 - margin),
+            loss: 0.0,
+        });
+        self.set(moved.into_iter().map(|choice| (choice, mode)));
+    }
+
+    /// Ends a period of a trial.
+    fn judge(&mut self, mut trial: Trial, period: &Period) {
+        let cost = period.cost();
+        trial.loss += period.elapsed * (1.0 - trial.baseline / cost);
+        if !trial.is_warm && cost < CLEARLY * trial.baseline {
+            self.trial = Some(Trial { is_warm: true, ..trial });
+            return;
+        }
+        let has_won = cost < trial.mark;
+        for &(choice, earlier) in &trial.changed {
+            let (loser, cost) = if has_won { (earlier, trial.baseline) } else { (self.modes[choice], cost) };
+            for loser in self.candidates.iter_mut().filter(|one| (one.choice, one.mode) == (choice, loser)) {
+                (loser.last_cost, loser.credit, loser.suffered) = (Some(cost), 0.0, 0.0);
+                loser.trials =
+                    MOST_TRIALS.min(loser.trials + u32::from(!has_won && cost > CLEARLY * CLEARLY * trial.baseline));
+            }
+        }
+        if has_won {
+            self.usual = (period.time, period.work);
+        } else {
+            self.pause = self.pause.max(0.0) + PAUSE_FACTOR * trial.loss.max(0.0);
+            self.set(trial.changed);
+        }
+    }
+}
