@@ -13,7 +13,7 @@
 
 enum { THREADS = 3, HOT = 4, CHECKED_EVERY = 200000, LONG_HOLDS = 4 };
 
-// At 56 bytes, the mutexes straddle slivers in every way.
+// At 56 bytes, the mutexes straddle sectors in every way.
 struct counter {
     pthread_mutex_t mutex;
     uint64_t sum, count;

@@ -27,7 +27,7 @@ KERNEL void *allocate(size_t bytes) {
 }
 
 KERNEL void fill(uint64_t *keys) {
-    for (size_t i = 0; i < ROWS; i++) keys[i] = mix(i); // plan: cursor
+    for (size_t i = 0; i < ROWS; i++) keys[i] = mix(i); // plan: combining
 }
 
 KERNEL void partition(const uint64_t *in, uint64_t *out) {
@@ -35,7 +35,7 @@ KERNEL void partition(const uint64_t *in, uint64_t *out) {
     for (size_t i = 0; i < ROWS; i++) {
         uint64_t key = in[i]; // plan: stream
         size_t bin = key % BINS;
-        if (ends[bin] < ROWS / BINS) out[bin * (ROWS / BINS) + ends[bin]++] = key; // plan: cursor
+        if (ends[bin] < ROWS / BINS) out[bin * (ROWS / BINS) + ends[bin]++] = key; // plan: combining
     }
 }
 

@@ -8,15 +8,15 @@
 //! | `farside_resume(*Nest) -> frame` | After such a call, on its unwind edge too. Never null, but maybe another frame. |
 //! | `farside_poll(frame, *Nest, may_switch) -> frame` | Between iterations, when [`Header::countdown`] has run out. It may leave, let a signal in, and resume. Null, which only a loop that may switch gets, means that it has left and must enter again. |
 //! | `farside_acquire(frame)` | After such an atomic, instead of both, if the nest buffers no store. |
-//! | `farside_reach(*Window, address, bytes)` | A guard or a tile missed its window. The access then runs unchanged. |
-//! | `farside_miss(*Window, address) -> pointer` | A buffered access missed. It must use the pointer before any other call. |
-//! | `farside_vouch(*Window, address) -> int` | An atomic load was served from a buffer. Zero means: use the address instead. |
-//! | `farside_copy_out(*Window, address, bytes, copy) -> pointer` | A call is about to read a range of an aligned gather. `copy` has room for [`MAX_WIDTH`]. |
-//! | `farside_look_ahead(*Scout, *Route, arguments)` | A scout's credit ran out: see [`Scout`]. |
-//! | `farside_peek(*Window, address, order) -> pointer` | A scout's access missed. Null means: not here yet. |
+//! | `farside_reach(*AccessSlot, address, bytes)` | A guard or a tile missed its window. The access then runs unchanged. |
+//! | `farside_miss(*AccessSlot, address) -> pointer` | A buffered access missed. It must use the pointer before any other call. |
+//! | `farside_validate(*AccessSlot, address) -> int` | An atomic load was served from a buffer. Zero means: use the address instead. |
+//! | `farside_copy_out(*AccessSlot, address, bytes, copy) -> pointer` | A call is about to read a range of an aligned gather. `copy` has room for [`MAX_WIDTH`]. |
+//! | `farside_look_ahead(*Runahead, *Route, arguments)` | A runahead slice's credit ran out: see [`Runahead`]. |
+//! | `farside_peek(*AccessSlot, address, order) -> pointer` | A slice's access missed. Null means: not here yet. |
 //! | `farside_expect(address, bytes, writes)` | An untuned loop is about to sweep this range. |
 //!
-//! Accesses that may go through slivers need no frame. They look their line up in `farside_reaches`, which is a count
+//! Accesses that may go through sectors need no frame. They look their line up in `farside_reaches`, which is a count
 //! and the address of so many [`Reach`]es, and call these unless it is mapped. `scratch` is on the stack.
 //!
 //! | Call | What it does |
@@ -28,8 +28,8 @@
 //! | `farside_copy(to, from, bytes)`, `farside_fill(to, byte, bytes)` | `memmove` and `memset`. |
 //! | `farside_lock(mutex) -> int`, `farside_unlock(mutex) -> int` | `pthread_mutex_lock` and `pthread_mutex_unlock`. |
 //!
-//! A frame belongs to one thread and one nest. It is an array of [`SLOT_BYTES`] slots: a [`Window`] for each of the
-//! nest's accesses, then a [`Scout`] for each of its scouts. The inline halves of these calls are in the pass's
+//! A frame belongs to one thread and one nest. It is an array of [`SLOT_BYTES`] slots: a [`AccessSlot`] for each of the
+//! nest's accesses, then a [`Runahead`] for each of its slices. The inline halves of these calls are in the pass's
 //! `fast_paths.ll`, which knows the offsets below.
 //!
 //! Nothing in a [`Nest`] can make a program wrong, as long as each [`Access`] tells the truth about its width and
@@ -61,7 +61,7 @@ pub const PAGE_BYTES: usize = 4096;
 /// The largest line, a huge page. It is also the unit in which objects are striped over lenders.
 pub const LINE_BYTES: usize = 2 << 20;
 
-/// The size of a [`Window`] and of a [`Scout`].
+/// The size of a [`AccessSlot`] and of a [`Runahead`].
 pub const SLOT_BYTES: usize = 128;
 /// The allowance of an original version that nobody is timing. Any smaller one is timed.
 pub const UNTIMED_ALLOWANCE: usize = 1 << 16;
@@ -69,8 +69,8 @@ pub const UNTIMED_ALLOWANCE: usize = 1 << 16;
 pub const MAX_WIDTH: usize = 256;
 /// The most columns that a fields section may select.
 pub const MAX_COLUMNS: usize = 16;
-/// In [`Section::scout`]: no scout feeds this section.
-pub const NO_SCOUT: u32 = u32::MAX;
+/// In [`Section::runahead`]: no slice feeds this section.
+pub const NO_RUNAHEAD: u32 = u32::MAX;
 /// In [`Access::stores`]: other threads may store to the same address at the same time, without a race.
 pub const ATOMIC_STORE: u32 = 2;
 /// In [`Access::stores`] of a shared section: it needs the bytes that it is going to change. Of a fields section: the nest
@@ -86,7 +86,7 @@ pub const TRACE_AHEAD: usize = 16;
 pub const INDEX_FACTOR: usize = 0x9e37_79b9_7f4a_7c15;
 
 /// The unit in which the bytes of a shared line are held and moved.
-pub const SLIVER_BYTES: usize = 64;
+pub const SECTOR_BYTES: usize = 64;
 
 /// How a far line is best reached. Using the address itself is right in any case.
 #[repr(u8)]
@@ -96,7 +96,7 @@ pub enum Reach {
     Elsewhere = 0,
     /// By its address.
     Mapped = 1,
-    /// Through slivers.
+    /// Through sectors.
     Shared = 2,
 }
 
@@ -114,19 +114,19 @@ pub enum Kind {
     /// lies within one column, a store covers its whole column, and columns neither overlap nor exceed the stride.
     Fields = 3,
     /// Append buffers. Plain stores.
-    Cursor = 4,
-    /// Positional buffers that a scout fills. Plain loads and stores, or else plain and atomic loads. Unless it is
+    Combining = 4,
+    /// Positional buffers that a slice fills. Plain loads and stores, or else plain and atomic loads. Unless it is
     /// [`Section::aligned`], a section only loads, and is one record: its line starts at `address - offset` and holds every
     /// access.
     Gather = 5,
     /// A log of stores. Plain or relaxed atomic stores of one width.
     Scatter = 6,
-    /// Slivers that a scout asks for. Any access; it is checked as a tile's is.
+    /// Sectors that a slice asks for. Any access; it is checked as a tile's is.
     Shared = 7,
-    /// Append buffers whose cursors are found by a key: see [`Window::marks`]. Plain stores.
+    /// Append buffers whose cursors are found by a key: see [`AccessSlot::marks`]. Plain stores.
     Partition = 8,
-    /// The order of a long linked list. Only a scout's load of a link, which gets its value without a round.
-    Trail = 9,
+    /// The order of a long linked list. Only a slice's load of a link, which gets its value without a round.
+    ListRanking = 9,
 }
 
 /// One rewritten loop nest. The pass emits it as a writable global.
@@ -142,11 +142,11 @@ pub struct Nest {
     pub section_count: u32,
     /// The length of `accesses`.
     pub access_count: u32,
-    /// How many scouts follow the windows in a frame.
-    pub scout_count: u32,
+    /// How many slices follow the windows in a frame.
+    pub runahead_count: u32,
     /// The nest's sections.
     pub sections: *const Section,
-    /// The nest's accesses, in the order of their windows. A scout's loads are among them.
+    /// The nest's accesses, in the order of their windows. A slice's loads are among them.
     pub accesses: *const Access,
 }
 
@@ -155,7 +155,7 @@ pub struct Nest {
 #[derive(Clone, Copy, Debug)]
 pub struct Entry {
     /// The frame of the planned version, or null for the original.
-    pub frame: *mut Window,
+    pub frame: *mut AccessSlot,
     /// After so many iterations, an original version that may switch enters again.
     pub allowance: usize,
 }
@@ -178,8 +178,8 @@ pub struct Header {
 pub struct Section {
     /// How it serves them.
     pub kind: Kind,
-    /// The scout that runs ahead of it, or [`NO_SCOUT`]. Random tiles and scatters may have one too.
-    pub scout: u32,
+    /// The slice that runs ahead of it, or [`NO_RUNAHEAD`]. Random tiles and scatters may have one too.
+    pub runahead: u32,
     /// Fields: from one record to the next, in bytes. Trail: from where a link points to the next link.
     pub stride: i32,
     /// Gather: the bytes fetched for each address.
@@ -189,7 +189,7 @@ pub struct Section {
     pub aligned: u32,
     /// Tile: the share of the heap over which accesses wander at any one time; zero for a sweep.
     pub range_share: f32,
-    /// Accesses for each byte of the object, if they are random; else zero. The densest objects become resident.
+    /// Accesses for each byte of the object, if they are random; else zero. The densest objects become pinned.
     pub density: f32,
     /// `file:line`, ending in a zero byte.
     pub site: *const c_char,
@@ -211,8 +211,8 @@ pub struct Access {
     pub column_offset: u32,
     /// Fields: the bytes of its column.
     pub column_width: u32,
-    /// Gather: if not [`NO_SCOUT`], the real loop never makes this access. It is an earlier loop's scout that asks, through
-    /// it, for lines that the section's own scout is likely to want later.
+    /// Gather: if not [`NO_RUNAHEAD`], the real loop never makes this access. It is an earlier loop's slice that asks, through
+    /// it, for lines that the section's own slice is likely to want later.
     pub forecaster: u32,
 }
 
@@ -234,7 +234,7 @@ pub struct View {
 /// The state of one access in a frame.
 #[repr(C, align(64))]
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Window {
+pub struct AccessSlot {
     /// 0: for the real loop.
     pub view: View,
     /// 32: where stores are marked. Fields: a byte for each row. Gather: the distance from a byte to its mark.
@@ -250,7 +250,7 @@ pub struct Window {
     pub shift: usize,
     /// 56: cursor: the mask above. Aligned gather: see [`IndexHead`].
     pub mask: usize,
-    /// 64: for the scout.
+    /// 64: for the slice.
     pub peek: View,
     /// 96: gather: the [`TraceHead`] that the section's windows share.
     pub trace: usize,
@@ -258,7 +258,7 @@ pub struct Window {
     pub frame: usize,
     /// 112: the runtime's own: the window's index there.
     pub index: usize,
-    /// 120: the scouts' own, in a forecast's window: the address from which row numbers count.
+    /// 120: the slices' own, in a forecast's window: the address from which row numbers count.
     pub origin: usize,
 }
 
@@ -277,7 +277,7 @@ impl Traced {
     pub const VACANT: Self = Self { line: usize::MAX, place: 0 };
 }
 
-/// A place in program order: an iteration of a scout's window in the high half, and in the low half the number of
+/// A place in program order: an iteration of a slice's window in the high half, and in the low half the number of
 /// inner iterations that it has suspended so far.
 #[repr(transparent)]
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -299,7 +299,7 @@ impl Order {
 
 /// The head of a gather's trace. Its entries, which are [`Traced`], follow it directly.
 ///
-/// First a scout appends the lines that it wants, round by round. Then the runtime puts them in the order of their use,
+/// First a slice appends the lines that it wants, round by round. Then the runtime puts them in the order of their use,
 /// and the real loop walks along them.
 #[repr(C)]
 #[derive(Clone, Copy, Debug)]
@@ -308,7 +308,7 @@ pub struct TraceHead {
     pub cursor: *const Traced,
     /// 8: the number of entries.
     pub len: usize,
-    /// 16: while `len` is below this, a scout may append a line by itself, if `line - low < span` or if its window's
+    /// 16: while `len` is below this, a slice may append a line by itself, if `line - low < span` or if its window's
     /// table says that it is claimed.
     pub room: usize,
     /// 24: see above.
@@ -321,10 +321,10 @@ pub struct TraceHead {
     pub before_first: Traced,
 }
 
-/// The index of an aligned gather's lines. It is followed by a table with linear probing, of `Window::mask + 1` slots.
+/// The index of an aligned gather's lines. It is followed by a table with linear probing, of `AccessSlot::mask + 1` slots.
 /// Each is a `u16`: the number of a line in `list`, or zero.
 ///
-/// A line's first slot is `(line / line_bytes) * INDEX_FACTOR >> Window::shift & Window::mask`. An access that finds its
+/// A line's first slot is `(line / line_bytes) * INDEX_FACTOR >> AccessSlot::shift & AccessSlot::mask`. An access that finds its
 /// line may point its view there.
 #[repr(C)]
 #[derive(Clone, Copy, Debug, Default)]
@@ -337,7 +337,7 @@ pub struct IndexHead {
     pub list: usize,
     /// 24: the number of its last line.
     pub len: usize,
-    /// 32: while `len` is below this, a scout adds a line that it lacks, without a place, if `line - low < span`.
+    /// 32: while `len` is below this, a slice adds a line that it lacks, without a place, if `line - low < span`.
     pub room: usize,
     /// 40: see above.
     pub low: usize,
@@ -375,52 +375,52 @@ pub struct Append {
     pub base: usize,
 }
 
-/// The state of one scout in a frame.
+/// The state of one slice in a frame.
 ///
-/// The scouted loop's header counts `credit` down. When it runs out, the loop spills its live values and calls
-/// `farside_look_ahead`, which runs the scout from that state, starting with the current iteration. An iteration that
+/// The covered loop's header counts `credit` down. When it runs out, the loop spills its live values and calls
+/// `farside_look_ahead`, which runs the slice from that state, starting with the current iteration. An iteration that
 /// needs a line that has not arrived is *suspended*: it leaves a record of its live values, and a later round resumes it.
 #[repr(C, align(64))]
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Scout {
+pub struct Runahead {
     /// 0: iterations that may begin before the next look-ahead.
     pub credit: i64,
-    /// 8: the scout stops before this iteration.
+    /// 8: the slice stops before this iteration.
     pub limit: usize,
     /// 16: the iteration that it starts with, and on its return the last that it was in.
     pub at: usize,
     /// 24: non-zero if it returned because it had reached `limit` or `waiting_end`.
     pub paused: usize,
-    /// 32: trips that the scout's inner loops may still make.
+    /// 32: trips that the slice's inner loops may still make.
     pub fuel: i64,
-    /// 40: the number of iterations after which the real loop ends, if the scout has seen that; else `usize::MAX`.
+    /// 40: the number of iterations after which the real loop ends, if the slice has seen that; else `usize::MAX`.
     pub end: usize,
-    /// 48: non-zero if the scout runs on past that end.
+    /// 48: non-zero if the slice runs on past that end.
     pub past_end: usize,
-    /// 56: where the next record goes, if this is below `records_end`. If not, the scout returns.
+    /// 56: where the next record goes, if this is below `records_end`. If not, the slice returns.
     pub records: usize,
     /// 64: see above.
     pub records_end: usize,
-    /// 72: unless it is zero, the scout begins no iterations, but resumes the records from here on.
+    /// 72: unless it is zero, the slice begins no iterations, but resumes the records from here on.
     pub waiting: usize,
     /// 80: it stops before this one.
     pub waiting_end: usize,
-    /// 88: the runtime's own: the frame that the scout is in.
+    /// 88: the runtime's own: the frame that the slice is in.
     pub frame: usize,
-    /// 96: the runtime's own: the scout's index there.
+    /// 96: the runtime's own: the slice's index there.
     pub index: usize,
     /// 104: the runtime's own: credit that it has suspended, so as to be called sooner.
     pub suspended: i64,
-    /// 112: the runtime's own: an access has missed a sliver since the last call.
+    /// 112: the runtime's own: an access has missed a sector since the last call.
     pub has_missed: bool,
 }
 
-/// What the pass knows of a scout. It emits it as a constant.
+/// What the pass knows of a slice. It emits it as a constant.
 #[repr(C)]
 #[derive(Clone, Copy, Debug)]
 pub struct Route {
     /// Runs a round, or a slice of one.
-    pub function: unsafe extern "C" fn(frame: *mut Window, arguments: *mut u8),
+    pub function: unsafe extern "C" fn(frame: *mut AccessSlot, arguments: *mut u8),
     /// The length of its arguments.
     pub argument_words: u32,
     /// The length of a suspended iteration's record; zero if it suspends none.
@@ -429,11 +429,11 @@ pub struct Route {
     pub goes_on: u32,
     /// Non-zero if one iteration can leave several records, for its inner loops.
     pub branches: u32,
-    /// The scout of an outer loop whose gathers this one takes over while its own loop runs long, or [`NO_SCOUT`].
+    /// The slice of an outer loop whose gathers this one takes over while its own loop runs long, or [`NO_RUNAHEAD`].
     pub relieves: u32,
-    /// Non-zero if that scout never looks into its loop. It then takes over at once, and slivers too.
+    /// Non-zero if that slice never looks into its loop. It then takes over at once, and sectors too.
     pub is_apart: u32,
 }
 
-const _: () = assert!(size_of::<Window>() == SLOT_BYTES && size_of::<Scout>() == SLOT_BYTES);
+const _: () = assert!(size_of::<AccessSlot>() == SLOT_BYTES && size_of::<Runahead>() == SLOT_BYTES);
 const _: () = assert!(size_of::<TraceHead>() == 64 && size_of::<Header>() <= SLOT_BYTES);

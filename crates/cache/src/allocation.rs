@@ -348,9 +348,9 @@ impl Cache {
             if change(&mut line) {
                 return line;
             }
-            let has_slivers = line.machine().has_slivers();
+            let has_sectors = line.machine().has_sectors();
             drop(line);
-            if has_slivers { self.recall(id) } else { self.help_writes(&mut patience) }
+            if has_sectors { self.recall(id) } else { self.help_writes(&mut patience) }
         }
     }
 }

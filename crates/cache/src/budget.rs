@@ -182,7 +182,7 @@ impl Budget {
         fits
     }
 
-    /// The same for slivers, which may have all that lines can do without: their loops have no other way to run.
+    /// The same for sectors, which may have all that lines can do without: their loops have no other way to run.
     pub fn begin_vital_loan(&self, bytes: usize) -> bool {
         let mut ledger = self.ledger.lock();
         let fits = ledger.borrowed_bytes + bytes + MIN_LINE_BYTES <= self.capacity_bytes();
@@ -249,7 +249,7 @@ impl Budget {
         let ledger = self.ledger.lock();
         let sum = |ranks: &[Rank]| ranks.iter().map(|&rank| ledger.queues.bytes(rank)).sum();
         Usage {
-            resident_bytes: sum(&[Rank::Kept]),
+            pinned_bytes: sum(&[Rank::Pinned]),
             mapped_bytes: sum(&[
                 Rank::Ordinary,
                 Rank::Held,

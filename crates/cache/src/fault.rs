@@ -167,7 +167,7 @@ impl Handler {
                 if self.fetch_pages(line, access) {
                     return false;
                 }
-            } else if machine.has_slivers() {
+            } else if machine.has_sectors() {
                 drop(line);
                 cache.recall(access.line);
             } else {
@@ -208,7 +208,7 @@ impl Handler {
         let is_fought_over = line.is_contested || line.recalls.is_contested(sys::now_ns());
         let is_wanted = is_stream
             || line.holds > 0 && !line.was_squeezed
-            || line.is_kept()
+            || line.is_pinned()
             || is_first_look
                 && (is_fought_over || !cache.objects.get(line.place().object).is_gathered())
                 && line.heat.is_hot_after(cache.page_faults.fetch_add(1, Relaxed), capacity_bytes / LINE_BYTES);

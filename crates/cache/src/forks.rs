@@ -9,7 +9,7 @@
 //!
 //! - Writing back or freeing mapped bytes spoils the forks that began before those bytes were mapped. Later forks
 //!   either gave the child the bytes themselves, or came after the change.
-//! - A drain, sharing by slivers, or freeing bytes that are not mapped spoils every fork so far.
+//! - A drain, sharing by sectors, or freeing bytes that are not mapped spoils every fork so far.
 //!
 //! While a fork is *protected*, changes that would spoil it are refused, and their threads wait or use the memory in
 //! place. Afterwards they are only recorded, and a read of a spoilt line fails. So a child never sees a later value.

@@ -114,7 +114,7 @@ impl Cache {
         if !self.config.hints || self.fits_locally() || !self.is_watching() {
             return;
         }
-        let is_idle = |line: &LineGuard| line.holds == 0 && line.waiters == 0 && !line.is_kept();
+        let is_idle = |line: &LineGuard| line.holds == 0 && line.waiters == 0 && !line.is_pinned();
         let Some(mut line) = self.line_at(line).filter(is_idle) else { return };
         let (id, state) = (line.id, line.state());
         if state == State::Staged && std::mem::take(&mut line.is_ahead) {
@@ -135,15 +135,15 @@ impl Cache {
         self.evict(id, |line| line.state() == state && is_idle(line));
     }
 
-    /// Makes an object resident: its lines are evicted last, are not cleaned ahead of need, and fault in whole. When
+    /// Makes an object pinned: its lines are evicted last, are not cleaned ahead of need, and fault in whole. When
     /// that ends they are the first to go, but only as their room is needed.
-    pub fn keep(&self, object: Object, keep: bool) {
-        if !self.config.hints || object.set_kept(keep) == keep {
+    pub fn pin(&self, object: Object, keep: bool) {
+        if !self.config.hints || object.set_pinned(keep) == keep {
             return;
         }
         let _mask = SignalMask::block();
         let range = object.range();
-        let lines = self.budget.lines(&[if keep { Rank::Ordinary } else { Rank::Kept }]);
+        let lines = self.budget.lines(&[if keep { Rank::Ordinary } else { Rank::Pinned }]);
         for id in lines.into_iter().filter(|id| range.contains(&id.start())) {
             self.line(id).requeue((!keep).then_some(0));
         }

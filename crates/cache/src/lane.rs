@@ -39,7 +39,7 @@ const MOST_REQUESTS: usize = 8192;
 
 /// The most threads that serve faults.
 pub(crate) const MAX_HANDLERS: usize = 24;
-/// The fault handlers, the janitor and the thread that tidies slivers.
+/// The fault handlers, the janitor and the thread that tidies sectors.
 const MOST_OWN_THREADS: usize = MAX_HANDLERS + 2;
 
 /// The most lanes that a job has on a machine with so many cores.
@@ -66,15 +66,15 @@ pub(crate) enum Purpose {
     WriteBack(LineId, usize),
     /// Unpin the lines.
     Drain(Vec<LineId>),
-    /// Teach the slivers the bytes that they do not know.
-    FetchSlivers(Box<Parcel>),
-    /// Let the slivers be sent again, or leave.
-    SendSlivers(Box<Parcel>),
+    /// Teach the sectors the bytes that they do not know.
+    FetchSectors(Box<Parcel>),
+    /// Let the sectors be sent again, or leave.
+    SendSectors(Box<Parcel>),
 }
 
 impl Purpose {
     fn is_write(&self) -> bool {
-        matches!(self, Self::WriteBack(..) | Self::Drain(_) | Self::SendSlivers(_))
+        matches!(self, Self::WriteBack(..) | Self::Drain(_) | Self::SendSectors(_))
     }
 }
 
@@ -393,7 +393,7 @@ impl LaneGuard {
         let Inner { channel, waiting, .. } = &mut *self.inner;
         let count = waiting.len();
         while let Some(request) = waiting.pop_front_if(|request| Cache::get().prefetch_window.admit(request)) {
-            // SAFETY: its submitter has vouched for its memory until it is done.
+            // SAFETY: its submitter has validated its memory until it is done.
             unsafe { channel.submit(request) };
         }
         waiting.len() < count
@@ -402,7 +402,7 @@ impl LaneGuard {
     /// Queues a request that somebody needs now, if it is waiting for the window.
     fn hurry(&mut self, token: u64) {
         let Inner { channel, waiting, .. } = &mut *self.inner;
-        // SAFETY: its submitter has vouched for its memory until it is done.
+        // SAFETY: its submitter has validated its memory until it is done.
         Cache::get().prefetch_window.hurry(waiting, token, |request| unsafe { channel.submit(request) });
     }
 
@@ -428,8 +428,8 @@ impl LaneGuard {
                 lane.write_back_bytes.fetch_sub(bytes, Relaxed);
             }
             Purpose::Drain(lines) => lines.into_iter().for_each(|line| cache.line(line).must(Event::Unpin)),
-            Purpose::FetchSlivers(parcel) => cache.slivers_fetched(*parcel),
-            Purpose::SendSlivers(parcel) => cache.slivers_sent(&parcel),
+            Purpose::FetchSectors(parcel) => cache.sectors_fetched(*parcel),
+            Purpose::SendSectors(parcel) => cache.sectors_sent(&parcel),
         }
         token.slot.completed.fetch_add(1, Release);
         lane.requests.fetch_sub(1, Relaxed);

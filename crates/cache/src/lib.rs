@@ -3,7 +3,7 @@
 //! Far memory is one fixed address range, cut into 2 MiB *lines*. An [`Object`] is a run of lines, striped over
 //! slabs. Each line is in one state of the machine in [`protocol`], which says where its bytes are. A line is
 //! mapped whole, by moving a huge *frame* into place, or is split into the pages that faults asked for, or is
-//! *shared*: not mapped at all, and reached through the small *slivers* that rewritten code asks for.
+//! *shared*: not mapped at all, and reached through the small *sectors* that rewritten code asks for.
 //!
 //! This file has the [`Cache`], its start, and the look-ups that take no lock. Each module adds a part, with its methods.
 //! Addresses are `usize`. Wherever a line is asked for, any address inside it will do.
@@ -12,10 +12,10 @@
 //!
 //! - The cache knows nothing of loops, and never calls the far allocator.
 //! - Only `transition` changes a line's state or mapping, under that line's lock, as [`protocol`] tells it to.
-//! - Locks are taken in the order: space, slivers, lane, strays, line, attributes, budget, set, way. Nobody holds two lanes, and nobody waits for
+//! - Locks are taken in the order: space, sectors, lane, strays, line, attributes, budget, set, way. Nobody holds two lanes, and nobody waits for
 //!   the network or touches an unmapped far address while holding a line.
 //! - Signals are blocked under every lock that a fault may need, since a signal handler may touch far memory. A
-//!   set or a way of slivers is locked too briefly for that, so there they are [postponed](farside_critical::Critical).
+//!   set or a way of sectors is locked too briefly for that, so there they are [postponed](farside_critical::Critical).
 //! - Nobody depends on a sleeping thread: whoever waits for a request pumps the lane that it is on.
 //! - The thread that wants a line does the work. Other threads only serve faults and tidy up.
 
@@ -43,7 +43,7 @@ mod queue;
 mod readahead;
 mod recalls;
 mod references;
-mod slivers;
+mod sectors;
 mod stats;
 mod sync;
 mod sys;
@@ -64,7 +64,7 @@ pub use lane::{Lane, LaneGuard, Ticket, most_lanes};
 pub use object::{Object, ObjectSpec};
 pub use protocol::Intent;
 pub use references::Wire;
-pub use slivers::{BlockAround, Outlook, Want, own_sliver_misses};
+pub use sectors::{BlockAround, Outlook, Want, own_sector_misses};
 pub use stats::{Peaks, Stats, Usage};
 pub use sys::{Fault, FaultListener, SignalMask, Userfault};
 pub use table::{Home, Homes};
@@ -84,7 +84,7 @@ use crate::forks::Forks;
 use crate::lane::Lanes;
 use crate::object::Objects;
 use crate::prefetch_window::PrefetchWindow;
-use crate::slivers::Slivers;
+use crate::sectors::Sectors;
 use crate::stats::Counters;
 use crate::sync::Syncs;
 use crate::sys::{Lock, Region};
@@ -105,7 +105,7 @@ pub struct Cache {
     records: Records,
     attributes: attributes::Directory,
     lanes: Lanes,
-    slivers: Slivers,
+    sectors: Sectors,
     watching: AtomicBool,
     /// A line has had to give up its memory.
     was_short: AtomicBool,
@@ -138,10 +138,10 @@ impl Cache {
         userfault.register(&budget.frames())?;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         store.expect_channels(most_lanes(cores))?;
-        // What the process holds already, such as large globals, is no part of what slivers may have a share of.
+        // What the process holds already, such as large globals, is no part of what sectors may have a share of.
         let free_bytes = config.budget_bytes.saturating_sub(sys::StatusFile::open()?.size()?.resident_bytes);
         let cache = Cache {
-            slivers: Slivers::new(free_bytes, cores)?,
+            sectors: Sectors::new(free_bytes, cores)?,
             prefetch_window: Box::new(PrefetchWindow::new(footprint::socket_share_bytes(config.budget_bytes))),
             config,
             cores,
@@ -171,7 +171,7 @@ impl Cache {
         let cache = CACHE.get_or_init(|| cache);
         fault::start_handlers(cache)?;
         janitor::start(cache)?;
-        slivers::start(cache)?;
+        sectors::start(cache)?;
         Ok(cache)
     }
 

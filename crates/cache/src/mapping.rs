@@ -132,7 +132,7 @@ impl Cache {
             State::Absent | State::CleanPages | State::DirtyPages if line.machine().may_fetch_pages() => {}
             _ => return Ahead::Needless,
         }
-        let (is_kept, state) = (line.is_kept(), line.state());
+        let (is_pinned, state) = (line.is_pinned(), line.state());
         drop(line);
         if state != State::Absent {
             self.evict(id, |line| line.state() == state && line.waiters == 0);
@@ -140,8 +140,8 @@ impl Cache {
         if state == State::DirtyPages {
             return Ahead::Needless;
         }
-        // A resident object's lines will stay anyway, so they may come all at once.
-        if !is_kept && !self.has_room_ahead() {
+        // A pinned object's lines will stay anyway, so they may come all at once.
+        if !is_pinned && !self.has_room_ahead() {
             return Ahead::Declined;
         }
         let Some(frame) = self.take_frame(Need::Prefetch) else { return Ahead::Declined };

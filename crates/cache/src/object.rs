@@ -118,9 +118,9 @@ impl Object {
         self.entry.pins.load(SeqCst) == 0 && self.version() == version
     }
 
-    /// Whether `keep` has made it resident.
+    /// Whether `keep` has made it pinned.
     #[inline]
-    pub fn is_kept(self) -> bool {
+    pub fn is_pinned(self) -> bool {
         self.entry.kept.load(SeqCst)
     }
 
@@ -144,7 +144,7 @@ impl Object {
         self.entry.site.store(std::ptr::from_ref(site).cast_mut(), SeqCst);
         self.entry.density.store(density.to_bits(), Relaxed);
         self.entry.gathered_until_ns.store(0, Relaxed);
-        self.set_kept(false);
+        self.set_pinned(false);
     }
 
     pub(crate) fn set_range(self, range: Range<usize>) {
@@ -157,7 +157,7 @@ impl Object {
     }
 
     /// Returns the old value.
-    pub(crate) fn set_kept(self, kept: bool) -> bool {
+    pub(crate) fn set_pinned(self, kept: bool) -> bool {
         self.entry.kept.swap(kept, SeqCst)
     }
 

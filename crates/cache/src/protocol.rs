@@ -61,9 +61,9 @@ pub enum State {
     WritingLine,
     /// Its dirty pages are on their way to the lenders.
     WritingPages,
-    /// Nothing is mapped, and its bytes may be in slivers, which alone may write to its place on the lenders.
+    /// Nothing is mapped, and its bytes may be in sectors, which alone may write to its place on the lenders.
     Shared,
-    /// Its slivers are leaving, and none is added or written.
+    /// Its sectors are leaving, and none is added or written.
     Recalling,
 }
 
@@ -127,11 +127,11 @@ pub enum Event {
     Snapshot,
     /// A drain or a snapshot is on two lenders.
     Unpin,
-    /// Rewritten code wants it by the sliver.
+    /// Rewritten code wants it by the sector.
     Share,
     /// Somebody wants it in another way.
     Recall,
-    /// Every set has been seen without a sliver of it, since the recall that began in the given epoch.
+    /// Every set has been seen without a sector of it, since the recall that began in the given epoch.
     Recalled(u32),
     /// Its bytes are freed.
     Discard,
@@ -146,7 +146,7 @@ pub enum Effect {
     Publish,
     /// Move the versions of the line and of its object on.
     Bump,
-    /// Let slivers be added and written, until the next `Publish`.
+    /// Let sectors be added and written, until the next `Publish`.
     Admit,
     /// Move the frame into place. The kernel always maps it writable.
     MoveIn,
@@ -197,7 +197,7 @@ impl Line {
     }
 
     /// Whether it must be recalled before anything else can happen to it.
-    pub fn has_slivers(self) -> bool {
+    pub fn has_sectors(self) -> bool {
         matches!(self.state, State::Shared | State::Recalling)
     }
 

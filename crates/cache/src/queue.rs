@@ -14,7 +14,7 @@ use crate::address::LineId;
 const GRACE_NS: u64 = 500_000;
 /// A prefetched line that is still unused after this long was abandoned, unless it is booked.
 const ABANDONED_NS: u64 = 500_000_000;
-/// A tile keeps its lines between its loop's batches, and so also after the last. A hold this old yields to a resident.
+/// A tile keeps its lines between its loop's batches, and so also after the last. A hold this old yields to a pinned object.
 const LAPSED_NS: u64 = 100_000_000;
 /// The newest ordinary lines are spared for this long at the cost of all others: faults must have some room,
 /// however greedy the hints are.
@@ -37,8 +37,8 @@ pub(crate) enum Rank {
     Ahead,
     /// The same, and a loop is still on its way there.
     Booked,
-    /// Part of a resident object.
-    Kept,
+    /// Part of a pinned object.
+    Pinned,
     /// In use.
     Held,
     /// Being filled.
@@ -56,7 +56,7 @@ impl Rank {
         Self::Split,
         Self::Ahead,
         Self::Booked,
-        Self::Kept,
+        Self::Pinned,
         Self::Held,
         Self::Fetching,
         Self::Writing,
@@ -153,7 +153,7 @@ impl Queues {
         (oldest(Rank::Ahead, GRACE_NS))
             .or_else(|| oldest(Rank::Booked, GRACE_NS))
             .or_else(|| oldest(Rank::Held, LAPSED_NS))
-            .or_else(|| oldest(Rank::Kept, GRACE_NS))
+            .or_else(|| oldest(Rank::Pinned, GRACE_NS))
             .or_else(|| ordinary(GRACE_NS))
             .or_else(|| oldest(Rank::Held, GRACE_NS))
             .or_else(|| oldest(Rank::Stuck, GRACE_NS))
@@ -189,7 +189,7 @@ mod tests {
 
     #[test]
     fn a_prefetch_takes_nothing_in_use_or_not_yet_used() {
-        let ranks = [Rank::Held, Rank::Kept, Rank::Ahead, Rank::Fetching];
+        let ranks = [Rank::Held, Rank::Pinned, Rank::Ahead, Rank::Fetching];
         assert_eq!(victim(&ranks, Need::Prefetch, SOON_NS), None);
         assert_eq!(victim(&ranks, Need::Prefetch, ABANDONED_NS), Some(Rank::Ahead));
     }
@@ -203,7 +203,7 @@ mod tests {
 
     #[test]
     fn a_demand_takes_a_held_line_last_and_never_within_its_grace() {
-        assert_eq!(victim(&[Rank::Held, Rank::Kept], Need::Demand, SOON_NS), Some(Rank::Kept));
+        assert_eq!(victim(&[Rank::Held, Rank::Pinned], Need::Demand, SOON_NS), Some(Rank::Pinned));
         assert_eq!(victim(&[Rank::Held, Rank::Writing], Need::Demand, SOON_NS), None);
         assert_eq!(victim(&[Rank::Held], Need::Demand, SOON_NS), Some(Rank::Held));
         assert_eq!(victim(&[Rank::Held], Need::Demand, GRACE_NS - 1), None);
@@ -211,14 +211,14 @@ mod tests {
 
     #[test]
     fn an_old_hold_yields_to_a_resident() {
-        assert_eq!(victim(&[Rank::Kept, Rank::Held], Need::Demand, LAPSED_NS), Some(Rank::Held));
-        assert_eq!(victim(&[Rank::Kept, Rank::Held], Need::Prefetch, LAPSED_NS), None);
+        assert_eq!(victim(&[Rank::Pinned, Rank::Held], Need::Demand, LAPSED_NS), Some(Rank::Held));
+        assert_eq!(victim(&[Rank::Pinned, Rank::Held], Need::Prefetch, LAPSED_NS), None);
     }
 
     #[test]
     fn faults_keep_a_little_room_from_kept_lines_while_they_use_it() {
-        let ranks = [Rank::Kept, Rank::Split];
-        assert_eq!(victim(&ranks, Need::Demand, SOON_NS), Some(Rank::Kept));
+        let ranks = [Rank::Pinned, Rank::Split];
+        assert_eq!(victim(&ranks, Need::Demand, SOON_NS), Some(Rank::Pinned));
         assert_eq!(victim(&ranks, Need::Demand, FLOOR_NS), Some(Rank::Split));
     }
 }

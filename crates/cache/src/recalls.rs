@@ -5,7 +5,7 @@ const MOST_RECALLS: u32 = 4;
 const RECALL_GAP_NS: u64 = 20_000_000;
 const TRUCE_NS: u64 = 100_000_000;
 
-/// How a line has lately been fought over. A recall costs several faults, so the slivers give way.
+/// How a line has lately been fought over. A recall costs several faults, so the sectors give way.
 #[derive(Default)]
 pub(crate) struct Recalls {
     streak: u32,

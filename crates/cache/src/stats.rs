@@ -30,12 +30,12 @@ pub struct Stats {
     pub stall_p99_seconds: f64,
     /// Page faults served.
     pub faults: u64,
-    /// Round trips for slivers that no scout had asked for.
-    pub sliver_misses: u64,
+    /// Round trips for sectors that no runahead slice had asked for.
+    pub sector_misses: u64,
     /// What they fetched.
-    pub sliver_miss_bytes: u64,
+    pub sector_miss_bytes: u64,
     /// How long they took.
-    pub sliver_miss_seconds: f64,
+    pub sector_miss_seconds: f64,
     /// The most that was committed at once.
     pub peak_far_bytes: u64,
     /// Prefetched lines that had arrived when they were needed.
@@ -50,7 +50,7 @@ pub struct Stats {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
     /// Lines of objects that are kept.
-    pub resident_bytes: usize,
+    pub pinned_bytes: usize,
     /// Other whole lines: mapped, staged or in flight.
     pub mapped_bytes: usize,
     /// Pages of split lines.
@@ -79,9 +79,9 @@ pub struct Peaks {
 #[derive(Clone, Copy)]
 pub(crate) enum Counter {
     Faults,
-    SliverMisses,
-    SliverMissBytes,
-    SliverMissNs,
+    SectorMisses,
+    SectorMissBytes,
+    SectorMissNs,
     FaultBytes,
     LineBytes,
     PrefetchUsed,
@@ -163,9 +163,9 @@ impl Counters {
             stall_max_seconds: seconds(self.stall_max_ns.load(Relaxed)),
             stall_p99_seconds: seconds(self.stall_p99_ns()),
             faults: self.get(Counter::Faults),
-            sliver_misses: self.get(Counter::SliverMisses),
-            sliver_miss_bytes: self.get(Counter::SliverMissBytes),
-            sliver_miss_seconds: seconds(self.get(Counter::SliverMissNs)),
+            sector_misses: self.get(Counter::SectorMisses),
+            sector_miss_bytes: self.get(Counter::SectorMissBytes),
+            sector_miss_seconds: seconds(self.get(Counter::SectorMissNs)),
             peak_far_bytes: self.peak_far_bytes.load(Relaxed),
             prefetch_used_bytes: self.get(Counter::PrefetchUsed),
             prefetch_late_bytes: self.get(Counter::PrefetchLate),

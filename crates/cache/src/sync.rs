@@ -1,7 +1,7 @@
 //! Sync points: getting every earlier write onto two lenders.
 //!
 //! A write that happened before the call is in a line that is dirty or fails its audit, or in a write-back or a drain in flight, or is saved
-//! already, or is in a sliver. So it is enough to recall all slivers, to send each line that is dirty now, once, and then to wait for all that is in flight.
+//! already, or is in a sector. So it is enough to recall all sectors, to send each line that is dirty now, once, and then to wait for all that is in flight.
 
 use std::ops::Range;
 use std::ptr;

@@ -26,7 +26,7 @@ pub enum Home {
     },
     /// Never written, or unallocated.
     Zero,
-    /// In dirty pages, in slivers, or in a write-back in flight.
+    /// In dirty pages, in sectors, or in a write-back in flight.
     Unsettled,
 }
 
@@ -160,7 +160,7 @@ impl Table {
         self.1.as_ptr().cast()
     }
 
-    pub fn admit_slivers(&self, line: LineId) {
+    pub fn admit_sectors(&self, line: LineId) {
         self.1[line.index()].store(Reach::Shared as u8, SeqCst);
     }
 

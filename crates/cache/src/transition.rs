@@ -147,8 +147,8 @@ impl LineGuard<'_> {
         self.standing
     }
 
-    pub fn is_kept(&self) -> bool {
-        self.place.is_some_and(|place| self.cache.objects.get(place.object).is_kept())
+    pub fn is_pinned(&self) -> bool {
+        self.place.is_some_and(|place| self.cache.objects.get(place.object).is_pinned())
     }
 
     /// Which pages are mapped and which are dirty, whether the line is whole or split.
@@ -197,7 +197,7 @@ impl LineGuard<'_> {
             match effect {
                 Effect::Publish => self.publish(next),
                 Effect::Bump => self.bump(),
-                Effect::Admit => cache.table.admit_slivers(self.id),
+                Effect::Admit => cache.table.admit_sectors(self.id),
                 Effect::MoveIn => self.move_in(),
                 Effect::MoveInChecked => {
                     self.take_fingerprint();
@@ -290,7 +290,7 @@ impl LineGuard<'_> {
             State::Dirty | State::DirtyPages if self.is_stuck => Rank::Stuck,
             State::CleanPages | State::DirtyPages => Rank::Split,
             State::Clean | State::Dirty if self.holds > 0 => Rank::Held,
-            State::Clean | State::Dirty if self.is_kept() => Rank::Kept,
+            State::Clean | State::Dirty if self.is_pinned() => Rank::Pinned,
             State::Clean | State::Dirty => Rank::Ordinary,
         })
     }

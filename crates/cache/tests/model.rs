@@ -70,11 +70,11 @@ struct World {
     write_back: Option<Write>,
     /// A drain, or a snapshot.
     pin: Option<(Event, Write)>,
-    /// Slivers may be added and written.
+    /// Sectors may be added and written.
     admits: bool,
-    /// A dirty sliver of page 0. The model in `src/slivers/way` follows one more closely.
-    sliver: Option<u8>,
-    /// A recall has found no sliver, and has yet to say so. It began in this epoch; see `World::finish`.
+    /// A dirty sector of page 0. The model in `src/sectors/way` follows one more closely.
+    sector: Option<u8>,
+    /// A recall has found no sector, and has yet to say so. It began in this epoch; see `World::finish`.
     swept: Option<u32>,
     reader: Reader,
     /// The kernel fills the line, and nobody has written to it yet.
@@ -96,8 +96,8 @@ enum Action {
     ServeLine,
     ApplyWriteBack,
     ApplyPin,
-    StoreToSliver,
-    SendSliver,
+    StoreToSector,
+    SendSector,
     Sweep,
     Read,
 }
@@ -318,7 +318,7 @@ impl Model for Protocol {
             write_back: None,
             pin: None,
             admits: false,
-            sliver: None,
+            sector: None,
             swept: None,
             reader: Reader::Idle,
             untouched: false,
@@ -341,7 +341,7 @@ impl Model for Protocol {
                 when(may, Action::RequestPage(page));
             }
             when(world.page_fetch.is_some(), Action::DropPage);
-            when(world.line.state == State::Recalling && world.sliver.is_none(), Action::Sweep);
+            when(world.line.state == State::Recalling && world.sector.is_none(), Action::Sweep);
             when(world.line.state == State::Fetching && world.fetched.is_none(), Action::ServeLine);
         }
         for page in 0..PAGES {
@@ -355,8 +355,8 @@ impl Model for Protocol {
         when(world.page_fetch.is_some_and(|fetch| fetch.reply.is_none()), Action::ServePage);
         when(unapplied(world.write_back), Action::ApplyWriteBack);
         when(unapplied(world.pin.map(|pin| pin.1)), Action::ApplyPin);
-        when(world.admits && world.writes < WRITES, Action::StoreToSliver);
-        when(world.sliver.is_some(), Action::SendSliver);
+        when(world.admits && world.writes < WRITES, Action::StoreToSector);
+        when(world.sector.is_some(), Action::SendSector);
         when(true, Action::Read);
     }
 
@@ -388,11 +388,11 @@ impl Model for Protocol {
                 world.mapped[page].as_mut()?.value = world.writes;
                 (world.latest[page], world.untouched) = (world.writes, false);
             }
-            Action::StoreToSliver => {
+            Action::StoreToSector => {
                 world.writes += 1;
-                (world.sliver, world.latest[0]) = (Some(world.writes), world.writes);
+                (world.sector, world.latest[0]) = (Some(world.writes), world.writes);
             }
-            Action::SendSliver => world.lenders[0] = world.sliver.take()?,
+            Action::SendSector => world.lenders[0] = world.sector.take()?,
             Action::Sweep => world.swept = Some(0),
             Action::RequestPage(page) => world.page_fetch = Some(PageFetch { page, epoch: 0, reply: None }),
             Action::ServePage => {
@@ -450,13 +450,13 @@ impl Model for Protocol {
                 |model: &Self, world: &World| {
                     let is_waiting = world.write_back.is_some() || world.pin.is_some() || world.transition.is_some();
                     is_waiting
-                        || world.line.has_slivers()
+                        || world.line.has_sectors()
                         || world.line.state == State::Vacant
                         || model.on(world.line, Event::Decommit).is_some()
                 },
             ),
-            Property::always("a line that has a sliver is shared or being recalled", |_, world: &World| {
-                world.sliver.is_none() || world.line.has_slivers() || world.transition.is_some()
+            Property::always("a line that has a sector is shared or being recalled", |_, world: &World| {
+                world.sector.is_none() || world.line.has_sectors() || world.transition.is_some()
             }),
             Property::sometimes("a write slips in before the protection", |_, world: &World| world.has_slipped()),
             Property::sometimes("a drain overtakes a fault", |_, world: &World| {

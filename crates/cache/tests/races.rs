@@ -113,7 +113,7 @@ fn threads_that_write_neighbouring_words_lose_nothing() {
 }
 
 #[test]
-fn a_write_between_the_move_and_the_protection_is_kept() {
+fn a_write_between_the_move_and_the_protection_is_pinned() {
     let far = Far::new(*CACHE, 1);
     let (line, word) = (far.range().start, &far.words()[7]);
     let work = |_| {
@@ -233,7 +233,7 @@ fn an_object_keeps_its_bytes_as_it_grows_moves_and_shrinks() {
 fn copies_that_straddle_lines_finish_however_greedy_the_hints_are() {
     const THREADS: usize = 8;
     let (far, hog) = (Far::new(*CACHE, 4 * THREADS), Far::new(*CACHE, 30));
-    CACHE.keep(hog.object, true);
+    CACHE.pin(hog.object, true);
     let _holds: Vec<_> = hog.lines().step_by(2).map(|line| CACHE.hold(line)).collect();
     let _buffers: Vec<_> = std::iter::from_fn(|| CACHE.borrow(1 << 20)).collect();
     let work = |thread: usize| {

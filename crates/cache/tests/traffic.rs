@@ -162,7 +162,7 @@ fn freed_memory_is_not_written(cache: &'static Cache) {
     let seen = traffic(cache, || {
         let dead = Far::new(cache, 24);
         // Kept until it is freed: any other dirty line may rightly be cleaned while it is still alive.
-        cache.keep(dead.object, true);
+        cache.pin(dead.object, true);
         fill(&dead);
         drop(dead);
         cache.sync().unwrap();

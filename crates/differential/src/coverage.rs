@@ -9,7 +9,7 @@ use farside_plan::{Document, Outcome, Report};
 use object::{Object, ObjectSection};
 
 /// The kinds of section that move data, and the one rewrite that makes no section. A guard only checks.
-const KINDS: [&str; 8] = ["tile", "stream", "fields", "cursor", "gather", "scatter", "shared", CHUNKS];
+const KINDS: [&str; 8] = ["tile", "stream", "fields", "combining", "gather", "scatter", "shared", CHUNKS];
 const CHUNKS: &str = "chunks";
 /// A generated program imports this only if the pass has lengthened its OpenMP chunks.
 const CHUNKS_IMPORT: &[u8] = b"__kmpc_bound_num_threads";

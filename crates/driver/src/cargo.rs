@@ -150,7 +150,7 @@ mod tests {
     }
 
     #[test]
-    fn full_debug_information_is_kept() {
+    fn full_debug_information_is_pinned() {
         assert!(!rewritten(&format!("--target {TARGET} -C debuginfo=2")).contains("line-tables-only"));
     }
 

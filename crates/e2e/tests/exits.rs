@@ -8,7 +8,7 @@ use farside_e2e::{Cluster, Outcome, Program, Run, command, scratch, tools};
 use farside_launch::{EXIT_REFUSED, Stats};
 
 /// In the order of the program's patterns.
-const BUFFERS: [&str; 3] = ["cursor", "scatter", "gather"];
+const BUFFERS: [&str; 3] = ["combining", "scatter", "gather"];
 
 struct Exits {
     program: Program,

@@ -12,8 +12,8 @@ fn each_pattern_gets_its_section() {
     let source = std::fs::read_to_string(root().join("tests/programs/patterns.c")).unwrap();
     for (number, line) in (1..).zip(source.lines()) {
         let expected = match line.rsplit_once("; // ").map(|(_, note)| note.strip_prefix("plan: ").ok_or(note)) {
-            Some(Ok("none")) => format!("The access at patterns.c:{number}, to"),
-            Some(Ok(kind)) => format!("{kind:7} at patterns.c:{number},"),
+            Some(Ok("none")) => format!("\npatterns.c:{number}: 5.9% of far accesses\n  The access to"),
+            Some(Ok(kind)) => format!("{kind:9} at patterns.c:{number},"),
             Some(Err("site")) => format!("\npatterns.c:{number} "),
             _ => continue,
         };

@@ -10,13 +10,13 @@ fn loops_tuned_on_a_kind_input_survive_a_cruel_one() {
     let explanation = command("farside").arg("explain").arg(&tuned).success();
     let source = include_str!("../../../tests/programs/slow_paths.cpp");
     for (kind, statement) in [
-        ("cursor", "to[i] = from[i] * 3"),
+        ("combining", "to[i] = from[i] * 3"),
         ("stream", "to[i] = from[i] * 3"),
-        ("cursor", "to[i] = from[i] + 5"),
-        ("cursor", "to[i] = from[i] ^ i"),
-        ("cursor", "row[2] = *stamp + i"),
-        ("cursor", "to[i] = mix(~i)"),
-        ("cursor", "to[i] = mix(i)"),
+        ("combining", "to[i] = from[i] + 5"),
+        ("combining", "to[i] = from[i] ^ i"),
+        ("combining", "row[2] = *stamp + i"),
+        ("combining", "to[i] = mix(~i)"),
+        ("combining", "to[i] = mix(i)"),
         ("stream", "sum += from[i]"),
         ("gather", "counts[key] += i"),
     ] {

@@ -18,14 +18,14 @@ fn count_sections(tuned: &Path, kind: &str) -> usize {
 }
 
 #[test]
-fn scouts_that_run_on_harmful_values_have_no_effect() {
-    const SCOUTED: &str = "sse x87 rounding maths_library strict division undefined_behaviour endless_loop no_return \
+fn runaheads_that_run_on_harmful_values_have_no_effect() {
+    const COVERED: &str = "sse x87 rounding maths_library strict division undefined_behaviour endless_loop no_return \
                            store atomic thread_local call allocation stack_array aligned_vector indirection";
     let program = Program::compile("speculation/effects.c", &["-lm"]);
     let tuned = program.tune(&[]);
     let symbols = command("nm").arg(&tuned).success();
-    for name in SCOUTED.split_whitespace() {
-        assert!(symbols.contains(&format!(" {name}.scout")), "`{name}` has no scout, so it would prove nothing");
+    for name in COVERED.split_whitespace() {
+        assert!(symbols.contains(&format!(" {name}.runahead")), "`{name}` has no runahead, so it would prove nothing");
     }
     assert_far_run_agrees(&program, &tuned, &[]);
 }
@@ -43,7 +43,7 @@ fn cpp_coroutines_are_tuned_at_any_level_of_optimisation() {
     for level in ["-O0", "-O2"] {
         let program = Program::compile("coroutines.cpp", &["-std=c++20", level]);
         let tuned = program.tune(&[]);
-        assert!(count_sections(&tuned, "gather") > 0 && count_sections(&tuned, "cursor") > 0, "at {level}");
+        assert!(count_sections(&tuned, "gather") > 0 && count_sections(&tuned, "combining") > 0, "at {level}");
         assert_far_run_agrees(&program, &tuned, &[]);
     }
 }

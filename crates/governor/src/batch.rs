@@ -62,7 +62,7 @@ pub struct Batches {
     /// The iterations of the last batch that ran, if it was given up.
     used: Option<usize>,
     /// The position of the loop's last entry or miss.
-    landmark: i64,
+    last_event: i64,
     /// The three guesses: that the buffers can hold more, that the loop goes on past its end, and that a miss in a
     /// local batch means that there is something to fetch again.
     growth: Backoff,
@@ -79,7 +79,7 @@ impl Default for Batches {
             former_iterations: 0,
             last: Outcome { gathered: true, ..Outcome::default() },
             used: None,
-            landmark: 0,
+            last_event: 0,
             growth: Backoff::default(),
             past_end: Backoff::default(),
             fetching: Backoff::default(),
@@ -148,7 +148,7 @@ impl Batches {
             (true, true) => self.fetching = Backoff::default(),
             (false, _) => {}
         }
-        (self.last, self.landmark) = (outcome, i64::MAX);
+        (self.last, self.last_event) = (outcome, i64::MAX);
     }
 
     /// The length of the batch that the loop is in.
@@ -160,12 +160,12 @@ impl Batches {
     /// The loop is entered again.
     #[inline]
     pub fn entered(&mut self, left: i64) {
-        self.landmark = left;
+        self.last_event = left;
     }
 
     /// An access has missed. True if the rest of the batch is unlikely to be of use.
     pub fn is_lost(&mut self, left: i64) -> bool {
-        let since = std::mem::replace(&mut self.landmark, left).saturating_sub(left);
+        let since = std::mem::replace(&mut self.last_event, left).saturating_sub(left);
         usize::try_from(since).is_ok_and(|since| (1..=FEW).contains(&since)) || !self.last.gathered
     }
 

@@ -201,7 +201,7 @@ pub struct BudgetSample {
     /// Time since the job's start.
     pub at_seconds: f64,
     /// Lines of objects that are kept local.
-    pub resident_bytes: u64,
+    pub pinned_bytes: u64,
     /// Other lines that are mapped whole or being fetched.
     pub mapped_bytes: u64,
     /// Single pages of the fallback.

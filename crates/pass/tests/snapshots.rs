@@ -22,7 +22,7 @@ const DIVIDER: &str = "\n; ---- Output ----\n";
 const TARGET: &str = "target datalayout = \"e-m:e-i64:64-i128:128-n8:16:32:64-S128\"\n\
                       target triple = \"x86_64-unknown-linux-gnu\"\n";
 const COUNT: u64 = 1 << 24;
-/// Enough for a frame, but too few for stretches, which would double each output.
+/// Enough for a frame, but too few for strips, which would double each output.
 const USUAL_TRIPS: u64 = 5;
 
 #[test]
@@ -38,7 +38,8 @@ fn outputs_are_as_recorded() {
         );
         failures
             .extend(directives(input, "lacks").filter(|it| output.contains(it)).map(|it| format!("{name} holds {it}")));
-        failures.extend(effects_in_scouts(&output).map(|line| format!("a scout of {name} has an effect: {line}")));
+        failures
+            .extend(effects_in_runaheads(&output).map(|line| format!("a runahead of {name} has an effect: {line}")));
         if env::var_os("BLESS").is_some() {
             fs::write(&path, format!("{input}{DIVIDER}{output}")).unwrap();
         } else if output != recorded {
@@ -48,8 +49,8 @@ fn outputs_are_as_recorded() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
-/// The lines of scouts that could be seen from outside, or that promise the optimiser something about a guessed value.
-fn effects_in_scouts(output: &str) -> impl Iterator<Item = &str> {
+/// The lines of runahead slices that could be seen from outside, or that promise the optimiser something about a guessed value.
+fn effects_in_runaheads(output: &str) -> impl Iterator<Item = &str> {
     const FORBIDDEN: [&str; 15] = [
         "volatile",
         "atomic",
@@ -68,8 +69,9 @@ fn effects_in_scouts(output: &str) -> impl Iterator<Item = &str> {
         "dereferenceable",
     ];
     let is_known_call = |line: &str| ["@farside.", "@llvm.", "@_ZSt11_Hash_bytes"].iter().any(|it| line.contains(it));
-    let scouts = output.split("\ndefine ").filter(|text| text.lines().next().is_some_and(|it| it.contains(".scout")));
-    scouts.flat_map(|scout| scout.lines().skip(1)).filter(move |line| {
+    let runaheads =
+        output.split("\ndefine ").filter(|text| text.lines().next().is_some_and(|it| it.contains(".runahead")));
+    runaheads.flat_map(|runahead| runahead.lines().skip(1)).filter(move |line| {
         FORBIDDEN.iter().any(|word| line.contains(word)) || line.contains("call ") && !is_known_call(line)
     })
 }
@@ -186,7 +188,7 @@ fn pattern(words: &[&str]) -> Pattern {
         "random" => Pattern::Tile { range_share: 0.0, random: true, backward: false },
         "stream" => Pattern::Stream { backward: false },
         "fields" => Pattern::Fields { stride: number },
-        "cursor" => Pattern::Cursor { count: number },
+        "combining" => Pattern::Combining { count: number },
         "gather" => Pattern::Gather { writes: false, line_bytes: number },
         "scatter" => Pattern::Scatter,
         "shared" => Pattern::Shared,

@@ -45,7 +45,7 @@ pub struct FunctionPlan {
     pub loops: BTreeMap<Ordinal, LoopPlan>,
     /// Every call that ran, memory intrinsics apart.
     pub calls: BTreeMap<Ordinal, CallPlan>,
-    /// A nest that has slivers calls it. Its accesses that have no pattern, or only a guard's, go through them too.
+    /// A nest that has sectors calls it. Its accesses that have no pattern, or only a guard's, go through them too.
     #[serde(default)]
     pub shares: bool,
 }
@@ -85,7 +85,7 @@ pub enum Pattern {
     Tile {
         /// The range that one thread works in at a time, as a share of the heap's peak; 0 for a plain sweep.
         range_share: f32,
-        /// The range is the whole object and does not move, so the object should be resident.
+        /// The range is the whole object and does not move, so the object should be pinned.
         random: bool,
         /// The range moves towards lower addresses.
         backward: bool,
@@ -101,7 +101,7 @@ pub enum Pattern {
         stride: u32,
     },
     /// Write-only appends.
-    Cursor {
+    Combining {
         /// How many places one thread appended to in the profiled run. A larger input may have more, unless it is 1.
         count: u32,
     },
@@ -114,7 +114,7 @@ pub enum Pattern {
     },
     /// Random stores over a large range, which the nest does not read.
     Scatter,
-    /// Random accesses of any kind that can be neither buffered nor resident: small lines that all threads share.
+    /// Random accesses of any kind that can be neither buffered nor pinned: small lines that all threads share.
     Shared,
 }
 
@@ -129,7 +129,7 @@ impl Pattern {
             Self::Tile { .. } => SectionKind::Tile,
             Self::Stream { .. } => SectionKind::Stream,
             Self::Fields { .. } => SectionKind::Fields,
-            Self::Cursor { .. } => SectionKind::Cursor,
+            Self::Combining { .. } => SectionKind::Combining,
             Self::Gather { .. } => SectionKind::Gather,
             Self::Scatter => SectionKind::Scatter,
             Self::Shared => SectionKind::Shared,
@@ -141,7 +141,7 @@ impl Pattern {
             Self::Guard | Self::Stream { .. } | Self::Scatter | Self::Shared => true,
             Self::Tile { range_share, .. } => is_share(range_share),
             Self::Fields { stride } => stride > 0,
-            Self::Cursor { count } => count > 0,
+            Self::Combining { count } => count > 0,
             Self::Gather { line_bytes, .. } => line_bytes.is_power_of_two(),
         }
     }

@@ -42,7 +42,7 @@ fn function(outline: &FunctionOutline, rng: &mut SmallRng) -> FunctionPlan {
         planned.calls.insert(call.ordinal, CallPlan { count: 1, site, temporary, shares: rng.random() });
     }
 
-    // Slivers take over all that a function's nests leave unplanned, so most functions do without.
+    // Sectors take over all that a function's nests leave unplanned, so most functions do without.
     let shared_share = *[0.0, 0.0, 0.1, 0.9].choose(rng).expect("it is not empty");
     planned.shares = rng.random_bool(shared_share);
 
@@ -81,7 +81,7 @@ fn pattern(access: &AccessOutline, rng: &mut SmallRng) -> Pattern {
     let tile = Pattern::Tile { range_share, random: rng.random_bool(0.2), backward: rng.random_bool(0.2) };
     let stream = Pattern::Stream { backward: rng.random_bool(0.2) };
     let fields = Pattern::Fields { stride: width << rng.random_range(0..5) };
-    let cursor = Pattern::Cursor { count: 1 << rng.random_range(0..12) };
+    let cursor = Pattern::Combining { count: 1 << rng.random_range(0..12) };
     let gather = Pattern::Gather {
         writes: access.kind.writes() || rng.random_bool(0.3),
         line_bytes: width.next_power_of_two() << rng.random_range(0..3),

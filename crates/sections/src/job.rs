@@ -10,7 +10,6 @@ use farside_governor::budget::Use;
 use farside_launch::Governing;
 
 use crate::readable::Readable;
-use crate::resident::Residents;
 
 /// How a job's sections behave.
 #[derive(Clone, Debug)]
@@ -30,7 +29,6 @@ pub struct Config {
 pub(crate) struct Job {
     pub cache: &'static Cache,
     pub config: Config,
-    pub residents: Residents,
     pub readable: Readable,
     /// Makes the calling thread's frames give their memory back, except the one that it is in; and those of idle threads.
     rest_other_frames: fn(),
@@ -42,14 +40,7 @@ static FORKED: AtomicBool = AtomicBool::new(false);
 
 pub(crate) fn start(cache: &'static Cache, config: Config, rest_other_frames: fn()) {
     let readable = Readable::new(config.local_pool.clone());
-    JOB.get_or_init(|| Job {
-        cache,
-        config,
-        residents: Residents::default(),
-        readable,
-        rest_other_frames,
-        started: Instant::now(),
-    });
+    JOB.get_or_init(|| Job { cache, config, readable, rest_other_frames, started: Instant::now() });
 }
 
 /// Says that this process is a forked child, whose loops run their original code. It is async-signal-safe.

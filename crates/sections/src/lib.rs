@@ -19,35 +19,31 @@
 //!
 //! This crate knows nothing of LLVM, profiles or plans, and nothing of how lines are mapped.
 
-mod alarm;
 mod borders;
 mod buffers;
 mod calls;
 mod claims;
 mod errno;
-mod expect;
 mod faults;
 mod frame;
+mod gather;
+mod governing;
 mod job;
-mod meter;
-mod modes;
-mod mutexes;
+mod mapped;
 mod nests;
-mod overdue;
 mod polls;
 mod port;
-mod prefetch;
 mod readable;
-mod resident;
 mod restrictions;
-mod scout;
+mod runahead;
 mod section;
-mod slivers;
+mod shared;
 mod stack;
 mod store_policy;
+mod stream;
 mod tally;
 mod thread;
-mod tile;
+mod write;
 
 pub use calls::expect;
 pub use faults::{end_fault_handler, has_stranded_stores, run_fault_handler};
@@ -62,6 +58,6 @@ pub use thread::empty_buffers;
 pub fn start(cache: &'static farside_cache::Cache, config: Config) {
     cache.know_blocks(config.block_around);
     job::start(cache, config, thread::rest_other_frames);
-    slivers::start(cache);
-    overdue::start();
+    calls::shared::start(cache);
+    write::overdue::start();
 }

@@ -11,8 +11,8 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use farside_abi::{Access, Kind, Nest, Section};
 use parking_lot::Mutex;
 
+use crate::governing::modes::Governed;
 use crate::job::Job;
-use crate::modes::Governed;
 
 pub(crate) struct Known {
     /// Records are numbered from zero.
@@ -26,7 +26,7 @@ pub(crate) struct Known {
 struct Description {
     sections: Vec<Outline>,
     accesses: Vec<Access>,
-    scout_count: u32,
+    runahead_count: u32,
     may_switch: u32,
 }
 
@@ -34,7 +34,7 @@ struct Description {
 #[derive(PartialEq)]
 struct Outline {
     kind: Kind,
-    scout: u32,
+    runahead: u32,
     stride: i32,
     line_bytes: u32,
     aligned: u32,
@@ -75,7 +75,7 @@ fn record(nest: &Nest) -> &'static Known {
         let site = description.sections.first().map(|section| section.site.to_string_lossy()).unwrap_or_default();
         let site = format!("{site} ({})", all.len());
         let age = Job::current().map(Job::now).unwrap_or_default();
-        let governed = Governed::new(site, parts(nest), nest.scout_count, age);
+        let governed = Governed::new(site, parts(nest), nest.runahead_count, age);
         let known = &*Box::leak(Box::new(Known { number: all.len(), governed, description }));
         all.push(known);
         known
@@ -96,15 +96,24 @@ pub(crate) fn parts(nest: &Nest) -> (&[Section], &[Access]) {
 fn describe(nest: &Nest) -> Description {
     let (sections, accesses) = parts(nest);
     // Every field is named, so that a new one cannot be forgotten.
-    let section = |&Section { kind, scout, stride, line_bytes, aligned, range_share, density, site }| {
+    let section = |&Section { kind, runahead, stride, line_bytes, aligned, range_share, density, site }| {
         // SAFETY: the pass emits a C string.
         let site = unsafe { CStr::from_ptr(site) }.to_owned();
-        Outline { kind, scout, stride, line_bytes, aligned, wanders: range_share > 0.0, is_random: density > 0.0, site }
+        Outline {
+            kind,
+            runahead,
+            stride,
+            line_bytes,
+            aligned,
+            wanders: range_share > 0.0,
+            is_random: density > 0.0,
+            site,
+        }
     };
     Description {
         sections: sections.iter().map(section).collect(),
         accesses: accesses.to_vec(),
-        scout_count: nest.scout_count,
+        runahead_count: nest.runahead_count,
         may_switch: nest.may_switch,
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::ptr::NonNull;
 
-use farside_abi::{Access, NO_SCOUT, TraceHead, Traced, View, Window};
+use farside_abi::{Access, AccessSlot, NO_RUNAHEAD, TraceHead, Traced, View};
 
 /// What a window without buffers looks at: one cursor that matches no far address, or an empty index; and an empty trace.
 static NO_TABLE: [usize; 8] = [0; 8];
@@ -27,7 +27,7 @@ struct NoTrace(TraceHead, Traced);
 unsafe impl Sync for NoTrace {}
 
 /// Makes every use of a window miss.
-pub(crate) fn close(window: &mut Window) {
+pub(crate) fn close(window: &mut AccessSlot) {
     (window.view.span, window.peek.span) = (0, 0);
     (window.table, window.shift, window.mask) = (NO_TABLE.as_ptr() as usize, 0, 0);
     window.trace = (&raw const NO_TRACE) as usize;
@@ -36,22 +36,22 @@ pub(crate) fn close(window: &mut Window) {
 /// One access of one frame. It lives no longer than the frame.
 #[derive(Clone, Copy)]
 pub(crate) struct Port {
-    window: NonNull<Window>,
+    window: NonNull<AccessSlot>,
     pub access: Access,
 }
 
-/// Who is asking: the real loop, or its scout.
+/// Who is asking: the real loop, or its runahead slice.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Side {
     Loop,
-    Scout,
+    Runahead,
 }
 
 impl Port {
     /// # Safety
     ///
     /// `window` must outlive every copy of the port, and be used by one thread at a time.
-    pub unsafe fn new(window: NonNull<Window>, access: Access) -> Self {
+    pub unsafe fn new(window: NonNull<AccessSlot>, access: Access) -> Self {
         Self { window, access }
     }
 
@@ -68,12 +68,12 @@ impl Port {
         self.access.stores != 0
     }
 
-    /// The scout whose forecasts it is for, if it is.
+    /// The slice whose forecasts it is for, if it is.
     pub fn forecaster(self) -> Option<usize> {
-        (self.access.forecaster != NO_SCOUT).then_some(self.access.forecaster as usize)
+        (self.access.forecaster != NO_RUNAHEAD).then_some(self.access.forecaster as usize)
     }
 
-    pub fn edit<R>(self, change: impl FnOnce(&mut Window) -> R) -> R {
+    pub fn edit<R>(self, change: impl FnOnce(&mut AccessSlot) -> R) -> R {
         // SAFETY: compiled code is not running while the runtime is, and no `change` uses another port.
         change(unsafe { &mut *self.window.as_ptr() })
     }

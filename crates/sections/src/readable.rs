@@ -1,4 +1,4 @@
-//! The local memory that a scout may read. Its addresses can be garbage, and it must not trap.
+//! The local memory that a runahead slice may read. Its addresses can be garbage, and it must not trap.
 //!
 //! The program's image and the allocator's pool are there for good. A thread's stack is there until the thread ends,
 //! which waits for every look-ahead that may know of it. Anything else is copied by the kernel, which reports a bad
@@ -28,7 +28,7 @@ pub(crate) struct Readable {
 
 struct Member {
     stack: Range<usize>,
-    scouting: Mutex<()>,
+    running: Mutex<()>,
 }
 
 /// One thread's membership.
@@ -54,11 +54,11 @@ impl Readable {
         }
     }
 
-    /// Makes the calling thread's stack readable, and lets it scout.
+    /// Makes the calling thread's stack readable, and lets it slice.
     pub fn join(&'static self) -> Reader {
         // SAFETY: neither call has preconditions.
         let is_main = unsafe { libc::gettid() == libc::getpid() };
-        let member = Arc::new(Member { stack: if is_main { 0..0 } else { own_stack() }, scouting: Mutex::new(()) });
+        let member = Arc::new(Member { stack: if is_main { 0..0 } else { own_stack() }, running: Mutex::new(()) });
         self.threads.lock().push(Arc::clone(&member));
         self.thread_count.fetch_add(1, Relaxed);
         Reader { readable: self, member }
@@ -69,7 +69,7 @@ impl Readable {
         self.thread_count.load(Relaxed)
     }
 
-    /// The range around `address` that stays readable while the caller scouts, and after that while the epoch stands.
+    /// The range around `address` that stays readable while the caller slices, and after that while the epoch stands.
     pub fn around(&self, address: usize) -> Option<Range<usize>> {
         let lasting = self.lasting.iter().find(|range| range.contains(&address)).cloned();
         let range = lasting.or_else(|| {
@@ -78,7 +78,7 @@ impl Readable {
         self.avoided.lock().gaps(&range).find(|gap| gap.contains(&address))
     }
 
-    /// Takes pages out of every range from now on. Returns whether a scout may know a range that has them.
+    /// Takes pages out of every range from now on. Returns whether a slice may know a range that has them.
     pub fn avoid(&self, range: Range<usize>) -> bool {
         let pages = range.start..range.end.checked_next_multiple_of(PAGE_BYTES).unwrap_or(usize::MAX);
         let mut avoided = self.avoided.lock();
@@ -94,8 +94,8 @@ impl Readable {
 
 impl Reader {
     /// Keeps every known stack in place while the guard lives. Ranges from another epoch must be forgotten.
-    pub fn scout(&self) -> (MutexGuard<'_, ()>, u64) {
-        let guard = self.member.scouting.lock();
+    pub fn runahead(&self) -> (MutexGuard<'_, ()>, u64) {
+        let guard = self.member.running.lock();
         (guard, self.readable.epoch.load(SeqCst))
     }
 }
@@ -109,7 +109,7 @@ impl Drop for Reader {
         };
         self.readable.thread_count.fetch_sub(1, Relaxed);
         self.readable.epoch.fetch_add(1, SeqCst);
-        others.iter().for_each(|member| drop(member.scouting.lock()));
+        others.iter().for_each(|member| drop(member.running.lock()));
     }
 }
 

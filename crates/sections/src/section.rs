@@ -4,19 +4,28 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use farside_abi::{ARGUMENT, Kind, NO_SCOUT, UPDATE};
+use farside_abi::{ARGUMENT, Kind, NO_RUNAHEAD, UPDATE};
 use farside_cache::{Cache, Intent, Object};
 use farside_governor::budget::{Bid, Fallback};
 use farside_governor::trials::PERIOD;
 
-use crate::buffers::{self, Buffers};
+use crate::buffers::Buffers;
+use crate::gather::hashed::HashedGather;
+use crate::gather::ordered::OrderedGather;
+use crate::governing::meter;
+use crate::governing::modes::Mode;
 use crate::job::Job;
-use crate::meter;
-use crate::modes::Mode;
+use crate::mapped::pinned::PINNED;
+use crate::mapped::pinned::Pin;
+use crate::mapped::tile::Tile;
 use crate::port::{Port, RowLimit, Side};
-use crate::resident::Stay;
+use crate::runahead::list_ranking::ListRanking;
+use crate::shared::wants::Shared;
+use crate::stream::Stream;
+use crate::stream::rows::Shape;
 use crate::tally::Tally;
-use crate::tile::Tile;
+use crate::write::combining::CombiningBuffer;
+use crate::write::scatter::Scatter;
 
 /// The rows of a fields section's view in place: its stores still mark their rows, if only in scrap memory.
 const SCRAP_ROWS: usize = 16 << 10;
@@ -31,24 +40,24 @@ pub(crate) struct Section {
     pub mode: Mode,
     /// The time that it has taken since the frame's last report.
     pub cycles: u64,
-    /// The earlier loop's scout that may fetch for it, and whether the governor lets it.
+    /// The earlier loop's runahead slice that may fetch for it, and whether the governor lets it.
     pub forecaster: Option<usize>,
     pub takes_forecasts: bool,
-    /// The scout that feeds it for the moment, in place of its own.
+    /// The slice that feeds it for the moment, in place of its own.
     pub relief: Option<usize>,
     pub buffers: Option<Box<dyn Buffers>>,
     /// The object that it claimed last.
     pub claimed: Range<usize>,
-    /// The start of the object that it turned to last, and how often it has turned to another in its scout's window.
+    /// The start of the object that it turned to last, and how often it has turned to another in its slice's window.
     turns: (usize, u32),
-    /// It picks among objects so often that a view of one is no use, so its buffers serve residents too.
+    /// It picks among objects so often that a view of one is no use, so its buffers serve pinned objects too.
     pub is_interleaved: bool,
-    /// A range that holds every object that it has reached through slivers.
+    /// A range that holds every object that it has reached through sectors.
     shared: Option<Range<usize>>,
     /// It can have no buffers for the moment, whatever its mode. It asks again when it is renewed.
     is_starved: bool,
     tile: Option<Tile>,
-    stays: Vec<Arc<Stay>>,
+    pins: Vec<Arc<Pin>>,
     /// The start of the object that it was refused last, and when.
     refused: (usize, Duration),
     scrap: Vec<u8>,
@@ -72,35 +81,35 @@ impl Section {
             shared: None,
             is_starved: false,
             tile: None,
-            stays: Vec::new(),
+            pins: Vec::new(),
             refused: (0, Duration::ZERO),
             scrap: Vec::new(),
         }
     }
 
-    pub fn scout(&self) -> Option<usize> {
-        self.relief.or((self.spec.scout != NO_SCOUT).then_some(self.spec.scout as usize))
+    pub fn runahead(&self) -> Option<usize> {
+        self.relief.or((self.spec.runahead != NO_RUNAHEAD).then_some(self.spec.runahead as usize))
     }
 
-    /// The buffers that a scout fills for it, if it has claimed an object.
-    pub fn fed_by(&mut self, scout: usize) -> Option<&mut dyn Buffers> {
+    /// The buffers that a slice fills for it, if it has claimed an object.
+    pub fn fed_by(&mut self, runahead: usize) -> Option<&mut dyn Buffers> {
         let (is_own, is_forecast) =
-            (self.scout() == Some(scout), self.takes_forecasts && self.forecaster == Some(scout));
+            (self.runahead() == Some(runahead), self.takes_forecasts && self.forecaster == Some(runahead));
         let buffers = self.buffers.as_deref_mut().filter(|_| !self.claimed.is_empty())?;
         if is_own { Some(buffers) } else { buffers.forecast().filter(|_| is_forecast) }
     }
 
-    /// Whether its scout's loads wait for rounds of fetching.
+    /// Whether its slice's loads wait for rounds of fetching.
     pub fn takes_rounds(&self) -> bool {
         matches!(self.spec.kind, Kind::Gather | Kind::Shared)
     }
 
-    /// Whether its addresses are those that a loop hands to calls. They may lead from a resident to what is not one.
+    /// Whether its addresses are those that a loop hands to calls. They may lead from a pinned object to what is not one.
     pub fn holds_arguments(&self) -> bool {
         self.ports.first().is_some_and(|port| port.access.stores == ARGUMENT)
     }
 
-    /// Whether its scout leaves large residents to its [warmth](crate::scout::Warmth), in a nest that `shares` or not.
+    /// Whether its slice leaves large pinned objects to its [group prefetch](crate::runahead::GroupPrefetch), in a nest that `shares` or not.
     #[inline]
     pub fn is_warmed(&self, shares: bool) -> bool {
         shares && self.takes_rounds() && !self.holds_arguments()
@@ -113,14 +122,15 @@ impl Section {
     /// Notes that an access of a gather has turned to an object.
     pub fn turn_to(&mut self, job: &'static Job, start: usize) {
         self.turns = (start, self.turns.1 + u32::from(start != self.turns.0));
-        if self.turns.1 >= MOST_TURNS && !self.is_interleaved && self.scout().is_some() && self.prepare_buffers(job) {
+        if self.turns.1 >= MOST_TURNS && !self.is_interleaved && self.runahead().is_some() && self.prepare_buffers(job)
+        {
             self.turns.1 = 0;
             self.is_interleaved = self.buffers.as_mut().is_some_and(|buffers| buffers.interleave());
             self.ports.iter().for_each(|port| port.close_views());
         }
     }
 
-    /// Its scout begins a window.
+    /// Its slice begins a window.
     pub fn forget_turns(&mut self) {
         self.turns.1 = 0;
     }
@@ -137,7 +147,7 @@ impl Section {
     /// Makes the buffers if there are none yet. False if there can be none.
     pub fn prepare_buffers(&mut self, job: &'static Job) -> bool {
         if self.buffers.is_none() && self.may_buffer() {
-            self.buffers = buffers::create(job, self.spec, &self.ports);
+            self.buffers = create_buffers(job, self.spec, &self.ports);
             if self.buffers.is_none() {
                 self.do_without_buffers();
             }
@@ -177,24 +187,24 @@ impl Section {
     /// How it reaches a random object that is not pinned. This goes by its kind and not by its mode, or a trial of page
     /// faults would displace the object of a loop that has no other way to run.
     fn fallback(&self) -> Fallback {
-        let needs_scout = match self.spec.kind {
+        let needs_runahead = match self.spec.kind {
             Kind::Shared => self.ports.iter().any(|port| port.access.stores == UPDATE),
             kind => kind == Kind::Gather,
         };
         match self.spec.kind {
             Kind::Guard | Kind::Tile => Fallback::RoundTrips,
-            _ if needs_scout && self.scout().is_none() => Fallback::RoundTrips,
+            _ if needs_runahead && self.runahead().is_none() => Fallback::RoundTrips,
             Kind::Shared => Fallback::SharedCache,
             _ => Fallback::Buffers,
         }
     }
 
-    /// Whether `object` is resident, if need be by making it so.
-    pub fn reside(&mut self, job: &Job, object: Object) -> bool {
-        if self.stays.iter().any(|stay| stay.range == object.range() && stay.fits(job.cache)) && object.is_kept() {
+    /// Whether `object` is pinned, if need be by making it so.
+    pub fn pin(&mut self, job: &Job, object: Object) -> bool {
+        if self.pins.iter().any(|pin| pin.range == object.range() && pin.fits(job.cache)) && object.is_pinned() {
             return true;
         }
-        if self.spec.density == 0.0 && !object.is_kept() {
+        if self.spec.density == 0.0 && !object.is_pinned() {
             return false;
         }
         // A copy of a loop that hardly ran in the profile has a low density, but its object knows better.
@@ -202,30 +212,30 @@ impl Section {
         let bid = (self.spec.density > 0.0).then_some(Bid { density, fallback: self.fallback() });
         let (start, now) = (object.range().start, job.now());
         // A bid takes a lock that all threads share, and an access in place may ask for one at every line.
-        if self.refused.0 == start && now < self.refused.1 + PERIOD && !object.is_kept() {
+        if self.refused.0 == start && now < self.refused.1 + PERIOD && !object.is_pinned() {
             return false;
         }
-        let Some(stay) = job.residents.admit(job.cache, object, bid, now) else {
+        let Some(pin) = PINNED.admit(job.cache, object, bid, now) else {
             self.refused = (start, now);
             return false;
         };
-        let tally = Tally::named(self.spec, "resident");
+        let tally = Tally::named(self.spec, "pinned");
         tally.set_line(object.committed_bytes());
-        meter::invest(|| job.residents.load(job.cache, object, self.intent(), tally));
-        stay.renew(job.now());
-        self.stays.retain(|old| old.range != stay.range);
-        self.stays.push(stay);
+        meter::invest(|| PINNED.load(job.cache, object, self.intent(), tally));
+        pin.renew(job.now());
+        self.pins.retain(|old| old.range != pin.range);
+        self.pins.push(pin);
         true
     }
 
     /// Notes that its pinned objects are in use, and stops relying on those that are pinned no more. If it was refused
     /// buffers or a pin, its next access in place asks again.
     pub fn renew(&mut self, cache: &Cache, now: Duration) {
-        let before = self.stays.len();
-        self.stays.retain(|stay| stay.renew(now) && stay.fits(cache));
+        let before = self.pins.len();
+        self.pins.retain(|pin| pin.renew(now) && pin.fits(cache));
         let was_refused = self.refused.0 != 0 && now >= self.refused.1 + PERIOD;
         let is_in_place = self.buffers.is_none() || self.spec.kind == Kind::Shared;
-        if std::mem::take(&mut self.is_starved) || was_refused && is_in_place || self.stays.len() < before {
+        if std::mem::take(&mut self.is_starved) || was_refused && is_in_place || self.pins.len() < before {
             self.ports.iter().for_each(|port| port.close_views());
         }
     }
@@ -235,8 +245,8 @@ impl Section {
         self.tile.as_ref().map_or(0, Tile::width_lines)
     }
 
-    /// Notes that an object is reached through slivers, and returns a range that holds all such. One access often goes to
-    /// several arenas in turn, and a call only decides whether an object can be resident.
+    /// Notes that an object is reached through sectors, and returns a range that holds all such. One access often goes to
+    /// several arenas in turn, and a call only decides whether an object can be pinned.
     pub fn share(&mut self, object: Range<usize>) -> Range<usize> {
         let earlier = self.shared.take().unwrap_or(object.clone());
         self.shared.insert(earlier.start.min(object.start)..earlier.end.max(object.end)).clone()
@@ -244,7 +254,7 @@ impl Section {
 
     /// Prepares for an access in place, as [`Tile::reach`] does.
     pub fn reach(&mut self, job: &Job, object: Object, bytes: Range<usize>, nest_lines: usize) -> Range<usize> {
-        if self.reside(job, object) {
+        if self.pin(job, object) {
             return object.range();
         }
         if self.spec.kind == Kind::Shared {
@@ -268,8 +278,8 @@ impl Section {
     pub fn open(&mut self, port: Port, side: Side, range: &Range<usize>, first_byte: usize, address: usize) {
         if self.spec.kind != Kind::Fields {
             let mut view = port.view_of(range, first_byte);
-            // A range of no fixed width may end where the memory does, but a scout reads from where it starts.
-            if side == Side::Scout {
+            // A range of no fixed width may end where the memory does, but a slice reads from where it starts.
+            if side == Side::Runahead {
                 view.span = view.span.min(range.len());
             }
             return port.set_view(side, view);
@@ -282,4 +292,21 @@ impl Section {
         let rows = RowLimit { stride: (self.spec.stride.unsigned_abs() as usize).max(1), most: SCRAP_ROWS };
         port.set_view(side, port.rows_of(range, first_byte, address, rows));
     }
+}
+
+/// Makes a section's buffers. `None` if it has none, or the budget has no room for them.
+fn create_buffers(job: &'static Job, section: &farside_abi::Section, ports: &[Port]) -> Option<Box<dyn Buffers>> {
+    let tally = || Tally::of_buffers(section);
+    Some(match section.kind {
+        Kind::Guard | Kind::Tile => return None,
+        Kind::Stream => Box::new(Stream::new(job, Shape::bytes(), ports, tally())?),
+        Kind::Fields if !job.config.fields => return None,
+        Kind::Fields => Box::new(Stream::new(job, Shape::fields(section.stride, ports)?, ports, tally())?),
+        Kind::Combining | Kind::Partition => Box::new(CombiningBuffer::new(job, section.kind, ports, tally())?),
+        Kind::Gather if section.aligned != 0 => Box::new(HashedGather::new(job, section, ports, tally())?),
+        Kind::Gather => Box::new(OrderedGather::new(job, section, ports, tally())?),
+        Kind::Shared => Box::new(Shared::new(job, ports, tally())),
+        Kind::ListRanking => Box::new(ListRanking::new(job, section, tally())?),
+        Kind::Scatter => Box::new(Scatter::new(job, ports, tally())?),
+    })
 }

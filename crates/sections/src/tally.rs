@@ -33,10 +33,10 @@ impl Tally {
             Kind::Guard | Kind::Tile => "tile",
             Kind::Stream => "stream",
             Kind::Fields => "fields",
-            Kind::Cursor | Kind::Partition => "cursor",
+            Kind::Combining | Kind::Partition => "combining",
             Kind::Gather => "gather",
             Kind::Scatter => "scatter",
-            Kind::Trail => "trail",
+            Kind::ListRanking => "ranking",
             Kind::Shared => "shared",
         };
         Self::named(section, kind)

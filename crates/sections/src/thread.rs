@@ -12,15 +12,16 @@ use std::ptr::NonNull;
 use std::sync::Arc;
 use std::time::Duration;
 
-use farside_abi::{Nest, Window};
+use farside_abi::{AccessSlot, Nest};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::alarm;
-use crate::frame::{self, Frame};
+use crate::frame::Frame;
+use crate::governing::meter::OriginalMeter;
 use crate::job::Job;
-use crate::meter::OriginalMeter;
-use crate::nests;
+use crate::mapped::pinned::PINNED;
 use crate::readable::Reader;
+use crate::shared::alarm;
+use crate::{frame, nests};
 
 /// Nests that take turns more quickly than this are parts of one phase.
 const TURN: Duration = Duration::from_millis(100);
@@ -105,8 +106,8 @@ pub(crate) fn begin_original(job: &'static Job, known: &'static nests::Known) ->
 }
 
 /// Lends the reader of a thread that is inside a nest.
-pub(crate) fn with_reader(scout: impl FnOnce(&Reader)) {
-    THREAD.with(|thread| thread.0.get().map(|own| scout(&own.reader)));
+pub(crate) fn with_reader(runahead: impl FnOnce(&Reader)) {
+    THREAD.with(|thread| thread.0.get().map(|own| runahead(&own.reader)));
 }
 
 /// Lends the frames of a thread that is inside a nest.
@@ -177,9 +178,9 @@ pub(crate) unsafe fn abandon_nest() {
 }
 
 /// Windows for a nest that is resumed where it can have no frame. They are never freed.
-pub(crate) fn open_windows(nest: &Nest) -> *mut Window {
+pub(crate) fn open_windows(nest: &Nest) -> *mut AccessSlot {
     thread_local! {
-        static OPEN: RefCell<ManuallyDrop<BTreeMap<usize, Box<[Window]>>>> = const { RefCell::new(ManuallyDrop::new(BTreeMap::new())) };
+        static OPEN: RefCell<ManuallyDrop<BTreeMap<usize, Box<[AccessSlot]>>>> = const { RefCell::new(ManuallyDrop::new(BTreeMap::new())) };
     }
     OPEN.with_borrow_mut(|open| {
         open.entry(std::ptr::from_ref(nest).addr()).or_insert_with(|| frame::open_slots(nest))[1..].as_mut_ptr()
@@ -238,7 +239,7 @@ impl Frames {
         known.absence = known.left_at.map_or(Duration::MAX, |left_at| now - left_at);
         if known.absence >= TURN {
             rest_idle_threads(number);
-            job.residents.expire(job.cache, now);
+            PINNED.expire(job.cache, now);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Atomic loads that a gather serves, while another thread stores.
 #![allow(unsafe_op_in_unsafe_fn, clippy::undocumented_unsafe_blocks, clippy::cast_possible_truncation)]
 
-#[expect(dead_code, reason = "these loops have no scouts")]
+#[expect(dead_code, reason = "these loops have no runaheads")]
 #[path = "model/compiled.rs"]
 mod compiled;
 #[expect(dead_code, reason = "it measures no memory")]
@@ -31,14 +31,14 @@ fn a_gathered_atomic_load_sees_every_store_that_has_ended() {
         },
     );
     let in_place = |word: usize, value| unsafe { AtomicU64::from_ptr(word as *mut u64) }.store(value, SeqCst);
-    let by_sliver = |word: usize, value: u64| unsafe { cache.store(word, &value.to_ne_bytes()) };
+    let by_sector = |word: usize, value: u64| unsafe { cache.store(word, &value.to_ne_bytes()) };
     let by_drain = |word: usize, value: u64| unsafe {
         let mut scatter = simple_loop(Kind::Scatter, ATOMIC_STORE, 0.0);
         scatter.enter();
         scatter.pointer(0, word).cast::<u64>().write(value);
         scatter.leave();
     };
-    let stores: [&(dyn Fn(usize, u64) + Sync); 3] = [&in_place, &by_sliver, &by_drain];
+    let stores: [&(dyn Fn(usize, u64) + Sync); 3] = [&in_place, &by_sector, &by_drain];
     // More than the budget, so that lines start as zeros on the lenders.
     let far = Far::new(cache, 2 * BUDGET_BYTES / LINE_BYTES);
     for (word, store) in far.lines().zip(stores.iter().cycle()) {

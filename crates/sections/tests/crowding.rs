@@ -1,7 +1,7 @@
 //! Sections that are short of memory, or that store to the same addresses.
 #![allow(unsafe_op_in_unsafe_fn, clippy::undocumented_unsafe_blocks, clippy::cast_possible_truncation)]
 
-#[expect(dead_code, reason = "these loops have no scouts")]
+#[expect(dead_code, reason = "these loops have no runaheads")]
 #[path = "model/compiled.rs"]
 mod compiled;
 
@@ -42,7 +42,7 @@ fn allocate(cache: &Cache, bytes: usize) -> Object {
 }
 
 #[test]
-fn residents_and_buffers_fit_the_budget_together() {
+fn pinned_objects_and_buffers_fit_the_budget_together() {
     let cache = CACHE.lock();
     let object = allocate(&cache, cache.budget_bytes() / 100 * 60);
     let run = |kind, density| unsafe {
@@ -50,14 +50,14 @@ fn residents_and_buffers_fit_the_budget_together() {
         nest.enter();
         nest.pointer(0, object.range().start);
         nest.leave();
-        object.is_kept()
+        object.is_pinned()
     };
     assert!(run(Kind::Tile, 1.0));
     let borrowed = cache.borrow(cache.budget_bytes() / 100 * 45).unwrap();
     assert!(!run(Kind::Tile, 1.0));
     drop(borrowed);
     assert!(run(Kind::Tile, 1.0));
-    cache.keep(object, false);
+    cache.pin(object, false);
 }
 
 #[test]
@@ -65,7 +65,7 @@ fn cursors_that_were_refused_buffers_get_them_in_the_same_loop() {
     const CURSORS: usize = 40;
     let cache = CACHE.lock();
     let start = allocate(&cache, CURSORS * LINE_BYTES).range().start;
-    let mut nest = simple_loop(Kind::Cursor, 1, 0.0);
+    let mut nest = simple_loop(Kind::Combining, 1, 0.0);
     let mut addresses = std::iter::repeat_with(|| start + fastrand::usize(..CURSORS) * LINE_BYTES);
     let borrowed: Vec<_> = std::iter::from_fn(|| cache.borrow_from_reserve(16 << 10)).collect();
     unsafe {

@@ -1,7 +1,7 @@
-//! A gather that reads lines which others still use through slivers.
+//! A gather that reads lines which others still use through sectors.
 #![allow(unsafe_op_in_unsafe_fn, clippy::undocumented_unsafe_blocks, clippy::cast_possible_truncation)]
 
-#[expect(dead_code, reason = "these loops have no scouts")]
+#[expect(dead_code, reason = "these loops have no runaheads")]
 #[path = "model/compiled.rs"]
 mod compiled;
 #[expect(dead_code, reason = "it measures no memory")]
@@ -16,11 +16,11 @@ use farside_cache::Cache;
 use support::Far;
 
 const BUDGET_BYTES: usize = 64 << 20;
-/// Several times what slivers hold, so that most stores have been written back when they are read.
+/// Several times what sectors hold, so that most stores have been written back when they are read.
 const SHARED_LINES: usize = 16;
 
 #[test]
-fn a_gather_sees_every_store_to_a_sliver_and_leaves_its_line_shared() {
+fn a_gather_sees_every_store_to_a_sector_and_leaves_its_line_shared() {
     let cache = support::start(BUDGET_BYTES);
     farside_sections::start(
         cache,
@@ -44,7 +44,7 @@ fn a_gather_sees_every_store_to_a_sliver_and_leaves_its_line_shared() {
 }
 
 fn check(cache: &Cache, mut gather: Loop, start: usize) {
-    // Some words straddle two slivers.
+    // Some words straddle two sectors.
     let word = |number: usize| start + 20 + 40 * number;
     let (mut stored, mut left_shared) = (HashMap::new(), 0);
     let mut rng = fastrand::Rng::with_seed(1);

@@ -1,8 +1,8 @@
 //! Keeps our floating-point arithmetic from the program, which may test the exception flags or have traps enabled.
 //!
-//! The runtime computes estimates, and a scout repeats the program's arithmetic on values that the program never had.
+//! The runtime computes estimates, and a runahead slice repeats the program's arithmetic on values that the program never had.
 //! Both run with every exception masked, and the flags are put back afterwards. The rounding mode stays the program's, so
-//! that a scout arrives at the same addresses as its loop.
+//! that a slice arrives at the same addresses as its loop.
 
 use std::arch::asm;
 
@@ -47,11 +47,11 @@ fn write_sse(register: u32) {
     unsafe { asm!("ldmxcsr [{}]", in(reg) &raw const register, options(nostack, readonly)) };
 }
 
-/// The same for the x87 unit, which a scout uses for `long double`, and the maths library for some of its functions.
+/// The same for the x87 unit, which a slice uses for `long double`, and the maths library for some of its functions.
 pub struct QuietX87([u32; 7]);
 
 impl QuietX87 {
-    /// It is slow, so it is only for the runs of a scout.
+    /// It is slow, so it is only for the runs of a slice.
     pub fn begin() -> Self {
         let mut environment = [0; 7];
         // SAFETY: it stores 28 bytes, and then masks every exception. It does not deliver one that is pending.

@@ -1,6 +1,6 @@
-// Loops whose scouts run on values that would harm the program: zero divisors, wild pointers, endless chains.
+// Loops whose runahead slices run on values that would harm the program: zero divisors, wild pointers, endless chains.
 //
-// Each loop skips its harmful rows on the strength of a volatile load. A scout may not make that load, so it assumes that
+// Each loop skips its harmful rows on the strength of a volatile load. A slice may not make that load, so it assumes that
 // every row is wanted. After each loop the program prints its sum, errno, and the state of both floating-point units.
 #define _GNU_SOURCE
 #include <emmintrin.h>

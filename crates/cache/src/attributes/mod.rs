@@ -3,7 +3,7 @@
 //! The kernel enforces these [`Attributes`] itself, whether or not a page is local, because it keeps them for a range of
 //! addresses and checks them before it tells us of a fault. The cache keeps a copy, for three purposes:
 //!
-//! - **Nothing may go round the kernel's check.** Buffers, slivers and look-ahead stay out of a *restricted* line, so the
+//! - **Nothing may go round the kernel's check.** Buffers, sectors and look-ahead stay out of a *restricted* line, so the
 //!   program's accesses there run in place.
 //! - **The kernel moves only pages that are plainly readable and writable.** Pages that cannot be written are
 //!   [`frozen`], and leave by being copied.

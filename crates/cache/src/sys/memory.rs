@@ -37,7 +37,7 @@ impl Region {
     fn map(address: usize, bytes: usize, flags: i32) -> io::Result<Self> {
         let flags = flags | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
         let access = libc::PROT_READ | libc::PROT_WRITE;
-        // SAFETY: a new mapping replaces nothing, unless the caller has vouched for that with `MAP_FIXED`.
+        // SAFETY: a new mapping replaces nothing, unless the caller has validated that with `MAP_FIXED`.
         let start = checked(unsafe { libc::syscall(libc::SYS_mmap, address, bytes, access, flags, -1, 0_usize) })?;
         let start = usize::try_from(start).map_err(io::Error::other)?;
         Ok(Self(start..start + bytes))

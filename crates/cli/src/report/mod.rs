@@ -20,15 +20,15 @@ const STYLE: &str = include_str!("style.css");
 
 /// For a reader who has not read ARCHITECTURE.md. Only the kinds that a run used are shown.
 const KINDS: [(&str, &str); 10] = [
-    ("resident", "kept local while it is in use"),
+    ("pinned", "kept local while it is in use"),
     ("tile", "a moving range, mapped ahead of the loop"),
     ("stream", "read in order, ahead of the loop"),
     ("fields", "only the used columns of each row move"),
-    ("cursor", "appended to, so nothing is fetched"),
+    ("combining", "appended to, so nothing is fetched"),
     ("gather", "random reads, fetched thousands at a time"),
     ("scatter", "random writes, sent thousands at a time"),
     ("shared", "small lines that all threads share, for updates under locks or atomics"),
-    ("trail", "the links of a long list, followed from thousands of places at once"),
+    ("ranking", "the links of a long list, followed from thousands of places at once"),
     ("fallback", "page faults, for all that no tuned loop asked for"),
 ];
 
@@ -116,7 +116,7 @@ fn budget(html: &mut String, stats: &Stats) -> std::fmt::Result {
         band("code, stacks, metadata, page tables and sockets", |sample| {
             sample.other_bytes + sample.page_table_bytes + sample.socket_bytes
         }),
-        band("resident objects", |sample| sample.resident_bytes),
+        band("pinned objects", |sample| sample.pinned_bytes),
         band("loops' buffers", |sample| sample.buffer_bytes),
         band("mapped lines", |sample| sample.mapped_bytes),
         band("fallback pages", |sample| sample.fallback_bytes),

@@ -1,7 +1,7 @@
-//! Loops on which a scout meets values that would harm the program: it would raise a floating-point exception, set `errno`,
+//! Loops on which a runahead slice meets values that would harm the program: it would raise a floating-point exception, set `errno`,
 //! divide by zero, read a guard page, or never end.
 //!
-//! The loop skips the harmful rows on the strength of a volatile load, which a scout may not make. `hazards.c` has the rows.
+//! The loop skips the harmful rows on the strength of a volatile load, which a slice may not make. `hazards.c` has the rows.
 
 use super::phase::{Phase, Temper};
 

@@ -15,13 +15,13 @@ impl Array {
         let field_count = pick(rng, &[1, 1, 1, 2, 3, 5, 9, 20]);
         let field_bits = (0..field_count).map(|_| pick(rng, &[8, 16, 32, 32, 32, 64, 64, 64, 64, 128])).collect();
         let mut array = Self { field_bits, is_packed: rng.u8(..5) == 0, length: 0 };
-        // From one that shares an arena to one that cannot be resident.
+        // From one that shares an arena to one that cannot be pinned.
         let kibibytes = pick(rng, &[200, 3_000, 6_000, 12_000, 24_000, 24_000, 40_000]);
         array.length = kibibytes * 1024 / array.record_bytes() + rng.u64(..1000);
         array
     }
 
-    /// One that cannot be resident, and whose first field is an atomic word.
+    /// One that cannot be pinned, and whose first field is an atomic word.
     pub fn large(rng: &mut Rng) -> Self {
         let field_bits = pick(rng, &[&[64][..], &[32], &[32, 32], &[64, 16, 32]]).to_vec();
         let mut array = Self { field_bits, is_packed: false, length: 0 };

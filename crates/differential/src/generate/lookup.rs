@@ -1,4 +1,4 @@
-//! More [idioms](super::idiom): those that look up random rows, and so need an array that cannot be resident.
+//! More [idioms](super::idiom): those that look up random rows, and so need an array that cannot be pinned.
 
 use super::layout::{Role, View};
 use super::phase::Phase;
@@ -12,7 +12,7 @@ impl Phase<'_> {
         self.pick(&[Self::matches, Self::matches, Self::tables, Self::texts])(self)
     }
 
-    /// A probe notes the rows that match in each batch, and the next loop reads those. Its scout can forecast that.
+    /// A probe notes the rows that match in each batch, and the next loop reads those. Its runahead slice can forecast that.
     fn matches(&mut self) -> Option<()> {
         let (table, column) = (self.view(Role::is_readable)?, self.largest_view(Role::is_readable)?);
         let (batch, rows) = (self.pick(&[64, 256]), self.name("rows"));
@@ -73,7 +73,7 @@ impl Phase<'_> {
         Some(())
     }
 
-    /// Strings at random places are measured and moved, with a lock taken at each trip: work for slivers.
+    /// Strings at random places are measured and moved, with a lock taken at each trip: work for sectors.
     fn texts(&mut self) -> Option<()> {
         let view = self.largest_view(|role| role == Role::Blocks)?;
         let (longest, bytes) = (self.pick(&[20, 150, 1500]), view.extent * self.arrays[view.array].record_bytes());

@@ -4,8 +4,8 @@
 //! a barrier after each; a round is some loop nests. Then come a phase of [idioms](idiom), in half of the C programs
 //! one under OpenMP, and one of [lookups](lookup). A program prints what each thread computed, and a digest of each array.
 //!
-//! Then it makes two new arrays, for what has gone wrong before: loops that take [turns] at slivers, [hazards](hazard) for
-//! scouts, [exits](exit) from the middle of a loop, and [flags](flag) that another thread waits for.
+//! Then it makes two new arrays, for what has gone wrong before: loops that take [turns] at sectors, [hazards](hazard) for
+//! runahead slices, [exits](exit) from the middle of a loop, and [flags](flag) that another thread waits for.
 
 mod dialect;
 mod exit;

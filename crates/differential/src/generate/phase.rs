@@ -69,7 +69,7 @@ pub enum Style {
     Team,
     /// Threads change records and read them again, [in turns](super::turns).
     Turns,
-    /// They run loops that lead scouts into [hazards](super::hazard).
+    /// They run loops that lead runahead slices into [hazards](super::hazard).
     Hazards,
     /// Each [leaves](super::exit) a loop in the middle.
     Exit,

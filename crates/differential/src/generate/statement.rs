@@ -189,7 +189,7 @@ impl Phase<'_> {
         Some(())
     }
 
-    /// Short runs whose records pick others, and now and then one that is longer than a scout's first windows. Or only
+    /// Short runs whose records pick others, and now and then one that is longer than a runahead slice's first windows. Or only
     /// such long ones, as seldom as a table is rehashed.
     pub fn hubs(&mut self, trips: &str, limit: u64) -> Option<()> {
         let (list, picked) = (self.view(Role::is_readable)?, self.view(Role::is_readable)?);

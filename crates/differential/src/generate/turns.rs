@@ -1,5 +1,5 @@
-//! Loops that take turns at the same few records of a large array: one changes them through slivers, and the next gathers
-//! them. Stores to slivers move no version, so only the gather's own bookkeeping keeps it from reading last round's values.
+//! Loops that take turns at the same few records of a large array: one changes them through sectors, and the next gathers
+//! them. Stores to sectors move no version, so only the gather's own bookkeeping keeps it from reading last round's values.
 
 use super::dialect::Order;
 use super::layout::{Role, View};

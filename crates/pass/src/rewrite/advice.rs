@@ -74,7 +74,7 @@ impl Advice {
         self.calls.get(&call).map_or(0, |call| call.count)
     }
 
-    /// Whether a call leads to a function that uses slivers.
+    /// Whether a call leads to a function that uses sectors.
     pub fn call_shares(&self, call: Value) -> bool {
         self.calls.get(&call).is_some_and(|call| call.shares)
     }

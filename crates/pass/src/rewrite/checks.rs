@@ -28,9 +28,9 @@ pub struct Check {
     pub stores: bool,
     /// See [`Member::offset`].
     pub offset: u32,
-    /// If not, the real loop skips it, and the window is there for a scout.
+    /// If not, the real loop skips it, and the window is there for a runahead slice.
     pub active: bool,
-    /// The earlier scout whose forecasts it is for, if it is.
+    /// The earlier slice whose forecasts it is for, if it is.
     pub forecaster: Option<usize>,
     /// In a partition: see [`partitions::key`].
     pub key: Option<Value>,
@@ -46,7 +46,7 @@ pub struct Layout {
     pub allocates: bool,
     /// For each access that has a check: which, and its distance from the first byte that is checked.
     places: HashMap<(Value, usize), (usize, u32)>,
-    /// Loads that only scouts make, each with the one whose window it uses.
+    /// Loads that only slices make, each with the one whose window it uses.
     copies: HashMap<Value, Value>,
 }
 
@@ -96,7 +96,7 @@ impl Layout {
             layout.lay_out_block(block, &planned, guards_allocator, defines);
         }
         layout.add_arguments();
-        layout.add_trails();
+        layout.add_ranked_lists();
         layout.refuse_uneven_logs();
         layout.choose_partitions(loops);
         if !layout.buffers() {
@@ -125,8 +125,8 @@ impl Layout {
         self.places.get(&key(&self.original(access))).copied()
     }
 
-    /// The same, for a scout: an access that has no check gets a window all the same.
-    pub fn place_for_scout(&mut self, access: &Access) -> (usize, u32) {
+    /// The same, for a slice: an access that has no check gets a window all the same.
+    pub fn place_for_runahead(&mut self, access: &Access) -> (usize, u32) {
         self.place(access).unwrap_or_else(|| {
             let access = self.original(access);
             self.add_check(&Run { section: self.guards(), base: access.address(), parts: vec![(access, 0)] }, false);
@@ -134,7 +134,7 @@ impl Layout {
         })
     }
 
-    /// Lets a scout's copy of a load use the window of its original.
+    /// Lets a slice's copy of a load use the window of its original.
     pub fn add_copy(&mut self, copy: Value, original: Value) {
         self.copies.insert(copy, original);
     }
@@ -148,21 +148,21 @@ impl Layout {
         Access { instruction: *self.copies.get(&access.instruction).unwrap_or(&access.instruction), ..*access }
     }
 
-    /// Adds a twin of a gather's check, for the forecasts of a scout.
-    pub fn add_forecast(&mut self, check: usize, scout: usize) -> usize {
-        self.checks.push(Check { parts: Vec::new(), active: false, forecaster: Some(scout), ..self.checks[check] });
+    /// Adds a twin of a gather's check, for the forecasts of a slice.
+    pub fn add_forecast(&mut self, check: usize, runahead: usize) -> usize {
+        self.checks.push(Check { parts: Vec::new(), active: false, forecaster: Some(runahead), ..self.checks[check] });
         self.checks.len() - 1
     }
 
-    /// Adds a check through which a scout asks for the whole block that an access of a shared section is in.
+    /// Adds a check through which a slice asks for the whole block that an access of a shared section is in.
     pub fn add_block(&mut self, access: &Access) -> usize {
         let (check, _) = self.place(access).expect("a target has a check");
         self.checks.push(Check { parts: Vec::new(), width: 1, stores: false, active: false, ..self.checks[check] });
         self.checks.len() - 1
     }
 
-    /// The check through which a scout is told the value of a load, if that is the link of a long list.
-    pub fn trail_of(&self, load: Value) -> Option<usize> {
+    /// The check through which a slice is told the value of a load, if that is the link of a long list.
+    pub fn ranked_list_of(&self, load: Value) -> Option<usize> {
         let section = self.sections.iter().position(|section| section.link == Some(load))?;
         self.checks.iter().position(|check| check.section == section)
     }
@@ -257,7 +257,7 @@ impl Layout {
         self.close(open, |run, of| match of.kind {
             Kind::Guard | Kind::Tile | Kind::Shared => is_buffered,
             Kind::Stream | Kind::Gather if !of.stores() => access.direction != Direction::Read || !access.is_plain(),
-            Kind::Cursor | Kind::Scatter => !joins(run),
+            Kind::Combining | Kind::Scatter => !joins(run),
             _ => true,
         });
         let Some(section) = section else { return };
@@ -275,10 +275,10 @@ impl Layout {
                 |access: &Access| self.member(run.section, access).map_or(0, |member| i64::from(member.offset));
             let shift = |(access, start): &(Access, i64)| start.wrapping_sub(offset_of(access));
             let can_share = match section.kind {
-                Kind::Cursor | Kind::Scatter => run.is_gapless() && run.parts.iter().all(|part| part.0.is_plain()),
+                Kind::Combining | Kind::Scatter => run.is_gapless() && run.parts.iter().all(|part| part.0.is_plain()),
                 // The line must hold the whole run.
                 Kind::Gather if section.aligned => run.parts.len() == 1,
-                // An atomic load is vouched for where it stands.
+                // An atomic load is validated where it stands.
                 Kind::Gather => run.parts.iter().all(|part| shift(part) == shift(&run.parts[0]) && !part.0.is_atomic()),
                 _ => true,
             };
@@ -311,7 +311,7 @@ impl Layout {
         });
     }
 
-    /// Gives a window to each pointer that is handed to a call, for the scout's sake.
+    /// Gives a window to each pointer that is handed to a call, for the slice's sake.
     fn add_arguments(&mut self) {
         let sections = self.sections.iter().enumerate().filter(|(_, section)| section.holds_arguments);
         let members = sections.flat_map(|(index, section)| section.members.iter().map(move |one| (index, one.access)));
@@ -321,8 +321,8 @@ impl Layout {
     }
 
     /// Gives each trail its window.
-    fn add_trails(&mut self) {
-        for section in (0..self.sections.len()).filter(|&section| self.sections[section].kind == Kind::Trail) {
+    fn add_ranked_lists(&mut self) {
+        for section in (0..self.sections.len()).filter(|&section| self.sections[section].kind == Kind::ListRanking) {
             let (parts, stores, offset, active, forecaster, key) = Default::default();
             let width = usize::BITS / u8::BITS;
             self.checks.push(Check { section, parts, width, stores, offset, active, forecaster, key });

@@ -4,17 +4,18 @@ use super::checks::{Check, Layout};
 use super::sections::Section;
 use crate::analysis::numbering::location;
 use crate::ir::{Unit, Value};
-use farside_abi::{ARGUMENT, ATOMIC_STORE, Kind, NO_SCOUT, UPDATE};
+use farside_abi::{ARGUMENT, ATOMIC_STORE, Kind, NO_RUNAHEAD, UPDATE};
 
 /// Emits a [`farside_abi::Nest`], and returns its address. Sections without accesses of their own are labelled `place`.
-pub fn emit(unit: Unit, layout: &Layout, scout_count: usize, may_switch: bool, place: &str) -> Value {
+pub fn emit(unit: Unit, layout: &Layout, runahead_count: usize, may_switch: bool, place: &str) -> Value {
     let table = |name, rows: Vec<Value>| unit.add_constant(name, rows[0].ty().constant_array(&rows)).aligned(8);
     let sections = table("farside.sections", layout.sections.iter().map(|one| section(unit, one, place)).collect());
     let accesses = table("farside.accesses", layout.checks.iter().map(|one| access(unit, layout, one)).collect());
-    let counts = [may_switch.into(), layout.sections.len(), layout.checks.len(), scout_count];
-    let [may_switch, section_count, access_count, scout_count] = counts.map(|count| index(unit, count));
+    let counts = [may_switch.into(), layout.sections.len(), layout.checks.len(), runahead_count];
+    let [may_switch, section_count, access_count, runahead_count] = counts.map(|count| index(unit, count));
     let state = unit.pointer().zero();
-    let nest = unit.constant_struct(&[state, may_switch, section_count, access_count, scout_count, sections, accesses]);
+    let nest =
+        unit.constant_struct(&[state, may_switch, section_count, access_count, runahead_count, sections, accesses]);
     unit.add_variable("farside.nest", nest).aligned(8)
 }
 
@@ -26,7 +27,7 @@ fn section(unit: Unit, section: &Section, place: &str) -> Value {
     let label = section.hottest().map_or(place.into(), |member| location(member.access.instruction).to_string());
     unit.constant_struct(&[
         unit.i32(section.kind as u32),
-        unit.i32(section.scout.unwrap_or(NO_SCOUT)),
+        unit.i32(section.runahead.unwrap_or(NO_RUNAHEAD)),
         unit.i32(section.stride.cast_unsigned()),
         unit.i32(section.line_bytes),
         unit.i32(section.aligned.into()),
@@ -50,7 +51,7 @@ fn access(unit: Unit, layout: &Layout, check: &Check) -> Value {
         _ if is_atomic => ATOMIC_STORE,
         _ => check.stores.into(),
     };
-    let forecaster = check.forecaster.and_then(|scout| u32::try_from(scout).ok()).unwrap_or(NO_SCOUT);
+    let forecaster = check.forecaster.and_then(|runahead| u32::try_from(runahead).ok()).unwrap_or(NO_RUNAHEAD);
     let numbers = [stores, check.width, check.offset, column_offset, column_width, forecaster].map(|n| unit.i32(n));
     unit.constant_struct(&[&[index(unit, check.section)][..], &numbers].concat())
 }

@@ -1,6 +1,6 @@
 ; The inline half of every call that compiled loops make. `farside-abi` describes the layouts and the slow halves.
 ;
-; %w is an access's window, %s a scout's slot, and arguments after %address are constants. A function that returns a
+; %w is an access's window, %s a runahead slice's slot, and arguments after %address are constants. A function that returns a
 ; pointer stands immediately before its access, which uses that pointer with an alignment of one.
 ;
 ; The runtime's functions are bound at the start: the first call may come from a signal handler, on a small stack.
@@ -14,7 +14,7 @@ declare void @farside_acquire(ptr) nounwind nonlazybind
 declare void @farside_expect(ptr, i64, i32) nounwind nonlazybind
 declare void @farside_reach(ptr, ptr, i64) nounwind cold nonlazybind
 declare ptr @farside_miss(ptr, ptr) nounwind cold nonlazybind
-declare i32 @farside_vouch(ptr, ptr) nounwind nonlazybind
+declare i32 @farside_validate(ptr, ptr) nounwind nonlazybind
 declare void @farside_look_ahead(ptr, ptr, ptr) nounwind cold nonlazybind
 declare ptr @farside_peek(ptr, ptr, i32) nounwind cold nonlazybind
 
@@ -296,7 +296,7 @@ define linkonce_odr hidden ptr @farside.latest(ptr %w, ptr %address, ptr %found,
   br i1 %in_place, label %direct, label %ask
 ask:
   call void @llvm.memcpy.p0.p0.i64(ptr %copy, ptr %found, i64 %width, i1 false)
-  %answer = call i32 @farside_vouch(ptr %w, ptr %address)
+  %answer = call i32 @farside_validate(ptr %w, ptr %address)
   %current = icmp ne i32 %answer, 0
   br i1 %current, label %copied, label %direct
 copied:
@@ -410,7 +410,7 @@ done:
   ret void
 }
 
-; In a scouted loop's header. If true, spill the scout's arguments and look ahead.
+; In a covered loop's header. If true, spill the slice's arguments and look ahead.
 define linkonce_odr hidden i1 @farside.look_due(ptr %s) alwaysinline nounwind {
   %credit = call i64 @farside.get(ptr %s, i64 0)
   %left = sub i64 %credit, 1
@@ -419,7 +419,7 @@ define linkonce_odr hidden i1 @farside.look_due(ptr %s) alwaysinline nounwind {
   ret i1 %due
 }
 
-; Before a loop whose scout only relieves another: so many iterations need no call.
+; Before a loop whose slice only relieves another: so many iterations need no call.
 define linkonce_odr hidden void @farside.grant(ptr %s, i64 %iterations) alwaysinline nounwind {
   call void @farside.set(ptr %s, i64 0, i64 %iterations)
   ret void

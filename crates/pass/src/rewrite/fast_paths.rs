@@ -8,10 +8,10 @@ use farside_abi::{Kind, SLOT_BYTES};
 pub fn link(unit: Unit) {
     unit.link_text(concat!(
         include_str!("fast_paths.ll"),
-        include_str!("scout/pieces.ll"),
-        include_str!("indexed.ll"),
-        include_str!("sharing.ll"),
-        include_str!("stretch/pieces.ll")
+        include_str!("runahead/pieces.ll"),
+        include_str!("gather/hashed.ll"),
+        include_str!("shared/pieces.ll"),
+        include_str!("strip/pieces.ll")
     ));
 }
 
@@ -68,21 +68,21 @@ impl Shape {
         let (name, constants) = match self.kind {
             Kind::Stream => ("farside.stream", Vec::new()),
             Kind::Fields => ("farside.field", [&self.row[..], &[self.stores]].concat()),
-            Kind::Cursor => ("farside.append", vec![self.width]),
+            Kind::Combining => ("farside.append", vec![self.width]),
             Kind::Gather if self.is_indexed => ("farside.indexed", vec![self.width, self.line, self.stores]),
             Kind::Gather => ("farside.gather", vec![self.offset]),
             Kind::Scatter => ("farside.scatter", vec![self.width]),
             Kind::Partition => {
                 ("farside.deal", vec![self.width, builder.to_i64(self.key.expect("a partition's check has a key"))])
             }
-            Kind::Guard | Kind::Tile | Kind::Shared | Kind::Trail => {
+            Kind::Guard | Kind::Tile | Kind::Shared | Kind::ListRanking => {
                 unreachable!("only buffered accesses change their addresses")
             }
         };
         call(builder, name, &[&[window, address][..], &constants].concat())
     }
 
-    /// The pointer from which a scout may load instead of `address`, or null. Only a traced gather has a `latest` entry.
+    /// The pointer from which a runahead slice may load instead of `address`, or null. Only a traced gather has a `latest` entry.
     pub fn peek(&self, builder: &Builder, window: Value, address: Value, order: Value, latest: Option<Value>) -> Value {
         let (name, rest) = match self.kind {
             Kind::Fields => ("farside.peek_field", self.row.to_vec()),
@@ -93,7 +93,7 @@ impl Shape {
         call(builder, name, &[&[window, address, order][..], &rest].concat())
     }
 
-    /// Asks for an access whose value a scout does not need.
+    /// Asks for an access whose value a slice does not need.
     pub fn want(&self, builder: &Builder, window: Value, address: Value, order: Value) {
         if self.is_indexed {
             call(builder, "farside.want_indexed", &[window, address, order, self.width, self.line]);
@@ -107,7 +107,7 @@ impl Shape {
     /// The same for all of a list of an indexed gather. The result says whether it is there.
     pub fn want_list(&self, builder: &Builder, window: Value, address: Value, order: Value, bytes: Value) -> Value {
         if self.kind == Kind::Shared {
-            return call(builder, "farside.want_slivers", &[window, address, order, bytes]);
+            return call(builder, "farside.want_sectors", &[window, address, order, bytes]);
         }
         call(builder, "farside.want_list", &[window, address, order, bytes, self.line])
     }

@@ -24,7 +24,7 @@ pub fn recognise(
 ) -> Option<Vec<Value>> {
     let accesses: Vec<_> = section.members.iter().map(|member| member.access).collect();
     let is_sweep =
-        matches!(section.kind, Kind::Tile | Kind::Cursor) && section.range_share == 0.0 && !section.wants_scout();
+        matches!(section.kind, Kind::Tile | Kind::Combining) && section.range_share == 0.0 && !section.wants_runahead();
     let [first, .., last] = accesses[..] else { return None };
     let block = first.instruction.block()?;
     let around = loops.innermost(block).filter(|around| is_sweep && loops.runs_every_iteration(around, block))?;

@@ -6,7 +6,7 @@
 
 use super::advice::Advice;
 use super::sections::{Member, Section, is_random, measure};
-use super::{fills, gathers, sharing, trails};
+use super::{fills, gather, list_ranking, shared};
 use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::waiting::may_be_delayed;
 use crate::analysis::{address::Linear, induction, loops::Loop, loops::Loops};
@@ -32,27 +32,27 @@ pub fn form(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Ve
             && is_random(left.wish.pattern) == is_random(right.wish.pattern)
     };
     let mut groups = partition(members.collect(), same_purpose);
-    groups.iter_mut().for_each(|group| trails::prefer_gather(loops, advice, group));
+    groups.iter_mut().for_each(|group| list_ranking::prefer_gather(loops, advice, group));
     let mut sections: Vec<_> = groups.into_iter().flat_map(|group| serve(unit, loops, nest, advice, group)).collect();
     let objects: Vec<_> = sections.iter().map(|section| section.members[0].wish.object).collect();
     for (section, object) in sections.iter_mut().zip(&objects) {
         let is_alone = objects.iter().filter(|&other| other == object).count() == 1;
         if let Some(local) = fills::recognise(loops, nest, advice, section, defines).filter(|_| is_alone) {
             *section =
-                Section { fill: Some(local), ..Section::new(Kind::Cursor, std::mem::take(&mut section.members)) };
+                Section { fill: Some(local), ..Section::new(Kind::Combining, std::mem::take(&mut section.members)) };
         }
     }
     if let Some((count, obstacle)) = most_frequent_barrier(loops, nest, advice, defines) {
         for section in &mut sections {
             let accesses = section.hottest().map_or(0, |member| member.wish.count);
             // For random accesses even a short window is far better than faults.
-            if section.is_buffered() && !section.wants_scout() && accesses / QUIET_RUN < count {
+            if section.is_buffered() && !section.wants_runahead() && accesses / QUIET_RUN < count {
                 section.demote(obstacle.clone());
             }
         }
     }
-    sections.extend(trails::sections(loops, advice, &sections));
-    sections.extend(sharing::arguments(nest, advice, defines));
+    sections.extend(list_ranking::sections(loops, advice, &sections));
+    sections.extend(shared::arguments(nest, advice, defines));
     sections
 }
 
@@ -123,16 +123,16 @@ fn serve(unit: Unit, loops: &Loops, nest: &Loop, advice: &Advice, group: Vec<Mem
         }
         Pattern::Fields { stride } => sections.extend(records(fit).map(|record| fields(unit, loops, record, stride))),
         Pattern::Gather { .. } if fit.iter().any(|member| member.access.writes()) => {
-            sections.push(gathers::aligned(fit))
+            sections.push(gather::aligned(fit))
         }
-        Pattern::Gather { .. } => sections.extend(gathers::for_loads(unit, loops, advice, records(fit).collect())),
-        Pattern::Cursor { .. } if records(fit.clone()).any(|record| has_holes(&record)) => {
+        Pattern::Gather { .. } => sections.extend(gather::for_loads(unit, loops, advice, records(fit).collect())),
+        Pattern::Combining { .. } if records(fit.clone()).any(|record| has_holes(&record)) => {
             sections.extend(tiles(
                 fit,
                 Some(Obstacle::Unsupported { what: "a record that is written only in part".into() }),
             ));
         }
-        Pattern::Cursor { .. } => sections.push(Section::new(Kind::Cursor, fit)),
+        Pattern::Combining { .. } => sections.push(Section::new(Kind::Combining, fit)),
         _ => sections.push(Section::new(Kind::Scatter, fit)),
     }
     sections
@@ -142,7 +142,7 @@ fn serve(unit: Unit, loops: &Loops, nest: &Loop, advice: &Advice, group: Vec<Mem
 fn unfitness(loops: &Loops, nest: &Loop, member: &Member, only_reads: bool) -> Option<Obstacle> {
     let access = &member.access;
     let what = match member.wish.pattern {
-        Pattern::Gather { .. } if gathers::is_range(access) || only_reads && access.is_atomic_load() => return None,
+        Pattern::Gather { .. } if gather::is_range(access) || only_reads && access.is_atomic_load() => return None,
         _ if access.instruction.is_call() => "a copy or comparison that is long, or of varying length",
         // The log keeps each element naturally aligned, and stores it whole.
         Pattern::Scatter
@@ -153,7 +153,7 @@ fn unfitness(loops: &Loops, nest: &Loop, member: &Member, only_reads: bool) -> O
         _ if !access.is_plain() => return Some(Obstacle::Atomic),
         _ if !(1..=MAX_WIDTH as u64).contains(&access.bytes()?) => "a very wide access",
         Pattern::Stream { .. } if access.writes() => "a store to a stream",
-        Pattern::Cursor { .. } | Pattern::Scatter if access.reads() => "a load from a write-only section",
+        Pattern::Combining { .. } | Pattern::Scatter if access.reads() => "a load from a write-only section",
         _ => return None,
     };
     Some(Obstacle::Unsupported { what: what.into() })

@@ -1,8 +1,8 @@
 //! Rewrites the loop nests that a plan names.
 //!
-//! For each nest: [`grouping`] forms its [`sections`], [`checks`] decides what is checked, [`scout`] builds the code that
-//! runs ahead of it, and [`protocol`] versions it and inserts the calls. Then [`stretch`] takes the
-//! checks out of its innermost loops, [`polls`] count iterations, and [`sharing`] sends accesses through slivers.
+//! For each nest: [`grouping`] forms its [`sections`], [`checks`] decides what is checked, [`runahead`] builds the code that
+//! runs ahead of it, and [`protocol`] versions it and inserts the calls. Then [`strip`] takes the
+//! checks out of its innermost loops, [`polls`] count iterations, and [`shared`] sends accesses through sectors.
 //!
 //! **Invariant:** a plan decides only speed. So does every analysis, apart from
 //! [`Effect`](crate::analysis::effects::Effect) and the functions that call themselves exact.
@@ -14,19 +14,19 @@ mod copies;
 mod descriptor;
 mod fast_paths;
 mod fills;
-mod gathers;
+mod gather;
 mod grouping;
+mod list_ranking;
 mod nests;
 mod partitions;
 mod polls;
 mod protocol;
 mod remarks;
-mod scout;
+mod runahead;
 mod sections;
-mod sharing;
-mod stretch;
+mod shared;
+mod strip;
 mod sweeps;
-mod trails;
 mod version;
 
 pub use sweeps::hint_sweeps;
@@ -62,15 +62,15 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, defines: Defines) -
     copies::lower(function, &mut advice);
 
     if plan.shares {
-        sharing::mark(&function.blocks(), &advice);
+        shared::mark(&function.blocks(), &advice);
     }
 
     let loops = Loops::new(function);
     let headers = nests::choose(&loops, &advice);
     let in_nest = |block| loops.around(block).any(|around| headers.contains(&around.header));
     let outside: Vec<_> = loops.cfg.blocks().iter().copied().filter(|&block| !in_nest(block)).collect();
-    if sharing::is_wanted(&outside, &advice) {
-        sharing::mark(&outside, &advice);
+    if shared::is_wanted(&outside, &advice) {
+        shared::mark(&outside, &advice);
     }
     let mut remarks = Vec::new();
     let (ranges, single): (Vec<_>, Vec<_>) =
@@ -100,7 +100,7 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, defines: Defines) -
             outcome,
         });
     }
-    if sharing::translate(function, defines)
+    if shared::translate(function, defines)
         || !ranges.is_empty()
         || remarks.iter().any(|remark| matches!(remark.outcome, Outcome::Rewritten(_)))
     {
@@ -121,8 +121,8 @@ fn lengthen_chunks(loops: &Loops, headers: &[Block], advice: &Advice, defines: D
 }
 
 fn left_alone(nest: &Loop, advice: &Advice, obstacle: Obstacle) -> Outcome {
-    if sharing::is_wanted(&nest.blocks, advice) {
-        sharing::mark(&nest.blocks, advice);
+    if shared::is_wanted(&nest.blocks, advice) {
+        shared::mark(&nest.blocks, advice);
     }
     Outcome::LeftAlone {
         accesses: advice.wishes_in(&nest.blocks).iter().map(|(_, wish)| wish.ordinal).collect(),
@@ -133,40 +133,44 @@ fn left_alone(nest: &Loop, advice: &Advice, obstacle: Obstacle) -> Outcome {
 /// Whether a nest's versions can hand over to each other while it runs. A single loop that only sweeps cannot: a second
 /// exit would keep its original from being vectorised, and page faults serve a sweep tolerably.
 fn may_switch(nest: &Loop, layout: &Layout, barriers: &[Value]) -> bool {
-    !nest.children.is_empty() || !barriers.is_empty() || layout.sections.iter().any(sections::Section::wants_scout)
+    !nest.children.is_empty() || !barriers.is_empty() || layout.sections.iter().any(sections::Section::wants_runahead)
 }
 
 fn rewrite_nest(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines, place: &str) -> Outcome {
     let mut layout = Layout::new(loops, nest, grouping::form(loops, nest, advice, defines), defines);
-    let mut scouts = scout::build(loops, nest, advice, &mut layout);
+    let mut runaheads = runahead::build(loops, nest, advice, &mut layout);
     let (barriers, exits) = (protocol::barriers(nest, &layout, defines), nest.exits());
     let may_switch = may_switch(nest, &layout, &barriers);
-    let descriptor = descriptor::emit(nest.header.function().unit(), &layout, scouts.len(), may_switch, place);
+    let descriptor = descriptor::emit(nest.header.function().unit(), &layout, runaheads.len(), may_switch, place);
 
-    let stretched = stretch::candidates(loops, nest, advice, defines);
+    let stripped = strip::candidates(loops, nest, advice, defines);
     let (mut counted, polls): (Vec<_>, Vec<_>) = polls::places(loops, nest, &layout, advice).into_iter().unzip();
     let outermost = counted.iter().position(|&block| block == nest.header);
 
     let frame = Frame::enter(nest, &layout, descriptor, &counted, may_switch);
-    if sharing::is_wanted(&nest.blocks, advice) {
-        sharing::mark(&nest.blocks, advice);
+    if shared::is_wanted(&nest.blocks, advice) {
+        shared::mark(&nest.blocks, advice);
     } else {
-        sharing::mark_picked_strings(nest, advice);
+        shared::mark_picked_strings(nest, advice);
     }
     let calls = frame.check_accesses(nest, &layout);
-    let checked = stretch::Checked { loops, layout: &layout, advice, frame: &frame, calls: &calls };
-    for inner in stretched {
-        let scout = scouts.iter_mut().find(|scout| scout.header == inner.header);
+    let checked = strip::Checked { loops, layout: &layout, advice, frame: &frame, calls: &calls };
+    for inner in stripped {
+        let runahead = runaheads.iter_mut().find(|runahead| runahead.header == inner.header);
         let place = counted.iter().position(|&block| block == inner.header);
-        let head =
-            stretch::add(&checked, inner, scout.as_ref().map(|scout| scout.slot), place.map(|place| polls[place]));
-        scout.into_iter().for_each(|scout| scout.header = head);
+        let head = strip::add(
+            &checked,
+            inner,
+            runahead.as_ref().map(|runahead| runahead.slot),
+            place.map(|place| polls[place]),
+        );
+        runahead.into_iter().for_each(|runahead| runahead.header = head);
         place.into_iter().for_each(|place| counted[place] = head);
     }
     for (place, block) in counted.into_iter().enumerate() {
         if polls[place] { frame.poll(block, Some(place) == outermost) } else { frame.count(block) }
     }
-    scouts.iter().for_each(|scout| scout.launch(&frame));
+    runaheads.iter().for_each(|runahead| runahead.launch(&frame));
     frame.bracket(&layout, &barriers, &exits);
     Outcome::Rewritten(layout.sections.iter().filter_map(remarks::section).collect())
 }

@@ -2,7 +2,7 @@
 //!
 //! Entering a nest costs a call, and leaving it drains its stores, so a nest should be large. But each of its
 //! accesses must be checked against all of its buffers, so it should be no larger than it takes to pay for that. The
-//! planner has weighed this already; its nests are changed only where they could not be rewritten, or scouted.
+//! planner has weighed this already; its nests are changed only where they could not be rewritten, or covered.
 
 use super::advice::Advice;
 use crate::analysis::loops::{Loop, Loops};

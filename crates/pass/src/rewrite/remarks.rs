@@ -34,11 +34,11 @@ pub fn outside_loops(function: Function, wishes: &[(Access, Wish)]) -> Option<Re
 /// The remark for a section that serves planned accesses.
 pub fn section(section: &Section) -> Option<SectionRemark> {
     let kind = match section.kind {
-        Kind::Guard | Kind::Trail => return None,
+        Kind::Guard | Kind::ListRanking => return None,
         Kind::Tile => SectionKind::Tile,
         Kind::Stream => SectionKind::Stream,
         Kind::Fields => SectionKind::Fields,
-        Kind::Cursor | Kind::Partition => SectionKind::Cursor,
+        Kind::Combining | Kind::Partition => SectionKind::Combining,
         Kind::Gather => SectionKind::Gather,
         Kind::Scatter => SectionKind::Scatter,
         Kind::Shared if section.holds_arguments => return None,

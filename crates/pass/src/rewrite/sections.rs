@@ -74,13 +74,13 @@ pub struct Section {
     pub columns: Vec<(u32, u32)>,
     /// Cursors whose members are one append: the pointers that must not be far. See [`fills`](super::fills).
     pub fill: Option<Vec<Value>>,
-    /// Its members are not accesses: see [`sharing::arguments`](super::sharing::arguments).
+    /// Its members are not accesses: see [`shared::arguments`](super::shared::arguments).
     pub holds_arguments: bool,
-    /// In a [trail](super::trails), which has no members: the load that it foretells.
+    /// In a [trail](super::list_ranking), which has no members: the load that it foretells.
     pub link: Option<Value>,
-    pub scout: Option<u32>,
+    pub runahead: Option<u32>,
     pub obstacle: Option<Obstacle>,
-    /// The members whose addresses its scout cannot compute.
+    /// The members whose addresses its runahead slice cannot compute.
     pub unpredicted: Vec<Access>,
 }
 
@@ -90,7 +90,7 @@ impl Section {
         let is_random = |member: &&Member| is_random(member.wish.pattern);
         let density =
             members.iter().filter(is_random).map(|member| member.wish.density).fold(0.0, |sum, one| sum + one);
-        let (columns, scout, obstacle) = (Vec::new(), None, None);
+        let (columns, runahead, obstacle) = (Vec::new(), None, None);
         Self {
             kind,
             members,
@@ -103,7 +103,7 @@ impl Section {
             fill: None,
             holds_arguments: false,
             link: None,
-            scout,
+            runahead,
             obstacle,
             unpredicted: Vec::new(),
         }
@@ -126,12 +126,12 @@ impl Section {
 
     /// Whether its accesses go to private buffers rather than to mapped lines.
     pub fn is_buffered(&self) -> bool {
-        !matches!(self.kind, Kind::Guard | Kind::Tile | Kind::Shared | Kind::Trail)
+        !matches!(self.kind, Kind::Guard | Kind::Tile | Kind::Shared | Kind::ListRanking)
     }
 
     /// Whether a load may be served from a buffer, which an acquire would make stale.
     pub fn buffers_loads(&self) -> bool {
-        self.is_buffered() && !matches!(self.kind, Kind::Cursor | Kind::Partition | Kind::Scatter)
+        self.is_buffered() && !matches!(self.kind, Kind::Combining | Kind::Partition | Kind::Scatter)
     }
 
     /// Whether any of its accesses writes.
@@ -139,15 +139,15 @@ impl Section {
         self.members.iter().any(|member| member.access.writes())
     }
 
-    /// Whether its addresses jump about, so that a scout should predict them.
-    pub fn wants_scout(&self) -> bool {
+    /// Whether its addresses jump about, so that a slice should predict them.
+    pub fn wants_runahead(&self) -> bool {
         self.members.iter().any(|member| is_random(member.wish.pattern))
     }
 
     /// Whether it appends to so many cursors that they do not fit the processor's first cache.
     pub fn has_many_cursors(&self) -> bool {
-        let are_many = |member: &Member| matches!(member.wish.pattern, Pattern::Cursor { count: MANY_CURSORS.. });
-        self.kind == Kind::Cursor && self.fill.is_none() && self.members.iter().any(are_many)
+        let are_many = |member: &Member| matches!(member.wish.pattern, Pattern::Combining { count: MANY_CURSORS.. });
+        self.kind == Kind::Combining && self.fill.is_none() && self.members.iter().any(are_many)
     }
 
     /// The member that ran most often.

@@ -13,7 +13,7 @@ loop:
   %old = load i64, ptr %from
   %new = add i64 %old, %step
   %to = getelementptr i64, ptr %a, i64 %i
-  store i64 %new, ptr %to ; plan: cursor
+  store i64 %new, ptr %to ; plan: combining
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
   br i1 %more, label %loop, label %exit
@@ -22,7 +22,7 @@ exit:
 }
 
 ; ---- Output ----
-; Cursor [7]
+; Combining [7]
 ; @farside.sections: (4, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (1, 0, 8, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1) (0, 1, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, ptr %c, i64 %n) #0 {

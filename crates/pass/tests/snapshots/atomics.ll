@@ -10,7 +10,7 @@ entry:
 loop:
   %i = phi i64 [ 0, %entry ], [ %next, %latch ]
   %to = getelementptr i64, ptr %a, i64 %i
-  store i64 %i, ptr %to ; plan: cursor
+  store i64 %i, ptr %to ; plan: combining
   %at = getelementptr i32, ptr %b, i64 %i
   %index = load i32, ptr %at ; plan: stream
   %wide = zext i32 %index to i64
@@ -30,7 +30,7 @@ exit:
 }
 
 ; ---- Output ----
-; Cursor [3]
+; Combining [3]
 ; Stream [5]
 ; Tile [8] because Atomic
 ; @farside.sections: (4, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (1, 0, 0, 0, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
@@ -106,9 +106,9 @@ switch:
   %20 = icmp uge i64 %18, %19
   br i1 %20, label %choose, label %plain1, !prof !0
 }
-define internal void @f.scout(ptr %frame, ptr %0) #7 {
+define internal void @f.runahead(ptr %frame, ptr %0) #7 {
 entry:
-  %scout = getelementptr i8, ptr %frame, i64 384
+  %runahead = getelementptr i8, ptr %frame, i64 384
   %1 = load ptr, ptr %0, align 8
   %2 = getelementptr i8, ptr %0, i64 8
   %3 = load i64, ptr %2, align 8
@@ -116,22 +116,22 @@ entry:
   %5 = load ptr, ptr %4, align 8
   %6 = getelementptr i8, ptr %0, i64 24
   %7 = load i64, ptr %6, align 8
-  %8 = call i64 @farside.scout.first(ptr %scout)
-  %9 = call i32 @farside.scout.order(i64 %8)
+  %8 = call i64 @farside.runahead.first(ptr %runahead)
+  %9 = call i32 @farside.runahead.order(i64 %8)
   br label %next
 stop:
   %.012 = phi i32 [ %12, %begin ], [ %.1, %pause ]
-  call void @farside.scout.return(ptr %scout, i32 %.012)
+  call void @farside.runahead.return(ptr %runahead, i32 %.012)
   ret void
 next:
   %.013 = phi i64 [ %3, %entry ], [ %25, %edge6 ]
   %.1 = phi i32 [ %9, %entry ], [ %12, %edge6 ]
   %.0 = phi i64 [ %8, %entry ], [ %11, %edge6 ]
-  %10 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  %10 = call i1 @farside.runahead.may_begin(ptr %runahead, i64 %.0)
   br i1 %10, label %begin, label %pause
 begin:
   %11 = add i64 %.0, 1
-  %12 = call i32 @farside.scout.order(i64 %.0)
+  %12 = call i32 @farside.runahead.order(i64 %.0)
   %13 = getelementptr i32, ptr %1, i64 %.013
   %14 = getelementptr i8, ptr %frame, i64 128
   %15 = freeze ptr %13
@@ -142,7 +142,7 @@ pause:
   %18 = freeze i64 %.013
   %19 = getelementptr i8, ptr %0, i64 8
   store i64 %18, ptr %19, align 8
-  call void @farside.scout.pause(ptr %scout)
+  call void @farside.runahead.pause(ptr %runahead)
   br label %stop
 found:
   %20 = load i32, ptr %16, align 1
@@ -156,7 +156,7 @@ found:
   %27 = freeze i1 %26
   br i1 %27, label %edge6, label %end, !prof !1
 end:
-  call void @farside.scout.end(ptr %scout, i32 %12)
+  call void @farside.runahead.end(ptr %runahead, i32 %12)
   br label %edge6
 edge6:
   br label %next

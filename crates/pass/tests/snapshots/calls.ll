@@ -13,7 +13,7 @@ entry:
 loop:
   %i = phi i64 [ 0, %entry ], [ %next, %loop ]
   %to = getelementptr i64, ptr %a, i64 %i
-  store i64 %i, ptr %to ; plan: cursor
+  store i64 %i, ptr %to ; plan: combining
   %root = call double @cube_root(double 2.0) ; plan: often
   %block = call ptr @calloc(i64 1, i64 8) ; plan: often
   call void @free(ptr %block) ; plan: often
@@ -27,7 +27,7 @@ exit:
 }
 
 ; ---- Output ----
-; Cursor [3]
+; Combining [3]
 ; @farside.sections: (4, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 1, 8, 0, 0, 0, -1) (1, 1, 1, 0, 0, 0, -1) (1, 1, 1, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #3 {

@@ -9,7 +9,7 @@ loop:
   %i = phi i64 [ 0, %entry ], [ %next, %loop ]
   %from = getelementptr [24 x i8], ptr %b, i64 %i
   %to = getelementptr [24 x i8], ptr %a, i64 %i
-  call void @llvm.memcpy.p0.p0.i64(ptr %to, ptr %from, i64 24, i1 false) ; plan: cursor from stream
+  call void @llvm.memcpy.p0.p0.i64(ptr %to, ptr %from, i64 24, i1 false) ; plan: combining from stream
   call void @llvm.memset.p0.i64(ptr %c, i8 0, i64 %i, i1 false)
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
@@ -20,7 +20,7 @@ exit:
 
 ; ---- Output ----
 ; Stream [4]
-; Cursor [4]
+; Combining [4]
 ; @farside.sections: (2, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (4, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 0, 24, 0, 0, 0, -1) (1, 1, 24, 0, 0, 0, -1) (2, 1, 0, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, ptr %c, i64 %n) #0 {

@@ -13,8 +13,8 @@ loop:
   store i64 %longer, ptr %counter
   %pair = getelementptr [2 x i64], ptr %a, i64 %length
   %second = getelementptr i8, ptr %pair, i64 8
-  store i64 %i, ptr %second ; plan: cursor 256 in bins
-  store i64 %bin, ptr %pair ; plan: cursor 256 in bins
+  store i64 %i, ptr %second ; plan: combining 256 in bins
+  store i64 %bin, ptr %pair ; plan: combining 256 in bins
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
   br i1 %more, label %loop, label %exit
@@ -23,7 +23,7 @@ exit:
 }
 
 ; ---- Output ----
-; Cursor [9, 10]
+; Combining [9, 10]
 ; @farside.sections: (8, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (1, 1, 8, 0, 0, 0, -1) (0, 1, 16, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {

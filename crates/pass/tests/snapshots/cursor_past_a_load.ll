@@ -7,11 +7,11 @@ entry:
 loop:
   %i = phi i64 [ 0, %entry ], [ %next, %loop ]
   %pair = getelementptr [2 x i64], ptr %a, i64 %i
-  store i64 %i, ptr %pair ; plan: cursor in pairs
+  store i64 %i, ptr %pair ; plan: combining in pairs
   %other.at = getelementptr i64, ptr %b, i64 %i
   %other = load i64, ptr %other.at
   %second = getelementptr i8, ptr %pair, i64 8
-  store i64 %other, ptr %second ; plan: cursor in pairs
+  store i64 %other, ptr %second ; plan: combining in pairs
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
   br i1 %more, label %loop, label %exit
@@ -20,7 +20,7 @@ exit:
 }
 
 ; ---- Output ----
-; Cursor [3, 7]
+; Combining [3, 7]
 ; @farside.sections: (4, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 1, 8, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1) (0, 1, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {

@@ -8,7 +8,7 @@ entry:
 loop:
   %i = phi i64 [ 0, %entry ], [ %next, %loop ]
   %row = getelementptr [2 x i64], ptr %a, i64 %i
-  store i64 %i, ptr %row ; plan: cursor
+  store i64 %i, ptr %row ; plan: combining
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
   br i1 %more, label %loop, label %exit

@@ -1,7 +1,7 @@
-; A record that is cleared and then set is one append, and a stretch moves the cursor on once. The load in between has
+; A record that is cleared and then set is one append, and a strip moves the combining on once. The load in between has
 ; no guard, so the loop declines its frame if that pointer is far.
 ; lacks: @farside.range
-; holds: Cursor [4, 6, 8]
+; holds: Combining [4, 6, 8]
 ; holds: farside.is_far(ptr %b)
 ; holds: farside.advance
 ; lacks: farside.mapped
@@ -26,7 +26,7 @@ exit:
 }
 
 ; ---- Output ----
-; Cursor [4, 6, 8]
+; Combining [4, 6, 8]
 ; @farside.sections: (4, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 1, 32, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {

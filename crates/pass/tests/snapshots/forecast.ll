@@ -1,4 +1,4 @@
-; The first loop notes row numbers, which the second reads a column at. The first loop's scout asks for those lines too.
+; The first loop notes row numbers, which the second reads a column at. The first loop's runahead slice asks for those lines too.
 ; holds: farside.origin
 ; holds: farside.set_origin
 
@@ -97,7 +97,7 @@ head:
   %14 = load ptr, ptr %frame, align 8
   %15 = getelementptr i8, ptr %14, i64 128
   %16 = call i1 @farside.is_open(ptr %15)
-  br i1 %16, label %stretch25, label %checked
+  br i1 %16, label %strip25, label %checked
 checked:
   %key.at = getelementptr i64, ptr %keys, i64 %i
   %17 = load ptr, ptr %frame, align 8
@@ -174,7 +174,7 @@ switch:
   %35 = load i64, ptr %allowance, align 8
   %36 = icmp uge i64 %34, %35
   br i1 %36, label %choose, label %plain2, !prof !0
-stretch25:
+strip25:
   %46 = load ptr, ptr %frame, align 8
   %47 = ptrtoint ptr %keys to i64
   %48 = mul i64 %47, 1
@@ -272,9 +272,9 @@ stretch25:
   %123 = icmp ne i64 %length, 0
   br i1 %123, label %quick41, label %checked, !prof !1
 quick41:
-  %done26 = phi i64 [ %141, %quick39 ], [ 0, %stretch25 ]
-  %124 = phi i64 [ %i.next35, %quick39 ], [ %i, %stretch25 ]
-  %125 = phi i64 [ %noted.next34, %quick39 ], [ %noted, %stretch25 ]
+  %done26 = phi i64 [ %141, %quick39 ], [ 0, %strip25 ]
+  %124 = phi i64 [ %i.next35, %quick39 ], [ %i, %strip25 ]
+  %125 = phi i64 [ %noted.next34, %quick39 ], [ %noted, %strip25 ]
   %126 = mul i64 8, %done26
   %127 = getelementptr i8, ptr %56, i64 %126
   %key28 = load i64, ptr %127, align 1
@@ -344,9 +344,9 @@ end42:
   call void @farside.spend(ptr %158, i64 %done26)
   br label %probe
 }
-define internal void @f.scout(ptr %frame, ptr %0) #8 {
+define internal void @f.runahead(ptr %frame, ptr %0) #8 {
 entry:
-  %scout = getelementptr i8, ptr %frame, i64 768
+  %runahead = getelementptr i8, ptr %frame, i64 768
   %1 = load ptr, ptr %0, align 8
   %2 = getelementptr i8, ptr %0, i64 8
   %3 = load i64, ptr %2, align 8
@@ -356,24 +356,24 @@ entry:
   store i16 0, ptr %6, align 2
   %7 = getelementptr i8, ptr %0, i64 24
   %8 = load i64, ptr %7, align 8
-  %9 = call i64 @farside.scout.first(ptr %scout)
-  %10 = call i32 @farside.scout.order(i64 %9)
-  %11 = call ptr @farside.scout.waiting(ptr %scout)
+  %9 = call i64 @farside.runahead.first(ptr %runahead)
+  %10 = call i32 @farside.runahead.order(i64 %9)
+  %11 = call ptr @farside.runahead.waiting(ptr %runahead)
   %12 = icmp eq ptr %11, null
   br i1 %12, label %next, label %dispatch
 stop:
   %.011 = phi i32 [ %15, %begin ], [ %15, %suspend ], [ %.1, %pause ], [ %65, %suspend6 ], [ %.2, %pause9 ], [ %.2, %resume ]
-  call void @farside.scout.return(ptr %scout, i32 %.011)
+  call void @farside.runahead.return(ptr %runahead, i32 %.011)
   ret void
 next:
   %.012 = phi i64 [ %34, %edge ], [ %43, %edge4 ], [ %3, %entry ]
   %.1 = phi i32 [ %15, %edge ], [ %15, %edge4 ], [ %10, %entry ]
   %.010 = phi i64 [ %14, %edge ], [ %14, %edge4 ], [ %9, %entry ]
-  %13 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.010)
+  %13 = call i1 @farside.runahead.may_begin(ptr %runahead, i64 %.010)
   br i1 %13, label %begin, label %pause
 begin:
   %14 = add i64 %.010, 1
-  %15 = call i32 @farside.scout.order(i64 %.010)
+  %15 = call i32 @farside.runahead.order(i64 %.010)
   store i16 -1, ptr %6, align 2
   %16 = getelementptr i64, ptr %1, i64 %.012
   %17 = freeze ptr %16
@@ -384,7 +384,7 @@ pause:
   %20 = freeze i64 %.012
   %21 = getelementptr i8, ptr %0, i64 8
   store i64 %20, ptr %21, align 8
-  call void @farside.scout.pause(ptr %scout)
+  call void @farside.runahead.pause(ptr %runahead)
   br label %stop
 found:
   %22 = load i64, ptr %18, align 1
@@ -407,7 +407,7 @@ found1:
   %36 = freeze i1 %35
   br i1 %36, label %edge, label %end, !prof !2
 suspend:
-  %37 = call ptr @farside.scout.suspend(ptr %scout, i64 16)
+  %37 = call ptr @farside.runahead.suspend(ptr %runahead, i64 16)
   %38 = icmp eq ptr %37, null
   br i1 %38, label %stop, label %save
 save:
@@ -424,19 +424,19 @@ save:
   %45 = freeze i1 %44
   br i1 %45, label %edge4, label %end2, !prof !2
 end:
-  call void @farside.scout.end(ptr %scout, i32 %15)
+  call void @farside.runahead.end(ptr %runahead, i32 %15)
   br label %edge
 edge:
   br label %next
 end2:
-  call void @farside.scout.end(ptr %scout, i32 %15)
+  call void @farside.runahead.end(ptr %runahead, i32 %15)
   br label %edge4
 edge4:
   br label %next
 dispatch:
   %.2 = phi i32 [ %10, %entry ], [ %65, %save7 ], [ %65, %found8 ]
   %.0 = phi ptr [ %11, %entry ], [ %59, %save7 ], [ %59, %found8 ]
-  %46 = call i1 @farside.scout.may_resume(ptr %scout, ptr %.0)
+  %46 = call i1 @farside.runahead.may_resume(ptr %runahead, ptr %.0)
   br i1 %46, label %resume, label %pause9
 found8:
   %47 = load i64, ptr %70, align 1
@@ -448,7 +448,7 @@ found8:
   call void @farside.want_gather(ptr %48, ptr %52, i32 %65, i64 0)
   br label %dispatch
 suspend6:
-  %53 = call ptr @farside.scout.suspend(ptr %scout, i64 16)
+  %53 = call ptr @farside.runahead.suspend(ptr %runahead, i64 16)
   %54 = icmp eq ptr %53, null
   br i1 %54, label %stop, label %save7
 save7:
@@ -463,12 +463,12 @@ save7:
   br label %dispatch
 resume:
   %59 = getelementptr i8, ptr %.0, i64 16
-  call void @farside.scout.prefetch_records(ptr %.0, i64 16)
+  call void @farside.runahead.prefetch_records(ptr %.0, i64 16)
   %60 = load i16, ptr %.0, align 2
   %61 = icmp eq i16 %60, 0
   br i1 %61, label %restore, label %stop
 pause9:
-  call void @farside.scout.pause(ptr %scout)
+  call void @farside.runahead.pause(ptr %runahead)
   br label %stop
 restore:
   %62 = getelementptr i8, ptr %.0, i64 2
@@ -484,30 +484,30 @@ restore:
   %71 = icmp eq ptr %70, null
   br i1 %71, label %suspend6, label %found8
 }
-define internal void @f.scout.1(ptr %frame, ptr %0) #8 {
+define internal void @f.runahead.1(ptr %frame, ptr %0) #8 {
 entry:
-  %scout = getelementptr i8, ptr %frame, i64 896
+  %runahead = getelementptr i8, ptr %frame, i64 896
   %1 = load ptr, ptr %0, align 8
   %2 = getelementptr i8, ptr %0, i64 8
   %3 = load i64, ptr %2, align 8
   %4 = getelementptr i8, ptr %0, i64 16
   %5 = load ptr, ptr %4, align 8
-  %6 = call i64 @farside.scout.first(ptr %scout)
-  %7 = call i32 @farside.scout.order(i64 %6)
+  %6 = call i64 @farside.runahead.first(ptr %runahead)
+  %7 = call i32 @farside.runahead.order(i64 %6)
   br label %next
 stop:
   %.04 = phi i32 [ %10, %begin ], [ %.1, %pause ]
-  call void @farside.scout.return(ptr %scout, i32 %.04)
+  call void @farside.runahead.return(ptr %runahead, i32 %.04)
   ret void
 next:
   %.05 = phi i64 [ %3, %entry ], [ %27, %edge ]
   %.1 = phi i32 [ %7, %entry ], [ %10, %edge ]
   %.0 = phi i64 [ %6, %entry ], [ %9, %edge ]
-  %8 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  %8 = call i1 @farside.runahead.may_begin(ptr %runahead, i64 %.0)
   br i1 %8, label %begin, label %pause
 begin:
   %9 = add i64 %.0, 1
-  %10 = call i32 @farside.scout.order(i64 %.0)
+  %10 = call i32 @farside.runahead.order(i64 %.0)
   %11 = getelementptr i64, ptr %1, i64 %.05
   %12 = getelementptr i8, ptr %frame, i64 640
   %13 = freeze ptr %11
@@ -518,7 +518,7 @@ pause:
   %16 = freeze i64 %.05
   %17 = getelementptr i8, ptr %0, i64 8
   store i64 %16, ptr %17, align 8
-  call void @farside.scout.pause(ptr %scout)
+  call void @farside.runahead.pause(ptr %runahead)
   br label %stop
 found:
   %18 = load i64, ptr %14, align 1
@@ -537,7 +537,7 @@ found:
   %29 = freeze i1 %28
   br i1 %29, label %edge, label %end, !prof !2
 end:
-  call void @farside.scout.end(ptr %scout, i32 %10)
+  call void @farside.runahead.end(ptr %runahead, i32 %10)
   br label %edge
 edge:
   br label %next

@@ -87,32 +87,32 @@ switch:
   %20 = icmp uge i64 %18, %19
   br i1 %20, label %choose, label %plain1, !prof !0
 }
-define internal void @f.scout(ptr %frame, ptr %0) #9 {
+define internal void @f.runahead(ptr %frame, ptr %0) #9 {
 entry:
-  %scout = getelementptr i8, ptr %frame, i64 384
+  %runahead = getelementptr i8, ptr %frame, i64 384
   %1 = load ptr, ptr %0, align 8
   %2 = getelementptr i8, ptr %0, i64 8
   %3 = load i64, ptr %2, align 8
   %4 = getelementptr i8, ptr %0, i64 16
   %5 = load i64, ptr %4, align 8
-  %6 = call i64 @farside.scout.first(ptr %scout)
-  %7 = call i32 @farside.scout.order(i64 %6)
-  %8 = call ptr @farside.scout.waiting(ptr %scout)
+  %6 = call i64 @farside.runahead.first(ptr %runahead)
+  %7 = call i32 @farside.runahead.order(i64 %6)
+  %8 = call ptr @farside.runahead.waiting(ptr %runahead)
   %9 = icmp eq ptr %8, null
   br i1 %9, label %next, label %dispatch
 stop:
   %.011 = phi i32 [ %12, %begin ], [ %12, %suspend ], [ %.1, %pause ], [ %51, %suspend6 ], [ %.2, %pause9 ], [ %.2, %resume ]
-  call void @farside.scout.return(ptr %scout, i32 %.011)
+  call void @farside.runahead.return(ptr %runahead, i32 %.011)
   ret void
 next:
   %.012 = phi i64 [ %28, %edge ], [ %35, %edge4 ], [ %3, %entry ]
   %.1 = phi i32 [ %12, %edge ], [ %12, %edge4 ], [ %7, %entry ]
   %.010 = phi i64 [ %11, %edge ], [ %11, %edge4 ], [ %6, %entry ]
-  %10 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.010)
+  %10 = call i1 @farside.runahead.may_begin(ptr %runahead, i64 %.010)
   br i1 %10, label %begin, label %pause
 begin:
   %11 = add i64 %.010, 1
-  %12 = call i32 @farside.scout.order(i64 %.010)
+  %12 = call i32 @farside.runahead.order(i64 %.010)
   %13 = getelementptr ptr, ptr %1, i64 %.012
   %14 = freeze ptr %13
   %15 = call ptr @farside.peek(ptr %frame, ptr %14, i32 %12)
@@ -122,7 +122,7 @@ pause:
   %17 = freeze i64 %.012
   %18 = getelementptr i8, ptr %0, i64 8
   store i64 %17, ptr %18, align 8
-  call void @farside.scout.pause(ptr %scout)
+  call void @farside.runahead.pause(ptr %runahead)
   br label %stop
 found:
   %19 = load ptr, ptr %15, align 1
@@ -142,7 +142,7 @@ found1:
   %30 = freeze i1 %29
   br i1 %30, label %edge, label %end, !prof !1
 suspend:
-  %31 = call ptr @farside.scout.suspend(ptr %scout, i64 16)
+  %31 = call ptr @farside.runahead.suspend(ptr %runahead, i64 16)
   %32 = icmp eq ptr %31, null
   br i1 %32, label %stop, label %save
 save:
@@ -156,19 +156,19 @@ save:
   %37 = freeze i1 %36
   br i1 %37, label %edge4, label %end2, !prof !1
 end:
-  call void @farside.scout.end(ptr %scout, i32 %12)
+  call void @farside.runahead.end(ptr %runahead, i32 %12)
   br label %edge
 edge:
   br label %next
 end2:
-  call void @farside.scout.end(ptr %scout, i32 %12)
+  call void @farside.runahead.end(ptr %runahead, i32 %12)
   br label %edge4
 edge4:
   br label %next
 dispatch:
   %.2 = phi i32 [ %7, %entry ], [ %51, %save7 ], [ %51, %found8 ]
   %.0 = phi ptr [ %8, %entry ], [ %47, %save7 ], [ %47, %found8 ]
-  %38 = call i1 @farside.scout.may_resume(ptr %scout, ptr %.0)
+  %38 = call i1 @farside.runahead.may_resume(ptr %runahead, ptr %.0)
   br i1 %38, label %resume, label %pause9
 found8:
   %39 = load ptr, ptr %56, align 1
@@ -178,7 +178,7 @@ found8:
   call void @farside.want_indexed(ptr %41, ptr %42, i32 %51, i64 8, i64 32)
   br label %dispatch
 suspend6:
-  %43 = call ptr @farside.scout.suspend(ptr %scout, i64 16)
+  %43 = call ptr @farside.runahead.suspend(ptr %runahead, i64 16)
   %44 = icmp eq ptr %43, null
   br i1 %44, label %stop, label %save7
 save7:
@@ -190,12 +190,12 @@ save7:
   br label %dispatch
 resume:
   %47 = getelementptr i8, ptr %.0, i64 16
-  call void @farside.scout.prefetch_records(ptr %.0, i64 16)
+  call void @farside.runahead.prefetch_records(ptr %.0, i64 16)
   %48 = load i16, ptr %.0, align 2
   %49 = icmp eq i16 %48, 0
   br i1 %49, label %restore, label %stop
 pause9:
-  call void @farside.scout.pause(ptr %scout)
+  call void @farside.runahead.pause(ptr %runahead)
   br label %stop
 restore:
   %50 = getelementptr i8, ptr %.0, i64 4

@@ -1,4 +1,4 @@
-; Each row's string is compared with a pattern. The scout asks for all its lines, and the call gets a copy.
+; Each row's string is compared with a pattern. The runahead slice asks for all its lines, and the call gets a copy.
 ; holds: @farside.range
 ; holds: @farside.want_list
 
@@ -89,30 +89,30 @@ switch:
   %19 = icmp uge i64 %17, %18
   br i1 %19, label %choose, label %plain1, !prof !0
 }
-define internal void @f.scout(ptr %frame, ptr %0) #9 {
+define internal void @f.runahead(ptr %frame, ptr %0) #9 {
 entry:
-  %scout = getelementptr i8, ptr %frame, i64 256
+  %runahead = getelementptr i8, ptr %frame, i64 256
   %1 = load ptr, ptr %0, align 8
   %2 = getelementptr i8, ptr %0, i64 8
   %3 = load i64, ptr %2, align 8
   %4 = getelementptr i8, ptr %0, i64 16
   %5 = load i64, ptr %4, align 8
-  %6 = call i64 @farside.scout.first(ptr %scout)
-  %7 = call i32 @farside.scout.order(i64 %6)
+  %6 = call i64 @farside.runahead.first(ptr %runahead)
+  %7 = call i32 @farside.runahead.order(i64 %6)
   br label %next
 stop:
   %.05 = phi i32 [ %10, %begin ], [ %10, %found ], [ %.1, %pause ]
-  call void @farside.scout.return(ptr %scout, i32 %.05)
+  call void @farside.runahead.return(ptr %runahead, i32 %.05)
   ret void
 next:
   %.06 = phi i64 [ %3, %entry ], [ %29, %edge ]
   %.1 = phi i32 [ %7, %entry ], [ %10, %edge ]
   %.0 = phi i64 [ %6, %entry ], [ %9, %edge ]
-  %8 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  %8 = call i1 @farside.runahead.may_begin(ptr %runahead, i64 %.0)
   br i1 %8, label %begin, label %pause
 begin:
   %9 = add i64 %.0, 1
-  %10 = call i32 @farside.scout.order(i64 %.0)
+  %10 = call i32 @farside.runahead.order(i64 %.0)
   %11 = getelementptr [2 x i64], ptr %1, i64 %.06
   %12 = freeze ptr %11
   %13 = call ptr @farside.peek(ptr %frame, ptr %12, i32 %10)
@@ -122,7 +122,7 @@ pause:
   %15 = freeze i64 %.06
   %16 = getelementptr i8, ptr %0, i64 8
   store i64 %15, ptr %16, align 8
-  call void @farside.scout.pause(ptr %scout)
+  call void @farside.runahead.pause(ptr %runahead)
   br label %stop
 found:
   %17 = load ptr, ptr %13, align 1
@@ -144,7 +144,7 @@ found1:
   %31 = freeze i1 %30
   br i1 %31, label %edge, label %end, !prof !1
 end:
-  call void @farside.scout.end(ptr %scout, i32 %10)
+  call void @farside.runahead.end(ptr %runahead, i32 %10)
   br label %edge
 edge:
   br label %next

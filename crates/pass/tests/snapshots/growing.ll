@@ -26,7 +26,7 @@ exit:
 ; @farside.accesses: (0, 1, 8, 0, 0, 0, -1)
 define i64 @f(ptr %table, i64 %n) #1 {
 before:
-  %sliver = alloca [256 x i8], align 16
+  %sector = alloca [256 x i8], align 16
   %0 = alloca [3 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
@@ -62,9 +62,9 @@ loop:
   %at = getelementptr ptr, ptr %table, i64 %key
   %9 = load ptr, ptr %frame, align 8
   call void @farside.mapped(ptr %9, ptr %at, i64 8)
-  %10 = call ptr @farside.check_out(ptr %at, i64 0, i64 0, ptr %sliver)
+  %10 = call ptr @farside.check_out(ptr %at, i64 0, i64 0, ptr %sector)
   store ptr %node, ptr %10, align 1
-  call void @farside.check_in(ptr %at, i64 0, i64 8, ptr %sliver, ptr %10)
+  call void @farside.check_in(ptr %at, i64 0, i64 8, ptr %sector, ptr %10)
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
   br i1 %more, label %switch7, label %exit
@@ -80,26 +80,26 @@ switch:
   %14 = icmp uge i64 %12, %13
   br i1 %14, label %choose, label %plain1, !prof !0
 }
-define internal void @f.scout(ptr %frame, ptr %0) #0 {
+define internal void @f.runahead(ptr %frame, ptr %0) #0 {
 entry:
-  %scout = getelementptr i8, ptr %frame, i64 128
+  %runahead = getelementptr i8, ptr %frame, i64 128
   %1 = load i64, ptr %0, align 8
   %2 = getelementptr i8, ptr %0, i64 8
   %3 = load ptr, ptr %2, align 8
   %4 = getelementptr i8, ptr %0, i64 16
   %5 = load i64, ptr %4, align 8
-  %6 = call i64 @farside.scout.first(ptr %scout)
-  %7 = call i32 @farside.scout.order(i64 %6)
+  %6 = call i64 @farside.runahead.first(ptr %runahead)
+  %7 = call i32 @farside.runahead.order(i64 %6)
   br label %next
 next:
   %.05 = phi i64 [ %1, %entry ], [ %14, %edge ]
   %.04 = phi i32 [ %7, %entry ], [ %10, %edge ]
   %.0 = phi i64 [ %6, %entry ], [ %9, %edge ]
-  %8 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  %8 = call i1 @farside.runahead.may_begin(ptr %runahead, i64 %.0)
   br i1 %8, label %begin, label %pause
 begin:
   %9 = add i64 %.0, 1
-  %10 = call i32 @farside.scout.order(i64 %.0)
+  %10 = call i32 @farside.runahead.order(i64 %.0)
   %11 = urem i64 %.05, 7919
   %12 = getelementptr ptr, ptr %3, i64 %11
   %13 = freeze ptr %12
@@ -111,11 +111,11 @@ begin:
 pause:
   %17 = freeze i64 %.05
   store i64 %17, ptr %0, align 8
-  call void @farside.scout.pause(ptr %scout)
-  call void @farside.scout.return(ptr %scout, i32 %.04)
+  call void @farside.runahead.pause(ptr %runahead)
+  call void @farside.runahead.return(ptr %runahead, i32 %.04)
   ret void
 end:
-  call void @farside.scout.end(ptr %scout, i32 %10)
+  call void @farside.runahead.end(ptr %runahead, i32 %10)
   br label %edge
 edge:
   br label %next

@@ -10,7 +10,7 @@ entry:
 loop:
   %i = phi i64 [ 0, %entry ], [ %next, %loop ]
   %to = getelementptr i64, ptr %a, i64 %i
-  store i64 %i, ptr %to ; plan: cursor
+  store i64 %i, ptr %to ; plan: combining
   call void @free(ptr %b)
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
@@ -20,7 +20,7 @@ exit:
 }
 
 ; ---- Output ----
-; Cursor [3]
+; Combining [3]
 ; @farside.sections: (4, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 1, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #1 {

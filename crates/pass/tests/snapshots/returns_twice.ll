@@ -10,7 +10,7 @@ entry:
 loop:
   %i = phi i64 [ 0, %entry ], [ %next, %loop ]
   %to = getelementptr i64, ptr %a, i64 %i
-  store i64 %i, ptr %to ; plan: cursor
+  store i64 %i, ptr %to ; plan: combining
   %again = call i32 @setjmp(ptr %b)
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n

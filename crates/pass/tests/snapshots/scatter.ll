@@ -81,9 +81,9 @@ switch:
   %18 = icmp uge i64 %16, %17
   br i1 %18, label %choose, label %plain1, !prof !0
 }
-define internal void @f.scout(ptr %frame, ptr %0) #7 {
+define internal void @f.runahead(ptr %frame, ptr %0) #7 {
 entry:
-  %scout = getelementptr i8, ptr %frame, i64 256
+  %runahead = getelementptr i8, ptr %frame, i64 256
   %1 = load ptr, ptr %0, align 8
   %2 = getelementptr i8, ptr %0, i64 8
   %3 = load i64, ptr %2, align 8
@@ -91,22 +91,22 @@ entry:
   %5 = load ptr, ptr %4, align 8
   %6 = getelementptr i8, ptr %0, i64 24
   %7 = load i64, ptr %6, align 8
-  %8 = call i64 @farside.scout.first(ptr %scout)
-  %9 = call i32 @farside.scout.order(i64 %8)
+  %8 = call i64 @farside.runahead.first(ptr %runahead)
+  %9 = call i32 @farside.runahead.order(i64 %8)
   br label %next
 stop:
   %.04 = phi i32 [ %12, %begin ], [ %.1, %pause ]
-  call void @farside.scout.return(ptr %scout, i32 %.04)
+  call void @farside.runahead.return(ptr %runahead, i32 %.04)
   ret void
 next:
   %.05 = phi i64 [ %3, %entry ], [ %24, %edge ]
   %.1 = phi i32 [ %9, %entry ], [ %12, %edge ]
   %.0 = phi i64 [ %8, %entry ], [ %11, %edge ]
-  %10 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  %10 = call i1 @farside.runahead.may_begin(ptr %runahead, i64 %.0)
   br i1 %10, label %begin, label %pause
 begin:
   %11 = add i64 %.0, 1
-  %12 = call i32 @farside.scout.order(i64 %.0)
+  %12 = call i32 @farside.runahead.order(i64 %.0)
   %13 = getelementptr i32, ptr %1, i64 %.05
   %14 = freeze ptr %13
   %15 = call ptr @farside.peek(ptr %frame, ptr %14, i32 %12)
@@ -116,7 +116,7 @@ pause:
   %17 = freeze i64 %.05
   %18 = getelementptr i8, ptr %0, i64 8
   store i64 %17, ptr %18, align 8
-  call void @farside.scout.pause(ptr %scout)
+  call void @farside.runahead.pause(ptr %runahead)
   br label %stop
 found:
   %19 = load i32, ptr %15, align 1
@@ -130,7 +130,7 @@ found:
   %26 = freeze i1 %25
   br i1 %26, label %edge, label %end, !prof !1
 end:
-  call void @farside.scout.end(ptr %scout, i32 %12)
+  call void @farside.runahead.end(ptr %runahead, i32 %12)
   br label %edge
 edge:
   br label %next

@@ -20,8 +20,8 @@ entry:
 ; left alone: [0] NoLoop
 define i32 @f(ptr %a, ptr %b, i64 %n) #0 {
 before:
-  %sliver1 = alloca [256 x i8], align 16
-  %sliver = alloca [256 x i8], align 16
+  %sector1 = alloca [256 x i8], align 16
+  %sector = alloca [256 x i8], align 16
   %byte = load volatile i8, ptr %a, align 1
   call void @farside.expect(ptr %b, i64 %n, i32 0)
   call void @farside.expect(ptr %a, i64 %n, i32 1)
@@ -36,13 +36,13 @@ handed:
   call void @farside.copy(ptr %a, ptr %b, i64 %n)
   br label %entry
 entry:
-  %3 = call ptr @farside.check_out(ptr %b, i64 0, i64 0, ptr %sliver)
+  %3 = call ptr @farside.check_out(ptr %b, i64 0, i64 0, ptr %sector)
   call void @llvm.memset.p0.i64(ptr %3, i8 1, i64 24, i1 false)
-  call void @farside.check_in(ptr %b, i64 0, i64 24, ptr %sliver, ptr %3)
-  %4 = call ptr @farside.check_out_string(ptr %a, ptr %sliver)
+  call void @farside.check_in(ptr %b, i64 0, i64 24, ptr %sector, ptr %3)
+  %4 = call ptr @farside.check_out_string(ptr %a, ptr %sector)
   %length = call i64 @strlen(ptr %4)
-  %5 = call ptr @farside.check_out(ptr %a, i64 0, i64 %length, ptr %sliver)
-  %6 = call ptr @farside.check_out(ptr %b, i64 0, i64 %length, ptr %sliver1)
+  %5 = call ptr @farside.check_out(ptr %a, i64 0, i64 %length, ptr %sector)
+  %6 = call ptr @farside.check_out(ptr %b, i64 0, i64 %length, ptr %sector1)
   %order = call i32 @memcmp(ptr %5, ptr %6, i64 %length)
   ret i32 %order
 }

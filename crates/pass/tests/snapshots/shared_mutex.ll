@@ -1,4 +1,4 @@
-; A mutex among shared data is locked by the runtime, and the scout asks for its sliver.
+; A mutex among shared data is locked by the runtime, and the runahead slice asks for its sector.
 ; holds: farside.locker
 ; holds: farside.unlocker
 ; holds: (1, 0, 20, 0, 0, 0, -1)
@@ -30,7 +30,7 @@ exit:
 ; @farside.accesses: (0, 1, 8, 0, 0, 0, -1) (1, 0, 20, 0, 0, 0, -1)
 define void @f(ptr %mutexes, ptr %counts, i64 %n) #1 {
 before:
-  %sliver = alloca [256 x i8], align 16
+  %sector = alloca [256 x i8], align 16
   %0 = alloca [4 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
@@ -72,9 +72,9 @@ loop:
   %at = getelementptr i64, ptr %counts, i64 %key
   %11 = load ptr, ptr %frame, align 8
   call void @farside.mapped(ptr %11, ptr %at, i64 8)
-  %12 = call ptr @farside.check_out(ptr %at, i64 0, i64 0, ptr %sliver)
+  %12 = call ptr @farside.check_out(ptr %at, i64 0, i64 0, ptr %sector)
   store i64 %i, ptr %12, align 1
-  call void @farside.check_in(ptr %at, i64 0, i64 8, ptr %sliver, ptr %12)
+  call void @farside.check_in(ptr %at, i64 0, i64 8, ptr %sector, ptr %12)
   call void @farside.leave(ptr %frame)
   %13 = call ptr @farside.unlocker(ptr %mutex, ptr @pthread_mutex_unlock)
   %unlocked = call i32 %13(ptr %mutex)
@@ -93,9 +93,9 @@ switch:
   %17 = icmp uge i64 %15, %16
   br i1 %17, label %choose, label %plain1, !prof !0
 }
-define internal void @f.scout(ptr %frame, ptr %0) #0 {
+define internal void @f.runahead(ptr %frame, ptr %0) #0 {
 entry:
-  %scout = getelementptr i8, ptr %frame, i64 256
+  %runahead = getelementptr i8, ptr %frame, i64 256
   %1 = load i64, ptr %0, align 8
   %2 = getelementptr i8, ptr %0, i64 8
   %3 = load ptr, ptr %2, align 8
@@ -103,18 +103,18 @@ entry:
   %5 = load ptr, ptr %4, align 8
   %6 = getelementptr i8, ptr %0, i64 24
   %7 = load i64, ptr %6, align 8
-  %8 = call i64 @farside.scout.first(ptr %scout)
-  %9 = call i32 @farside.scout.order(i64 %8)
+  %8 = call i64 @farside.runahead.first(ptr %runahead)
+  %9 = call i32 @farside.runahead.order(i64 %8)
   br label %next
 next:
   %.05 = phi i64 [ %1, %entry ], [ %19, %edge ]
   %.04 = phi i32 [ %9, %entry ], [ %12, %edge ]
   %.0 = phi i64 [ %8, %entry ], [ %11, %edge ]
-  %10 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  %10 = call i1 @farside.runahead.may_begin(ptr %runahead, i64 %.0)
   br i1 %10, label %begin, label %pause
 begin:
   %11 = add i64 %.0, 1
-  %12 = call i32 @farside.scout.order(i64 %.0)
+  %12 = call i32 @farside.runahead.order(i64 %.0)
   %13 = urem i64 %.05, 7919
   %14 = getelementptr [40 x i8], ptr %3, i64 %13
   %15 = getelementptr i8, ptr %frame, i64 128
@@ -130,11 +130,11 @@ begin:
 pause:
   %22 = freeze i64 %.05
   store i64 %22, ptr %0, align 8
-  call void @farside.scout.pause(ptr %scout)
-  call void @farside.scout.return(ptr %scout, i32 %.04)
+  call void @farside.runahead.pause(ptr %runahead)
+  call void @farside.runahead.return(ptr %runahead, i32 %.04)
   ret void
 end:
-  call void @farside.scout.end(ptr %scout, i32 %12)
+  call void @farside.runahead.end(ptr %runahead, i32 %12)
   br label %edge
 edge:
   br label %next

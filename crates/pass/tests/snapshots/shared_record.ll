@@ -33,7 +33,7 @@ done:
 ; @farside.accesses: (0, 0, 8, 0, 0, 0, -1) (1, 3, 4, 0, 0, 0, -1) (1, 3, 24, 0, 0, 0, -1) (1, 3, 4, 0, 0, 0, -1)
 define void @f(ptr %keys, ptr %table, i64 %n) #0 {
 before:
-  %sliver = alloca [256 x i8], align 16
+  %sector = alloca [256 x i8], align 16
   %0 = alloca [4 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
@@ -76,25 +76,25 @@ before16:
   call void @farside.mapped(ptr %12, ptr %lock, i64 4)
   br label %attempt
 attempt:
-  %13 = call ptr @farside.attempt(ptr %lock, i64 4, ptr %sliver)
+  %13 = call ptr @farside.attempt(ptr %lock, i64 4, ptr %sector)
   %was = atomicrmw xchg ptr %13, i32 1 acquire, align 4
-  %14 = call i1 @farside.commit(ptr %lock, i64 4, ptr %sliver, ptr %13)
+  %14 = call i1 @farside.commit(ptr %lock, i64 4, ptr %sector, ptr %13)
   br i1 %14, label %before17, label %attempt, !prof !1
 before17:
   %count.at = getelementptr i8, ptr %lock, i64 8
-  %15 = call ptr @farside.check_out(ptr %count.at, i64 0, i64 8, ptr %sliver)
+  %15 = call ptr @farside.check_out(ptr %count.at, i64 0, i64 8, ptr %sector)
   %16 = getelementptr i8, ptr %15, i64 16
   %count = load i64, ptr %15, align 1
   %more = add i64 %count, 1
   store i64 %more, ptr %15, align 1
   store i64 %i, ptr %16, align 1
-  call void @farside.check_in(ptr %count.at, i64 0, i64 8, ptr %sliver, ptr %15)
-  call void @farside.check_in(ptr %count.at, i64 16, i64 8, ptr %sliver, ptr %15)
+  call void @farside.check_in(ptr %count.at, i64 0, i64 8, ptr %sector, ptr %15)
+  call void @farside.check_in(ptr %count.at, i64 16, i64 8, ptr %sector, ptr %15)
   br label %attempt18
 attempt18:
-  %17 = call ptr @farside.attempt(ptr %lock, i64 4, ptr %sliver)
+  %17 = call ptr @farside.attempt(ptr %lock, i64 4, ptr %sector)
   store atomic i32 0, ptr %17 release, align 4
-  %18 = call i1 @farside.commit(ptr %lock, i64 4, ptr %sliver, ptr %17)
+  %18 = call i1 @farside.commit(ptr %lock, i64 4, ptr %sector, ptr %17)
   br i1 %18, label %loop, label %attempt18, !prof !1
 loop:
   %next = add i64 %i, 1
@@ -111,9 +111,9 @@ switch:
   %22 = icmp uge i64 %20, %21
   br i1 %22, label %choose, label %plain2, !prof !0
 }
-define internal void @f.scout(ptr %frame, ptr %0) #7 {
+define internal void @f.runahead(ptr %frame, ptr %0) #7 {
 entry:
-  %scout = getelementptr i8, ptr %frame, i64 512
+  %runahead = getelementptr i8, ptr %frame, i64 512
   %1 = load ptr, ptr %0, align 8
   %2 = getelementptr i8, ptr %0, i64 8
   %3 = load i64, ptr %2, align 8
@@ -121,22 +121,22 @@ entry:
   %5 = load ptr, ptr %4, align 8
   %6 = getelementptr i8, ptr %0, i64 24
   %7 = load i64, ptr %6, align 8
-  %8 = call i64 @farside.scout.first(ptr %scout)
-  %9 = call i32 @farside.scout.order(i64 %8)
+  %8 = call i64 @farside.runahead.first(ptr %runahead)
+  %9 = call i32 @farside.runahead.order(i64 %8)
   br label %next
 stop:
   %.04 = phi i32 [ %12, %begin ], [ %.1, %pause ]
-  call void @farside.scout.return(ptr %scout, i32 %.04)
+  call void @farside.runahead.return(ptr %runahead, i32 %.04)
   ret void
 next:
   %.05 = phi i64 [ %3, %entry ], [ %28, %edge ]
   %.1 = phi i32 [ %9, %entry ], [ %12, %edge ]
   %.0 = phi i64 [ %8, %entry ], [ %11, %edge ]
-  %10 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.0)
+  %10 = call i1 @farside.runahead.may_begin(ptr %runahead, i64 %.0)
   br i1 %10, label %begin, label %pause
 begin:
   %11 = add i64 %.0, 1
-  %12 = call i32 @farside.scout.order(i64 %.0)
+  %12 = call i32 @farside.runahead.order(i64 %.0)
   %13 = getelementptr i64, ptr %1, i64 %.05
   %14 = freeze ptr %13
   %15 = call ptr @farside.peek(ptr %frame, ptr %14, i32 %12)
@@ -146,7 +146,7 @@ pause:
   %17 = freeze i64 %.05
   %18 = getelementptr i8, ptr %0, i64 8
   store i64 %17, ptr %18, align 8
-  call void @farside.scout.pause(ptr %scout)
+  call void @farside.runahead.pause(ptr %runahead)
   br label %stop
 found:
   %19 = load i64, ptr %15, align 1
@@ -166,7 +166,7 @@ found:
   %30 = freeze i1 %29
   br i1 %30, label %edge, label %end, !prof !1
 end:
-  call void @farside.scout.end(ptr %scout, i32 %12)
+  call void @farside.runahead.end(ptr %runahead, i32 %12)
   br label %edge
 edge:
   br label %next

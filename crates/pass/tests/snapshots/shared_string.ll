@@ -1,4 +1,4 @@
-; A string that a gather has found is read through slivers, and the scout asks for it.
+; A string that a gather has found is read through sectors, and the runahead slice asks for it.
 ; holds: farside.check_out_string
 ; holds: call void @farside.want(
 
@@ -31,7 +31,7 @@ exit:
 ; @farside.accesses: (0, 0, 8, 0, 0, 0, -1) (1, 0, 8, 0, 0, 0, -1) (2, 4, 1, 0, 0, 0, -1)
 define void @f(ptr %names, ptr %rows, i64 %n) #1 {
 before:
-  %sliver = alloca [256 x i8], align 16
+  %sector = alloca [256 x i8], align 16
   %0 = alloca [4 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
@@ -74,7 +74,7 @@ loop:
   %13 = call ptr @farside.gather(ptr %12, ptr %name.at, i64 0)
   %name = load ptr, ptr %13, align 1
   call void @farside.leave(ptr %frame)
-  %14 = call ptr @farside.check_out_string(ptr %name, ptr %sliver)
+  %14 = call ptr @farside.check_out_string(ptr %name, ptr %sector)
   %length = call i64 @strlen(ptr %14)
   call void @farside.resume(ptr %frame, ptr @farside.nest)
   store i64 %length, ptr @result, align 8
@@ -92,9 +92,9 @@ switch:
   %18 = icmp uge i64 %16, %17
   br i1 %18, label %choose, label %plain1, !prof !0
 }
-define internal void @f.scout(ptr %frame, ptr %0) #8 {
+define internal void @f.runahead(ptr %frame, ptr %0) #8 {
 entry:
-  %scout = getelementptr i8, ptr %frame, i64 384
+  %runahead = getelementptr i8, ptr %frame, i64 384
   %1 = load ptr, ptr %0, align 8
   %2 = getelementptr i8, ptr %0, i64 8
   %3 = load i64, ptr %2, align 8
@@ -104,24 +104,24 @@ entry:
   store i16 0, ptr %6, align 2
   %7 = getelementptr i8, ptr %0, i64 24
   %8 = load i64, ptr %7, align 8
-  %9 = call i64 @farside.scout.first(ptr %scout)
-  %10 = call i32 @farside.scout.order(i64 %9)
-  %11 = call ptr @farside.scout.waiting(ptr %scout)
+  %9 = call i64 @farside.runahead.first(ptr %runahead)
+  %10 = call i32 @farside.runahead.order(i64 %9)
+  %11 = call ptr @farside.runahead.waiting(ptr %runahead)
   %12 = icmp eq ptr %11, null
   br i1 %12, label %next, label %dispatch
 stop:
   %.011 = phi i32 [ %15, %begin ], [ %15, %suspend ], [ %.1, %pause ], [ %59, %suspend6 ], [ %.2, %pause9 ], [ %.2, %resume ]
-  call void @farside.scout.return(ptr %scout, i32 %.011)
+  call void @farside.runahead.return(ptr %runahead, i32 %.011)
   ret void
 next:
   %.012 = phi i64 [ %31, %edge ], [ %40, %edge4 ], [ %3, %entry ]
   %.1 = phi i32 [ %15, %edge ], [ %15, %edge4 ], [ %10, %entry ]
   %.010 = phi i64 [ %14, %edge ], [ %14, %edge4 ], [ %9, %entry ]
-  %13 = call i1 @farside.scout.may_begin(ptr %scout, i64 %.010)
+  %13 = call i1 @farside.runahead.may_begin(ptr %runahead, i64 %.010)
   br i1 %13, label %begin, label %pause
 begin:
   %14 = add i64 %.010, 1
-  %15 = call i32 @farside.scout.order(i64 %.010)
+  %15 = call i32 @farside.runahead.order(i64 %.010)
   store i16 -1, ptr %6, align 2
   %16 = getelementptr i64, ptr %1, i64 %.012
   %17 = freeze ptr %16
@@ -132,7 +132,7 @@ pause:
   %20 = freeze i64 %.012
   %21 = getelementptr i8, ptr %0, i64 8
   store i64 %20, ptr %21, align 8
-  call void @farside.scout.pause(ptr %scout)
+  call void @farside.runahead.pause(ptr %runahead)
   br label %stop
 found:
   %22 = load i64, ptr %18, align 1
@@ -152,7 +152,7 @@ found1:
   %33 = freeze i1 %32
   br i1 %33, label %edge, label %end, !prof !1
 suspend:
-  %34 = call ptr @farside.scout.suspend(ptr %scout, i64 16)
+  %34 = call ptr @farside.runahead.suspend(ptr %runahead, i64 16)
   %35 = icmp eq ptr %34, null
   br i1 %35, label %stop, label %save
 save:
@@ -169,19 +169,19 @@ save:
   %42 = freeze i1 %41
   br i1 %42, label %edge4, label %end2, !prof !1
 end:
-  call void @farside.scout.end(ptr %scout, i32 %15)
+  call void @farside.runahead.end(ptr %runahead, i32 %15)
   br label %edge
 edge:
   br label %next
 end2:
-  call void @farside.scout.end(ptr %scout, i32 %15)
+  call void @farside.runahead.end(ptr %runahead, i32 %15)
   br label %edge4
 edge4:
   br label %next
 dispatch:
   %.2 = phi i32 [ %10, %entry ], [ %59, %save7 ], [ %59, %found8 ]
   %.0 = phi ptr [ %11, %entry ], [ %53, %save7 ], [ %53, %found8 ]
-  %43 = call i1 @farside.scout.may_resume(ptr %scout, ptr %.0)
+  %43 = call i1 @farside.runahead.may_resume(ptr %runahead, ptr %.0)
   br i1 %43, label %resume, label %pause9
 found8:
   %44 = load ptr, ptr %64, align 1
@@ -190,7 +190,7 @@ found8:
   call void @farside.want(ptr %45, ptr %46, i32 %59)
   br label %dispatch
 suspend6:
-  %47 = call ptr @farside.scout.suspend(ptr %scout, i64 16)
+  %47 = call ptr @farside.runahead.suspend(ptr %runahead, i64 16)
   %48 = icmp eq ptr %47, null
   br i1 %48, label %stop, label %save7
 save7:
@@ -205,12 +205,12 @@ save7:
   br label %dispatch
 resume:
   %53 = getelementptr i8, ptr %.0, i64 16
-  call void @farside.scout.prefetch_records(ptr %.0, i64 16)
+  call void @farside.runahead.prefetch_records(ptr %.0, i64 16)
   %54 = load i16, ptr %.0, align 2
   %55 = icmp eq i16 %54, 0
   br i1 %55, label %restore, label %stop
 pause9:
-  call void @farside.scout.pause(ptr %scout)
+  call void @farside.runahead.pause(ptr %runahead)
   br label %stop
 restore:
   %56 = getelementptr i8, ptr %.0, i64 2

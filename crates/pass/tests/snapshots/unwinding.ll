@@ -10,7 +10,7 @@ entry:
 loop:
   %i = phi i64 [ 0, %entry ], [ %next, %latch ]
   %to = getelementptr i64, ptr %a, i64 %i
-  store i64 %i, ptr %to ; plan: cursor
+  store i64 %i, ptr %to ; plan: combining
   invoke void @risky() to label %again unwind label %caught
 again:
   invoke void @risky() to label %latch unwind label %escaped
@@ -29,7 +29,7 @@ escaped:
 }
 
 ; ---- Output ----
-; Cursor [3]
+; Combining [3]
 ; @farside.sections: (4, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
 ; @farside.accesses: (0, 1, 8, 0, 0, 0, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 personality ptr @personality {

@@ -13,7 +13,7 @@ use crate::{AccessPlan, FunctionId, Obstacle, Ordinal, Outcome, Pattern, Report,
 const LEAST_SHARE: f64 = 1e-6;
 
 const BY_FAULTS: &str = "is served by page faults";
-const UNLESS_RESIDENT: &str = "waits for a lender each time, unless its object fits in local memory";
+const UNLESS_PINNED: &str = "waits for a lender each time, unless its object fits in local memory";
 
 /// A source line, the allocation site that it touches, what becomes of its accesses, and why with what to do.
 type Key<'a> = (String, &'a str, &'static str, (String, &'static str));
@@ -47,7 +47,7 @@ impl<'a> LeftAlone<'a> {
             match &remark.outcome {
                 Outcome::LeftAlone { accesses, obstacle } => {
                     for (ordinal, access) in planned(accesses) {
-                        let fate = if access.pattern == Pattern::Shared { UNLESS_RESIDENT } else { BY_FAULTS };
+                        let fate = if access.pattern == Pattern::Shared { UNLESS_PINNED } else { BY_FAULTS };
                         fates.insert((remark.function, ordinal), (access, fate, obstacle));
                     }
                 }
@@ -58,7 +58,7 @@ impl<'a> LeftAlone<'a> {
                         let obstacle = section.obstacle.as_ref().or(access.obstacle.as_ref());
                         let is_gathered = matches!(section.kind, SectionKind::Gather | SectionKind::Shared);
                         if !is_fetched_ahead(section, access) || is_gathered && section.unpredicted.contains(&ordinal) {
-                            let fate = if section.kind == SectionKind::Guard { BY_FAULTS } else { UNLESS_RESIDENT };
+                            let fate = if section.kind == SectionKind::Guard { BY_FAULTS } else { UNLESS_PINNED };
                             let obstacle = obstacle.unwrap_or(&Obstacle::Unpredictable);
                             fates.insert((remark.function, ordinal), (access, fate, obstacle));
                         }

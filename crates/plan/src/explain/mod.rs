@@ -116,7 +116,7 @@ impl<'a> LoopList<'a> {
             return None;
         }
         let (kind, site) = (section.kind.name(), &self.plan.sites[access.site.index()].label);
-        let mut text = format!("  {kind:7} at {}, on {site}: {}", access.location, technique(section, access));
+        let mut text = format!("  {kind:9} at {}, on {site}: {}", access.location, technique(section, access));
         // The next list has those that are not fetched ahead at all.
         if let Some(obstacle) = section.obstacle.as_ref().filter(|_| left_alone::is_fetched_ahead(section, access)) {
             let (reason, advice) = describe(obstacle);
@@ -177,7 +177,7 @@ fn technique(section: &SectionRemark, access: &AccessPlan) -> String {
     match (section.kind, main_pattern(access)) {
         (SectionKind::Guard, _) => "mapped by page faults".to_owned(),
         (SectionKind::Tile, Pattern::Tile { random: true, .. } | Pattern::Gather { .. } | Pattern::Scatter) => {
-            "resident if it fits, else fetched a page at a time".to_owned()
+            "pinned if it fits, else fetched a page at a time".to_owned()
         }
         (SectionKind::Tile, Pattern::Tile { range_share, .. }) if range_share > 0.0 => {
             format!("a moving range of {:.2}% of the heap is mapped ahead", 100.0 * range_share)
@@ -188,19 +188,19 @@ fn technique(section: &SectionRemark, access: &AccessPlan) -> String {
             format!("only {selected} bytes in each {stride} are moved")
         }
         (SectionKind::Fields, _) => format!("only {selected} bytes of each record are moved"),
-        (SectionKind::Cursor, Pattern::Cursor { count: count @ 2.. }) => {
+        (SectionKind::Combining, Pattern::Combining { count: count @ 2.. }) => {
             format!("appends at about {count} places are sent on, and nothing is fetched")
         }
-        (SectionKind::Cursor, _) => "appends are sent on, and nothing is fetched".to_owned(),
+        (SectionKind::Combining, _) => "appends are sent on, and nothing is fetched".to_owned(),
         (SectionKind::Gather, _) if section.obstacle.is_some() => {
-            "resident if it fits, else fetched one record at a time".to_owned()
+            "pinned if it fits, else fetched one record at a time".to_owned()
         }
         (SectionKind::Gather, Pattern::Gather { writes: true, .. }) => {
-            "resident if it fits, else fetched and written back in batches".to_owned()
+            "pinned if it fits, else fetched and written back in batches".to_owned()
         }
-        (SectionKind::Gather, _) => "resident if it fits, else fetched ahead in batches".to_owned(),
-        (SectionKind::Scatter, _) => "resident if it fits, else stored in batches".to_owned(),
-        (SectionKind::Shared, _) => "resident if it fits, else in small lines that all threads share".to_owned(),
+        (SectionKind::Gather, _) => "pinned if it fits, else fetched ahead in batches".to_owned(),
+        (SectionKind::Scatter, _) => "pinned if it fits, else stored in batches".to_owned(),
+        (SectionKind::Shared, _) => "pinned if it fits, else in small lines that all threads share".to_owned(),
     }
 }
 

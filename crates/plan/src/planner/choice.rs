@@ -49,7 +49,7 @@ impl<'a> Choice<'a> {
             // A tile of its own would only take lines from under the sweeps.
             Pattern::Tile { range_share: 0.0, random: false, .. } => access.is_hot() || access.outline.width.is_none(),
             Pattern::Guard | Pattern::Tile { .. } => true,
-            Pattern::Cursor { .. } | Pattern::Scatter => !access.outline.kind.reads() && can_buffer(access),
+            Pattern::Combining { .. } | Pattern::Scatter => !access.outline.kind.reads() && can_buffer(access),
             _ => can_buffer(access),
         };
         // A rare misfit, such as the copy of a merge's tail, only makes the buffers drain when it runs.
@@ -191,11 +191,11 @@ impl<'a> Choice<'a> {
             }
         } else if range_bytes == 0.0 && !reads && cursors > 1 && self.deciders().all(can_buffer) {
             // Vectors grow less and less often, so a small input overstates the drains. The runtime will see.
-            Pattern::Cursor { count: cursors }
+            Pattern::Combining { count: cursors }
         } else if range_bytes > 0.0 || !buffered {
             self.tile(range_bytes, backward)
         } else if !reads && self.fills_in_order() {
-            Pattern::Cursor { count: cursors }
+            Pattern::Combining { count: cursors }
         } else {
             self.fields().filter(|_| cursors == 1).unwrap_or(self.tile(0.0, backward))
         }

@@ -1,6 +1,6 @@
-//! Finds the nests whose random accesses can be neither buffered nor resident, and gives them slivers.
+//! Finds the nests whose random accesses can be neither buffered nor pinned, and gives them sectors.
 //!
-//! A byte that is in a sliver is dear to reach in any other way. So such a nest takes with it all its other random
+//! A byte that is in a sector is dear to reach in any other way. So such a nest takes with it all its other random
 //! accesses to those sites, and every function that it calls and that touches them.
 
 use super::nests::{ACCESSES_PER_DRAIN, Nests};
@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 const SELDOM: u64 = 4096;
 /// A callee's nest with so many iterations for each entry is a phase of its own, such as a rehash.
 const LONG_ITERATIONS: u64 = 1024;
-/// The lender pairs for a site that is fetched by the sliver. Each round makes a request of every slab.
+/// The lender pairs for a site that is fetched by the sector. Each round makes a request of every slab.
 const STRIPE_WIDTH: u32 = 2;
 
 pub fn share(plan: &mut Plan, program: &Program, sites: &Sites) {
@@ -149,7 +149,7 @@ fn share_callees(
     }
 }
 
-/// Its own sections would take the lines from under its caller. But a long nest with random accesses needs a scout, and
+/// Its own sections would take the lines from under its caller. But a long nest with random accesses needs a runahead slice, and
 /// so its sweeps must be served as well.
 fn share_function(plan: &mut Plan, function: &Function, accesses: &[FarAccess], shared: &BTreeSet<SiteId>) {
     let new = || FunctionPlan { symbol: function.outline.symbol.clone(), ..FunctionPlan::default() };
@@ -163,13 +163,13 @@ fn share_function(plan: &mut Plan, function: &Function, accesses: &[FarAccess], 
     };
     let accesses: Vec<_> = accesses.iter().filter(|access| shared.contains(&access.site)).collect();
     let random = accesses.iter().filter(|access| pattern(&planned.accesses, access).is_some_and(is_random));
-    let scouted: BTreeSet<_> = random.filter_map(|access| long_nest(access)).collect();
+    let covered: BTreeSet<_> = random.filter_map(|access| long_nest(access)).collect();
     for access in accesses {
-        let is_scouted = long_nest(access).is_some_and(|nest| scouted.contains(&nest));
+        let has_runahead = long_nest(access).is_some_and(|nest| covered.contains(&nest));
         match pattern(&planned.accesses, access) {
             None | Some(Pattern::Shared) => {}
-            Some(own) if is_scouted && is_random(own) => set_pattern(&mut planned.accesses, access, Pattern::Shared),
-            Some(_) if is_scouted => {}
+            Some(own) if has_runahead && is_random(own) => set_pattern(&mut planned.accesses, access, Pattern::Shared),
+            Some(_) if has_runahead => {}
             Some(_) => set_pattern(&mut planned.accesses, access, Pattern::Guard),
         }
     }

@@ -147,8 +147,8 @@ fn an_update_in_place_selects_fields_unless_its_stores_are_ragged() {
 
 #[test]
 fn only_what_is_written_whole_and_not_read_gets_cursors() {
-    assert_eq!(Case::new().word(Store, 0, sweep(8)).patterns(), [Pattern::Cursor { count: 1 }]);
-    assert_eq!(Case::new().word(Store, 0, appends(1000.0)).patterns(), [Pattern::Cursor { count: 1000 }]);
+    assert_eq!(Case::new().word(Store, 0, sweep(8)).patterns(), [Pattern::Combining { count: 1 }]);
+    assert_eq!(Case::new().word(Store, 0, appends(1000.0)).patterns(), [Pattern::Combining { count: 1000 }]);
     assert_eq!(Case::new().word(Load, 0, sweep(8)).word(Store, 0, sweep(8)).patterns(), [Pattern::SWEEP; 2]);
     assert_eq!(Case::new().word(Store, 0, sweep(8)).synchronising().patterns(), [Pattern::SWEEP]);
 }
@@ -157,7 +157,7 @@ fn only_what_is_written_whole_and_not_read_gets_cursors() {
 fn stores_that_take_turns_share_a_cursor_and_a_rare_load_does_not_spoil_it() {
     let rare = Motion { touches: 10.0, ..Motion::default() };
     let merge = Case::new().word(Store, 0, sweep(16)).word(Store, 0, sweep(16)).word(Load, 0, rare);
-    assert_eq!(merge.patterns(), [Pattern::Cursor { count: 1 }, Pattern::Cursor { count: 1 }, Pattern::Guard]);
+    assert_eq!(merge.patterns(), [Pattern::Combining { count: 1 }, Pattern::Combining { count: 1 }, Pattern::Guard]);
     assert_eq!(Case::new().word(Store, 0, sweep(16)).patterns(), [Pattern::SWEEP]);
 }
 
@@ -165,7 +165,7 @@ fn stores_that_take_turns_share_a_cursor_and_a_rare_load_does_not_spoil_it() {
 fn two_objects_of_one_site_are_planned_apart() {
     let mut pass = Case::new().word(Load, 0, sweep(8)).word(Store, 0, appends(256.0));
     pass.function().accesses.values_mut().for_each(|access| access.companions.clear());
-    assert_eq!(pass.patterns(), [STREAM, Pattern::Cursor { count: 256 }]);
+    assert_eq!(pass.patterns(), [STREAM, Pattern::Combining { count: 256 }]);
 }
 
 #[test]
@@ -187,7 +187,7 @@ fn random_accesses_gather_scatter_or_ask_for_residency() {
 }
 
 #[test]
-fn a_gather_from_what_its_own_loop_allocates_uses_slivers() {
+fn a_gather_from_what_its_own_loop_allocates_uses_sectors() {
     let mut case = Case::new().word(Load, 1, random());
     case.outline.calls[1].within = Some(0);
     case.function().counters[3] = COUNT / 16;
@@ -346,7 +346,7 @@ fn the_growth_of_many_vectors_leaves_their_appends_to_cursors() {
     const GROWTHS: f64 = TOUCHES / 1000.0;
     let growth = Motion { touches: GROWTHS, range_bytes: HEAP_BYTES as f64 * GROWTHS, ..Motion::default() };
     let case = Case::new().word(Store, 0, appends(128.0)).word(Load, 0, growth);
-    assert_eq!(case.patterns(), [Pattern::Cursor { count: 128 }, Pattern::Guard]);
+    assert_eq!(case.patterns(), [Pattern::Combining { count: 128 }, Pattern::Guard]);
 }
 
 #[test]

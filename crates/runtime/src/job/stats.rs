@@ -95,7 +95,7 @@ impl Job {
         let usage = self.cache.usage();
         BudgetSample {
             at_seconds: self.started.elapsed().as_secs_f64(),
-            resident_bytes: usage.resident_bytes as u64,
+            pinned_bytes: usage.pinned_bytes as u64,
             mapped_bytes: usage.mapped_bytes as u64,
             fallback_bytes: usage.fallback_bytes as u64,
             buffer_bytes: usage.buffer_bytes as u64,
@@ -123,13 +123,13 @@ fn by_line(whole: SectionStats, lines: &[(&str, Costs)], events: Cost) -> Vec<Se
     lines.iter().filter(|(_, costs)| costs[events] > 0).map(part).collect()
 }
 
-/// The slivers that no scout asked for.
+/// The sectors that no runahead slice asked for.
 fn shared_misses(cache: &farside_cache::Stats) -> SectionStats {
     SectionStats {
         kind: "shared".into(),
-        line_bytes: farside_abi::SLIVER_BYTES as u64,
-        fetched_bytes: cache.sliver_miss_bytes,
-        stall_seconds: cache.sliver_miss_seconds,
+        line_bytes: farside_abi::SECTOR_BYTES as u64,
+        fetched_bytes: cache.sector_miss_bytes,
+        stall_seconds: cache.sector_miss_seconds,
         ..SectionStats::default()
     }
 }

@@ -6,7 +6,7 @@ use farside_cache::Slab;
 
 /// Call `count` for each element, `assign`, `position` for each element again, and then `finish`.
 #[derive(Default)]
-pub(super) struct BySlab {
+pub(crate) struct BySlab {
     /// By slab: first its count, then its next position.
     cells: Vec<usize>,
     groups: Vec<(Slab, Range<usize>)>,

@@ -11,6 +11,7 @@ use zerocopy::FromZeros;
 
 use super::{span, zero};
 use crate::job::Job;
+use crate::mapped::pinned::PINNED;
 
 thread_local! {
     /// Shared, as another thread may end the loans of one that is idle.
@@ -46,7 +47,7 @@ impl Loan {
             if is_modest { job.cache.borrow_from_reserve(bytes) } else { job.cache.borrow(bytes) }
         })?;
         held_bytes.fetch_add(buffer.bytes(), Relaxed);
-        job.residents.expire(job.cache, job.now());
+        PINNED.expire(job.cache, job.now());
         Some(Self { buffer, held_bytes })
     }
 
@@ -67,7 +68,7 @@ impl Drop for Loan {
 }
 
 /// An array that is charged to the budget, as a vector would not be. It starts as zeros.
-pub(super) struct Array<T>(Loan, usize, PhantomData<T>);
+pub(crate) struct Array<T>(Loan, usize, PhantomData<T>);
 
 impl<T: FromZeros + Copy> Array<T> {
     pub fn new(job: &Job, len: usize) -> Option<Self> {

@@ -2,17 +2,17 @@
 
 /// Whether any of `marks` is set.
 #[inline]
-pub(super) fn any(marks: &[u8]) -> bool {
+pub(crate) fn any(marks: &[u8]) -> bool {
     marks.iter().fold(0, |any, mark| any | mark) != 0
 }
 
 /// Whether all of `marks` are set.
-pub(super) fn all(marks: &[u8]) -> bool {
+pub(crate) fn all(marks: &[u8]) -> bool {
     marks.iter().fold(u8::MAX, |all, mark| all & mark) != 0
 }
 
 /// Packs `marks` into `bits`, the first into the lowest bit.
-pub(super) fn pack(marks: &[u8], bits: &mut [u8]) {
+pub(crate) fn pack(marks: &[u8], bits: &mut [u8]) {
     let gather = |eight: [u8; 8]| {
         let ones = u64::from_le_bytes(eight) & 0x0101_0101_0101_0101;
         ones.wrapping_mul(0x0102_0408_1020_4080).to_be_bytes()[0]

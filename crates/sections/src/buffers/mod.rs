@@ -1,40 +1,17 @@
-//! A thread's private load and store buffers, one file for each way of filling and draining them.
+//! What a thread's private buffers have in common: their contract with a frame, their memory, and their transfers.
 
-mod by_slab;
-mod changes;
-mod claimed;
-mod cursor;
-mod forecast;
-mod gather;
-mod indexed;
-mod lead_time;
-mod lines;
-mod loan;
-mod log;
-mod marks;
-mod outbox;
-mod rows;
-mod run;
-mod scatter;
-mod shared;
-mod space;
-mod strays;
-mod stream;
-mod table;
-mod trace;
-mod trail;
-mod transfer;
+pub mod by_slab;
+pub mod loan;
+pub mod marks;
+pub mod outbox;
+pub mod transfer;
 
 use std::ops::Range;
 
-use farside_abi::{Kind, Order, Section};
+use farside_abi::Order;
 
 pub(crate) use self::loan::Loan;
-pub(crate) use self::shared::peek_quickly;
-
-use crate::job::Job;
 use crate::port::Port;
-use crate::tally::Tally;
 
 /// The buffers of one section in one frame.
 ///
@@ -45,7 +22,7 @@ pub(crate) trait Buffers {
     /// Serves an access of the real loop. A store writes through the pointer before the next call.
     fn access(&mut self, ask: &Ask) -> Served;
 
-    /// Serves an access of the scout. `now` says that it is the next that the real loop will make.
+    /// Serves an access of the runahead slice. `now` says that it is the next that the real loop will make.
     fn peek(&mut self, _ask: &Ask, _now: bool) -> Peeked {
         Peeked::Later
     }
@@ -61,28 +38,28 @@ pub(crate) trait Buffers {
         false
     }
 
-    /// Its accesses keep going from one object to another. True if it does best by serving them all, residents too.
+    /// Its accesses keep going from one object to another. True if it does best by serving them all, pinned objects too.
     fn interleave(&mut self) -> bool {
         false
     }
 
-    /// Its scout is about to look `iterations` ahead.
-    fn begin_window(&mut self, _iterations: usize) {}
+    /// Its slice is about to look `iterations` ahead.
+    fn begin_batch(&mut self, _iterations: usize) {}
 
-    /// Queues requests for what the scout's last round wanted. False if it wanted nothing.
+    /// Queues requests for what the slice's last round wanted. False if it wanted nothing.
     fn send(&mut self) -> bool {
         false
     }
 
-    /// Its scout has finished, and all that it wanted has arrived. The real loop may now use that.
+    /// Its slice has finished, and all that it wanted has arrived. The real loop may now use that.
     fn seal(&mut self) {}
 
-    /// Turns its windows, and the calls of a scout, to a second set of buffers, or back. False if it can have none.
+    /// Turns its windows, and the calls of a slice, to a second set of buffers, or back. False if it can have none.
     fn face_ahead(&mut self, _ahead: bool) -> bool {
         true
     }
 
-    /// The part of it that an earlier loop's scout fills.
+    /// The part of it that an earlier loop's slice fills.
     fn forecast(&mut self) -> Option<&mut dyn Buffers> {
         None
     }
@@ -105,7 +82,7 @@ pub(crate) struct Ask {
     pub address: usize,
     /// The range of the claimed object that it is in.
     pub object: Range<usize>,
-    /// Its place in the window of the section's scout.
+    /// Its place in the window of the section's slice.
     pub order: Order,
 }
 
@@ -113,7 +90,7 @@ pub(crate) struct Ask {
 pub(crate) enum Served {
     /// The bytes are here.
     At(usize),
-    /// They are here now, but the scout had not foreseen them.
+    /// They are here now, but the slice had not foreseen them.
     Unforeseen(usize),
     /// This access cannot be buffered.
     Refused,
@@ -129,33 +106,14 @@ pub(crate) enum Peeked {
     Full,
 }
 
-/// Makes a section's buffers. `None` if it has none, or the budget has no room for them.
-pub(crate) fn create(job: &'static Job, section: &Section, ports: &[Port]) -> Option<Box<dyn Buffers>> {
-    let tally = || Tally::of_buffers(section);
-    Some(match section.kind {
-        Kind::Guard | Kind::Tile => return None,
-        Kind::Stream => Box::new(stream::Stream::new(job, rows::Shape::bytes(), ports, tally())?),
-        Kind::Fields if !job.config.fields => return None,
-        Kind::Fields => {
-            Box::new(stream::Stream::new(job, rows::Shape::fields(section.stride, ports)?, ports, tally())?)
-        }
-        Kind::Cursor | Kind::Partition => Box::new(cursor::Cursors::new(job, section.kind, ports, tally())?),
-        Kind::Gather if section.aligned != 0 => Box::new(indexed::Indexed::new(job, section, ports, tally())?),
-        Kind::Gather => Box::new(gather::Gather::new(job, section, ports, tally())?),
-        Kind::Shared => Box::new(shared::Shared::new(job, ports, tally())),
-        Kind::Trail => Box::new(trail::Trail::new(job, section, tally())?),
-        Kind::Scatter => Box::new(scatter::Scatter::new(job, ports, tally())?),
-    })
-}
-
 /// A count or an offset for the wire. All are bounded by a buffer's or a slab's size.
 #[inline]
-fn narrow(value: usize) -> u32 {
+pub(crate) fn narrow(value: usize) -> u32 {
     u32::try_from(value).expect("buffers and slabs are smaller than 4 GiB")
 }
 
 /// The raw slice of `length` elements at `address`.
-fn span<T>(address: usize, length: usize) -> *mut [T] {
+pub(crate) fn span<T>(address: usize, length: usize) -> *mut [T] {
     std::ptr::slice_from_raw_parts_mut(address as *mut T, length)
 }
 
@@ -165,7 +123,7 @@ fn span<T>(address: usize, length: usize) -> *mut [T] {
 ///
 /// Both ranges must be valid and apart.
 #[inline]
-unsafe fn copy(from: usize, to: usize, bytes: usize) {
+pub(crate) unsafe fn copy(from: usize, to: usize, bytes: usize) {
     let (from, to) = (from as *const u8, to as *mut u8);
     // SAFETY: the caller's. Naming the usual widths lets each be one move, not a call.
     unsafe {
@@ -183,7 +141,7 @@ unsafe fn copy(from: usize, to: usize, bytes: usize) {
 /// # Safety
 ///
 /// The range must be valid.
-unsafe fn zero(address: usize, bytes: usize) {
+pub(crate) unsafe fn zero(address: usize, bytes: usize) {
     // SAFETY: the caller's.
     unsafe { (address as *mut u8).write_bytes(0, bytes) }
 }

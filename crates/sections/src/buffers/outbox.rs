@@ -22,13 +22,13 @@ static TURNS: [Mutex<Ticket>; 64] = [const { Mutex::new(Ticket::DONE) }; 64];
 
 /// One element to store. It lies within one line.
 #[derive(Clone, Copy)]
-pub(super) struct Element {
+pub(crate) struct Element {
     pub address: usize,
     /// Where its bytes are.
     pub data: usize,
 }
 
-pub(super) struct Outbox {
+pub(crate) struct Outbox {
     /// Its stores are atomic: see [`TURNS`].
     pub takes_turns: bool,
     transfer: Transfer,

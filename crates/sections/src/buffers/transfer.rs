@@ -10,7 +10,7 @@ use super::{copy, span, zero};
 use crate::tally::Tally;
 
 /// Requests in flight. Dropping it waits for them, so it must be dropped before the memory that they use.
-pub(super) struct Transfer {
+pub(crate) struct Transfer {
     pub cache: &'static Cache,
     tally: &'static Tally,
     tickets: Vec<Ticket>,
@@ -18,7 +18,7 @@ pub(super) struct Transfer {
 
 /// A line's home, once it has stopped moving.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Settled {
+pub(crate) enum Settled {
     /// It is to be used in place.
     Mapped,
     Lenders {
@@ -29,10 +29,10 @@ pub(super) enum Settled {
 }
 
 /// Other threads can keep a line on the move for ever. Using it in place is always right, so that is the way out.
-pub(super) const MOST_TRIES: usize = 3;
+pub(crate) const MOST_TRIES: usize = 3;
 
 #[inline]
-pub(super) fn settled(cache: &Cache, address: usize) -> Settled {
+pub(crate) fn settled(cache: &Cache, address: usize) -> Settled {
     for _ in 0..MOST_TRIES {
         match cache.home(address) {
             Home::Mapped => break,
@@ -45,7 +45,7 @@ pub(super) fn settled(cache: &Cache, address: usize) -> Settled {
 }
 
 /// Whether `bytes` from `address` on lie in two lines, and so perhaps in two homes.
-pub(super) fn straddles(address: usize, bytes: usize) -> bool {
+pub(crate) fn straddles(address: usize, bytes: usize) -> bool {
     address % LINE_BYTES + bytes > LINE_BYTES
 }
 

@@ -1,26 +1,26 @@
 //! A frame: one thread's state for one nest. It decides, miss by miss, which accesses are buffered and which run in
 //! place, and keeps the two apart.
 
-mod governing;
 mod look_ahead;
 mod peek;
+mod polls;
 mod relief;
-mod scouts;
+mod runaheads;
 
 use std::ops::Range;
 use std::ptr::NonNull;
 
-use farside_abi::{FAR_RANGE, Header, Kind, LINE_BYTES, MAX_WIDTH, NO_SCOUT, Nest, Order, Window};
+use farside_abi::{AccessSlot, FAR_RANGE, Header, Kind, LINE_BYTES, MAX_WIDTH, NO_RUNAHEAD, Nest, Order};
 use farside_cache::{Intent, Object};
 
-use self::governing::Departure;
 pub(crate) use self::look_ahead::look_ahead;
-use self::scouts::{Lead, Scouts};
+use self::polls::Departure;
+use self::runaheads::{Lead, Runaheads};
 use crate::buffers::{Ask, Served};
 use crate::claims::{Claim, Claims};
-use crate::expect::start_sweep;
+use crate::governing::meter::{Meter, Stopwatch};
 use crate::job::Job;
-use crate::meter::{Meter, Stopwatch};
+use crate::mapped::expect::start_sweep;
 use crate::port::{Port, Side};
 use crate::restrictions::{Lookout, Reading};
 use crate::section::Section;
@@ -28,25 +28,25 @@ use crate::{nests, store_policy};
 
 pub(crate) struct Frame {
     job: &'static Job,
-    /// The header, then the windows, then the scouts.
-    slots: NonNull<[Window]>,
+    /// The header, then the windows, then the runahead slices.
+    slots: NonNull<[AccessSlot]>,
     ports: Vec<Port>,
     sections: Vec<Section>,
     claims: Claims<Object>,
     lookout: Lookout,
-    /// The first section that has slivers and a scout.
+    /// The first section that has sectors and a slice.
     sharing: Option<usize>,
     /// Such a section has met an object that is not pinned.
     is_sharing: bool,
-    scouts: Scouts,
+    runaheads: Runaheads,
     meter: Meter,
     departure: Departure,
 }
 
 /// Slots for a nest that belong to no frame: every access misses, and runs in place.
-pub(crate) fn open_slots(nest: &Nest) -> Box<[Window]> {
-    let count = 1 + (nest.access_count + nest.scout_count) as usize;
-    let mut slots = vec![Window::default(); count].into_boxed_slice();
+pub(crate) fn open_slots(nest: &Nest) -> Box<[AccessSlot]> {
+    let count = 1 + (nest.access_count + nest.runahead_count) as usize;
+    let mut slots = vec![AccessSlot::default(); count].into_boxed_slice();
     slots[1..=nest.access_count as usize].iter_mut().for_each(crate::port::close);
     slots
 }
@@ -55,20 +55,20 @@ impl Frame {
     /// The frame must not move, as its slots point to it.
     pub fn new(job: &'static Job, nest: &'static Nest) -> NonNull<Self> {
         let (specs, accesses) = nests::parts(nest);
-        let count = 1 + accesses.len() + nest.scout_count as usize;
-        let slots = NonNull::from(Box::leak(vec![Window::default(); count].into_boxed_slice()));
+        let count = 1 + accesses.len() + nest.runahead_count as usize;
+        let slots = NonNull::from(Box::leak(vec![AccessSlot::default(); count].into_boxed_slice()));
         // SAFETY: there are `count` slots, which live as long as the frame.
         let (slot, port) = unsafe {
-            let slot = move |index: usize| slots.cast::<Window>().add(index);
+            let slot = move |index: usize| slots.cast::<AccessSlot>().add(index);
             (slot, move |(index, access): (usize, &_)| Port::new(slot(1 + index), *access))
         };
         let ports: Vec<Port> = accesses.iter().enumerate().map(port).collect();
         let members =
             |section: usize| ports.iter().copied().filter(|port| port.access.section as usize == section).collect();
         let sections = specs.iter().enumerate().map(|(index, spec)| Section::new(spec, members(index))).collect();
-        let scout_slots = (1 + accesses.len()..count).map(|index| slot(index).cast());
-        // SAFETY: those slots are the scouts' alone.
-        let scouts = unsafe { Scouts::new(scout_slots, ports.len(), specs.len()) };
+        let runahead_slots = (1 + accesses.len()..count).map(|index| slot(index).cast());
+        // SAFETY: those slots are the slices' alone.
+        let runaheads = unsafe { Runaheads::new(runahead_slots, ports.len(), specs.len()) };
 
         let frame = Self {
             job,
@@ -77,9 +77,9 @@ impl Frame {
             sections,
             claims: Claims::new(),
             lookout: Lookout::new(),
-            sharing: specs.iter().position(|spec| spec.kind == Kind::Shared && spec.scout != NO_SCOUT),
+            sharing: specs.iter().position(|spec| spec.kind == Kind::Shared && spec.runahead != NO_RUNAHEAD),
             is_sharing: false,
-            scouts,
+            runaheads,
             meter: Meter::new(job, &nests::get(nest).governed),
             departure: Departure::default(),
         };
@@ -90,14 +90,14 @@ impl Frame {
             port.close();
             port.edit(|window| (window.frame, window.index) = (address, index));
         }
-        frame.scouts.adopt(address);
+        frame.runaheads.adopt(address);
         frame.adopt_modes();
         NonNull::from(frame)
     }
 
     /// What compiled code knows as the frame.
-    pub fn windows(&self) -> *mut Window {
-        self.slots.as_ptr().cast::<Window>().wrapping_add(1)
+    pub fn windows(&self) -> *mut AccessSlot {
+        self.slots.as_ptr().cast::<AccessSlot>().wrapping_add(1)
     }
 
     #[inline]
@@ -110,15 +110,15 @@ impl Frame {
     #[inline]
     pub fn enter(&mut self) {
         self.acquire();
-        self.scouts.entered();
+        self.runaheads.entered();
         self.set_alarm();
     }
 
-    /// Has misses of slivers reported to the scout that asks for them.
+    /// Has misses of sectors reported to the slice that asks for them.
     #[inline]
     fn set_alarm(&self) {
-        if let Some(scout) = self.sharing.and_then(|section| self.sections[section].scout()) {
-            crate::alarm::set(Some(self.scouts.leads[scout].alarm()));
+        if let Some(runahead) = self.sharing.and_then(|section| self.sections[section].runahead()) {
+            crate::shared::alarm::set(Some(self.runaheads.leads[runahead].alarm()));
         }
     }
 
@@ -158,7 +158,7 @@ impl Frame {
     pub fn leave(&mut self) {
         self.release();
         if self.sharing.is_some() {
-            crate::alarm::set(None);
+            crate::shared::alarm::set(None);
         }
     }
 
@@ -186,7 +186,7 @@ impl Frame {
             self.clear(section);
             self.sections[section].rest();
         }
-        self.scouts.leads.iter_mut().for_each(Lead::rest);
+        self.runaheads.leads.iter_mut().for_each(Lead::rest);
         self.is_sharing = false;
     }
 
@@ -204,7 +204,7 @@ impl Frame {
     #[cold]
     fn forget_ranges(&mut self) {
         (0..self.sections.len()).for_each(|section| self.clear(section));
-        self.scouts.forget_residents();
+        self.runaheads.forget_residents();
     }
 
     /// Serves an access of a buffering section that has missed its window.
@@ -266,13 +266,18 @@ impl Frame {
     #[inline]
     fn serve(&mut self, port: Port, address: usize) -> Option<usize> {
         let (_reading, section) = (self.begin_reading(), port.access.section as usize);
-        let order = Order::of(self.sections[section].scout().map_or(0, |scout| self.scouts.leads[scout].iteration()));
+        let order = Order::of(
+            self.sections[section].runahead().map_or(0, |runahead| self.runaheads.leads[runahead].iteration()),
+        );
         let object = self.claim(section, address)?;
         match self.sections[section].buffers.as_mut()?.access(&Ask { port, address, object, order }) {
             Served::At(pointer) => Some(pointer),
             Served::Unforeseen(pointer) => {
-                self.sections[section].scout().into_iter().for_each(|scout| self.scouts.leads[scout].missed());
-                self.scouts.leads.iter_mut().for_each(Lead::hear_of_miss);
+                self.sections[section]
+                    .runahead()
+                    .into_iter()
+                    .for_each(|runahead| self.runaheads.leads[runahead].missed());
+                self.runaheads.leads.iter_mut().for_each(Lead::hear_of_miss);
                 Some(pointer)
             }
             Served::Refused => None,
@@ -340,18 +345,18 @@ impl Frame {
         let intent = if writes { Intent::Write } else { Intent::Read };
         if !range.contains(&address)
             || self.job.cache.is_restricted(address, intent)
-            || !section.holds_arguments() && section.reside(self.job, object) && !section.is_interleaved
+            || !section.holds_arguments() && section.pin(self.job, object) && !section.is_interleaved
             || !section.prepare_buffers(self.job)
         {
             return None;
         }
-        // Slivers are no buffer of ours, a trail is only a guess, and nothing can conflict with either.
+        // Sectors are no buffer of ours, a trail is only a guess, and nothing can conflict with either.
         match section.spec.kind {
             Kind::Shared => {
                 self.is_sharing |= !section.holds_arguments();
                 return Some(section.share(range));
             }
-            Kind::Trail => return Some(range),
+            Kind::ListRanking => return Some(range),
             _ => {}
         }
         self.make_way(&range, writes, Some(index));
@@ -381,8 +386,8 @@ impl Frame {
         let section = &mut self.sections[index];
         section.clear();
         self.claims.remove(index);
-        if let Some(scout) = section.scout().filter(|_| section.spec.kind == Kind::Gather) {
-            self.scouts.leads[scout].give_up();
+        if let Some(runahead) = section.runahead().filter(|_| section.spec.kind == Kind::Gather) {
+            self.runaheads.leads[runahead].give_up();
         }
     }
 }

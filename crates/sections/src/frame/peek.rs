@@ -1,4 +1,4 @@
-//! The accesses of a running scout.
+//! The accesses of a running runahead slice.
 
 use farside_abi::{FAR_RANGE, Kind, LINE_BYTES, MAX_WIDTH, Order, PAGE_BYTES};
 use farside_cache::Intent;
@@ -7,23 +7,23 @@ use super::Frame;
 use crate::buffers::{Ask, Peeked};
 use crate::port::Side;
 
-/// A scout cannot fault for long in a range so small.
+/// A slice cannot fault for long in a range so small.
 const MOST_UNWATCHED_BYTES: usize = 4 * LINE_BYTES;
 
-/// What a scout reads where there is nothing.
+/// What a slice reads where there is nothing.
 static ZEROS: [u8; MAX_WIDTH] = [0; MAX_WIDTH];
 
-/// A snapshot is a system call, and a scout that has strayed may ask for one at every trip of an inner loop.
+/// A snapshot is a system call, and a slice that has strayed may ask for one at every trip of an inner loop.
 const SNAPSHOT_FUEL: i64 = 512;
 /// The same for an address at which there is nothing to read.
 const STRAY_FUEL: i64 = 64;
 
 impl Frame {
-    /// Serves an access of the running scout. Zero means that it must do without.
+    /// Serves an access of the running slice. Zero means that it must do without.
     #[inline]
     pub fn peek(&mut self, index: usize, address: usize, order: Order) -> usize {
         let port = self.ports[index];
-        if self.scouts.warmth().covers(address, port.width())
+        if self.runaheads.group_prefetch().covers(address, port.width())
             && self.sections[port.access.section as usize].is_warmed(self.is_sharing)
         {
             return self.peek_warmly(address, order);
@@ -33,7 +33,7 @@ impl Frame {
 
     #[inline]
     fn peek_warmly(&mut self, address: usize, order: Order) -> usize {
-        if self.scouts.warmth().is_ready(order.iteration(), address) { address } else { 0 }
+        if self.runaheads.group_prefetch().is_ready(order.iteration(), address) { address } else { 0 }
     }
 
     #[inline(never)]
@@ -45,17 +45,17 @@ impl Frame {
             section = sharing;
         }
         let kind = self.sections[section].spec.kind;
-        let may_claim = matches!(kind, Kind::Gather | Kind::Shared | Kind::Trail | Kind::Stream | Kind::Fields);
+        let may_claim = matches!(kind, Kind::Gather | Kind::Shared | Kind::ListRanking | Kind::Stream | Kind::Fields);
         if may_claim
             && let Some(object) = self.claim(section, address)
             && let Some(buffers) = &mut self.sections[section].buffers
         {
-            let now = self.scouts.is_in_step(section, order);
+            let now = self.runaheads.is_in_step(section, order);
             return match buffers.peek(&Ask { port, address, object, order }, now) {
                 Peeked::At(pointer) => pointer,
                 Peeked::Later => 0,
                 Peeked::Full => {
-                    self.scouts.stop();
+                    self.runaheads.stop();
                     0
                 }
             };
@@ -63,7 +63,7 @@ impl Frame {
         self.peek_in_place(index, address, order)
     }
 
-    /// A scout may read what claims forbid the loop to: a stale value only makes a wrong prediction.
+    /// A slice may read what claims forbid the loop to: a stale value only makes a wrong prediction.
     fn peek_in_place(&mut self, index: usize, address: usize, order: Order) -> usize {
         let (job, port, nest_lines) = (self.job, self.ports[index], self.tile_lines());
         let section = &mut self.sections[port.access.section as usize];
@@ -74,7 +74,7 @@ impl Frame {
                 section.reach(job, object, address..address + port.width(), nest_lines)
             } else {
                 if section.spec.kind != Kind::Guard {
-                    section.reside(job, object);
+                    section.pin(job, object);
                 }
                 object.range()
             };
@@ -84,21 +84,21 @@ impl Frame {
             let range = range.start..range.end.min(committed_end.max(line_end));
             let range = job.cache.unrestricted_around(address, range, Intent::Read);
             if section.is_warmed(self.is_sharing)
-                && object.is_kept()
+                && object.is_pinned()
                 && range.start <= address
                 && address + port.width() <= range.end
-                && self.scouts.warmth().adopt(&range)
+                && self.runaheads.group_prefetch().adopt(&range)
             {
                 return self.peek_warmly(address, order);
             }
             // What is scattered is only ever prefetched, which cannot fault.
-            if range.len() <= MOST_UNWATCHED_BYTES || object.is_kept() || section.spec.kind == Kind::Scatter {
+            if range.len() <= MOST_UNWATCHED_BYTES || object.is_pinned() || section.spec.kind == Kind::Scatter {
                 in_place(range)
             } else {
-                // What the loop buffers, a guard touches only on some rare path, which the scout may have taken for granted.
+                // What the loop buffers, a guard touches only on some rare path, which the slice may have taken for granted.
                 let is_buffered = || self.claims.rivals(&(address..address + 1), true).next().is_some();
                 let is_rare = section.spec.kind == Kind::Guard && is_buffered();
-                let near = if !is_rare && self.scouts.may_fault(job.cache.fault_count()) {
+                let near = if !is_rare && self.runaheads.may_fault(job.cache.fault_count()) {
                     address & !(LINE_BYTES - 1)..line_end
                 } else {
                     job.cache.mapped_around(address)
@@ -109,28 +109,28 @@ impl Frame {
             // An empty container may point here.
             (0, 0..0)
         } else if FAR_RANGE.contains(&address) {
-            self.scouts.spend(STRAY_FUEL, order);
+            self.runaheads.spend(STRAY_FUEL, order);
             (0, 0..0)
         } else if let Some(range) = job.readable.around(address) {
             in_place(range)
         } else if section.spec.kind == Kind::Gather {
-            // Its view has no room for a translation. The scout has probably run past the end of its pointers.
-            self.scouts.spend(STRAY_FUEL, order);
+            // Its view has no room for a translation. The slice has probably run past the end of its pointers.
+            self.runaheads.spend(STRAY_FUEL, order);
             (0, 0..0)
         } else {
-            self.scouts.spend(SNAPSHOT_FUEL, order);
-            let Some((range, copy)) = self.scouts.snapshot(index).take(address) else { return 0 };
+            self.runaheads.spend(SNAPSHOT_FUEL, order);
+            let Some((range, copy)) = self.runaheads.snapshot(index).take(address) else { return 0 };
             (copy, range)
         };
         if !range.contains(&address) || range.end - address < port.width() {
             port.edit(|window| window.peek.span = 0);
-            return if section.takes_rounds() || section.spec.kind == Kind::Trail {
+            return if section.takes_rounds() || section.spec.kind == Kind::ListRanking {
                 0
             } else {
                 ZEROS.as_ptr() as usize
             };
         }
-        section.open(port, Side::Scout, &range, first_byte, address);
+        section.open(port, Side::Runahead, &range, first_byte, address);
         first_byte + (address - range.start)
     }
 }

@@ -5,42 +5,42 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicPtr, AtomicU64};
 
 use farside_abi::{
-    Access, Append, Header, INDEX_FACTOR, IndexHead, Kind, LINE_BYTES, LogHead, NO_SCOUT, Nest, Order, Route, Scout,
-    Section, TraceHead, Traced, View, Window,
+    Access, AccessSlot, Append, Header, INDEX_FACTOR, IndexHead, Kind, LINE_BYTES, LogHead, NO_RUNAHEAD, Nest, Order,
+    Route, Runahead, Section, TraceHead, Traced, View,
 };
 
 unsafe extern "C" {
-    fn farside_resume(nest: *const Nest) -> *mut Window;
-    fn farside_poll(frame: *mut Window, nest: *const Nest, may_switch: bool) -> *mut Window;
-    fn farside_leave(frame: *mut Window);
-    fn farside_reach(window: *mut Window, address: usize, bytes: usize);
-    fn farside_miss(window: *mut Window, address: usize) -> usize;
-    fn farside_vouch(window: *mut Window, address: usize) -> u32;
-    fn farside_peek(window: *mut Window, address: usize, order: Order) -> usize;
-    fn farside_look_ahead(scout: *mut Scout, route: &Route, arguments: *const u64);
+    fn farside_resume(nest: *const Nest) -> *mut AccessSlot;
+    fn farside_poll(frame: *mut AccessSlot, nest: *const Nest, may_switch: bool) -> *mut AccessSlot;
+    fn farside_leave(frame: *mut AccessSlot);
+    fn farside_reach(window: *mut AccessSlot, address: usize, bytes: usize);
+    fn farside_miss(window: *mut AccessSlot, address: usize) -> usize;
+    fn farside_validate(window: *mut AccessSlot, address: usize) -> u32;
+    fn farside_peek(window: *mut AccessSlot, address: usize, order: Order) -> usize;
+    fn farside_look_ahead(runahead: *mut Runahead, route: &Route, arguments: *const u64);
     pub fn farside_load(address: usize, bytes: usize, into: *mut u8);
     pub fn farside_store(address: usize, bytes: usize, from: *const u8);
 }
 
 static ROUTE: Route = Route {
-    function: Loop::scout,
+    function: Loop::runahead,
     argument_words: 4,
     record_bytes: 16,
     goes_on: 1,
     branches: 0,
-    relieves: NO_SCOUT,
+    relieves: NO_RUNAHEAD,
     is_apart: 0,
 };
 
 /// A step that waits.
 type Record = (*const Step, Order);
 
-/// A rewritten loop, with the scouts that its sections and forecasts name.
+/// A rewritten loop, with the runahead slices that its sections and forecasts name.
 pub struct Loop {
     nest: &'static Nest,
     pub sections: &'static [Section],
     pub accesses: &'static [Access],
-    frame: *mut Window,
+    frame: *mut AccessSlot,
 }
 
 /// One access of one iteration.
@@ -49,14 +49,14 @@ pub type Step = (usize, usize);
 impl Loop {
     pub fn new(sections: Vec<Section>, accesses: Vec<Access>) -> Self {
         let (sections, accesses) = (&*sections.leak(), &*accesses.leak());
-        let scouts =
-            sections.iter().map(|section| section.scout).chain(accesses.iter().map(|access| access.forecaster));
+        let runaheads =
+            sections.iter().map(|section| section.runahead).chain(accesses.iter().map(|access| access.forecaster));
         let nest = Box::leak(Box::new(Nest {
             state: AtomicPtr::default(),
             may_switch: 0,
             section_count: sections.len() as u32,
             access_count: accesses.len() as u32,
-            scout_count: scouts.filter(|&scout| scout != NO_SCOUT).max().unwrap_or(0) + 1,
+            runahead_count: runaheads.filter(|&runahead| runahead != NO_RUNAHEAD).max().unwrap_or(0) + 1,
             sections: sections.as_ptr(),
             accesses: accesses.as_ptr(),
         }));
@@ -80,41 +80,42 @@ impl Loop {
         }
     }
 
-    /// The loop's header. The scouts will predict `ahead`, one step an iteration.
+    /// The loop's header. The slices will predict `ahead`, one step an iteration.
     pub unsafe fn header(&self, ahead: &[Step]) {
         self.poll();
-        for number in (0..self.nest.scout_count as usize).rev() {
-            let scout = self.frame.add(self.accesses.len() + number).cast::<Scout>();
-            (*scout).credit -= 1;
-            if (*scout).credit < 0 {
+        for number in (0..self.nest.runahead_count as usize).rev() {
+            let runahead = self.frame.add(self.accesses.len() + number).cast::<Runahead>();
+            (*runahead).credit -= 1;
+            if (*runahead).credit < 0 {
                 let Range { start, end } = ahead.as_ptr_range();
                 let arguments = [self.nest as *const Nest as u64, number as u64, start as u64, end as u64];
-                farside_look_ahead(scout, &ROUTE, arguments.as_ptr());
+                farside_look_ahead(runahead, &ROUTE, arguments.as_ptr());
             }
         }
     }
 
-    unsafe extern "C" fn scout(frame: *mut Window, arguments: *mut u8) {
+    unsafe extern "C" fn runahead(frame: *mut AccessSlot, arguments: *mut u8) {
         let [nest, number, step, end] = &mut *arguments.cast::<[usize; 4]>();
         let (nest, number) = (&*(*nest as *const Nest), *number);
         let accesses = std::slice::from_raw_parts(nest.accesses, nest.access_count as usize);
-        let scout = frame.add(accesses.len() + number).cast::<Scout>();
+        let runahead = frame.add(accesses.len() + number).cast::<Runahead>();
         // False if it has to wait, and there is no room for its record.
         let visit = |(step, order): Record| {
             let (access, address) = *step;
             let Access { section, stores, width, offset, .. } = accesses[access];
             let spec = &*nest.sections.add(section as usize);
-            (*scout).at = order.iteration();
+            (*runahead).at = order.iteration();
             let is_forecast = |other: &Access| other.section == section && other.forecaster as usize == number;
             if let Some(forecast) = accesses.iter().position(is_forecast) {
                 farside_peek(frame.add(forecast), address - offset as usize, order);
-            } else if spec.scout as usize == number && (stores == 0 || matches!(spec.kind, Kind::Gather | Kind::Shared))
+            } else if spec.runahead as usize == number
+                && (stores == 0 || matches!(spec.kind, Kind::Gather | Kind::Shared))
             {
                 match farside_peek(frame.add(access), address, order) {
-                    0 if (*scout).records >= (*scout).records_end => return false,
+                    0 if (*runahead).records >= (*runahead).records_end => return false,
                     0 => {
-                        ((*scout).records as *mut Record).write((step, order));
-                        (*scout).records += size_of::<Record>();
+                        ((*runahead).records as *mut Record).write((step, order));
+                        (*runahead).records += size_of::<Record>();
                     }
                     bytes => drop(std::hint::black_box(
                         std::slice::from_raw_parts(bytes as *const u8, width as usize).to_vec(),
@@ -123,20 +124,20 @@ impl Loop {
             }
             true
         };
-        if (*scout).waiting == 0 {
-            for at in ((*scout).at..).take_while(|&at| at < (*scout).limit) {
+        if (*runahead).waiting == 0 {
+            for at in ((*runahead).at..).take_while(|&at| at < (*runahead).limit) {
                 if *step == *end || !visit((*step as *const Step, Order::of(at as u16))) {
                     return;
                 }
                 *step += size_of::<Step>();
             }
         } else {
-            let records = ((*scout).waiting..).step_by(size_of::<Record>());
-            if !records.take_while(|&at| at < (*scout).waiting_end).all(|at| visit((at as *const Record).read())) {
+            let records = ((*runahead).waiting..).step_by(size_of::<Record>());
+            if !records.take_while(|&at| at < (*runahead).waiting_end).all(|at| visit((at as *const Record).read())) {
                 return;
             }
         }
-        (*scout).paused = 1;
+        (*runahead).paused = 1;
     }
 
     /// An atomic load of a word from a gather, and whether a buffer served it.
@@ -144,7 +145,7 @@ impl Loop {
     pub unsafe fn load_atomically(&self, index: usize, address: usize) -> (u64, bool) {
         let found = self.pointer(index, address);
         let copy = (found as usize != address).then(|| found.cast::<u64>().read_unaligned());
-        match copy.filter(|_| farside_vouch(self.frame.add(index), address) != 0) {
+        match copy.filter(|_| farside_validate(self.frame.add(index), address) != 0) {
             Some(value) => (value, true),
             None => (AtomicU64::from_ptr(address as *mut u64).load(SeqCst), false),
         }
@@ -154,10 +155,10 @@ impl Loop {
     pub unsafe fn pointer(&self, index: usize, address: usize) -> *mut u8 {
         let (access, window) = (self.accesses[index], self.frame.add(index));
         let (section, width) = (&self.sections[access.section as usize], access.width as usize);
-        let Window { view, marks, table, shift, mask, trace, .. } = *window;
+        let AccessSlot { view, marks, table, shift, mask, trace, .. } = *window;
         let in_view = address.wrapping_sub(view.low) < view.span;
         let hit = match section.kind {
-            Kind::Trail => unreachable!("only a scout uses a trail"),
+            Kind::ListRanking => unreachable!("only a runahead uses a trail"),
             Kind::Guard | Kind::Tile | Kind::Shared => {
                 if !in_view {
                     farside_reach(window, address, width);
@@ -195,7 +196,7 @@ impl Loop {
                 (*window).marks = key(address);
                 None
             }
-            Kind::Cursor | Kind::Partition => {
+            Kind::Combining | Kind::Partition => {
                 let mut entry = (address + width - 1) >> shift;
                 if section.kind == Kind::Partition {
                     entry = key(address);
@@ -221,7 +222,16 @@ impl Loop {
 pub fn simple_loop(kind: Kind, stores: u32, density: f32) -> Loop {
     let site = c"simple".as_ptr();
     Loop::new(
-        vec![Section { kind, scout: NO_SCOUT, stride: 0, line_bytes: 8, aligned: 0, range_share: 0.0, density, site }],
+        vec![Section {
+            kind,
+            runahead: NO_RUNAHEAD,
+            stride: 0,
+            line_bytes: 8,
+            aligned: 0,
+            range_share: 0.0,
+            density,
+            site,
+        }],
         vec![Access {
             section: 0,
             stores,
@@ -229,7 +239,7 @@ pub fn simple_loop(kind: Kind, stores: u32, density: f32) -> Loop {
             offset: 0,
             column_offset: 0,
             column_width: 0,
-            forecaster: NO_SCOUT,
+            forecaster: NO_RUNAHEAD,
         }],
     )
 }
@@ -253,7 +263,7 @@ unsafe fn traced(head: usize, line: usize) -> Option<Traced> {
 }
 
 /// A view of the line of an access, if the index has it.
-unsafe fn indexed(window: *mut Window, address: usize, width: usize, line_bytes: usize) -> Option<View> {
+unsafe fn indexed(window: *mut AccessSlot, address: usize, width: usize, line_bytes: usize) -> Option<View> {
     let line = Some(address - address % line_bytes).filter(|line| address + width <= line + line_bytes)?;
     let (head, view) =
         ((*window).table as *mut IndexHead, View { low: line, span: line_bytes - width + 1, base: 0, pitch: 0 });

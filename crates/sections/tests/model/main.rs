@@ -2,7 +2,7 @@
 //!
 //! Threads share the objects' lines but not their bytes, and pass their bytes on at barriers. So each has sections
 //! fighting over objects, lines being mapped under its buffers, and other threads' stores to see after an acquire.
-//! `FARSIDE_SEEDS` sets the number of rounds. Half as many come first that also have slivers, two scouts and forecasts.
+//! `FARSIDE_SEEDS` sets the number of rounds. Half as many come first that also have sectors, two runahead slices and forecasts.
 #![allow(unsafe_op_in_unsafe_fn, clippy::undocumented_unsafe_blocks, clippy::cast_possible_truncation)]
 
 mod compiled;
@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::sync::Barrier;
 
 use compiled::{Loop, Step, farside_load, farside_store};
-use farside_abi::{Access, Kind, LINE_BYTES, NO_SCOUT, Section, UPDATE};
+use farside_abi::{Access, Kind, LINE_BYTES, NO_RUNAHEAD, Section, UPDATE};
 use farside_cache::ObjectSpec;
 use fastrand::Rng;
 
@@ -52,7 +52,7 @@ fn random_loop(rng: &mut Rng, is_rich: bool) -> Loop {
             Kind::Tile,
             Kind::Stream,
             Kind::Fields,
-            Kind::Cursor,
+            Kind::Combining,
             Kind::Gather,
             Kind::Scatter,
             Kind::Partition,
@@ -64,15 +64,23 @@ fn random_loop(rng: &mut Rng, is_rich: bool) -> Loop {
             Some(1) => (Kind::Gather, false),
             _ => (kind, aligned),
         };
-        let scout = u32::from(is_rich && rng.bool());
+        let runahead = u32::from(is_rich && rng.bool());
         let mut add = |stores: bool, offset| {
             let stores = if stores && kind == Kind::Fields && section % 2 == 0 { UPDATE } else { stores.into() };
             let (column_offset, column_width) = (offset, width);
-            accesses.push(Access { section, stores, width, offset, column_offset, column_width, forecaster: NO_SCOUT });
+            accesses.push(Access {
+                section,
+                stores,
+                width,
+                offset,
+                column_offset,
+                column_width,
+                forecaster: NO_RUNAHEAD,
+            });
         };
         match kind {
             Kind::Stream => (0..2).for_each(|_| add(false, 0)),
-            Kind::Cursor | Kind::Scatter | Kind::Partition => add(true, 0),
+            Kind::Combining | Kind::Scatter | Kind::Partition => add(true, 0),
             Kind::Fields => {
                 [(false, 0), (false, 20), (writes, 20)].into_iter().for_each(|(stores, at)| add(stores, at))
             }
@@ -80,11 +88,11 @@ fn random_loop(rng: &mut Rng, is_rich: bool) -> Loop {
             _ => [false, writes].into_iter().for_each(|stores| add(stores, 0)),
         }
         if is_rich && kind == Kind::Gather && !aligned {
-            accesses.push(Access { forecaster: 1 - scout, ..accesses[accesses.len() - 2] });
+            accesses.push(Access { forecaster: 1 - runahead, ..accesses[accesses.len() - 2] });
         }
         sections.push(Section {
             kind,
-            scout,
+            runahead,
             stride: rng.choice([40, 96, 128, -48]).unwrap(),
             line_bytes: if aligned { rng.choice([4, 16, 64]).unwrap() } else { 32 },
             range_share: 0.0,
@@ -108,7 +116,7 @@ fn random_steps(nest: &Loop, memory: &Memory, owner: usize, rng: &mut Rng) -> Ve
     for section in nest.sections {
         let (object, count) = (
             rng.usize(..OBJECTS),
-            if matches!(section.kind, Kind::Cursor | Kind::Partition) { 1 << rng.u8(..9) } else { 1 },
+            if matches!(section.kind, Kind::Combining | Kind::Partition) { 1 << rng.u8(..9) } else { 1 },
         );
         cursors.push((object, (0..count).map(|_| start(rng, object)).collect()));
     }
@@ -116,7 +124,7 @@ fn random_steps(nest: &Loop, memory: &Memory, owner: usize, rng: &mut Rng) -> Ve
     let mut steps = Vec::new();
     while steps.len() < STEPS {
         let index = rng.usize(..nest.accesses.len());
-        let Access { section, width, offset, forecaster: NO_SCOUT, .. } = nest.accesses[index] else { continue };
+        let Access { section, width, offset, forecaster: NO_RUNAHEAD, .. } = nest.accesses[index] else { continue };
         let (Section { kind, stride, .. }, (object, cursors)) =
             (&nest.sections[section as usize], &mut cursors[section as usize]);
         let cursor = rng.usize(..cursors.len());
@@ -226,7 +234,7 @@ fn sections_are_invisible() {
         // A frame keeps its buffers over the turns, while its bytes go to the other threads and come back.
         let own_steps = random_steps(&nest, &memory, thread, &mut rng);
         for turn in 0..=THREADS {
-            // A scout may outlive its loop, and so must what it reads.
+            // A slice may outlive its loop, and so must what it reads.
             let steps = if turn % THREADS == 0 {
                 own_steps.clone()
             } else {
@@ -254,5 +262,5 @@ fn sections_are_invisible() {
             .iter()
             .any(|section| section.kind == kind && section.fetched_bytes + section.written_bytes > 0)
     };
-    assert!(["stream", "fields", "cursor", "gather", "scatter", "shared"].into_iter().all(ran));
+    assert!(["stream", "fields", "combining", "gather", "scatter", "shared"].into_iter().all(ran));
 }

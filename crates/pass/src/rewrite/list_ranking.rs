@@ -1,0 +1,45 @@
+//! Finds the loops that walk along a long linked list.
+//!
+//! A runahead slice cannot wait for each link in turn. So each such loop gets a section through which the runtime tells its slice
+//! the link's value at once. The real loop never uses that section, and loads its links as it was planned to.
+
+use super::advice::Advice;
+use super::sections::{Member, Section};
+use crate::analysis::{access::Access, address::split_offset, loops::Loops};
+use farside_abi::Kind;
+use farside_plan::Pattern;
+
+/// Shorter lists are walked side by side, by the slice of a loop around them.
+pub const FEWEST_TRIPS: u64 = 48;
+/// A list that wanders over more than this share of the heap cannot count on finding its lines mapped.
+const WIDEST_TILE_SHARE: f32 = 0.005;
+
+/// Has a group of accesses gathered, if it was planned as a wide tile and only reads a long list. Most of such a list's
+/// nodes are in the order of their allocation, but each of the others would be a fault.
+pub fn prefer_gather(loops: &Loops, advice: &Advice, group: &mut [Member]) {
+    let is_wide = |member: &Member| matches!(member.wish.pattern, Pattern::Tile { range_share, .. } if range_share > WIDEST_TILE_SHARE);
+    if group.iter().any(|member| is_wide(member) && offset(loops, advice, &member.access).is_some())
+        && group.iter().all(|member| !member.access.writes())
+    {
+        group.iter_mut().for_each(|member| member.wish.pattern = Pattern::Gather { writes: false, line_bytes: 1 });
+    }
+}
+
+/// A section for each link that one of `sections` fetches in rounds.
+pub fn sections(loops: &Loops, advice: &Advice, sections: &[Section]) -> Vec<Section> {
+    let fetched = sections.iter().filter(|section| matches!(section.kind, Kind::Gather | Kind::Shared));
+    let trail = |Member { access, .. }: &Member| {
+        let (link, stride) = (Some(access.instruction), offset(loops, advice, access)?);
+        Some(Section { link, stride, ..Section::new(Kind::ListRanking, Vec::new()) })
+    };
+    fetched.flat_map(|section| &section.members).filter_map(trail).collect()
+}
+
+/// If an access takes a long loop from one node to the next, where in the node it is.
+fn offset(loops: &Loops, advice: &Advice, access: &Access) -> Option<i32> {
+    let load = Some(access.instruction).filter(|load| load.is_load() && load.ty().is_pointer() && access.is_plain())?;
+    let around = loops.innermost(load.block()?).filter(|around| advice.runs(around).trip_count() >= FEWEST_TRIPS)?;
+    let (node, offset) = split_offset(around.header.function().unit(), access.address());
+    let is_node = around.header.phis().contains(&node) && node.incoming_from(around.latch()?) == Some(load);
+    is_node.then_some(offset)?.try_into().ok()
+}

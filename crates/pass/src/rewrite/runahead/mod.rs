@@ -1,0 +1,110 @@
+//! Runahead slices: functions that run ahead of a loop and ask for the addresses that it will gather.
+//!
+//! [`route`] chooses the loop that each section's slice replays, [`region`] cuts that loop down to its usual paths,
+//! [`stages`] bridges the arrays between its inner loops, [`lists`] and [`blocks`] spare it inner loops, [`slice`] finds
+//! what the addresses depend on, and [`emit`] writes the function. A slice only predicts. It stores nothing but its own
+//! variables, loads only where the runtime lets it, cannot trap, and runs on fuel.
+
+mod blocks;
+mod detours;
+mod emit;
+mod forecast;
+mod gaps;
+mod gathered;
+mod lag;
+mod lists;
+mod records;
+mod region;
+mod route;
+mod slice;
+mod stages;
+mod variables;
+
+use self::stages::Stages;
+use super::advice::Advice;
+use super::checks::Layout;
+use super::fast_paths::{call, shift};
+use super::protocol::Frame;
+use super::sections::Section;
+use crate::analysis::loops::{Loop, Loops};
+use crate::ir::{Block, Builder, Function, Value};
+use farside_abi::NO_RUNAHEAD;
+
+/// A slice that has been written, but that its loop does not call yet.
+pub struct Runahead {
+    function: Function,
+    /// The block at which its iterations begin: the one that holds the phis of its loop, unless its state [lags](lag).
+    pub header: Block,
+    /// Its place in the frame.
+    pub slot: usize,
+    /// What the slice starts from, each with its offset among the arguments.
+    arguments: Vec<(Value, i64)>,
+    argument_bytes: u64,
+    /// See [`farside_abi::Route`].
+    record_bytes: u64,
+    goes_on: bool,
+    branches: bool,
+    /// The slice that it relieves, its own loop's preheader, and after how many iterations it offers to.
+    relieves: Option<(u32, Block, u64)>,
+    is_apart: bool,
+}
+
+/// Writes the slices of a nest, and notes in the layout which sections they feed and which windows they use.
+pub fn build(loops: &Loops, nest: &Loop, advice: &Advice, layout: &mut Layout) -> Vec<Runahead> {
+    let stages = if layout.sections.iter().any(Section::wants_runahead) {
+        Stages::add(loops, nest, layout)
+    } else {
+        Stages::default()
+    };
+    let mut routes = route::choose(loops, nest, advice, &stages, layout);
+    forecast::link(loops, &mut routes, layout);
+    // A slice's slot comes after all the windows, so those must be settled first.
+    routes.iter_mut().for_each(|route| route.reserve_windows(layout));
+    let first_slot = layout.checks.len();
+    let runaheads =
+        (first_slot..).zip(&routes).map(|(slot, route)| emit::runahead(loops, route, layout, slot)).collect();
+    stages.remove(layout);
+    runaheads
+}
+
+impl Runahead {
+    /// Makes the loop's header count down, and look ahead when its credit has run out.
+    pub fn launch(&self, frame: &Frame) {
+        let (function, start) = (self.header.function(), self.header.first_insertion_point());
+        let arguments = function.add_stack_slot(function.unit().int(64).array(self.argument_bytes / 8));
+        if let Some((_, preheader, patience)) = self.relieves {
+            let builder = Builder::before(preheader.terminator());
+            call(&builder, "farside.grant", &[frame.slot(&builder, self.slot), function.unit().i64(patience)]);
+        }
+        let counting = Block::split_before(start, "count");
+        let looking = counting.add_after("look");
+        let builder = Builder::at_end(counting);
+        builder.locate_at(start);
+        let slot = frame.slot(&builder, self.slot);
+        builder
+            .branch(call(&builder, "farside.look_due", &[slot]), looking, self.header)
+            .set_branch_weights(&[1, 2000]);
+        builder.move_to_end(looking);
+        for &(value, offset) in &self.arguments {
+            builder.store(value, shift(&builder, arguments, offset)).aligned(8);
+        }
+        call(&builder, "farside.look_ahead", &[slot, self.describe(), arguments]);
+        builder.jump(self.header);
+    }
+
+    /// Emits a [`farside_abi::Route`], and returns its address.
+    fn describe(&self) -> Value {
+        let unit = self.function.unit();
+        let relieves = self.relieves.map_or(NO_RUNAHEAD, |(outer, ..)| outer).into();
+        let numbers = [
+            self.argument_bytes / 8,
+            self.record_bytes,
+            self.goes_on.into(),
+            self.branches.into(),
+            relieves,
+            self.is_apart.into(),
+        ];
+        let members = [&[self.function.as_value()][..], &numbers.map(|number| unit.int(32).constant(number))].concat();
+        unit.add_constant("farside.route", unit.constant_struct(&members)).aligned(8)
+    }
+}

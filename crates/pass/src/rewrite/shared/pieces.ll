@@ -1,0 +1,157 @@
+; The inline half of accesses that may go through sectors. `farside-abi` describes the slow halves.
+;
+; Each takes the address that the program would use, and stack memory to use instead if the line is not mapped. Both are
+; right at any time, so nothing here needs a frame, and a stale answer costs only time.
+
+@farside_reaches = external global { i64, ptr }
+
+declare void @farside_load(ptr, i64, ptr) nounwind nonlazybind
+declare ptr @farside_load_string(ptr, ptr) nounwind nonlazybind
+declare void @farside_store(ptr, i64, ptr) nounwind nonlazybind
+declare i32 @farside_load_atomic(ptr, i64, ptr) nounwind nonlazybind
+declare i32 @farside_exchange(ptr, i64, ptr) nounwind nonlazybind
+declare void @farside_copy(ptr, ptr, i64) nounwind nonlazybind
+declare void @farside_fill(ptr, i32, i64) nounwind nonlazybind
+declare i32 @farside_lock(ptr) nounwind nonlazybind
+declare i32 @farside_unlock(ptr) nounwind nonlazybind
+
+; Whether %address is in a far line that is not mapped: a comparison, and for a far one a load.
+define linkonce_odr hidden i1 @farside.is_away(ptr %address) alwaysinline nounwind {
+  %defined = freeze ptr %address
+  %a = ptrtoint ptr %defined to i64
+  %distance = sub i64 %a, u0x100000000000
+  %line = lshr i64 %distance, 21
+  %lines = load i64, ptr @farside_reaches, align 8
+  %far = icmp ult i64 %line, %lines
+  br i1 %far, label %look, label %near
+look:
+  %field = getelementptr i8, ptr @farside_reaches, i64 8
+  %table = load ptr, ptr %field, align 8
+  %entry = getelementptr i8, ptr %table, i64 %line
+  %reach = load atomic i8, ptr %entry monotonic, align 1
+  %away = icmp ne i8 %reach, 1
+  ret i1 %away
+near:
+  ret i1 false
+}
+
+; Where to use a record of at most 256 bytes, of which %bytes from %offset on are read.
+define linkonce_odr hidden ptr @farside.check_out(ptr %address, i64 %offset, i64 %bytes, ptr %scratch) alwaysinline nounwind {
+  %away = call i1 @farside.is_away(ptr %address)
+  %short = icmp ule i64 %bytes, 256
+  %copies = and i1 %away, %short
+  br i1 %copies, label %copy, label %direct
+direct:
+  ret ptr %address
+copy:
+  %reads = icmp ne i64 %bytes, 0
+  br i1 %reads, label %load, label %done
+load:
+  %from = getelementptr i8, ptr %address, i64 %offset
+  %into = getelementptr i8, ptr %scratch, i64 %offset
+  call void @farside_load(ptr %from, i64 %bytes, ptr %into)
+  br label %done
+done:
+  ret ptr %scratch
+}
+
+; The same for a string that ends in a zero.
+define linkonce_odr hidden ptr @farside.check_out_string(ptr %address, ptr %scratch) alwaysinline nounwind {
+  %away = call i1 @farside.is_away(ptr %address)
+  br i1 %away, label %copy, label %direct
+direct:
+  ret ptr %address
+copy:
+  %found = call ptr @farside_load_string(ptr %address, ptr %scratch)
+  ret ptr %found
+}
+
+; After a record's last access, for each range of it that was written. %used is what `farside.check_out` returned.
+define linkonce_odr hidden void @farside.check_in(ptr %address, i64 %offset, i64 %bytes, ptr %scratch, ptr %used) alwaysinline nounwind {
+  %copied = icmp eq ptr %used, %scratch
+  br i1 %copied, label %store, label %done
+store:
+  %to = getelementptr i8, ptr %address, i64 %offset
+  %from = getelementptr i8, ptr %scratch, i64 %offset
+  call void @farside_store(ptr %to, i64 %bytes, ptr %from)
+  br label %done
+done:
+  ret void
+}
+
+; Where to make an atomic access.
+define linkonce_odr hidden ptr @farside.attempt(ptr %address, i64 %width, ptr %scratch) alwaysinline nounwind {
+  %away = call i1 @farside.is_away(ptr %address)
+  br i1 %away, label %load, label %direct
+load:
+  %answer = call i32 @farside_load_atomic(ptr %address, i64 %width, ptr %scratch)
+  %loaded = icmp ne i32 %answer, 0
+  br i1 %loaded, label %copied, label %direct
+copied:
+  ret ptr %scratch
+direct:
+  ret ptr %address
+}
+
+; After one that may write. If false, it has not happened, and is attempted again.
+define linkonce_odr hidden i1 @farside.commit(ptr %address, i64 %width, ptr %scratch, ptr %used) alwaysinline nounwind {
+  %copied = icmp eq ptr %used, %scratch
+  br i1 %copied, label %exchange, label %done
+exchange:
+  %answer = call i32 @farside_exchange(ptr %address, i64 %width, ptr %scratch)
+  %exchanged = icmp ne i32 %answer, 0
+  ret i1 %exchanged
+done:
+  ret i1 true
+}
+
+define linkonce_odr hidden void @farside.copy(ptr %to, ptr %from, i64 %bytes) alwaysinline nounwind {
+  call void @farside_copy(ptr %to, ptr %from, i64 %bytes)
+  ret void
+}
+
+define linkonce_odr hidden void @farside.fill(ptr %to, i8 %byte, i64 %bytes) alwaysinline nounwind {
+  %wide = zext i8 %byte to i32
+  call void @farside_fill(ptr %to, i32 %wide, i64 %bytes)
+  ret void
+}
+
+; The function that is to lock a mutex: the runtime's, or else the C library's.
+define linkonce_odr hidden ptr @farside.locker(ptr %mutex, ptr %usual) alwaysinline nounwind {
+  %away = call i1 @farside.is_away(ptr %mutex)
+  %chosen = select i1 %away, ptr @farside_lock, ptr %usual
+  ret ptr %chosen
+}
+
+define linkonce_odr hidden ptr @farside.unlocker(ptr %mutex, ptr %usual) alwaysinline nounwind {
+  %away = call i1 @farside.is_away(ptr %mutex)
+  %chosen = select i1 %away, ptr @farside_unlock, ptr %usual
+  ret ptr %chosen
+}
+
+; A runahead slice asks for the sectors of a list, or of its first 16 KiB. True if they are all there.
+define linkonce_odr hidden i1 @farside.want_sectors(ptr %w, ptr %from, i32 %order, i64 %length) alwaysinline nounwind {
+entry:
+  %a = ptrtoint ptr %from to i64
+  %any = icmp sgt i64 %length, 0
+  br i1 %any, label %first, label %done
+first:
+  %most = call i64 @llvm.umin.i64(i64 %length, i64 16384)
+  %end = add i64 %a, %most
+  %start = and i64 %a, -64
+  br label %each
+each:
+  %at = phi i64 [ %start, %first ], [ %next, %each ]
+  %so_far = phi i1 [ true, %first ], [ %all, %each ]
+  %address = inttoptr i64 %at to ptr
+  %pointer = call ptr @farside.peek(ptr %w, ptr %address, i32 %order)
+  %here = icmp ne ptr %pointer, null
+  %all = and i1 %so_far, %here
+  %next = add i64 %at, 64
+  %left = sub i64 %end, %next
+  %more = icmp sgt i64 %left, 0
+  br i1 %more, label %each, label %done
+done:
+  %whole = phi i1 [ true, %entry ], [ %all, %each ]
+  ret i1 %whole
+}

@@ -1,0 +1,228 @@
+//! Checks that a strip makes once: where a strided access starts, and for how long it stays in its window.
+
+use super::Checked;
+use crate::analysis::{address::Linear, induction, loops::Loop};
+use crate::ir::{Block, Builder, Opcode, Value};
+use crate::rewrite::fast_paths::call;
+use farside_abi::Kind;
+
+/// An access that runs in fewer than one in this many iterations might find its window closed, and so would keep
+/// strips from starting.
+const SELDOM: u64 = 4;
+/// The real loop's half of a window.
+const WINDOW_WORDS: u64 = 8;
+
+/// An address that moves by exactly `stride` in each iteration, for as long as its steady parts do not change.
+pub struct Motion {
+    /// Without those parts.
+    form: Linear,
+    /// What the loop computes afresh each time, but is not expected to change: mostly an array's base, which it reloads
+    /// because a store might have changed it. Each has its scale.
+    steady: Vec<(Value, i64)>,
+    pub stride: i64,
+}
+
+/// How the address of a check moves, if the check can be made for a whole strip. `fast_path` is its call.
+pub fn motion(nest: &Checked, inner: &Loop, fast_path: Value, index: usize) -> Option<Motion> {
+    let check = &nest.layout.checks[index];
+    let section = &nest.layout.sections[check.section];
+    let count = nest.advice.wish(&check.parts[0].0).map_or(0, |wish| wish.count);
+    let is_certain = nest.loops.runs_every_iteration(inner, fast_path.block()?);
+    let is_usual = is_certain || count >= nest.advice.runs(inner).iterations / SELDOM;
+    let unit = inner.header.function().unit();
+    let mut form = Linear::exactly(unit, fast_path.operand(1));
+    let is_steady = |part: Value| {
+        let is_word = part.ty().is_pointer() || part.ty().int_bits() == Some(64);
+        is_word && inner.defines(part) && induction::is_invariant(inner, part)
+    };
+    let steady = form.parts().filter(|&(part, _)| is_steady(part)).collect();
+    form.root.take_if(|root| is_steady(*root));
+    form.terms.retain(|&(term, _)| !is_steady(term));
+    let stride = induction::exact_stride(unit, inner, &form)?;
+    let fits = match section.kind {
+        Kind::Guard | Kind::Tile | Kind::Shared | Kind::Stream => true,
+        Kind::Fields => stride == i64::from(section.stride),
+        // The entry is moved on when the strip ends, so it must be plain how many appends there were by then.
+        Kind::Combining => {
+            let cfg = &nest.loops.cfg;
+            let goes_forward = |from: Block| {
+                from.successors()
+                    .into_iter()
+                    .all(|to| to == inner.header || !inner.contains(to) || cfg.position(to) > cfg.position(from))
+            };
+            stride == i64::from(check.width) && is_certain && inner.blocks.iter().copied().all(goes_forward)
+        }
+        Kind::Gather | Kind::Scatter | Kind::Partition | Kind::ListRanking => false,
+    };
+    (is_usual && fits).then_some(Motion { form, steady, stride })
+}
+
+/// The value of a form in the current iteration, as an integer.
+pub fn evaluate(builder: &Builder, form: &Linear) -> Value {
+    let constant = |number: i64| builder.unit().i64(number.cast_unsigned());
+    let term = |(value, scale)| builder.binary(Opcode::LLVMMul, builder.to_i64(value), constant(scale));
+    builder.freeze(
+        form.parts().map(term).fold(constant(form.constant), |sum, term| builder.binary(Opcode::LLVMAdd, sum, term)),
+    )
+}
+
+/// A copy of the real loop's half of a window, which the optimiser keeps in registers. It could not hoist the window's
+/// own loads past the loop's stores, and behind stores that miss the processor's cache such loads are slow.
+pub fn copy_window(start: &Builder, window: Value) -> Value {
+    let unit = start.unit();
+    let copy = start.block().function().add_stack_slot(unit.int(64).array(WINDOW_WORDS));
+    for offset in (0..WINDOW_WORDS).map(|word| unit.i64(8 * word)) {
+        start.store(start.load(unit.int(64), start.offset(window, offset)), start.offset(copy, offset));
+    }
+    copy
+}
+
+/// Whether a call of a fast path would do without the runtime, and, for a gather or a scatter, stay in place.
+pub fn hits(builder: &Builder, kind: Kind, window: Value, fast_path: Value) -> Value {
+    let arguments = [&[window], &fast_path.arguments()[1..]].concat();
+    match kind {
+        Kind::Fields => call(builder, "farside.in_rows", &arguments[..4]),
+        Kind::Combining => call(builder, "farside.is_next", &arguments),
+        Kind::Partition => call(builder, "farside.is_next_of", &arguments),
+        _ => {
+            let inside = call(builder, "farside.in_view", &arguments[..2]);
+            exemption(builder, kind, fast_path).map_or(inside, |exempt| builder.select(exempt, exempt, inside))
+        }
+    }
+}
+
+/// What such a call then does. The result is an instruction, so that it can be shared like any other of the copy.
+pub fn after_hit(builder: &Builder, kind: Kind, window: Value, fast_path: Value) -> Value {
+    let address = fast_path.operand(1);
+    match kind {
+        Kind::Stream => call(builder, "farside.buffered", &[window, address]),
+        Kind::Combining => call(builder, "farside.append_next", &[window, address, fast_path.operand(2)]),
+        Kind::Partition => {
+            call(builder, "farside.append_next_of", &[window, address, fast_path.operand(2), fast_path.operand(3)])
+        }
+        _ => builder.freeze(address),
+    }
+}
+
+/// Whether a guard of a fixed address need not be made at all.
+fn exemption(builder: &Builder, kind: Kind, fast_path: Value) -> Option<Value> {
+    let far = fast_path.arguments().get(3).copied().filter(|_| kind == Kind::Guard)?;
+    Some(builder.binary(Opcode::LLVMXor, far, far.ty().constant(1)))
+}
+
+/// The values that steady parts last had in the checked loop, each in a stack slot.
+#[derive(Default)]
+pub struct LastSeen(Vec<(Value, Value, Value)>);
+
+impl LastSeen {
+    fn value(&mut self, start: &Builder, part: Value) -> Value {
+        if let Some(&(_, _, value)) = self.0.iter().find(|seen| seen.0 == part) {
+            return value;
+        }
+        let slot = start.block().function().add_stack_slot(part.ty());
+        Builder::after(slot).store(part.ty().zero(), slot);
+        let value = start.freeze(start.load(part.ty(), slot));
+        self.0.push((part, slot, value));
+        value
+    }
+
+    /// Makes the checked loop fill the slots, at each check that has those parts.
+    pub fn record(&self, fast_path: Value, track: &Track) {
+        for &(part, slot, _) in self.0.iter().filter(|seen| track.steady.iter().any(|steady| steady.0 == seen.0)) {
+            Builder::after(fast_path).store(part, slot);
+        }
+    }
+}
+
+/// The places of one access over a strip.
+pub struct Track {
+    pub kind: Kind,
+    /// Where its bytes are in the first iteration, and how far they move in each.
+    first: Value,
+    pitch: Value,
+    /// The same for the marks of a field that is stored.
+    marks: Option<(Value, Value)>,
+    /// For appends: their entry in the table, their first address, and whether they are made in place instead.
+    cursor: Option<(Value, Value, Value)>,
+    /// The iterations for which it stays in its window.
+    inside: Value,
+    /// Whether bytes of the window that the loop never reads may be read all the same.
+    is_far: Value,
+    /// The steady parts of its address, each with the value that the strip relies on.
+    pub steady: Vec<(Value, Value)>,
+}
+
+impl Track {
+    /// Reads the window at the start of a strip. Steady parts are expected to be as the checked loop `last_saw` them.
+    pub fn new(builder: &Builder, nest: &Checked, fast_path: Value, motion: &Motion, last_saw: &mut LastSeen) -> Self {
+        let index = nest.calls[&fast_path];
+        let steady: Vec<_> = motion.steady.iter().map(|&(part, _)| (part, last_saw.value(builder, part))).collect();
+        let mut form = motion.form.clone();
+        form.terms.extend(steady.iter().zip(&motion.steady).map(|(&(_, seen), &(_, scale))| (seen, scale)));
+        let (unit, check) = (builder.unit(), &nest.layout.checks[index]);
+        let kind = nest.layout.sections[check.section].kind;
+        let window = nest.frame.slot(builder, index);
+        let address = builder.cast(Opcode::LLVMIntToPtr, evaluate(builder, &form), unit.pointer());
+        let (stride, is_far) = (unit.i64(motion.stride.cast_unsigned()), call(builder, "farside.is_far", &[address]));
+        if kind == Kind::Fields {
+            let direction = unit.i64(motion.stride.signum().cast_unsigned());
+            let row = call(builder, "farside.row", &[window, address, fast_path.operand(2), fast_path.operand(3)]);
+            return Self {
+                kind,
+                first: call(builder, "farside.cell", &[window, row]),
+                pitch: builder.binary(Opcode::LLVMMul, call(builder, "farside.pitch", &[window]), direction),
+                marks: check.stores.then(|| (call(builder, "farside.mark", &[window, row]), direction)),
+                cursor: None,
+                inside: call(builder, "farside.rows_inside", &[window, row, direction]),
+                is_far,
+                steady,
+            };
+        }
+        let inside = call(builder, "farside.steps_inside", &[window, address, stride]);
+        if kind == Kind::Combining {
+            let in_place = call(builder, "farside.in_view", &[window, address]);
+            let entry = call(builder, "farside.cursor", &[window, address, stride]);
+            let buffered = call(builder, "farside.appends_inside", &[window, entry, address, stride]);
+            let first = builder.select(in_place, address, call(builder, "farside.appended", &[entry, address]));
+            let (inside, cursor) = (builder.select(in_place, inside, buffered), Some((entry, address, in_place)));
+            return Self { kind, first, pitch: stride, marks: None, cursor, inside, is_far, steady };
+        }
+        let inside = exemption(builder, kind, fast_path)
+            .map_or(inside, |exempt| builder.select(exempt, unit.i64(u64::MAX), inside));
+        let first = if kind == Kind::Stream { call(builder, "farside.buffered", &[window, address]) } else { address };
+        Self { kind, first, pitch: stride, marks: None, cursor: None, inside, is_far, steady }
+    }
+
+    /// The longest strip that leaves room to read `margin` iterations ahead.
+    pub fn iterations(&self, builder: &Builder, margin: u64) -> Value {
+        let margin = if matches!(self.kind, Kind::Guard | Kind::Combining) { 0 } else { margin };
+        call(builder, "farside.less", &[self.inside, builder.unit().i64(margin)])
+    }
+
+    /// Does what the fast path would in iteration `done`, and returns the pointer that a buffered access must use.
+    pub fn access(&self, builder: &Builder, done: Value) -> Value {
+        if let Some((first, direction)) = self.marks {
+            builder.store(builder.unit().int(8).constant(u64::MAX), step(builder, first, direction, done));
+        }
+        step(builder, self.first, self.pitch, done)
+    }
+
+    /// Tells a cursor how many `appends` the strip has made.
+    pub fn finish(&self, builder: &Builder, appends: impl FnOnce() -> Value) {
+        if let Some((entry, address, in_place)) = self.cursor {
+            call(builder, "farside.advance", &[entry, step(builder, address, self.pitch, appends()), in_place]);
+        }
+    }
+
+    /// Where the access's bytes will be `ahead` iterations after iteration `done`; or where they are, if local memory
+    /// might end before that.
+    pub fn later(&self, builder: &Builder, done: Value, ahead: u64) -> Value {
+        let unit = builder.unit();
+        let start = step(builder, self.first, self.pitch, builder.select(self.is_far, unit.i64(ahead), unit.i64(0)));
+        step(builder, start, self.pitch, done)
+    }
+}
+
+fn step(builder: &Builder, first: Value, pitch: Value, steps: Value) -> Value {
+    builder.offset(first, builder.binary(Opcode::LLVMMul, pitch, steps))
+}

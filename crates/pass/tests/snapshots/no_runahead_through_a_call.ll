@@ -1,0 +1,67 @@
+; A runahead slice calls nothing.
+; holds: because Unpredictable
+; lacks: look_due
+
+@result = global i64 0
+declare i64 @hash(i64)
+
+define void @f(ptr %a, ptr %b, i64 %n) {
+entry:
+  br label %loop
+loop:
+  %i = phi i64 [ 0, %entry ], [ %next, %loop ]
+  %hash = call i64 @hash(i64 %i) ; plan: often
+  %place = getelementptr i64, ptr %a, i64 %hash
+  %value = load i64, ptr %place ; plan: gather 8
+  store i64 %value, ptr @result
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %loop, label %exit
+exit:
+  ret void
+}
+
+; ---- Output ----
+; Gather [4] of [(0, 8)] because Unpredictable
+; @farside.sections: (5, -1, 0, 8, 0, 0.000000e+00, 1.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
+; @farside.accesses: (0, 0, 8, 0, 0, 0, -1)
+define void @f(ptr %a, ptr %b, i64 %n) #0 {
+before:
+  %allowance = alloca i64, align 8
+  store i64 65536, ptr %allowance, align 8
+  %done = alloca i64, align 8
+  store i64 0, ptr %done, align 8
+  %frame = alloca ptr, align 8
+  store ptr null, ptr %frame, align 8
+  br label %choose
+choose:
+  %0 = phi i64 [ 0, %before ], [ %5, %switch ], [ %i, %switch7 ]
+  %1 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  br i1 %1, label %switch, label %switch7
+switch7:
+  %i = phi i64 [ %next, %loop ], [ %0, %choose ]
+  %2 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  br i1 %2, label %choose, label %loop, !prof !0
+loop:
+  call void @farside.leave(ptr %frame)
+  %hash = call i64 @hash(i64 %i)
+  call void @farside.resume(ptr %frame, ptr @farside.nest)
+  %place = getelementptr i64, ptr %a, i64 %hash
+  %3 = load ptr, ptr %frame, align 8
+  %4 = call ptr @farside.gather(ptr %3, ptr %place, i64 0)
+  %value = load i64, ptr %4, align 1
+  store i64 %value, ptr @result, align 8
+  %next = add i64 %i, 1
+  %more = icmp ult i64 %next, %n
+  br i1 %more, label %switch7, label %exit
+exit:
+  call void @farside.leave(ptr %frame)
+  call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
+  ret void
+switch:
+  %5 = phi i64 [ %next5, %plain1 ], [ %0, %choose ]
+  %6 = load i64, ptr %done, align 8
+  %7 = load i64, ptr %allowance, align 8
+  %8 = icmp uge i64 %6, %7
+  br i1 %8, label %choose, label %plain1, !prof !0
+}

@@ -1,0 +1,260 @@
+//! The calls that compiled loops make; `farside-abi` says when. Each is the slow half of an inline fast path.
+//!
+//! A nest that is resumed where no frame can be had, as in a forked child, gets slots that belong to no frame. Every
+//! access through them runs in place.
+//!
+//! All but the shortest answers are worked out on the runtime's own stack, and runahead slices run there too.
+
+pub mod mutexes;
+pub mod shared;
+
+use std::ops::Range;
+use std::ptr::NonNull;
+use std::sync::atomic::Ordering::Relaxed;
+
+use farside_abi::{AccessSlot, Entry, Header, Nest, Order, Route, Runahead, UNTIMED_ALLOWANCE};
+use farside_cache::Intent;
+use farside_critical::Critical;
+use farside_sampler::Cost;
+
+use crate::errno::Call;
+use crate::frame::Frame;
+use crate::governing::meter::OriginalMeter;
+use crate::job::Job;
+use crate::mapped::expect::start_sweep;
+use crate::runahead::Launch;
+use crate::shared::wants::peek_quickly;
+use crate::{faults, frame, nests, polls, stack, thread};
+
+/// The frame that a window belongs to, and its index there.
+#[inline]
+unsafe fn owner<'a>(window: *mut AccessSlot) -> Option<(&'a mut Frame, usize)> {
+    // SAFETY: compiled code passes its own thread's windows, and no other call into their frame is under way.
+    unsafe { Some((((*window).frame as *mut Frame).as_mut()?, (*window).index)) }
+}
+
+/// The header of the slots that begin with `windows`, and their frame.
+#[inline]
+unsafe fn header<'a>(windows: *mut AccessSlot) -> (&'a mut Header, Option<&'a mut Frame>) {
+    // SAFETY: as above, and the header comes before the windows.
+    unsafe {
+        let header = windows.sub(1).cast::<Header>();
+        (&mut *header, ((*header).frame as *mut Frame).as_mut())
+    }
+}
+
+/// Runs the slow half of an access.
+///
+/// # Safety
+///
+/// The caller is a nest that has a frame.
+#[inline(always)]
+unsafe fn in_nest<T>(work: impl FnOnce() -> T) -> T {
+    // SAFETY: a stay in a nest is a critical section.
+    unsafe {
+        farside_critical::on_own_stack(move || {
+            let _call = Call::new(Cost::RuntimeTime);
+            work()
+        })
+    }
+}
+
+#[inline(always)]
+fn enter(nest: &'static Nest, job: &'static Job, is_from_outside: bool) -> Option<NonNull<AccessSlot>> {
+    let section = Critical::begin();
+    let enter = || {
+        let _call = Call::new(Cost::RuntimeTime);
+        // SAFETY: the thread was inside no nest, so nothing borrows the frame, which outlives its stay.
+        unsafe {
+            let frame = thread::enter(job, nest)?.as_mut();
+            frame.enter();
+            if is_from_outside {
+                frame.note_entry();
+            }
+            section.begin_long_section(&frame.header().has_signal);
+            NonNull::new(frame.windows())
+        }
+    };
+    // SAFETY: a section is open.
+    unsafe { farside_critical::on_own_stack(enter) }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn farside_enter(nest: &'static Nest) -> Entry {
+    let original = |allowance: Option<usize>| Entry {
+        frame: std::ptr::null_mut(),
+        allowance: allowance.unwrap_or(UNTIMED_ALLOWANCE),
+    };
+    let Some(job) = Job::current().filter(|job| !job.cache.is_roomy() && !stack::is_unfit()) else {
+        return original(None);
+    };
+    if let Some(known) = nests::find(nest).filter(|known| known.governed.runs_original()) {
+        let _section = Critical::begin();
+        let allowance = thread::with_original(known, |meter| meter.allowance()).flatten();
+        return original(allowance.or_else(|| outside_nest(|| thread::begin_original(job, known))));
+    }
+    enter(nest, job, true).map_or(original(None), |frame| Entry { frame: frame.as_ptr(), allowance: 0 })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn farside_ran(nest: &'static Nest, iterations: usize) {
+    let _section = Critical::begin();
+    if let Some(known) = nests::find(nest).filter(|_| Job::current().is_some())
+        && thread::with_original(known, |meter| meter.ran(iterations)) == Some(true)
+    {
+        outside_nest(|| thread::with_original(known, OriginalMeter::poll));
+    }
+}
+
+/// Runs the slow half of a call from a nest's original version.
+#[inline(never)]
+fn outside_nest<T>(work: impl FnOnce() -> T) -> T {
+    farside_critical::run(|| {
+        let _call = Call::new(Cost::RuntimeTime);
+        work()
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn farside_resume(nest: &'static Nest) -> *mut AccessSlot {
+    let entered = Job::current().filter(|_| !stack::is_unfit()).and_then(|job| enter(nest, job, false));
+    entered.map_or_else(|| farside_critical::run(|| thread::open_windows(nest)), NonNull::as_ptr)
+}
+
+/// Signals that have been waiting are handled just before this returns.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_leave(windows: *mut AccessSlot) {
+    // SAFETY: the caller's.
+    if let (_, Some(frame)) = unsafe { header(windows) } {
+        let section = Critical::begin();
+        let leave = || {
+            if !section.end_long_section() {
+                faults::end_for_coming_back();
+            }
+            frame.leave();
+            thread::leave();
+        };
+        // SAFETY: the caller is a nest, and it has a frame.
+        unsafe { in_nest(leave) };
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_poll(windows: *mut AccessSlot, nest: &'static Nest, may_switch: bool) -> *mut AccessSlot {
+    // SAFETY: the caller's.
+    let (header, frame) = unsafe { header(windows) };
+    let Some(frame) = frame else {
+        header.countdown = UNTIMED_ALLOWANCE.cast_signed() as i64;
+        return if may_switch { std::ptr::null_mut() } else { windows };
+    };
+    let poll = || (frame.poll(may_switch), frame.header().has_signal.load(Relaxed) && polls::is_due());
+    // SAFETY: the caller is a nest, and it has a frame.
+    let (switches, lets_signal_in) = unsafe { in_nest(poll) };
+    if !switches && !lets_signal_in {
+        return windows;
+    }
+    // SAFETY: the caller's.
+    unsafe { farside_leave(windows) };
+    if switches {
+        return std::ptr::null_mut();
+    }
+    let windows = farside_resume(nest);
+    polls::begin_stay();
+    windows
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_acquire(windows: *mut AccessSlot) {
+    // SAFETY: the caller's.
+    unsafe {
+        if let (_, Some(frame)) = header(windows)
+            && frame.stale_section().is_some()
+        {
+            in_nest(|| frame.acquire());
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_reach(window: *mut AccessSlot, address: usize, bytes: usize) {
+    // SAFETY: the caller's.
+    unsafe {
+        if let Some((frame, index)) = owner(window) {
+            in_nest(move || frame.miss_in_place(index, address, bytes));
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_miss(window: *mut AccessSlot, address: usize) -> usize {
+    // SAFETY: the caller's.
+    unsafe { owner(window).map_or(address, |(frame, index)| in_nest(move || frame.miss(index, address))) }
+}
+
+/// Whether all that an access's section has buffered is the latest at this moment, as an atomic load's value must be.
+/// If not, the access is prepared to run in place.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_validate(window: *mut AccessSlot, address: usize) -> u32 {
+    // SAFETY: the caller's.
+    let Some((frame, index)) = (unsafe { owner(window) }) else { return 0 };
+    if frame.is_current(index) {
+        return 1;
+    }
+    // SAFETY: the caller's.
+    unsafe { in_nest(move || frame.reach_past_stale(index, address)) };
+    0
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_copy_out(window: *mut AccessSlot, address: usize, bytes: usize, copy: *mut u8) -> usize {
+    // SAFETY: the caller's.
+    let found =
+        unsafe { owner(window).and_then(|(frame, index)| in_nest(move || frame.find_range(index, address, bytes))) };
+    found.map_or(address, |found| {
+        // SAFETY: a range that is found is no wider than the caller's copy.
+        unsafe { copy.copy_from_nonoverlapping(found as *const u8, bytes) };
+        copy as usize
+    })
+}
+
+/// A slice calls for nearly every sector, so the usual answers about those need no frame.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_peek(window: *mut AccessSlot, address: usize, order: Order) -> usize {
+    // SAFETY: the caller's; `look_ahead` borrows nothing while its slice runs.
+    unsafe { peek_quickly(&mut *window, address).unwrap_or_else(|| peek(window, address, order)) }
+}
+
+#[inline(never)]
+unsafe extern "C" fn peek(window: *mut AccessSlot, address: usize, order: Order) -> usize {
+    // SAFETY: the caller's.
+    unsafe { owner(window) }.map_or(0, |(frame, index)| frame.peek(index, address, order))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_look_ahead(runahead: *mut Runahead, route: &'static Route, arguments: *const u64) {
+    // SAFETY: compiled code passes its own thread's slot, with that slice's route and arguments.
+    unsafe {
+        let Runahead { frame, index, .. } = *runahead;
+        let launch = Launch { route, arguments: std::slice::from_raw_parts(arguments, route.argument_words as usize) };
+        match NonNull::new(frame as *mut Frame) {
+            Some(frame) => farside_critical::on_own_stack(|| {
+                let _call = Call::new(Cost::LookAheadTime);
+                thread::with_reader(|reader| frame::look_ahead(frame, reader, index, launch));
+            }),
+            None => (*runahead).credit = i64::MAX,
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn farside_expect(address: usize, bytes: usize, writes: u32) {
+    let intent = if writes == 0 { Intent::Read } else { Intent::Write };
+    expect(address..address.saturating_add(bytes), intent);
+}
+
+/// Gives the fallback's read-ahead a running start on a range that is about to be swept.
+pub fn expect(bytes: Range<usize>, intent: Intent) {
+    if !stack::is_unfit() {
+        start_sweep(bytes, intent);
+    }
+}

@@ -1,0 +1,167 @@
+//! The calls of accesses that may go through sectors; `farside-abi` says when. They need no frame.
+//!
+//! Each falls back on the address itself, which is always right: in a forked child, and on an unfit [`stack`].
+
+use std::ffi::c_int;
+use std::slice::{from_raw_parts, from_raw_parts_mut};
+use std::sync::atomic::Ordering::Release;
+use std::sync::atomic::{AtomicPtr, AtomicUsize};
+
+use farside_abi::{FAR_BITS, LINE_BYTES, MAX_WIDTH, SECTOR_BYTES};
+use farside_cache::Cache;
+
+use crate::errno::Call;
+use crate::governing::meter;
+use crate::governing::meter::Stopwatch;
+use crate::job::Job;
+use crate::shared::alarm;
+use crate::stack;
+
+/// How many far lines there are, and their [`farside_abi::Reach`]es. Outside a job there are none.
+#[repr(C)]
+struct Reaches(AtomicUsize, AtomicPtr<u8>);
+
+#[unsafe(export_name = "farside_reaches")]
+static REACHES: Reaches = Reaches(AtomicUsize::new(0), AtomicPtr::new(std::ptr::null_mut()));
+
+/// Call it before any rewritten code runs.
+pub(crate) fn start(cache: &Cache) {
+    REACHES.1.store(cache.reaches().cast_mut(), Release);
+    REACHES.0.store((1 << FAR_BITS) / LINE_BYTES, Release);
+}
+
+#[inline]
+pub(crate) fn cache() -> Option<&'static Cache> {
+    let job = Job::current().filter(|_| !stack::is_unfit())?;
+    if meter::declines_sharing() {
+        farside_critical::run(|| meter::expire_declining(job.now()));
+        return None;
+    }
+    Some(job.cache)
+}
+
+/// Runs what may make system calls. If that misses, the loop is made to call for credit at its next iteration.
+#[inline(never)]
+pub(crate) fn slowly<T>(work: impl FnOnce() -> T) -> T {
+    farside_critical::run(move || {
+        let _call = Call::new(farside_sampler::Cost::RuntimeTime);
+        let misses = farside_cache::own_sector_misses();
+        let (stopwatch, result) = (Stopwatch::start(), work());
+        stopwatch.charge_shared_cache();
+        if farside_cache::own_sector_misses() != misses {
+            alarm::raise();
+        }
+        result
+    })
+}
+
+/// How many of these bytes lie in the sector that they start in.
+#[inline]
+fn first_bytes(address: usize, bytes: usize) -> usize {
+    bytes.min(SECTOR_BYTES - address % SECTOR_BYTES)
+}
+
+/// A look in the thread's memo and a copy. That takes no lock, so any stack will do.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_load(address: usize, bytes: usize, into: *mut u8) {
+    // SAFETY: the program reads these bytes, and compiled code has room for them on its stack.
+    unsafe {
+        if !Job::current().is_some_and(|job| job.cache.try_load(address, from_raw_parts_mut(into, bytes))) {
+            load_in_pieces(address, from_raw_parts_mut(into, bytes));
+        }
+    }
+}
+
+#[inline(never)]
+unsafe fn load_in_pieces(address: usize, into: &mut [u8]) {
+    // SAFETY: the caller's.
+    unsafe {
+        let Some(cache) = cache() else {
+            return into.copy_from_slice(from_raw_parts(address as *const u8, into.len()));
+        };
+        let (first, rest) = into.split_at_mut(first_bytes(address, into.len()));
+        if rest.is_empty() || !cache.try_load(address, first) || !cache.try_load(address + first.len(), rest) {
+            slowly(move || cache.load(address, into));
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_load_string(address: usize, into: *mut u8) -> usize {
+    let mut length = 0;
+    while length < MAX_WIDTH {
+        let bytes = first_bytes(address + length, MAX_WIDTH - length);
+        // SAFETY: the string goes on into this sector, which lies in one page; and there is room for `MAX_WIDTH` bytes.
+        unsafe {
+            farside_load(address + length, bytes, into.add(length));
+            if from_raw_parts(into.add(length), bytes).contains(&0) {
+                return into as usize;
+            }
+        }
+        length += bytes;
+    }
+    address
+}
+
+/// A look in the thread's memo, and a copy under a lock that no other core is likely to have touched.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_store(address: usize, bytes: usize, from: *const u8) {
+    // SAFETY: the program writes these bytes, which are on its stack.
+    unsafe {
+        if !cache().is_some_and(|cache| cache.try_store(address, from_raw_parts(from, bytes))) {
+            store_in_pieces(address, from_raw_parts(from, bytes));
+        }
+    }
+}
+
+#[inline(never)]
+unsafe fn store_in_pieces(address: usize, from: &[u8]) {
+    // SAFETY: the caller's.
+    unsafe {
+        let Some(cache) = cache() else { return from.as_ptr().copy_to_nonoverlapping(address as *mut u8, from.len()) };
+        let (first, rest) = from.split_at(first_bytes(address, from.len()));
+        if rest.is_empty() || !cache.try_store(address, first) {
+            slowly(move || cache.store(address, from));
+        } else if !cache.try_store(address + first.len(), rest) {
+            slowly(move || cache.store(address + first.len(), rest));
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn farside_load_atomic(address: usize, width: usize, [new, old]: &mut [[u8; 8]; 2]) -> c_int {
+    let Some(cache) = cache().filter(|_| first_bytes(address, width) == width) else { return 0 };
+    let loaded = cache.try_load(address, &mut old[..width]) || slowly(|| cache.load_sector(address, &mut old[..width]));
+    *new = *old;
+    loaded.into()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_exchange(address: usize, width: usize, [new, old]: &[[u8; 8]; 2]) -> c_int {
+    let Some(cache) = cache() else { return 0 };
+    // SAFETY: the program writes these bytes.
+    farside_critical::run(|| unsafe { cache.exchange(address, &old[..width], &new[..width]) }).into()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_copy(to: usize, from: usize, bytes: usize) {
+    // SAFETY: the program makes this copy.
+    unsafe {
+        match cache() {
+            Some(cache) => slowly(|| cache.copy(from, to, bytes)),
+            None => std::ptr::copy(from as *const u8, to as *mut u8, bytes),
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_fill(to: usize, byte: c_int, bytes: usize) {
+    let [byte, ..] = byte.to_le_bytes();
+    // SAFETY: the program makes this fill.
+    unsafe {
+        match cache() {
+            Some(cache) => slowly(|| cache.fill(to, byte, bytes)),
+            None => std::ptr::write_bytes(to as *mut u8, byte, bytes),
+        }
+    }
+}

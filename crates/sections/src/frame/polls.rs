@@ -1,0 +1,140 @@
+//! A frame's polls: it reports to its nest's governor, and puts the governor's choices into effect.
+
+use std::time::Duration;
+
+use farside_abi::Kind;
+use farside_governor::trials::PERIOD;
+
+use super::Frame;
+use crate::governing::modes::{SHARING, VERSION};
+use crate::mapped::pinned::PINNED;
+
+/// A thread begins the original version only if so many chances to switch came within so many iterations. Should the
+/// original then fault at every access, it is stopped within about a tenth of a second.
+const CHANCES: u32 = 4;
+const MOST_WAITED_ITERATIONS: usize = 4096;
+
+/// A frame's wait for the moment at which its thread can switch to the original version.
+#[derive(Default)]
+pub(super) struct Departure {
+    iterations: usize,
+    chances: u32,
+    began: Option<Duration>,
+}
+
+impl Frame {
+    /// The loop has used up its allowance, at a place where it `may_switch` versions or not. True if it is to switch.
+    pub fn poll(&mut self, may_switch: bool) -> bool {
+        // An inner loop that does not poll may have run on beyond the allowance.
+        let beyond = usize::try_from(-1 - self.header().countdown).unwrap_or(0);
+        if !self.meter.is_outdated()
+            && !self.meter.modes.is_original()
+            && self.meter.count(self.meter.allowance + beyond)
+        {
+            self.report();
+            self.renew();
+        }
+        if self.meter.is_outdated() {
+            self.adopt_modes();
+        }
+        if self.meter.modes.is_original() {
+            self.header().countdown = 0;
+            return self.depart(may_switch, beyond + 1);
+        }
+        self.header().countdown = self.meter.allowance.cast_signed() as i64 - 1;
+        false
+    }
+
+    /// The nest is entered from outside, which is a chance to switch too.
+    #[inline]
+    pub fn note_entry(&mut self) {
+        self.meter.has_left = true;
+        self.departure.chances = self.departure.chances.saturating_add(1);
+        if self.meter.is_outdated() {
+            self.header().countdown = 0;
+        }
+    }
+
+    fn depart(&mut self, may_switch: bool, iterations: usize) -> bool {
+        self.departure.iterations += iterations;
+        self.departure.chances += u32::from(may_switch);
+        // No other mode is tried meanwhile, and the planned version may be hopeless.
+        let now = self.job.now();
+        let waited = now - *self.departure.began.get_or_insert(now);
+        let is_late = self.departure.iterations >= MOST_WAITED_ITERATIONS
+            || waited > CHANCES * PERIOD && self.departure.chances < 2;
+        let is_ready = self.departure.chances >= CHANCES && !is_late;
+        if is_ready || is_late {
+            self.meter.governed.note_switches(is_ready);
+            self.departure = Departure::default();
+        }
+        is_ready && may_switch
+    }
+
+    fn report(&mut self) {
+        let modes = &self.meter.modes;
+        let mut cycles = vec![None; modes.choices()];
+        let mut all_cycles = self.sections.iter().map(|section| section.cycles).sum();
+        for (index, section) in self.sections.iter_mut().enumerate() {
+            let own_cycles = std::mem::take(&mut section.cycles);
+            cycles[modes.choice_of_section(index)] = section.is_in_use(own_cycles).then_some(own_cycles);
+        }
+        let mut sharing_cycles = 0;
+        for (runahead, lead) in self.runaheads.leads.iter_mut().enumerate() {
+            let own_cycles = std::mem::take(&mut lead.cycles);
+            let forecasts = self.sections.iter().any(|section| section.forecaster == Some(runahead));
+            cycles[modes.choice_of_runahead(runahead)] =
+                (lead.is_local || forecasts && own_cycles > 0).then_some(own_cycles);
+            if self.is_sharing
+                && self.sharing.is_some_and(|section| self.sections[section].runahead() == Some(runahead))
+            {
+                sharing_cycles = own_cycles;
+            }
+            all_cycles += own_cycles;
+        }
+        (cycles[VERSION], cycles[SHARING]) = (Some(all_cycles), Some(sharing_cycles));
+        self.meter.report(cycles);
+    }
+
+    #[cold]
+    pub(super) fn adopt_modes(&mut self) {
+        self.meter.adopt();
+        let modes = self.meter.modes.clone();
+        for index in 0..self.sections.len() {
+            let section = &self.sections[index];
+            let mode = modes.of_section(index, section.spec.kind);
+            let takes_forecasts = section.forecaster.is_some_and(|runahead| modes.prefetches(runahead));
+            if (mode, takes_forecasts) != (section.mode, section.takes_forecasts) {
+                self.clear(index);
+                self.sections[index].set_mode(mode, takes_forecasts);
+                self.sections[index]
+                    .runahead()
+                    .into_iter()
+                    .for_each(|runahead| self.runaheads.leads[runahead].start_over());
+            }
+            self.sections[index].cycles = 0;
+        }
+        for (runahead, lead) in self.runaheads.leads.iter_mut().enumerate() {
+            if std::mem::replace(&mut lead.prefetches, modes.prefetches(runahead)) != lead.prefetches && lead.is_local {
+                lead.give_up();
+            }
+            lead.cycles = 0;
+        }
+        self.departure = Departure::default();
+        self.meter.restart();
+    }
+
+    /// Says that the pinned objects are still in use, and lets sections ask again for what they were refused.
+    fn renew(&mut self) {
+        let (job, now) = (self.job, self.job.now());
+        self.sections.iter_mut().for_each(|section| section.renew(job.cache, now));
+        PINNED.expire(job.cache, now);
+        let gathered = self.claims.iter().filter(|claim| self.sections[claim.section].spec.kind == Kind::Gather);
+        for (section, object) in gathered.map(|claim| (claim.section, claim.object)).collect::<Vec<_>>() {
+            object.note_gather();
+            if !object.is_pinned() && self.sections[section].pin(job, object) {
+                self.clear(section);
+            }
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! Gather buffers: records from anywhere in an object, which a runahead slice requests a batch at a time.
+//!
+//! The loop finds them again [in the order](ordered) in which the slice asked, or else [by hashing](hashed) their addresses.
+
+pub mod claimed;
+pub mod forecast;
+pub mod hashed;
+pub mod lines;
+pub mod ordered;
+pub mod space;
+pub mod strays;
+pub mod table;
+pub mod trace;

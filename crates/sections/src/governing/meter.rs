@@ -1,0 +1,239 @@
+//! Measures one thread's progress through one version of one nest, and reports it to the nest's governor.
+//!
+//! Compiled code counts iterations, and calls the runtime when it has used up its *allowance*. The meter sizes the
+//! allowance so that those calls come a few times a millisecond. Time between them counts even if the thread spent it
+//! outside the nest, since a way of running the nest may well slow down the code around it.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use farside_abi::UNTIMED_ALLOWANCE;
+use farside_governor::trials::{PERIOD, Report};
+
+use super::modes::{Governed, Modes, SHARING, VERSION};
+use crate::job::Job;
+
+/// The time between reports. It is also the longest that a signal or a change of mode should wait.
+const REPORT_GAP: Duration = Duration::from_millis(1);
+/// Iterations in a new mode may each take a round trip, so it starts with few.
+const FIRST_ALLOWANCE: usize = 8;
+/// A poll then costs under 1% of the quickest loops. More would delay the news that a loop has begun to fault.
+const MOST_ALLOWANCE: usize = UNTIMED_ALLOWANCE / 4;
+
+/// A reading of the processor's time-stamp counter, which takes half as long as reading a clock. It stands still during
+/// an [investment](invest).
+#[derive(Clone, Copy)]
+pub(crate) struct Stopwatch(u64);
+
+impl Stopwatch {
+    #[inline]
+    pub fn start() -> Self {
+        Self(time_stamp().wrapping_sub(THREAD.with(|thread| thread.invested_cycles.get())))
+    }
+
+    #[inline]
+    pub fn cycles(self) -> u64 {
+        Self::start().0.saturating_sub(self.0)
+    }
+
+    /// The same for a call into the runtime, whose time counts as this thread's overhead.
+    #[inline]
+    pub fn overhead_cycles(self) -> u64 {
+        let cycles = self.cycles();
+        THREAD.with(|thread| thread.overhead_cycles.set(thread.overhead_cycles.get() + cycles));
+        cycles
+    }
+
+    /// Ends a call into the shared cache. Such calls belong to no frame.
+    #[inline]
+    pub fn charge_shared_cache(self) {
+        let cycles = self.overhead_cycles();
+        THREAD.with(|thread| thread.sharing_cycles.set(thread.sharing_cycles.get() + cycles));
+    }
+}
+
+#[inline]
+fn time_stamp() -> u64 {
+    // SAFETY: every x86-64 has the instruction.
+    unsafe { std::arch::x86_64::_rdtsc() }
+}
+
+/// Runs work that is paid for once and serves for long, such as pinning an object. It is left out of all reports, since
+/// it says nothing about the cost of the next iteration.
+pub(crate) fn invest(work: impl FnOnce()) {
+    let stopwatch = Stopwatch::start();
+    work();
+    THREAD.with(|thread| thread.invested_cycles.set(thread.invested_cycles.get() + stopwatch.cycles()));
+}
+
+struct Thread {
+    invested_cycles: Cell<u64>,
+    /// All that the thread has spent in calls from compiled code, and the part that the shared cache took.
+    overhead_cycles: Cell<u64>,
+    sharing_cycles: Cell<u64>,
+    /// Until when it does without the shared cache. That lapses by itself, as nobody says when a nest is over for good.
+    declines_sharing_until: Cell<Option<Duration>>,
+}
+
+thread_local! {
+    static THREAD: Thread = const {
+        Thread { invested_cycles: Cell::new(0), overhead_cycles: Cell::new(0), sharing_cycles: Cell::new(0), declines_sharing_until: Cell::new(None) }
+    };
+}
+
+/// Whether the nest that this thread ran last is being served without the shared cache.
+#[inline]
+pub(crate) fn declines_sharing() -> bool {
+    THREAD.with(|thread| thread.declines_sharing_until.get().is_some())
+}
+
+/// Lets [`declines_sharing`] lapse, if no nest has renewed it lately.
+pub(crate) fn expire_declining(now: Duration) {
+    THREAD
+        .with(|thread| thread.declines_sharing_until.set(thread.declines_sharing_until.get().filter(|&end| now < end)));
+}
+
+/// The running totals at the start of a report.
+#[derive(Clone, Copy)]
+struct Totals {
+    now: Duration,
+    time_stamp: u64,
+    stopwatch: Stopwatch,
+    overhead_cycles: u64,
+    sharing_cycles: u64,
+    fault_time: Duration,
+}
+
+impl Totals {
+    fn read(now: Duration) -> Self {
+        let (overhead_cycles, sharing_cycles) =
+            THREAD.with(|thread| (thread.overhead_cycles.get(), thread.sharing_cycles.get()));
+        Self {
+            now,
+            time_stamp: time_stamp(),
+            stopwatch: Stopwatch::start(),
+            overhead_cycles,
+            sharing_cycles,
+            fault_time: farside_sampler::own_fault_time(),
+        }
+    }
+}
+
+pub(crate) struct Meter {
+    job: &'static Job,
+    pub governed: &'static Governed,
+    /// The modes that the thread is running in.
+    pub modes: Modes,
+    pub allowance: usize,
+    polled_at: Duration,
+    began: Totals,
+    iterations: usize,
+    /// The thread has been outside the nest since the report began.
+    pub has_left: bool,
+}
+
+impl Meter {
+    pub fn new(job: &'static Job, governed: &'static Governed) -> Self {
+        let (now, modes) = (job.now(), governed.modes());
+        let began = Totals::read(now);
+        Self { job, governed, modes, allowance: FIRST_ALLOWANCE, polled_at: now, began, iterations: 0, has_left: false }
+    }
+
+    /// Whether the governor has changed the modes since they were adopted.
+    #[inline]
+    pub fn is_outdated(&self) -> bool {
+        self.governed.generation() != self.modes.generation
+    }
+
+    /// Takes the governor's modes. The caller puts them into effect, and then [restarts](Self::restart).
+    pub fn adopt(&mut self) {
+        (self.modes, self.allowance) = (self.governed.modes(), FIRST_ALLOWANCE);
+        self.apply_sharing(self.job.now());
+    }
+
+    /// Forgets what has been measured since the last report.
+    pub fn restart(&mut self) {
+        self.polled_at = self.job.now();
+        (self.began, self.iterations, self.has_left) = (Totals::read(self.polled_at), 0, false);
+    }
+
+    /// The thread has used up its allowance, after so many iterations. True if a report is due.
+    pub fn count(&mut self, iterations: usize) -> bool {
+        let now = self.job.now();
+        let gap = now - std::mem::replace(&mut self.polled_at, now);
+        self.iterations += iterations;
+        let fitting = iterations as u128 * (REPORT_GAP / 2).as_nanos() / gap.as_nanos().max(1);
+        self.allowance =
+            usize::try_from(fitting).unwrap_or(usize::MAX).min(2 * self.allowance).clamp(1, MOST_ALLOWANCE);
+        now - self.began.now >= REPORT_GAP
+    }
+
+    /// Reports, and starts on the next report. `cycles` has each choice's overhead, as far as the frame knows it.
+    pub fn report(&mut self, mut cycles: Vec<Option<u64>>) {
+        let (began, ended) = (self.began, Totals::read(self.polled_at));
+        let all_cycles = ended.time_stamp.saturating_sub(began.time_stamp).max(1);
+        let to_time = |cycles: u64| (ended.now - began.now).mul_f64(cycles.min(all_cycles) as f64 / all_cycles as f64);
+        let time = to_time(began.stopwatch.cycles());
+        let fault_time = ended.fault_time.saturating_sub(began.fault_time);
+        let overhead = to_time(ended.overhead_cycles - began.overhead_cycles) + fault_time;
+        let own_time = time.saturating_sub(overhead);
+
+        // A thread that has been busy elsewhere for long says nothing about this nest.
+        if !self.has_left || own_time < 2 * PERIOD || own_time < overhead {
+            let sharing_cycles = ended.sharing_cycles - began.sharing_cycles;
+            cycles[SHARING] = cycles[SHARING].map(|cycles| cycles + sharing_cycles);
+            let mut overheads: Vec<_> = cycles.into_iter().map(|cycles| cycles.map(to_time)).collect();
+            overheads[VERSION] = Some(overheads[VERSION].unwrap_or_default() + to_time(sharing_cycles) + fault_time);
+            let report = Report { now: ended.now, time, work: self.iterations as u64, own_time, overheads };
+            self.governed.report(self.job, &self.modes, &report);
+        }
+        self.apply_sharing(ended.now);
+        (self.began, self.iterations, self.has_left) = (ended, 0, false);
+    }
+
+    fn apply_sharing(&self, now: Duration) {
+        if self.governed.has_shared_sections {
+            THREAD.with(|thread| thread.declines_sharing_until.set((!self.modes.shares()).then_some(now + 2 * PERIOD)));
+        }
+    }
+}
+
+/// A thread's meter for the original version of a nest, which has no frame.
+pub(crate) struct OriginalMeter {
+    meter: Meter,
+    iterations: usize,
+}
+
+impl OriginalMeter {
+    pub fn new(job: &'static Job, governed: &'static Governed) -> Self {
+        Self { meter: Meter::new(job, governed), iterations: 0 }
+    }
+
+    /// What is left of its allowance, unless the modes have changed.
+    #[inline]
+    pub fn allowance(&self) -> Option<usize> {
+        (!self.meter.is_outdated()).then(|| self.meter.allowance - self.iterations)
+    }
+
+    /// Starts afresh in the governor's modes, and returns the first allowance.
+    pub fn adopt(&mut self) -> usize {
+        self.meter.adopt();
+        self.meter.restart();
+        self.iterations = 0;
+        self.meter.allowance
+    }
+
+    /// The original version has run so many iterations. True if the caller must [poll](Self::poll).
+    #[inline]
+    pub fn ran(&mut self, iterations: usize) -> bool {
+        self.iterations += iterations;
+        self.iterations >= self.meter.allowance
+    }
+
+    pub fn poll(&mut self) {
+        self.meter.has_left = true;
+        if self.meter.count(std::mem::take(&mut self.iterations)) {
+            self.meter.report(vec![None; self.meter.modes.choices()]);
+        }
+    }
+}

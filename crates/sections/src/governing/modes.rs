@@ -1,0 +1,191 @@
+//! What the governor may choose for one nest, and what it has chosen.
+//!
+//! The governor knows only numbered choices with numbered modes. This file gives the numbers their meaning. A nest's
+//! choices are, in order: its version, its use of the shared cache, one for each section, and one for each runahead slice.
+
+use std::fs::File;
+use std::io::Write;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use farside_abi::{Access, Kind, Section};
+use farside_governor::trials::{Choice, Curiosity, Governor, Report};
+use farside_launch::Governing;
+use parking_lot::Mutex;
+
+use crate::job::Job;
+
+/// The choice of version. Its modes are the planned version and the original.
+pub(crate) const VERSION: usize = 0;
+/// The choice of whether accesses use the shared cache, or fault.
+pub(crate) const SHARING: usize = 1;
+
+/// How a section serves what is not pinned. Later modes rely less on the plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Mode {
+    /// From its buffers, or from the shared cache.
+    Buffered,
+    /// In place, in whole lines that it fetches ahead and retires behind.
+    Mapped,
+    /// In place, by page faults.
+    Faulting,
+}
+
+impl Mode {
+    /// The modes of a kind of section, the plan's first.
+    pub fn all(kind: Kind) -> &'static [Self] {
+        match kind {
+            Kind::Guard => &[Self::Faulting],
+            Kind::Tile => &[Self::Mapped, Self::Faulting],
+            Kind::Shared | Kind::ListRanking => &[Self::Buffered],
+            // Faults map a line whole if it is hot. Otherwise a random access would waste nearly all of it.
+            Kind::Gather | Kind::Scatter => &[Self::Buffered, Self::Faulting],
+            _ => &[Self::Buffered, Self::Mapped, Self::Faulting],
+        }
+    }
+}
+
+/// A copy of one nest's modes.
+#[derive(Clone)]
+pub(crate) struct Modes {
+    pub generation: u32,
+    sections: usize,
+    modes: Vec<u8>,
+}
+
+impl Modes {
+    pub fn choices(&self) -> usize {
+        self.modes.len()
+    }
+
+    pub fn choice_of_section(&self, section: usize) -> usize {
+        SHARING + 1 + section
+    }
+
+    pub fn choice_of_runahead(&self, runahead: usize) -> usize {
+        self.choice_of_section(self.sections) + runahead
+    }
+
+    pub fn is_original(&self) -> bool {
+        self.modes[VERSION] != 0
+    }
+
+    pub fn shares(&self) -> bool {
+        !self.is_original() && self.modes[SHARING] == 0
+    }
+
+    pub fn of_section(&self, section: usize, kind: Kind) -> Mode {
+        match kind {
+            Kind::Shared if self.modes[SHARING] != 0 => Mode::Faulting,
+            _ => Mode::all(kind)[usize::from(self.modes[self.choice_of_section(section)])],
+        }
+    }
+
+    /// Whether a slice does the work that its own loop could do without: processor prefetches, and forecasts.
+    pub fn prefetches(&self, runahead: usize) -> bool {
+        self.modes[self.choice_of_runahead(runahead)] == 0
+    }
+}
+
+/// One nest's governor, for all threads and the whole job.
+pub(crate) struct Governed {
+    /// Where the nest is, for recordings.
+    site: String,
+    sections: usize,
+    pub has_shared_sections: bool,
+    governor: Mutex<Governor>,
+    /// Copies of the governor's, which threads read without its lock.
+    generation: AtomicU32,
+    wants_original: AtomicBool,
+    /// A thread has seen that the nest offers frequent chances to switch. Otherwise a thread that began the original
+    /// version might be caught in it for a long time.
+    switches_often: AtomicBool,
+}
+
+impl Governed {
+    pub fn new(site: String, (sections, accesses): (&[Section], &[Access]), runaheads: u32, age: Duration) -> Self {
+        let has_shared_sections = sections.iter().any(|section| section.kind == Kind::Shared);
+        let choice = |modes: usize, family: u8| Choice {
+            modes: modes.try_into().unwrap_or(1),
+            curiosity: Curiosity::None,
+            family,
+        };
+        let mut choices = vec![
+            Choice { curiosity: Curiosity::Idle, ..choice(2, u8::MAX) },
+            choice(1 + usize::from(has_shared_sections), u8::MAX - 1),
+        ];
+        choices.extend(sections.iter().map(|section| choice(Mode::all(section.kind).len(), section.kind as u8)));
+        // Switching forecasts off and on again wastes what they have fetched.
+        let forecasts = |runahead| accesses.iter().any(|access| access.forecaster == runahead);
+        let curiosity = |runahead| if forecasts(runahead) { Curiosity::None } else { Curiosity::Keen };
+        choices
+            .extend((0..runaheads).map(|runahead| Choice { curiosity: curiosity(runahead), ..choice(2, u8::MAX - 2) }));
+        Self {
+            site,
+            sections: sections.len(),
+            has_shared_sections,
+            governor: Mutex::new(Governor::new(choices, age)),
+            generation: AtomicU32::new(0),
+            wants_original: AtomicBool::new(false),
+            switches_often: AtomicBool::new(false),
+        }
+    }
+
+    #[inline]
+    pub fn generation(&self) -> u32 {
+        self.generation.load(Relaxed)
+    }
+
+    pub fn modes(&self) -> Modes {
+        let governor = self.governor.lock();
+        Modes { generation: governor.generation(), sections: self.sections, modes: governor.modes().to_vec() }
+    }
+
+    /// Whether a thread that enters the nest now is to run the original version.
+    #[inline]
+    pub fn runs_original(&self) -> bool {
+        self.wants_original.load(Relaxed) && self.switches_often.load(Relaxed)
+    }
+
+    /// Says whether the nest offers frequent chances to switch. If not, the governor must do without the original.
+    pub fn note_switches(&self, are_frequent: bool) {
+        self.switches_often.store(are_frequent, Relaxed);
+        if !are_frequent {
+            self.change(|governor| governor.refuse(VERSION));
+        }
+    }
+
+    /// Hands in a report that was measured in `modes`, unless they have changed meanwhile.
+    pub fn report(&self, job: &Job, modes: &Modes, report: &Report) {
+        self.change(|governor| match &job.config.governing {
+            _ if governor.generation() != modes.generation => {}
+            Governing::Off => {}
+            Governing::Restless => {
+                let choice = fastrand::usize(..modes.choices());
+                governor.set([(choice, fastrand::u8(..6)), (fastrand::usize(..modes.choices()), 0), (VERSION, 0)]);
+                governor.set((choice == VERSION).then_some((VERSION, 1)));
+            }
+            Governing::Measured => governor.report(report),
+            Governing::Recorded(path) => {
+                static FILE: OnceLock<Option<File>> = OnceLock::new();
+                let line = (&self.site, governor.choices(), governor.modes(), report);
+                if let Some(mut file) = FILE.get_or_init(|| File::create(path).ok()).as_ref()
+                    && let Ok(line) = serde_json::to_string(&line)
+                {
+                    _ = file.write_all((line + "\n").as_bytes());
+                }
+                governor.report(report);
+            }
+        });
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Governor)) {
+        let mut governor = self.governor.lock();
+        change(&mut governor);
+        if governor.generation() != self.generation() {
+            self.wants_original.store(governor.modes()[VERSION] != 0, Relaxed);
+            self.generation.store(governor.generation(), Relaxed);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! The objects that are pinned in local memory. The governor decides; this file keeps the list, and fetches them.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use farside_abi::LINE_BYTES;
+use farside_cache::{Cache, Intent, Object};
+use farside_governor::budget::{Bid, Budget, Fallback, Pinned};
+use parking_lot::Mutex;
+
+use super::prefetch::prefetch;
+use crate::tally::Tally;
+
+/// One object's stay.
+pub(crate) struct Pin {
+    pub object: Object,
+    pub range: Range<usize>,
+    bid: Bid,
+    used_ms: AtomicU64,
+    ended: AtomicBool,
+}
+
+impl Pin {
+    /// Notes that a loop still uses the object. False if it is no longer pinned.
+    pub fn renew(&self, now: Duration) -> bool {
+        let now_ms = millis(now);
+        // Threads share this line of memory, so it is written once a millisecond.
+        if self.used_ms.load(Relaxed) < now_ms {
+            self.used_ms.store(now_ms, Relaxed);
+        }
+        !self.ended.load(Relaxed)
+    }
+
+    /// Whether the object is still small enough to be pinned, if it were the only one.
+    pub fn fits(&self, cache: &Cache) -> bool {
+        fits(cache, self.object, self.bid)
+    }
+
+    fn describe(&self, now: Duration) -> Pinned {
+        let idle = Duration::from_millis(millis(now).saturating_sub(self.used_ms.load(Relaxed)));
+        Pinned { bytes: self.object.committed_bytes(), bid: self.bid, idle }
+    }
+}
+
+/// The job's.
+pub(crate) static PINNED: PinnedObjects =
+    PinnedObjects { pins: Mutex::new(Vec::new()), line_fetch_ns: AtomicU64::new(0) };
+
+pub(crate) struct PinnedObjects {
+    pins: Mutex<Vec<Arc<Pin>>>,
+    /// How long the last object that had to be fetched took for each line.
+    line_fetch_ns: AtomicU64,
+}
+
+impl PinnedObjects {
+    /// Ends the stays of objects that the budget can no longer hold, or that no loop has used for a long time.
+    pub fn expire(&self, cache: &Cache, now: Duration) {
+        self.pins.try_lock().into_iter().for_each(|mut pins| prune(&mut pins, cache, now));
+    }
+
+    /// The object's stay, if it has one or `bid` wins it one.
+    pub fn admit(&self, cache: &Cache, object: Object, bid: Option<Bid>, now: Duration) -> Option<Arc<Pin>> {
+        if !object.is_pinned() && bid.is_none_or(|bid| !fits(cache, object, bid)) {
+            return None;
+        }
+        let mut pins = self.pins.lock();
+        prune(&mut pins, cache, now);
+        if let Some(pin) = pins.iter().find(|pin| pin.object == object) {
+            pin.renew(now);
+            return Some(Arc::clone(pin));
+        }
+
+        let bid = bid.unwrap_or(Bid { density: object.density(), fallback: Fallback::Buffers });
+        let line_time = Duration::from_nanos(self.line_fetch_ns.load(Relaxed));
+        let fetch_time = |bytes: usize| line_time.saturating_mul((bytes / LINE_BYTES).try_into().unwrap_or(u32::MAX));
+        let leaving = budget(cache).admit(&describe(&pins, now), (object.committed_bytes(), bid), fetch_time);
+        end(&mut pins, cache, leaving.as_deref().unwrap_or_default());
+        cache.pin(object, leaving.is_some());
+        // Without hints nothing can be kept, and a stay would load the whole object again at every miss.
+        if !object.is_pinned() {
+            return None;
+        }
+        let (used_ms, ended) = (AtomicU64::new(millis(now)), AtomicBool::new(false));
+        pins.push(Arc::new(Pin { object, range: object.range(), bid, used_ms, ended }));
+        pins.last().cloned()
+    }
+
+    /// Maps all of a pinned object. Threads that call this together share the work, as each skips what is under way.
+    pub fn load(&self, cache: &Cache, object: Object, intent: Intent, tally: &Tally) {
+        const AHEAD_LINES: usize = 3;
+        let committed = object.range().step_by(LINE_BYTES).filter(|&line| cache.place(line).is_some());
+        let lines: Vec<usize> = committed.take(object.committed_bytes() / LINE_BYTES).collect();
+        let (mut mine, mut fetched_lines, began) = (std::collections::VecDeque::new(), 0, Instant::now());
+        for &line in &lines {
+            if prefetch(cache, line, intent, tally) {
+                mine.push_back(line);
+                fetched_lines += 1;
+            }
+            if mine.len() > AHEAD_LINES {
+                mine.pop_front().into_iter().for_each(|line| _ = cache.require(line, intent));
+            }
+        }
+        mine.into_iter().chain(lines).for_each(|line| _ = cache.require(line, intent));
+        if let Some(line_time) = began.elapsed().checked_div(fetched_lines) {
+            self.line_fetch_ns.store(line_time.as_nanos().try_into().unwrap_or(u64::MAX), Relaxed);
+        }
+    }
+}
+
+fn prune(pins: &mut Vec<Arc<Pin>>, cache: &Cache, now: Duration) {
+    pins.retain(|pin| {
+        let is_there = pin.object.is_pinned() && pin.object.range() == pin.range;
+        pin.ended.store(!is_there, Relaxed);
+        is_there
+    });
+    if !pins.is_empty() {
+        let leaving = budget(cache).expel(&describe(pins, now));
+        end(pins, cache, &leaving);
+    }
+}
+
+fn end(pins: &mut Vec<Arc<Pin>>, cache: &Cache, leaving: &[usize]) {
+    for pin in leaving.iter().map(|&index| &pins[index]) {
+        pin.ended.store(true, Relaxed);
+        cache.pin(pin.object, false);
+    }
+    pins.retain(|pin| !pin.ended.load(Relaxed));
+}
+
+fn describe(pins: &[Arc<Pin>], now: Duration) -> Vec<Pinned> {
+    pins.iter().map(|pin| pin.describe(now)).collect()
+}
+
+fn budget(cache: &Cache) -> Budget {
+    Budget { bytes: cache.budget_bytes(), buffer_bytes: cache.usage().buffer_bytes }
+}
+
+fn fits(cache: &Cache, object: Object, bid: Bid) -> bool {
+    object.committed_bytes() <= Budget::most_pinned_bytes(cache.budget_bytes(), bid.fallback)
+}
+
+fn millis(time: Duration) -> u64 {
+    u64::try_from(time.as_millis()).unwrap_or(u64::MAX)
+}

@@ -1,0 +1,15 @@
+//! Fetching a whole line ahead of its use, for tiles and pinned objects alike.
+
+use farside_abi::LINE_BYTES;
+use farside_cache::{Cache, Home, Intent};
+
+use crate::tally::Tally;
+
+/// Starts to fetch a line that is on the lenders. True if this call started it.
+pub(crate) fn prefetch(cache: &Cache, line: usize, intent: Intent, tally: &Tally) -> bool {
+    let started = matches!(cache.home(line), Home::Lenders { .. }) && cache.prefetch(line, intent);
+    if started {
+        tally.fetched(LINE_BYTES);
+    }
+    started
+}

@@ -1,0 +1,168 @@
+//! Keeps a runahead slice and its loop from waiting for the processor's misses on large pinned objects.
+//!
+//! A slice that feeds sectors has windows of thousands of iterations. If it finds their addresses in a pinned table, it
+//! misses the processor's cache there one load at a time; and by the time that the loop comes, it misses again. So the
+//! slice's first touch of a record is only noted, and suspends its iteration. The next round resumes iterations in the
+//! same order, so it prefetches a few notes ahead of itself. So does the real loop, between short steps of credit.
+//!
+//! All of this is hints.
+
+use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+use std::ops::Range;
+
+/// A smaller object stays near the processor by itself.
+const LEAST_OBJECT_BYTES: usize = 4 << 20;
+const MOST_OBJECTS: usize = 8;
+/// A shorter window is still warm when the loop comes.
+const FEWEST_ITERATIONS: usize = 512;
+const MOST_TOUCHES: usize = 32 << 10;
+/// Later rounds have only stragglers, and so has one that resumes fewer iterations than this.
+const MOST_ROUNDS: usize = 3;
+const FEWEST_RESUMED: usize = 64;
+/// About as many misses as a processor overlaps.
+const AHEAD_TOUCHES: usize = 12;
+/// A load so near the last is of the same record, and so far after its first field most records have ended.
+const NEAR_BYTES: usize = 64;
+const RECORD_BYTES: usize = 32;
+
+/// An iteration's number, above a far address.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Touch(usize);
+
+impl Touch {
+    const ADDRESS_BITS: u32 = 48;
+
+    #[inline]
+    fn new(iteration: usize, address: usize) -> Self {
+        Self(iteration << Self::ADDRESS_BITS | address)
+    }
+
+    #[inline]
+    fn iteration(self) -> usize {
+        self.0 >> Self::ADDRESS_BITS
+    }
+
+    #[inline]
+    fn prefetch(&self) {
+        let address = self.0 % (1 << Self::ADDRESS_BITS);
+        for address in [address, address + RECORD_BYTES] {
+            // SAFETY: every x86-64 has SSE, and a prefetch cannot fault.
+            unsafe { _mm_prefetch(address as *const _, _MM_HINT_T0) };
+        }
+    }
+}
+
+/// One window's touches.
+#[derive(Default)]
+struct Touches {
+    all: Vec<Touch>,
+    /// The part that each round has noted, in order of iterations, less what the real loop has prefetched.
+    rounds: Vec<Range<usize>>,
+}
+
+/// One slice's notes.
+#[derive(Default)]
+pub(crate) struct GroupPrefetch {
+    is_wanted: bool,
+    /// The pinned objects that this window has turned to.
+    objects: Vec<Range<usize>>,
+    covered: Touches,
+    used: Touches,
+    /// The last round's touches that this one has yet to come back to, and whether it makes any itself.
+    resumed: Range<usize>,
+    is_noting: bool,
+    last_address: usize,
+}
+
+impl GroupPrefetch {
+    /// Whether it will adopt pinned objects in a window of this length. The slice must then have no view of them.
+    pub fn is_for(iterations: usize) -> bool {
+        iterations >= FEWEST_ITERATIONS
+    }
+
+    /// The slice begins a window.
+    pub fn begin(&mut self, iterations: usize) {
+        self.is_wanted = Self::is_for(iterations);
+        self.objects.clear();
+        self.covered.all.clear();
+        self.covered.rounds.clear();
+        (self.resumed, self.is_noting) = (0..0, self.is_wanted);
+    }
+
+    /// Gives up the pinned objects that it has adopted.
+    pub fn forget_residents(&mut self) {
+        self.objects.clear();
+    }
+
+    /// Takes charge of the slice's loads from a pinned object, if that is worth while.
+    pub fn adopt(&mut self, object: &Range<usize>) -> bool {
+        let adopts = self.is_wanted && object.len() >= LEAST_OBJECT_BYTES && self.objects.len() < MOST_OBJECTS;
+        self.objects.extend(adopts.then(|| object.clone()));
+        adopts
+    }
+
+    /// Whether these bytes are in a pinned object that it has adopted.
+    #[inline]
+    pub fn covers(&self, address: usize, bytes: usize) -> bool {
+        self.objects.iter().any(|object| object.contains(&address) && bytes <= object.end - address)
+    }
+
+    /// Whether the slice may load from such an address now. If not, it may in the next round.
+    #[inline]
+    pub fn is_ready(&mut self, iteration: usize, address: usize) -> bool {
+        let touch = Touch::new(iteration, address);
+        if address.abs_diff(self.last_address) < NEAR_BYTES {
+            return true;
+        }
+        if !self.resume(touch) && self.is_noting && self.covered.all.len() < MOST_TOUCHES {
+            self.covered.all.push(touch);
+            return false;
+        }
+        self.last_address = address;
+        true
+    }
+
+    /// Moves on to a touch, if the last round noted it. Some that it noted did not suspend their iterations.
+    #[inline]
+    fn resume(&mut self, touch: Touch) -> bool {
+        let waiting = &self.covered.all[self.resumed.clone()];
+        let earlier = waiting.iter().take_while(|other| other.iteration() < touch.iteration()).count();
+        let own = waiting[earlier..].iter().take(AHEAD_TOUCHES).take_while(|one| one.iteration() == touch.iteration());
+        let place = own.into_iter().position(|&other| other == touch);
+        let passed = earlier + place.map_or(0, |place| place + 1);
+        waiting.iter().skip(AHEAD_TOUCHES).take(passed).for_each(Touch::prefetch);
+        self.resumed.start += passed;
+        place.is_some()
+    }
+
+    /// A round is over. True if it has noted anything.
+    pub fn end_round(&mut self) -> bool {
+        let noted = self.covered.rounds.last().map_or(0, |round| round.end)..self.covered.all.len();
+        self.resumed = noted.clone();
+        self.covered.rounds.extend((!noted.is_empty()).then_some(noted));
+        !self.resumed.is_empty()
+    }
+
+    /// The next begins, with so many iterations to resume.
+    pub fn begin_round(&mut self, resumed: usize) {
+        self.is_noting = self.is_wanted && resumed >= FEWEST_RESUMED && self.covered.rounds.len() < MOST_ROUNDS;
+        self.covered.all[self.resumed.clone()].iter().take(AHEAD_TOUCHES).for_each(Touch::prefetch);
+    }
+
+    /// The real loop begins the window, which has so many iterations. Returns how many of them make a step, if it is to
+    /// take steps.
+    pub fn hand_over(&mut self, iterations: usize) -> Option<usize> {
+        std::mem::swap(&mut self.covered, &mut self.used);
+        self.begin(0);
+        (iterations * AHEAD_TOUCHES).checked_div(self.used.all.len()).map(|step| step.max(1))
+    }
+
+    /// Prefetches what the real loop touches before iteration `end`.
+    #[inline]
+    pub fn prefetch_up_to(&mut self, end: usize) {
+        for round in &mut self.used.rounds {
+            let due = self.used.all[round.clone()].iter().take_while(|touch| touch.iteration() < end);
+            round.start += due.map(Touch::prefetch).count();
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! A survey of all the lists in an arena or an array: for one node in each *cell* of its addresses, which such *splitter* comes next.
+//!
+//! It is made by walking from thousands of splitters at once, each as far as the next. Slots that are free, or in no list,
+//! are walked from too, and nobody ever arrives at them. Threads share a survey and the work of making it, and none waits
+//! for another's part: a splitter that is not known yet is walked from a step at a time.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
+use std::sync::{Arc, Weak};
+
+use farside_cache::BlockAround;
+use parking_lot::Mutex;
+
+use super::links::{Links, is_link};
+use crate::buffers::{Loan, narrow, span};
+use crate::job::Job;
+
+/// With fewer nodes in a cell, a walk along the splitters would cost as much as one along the list.
+const FEWEST_CELL_SLOTS: usize = 8;
+/// A survey takes at most this fraction of the budget.
+const BUDGET_DIVISOR: usize = 16;
+/// About one sublist in ten million is so many times as long as a cell.
+const LONGEST_SUBLIST_CELLS: usize = 16;
+const WALKERS: usize = 8 << 10;
+
+/// In the table: nothing is known of the splitter, or its list ends before the next. Cells are numbered after these.
+const UNKNOWN: u32 = 0;
+const LAST: u32 = 1;
+const FIRST_CELL: u32 = 2;
+
+/// Every survey that some thread still uses, the newest last.
+static SURVEYS: Mutex<Vec<Weak<Survey>>> = Mutex::new(Vec::new());
+
+/// Where lists of one kind keep their links: in one object, at one place in slots of one size.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Ground {
+    start: usize,
+    slot_bytes: usize,
+    within: usize,
+    /// Its slots are the elements of an array, and not the allocator's.
+    is_array: bool,
+}
+
+impl Ground {
+    /// That of the last of some links, and how many bytes it has now.
+    pub fn of(job: &Job, links: &[usize]) -> Option<(Self, usize)> {
+        let (&link, earlier) = links.split_last()?;
+        let object = job.cache.object_at(link)?;
+        let start = object.range().start;
+        let ground = if let Some(slot) = (job.config.block_around)(link, 0) {
+            Self { start, slot_bytes: slot.len(), within: link - slot.start, is_array: false }
+        } else {
+            let neighbours = earlier.iter().filter(|&other| object.range().contains(other));
+            let slot_bytes = neighbours.map(|other| other.abs_diff(link)).fold(0, common_divisor);
+            Self { start, slot_bytes, within: (link - start).checked_rem(slot_bytes)?, is_array: true }
+        };
+        Some((ground, object.committed_bytes()))
+    }
+
+    /// How many nodes so many bytes can hold.
+    pub fn slots(self, bytes: usize) -> usize {
+        bytes / self.slot_bytes
+    }
+}
+
+fn common_divisor(left: usize, right: usize) -> usize {
+    if right == 0 { left } else { common_divisor(right, left % right) }
+}
+
+/// What comes after a splitter.
+#[derive(Clone, Copy)]
+pub enum Onward {
+    Splitter(usize),
+    End,
+}
+
+impl Onward {
+    #[inline]
+    pub fn link(self) -> Option<usize> {
+        if let Self::Splitter(link) = self { Some(link) } else { None }
+    }
+}
+
+pub struct Survey {
+    ground: Ground,
+    block_around: BlockAround,
+    cell_bytes: usize,
+    cells: usize,
+    table: Loan,
+    /// The first cell that no thread has begun on.
+    unbegun: AtomicUsize,
+    /// How many sublists have ended at a splitter, and their steps.
+    sublists: AtomicUsize,
+    steps: AtomicUsize,
+}
+
+// SAFETY: the loan's memory is used only through atomics.
+unsafe impl Sync for Survey {}
+
+impl Survey {
+    /// The newest one of some ground.
+    pub fn newest(ground: Ground) -> Option<Arc<Self>> {
+        let all: Vec<_> = SURVEYS.lock().iter().rev().filter_map(Weak::upgrade).collect();
+        all.into_iter().find(|survey| survey.ground == ground)
+    }
+
+    /// An empty one, of so many bytes of some ground.
+    pub fn begin(job: &Job, ground: Ground, bytes: usize) -> Option<Arc<Self>> {
+        let most_cells = (job.cache.budget_bytes() / BUDGET_DIVISOR / size_of::<u32>()).clamp(1, i32::MAX as usize);
+        let cell_bytes = (FEWEST_CELL_SLOTS * ground.slot_bytes).max(bytes / most_cells).next_power_of_two();
+        let (cells, [unbegun, sublists, steps]) = (bytes.div_ceil(cell_bytes), Default::default());
+        let (table, block_around) = (Loan::zeroed(job, cells * size_of::<u32>())?, job.config.block_around);
+        let survey = Arc::new(Self { ground, block_around, cell_bytes, cells, table, unbegun, sublists, steps });
+        let mut surveys = SURVEYS.lock();
+        surveys.retain(|other| other.strong_count() > 0);
+        surveys.push(Arc::downgrade(&survey));
+        Some(survey)
+    }
+
+    #[inline]
+    fn table(&self) -> &[AtomicU32] {
+        // SAFETY: the loan is zeroed, aligned to a page, and holds so many.
+        unsafe { &*span(self.table.address(), self.cells) }
+    }
+
+    /// The first link in a cell, if that has slots of the right size.
+    #[inline]
+    fn splitter(&self, cell: usize) -> Option<usize> {
+        let (Ground { slot_bytes, within, is_array, .. }, distance) = (self.ground, cell * self.cell_bytes);
+        let start = self.ground.start + distance;
+        let allocated = || (self.block_around)(start, 0).filter(|slot| slot.len() == slot_bytes);
+        let link = within + if is_array { start - distance % slot_bytes } else { allocated()?.start };
+        Some(if link < start { link + slot_bytes } else { link })
+    }
+
+    /// The cell whose splitter a link is.
+    #[inline]
+    fn cell_of(&self, link: usize) -> Option<usize> {
+        let distance = link.wrapping_sub(self.ground.start);
+        let cell = distance >> self.cell_bytes.ilog2();
+        let may_be = distance & (self.cell_bytes - 1) < self.ground.slot_bytes && cell < self.cells;
+        (may_be && self.splitter(cell) == Some(link)).then_some(cell)
+    }
+
+    /// What comes after a link, then after that, and so on, for as long as they are splitters that are known.
+    pub fn onward(&self, link: usize) -> impl Iterator<Item = Onward> {
+        let mut cell = self.cell_of(link);
+        std::iter::from_fn(move || match self.table()[cell.take()?].load(Relaxed) {
+            UNKNOWN => None,
+            LAST => Some(Onward::End),
+            next => self.splitter(*cell.insert((next - FIRST_CELL) as usize)).map(Onward::Splitter),
+        })
+    }
+
+    /// How many steps lead from one splitter to the next, on average.
+    pub fn usual_steps(&self) -> usize {
+        (self.steps.load(Relaxed) / self.sublists.load(Relaxed).max(1)).max(self.ground.slots(self.cell_bytes))
+    }
+
+    /// After so many steps a walker has gone astray.
+    pub fn most_steps(&self) -> usize {
+        LONGEST_SUBLIST_CELLS * self.ground.slots(self.cell_bytes)
+    }
+
+    /// Walks from the splitters that no other thread has begun on.
+    pub fn complete(&self, links: &mut Links) {
+        // Where each walker is; and its cell, with the round in which it set out.
+        let (mut walkers, mut origins) = (Vec::new(), Vec::new());
+        let (mut sublists, mut steps, most_steps) = (0, 0, self.most_steps());
+        for round in 0.. {
+            while walkers.len() < WALKERS / 2 && self.unbegun.load(Relaxed) < self.cells {
+                let first = self.unbegun.fetch_add(WALKERS / 2, Relaxed);
+                for cell in first..self.cells.min(first + WALKERS / 2) {
+                    let Some(splitter) = self.splitter(cell) else { continue };
+                    walkers.push(splitter);
+                    origins.push((cell, round));
+                }
+            }
+            if walkers.is_empty() {
+                break;
+            }
+            links.follow(&mut walkers);
+            let mut kept = 0;
+            for index in 0..walkers.len() {
+                let (link, (cell, first_round)) = (walkers[index], origins[index]);
+                if let Some(next) = self.cell_of(link) {
+                    self.table()[cell].store(FIRST_CELL + narrow(next), Relaxed);
+                    (sublists, steps) = (sublists + 1, steps + round + 1 - first_round);
+                } else if !is_link(link) {
+                    self.table()[cell].store(LAST, Relaxed);
+                } else if round - first_round < most_steps {
+                    (walkers[kept], origins[kept]) = (link, (cell, first_round));
+                    kept += 1;
+                }
+            }
+            walkers.truncate(kept);
+            origins.truncate(kept);
+        }
+        self.steps.fetch_add(steps, Relaxed);
+        self.sublists.fetch_add(sublists, Relaxed);
+    }
+}

@@ -1,0 +1,28 @@
+//! Tells a nest's runahead slice that an access has missed a sector. Such accesses have no frame through which to find it.
+
+use std::cell::Cell;
+use std::ptr::NonNull;
+
+use farside_abi::Runahead;
+
+thread_local! {
+    /// The slice that asks for the sectors of the nest that this thread is in.
+    static ALARM: Cell<Option<NonNull<Runahead>>> = const { Cell::new(None) };
+}
+
+#[inline]
+pub(crate) fn set(runahead: Option<NonNull<Runahead>>) {
+    ALARM.set(runahead);
+}
+
+/// Makes the loop call for credit at its next iteration.
+#[inline]
+pub(crate) fn raise() {
+    let Some(runahead) = ALARM.get().map(NonNull::as_ptr) else { return };
+    // SAFETY: the slot outlives the thread's stay in its nest.
+    unsafe {
+        let credit = (*runahead).credit.max(0);
+        ((*runahead).credit, (*runahead).suspended) = ((*runahead).credit - credit, (*runahead).suspended + credit);
+        (*runahead).has_missed = true;
+    }
+}

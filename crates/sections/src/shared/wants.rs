@@ -1,0 +1,310 @@
+//! What a runahead slice wants of the sectors that all threads share.
+//!
+//! This section buffers nothing and claims nothing: its real accesses go to the cache, by way of [`crate::calls::shared`].
+//! It collects the addresses of a round of its slice, and has them looked up and fetched together.
+//!
+//! A look at the cache's index is a miss of the processor's. The slice therefore finds only the sectors that its thread
+//! remembers, and waits a round for any other. As a window holds no bytes, the slice can run a window ahead for nothing.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
+
+use farside_abi::{ARGUMENT, AccessSlot, FAR_RANGE, MAX_WIDTH, SECTOR_BYTES, UPDATE, View};
+use farside_cache::{Cache, Intent, Outlook, Ticket, Want};
+
+use crate::buffers::{Ask, Buffers, Peeked, Served, copy};
+use crate::job::Job;
+use crate::port::{Port, Side};
+use crate::tally::Tally;
+
+/// The most of a block that is fetched because a call may use it, and because a copy or comparison starts in it.
+const MOST_BLOCK_BYTES: usize = 8 << 10;
+const MOST_RANGE_BYTES: usize = 256;
+/// So much is taken to be a container's header: a pointer, a length and a capacity, in any order.
+const HEADER_BYTES: usize = 3 * size_of::<usize>();
+/// After a round that wanted fewer, the slice does look for itself, as another round would cost more.
+const FEW_WANTS: usize = 128;
+
+/// In [`AccessSlot::mask`], which no other kind of section sets so high: `table` is the address of a [`Shared`], and the
+/// access needs so many bytes as `shift` says. If none, it only stores.
+const QUICK: usize = usize::MAX;
+
+/// How many more sectors a window may want. All of a thread's sections draw on one count, as they do on one ring.
+#[derive(Clone, Default)]
+struct Room(Arc<AtomicUsize>);
+
+thread_local! {
+    static ROOM: Room = Room::default();
+}
+
+impl Room {
+    #[inline]
+    fn get(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+
+    #[inline]
+    fn set(&self, sectors: usize) {
+        self.0.store(sectors, Relaxed);
+    }
+}
+
+pub(crate) struct Shared {
+    job: &'static Job,
+    cache: &'static Cache,
+    tally: &'static Tally,
+    ports: Vec<Port>,
+    room: Room,
+    wants: Vec<Want>,
+    /// Whether this window has wanted so much that its slice need not look.
+    is_busy: bool,
+    looks: bool,
+    outlook: Outlook,
+    /// The sector that was found last in this window, and its place. A record's fields each ask for it.
+    last: (usize, usize),
+    tickets: Vec<Ticket>,
+    /// Where the pieces of an access that straddles sectors are put together.
+    joined: [u8; MAX_WIDTH],
+}
+
+impl Shared {
+    pub fn new(job: &'static Job, ports: &[Port], tally: &'static Tally) -> Self {
+        tally.set_line(SECTOR_BYTES);
+        let (wants, is_busy, looks, last, tickets) = Default::default();
+        let room = ROOM.try_with(Room::clone).unwrap_or_default();
+        let (ports, outlook, joined) = (ports.to_vec(), job.cache.outlook(), [0; MAX_WIDTH]);
+        let mut shared =
+            Self { job, cache: job.cache, tally, ports, room, wants, is_busy, looks, outlook, last, tickets, joined };
+        shared.begin_batch(0);
+        shared
+    }
+
+    #[inline]
+    fn want(&mut self, want: Want) {
+        if self.room.get() > 0 && self.wants.last() != Some(&want) {
+            self.room.set(self.room.get() - 1);
+            self.wants.push(want);
+        }
+    }
+
+    /// Where a byte is, if it is here.
+    #[inline(always)]
+    fn find(&mut self, address: usize) -> Option<usize> {
+        let cache = self.cache;
+        if !cache.wants_sector(address) {
+            return (!cache.is_restricted(address, Intent::Read)).then_some(address);
+        }
+        let mut place = cache.glimpse(self.outlook, address);
+        if place.is_none() && self.looks {
+            place = cache.look_up(self.outlook, address);
+        }
+        if place.is_none() {
+            self.want(Want::fetch(address));
+        }
+        Some(place? + address % SECTOR_BYTES)
+    }
+
+    /// The same for up to [`MAX_WIDTH`] bytes. Of a longer range it only wants what is missing.
+    #[inline(always)]
+    fn find_range(&mut self, range: Range<usize>) -> Option<usize> {
+        let is_in_one = range.start % SECTOR_BYTES + range.len() <= SECTOR_BYTES;
+        if is_in_one { self.find(range.start) } else { self.join(range) }
+    }
+
+    #[inline(never)]
+    fn join(&mut self, range: Range<usize>) -> Option<usize> {
+        let (mut start, mut is_whole) = (range.start, range.len() <= MAX_WIDTH);
+        while start < range.end {
+            let end = (start + 1).next_multiple_of(SECTOR_BYTES).min(range.end);
+            match self.find(start).filter(|_| is_whole && FAR_RANGE.contains(&start)) {
+                // SAFETY: what was found may be read; the piece fits.
+                Some(found) => unsafe {
+                    copy(found, self.joined[start - range.start..].as_mut_ptr() as usize, end - start)
+                },
+                None => is_whole = false,
+            }
+            start = end;
+        }
+        is_whole.then_some(self.joined.as_ptr() as usize)
+    }
+
+    /// Lets [`peek_quickly`] serve an access that needs so many bytes.
+    fn hasten(&mut self, port: Port, bytes: usize) {
+        if bytes <= SECTOR_BYTES && self.owns(port) {
+            let table = std::ptr::from_mut(self) as usize;
+            port.edit(|window| (window.table, window.shift, window.mask) = (table, bytes, QUICK));
+        }
+    }
+
+    /// If not, it is a guard's.
+    fn owns(&self, port: Port) -> bool {
+        self.ports.first().is_some_and(|own| own.access.section == port.access.section)
+    }
+
+    /// A store needs no fetch, only a way.
+    fn expect_store(&mut self, address: usize) {
+        if self.cache.wants_sector(address) {
+            self.want(Want::room(address));
+        }
+    }
+
+    /// The rest of the small block that an address is in, or `most_bytes` of that.
+    fn block_from(&self, address: usize, most_bytes: usize) -> Option<Range<usize>> {
+        let end = FAR_RANGE.contains(&address).then(|| (self.job.config.block_around)(address, 0))??.end;
+        Some(address..end.min(address + most_bytes))
+    }
+
+    /// A call that is given a small block will use it; one that is given a container may move its elements.
+    #[inline(never)]
+    fn guess(&mut self, argument: usize) {
+        if let Some(block) = self.block_from(argument, MOST_BLOCK_BYTES).filter(|block| block.len() < MOST_BLOCK_BYTES)
+        {
+            self.find_range(block);
+        }
+        let Some(header) = self.find_at_once(argument..argument + HEADER_BYTES) else { return };
+        // SAFETY: so many bytes can be read there.
+        let header = unsafe { (header as *const [usize; HEADER_BYTES / size_of::<usize>()]).read_unaligned() };
+        if let Some(block) = header.into_iter().find_map(|word| self.block_from(word, MOST_BLOCK_BYTES)) {
+            self.find_range(block);
+        }
+    }
+
+    /// For bytes that the slice will not wait for.
+    #[inline(never)]
+    fn find_at_once(&mut self, range: Range<usize>) -> Option<usize> {
+        let looks = std::mem::replace(&mut self.looks, true);
+        let found = self.find_range(range);
+        self.looks = looks;
+        found
+    }
+}
+
+/// Lets the slice use the rest of the sector, in which it has found `address` at `found`, without a call.
+#[inline]
+fn open(port: Port, address: usize, found: usize) {
+    let within = address % SECTOR_BYTES;
+    port.set_view(Side::Runahead, port.view_of(&(address - within..address - within + SECTOR_BYTES), found - within));
+}
+
+/// Answers a slice, unless that takes more than a look in the thread's memo and a note.
+///
+/// # Safety
+///
+/// Nothing may borrow the window's frame.
+#[inline(always)]
+pub(crate) unsafe fn peek_quickly(window: &mut AccessSlot, address: usize) -> Option<usize> {
+    // SAFETY: the frame closes its windows before it drops their buffers.
+    let shared = (window.mask == QUICK).then(|| unsafe { &mut *(window.table as *mut Shared) })?;
+    let (cache, width, within) = (shared.cache, window.shift, address % SECTOR_BYTES);
+    if shared.room.get() < 2 || shared.wants.capacity() - shared.wants.len() < 2 || !cache.is_shared(address) {
+        return None;
+    }
+    if width == 0 {
+        shared.want(Want::room(address));
+        return Some(0);
+    }
+    let (low, (last_low, last_place)) = (address - within, shared.last);
+    let first = if low == last_low { Some(last_place) } else { cache.glimpse(shared.outlook, address) };
+    if within + width <= SECTOR_BYTES {
+        let Some(place) = first else { return (!shared.looks).then(|| (shared.want(Want::fetch(address)), 0).1) };
+        shared.last = (low, place);
+        window.peek = View { low, span: SECTOR_BYTES + 1 - width, base: place.wrapping_sub(low), pitch: 0 };
+        return Some(place + within);
+    }
+    let last = Some(address + width - 1).filter(|&last| cache.is_shared(last))?;
+    match (first, cache.glimpse(shared.outlook, last)) {
+        (Some(first), Some(second)) => {
+            // SAFETY: any sector may be read.
+            let both = [first, second].map(|place| unsafe { (place as *const [u8; SECTOR_BYTES]).read() });
+            shared.joined[..2 * SECTOR_BYTES].copy_from_slice(both.as_flattened());
+            Some(shared.joined.as_ptr() as usize + within)
+        }
+        _ if shared.looks => None,
+        (first, second) => {
+            let missing = [(first, address), (second, last)].into_iter().filter(|(place, _)| place.is_none());
+            missing.for_each(|(_, address)| shared.want(Want::fetch(address)));
+            Some(0)
+        }
+    }
+}
+
+impl Buffers for Shared {
+    fn access(&mut self, _: &Ask) -> Served {
+        Served::Refused
+    }
+
+    #[inline]
+    fn peek(&mut self, &Ask { port, address, .. }: &Ask, _: bool) -> Peeked {
+        if self.room.get() == 0 {
+            return Peeked::Full;
+        }
+        let found = match (port.access.stores, port.width()) {
+            (0 | UPDATE, 0) => {
+                self.join(self.block_from(address, MOST_RANGE_BYTES).unwrap_or(address..address + SECTOR_BYTES))
+            }
+            // A guard comes here too. It cannot wait for a round, and a view of its would outlive the window.
+            (0 | UPDATE, width) if !self.owns(port) => self.find_at_once(address..address + width),
+            (0 | UPDATE, width) => {
+                self.hasten(port, width);
+                let found = self.find_range(address..address + width);
+                if let Some(found) = found.filter(|&found| found != self.joined.as_ptr() as usize) {
+                    open(port, address, found);
+                }
+                found
+            }
+            (ARGUMENT, _) => {
+                self.guess(address);
+                None
+            }
+            _ => {
+                self.hasten(port, 0);
+                self.expect_store(address);
+                open(port, address, address);
+                None
+            }
+        };
+        found.map_or(Peeked::Later, Peeked::At)
+    }
+
+    fn release(&mut self) {}
+
+    fn clear(&mut self) {
+        self.ports.iter().for_each(|port| port.close());
+        self.begin_batch(0);
+    }
+
+    fn begin_batch(&mut self, _: usize) {
+        // A slice that has wanted so little may have had to stop at a load that it cannot suspend.
+        self.looks = !std::mem::take(&mut self.is_busy);
+        self.room.set(self.cache.sectors_per_batch(self.job.readable.thread_count()).max(1));
+        self.outlook = self.cache.outlook();
+        self.last = (0, 0);
+        self.wants.clear();
+        self.ports.iter().for_each(|port| port.edit(|window| window.peek.span = 0));
+    }
+
+    fn send(&mut self) -> bool {
+        self.tickets.retain(|ticket| !ticket.is_done());
+        let any = !self.wants.is_empty();
+        if any {
+            self.tally.fetched(SECTOR_BYTES * self.cache.fetch_sectors(&self.wants, &mut self.tickets));
+            self.looks = self.wants.len() < FEW_WANTS;
+            self.is_busy |= !self.looks;
+        }
+        self.outlook = self.cache.outlook();
+        self.wants.clear();
+        any
+    }
+
+    fn has_arrived(&self) -> bool {
+        self.tickets.iter().all(|ticket| ticket.is_done())
+    }
+
+    fn receive(&mut self) {
+        let began = Instant::now();
+        self.tickets.drain(..).for_each(Ticket::wait);
+        self.tally.stalled(began.elapsed());
+    }
+}

@@ -1,0 +1,91 @@
+//! How far ahead a stream dares to fetch.
+//!
+//! A *run* is what a loop reads between two jumps. Nobody says how long it will be, so look-ahead grows with the run,
+//! which bounds the waste at a jump by what was used. Runs of one loop tend to be alike, so the length of the last ones
+//! is fetched at once, and nothing beyond it until the loop goes there.
+
+/// Lengths are in rows.
+pub(crate) struct Run {
+    fewest_rows: usize,
+    most_rows: usize,
+    expected_rows: usize,
+    last_rows: usize,
+    /// Requested so far.
+    planned_rows: usize,
+    /// Up to the end of the line that the loop is in.
+    reached_rows: usize,
+}
+
+impl Run {
+    /// For lines of `fewest_rows..=most_rows`.
+    pub fn new(fewest_rows: usize, most_rows: usize) -> Self {
+        Self { fewest_rows, most_rows, expected_rows: 0, last_rows: 0, planned_rows: 0, reached_rows: 0 }
+    }
+
+    /// Starts a new run.
+    pub fn restart(&mut self) {
+        let rows = std::mem::take(&mut self.reached_rows);
+        if rows > 0 {
+            self.expected_rows = rows.min(self.last_rows);
+            self.last_rows = rows;
+        }
+        self.planned_rows = 0;
+    }
+
+    /// The size of the next line.
+    pub fn next_rows(&self) -> usize {
+        match self.expected_rows.checked_sub(self.planned_rows) {
+            Some(left @ 1..) => left,
+            _ => self.planned_rows - self.expected_rows,
+        }
+        .clamp(self.fewest_rows, self.most_rows)
+    }
+
+    /// The same for a line that is fetched ahead, by a loop that needs a lead of `lead_rows`.
+    pub fn next_rows_of(&self, lead_rows: usize) -> usize {
+        self.next_rows().min(lead_rows.max(self.fewest_rows))
+    }
+
+    pub fn planned(&mut self, rows: usize) {
+        self.planned_rows += rows;
+    }
+
+    pub fn reached(&mut self, rows: usize) {
+        self.reached_rows += rows;
+    }
+
+    /// Whether another line should be fetched ahead, for such a loop.
+    pub fn wants_more(&self, lead_rows: usize) -> bool {
+        let surprise_rows = self.reached_rows.saturating_sub(self.expected_rows);
+        self.planned_rows < self.expected_rows.max(self.reached_rows + 2 * surprise_rows)
+            && self.planned_rows - self.reached_rows <= lead_rows
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Reads a run of `rows` with unlimited buffers, and returns how many were fetched.
+    fn fetched(run: &mut Run, rows: usize) -> usize {
+        run.restart();
+        let mut lines = std::collections::VecDeque::new();
+        while run.reached_rows < rows {
+            while lines.is_empty() || (run.wants_more(usize::MAX) && lines.len() < 6) {
+                lines.push_back(run.next_rows());
+                run.planned(run.next_rows());
+            }
+            run.reached(lines.pop_front().unwrap());
+        }
+        run.planned_rows
+    }
+
+    #[test]
+    fn waste_is_bounded_and_ends_once_runs_repeat() {
+        let mut run = Run::new(16, 256);
+        assert!(fetched(&mut run, 100) <= 400);
+        fetched(&mut run, 100);
+        assert!(fetched(&mut run, 100) <= 128);
+        assert!(fetched(&mut run, 100_000) <= 102_000);
+    }
+}

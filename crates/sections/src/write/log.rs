@@ -1,0 +1,102 @@
+//! A log of stores of one width, which compiled code appends to by itself: each is its address, and then its bytes.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Acquire};
+
+use farside_abi::LogHead;
+
+use crate::buffers::loan::Loan;
+use crate::buffers::outbox::Element;
+use crate::buffers::transfer::straddles;
+use crate::job::Job;
+use crate::port::Port;
+
+pub(crate) struct Log {
+    ports: Vec<Port>,
+    pub width: usize,
+    memory: Loan,
+    /// The entries before this one have been taken.
+    taken: usize,
+}
+
+impl Log {
+    /// The width of all the ports' stores, if they have one.
+    pub fn width_of(ports: &[Port]) -> Option<usize> {
+        ports.first().map(|port| port.width()).filter(|&width| width > 0 && ports.iter().all(|it| it.width() == width))
+    }
+
+    pub fn new(job: &Job, ports: &[Port], capacity: usize) -> Option<Self> {
+        let width = Self::width_of(ports)?;
+        let bytes = size_of::<LogHead>() + capacity * LogHead::entry_bytes(width);
+        let mut log = Self { ports: ports.to_vec(), width, memory: Loan::new(job, bytes)?, taken: 0 };
+        log.taken = log.first();
+        *log.head() = LogHead { next: log.first(), end: log.memory.address() + bytes, published: log.first() };
+        Some(log)
+    }
+
+    fn first(&self) -> usize {
+        self.memory.address() + size_of::<LogHead>()
+    }
+
+    fn head(&mut self) -> &mut LogHead {
+        // SAFETY: the log owns it, and compiled code is not running: only `take_published` may be called while it is.
+        unsafe { &mut *(self.memory.address() as *mut LogHead) }
+    }
+
+    pub fn is_full(&mut self) -> bool {
+        self.head().next == self.head().end
+    }
+
+    /// Logs a store to a claimed `object`, and lets compiled code log further ones. Returns where its bytes go, or `None`
+    /// if it is not all in one line. There is room.
+    pub fn push(&mut self, address: usize, object: &Range<usize>) -> Option<usize> {
+        if straddles(address, self.width) {
+            return None;
+        }
+        self.open(object);
+        let entry = self.head().next;
+        self.head().next += LogHead::entry_bytes(self.width);
+        // SAFETY: the entry is below the end.
+        unsafe { (entry as *mut usize).write(address) };
+        Some(entry + size_of::<usize>())
+    }
+
+    /// Makes compiled code ask again, as the claims have ended.
+    pub fn close(&self) {
+        self.open(&(0..0));
+    }
+
+    fn open(&self, range: &Range<usize>) {
+        let fields = (self.memory.address(), range.start, range.len());
+        self.ports.iter().for_each(|port| port.edit(|window| (window.table, window.shift, window.mask) = fields));
+    }
+
+    /// Empties the log. Its stores stay readable until the next is logged.
+    #[inline]
+    pub fn take(&mut self) -> impl ExactSizeIterator<Item = Element> + Clone + use<> {
+        let first = self.first();
+        self.head().published = first;
+        let end = std::mem::replace(&mut self.head().next, first);
+        let start = std::mem::replace(&mut self.taken, first);
+        self.entries(start..end)
+    }
+
+    /// The stores up to the last atomic one that have not been taken yet. Compiled code may be appending meanwhile.
+    pub fn take_published(&mut self) -> impl ExactSizeIterator<Item = Element> + Clone + use<> {
+        let published = self.memory.address() + std::mem::offset_of!(LogHead, published);
+        // SAFETY: the word is the log's own, and compiled code stores to it atomically.
+        let end = unsafe { AtomicUsize::from_ptr(published as *mut usize) }.load(Acquire);
+        let start = std::mem::replace(&mut self.taken, end);
+        self.entries(start..end)
+    }
+
+    #[inline]
+    fn entries(&self, written: Range<usize>) -> impl ExactSizeIterator<Item = Element> + Clone + use<> {
+        let (first, entry_bytes) = (written.start, LogHead::entry_bytes(self.width));
+        (0..written.len() / entry_bytes).map(move |index| {
+            let entry = first + index * entry_bytes;
+            // SAFETY: these entries have been written.
+            Element { address: unsafe { (entry as *const usize).read() }, data: entry + size_of::<usize>() }
+        })
+    }
+}

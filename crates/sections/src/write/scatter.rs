@@ -1,0 +1,97 @@
+//! Scatters: random stores that nothing in the nest reads. They are [logged](super::log), and nothing is fetched.
+//!
+//! The loop sends its log when that is full, and at a release. A relaxed atomic store must become visible even if neither
+//! ever happens, so a log that may hold such stores is also [watched](super::overdue) by another thread.
+
+use std::sync::Arc;
+
+use farside_abi::ATOMIC_STORE;
+use farside_governor::budget::Use;
+use parking_lot::Mutex;
+
+use super::log::Log;
+use super::overdue;
+use super::overdue::Watched;
+use crate::buffers::outbox::{Element, Outbox};
+use crate::buffers::{Ask, Buffers, Served};
+use crate::job::Job;
+use crate::port::Port;
+use crate::tally::Tally;
+
+/// Enough for a few thousand elements to each lender.
+const MOST_ELEMENTS: usize = 32 << 10;
+const MOST_LOG_BYTES: usize = 1 << 20;
+
+/// Compiled code appends to the log without this lock.
+pub(crate) struct Scatter(Arc<Mutex<Stores>>);
+
+struct Stores {
+    outbox: Outbox,
+    log: Log,
+    /// The loop has emptied the log since the watcher last looked, so what is there now is recent.
+    was_emptied: bool,
+}
+
+// SAFETY: the watcher uses only the outbox, whose requests any thread may wait for, and the published part of the log.
+unsafe impl Send for Stores {}
+
+impl Scatter {
+    pub fn new(job: &Job, ports: &[Port], tally: &'static Tally) -> Option<Self> {
+        let width = Log::width_of(ports)?;
+        let capacity =
+            (job.most_bytes(Use::WriteLog) / (2 * width + 40)).min(MOST_LOG_BYTES / width).clamp(64, MOST_ELEMENTS);
+        tally.set_line(width);
+        let mut outbox = Outbox::new(job, capacity, width, None, tally)?;
+        let is_atomic = ports.iter().any(|port| port.access.stores == ATOMIC_STORE);
+        outbox.takes_turns = is_atomic;
+        let stores = Arc::new(Mutex::new(Stores { outbox, log: Log::new(job, ports, capacity)?, was_emptied: false }));
+        (!is_atomic || overdue::watch(Arc::downgrade(&stores) as _)).then_some(Self(stores))
+    }
+}
+
+impl Stores {
+    fn empty(&mut self) {
+        self.was_emptied = true;
+        let stores = self.log.take();
+        self.send(stores);
+    }
+
+    fn send(&mut self, stores: impl ExactSizeIterator<Item = Element> + Clone) {
+        if stores.len() > 0 {
+            // SAFETY: the log holds at most `capacity` of the program's stores.
+            unsafe { self.outbox.send(stores) };
+        }
+    }
+}
+
+impl Watched for Mutex<Stores> {
+    fn send_overdue(&self) {
+        let mut stores = self.lock();
+        if !std::mem::take(&mut stores.was_emptied) {
+            let overdue = stores.log.take_published();
+            stores.send(overdue);
+            stores.outbox.wait();
+        }
+    }
+}
+
+impl Buffers for Scatter {
+    fn access(&mut self, ask: &Ask) -> Served {
+        let mut stores = self.0.lock();
+        if stores.log.is_full() {
+            stores.empty();
+        }
+        stores.log.push(ask.address, &ask.object).map_or(Served::Refused, Served::At)
+    }
+
+    fn release(&mut self) {
+        let mut stores = self.0.lock();
+        stores.empty();
+        stores.outbox.wait();
+    }
+
+    fn clear(&mut self) {
+        self.release();
+        self.0.lock().log.close();
+    }
+}
