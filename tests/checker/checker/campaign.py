@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from . import record, scenarios
+from .cluster import Layout
 from .judge import Verdict, judge
 from .stage import Stage
 
@@ -41,9 +42,11 @@ class Run:
     tools: Path
     programs: Path
     folder: Path
+    layout: Layout = None
 
     def repeat_command(self):
-        return f"tests/checker/check only --seed {self.seed} {' '.join(self.names)}"
+        layout = f" --layout {self.layout}" if self.layout else ""
+        return f"tests/checker/check only --seed {self.seed}{layout} {' '.join(self.names)}"
 
 
 def long_series(seed):
@@ -66,7 +69,8 @@ def stand_apart():
 def play(run):
     run.folder.mkdir(parents=True)
     log, catalogue = record.Record(run.folder / "record.jsonl"), scenarios.catalogue()[0]
-    stage = Stage(run.tools / "farside", run.programs, run.folder, log, run.seed, scenarios.lenders_lost(run.names))
+    layout = run.layout or Layout.usual(scenarios.lenders_lost(run.names))
+    stage = Stage(run.tools / "farside", run.programs, run.folder, log, run.seed, layout)
     try:
         stage.cluster.start()
         for index, name in enumerate(run.names, 1):

@@ -1,4 +1,4 @@
-"""A cluster of real processes: three etcd members and six lenders, all reached through the proxy."""
+"""A cluster of real processes: three etcd members and some lenders, all reached through the proxy."""
 
 import json
 import os
@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
+from dataclasses import dataclass
 
 from .job import PATIENCE_SECONDS, spawn
 from .network import Network
@@ -22,6 +23,30 @@ STATUS_KEYS = ["address", "pid", "capacity_bytes", "used_bytes"]
 
 # Below the ephemeral ports, on a loopback address that is this process's alone: nothing else can take them.
 ETCD_PORT, PEER_PORT, LENDER_PORT, ADVERTISED_PORT, ETCD_PROXY_PORT = 21000, 21010, 21020, 21040, 21100
+
+
+@dataclass
+class Layout:
+    """The lenders, as (host, capacity in MiB), and how many jobs share them."""
+
+    lenders: list
+    jobs: int = 2
+
+    @staticmethod
+    def usual(lenders_lost):
+        return Layout([(f"lender{index}", CAPACITY_MIB[lenders_lost]) for index in range(LENDERS)])
+
+    @staticmethod
+    def parse(text):
+        """From the likes of `3@a:256,a:128,b:256`: three jobs, and three lenders on two hosts."""
+        jobs, lenders = text.split("@")
+        lenders = [lender.split(":") for lender in lenders.split(",")]
+        if len(lenders) > ADVERTISED_PORT - LENDER_PORT:
+            raise ValueError("too many lenders")
+        return Layout([(host, int(mib)) for host, mib in lenders], int(jobs))
+
+    def __str__(self):
+        return f"{self.jobs}@" + ",".join(f"{host}:{mib}" for host, mib in self.lenders)
 
 
 def wait_until(condition, promise, complaint):
@@ -59,9 +84,9 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, farside, folder, record, lenders_lost):
+    def __init__(self, farside, folder, record, layout):
         self.farside, self.folder, self.record = farside, folder, record
-        self.capacity_mib = CAPACITY_MIB[lenders_lost]
+        self.layout, count = layout, len(layout.lenders)
         pid = os.getpid()
         self.host = f"127.{64 + (pid >> 16)}.{pid >> 8 & 255}.{pid & 255}"
         self.secret = folder / "secret"
@@ -69,9 +94,9 @@ class Cluster:
         self.secret.write_text(secrets.token_hex(32))
         self.network = Network(lambda: {node.name: node.process.pid for node in self.lenders if node.process})
         self.members = [self.member(index) for index in range(MEMBERS)]
-        self.lenders = [self.lender(index) for index in range(LENDERS)]
-        self.job_environment = self.environment("job", LENDERS)
-        self.operator_environment = self.environment("operator", LENDERS + 1)
+        self.lenders = [self.lender(index) for index in range(count)]
+        self.job_environment = self.environment("job", count)
+        self.operator_environment = self.environment("operator", count + 1)
         self.last_status = None
         self.listed = []  # Addresses, of lenders that are down too.
 
@@ -84,9 +109,9 @@ class Cluster:
         return Node(name, command, os.environ | {"GOMAXPROCS": "2"}, self.folder / f"{name}.log")
 
     def lender(self, index):
-        name = f"lender{index}"
+        name, (host, capacity_mib) = f"lender{index}", self.layout.lenders[index]
         self.network.forward((self.host, ADVERTISED_PORT + index), (self.host, LENDER_PORT + index), name)
-        command = [self.farside, "lend", "--capacity", f"{self.capacity_mib}MiB", "--host", name, "--threads", 2]
+        command = [self.farside, "lend", "--capacity", f"{capacity_mib}MiB", "--host", host, "--threads", 2]
         command += ["--listen", f"{self.host}:{LENDER_PORT + index}", "--advertise", self.addresses()[index]]
         command += ["--job-grace", f"{JOB_GRACE_SECONDS}s"]
         return Node(name, command, self.environment(name, index), self.folder / f"{name}.log")
@@ -95,7 +120,7 @@ class Cluster:
         return self.addresses()[self.lenders.index(lender)]
 
     def addresses(self):
-        return [f"{self.host}:{ADVERTISED_PORT + index}" for index in range(LENDERS)]
+        return [f"{self.host}:{ADVERTISED_PORT + index}" for index in range(len(self.layout.lenders))]
 
     def environment(self, client, index):
         """Each node has its own way to etcd, so that a partition cuts that too."""
@@ -109,7 +134,7 @@ class Cluster:
         return next(node for node in self.lenders if node.name == name)
 
     def start(self):
-        self.record.write("cluster", capacity_bytes=LENDERS * self.capacity_mib << 20)
+        self.record.write("cluster", capacity_bytes=sum(mib for _, mib in self.layout.lenders) << 20)
         (self.folder / "disks").mkdir()
         for member in self.members:
             member.start()

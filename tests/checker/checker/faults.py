@@ -74,6 +74,23 @@ def slow(stage, lender):
     return stage.network.tap(delay)
 
 
+def black_hole(stage, lender):
+    """Small packets pass and large ones vanish, as on a path with the wrong MTU. So it answers probes, and moves no data."""
+
+    def swallow(chunk):
+        if lender.name in chunk.connection.nodes and is_lender(chunk.connection.nodes[1]) and len(chunk.data) > 4000:
+            chunk.data, chunk.connection.silent = b"", True
+
+    untap = stage.network.tap(swallow)
+    stage.fault("large packets lost", lender.name)
+
+    def cure():
+        untap()
+        stage.network.for_each_connection(lambda connection: connection.silent and connection.reset())
+
+    return cure
+
+
 def damage(kind, harm):
     """A fault that harms a few of the chunks that a lender sends to, or gets from, jobs and lenders."""
 

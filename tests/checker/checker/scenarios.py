@@ -140,6 +140,15 @@ def job_paused_during_repair(stage):
     during_repair(lambda stage, _: pause_jobs(stage), stage)
 
 
+def large_packets_lost(stage):
+    """The jobs must do everything while it lasts, however long that is."""
+    cure = faults.black_hole(stage, stage.victim())
+    stage.sweep("write")
+    stage.sync()
+    stage.read_back()
+    cure()
+
+
 def empty_restart(stage):
     """The lender is back at its old address, with nothing, perhaps before anyone has missed it."""
     lender = stage.victim()
@@ -453,6 +462,7 @@ def catalogue():
         "job-paused-long": partial(job_paused, 50),  # Beyond the grace: its connections still stand.
         "job-cut-off-long": partial(job_cut_off, 25),
         "etcd-down-long": partial(etcd_away, 3, 50),
+        "large-packets-lost": large_packets_lost,
         "job-killed": job_killed,
         "job-given-up": job_given_up,
         "dead-lender-forgotten": operating.dead_lender_forgotten,

@@ -12,19 +12,19 @@ from .workload import SYNC
 
 
 class Stage:
-    def __init__(self, farside, program_folder, folder, record, seed, lenders_lost):
+    def __init__(self, farside, program_folder, folder, record, seed, layout):
         self.farside, self.program_folder, self.folder, self.record = farside, program_folder, folder, record
         self.random = random.Random(seed)
-        self.cluster = Cluster(farside, folder, record, lenders_lost)
+        self.cluster = Cluster(farside, folder, record, layout)
         self.network = self.cluster.network
         self.jobs = []
         self.jobs_started = 0
         self.counting = True
 
     def start_jobs(self, shape=Shape()):
-        """Two jobs share the lenders: one as tuned, and one built or run in some other way."""
+        """The jobs share the lenders: one as tuned, and the others built or run in some other way."""
         variants = [programs.tuned(self.program_folder, self.random.randrange(2))]
-        variants.append(programs.any_variant(self.program_folder, self.random))
+        variants += [programs.any_variant(self.program_folder, self.random) for _ in range(1, self.cluster.layout.jobs)]
         for variant in variants:
             self.jobs_started += 1
             name, seed, environment = f"job{self.jobs_started}", self.random.random(), self.cluster.job_environment
