@@ -257,7 +257,7 @@ fn data_at_risk(risks: Risks) -> Vec<Finding> {
     let risks = [
         (
             risks.under_replicated_bytes,
-            "has only one copy. If that lasts, its job is stopped or finds no room: add a lender",
+            "has only one copy in reach, or none. If that lasts, bring the lenders back or add one, and see whether its job is stopped",
         ),
         (
             risks.same_host_bytes,

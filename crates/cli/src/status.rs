@@ -176,7 +176,7 @@ impl fmt::Display for Status {
         write!(f, "{} of {} lenders are up, with {used} of {capacity} in use. ", up.len(), self.lenders.len())?;
         match self.risks.under_replicated_bytes {
             0 => writeln!(f, "Nothing awaits repair.")?,
-            bytes => writeln!(f, "{} has only one copy.", show_size(bytes))?,
+            bytes => writeln!(f, "{} has only one copy in reach, or none.", show_size(bytes))?,
         }
         if self.risks.same_host_bytes > 0 {
             writeln!(f, "{} has both copies on one host.", show_size(self.risks.same_host_bytes))?;

@@ -1,6 +1,6 @@
 //! The loss of a lender where that is hardest: in a full cluster, and where only one other host is left.
 
-use farside_e2e::{Cluster, Ledger, Run, wait_until};
+use farside_e2e::{Cluster, Ledger, Run, Signal, wait_until};
 
 /// The large blocks make slabs that are far more than a tenth of a lender, and the small ones take what is left.
 #[test]
@@ -65,4 +65,29 @@ fn copies_that_share_a_host_are_told_of_until_they_can_part() {
         [first, second].into_iter().for_each(|lender| cluster.kill(lender));
         ledger.run(&["check"]);
     }
+}
+
+#[test]
+fn a_job_gets_back_what_it_has_freed_although_another_wants_room_for_a_second_repair() {
+    let cluster = Cluster::start(4, "128MiB");
+    let [mut steady, mut phased] = [(); 2].map(|()| Ledger::start(&cluster, &[]));
+    steady.run(&["allocate 64", "write"]);
+    phased.run(&["allocate 104", "write"]);
+    cluster.kill(0);
+    cluster.wait_for_repair();
+    phased.run(&["free"]);
+    wait_until("room for a second repair", || cluster.status().no_standby_bytes == 0);
+    phased.run(&["allocate 104", "write", "check"]);
+    steady.run(&["write", "check"]);
+}
+
+#[test]
+fn status_tells_of_data_that_has_no_copy_left() {
+    let cluster = Cluster::start(3, "64MiB");
+    let mut ledger = Ledger::start(&cluster, &[]);
+    ledger.run(&["allocate 48", "write"]);
+    ledger.process.signal(Signal::STOP);
+    let before = cluster.status();
+    (0..2).for_each(|lender| cluster.kill(lender));
+    assert_eq!(cluster.status().under_replicated_bytes, before.used_bytes() / 2);
 }

@@ -160,6 +160,12 @@ impl<M> Ledger<M> {
         self.accounts.get(&job).is_some_and(|account| account.copies.contains_key(&slab))
     }
 
+    /// Every slab that it stands by for, with its size and the lenders of its copies.
+    pub fn promises(&self) -> impl Iterator<Item = (JobId, SlabId, u64, [LenderId; 2])> {
+        let accounts = self.accounts.iter();
+        accounts.flat_map(|(&job, it)| it.promises.iter().map(move |(&slab, it)| (job, slab, it.bytes, it.copies)))
+    }
+
     /// The slabs for whose repair there is room here, whichever of the two lenders named with each is lost.
     pub fn sound_promises(&self) -> impl Iterator<Item = (JobId, SlabId, [LenderId; 2])> {
         let is_sound = |promise: &Promise| promise.copies.iter().all(|&it| self.slack.against(it) <= self.free_bytes());
@@ -196,8 +202,10 @@ impl<M> Ledger<M> {
         }
         let outcome = match command {
             Command::Ping => Outcome::Pong,
-            Command::Reserve { slab, bytes } => {
-                match self.create(job, slab, bytes, Epoch::default(), self.room().bytes, allocate) {
+            Command::Reserve { slab, bytes, replaces } => {
+                let kept_bytes = replaces.map_or(self.slack_bytes(), |lost| self.slack.against(lost));
+                let room_bytes = self.free_bytes().saturating_sub(kept_bytes);
+                match self.create(job, slab, bytes, Epoch::default(), room_bytes, allocate) {
                     Some(copy) => {
                         copy.is_complete.store(true, Ordering::Relaxed);
                         Outcome::Reserved(slab)
@@ -401,7 +409,7 @@ mod tests {
     fn ledger_with_slab(units: u64) -> Ledger<()> {
         let mut ledger = Ledger::new(10 * SLAB_UNIT_BYTES);
         assert!(ledger.open_session(JOB, 1));
-        let reserve = Command::Reserve { slab: SLAB, bytes: units * SLAB_UNIT_BYTES };
+        let reserve = Command::Reserve { slab: SLAB, bytes: units * SLAB_UNIT_BYTES, replaces: None };
         assert_eq!(run(&mut ledger, reserve), Some(Outcome::Reserved(SLAB)));
         ledger
     }
@@ -433,7 +441,9 @@ mod tests {
         assert!(stands_by(&mut ledger, 2, [1, 2]));
         for _ in 0..2 {
             let (slab, bytes) = (SlabId(3), SLAB_UNIT_BYTES);
-            assert_eq!(run(&mut ledger, Command::Reserve { slab, bytes }), Some(Outcome::Refused(slab)));
+            for replaces in [None, Some(LenderId(1))] {
+                assert_eq!(run(&mut ledger, Command::Reserve { slab, bytes, replaces }), Some(Outcome::Refused(slab)));
+            }
             assert!(!starts_pull(&mut ledger, 3, None) && !starts_pull(&mut ledger, 3, Some(1)));
             assert!(starts_pull(&mut ledger, 2, Some(1)));
             assert_eq!(ledger.used_bytes(), ledger.capacity_bytes());

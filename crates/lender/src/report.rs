@@ -59,6 +59,9 @@ pub struct Report {
     pub copies: Vec<CopyReport>,
     /// The slabs for whose repair it keeps room.
     pub standbys: Vec<(JobId, SlabId)>,
+    /// All that it was to keep room for, each with its size and the lenders of its copies. If both of those are out of
+    /// reach, this is the only sign of the slab.
+    pub promises: Vec<(JobId, SlabId, u64, [LenderId; 2])>,
 }
 
 /// One complete copy of a slab.
@@ -99,7 +102,10 @@ impl Report {
     pub fn risks<'a>(reports: impl IntoIterator<Item = (&'a str, &'a Self)>) -> Risks {
         let mut newest: HashMap<(JobId, SlabId), (&CopyReport, Vec<&str>)> = HashMap::new();
         let mut standbys = HashSet::<&(JobId, SlabId)>::new();
+        let (mut promised, mut in_reach) = (HashMap::new(), HashSet::new());
         for (host, report) in reports {
+            in_reach.insert(report.id);
+            promised.extend(report.promises.iter().map(|&(job, slab, bytes, pair)| ((job, slab), (bytes, pair))));
             standbys.extend(&report.standbys);
             for copy in &report.copies {
                 let (known, hosts) = newest.entry((copy.job, copy.slab)).or_insert((copy, Vec::new()));
@@ -112,6 +118,12 @@ impl Report {
         let mut risks = Risks::default();
         for (slab, (copy, hosts)) in &newest {
             risks.count(copy.bytes, hosts, standbys.contains(slab));
+        }
+        for (slab, (bytes, pair)) in promised {
+            // While a lender of the pair answers, the slab may just be on its way in or out.
+            if !newest.contains_key(&slab) && !pair.iter().any(|lender| in_reach.contains(lender)) {
+                risks.count(bytes, &[], true);
+            }
         }
         risks
     }
@@ -135,6 +147,7 @@ mod tests {
                 bytes: slab,
             })),
             standbys: Vec::new(),
+            promises: Vec::new(),
         };
         let reports = [report(&[(1, 0), (10, 0), (100, 0)]), report(&[(1, 0), (10, 1)])];
         let risks = |hosts: [&str; 2]| Report::risks(hosts.into_iter().zip(&reports));

@@ -14,7 +14,7 @@ use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
 use farside_transport::tcp;
-use farside_wire::{LenderId, Member};
+use farside_wire::Member;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::protocol::{LinkId, Peer};
@@ -65,7 +65,8 @@ pub(crate) struct Pool {
     leased: usize,
     /// The relays that each lender is in, leased or idle.
     relays: FxHashMap<Peer, usize>,
-    lenders: FxHashSet<LenderId>,
+    /// By address, as a lender that restarts is a new one, and the job then needs no session with the old.
+    lenders: FxHashSet<SocketAddr>,
     channels: usize,
     /// The address of some lender, for the family of the sockets that are set aside.
     some_address: Option<SocketAddr>,
@@ -81,8 +82,8 @@ impl Pool {
     pub fn admit(&mut self, members: &mut Vec<Member>) {
         members.retain(|member| {
             self.some_address = Some(member.address);
-            self.lenders.contains(&member.id)
-                || self.grow_to(self.lenders.len() + 1 + self.channels) && self.lenders.insert(member.id)
+            self.lenders.contains(&member.address)
+                || self.grow_to(self.lenders.len() + 1 + self.channels) && self.lenders.insert(member.address)
         });
     }
 
@@ -201,7 +202,7 @@ fn relayers(link: LinkId) -> impl Iterator<Item = Peer> {
 #[cfg(test)]
 mod tests {
     use farside_wire::handshake::Role;
-    use farside_wire::{Class, JobId};
+    use farside_wire::{Class, JobId, LenderId};
 
     use super::*;
 

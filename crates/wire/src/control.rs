@@ -27,6 +27,8 @@ pub enum Command {
         slab: SlabId,
         /// Its size.
         bytes: u64,
+        /// A lost lender, for want of which the copy may take any slack that the repairs of that loss do not need.
+        replaces: Option<LenderId>,
     },
     /// Moves a copy on to an epoch. Once this is answered, no write of an earlier epoch changes the copy.
     Fence {

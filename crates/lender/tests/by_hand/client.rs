@@ -31,7 +31,10 @@ pub fn start(config: Config) -> Lender {
 
 pub fn reserve(lender: &Lender, job: JobId, slab: SlabId) {
     let mut control = Client::connect(lender, Role::Control(job, 1));
-    assert_eq!(control.command(Command::Reserve { slab, bytes: SLAB_UNIT_BYTES }), Outcome::Reserved(slab));
+    assert_eq!(
+        control.command(Command::Reserve { slab, bytes: SLAB_UNIT_BYTES, replaces: None }),
+        Outcome::Reserved(slab)
+    );
 }
 
 /// A request to `SLAB`, with the right checksums.

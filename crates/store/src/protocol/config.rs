@@ -23,7 +23,15 @@ pub struct Config {
     pub log: fn(&str),
 }
 
+/// A job that would wait for ever still gives up on a lender that takes no data.
+const LONGEST_FAILING: Duration = Duration::from_secs(30);
+
 impl Config {
+    /// How long a lender may reply to nothing before its slabs are moved. Most of the timeout is left for that.
+    pub(crate) fn failing_after(&self) -> Duration {
+        LONGEST_FAILING.min(self.unreachable_timeout / 4)
+    }
+
     /// Every defence on, and a minute's patience.
     pub fn new(job: JobId, secret: Secret) -> Self {
         Self {

@@ -127,6 +127,8 @@ impl View {
 pub(crate) enum Notice {
     /// A connection to this lender broke, or has been quiet for a while.
     Quiet(Peer),
+    /// This lender may answer probes, but a request has lost one connection to it after another, with no reply for a long time.
+    Failing(Peer),
     /// A request of this epoch failed, and may still be on its way: the slab needs a later epoch.
     Fence(SlabId, Epoch),
     /// Writes are waiting for this slab, so it should be mended before others.

@@ -331,7 +331,7 @@ fn pulls_that_fail_are_not_taken_for_want_of_room_and_keep_their_promises() {
 }
 
 #[test]
-fn a_loss_takes_nothing_from_what_a_job_may_be_granted_and_nothing_from_another_jobs_standbys() {
+fn a_loss_takes_nothing_from_what_a_job_may_be_granted_and_nothing_from_another_jobs_repair() {
     let mut cluster = Cluster::new(1, &[(0, 60), (1, 60), (2, 60), (3, 60)], 2, 1);
     let reserve = |cluster: &mut Cluster, job: usize, slabs: usize| {
         cluster.jobs[job].coordinator.handle_reserve(0, &vec![SLAB_UNIT_BYTES; slabs], Placement::new(0));
@@ -340,15 +340,41 @@ fn a_loss_takes_nothing_from_what_a_job_may_be_granted_and_nothing_from_another_
     };
     reserve(&mut cluster, 0, 20);
     reserve(&mut cluster, 1, 6);
+    // The other job is stopped, and begins its repair only when this one has taken all that it can.
+    let stopped = cluster.jobs.pop().unwrap();
     cluster.lose(0);
     (0..100).for_each(|_| cluster.step());
     (0..70).for_each(|_| reserve(&mut cluster, 0, 1));
-    assert!(cluster.granted_units() >= 84, "{}", cluster.granted_units());
-    let promises = cluster.living().flat_map(|(_, ledger)| ledger.sound_promises());
-    assert_eq!(promises.filter(|&(job, ..)| job == cluster.jobs[1].id).count(), 6);
+    cluster.jobs.push(stopped);
+    cluster.run_until("repaired", Cluster::is_repaired);
+    assert!((88..=90).contains(&cluster.granted_units()), "{}", cluster.granted_units());
 
     cluster.join("0".into(), 100);
     cluster.run_until("safe again", Cluster::has_room_for_any_loss);
+}
+
+#[test]
+fn the_loss_of_a_small_lender_does_not_release_the_room_for_a_large_ones_repair() {
+    let mut cluster = Cluster::new(1, &[(0, 100), (1, 100), (2, 100), (3, 10)], 1, 1);
+    cluster.fill(|_| ());
+    cluster.lose(3);
+    cluster.fill(|_| ());
+    assert!(cluster.granted_units() <= 105, "{}", cluster.granted_units());
+}
+
+#[test]
+fn a_loss_that_leaves_the_other_host_full_takes_nothing_from_what_a_job_may_be_granted() {
+    let granted_units = |is_lost: bool| {
+        let mut cluster = Cluster::new(1, &[(0, 80), (0, 80), (1, 80), (2, 20)], 1, 1);
+        cluster.jobs[0].coordinator.handle_reserve(0, &[SLAB_UNIT_BYTES; 10], Placement::new(0));
+        (0..100).for_each(|_| cluster.step());
+        if is_lost {
+            cluster.lose(2);
+        }
+        cluster.fill(|_| ());
+        cluster.granted_units()
+    };
+    assert!(granted_units(true) * 100 >= granted_units(false) * 95);
 }
 
 #[test]

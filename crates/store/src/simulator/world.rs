@@ -369,8 +369,11 @@ impl World {
             17 => self.lenders[index].member.draining ^= true,
             18 => {
                 let (slab, bytes) = (SlabId(self.network.rng.u64(..2)), self.network.rng.u64(1..6) * SLAB_UNIT_BYTES);
-                let command =
-                    if self.network.one_in(3) { Command::Free { slab } } else { Command::Reserve { slab, bytes } };
+                let command = if self.network.one_in(3) {
+                    Command::Free { slab }
+                } else {
+                    Command::Reserve { slab, bytes, replaces: None }
+                };
                 self.lenders[index].ledger.open_session(RIVAL, 1);
                 self.lenders[index].ledger.handle_command(RIVAL, 1, command, |_| Some(Memory::default()));
             }

@@ -128,6 +128,19 @@ fn with_no_room_for_repair_writes_wait_for_the_silent_lender_and_reads_do_not() 
 }
 
 #[test]
+fn a_lender_that_answers_probes_but_takes_no_data_is_replaced() {
+    let cluster = LocalCluster::start(3, 20 << 20);
+    let (store, mischief) =
+        proxied(&cluster, Config { unreachable_timeout: Duration::from_secs(8), ..cluster.config() });
+    let Heap { mut channel, slabs, .. } = Heap::new(&store, 3);
+    mischief[0].cuts_after_bytes.store(50_000, Ordering::Relaxed);
+    for (slab, _) in slabs {
+        testing::write(&mut channel, slab, 0, &vec![7; 100_000]).unwrap();
+        assert!(testing::read(&mut channel, slab, 0, 100_000).unwrap() == vec![7; 100_000]);
+    }
+}
+
+#[test]
 fn a_failure_names_the_lenders_and_says_what_is_missing() {
     let mut cluster = LocalCluster::start(2, 2 << 20);
     let store = cluster.store_with(Config { unreachable_timeout: Duration::from_secs(1), ..cluster.config() });
@@ -171,6 +184,31 @@ fn a_drained_lender_empties_onto_one_that_joined() {
     cluster.kill(0);
     cluster.kill(1);
     heap.check();
+}
+
+#[test]
+fn a_repair_that_has_nowhere_else_to_go_uses_a_draining_lender() {
+    let mut cluster = LocalCluster::start(3, 20 << 20);
+    let store = cluster.store_with(Config { unreachable_timeout: Duration::from_secs(8), ..cluster.config() });
+    let (mut heap, mut members) = (Heap::new(&store, 5), cluster.members());
+    members[0].draining = true;
+    heap.write(|| store.set_members(members));
+    eventually(|| cluster.lender(0).counters().used_bytes + cluster.lender(0).counters().slack_bytes == 0);
+    cluster.kill(1);
+    heap.write(|| ());
+    heap.check();
+}
+
+#[test]
+fn a_lender_that_keeps_restarting_does_not_use_up_a_jobs_sockets() {
+    let cluster = LocalCluster::start(3, 20 << 20);
+    let (store, mut members) = (cluster.store(), cluster.members());
+    let sockets = store.sockets();
+    for id in 0..100 {
+        members[2].id = farside_wire::LenderId(id);
+        store.set_members(members.clone());
+    }
+    assert_eq!(store.sockets(), sockets);
 }
 
 #[test]

@@ -11,6 +11,8 @@ use std::time::Duration;
 pub struct Mischief {
     /// Nothing passes, and nothing is lost.
     pub is_frozen: AtomicBool,
+    /// Unless zero, a connection is cut once it has carried so many bytes one way. Probes still get through.
+    pub cuts_after_bytes: AtomicU64,
     /// Unless zero, about one byte in this many is flipped, or ends its connection.
     pub sound_bytes: AtomicU64,
     pub accidents: AtomicU64,
@@ -38,11 +40,15 @@ pub fn start(lender: SocketAddr, seed: u64) -> (SocketAddr, Arc<Mischief>) {
 
 fn forward(mut from: TcpStream, mut to: TcpStream, mischief: &Mischief, mut rng: fastrand::Rng) {
     let _ = to.set_nodelay(true);
-    let mut buffer = vec![0; 64 << 10];
+    let (mut buffer, mut carried_bytes) = (vec![0; 64 << 10], 0);
     // Pieces of odd sizes, so that frames are split everywhere.
     while let Ok(bytes @ 1..) = from.read(&mut buffer[..1 << rng.u32(2..=16)]) {
         while mischief.is_frozen.load(Ordering::Relaxed) {
             thread::sleep(Duration::from_millis(5));
+        }
+        carried_bytes += bytes as u64;
+        if (1..carried_bytes).contains(&mischief.cuts_after_bytes.load(Ordering::Relaxed)) {
+            break;
         }
         if buffer[..bytes].chunks_exact(64).any(|run| run.iter().all(|&byte| byte == run[0])) {
             mischief.has_overheard.store(true, Ordering::Relaxed);

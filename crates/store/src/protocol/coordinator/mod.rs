@@ -42,6 +42,7 @@ pub(crate) type Grant = Result<(Vec<Slab>, Placement), Refused>;
 pub(crate) struct Coordinator {
     view: Arc<View>,
     unreachable_timeout: Duration,
+    failing_after: Duration,
     peers: Peers,
     /// By [`Slab`]. `None` for handles that are free, or still being reserved.
     slabs: Vec<Option<Replicas>>,
@@ -65,6 +66,7 @@ impl Coordinator {
             peers: Peers::new(Arc::clone(&view)),
             view,
             unreachable_timeout: config.unreachable_timeout,
+            failing_after: config.failing_after(),
             slabs: Vec::new(),
             free_handles: Vec::new(),
             serial: 0,
@@ -107,6 +109,7 @@ impl Coordinator {
     pub fn handle_notice(&mut self, notice: Notice) {
         match notice {
             Notice::Quiet(peer) => self.peers.probe(peer),
+            Notice::Failing(peer) => self.handle_failing(peer),
             Notice::Fence(id, epoch) => {
                 if let Some(replicas) = find(&mut self.slabs, id) {
                     replicas.request_fence(epoch);
@@ -225,6 +228,17 @@ impl Coordinator {
         self.events.lines.drain(..)
     }
 
+    /// Takes a lender that moves no data for lost, unless another that holds copies is lost already. Then the trouble
+    /// may be the job's own, and this lender may have a last copy.
+    fn handle_failing(&mut self, peer: Peer) {
+        let mut holders = self.slabs.iter().flatten().flat_map(|replicas| &replicas.copies);
+        if self.peers[peer].is_up() && holders.all(|&holder| self.peers[holder].is_up()) {
+            self.handle_loss(peer, Loss::Silent);
+            // Time to copy its slabs elsewhere, but not so long that a request which needs it back times out.
+            self.peers.ignore(peer, 2 * self.failing_after);
+        }
+    }
+
     fn refusal(&self, bytes: u64) -> Refused {
         Refused { bytes, silent_lenders: self.peers.iter().filter(|(_, lender)| lender.may_return()).count() }
     }
@@ -258,8 +272,12 @@ impl Coordinator {
     }
 
     fn pursue(&mut self, mut reservation: Reservation) {
-        let grant = match reservation.advance(&mut self.peers, &mut self.rng) {
-            Progress::NoRoom { .. } if reservation.could_fit(&self.peers) && self.shortfall.waive(&self.peers) => {
+        let progress = reservation.advance(&self.shortfall, &mut self.peers, &mut self.rng);
+        let grant = match progress {
+            Progress::NoRoom { .. }
+                if self.shortfall.could_fit(reservation.missing_bytes(), &self.peers)
+                    && self.shortfall.waive(&self.peers) =>
+            {
                 self.waive_standbys();
                 reservation.waive_standbys(&mut self.peers);
                 return self.pursue(reservation);

@@ -1,7 +1,7 @@
 //! The job's sessions with the lenders, and its opinion of each.
 //!
 //! Only this module suspects a lender, and only when it has asked and had no answer in time, or failed twice to get
-//! through. The time allowed follows the slowest answers that any lender has lately given. A suspect is asked again and
+//! through, or when the lender takes no data. The time allowed follows the slowest answers that any lender has lately given. A suspect is asked again and
 //! again, and is trusted as soon as it answers: a lender is *gone* only when that has been proved to the job.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -337,6 +337,11 @@ impl Peers {
             lender.suspected_at = self.now;
             self.publish();
         }
+    }
+
+    /// Leaves a suspect unasked for a while, since its answer would prove nothing.
+    pub fn ignore(&mut self, peer: Peer, time: Duration) {
+        self[peer].retry_at = self.now.saturating_add(time);
     }
 
     /// Sends heartbeats and opens sessions that are due, and returns the lenders that have run out of time.

@@ -72,7 +72,9 @@ impl Placement {
         let usable = peers.iter().filter(|(_, lender)| lender.takes_copies());
         let partner_host = partner.map(|partner| &peers[partner].member.host);
         let is_elsewhere = |lender: &Lender| Some(&lender.member.host) != partner_host;
-        let has_other_hosts = usable.clone().any(|(_, lender)| is_elsewhere(lender));
+        // If the loss of a lender has left other hosts full, two copies on one are better than a refusal. They part later.
+        let counts = |peer| !(peers.are_standbys_waived && has_refused(peer));
+        let has_other_hosts = usable.clone().any(|(peer, lender)| is_elsewhere(lender) && counts(peer));
         let candidates = usable.filter(|&(peer, lender)| {
             Some(peer) != partner && !has_refused(peer) && (is_elsewhere(lender) || !has_other_hosts)
         });

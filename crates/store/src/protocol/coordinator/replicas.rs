@@ -308,8 +308,10 @@ impl Replicas {
     /// The memory that a lender seems to have for a new copy.
     fn memory_on(&self, peer: Peer, purpose: Purpose, peers: &Peers) -> Option<Memory> {
         let (lender, is_standby) = (&peers[peer], self.standby.lender() == Some(peer));
-        // A standby keeps its promise even while it is being drained.
-        if !(lender.takes_copies() || (purpose == Purpose::Repair && is_standby && lender.is_up())) {
+        // A copy on a draining lender must move again, but is better than none.
+        if !(lender.takes_copies()
+            || (purpose == Purpose::Repair && lender.is_up() && (is_standby || lender.member.draining)))
+        {
             return None;
         }
         if purpose == Purpose::Speed {
@@ -357,7 +359,7 @@ impl Replicas {
         let target = candidates.min_by_key(|&(_, lender, memory)| {
             // All the jobs on a hot lender move at once, and would make the emptiest one the next.
             let emptiness = if purpose == Purpose::Speed { 0 } else { lender.emptiness() };
-            let is_last_resort = memory == Memory::PromisedToOthers;
+            let is_last_resort = (memory == Memory::PromisedToOthers, lender.member.draining);
             (is_shunned(lender), is_last_resort, shares_host(lender), lender.pulls_in, Reverse(emptiness), rng.u32(..))
         });
         match target {

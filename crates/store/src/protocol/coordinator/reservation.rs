@@ -12,6 +12,7 @@ use farside_wire::control::Command;
 
 use super::peers::Peers;
 use super::placement::Placement;
+use super::shortfall::Shortfall;
 use super::standby::Standby;
 use crate::protocol::view::Peer;
 
@@ -77,11 +78,9 @@ impl Reservation {
         }
     }
 
-    /// Whether the lenders' free memory would hold the copies that are still missing, were none of it set aside.
-    pub fn could_fit(&self, peers: &Peers) -> bool {
-        let missing_bytes: u64 = self.parts.iter().map(|it| it.bytes * it.holders.remaining_capacity() as u64).sum();
-        let usable = peers.iter().filter(|(_, lender)| lender.takes_copies());
-        missing_bytes <= usable.map(|(_, lender)| lender.room.free_bytes).sum()
+    /// The size of the copies that no lender has been asked for.
+    pub fn missing_bytes(&self) -> u64 {
+        self.parts.iter().map(|part| part.bytes * part.holders.remaining_capacity() as u64).sum()
     }
 
     /// Gives up its standbys, and lets the lenders that have refused be asked again.
@@ -110,7 +109,12 @@ impl Reservation {
     }
 
     /// Asks for the copies and the standbys that nobody has been asked for.
-    pub fn advance(&mut self, peers: &mut Peers, rng: &mut fastrand::Rng) -> Progress {
+    pub fn advance(&mut self, shortfall: &Shortfall, peers: &mut Peers, rng: &mut fastrand::Rng) -> Progress {
+        let replaces = shortfall.lost(peers).filter(|_| peers.are_standbys_waived);
+        if peers.are_standbys_waived && !shortfall.could_fit(self.missing_bytes(), peers) {
+            let smallest_bytes = self.parts.iter().map(|part| part.bytes).min().unwrap_or(0);
+            return lacking_room(smallest_bytes, self.deadline, peers);
+        }
         for part in &mut self.parts {
             while !part.holders.is_full() {
                 let partner = part.holders.first().map(|&(peer, _)| peer);
@@ -124,7 +128,7 @@ impl Reservation {
                 };
                 part.holders.push((peer, false));
                 peers.charge(peer, part.bytes);
-                peers.send(peer, Command::Reserve { slab: part.id, bytes: part.bytes });
+                peers.send(peer, Command::Reserve { slab: part.id, bytes: part.bytes, replaces });
             }
             // A lender with room for a copy can always stand by. So if all decline, no other pair would have done better.
             let pair = [part.holders[0].0, part.holders[1].0];

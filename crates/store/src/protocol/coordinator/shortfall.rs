@@ -2,10 +2,16 @@
 //!
 //! The room that is set aside is there so that a loss ends no job. If the lenders that are left had to set aside as much
 //! again, the loss would end it after all, by a refused allocation. So until the lost capacity is back, a job that would be
-//! refused gives up its own standbys instead, and takes them again as far as there is room. It gets no more than it could
-//! have had without the loss, and never what was promised to another job.
+//! refused gives up its own standbys instead, and takes them again as far as there is room. It may also take what other
+//! jobs have set aside against a second loss, but never what their repairs of this one need. And it may put both
+//! copies on one host, as a repair may.
+//!
+//! It gets no more than the cluster could have granted without the loss. So all jobs end up as they would have, had the
+//! allocation come just before the loss.
 
 use std::time::Duration;
+
+use farside_wire::LenderId;
 
 use super::peers::{Lender, Peers};
 use crate::protocol::view::Peer;
@@ -19,6 +25,8 @@ const WAIVER: Duration = Duration::from_secs(2);
 pub(super) struct Shortfall {
     /// What the lenders had together before the loss, until they have that again.
     whole_bytes: u64,
+    /// The latest lenders to be lost come last.
+    lost: Vec<Peer>,
     waived_until: Duration,
 }
 
@@ -27,7 +35,23 @@ impl Shortfall {
     pub fn handle_loss(&mut self, peer: Peer, peers: &Peers) {
         if peers[peer].is_up() && !peers[peer].member.draining && peers[peer].served_bytes.is_some() {
             self.whole_bytes = self.whole_bytes.max(capacity_bytes(peers, Lender::is_up));
+            self.lost.retain(|&lost| lost != peer);
+            self.lost.push(peer);
         }
+    }
+
+    /// The lender whose memory the job is short of.
+    pub fn lost(&self, peers: &Peers) -> Option<LenderId> {
+        self.lost.iter().rev().map(|&peer| &peers[peer]).find(|lender| !lender.is_up()).map(|lender| lender.member.id)
+    }
+
+    /// Whether so many more bytes fit, and would have without the loss. The largest lender's worth was never to be had.
+    pub fn could_fit(&self, bytes: u64, peers: &Peers) -> bool {
+        let usable = peers.iter().map(|(_, lender)| lender).filter(|lender| lender.takes_copies());
+        let largest_bytes = usable.clone().map(|lender| lender.member.capacity_bytes).max().unwrap_or(0);
+        let lost_bytes = self.whole_bytes.saturating_sub(capacity_bytes(peers, Lender::is_up));
+        let free_bytes: u64 = usable.map(|lender| lender.room.free_bytes).sum();
+        bytes <= free_bytes.saturating_sub(largest_bytes.saturating_sub(lost_bytes))
     }
 
     /// Whether the job does without standbys now.

@@ -9,7 +9,8 @@
 //! parked, and go again in their first order once the slab is in a later epoch.
 //!
 //! The unreachable timeout measures a lack of progress, never a request's age. It runs while a request stays parked with
-//! nowhere to go, or while it keeps losing connections to a lender that replies to nothing.
+//! nowhere to go, or while it keeps losing connections to a lender that replies to nothing. Long before that, such a lender is
+//! reported, as it may well answer the coordinator's probes: a path can drop only large packets, or only new connections.
 
 mod lenders;
 mod links;
@@ -42,6 +43,8 @@ const PROMPT_TRIES: u32 = 3;
 const MAX_BACKOFF_LOG_MS: u32 = 7;
 /// A request may time out although its lenders seem well, if it has lost this many connections with no reply between.
 const MANY_LOSSES: u32 = 8;
+/// Its lender is reported as failing after this many such losses, if they span [`Config::failing_after`].
+const FAILING_LOSSES: u32 = 3;
 
 /// What a dispatcher needs to know of a request's contents.
 pub(crate) trait Payload {
@@ -85,6 +88,10 @@ impl Losses {
         (self.count, self.last_at) = (self.count + 1, now);
     }
 
+    fn blame_lender(&self, failing_after: Duration) -> bool {
+        self.count >= FAILING_LOSSES && self.last_at - self.first_at >= failing_after
+    }
+
     fn are_hopeless(&self, timeout: Duration) -> bool {
         self.count >= MANY_LOSSES && self.last_at - self.first_at >= timeout
     }
@@ -119,6 +126,7 @@ pub(crate) struct Dispatcher<P> {
     generation: u64,
     patience: Duration,
     unreachable_timeout: Duration,
+    failing_after: Duration,
     separates_classes: bool,
     balances: bool,
     relays: bool,
@@ -150,6 +158,7 @@ impl<P: Payload> Dispatcher<P> {
             generation: 0,
             patience: Duration::ZERO,
             unreachable_timeout: config.unreachable_timeout,
+            failing_after: config.failing_after(),
             separates_classes: config.credits,
             balances: config.balancing,
             relays: config.relays,
@@ -384,10 +393,15 @@ impl<P: Payload> Dispatcher<P> {
     }
 
     fn clear(&mut self, link: LinkId) {
+        let (mute_since, mut is_failing) = (self.lenders.mute_since(link), false);
         for slot in self.lenders.clear(link) {
-            self.pending[slot].losses.add(self.now, self.lenders.mute_since(link));
+            let losses = &mut self.pending[slot].losses;
+            losses.add(self.now, mute_since);
+            is_failing |= losses.blame_lender(self.failing_after) && mute_since <= losses.first_at;
             self.leave_link(slot, false);
         }
+        // A relay does not tell which of its lenders is at fault.
+        self.notices.extend((is_failing && link.tail.is_none()).then_some(Notice::Failing(link.peer)));
     }
 
     fn leave_link(&mut self, slot: usize, is_done: bool) {
