@@ -175,6 +175,11 @@ impl Cache {
         Ok(cache)
     }
 
+    /// The descriptor by which faults arrive. Far memory reads as zeros once no copy of it is open.
+    pub fn userfault(&self) -> std::os::fd::BorrowedFd<'_> {
+        std::os::fd::AsFd::as_fd(&self.userfault)
+    }
+
     /// The running cache, for handles that could not exist without it.
     fn get() -> &'static Cache {
         CACHE.get().expect("the cache has started")

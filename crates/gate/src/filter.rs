@@ -10,11 +10,12 @@ use std::os::fd::{FromRawFd, OwnedFd, RawFd};
 use farside_abi::FAR_RANGE;
 use libc::{BPF_ABS, BPF_ADD, BPF_ALU, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_MISC, BPF_RET, BPF_TAX};
 use libc::{BPF_K, BPF_W, BPF_X, seccomp_data, sock_filter};
+use rustix::process::{Resource, getrlimit};
 
 use crate::bypass::RETURN_ADDRESS;
 use crate::rules::{RULES, When};
 
-const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
+pub(crate) const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
 /// Where the kernel may put a position-independent executable. Libraries lie above, or below if the stack has no limit.
 const EXECUTABLES: std::ops::Range<usize> = 0x5555 << 32..0x6557 << 32;
 
@@ -61,7 +62,7 @@ enum Step {
     Require(u32, u32, bool),
 }
 
-fn compile() -> Vec<sock_filter> {
+pub(crate) fn compile() -> Vec<sock_filter> {
     let instruction_pointer = offset_of!(seccomp_data, instruction_pointer);
     let mut program = Vec::new();
     for &(number, when) in RULES {
@@ -94,6 +95,10 @@ fn steps(when: When) -> Vec<Step> {
         When::Has { argument, bits } => vec![low_half(argument), Step::Require(BPF_JSET, bits.cast_unsigned(), true)],
         When::Lacks { argument, bits } => {
             vec![low_half(argument), Step::Require(BPF_JSET, bits.cast_unsigned(), false)]
+        }
+        When::ReachesShelter { argument } => {
+            let floor = farside_shelter::floor_under(getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX));
+            vec![low_half(argument), Step::Require(BPF_JGE, floor.cast_unsigned(), true)]
         }
         When::InExecutable => vec![
             load_word(offset_of!(seccomp_data, instruction_pointer) + 4),

@@ -1,13 +1,13 @@
 //! A job's end of the gate.
 
 use std::io;
-use std::os::fd::{FromRawFd, OwnedFd, RawFd};
+use std::os::fd::{BorrowedFd, FromRawFd, OwnedFd, RawFd};
 
 use farside_shelter::shelter;
 use rustix::net::RecvFlags;
 use zerocopy::{FromZeros, IntoBytes};
 
-use crate::listener::{Listener, Stopped};
+use crate::listener::{Listener, Stopped, send_file};
 use crate::rules::JOIN_ADVICE;
 use crate::{Call, Verdict, bypass};
 
@@ -34,6 +34,12 @@ impl Gate {
         // Only now, for the call above had to be stopped.
         bypass::map()?;
         Ok(Self { socket, listener: Listener(shelter(listener.0)) })
+    }
+
+    /// Keeps `file` open for as long as the job runs, even if the job closes every descriptor that it has.
+    pub fn keep_open(&self, file: BorrowedFd) -> io::Result<()> {
+        // The gatekeeper never reads from this socket, so the file stays in its queue.
+        send_file(&self.socket, file)
     }
 
     /// Decides calls until the gatekeeper has gone. `decide` is also told the address that the call returns to.

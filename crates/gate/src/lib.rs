@@ -18,11 +18,13 @@ pub mod gatekeeper;
 mod job;
 mod listener;
 mod rules;
+mod trial;
 
 pub use bypass::bypass;
 pub use filter::install;
 pub use job::Gate;
 pub use rules::{DEVICE_MAPPINGS, MADV_GUARD_INSTALL, RULES, When, is_gated};
+pub use trial::run_filter;
 
 use std::ffi::{c_int, c_long};
 

@@ -69,11 +69,7 @@ impl Listener {
 
     /// Sends a copy over a Unix socket.
     pub fn send(&self, socket: impl AsFd) -> io::Result<()> {
-        let (mut space, files) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [self.0.as_fd()]);
-        let mut rights = SendAncillaryBuffer::new(&mut space);
-        rights.push(SendAncillaryMessage::ScmRights(&files));
-        rustix::net::sendmsg(socket, &[IoSlice::new(&[0])], &mut rights, SendFlags::NOSIGNAL)?;
-        Ok(())
+        send_file(socket, self.0.as_fd())
     }
 
     /// Returns `None` if the socket was closed instead.
@@ -86,4 +82,13 @@ impl Listener {
         let Some(RecvAncillaryMessage::ScmRights(mut files)) = rights.drain().next() else { return Ok(None) };
         Ok(files.next().map(Self))
     }
+}
+
+/// Sends a copy of `file` over a Unix socket.
+pub(crate) fn send_file(socket: impl AsFd, file: BorrowedFd) -> io::Result<()> {
+    let (mut space, files) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [file]);
+    let mut rights = SendAncillaryBuffer::new(&mut space);
+    rights.push(SendAncillaryMessage::ScmRights(&files));
+    rustix::net::sendmsg(socket, &[IoSlice::new(&[0])], &mut rights, SendFlags::NOSIGNAL)?;
+    Ok(())
 }

@@ -20,6 +20,8 @@ pub enum When {
     Has { argument: usize, bits: i32 },
     /// It has none of them.
     Lacks { argument: usize, bits: i32 },
+    /// The low half of `argument` is no lower than the runtime's own descriptors.
+    ReachesShelter { argument: usize },
     /// It may come from an executable's own `syscall` instruction. The filter lets pass those of shared libraries, the C
     /// library's among them, which it tells by where the kernel maps them.
     InExecutable,
@@ -33,6 +35,8 @@ pub(crate) const JOIN_ADVICE: i32 = 0x4641_5253;
 /// Advice to `madvise`, since Linux 6.13.
 pub const MADV_GUARD_INSTALL: i32 = 102;
 const UFFDIO_UNREGISTER: i32 = 0x8010_aa01_u32.cast_signed();
+
+const OPEN_FILES: i32 = libc::RLIMIT_NOFILE.cast_signed();
 
 const FAR: When = When::Far { address: 0, bytes: Some(1) };
 const FIXED: When = When::Has { argument: 3, bits: libc::MAP_FIXED };
@@ -93,6 +97,21 @@ pub const RULES: &[(c_long, When)] = &[
     (libc::SYS_clone, When::Lacks { argument: 0, bits: libc::CLONE_VM | libc::CLONE_CHILD_SETTID }),
     // The handler that this sets must get a stand-in.
     (libc::SYS_rt_sigaction, When::InExecutable),
+    // These could take away the runtime's descriptors. The C library's wrappers have stand-ins.
+    (libc::SYS_close, When::All(&[When::InExecutable, When::ReachesShelter { argument: 0 }])),
+    (libc::SYS_close_range, When::All(&[When::InExecutable, When::ReachesShelter { argument: 1 }])),
+    (libc::SYS_dup2, When::All(&[When::InExecutable, When::ReachesShelter { argument: 1 }])),
+    (libc::SYS_dup3, When::All(&[When::InExecutable, When::ReachesShelter { argument: 1 }])),
+    (libc::SYS_unshare, When::Has { argument: 0, bits: libc::CLONE_FILES }),
+    // These could take away its rights.
+    (libc::SYS_seccomp, When::Always),
+    (libc::SYS_prctl, When::Is { argument: 0, value: libc::PR_SET_SECCOMP }),
+    (libc::SYS_setrlimit, When::Is { argument: 0, value: OPEN_FILES }),
+    // Without the second condition, every `getrlimit` would be stopped too.
+    (
+        libc::SYS_prlimit64,
+        When::All(&[When::Is { argument: 1, value: OPEN_FILES }, When::Has { argument: 2, bits: -1 }]),
+    ),
 ];
 
 /// These hold only for calls made through the C library's `syscall`. The filter cannot tell them from glibc's own, which
@@ -124,6 +143,9 @@ impl When {
             Self::Is { argument, value } => call.int(argument) == value,
             Self::Has { argument, bits } => call.int(argument) & bits != 0,
             Self::Lacks { argument, bits } => call.int(argument) & bits == 0,
+            Self::ReachesShelter { argument } => {
+                call.int(argument).cast_unsigned() >= farside_shelter::floor().cast_unsigned()
+            }
             Self::All(conditions) => conditions.iter().all(|condition| condition.holds(call)),
         }
     }

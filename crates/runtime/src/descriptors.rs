@@ -3,11 +3,12 @@
 use std::ffi::{c_int, c_long, c_uint};
 use std::os::fd::RawFd;
 
-use farside_shelter::USUAL_FLOOR;
+use farside_gate::{Call, Verdict, bypass};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::caller::{Caller, export_with_caller};
 use crate::glibc::{next, set_errno};
+use crate::job::{JOB, Job};
 use crate::mode::Mode;
 
 unsafe extern "C" {
@@ -21,7 +22,7 @@ pub(crate) fn open_shelter() {
     let raised = maximum.unwrap_or(u64::MAX).min(farside_shelter::LIMIT as u64).max(current.unwrap_or(0));
     // Raising it up to the hard limit cannot fail. If it did, descriptors would merely stay where they are.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: Some(raised), maximum });
-    farside_shelter::open(c_int::try_from(raised / 2).map_or(USUAL_FLOOR, |half| half.min(USUAL_FLOOR)));
+    farside_shelter::open(farside_shelter::floor_under(raised));
 }
 
 /// A forked child must not hold its parent's connections open.
@@ -33,10 +34,41 @@ pub(crate) fn close_sheltered(except: &[RawFd]) {
     }
 }
 
-/// The kernel's `close_range`. Returns whether it succeeded.
-unsafe fn close_plainly(first: c_uint, last: c_uint, flags: c_int) -> bool {
-    // SAFETY: the caller's contract is passed on.
-    unsafe { libc::syscall(libc::SYS_close_range, c_long::from(first), c_long::from(last), c_long::from(flags)) == 0 }
+/// Decides a `close`, `close_range`, `dup2` or `dup3` that has not come by the C library's wrapper.
+pub(crate) fn serve(call: &Call) -> Verdict {
+    match call.number {
+        libc::SYS_close if farside_shelter::holds(call.int(0)) => Verdict::Return(Err(libc::EBADF)),
+        libc::SYS_dup2 | libc::SYS_dup3 if farside_shelter::holds(call.int(1)) => Verdict::Return(Err(libc::EBUSY)),
+        libc::SYS_close_range => {
+            let [first, last] = [0, 1].map(|index| call.int(index).cast_unsigned());
+            // SAFETY: the program has asked for it, and all of its threads have one table.
+            Verdict::Return(unsafe { close_unsheltered(first, last, call.int(2)) }.map(|()| 0))
+        }
+        _ => Verdict::Proceed,
+    }
+}
+
+/// The kernel's `close_range`, around the sheltered descriptors. The error is an `errno`.
+unsafe fn close_unsheltered(mut first: c_uint, last: c_uint, flags: c_int) -> Result<(), c_int> {
+    // A thread with a table of its own would not see the sockets that other threads open for it later.
+    if flags & libc::CLOSE_RANGE_UNSHARE.cast_signed() != 0 && JOB.get().is_some_and(Job::is_this_process) {
+        return Err(libc::EINVAL);
+    }
+    let close_plainly = |first: c_uint, last: c_uint| {
+        let call = Call::new(libc::SYS_close_range, &[first, last, flags.cast_unsigned()].map(|word| word as usize));
+        // SAFETY: the caller's contract is passed on.
+        unsafe { bypass(&call) }.map(drop)
+    };
+    for sheltered in farside_shelter::all().map(c_int::cast_unsigned).filter(|&sheltered| sheltered <= last) {
+        if first < sheltered {
+            close_plainly(first, sheltered - 1)?;
+        }
+        if first <= sheltered && sheltered == last {
+            return Ok(());
+        }
+        first = first.max(sheltered + 1);
+    }
+    close_plainly(first, last)
 }
 
 export_with_caller!(close(descriptor: c_int) -> c_int, "rsi" => close_for);
@@ -74,19 +106,9 @@ unsafe extern "C" fn dup3(from: c_int, onto: c_int, flags: c_int) -> c_int {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn close_range(mut first: c_uint, last: c_uint, flags: c_int) -> c_int {
+unsafe extern "C" fn close_range(first: c_uint, last: c_uint, flags: c_int) -> c_int {
     // SAFETY: the caller's contract is passed on.
-    let close_plainly = |first, last| unsafe { close_plainly(first, last, flags) };
-    for sheltered in farside_shelter::all().map(c_int::cast_unsigned).filter(|&sheltered| sheltered <= last) {
-        if first < sheltered && !close_plainly(first, sheltered - 1) {
-            return -1;
-        }
-        if first <= sheltered && sheltered == last {
-            return 0;
-        }
-        first = first.max(sheltered + 1);
-    }
-    if close_plainly(first, last) { 0 } else { -1 }
+    unsafe { close_unsheltered(first, last, flags) }.map_or_else(fail, |()| 0)
 }
 
 #[unsafe(no_mangle)]

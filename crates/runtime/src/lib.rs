@@ -27,6 +27,7 @@ mod mutexes;
 mod process;
 mod pthread;
 mod references;
+mod sandboxes;
 mod signals;
 mod syscalls;
 mod thread;

@@ -47,11 +47,13 @@ fn choose_mode() -> Result<(), Box<dyn std::error::Error>> {
         // Before any thread starts: that calls `calloc`, and a program's own allocator may then register its handlers.
         fork::watch()?;
         descriptors::open_shelter();
-        syscalls::start()?;
+        let gate = syscalls::start()?;
         job::start(settings, feed.sheltered(), || {
             crate::wires::sweep();
             signals::refuse_unseen_handlers();
         })?;
+        // If its last descriptor were closed behind our back, the kernel would fill far memory with zeros.
+        job::JOB.get().map(|job| gate.keep_open(job.cache.userfault())).transpose()?;
         fork::start_server()?;
         pthread::end_with_the_last_thread();
     } else if farside_profiler::start() {
@@ -70,6 +72,8 @@ extern "C" fn finish() {
     // This ends the job with another status if the program has gone on without some of its stores.
     farside_sections::has_stranded_stores();
     match Mode::get() {
+        // The child of a `vfork` shares the job's memory, but its end is not the job's.
+        Mode::Far if job::JOB.get().is_some_and(|job| !job.is_this_process()) => {}
         Mode::Far => Thread::current().inside(|| {
             signals::refuse_unseen_handlers();
             fork::await_children();

@@ -114,7 +114,7 @@ fn wire_new_thread_id(cache: &Cache, address: usize) {
 }
 
 /// Returns how many bytes were readable.
-fn read_memory(address: usize, into: &mut [u8]) -> Option<usize> {
+pub(crate) fn read_memory(address: usize, into: &mut [u8]) -> Option<usize> {
     let from = libc::iovec { iov_base: std::ptr::with_exposed_provenance_mut(address), iov_len: into.len() };
     let (into, process) = (IoSliceMut::new(into), libc::pid_t::try_from(std::process::id()).ok()?);
     // SAFETY: an `IoSliceMut` is an `iovec`, and the kernel checks the other address.

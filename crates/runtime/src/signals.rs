@@ -19,6 +19,7 @@ use farside_gate::{Call, Verdict};
 use libc::{sighandler_t, siginfo_t};
 
 use crate::glibc::{self, next};
+use crate::job::{JOB, Job};
 use crate::mode::Mode;
 use crate::thread::Thread;
 
@@ -144,7 +145,9 @@ fn swap(signal: c_int, handler: sighandler_t, set: impl FnOnce(sighandler_t) -> 
     let ours = stand_in as Handler as usize;
     let Some(slot) = usize::try_from(signal).ok().and_then(|signal| HANDLERS.get(signal)) else { return set(handler) };
     let is_handler = (FIRST_HANDLER..libc::SIG_ERR).contains(&handler) && handler != ours;
-    let (before, old) = if is_handler && matches!(Mode::get(), Mode::Far | Mode::Profiling) {
+    // The child of a `vfork` has handlers of its own, but shares the table above with the job.
+    let is_job = || JOB.get().is_none_or(Job::is_this_process);
+    let (before, old) = if is_handler && matches!(Mode::get(), Mode::Far | Mode::Profiling) && is_job() {
         if [libc::SIGSEGV, libc::SIGBUS, libc::SIGFPE].contains(&signal) {
             farside_sections::note_fault_handler();
         }

@@ -15,7 +15,7 @@ use crate::caller::Caller;
 use crate::glibc::{self, exit_now, say};
 use crate::mode::Mode;
 use crate::thread::Thread;
-use crate::{mappings, references, signals};
+use crate::{descriptors, mappings, references, sandboxes, signals};
 
 /// One may be waiting for the lenders. They are not started on demand, as starting a thread calls the program's allocator.
 const GATE_THREADS: usize = 2;
@@ -37,12 +37,16 @@ static IS_GATED: [bool; CALL_NUMBERS] = {
 fn serve(call: &Call) -> Verdict {
     match call.number {
         libc::SYS_rt_sigaction => signals::serve(call),
+        libc::SYS_close | libc::SYS_close_range | libc::SYS_dup2 | libc::SYS_dup3 => descriptors::serve(call),
+        libc::SYS_seccomp | libc::SYS_prctl | libc::SYS_setrlimit | libc::SYS_prlimit64 | libc::SYS_unshare => {
+            sandboxes::serve(call)
+        }
         _ => references::serve(call).unwrap_or_else(|| mappings::serve(call)),
     }
 }
 
 /// Joins the gate. Call it on the main thread, before the far range is mapped.
-pub(crate) fn start() -> Result<(), String> {
+pub(crate) fn start() -> Result<&'static Gate, String> {
     let gate = Gate::join().map_err(|error| {
         format!(
             "it cannot see its own system calls ({error}). That takes a seccomp listener, of which a process can have \
@@ -57,7 +61,8 @@ pub(crate) fn start() -> Result<(), String> {
     };
     (0..GATE_THREADS)
         .try_for_each(|_| std::thread::Builder::new().name("farside-gate".into()).spawn(serve_gate).map(drop))
-        .map_err(|error: io::Error| format!("cannot start a thread: {error}"))
+        .map_err(|error: io::Error| format!("cannot start a thread: {error}"))?;
+    Ok(gate)
 }
 
 fn is_ours_to_serve(call: &Call, caller: Caller) -> bool {

@@ -21,9 +21,19 @@ pub const USUAL_FLOOR: RawFd = 4096;
 static FLOOR: AtomicI32 = AtomicI32::new(0);
 static SHELTERED: [AtomicU64; LIMIT as usize / 64] = [const { AtomicU64::new(0) }; LIMIT as usize / 64];
 
+/// Where the shelter begins in a process whose hard limit on open files is `limit`.
+pub fn floor_under(limit: u64) -> RawFd {
+    RawFd::try_from(limit / 2).map_or(USUAL_FLOOR, |half| half.min(USUAL_FLOOR))
+}
+
 /// Opens the shelter, at `floor` and above; 0 shuts it. Whoever opens it must [`forget`] each descriptor that is really closed.
 pub fn open(floor: RawFd) {
     FLOOR.store(floor, SeqCst);
+}
+
+/// The lowest number that a sheltered descriptor may have, or 0 while there is no shelter.
+pub fn floor() -> RawFd {
+    FLOOR.load(SeqCst)
 }
 
 /// Moves a socket or file into the shelter. Where there is none, or it is full, it is left as it is.

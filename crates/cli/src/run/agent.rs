@@ -7,8 +7,6 @@ use std::io;
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::CommandExt;
-use std::process::{Command, Stdio};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -21,6 +19,7 @@ use rustix::event::{PollFd, PollFlags};
 use rustix::process::{Pid, PidfdFlags};
 use serde::{Deserialize, Serialize};
 
+use super::detached::spawn_detached;
 use super::watch::Watch;
 use crate::metrics::{self, JobMetrics};
 use crate::{cluster, host};
@@ -54,32 +53,6 @@ pub fn start(request: &Request) -> Result<Link> {
     let verdict = link.send(request).and_then(|()| link.receive::<Verdict>());
     verdict.map_err(|error| anyhow!("the job's agent ended unexpectedly: {error}"))?.map_err(anyhow::Error::msg)?;
     Ok(link)
-}
-
-/// Starts one of this program's hidden commands as nobody's child, with `socket` as its standard input.
-pub(super) fn spawn_detached(name: &str, socket: OwnedFd) -> io::Result<()> {
-    let mut command = Command::new(std::env::current_exe()?);
-    command.arg(name).current_dir("/").stdin(socket).stdout(Stdio::null()).stderr(Stdio::null());
-    // SAFETY: `detach` makes only system calls that are allowed between `fork` and `exec`.
-    let mut go_between = unsafe { command.pre_exec(detach) }.spawn()?;
-    // This fails if our caller ignores SIGCHLD, and then there is nothing to reap.
-    let _ = go_between.wait();
-    Ok(())
-}
-
-/// Goes on in a grandchild, which has its own session and will keep only the standard descriptors.
-fn detach() -> io::Result<()> {
-    // SAFETY: this freshly forked process has one thread. The parent of the second fork leaves at once, running nothing.
-    // Marking descriptors close-on-exec closes none that Rust still owns.
-    unsafe {
-        match libc::fork() {
-            -1 => return Err(io::Error::last_os_error()),
-            0 => libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC),
-            _ => libc::_exit(0),
-        };
-    }
-    rustix::process::setsid()?;
-    Ok(())
 }
 
 /// The agent's whole life. Its standard input is the socket.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use farside_gate::gatekeeper;
 
-use super::agent::spawn_detached;
+use super::detached::spawn_detached;
 
 /// Starts a gatekeeper, and then installs the filter, which the gatekeeper must not inherit.
 pub fn enter() -> Result<()> {

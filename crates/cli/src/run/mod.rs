@@ -4,6 +4,7 @@
 //! process is the very one that its caller started.
 
 pub mod agent;
+mod detached;
 pub mod gate;
 mod program;
 mod watch;

@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use farside_abi::EXIT_REFUSED;
-use farside_cache::{Fork, SignalMask};
+use farside_cache::{Fork, SignalMask, Userfault};
 use farside_gate::{Call, bypass};
 use libc::pid_t;
 
@@ -70,6 +70,8 @@ pub(crate) fn watch() -> io::Result<()> {
 pub(crate) fn start_server() -> io::Result<()> {
     let (births, servers_end) = messages::pair()?;
     BIRTHS.get_or_init(|| births);
+    // Now, while the job has all of its rights.
+    Userfault::device();
     let cache = JOB.get().expect("the job has started").cache;
     std::thread::Builder::new().name("farside-forks".into()).spawn(move || server::run(cache, &servers_end)).map(drop)
 }
@@ -124,7 +126,8 @@ extern "C" fn in_child() {
     if job.cache.is_wholly_inherited() {
         descriptors::close_sheltered(&[socket.map_or(-1, AsRawFd::as_raw_fd)]);
     } else {
-        descriptors::close_sheltered(&[socket.map_or(-1, AsRawFd::as_raw_fd), births.as_raw_fd()]);
+        let device = Userfault::device().map_or(-1, |device| device.as_raw_fd());
+        descriptors::close_sheltered(&[socket.map_or(-1, AsRawFd::as_raw_fd), births.as_raw_fd(), device]);
         ANCESTRY.store(forking.fork.0, Relaxed);
         farside_cache::set_inherited(false);
         if let Err(error) = pager::start(job.cache, socket.map(AsFd::as_fd), job.budget_bytes / 2, is_jobs_child) {

@@ -1,0 +1,64 @@
+//! What a program may do to its own process: close descriptors, give up rights, fork and protect from several threads.
+//!
+//! `journal/attack-on-the-process.md` says which of these once went wrong.
+
+use std::path::PathBuf;
+
+use farside_e2e::{Cluster, Program, Run, tools};
+
+const BUDGET_MIB: u64 = 48;
+const OPTIONS: [&str; 2] = ["--local-memory", "48MiB"];
+
+fn prepare() -> (Program, PathBuf, Cluster) {
+    let program = Program::compile("process/process.c", &[]);
+    let tuned = program.tune(&["go_on", "16"]);
+    (program, tuned, Cluster::start(3, "512MiB"))
+}
+
+/// Runs a case tuned, compares it with the stock build, and returns what it said on standard error.
+fn run(case: &str) -> String {
+    let (program, tuned, cluster) = prepare();
+    let outcome = cluster.run(&OPTIONS, &tuned).arg(case).finish();
+    let stderr = outcome.stderr.clone();
+    assert_eq!(outcome.success_within(BUDGET_MIB), program.stock_output(&[case]));
+    stderr
+}
+
+macro_rules! as_in_the_stock_build {
+    ($($case:ident)*) => {$(
+        #[test]
+        fn $case() {
+            let stderr = run(stringify!($case));
+            assert!(!stderr.contains("refused"), "{stderr}");
+        }
+    )*};
+}
+
+as_in_the_stock_build! {
+    closing_all_by_syscall closing_all_inline closing_each_by_syscall closing_each_inline replacing_each_by_syscall
+    replacing_each_inline lowering_the_file_limit changing_user changing_root filter_against_exec handler_set_after_vfork
+    children_that_allocate protecting_while_a_child_lives barrier_with_forks neighbours_and_forks huge_reservations
+    forks_in_a_handler setting_ids_meanwhile
+}
+
+#[test]
+fn what_would_cut_the_job_off_from_its_memory_is_refused() {
+    for (case, words) in [
+        ("filter_against_sockets", "allow socket, connect"),
+        ("filter_that_kills_threads", "allow ioctl"),
+        ("forbidding_new_files", "refused a limit of 0 open files"),
+        ("leaving_the_file_table", "refused `unshare`"),
+    ] {
+        let stderr = run(case);
+        assert!(stderr.contains(words), "{case}: {stderr}");
+    }
+}
+
+/// The first process of a container adopts orphans in the same way.
+#[test]
+fn a_subreaper_does_not_wait_for_the_processes_that_serve_it() {
+    let ((program, _, cluster), case) = (prepare(), "waiting_for_all_children");
+    let mut job = cluster.command(program.stock.to_str().unwrap());
+    job.arg("as_a_subreaper").arg(tools().join("farside")).arg("run").args(OPTIONS).arg(&program.far).arg(case);
+    assert_eq!(job.finish().success(), program.stock_output(&[case]));
+}

@@ -1,0 +1,97 @@
+//! A program that gives up rights of its own process must leave the runtime those that it works with.
+//!
+//! A seccomp filter that forbids `connect` would make every lender look dead, and one that kills a thread at its first
+//! `ioctl` would leave faults unserved for ever. So a filter is first run on the calls that the runtime makes, on the
+//! program's threads as well as its own. One that would stop any of them is refused, and so are two other such changes.
+
+use std::ffi::{c_int, c_long};
+
+use farside_gate::{Call, Verdict, run_filter};
+use libc::{SECCOMP_RET_ALLOW, SECCOMP_RET_LOG, sock_filter};
+
+use crate::glibc::say;
+use crate::job::{JOB, Job};
+use crate::references::read_memory;
+
+const READ_WRITE: c_int = libc::PROT_READ | libc::PROT_WRITE;
+const UFFDIO_MOVE: c_int = 0xc028_aa05_u32.cast_signed();
+
+/// The calls that far memory cannot do without, with typical values of the arguments that filters look at.
+const NEEDED: &[(&str, c_long, &[c_int])] = &[
+    ("ioctl", libc::SYS_ioctl, &[farside_shelter::USUAL_FLOOR, UFFDIO_MOVE]),
+    ("madvise", libc::SYS_madvise, &[0, 0, libc::MADV_DONTNEED]),
+    ("mmap", libc::SYS_mmap, &[0, 0, READ_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1]),
+    ("mprotect", libc::SYS_mprotect, &[0, 0, READ_WRITE]),
+    ("munmap", libc::SYS_munmap, &[]),
+    ("mincore", libc::SYS_mincore, &[]),
+    ("socket", libc::SYS_socket, &[libc::AF_INET, libc::SOCK_STREAM | libc::SOCK_NONBLOCK | libc::SOCK_CLOEXEC]),
+    ("setsockopt", libc::SYS_setsockopt, &[farside_shelter::USUAL_FLOOR, libc::IPPROTO_TCP, libc::TCP_NODELAY]),
+    ("getsockopt", libc::SYS_getsockopt, &[farside_shelter::USUAL_FLOOR, libc::SOL_SOCKET, libc::SO_DOMAIN]),
+    ("connect", libc::SYS_connect, &[farside_shelter::USUAL_FLOOR]),
+    ("sendmsg", libc::SYS_sendmsg, &[farside_shelter::USUAL_FLOOR, 0, libc::MSG_NOSIGNAL]),
+    ("recvmsg", libc::SYS_recvmsg, &[farside_shelter::USUAL_FLOOR]),
+    ("read", libc::SYS_read, &[farside_shelter::USUAL_FLOOR]),
+    ("pread64", libc::SYS_pread64, &[farside_shelter::USUAL_FLOOR]),
+    ("write", libc::SYS_write, &[farside_shelter::USUAL_FLOOR]),
+    ("ppoll", libc::SYS_ppoll, &[]),
+    ("epoll_wait", libc::SYS_epoll_wait, &[farside_shelter::USUAL_FLOOR]),
+    ("futex", libc::SYS_futex, &[0, libc::FUTEX_WAKE | libc::FUTEX_PRIVATE_FLAG]),
+    ("clock_nanosleep", libc::SYS_clock_nanosleep, &[libc::CLOCK_MONOTONIC]),
+    ("rt_sigprocmask", libc::SYS_rt_sigprocmask, &[]),
+    ("getrandom", libc::SYS_getrandom, &[]),
+];
+
+/// Decides a `seccomp`, `prctl`, `setrlimit`, `prlimit64` or `unshare` that has matched a rule.
+pub(crate) fn serve(call: &Call) -> Verdict {
+    // A child has rights of its own to give up.
+    if !JOB.get().is_some_and(Job::is_this_process) {
+        return Verdict::Proceed;
+    }
+    let [_, second, third, ..] = call.arguments;
+    let is_this_process = |id: c_int| id == 0 || id.cast_unsigned() == std::process::id();
+    let objection = match (call.number, call.int(0).cast_unsigned(), call.int(1).cast_unsigned()) {
+        (libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, _) | (libc::SYS_prctl, _, libc::SECCOMP_MODE_FILTER) => {
+            object_to_filter(third)
+        }
+        (libc::SYS_seccomp, libc::SECCOMP_SET_MODE_STRICT, 0) | (libc::SYS_prctl, _, libc::SECCOMP_MODE_STRICT) => {
+            Some("seccomp's strict mode: far memory needs other system calls".into())
+        }
+        (libc::SYS_setrlimit, ..) => object_to_file_limit(second),
+        (libc::SYS_prlimit64, ..) if is_this_process(call.int(0)) => object_to_file_limit(third),
+        (libc::SYS_unshare, ..) => {
+            Some("`unshare` with CLONE_FILES: all of a job's threads use the same connections to lenders".into())
+        }
+        _ => None,
+    };
+    objection.map_or(Verdict::Proceed, |objection| {
+        say(format_args!("refused {objection}"));
+        Verdict::Return(Err(libc::EPERM))
+    })
+}
+
+/// `address` is that of a `sock_fprog`. The kernel says what is wrong with one that is unreadable or invalid.
+fn object_to_filter(address: usize) -> Option<String> {
+    let [length, instructions] = read_words(address)?;
+    let mut bytes = vec![0; (length & usize::from(u16::MAX)) * size_of::<sock_filter>()];
+    read_memory(instructions, &mut bytes).filter(|&read_bytes| read_bytes == bytes.len())?;
+    let is_stopped = |(_, number, arguments): &&(_, c_long, &[c_int])| {
+        let arguments: Vec<_> = arguments.iter().map(|&argument| (argument as isize).cast_unsigned()).collect();
+        run_filter(&bytes, &Call::new(*number, &arguments))
+            .is_some_and(|action| !matches!(action, SECCOMP_RET_ALLOW | SECCOMP_RET_LOG))
+    };
+    let stopped: Vec<_> = NEEDED.iter().filter(is_stopped).map(|(name, ..)| *name).collect();
+    (!stopped.is_empty())
+        .then(|| format!("a seccomp filter that forbids what far memory needs. Let it allow {}", stopped.join(", ")))
+}
+
+/// `address` is that of an `rlimit`. The kernel will not `poll` more descriptors than the limit, even if they are open.
+fn object_to_file_limit(address: usize) -> Option<String> {
+    let ([limit, _], needed) = (read_words(address)?, farside_shelter::all().count());
+    (limit < needed).then(|| format!("a limit of {limit} open files: far memory has {needed} open, and waits on them"))
+}
+
+fn read_words(address: usize) -> Option<[usize; 2]> {
+    let mut bytes = [[0; size_of::<usize>()]; 2];
+    read_memory(address, bytes.as_flattened_mut()).filter(|&read_bytes| read_bytes == 2 * size_of::<usize>())?;
+    Some(bytes.map(usize::from_ne_bytes))
+}
