@@ -103,7 +103,7 @@ def latency(bench):
 
 def link(bench):
     def limited(gbit_per_s):
-        return bench.slowdown(bandwidth=f"{gbit_per_s * 1000 // bench.options.lenders}Mbit/s")
+        return bench.slowdown(**{"job-bandwidth": f"{gbit_per_s}Gbit/s"})
 
     return {"No limit": bench.slowdown(), "100 Gbit/s": limited(100), "25 Gbit/s": limited(25)}
 

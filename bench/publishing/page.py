@@ -21,9 +21,8 @@ SHARE = "The cap on the whole process, as a share of the job's all-local peak."
 LATENCY = "What the lenders add to each round trip, on top of loopback's own time."
 
 LINK = """\
-The playground limits lenders, not the job: each lender may carry an equal part of the stated rate, each way. The job's traffic
-thus never exceeds that rate, but this is harsher than one link of it. A burst to a few lenders cannot use the others' parts,
-and the second copy, which one lender relays to another, counts although it does not cross the job's link."""
+One link, each way, joins the job to all its lenders (`--job-bandwidth`). The second copy, which one lender relays to another,
+does not cross it."""
 
 TECHNIQUES = """\
 The same tuned programs, with `farside run --without`. Paging with read-ahead is `--without sections,prefetch,hints,fields`.
@@ -140,7 +139,7 @@ def write(figures, folder):
         ("headline", "The core jobs", headline),
         ("share", "Local share", sweep("share", SHARE, "Local share")),
         ("latency", "Latency", sweep("latency", LATENCY, "Added latency")),
-        ("link", "A limited link", sweep("link", LINK, "All lenders together")),
+        ("link", "A limited link", sweep("link", LINK, "The job's link")),
         ("techniques", "What each technique is worth", lambda cases: [TECHNIQUES, plot("techniques", plots.bars), gains(cases)]),
         ("baseline", "Against the Baseline commit", lambda cases: [BASELINE, gains(cases)]),
         ("duckdb", "Beside DuckDB", lambda cases: [DUCKDB, engines(cases)]),

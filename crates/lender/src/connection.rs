@@ -13,6 +13,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::buffers::Buffers;
 use crate::inbox::Inbox;
+use crate::job_link::{Direction, JobLink};
 use crate::ledger::Step;
 use crate::mailbox::{ConnectionId, Letter};
 use crate::outbox::Outbox;
@@ -51,6 +52,8 @@ pub(crate) struct Connection {
     pub moved_at: Instant,
     /// When all that it has received will have crossed a limited link. No later reply may leave before that.
     pub crossed_at: Instant,
+    /// The limited link of the job at its other end.
+    job_link: Option<JobLink>,
     opened_at: Instant,
     /// Its next command is a fence that has had to wait, and the workers have been told.
     is_fencing: bool,
@@ -76,6 +79,7 @@ impl Connection {
             is_queued: false,
             moved_at: now,
             crossed_at: now,
+            job_link: None,
             opened_at: now,
             is_fencing: false,
             phase,
@@ -160,6 +164,20 @@ impl Connection {
         Ok(true)
     }
 
+    /// Counts bytes that have come in against the limited links on their way.
+    pub fn handle_received(&mut self, bytes: usize, state: &State, now: Instant) {
+        let left_job_at = self.job_link.map_or(now, |link| link.carry(Direction::FromJob, bytes, now));
+        (self.moved_at, self.crossed_at) = (now, state.inbound.carry(bytes, now).max(left_job_at));
+    }
+
+    /// Sets the time at which new output leaves: when it would have reached the other end. `None` if there is none.
+    pub fn schedule_output(&mut self, state: &State, now: Instant) -> Option<Instant> {
+        self.outbox.schedule(|bytes| {
+            let reached_job_at = self.job_link.map_or(now, |link| link.carry(Direction::ToJob, bytes, now));
+            state.outbound.carry(bytes, now).max(reached_job_at).max(self.crossed_at) + state.config.latency
+        })
+    }
+
     pub fn answer(&mut self, answer: Answer, state: &State, buffers: &Rc<Buffers>) {
         let answer = Answer { slowest_request: state.slowest.get(Instant::now()), ..answer };
         self.outbox.push(buffers.copy(&control::encode(&answer)));
@@ -201,6 +219,9 @@ impl Connection {
             Role::Data(job, class) => {
                 (Verdict::Accepted, Phase::Data(Service::new(job, Queue::Data(job, class), None)))
             }
+            Role::Relayed(job) => {
+                (Verdict::Accepted, Phase::Data(Service::new(job, Queue::Data(job, Class::WriteBack), None)))
+            }
             Role::Pull(job) => (Verdict::Accepted, Phase::Data(Service::new(job, Queue::Pull(job), None))),
             Role::Relay(job, tail, address) => {
                 let relay = Relay::connect(job, tail, address)?;
@@ -213,6 +234,9 @@ impl Connection {
             Role::Observer => (Verdict::Accepted, Phase::Leaving),
         };
         self.phase = phase;
+        if let Role::Data(job, _) | Role::Relay(job, ..) = role {
+            self.job_link = state.job_links.as_ref().map(|links| links.link_of(job));
+        }
         self.outbox.push(turn.buffers.copy(challenge.welcome(secret, &hello, verdict).as_bytes()));
         if role == Role::Observer {
             self.outbox.push(turn.buffers.copy(&control::encode(&state.report())));

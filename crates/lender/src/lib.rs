@@ -16,6 +16,7 @@ mod connection;
 pub mod credits;
 mod dial;
 mod inbox;
+mod job_link;
 pub mod ledger;
 mod mailbox;
 mod memory;
@@ -44,6 +45,7 @@ use farside_wire::{JobId, LenderId, Member, Secret};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
+pub use job_link::JobBandwidth;
 pub use report::{CopyReport, Counters, Report, query};
 pub use state::Config;
 use state::State;
@@ -63,6 +65,7 @@ impl Config {
             tls: false,
             latency: Duration::ZERO,
             bandwidth_bytes_per_s: None,
+            job_bandwidth: None,
             workers: 1,
         }
     }

@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use farside_transport::{Stream, tcp};
 use farside_wire::data::{TRAILER_BYTES, Trailer};
 use farside_wire::handshake::{Caller, Role};
-use farside_wire::{Class, JobId, LenderId, Secret};
+use farside_wire::{JobId, LenderId, Secret};
 use zerocopy::IntoBytes;
 
 /// The most writes that either lender may be ahead of the other.
@@ -32,7 +32,7 @@ pub(crate) struct Relay {
 
 impl Relay {
     pub fn connect(job: JobId, tail: LenderId, address: SocketAddr) -> io::Result<Self> {
-        let handshake = Some(Caller::new(Role::Data(job, Class::WriteBack)));
+        let handshake = Some(Caller::new(Role::Relayed(job)));
         let (is_readable, is_writable, passed_bytes, own_trailers, tail_trailers) = Default::default();
         let socket = Stream::new(tcp::open(address)?);
         tcp::connect(&socket, address)?;

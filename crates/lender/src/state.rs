@@ -11,6 +11,7 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use rustix::process::{Resource, getrlimit};
 
+use crate::job_link::{JobBandwidth, JobLinks};
 use crate::ledger::Ledger;
 use crate::mailbox::Mailbox;
 use crate::memory::{Pool, Region};
@@ -36,6 +37,8 @@ pub struct Config {
     pub latency: Duration,
     /// Stands in for a real link: the most bytes a second, each way.
     pub bandwidth_bytes_per_s: Option<u64>,
+    /// Stands in for each job's link, which other lenders on this machine share.
+    pub job_bandwidth: Option<JobBandwidth>,
     /// Threads that serve requests. Each polls while it is in use, so each should have a core to itself.
     pub workers: usize,
 }
@@ -49,6 +52,7 @@ pub(crate) struct State {
     pub connected: Mutex<FxHashMap<JobId, usize>>,
     pub inbound: Throttle,
     pub outbound: Throttle,
+    pub job_links: Option<JobLinks>,
     pub slowest: Slowest,
     /// One for each worker.
     pub mailboxes: Vec<Mailbox>,
@@ -106,7 +110,8 @@ impl Tally {
 impl State {
     pub fn new(config: Config) -> io::Result<Self> {
         let capacity_bytes = config.capacity_bytes / SLAB_UNIT_BYTES * SLAB_UNIT_BYTES;
-        if capacity_bytes == 0 || config.workers == 0 || config.bandwidth_bytes_per_s == Some(0) {
+        let rates = [config.bandwidth_bytes_per_s, config.job_bandwidth.as_ref().map(|limit| limit.bytes_per_s)];
+        if capacity_bytes == 0 || config.workers == 0 || rates.contains(&Some(0)) {
             let message = "a lender needs at least 2 MiB, one worker and some bandwidth";
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
@@ -117,6 +122,7 @@ impl State {
             connected: Mutex::default(),
             inbound: Throttle::new(config.bandwidth_bytes_per_s),
             outbound: Throttle::new(config.bandwidth_bytes_per_s),
+            job_links: config.job_bandwidth.as_ref().map(JobLinks::open).transpose()?,
             slowest: Slowest::new(Instant::now()),
             mailboxes: (0..config.workers).map(|_| Mailbox::new()).collect::<io::Result<_>>()?,
             tallies: (0..config.workers).map(|_| Tally::default()).collect(),

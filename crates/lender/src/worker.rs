@@ -283,8 +283,7 @@ impl Worker {
         self.count_busy(started_at);
         let Some(connection) = find(&mut self.connections, id) else { return true };
         if received_bytes > 0 {
-            (connection.moved_at, connection.crossed_at) =
-                (self.now, self.state.inbound.carry(received_bytes, self.now));
+            connection.handle_received(received_bytes, &self.state, self.now);
         }
         connection.crossed_at = connection.crossed_at.max(self.state.outbound.carry(relayed_bytes, self.now));
         let has_written = received_bytes > 0 && connection.is_for_writes();
@@ -319,9 +318,8 @@ impl Worker {
     /// Sets the time at which a connection's new output leaves.
     fn schedule_output(&mut self, id: ConnectionId) {
         let Some(connection) = find(&mut self.connections, id) else { return };
-        let ready_at = connection.crossed_at;
-        let due = |bytes| self.state.outbound.carry(bytes, self.now).max(ready_at) + self.state.config.latency;
-        if let Some(due) = connection.outbox.schedule(due).filter(|_| !connection.has_only_a_scrap()) {
+        if let Some(due) = connection.schedule_output(&self.state, self.now).filter(|_| !connection.has_only_a_scrap())
+        {
             self.departures.push(Reverse((due, id)));
         }
     }

@@ -26,6 +26,8 @@ pub enum Role {
     /// Writes of one job, which the lender applies and also passes on to this lender, at this address. Each is
     /// answered by two trailers: its own, then the other's.
     Relay(JobId, LenderId, SocketAddr),
+    /// Writes of one job that another lender passes on.
+    Relayed(JobId),
     /// Another lender's reads of one job's slab, of which it is making a copy.
     Pull(JobId),
     /// One job's commands. A higher session number fences all of that job's earlier sessions.
@@ -148,6 +150,7 @@ impl Challenge {
             Role::Observer => (3, 0, 0),
             Role::Relay(job, tail, _) => (4, job.0, tail.0),
             Role::Pull(job) => (5, job.0, 0),
+            Role::Relayed(job) => (6, job.0, 0),
         };
         let claim = Claim { role, job, detail, relay_ip: ip.octets(), relay_port: port.into(), nonce: random_bytes()? };
         Ok(Hello { claim, proof: self.hello_proof(secret, &claim).into() })
@@ -168,6 +171,7 @@ impl Challenge {
                 Ok(Role::Relay(JobId(job), LenderId(detail), (Ipv6Addr::from(relay_ip).to_canonical(), port).into()))
             }
             5 => Ok(Role::Pull(JobId(job))),
+            6 => Ok(Role::Relayed(JobId(job))),
             _ => Err(HandshakeError::Stranger),
         }
     }

@@ -5,6 +5,7 @@ mod reclaim;
 use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -12,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::builder::BoolishValueParser;
 use farside_directory::{Directory, LenderRecord, Registration};
-use farside_lender::{Config, Lender};
+use farside_lender::{Config, JobBandwidth, Lender};
 use farside_wire::{Member, SLAB_UNIT_BYTES};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tracing::level_filters::LevelFilter;
@@ -70,6 +71,12 @@ pub struct Options {
     /// Limit the traffic each way, to stand in for a link: 10Gbit/s, 500MiB/s
     #[arg(long, value_name = "RATE", value_parser = values::rate)]
     bandwidth: Option<u64>,
+    /// The playground's --job-bandwidth
+    #[arg(long, hide = true, value_parser = values::rate, requires = "job_links")]
+    job_bandwidth: Option<u64>,
+    /// The file through which the playground's lenders share that limit
+    #[arg(long, hide = true)]
+    job_links: Option<PathBuf>,
     /// Serve Prometheus metrics at http://ADDRESS/metrics
     #[arg(long, value_name = "ADDRESS", value_parser = values::address)]
     metrics: Option<SocketAddr>,
@@ -91,11 +98,13 @@ pub fn run(options: &Options) -> Result<()> {
     );
     start_logging(options);
 
+    let job_bandwidth = options.job_bandwidth.zip(options.job_links.clone());
     let config = Config {
         listen,
         tls: options.tls,
         latency: options.latency,
         bandwidth_bytes_per_s: options.bandwidth,
+        job_bandwidth: job_bandwidth.map(|(bytes_per_s, file)| JobBandwidth { bytes_per_s, file }),
         workers: options.threads.map_or_else(farside_lender::default_workers, NonZeroUsize::get),
         ..Config::new(options.capacity, secret)
     };

@@ -53,6 +53,9 @@ pub struct Options {
     /// Limit each lender's traffic each way: 10Gbit/s, 500MiB/s
     #[arg(long, value_name = "RATE", value_parser = values::rate)]
     bandwidth: Option<u64>,
+    /// Limit each job's traffic with all the lenders together, each way. Their traffic with each other is not counted
+    #[arg(long, value_name = "RATE", value_parser = values::rate)]
+    job_bandwidth: Option<u64>,
     /// Encrypt the connections to the lenders
     #[arg(long)]
     tls: bool,
@@ -141,6 +144,9 @@ fn start_lenders(options: &Options, environment: &Environment, folder: &Path) ->
         command.args(["lend", "--listen=127.0.0.1:0"]).arg(format!("--capacity={}", options.capacity));
         command.arg(format!("--latency={}ns", options.latency.as_nanos()));
         command.args(options.bandwidth.map(|rate| format!("--bandwidth={rate}")));
+        if let Some(rate) = options.job_bandwidth {
+            command.arg(format!("--job-bandwidth={rate}")).arg("--job-links").arg(folder.join("job-links"));
+        }
         command.args(options.tls.then_some("--tls"));
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(&log)?).process_group(0);
         match own_cores(&cores, index, options.lenders.get()) {
