@@ -98,7 +98,7 @@ define linkonce_odr hidden ptr @farside.nonnull(ptr %pointer) alwaysinline nounw
 
 ; %holder is a stack slot with the nest's frame, or with null while the frame is left. True: run the original loop.
 ; That counts its iterations in %done, and is timed unless %allowance holds 65536.
-define linkonce_odr hidden i1 @farside.enter(ptr %holder, ptr %done, ptr %allowance, ptr %nest, i1 %declines) alwaysinline nounwind {
+define linkonce_odr hidden i1 @farside.enter(ptr %holder, ptr %countdown, ptr %done, ptr %allowance, ptr %nest, i1 %declines) alwaysinline nounwind {
   call void @farside.ran(ptr %done, ptr %allowance, ptr %nest)
   store i64 0, ptr %done
   br i1 %declines, label %decline, label %ask, !prof !2
@@ -115,7 +115,21 @@ original:
   store i64 %allowed, ptr %allowance
   ret i1 true
 planned:
+  call void @farside.take_countdown(ptr %frame, ptr %countdown)
   ret i1 false
+}
+
+; While the frame is held, its header's countdown lives in the stack slot %countdown.
+define linkonce_odr hidden void @farside.take_countdown(ptr %frame, ptr %countdown) alwaysinline nounwind {
+  %left = call i64 @farside.get(ptr %frame, i64 -128)
+  store i64 %left, ptr %countdown
+  ret void
+}
+
+define linkonce_odr hidden void @farside.return_countdown(ptr %frame, ptr %countdown) alwaysinline nounwind {
+  %left = load i64, ptr %countdown
+  call void @farside.set(ptr %frame, i64 -128, i64 %left)
+  ret void
 }
 
 define linkonce_odr hidden void @farside.ran(ptr %done, ptr %allowance, ptr %nest) alwaysinline nounwind {
@@ -131,11 +145,12 @@ end:
   ret void
 }
 
-define linkonce_odr hidden void @farside.leave(ptr %holder) alwaysinline nounwind {
+define linkonce_odr hidden void @farside.leave(ptr %holder, ptr %countdown) alwaysinline nounwind {
   %frame = load ptr, ptr %holder
   %left = icmp eq ptr %frame, null
   br i1 %left, label %done, label %leave
 leave:
+  call void @farside.return_countdown(ptr %frame, ptr %countdown)
   call void @farside_leave(ptr %frame)
   br label %done
 done:
@@ -143,12 +158,13 @@ done:
   ret void
 }
 
-define linkonce_odr hidden void @farside.resume(ptr %holder, ptr %nest) alwaysinline nounwind {
+define linkonce_odr hidden void @farside.resume(ptr %holder, ptr %countdown, ptr %nest) alwaysinline nounwind {
   %frame = load ptr, ptr %holder
   %left = icmp eq ptr %frame, null
   br i1 %left, label %resume, label %done
 resume:
   %resumed = call nonnull ptr @farside_resume(ptr %nest)
+  call void @farside.take_countdown(ptr %resumed, ptr %countdown)
   store ptr %resumed, ptr %holder
   br label %done
 done:
@@ -156,16 +172,22 @@ done:
 }
 
 ; At the top of an iteration. True if the frame has been left, so that the nest can switch to another version.
-define linkonce_odr hidden i1 @farside.poll(ptr %holder, ptr %nest, i1 %may_switch) alwaysinline nounwind {
-  %frame = load ptr, ptr %holder
-  %header = getelementptr i8, ptr %frame, i64 -128
-  %due = call i1 @farside.look_due(ptr %header)
+define linkonce_odr hidden i1 @farside.poll(ptr %holder, ptr %countdown, ptr %nest, i1 %may_switch) alwaysinline nounwind {
+  %due = call i1 @farside.look_due(ptr %countdown)
   br i1 %due, label %poll, label %done, !prof !2
 poll:
+  %frame = load ptr, ptr %holder
+  call void @farside.return_countdown(ptr %frame, ptr %countdown)
   %resumed = call ptr @farside_poll(ptr %frame, ptr %nest, i1 zeroext %may_switch)
   store ptr %resumed, ptr %holder
-  %left = icmp eq ptr %resumed, null
-  ret i1 %left
+  %is_null = icmp eq ptr %resumed, null
+  %left = and i1 %is_null, %may_switch
+  br i1 %left, label %switch, label %stay
+switch:
+  ret i1 true
+stay:
+  call void @farside.take_countdown(ptr %resumed, ptr %countdown)
+  br label %done
 done:
   ret i1 false
 }

@@ -13,10 +13,10 @@ use super::checks::{Check, Layout};
 use super::fast_paths::{Shape, call, shift, slot};
 use super::sections::Section;
 use super::version::{self, Progress, Switch};
-use crate::analysis::effects::{Defines, Effect};
+use crate::analysis::effects::{Defines, Effect, takes_next_chunk};
 use crate::analysis::{access::Access, address::split_offset, loops::Loop};
 use crate::ir::{Block, Builder, Function, Opcode, Ordering, Value};
-use farside_abi::{Kind, MAX_WIDTH, SLOT_BYTES, UNTIMED_ALLOWANCE};
+use farside_abi::{Kind, MAX_WIDTH, UNTIMED_ALLOWANCE};
 use std::collections::HashMap;
 
 /// A nest that has been given two versions, of which one has a frame.
@@ -24,6 +24,9 @@ pub struct Frame {
     /// The stack slot.
     holder: Value,
     descriptor: Value,
+    /// A stack slot that stands in for [`farside_abi::Header::countdown`] while the frame is held. In the frame itself
+    /// it might alias any access, which costs a tight loop a third of its speed.
+    pub countdown: Value,
     /// See [`Progress`].
     done: Value,
     allowance: Value,
@@ -40,17 +43,13 @@ impl Frame {
             slot
         };
         let (holder, done) = (variable("frame", unit.pointer().zero()), variable("done", unit.i64(0)));
+        let countdown = variable("countdown", unit.i64(0));
         let allowance = variable("allowance", unit.i64(UNTIMED_ALLOWANCE as u64));
         let switch = version::duplicate(nest, &Progress { counted, done, allowance }, may_switch, |builder| {
             let declines = any_far(builder, layout.local_pointers()).unwrap_or(unit.int(1).zero());
-            call(builder, "farside.enter", &[holder, done, allowance, descriptor, declines])
+            call(builder, "farside.enter", &[holder, countdown, done, allowance, descriptor, declines])
         });
-        Self { holder, descriptor, done, allowance, switch }
-    }
-
-    /// The address of the current frame's [`farside_abi::Header`].
-    pub fn header(&self, builder: &Builder) -> Value {
-        shift(builder, self.slot(builder, 0), -(SLOT_BYTES.cast_signed() as i64))
+        Self { holder, descriptor, countdown, done, allowance, switch }
     }
 
     /// The address of one of the current frame's slots.
@@ -161,7 +160,7 @@ impl Frame {
     /// Makes a block begin by counting an iteration.
     pub fn count(&self, block: Block) {
         let builder = Builder::before(block.first_insertion_point());
-        call(&builder, "farside.spend", &[self.header(&builder), builder.unit().i64(1)]);
+        call(&builder, "farside.spend", &[self.countdown, builder.unit().i64(1)]);
     }
 
     /// Makes a block begin by counting an iteration, and now and then by calling the runtime. The frame may be left
@@ -169,7 +168,9 @@ impl Frame {
     pub fn poll(&self, block: Block, is_outermost: bool) {
         let switch = self.switch.filter(|_| is_outermost);
         let may_switch = block.function().unit().int(1).constant(switch.is_some().into());
-        let poll = |builder: &Builder| call(builder, "farside.poll", &[self.holder, self.descriptor, may_switch]);
+        let poll = |builder: &Builder| {
+            call(builder, "farside.poll", &[self.holder, self.countdown, self.descriptor, may_switch])
+        };
         match switch {
             Some(switch) => switch.leave_if(block, poll),
             None => _ = poll(&Builder::before(block.first_insertion_point())),
@@ -179,7 +180,8 @@ impl Frame {
     /// Leaves the frame on each exit and before each barrier, and resumes it after each barrier. Nothing may be
     /// inserted into the nest afterwards, or it could come before a resumption.
     pub fn bracket(&self, layout: &Layout, barriers: &[Value], exits: &[Block]) {
-        let resume = |builder: Builder| call(&builder, "farside.resume", &[self.holder, self.descriptor]);
+        let resume =
+            |builder: Builder| call(&builder, "farside.resume", &[self.holder, self.countdown, self.descriptor]);
         for &barrier in barriers {
             // With no store to drain, an atomic need not leave the frame.
             if !barrier.is_call()
@@ -189,7 +191,7 @@ impl Frame {
                 call(&Builder::after(barrier), "farside.acquire", &[self.holder]);
                 continue;
             }
-            call(&Builder::before(barrier), "farside.leave", &[self.holder]);
+            call(&Builder::before(barrier), "farside.leave", &[self.holder, self.countdown]);
             if barrier.is_terminator() {
                 for next in barrier.successors().into_iter().filter(|next| !exits.contains(next)) {
                     resume(Builder::before(next.first_insertion_point()));
@@ -200,7 +202,7 @@ impl Frame {
         }
         for exit in exits {
             let builder = Builder::before(exit.first_insertion_point());
-            call(&builder, "farside.leave", &[self.holder]);
+            call(&builder, "farside.leave", &[self.holder, self.countdown]);
             call(&builder, "farside.ran", &[self.done, self.allowance, self.descriptor]);
         }
     }
@@ -219,7 +221,7 @@ pub fn barriers(nest: &Loop, layout: &Layout, defines: Defines) -> Vec<Value> {
         Effect::Reads => layout.buffers_stores(),
         Effect::Acquires => layout.sections.iter().any(Section::buffers_loads),
         Effect::Synchronises => layout.buffers(),
-        Effect::Opaque => true,
+        Effect::Opaque => !instruction.is_call() || !takes_next_chunk(instruction, defines),
     };
     nest.instructions().into_iter().filter(is_barrier).collect()
 }

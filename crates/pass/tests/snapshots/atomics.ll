@@ -40,6 +40,8 @@ before:
   %0 = alloca [4 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done = alloca i64, align 8
   store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
@@ -47,11 +49,11 @@ before:
   br label %choose
 choose:
   %1 = phi i64 [ 0, %before ], [ %17, %switch ], [ %i, %switch13 ]
-  %2 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  %2 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %2, label %switch, label %switch13
 switch13:
   %i = phi i64 [ %next, %latch ], [ %1, %choose ]
-  %3 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %3 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %3, label %choose, label %count, !prof !0
 count:
   %4 = load ptr, ptr %frame, align 8
@@ -87,16 +89,16 @@ loop:
   %first = icmp eq i64 %old, 0
   br i1 %first, label %publish, label %latch
 publish:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   store atomic i64 %i, ptr @ready release, align 8
-  call void @farside.resume(ptr %frame, ptr @farside.nest)
+  call void @farside.resume(ptr %frame, ptr %countdown, ptr @farside.nest)
   br label %latch
 latch:
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
   br i1 %more, label %switch13, label %exit
 exit:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 switch:

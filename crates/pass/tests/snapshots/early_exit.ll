@@ -30,15 +30,17 @@ define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done = alloca i64, align 8
   store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %0 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  %0 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %0, label %plain1, label %loop
 loop:
   %i = phi i64 [ %next, %latch ], [ 0, %choose ]
-  %1 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 false)
+  %1 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 false)
   %at = getelementptr i64, ptr %a, i64 %i
   %2 = load ptr, ptr %frame, align 8
   %3 = call ptr @farside.stream(ptr %2, ptr %at)
@@ -52,12 +54,12 @@ latch:
 common.ret:
   ret void
 exit:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   br label %common.ret
 found:
   %.0 = phi i64 [ %4, %plain1 ], [ %i, %loop ]
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   store i64 %.0, ptr %b, align 8
   br label %common.ret

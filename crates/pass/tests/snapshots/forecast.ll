@@ -59,6 +59,8 @@ before:
   %3 = alloca [8 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done1 = alloca i64, align 8
   store i64 0, ptr %done1, align 8
   %frame = alloca ptr, align 8
@@ -66,11 +68,11 @@ before:
   br label %choose
 choose:
   %4 = phi i64 [ 0, %before ], [ %33, %switch ], [ %first, %switch46 ]
-  %5 = call i1 @farside.enter(ptr %frame, ptr %done1, ptr %allowance, ptr @farside.nest, i1 false)
+  %5 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done1, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %5, label %switch, label %switch46
 switch46:
   %first = phi i64 [ %last, %done ], [ %4, %choose ]
-  %6 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %6 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %6, label %choose, label %batch, !prof !0
 batch:
   %last = add i64 %first, 1024
@@ -93,7 +95,7 @@ look:
   call void @farside.look_ahead(ptr %8, ptr @farside.route, ptr %1)
   br label %head
 head:
-  %13 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 false)
+  %13 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 false)
   %14 = load ptr, ptr %frame, align 8
   %15 = getelementptr i8, ptr %14, i64 128
   %16 = call i1 @farside.is_open(ptr %15)
@@ -108,10 +110,10 @@ checked:
   %20 = getelementptr i8, ptr %19, i64 128
   br label %checked45
 checked45:
-  %.155 = phi i64 [ %124, %end40 ], [ %i, %checked ]
-  %.1 = phi i64 [ %125, %end40 ], [ %noted, %checked ]
+  %.155 = phi i64 [ %122, %end40 ], [ %i, %checked ]
+  %.1 = phi i64 [ %123, %end40 ], [ %noted, %checked ]
   %.052 = phi ptr [ %slot29, %end40 ], [ %slot, %checked ]
-  %.051 = phi ptr [ %129, %end40 ], [ %20, %checked ]
+  %.051 = phi ptr [ %127, %end40 ], [ %20, %checked ]
   %21 = call ptr @farside.gather(ptr %.051, ptr %.052, i64 0)
   %row = load i64, ptr %21, align 1
   %note = getelementptr i64, ptr %rows, i64 %.1
@@ -119,11 +121,11 @@ checked45:
   %23 = getelementptr i8, ptr %22, i64 256
   br label %probe
 probe:
-  %.054 = phi i64 [ %124, %end42 ], [ %.155, %checked45 ]
-  %.053 = phi i64 [ %125, %end42 ], [ %.1, %checked45 ]
+  %.054 = phi i64 [ %122, %end42 ], [ %.155, %checked45 ]
+  %.053 = phi i64 [ %123, %end42 ], [ %.1, %checked45 ]
   %.050 = phi i64 [ %row30, %end42 ], [ %row, %checked45 ]
   %.049 = phi ptr [ %note31, %end42 ], [ %note, %checked45 ]
-  %.0 = phi ptr [ %139, %end42 ], [ %23, %checked45 ]
+  %.0 = phi ptr [ %137, %end42 ], [ %23, %checked45 ]
   call void @farside.mapped(ptr %.0, ptr %.049, i64 8)
   store i64 %.050, ptr %.049, align 8
   %matches = icmp ne i64 %.050, 0
@@ -149,7 +151,7 @@ look48:
   call void @farside.look_ahead(ptr %25, ptr @farside.route.5, ptr %0)
   br label %read
 read:
-  %29 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 false)
+  %29 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 false)
   %match = getelementptr i64, ptr %rows, i64 %j
   %index = load i64, ptr %match, align 8
   %cell = getelementptr i64, ptr %column, i64 %index
@@ -165,7 +167,7 @@ done:
   %more = icmp ult i64 %last, %n
   br i1 %more, label %switch46, label %exit
 exit:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done1, ptr %allowance, ptr @farside.nest)
   ret void
 switch:
@@ -189,159 +191,149 @@ strip25:
   %57 = call i64 @farside.less(i64 %55, i64 48)
   %58 = load ptr, ptr %frame, align 8
   %59 = getelementptr i8, ptr %58, i64 768
-  %60 = load ptr, ptr %frame, align 8
-  %61 = getelementptr i8, ptr %60, i64 -128
-  %62 = call i64 @farside.credit(ptr %59)
-  %63 = call i64 @farside.credit(ptr %61)
-  %64 = mul i64 %i, 1
-  %65 = add i64 1, %64
-  %66 = freeze i64 %65
-  %67 = freeze i64 %last
-  %68 = sub i64 %67, %66
-  %69 = icmp ne i64 %66, %67
-  %70 = select i1 %69, i64 %68, i64 0
-  %71 = udiv i64 %70, 1
-  %72 = add i64 %71, 1
-  %73 = call i64 @farside.least(i64 %57, i64 %62)
-  %74 = call i64 @farside.least(i64 %73, i64 %63)
-  %length = call i64 @farside.least(i64 %74, i64 %72)
-  %75 = load ptr, ptr %frame, align 8
-  %76 = getelementptr i8, ptr %75, i64 128
+  %60 = call i64 @farside.credit(ptr %59)
+  %61 = call i64 @farside.credit(ptr %countdown)
+  %62 = mul i64 %i, 1
+  %63 = add i64 1, %62
+  %64 = freeze i64 %63
+  %65 = freeze i64 %last
+  %66 = sub i64 %65, %64
+  %67 = icmp ne i64 %64, %65
+  %68 = select i1 %67, i64 %66, i64 0
+  %69 = udiv i64 %68, 1
+  %70 = add i64 %69, 1
+  %71 = call i64 @farside.least(i64 %57, i64 %60)
+  %72 = call i64 @farside.least(i64 %71, i64 %61)
+  %length = call i64 @farside.least(i64 %72, i64 %70)
+  %73 = load ptr, ptr %frame, align 8
+  %74 = getelementptr i8, ptr %73, i64 128
+  %75 = load i64, ptr %74, align 8
+  store i64 %75, ptr %3, align 8
+  %76 = getelementptr i8, ptr %74, i64 8
   %77 = load i64, ptr %76, align 8
-  store i64 %77, ptr %3, align 8
-  %78 = getelementptr i8, ptr %76, i64 8
-  %79 = load i64, ptr %78, align 8
-  %80 = getelementptr i8, ptr %3, i64 8
-  store i64 %79, ptr %80, align 8
-  %81 = getelementptr i8, ptr %76, i64 16
-  %82 = load i64, ptr %81, align 8
-  %83 = getelementptr i8, ptr %3, i64 16
-  store i64 %82, ptr %83, align 8
-  %84 = getelementptr i8, ptr %76, i64 24
-  %85 = load i64, ptr %84, align 8
-  %86 = getelementptr i8, ptr %3, i64 24
-  store i64 %85, ptr %86, align 8
-  %87 = getelementptr i8, ptr %76, i64 32
-  %88 = load i64, ptr %87, align 8
-  %89 = getelementptr i8, ptr %3, i64 32
-  store i64 %88, ptr %89, align 8
-  %90 = getelementptr i8, ptr %76, i64 40
-  %91 = load i64, ptr %90, align 8
-  %92 = getelementptr i8, ptr %3, i64 40
-  store i64 %91, ptr %92, align 8
-  %93 = getelementptr i8, ptr %76, i64 48
-  %94 = load i64, ptr %93, align 8
-  %95 = getelementptr i8, ptr %3, i64 48
-  store i64 %94, ptr %95, align 8
-  %96 = getelementptr i8, ptr %76, i64 56
-  %97 = load i64, ptr %96, align 8
-  %98 = getelementptr i8, ptr %3, i64 56
-  store i64 %97, ptr %98, align 8
-  %99 = load ptr, ptr %frame, align 8
-  %100 = getelementptr i8, ptr %99, i64 256
+  %78 = getelementptr i8, ptr %3, i64 8
+  store i64 %77, ptr %78, align 8
+  %79 = getelementptr i8, ptr %74, i64 16
+  %80 = load i64, ptr %79, align 8
+  %81 = getelementptr i8, ptr %3, i64 16
+  store i64 %80, ptr %81, align 8
+  %82 = getelementptr i8, ptr %74, i64 24
+  %83 = load i64, ptr %82, align 8
+  %84 = getelementptr i8, ptr %3, i64 24
+  store i64 %83, ptr %84, align 8
+  %85 = getelementptr i8, ptr %74, i64 32
+  %86 = load i64, ptr %85, align 8
+  %87 = getelementptr i8, ptr %3, i64 32
+  store i64 %86, ptr %87, align 8
+  %88 = getelementptr i8, ptr %74, i64 40
+  %89 = load i64, ptr %88, align 8
+  %90 = getelementptr i8, ptr %3, i64 40
+  store i64 %89, ptr %90, align 8
+  %91 = getelementptr i8, ptr %74, i64 48
+  %92 = load i64, ptr %91, align 8
+  %93 = getelementptr i8, ptr %3, i64 48
+  store i64 %92, ptr %93, align 8
+  %94 = getelementptr i8, ptr %74, i64 56
+  %95 = load i64, ptr %94, align 8
+  %96 = getelementptr i8, ptr %3, i64 56
+  store i64 %95, ptr %96, align 8
+  %97 = load ptr, ptr %frame, align 8
+  %98 = getelementptr i8, ptr %97, i64 256
+  %99 = load i64, ptr %98, align 8
+  store i64 %99, ptr %2, align 8
+  %100 = getelementptr i8, ptr %98, i64 8
   %101 = load i64, ptr %100, align 8
-  store i64 %101, ptr %2, align 8
-  %102 = getelementptr i8, ptr %100, i64 8
-  %103 = load i64, ptr %102, align 8
-  %104 = getelementptr i8, ptr %2, i64 8
-  store i64 %103, ptr %104, align 8
-  %105 = getelementptr i8, ptr %100, i64 16
-  %106 = load i64, ptr %105, align 8
-  %107 = getelementptr i8, ptr %2, i64 16
-  store i64 %106, ptr %107, align 8
-  %108 = getelementptr i8, ptr %100, i64 24
-  %109 = load i64, ptr %108, align 8
-  %110 = getelementptr i8, ptr %2, i64 24
-  store i64 %109, ptr %110, align 8
-  %111 = getelementptr i8, ptr %100, i64 32
-  %112 = load i64, ptr %111, align 8
-  %113 = getelementptr i8, ptr %2, i64 32
-  store i64 %112, ptr %113, align 8
-  %114 = getelementptr i8, ptr %100, i64 40
-  %115 = load i64, ptr %114, align 8
-  %116 = getelementptr i8, ptr %2, i64 40
-  store i64 %115, ptr %116, align 8
-  %117 = getelementptr i8, ptr %100, i64 48
-  %118 = load i64, ptr %117, align 8
-  %119 = getelementptr i8, ptr %2, i64 48
-  store i64 %118, ptr %119, align 8
-  %120 = getelementptr i8, ptr %100, i64 56
-  %121 = load i64, ptr %120, align 8
-  %122 = getelementptr i8, ptr %2, i64 56
-  store i64 %121, ptr %122, align 8
-  %123 = icmp ne i64 %length, 0
-  br i1 %123, label %quick41, label %checked, !prof !1
+  %102 = getelementptr i8, ptr %2, i64 8
+  store i64 %101, ptr %102, align 8
+  %103 = getelementptr i8, ptr %98, i64 16
+  %104 = load i64, ptr %103, align 8
+  %105 = getelementptr i8, ptr %2, i64 16
+  store i64 %104, ptr %105, align 8
+  %106 = getelementptr i8, ptr %98, i64 24
+  %107 = load i64, ptr %106, align 8
+  %108 = getelementptr i8, ptr %2, i64 24
+  store i64 %107, ptr %108, align 8
+  %109 = getelementptr i8, ptr %98, i64 32
+  %110 = load i64, ptr %109, align 8
+  %111 = getelementptr i8, ptr %2, i64 32
+  store i64 %110, ptr %111, align 8
+  %112 = getelementptr i8, ptr %98, i64 40
+  %113 = load i64, ptr %112, align 8
+  %114 = getelementptr i8, ptr %2, i64 40
+  store i64 %113, ptr %114, align 8
+  %115 = getelementptr i8, ptr %98, i64 48
+  %116 = load i64, ptr %115, align 8
+  %117 = getelementptr i8, ptr %2, i64 48
+  store i64 %116, ptr %117, align 8
+  %118 = getelementptr i8, ptr %98, i64 56
+  %119 = load i64, ptr %118, align 8
+  %120 = getelementptr i8, ptr %2, i64 56
+  store i64 %119, ptr %120, align 8
+  %121 = icmp ne i64 %length, 0
+  br i1 %121, label %quick41, label %checked, !prof !1
 quick41:
-  %done26 = phi i64 [ %141, %quick39 ], [ 0, %strip25 ]
-  %124 = phi i64 [ %i.next35, %quick39 ], [ %i, %strip25 ]
-  %125 = phi i64 [ %noted.next34, %quick39 ], [ %noted, %strip25 ]
-  %126 = mul i64 8, %done26
-  %127 = getelementptr i8, ptr %56, i64 %126
-  %key28 = load i64, ptr %127, align 1
+  %done26 = phi i64 [ %139, %quick39 ], [ 0, %strip25 ]
+  %122 = phi i64 [ %i.next35, %quick39 ], [ %i, %strip25 ]
+  %123 = phi i64 [ %noted.next34, %quick39 ], [ %noted, %strip25 ]
+  %124 = mul i64 8, %done26
+  %125 = getelementptr i8, ptr %56, i64 %124
+  %key28 = load i64, ptr %125, align 1
   %slot29 = getelementptr i64, ptr %table, i64 %key28
-  %128 = load ptr, ptr %frame, align 8
-  %129 = getelementptr i8, ptr %128, i64 128
-  %130 = select i1 %54, i64 48, i64 0
-  %131 = mul i64 8, %130
-  %132 = getelementptr i8, ptr %56, i64 %131
-  %133 = mul i64 8, %done26
-  %134 = getelementptr i8, ptr %132, i64 %133
-  %135 = load i64, ptr %134, align 1
-  %slot37 = getelementptr i64, ptr %table, i64 %135
+  %126 = load ptr, ptr %frame, align 8
+  %127 = getelementptr i8, ptr %126, i64 128
+  %128 = select i1 %54, i64 48, i64 0
+  %129 = mul i64 8, %128
+  %130 = getelementptr i8, ptr %56, i64 %129
+  %131 = mul i64 8, %done26
+  %132 = getelementptr i8, ptr %130, i64 %131
+  %133 = load i64, ptr %132, align 1
+  %slot37 = getelementptr i64, ptr %table, i64 %133
   call void @farside.prefetch(ptr %slot37)
-  %136 = call i1 @farside.in_view(ptr %3, ptr %slot29)
-  br i1 %136, label %quick43, label %end40, !prof !2
+  %134 = call i1 @farside.in_view(ptr %3, ptr %slot29)
+  br i1 %134, label %quick43, label %end40, !prof !2
 quick43:
-  %137 = freeze ptr %slot29
-  %row30 = load i64, ptr %137, align 1
-  %note31 = getelementptr i64, ptr %rows, i64 %125
-  %138 = load ptr, ptr %frame, align 8
-  %139 = getelementptr i8, ptr %138, i64 256
-  %140 = call i1 @farside.in_view(ptr %2, ptr %note31)
-  br i1 %140, label %quick39, label %end42, !prof !2
+  %135 = freeze ptr %slot29
+  %row30 = load i64, ptr %135, align 1
+  %note31 = getelementptr i64, ptr %rows, i64 %123
+  %136 = load ptr, ptr %frame, align 8
+  %137 = getelementptr i8, ptr %136, i64 256
+  %138 = call i1 @farside.in_view(ptr %2, ptr %note31)
+  br i1 %138, label %quick39, label %end42, !prof !2
 quick39:
   store i64 %row30, ptr %note31, align 8
   %matches32 = icmp ne i64 %row30, 0
   %kept33 = zext i1 %matches32 to i64
-  %noted.next34 = add i64 %125, %kept33
-  %i.next35 = add i64 %124, 1
+  %noted.next34 = add i64 %123, %kept33
+  %i.next35 = add i64 %122, 1
   %probing36 = icmp ne i64 %i.next35, %last
-  %141 = add i64 %done26, 1
-  %142 = icmp ne i64 %141, %length
-  br i1 %142, label %quick41, label %quick
+  %139 = add i64 %done26, 1
+  %140 = icmp ne i64 %139, %length
+  br i1 %140, label %quick41, label %quick
 quick:
   br i1 %probing36, label %end, label %end38
 end:
-  %143 = load ptr, ptr %frame, align 8
-  %144 = getelementptr i8, ptr %143, i64 768
-  %145 = load ptr, ptr %frame, align 8
-  %146 = getelementptr i8, ptr %145, i64 -128
-  call void @farside.spend(ptr %144, i64 %done26)
-  call void @farside.spend(ptr %146, i64 %done26)
+  %141 = load ptr, ptr %frame, align 8
+  %142 = getelementptr i8, ptr %141, i64 768
+  call void @farside.spend(ptr %142, i64 %done26)
+  call void @farside.spend(ptr %countdown, i64 %done26)
   br label %count
 end38:
-  %147 = load ptr, ptr %frame, align 8
-  %148 = getelementptr i8, ptr %147, i64 768
-  %149 = load ptr, ptr %frame, align 8
-  %150 = getelementptr i8, ptr %149, i64 -128
-  call void @farside.spend(ptr %148, i64 %done26)
-  call void @farside.spend(ptr %150, i64 %done26)
+  %143 = load ptr, ptr %frame, align 8
+  %144 = getelementptr i8, ptr %143, i64 768
+  call void @farside.spend(ptr %144, i64 %done26)
+  call void @farside.spend(ptr %countdown, i64 %done26)
   br label %between
 end40:
-  %151 = load ptr, ptr %frame, align 8
-  %152 = getelementptr i8, ptr %151, i64 768
-  %153 = load ptr, ptr %frame, align 8
-  %154 = getelementptr i8, ptr %153, i64 -128
-  call void @farside.spend(ptr %152, i64 %done26)
-  call void @farside.spend(ptr %154, i64 %done26)
+  %145 = load ptr, ptr %frame, align 8
+  %146 = getelementptr i8, ptr %145, i64 768
+  call void @farside.spend(ptr %146, i64 %done26)
+  call void @farside.spend(ptr %countdown, i64 %done26)
   br label %checked45
 end42:
-  %155 = load ptr, ptr %frame, align 8
-  %156 = getelementptr i8, ptr %155, i64 768
-  %157 = load ptr, ptr %frame, align 8
-  %158 = getelementptr i8, ptr %157, i64 -128
-  call void @farside.spend(ptr %156, i64 %done26)
-  call void @farside.spend(ptr %158, i64 %done26)
+  %147 = load ptr, ptr %frame, align 8
+  %148 = getelementptr i8, ptr %147, i64 768
+  call void @farside.spend(ptr %148, i64 %done26)
+  call void @farside.spend(ptr %countdown, i64 %done26)
   br label %probe
 }
 define internal void @f.runahead(ptr %frame, ptr %0) #8 {

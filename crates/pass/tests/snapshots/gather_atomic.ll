@@ -35,6 +35,8 @@ before:
   %1 = alloca i64, align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done = alloca i64, align 8
   store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
@@ -43,12 +45,12 @@ before:
 choose:
   %2 = phi i64 [ 0, %before ], [ %23, %switch ], [ %i, %switch13 ]
   %3 = phi i64 [ 0, %before ], [ %24, %switch ], [ %sum, %switch13 ]
-  %4 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  %4 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %4, label %switch, label %switch13
 switch13:
   %i = phi i64 [ %next, %loop ], [ %2, %choose ]
   %sum = phi i64 [ %total, %loop ], [ %3, %choose ]
-  %5 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %5 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %5, label %choose, label %count, !prof !0
 count:
   %6 = load ptr, ptr %frame, align 8
@@ -91,7 +93,7 @@ loop:
   br i1 %more, label %switch13, label %exit
 exit:
   %.0 = phi i64 [ %total10, %plain1 ], [ %total, %loop ]
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret i64 %.0
 switch:

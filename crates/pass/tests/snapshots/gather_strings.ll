@@ -36,6 +36,8 @@ before:
   %1 = alloca [256 x i8], align 1
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done = alloca i64, align 8
   store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
@@ -44,11 +46,11 @@ before:
   br label %choose
 choose:
   %2 = phi i64 [ 0, %before ], [ %16, %switch ], [ %i, %switch9 ]
-  %3 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  %3 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %3, label %switch, label %switch9
 switch9:
   %i = phi i64 [ %next, %loop ], [ %2, %choose ]
-  %4 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %4 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %4, label %choose, label %count, !prof !0
 count:
   %5 = load ptr, ptr %frame, align 8
@@ -79,7 +81,7 @@ loop:
   %more = icmp ult i64 %next, %n
   br i1 %more, label %switch9, label %exit
 exit:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 switch:

@@ -30,15 +30,17 @@ define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done = alloca i64, align 8
   store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %0 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  %0 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %0, label %plain1, label %head
 head:
   %i = phi i64 [ %next16, %end ], [ %next, %loop ], [ 0, %choose ]
-  %1 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 false)
+  %1 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 false)
   %2 = load ptr, ptr %frame, align 8
   %3 = ptrtoint ptr %a to i64
   %4 = mul i64 %3, 1
@@ -50,27 +52,25 @@ head:
   %10 = call i1 @farside.is_far(ptr %9)
   %11 = call i64 @farside.steps_inside(ptr %2, ptr %9, i64 32)
   %12 = call i64 @farside.less(i64 %11, i64 0)
-  %13 = load ptr, ptr %frame, align 8
-  %14 = getelementptr i8, ptr %13, i64 -128
-  %15 = call i64 @farside.credit(ptr %14)
-  %16 = mul i64 %i, 1
-  %17 = add i64 1, %16
-  %18 = freeze i64 %17
-  %19 = freeze i64 %n
-  %20 = sub i64 %19, %18
-  %21 = icmp ult i64 %18, %19
-  %22 = select i1 %21, i64 %20, i64 0
-  %23 = udiv i64 %22, 1
-  %24 = add i64 %23, 1
-  %25 = call i64 @farside.least(i64 %12, i64 %15)
-  %length = call i64 @farside.least(i64 %25, i64 %24)
-  %26 = icmp ne i64 %length, 0
-  br i1 %26, label %quick19, label %loop, !prof !0
+  %13 = call i64 @farside.credit(ptr %countdown)
+  %14 = mul i64 %i, 1
+  %15 = add i64 1, %14
+  %16 = freeze i64 %15
+  %17 = freeze i64 %n
+  %18 = sub i64 %17, %16
+  %19 = icmp ult i64 %16, %17
+  %20 = select i1 %19, i64 %18, i64 0
+  %21 = udiv i64 %20, 1
+  %22 = add i64 %21, 1
+  %23 = call i64 @farside.least(i64 %12, i64 %13)
+  %length = call i64 @farside.least(i64 %23, i64 %22)
+  %24 = icmp ne i64 %length, 0
+  br i1 %24, label %quick19, label %loop, !prof !0
 loop:
   %row = getelementptr [32 x i8], ptr %a, i64 %i
   %rest = getelementptr i8, ptr %row, i64 8
-  %27 = load ptr, ptr %frame, align 8
-  call void @farside.mapped(ptr %27, ptr %rest, i64 24)
+  %25 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %25, ptr %rest, i64 24)
   call void @llvm.memset.p0.i64(ptr align 8 %rest, i8 0, i64 24, i1 false)
   %flag = getelementptr i8, ptr %row, i64 16
   store i8 1, ptr %flag, align 1
@@ -81,35 +81,31 @@ loop:
   %more = icmp ult i64 %next, %n
   br i1 %more, label %head, label %exit
 exit:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 quick19:
-  %done10 = phi i64 [ %32, %quick19 ], [ 0, %head ]
-  %31 = phi i64 [ %next16, %quick19 ], [ %i, %head ]
-  %row11 = getelementptr [32 x i8], ptr %a, i64 %31
+  %done10 = phi i64 [ %30, %quick19 ], [ 0, %head ]
+  %29 = phi i64 [ %next16, %quick19 ], [ %i, %head ]
+  %row11 = getelementptr [32 x i8], ptr %a, i64 %29
   %rest12 = getelementptr i8, ptr %row11, i64 8
   call void @llvm.memset.p0.i64(ptr align 8 %rest12, i8 0, i64 24, i1 false)
   %flag13 = getelementptr i8, ptr %row11, i64 16
   store i8 1, ptr %flag13, align 1
-  %id.at14 = getelementptr i64, ptr %b, i64 %31
+  %id.at14 = getelementptr i64, ptr %b, i64 %29
   %id15 = load i64, ptr %id.at14, align 8
   store i64 %id15, ptr %row11, align 8
-  %next16 = add i64 %31, 1
+  %next16 = add i64 %29, 1
   %more17 = icmp ult i64 %next16, %n
-  %32 = add i64 %done10, 1
-  %33 = icmp ne i64 %32, %length
-  br i1 %33, label %quick19, label %quick
+  %30 = add i64 %done10, 1
+  %31 = icmp ne i64 %30, %length
+  br i1 %31, label %quick19, label %quick
 quick:
   br i1 %more17, label %end, label %end18
 end:
-  %34 = load ptr, ptr %frame, align 8
-  %35 = getelementptr i8, ptr %34, i64 -128
-  call void @farside.spend(ptr %35, i64 %done10)
+  call void @farside.spend(ptr %countdown, i64 %done10)
   br label %head
 end18:
-  %36 = load ptr, ptr %frame, align 8
-  %37 = getelementptr i8, ptr %36, i64 -128
-  call void @farside.spend(ptr %37, i64 %done10)
+  call void @farside.spend(ptr %countdown, i64 %done10)
   br label %exit
 }

@@ -24,6 +24,8 @@ define void @f(ptr %a, ptr %b, i64 %n) #0 {
 before:
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done = alloca i64, align 8
   store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
@@ -32,12 +34,12 @@ before:
 choose:
   %0 = phi i64 [ 0, %before ], [ %6, %switch ], [ %i, %switch5 ]
   %1 = phi ptr [ %a, %before ], [ %7, %switch ], [ %node, %switch5 ]
-  %2 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  %2 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %2, label %switch, label %switch5
 switch5:
   %i = phi i64 [ %next, %loop ], [ %0, %choose ]
   %node = phi ptr [ %link, %loop ], [ %1, %choose ]
-  %3 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %3 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %3, label %choose, label %loop, !prof !0
 loop:
   %4 = load ptr, ptr %frame, align 8
@@ -47,7 +49,7 @@ loop:
   %more = icmp ult i64 %next, %n
   br i1 %more, label %switch5, label %exit
 exit:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 switch:

@@ -27,6 +27,8 @@ define void @f(ptr %a, ptr %b, i64 %n) #1 {
 before:
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done = alloca i64, align 8
   store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
@@ -34,25 +36,25 @@ before:
   br label %choose
 choose:
   %0 = phi i64 [ 0, %before ], [ %5, %switch ], [ %i, %switch5 ]
-  %1 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  %1 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %1, label %switch, label %switch5
 switch5:
   %i = phi i64 [ %next, %loop ], [ %0, %choose ]
-  %2 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %2 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %2, label %choose, label %loop, !prof !0
 loop:
   %to = getelementptr i64, ptr %a, i64 %i
   %3 = load ptr, ptr %frame, align 8
   %4 = call ptr @farside.append(ptr %3, ptr %to, i64 8)
   store i64 %i, ptr %4, align 1
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @free(ptr %b)
-  call void @farside.resume(ptr %frame, ptr @farside.nest)
+  call void @farside.resume(ptr %frame, ptr %countdown, ptr @farside.nest)
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
   br i1 %more, label %switch5, label %exit
 exit:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 switch:

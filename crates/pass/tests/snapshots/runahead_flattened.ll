@@ -41,6 +41,8 @@ before:
   %0 = alloca [6 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done = alloca i64, align 8
   store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
@@ -49,16 +51,16 @@ before:
 choose:
   %1 = phi i64 [ 0, %before ], [ %22, %switch ], [ %i, %switch13 ]
   %2 = phi i32 [ %first, %before ], [ %23, %switch ], [ %head, %switch13 ]
-  %3 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  %3 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %3, label %switch, label %switch13
 switch13:
   %i = phi i64 [ %next, %advance ], [ %1, %choose ]
   %head = phi i32 [ %next.head, %advance ], [ %2, %choose ]
-  %4 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %4 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %4, label %choose, label %chain, !prof !0
 chain:
   %row = phi i32 [ %link, %chain ], [ %head, %switch13 ]
-  %5 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 false)
+  %5 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 false)
   %link.at = getelementptr i32, ptr %links, i32 %row
   %6 = load ptr, ptr %frame, align 8
   %7 = call ptr @farside.gather(ptr %6, ptr %link.at, i64 0)
@@ -100,7 +102,7 @@ advance:
   %more = icmp ult i64 %next, %n
   br i1 %more, label %switch13, label %exit
 exit:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 switch:

@@ -41,6 +41,8 @@ before:
   %0 = alloca [4 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done = alloca i64, align 8
   store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
@@ -49,12 +51,12 @@ before:
 choose:
   %1 = phi i64 [ 0, %before ], [ %16, %switch ], [ %i, %switch13 ]
   %2 = phi ptr [ %a, %before ], [ %17, %switch ], [ %base, %switch13 ]
-  %3 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  %3 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %3, label %switch, label %switch13
 switch13:
   %i = phi i64 [ %next, %latch ], [ %1, %choose ]
   %base = phi ptr [ %base.next, %latch ], [ %2, %choose ]
-  %4 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %4 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %4, label %choose, label %count, !prof !0
 count:
   %5 = load ptr, ptr %frame, align 8
@@ -85,9 +87,9 @@ loop:
   %full = icmp eq i64 %old, -1
   br i1 %full, label %grow, label %latch
 grow:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @grow(ptr %table)
-  call void @farside.resume(ptr %frame, ptr @farside.nest)
+  call void @farside.resume(ptr %frame, ptr %countdown, ptr @farside.nest)
   %moved = load ptr, ptr %table, align 8
   br label %latch
 latch:
@@ -96,7 +98,7 @@ latch:
   %more = icmp ult i64 %next, %n
   br i1 %more, label %switch13, label %exit
 exit:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 switch:

@@ -37,6 +37,8 @@ before:
   %0 = alloca [4 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done = alloca i64, align 8
   store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
@@ -45,12 +47,12 @@ before:
 choose:
   %1 = phi i64 [ 0, %before ], [ %16, %switch ], [ %i, %switch12 ]
   %2 = phi i64 [ 0, %before ], [ %17, %switch ], [ %best, %switch12 ]
-  %3 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  %3 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %3, label %switch, label %switch12
 switch12:
   %i = phi i64 [ %next, %latch ], [ %1, %choose ]
   %best = phi i64 [ %best.next, %latch ], [ %2, %choose ]
-  %4 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %4 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %4, label %choose, label %count, !prof !0
 count:
   %5 = load ptr, ptr %frame, align 8
@@ -88,7 +90,7 @@ latch:
   %more = icmp ult i64 %next, %n
   br i1 %more, label %switch12, label %exit
 exit:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 switch:

@@ -44,18 +44,20 @@ before:
   %1 = alloca [4 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done = alloca i64, align 8
   store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
   br label %choose
 choose:
-  %2 = phi i64 [ 0, %before ], [ %30, %switch ], [ %i, %switch16 ]
-  %3 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  %2 = phi i64 [ 0, %before ], [ %28, %switch ], [ %i, %switch16 ]
+  %3 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %3, label %switch, label %switch16
 switch16:
   %i = phi i64 [ %next, %latch ], [ %2, %choose ]
-  %4 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %4 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %4, label %choose, label %count17, !prof !0
 count17:
   %5 = load ptr, ptr %frame, align 8
@@ -100,19 +102,17 @@ look19:
   call void @farside.look_ahead(ptr %17, ptr @farside.route.5, ptr %0)
   br label %sum
 sum:
-  %22 = load ptr, ptr %frame, align 8
-  %23 = getelementptr i8, ptr %22, i64 -128
-  call void @farside.spend(ptr %23, i64 1)
+  call void @farside.spend(ptr %countdown, i64 1)
   %at = getelementptr i64, ptr %rows, i64 %r
-  %24 = load ptr, ptr %frame, align 8
-  %25 = getelementptr i8, ptr %24, i64 128
-  %26 = call ptr @farside.indexed(ptr %25, ptr %at, i64 8, i64 64, i1 false)
-  %row = load i64, ptr %26, align 1
+  %22 = load ptr, ptr %frame, align 8
+  %23 = getelementptr i8, ptr %22, i64 128
+  %24 = call ptr @farside.indexed(ptr %23, ptr %at, i64 8, i64 64, i1 false)
+  %row = load i64, ptr %24, align 1
   %value.at = getelementptr i64, ptr %values, i64 %row
-  %27 = load ptr, ptr %frame, align 8
-  %28 = getelementptr i8, ptr %27, i64 256
-  %29 = call ptr @farside.gather(ptr %28, ptr %value.at, i64 0)
-  %value = load i64, ptr %29, align 1
+  %25 = load ptr, ptr %frame, align 8
+  %26 = getelementptr i8, ptr %25, i64 256
+  %27 = call ptr @farside.gather(ptr %26, ptr %value.at, i64 0)
+  %value = load i64, ptr %27, align 1
   store i64 %value, ptr @result, align 8
   %r.next = add i64 %r, 1
   %more.rows = icmp ult i64 %r.next, %count
@@ -122,15 +122,15 @@ latch:
   %more = icmp ult i64 %next, %n
   br i1 %more, label %switch16, label %exit
 exit:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 switch:
-  %30 = phi i64 [ %next14, %plain3 ], [ %2, %choose ]
-  %31 = load i64, ptr %done, align 8
-  %32 = load i64, ptr %allowance, align 8
-  %33 = icmp uge i64 %31, %32
-  br i1 %33, label %choose, label %plain1, !prof !0
+  %28 = phi i64 [ %next14, %plain3 ], [ %2, %choose ]
+  %29 = load i64, ptr %done, align 8
+  %30 = load i64, ptr %allowance, align 8
+  %31 = icmp uge i64 %29, %30
+  br i1 %31, label %choose, label %plain1, !prof !0
 }
 define internal void @f.runahead(ptr %frame, ptr %0) #9 {
 entry:

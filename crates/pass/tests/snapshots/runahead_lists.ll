@@ -56,6 +56,8 @@ before:
   %0 = alloca [3 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done1 = alloca i64, align 8
   store i64 0, ptr %done1, align 8
   %frame = alloca ptr, align 8
@@ -63,11 +65,11 @@ before:
   br label %choose
 choose:
   %1 = phi i64 [ 0, %before ], [ %27, %switch ], [ %i, %switch27 ]
-  %2 = call i1 @farside.enter(ptr %frame, ptr %done1, ptr %allowance, ptr @farside.nest, i1 false)
+  %2 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done1, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %2, label %switch, label %switch27
 switch27:
   %i = phi i64 [ %next, %done ], [ %1, %choose ]
-  %3 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %3 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %3, label %choose, label %count28, !prof !0
 count28:
   %4 = load ptr, ptr %frame, align 8
@@ -106,7 +108,7 @@ row:
 merge:
   %p = phi ptr [ %left, %row ], [ %p.next, %merge ]
   %j = phi i64 [ 0, %row ], [ %j.next, %merge ]
-  %20 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 false)
+  %20 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 false)
   %21 = load ptr, ptr %frame, align 8
   %22 = getelementptr i8, ptr %21, i64 512
   %23 = call ptr @farside.indexed(ptr %22, ptr %p, i64 4, i64 64, i1 false)
@@ -133,7 +135,7 @@ done:
   br i1 %more, label %switch27, label %exit
 exit:
   %result = phi i64 [ %last, %done ], [ %37, %plain4 ]
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done1, ptr %allowance, ptr @farside.nest)
   ret i64 %result
 switch:

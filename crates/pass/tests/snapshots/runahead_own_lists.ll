@@ -49,18 +49,20 @@ before:
   %2 = alloca [8 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done = alloca i64, align 8
   store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
   br label %choose
 choose:
-  %3 = phi i64 [ 0, %before ], [ %38, %switch ], [ %i, %switch35 ]
-  %4 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  %3 = phi i64 [ 0, %before ], [ %36, %switch ], [ %i, %switch35 ]
+  %4 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %4, label %switch, label %switch35
 switch35:
   %i = phi i64 [ %next, %latch ], [ %3, %choose ]
-  %5 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %5 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %5, label %choose, label %count, !prof !0
 count:
   %6 = load ptr, ptr %frame, align 8
@@ -112,30 +114,28 @@ look37:
   call void @farside.look_ahead(ptr %22, ptr @farside.route.6, ptr %0)
   br label %head
 head:
+  call void @farside.spend(ptr %countdown, i64 1)
   %27 = load ptr, ptr %frame, align 8
-  %28 = getelementptr i8, ptr %27, i64 -128
-  call void @farside.spend(ptr %28, i64 1)
-  %29 = load ptr, ptr %frame, align 8
-  %30 = getelementptr i8, ptr %29, i64 384
-  %31 = call i1 @farside.is_open(ptr %30)
-  br i1 %31, label %strip19, label %checked
+  %28 = getelementptr i8, ptr %27, i64 384
+  %29 = call i1 @farside.is_open(ptr %28)
+  br i1 %29, label %strip19, label %checked
 checked:
   %at = getelementptr i32, ptr %b, i64 %e
-  %32 = load ptr, ptr %frame, align 8
-  %33 = getelementptr i8, ptr %32, i64 256
-  %34 = call ptr @farside.stream(ptr %33, ptr %at)
-  %index = load i32, ptr %34, align 1
+  %30 = load ptr, ptr %frame, align 8
+  %31 = getelementptr i8, ptr %30, i64 256
+  %32 = call ptr @farside.stream(ptr %31, ptr %at)
+  %index = load i32, ptr %32, align 1
   %wide = zext i32 %index to i64
   %share.at = getelementptr i32, ptr %a, i64 %wide
-  %35 = load ptr, ptr %frame, align 8
-  %36 = getelementptr i8, ptr %35, i64 384
+  %33 = load ptr, ptr %frame, align 8
+  %34 = getelementptr i8, ptr %33, i64 384
   br label %edges
 edges:
-  %.039 = phi i64 [ %98, %end32 ], [ %e, %checked ]
+  %.039 = phi i64 [ %96, %end32 ], [ %e, %checked ]
   %.038 = phi ptr [ %share.at24, %end32 ], [ %share.at, %checked ]
-  %.0 = phi ptr [ %102, %end32 ], [ %36, %checked ]
-  %37 = call ptr @farside.gather(ptr %.0, ptr %.038, i64 0)
-  %share = load i32, ptr %37, align 1
+  %.0 = phi ptr [ %100, %end32 ], [ %34, %checked ]
+  %35 = call ptr @farside.gather(ptr %.0, ptr %.038, i64 0)
+  %share = load i32, ptr %35, align 1
   store i32 %share, ptr @result, align 4
   %e.next = add i64 %.039, 1
   %more.edges = icmp ult i64 %e.next, %last
@@ -145,132 +145,126 @@ latch:
   %more = icmp ult i64 %next, %n
   br i1 %more, label %switch35, label %exit
 exit:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 switch:
-  %38 = phi i64 [ %next17, %plain3 ], [ %3, %choose ]
-  %39 = load i64, ptr %done, align 8
-  %40 = load i64, ptr %allowance, align 8
-  %41 = icmp uge i64 %39, %40
-  br i1 %41, label %choose, label %plain1, !prof !0
+  %36 = phi i64 [ %next17, %plain3 ], [ %3, %choose ]
+  %37 = load i64, ptr %done, align 8
+  %38 = load i64, ptr %allowance, align 8
+  %39 = icmp uge i64 %37, %38
+  br i1 %39, label %choose, label %plain1, !prof !0
 strip19:
-  %47 = load ptr, ptr %frame, align 8
-  %48 = getelementptr i8, ptr %47, i64 256
-  %49 = ptrtoint ptr %b to i64
-  %50 = mul i64 %49, 1
-  %51 = add i64 0, %50
-  %52 = mul i64 %e, 4
-  %53 = add i64 %51, %52
-  %54 = freeze i64 %53
-  %55 = inttoptr i64 %54 to ptr
-  %56 = call i1 @farside.is_far(ptr %55)
-  %57 = call i64 @farside.steps_inside(ptr %48, ptr %55, i64 4)
-  %58 = call ptr @farside.buffered(ptr %48, ptr %55)
-  %59 = call i64 @farside.less(i64 %57, i64 48)
-  %60 = load ptr, ptr %frame, align 8
-  %61 = getelementptr i8, ptr %60, i64 640
-  %62 = call i64 @farside.credit(ptr %61)
-  %63 = mul i64 %e, 1
-  %64 = add i64 1, %63
-  %65 = freeze i64 %64
-  %66 = freeze i64 %last
-  %67 = sub i64 %66, %65
-  %68 = icmp ult i64 %65, %66
-  %69 = select i1 %68, i64 %67, i64 0
-  %70 = udiv i64 %69, 1
-  %71 = add i64 %70, 1
-  %72 = call i64 @farside.least(i64 %59, i64 %62)
-  %length = call i64 @farside.least(i64 %72, i64 %71)
-  %73 = load ptr, ptr %frame, align 8
-  %74 = getelementptr i8, ptr %73, i64 384
+  %45 = load ptr, ptr %frame, align 8
+  %46 = getelementptr i8, ptr %45, i64 256
+  %47 = ptrtoint ptr %b to i64
+  %48 = mul i64 %47, 1
+  %49 = add i64 0, %48
+  %50 = mul i64 %e, 4
+  %51 = add i64 %49, %50
+  %52 = freeze i64 %51
+  %53 = inttoptr i64 %52 to ptr
+  %54 = call i1 @farside.is_far(ptr %53)
+  %55 = call i64 @farside.steps_inside(ptr %46, ptr %53, i64 4)
+  %56 = call ptr @farside.buffered(ptr %46, ptr %53)
+  %57 = call i64 @farside.less(i64 %55, i64 48)
+  %58 = load ptr, ptr %frame, align 8
+  %59 = getelementptr i8, ptr %58, i64 640
+  %60 = call i64 @farside.credit(ptr %59)
+  %61 = mul i64 %e, 1
+  %62 = add i64 1, %61
+  %63 = freeze i64 %62
+  %64 = freeze i64 %last
+  %65 = sub i64 %64, %63
+  %66 = icmp ult i64 %63, %64
+  %67 = select i1 %66, i64 %65, i64 0
+  %68 = udiv i64 %67, 1
+  %69 = add i64 %68, 1
+  %70 = call i64 @farside.least(i64 %57, i64 %60)
+  %length = call i64 @farside.least(i64 %70, i64 %69)
+  %71 = load ptr, ptr %frame, align 8
+  %72 = getelementptr i8, ptr %71, i64 384
+  %73 = load i64, ptr %72, align 8
+  store i64 %73, ptr %2, align 8
+  %74 = getelementptr i8, ptr %72, i64 8
   %75 = load i64, ptr %74, align 8
-  store i64 %75, ptr %2, align 8
-  %76 = getelementptr i8, ptr %74, i64 8
-  %77 = load i64, ptr %76, align 8
-  %78 = getelementptr i8, ptr %2, i64 8
-  store i64 %77, ptr %78, align 8
-  %79 = getelementptr i8, ptr %74, i64 16
-  %80 = load i64, ptr %79, align 8
-  %81 = getelementptr i8, ptr %2, i64 16
-  store i64 %80, ptr %81, align 8
-  %82 = getelementptr i8, ptr %74, i64 24
-  %83 = load i64, ptr %82, align 8
-  %84 = getelementptr i8, ptr %2, i64 24
-  store i64 %83, ptr %84, align 8
-  %85 = getelementptr i8, ptr %74, i64 32
-  %86 = load i64, ptr %85, align 8
-  %87 = getelementptr i8, ptr %2, i64 32
-  store i64 %86, ptr %87, align 8
-  %88 = getelementptr i8, ptr %74, i64 40
-  %89 = load i64, ptr %88, align 8
-  %90 = getelementptr i8, ptr %2, i64 40
-  store i64 %89, ptr %90, align 8
-  %91 = getelementptr i8, ptr %74, i64 48
-  %92 = load i64, ptr %91, align 8
-  %93 = getelementptr i8, ptr %2, i64 48
-  store i64 %92, ptr %93, align 8
-  %94 = getelementptr i8, ptr %74, i64 56
-  %95 = load i64, ptr %94, align 8
-  %96 = getelementptr i8, ptr %2, i64 56
-  store i64 %95, ptr %96, align 8
-  %97 = icmp ne i64 %length, 0
-  br i1 %97, label %quick33, label %checked, !prof !1
+  %76 = getelementptr i8, ptr %2, i64 8
+  store i64 %75, ptr %76, align 8
+  %77 = getelementptr i8, ptr %72, i64 16
+  %78 = load i64, ptr %77, align 8
+  %79 = getelementptr i8, ptr %2, i64 16
+  store i64 %78, ptr %79, align 8
+  %80 = getelementptr i8, ptr %72, i64 24
+  %81 = load i64, ptr %80, align 8
+  %82 = getelementptr i8, ptr %2, i64 24
+  store i64 %81, ptr %82, align 8
+  %83 = getelementptr i8, ptr %72, i64 32
+  %84 = load i64, ptr %83, align 8
+  %85 = getelementptr i8, ptr %2, i64 32
+  store i64 %84, ptr %85, align 8
+  %86 = getelementptr i8, ptr %72, i64 40
+  %87 = load i64, ptr %86, align 8
+  %88 = getelementptr i8, ptr %2, i64 40
+  store i64 %87, ptr %88, align 8
+  %89 = getelementptr i8, ptr %72, i64 48
+  %90 = load i64, ptr %89, align 8
+  %91 = getelementptr i8, ptr %2, i64 48
+  store i64 %90, ptr %91, align 8
+  %92 = getelementptr i8, ptr %72, i64 56
+  %93 = load i64, ptr %92, align 8
+  %94 = getelementptr i8, ptr %2, i64 56
+  store i64 %93, ptr %94, align 8
+  %95 = icmp ne i64 %length, 0
+  br i1 %95, label %quick33, label %checked, !prof !1
 quick33:
-  %done20 = phi i64 [ %111, %quick31 ], [ 0, %strip19 ]
-  %98 = phi i64 [ %e.next26, %quick31 ], [ %e, %strip19 ]
-  %99 = mul i64 4, %done20
-  %100 = getelementptr i8, ptr %58, i64 %99
-  %index22 = load i32, ptr %100, align 1
+  %done20 = phi i64 [ %109, %quick31 ], [ 0, %strip19 ]
+  %96 = phi i64 [ %e.next26, %quick31 ], [ %e, %strip19 ]
+  %97 = mul i64 4, %done20
+  %98 = getelementptr i8, ptr %56, i64 %97
+  %index22 = load i32, ptr %98, align 1
   %wide23 = zext i32 %index22 to i64
   %share.at24 = getelementptr i32, ptr %a, i64 %wide23
-  %101 = load ptr, ptr %frame, align 8
-  %102 = getelementptr i8, ptr %101, i64 384
-  %103 = select i1 %56, i64 48, i64 0
-  %104 = mul i64 4, %103
-  %105 = getelementptr i8, ptr %58, i64 %104
-  %106 = mul i64 4, %done20
-  %107 = getelementptr i8, ptr %105, i64 %106
-  %108 = load i32, ptr %107, align 1
-  %wide28 = zext i32 %108 to i64
+  %99 = load ptr, ptr %frame, align 8
+  %100 = getelementptr i8, ptr %99, i64 384
+  %101 = select i1 %54, i64 48, i64 0
+  %102 = mul i64 4, %101
+  %103 = getelementptr i8, ptr %56, i64 %102
+  %104 = mul i64 4, %done20
+  %105 = getelementptr i8, ptr %103, i64 %104
+  %106 = load i32, ptr %105, align 1
+  %wide28 = zext i32 %106 to i64
   %share.at29 = getelementptr i32, ptr %a, i64 %wide28
   call void @farside.prefetch(ptr %share.at29)
-  %109 = call i1 @farside.in_view(ptr %2, ptr %share.at24)
-  br i1 %109, label %quick31, label %end32, !prof !2
+  %107 = call i1 @farside.in_view(ptr %2, ptr %share.at24)
+  br i1 %107, label %quick31, label %end32, !prof !2
 quick31:
-  %110 = freeze ptr %share.at24
-  %share25 = load i32, ptr %110, align 1
+  %108 = freeze ptr %share.at24
+  %share25 = load i32, ptr %108, align 1
   store i32 %share25, ptr @result, align 4
-  %e.next26 = add i64 %98, 1
+  %e.next26 = add i64 %96, 1
   %more.edges27 = icmp ult i64 %e.next26, %last
-  %111 = add i64 %done20, 1
-  %112 = icmp ne i64 %111, %length
-  br i1 %112, label %quick33, label %quick
+  %109 = add i64 %done20, 1
+  %110 = icmp ne i64 %109, %length
+  br i1 %110, label %quick33, label %quick
 quick:
   br i1 %more.edges27, label %end, label %end30
 end:
-  %113 = load ptr, ptr %frame, align 8
-  %114 = getelementptr i8, ptr %113, i64 640
-  %115 = load ptr, ptr %frame, align 8
-  %116 = getelementptr i8, ptr %115, i64 -128
-  call void @farside.spend(ptr %114, i64 %done20)
-  call void @farside.spend(ptr %116, i64 %done20)
+  %111 = load ptr, ptr %frame, align 8
+  %112 = getelementptr i8, ptr %111, i64 640
+  call void @farside.spend(ptr %112, i64 %done20)
+  call void @farside.spend(ptr %countdown, i64 %done20)
   br label %count36
 end30:
-  %117 = load ptr, ptr %frame, align 8
-  %118 = getelementptr i8, ptr %117, i64 640
-  %119 = load ptr, ptr %frame, align 8
-  %120 = getelementptr i8, ptr %119, i64 -128
-  call void @farside.spend(ptr %118, i64 %done20)
-  call void @farside.spend(ptr %120, i64 %done20)
+  %113 = load ptr, ptr %frame, align 8
+  %114 = getelementptr i8, ptr %113, i64 640
+  call void @farside.spend(ptr %114, i64 %done20)
+  call void @farside.spend(ptr %countdown, i64 %done20)
   br label %latch
 end32:
-  %121 = load ptr, ptr %frame, align 8
-  %122 = getelementptr i8, ptr %121, i64 640
-  %123 = load ptr, ptr %frame, align 8
-  %124 = getelementptr i8, ptr %123, i64 -128
-  call void @farside.spend(ptr %122, i64 %done20)
-  call void @farside.spend(ptr %124, i64 %done20)
+  %115 = load ptr, ptr %frame, align 8
+  %116 = getelementptr i8, ptr %115, i64 640
+  call void @farside.spend(ptr %116, i64 %done20)
+  call void @farside.spend(ptr %countdown, i64 %done20)
   br label %edges
 }
 define internal void @f.runahead(ptr %frame, ptr %0) #8 {

@@ -46,18 +46,20 @@ before:
   %1 = alloca [8 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done = alloca i64, align 8
   store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
   br label %choose
 choose:
-  %2 = phi i64 [ 0, %before ], [ %24, %switch ], [ %i, %switch33 ]
-  %3 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  %2 = phi i64 [ 0, %before ], [ %22, %switch ], [ %i, %switch33 ]
+  %3 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %3, label %switch, label %switch33
 switch33:
   %i = phi i64 [ %next, %latch ], [ %2, %choose ]
-  %4 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %4 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %4, label %choose, label %loop, !prof !0
 loop:
   %first.at = getelementptr i64, ptr %offsets, i64 %i
@@ -82,30 +84,28 @@ look:
   call void @farside.look_ahead(ptr %9, ptr @farside.route, ptr %0)
   br label %head
 head:
+  call void @farside.spend(ptr %countdown, i64 1)
   %13 = load ptr, ptr %frame, align 8
-  %14 = getelementptr i8, ptr %13, i64 -128
-  call void @farside.spend(ptr %14, i64 1)
-  %15 = load ptr, ptr %frame, align 8
-  %16 = getelementptr i8, ptr %15, i64 256
-  %17 = call i1 @farside.is_open(ptr %16)
-  br i1 %17, label %strip17, label %checked
+  %14 = getelementptr i8, ptr %13, i64 256
+  %15 = call i1 @farside.is_open(ptr %14)
+  br i1 %15, label %strip17, label %checked
 checked:
   %at = getelementptr i32, ptr %b, i64 %e
-  %18 = load ptr, ptr %frame, align 8
-  %19 = getelementptr i8, ptr %18, i64 128
-  %20 = call ptr @farside.stream(ptr %19, ptr %at)
-  %index = load i32, ptr %20, align 1
+  %16 = load ptr, ptr %frame, align 8
+  %17 = getelementptr i8, ptr %16, i64 128
+  %18 = call ptr @farside.stream(ptr %17, ptr %at)
+  %index = load i32, ptr %18, align 1
   %wide = zext i32 %index to i64
   %share.at = getelementptr i32, ptr %a, i64 %wide
-  %21 = load ptr, ptr %frame, align 8
-  %22 = getelementptr i8, ptr %21, i64 256
+  %19 = load ptr, ptr %frame, align 8
+  %20 = getelementptr i8, ptr %19, i64 256
   br label %edges
 edges:
-  %.035 = phi i64 [ %84, %end30 ], [ %e, %checked ]
+  %.035 = phi i64 [ %82, %end30 ], [ %e, %checked ]
   %.034 = phi ptr [ %share.at22, %end30 ], [ %share.at, %checked ]
-  %.0 = phi ptr [ %88, %end30 ], [ %22, %checked ]
-  %23 = call ptr @farside.gather(ptr %.0, ptr %.034, i64 0)
-  %share = load i32, ptr %23, align 1
+  %.0 = phi ptr [ %86, %end30 ], [ %20, %checked ]
+  %21 = call ptr @farside.gather(ptr %.0, ptr %.034, i64 0)
+  %share = load i32, ptr %21, align 1
   store i32 %share, ptr @result, align 4
   %e.next = add i64 %.035, 1
   %more.edges = icmp ult i64 %e.next, %last
@@ -115,132 +115,126 @@ latch:
   %more = icmp ult i64 %next, %n
   br i1 %more, label %switch33, label %exit
 exit:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 switch:
-  %24 = phi i64 [ %next15, %plain3 ], [ %2, %choose ]
-  %25 = load i64, ptr %done, align 8
-  %26 = load i64, ptr %allowance, align 8
-  %27 = icmp uge i64 %25, %26
-  br i1 %27, label %choose, label %plain1, !prof !0
+  %22 = phi i64 [ %next15, %plain3 ], [ %2, %choose ]
+  %23 = load i64, ptr %done, align 8
+  %24 = load i64, ptr %allowance, align 8
+  %25 = icmp uge i64 %23, %24
+  br i1 %25, label %choose, label %plain1, !prof !0
 strip17:
-  %33 = load ptr, ptr %frame, align 8
-  %34 = getelementptr i8, ptr %33, i64 128
-  %35 = ptrtoint ptr %b to i64
-  %36 = mul i64 %35, 1
-  %37 = add i64 0, %36
-  %38 = mul i64 %e, 4
-  %39 = add i64 %37, %38
-  %40 = freeze i64 %39
-  %41 = inttoptr i64 %40 to ptr
-  %42 = call i1 @farside.is_far(ptr %41)
-  %43 = call i64 @farside.steps_inside(ptr %34, ptr %41, i64 4)
-  %44 = call ptr @farside.buffered(ptr %34, ptr %41)
-  %45 = call i64 @farside.less(i64 %43, i64 48)
-  %46 = load ptr, ptr %frame, align 8
-  %47 = getelementptr i8, ptr %46, i64 384
-  %48 = call i64 @farside.credit(ptr %47)
-  %49 = mul i64 %e, 1
-  %50 = add i64 1, %49
-  %51 = freeze i64 %50
-  %52 = freeze i64 %last
-  %53 = sub i64 %52, %51
-  %54 = icmp ult i64 %51, %52
-  %55 = select i1 %54, i64 %53, i64 0
-  %56 = udiv i64 %55, 1
-  %57 = add i64 %56, 1
-  %58 = call i64 @farside.least(i64 %45, i64 %48)
-  %length = call i64 @farside.least(i64 %58, i64 %57)
-  %59 = load ptr, ptr %frame, align 8
-  %60 = getelementptr i8, ptr %59, i64 256
+  %31 = load ptr, ptr %frame, align 8
+  %32 = getelementptr i8, ptr %31, i64 128
+  %33 = ptrtoint ptr %b to i64
+  %34 = mul i64 %33, 1
+  %35 = add i64 0, %34
+  %36 = mul i64 %e, 4
+  %37 = add i64 %35, %36
+  %38 = freeze i64 %37
+  %39 = inttoptr i64 %38 to ptr
+  %40 = call i1 @farside.is_far(ptr %39)
+  %41 = call i64 @farside.steps_inside(ptr %32, ptr %39, i64 4)
+  %42 = call ptr @farside.buffered(ptr %32, ptr %39)
+  %43 = call i64 @farside.less(i64 %41, i64 48)
+  %44 = load ptr, ptr %frame, align 8
+  %45 = getelementptr i8, ptr %44, i64 384
+  %46 = call i64 @farside.credit(ptr %45)
+  %47 = mul i64 %e, 1
+  %48 = add i64 1, %47
+  %49 = freeze i64 %48
+  %50 = freeze i64 %last
+  %51 = sub i64 %50, %49
+  %52 = icmp ult i64 %49, %50
+  %53 = select i1 %52, i64 %51, i64 0
+  %54 = udiv i64 %53, 1
+  %55 = add i64 %54, 1
+  %56 = call i64 @farside.least(i64 %43, i64 %46)
+  %length = call i64 @farside.least(i64 %56, i64 %55)
+  %57 = load ptr, ptr %frame, align 8
+  %58 = getelementptr i8, ptr %57, i64 256
+  %59 = load i64, ptr %58, align 8
+  store i64 %59, ptr %1, align 8
+  %60 = getelementptr i8, ptr %58, i64 8
   %61 = load i64, ptr %60, align 8
-  store i64 %61, ptr %1, align 8
-  %62 = getelementptr i8, ptr %60, i64 8
-  %63 = load i64, ptr %62, align 8
-  %64 = getelementptr i8, ptr %1, i64 8
-  store i64 %63, ptr %64, align 8
-  %65 = getelementptr i8, ptr %60, i64 16
-  %66 = load i64, ptr %65, align 8
-  %67 = getelementptr i8, ptr %1, i64 16
-  store i64 %66, ptr %67, align 8
-  %68 = getelementptr i8, ptr %60, i64 24
-  %69 = load i64, ptr %68, align 8
-  %70 = getelementptr i8, ptr %1, i64 24
-  store i64 %69, ptr %70, align 8
-  %71 = getelementptr i8, ptr %60, i64 32
-  %72 = load i64, ptr %71, align 8
-  %73 = getelementptr i8, ptr %1, i64 32
-  store i64 %72, ptr %73, align 8
-  %74 = getelementptr i8, ptr %60, i64 40
-  %75 = load i64, ptr %74, align 8
-  %76 = getelementptr i8, ptr %1, i64 40
-  store i64 %75, ptr %76, align 8
-  %77 = getelementptr i8, ptr %60, i64 48
-  %78 = load i64, ptr %77, align 8
-  %79 = getelementptr i8, ptr %1, i64 48
-  store i64 %78, ptr %79, align 8
-  %80 = getelementptr i8, ptr %60, i64 56
-  %81 = load i64, ptr %80, align 8
-  %82 = getelementptr i8, ptr %1, i64 56
-  store i64 %81, ptr %82, align 8
-  %83 = icmp ne i64 %length, 0
-  br i1 %83, label %quick31, label %checked, !prof !1
+  %62 = getelementptr i8, ptr %1, i64 8
+  store i64 %61, ptr %62, align 8
+  %63 = getelementptr i8, ptr %58, i64 16
+  %64 = load i64, ptr %63, align 8
+  %65 = getelementptr i8, ptr %1, i64 16
+  store i64 %64, ptr %65, align 8
+  %66 = getelementptr i8, ptr %58, i64 24
+  %67 = load i64, ptr %66, align 8
+  %68 = getelementptr i8, ptr %1, i64 24
+  store i64 %67, ptr %68, align 8
+  %69 = getelementptr i8, ptr %58, i64 32
+  %70 = load i64, ptr %69, align 8
+  %71 = getelementptr i8, ptr %1, i64 32
+  store i64 %70, ptr %71, align 8
+  %72 = getelementptr i8, ptr %58, i64 40
+  %73 = load i64, ptr %72, align 8
+  %74 = getelementptr i8, ptr %1, i64 40
+  store i64 %73, ptr %74, align 8
+  %75 = getelementptr i8, ptr %58, i64 48
+  %76 = load i64, ptr %75, align 8
+  %77 = getelementptr i8, ptr %1, i64 48
+  store i64 %76, ptr %77, align 8
+  %78 = getelementptr i8, ptr %58, i64 56
+  %79 = load i64, ptr %78, align 8
+  %80 = getelementptr i8, ptr %1, i64 56
+  store i64 %79, ptr %80, align 8
+  %81 = icmp ne i64 %length, 0
+  br i1 %81, label %quick31, label %checked, !prof !1
 quick31:
-  %done18 = phi i64 [ %97, %quick29 ], [ 0, %strip17 ]
-  %84 = phi i64 [ %e.next24, %quick29 ], [ %e, %strip17 ]
-  %85 = mul i64 4, %done18
-  %86 = getelementptr i8, ptr %44, i64 %85
-  %index20 = load i32, ptr %86, align 1
+  %done18 = phi i64 [ %95, %quick29 ], [ 0, %strip17 ]
+  %82 = phi i64 [ %e.next24, %quick29 ], [ %e, %strip17 ]
+  %83 = mul i64 4, %done18
+  %84 = getelementptr i8, ptr %42, i64 %83
+  %index20 = load i32, ptr %84, align 1
   %wide21 = zext i32 %index20 to i64
   %share.at22 = getelementptr i32, ptr %a, i64 %wide21
-  %87 = load ptr, ptr %frame, align 8
-  %88 = getelementptr i8, ptr %87, i64 256
-  %89 = select i1 %42, i64 48, i64 0
-  %90 = mul i64 4, %89
-  %91 = getelementptr i8, ptr %44, i64 %90
-  %92 = mul i64 4, %done18
-  %93 = getelementptr i8, ptr %91, i64 %92
-  %94 = load i32, ptr %93, align 1
-  %wide26 = zext i32 %94 to i64
+  %85 = load ptr, ptr %frame, align 8
+  %86 = getelementptr i8, ptr %85, i64 256
+  %87 = select i1 %40, i64 48, i64 0
+  %88 = mul i64 4, %87
+  %89 = getelementptr i8, ptr %42, i64 %88
+  %90 = mul i64 4, %done18
+  %91 = getelementptr i8, ptr %89, i64 %90
+  %92 = load i32, ptr %91, align 1
+  %wide26 = zext i32 %92 to i64
   %share.at27 = getelementptr i32, ptr %a, i64 %wide26
   call void @farside.prefetch(ptr %share.at27)
-  %95 = call i1 @farside.in_view(ptr %1, ptr %share.at22)
-  br i1 %95, label %quick29, label %end30, !prof !2
+  %93 = call i1 @farside.in_view(ptr %1, ptr %share.at22)
+  br i1 %93, label %quick29, label %end30, !prof !2
 quick29:
-  %96 = freeze ptr %share.at22
-  %share23 = load i32, ptr %96, align 1
+  %94 = freeze ptr %share.at22
+  %share23 = load i32, ptr %94, align 1
   store i32 %share23, ptr @result, align 4
-  %e.next24 = add i64 %84, 1
+  %e.next24 = add i64 %82, 1
   %more.edges25 = icmp ult i64 %e.next24, %last
-  %97 = add i64 %done18, 1
-  %98 = icmp ne i64 %97, %length
-  br i1 %98, label %quick31, label %quick
+  %95 = add i64 %done18, 1
+  %96 = icmp ne i64 %95, %length
+  br i1 %96, label %quick31, label %quick
 quick:
   br i1 %more.edges25, label %end, label %end28
 end:
-  %99 = load ptr, ptr %frame, align 8
-  %100 = getelementptr i8, ptr %99, i64 384
-  %101 = load ptr, ptr %frame, align 8
-  %102 = getelementptr i8, ptr %101, i64 -128
-  call void @farside.spend(ptr %100, i64 %done18)
-  call void @farside.spend(ptr %102, i64 %done18)
+  %97 = load ptr, ptr %frame, align 8
+  %98 = getelementptr i8, ptr %97, i64 384
+  call void @farside.spend(ptr %98, i64 %done18)
+  call void @farside.spend(ptr %countdown, i64 %done18)
   br label %count
 end28:
-  %103 = load ptr, ptr %frame, align 8
-  %104 = getelementptr i8, ptr %103, i64 384
-  %105 = load ptr, ptr %frame, align 8
-  %106 = getelementptr i8, ptr %105, i64 -128
-  call void @farside.spend(ptr %104, i64 %done18)
-  call void @farside.spend(ptr %106, i64 %done18)
+  %99 = load ptr, ptr %frame, align 8
+  %100 = getelementptr i8, ptr %99, i64 384
+  call void @farside.spend(ptr %100, i64 %done18)
+  call void @farside.spend(ptr %countdown, i64 %done18)
   br label %latch
 end30:
-  %107 = load ptr, ptr %frame, align 8
-  %108 = getelementptr i8, ptr %107, i64 384
-  %109 = load ptr, ptr %frame, align 8
-  %110 = getelementptr i8, ptr %109, i64 -128
-  call void @farside.spend(ptr %108, i64 %done18)
-  call void @farside.spend(ptr %110, i64 %done18)
+  %101 = load ptr, ptr %frame, align 8
+  %102 = getelementptr i8, ptr %101, i64 384
+  call void @farside.spend(ptr %102, i64 %done18)
+  call void @farside.spend(ptr %countdown, i64 %done18)
   br label %edges
 }
 define internal void @f.runahead(ptr %frame, ptr %0) #8 {

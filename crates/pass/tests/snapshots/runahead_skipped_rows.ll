@@ -52,18 +52,20 @@ before:
   %2 = alloca [8 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done = alloca i64, align 8
   store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
   br label %choose
 choose:
-  %3 = phi i64 [ 0, %before ], [ %39, %switch ], [ %i, %switch37 ]
-  %4 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  %3 = phi i64 [ 0, %before ], [ %37, %switch ], [ %i, %switch37 ]
+  %4 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %4, label %switch, label %switch37
 switch37:
   %i = phi i64 [ %next, %latch ], [ %3, %choose ]
-  %5 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %5 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %5, label %choose, label %count, !prof !0
 count:
   %6 = load ptr, ptr %frame, align 8
@@ -120,30 +122,28 @@ look39:
   call void @farside.look_ahead(ptr %23, ptr @farside.route.6, ptr %0)
   br label %head
 head:
+  call void @farside.spend(ptr %countdown, i64 1)
   %28 = load ptr, ptr %frame, align 8
-  %29 = getelementptr i8, ptr %28, i64 -128
-  call void @farside.spend(ptr %29, i64 1)
-  %30 = load ptr, ptr %frame, align 8
-  %31 = getelementptr i8, ptr %30, i64 384
-  %32 = call i1 @farside.is_open(ptr %31)
-  br i1 %32, label %strip21, label %checked
+  %29 = getelementptr i8, ptr %28, i64 384
+  %30 = call i1 @farside.is_open(ptr %29)
+  br i1 %30, label %strip21, label %checked
 checked:
   %at = getelementptr i32, ptr %b, i64 %e
-  %33 = load ptr, ptr %frame, align 8
-  %34 = getelementptr i8, ptr %33, i64 256
-  %35 = call ptr @farside.stream(ptr %34, ptr %at)
-  %index = load i32, ptr %35, align 1
+  %31 = load ptr, ptr %frame, align 8
+  %32 = getelementptr i8, ptr %31, i64 256
+  %33 = call ptr @farside.stream(ptr %32, ptr %at)
+  %index = load i32, ptr %33, align 1
   %wide = zext i32 %index to i64
   %share.at = getelementptr i32, ptr %a, i64 %wide
-  %36 = load ptr, ptr %frame, align 8
-  %37 = getelementptr i8, ptr %36, i64 384
+  %34 = load ptr, ptr %frame, align 8
+  %35 = getelementptr i8, ptr %34, i64 384
   br label %edges
 edges:
-  %.041 = phi i64 [ %99, %end34 ], [ %e, %checked ]
+  %.041 = phi i64 [ %97, %end34 ], [ %e, %checked ]
   %.040 = phi ptr [ %share.at26, %end34 ], [ %share.at, %checked ]
-  %.0 = phi ptr [ %103, %end34 ], [ %37, %checked ]
-  %38 = call ptr @farside.gather(ptr %.0, ptr %.040, i64 0)
-  %share = load i32, ptr %38, align 1
+  %.0 = phi ptr [ %101, %end34 ], [ %35, %checked ]
+  %36 = call ptr @farside.gather(ptr %.0, ptr %.040, i64 0)
+  %share = load i32, ptr %36, align 1
   store i32 %share, ptr @result, align 4
   %e.next = add i64 %.041, 1
   %more.edges = icmp ult i64 %e.next, %last
@@ -153,132 +153,126 @@ latch:
   %more = icmp ult i64 %next, %n
   br i1 %more, label %switch37, label %exit
 exit:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 switch:
-  %39 = phi i64 [ %next19, %plain4 ], [ %3, %choose ]
-  %40 = load i64, ptr %done, align 8
-  %41 = load i64, ptr %allowance, align 8
-  %42 = icmp uge i64 %40, %41
-  br i1 %42, label %choose, label %plain1, !prof !0
+  %37 = phi i64 [ %next19, %plain4 ], [ %3, %choose ]
+  %38 = load i64, ptr %done, align 8
+  %39 = load i64, ptr %allowance, align 8
+  %40 = icmp uge i64 %38, %39
+  br i1 %40, label %choose, label %plain1, !prof !0
 strip21:
-  %48 = load ptr, ptr %frame, align 8
-  %49 = getelementptr i8, ptr %48, i64 256
-  %50 = ptrtoint ptr %b to i64
-  %51 = mul i64 %50, 1
-  %52 = add i64 0, %51
-  %53 = mul i64 %e, 4
-  %54 = add i64 %52, %53
-  %55 = freeze i64 %54
-  %56 = inttoptr i64 %55 to ptr
-  %57 = call i1 @farside.is_far(ptr %56)
-  %58 = call i64 @farside.steps_inside(ptr %49, ptr %56, i64 4)
-  %59 = call ptr @farside.buffered(ptr %49, ptr %56)
-  %60 = call i64 @farside.less(i64 %58, i64 48)
-  %61 = load ptr, ptr %frame, align 8
-  %62 = getelementptr i8, ptr %61, i64 640
-  %63 = call i64 @farside.credit(ptr %62)
-  %64 = mul i64 %e, 1
-  %65 = add i64 1, %64
-  %66 = freeze i64 %65
-  %67 = freeze i64 %last
-  %68 = sub i64 %67, %66
-  %69 = icmp ult i64 %66, %67
-  %70 = select i1 %69, i64 %68, i64 0
-  %71 = udiv i64 %70, 1
-  %72 = add i64 %71, 1
-  %73 = call i64 @farside.least(i64 %60, i64 %63)
-  %length = call i64 @farside.least(i64 %73, i64 %72)
-  %74 = load ptr, ptr %frame, align 8
-  %75 = getelementptr i8, ptr %74, i64 384
+  %46 = load ptr, ptr %frame, align 8
+  %47 = getelementptr i8, ptr %46, i64 256
+  %48 = ptrtoint ptr %b to i64
+  %49 = mul i64 %48, 1
+  %50 = add i64 0, %49
+  %51 = mul i64 %e, 4
+  %52 = add i64 %50, %51
+  %53 = freeze i64 %52
+  %54 = inttoptr i64 %53 to ptr
+  %55 = call i1 @farside.is_far(ptr %54)
+  %56 = call i64 @farside.steps_inside(ptr %47, ptr %54, i64 4)
+  %57 = call ptr @farside.buffered(ptr %47, ptr %54)
+  %58 = call i64 @farside.less(i64 %56, i64 48)
+  %59 = load ptr, ptr %frame, align 8
+  %60 = getelementptr i8, ptr %59, i64 640
+  %61 = call i64 @farside.credit(ptr %60)
+  %62 = mul i64 %e, 1
+  %63 = add i64 1, %62
+  %64 = freeze i64 %63
+  %65 = freeze i64 %last
+  %66 = sub i64 %65, %64
+  %67 = icmp ult i64 %64, %65
+  %68 = select i1 %67, i64 %66, i64 0
+  %69 = udiv i64 %68, 1
+  %70 = add i64 %69, 1
+  %71 = call i64 @farside.least(i64 %58, i64 %61)
+  %length = call i64 @farside.least(i64 %71, i64 %70)
+  %72 = load ptr, ptr %frame, align 8
+  %73 = getelementptr i8, ptr %72, i64 384
+  %74 = load i64, ptr %73, align 8
+  store i64 %74, ptr %2, align 8
+  %75 = getelementptr i8, ptr %73, i64 8
   %76 = load i64, ptr %75, align 8
-  store i64 %76, ptr %2, align 8
-  %77 = getelementptr i8, ptr %75, i64 8
-  %78 = load i64, ptr %77, align 8
-  %79 = getelementptr i8, ptr %2, i64 8
-  store i64 %78, ptr %79, align 8
-  %80 = getelementptr i8, ptr %75, i64 16
-  %81 = load i64, ptr %80, align 8
-  %82 = getelementptr i8, ptr %2, i64 16
-  store i64 %81, ptr %82, align 8
-  %83 = getelementptr i8, ptr %75, i64 24
-  %84 = load i64, ptr %83, align 8
-  %85 = getelementptr i8, ptr %2, i64 24
-  store i64 %84, ptr %85, align 8
-  %86 = getelementptr i8, ptr %75, i64 32
-  %87 = load i64, ptr %86, align 8
-  %88 = getelementptr i8, ptr %2, i64 32
-  store i64 %87, ptr %88, align 8
-  %89 = getelementptr i8, ptr %75, i64 40
-  %90 = load i64, ptr %89, align 8
-  %91 = getelementptr i8, ptr %2, i64 40
-  store i64 %90, ptr %91, align 8
-  %92 = getelementptr i8, ptr %75, i64 48
-  %93 = load i64, ptr %92, align 8
-  %94 = getelementptr i8, ptr %2, i64 48
-  store i64 %93, ptr %94, align 8
-  %95 = getelementptr i8, ptr %75, i64 56
-  %96 = load i64, ptr %95, align 8
-  %97 = getelementptr i8, ptr %2, i64 56
-  store i64 %96, ptr %97, align 8
-  %98 = icmp ne i64 %length, 0
-  br i1 %98, label %quick35, label %checked, !prof !1
+  %77 = getelementptr i8, ptr %2, i64 8
+  store i64 %76, ptr %77, align 8
+  %78 = getelementptr i8, ptr %73, i64 16
+  %79 = load i64, ptr %78, align 8
+  %80 = getelementptr i8, ptr %2, i64 16
+  store i64 %79, ptr %80, align 8
+  %81 = getelementptr i8, ptr %73, i64 24
+  %82 = load i64, ptr %81, align 8
+  %83 = getelementptr i8, ptr %2, i64 24
+  store i64 %82, ptr %83, align 8
+  %84 = getelementptr i8, ptr %73, i64 32
+  %85 = load i64, ptr %84, align 8
+  %86 = getelementptr i8, ptr %2, i64 32
+  store i64 %85, ptr %86, align 8
+  %87 = getelementptr i8, ptr %73, i64 40
+  %88 = load i64, ptr %87, align 8
+  %89 = getelementptr i8, ptr %2, i64 40
+  store i64 %88, ptr %89, align 8
+  %90 = getelementptr i8, ptr %73, i64 48
+  %91 = load i64, ptr %90, align 8
+  %92 = getelementptr i8, ptr %2, i64 48
+  store i64 %91, ptr %92, align 8
+  %93 = getelementptr i8, ptr %73, i64 56
+  %94 = load i64, ptr %93, align 8
+  %95 = getelementptr i8, ptr %2, i64 56
+  store i64 %94, ptr %95, align 8
+  %96 = icmp ne i64 %length, 0
+  br i1 %96, label %quick35, label %checked, !prof !1
 quick35:
-  %done22 = phi i64 [ %112, %quick33 ], [ 0, %strip21 ]
-  %99 = phi i64 [ %e.next28, %quick33 ], [ %e, %strip21 ]
-  %100 = mul i64 4, %done22
-  %101 = getelementptr i8, ptr %59, i64 %100
-  %index24 = load i32, ptr %101, align 1
+  %done22 = phi i64 [ %110, %quick33 ], [ 0, %strip21 ]
+  %97 = phi i64 [ %e.next28, %quick33 ], [ %e, %strip21 ]
+  %98 = mul i64 4, %done22
+  %99 = getelementptr i8, ptr %57, i64 %98
+  %index24 = load i32, ptr %99, align 1
   %wide25 = zext i32 %index24 to i64
   %share.at26 = getelementptr i32, ptr %a, i64 %wide25
-  %102 = load ptr, ptr %frame, align 8
-  %103 = getelementptr i8, ptr %102, i64 384
-  %104 = select i1 %57, i64 48, i64 0
-  %105 = mul i64 4, %104
-  %106 = getelementptr i8, ptr %59, i64 %105
-  %107 = mul i64 4, %done22
-  %108 = getelementptr i8, ptr %106, i64 %107
-  %109 = load i32, ptr %108, align 1
-  %wide30 = zext i32 %109 to i64
+  %100 = load ptr, ptr %frame, align 8
+  %101 = getelementptr i8, ptr %100, i64 384
+  %102 = select i1 %55, i64 48, i64 0
+  %103 = mul i64 4, %102
+  %104 = getelementptr i8, ptr %57, i64 %103
+  %105 = mul i64 4, %done22
+  %106 = getelementptr i8, ptr %104, i64 %105
+  %107 = load i32, ptr %106, align 1
+  %wide30 = zext i32 %107 to i64
   %share.at31 = getelementptr i32, ptr %a, i64 %wide30
   call void @farside.prefetch(ptr %share.at31)
-  %110 = call i1 @farside.in_view(ptr %2, ptr %share.at26)
-  br i1 %110, label %quick33, label %end34, !prof !2
+  %108 = call i1 @farside.in_view(ptr %2, ptr %share.at26)
+  br i1 %108, label %quick33, label %end34, !prof !2
 quick33:
-  %111 = freeze ptr %share.at26
-  %share27 = load i32, ptr %111, align 1
+  %109 = freeze ptr %share.at26
+  %share27 = load i32, ptr %109, align 1
   store i32 %share27, ptr @result, align 4
-  %e.next28 = add i64 %99, 1
+  %e.next28 = add i64 %97, 1
   %more.edges29 = icmp ult i64 %e.next28, %last
-  %112 = add i64 %done22, 1
-  %113 = icmp ne i64 %112, %length
-  br i1 %113, label %quick35, label %quick
+  %110 = add i64 %done22, 1
+  %111 = icmp ne i64 %110, %length
+  br i1 %111, label %quick35, label %quick
 quick:
   br i1 %more.edges29, label %end, label %end32
 end:
-  %114 = load ptr, ptr %frame, align 8
-  %115 = getelementptr i8, ptr %114, i64 640
-  %116 = load ptr, ptr %frame, align 8
-  %117 = getelementptr i8, ptr %116, i64 -128
-  call void @farside.spend(ptr %115, i64 %done22)
-  call void @farside.spend(ptr %117, i64 %done22)
+  %112 = load ptr, ptr %frame, align 8
+  %113 = getelementptr i8, ptr %112, i64 640
+  call void @farside.spend(ptr %113, i64 %done22)
+  call void @farside.spend(ptr %countdown, i64 %done22)
   br label %count38
 end32:
-  %118 = load ptr, ptr %frame, align 8
-  %119 = getelementptr i8, ptr %118, i64 640
-  %120 = load ptr, ptr %frame, align 8
-  %121 = getelementptr i8, ptr %120, i64 -128
-  call void @farside.spend(ptr %119, i64 %done22)
-  call void @farside.spend(ptr %121, i64 %done22)
+  %114 = load ptr, ptr %frame, align 8
+  %115 = getelementptr i8, ptr %114, i64 640
+  call void @farside.spend(ptr %115, i64 %done22)
+  call void @farside.spend(ptr %countdown, i64 %done22)
   br label %latch
 end34:
-  %122 = load ptr, ptr %frame, align 8
-  %123 = getelementptr i8, ptr %122, i64 640
-  %124 = load ptr, ptr %frame, align 8
-  %125 = getelementptr i8, ptr %124, i64 -128
-  call void @farside.spend(ptr %123, i64 %done22)
-  call void @farside.spend(ptr %125, i64 %done22)
+  %116 = load ptr, ptr %frame, align 8
+  %117 = getelementptr i8, ptr %116, i64 640
+  call void @farside.spend(ptr %117, i64 %done22)
+  call void @farside.spend(ptr %countdown, i64 %done22)
   br label %edges
 }
 define internal void @f.runahead(ptr %frame, ptr %0) #8 {

@@ -65,6 +65,8 @@ before:
   %1 = alloca [5 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done1 = alloca i64, align 8
   store i64 0, ptr %done1, align 8
   %frame = alloca ptr, align 8
@@ -72,12 +74,12 @@ before:
   %rows = alloca [32 x i64], align 8
   br label %choose
 choose:
-  %2 = phi i64 [ 0, %before ], [ %55, %switch ], [ %first, %switch41 ]
-  %3 = call i1 @farside.enter(ptr %frame, ptr %done1, ptr %allowance, ptr @farside.nest, i1 false)
+  %2 = phi i64 [ 0, %before ], [ %49, %switch ], [ %first, %switch41 ]
+  %3 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done1, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %3, label %switch, label %switch41
 switch41:
   %first = phi i64 [ %last, %done ], [ %2, %choose ]
-  %4 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %4 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %4, label %choose, label %count, !prof !0
 count:
   %5 = load ptr, ptr %frame, align 8
@@ -102,38 +104,36 @@ batch:
 head:
   %i = phi i64 [ %first, %batch ], [ %i.next, %hash ], [ %i.next35, %end37 ]
   %end = phi ptr [ %rows, %batch ], [ %end.next, %hash ], [ %end.next34, %end37 ]
+  call void @farside.spend(ptr %countdown, i64 1)
   %12 = load ptr, ptr %frame, align 8
-  %13 = getelementptr i8, ptr %12, i64 -128
-  call void @farside.spend(ptr %13, i64 1)
-  %14 = load ptr, ptr %frame, align 8
-  %15 = ptrtoint ptr %keys to i64
-  %16 = mul i64 %15, 1
-  %17 = add i64 0, %16
-  %18 = mul i64 %i, 8
-  %19 = add i64 %17, %18
-  %20 = freeze i64 %19
-  %21 = inttoptr i64 %20 to ptr
-  %22 = call i1 @farside.is_far(ptr %21)
-  %23 = call i64 @farside.steps_inside(ptr %14, ptr %21, i64 8)
-  %24 = call ptr @farside.buffered(ptr %14, ptr %21)
-  %25 = call i64 @farside.less(i64 %23, i64 0)
-  %26 = mul i64 %i, 1
-  %27 = add i64 1, %26
-  %28 = freeze i64 %27
-  %29 = freeze i64 %last
-  %30 = sub i64 %29, %28
-  %31 = icmp ne i64 %28, %29
-  %32 = select i1 %31, i64 %30, i64 0
-  %33 = udiv i64 %32, 1
-  %34 = add i64 %33, 1
-  %length = call i64 @farside.least(i64 %25, i64 %34)
-  %35 = icmp ne i64 %length, 0
-  br i1 %35, label %quick39, label %hash, !prof !1
+  %13 = ptrtoint ptr %keys to i64
+  %14 = mul i64 %13, 1
+  %15 = add i64 0, %14
+  %16 = mul i64 %i, 8
+  %17 = add i64 %15, %16
+  %18 = freeze i64 %17
+  %19 = inttoptr i64 %18 to ptr
+  %20 = call i1 @farside.is_far(ptr %19)
+  %21 = call i64 @farside.steps_inside(ptr %12, ptr %19, i64 8)
+  %22 = call ptr @farside.buffered(ptr %12, ptr %19)
+  %23 = call i64 @farside.less(i64 %21, i64 0)
+  %24 = mul i64 %i, 1
+  %25 = add i64 1, %24
+  %26 = freeze i64 %25
+  %27 = freeze i64 %last
+  %28 = sub i64 %27, %26
+  %29 = icmp ne i64 %26, %27
+  %30 = select i1 %29, i64 %28, i64 0
+  %31 = udiv i64 %30, 1
+  %32 = add i64 %31, 1
+  %length = call i64 @farside.least(i64 %23, i64 %32)
+  %33 = icmp ne i64 %length, 0
+  br i1 %33, label %quick39, label %hash, !prof !1
 hash:
   %key.at = getelementptr i64, ptr %keys, i64 %i
-  %36 = load ptr, ptr %frame, align 8
-  %37 = call ptr @farside.stream(ptr %36, ptr %key.at)
-  %key = load i64, ptr %37, align 1
+  %34 = load ptr, ptr %frame, align 8
+  %35 = call ptr @farside.stream(ptr %34, ptr %key.at)
+  %key = load i64, ptr %35, align 1
   %hashed = urem i64 %key, %n
   store i64 %hashed, ptr %end, align 8
   %end.next = getelementptr i8, ptr %end, i64 8
@@ -144,50 +144,46 @@ hashes:
   br label %probe
 probe:
   %j = phi i64 [ 0, %hashes ], [ %j.next, %probe ]
-  %38 = load ptr, ptr %frame, align 8
-  %39 = getelementptr i8, ptr %38, i64 -128
-  call void @farside.spend(ptr %39, i64 1)
+  call void @farside.spend(ptr %countdown, i64 1)
   %own = getelementptr i64, ptr %rows, i64 %j
   %bucket = load i64, ptr %own, align 8
   %slot = getelementptr i64, ptr %table, i64 %bucket
-  %40 = load ptr, ptr %frame, align 8
-  %41 = getelementptr i8, ptr %40, i64 128
-  %42 = call ptr @farside.gather(ptr %41, ptr %slot, i64 0)
-  %row = load i64, ptr %42, align 1
+  %36 = load ptr, ptr %frame, align 8
+  %37 = getelementptr i8, ptr %36, i64 128
+  %38 = call ptr @farside.gather(ptr %37, ptr %slot, i64 0)
+  %row = load i64, ptr %38, align 1
   store i64 %row, ptr %own, align 8
   %j.next = add i64 %j, 1
   %probing = icmp ne i64 %j.next, 32
   br i1 %probing, label %probe, label %matches
 matches:
-  %43 = load ptr, ptr %frame, align 8
-  %44 = getelementptr i8, ptr %43, i64 640
-  call void @farside.grant(ptr %44, i64 256)
+  %39 = load ptr, ptr %frame, align 8
+  %40 = getelementptr i8, ptr %39, i64 640
+  call void @farside.grant(ptr %40, i64 256)
   br label %count42
 count42:
   %k = phi i64 [ 0, %matches ], [ %k.next, %read ]
-  %45 = load ptr, ptr %frame, align 8
-  %46 = getelementptr i8, ptr %45, i64 640
-  %47 = call i1 @farside.look_due(ptr %46)
-  br i1 %47, label %look43, label %read, !prof !0
+  %41 = load ptr, ptr %frame, align 8
+  %42 = getelementptr i8, ptr %41, i64 640
+  %43 = call i1 @farside.look_due(ptr %42)
+  br i1 %43, label %look43, label %read, !prof !0
 look43:
   store ptr %rows, ptr %0, align 8
-  %48 = getelementptr i8, ptr %0, i64 8
-  store i64 %k, ptr %48, align 8
-  %49 = getelementptr i8, ptr %0, i64 16
-  store ptr %column, ptr %49, align 8
-  call void @farside.look_ahead(ptr %46, ptr @farside.route.5, ptr %0)
+  %44 = getelementptr i8, ptr %0, i64 8
+  store i64 %k, ptr %44, align 8
+  %45 = getelementptr i8, ptr %0, i64 16
+  store ptr %column, ptr %45, align 8
+  call void @farside.look_ahead(ptr %42, ptr @farside.route.5, ptr %0)
   br label %read
 read:
-  %50 = load ptr, ptr %frame, align 8
-  %51 = getelementptr i8, ptr %50, i64 -128
-  call void @farside.spend(ptr %51, i64 1)
+  call void @farside.spend(ptr %countdown, i64 1)
   %match = getelementptr i64, ptr %rows, i64 %k
   %index = load i64, ptr %match, align 8
   %cell = getelementptr i64, ptr %column, i64 %index
-  %52 = load ptr, ptr %frame, align 8
-  %53 = getelementptr i8, ptr %52, i64 256
-  %54 = call ptr @farside.gather(ptr %53, ptr %cell, i64 0)
-  %value = load i64, ptr %54, align 1
+  %46 = load ptr, ptr %frame, align 8
+  %47 = getelementptr i8, ptr %46, i64 256
+  %48 = call ptr @farside.gather(ptr %47, ptr %cell, i64 0)
+  %value = load i64, ptr %48, align 1
   store i64 %value, ptr @result, align 8
   %k.next = add i64 %k, 1
   %reading = icmp ne i64 %k.next, 32
@@ -196,41 +192,37 @@ done:
   %more = icmp ult i64 %last, %n
   br i1 %more, label %switch41, label %exit
 exit:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done1, ptr %allowance, ptr @farside.nest)
   ret void
 switch:
-  %55 = phi i64 [ %last9, %plain8 ], [ %2, %choose ]
-  %56 = load i64, ptr %done1, align 8
-  %57 = load i64, ptr %allowance, align 8
-  %58 = icmp uge i64 %56, %57
-  br i1 %58, label %choose, label %plain2, !prof !0
+  %49 = phi i64 [ %last9, %plain8 ], [ %2, %choose ]
+  %50 = load i64, ptr %done1, align 8
+  %51 = load i64, ptr %allowance, align 8
+  %52 = icmp uge i64 %50, %51
+  br i1 %52, label %choose, label %plain2, !prof !0
 quick39:
-  %done30 = phi i64 [ %75, %quick39 ], [ 0, %head ]
-  %71 = phi i64 [ %i.next35, %quick39 ], [ %i, %head ]
-  %72 = phi ptr [ %end.next34, %quick39 ], [ %end, %head ]
-  %73 = mul i64 8, %done30
-  %74 = getelementptr i8, ptr %24, i64 %73
-  %key32 = load i64, ptr %74, align 1
+  %done30 = phi i64 [ %69, %quick39 ], [ 0, %head ]
+  %65 = phi i64 [ %i.next35, %quick39 ], [ %i, %head ]
+  %66 = phi ptr [ %end.next34, %quick39 ], [ %end, %head ]
+  %67 = mul i64 8, %done30
+  %68 = getelementptr i8, ptr %22, i64 %67
+  %key32 = load i64, ptr %68, align 1
   %hashed33 = urem i64 %key32, %n
-  store i64 %hashed33, ptr %72, align 8
-  %end.next34 = getelementptr i8, ptr %72, i64 8
-  %i.next35 = add i64 %71, 1
+  store i64 %hashed33, ptr %66, align 8
+  %end.next34 = getelementptr i8, ptr %66, i64 8
+  %i.next35 = add i64 %65, 1
   %hashing36 = icmp ne i64 %i.next35, %last
-  %75 = add i64 %done30, 1
-  %76 = icmp ne i64 %75, %length
-  br i1 %76, label %quick39, label %quick
+  %69 = add i64 %done30, 1
+  %70 = icmp ne i64 %69, %length
+  br i1 %70, label %quick39, label %quick
 quick:
   br i1 %hashing36, label %end37, label %end38
 end37:
-  %77 = load ptr, ptr %frame, align 8
-  %78 = getelementptr i8, ptr %77, i64 -128
-  call void @farside.spend(ptr %78, i64 %done30)
+  call void @farside.spend(ptr %countdown, i64 %done30)
   br label %head
 end38:
-  %79 = load ptr, ptr %frame, align 8
-  %80 = getelementptr i8, ptr %79, i64 -128
-  call void @farside.spend(ptr %80, i64 %done30)
+  call void @farside.spend(ptr %countdown, i64 %done30)
   br label %hashes
 }
 define internal void @f.runahead(ptr %frame, ptr %0) #8 {

@@ -52,6 +52,8 @@ before:
   %0 = alloca [5 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done = alloca i64, align 8
   store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
@@ -60,7 +62,7 @@ before:
 choose:
   %1 = phi i64 [ 0, %before ], [ %20, %switch ], [ %i, %switch19 ]
   %2 = phi i64 [ 0, %before ], [ %21, %switch ], [ %sum, %switch19 ]
-  %3 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  %3 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %3, label %switch, label %entry
 entry:
   %4 = call i1 @farside.is_far(ptr %counter)
@@ -68,7 +70,7 @@ entry:
 switch19:
   %i = phi i64 [ %1, %entry ], [ %next, %wanted ]
   %sum = phi i64 [ %2, %entry ], [ %total, %wanted ]
-  %5 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %5 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %5, label %choose, label %count, !prof !0
 count:
   %6 = load ptr, ptr %frame, align 8
@@ -97,9 +99,9 @@ wanted:
   %key = load i64, ptr %14, align 1, !range !1, !noundef !2
   %is_positive = icmp sgt i64 %key, 0
   call void @llvm.assume(i1 %is_positive)
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   %noise = call i64 asm "divq $1", "={ax},r"(i64 %key)
-  call void @farside.resume(ptr %frame, ptr @farside.nest)
+  call void @farside.resume(ptr %frame, ptr %countdown, ptr @farside.nest)
   %15 = load ptr, ptr %frame, align 8
   %16 = getelementptr i8, ptr %15, i64 128
   call void @farside.mapped_if(ptr %16, ptr %counter, i64 8, i1 %4)
@@ -118,13 +120,13 @@ wanted:
   %more = icmp ult i64 %next, %n
   br i1 %more, label %switch19, label %exit
 fail:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   call void @llvm.trap()
   unreachable
 exit:
   %.0 = phi i64 [ %total16, %plain2 ], [ %total, %wanted ]
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret i64 %.0
 switch:

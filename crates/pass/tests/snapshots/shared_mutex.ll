@@ -34,6 +34,8 @@ before:
   %0 = alloca [4 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done = alloca i64, align 8
   store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
@@ -41,11 +43,11 @@ before:
   br label %choose
 choose:
   %1 = phi i64 [ 0, %before ], [ %14, %switch ], [ %i, %switch9 ]
-  %2 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  %2 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %2, label %switch, label %switch9
 switch9:
   %i = phi i64 [ %next, %loop ], [ %1, %choose ]
-  %3 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %3 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %3, label %choose, label %count, !prof !0
 count:
   %4 = load ptr, ptr %frame, align 8
@@ -65,25 +67,25 @@ look:
 loop:
   %key = urem i64 %i, 7919
   %mutex = getelementptr [40 x i8], ptr %mutexes, i64 %key
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   %10 = call ptr @farside.locker(ptr %mutex, ptr @pthread_mutex_lock)
   %locked = call i32 %10(ptr %mutex)
-  call void @farside.resume(ptr %frame, ptr @farside.nest)
+  call void @farside.resume(ptr %frame, ptr %countdown, ptr @farside.nest)
   %at = getelementptr i64, ptr %counts, i64 %key
   %11 = load ptr, ptr %frame, align 8
   call void @farside.mapped(ptr %11, ptr %at, i64 8)
   %12 = call ptr @farside.check_out(ptr %at, i64 0, i64 0, ptr %sector)
   store i64 %i, ptr %12, align 1
   call void @farside.check_in(ptr %at, i64 0, i64 8, ptr %sector, ptr %12)
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   %13 = call ptr @farside.unlocker(ptr %mutex, ptr @pthread_mutex_unlock)
   %unlocked = call i32 %13(ptr %mutex)
-  call void @farside.resume(ptr %frame, ptr @farside.nest)
+  call void @farside.resume(ptr %frame, ptr %countdown, ptr @farside.nest)
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
   br i1 %more, label %switch9, label %exit
 exit:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 switch:

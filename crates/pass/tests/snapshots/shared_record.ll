@@ -37,6 +37,8 @@ before:
   %0 = alloca [4 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done1 = alloca i64, align 8
   store i64 0, ptr %done1, align 8
   %frame = alloca ptr, align 8
@@ -44,11 +46,11 @@ before:
   br label %choose
 choose:
   %1 = phi i64 [ 0, %before ], [ %19, %switch ], [ %i, %switch13 ]
-  %2 = call i1 @farside.enter(ptr %frame, ptr %done1, ptr %allowance, ptr @farside.nest, i1 false)
+  %2 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done1, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %2, label %switch, label %switch13
 switch13:
   %i = phi i64 [ %next, %loop ], [ %1, %choose ]
-  %3 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %3 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %3, label %choose, label %count14, !prof !0
 count14:
   %4 = load ptr, ptr %frame, align 8
@@ -101,7 +103,7 @@ loop:
   %again = icmp ult i64 %next, %n
   br i1 %again, label %switch13, label %done
 done:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done1, ptr %allowance, ptr @farside.nest)
   ret void
 switch:

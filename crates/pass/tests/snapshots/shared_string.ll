@@ -35,6 +35,8 @@ before:
   %0 = alloca [4 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done = alloca i64, align 8
   store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
@@ -42,11 +44,11 @@ before:
   br label %choose
 choose:
   %1 = phi i64 [ 0, %before ], [ %15, %switch ], [ %i, %switch9 ]
-  %2 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  %2 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %2, label %switch, label %switch9
 switch9:
   %i = phi i64 [ %next, %loop ], [ %1, %choose ]
-  %3 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %3 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %3, label %choose, label %count, !prof !0
 count:
   %4 = load ptr, ptr %frame, align 8
@@ -73,16 +75,16 @@ loop:
   %12 = getelementptr i8, ptr %11, i64 128
   %13 = call ptr @farside.gather(ptr %12, ptr %name.at, i64 0)
   %name = load ptr, ptr %13, align 1
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   %14 = call ptr @farside.check_out_string(ptr %name, ptr %sector)
   %length = call i64 @strlen(ptr %14)
-  call void @farside.resume(ptr %frame, ptr @farside.nest)
+  call void @farside.resume(ptr %frame, ptr %countdown, ptr @farside.nest)
   store i64 %length, ptr @result, align 8
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
   br i1 %more, label %switch9, label %exit
 exit:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 switch:

@@ -40,6 +40,8 @@ define void @f(ptr %bytes, ptr %offsets, i64 %words, i64 %n) #0 {
 before:
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done1 = alloca i64, align 8
   store i64 0, ptr %done1, align 8
   %frame = alloca ptr, align 8
@@ -47,11 +49,11 @@ before:
   br label %choose
 choose:
   %0 = phi i64 [ 0, %before ], [ %12, %switch ], [ %i, %switch16 ]
-  %1 = call i1 @farside.enter(ptr %frame, ptr %done1, ptr %allowance, ptr @farside.nest, i1 false)
+  %1 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done1, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %1, label %switch, label %switch16
 switch16:
   %i = phi i64 [ %next, %tail ], [ %0, %choose ]
-  %2 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %2 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %2, label %choose, label %loop, !prof !0
 loop:
   %offset.at = getelementptr i64, ptr %offsets, i64 %i
@@ -62,7 +64,7 @@ loop:
   br label %word
 word:
   %done = phi i64 [ 0, %loop ], [ %more, %word ]
-  %5 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 false)
+  %5 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 false)
   %word.at = getelementptr i8, ptr %string, i64 %done
   %6 = load ptr, ptr %frame, align 8
   %7 = getelementptr i8, ptr %6, i64 128
@@ -83,7 +85,7 @@ tail:
   %again = icmp ult i64 %next, %n
   br i1 %again, label %switch16, label %exit
 exit:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done1, ptr %allowance, ptr @farside.nest)
   ret void
 switch:

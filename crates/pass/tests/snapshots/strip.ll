@@ -34,6 +34,8 @@ before:
   %1 = alloca [8 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done = alloca i64, align 8
   store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
@@ -41,11 +43,11 @@ before:
   br label %choose
 choose:
   %2 = phi i64 [ 0, %before ], [ %16, %switch ], [ %i, %switch25 ]
-  %3 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  %3 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %3, label %switch, label %switch25
 switch25:
   %i = phi i64 [ %next16, %end ], [ %next, %loop ], [ %2, %choose ]
-  %4 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 true)
+  %4 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 true)
   br i1 %4, label %choose, label %count, !prof !0
 count:
   %5 = load ptr, ptr %frame, align 8
@@ -73,9 +75,9 @@ checked:
   %14 = getelementptr i8, ptr %13, i64 128
   br label %loop
 loop:
-  %.027 = phi i64 [ %79, %end22 ], [ %i, %checked ]
+  %.027 = phi i64 [ %77, %end22 ], [ %i, %checked ]
   %.026 = phi ptr [ %place14, %end22 ], [ %place, %checked ]
-  %.0 = phi ptr [ %83, %end22 ], [ %14, %checked ]
+  %.0 = phi ptr [ %81, %end22 ], [ %14, %checked ]
   %15 = call ptr @farside.gather(ptr %.0, ptr %.026, i64 0)
   %value = load i64, ptr %15, align 1
   store i64 %value, ptr @result, align 8
@@ -83,7 +85,7 @@ loop:
   %more = icmp ult i64 %next, %n
   br i1 %more, label %switch25, label %exit
 exit:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 switch:
@@ -112,111 +114,103 @@ strip9:
   %36 = call i64 @farside.less(i64 %34, i64 48)
   %37 = load ptr, ptr %frame, align 8
   %38 = getelementptr i8, ptr %37, i64 256
-  %39 = load ptr, ptr %frame, align 8
-  %40 = getelementptr i8, ptr %39, i64 -128
-  %41 = call i64 @farside.credit(ptr %38)
-  %42 = call i64 @farside.credit(ptr %40)
-  %43 = mul i64 %i, 1
-  %44 = add i64 1, %43
-  %45 = freeze i64 %44
-  %46 = freeze i64 %n
-  %47 = sub i64 %46, %45
-  %48 = icmp ult i64 %45, %46
-  %49 = select i1 %48, i64 %47, i64 0
-  %50 = udiv i64 %49, 1
-  %51 = add i64 %50, 1
-  %52 = call i64 @farside.least(i64 %36, i64 %41)
-  %53 = call i64 @farside.least(i64 %52, i64 %42)
-  %length = call i64 @farside.least(i64 %53, i64 %51)
-  %54 = load ptr, ptr %frame, align 8
-  %55 = getelementptr i8, ptr %54, i64 128
+  %39 = call i64 @farside.credit(ptr %38)
+  %40 = call i64 @farside.credit(ptr %countdown)
+  %41 = mul i64 %i, 1
+  %42 = add i64 1, %41
+  %43 = freeze i64 %42
+  %44 = freeze i64 %n
+  %45 = sub i64 %44, %43
+  %46 = icmp ult i64 %43, %44
+  %47 = select i1 %46, i64 %45, i64 0
+  %48 = udiv i64 %47, 1
+  %49 = add i64 %48, 1
+  %50 = call i64 @farside.least(i64 %36, i64 %39)
+  %51 = call i64 @farside.least(i64 %50, i64 %40)
+  %length = call i64 @farside.least(i64 %51, i64 %49)
+  %52 = load ptr, ptr %frame, align 8
+  %53 = getelementptr i8, ptr %52, i64 128
+  %54 = load i64, ptr %53, align 8
+  store i64 %54, ptr %1, align 8
+  %55 = getelementptr i8, ptr %53, i64 8
   %56 = load i64, ptr %55, align 8
-  store i64 %56, ptr %1, align 8
-  %57 = getelementptr i8, ptr %55, i64 8
-  %58 = load i64, ptr %57, align 8
-  %59 = getelementptr i8, ptr %1, i64 8
-  store i64 %58, ptr %59, align 8
-  %60 = getelementptr i8, ptr %55, i64 16
-  %61 = load i64, ptr %60, align 8
-  %62 = getelementptr i8, ptr %1, i64 16
-  store i64 %61, ptr %62, align 8
-  %63 = getelementptr i8, ptr %55, i64 24
-  %64 = load i64, ptr %63, align 8
-  %65 = getelementptr i8, ptr %1, i64 24
-  store i64 %64, ptr %65, align 8
-  %66 = getelementptr i8, ptr %55, i64 32
-  %67 = load i64, ptr %66, align 8
-  %68 = getelementptr i8, ptr %1, i64 32
-  store i64 %67, ptr %68, align 8
-  %69 = getelementptr i8, ptr %55, i64 40
-  %70 = load i64, ptr %69, align 8
-  %71 = getelementptr i8, ptr %1, i64 40
-  store i64 %70, ptr %71, align 8
-  %72 = getelementptr i8, ptr %55, i64 48
-  %73 = load i64, ptr %72, align 8
-  %74 = getelementptr i8, ptr %1, i64 48
-  store i64 %73, ptr %74, align 8
-  %75 = getelementptr i8, ptr %55, i64 56
-  %76 = load i64, ptr %75, align 8
-  %77 = getelementptr i8, ptr %1, i64 56
-  store i64 %76, ptr %77, align 8
-  %78 = icmp ne i64 %length, 0
-  br i1 %78, label %quick23, label %checked, !prof !1
+  %57 = getelementptr i8, ptr %1, i64 8
+  store i64 %56, ptr %57, align 8
+  %58 = getelementptr i8, ptr %53, i64 16
+  %59 = load i64, ptr %58, align 8
+  %60 = getelementptr i8, ptr %1, i64 16
+  store i64 %59, ptr %60, align 8
+  %61 = getelementptr i8, ptr %53, i64 24
+  %62 = load i64, ptr %61, align 8
+  %63 = getelementptr i8, ptr %1, i64 24
+  store i64 %62, ptr %63, align 8
+  %64 = getelementptr i8, ptr %53, i64 32
+  %65 = load i64, ptr %64, align 8
+  %66 = getelementptr i8, ptr %1, i64 32
+  store i64 %65, ptr %66, align 8
+  %67 = getelementptr i8, ptr %53, i64 40
+  %68 = load i64, ptr %67, align 8
+  %69 = getelementptr i8, ptr %1, i64 40
+  store i64 %68, ptr %69, align 8
+  %70 = getelementptr i8, ptr %53, i64 48
+  %71 = load i64, ptr %70, align 8
+  %72 = getelementptr i8, ptr %1, i64 48
+  store i64 %71, ptr %72, align 8
+  %73 = getelementptr i8, ptr %53, i64 56
+  %74 = load i64, ptr %73, align 8
+  %75 = getelementptr i8, ptr %1, i64 56
+  store i64 %74, ptr %75, align 8
+  %76 = icmp ne i64 %length, 0
+  br i1 %76, label %quick23, label %checked, !prof !1
 quick23:
-  %done10 = phi i64 [ %92, %quick21 ], [ 0, %strip9 ]
-  %79 = phi i64 [ %next16, %quick21 ], [ %i, %strip9 ]
-  %80 = mul i64 4, %done10
-  %81 = getelementptr i8, ptr %35, i64 %80
-  %index12 = load i32, ptr %81, align 1
+  %done10 = phi i64 [ %90, %quick21 ], [ 0, %strip9 ]
+  %77 = phi i64 [ %next16, %quick21 ], [ %i, %strip9 ]
+  %78 = mul i64 4, %done10
+  %79 = getelementptr i8, ptr %35, i64 %78
+  %index12 = load i32, ptr %79, align 1
   %wide13 = zext i32 %index12 to i64
   %place14 = getelementptr i64, ptr %a, i64 %wide13
-  %82 = load ptr, ptr %frame, align 8
-  %83 = getelementptr i8, ptr %82, i64 128
-  %84 = select i1 %33, i64 48, i64 0
-  %85 = mul i64 4, %84
-  %86 = getelementptr i8, ptr %35, i64 %85
-  %87 = mul i64 4, %done10
-  %88 = getelementptr i8, ptr %86, i64 %87
-  %89 = load i32, ptr %88, align 1
-  %wide18 = zext i32 %89 to i64
+  %80 = load ptr, ptr %frame, align 8
+  %81 = getelementptr i8, ptr %80, i64 128
+  %82 = select i1 %33, i64 48, i64 0
+  %83 = mul i64 4, %82
+  %84 = getelementptr i8, ptr %35, i64 %83
+  %85 = mul i64 4, %done10
+  %86 = getelementptr i8, ptr %84, i64 %85
+  %87 = load i32, ptr %86, align 1
+  %wide18 = zext i32 %87 to i64
   %place19 = getelementptr i64, ptr %a, i64 %wide18
   call void @farside.prefetch(ptr %place19)
-  %90 = call i1 @farside.in_view(ptr %1, ptr %place14)
-  br i1 %90, label %quick21, label %end22, !prof !2
+  %88 = call i1 @farside.in_view(ptr %1, ptr %place14)
+  br i1 %88, label %quick21, label %end22, !prof !2
 quick21:
-  %91 = freeze ptr %place14
-  %value15 = load i64, ptr %91, align 1
+  %89 = freeze ptr %place14
+  %value15 = load i64, ptr %89, align 1
   store i64 %value15, ptr @result, align 8
-  %next16 = add i64 %79, 1
+  %next16 = add i64 %77, 1
   %more17 = icmp ult i64 %next16, %n
-  %92 = add i64 %done10, 1
-  %93 = icmp ne i64 %92, %length
-  br i1 %93, label %quick23, label %quick
+  %90 = add i64 %done10, 1
+  %91 = icmp ne i64 %90, %length
+  br i1 %91, label %quick23, label %quick
 quick:
   br i1 %more17, label %end, label %end20
 end:
-  %94 = load ptr, ptr %frame, align 8
-  %95 = getelementptr i8, ptr %94, i64 256
-  %96 = load ptr, ptr %frame, align 8
-  %97 = getelementptr i8, ptr %96, i64 -128
-  call void @farside.spend(ptr %95, i64 %done10)
-  call void @farside.spend(ptr %97, i64 %done10)
+  %92 = load ptr, ptr %frame, align 8
+  %93 = getelementptr i8, ptr %92, i64 256
+  call void @farside.spend(ptr %93, i64 %done10)
+  call void @farside.spend(ptr %countdown, i64 %done10)
   br label %switch25
 end20:
-  %98 = load ptr, ptr %frame, align 8
-  %99 = getelementptr i8, ptr %98, i64 256
-  %100 = load ptr, ptr %frame, align 8
-  %101 = getelementptr i8, ptr %100, i64 -128
-  call void @farside.spend(ptr %99, i64 %done10)
-  call void @farside.spend(ptr %101, i64 %done10)
+  %94 = load ptr, ptr %frame, align 8
+  %95 = getelementptr i8, ptr %94, i64 256
+  call void @farside.spend(ptr %95, i64 %done10)
+  call void @farside.spend(ptr %countdown, i64 %done10)
   br label %exit
 end22:
-  %102 = load ptr, ptr %frame, align 8
-  %103 = getelementptr i8, ptr %102, i64 256
-  %104 = load ptr, ptr %frame, align 8
-  %105 = getelementptr i8, ptr %104, i64 -128
-  call void @farside.spend(ptr %103, i64 %done10)
-  call void @farside.spend(ptr %105, i64 %done10)
+  %96 = load ptr, ptr %frame, align 8
+  %97 = getelementptr i8, ptr %96, i64 256
+  call void @farside.spend(ptr %97, i64 %done10)
+  call void @farside.spend(ptr %countdown, i64 %done10)
   br label %loop
 }
 define internal void @f.runahead(ptr %frame, ptr %0) #8 {

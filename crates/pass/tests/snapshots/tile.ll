@@ -33,15 +33,17 @@ define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
+  %countdown = alloca i64, align 8
+  store i64 0, ptr %countdown, align 8
   %done = alloca i64, align 8
   store i64 0, ptr %done, align 8
   %frame = alloca ptr, align 8
   store ptr null, ptr %frame, align 8
-  %0 = call i1 @farside.enter(ptr %frame, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
+  %0 = call i1 @farside.enter(ptr %frame, ptr %countdown, ptr %done, ptr %allowance, ptr @farside.nest, i1 false)
   br i1 %0, label %plain1, label %head
 head:
   %i = phi i64 [ %next22, %end ], [ %next, %latch ], [ 0, %choose ]
-  %1 = call i1 @farside.poll(ptr %frame, ptr @farside.nest, i1 false)
+  %1 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 false)
   %2 = load ptr, ptr %frame, align 8
   %3 = ptrtoint ptr %a to i64
   %4 = mul i64 %3, 1
@@ -53,26 +55,24 @@ head:
   %10 = call i1 @farside.is_far(ptr %9)
   %11 = call i64 @farside.steps_inside(ptr %2, ptr %9, i64 16)
   %12 = call i64 @farside.less(i64 %11, i64 0)
-  %13 = load ptr, ptr %frame, align 8
-  %14 = getelementptr i8, ptr %13, i64 -128
-  %15 = call i64 @farside.credit(ptr %14)
-  %16 = mul i64 %i, 1
-  %17 = add i64 1, %16
-  %18 = freeze i64 %17
-  %19 = freeze i64 %n
-  %20 = sub i64 %19, %18
-  %21 = icmp ult i64 %18, %19
-  %22 = select i1 %21, i64 %20, i64 0
-  %23 = udiv i64 %22, 1
-  %24 = add i64 %23, 1
-  %25 = call i64 @farside.least(i64 %12, i64 %15)
-  %length = call i64 @farside.least(i64 %25, i64 %24)
-  %26 = icmp ne i64 %length, 0
-  br i1 %26, label %quick, label %loop, !prof !0
+  %13 = call i64 @farside.credit(ptr %countdown)
+  %14 = mul i64 %i, 1
+  %15 = add i64 1, %14
+  %16 = freeze i64 %15
+  %17 = freeze i64 %n
+  %18 = sub i64 %17, %16
+  %19 = icmp ult i64 %16, %17
+  %20 = select i1 %19, i64 %18, i64 0
+  %21 = udiv i64 %20, 1
+  %22 = add i64 %21, 1
+  %23 = call i64 @farside.least(i64 %12, i64 %13)
+  %length = call i64 @farside.least(i64 %23, i64 %22)
+  %24 = icmp ne i64 %length, 0
+  br i1 %24, label %quick, label %loop, !prof !0
 loop:
   %row = getelementptr [2 x i64], ptr %a, i64 %i
-  %27 = load ptr, ptr %frame, align 8
-  call void @farside.mapped(ptr %27, ptr %row, i64 8)
+  %25 = load ptr, ptr %frame, align 8
+  call void @farside.mapped(ptr %25, ptr %row, i64 8)
   %key = load i64, ptr %row, align 8
   %limit = load i64, ptr %b, align 8
   %small = icmp ult i64 %key, %limit
@@ -87,13 +87,13 @@ latch:
   %more = icmp ult i64 %next, %n
   br i1 %more, label %head, label %exit
 exit:
-  call void @farside.leave(ptr %frame)
+  call void @farside.leave(ptr %frame, ptr %countdown)
   call void @farside.ran(ptr %done, ptr %allowance, ptr @farside.nest)
   ret void
 quick:
-  %done15 = phi i64 [ %32, %quick25 ], [ 0, %head ]
-  %31 = phi i64 [ %next22, %quick25 ], [ %i, %head ]
-  %row16 = getelementptr [2 x i64], ptr %a, i64 %31
+  %done15 = phi i64 [ %30, %quick25 ], [ 0, %head ]
+  %29 = phi i64 [ %next22, %quick25 ], [ %i, %head ]
+  %row16 = getelementptr [2 x i64], ptr %a, i64 %29
   %key17 = load i64, ptr %row16, align 8
   %limit18 = load i64, ptr %b, align 8
   %small19 = icmp ult i64 %key17, %limit18
@@ -104,21 +104,17 @@ quick13:
   store i64 %twice21, ptr %field20, align 8
   br label %quick25
 quick25:
-  %next22 = add i64 %31, 1
+  %next22 = add i64 %29, 1
   %more23 = icmp ult i64 %next22, %n
-  %32 = add i64 %done15, 1
-  %33 = icmp ne i64 %32, %length
-  br i1 %33, label %quick, label %quick14
+  %30 = add i64 %done15, 1
+  %31 = icmp ne i64 %30, %length
+  br i1 %31, label %quick, label %quick14
 quick14:
   br i1 %more23, label %end, label %end24
 end:
-  %34 = load ptr, ptr %frame, align 8
-  %35 = getelementptr i8, ptr %34, i64 -128
-  call void @farside.spend(ptr %35, i64 %done15)
+  call void @farside.spend(ptr %countdown, i64 %done15)
   br label %head
 end24:
-  %36 = load ptr, ptr %frame, align 8
-  %37 = getelementptr i8, ptr %36, i64 -128
-  call void @farside.spend(ptr %37, i64 %done15)
+  call void @farside.spend(ptr %countdown, i64 %done15)
   br label %exit
 }

@@ -130,13 +130,25 @@ pub(crate) struct Meter {
     iterations: usize,
     /// The thread has been outside the nest since the report began.
     pub has_left: bool,
+    /// This is its first report in these modes. It is not handed in, as it mostly shows the cost of changing them.
+    is_first: bool,
 }
 
 impl Meter {
     pub fn new(job: &'static Job, governed: &'static Governed) -> Self {
         let (now, modes) = (job.now(), governed.modes());
         let began = Totals::read(now);
-        Self { job, governed, modes, allowance: FIRST_ALLOWANCE, polled_at: now, began, iterations: 0, has_left: false }
+        Self {
+            job,
+            governed,
+            modes,
+            allowance: FIRST_ALLOWANCE,
+            polled_at: now,
+            began,
+            iterations: 0,
+            has_left: false,
+            is_first: true,
+        }
     }
 
     /// Whether the governor has changed the modes since they were adopted.
@@ -147,7 +159,7 @@ impl Meter {
 
     /// Takes the governor's modes. The caller puts them into effect, and then [restarts](Self::restart).
     pub fn adopt(&mut self) {
-        (self.modes, self.allowance) = (self.governed.modes(), FIRST_ALLOWANCE);
+        (self.modes, self.allowance, self.is_first) = (self.governed.modes(), FIRST_ALLOWANCE, true);
         self.apply_sharing(self.job.now());
     }
 
@@ -179,9 +191,10 @@ impl Meter {
         let own_time = time.saturating_sub(overhead);
 
         // A thread that has been busy elsewhere for long says nothing about this nest.
-        if !self.has_left || own_time < 2 * PERIOD || own_time < overhead {
+        let was_present = !self.has_left || own_time < 2 * PERIOD || own_time < overhead;
+        if !std::mem::take(&mut self.is_first) && was_present {
             let sharing_cycles = ended.sharing_cycles - began.sharing_cycles;
-            cycles[SHARING] = cycles[SHARING].map(|cycles| cycles + sharing_cycles);
+            cycles[SHARING] = Some(cycles[SHARING].unwrap_or(0) + sharing_cycles);
             let mut overheads: Vec<_> = cycles.into_iter().map(|cycles| cycles.map(to_time)).collect();
             overheads[VERSION] = Some(overheads[VERSION].unwrap_or_default() + to_time(sharing_cycles) + fault_time);
             let report = Report { now: ended.now, time, work: self.iterations as u64, own_time, overheads };
@@ -192,8 +205,11 @@ impl Meter {
     }
 
     fn apply_sharing(&self, now: Duration) {
-        if self.governed.has_shared_sections {
-            THREAD.with(|thread| thread.declines_sharing_until.set((!self.modes.shares()).then_some(now + 2 * PERIOD)));
+        // Without its runahead slice, a nest's own use of the shared cache would cost a round trip for each sector.
+        let needs_slice = self.governed.has_shared_sections;
+        let declines = !self.modes.shares() || needs_slice && self.modes.is_original();
+        if declines || needs_slice {
+            THREAD.with(|thread| thread.declines_sharing_until.set(declines.then_some(now + 2 * PERIOD)));
         }
     }
 }

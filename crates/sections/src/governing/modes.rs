@@ -18,7 +18,7 @@ use crate::job::Job;
 
 /// The choice of version. Its modes are the planned version and the original.
 pub(crate) const VERSION: usize = 0;
-/// The choice of whether accesses use the shared cache, or fault.
+/// The choice of whether accesses use the shared cache, or fault. It covers the code that the nest calls or that calls it.
 pub(crate) const SHARING: usize = 1;
 
 /// How a section serves what is not pinned. Later modes rely less on the plan.
@@ -72,7 +72,7 @@ impl Modes {
     }
 
     pub fn shares(&self) -> bool {
-        !self.is_original() && self.modes[SHARING] == 0
+        self.modes[SHARING] == 0
     }
 
     pub fn of_section(&self, section: usize, kind: Kind) -> Mode {
@@ -111,10 +111,7 @@ impl Governed {
             curiosity: Curiosity::None,
             family,
         };
-        let mut choices = vec![
-            Choice { curiosity: Curiosity::Idle, ..choice(2, u8::MAX) },
-            choice(1 + usize::from(has_shared_sections), u8::MAX - 1),
-        ];
+        let mut choices = vec![Choice { curiosity: Curiosity::Idle, ..choice(2, u8::MAX) }, choice(2, u8::MAX - 1)];
         choices.extend(sections.iter().map(|section| choice(Mode::all(section.kind).len(), section.kind as u8)));
         // Switching forecasts off and on again wastes what they have fetched.
         let forecasts = |runahead| accesses.iter().any(|access| access.forecaster == runahead);

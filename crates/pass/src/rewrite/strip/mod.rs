@@ -184,7 +184,7 @@ impl Quick<'_> {
     /// What the checked loop counts down in each iteration, and a strip only at its end.
     fn counters(&self, builder: &Builder, with_poll: bool) -> Vec<Value> {
         let runahead = self.runahead.map(|slot| self.nest.frame.slot(builder, slot));
-        runahead.into_iter().chain(with_poll.then(|| self.nest.frame.header(builder))).collect()
+        runahead.into_iter().chain(with_poll.then_some(self.nest.frame.countdown)).collect()
     }
 
     /// Points the copy's branches at its own blocks, and makes it go round only while the strip lasts. If the
