@@ -73,6 +73,7 @@ fn a_handler_may_end_its_thread_or_the_process() {
 #[test]
 fn a_handler_may_be_set_by_any_route() {
     work_with_buffers(&["handler-by-sigset", "handler-by-sysv_signal", "handler-by-syscall", "handler-by-instruction"]);
+    work_with_buffers(&["handler-by-library"]);
 }
 
 #[test]
@@ -98,20 +99,32 @@ fn a_loop_runs_on_any_stack() {
 
 #[test]
 fn a_program_may_recover_from_a_fault_in_a_loop() {
-    work_with_buffers(&["sigsegv-returns"]);
+    work_with_buffers(&["sigsegv-returns", "sigsegv-syncs"]);
     Exits::new().work(&["sigbus-jumps", "sigsegv-jumps", "sigfpe-jumps"], false);
 }
 
 #[test]
 fn a_job_ends_rather_than_go_on_without_the_stores_that_a_fault_stranded() {
     let exits = Exits::new();
-    for way in ["sigsegv-throws", "sigsegv-redirects"] {
+    for way in ["sigsegv-throws", "sigsegv-redirects", "sigsegv-jumps-late"] {
         for pattern in 0..BUFFERS.len() {
             let (_, outcome, _) = exits.run(way, pattern);
             assert_eq!(outcome.status, EXIT_REFUSED, "{way}: {}", outcome.stderr);
             assert!(outcome.stdout.is_empty() && outcome.stderr.contains("SIGSEGV, SIGBUS or SIGFPE left"));
         }
     }
+}
+
+#[test]
+fn a_signal_that_cannot_be_queued_again_is_not_lost_in_silence() {
+    Exits::new().run("signals-overflow", 0).1.failure(EXIT_REFUSED, &["rt_tgsigqueueinfo", "ulimit -i"]);
+}
+
+#[test]
+fn a_new_handler_may_jump_out_of_a_loop() {
+    let (program, cluster) = (Program::compile("exits/new_handler.cpp", &[]), Cluster::start(3, "256MiB"));
+    let output = cluster.run(&["--local-memory", "48MiB"], &program.tune(&[])).arg("fail").finish().success();
+    assert_eq!(output, program.stock_output(&["fail"]));
 }
 
 #[test]

@@ -50,7 +50,38 @@ fn orphans() {
 #[test]
 fn direct_io_elsewhere() {
     let (stock, job) = run("direct_io_elsewhere", &[]);
-    assert!(job.stdout == stock && job.stderr.matches("refused O_DIRECT").count() == 2, "{}", job.stderr);
+    assert!(job.stdout == stock && job.stderr.matches("refused O_DIRECT").count() == 3, "{}", job.stderr);
+}
+
+/// Local file systems stand in for those of a network, in a mount namespace of the test's own.
+#[test]
+fn direct_io_by_routes_that_the_gate_cannot_see() {
+    let (program, cluster, folder) = (compile(&[]), Cluster::start(3, "64MiB"), farside_e2e::scratch());
+    let run = |script: &str| {
+        let mut shell = cluster.command("unshare");
+        shell.args([
+            "-m",
+            "sh",
+            "-c",
+            &format!("{script} \"$@\""),
+            "sh",
+            "farside",
+            "run",
+            "--local-memory=48MiB",
+            "--",
+        ]);
+        shell.arg(&program.far).args(["io_uring_opens", "4", "48"]).env("FOLDER", folder.path()).finish()
+    };
+    let remote = run("mount -t tmpfs host:/export $FOLDER &&");
+    if remote.stderr.starts_with("unshare") || remote.stdout == "unavailable\n" {
+        return;
+    }
+    assert!(remote.success().starts_with("refused"));
+    // A named pipe takes the flag on any file system.
+    let set_flag = "import fcntl, os, sys; os.mkfifo(p := os.environ[\"FOLDER\"] + \"/p\"); f = os.open(p, os.O_RDWR); \
+        fcntl.fcntl(f, fcntl.F_SETFL, os.O_DIRECT); os.dup2(f, 9); os.execvp(sys.argv[1], sys.argv[1:])";
+    run(&format!("mount -t ramfs none $FOLDER && python3 -c '{set_flag}'"))
+        .failure(78, &["descriptor 9 with O_DIRECT"]);
 }
 
 #[test]
@@ -93,4 +124,5 @@ cases! {
         late_child_reads_what_has_changed "`fork`"
         own_robust_list "`set_robust_list`"
         fork_by_a_bare_instruction "`fork`"
+        clone3_by_a_bare_instruction "`clone3`"
 }

@@ -7,12 +7,15 @@ use std::io;
 use std::mem::offset_of;
 use std::os::fd::{FromRawFd, OwnedFd, RawFd};
 
-use farside_abi::FAR_RANGE;
-use libc::{BPF_ABS, BPF_ADD, BPF_ALU, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_MISC, BPF_RET, BPF_TAX};
+use farside_abi::{FAR_RANGE, PAGE_BYTES};
+use libc::{
+    BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_MISC, BPF_RET, BPF_TAX,
+};
 use libc::{BPF_K, BPF_W, BPF_X, seccomp_data, sock_filter};
 use rustix::process::{Resource, getrlimit};
 
 use crate::bypass::RETURN_ADDRESS;
+use crate::c_library::CLibrary;
 use crate::rules::{RULES, When};
 
 pub(crate) const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
@@ -64,7 +67,7 @@ enum Step {
 
 pub(crate) fn compile() -> Vec<sock_filter> {
     let instruction_pointer = offset_of!(seccomp_data, instruction_pointer);
-    let mut program = Vec::new();
+    let (mut program, c_library) = (Vec::new(), CLibrary::locate());
     for &(number, when) in RULES {
         let is_this_call = || {
             vec![
@@ -79,14 +82,14 @@ pub(crate) fn compile() -> Vec<sock_filter> {
         allow.extend([load_word(instruction_pointer + 4), Step::Require(BPF_JEQ, high(RETURN_ADDRESS), true)]);
         append(&mut program, &allow, libc::SECCOMP_RET_ALLOW);
         let mut stop = is_this_call();
-        stop.extend(steps(when));
+        stop.extend(steps(when, &|| c_library.page_offsets(number)));
         append(&mut program, &stop, libc::SECCOMP_RET_USER_NOTIF);
     }
     append(&mut program, &[], libc::SECCOMP_RET_ALLOW);
     program
 }
 
-fn steps(when: When) -> Vec<Step> {
+fn steps(when: When, c_library_offsets: &dyn Fn() -> Vec<usize>) -> Vec<Step> {
     let low_half = |argument| load_word(offset_of!(seccomp_data, args) + 8 * argument);
     let high_half = |argument| load_word(offset_of!(seccomp_data, args) + 8 * argument + 4);
     match when {
@@ -107,7 +110,12 @@ fn steps(when: When) -> Vec<Step> {
             Step::Do(BPF_ALU | BPF_ADD | BPF_K, u32::MAX),
             Step::Require(BPF_JGE, high(EXECUTABLES.start) - 1, true),
         ],
-        When::All(conditions) => conditions.iter().copied().flat_map(steps).collect(),
+        When::Bare => {
+            let caller = load_word(offset_of!(seccomp_data, instruction_pointer));
+            let differs = c_library_offsets().into_iter().map(|offset| Step::Require(BPF_JEQ, low(offset), false));
+            [caller, Step::Do(BPF_ALU | BPF_AND | BPF_K, low(PAGE_BYTES - 1))].into_iter().chain(differs).collect()
+        }
+        When::All(conditions) => conditions.iter().flat_map(|&when| steps(when, c_library_offsets)).collect(),
         When::Far { address, bytes } => {
             let mut steps = vec![high_half(address), Step::Require(BPF_JGE, high(FAR_RANGE.end), false)];
             if let Some(bytes) = bytes {

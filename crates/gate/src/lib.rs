@@ -13,6 +13,7 @@
 //! belongs to a process of its own, the [`gatekeeper`], which outlives them all and serves any of them that is a job.
 
 mod bypass;
+mod c_library;
 mod filter;
 pub mod gatekeeper;
 mod job;
@@ -21,6 +22,7 @@ mod rules;
 mod trial;
 
 pub use bypass::bypass;
+pub use c_library::CLibrary;
 pub use filter::install;
 pub use job::Gate;
 pub use rules::{DEVICE_MAPPINGS, MADV_GUARD_INSTALL, RULES, When, is_gated};

@@ -25,6 +25,9 @@ pub enum When {
     /// It may come from an executable's own `syscall` instruction. The filter lets pass those of shared libraries, the C
     /// library's among them, which it tells by where the kernel maps them.
     InExecutable,
+    /// It is not one of the [C library's](crate::CLibrary) own. Those must not be stopped: they are frequent, and a signal
+    /// would make a stopped one fail with `EINTR`.
+    Bare,
     /// All of these hold.
     All(&'static [When]),
 }
@@ -84,18 +87,22 @@ pub const RULES: &[(c_long, When)] = &[
     (libc::SYS_ioctl, When::Is { argument: 1, value: DEVICE_MAPPINGS[3] }),
     (libc::SYS_open, When::Has { argument: 1, bits: libc::O_DIRECT }),
     (libc::SYS_openat, When::Has { argument: 2, bits: libc::O_DIRECT }),
+    (libc::SYS_openat2, When::Always),
     (
         libc::SYS_fcntl,
         When::All(&[When::Is { argument: 1, value: libc::F_SETFL }, When::Has { argument: 2, bits: libc::O_DIRECT }]),
     ),
     (libc::SYS_rseq, far_pointer(0)),
     (libc::SYS_set_tid_address, far_pointer(0)),
-    (libc::SYS_set_robust_list, far_pointer(0)),
+    (libc::SYS_set_robust_list, When::Bare),
     (libc::SYS_clone, When::All(&[When::Has { argument: 0, bits: libc::CLONE_CHILD_CLEARTID }, far_pointer(3)])),
     // Forks other than glibc's own, which has the second flag.
     (libc::SYS_fork, When::Always),
     (libc::SYS_clone, When::Lacks { argument: 0, bits: libc::CLONE_VM | libc::CLONE_CHILD_SETTID }),
+    (libc::SYS_clone, When::All(&[When::Lacks { argument: 0, bits: libc::CLONE_VM }, When::Bare])),
+    (libc::SYS_clone3, When::Bare),
     // The handler that this sets must get a stand-in.
+    (libc::SYS_rt_sigaction, When::Bare),
     (libc::SYS_rt_sigaction, When::InExecutable),
     // These could take away the runtime's descriptors. The C library's wrappers have stand-ins.
     (libc::SYS_close, When::All(&[When::InExecutable, When::ReachesShelter { argument: 0 }])),
@@ -116,13 +123,7 @@ pub const RULES: &[(c_long, When)] = &[
 
 /// These hold only for calls made through the C library's `syscall`. The filter cannot tell them from glibc's own, which
 /// must not be stopped: they are frequent, and a signal would make a stopped one fail with `EINTR`.
-const WRAPPER_RULES: &[(c_long, When)] = &[
-    (libc::SYS_futex, far_pointer(0)),
-    (libc::SYS_futex, far_pointer(4)),
-    (libc::SYS_set_robust_list, When::Always),
-    (libc::SYS_clone, When::Lacks { argument: 0, bits: libc::CLONE_VM }),
-    (libc::SYS_clone3, When::Always),
-];
+const WRAPPER_RULES: &[(c_long, When)] = &[(libc::SYS_futex, far_pointer(0)), (libc::SYS_futex, far_pointer(4))];
 
 /// The requests that give memory to a device: `RDMA_VERBS_IOCTL`, `VFIO_IOMMU_MAP_DMA`, `IOMMU_IOAS_MAP` and
 /// `VHOST_SET_OWNER`.
@@ -133,9 +134,10 @@ const fn far_pointer(address: usize) -> When {
 }
 
 impl When {
-    fn holds(self, call: &Call) -> bool {
+    fn holds(self, call: &Call, is_bare: bool) -> bool {
         match self {
             Self::Always | Self::InExecutable => true,
+            Self::Bare => is_bare,
             Self::Far { address, bytes } => {
                 let (start, bytes) = (call.arguments[address], bytes.map_or(0, |bytes| call.arguments[bytes]));
                 start < FAR_RANGE.end && start.saturating_add(bytes.max(1)) > FAR_RANGE.start
@@ -146,15 +148,15 @@ impl When {
             Self::ReachesShelter { argument } => {
                 call.int(argument).cast_unsigned() >= farside_shelter::floor().cast_unsigned()
             }
-            Self::All(conditions) => conditions.iter().all(|condition| condition.holds(call)),
+            Self::All(conditions) => conditions.iter().all(|condition| condition.holds(call, is_bare)),
         }
     }
 }
 
 impl Call {
-    /// Whether a rule holds for it. Unlike the filter, this is exact.
-    pub fn matches_a_rule(&self) -> bool {
-        RULES.iter().chain(WRAPPER_RULES).any(|(number, when)| *number == self.number && when.holds(self))
+    /// Whether a rule holds for it. Unlike the filter, this is exact. `is_bare` is false for the C library's own calls.
+    pub fn matches_a_rule(&self, is_bare: bool) -> bool {
+        RULES.iter().chain(WRAPPER_RULES).any(|(number, when)| *number == self.number && when.holds(self, is_bare))
     }
 }
 

@@ -16,6 +16,9 @@ use crate::{Findings, Link, Member, Samples, Settings, Stats};
 /// The environment variable that tells a job where its socket is. Its value holds nothing secret.
 pub const HANDOVER_VARIABLE: &str = "FARSIDE_JOB";
 
+/// Raise it when the messages between a job and its agent change, or the rules of the gate.
+const HANDOVER_VERSION: u32 = 1;
+
 /// An agent that reads nothing for this long has been stopped, and must not hold up the job's exit.
 const SEND_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -99,7 +102,30 @@ pub fn inherit() -> io::Result<Option<(Settings, Feed)>> {
     let link = Link::new(unsafe { UnixStream::from_raw_fd(descriptor) });
     rustix::io::fcntl_setfd(&link, FdFlags::CLOEXEC)?;
     set_socket_timeout(&link, Timeout::Send, Some(SEND_TIMEOUT))?;
-    Ok(Some((link.receive()?, Feed::new(link))))
+    Ok(Some((receive_settings(&link)?, Feed::new(link))))
+}
+
+/// Comes before the settings, and must be the same at both ends. It is worded for the user because a runtime that expects
+/// no greeting quotes it in its error.
+fn greeting() -> String {
+    format!(
+        "Farside {} with protocols {}.{HANDOVER_VERSION} cannot work with another version. Relink the program, or start it \
+         with the `farside run` that it was built with",
+        env!("CARGO_PKG_VERSION"),
+        farside_wire::handshake::VERSION,
+    )
+}
+
+/// Sends what [`inherit`] waits for.
+pub fn send_settings(link: &Link, settings: &Settings) -> io::Result<()> {
+    link.send(&greeting()).and_then(|()| link.send(settings))
+}
+
+fn receive_settings(link: &Link) -> io::Result<Settings> {
+    if link.receive::<serde_json::Value>()? != greeting() {
+        return Err(io::Error::other(greeting()));
+    }
+    link.receive()
 }
 
 /// The descriptor that `value` names, if it was meant for this process and still is the same socket.
@@ -124,6 +150,17 @@ mod tests {
         assert_eq!(our_descriptor(&format!("1{value}")), None);
         assert_eq!(our_descriptor(&format!("{value}1")), None);
         assert_eq!(our_descriptor("garbage"), None);
+    }
+
+    #[test]
+    fn a_runtime_of_another_version_is_told_what_to_do() {
+        let (agent, job) = UnixStream::pair().unwrap();
+        let (agent, job) = (Link::new(agent), Link::new(job));
+        agent.send(&greeting().replace("protocols ", "protocols 9")).unwrap();
+        assert!(receive_settings(&job).unwrap_err().to_string().contains("Relink"));
+        // So is one that expects the settings first.
+        agent.send(&greeting()).unwrap();
+        assert!(job.receive::<Settings>().unwrap_err().to_string().contains("Relink"));
     }
 
     #[test]

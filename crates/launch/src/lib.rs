@@ -13,7 +13,7 @@ mod settings;
 mod stats;
 
 pub use farside_wire::Member;
-pub use feed::{Event, Feed, HANDOVER_VARIABLE, Report, handover_value, inherit};
+pub use feed::{Event, Feed, HANDOVER_VARIABLE, Report, handover_value, inherit, send_settings};
 pub use link::Link;
 pub use samples::{Cost, Costs, Findings, Registers, Sample, Samples, ThreadTime};
 pub use settings::{Governing, Settings, Without};

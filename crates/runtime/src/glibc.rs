@@ -3,6 +3,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{c_int, c_void};
 use std::fmt::Display;
+use std::io::IoSliceMut;
 use std::os::fd::AsFd;
 
 use farside_critical::Critical;
@@ -29,7 +30,7 @@ pub(crate) type Start = unsafe extern "C" fn(*mut c_void) -> c_int;
 
 /// The runtime may allocate on behalf of a signal handler, so no handler runs inside the allocator.
 #[inline]
-fn undisturbed<T>(call: impl FnOnce() -> T) -> T {
+pub(crate) fn undisturbed<T>(call: impl FnOnce() -> T) -> T {
     if Mode::get() == Mode::Plain {
         return call();
     }
@@ -80,6 +81,14 @@ pub(crate) fn errno() -> c_int {
 pub(crate) fn set_errno(error: c_int) {
     // SAFETY: every thread has one.
     unsafe { *libc::__errno_location() = error }
+}
+
+/// Reads from an address of the program's, which may be bad. Returns how many bytes were readable.
+pub(crate) fn read_memory(address: usize, into: &mut [u8]) -> Option<usize> {
+    let from = libc::iovec { iov_base: std::ptr::with_exposed_provenance_mut(address), iov_len: into.len() };
+    let (into, process) = (IoSliceMut::new(into), libc::pid_t::try_from(std::process::id()).ok()?);
+    // SAFETY: an `IoSliceMut` is an `iovec`, and the kernel checks the other address.
+    usize::try_from(unsafe { libc::process_vm_readv(process, (&raw const into).cast(), 1, &raw const from, 1, 0) }).ok()
 }
 
 /// Writes one line to standard error. It takes no lock, so it is safe in a forked child and beside the program's stdio.

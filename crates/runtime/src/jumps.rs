@@ -1,11 +1,33 @@
-//! Notices the calls that save a context, since a fault's handler may later jump to it.
+//! Notices the calls that save a context, and those that jump to one.
 //!
-//! Each returns twice, so ours must leave no frame behind: it takes note, and jumps to glibc's.
+//! Only two kinds of the program's code run while their thread is in a rewritten nest: the handler of a fault that the
+//! loop has raised, and a C++ new-handler. If either jumps out, the nest has to be given up before anything else runs.
+//!
+//! A call that saves returns twice, so ours must leave no frame behind: each takes note, and jumps to glibc's.
 
+use std::cell::Cell;
 use std::ffi::CStr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-const NAMES: [&CStr; 4] = [c"setjmp", c"_setjmp", c"__sigsetjmp", c"getcontext"];
+use crate::glibc::{exit_now, say};
+
+const NAMES: [&CStr; 10] = [
+    c"setjmp",
+    c"_setjmp",
+    c"__sigsetjmp",
+    c"getcontext",
+    c"longjmp",
+    c"_longjmp",
+    c"siglongjmp",
+    c"__longjmp_chk",
+    c"setcontext",
+    c"swapcontext",
+];
+
+thread_local! {
+    /// The context that this thread saved last, if it did so in such a handler. A jump there stays in the nest.
+    static SAVED_IN_NEST: Cell<Option<usize>> = const { Cell::new(None) };
+}
 
 static REAL: [AtomicUsize; NAMES.len()] = [const { AtomicUsize::new(0) }; NAMES.len()];
 
@@ -22,28 +44,67 @@ fn real(index: usize) -> usize {
     REAL[index].load(Relaxed)
 }
 
-extern "C" fn note(index: usize) -> usize {
+extern "C" fn save(context: usize, index: usize) -> usize {
     farside_sections::note_jump_target();
+    let is_in_nest = farside_critical::is_critical() || farside_sections::has_stranded_stores();
+    SAVED_IN_NEST.set(is_in_nest.then_some(context));
     real(index)
 }
 
-macro_rules! context_savers {
-    ($($index:literal $name:ident),*) => {$(
+extern "C" fn jump(context: usize, index: usize) -> usize {
+    if SAVED_IN_NEST.get() != Some(context) {
+        refuse_to_strand_stores();
+        if farside_critical::is_critical() {
+            leave_new_handler();
+        }
+    }
+    real(index)
+}
+
+/// A fiber that is switched away from may be resumed, so a new-handler keeps its nest.
+extern "C" fn switch(_: usize, index: usize) -> usize {
+    refuse_to_strand_stores();
+    real(index)
+}
+
+/// The caller is leaving what may be a fault's handler. Ends the job if stores would be left behind in buffers.
+pub(crate) fn refuse_to_strand_stores() {
+    if farside_sections::has_stranded_stores() {
+        farside_sections::end_fault_handler();
+    }
+}
+
+#[cold]
+fn leave_new_handler() {
+    if SAVED_IN_NEST.get().is_some() {
+        say(
+            "cannot tell whether a `longjmp` leaves a tuned loop, as its new-handler has called `setjmp`. Run it untuned",
+        );
+        exit_now(farside_launch::EXIT_REFUSED);
+    }
+    // SAFETY: the program is running, so no call into the nest's frame is under way, and it jumps out of the loop.
+    unsafe { farside_sections::leave_by_jump() };
+}
+
+macro_rules! noticed {
+    ($note:ident: $($index:literal $name:ident),*) => {$(
         #[unsafe(no_mangle)]
         #[unsafe(naked)]
         unsafe extern "C" fn $name() {
             std::arch::naked_asm!(
                 ".cfi_startproc",
                 "push rdi", "push rsi", "push rax", ".cfi_adjust_cfa_offset 24",
-                "mov edi, {index}", "call {note}",
+                "mov esi, {index}", "call {note}",
                 "pop rsi", "pop rsi", "pop rdi", ".cfi_adjust_cfa_offset -24",
                 "jmp rax",
                 ".cfi_endproc",
                 index = const $index,
-                note = sym note,
+                note = sym $note,
             )
         }
     )*};
 }
 
-context_savers!(0 setjmp, 1 _setjmp, 2 __sigsetjmp, 3 getcontext);
+noticed!(save: 0 setjmp, 1 _setjmp, 2 __sigsetjmp, 3 getcontext);
+noticed!(jump: 4 longjmp, 5 _longjmp, 6 siglongjmp, 7 __longjmp_chk, 8 setcontext);
+noticed!(switch: 9 swapcontext);

@@ -15,6 +15,7 @@ mod backing;
 mod caller;
 mod descriptors;
 mod destructors;
+mod direct_io;
 mod fork;
 mod glibc;
 mod job;

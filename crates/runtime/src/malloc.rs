@@ -204,5 +204,24 @@ extern "C" fn malloc_trim(keep_bytes: usize) -> c_int {
         });
     }
     // SAFETY: that is its signature.
-    unsafe { next!(c"malloc_trim" as unsafe extern "C" fn(usize) -> c_int)(keep_bytes) }
+    glibc::undisturbed(|| unsafe { next!(c"malloc_trim" as unsafe extern "C" fn(usize) -> c_int)(keep_bytes) })
+}
+
+/// These take the locks of glibc's allocator too, which the runtime needs if a signal handler touches far memory.
+macro_rules! undisturbed {
+    ($($name:ident = $symbol:literal($($argument:ident: $type:ty),*) -> $result:ty;)*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name($($argument: $type),*) -> $result {
+            // SAFETY: that is its signature, and the caller's contract is passed on.
+            glibc::undisturbed(|| unsafe { next!($symbol as unsafe extern "C" fn($($type),*) -> $result)($($argument),*) })
+        }
+    )*};
+}
+
+undisturbed! {
+    mallinfo = c"mallinfo"() -> libc::mallinfo;
+    mallinfo2 = c"mallinfo2"() -> libc::mallinfo2;
+    malloc_info = c"malloc_info"(options: c_int, stream: *mut libc::FILE) -> c_int;
+    malloc_stats = c"malloc_stats"() -> ();
+    mallopt = c"mallopt"(option: c_int, value: c_int) -> c_int;
 }

@@ -46,6 +46,7 @@ fn choose_mode() -> Result<(), Box<dyn std::error::Error>> {
     if let Some((settings, feed)) = farside_launch::inherit()? {
         // Before any thread starts: that calls `calloc`, and a program's own allocator may then register its handlers.
         fork::watch()?;
+        crate::direct_io::check_inherited()?;
         descriptors::open_shelter();
         let gate = syscalls::start()?;
         job::start(settings, feed.sheltered(), || {

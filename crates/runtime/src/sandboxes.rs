@@ -9,9 +9,9 @@ use std::ffi::{c_int, c_long};
 use farside_gate::{Call, Verdict, run_filter};
 use libc::{SECCOMP_RET_ALLOW, SECCOMP_RET_LOG, sock_filter};
 
+use crate::glibc::read_memory;
 use crate::glibc::say;
 use crate::job::{JOB, Job};
-use crate::references::read_memory;
 
 const READ_WRITE: c_int = libc::PROT_READ | libc::PROT_WRITE;
 const UFFDIO_MOVE: c_int = 0xc028_aa05_u32.cast_signed();

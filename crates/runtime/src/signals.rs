@@ -20,6 +20,7 @@ use libc::{sighandler_t, siginfo_t};
 
 use crate::glibc::{self, next};
 use crate::job::{JOB, Job};
+use crate::jumps;
 use crate::mode::Mode;
 use crate::thread::Thread;
 
@@ -104,7 +105,32 @@ unsafe fn handler_of(signal: c_int) -> Handler {
 
 unsafe extern "C" fn handle_fault(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel has called the stand-in with these arguments.
-    unsafe { farside_sections::run_fault_handler(context.cast(), || handler_of(signal)(signal, info, context)) }
+    unsafe {
+        farside_sections::run_fault_handler(context.cast(), || call_watched(signal, info, context, handler_of(signal)));
+    }
+}
+
+/// Calls a handler from a frame that the unwinder cannot pass without asking [`on_unwinding`].
+#[unsafe(naked)]
+unsafe extern "C" fn call_watched(signal: c_int, info: *mut siginfo_t, context: *mut c_void, handler: Handler) {
+    std::arch::naked_asm!(
+        ".cfi_startproc",
+        // The encoding is that of a signed, 4-byte distance.
+        ".cfi_personality 0x1b, {personality}",
+        "push rax", ".cfi_adjust_cfa_offset 8",
+        "call rcx",
+        "pop rax", ".cfi_adjust_cfa_offset -8",
+        "ret",
+        ".cfi_endproc",
+        personality = sym on_unwinding,
+    )
+}
+
+/// An exception is leaving a fault's handler, or its thread is ending. No code beyond the handler has run yet.
+extern "C" fn on_unwinding() -> c_int {
+    const CONTINUE_UNWINDING: c_int = 8;
+    jumps::refuse_to_strand_stores();
+    CONTINUE_UNWINDING
 }
 
 unsafe extern "C" fn send_again(signal: c_int, info: *mut siginfo_t, _: *mut c_void) {
@@ -116,14 +142,22 @@ unsafe extern "C" fn send_again(signal: c_int, info: *mut siginfo_t, _: *mut c_v
             action.handler = stand_in as Handler as usize;
             kernel_sigaction(signal, &raw const action, ptr::null_mut());
         }
-        if action.flags & libc::SA_SIGINFO != 0 {
+        let sent = if action.flags & libc::SA_SIGINFO != 0 {
             if signal >= FIRST_QUEUED_SIGNAL && OVERTAKEN.get().is_none() {
                 OVERTAKEN.set(Some(*info));
                 (*info).si_errno = SENT_AGAIN;
             }
-            libc::syscall(libc::SYS_rt_tgsigqueueinfo, libc::getpid(), libc::gettid(), signal, info);
+            libc::syscall(libc::SYS_rt_tgsigqueueinfo, libc::getpid(), libc::gettid(), signal, info)
         } else {
-            libc::syscall(libc::SYS_tgkill, libc::getpid(), libc::gettid(), signal);
+            libc::syscall(libc::SYS_tgkill, libc::getpid(), libc::gettid(), signal)
+        };
+        if sent != 0 {
+            // The thread may be inside the allocator.
+            const MESSAGE: &[u8] =
+                b"farside: a real-time signal had to wait, and `rt_tgsigqueueinfo` found the user's queue \
+                of signals full. Raise `ulimit -i`\n";
+            let _ = rustix::io::write(rustix::stdio::stderr(), MESSAGE);
+            glibc::exit_now(farside_launch::EXIT_REFUSED);
         }
     }
     glibc::set_errno(errno);
@@ -224,8 +258,8 @@ pub(crate) fn serve(call: &Call) -> Verdict {
     }
 }
 
-/// Ends a job that has run rewritten loops while a handler had no stand-in, for that may have left one half way. Only a
-/// shared library's own `syscall` instruction, or a private name of glibc's, can set such a handler unseen.
+/// Ends a job that has run rewritten loops while a handler had no stand-in, for that may have left one half way. The gate
+/// sees every route but one: a call to glibc's own function that goes round ours, as by a private name.
 pub(crate) fn refuse_unseen_handlers() {
     let is_unseen = |&signal: &c_int| {
         let mut action = Action::default();

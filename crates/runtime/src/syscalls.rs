@@ -6,9 +6,10 @@
 use std::arch::naked_asm;
 use std::ffi::{c_int, c_long};
 use std::io;
+use std::sync::OnceLock;
 
 use farside_cache::SignalMask;
-use farside_gate::{Call, Gate, Verdict, bypass, is_gated};
+use farside_gate::{CLibrary, Call, Gate, Verdict, bypass, is_gated};
 use farside_launch::EXIT_REFUSED;
 
 use crate::caller::Caller;
@@ -32,6 +33,8 @@ static IS_GATED: [bool; CALL_NUMBERS] = {
     table
 };
 
+static C_LIBRARY: OnceLock<CLibrary> = OnceLock::new();
+
 /// Decides one of the program's calls. It runs inside the runtime with signals blocked, maybe on another thread than the
 /// caller, and must not wait for anything that the program has yet to do.
 fn serve(call: &Call) -> Verdict {
@@ -47,26 +50,30 @@ fn serve(call: &Call) -> Verdict {
 
 /// Joins the gate. Call it on the main thread, before the far range is mapped.
 pub(crate) fn start() -> Result<&'static Gate, String> {
+    static GATE: OnceLock<Gate> = OnceLock::new();
+    C_LIBRARY.get_or_init(CLibrary::locate);
+    let serve_gate = || {
+        GATE.wait()
+            .serve(|call, from| if is_ours_to_serve(call, Caller(from)) { serve(call) } else { Verdict::Proceed });
+        say("the job's gatekeeper process was killed, and its system calls on far memory cannot be served without it");
+        exit_now(EXIT_REFUSED)
+    };
+    // The threads come first. If the program has another C library than `farside run`, starting one is a stopped call.
+    (0..GATE_THREADS)
+        .try_for_each(|_| std::thread::Builder::new().name("farside-gate".into()).spawn(serve_gate).map(drop))
+        .map_err(|error: io::Error| format!("cannot start a thread: {error}"))?;
     let gate = Gate::join().map_err(|error| {
         format!(
             "it cannot see its own system calls ({error}). That takes a seccomp listener, of which a process can have \
              only one; start it outside the sandbox or container that has its own"
         )
     })?;
-    let gate: &Gate = Box::leak(Box::new(gate));
-    let serve_gate = || {
-        gate.serve(|call, from| if is_ours_to_serve(call, Caller(from)) { serve(call) } else { Verdict::Proceed });
-        say("the job's gatekeeper process was killed, and its system calls on far memory cannot be served without it");
-        exit_now(EXIT_REFUSED)
-    };
-    (0..GATE_THREADS)
-        .try_for_each(|_| std::thread::Builder::new().name("farside-gate".into()).spawn(serve_gate).map(drop))
-        .map_err(|error: io::Error| format!("cannot start a thread: {error}"))?;
-    Ok(gate)
+    Ok(GATE.get_or_init(|| gate))
 }
 
 fn is_ours_to_serve(call: &Call, caller: Caller) -> bool {
-    matches!(Mode::get(), Mode::Far | Mode::Forked) && !caller.is_runtime() && call.matches_a_rule()
+    let is_bare = || !C_LIBRARY.get().is_some_and(|library| library.contains(caller.0));
+    matches!(Mode::get(), Mode::Far | Mode::Forked) && !caller.is_runtime() && call.matches_a_rule(is_bare())
 }
 
 /// Makes a call for `caller`, on this thread. The error is an `errno`.

@@ -125,6 +125,19 @@ pub fn has_stranded_stores() -> bool {
     is_in_handler() && current().has_stranded_stores
 }
 
+/// Gives up the nest that this thread is in, if any. Signals that have been waiting are handled just before this returns.
+///
+/// # Safety
+///
+/// No call into the frame is under way, and the loop never goes on.
+pub unsafe fn leave_by_jump() {
+    let section = farside_critical::Critical::begin();
+    if section.end_long_section() {
+        // SAFETY: the caller's.
+        farside_critical::run(|| unsafe { thread::abandon_nest() });
+    }
+}
+
 fn end_for_lost_stores() -> ! {
     end("farside: the handler of a SIGSEGV, SIGBUS or SIGFPE left a rewritten loop without returning, and the loop's \
          latest stores are lost. Leave such a handler by `siglongjmp`, or run the program untuned\n")

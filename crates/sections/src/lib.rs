@@ -46,7 +46,7 @@ mod thread;
 mod write;
 
 pub use calls::expect;
-pub use faults::{end_fault_handler, has_stranded_stores, run_fault_handler};
+pub use faults::{end_fault_handler, has_stranded_stores, leave_by_jump, run_fault_handler};
 pub use job::{Config, avoid, note_forked};
 pub use nests::has_entered_a_nest;
 pub use restrictions::quiesce;

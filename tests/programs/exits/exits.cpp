@@ -5,6 +5,7 @@
 #include <setjmp.h>
 #include <signal.h>
 #include <sys/auxv.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <ucontext.h>
@@ -207,6 +208,19 @@ static void jump_from_fault(int number) {
     signal(SIGUSR1, [](int) { handled++; }), raise(SIGUSR1), REQUIRE(handled == 1);
 }
 
+// Whatever runs after the handler reads the loop's cells at once, by a loop that is not rewritten.
+[[clang::optnone]] static void look_at_last_cell() {
+    dprintf(1, "the last cell has %d\n", int(loop->cells[loop->place(loop->done - 1)]));
+}
+
+// The context is saved while no fault has a handler, and the handler is set while the loop is running.
+static void jump_from_late_handler() {
+    std::thread([] {
+        wait_for_progress(), signal(SIGSEGV, jump_out), protect_input(PROT_NONE);
+    }).detach();
+    if (!sigsetjmp(target, 1)) loop->run();
+}
+
 static const std::map<std::string, void (*)()> WAYS = {
     {"return", run_briefly},
     {"callee-throws", [] { catch_from([] { call_from_loop([] { throw Thrown(); }); }); }},
@@ -270,6 +284,15 @@ static const std::map<std::string, void (*)()> WAYS = {
          jump_with_raw_handler([](auto action, auto old) { return syscall(SYS_rt_sigaction, SIGUSR1, action, old, 8); });
      }},
     {"handler-by-instruction", [] { jump_with_raw_handler(sigaction_by_instruction); }},
+    {"handler-by-library", [] {
+         // The same instruction, from where the kernel maps libraries.
+         static const uint8_t CODE[] = {0xb8, SYS_rt_sigaction, 0, 0, 0, 0x49, 0x89, 0xca, 0x0f, 0x05, 0xc3};
+         static void *code = mmap(nullptr, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+         memcpy(code, CODE, sizeof CODE);
+         jump_with_raw_handler([](auto action, auto old) {
+             return reinterpret_cast<long (*)(long, const void *, void *, long)>(code)(SIGUSR1, action, old, 8);
+         });
+     }},
     {"handler-by-private-name", [] {
          struct sigaction action = {};
          action.sa_handler = jump_out, __sigaction(SIGUSR1, &action, nullptr), run_briefly();
@@ -294,6 +317,22 @@ static const std::map<std::string, void (*)()> WAYS = {
      }},
     {"sigsegv-throws", [] {
          protect_input(PROT_NONE), signal(SIGSEGV, [](int) { throw Thrown(); }), catch_from(run_loop);
+         look_at_last_cell();
+     }},
+    {"sigsegv-jumps-late", [] { jump_from_late_handler(), look_at_last_cell(); }},
+    {"sigsegv-syncs", [] {
+         protect_input(PROT_NONE);
+         signal(SIGSEGV, [](int) { REQUIRE(!farside_sync || (farside_sync() < 0 && errno == EIO)), protect_input(PROT_READ), stop(); });
+         loop->run(), REQUIRE(!farside_sync || farside_sync() == 0);
+     }},
+    {"signals-overflow", [] {
+         rlimit none = {};
+         sigset_t waiting;
+         signal(SIGRTMIN, [](int) { handled++; }), REQUIRE(setrlimit(RLIMIT_SIGPENDING, &none) == 0);
+         start(run_loop), sigfillset(&waiting), pthread_sigmask(SIG_BLOCK, &waiting, nullptr);
+         for (int sent = 1; sent <= 3; sent++)
+             wait_for_progress(), kill(getpid(), SIGRTMIN), wait_until([sent] { return handled == sent; });
+         dprintf(1, "all signals came\n"), _exit(0);
      }},
     {"sigsegv-redirects", [] { protect_input(PROT_NONE), handle(SIGSEGV, redirect_to_finish), loop->run(); }},
 

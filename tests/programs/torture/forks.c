@@ -144,6 +144,13 @@ CASE(fork_by_a_bare_instruction) {
     after_fork(child);
 }
 
+CASE(clone3_by_a_bare_instruction) {
+    prepare_heirlooms();
+    long child = bare_syscall(SYS_clone3, (long)(uint64_t[8]){[4] = SIGCHLD}, 64, 0, 0);
+    if (child == -ENOSYS) exit(REFUSED);
+    after_fork(child);
+}
+
 // As a daemon does: neither the job nor its child waits for the grandchild, which prints for them.
 CASE(orphaned_grandchild) {
     prepare_heirlooms();

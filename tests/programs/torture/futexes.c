@@ -169,6 +169,7 @@ CASE(robust_list_of_a_dying_process) {
 CASE(own_robust_list) {
     static struct robust_list_head local_head = {.list = {&local_head.list}};
     if (syscall(SYS_set_robust_list, &local_head, sizeof local_head) && errno == ENOSYS &&
+        bare_syscall(SYS_set_robust_list, (long)&local_head, sizeof local_head, 0, 0) == -ENOSYS &&
         bare_syscall(SYS_set_robust_list, (long)far_zeros(), sizeof local_head, 0, 0) == -ENOSYS)
         exit(REFUSED);
 }

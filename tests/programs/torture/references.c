@@ -157,6 +157,8 @@ CASE(direct_io) {
 CASE(direct_io_elsewhere) {
     CHECK(open("/proc/self/stat", O_RDONLY | O_DIRECT) < 0 && errno == EINVAL);
     CHECK(fcntl(open("/proc/self/stat", O_RDONLY), F_SETFL, O_DIRECT) < 0 && errno == EINVAL);
+    CHECK(syscall(SYS_openat2, AT_FDCWD, "/proc/self/stat", (uint64_t[3]){O_DIRECT}, 24) < 0 && errno == EINVAL);
+    CHECK(bare_syscall(SYS_openat2, AT_FDCWD, (long)"/proc/self/stat", (long)(uint64_t[3]){O_RDONLY}, 24) >= 0);
 }
 
 CASE(linux_aio) {
@@ -217,6 +219,12 @@ CASE(io_uring_reads) {
     CHECK(!pipe(ends));
     read_late((struct io_uring_sqe){IORING_OP_READ, .addr = (uintptr_t)buffer}, buffer, 2);
     read_late((struct io_uring_sqe){IORING_OP_READ, IOSQE_ASYNC, .addr = (uintptr_t)buffer}, buffer, 3);
+}
+
+CASE(io_uring_opens) {
+    open_ring();
+    submit((struct io_uring_sqe){IORING_OP_OPENAT, .fd = AT_FDCWD, .addr = (uintptr_t)"/"});
+    puts(next_result() == -EACCES ? "refused" : "opened");
 }
 
 CASE(io_uring_registered_buffers) {

@@ -71,7 +71,7 @@ pub fn serve() -> Result<()> {
 
     // A send fails if the job has gone or has closed its socket. Only the end of its process says which.
     let settings = request.settings;
-    let _ = link.send(&Verdict::Ok(())).and_then(|()| link.send(&settings));
+    let _ = link.send(&Verdict::Ok(())).and_then(|()| farside_launch::send_settings(&link, &settings));
     watch.begin(&link, request.pid, settings.stats_path.is_some());
     let mut members = directory.watch_members(settings.members.clone());
     thread::spawn(move || while link.send(&Event::Members(members.next_change())).is_ok() {});

@@ -1,0 +1,84 @@
+//! Tells the C library's own system calls from those that other code makes with a `syscall` instruction.
+//!
+//! The filter is installed before `exec`, and serves every descendant, so it cannot know where a library will lie. But a
+//! library is mapped in whole pages, so the offset of an instruction in its page is the same in every process.
+
+use std::ffi::{c_int, c_long, c_void};
+use std::ops::Range;
+
+use farside_abi::PAGE_BYTES;
+
+const MOVE_TO_EAX: u8 = 0xb8;
+const SYSCALL: [u8; 2] = [0x0f, 0x05];
+/// A call's number is loaded at most this far ahead of its instruction.
+const REACH_BYTES: usize = 256;
+
+/// The code of the C library and of its dynamic linker, in this process.
+pub struct CLibrary([Range<usize>; 2]);
+
+impl CLibrary {
+    /// Finds both. It enters the dynamic linker.
+    pub fn locate() -> Self {
+        Self([c"gnu_get_libc_version", c"__tls_get_addr"].map(|name| {
+            // SAFETY: the name is a C string.
+            let function = unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) }.addr();
+            let mut segment = function..function;
+            // SAFETY: `widen` is given the range that it expects.
+            unsafe { libc::dl_iterate_phdr(Some(widen), (&raw mut segment).cast()) };
+            segment
+        }))
+    }
+
+    /// Whether an instruction is theirs.
+    pub fn contains(&self, address: usize) -> bool {
+        self.0.iter().any(|code| code.contains(&address))
+    }
+
+    /// The offsets in their pages of the addresses that their calls with this number return to. If one is missed, its
+    /// calls are merely stopped for nothing.
+    pub(crate) fn page_offsets(&self, number: c_long) -> Vec<usize> {
+        let load = [&[MOVE_TO_EAX], &number.to_le_bytes()[..4]].concat();
+        let mut offsets = Vec::new();
+        for segment in self.0.iter().filter(|segment| !segment.is_empty()) {
+            // SAFETY: the segment is readable, and is never unloaded.
+            let code = unsafe { std::slice::from_raw_parts(segment.start as *const u8, segment.len()) };
+            for (start, _) in code.windows(load.len()).enumerate().filter(|(_, it)| it[0] == MOVE_TO_EAX && *it == load)
+            {
+                let distance = code[start..].windows(SYSCALL.len()).take(REACH_BYTES).position(|it| it == SYSCALL);
+                offsets
+                    .extend(distance.map(|distance| (segment.start + start + distance + SYSCALL.len()) % PAGE_BYTES));
+            }
+        }
+        offsets
+    }
+}
+
+/// Widens a range to the segment of `library` that holds its start, if there is one.
+unsafe extern "C" fn widen(library: *mut libc::dl_phdr_info, _: usize, range: *mut c_void) -> c_int {
+    // SAFETY: `dl_iterate_phdr` describes a loaded library, which has that many headers, and passes the range on.
+    let (library, range) = unsafe { (&*library, &mut *range.cast::<Range<usize>>()) };
+    // SAFETY: as above.
+    let headers = unsafe { std::slice::from_raw_parts(library.dlpi_phdr, library.dlpi_phnum.into()) };
+    for header in headers.iter().filter(|header| header.p_type == libc::PT_LOAD) {
+        #[expect(clippy::cast_possible_truncation, reason = "addresses are 64 bits wide")]
+        let (start, bytes) = ((library.dlpi_addr + header.p_vaddr) as usize, header.p_memsz as usize);
+        if (start..start + bytes).contains(&range.start) {
+            *range = start..start + bytes;
+        }
+    }
+    0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Without them every program behind the gate would pay for each thread and each handler.
+    #[test]
+    fn the_c_librarys_calls_are_found() {
+        for number in [libc::SYS_rt_sigaction, libc::SYS_set_robust_list, libc::SYS_clone, libc::SYS_clone3] {
+            let offsets = CLibrary::locate().page_offsets(number);
+            assert!((1..=8).contains(&offsets.len()), "call {number}: {offsets:x?}");
+        }
+    }
+}
