@@ -13,7 +13,7 @@ mod stack;
 mod state;
 
 pub use section::{Critical, FAULTS, Suspension, forget_suspension, is_critical, is_suspended, postpone_signal};
-pub use stack::{on_own_stack, own_stack, stay_on_this_stack, way_back};
+pub use stack::{on_own_stack, own_stack, shield_thread_ends, stay_on_this_stack, way_back};
 
 /// Runs `work` in a critical section, on the runtime's stack. A signal that came meanwhile is handled just before this
 /// returns, on the caller's stack.

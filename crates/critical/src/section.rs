@@ -74,6 +74,16 @@ fn let_signals_in() {
     }
 }
 
+fn all_but_faults() -> u64 {
+    FAULTS.iter().fold(u64::MAX, |set, fault| set & !(1 << (fault - 1)))
+}
+
+/// glibc's own signal for `setuid` stays open, as the thread that sends it waits for every other.
+pub(crate) fn block_signals_for_good() {
+    const SIGSETXID: u32 = 33;
+    change_mask(libc::SIG_BLOCK, all_but_faults() & !(1 << (SIGSETXID - 1)));
+}
+
 /// Handlers run as this call returns, so it is made here: it needs no stack, and leaves `errno` alone.
 fn change_mask(how: c_int, signals: u64) {
     // SAFETY: the pointer is to the eight bytes of a kernel signal set.
@@ -108,7 +118,7 @@ pub unsafe fn postpone_signal(context: *mut libc::ucontext_t) -> bool {
     if !State::is_deep() {
         return false;
     }
-    let (state, signals) = (State::current(), FAULTS.iter().fold(u64::MAX, |set, fault| set & !(1 << (fault - 1))));
+    let (state, signals) = (State::current(), all_but_faults());
     change_mask(libc::SIG_BLOCK, signals);
     // SAFETY: the kernel's mask is the first word of this field, and it restores it when the handler returns.
     let mask = unsafe { &mut *(&raw mut (*context).uc_sigmask).cast::<u64>() };

@@ -7,6 +7,7 @@ use std::ffi::c_void;
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::ops::Range;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use crate::section::Critical;
 use crate::state::State;
@@ -18,6 +19,16 @@ const GUARD_BYTES: usize = 16 << 10;
 const NOT_NEEDED: usize = usize::MAX;
 /// `EX_CONFIG`, with which a job ends whenever it cannot go on.
 const EXIT_REFUSED: usize = 78;
+/// `PTHREAD_DESTRUCTOR_ITERATIONS`.
+const DESTRUCTOR_ROUNDS: u8 = 4;
+
+static SHIELDS_THREAD_ENDS: AtomicBool = AtomicBool::new(false);
+
+/// From now on a thread takes no signal after its last round of destructors. glibc then enters its allocator, whose locks
+/// the runtime needs if a handler touches far memory. The process's signals go to its other threads.
+pub fn shield_thread_ends() {
+    SHIELDS_THREAD_ENDS.store(true, Relaxed);
+}
 
 /// Runs `work` on the runtime's stack, or where it is if that is in use: the caller is then on it already. It takes about
 /// a hundred bytes of the caller's stack. A panic in `work` aborts.
@@ -68,7 +79,7 @@ unsafe fn call_without_free_stack(argument: *mut c_void, function: unsafe extern
         call_on(argument, function, top);
     }
     state.free_stack.set(top);
-    if state.is_ending.get() {
+    if state.ending_rounds.get() > 0 {
         unmap();
     }
 }
@@ -136,8 +147,19 @@ unsafe extern "C" fn free_when_thread_ends(_: *mut c_void) {
 
     extern "C" fn thread_ends(_: *mut c_void) {
         let _section = Critical::begin();
-        State::current().is_ending.set(true);
+        let state = State::current();
+        state.ending_rounds.set(state.ending_rounds.get() + 1);
         unmap();
+        if !SHIELDS_THREAD_ENDS.load(Relaxed) {
+            return;
+        }
+        match KEY.get() {
+            // SAFETY: the key exists.
+            Some(&Some(key)) if state.ending_rounds.get() < DESTRUCTOR_ROUNDS => unsafe {
+                libc::pthread_setspecific(key, std::ptr::dangling());
+            },
+            _ => crate::section::block_signals_for_good(),
+        }
     }
 
     let mut key = 0;

@@ -23,8 +23,8 @@ pub(crate) struct State {
     pub free_stack: Cell<usize>,
     /// The top of the runtime's stack, or zero if that has not been made.
     pub stack: Cell<usize>,
-    /// The thread is ending, and nothing would free a stack that was kept for it.
-    pub is_ending: Cell<bool>,
+    /// The rounds of destructors that the thread has begun. After the first, nothing may free a stack that is kept for it.
+    pub ending_rounds: Cell<u8>,
 }
 
 global_asm!(

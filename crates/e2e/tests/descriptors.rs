@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use farside_e2e::{Cluster, Program, Run};
+use farside_e2e::{Cluster, Ledger, Program, Run, command};
 
 /// 256 threads on 96 MiB.
 const CROWD: [&str; 2] = ["96", "256"];
@@ -40,4 +40,29 @@ fn a_program_that_has_used_up_its_descriptors_survives_a_lender() {
 fn a_limit_that_is_too_low_for_any_job_is_named_at_the_start() {
     let cluster = Cluster::start(2, "32MiB");
     crowd(&cluster, 64).0.finish().failure(78, &["limit on open files", "ulimit"]);
+}
+
+#[test]
+fn a_lender_that_is_out_of_descriptors_still_answers() {
+    let cluster = Cluster::start(3, "256MiB");
+    let mut ledgers = vec![Ledger::filled(&cluster, &[])];
+    for lender in cluster.status().lenders {
+        let open = std::fs::read_dir(format!("/proc/{}/fd", lender.pid)).unwrap().count();
+        command("prlimit").arg(format!("--pid={}", lender.pid)).arg(format!("--nofile={}", open + 2)).success();
+    }
+    ledgers.push(Ledger::filled(&cluster, &[]));
+    ledgers.iter_mut().for_each(|ledger| ledger.run(&["check"]));
+}
+
+#[test]
+fn lenders_that_join_while_the_program_holds_every_descriptor_are_used_later() {
+    let mut cluster = Cluster::start(2, "8MiB");
+    let mut job = cluster.command("sh");
+    job.args(["-c", "ulimit -n 512 && exec \"$@\"", "sh", "farside", "run", "--local-memory", "48MiB", "--"]);
+    // Only 44 lenders together can hold it.
+    let job = job.arg(Program::compile("cluster/hoarder.c", &[]).far).arg("170").start();
+    job.wait_for_output("hoarding");
+    (0..48).for_each(|_| _ = cluster.add_lender());
+    job.wait_for_output("cannot be used until the program closes a file");
+    assert_eq!(job.finish().success(), "hoarding\ngranted\n");
 }

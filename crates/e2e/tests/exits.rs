@@ -78,7 +78,7 @@ fn a_handler_may_be_set_by_any_route() {
 
 #[test]
 fn signals_that_find_the_thread_in_the_runtime_come_whole_and_in_order() {
-    work_with_buffers(&["handler-jumps-often", "signals-queued", "signals-tick"]);
+    work_with_buffers(&["handler-jumps-often", "signals-queued", "signals-tick", "signals-meet-the-allocator"]);
 }
 
 #[test]

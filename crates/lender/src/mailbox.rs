@@ -23,6 +23,10 @@ pub(crate) enum Letter {
     Pulled(ConnectionId, Answer),
     /// A fence is waiting for this job's half-applied writes.
     Fencing(JobId),
+    /// The process has no descriptor left for a new connection.
+    OutOfDescriptors,
+    /// A worker has closed connections for that reason.
+    DescriptorsFreed,
 }
 
 pub(crate) struct Mailbox {

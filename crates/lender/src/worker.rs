@@ -17,8 +17,8 @@ use std::time::{Duration, Instant};
 use farside_transport::Spinner;
 use farside_wire::Class;
 use rustix::buffer::spare_capacity;
-use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use slab::Slab;
 
@@ -44,6 +44,9 @@ const CROWDED_BYTES: usize = HELD_LIMIT_BYTES / 16 * 15;
 const RELAY_LIMIT_BYTES: usize = HELD_LIMIT_BYTES / 4 * 3;
 /// A connection that has had nothing to do for this long is not moving.
 const STALLED_AFTER: Duration = Duration::from_secs(1);
+/// A connection that has been idle for this long may be closed when descriptors are short.
+const IDLE_AFTER: Duration = Duration::from_millis(10);
+const WARNING_PERIOD: Duration = Duration::from_secs(60);
 /// Only this many of a worker's newest connections may still be without a job.
 const MAX_STRANGERS: usize = 4096;
 
@@ -97,6 +100,8 @@ struct Worker {
     poll_until: Instant,
     spinner: Spinner,
     sweep_at: Instant,
+    /// When it last logged a shortage of descriptors.
+    warned_at: Option<Instant>,
 }
 
 impl Worker {
@@ -122,6 +127,7 @@ impl Worker {
             poll_until: now,
             spinner: Spinner::default(),
             sweep_at: now,
+            warned_at: None,
         }
     }
 
@@ -181,10 +187,51 @@ impl Worker {
     }
 
     fn accept(&mut self) {
-        // If files run out, the next sweep tries again.
-        while let Some(Ok((socket, _))) = self.listener.as_ref().map(TcpListener::accept) {
-            self.accepted += 1;
-            self.state.mailboxes[self.accepted % self.state.mailboxes.len()].post(Letter::Accepted(socket));
+        while let Some(accepted) = self.listener.as_ref().map(TcpListener::accept) {
+            match accepted {
+                Ok((socket, _)) => {
+                    self.accepted += 1;
+                    self.state.mailboxes[self.accepted % self.state.mailboxes.len()].post(Letter::Accepted(socket));
+                }
+                Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => {
+                    return self.ask_for_descriptors();
+                }
+                // After any other error, the next sweep tries again.
+                Err(_) => return,
+            }
+        }
+    }
+
+    /// A connection that is left in the kernel's queue hears nothing, and its job would take this lender for dead.
+    fn ask_for_descriptors(&mut self) {
+        // The kernel reports the shortage even if nobody is waiting.
+        let mut listener = self.listener.iter().map(|it| PollFd::new(it, PollFlags::IN)).collect::<Vec<_>>();
+        if rustix::event::poll(&mut listener, Some(&Timespec::default())) == Ok(0) {
+            return;
+        }
+        if self.warned_at.is_none_or(|at| self.now >= at + WARNING_PERIOD) {
+            self.warned_at = Some(self.now);
+            tracing::warn!(
+                "out of descriptors: idle connections make way for new ones, which is slow. Raise `ulimit -Hn`; \
+                 `farside doctor` says how far"
+            );
+        }
+        self.state.mailboxes.iter().for_each(|mailbox| mailbox.post(Letter::OutOfDescriptors));
+    }
+
+    /// Closes an eighth of the idle data connections, the oldest first. A job connects again when it needs to.
+    fn free_descriptors(&mut self) {
+        let is_idle = |it: &&Connection| {
+            it.queue() != Queue::Control && !it.is_queued && !it.holds_buffers() && self.now >= it.moved_at + IDLE_AFTER
+        };
+        let connections = self.connections.iter().map(|(_, connection)| connection);
+        let mut idle: Vec<_> = connections.filter(is_idle).map(|it| (it.moved_at, it.id)).collect();
+        idle.sort_unstable();
+        idle.iter().take(idle.len().div_ceil(8)).for_each(|&(_, id)| self.reject(id, &"descriptors are short"));
+        if idle.is_empty() {
+            self.sweep_at = self.sweep_at.min(self.now + IDLE_AFTER);
+        } else {
+            self.state.mailboxes.iter().for_each(|mailbox| mailbox.post(Letter::DescriptorsFreed));
         }
     }
 
@@ -195,6 +242,8 @@ impl Worker {
                     tracing::warn!(%error, "could not take a connection");
                 }
             }
+            Letter::OutOfDescriptors => self.free_descriptors(),
+            Letter::DescriptorsFreed => self.accept(),
             Letter::Fencing(job) => {
                 let of_job = self.connections.iter_mut().filter(|(_, connection)| connection.job() == Some(job));
                 of_job.for_each(|(_, connection)| connection.finish_write());

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -68,6 +68,13 @@ impl Shared {
 
     pub fn pool(&self) -> MutexGuard<'_, Pool> {
         self.pool.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Sets a socket aside for each member, and returns those for which there was one.
+    pub fn admit(&self, mut members: Vec<Member>) -> Vec<Member> {
+        self.pool().admit(&mut members);
+        self.lenders.store(members.iter().filter(|member| !member.draining).count(), Ordering::Relaxed);
+        members
     }
 
     pub fn count_traffic(&self, answered: impl Iterator<Item = (Peer, Traffic)>) {
@@ -133,7 +140,7 @@ impl Control {
             bell: farside_shelter::shelter(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?),
         });
         let coordinator = Coordinator::new(Arc::clone(&shared.view), &shared.config, !seed);
-        let driver = Driver { shared: Arc::clone(&shared), coordinator, sessions: BTreeMap::new() };
+        let driver = Driver { shared: Arc::clone(&shared), coordinator, sessions: BTreeMap::new(), waiting: None };
         let builder = std::thread::Builder::new().name("farside-store".into()).stack_size(STACK_BYTES);
         let thread = with_signals_blocked(|| builder.spawn(|| driver.run()))?;
         Ok(Self { shared, thread: Some(thread) })
@@ -174,6 +181,8 @@ struct Driver {
     shared: Arc<Shared>,
     coordinator: Coordinator,
     sessions: BTreeMap<Peer, Session>,
+    /// The membership, while some of its lenders have no socket; and how many have one.
+    waiting: Option<(Vec<Member>, usize)>,
 }
 
 impl Driver {
@@ -197,12 +206,18 @@ impl Driver {
             let orders = std::mem::take(&mut self.shared.desk().orders);
             for order in orders {
                 match order {
-                    Order::Members(members) => self.coordinator.handle_members(members),
+                    Order::Members(members) => {
+                        self.waiting = None;
+                        self.admit(members);
+                    }
                     Order::Reserve(ticket, sizes, at) => self.coordinator.handle_reserve(ticket, &sizes, at),
                     Order::Release(slabs) => slabs.into_iter().for_each(|slab| self.coordinator.handle_release(slab)),
                     Order::Notice(notice) => self.coordinator.handle_notice(notice),
                     Order::Stop => return,
                 }
+            }
+            if let Some((members, _)) = &self.waiting {
+                self.admit(members.clone());
             }
             sleep = self.coordinator.advance();
             self.coordinator.poll_news().for_each(|line| (self.shared.config.log)(&line));
@@ -214,6 +229,25 @@ impl Driver {
                 self.shared.desk().grants.insert(ticket, grant);
                 self.shared.granted.notify_all();
             }
+        }
+    }
+
+    /// Tells the coordinator of the lenders that have a socket. The others are tried again at every turn.
+    fn admit(&mut self, members: Vec<Member>) {
+        let admitted = self.shared.admit(members.clone());
+        let (count, count_before) = (admitted.len(), self.waiting.take().map(|(_, count)| count));
+        if count_before != Some(count) {
+            self.coordinator.handle_members(admitted);
+        }
+        if count < members.len() {
+            if count_before.is_none() {
+                (self.shared.config.log)(&format!(
+                    "{} of the lenders cannot be used until the program closes a file: `socket` finds no descriptor \
+                     free. Raise `ulimit -Hn`",
+                    members.len() - count
+                ));
+            }
+            self.waiting = Some((members, count));
         }
     }
 

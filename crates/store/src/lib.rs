@@ -73,10 +73,8 @@ impl Store {
 
     /// Replaces the list of lenders. It decides where new copies go: a lender that is left out keeps those that it
     /// has for as long as it answers.
-    pub fn set_members(&self, mut members: Vec<Member>) {
-        self.control.shared.pool().admit(&mut members);
-        let lenders = members.iter().filter(|member| !member.draining).count();
-        self.control.shared.lenders.store(lenders, Ordering::Relaxed);
+    pub fn set_members(&self, members: Vec<Member>) {
+        self.control.shared.admit(members.clone());
         self.control.shared.post(Order::Members(members));
     }
 

@@ -1,6 +1,7 @@
 // Leaves or interrupts a loop in the way that the first argument names, and checks that its stores are all there.
 // The second argument is the loop's pattern. A loop runs until it is stopped, so no signal can come too late.
 
+#include <malloc.h>
 #include <pthread.h>
 #include <setjmp.h>
 #include <signal.h>
@@ -303,6 +304,17 @@ static const std::map<std::string, void (*)()> WAYS = {
     {"signals-tick", [] {
          signal(SIGALRM, [](int) { handled++; }), ualarm(100, 100);
          loop->limit = 32 * BATCH, loop->run(), ualarm(0, 0);
+     }},
+    {"signals-meet-the-allocator", [] {
+         // The handler's own loop needs the allocator that `malloc_trim` and a thread's end lock.
+         static Loop own(loop->pattern);
+         signal(SIGUSR1, [](int) { own.limit = own.done + BATCH, own.run(), handled++; });
+         for (int round = 1; round <= 8; round++) {
+             static std::atomic<bool> has_begun;
+             pthread_t thread = start([] { for (int seen = handled; has_begun = true, handled == seen;) malloc_trim(0), mallinfo2(); });
+             wait_until([] { return has_begun.load(); }), pthread_kill(thread, SIGUSR1), join(thread), has_begun = false;
+         }
+         own.check(), run_briefly();
      }},
     {"signals-queued", queue_signals},
 
