@@ -123,7 +123,7 @@ fn a_signal_that_cannot_be_queued_again_is_not_lost_in_silence() {
 #[test]
 fn a_new_handler_may_jump_out_of_a_loop() {
     let (program, cluster) = (Program::compile("exits/new_handler.cpp", &[]), Cluster::start(3, "256MiB"));
-    let output = cluster.run(&["--local-memory", "48MiB"], &program.tune(&[])).arg("fail").finish().success();
+    let output = cluster.run(&["--local-memory", "48MiB"], program.tune(&[])).arg("fail").finish().success();
     assert_eq!(output, program.stock_output(&["fail"]));
 }
 

@@ -207,8 +207,14 @@ impl Driver {
             for order in orders {
                 match order {
                     Order::Members(members) => {
-                        self.waiting = None;
+                        let was_short = self.waiting.take().is_some();
                         self.admit(members);
+                        if self.waiting.is_some() && !was_short {
+                            (self.shared.config.log)(
+                                "new lenders cannot be used until the program closes a file: `socket` finds no \
+                                 descriptor free. Raise `ulimit -Hn`",
+                            );
+                        }
                     }
                     Order::Reserve(ticket, sizes, at) => self.coordinator.handle_reserve(ticket, &sizes, at),
                     Order::Release(slabs) => slabs.into_iter().for_each(|slab| self.coordinator.handle_release(slab)),
@@ -240,13 +246,6 @@ impl Driver {
             self.coordinator.handle_members(admitted);
         }
         if count < members.len() {
-            if count_before.is_none() {
-                (self.shared.config.log)(&format!(
-                    "{} of the lenders cannot be used until the program closes a file: `socket` finds no descriptor \
-                     free. Raise `ulimit -Hn`",
-                    members.len() - count
-                ));
-            }
             self.waiting = Some((members, count));
         }
     }
