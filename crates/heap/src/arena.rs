@@ -78,7 +78,7 @@ impl Arena {
             && let Some(span) = self.cut_span(ground, plot, class, spans.span_bytes())
         {
             self.enter_span(ground, span..span + spans.span_bytes(), class);
-            spans.add_taken();
+            spans.add_taken(&ground.bitmaps, &ground.backing, span);
             plot.take(class, slots, wanted);
             return Ok(());
         }

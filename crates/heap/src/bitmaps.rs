@@ -3,6 +3,7 @@
 //! A program that frees every other 16-byte block needs a bit for each, 0.8% of its heap, and `free` cannot be refused.
 //! So bitmaps are in local memory up to an allowance, and further ones are in a far object, which the cache evicts like
 //! any other. That object has a bit for every 16 bytes of the far range, so a span's address says where its bitmap is.
+//! Its room on the lenders is reserved as spans are made: a program that has filled the cluster would find none later.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -33,6 +34,8 @@ struct FarObject {
 pub(crate) struct Bitmaps {
     heap: Range<usize>,
     allowance_bytes: usize,
+    /// What local bitmaps for all spans would take.
+    possible_bytes: AtomicUsize,
     local_bytes: AtomicUsize,
     peak_local_bytes: AtomicUsize,
     far: Mutex<FarObject>,
@@ -40,8 +43,20 @@ pub(crate) struct Bitmaps {
 
 impl Bitmaps {
     pub(crate) fn new(heap: Range<usize>, allowance_bytes: usize) -> Self {
-        let (local_bytes, peak_local_bytes, far) = Default::default();
-        Self { heap, allowance_bytes, local_bytes, peak_local_bytes, far }
+        let (possible_bytes, local_bytes, peak_local_bytes, far) = Default::default();
+        Self { heap, allowance_bytes, possible_bytes, local_bytes, peak_local_bytes, far }
+    }
+
+    /// Counts a new span, and reserves room for its far bitmap if it may come to need one.
+    pub(crate) fn add_span(&self, backing: &impl Backing, span: usize, words: usize) {
+        let possible_bytes = self.possible_bytes.fetch_add(local_bytes(words), Relaxed) + local_bytes(words);
+        if possible_bytes > self.allowance_bytes && self.heap.contains(&span) {
+            self.reserve(backing, &mut self.far.lock(), self.offsets(span, words));
+        }
+    }
+
+    pub(crate) fn remove_span(&self, words: usize) {
+        self.possible_bytes.fetch_sub(local_bytes(words), Relaxed);
     }
 
     /// A local bitmap of zeros, whatever the allowance says. Call [`Self::drop_local`] when it is dropped.
@@ -65,9 +80,9 @@ impl Bitmaps {
             return false;
         }
         let mut far = self.far.lock();
-        far.was_refused = far.was_refused || self.commit(backing, &mut far, self.offsets(span, words)).is_err();
-        far.bitmap_count += usize::from(!far.was_refused);
-        !far.was_refused
+        let has_room = self.reserve(backing, &mut far, self.offsets(span, words));
+        far.bitmap_count += usize::from(has_room);
+        has_room
     }
 
     /// Gives up a far bitmap, which is all zeros again.
@@ -87,15 +102,26 @@ impl Bitmaps {
         backing.with_words(start + offsets.start..start + offsets.end, work)
     }
 
-    /// Gives the far object back to the lenders, if it holds no bitmap.
+    /// Gives the far object back to the lenders, if it holds no bitmap and the allowance would do for all.
     pub(crate) fn trim(&self, backing: &impl Backing) {
         let mut far = self.far.lock();
         far.was_refused = false;
         if far.bitmap_count == 0
+            && self.possible_bytes.load(Relaxed) <= self.allowance_bytes
             && let Some(start) = std::mem::take(&mut *far).start
         {
             backing.destroy(start);
         }
+    }
+
+    /// False if the lenders have no room for this part of the far object.
+    fn reserve(&self, backing: &impl Backing, far: &mut FarObject, offsets: Range<usize>) -> bool {
+        let mut lines = offsets.start / LINE_BYTES..offsets.end.div_ceil(LINE_BYTES);
+        if lines.all(|line| far.committed_lines.contains(&line)) {
+            return true;
+        }
+        far.was_refused = far.was_refused || self.commit(backing, far, offsets).is_err();
+        !far.was_refused
     }
 
     fn commit(&self, backing: &impl Backing, far: &mut FarObject, offsets: Range<usize>) -> Result<(), Exhausted> {

@@ -93,11 +93,12 @@ impl Spans {
             *word = u64::MAX >> (64 * (index + 1)).saturating_sub(free_slots.into());
         }
         self.local.insert(span, Partial { free_bits, free_slots });
-        self.span_count += 1;
+        self.add_taken(bitmaps, backing, span);
     }
 
     /// Adds a span whose slots are all taken.
-    pub(crate) fn add_taken(&mut self) {
+    pub(crate) fn add_taken(&mut self, bitmaps: &Bitmaps, backing: &impl Backing, span: usize) {
+        bitmaps.add_span(backing, span, self.layout.words());
         self.span_count += 1;
     }
 
@@ -149,6 +150,7 @@ impl Spans {
         };
         if is_empty {
             self.span_count -= 1;
+            bitmaps.remove_span(words);
             if self.local.remove(&span).is_some() {
                 bitmaps.drop_local(words);
             } else {
@@ -165,6 +167,7 @@ mod tests {
     use farside_abi::{FAR_BASE, FAR_RANGE, LINE_BYTES};
 
     use super::*;
+    use crate::backing::{ObjectRequest, Purpose, Site};
     use crate::fake::Fake;
 
     /// Local bitmaps, far ones, and local ones because the lenders are full.
@@ -198,10 +201,27 @@ mod tests {
     }
 
     #[test]
+    fn a_bitmap_is_far_although_the_lenders_have_filled_up_since_its_span_was_made() {
+        let (bitmaps, backing) = (&Bitmaps::new(FAR_RANGE, 0), &Fake::new(LINE_BYTES));
+        let mut spans = Spans::new(48, 4800);
+        spans.add_taken(bitmaps, backing, FAR_BASE);
+        bitmaps.trim(backing);
+        let all = ObjectRequest {
+            bytes: LINE_BYTES,
+            align_bytes: LINE_BYTES,
+            purpose: Purpose::Arena,
+            site: Site::UNPLANNED,
+        };
+        let _ = backing.create(all).and_then(|start| backing.commit(start, start..start + LINE_BYTES));
+        assert_eq!(spans.give(bitmaps, backing, FAR_BASE, &[FAR_BASE]), Ok(false));
+        assert_eq!(spans.far.len(), 1);
+    }
+
+    #[test]
     fn bad_frees_are_noticed() {
         for (bitmaps, backing) in &settings() {
             let mut spans = Spans::new(48, 4800);
-            spans.add_taken();
+            spans.add_taken(bitmaps, backing, FAR_BASE);
             assert_eq!(spans.give(bitmaps, backing, FAR_BASE, &[FAR_BASE + 50]), Err(NotTaken));
             assert_eq!(spans.give(bitmaps, backing, FAR_BASE, &[FAR_BASE + 48; 2]), Err(NotTaken));
         }
