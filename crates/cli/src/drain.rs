@@ -87,6 +87,16 @@ fn check_room(directory: &Directory, member: &Member, secret: &Secret) -> Result
         others.len(),
         show_size(free_bytes),
     );
+    // Three lenders or more keep room for the loss of their largest, and jobs rely on this one until they can.
+    let largest_bytes = others.iter().map(|other| other.capacity_bytes).max().unwrap_or(0);
+    ensure!(
+        held_bytes == 0 || others.len() == 2 || free_bytes >= held_bytes + largest_bytes,
+        "{} holds {}. The other lenders have {} free, and need {} more for repairs without it. Add a lender first",
+        member.address,
+        show_size(held_bytes),
+        show_size(free_bytes),
+        show_size(held_bytes + largest_bytes - free_bytes),
+    );
     Ok(())
 }
 

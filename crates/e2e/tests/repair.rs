@@ -91,3 +91,13 @@ fn status_tells_of_data_that_has_no_copy_left() {
     (0..2).for_each(|lender| cluster.kill(lender));
     assert_eq!(cluster.status().under_replicated_bytes, before.used_bytes() / 2);
 }
+
+#[test]
+fn a_drain_that_would_leave_no_room_for_repair_is_refused() {
+    let cluster = Cluster::start(4, "96MiB");
+    let mut ledger = Ledger::start(&cluster, &[]);
+    ledger.run(&["allocate 112"]);
+    let drain = cluster.farside(&["drain", "--patience", "5s", &cluster.address(0).to_string()]).finish();
+    drain.failure(1, &["for repairs without it"]);
+    assert!(!cluster.status().lenders[0].draining);
+}
