@@ -417,7 +417,10 @@ def lenders_full(with_repair, stage):
 
 
 def repair_without_room(stage):
-    """The others' slack cannot take a whole lender, so its successor must; and that dies too while it is being filled."""
+    """A first loss is repaired with no help, which uses up the room. So the second lender's successor must take its
+    copies; and that dies too while it is being filled."""
+    restart_first = faults.kill(stage, stage.victim())
+    stage.settle()
     lender = stage.victim()
     restart = faults.kill(stage, lender)
     stage.record.write("moment", name="repair while full")
@@ -431,6 +434,7 @@ def repair_without_room(stage):
     with stage.on_traffic(lambda sender, to: is_lender(sender) and to == lender.name, kill_again, "repair") as cures:
         restart()
     cures[0]()
+    restart_first()
     stage.wait(asked)
     stage.settle()
 
