@@ -57,3 +57,16 @@ fn a_slab_moves_off_a_hot_spot_and_keeps_two_copies() {
     cluster.kill(holder);
     assert!(testing::read(&mut channel, hot, 0, READ_BYTES).unwrap() == vec![3; READ_BYTES]);
 }
+
+#[test]
+fn extra_copies_make_way_for_an_allocation() {
+    let cluster = LocalCluster::start(LENDERS, 3 * SLAB_UNIT_BYTES);
+    let store = cluster.store();
+    let slab = store.reserve(&[SLAB_UNIT_BYTES], &mut Placement::new(1)).unwrap()[0];
+    let (mut channel, deadline) = (store.channel(), Instant::now() + Duration::from_secs(120));
+    while cluster.used_bytes() < 10 * SLAB_UNIT_BYTES {
+        testing::read(&mut channel, slab, 0, READ_BYTES).unwrap();
+        assert!(Instant::now() < deadline);
+    }
+    store.reserve(&[SLAB_UNIT_BYTES; 42], &mut Placement::new(0)).unwrap();
+}

@@ -69,6 +69,11 @@ impl Heat {
         self.reads.entry(id).and_modify(|reads| reads.was_written = true);
     }
 
+    /// The slab must earn its extra copies anew.
+    pub fn forget(&mut self, id: SlabId) {
+        self.reads.remove(&id);
+    }
+
     /// Once a period, sets how many copies each slab should have. Returns the slabs for which that changed.
     pub fn balance(&mut self, slabs: &mut [Option<Replicas>], peers: &mut Peers) -> Vec<Slab> {
         if peers.now < self.period_ends {

@@ -274,6 +274,10 @@ impl Coordinator {
     fn pursue(&mut self, mut reservation: Reservation) {
         let progress = reservation.advance(&self.shortfall, &mut self.peers, &mut self.rng);
         let grant = match progress {
+            Progress::NoRoom { .. } if reservation.resumes_at.is_none() && self.drop_extra_copies() => {
+                reservation.await_room(&self.peers);
+                return self.reservations.push(reservation);
+            }
             Progress::NoRoom { .. }
                 if self.shortfall.could_fit(reservation.missing_bytes(), &self.peers)
                     && self.shortfall.waive(&self.peers) =>
@@ -300,6 +304,18 @@ impl Coordinator {
             }
         };
         self.grants.push((reservation.ticket, grant));
+    }
+
+    /// Copies that are only for speed make way for an allocation. False if there are none.
+    fn drop_extra_copies(&mut self) -> bool {
+        let mut has_extras = false;
+        for replicas in self.slabs.iter_mut().flatten().filter(|replicas| replicas.wanted > 2) {
+            (replicas.wanted, has_extras) = (2, true);
+            replicas.leaving.clear();
+            self.heat.forget(replicas.id);
+            self.unsettled.insert(Slab::of(replicas.id));
+        }
+        has_extras
     }
 
     fn waive_standbys(&mut self) {

@@ -44,6 +44,8 @@ pub(super) struct Reservation {
     refusals: BTreeMap<Peer, u64>,
     /// Until then it may wait for lenders to come back.
     deadline: Duration,
+    /// Set once, when the job has begun to drop extra copies for it. It asks nobody before then.
+    pub resumes_at: Option<Duration>,
 }
 
 impl Reservation {
@@ -61,7 +63,14 @@ impl Reservation {
             holders: ArrayVec::new(),
             standby: Standby::new(id, bytes),
         };
-        Self { ticket, parts: slabs.map(part).collect(), placement, refusals: BTreeMap::new(), deadline }
+        Self {
+            ticket,
+            parts: slabs.map(part).collect(),
+            placement,
+            refusals: BTreeMap::new(),
+            deadline,
+            resumes_at: None,
+        }
     }
 
     pub fn handle_answer(&mut self, peer: Peer, id: SlabId, is_granted: bool, peers: &mut Peers) {
@@ -89,6 +98,13 @@ impl Reservation {
         self.parts.iter_mut().for_each(|part| part.standby.release(peers));
     }
 
+    /// Lets the lenders that have refused be asked again, after the time that it takes to drop a copy.
+    pub fn await_room(&mut self, peers: &Peers) {
+        self.refusals.clear();
+        self.parts.iter_mut().for_each(|part| part.standby.forget_declines());
+        self.resumes_at = Some(peers.now + peers.patience);
+    }
+
     pub fn standby(&mut self, id: SlabId) -> Option<&mut Standby> {
         self.parts.iter_mut().find(|part| part.id == id).map(|part| &mut part.standby)
     }
@@ -110,6 +126,9 @@ impl Reservation {
 
     /// Asks for the copies and the standbys that nobody has been asked for.
     pub fn advance(&mut self, shortfall: &Shortfall, peers: &mut Peers, rng: &mut fastrand::Rng) -> Progress {
+        if self.resumes_at.is_some_and(|at| peers.now < at) {
+            return Progress::Waiting;
+        }
         let replaces = shortfall.lost(peers).filter(|_| peers.are_standbys_waived);
         if peers.are_standbys_waived && !shortfall.could_fit(self.missing_bytes(), peers) {
             let smallest_bytes = self.parts.iter().map(|part| part.bytes).min().unwrap_or(0);
