@@ -378,6 +378,18 @@ fn a_loss_that_leaves_the_other_host_full_takes_nothing_from_what_a_job_may_be_g
 }
 
 #[test]
+fn a_loss_that_leaves_all_free_memory_on_one_lender_takes_nothing_from_what_a_job_may_be_granted() {
+    let mut cluster = Cluster::new(1, &[(0, 30), (1, 30)], 1, 2);
+    cluster.fill(|_| ());
+    (2..4).for_each(|host| cluster.join(host.to_string(), 60));
+    cluster.jobs[0].coordinator.handle_reserve(0, &[SLAB_UNIT_BYTES], Placement::new(0));
+    (0..300).for_each(|_| cluster.step());
+    cluster.lose(3);
+    cluster.fill(|_| ());
+    assert!(cluster.granted_units() >= 56, "{}", cluster.granted_units());
+}
+
+#[test]
 fn a_job_tells_of_a_loss_and_its_repair_in_a_line_each() {
     let mut cluster = Cluster::new(1, &[(0, 50), (1, 50), (2, 50)], 1, 1);
     cluster.fill(|_| ());

@@ -35,6 +35,8 @@ const IDLE_TICK: Duration = Duration::from_millis(100);
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 /// Lenders that declined to stand by, and show no new room, are asked again in one review of so many.
 const REVIEWS_PER_RETRY: u64 = 8;
+/// Copies are moved for one reservation at most so often. Other jobs may take the room each time.
+const MOST_ROUNDS_OF_MOVES: u32 = 8;
 
 /// The end of a reservation: its slabs, and its placement after them.
 pub(crate) type Grant = Result<(Vec<Slab>, Placement), Refused>;
@@ -272,10 +274,15 @@ impl Coordinator {
     }
 
     fn pursue(&mut self, mut reservation: Reservation) {
+        reservation.moving.retain(|&id| find(&mut self.slabs, id).is_some_and(|slab| slab.is_being_copied()));
+        if !reservation.moving.is_empty() {
+            return self.reservations.push(reservation);
+        }
         let progress = reservation.advance(&self.shortfall, &mut self.peers, &mut self.rng);
         let grant = match progress {
             Progress::NoRoom { .. } if reservation.resumes_at.is_none() && self.drop_extra_copies() => {
-                reservation.await_room(&self.peers);
+                reservation.resumes_at = Some(self.peers.now + self.peers.patience);
+                reservation.forget_refusals();
                 return self.reservations.push(reservation);
             }
             Progress::NoRoom { .. }
@@ -286,6 +293,7 @@ impl Coordinator {
                 reservation.waive_standbys(&mut self.peers);
                 return self.pursue(reservation);
             }
+            Progress::NoRoom { .. } if self.make_room(&mut reservation) => return self.reservations.push(reservation),
             Progress::Waiting | Progress::NoRoom { may_wait: true } => return self.reservations.push(reservation),
             Progress::NoRoom { may_wait: false } => {
                 reservation.withdraw_from(|_| true, &mut self.peers);
@@ -316,6 +324,26 @@ impl Coordinator {
             self.unsettled.insert(Slab::of(replicas.id));
         }
         has_extras
+    }
+
+    /// Starts to move copies, if the memory that a loss has left would do for the reservation. False if none will move.
+    fn make_room(&mut self, reservation: &mut Reservation) -> bool {
+        let bytes = reservation.missing_bytes();
+        if self.peers.are_standbys_waived
+            && reservation.moves < MOST_ROUNDS_OF_MOVES
+            && self.shortfall.could_fit(bytes, &self.peers)
+        {
+            reservation.moving = self.shortfall.make_room(bytes, &mut self.slabs, &mut self.peers);
+        }
+        for &id in &reservation.moving {
+            self.unsettled.insert(Slab::of(id));
+            self.publish(Slab::of(id));
+        }
+        if !reservation.moving.is_empty() {
+            reservation.moves += 1;
+            reservation.forget_refusals();
+        }
+        !reservation.moving.is_empty()
     }
 
     fn waive_standbys(&mut self) {

@@ -172,6 +172,25 @@ impl Replicas {
         }
     }
 
+    /// Starts to move a copy to `target`, if the slab is at rest and has none there. The copy may take any slack
+    /// that the repairs of the `lost` lender do not need.
+    pub fn move_to(&mut self, target: Peer, lost: Option<Peer>, peers: &mut Peers) -> bool {
+        let can_move = self.has_its_copies(peers) && self.wanted == 2 && !self.copies.contains(&target);
+        if can_move {
+            // The copy that stays is on another host than the target if possible, and else on the fuller lender.
+            let rank =
+                |&peer: &Peer| (peers[peer].member.host == peers[target].member.host, peers[peer].room.free_bytes);
+            let source = self.copies.iter().copied().min_by_key(rank).expect("it has two copies");
+            let new = NewCopy { source, target, replaces: lost, began: peers.now, is_done: false };
+            self.start([source].into_iter().collect(), Some(new), peers);
+        }
+        can_move
+    }
+
+    pub fn is_being_copied(&self) -> bool {
+        self.change.as_ref().is_some_and(|change| change.new.is_some())
+    }
+
     /// Forgets who had no room. True if that may let it be made safer.
     pub fn review(&mut self, most_room_bytes: u64, peers: &Peers) -> bool {
         self.refusals.clear();

@@ -46,6 +46,9 @@ pub(super) struct Reservation {
     deadline: Duration,
     /// Set once, when the job has begun to drop extra copies for it. It asks nobody before then.
     pub resumes_at: Option<Duration>,
+    /// The slabs that are being moved to make room for it, and how often some have been.
+    pub moving: Vec<SlabId>,
+    pub moves: u32,
 }
 
 impl Reservation {
@@ -70,6 +73,8 @@ impl Reservation {
             refusals: BTreeMap::new(),
             deadline,
             resumes_at: None,
+            moving: Vec::new(),
+            moves: 0,
         }
     }
 
@@ -98,11 +103,10 @@ impl Reservation {
         self.parts.iter_mut().for_each(|part| part.standby.release(peers));
     }
 
-    /// Lets the lenders that have refused be asked again, after the time that it takes to drop a copy.
-    pub fn await_room(&mut self, peers: &Peers) {
+    /// Lets the lenders that have refused be asked again.
+    pub fn forget_refusals(&mut self) {
         self.refusals.clear();
         self.parts.iter_mut().for_each(|part| part.standby.forget_declines());
-        self.resumes_at = Some(peers.now + peers.patience);
     }
 
     pub fn standby(&mut self, id: SlabId) -> Option<&mut Standby> {
@@ -129,7 +133,7 @@ impl Reservation {
         if self.resumes_at.is_some_and(|at| peers.now < at) {
             return Progress::Waiting;
         }
-        let replaces = shortfall.lost(peers).filter(|_| peers.are_standbys_waived);
+        let replaces = shortfall.lost(peers).filter(|_| peers.are_standbys_waived).map(|it| peers[it].member.id);
         if peers.are_standbys_waived && !shortfall.could_fit(self.missing_bytes(), peers) {
             let smallest_bytes = self.parts.iter().map(|part| part.bytes).min().unwrap_or(0);
             return lacking_room(smallest_bytes, self.deadline, peers);
