@@ -5,7 +5,7 @@
 //! of that time each choice was to blame for. The *cost* of the current modes is time for each iteration.
 //!
 //! Every mode that is not in use earns *credit* as time passes, and earns it faster the more its choice is to blame.
-//! When its credit reaches its price, it gets a *trial*: a period to warm up, and a period that is timed. It stays if it
+//! When its credit reaches its price, it gets a *trial*: a period to warm up, and one or two that are timed. It stays if it
 //! is cheaper. Each trial makes the next four times as dear, and twice as long.
 //!
 //! For example, a stream buffer that meets random addresses takes 99% of its loop's time. After 32 ms its section is
@@ -30,12 +30,13 @@ pub const PERIOD: Duration = Duration::from_millis(4);
 const FIRST_PRICE_PERIODS: f64 = 8.0;
 /// A nest that begins late in a job waits this share of the job's age instead, if that is longer. The plan's modes
 /// may have to invest before they pay, by pinning an object or sampling a list, and such work grows with the job's data.
-const FIRST_PRICE_OF_AGE: f64 = 1.0 / 64.0;
+const FIRST_PRICE_OF_AGE: f64 = 1.0 / 256.0;
 /// For the same reason, each period of a trial that leads back towards the plan lasts this share of the overhead
 /// that the nest has suffered since the last one, at least.
 const RETURN_SHARE: f64 = 1.0 / 16.0;
-/// Prices stop growing after this many trials, at about a quarter of an hour.
-const MOST_TRIALS: u32 = 8;
+/// No price is above this share of the time that the nest has run. So however often a mode has lost, a nest that comes to
+/// need it urgently waits no longer than that.
+const MOST_PRICE_OF_AGE: f64 = 1.0 / 16.0;
 /// A choice whose overhead is this many times the program's own time earns its rivals credit as fast as time passes.
 /// Below that, credit falls quickly, to this fraction of the overhead: a loop that merely waits for a busy link is first
 /// disturbed after about a second.
@@ -43,7 +44,7 @@ const URGENT_OVERHEAD: f64 = 8.0;
 /// The credit for each second of a mode that is likely to be good: one that is nearer the plan's, or of a keen choice.
 const KEEN_RATE: f64 = 1.0 / 4.0;
 /// The same for another version of the loop. Inline checks and lost optimisations do not show up as overhead.
-const IDLE_RATE: f64 = 1.0 / 128.0;
+const IDLE_RATE: f64 = 1.0 / 32.0;
 /// A mode that costs this many times as much as another is clearly worse, whatever the noise. At the square of this it is
 /// hopeless: its trial ends after a quarter of a period, and counts twice.
 const CLEARLY: f64 = 4.0;
@@ -137,14 +138,22 @@ struct Candidate {
     last_cost: Option<f64>,
 }
 
+/// The credit that a mode needs after so many trials, in a nest that has run for `age` seconds.
+fn price(trials: u32, age: f64) -> f64 {
+    let first = FIRST_PRICE_PERIODS * PERIOD.as_secs_f64();
+    (first * 4f64.powf(trials.into())).min(first.max(MOST_PRICE_OF_AGE * age))
+}
+
 struct Trial {
     /// The choices that it has changed, each with its earlier mode.
     changed: Vec<(usize, u8)>,
-    /// The length of each of its two periods, in seconds.
+    /// The length of each of its periods, in seconds.
     length: f64,
     /// How long it goes on even if it looks hopeless.
     least_length: f64,
     is_warm: bool,
+    /// How many more timed periods it must win. A mode that leads away from the plan needs two, so that luck seldom does it.
+    periods_left: u32,
     /// The cost of the earlier modes, and the cost that it must beat.
     baseline: f64,
     mark: f64,
@@ -159,6 +168,8 @@ pub struct Governor {
     generation: u32,
     /// In seconds.
     first_price: f64,
+    /// The seconds that the nest has run outside trials.
+    age: f64,
     candidates: Vec<Candidate>,
     period: Period,
     /// The time and the work of recent periods in the current modes, with the older ones fading.
@@ -180,6 +191,7 @@ impl Governor {
             choices,
             generation: 0,
             first_price: FIRST_PRICE_OF_AGE * age.as_secs_f64(),
+            age: 0.0,
             period: Period::default(),
             usual: (0.0, 0.0),
             trial: None,
@@ -239,9 +251,9 @@ impl Governor {
     fn observe(&mut self, period: &Period) {
         self.usual = (MEMORY * self.usual.0 + period.time, MEMORY * self.usual.1 + period.work);
         let usual_cost = self.usual.0 / self.usual.1.max(1.0);
-        self.pause -= period.elapsed;
+        (self.age, self.pause) = (self.age + period.elapsed, self.pause - period.elapsed);
 
-        let mut due: Option<(usize, f64)> = None;
+        let mut due: Option<(usize, f64, f64)> = None;
         for (index, candidate) in self.candidates.iter_mut().enumerate() {
             let current = self.modes[candidate.choice];
             let Some(overhead) = period.overheads[candidate.choice].filter(|_| candidate.mode != current) else {
@@ -262,15 +274,16 @@ impl Governor {
             }
             candidate.credit += period.elapsed * (curiosity + blame + regret).min(1.0);
             candidate.suffered += period.elapsed * (1.0 - period.own_time / period.time);
-            let price = FIRST_PRICE_PERIODS * PERIOD.as_secs_f64() * f64::from(1 << (2 * candidate.trials));
             let is_patient =
                 is_nearer && !is_keen || self.pause <= 0.0 && (is_keen || candidate.credit >= self.first_price);
-            let is_due = candidate.credit >= price && is_patient;
-            if is_due && due.is_none_or(|(_, most)| overhead > most) {
-                due = Some((index, overhead));
+            let is_due = candidate.credit >= price(candidate.trials, self.age) && is_patient;
+            // Credit counts too, or a mode that keeps losing could keep another from ever being tried.
+            let claim = candidate.credit * (overhead + period.own_time);
+            if is_due && due.is_none_or(|(.., most)| claim > most) {
+                due = Some((index, overhead, claim));
             }
         }
-        if let Some((index, overhead)) = due {
+        if let Some((index, overhead, _)) = due {
             self.begin_trial(index, overhead, period, usual_cost);
         }
     }
@@ -288,7 +301,7 @@ impl Governor {
         };
         let moved: Vec<_> = (0..self.modes.len()).filter(|&other| other == choice || is_companion(other)).collect();
         for candidate in self.candidates.iter_mut().filter(|one| one.mode == mode && moved.contains(&one.choice)) {
-            (candidate.credit, candidate.trials) = (0.0, (candidate.trials + 1).min(MOST_TRIALS));
+            (candidate.credit, candidate.trials) = (0.0, candidate.trials + 1);
         }
 
         // One slow period, such as the one that pins an object, must not make any rival look good.
@@ -301,9 +314,10 @@ impl Governor {
         let least_length = if mode < current { RETURN_SHARE * suffered } else { 0.0 };
         self.trial = Some(Trial {
             changed: moved.iter().map(|&choice| (choice, current)).collect(),
-            length: (PERIOD.as_secs_f64() * f64::from(1 << trials)).max(least_length),
+            length: (PERIOD.as_secs_f64() * (price(trials, self.age) / price(0, 0.0)).sqrt()).max(least_length),
             least_length,
             is_warm: false,
+            periods_left: if mode < current { 1 } else { 2 },
             baseline,
             mark: baseline * (1.0 - margin),
             loss: 0.0,
@@ -320,12 +334,15 @@ impl Governor {
             return;
         }
         let has_won = cost < trial.mark;
+        if has_won && trial.periods_left > 1 {
+            self.trial = Some(Trial { periods_left: trial.periods_left - 1, ..trial });
+            return;
+        }
         for &(choice, earlier) in &trial.changed {
             let (loser, cost) = if has_won { (earlier, trial.baseline) } else { (self.modes[choice], cost) };
             for loser in self.candidates.iter_mut().filter(|one| (one.choice, one.mode) == (choice, loser)) {
                 (loser.last_cost, loser.credit, loser.suffered) = (Some(cost), 0.0, 0.0);
-                loser.trials =
-                    MOST_TRIALS.min(loser.trials + u32::from(!has_won && cost > CLEARLY * CLEARLY * trial.baseline));
+                loser.trials += u32::from(!has_won && cost > CLEARLY * CLEARLY * trial.baseline);
             }
         }
         if has_won {

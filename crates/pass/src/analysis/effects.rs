@@ -52,15 +52,6 @@ pub enum Effect {
     Opaque,
 }
 
-/// Whether a call only asks OpenMP for the next chunk of a loop. The standard implies no flush there, and the call writes
-/// nothing of the program's but its arguments. So buffers need neither drain before it nor be validated after it.
-pub fn takes_next_chunk(call: Value, defines: Defines) -> bool {
-    let name = call.callee().filter(|callee| !callee.is_defined()).map(Function::name);
-    name.is_some_and(|name| name.starts_with("__kmpc_dispatch_next_") && !defines(&name))
-        && !call.is_terminator()
-        && !call.arguments().into_iter().any(|argument| argument.ty().is_pointer() && may_be_far(argument))
-}
-
 impl Effect {
     /// Classifies an instruction.
     pub fn of(instruction: Value, defines: Defines) -> Self {

@@ -13,7 +13,7 @@ use super::checks::{Check, Layout};
 use super::fast_paths::{Shape, call, shift, slot};
 use super::sections::Section;
 use super::version::{self, Progress, Switch};
-use crate::analysis::effects::{Defines, Effect, takes_next_chunk};
+use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::{access::Access, address::split_offset, loops::Loop};
 use crate::ir::{Block, Builder, Function, Opcode, Ordering, Value};
 use farside_abi::{Kind, MAX_WIDTH, UNTIMED_ALLOWANCE};
@@ -221,7 +221,7 @@ pub fn barriers(nest: &Loop, layout: &Layout, defines: Defines) -> Vec<Value> {
         Effect::Reads => layout.buffers_stores(),
         Effect::Acquires => layout.sections.iter().any(Section::buffers_loads),
         Effect::Synchronises => layout.buffers(),
-        Effect::Opaque => !instruction.is_call() || !takes_next_chunk(instruction, defines),
+        Effect::Opaque => true,
     };
     nest.instructions().into_iter().filter(is_barrier).collect()
 }

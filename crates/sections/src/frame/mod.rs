@@ -40,6 +40,8 @@ pub(crate) struct Frame {
     is_sharing: bool,
     runaheads: Runaheads,
     meter: Meter,
+    /// How often it has been entered or resumed since its last report.
+    entries: u64,
     departure: Departure,
 }
 
@@ -81,6 +83,7 @@ impl Frame {
             is_sharing: false,
             runaheads,
             meter: Meter::new(job, &nests::get(nest).governed),
+            entries: 0,
             departure: Departure::default(),
         };
         let frame = Box::leak(Box::new(frame));
@@ -109,6 +112,7 @@ impl Frame {
     /// The loop begins, or goes on after a call.
     #[inline]
     pub fn enter(&mut self) {
+        self.entries += 1;
         self.acquire();
         self.runaheads.entered();
         self.set_alarm();

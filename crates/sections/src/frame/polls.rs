@@ -6,6 +6,7 @@ use farside_abi::Kind;
 use farside_governor::trials::PERIOD;
 
 use super::Frame;
+use crate::governing::meter;
 use crate::governing::modes::{SHARING, VERSION};
 use crate::mapped::pinned::PINNED;
 
@@ -13,6 +14,9 @@ use crate::mapped::pinned::PINNED;
 /// original then fault at every access, it is stopped within about a tenth of a second.
 const CHANCES: u32 = 4;
 const MOST_WAITED_ITERATIONS: usize = 4096;
+
+/// About what it takes to enter a frame and leave it. To time each such pair would double that.
+const ENTRY_CYCLES: u64 = 120;
 
 /// A frame's wait for the moment at which its thread can switch to the original version.
 #[derive(Default)]
@@ -74,7 +78,9 @@ impl Frame {
     fn report(&mut self) {
         let modes = &self.meter.modes;
         let mut cycles = vec![None; modes.choices()];
-        let mut all_cycles = self.sections.iter().map(|section| section.cycles).sum();
+        let entry_cycles = ENTRY_CYCLES * std::mem::take(&mut self.entries);
+        meter::add_overhead(entry_cycles);
+        let mut all_cycles = entry_cycles + self.sections.iter().map(|section| section.cycles).sum::<u64>();
         for (index, section) in self.sections.iter_mut().enumerate() {
             let own_cycles = std::mem::take(&mut section.cycles);
             cycles[modes.choice_of_section(index)] = section.is_in_use(own_cycles).then_some(own_cycles);
@@ -120,7 +126,7 @@ impl Frame {
             }
             lead.cycles = 0;
         }
-        self.departure = Departure::default();
+        (self.departure, self.entries) = (Departure::default(), 0);
         self.meter.restart();
     }
 

@@ -40,7 +40,7 @@ impl Stopwatch {
     #[inline]
     pub fn overhead_cycles(self) -> u64 {
         let cycles = self.cycles();
-        THREAD.with(|thread| thread.overhead_cycles.set(thread.overhead_cycles.get() + cycles));
+        add_overhead(cycles);
         cycles
     }
 
@@ -50,6 +50,12 @@ impl Stopwatch {
         let cycles = self.overhead_cycles();
         THREAD.with(|thread| thread.sharing_cycles.set(thread.sharing_cycles.get() + cycles));
     }
+}
+
+/// Counts time that this thread has spent in the runtime.
+#[inline]
+pub(crate) fn add_overhead(cycles: u64) {
+    THREAD.with(|thread| thread.overhead_cycles.set(thread.overhead_cycles.get() + cycles));
 }
 
 #[inline]

@@ -1,0 +1,155 @@
+//! Replays recorded and made-up runs through the governor, on a simulated clock.
+//!
+//! A recording has real reports of one nest in several modes; `recordings/trim` says how to make one. The replay draws each
+//! next report from those that were recorded in the governor's present modes, so the governor's choices have their
+//! recorded effect, noise included.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use farside_governor::trials::{Choice, Curiosity, Governor, Report};
+
+const THREADS: u32 = 4;
+const RUN: Duration = Duration::from_secs(30);
+const SEEDS: u64 = 20;
+
+/// The reports that a nest gives in each combination of modes.
+struct Behaviour {
+    choices: Vec<Choice>,
+    reports: BTreeMap<Vec<u8>, Vec<Report>>,
+}
+
+/// In iterations for each second of one thread.
+fn speed<'a>(reports: impl IntoIterator<Item = &'a Report>) -> f64 {
+    let (work, time) = reports.into_iter().fold((0, Duration::ZERO), |sum, one| (sum.0 + one.work, sum.1 + one.time));
+    work as f64 / time.as_secs_f64()
+}
+
+impl Behaviour {
+    fn recorded(text: &str) -> Self {
+        let mut behaviour = Self { choices: Vec::new(), reports: BTreeMap::new() };
+        for line in text.lines() {
+            let (_, choices, modes, report): (String, _, Vec<u8>, _) = serde_json::from_str(line).unwrap();
+            behaviour.choices = choices;
+            behaviour.reports.entry(modes).or_default().push(report);
+        }
+        behaviour
+    }
+
+    /// Sections of one family. `cost` gives each one's overhead for an iteration, as a multiple of the program's own time.
+    fn made_up(sections: usize, modes: u8, cost: impl Fn(&[u8], usize) -> f64) -> Self {
+        let combination =
+            |number: u32| (0..sections).map(move |place| number / u32::from(modes).pow(place.try_into().unwrap()));
+        let reports = (0..u32::from(modes).pow(sections.try_into().unwrap())).map(|number| {
+            let chosen: Vec<u8> =
+                combination(number).map(|digit| (digit % u32::from(modes)).try_into().unwrap()).collect();
+            let report = |own_time: Duration| {
+                let overheads: Vec<_> =
+                    (0..sections).map(|section| Some(own_time.mul_f64(cost(&chosen, section)))).collect();
+                let time = own_time + overheads.iter().flatten().sum::<Duration>();
+                // A meter reports about once a millisecond, however slow the loop is.
+                let repeats = u32::try_from(1_000_000 / time.as_nanos()).unwrap().max(1);
+                let overheads = overheads.into_iter().map(|overhead| overhead.map(|time| time * repeats)).collect();
+                Report {
+                    now: Duration::ZERO,
+                    time: time * repeats,
+                    work: repeats.into(),
+                    own_time: own_time * repeats,
+                    overheads,
+                }
+            };
+            let reports = [80, 100, 120].map(|nanoseconds| report(Duration::from_nanos(nanoseconds))).to_vec();
+            (chosen, reports)
+        });
+        Self {
+            choices: vec![Choice { modes, curiosity: Curiosity::None, family: 0 }; sections],
+            reports: reports.collect(),
+        }
+    }
+
+    /// A combination that was never recorded is taken to be as bad as the worst that was.
+    fn in_modes(&self, modes: &[u8]) -> &[Report] {
+        let worst = || self.reports.values().min_by(|a, b| speed(*a).total_cmp(&speed(*b))).unwrap();
+        self.reports.get(modes).unwrap_or_else(worst)
+    }
+
+    fn best_speed(&self) -> f64 {
+        self.reports.values().map(speed).fold(0.0, f64::max)
+    }
+
+    fn planned_speed(&self) -> f64 {
+        speed(self.in_modes(&vec![0; self.choices.len()]))
+    }
+
+    /// Lets the governor run the nest from `now` on, and returns the speed that it got.
+    fn run(&self, governor: &mut Governor, now: &mut Duration, rng: &mut fastrand::Rng) -> f64 {
+        let (end, mut reports) = (*now + RUN, Vec::new());
+        while *now < end {
+            let report = rng.choice(self.in_modes(governor.modes())).unwrap();
+            *now += report.time / THREADS;
+            // A choice that has left the plan always makes a difference, even in a report that stands in for another.
+            let pairs = report.overheads.iter().zip(governor.modes());
+            let overheads = pairs.map(|(overhead, &mode)| overhead.or((mode > 0).then_some(Duration::ZERO))).collect();
+            governor.report(&Report { now: *now, overheads, ..report.clone() });
+            reports.push(report);
+        }
+        speed(reports)
+    }
+}
+
+/// Runs the phases one after another, and returns the last one's speed in the worst of several runs.
+fn worst_speed(phases: &[&Behaviour]) -> f64 {
+    let run = |seed| {
+        let mut governor = Governor::new(phases[0].choices.clone(), Duration::ZERO);
+        let (mut now, mut rng) = (Duration::ZERO, fastrand::Rng::with_seed(seed));
+        phases.iter().fold(0.0, |_, phase| phase.run(&mut governor, &mut now, &mut rng))
+    };
+    (0..SEEDS).map(run).fold(f64::INFINITY, f64::min)
+}
+
+#[track_caller]
+fn assert_within(slowdown: f64, ideal_speed: f64, phases: &[&Behaviour]) {
+    let found = ideal_speed / worst_speed(phases);
+    assert!(found <= slowdown, "it took {found:.3} times as long as the ideal, and may take {slowdown}");
+}
+
+#[test]
+fn a_good_plan_loses_little_to_trials() {
+    for recording in [include_str!("recordings/join.jsonl"), include_str!("recordings/rollup.jsonl")] {
+        let nest = Behaviour::recorded(recording);
+        assert_within(1.05, nest.planned_speed(), &[&nest]);
+    }
+}
+
+#[test]
+fn a_slice_that_only_costs_time_is_switched_off() {
+    let nest = Behaviour::recorded(include_str!("recordings/pagerank.jsonl"));
+    assert!(nest.best_speed() > 1.3 * nest.planned_speed());
+    assert_within(1.15, nest.best_speed(), &[&nest]);
+}
+
+#[test]
+fn hopeless_rivals_take_a_small_share_of_the_time() {
+    let nest = Behaviour::made_up(3, 3, |modes, section| if modes[section] == 0 { 3.0 } else { 5000.0 });
+    assert_within(1.04, nest.planned_speed(), &[&nest]);
+}
+
+#[test]
+fn a_hopeless_plan_is_left_even_past_a_hopeless_second_choice() {
+    let nest = Behaviour::made_up(1, 3, |modes, _| [500.0, 2000.0, 1.0][usize::from(modes[0])]);
+    assert_within(1.15, nest.best_speed(), &[&nest]);
+}
+
+#[test]
+fn sections_that_thrash_together_are_mended_together() {
+    let nest = Behaviour::made_up(6, 2, |modes, _| if modes.contains(&0) { 100.0 } else { 0.1 });
+    assert_within(1.25, nest.best_speed(), &[&nest]);
+}
+
+#[test]
+fn the_plan_comes_back_when_the_program_changes_its_behaviour() {
+    let early = Behaviour::made_up(1, 2, |modes, _| if modes[0] == 0 { 50.0 } else { 0.0 });
+    let late = Behaviour::made_up(1, 2, |modes, _| if modes[0] == 0 { 1.0 } else { 1000.0 });
+    assert_within(1.1, late.best_speed(), &[&early, &late]);
+    assert_within(1.1, early.best_speed(), &[&late, &early]);
+}
