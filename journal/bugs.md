@@ -139,3 +139,11 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** A thread that has called `setjmp`, in a program that handles `SIGSEGV`, makes its random stores by page faults. That is right, but costs about 100 µs a store. See [exits](exits-from-rewritten-code.md#faults).
 - **Open.** `lists.cpp` in 48 MiB sits at a cliff: with about a line less for data it falls back to page faults, and `trails.rs` (at most 187,500 waits) then fails. On a machine at a load of 100 it waited 3,400-13,000 times on e79b322 (6 runs), 3,400-41,000 times on b973115 (5 runs), and 4,100-288,000 times once [the footprint](cache-footprint.md) was counted too (12 runs, 3 over the limit). The rest of the process has grown from 8 MiB to 10-12, for reasons not found, and page tables now take 0.3 MiB.
 - During a long repair on a slow link, pulls starved the writes of healthy slabs, and jobs ended as if those lenders did not answer. Found by the same test of slow links. "Keep pulls from starving the writes and prefetches of healthy slabs"
+- A raw `close_range`, `close` or `dup2` took away the runtime's descriptors, the userfaultfd among them, and far memory then read as zeros. Found by [an attack on the process](attack-on-the-process.md). "Keep a job's descriptors and rights from the program's raw calls, and its helpers from the program's wait"
+- A program's own seccomp filter, or a limit of no open files, hung the job or made healthy lenders look dead. Found and mended likewise.
+- A job that was a subreaper adopted its own agent and gatekeeper, and a loop of `wait` never ended. Found and mended likewise.
+- After `setuid`, every child of a `fork` ended with status 78. Found and mended likewise.
+- A handler that the child of a `vfork` set became the parent's. Found and mended likewise.
+- `MADV_DONTNEED` on a protected page crashed the runtime if a held robust mutex kept the line split; and ceding a line gave up silently at the first obstacle. Found by the same attack. "Zero protected pages of a line that must stay split, and explain what limits and mappings deny the runtime"
+- A limit on the address space made every later `mmap` fail, and running out of mappings aborted the runtime, both unexplained. Found and mended likewise.
+- **Open.** A thread whose call is at the gate cannot be stopped by `SIGSTOP` or a debugger, and a program's seccomp filter is tried only with typical arguments. See [what is left](attack-on-the-process.md#what-is-left).

@@ -38,7 +38,8 @@ as_in_the_stock_build! {
     closing_all_by_syscall closing_all_inline closing_each_by_syscall closing_each_inline replacing_each_by_syscall
     replacing_each_inline lowering_the_file_limit changing_user changing_root filter_against_exec handler_set_after_vfork
     children_that_allocate protecting_while_a_child_lives barrier_with_forks neighbours_and_forks huge_reservations
-    forks_in_a_handler setting_ids_meanwhile
+    forks_in_a_handler setting_ids_meanwhile forking_during_zero_copy daemonising exec_among_busy_threads
+    exit_among_busy_threads
 }
 
 #[test]
@@ -47,11 +48,34 @@ fn what_would_cut_the_job_off_from_its_memory_is_refused() {
         ("filter_against_sockets", "allow socket, connect"),
         ("filter_that_kills_threads", "allow ioctl"),
         ("forbidding_new_files", "refused a limit of 0 open files"),
+        ("limiting_the_address_space", "refused a limit on the size"),
+        ("limiting_the_data", "refused a limit on the size"),
         ("leaving_the_file_table", "refused `unshare`"),
     ] {
         let stderr = run(case);
         assert!(stderr.contains(words), "{case}: {stderr}");
     }
+}
+
+#[test]
+fn changing_pages_next_to_a_held_mutex() {
+    run("changing_pages_next_to_a_held_mutex");
+}
+
+#[test]
+fn a_job_that_runs_out_of_mappings_goes_on_or_says_why_not() {
+    let ((program, tuned, cluster), case) = (prepare(), "running_out_of_mappings");
+    let outcome = cluster.run(&OPTIONS, &tuned).arg(case).finish();
+    if outcome.stdout != program.stock_output(&[case]) {
+        outcome.failure(78, &["vm.max_map_count"]);
+    }
+}
+
+#[test]
+fn a_job_whose_descriptors_are_closed_unseen_may_end_but_reads_no_zeros() {
+    let ((program, tuned, cluster), case) = (prepare(), "closing_all_from_generated_code");
+    let outcome = cluster.run(&OPTIONS, &tuned).arg(case).finish();
+    assert!(program.stock_output(&[case]).starts_with(&outcome.stdout), "{outcome:#?}");
 }
 
 /// The first process of a container adopts orphans in the same way.

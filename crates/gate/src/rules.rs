@@ -39,12 +39,12 @@ pub(crate) const JOIN_ADVICE: i32 = 0x4641_5253;
 pub const MADV_GUARD_INSTALL: i32 = 102;
 const UFFDIO_UNREGISTER: i32 = 0x8010_aa01_u32.cast_signed();
 
-const OPEN_FILES: i32 = libc::RLIMIT_NOFILE.cast_signed();
-
 const FAR: When = When::Far { address: 0, bytes: Some(1) };
 const FIXED: When = When::Has { argument: 3, bits: libc::MAP_FIXED };
 /// Look-ahead must keep out of such pages wherever they are.
 const UNREADABLE: When = When::Lacks { argument: 2, bits: libc::PROT_READ };
+/// `getrlimit` is a `prlimit64` whose new limit is a null pointer.
+const SETS_LIMIT: When = When::Has { argument: 2, bits: -1 };
 
 /// A call is stopped if any row with its number holds.
 pub const RULES: &[(c_long, When)] = &[
@@ -113,12 +113,12 @@ pub const RULES: &[(c_long, When)] = &[
     // These could take away its rights.
     (libc::SYS_seccomp, When::Always),
     (libc::SYS_prctl, When::Is { argument: 0, value: libc::PR_SET_SECCOMP }),
-    (libc::SYS_setrlimit, When::Is { argument: 0, value: OPEN_FILES }),
-    // Without the second condition, every `getrlimit` would be stopped too.
-    (
-        libc::SYS_prlimit64,
-        When::All(&[When::Is { argument: 1, value: OPEN_FILES }, When::Has { argument: 2, bits: -1 }]),
-    ),
+    (libc::SYS_setrlimit, resource(0, libc::RLIMIT_NOFILE)),
+    (libc::SYS_setrlimit, resource(0, libc::RLIMIT_AS)),
+    (libc::SYS_setrlimit, resource(0, libc::RLIMIT_DATA)),
+    (libc::SYS_prlimit64, When::All(&[resource(1, libc::RLIMIT_NOFILE), SETS_LIMIT])),
+    (libc::SYS_prlimit64, When::All(&[resource(1, libc::RLIMIT_AS), SETS_LIMIT])),
+    (libc::SYS_prlimit64, When::All(&[resource(1, libc::RLIMIT_DATA), SETS_LIMIT])),
 ];
 
 /// These hold only for calls made through the C library's `syscall`. The filter cannot tell them from glibc's own, which
@@ -128,6 +128,10 @@ const WRAPPER_RULES: &[(c_long, When)] = &[(libc::SYS_futex, far_pointer(0)), (l
 /// The requests that give memory to a device: `RDMA_VERBS_IOCTL`, `VFIO_IOMMU_MAP_DMA`, `IOMMU_IOAS_MAP` and
 /// `VHOST_SET_OWNER`.
 pub const DEVICE_MAPPINGS: [i32; 4] = [0xc018_1b01_u32.cast_signed(), 0x3b71, 0x3b85, 0xaf01];
+
+const fn resource(argument: usize, resource: libc::__rlimit_resource_t) -> When {
+    When::Is { argument, value: resource.cast_signed() }
+}
 
 const fn far_pointer(address: usize) -> When {
     When::Far { address, bytes: None }

@@ -115,21 +115,31 @@ struct Local;
 #[global_allocator]
 static LOCAL: Local = Local;
 
+/// The runtime cannot go on without its own memory. Left to itself, Rust would abort and name no cause.
+#[inline]
+fn granted(block: *mut c_void) -> *mut u8 {
+    const COMPLAINT: &str = "farside: the kernel gives the runtime no more local memory. If the program has made very \
+                             many mappings, as by protecting single pages, raise `sysctl vm.max_map_count`\n";
+    if block.is_null() {
+        let _ = rustix::io::write(rustix::stdio::stderr(), COMPLAINT.as_bytes());
+        exit_now(farside_abi::EXIT_REFUSED);
+    }
+    block.cast()
+}
+
 // SAFETY: glibc's blocks have the size asked for, and are aligned to `MIN_ALIGN_BYTES` or to what `memalign` is told.
 unsafe impl GlobalAlloc for Local {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        memalign(layout.align(), layout.size()).cast()
+        granted(memalign(layout.align(), layout.size()))
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         if layout.align() <= MIN_ALIGN_BYTES {
-            return calloc(1, layout.size()).cast();
+            return granted(calloc(1, layout.size()));
         }
-        let block = memalign(layout.align(), layout.size()).cast::<u8>();
-        if !block.is_null() {
-            // SAFETY: the block is that long.
-            unsafe { block.write_bytes(0, layout.size()) };
-        }
+        let block = granted(memalign(layout.align(), layout.size()));
+        // SAFETY: the block is that long.
+        unsafe { block.write_bytes(0, layout.size()) };
         block
     }
 

@@ -2,10 +2,11 @@
 //!
 //! A seccomp filter that forbids `connect` would make every lender look dead, and one that kills a thread at its first
 //! `ioctl` would leave faults unserved for ever. So a filter is first run on the calls that the runtime makes, on the
-//! program's threads as well as its own. One that would stop any of them is refused, and so are two other such changes.
+//! program's threads as well as its own. One that would stop any of them is refused, and so are limits that leave it no room.
 
 use std::ffi::{c_int, c_long};
 
+use farside_abi::FAR_RANGE;
 use farside_gate::{Call, Verdict, run_filter};
 use libc::{SECCOMP_RET_ALLOW, SECCOMP_RET_LOG, sock_filter};
 
@@ -56,8 +57,8 @@ pub(crate) fn serve(call: &Call) -> Verdict {
         (libc::SYS_seccomp, libc::SECCOMP_SET_MODE_STRICT, 0) | (libc::SYS_prctl, _, libc::SECCOMP_MODE_STRICT) => {
             Some("seccomp's strict mode: far memory needs other system calls".into())
         }
-        (libc::SYS_setrlimit, ..) => object_to_file_limit(second),
-        (libc::SYS_prlimit64, ..) if is_this_process(call.int(0)) => object_to_file_limit(third),
+        (libc::SYS_setrlimit, ..) => object_to_limit(call.int(0), second),
+        (libc::SYS_prlimit64, ..) if is_this_process(call.int(0)) => object_to_limit(call.int(1), third),
         (libc::SYS_unshare, ..) => {
             Some("`unshare` with CLONE_FILES: all of a job's threads use the same connections to lenders".into())
         }
@@ -84,10 +85,21 @@ fn object_to_filter(address: usize) -> Option<String> {
         .then(|| format!("a seccomp filter that forbids what far memory needs. Let it allow {}", stopped.join(", ")))
 }
 
-/// `address` is that of an `rlimit`. The kernel will not `poll` more descriptors than the limit, even if they are open.
-fn object_to_file_limit(address: usize) -> Option<String> {
-    let ([limit, _], needed) = (read_words(address)?, farside_shelter::all().count());
-    (limit < needed).then(|| format!("a limit of {limit} open files: far memory has {needed} open, and waits on them"))
+/// `address` is that of an `rlimit`.
+fn object_to_limit(resource: c_int, address: usize) -> Option<String> {
+    let [limit, _] = read_words(address)?;
+    if resource.cast_unsigned() == libc::RLIMIT_NOFILE {
+        // The kernel will not `poll` more descriptors than the limit, even if they are open.
+        let needed = farside_shelter::all().count();
+        return (limit < needed)
+            .then(|| format!("a limit of {limit} open files: far memory has {needed} open, and waits on them"));
+    }
+    // The far range counts against both other limits, and the rest of the process needs some room too.
+    (limit < 2 * FAR_RANGE.len()).then(|| {
+        "a limit on the size of the address space or of the data: far memory reserves 16 TiB of addresses, so every \
+         later `mmap` would fail. --local-memory bounds what the job really uses"
+            .into()
+    })
 }
 
 fn read_words(address: usize) -> Option<[usize; 2]> {

@@ -117,6 +117,15 @@ static void replace_each(long (*call)(long, long, long, long)) {
   go_on();
 }
 
+// The filter cannot tell this instruction from the C library's.
+static void closing_all_from_generated_code(void) {
+  void *code = mmap(NULL, PAGE, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  memcpy(code, "\x89\xc8\x0f\x05\xc3", 5);  // mov eax, ecx; syscall; ret
+  CHECK(((long (*)(long, long, long, long))code)(3, ~0u, 0, SYS_close_range) == 0);
+  CHECK(words[1] == 1 + generation);
+  go_on();
+}
+
 static void closing_all_by_syscall(void) { close_all(wrapped); }
 static void closing_all_inline(void) { close_all(bare); }
 static void closing_each_by_syscall(void) { close_each(wrapped); }
@@ -346,7 +355,7 @@ static void changing_pages_next_to_a_held_mutex(void) {
   char *read_only = space + 200 * PAGE, *locked = space + 300 * PAGE;
   CHECK(mprotect(read_only, 2 * PAGE, PROT_READ) == 0 && read_only[0] == 1);
   CHECK(madvise(read_only, 2 * PAGE, MADV_DONTNEED) == 0 && read_only[0] == 0 && read_only[PAGE] == 0);
-  CHECK(mlock(locked, PAGE) == 0 && locked[0] == 1 && munlock(locked, PAGE) == 0);
+  CHECK((mlock(locked, PAGE) == 0 || errno == ENOMEM) && locked[0] == 1 && munlock(locked, PAGE) == 0);
   CHECK(pthread_mutex_unlock(mutex) == 0);
   go_on();
   CHECK(read_only[-1] == 1 && read_only[0] == 0 && read_only[PAGE] == 0 && read_only[2 * PAGE] == 1);
@@ -360,6 +369,67 @@ static void huge_reservations(void) {
   }
   go_on();
   fork_and_exec();
+}
+
+// The job may have to end, but must say why.
+static void running_out_of_mappings(void) {
+  size_t bytes = 16ul << 30;
+  char *space = mmap(NULL, bytes, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  for (size_t at = 0; at < bytes && mprotect(space + at, PAGE, PROT_NONE) == 0;) at += 2 * PAGE;
+  for (size_t i = 0; i < count; i += 64 * PAGE_WORDS) mprotect(words + i, PAGE, PROT_READ);
+  verify(), verify();
+  CHECK(munmap(space, bytes) == 0 && mprotect(words, count * 8, PROT_READ | PROT_WRITE) == 0);
+  go_on();
+}
+
+static void *go_on_in_thread(void *unused) { return go_on(), NULL; }
+
+static void limiting_the_address_space(void) {
+  CHECK(setrlimit(RLIMIT_AS, &(struct rlimit){4ul << 30, 4ul << 30}) == 0 || errno == EPERM);
+  pthread_join(start(go_on_in_thread, 0), NULL);
+  fork_and_exec();
+}
+
+static void limiting_the_data(void) {
+  CHECK(setrlimit(RLIMIT_DATA, &(struct rlimit){4ul << 30, 4ul << 30}) == 0 || errno == EPERM);
+  pthread_join(start(go_on_in_thread, 0), NULL);
+  fork_and_exec();
+}
+
+static void forking_during_zero_copy(void) {
+  int ends[2];
+  uint64_t page[PAGE_WORDS];
+  CHECK(pipe(ends) == 0);
+  for (int round = 0; round < 2; round++) {
+    size_t first = count - 8 * PAGE_WORDS;
+    fill();
+    CHECK(vmsplice(ends[1], &(struct iovec){words + first, 8 * PAGE}, 1, 0) == 8 * PAGE);
+    fork_and_exec();
+    verify();
+    for (int i = 0; i < 8; i++) CHECK(read(ends[0], page, PAGE) == PAGE && page[7] == first + i * PAGE_WORDS + 7 + generation);
+  }
+}
+
+// The grandchild outlives the job, and then makes calls that the filter stops.
+static void daemonising(void) {
+  fflush(stdout);
+  CHECK(daemon(1, 1) == 0);
+  execl("/bin/sh", "sh", "-c", "sleep 0.5; ulimit -n 100; dd if=/bin/sh iflag=direct of=/dev/null 2>/dev/null; echo alive", NULL);
+}
+
+static void *fill_for_ever(void *unused) {
+  for (;;) fill();
+}
+
+static void exec_among_busy_threads(void) {
+  start(fill_for_ever, 0);
+  usleep(200000);
+  execl("/bin/echo", "echo", "replaced", NULL);
+}
+
+static void exit_among_busy_threads(void) {
+  start(fill_for_ever, 0), start(allocate_until_over, 1), start(fork_idly_until_over, 0);
+  usleep(200000);
 }
 
 // Threads and signals
@@ -426,6 +496,7 @@ static const struct {
     CASE(go_on),
     CASE(closing_all_by_syscall),
     CASE(closing_all_inline),
+    CASE(closing_all_from_generated_code),
     CASE(closing_each_by_syscall),
     CASE(closing_each_inline),
     CASE(replacing_each_by_syscall),
@@ -447,6 +518,13 @@ static const struct {
     CASE(neighbours_and_forks),
     CASE(changing_pages_next_to_a_held_mutex),
     CASE(huge_reservations),
+    CASE(running_out_of_mappings),
+    CASE(limiting_the_address_space),
+    CASE(limiting_the_data),
+    CASE(forking_during_zero_copy),
+    CASE(daemonising),
+    CASE(exec_among_busy_threads),
+    CASE(exit_among_busy_threads),
     CASE(thousands_of_threads),
     CASE(forks_in_a_handler),
     CASE(setting_ids_meanwhile),

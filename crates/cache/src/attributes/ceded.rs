@@ -22,6 +22,8 @@ use crate::transition::LineGuard;
 
 /// Ceding must leave this fraction of the budget to the cache.
 const KEPT_DIVISOR: usize = 4;
+/// How long a split line may refuse to leave before ceding it fails. Most causes pass sooner, such as a read in flight.
+const STUCK_NS: u64 = 500_000_000;
 
 impl Cache {
     /// Cedes every line that `range` touches, unless their bytes would take too much of the budget.
@@ -76,7 +78,15 @@ impl Cache {
             if machine.pins > 0 {
                 self.help_writes(&mut patience);
             } else if !self.map_whole(id, Intent::Write, Cause::Fault) {
-                return Err(libc::ENOMEM);
+                if patience.waited_ns() > STUCK_NS {
+                    sys::say(
+                        "refused an mlock, mprotect or mmap of far memory. The 2 MiB around it would have to be made \
+                         local, which cannot be done while a page there is pinned for I/O or holds a locked robust or \
+                         priority-inheritance mutex",
+                    );
+                    return Err(libc::ENOMEM);
+                }
+                patience.pause();
             }
         }
     }

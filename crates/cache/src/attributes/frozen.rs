@@ -12,8 +12,10 @@ use super::{Attributes, Ranges};
 use crate::Cache;
 use crate::address::{LineId, PAGE_BYTES, PageSet, page_range};
 use crate::mapping::Cause;
-use crate::protocol::{Intent, State};
+use crate::patience::Patience;
+use crate::protocol::{Event, Intent, State};
 use crate::sys::{self, SharedGuard};
+use crate::transition::LineGuard;
 
 /// Unreadable pages are copied by way of a buffer of this many.
 const BOUNCE_PAGES: usize = 16;
@@ -70,20 +72,47 @@ impl Cache {
             return false;
         }
         let id = LineId::of(part.start).expect("only far pages have attributes");
-        while self.map_whole(id, Intent::Write, Cause::Fault) {
-            let mut line = self.line(id);
-            if line.state() == State::Dirty {
-                let began_at = self.forks.now();
-                // SAFETY: the caller has given up these bytes, and the line is dirty, so its zeros will be written back.
-                unsafe { sys::drop_pages(part) };
-                if !line.is_ceded() {
-                    line.mend(PageSet::from(pages_of(id, part)));
-                    line.note_absence(began_at);
-                }
+        let mut patience = Patience::default();
+        loop {
+            // A line with a page that the kernel is using may have to stay split.
+            let is_whole = self.map_whole(id, Intent::Write, Cause::Fault);
+            let charged_bytes = if is_whole { 0 } else { part.len() };
+            if !is_whole {
+                self.charge(charged_bytes);
+            }
+            let Some(mut line) = self.line_at(part.start) else {
+                self.budget.refund(charged_bytes);
+                return true;
+            };
+            let is_split = !is_whole && line.state() == State::DirtyPages && line.machine().may_fetch_pages();
+            if is_split || line.state() == State::Dirty {
+                let added_bytes = self.zero_in_dirty_line(&mut line, part);
+                self.budget.refund(charged_bytes - added_bytes);
                 return true;
             }
+            drop(line);
+            self.budget.refund(charged_bytes);
+            self.help_writes(&mut patience);
         }
-        self.object_at(part.start).is_none()
+    }
+
+    /// Returns how many bytes of `part` had not been mapped before.
+    fn zero_in_dirty_line(&self, line: &mut LineGuard, part: &Range<usize>) -> usize {
+        let (pages, began_at) = (PageSet::from(pages_of(line.id, part)), self.forks.now());
+        // SAFETY: the caller has given up these bytes, and the line is dirty, so its zeros will be written back.
+        unsafe { sys::drop_pages(part) };
+        if line.is_ceded() {
+            return 0;
+        }
+        let absent = pages.without(&line.pages().mapped);
+        line.mend(pages.without(&absent));
+        for run in absent.runs() {
+            let (event, zeros) =
+                (Event::MapPages(Intent::Write, line.machine().epoch), vec![0; run.len() * PAGE_BYTES]);
+            assert!(line.fire_on(event, run, &zeros), "a split line takes pages of its own epoch");
+        }
+        line.note_absence(began_at);
+        absent.bytes()
     }
 }
 
