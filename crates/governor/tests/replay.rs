@@ -83,17 +83,19 @@ impl Behaviour {
 
     /// Lets the governor run the nest from `now` on, and returns the speed that it got.
     fn run(&self, governor: &mut Governor, now: &mut Duration, rng: &mut fastrand::Rng) -> f64 {
-        let (end, mut reports) = (*now + RUN, Vec::new());
-        while *now < end {
-            let report = rng.choice(self.in_modes(governor.modes())).unwrap();
+        let (began, mut work) = (*now, 0.0);
+        while *now < began + RUN {
+            let reports = self.in_modes(governor.modes());
+            let report = rng.choice(reports).unwrap();
+            // The governor is misled by the luck of the draw, but is not judged by it.
+            work += speed(reports) * (report.time / THREADS).as_secs_f64();
             *now += report.time / THREADS;
             // A choice that has left the plan always makes a difference, even in a report that stands in for another.
             let pairs = report.overheads.iter().zip(governor.modes());
             let overheads = pairs.map(|(overhead, &mode)| overhead.or((mode > 0).then_some(Duration::ZERO))).collect();
             governor.report(&Report { now: *now, overheads, ..report.clone() });
-            reports.push(report);
         }
-        speed(reports)
+        work / (*now - began).as_secs_f64()
     }
 }
 
