@@ -14,11 +14,8 @@ has its own session and none of the job's descriptors, so a pipe closes when the
 group leaves it alive to report the exit. It watches the job through a pidfd, not through their socket, which the job might
 close or leak to a child.
 
-The secret reaches the job over that socket. The environment holds only a process id, a descriptor and its inode, so a
-child that inherits the variable sees that it is not meant, and runs as a local program.
-
-A program that was not linked with the runtime would run happily and ignore the budget. So `farside run` reads its ELF
-headers first and refuses it. The price is that wrappers such as `taskset` must come before `farside run`.
+The secret reaches the job over that socket. The environment holds only a process id, a descriptor and its inode.
+[How the job passes from program to program](runtime-any-program.md) has the rest.
 
 ## What it costs
 

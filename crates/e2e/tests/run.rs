@@ -51,9 +51,18 @@ fn the_stats_file_has_the_promised_keys() {
 #[test]
 fn a_program_that_would_ignore_the_budget_is_refused() {
     let cluster = Cluster::start(2, "64MiB");
-    let stock = Program::compile("cluster/citizen.c", &[]).stock;
-    for program in [stock, farside_e2e::root().join(".ci/run"), "true".into()] {
-        cluster.run(&BUDGET, program).finish().failure(REFUSED, &["not built with Farside", "farside-cc"]);
+    let folder = scratch();
+    let (fixed, setuid) = (folder.path().join("static"), folder.path().join("setuid"));
+    let source = farside_e2e::root().join("tests/programs/cluster/citizen.c");
+    command("clang-22").arg("-static").arg(source).arg("-o").arg(&fixed).success();
+    std::fs::copy("/bin/true", &setuid).unwrap();
+    command("chmod").arg("u+s").arg(&setuid).success();
+    for (program, why) in [(fixed, "statically linked"), (setuid, "is setuid")] {
+        cluster.run(&BUDGET, &program).finish().failure(REFUSED, &[why]);
+        cluster.run(&BUDGET, "env").arg(&program).finish().failure(REFUSED, &["exec", why]);
+        let script = format!("echo '#!{}' > script; chmod +x script", program.display());
+        command("sh").args(["-c", &script]).current_dir(&folder).success();
+        cluster.run(&BUDGET, "./script").current_dir(&folder).finish().failure(REFUSED, &[why]);
     }
     cluster.run(&BUDGET, "./nothing").finish().failure(REFUSED, &["no such program"]);
     cluster.run(&BUDGET, "citizen").current_dir(citizen().parent().unwrap()).finish().failure(REFUSED, &["./citizen"]);

@@ -3,11 +3,11 @@
 use std::io;
 use std::os::fd::{BorrowedFd, FromRawFd, OwnedFd, RawFd};
 
-use farside_shelter::shelter;
+use farside_shelter::{passing, shelter};
 use rustix::net::RecvFlags;
 use zerocopy::{FromZeros, IntoBytes};
 
-use crate::listener::{Listener, Stopped, send_file};
+use crate::listener::{Listener, Stopped};
 use crate::rules::JOIN_ADVICE;
 use crate::{Call, Verdict, bypass};
 
@@ -39,7 +39,7 @@ impl Gate {
     /// Keeps `file` open for as long as the job runs, even if the job closes every descriptor that it has.
     pub fn keep_open(&self, file: BorrowedFd) -> io::Result<()> {
         // The gatekeeper never reads from this socket, so the file stays in its queue.
-        send_file(&self.socket, file)
+        passing::send(&self.socket, file)
     }
 
     /// Decides calls until the gatekeeper has gone. `decide` is also told the address that the call returns to.

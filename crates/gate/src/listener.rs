@@ -1,11 +1,9 @@
 //! The kernel's end of the gate: taking stopped calls from the filter, and answering them.
 
-use std::io::{self, IoSlice, IoSliceMut};
-use std::mem::MaybeUninit;
+use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
-use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
+use farside_shelter::passing;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use crate::{Call, Verdict};
@@ -69,26 +67,11 @@ impl Listener {
 
     /// Sends a copy over a Unix socket.
     pub fn send(&self, socket: impl AsFd) -> io::Result<()> {
-        send_file(socket, self.0.as_fd())
+        passing::send(socket, &self.0)
     }
 
     /// Returns `None` if the socket was closed instead.
     pub fn receive(socket: impl AsFd) -> io::Result<Option<Self>> {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let mut rights = RecvAncillaryBuffer::new(&mut space);
-        rustix::io::retry_on_intr(|| {
-            rustix::net::recvmsg(&socket, &mut [IoSliceMut::new(&mut [0])], &mut rights, RecvFlags::CMSG_CLOEXEC)
-        })?;
-        let Some(RecvAncillaryMessage::ScmRights(mut files)) = rights.drain().next() else { return Ok(None) };
-        Ok(files.next().map(Self))
+        Ok(passing::receive(socket)?.map(Self))
     }
-}
-
-/// Sends a copy of `file` over a Unix socket.
-pub(crate) fn send_file(socket: impl AsFd, file: BorrowedFd) -> io::Result<()> {
-    let (mut space, files) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [file]);
-    let mut rights = SendAncillaryBuffer::new(&mut space);
-    rights.push(SendAncillaryMessage::ScmRights(&files));
-    rustix::net::sendmsg(socket, &[IoSlice::new(&[0])], &mut rights, SendFlags::NOSIGNAL)?;
-    Ok(())
 }

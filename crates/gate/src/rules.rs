@@ -101,6 +101,9 @@ pub const RULES: &[(c_long, When)] = &[
     (libc::SYS_clone, When::Lacks { argument: 0, bits: libc::CLONE_VM | libc::CLONE_CHILD_SETTID }),
     (libc::SYS_clone, When::All(&[When::Lacks { argument: 0, bits: libc::CLONE_VM }, When::Bare])),
     (libc::SYS_clone3, When::Bare),
+    // The new program would leave far memory without a word.
+    (libc::SYS_execve, When::Bare),
+    (libc::SYS_execveat, When::Bare),
     // The handler that this sets must get a stand-in.
     (libc::SYS_rt_sigaction, When::Bare),
     (libc::SYS_rt_sigaction, When::InExecutable),

@@ -1,4 +1,4 @@
-//! `libfarside_runtime.so`, the shared library that every Farside program links.
+//! `libfarside_runtime.so`, the shared library that `farside run` preloads, and that our compilers link.
 //!
 //! It comes before the C library in the order of symbols, and so stands in for `malloc`, `mmap` and their kin, in the
 //! program and in every library that it loads. What it does with them depends on the process's [`Mode`](mode::Mode).
@@ -13,9 +13,12 @@ compile_error!("Farside's runtime is written for x86-64 Linux with glibc");
 mod api;
 mod backing;
 mod caller;
+mod children;
 mod descriptors;
 mod destructors;
 mod direct_io;
+mod environment;
+mod exec;
 mod fork;
 mod glibc;
 mod job;

@@ -1,18 +1,16 @@
 //! The start and the end of the process.
 
-use std::ffi::{c_char, c_int};
+use std::ffi::c_int;
 
 use farside_launch::EXIT_REFUSED;
 
+use crate::environment::{self, Strings};
 use crate::glibc::{exit_now, say};
 use crate::mode::Mode;
 use crate::thread::Thread;
-use crate::{caller, descriptors, destructors, fork, job, jumps, pthread, signals, syscalls};
-
-type Strings = *mut *mut c_char;
+use crate::{caller, children, descriptors, destructors, exec, fork, job, jumps, pthread, signals, syscalls};
 
 unsafe extern "C" {
-    static mut environ: Strings;
     safe fn at_quick_exit(function: extern "C" fn()) -> c_int;
 }
 
@@ -25,14 +23,11 @@ static START: extern "C" fn(c_int, Strings, Strings) = start;
 static EXIT: extern "C" fn() = exit;
 
 extern "C" fn start(_: c_int, _: Strings, environment: Strings) {
-    // SAFETY: there is only this thread. We start first, before even glibc's constructor, which will store the same.
-    unsafe {
-        if environ.is_null() {
-            environ = environment;
-        }
-    }
+    // SAFETY: there is only this thread.
+    unsafe { environment::adopt(environment) };
     caller::locate();
     destructors::prepare();
+    exec::prepare();
     jumps::prepare();
     Thread::current().inside(|| {
         if let Err(error) = choose_mode() {
@@ -43,13 +38,17 @@ extern "C" fn start(_: c_int, _: Strings, environment: Strings) {
 }
 
 fn choose_mode() -> Result<(), Box<dyn std::error::Error>> {
-    if let Some((settings, feed)) = farside_launch::inherit()? {
+    // SAFETY: this is the only call, and no thread has started.
+    if let Some(handover) = unsafe { environment::take_handover() } {
         // Before any thread starts: that calls `calloc`, and a program's own allocator may then register its handlers.
         fork::watch()?;
         crate::direct_io::check_inherited()?;
         descriptors::open_shelter();
+        let (settings, feed) = exec::HANDOVER.get_or_init(|| handover.sheltered()).connect()?;
+        children::prepare();
         let gate = syscalls::start()?;
-        job::start(settings, feed.sheltered(), || {
+        job::start(settings, feed, || {
+            children::mention();
             crate::wires::sweep();
             signals::refuse_unseen_handlers();
         })?;
@@ -78,6 +77,7 @@ extern "C" fn finish() {
         Mode::Far if job::JOB.get().is_some_and(|job| !job.is_this_process()) => {}
         Mode::Far => Thread::current().inside(|| {
             signals::refuse_unseen_handlers();
+            children::mention();
             fork::await_children();
             job::finish();
         }),

@@ -16,7 +16,7 @@ use crate::caller::Caller;
 use crate::glibc::{self, exit_now, say};
 use crate::mode::Mode;
 use crate::thread::Thread;
-use crate::{descriptors, mappings, references, sandboxes, signals};
+use crate::{descriptors, exec, mappings, references, sandboxes, signals};
 
 /// One may be waiting for the lenders. They are not started on demand, as starting a thread calls the program's allocator.
 const GATE_THREADS: usize = 2;
@@ -39,6 +39,7 @@ static C_LIBRARY: OnceLock<CLibrary> = OnceLock::new();
 /// caller, and must not wait for anything that the program has yet to do.
 fn serve(call: &Call) -> Verdict {
     match call.number {
+        libc::SYS_execve | libc::SYS_execveat => exec::refuse_bare(),
         libc::SYS_rt_sigaction => signals::serve(call),
         libc::SYS_close | libc::SYS_close_range | libc::SYS_dup2 | libc::SYS_dup3 => descriptors::serve(call),
         libc::SYS_seccomp | libc::SYS_prctl | libc::SYS_setrlimit | libc::SYS_prlimit64 | libc::SYS_unshare => {

@@ -5,6 +5,7 @@
 //! long-lived descriptor is moved to a high number and recorded here, and the runtime's `close` and its kin skip it.
 
 pub mod floats;
+pub mod passing;
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};

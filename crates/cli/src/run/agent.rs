@@ -7,15 +7,15 @@ use std::io;
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use farside_directory::{Cluster, Directory, JobRecord, Registration};
-use farside_launch::{Event, Link, Settings};
+use farside_launch::{Admission, Event, Link, Settings};
 use farside_wire::{JobId, Member, Secret};
-use rustix::event::{PollFd, PollFlags};
+use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::process::{Pid, PidfdFlags};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,7 @@ use crate::{cluster, host};
 /// How long a lender has to answer before the next one is asked too.
 const QUERY_STAGGER: Duration = Duration::from_millis(20);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// How long to go on trying to report an exit while etcd is down. After that, the lenders' grace takes over.
 const EXIT_REPORT_TIME: Duration = Duration::from_secs(3600);
 
@@ -41,18 +42,18 @@ pub struct Request {
     pub metrics: Option<SocketAddr>,
 }
 
-/// The agent's answer: why the job may not start, if so. The [`Settings`] follow an `Ok`, for the job to read.
+/// The agent's answer: why the job may not start, if so.
 type Verdict = Result<(), String>;
 
-/// Starts an agent, and waits until it has admitted the job.
-pub fn start(request: &Request) -> Result<Link> {
+/// Starts an agent, and waits until it has admitted the job. Returns the socket for the job's handover.
+pub fn start(request: &Request) -> Result<OwnedFd> {
     let (ours, theirs) = UnixStream::pair()?;
     spawn_detached("agent", theirs.into()).context("cannot start the job's agent")?;
 
     let link = Link::new(ours);
     let verdict = link.send(request).and_then(|()| link.receive::<Verdict>());
     verdict.map_err(|error| anyhow!("the job's agent ended unexpectedly: {error}"))?.map_err(anyhow::Error::msg)?;
-    Ok(link)
+    Ok(link.as_fd().try_clone_to_owned()?)
 }
 
 /// The agent's whole life. Its standard input is the socket.
@@ -62,61 +63,132 @@ pub fn serve() -> Result<()> {
         signal_hook::flag::register(signal, Arc::default())?;
     }
     let link = Link::new(UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?));
-    let mut request: Request = link.receive().context("an agent is started only by `farside run`")?;
-    let link = Arc::new(link);
-    let Admission { directory, lease, process, watch } = match admit(&mut request) {
-        Ok(admission) => admission,
+    let request = link.receive().context("an agent is started only by `farside run`")?;
+    let (mut agent, process) = match Agent::admit(request) {
+        Ok(admitted) => admitted,
         Err(error) => return Ok(link.send(&Verdict::Err(format!("{error:#}")))?),
     };
 
     // A send fails if the job has gone or has closed its socket. Only the end of its process says which.
-    let settings = request.settings;
-    let _ = link.send(&Verdict::Ok(())).and_then(|()| farside_launch::send_settings(&link, &settings));
-    watch.begin(&link, request.pid, settings.stats_path.is_some());
-    let mut members = directory.watch_members(settings.members.clone());
-    thread::spawn(move || while link.send(&Event::Members(members.next_change())).is_ok() {});
-
-    rustix::io::retry_on_intr(|| rustix::event::poll(&mut [PollFd::new(&process, PollFlags::IN)], None))?;
-    drop(lease);
-    report_exit(&directory, settings.job, &settings.members);
+    let _ = link.send(&Verdict::Ok(()));
+    let mut members = agent.directory.watch_members(agent.request.settings.members.clone());
+    let membership = Arc::clone(&agent.membership);
+    thread::spawn(move || {
+        loop {
+            let changed = members.next_change();
+            membership.lock().unwrap_or_else(PoisonError::into_inner).update(changed);
+        }
+    });
+    let has_ended = |timeout: Option<&Timespec>| {
+        let poll = || rustix::event::poll(&mut [PollFd::new(&process, PollFlags::IN)], timeout);
+        rustix::io::retry_on_intr(poll).map(|ready| ready > 0)
+    };
+    // A child may hold the socket open after the job has ended, so both are waited for.
+    loop {
+        let mut both = [PollFd::new(&process, PollFlags::IN), PollFd::new(&link, PollFlags::IN)];
+        rustix::io::retry_on_intr(|| rustix::event::poll(&mut both, None))?;
+        if has_ended(Some(&Timespec::default()))? {
+            break;
+        }
+        match farside_launch::accept(&link, agent.request.pid) {
+            Ok(Some(program)) => agent.welcome(program),
+            Ok(None) => {}
+            Err(_) => break,
+        }
+    }
+    has_ended(None)?;
+    drop(agent.lease);
+    let Settings { job, members, .. } = &agent.request.settings;
+    agent.unreported.iter().chain([job]).for_each(|&job| report_exit(&agent.directory, job, members));
     // The members are still being watched, so the directory must not be dropped.
     std::process::exit(0)
 }
 
-struct Admission {
-    directory: Directory,
-    lease: Registration,
-    /// Becomes readable when the job's process has ended.
-    process: OwnedFd,
-    watch: Watch,
+/// The cluster's lenders, and the program that is to hear of changes.
+struct Membership {
+    members: Vec<Member>,
+    program: Option<Arc<Link>>,
 }
 
-/// Checks the cluster, fills in its members, and takes out the job's lease.
-fn admit(request: &mut Request) -> Result<Admission> {
-    let pid = Pid::from_raw(request.pid.cast_signed()).context("no such process")?;
-    let process = rustix::process::pidfd_open(pid, PidfdFlags::empty()).context("cannot watch the job's process")?;
-    let watch = Watch::new();
-    if let Some(address) = request.metrics {
-        let scrape = watch.scraper();
-        metrics::serve(address, move || scrape().map(JobMetrics))?;
+impl Membership {
+    fn update(&mut self, members: Vec<Member>) {
+        self.program.take_if(|program| program.send(&Event::Members(members.clone())).is_err());
+        self.members = members;
+    }
+}
+
+struct Agent {
+    /// Its settings name the heap of the program that the job is running now.
+    request: Request,
+    directory: Directory,
+    lease: Registration,
+    watch: Watch,
+    membership: Arc<Mutex<Membership>>,
+    has_begun: bool,
+    /// The heaps of earlier programs whose end etcd has not confirmed.
+    unreported: Vec<JobId>,
+}
+
+impl Agent {
+    /// Checks the cluster, and takes out the job's lease. The descriptor becomes readable when the job's process has ended.
+    fn admit(mut request: Request) -> Result<(Self, OwnedFd)> {
+        let pid = Pid::from_raw(request.pid.cast_signed()).context("no such process")?;
+        let process =
+            rustix::process::pidfd_open(pid, PidfdFlags::empty()).context("cannot watch the job's process")?;
+        let watch = Watch::default();
+        if let Some(address) = request.metrics {
+            let scrape = watch.scraper();
+            metrics::serve(address, move || scrape().map(JobMetrics))?;
+        }
+
+        let directory = Directory::new(request.cluster.clone())?;
+        let members = directory.members().map_err(cluster::with_cure)?;
+        let usable = members.iter().filter(|member| !member.draining).count();
+        ensure!(usable >= 2, "two copies need two lenders, and the cluster has {usable}. Add some with `farside lend`");
+        check_secret(&members, &request.settings.secret)?;
+        request.settings.members.clone_from(&members);
+
+        let lease = register(&directory, &request, request.settings.job)?;
+        let membership = Arc::new(Mutex::new(Membership { members, program: None }));
+        Ok((Self { request, directory, lease, watch, membership, has_begun: false, unreported: Vec::new() }, process))
     }
 
-    let directory = Directory::new(request.cluster.clone())?;
-    let settings = &mut request.settings;
-    settings.members = directory.members().map_err(cluster::with_cure)?;
-    let usable = settings.members.iter().filter(|member| !member.draining).count();
-    ensure!(usable >= 2, "two copies need two lenders, and the cluster has {usable}. Add some with `farside lend`");
-    check_secret(&settings.members, &settings.secret)?;
+    /// Sends a program its settings, and then follows it.
+    fn welcome(&mut self, program: Link) {
+        let renewed = if std::mem::replace(&mut self.has_begun, true) { self.replace_heap() } else { Ok(()) };
+        let (program, settings) = (Arc::new(program), &self.request.settings);
+        let mut membership = self.membership.lock().unwrap_or_else(PoisonError::into_inner);
+        let admission: Admission = renewed
+            .map(|()| Settings { members: membership.members.clone(), ..settings.clone() })
+            .map_err(|error| format!("{error:#}"));
+        if farside_launch::send_admission(&program, &admission).is_ok() {
+            self.watch.begin(&program, self.request.pid, settings.stats_path.is_some());
+            membership.program = Some(program);
+        }
+    }
 
-    let record = JobRecord {
-        id: settings.job,
-        program: request.program.clone(),
-        host: host::name(),
-        pid: request.pid,
-        local_memory_bytes: settings.local_memory_bytes,
-    };
-    let lease = directory.register_job(&record).map_err(cluster::with_cure)?;
-    Ok(Admission { directory, lease, process, watch })
+    /// An `exec` has ended a heap. To the lenders that is the exit of one job and the start of another.
+    fn replace_heap(&mut self) -> Result<()> {
+        if let Ok(path) = std::fs::read_link(format!("/proc/{}/exe", self.request.pid)) {
+            self.request.program = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        }
+        let (job, began) = (farside_directory::new_job_id()?, Instant::now());
+        self.lease = loop {
+            match register(&self.directory, &self.request, job) {
+                Err(_) if began.elapsed() < self.request.settings.unreachable_timeout => thread::sleep(RETRY_PAUSE),
+                outcome => break outcome?,
+            }
+        };
+        self.unreported.push(std::mem::replace(&mut self.request.settings.job, job));
+        self.unreported.retain(|&ended| self.directory.announce_exit(ended).is_err());
+        Ok(())
+    }
+}
+
+fn register(directory: &Directory, request: &Request, id: JobId) -> Result<Registration> {
+    let (program, local_memory_bytes) = (request.program.clone(), request.settings.local_memory_bytes);
+    let record = JobRecord { id, program, host: host::name(), pid: request.pid, local_memory_bytes };
+    directory.register_job(&record).map_err(cluster::with_cure)
 }
 
 /// Succeeds as soon as one lender accepts the secret. A silent or misconfigured lender delays that only by a moment.
@@ -151,7 +223,7 @@ fn check_secret(members: &[Member], secret: &Secret) -> Result<()> {
 fn report_exit(directory: &Directory, job: JobId, members: &[Member]) {
     let deadline = Instant::now() + EXIT_REPORT_TIME;
     let listens = |member: &Member| TcpStream::connect_timeout(&member.address, cluster::QUERY_TIMEOUT).is_ok();
-    let mut pause = Duration::from_millis(100);
+    let mut pause = RETRY_PAUSE;
     while directory.announce_exit(job).is_err() && Instant::now() < deadline && members.iter().any(listens) {
         thread::sleep(pause);
         pause = (2 * pause).min(Duration::from_secs(2));

@@ -18,8 +18,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use farside_launch::{Governing, HANDOVER_VARIABLE, Settings, Stats, Without};
-use rustix::io::FdFlags;
+use farside_launch::{Governing, Handover, PRELOAD_VARIABLE, Settings, Stats, Without};
 
 use crate::cluster::{self, ClusterOptions};
 use crate::{host, values};
@@ -27,6 +26,7 @@ use crate::{host, values};
 const EXAMPLES: &str = "\
 Examples:
   farside run --local-memory 48GiB -- ./job.tuned BIG-INPUT
+  farside run --local-memory 48GiB -- python3 job.py
   farside run --local-memory 512MiB --stats run.json -- ./job.tuned && farside report run.json
 
 The exit status is the program's; or 78 if it was refused at the start; or 69 if its data stayed unreachable.";
@@ -54,7 +54,7 @@ pub struct Options {
     /// Serve Prometheus metrics at http://ADDRESS/metrics while the job runs
     #[arg(long, value_name = "ADDRESS", value_parser = values::address)]
     metrics: Option<SocketAddr>,
-    /// The program, built with farside-cc, farside-c++ or cargo farside, and its arguments
+    /// The program and its arguments: any dynamically linked program, or a script
     #[arg(required = true, trailing_var_arg = true)]
     command: Vec<OsString>,
 }
@@ -83,7 +83,7 @@ pub fn run(options: Options) -> Result<Infallible> {
     farside_cache::check(usize::try_from(options.local_memory)?)?;
     warn_if_over_the_machine(options.local_memory);
     let (name, arguments) = options.command.split_first().context("no program was given")?;
-    let program = program::find(name)?;
+    let (program, runtime) = (program::find(name)?, program::runtime()?);
     let cluster = options.cluster.cluster()?;
     let off = |mechanism| options.without.contains(&mechanism);
     let program_name = program.file_name().unwrap_or_default().to_string_lossy().into_owned();
@@ -118,7 +118,7 @@ pub fn run(options: Options) -> Result<Infallible> {
     };
     host::raise_descriptor_limit();
 
-    let link = agent::start(&agent::Request {
+    let socket = agent::start(&agent::Request {
         cluster,
         settings,
         program: program_name,
@@ -126,9 +126,10 @@ pub fn run(options: Options) -> Result<Infallible> {
         metrics: options.metrics,
     })?;
     gate::enter()?;
-    rustix::io::fcntl_setfd(&link, FdFlags::empty())?;
-    let handover = farside_launch::handover_value(&link)?;
-    let error = Command::new(&program).arg0(name).args(arguments).env(HANDOVER_VARIABLE, handover).exec();
+    let handover = Handover::new(socket, runtime);
+    handover.set_inherited(true)?;
+    let variables = handover.variables(std::env::var_os(PRELOAD_VARIABLE).as_deref())?;
+    let error = Command::new(&program).arg0(name).args(arguments).envs(variables).exec();
     Err(error).with_context(|| format!("cannot run {}", program.display()))
 }
 

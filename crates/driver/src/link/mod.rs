@@ -26,6 +26,9 @@ use crate::{section, toolchain};
 /// objects, which is quick, and is exactly what the stock compiler would have made.
 pub(crate) const USER_LTO_VARIABLE: &str = "FARSIDE_USER_LTO";
 
+/// Where root's `make install` puts the runtime. A program that was built on another machine looks there too.
+const USUAL_HOME: &str = "/usr/local/lib/farside";
+
 /// Links, and returns lld's status.
 pub fn main() -> Result<ExitCode> {
     let mut users = response::expand(env::args_os().skip(1))?;
@@ -71,7 +74,11 @@ fn link_executable(users: Vec<OsString>, words: &[Word], work: &Path) -> Result<
 /// What links the runtime into an executable. It goes first, so that its `malloc` is the one that the loader finds.
 fn runtime_arguments() -> Result<Vec<OsString>> {
     let folder = toolchain::runtime_folder()?;
-    Ok([&runtime_library("--no-as-needed", &folder)[..], &["-rpath".into(), folder.into()]].concat())
+    Ok([
+        &runtime_library("--no-as-needed", &folder)[..],
+        &["-rpath".into(), folder.into(), "-rpath".into(), USUAL_HOME.into()],
+    ]
+    .concat())
 }
 
 fn runtime_library(need: &str, folder: &Path) -> [OsString; 5] {

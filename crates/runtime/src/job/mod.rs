@@ -48,7 +48,7 @@ pub(crate) struct Job {
     pub(crate) budget_bytes: usize,
     store: Arc<Store>,
     process_id: u32,
-    program: String,
+    pub(crate) program: String,
     started: Instant,
     timeline: Timeline,
     reporter: Reporter,

@@ -7,8 +7,8 @@ mod stacks;
 mod thrashing;
 mod threads;
 
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::thread;
 use std::time::Duration;
 
@@ -28,31 +28,27 @@ enum Message {
     Scrape(Sender<Stats>),
 }
 
-/// A watch that has not begun.
+/// Watches whichever program the job is running now.
+#[derive(Default)]
 pub struct Watch {
-    sender: Sender<Message>,
-    messages: Receiver<Message>,
+    current: Arc<Mutex<Option<Sender<Message>>>>,
 }
 
 impl Watch {
-    pub fn new() -> Self {
-        let (sender, messages) = mpsc::channel();
-        Self { sender, messages }
-    }
-
     /// A function that gets fresh figures from the job, or `None` if the job does not answer.
     pub fn scraper(&self) -> impl Fn() -> Option<Stats> + use<> {
-        let watch = self.sender.clone();
+        let current = Arc::clone(&self.current);
         move || {
             let (sender, answer) = mpsc::channel();
-            watch.send(Message::Scrape(sender)).ok()?;
+            current.lock().ok()?.as_ref()?.send(Message::Scrape(sender)).ok()?;
             answer.recv_timeout(SCRAPE_TIMEOUT).ok()
         }
     }
 
-    /// Call it once the job's settings have been sent, for nothing may precede those on the socket.
-    pub fn begin(self, link: &Arc<Link>, pid: u32, keeps_lines: bool) {
-        let (Self { sender, messages }, reader, link) = (self, Arc::clone(link), Arc::clone(link));
+    /// Call it once a program's settings have been sent, for nothing may precede those on the socket.
+    pub fn begin(&self, link: &Arc<Link>, pid: u32, keeps_lines: bool) {
+        let ((sender, messages), reader, link) = (mpsc::channel(), Arc::clone(link), Arc::clone(link));
+        *self.current.lock().unwrap_or_else(PoisonError::into_inner) = Some(sender.clone());
         thread::spawn(
             move || while reader.receive().is_ok_and(|report| sender.send(Message::Report(report)).is_ok()) {},
         );

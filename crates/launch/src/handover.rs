@@ -1,0 +1,152 @@
+//! How a job passes from one program to the next: from `farside run` to the first, and on by each `exec`.
+//!
+//! Two things cross an `exec`. The environment preloads the runtime, and names a socket to the job's agent. The new
+//! program's runtime asks on that socket for its [`Settings`], and takes both variables out of the environment, so the
+//! job's children are ordinary programs.
+
+use std::ffi::{OsStr, OsString};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixStream;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use farside_shelter::passing;
+use rustix::io::FdFlags;
+
+use crate::{Feed, Link, Settings};
+
+/// The environment variable that tells a job where its socket is. Its value holds nothing secret.
+pub const HANDOVER_VARIABLE: &str = "FARSIDE_JOB";
+/// The dynamic linker's list of libraries to load first. The runtime is added at its end.
+pub const PRELOAD_VARIABLE: &str = "LD_PRELOAD";
+
+/// Raise it when the messages between a job and its agent change, or the rules of the gate.
+const HANDOVER_VERSION: u32 = 2;
+
+/// The agent's first message to each program: its settings, or why it may not start.
+pub type Admission = Result<Settings, String>;
+
+/// What a job keeps for as long as its process lives.
+#[derive(Debug)]
+pub struct Handover {
+    socket: OwnedFd,
+    /// The path of the runtime library.
+    runtime: OsString,
+    /// The job has said that its children are local.
+    pub has_mentioned_children: AtomicBool,
+}
+
+impl Handover {
+    /// For a new job. `runtime` must hold neither a space nor a colon, at which the dynamic linker would split it.
+    pub fn new(socket: OwnedFd, runtime: OsString) -> Self {
+        Self { socket, runtime, has_mentioned_children: AtomicBool::new(false) }
+    }
+
+    /// Lets the socket survive an `exec`, or undoes that after one has failed.
+    pub fn set_inherited(&self, is_inherited: bool) -> io::Result<()> {
+        Ok(rustix::io::fcntl_setfd(&self.socket, if is_inherited { FdFlags::empty() } else { FdFlags::CLOEXEC })?)
+    }
+
+    /// The variables for the next program, which would otherwise have had `preload`.
+    pub fn variables(&self, preload: Option<&OsStr>) -> io::Result<[(&'static str, OsString); 2]> {
+        let (process, descriptor) = (std::process::id(), self.socket.as_raw_fd());
+        let (inode, has_mentioned) =
+            (rustix::fs::fstat(&self.socket)?.st_ino, self.has_mentioned_children.load(Relaxed));
+        let preload = preload.into_iter().chain([&*self.runtime]).collect::<Vec<_>>().join(OsStr::new(":"));
+        let value = format!("{process}:{descriptor}:{inode}:{has_mentioned}");
+        Ok([(HANDOVER_VARIABLE, value.into()), (PRELOAD_VARIABLE, preload)])
+    }
+
+    /// Whether `value` of [`HANDOVER_VARIABLE`] hands this process to another job, as a nested `farside run` does.
+    pub fn is_superseded_by(&self, value: &str) -> bool {
+        parse(value).is_some_and(|(descriptor, _)| descriptor != self.socket.as_raw_fd())
+    }
+
+    /// Takes over what the previous program left, given the value of [`HANDOVER_VARIABLE`] and the runtime's path.
+    /// `None` means that the value was meant for another process.
+    ///
+    /// # Safety
+    /// Call it at most once, before the program's own code runs.
+    pub unsafe fn inherit(value: &str, runtime: OsString) -> Option<Self> {
+        let (descriptor, has_mentioned_children) = parse(value)?;
+        // SAFETY: the descriptor is open, and its inode shows that it is the socket that was left for this process.
+        let socket = unsafe { OwnedFd::from_raw_fd(descriptor) };
+        Some(Self { socket, runtime, has_mentioned_children: has_mentioned_children.into() })
+    }
+
+    /// Moves the socket out of the program's way.
+    pub fn sheltered(self) -> Self {
+        Self { socket: farside_shelter::shelter(self.socket), ..self }
+    }
+
+    /// Announces this program to the agent, which gives it a new heap's identity and ends the previous program's.
+    pub fn connect(&self) -> io::Result<(Settings, Feed)> {
+        self.set_inherited(false)?;
+        // The previous program may have left half a message, so each program has a stream of its own.
+        let (ours, theirs) = UnixStream::pair()?;
+        let link = Link::new(farside_shelter::shelter(ours));
+        let admission = passing::send(&self.socket, theirs).and_then(|()| receive_admission(&link));
+        let admission = admission.map_err(|error| io::Error::other(format!("its agent does not answer ({error})")))?;
+        Ok((admission.map_err(io::Error::other)?, Feed::new(link)?))
+    }
+}
+
+/// The agent's side: takes the stream of a new program of process `pid`. It fails once there can be no more.
+pub fn accept(socket: impl AsFd, pid: u32) -> io::Result<Option<Link>> {
+    let stream = passing::receive(socket)?.ok_or(io::ErrorKind::UnexpectedEof)?;
+    // A child that was started during an `exec` may have the socket too, and must not end the job's heap.
+    let sender = rustix::net::sockopt::socket_peercred(&stream)?.pid.as_raw_pid().cast_unsigned();
+    Ok((sender == pid).then(|| stream.into()))
+}
+
+/// Comes before the admission, and must be the same at both ends.
+fn greeting() -> (String, u16, u32) {
+    (env!("CARGO_PKG_VERSION").into(), farside_wire::handshake::VERSION, HANDOVER_VERSION)
+}
+
+/// Answers a program that has been [accepted](accept).
+pub fn send_admission(link: &Link, admission: &Admission) -> io::Result<()> {
+    link.send(&greeting()).and_then(|()| link.send(admission))
+}
+
+fn receive_admission(link: &Link) -> io::Result<Admission> {
+    if link.receive::<serde_json::Value>()? == serde_json::to_value(greeting())? {
+        return link.receive();
+    }
+    Ok(Err("`farside run` and the runtime beside it are of different versions. Install Farside again".into()))
+}
+
+/// The descriptor and the flag in `value`, if it was meant for this process and the socket is still the same.
+fn parse(value: &str) -> Option<(RawFd, bool)> {
+    let mut parts = value.split(':');
+    let pid: u32 = parts.next()?.parse().ok()?;
+    let descriptor: RawFd = parts.next()?.parse().ok()?;
+    let inode: u64 = parts.next()?.parse().ok()?;
+    let found = std::fs::metadata(format!("/proc/self/fd/{descriptor}")).ok()?;
+    (pid == std::process::id() && found.ino() == inode).then_some((descriptor, parts.next()?.parse().ok()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_runtime_of_another_version_is_told_what_to_do() {
+        let (agent, job) = UnixStream::pair().unwrap();
+        Link::new(agent).send(&("0.0.0", 0, 0)).unwrap();
+        assert!(receive_admission(&Link::new(job)).unwrap().unwrap_err().contains("Install"));
+    }
+
+    #[test]
+    fn a_handover_is_good_only_for_its_own_process_and_socket() {
+        let handover = Handover::new(UnixStream::pair().unwrap().0.into(), "/runtime.so".into());
+        let [(_, value), (_, preload)] = handover.variables(Some("users.so".as_ref())).unwrap();
+        let value = value.to_str().unwrap();
+        assert_eq!(preload, "users.so:/runtime.so");
+        assert_eq!(parse(value), Some((handover.socket.as_raw_fd(), false)));
+        assert_eq!(parse(&format!("1{value}")), None);
+        assert_eq!(parse(&value.replace(":false", "1:false")), None);
+        assert_eq!(parse("garbage"), None);
+    }
+}

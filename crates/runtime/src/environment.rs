@@ -1,0 +1,70 @@
+//! The process's environment, read and edited directly: a shell has a `getenv` and an `unsetenv` of its own.
+
+use std::ffi::{CStr, CString, OsStr, c_char};
+use std::os::unix::ffi::OsStrExt;
+
+use farside_launch::{HANDOVER_VARIABLE, Handover, PRELOAD_VARIABLE};
+
+/// A list of C strings that ends in a null.
+pub(crate) type Strings = *const *const c_char;
+
+unsafe extern "C" {
+    static mut environ: Strings;
+}
+
+pub(crate) fn current() -> Strings {
+    // SAFETY: a program that changes its environment while another thread uses it has a data race of its own.
+    unsafe { environ }
+}
+
+/// The runtime starts before even glibc's constructor, which will store the same.
+///
+/// # Safety
+/// There is only this thread, and `initial` is the list that the kernel made.
+pub(crate) unsafe fn adopt(initial: Strings) {
+    if current().is_null() {
+        // SAFETY: passed on to the caller.
+        unsafe { environ = initial };
+    }
+}
+
+/// # Safety
+/// `list` is null or a list of C strings, and outlives the result.
+pub(crate) unsafe fn entries<'a>(list: Strings) -> impl Iterator<Item = &'a CStr> {
+    // SAFETY: nothing is read past the null.
+    (0..).map_while(move |index| unsafe {
+        (!list.is_null() && !list.add(index).read().is_null()).then(|| CStr::from_ptr(list.add(index).read()))
+    })
+}
+
+/// The value in `entry`, if that sets the variable `name`.
+pub(crate) fn value<'a>(entry: &'a CStr, name: &str) -> Option<&'a OsStr> {
+    entry.to_bytes().strip_prefix(name.as_bytes())?.strip_prefix(b"=").map(OsStr::from_bytes)
+}
+
+pub(crate) fn get(name: &str) -> Option<&'static OsStr> {
+    // SAFETY: as in `current`.
+    unsafe { entries(current()) }.find_map(|entry| value(entry, name))
+}
+
+/// Takes the handover, if this process is a job, and leaves the environment as the previous program meant it to be.
+///
+/// # Safety
+/// Call it once, before any thread starts.
+pub(crate) unsafe fn take_handover() -> Option<Handover> {
+    let mut preload = get(PRELOAD_VARIABLE)?.as_bytes().rsplitn(2, |&byte| byte == b':');
+    let (runtime, users) = (OsStr::from_bytes(preload.next()?), preload.next());
+    // SAFETY: passed on to the caller.
+    let handover = unsafe { Handover::inherit(get(HANDOVER_VARIABLE)?.to_str()?, runtime.into()) }?;
+
+    let restored = users.and_then(|users| CString::new([PRELOAD_VARIABLE.as_bytes(), b"=", users].concat()).ok());
+    let is_ours = |entry| [HANDOVER_VARIABLE, PRELOAD_VARIABLE].iter().any(|name| value(entry, name).is_some());
+    // SAFETY: no other thread uses the list, and the new one is shorter. It is edited in place, as `main` gets it too.
+    unsafe {
+        let mut kept: Vec<_> = entries(current()).filter(|entry| !is_ours(entry)).map(CStr::as_ptr).collect();
+        kept.extend(restored.map(|entry| entry.into_raw().cast_const()));
+        kept.resize(entries(current()).count(), std::ptr::null());
+        current().cast_mut().copy_from_nonoverlapping(kept.as_ptr(), kept.len());
+    }
+    Some(handover)
+}

@@ -1,0 +1,191 @@
+//! `exec` in a job: the new program is the job too, with a new heap. That is what makes wrapper scripts work.
+//!
+//! In any other process, a job's children included, these functions go straight to glibc's. They allocate nothing there
+//! and take no lock, for the caller may be a child of `vfork`.
+
+use std::arch::naked_asm;
+use std::ffi::{CStr, CString, OsStr, c_char, c_int};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::{io, ptr};
+
+use farside_gate::Verdict;
+use farside_launch::{EXIT_REFUSED, HANDOVER_VARIABLE, Handover, PRELOAD_VARIABLE};
+
+use crate::environment::{self, Strings};
+use crate::fork;
+use crate::glibc::{errno, exit_now, next, say, set_errno};
+use crate::job::{JOB, Job};
+use crate::thread::Thread;
+
+pub(crate) static HANDOVER: OnceLock<Handover> = OnceLock::new();
+
+type Name = *const c_char;
+type Exec = unsafe extern "C" fn(Name, Strings, Strings) -> c_int;
+
+fn plain_exec() -> Exec {
+    // SAFETY: that is its signature.
+    unsafe { next!(c"execve" as Exec) }
+}
+
+fn searching_exec() -> Exec {
+    // SAFETY: that is its signature.
+    unsafe { next!(c"execvpe" as Exec) }
+}
+
+/// Looks glibc's functions up while that is safe.
+pub(crate) fn prepare() {
+    plain_exec();
+    searching_exec();
+}
+
+/// Calls `exec` with `environment`, to which a job adds its handover. `program` finds the file that is to run.
+unsafe fn replace(
+    environment: Strings,
+    program: impl FnOnce() -> PathBuf,
+    exec: impl FnOnce(Strings) -> c_int,
+) -> c_int {
+    let Some(handover) = HANDOVER.get().filter(|_| JOB.get().is_some_and(Job::is_this_process)) else {
+        return exec(environment);
+    };
+    // SAFETY: the caller gave a list of C strings, or null.
+    let (program, given) = (program(), unsafe { environment::entries(environment) }.map(CStr::to_owned).collect());
+    let thread = Thread::current();
+    let entries = thread.inside(|| {
+        let prepared = farside_launch::check_program(&program).and_then(|()| {
+            with_handover(given, handover).map_err(|error| format!("cannot hand the job over: {error}"))
+        });
+        fork::await_children();
+        prepared.unwrap_or_else(|why| {
+            say(format_args!("refused an `exec`. {why}"));
+            exit_now(EXIT_REFUSED)
+        })
+    });
+    let pointers: Vec<Name> = entries.iter().map(|entry| entry.as_ptr()).chain([ptr::null()]).collect();
+    let (failure, error) = (exec(pointers.as_ptr()), errno());
+    // It cannot fail, as it has just succeeded.
+    let _ = handover.set_inherited(false);
+    drop((pointers, entries));
+    set_errno(error);
+    failure
+}
+
+/// Decides an `exec` that has not come through the C library's functions, and so carries no handover.
+pub(crate) fn refuse_bare() -> Verdict {
+    if !JOB.get().is_some_and(Job::is_this_process) {
+        return Verdict::Proceed;
+    }
+    say(
+        "refused an `exec` by a bare system call, after which the job would ignore its budget. Put this wrapper before \
+         `farside run`, or have it call the C library's `execve`",
+    );
+    Verdict::Return(Err(libc::EPERM))
+}
+
+fn with_handover(mut entries: Vec<CString>, handover: &Handover) -> io::Result<Vec<CString>> {
+    let value = |name| entries.iter().find_map(|entry| environment::value(entry, name));
+    if value(HANDOVER_VARIABLE).and_then(OsStr::to_str).is_some_and(|value| handover.is_superseded_by(value)) {
+        return Ok(entries);
+    }
+    for (name, value) in handover.variables(value(PRELOAD_VARIABLE))? {
+        entries.retain(|entry| environment::value(entry, name).is_none());
+        entries.push(CString::new([name.as_bytes(), b"=", value.as_bytes()].concat())?);
+    }
+    handover.set_inherited(true)?;
+    Ok(entries)
+}
+
+unsafe fn path<'a>(name: Name) -> &'a Path {
+    // SAFETY: the caller gave a C string.
+    Path::new(OsStr::from_bytes(if name.is_null() { b"" } else { unsafe { CStr::from_ptr(name) }.to_bytes() }))
+}
+
+/// The file that `execvp` would choose.
+fn search(name: &Path) -> PathBuf {
+    if name.as_os_str().as_bytes().contains(&b'/') {
+        return name.into();
+    }
+    let folders = environment::get("PATH").unwrap_or("/bin:/usr/bin".as_ref());
+    let mut candidates = std::env::split_paths(folders).map(|folder| folder.join(name));
+    candidates.find(|path| farside_launch::is_executable(path)).unwrap_or_default()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn execveat(folder: c_int, name: Name, arguments: Strings, given: Strings, flags: c_int) -> c_int {
+    // SAFETY: the caller's contract is passed on.
+    unsafe {
+        let program = || match (folder, path(name)) {
+            (libc::AT_FDCWD, path) => path.into(),
+            (_, path) if path.as_os_str().is_empty() => format!("/proc/self/fd/{folder}").into(),
+            (_, path) => Path::new(&format!("/proc/self/fd/{folder}")).join(path),
+        };
+        replace(given, program, |environment| {
+            libc::syscall(libc::SYS_execveat, folder, name, arguments, environment, flags);
+            -1
+        })
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn execve(name: Name, arguments: Strings, given: Strings) -> c_int {
+    // SAFETY: the caller's contract is passed on.
+    unsafe { replace(given, || path(name).into(), |environment| plain_exec()(name, arguments, environment)) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn execvpe(name: Name, arguments: Strings, given: Strings) -> c_int {
+    // SAFETY: the caller's contract is passed on.
+    unsafe { replace(given, || search(path(name)), |environment| searching_exec()(name, arguments, environment)) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fexecve(file: c_int, arguments: Strings, environment: Strings) -> c_int {
+    // SAFETY: the caller's contract is passed on.
+    unsafe { execveat(file, c"".as_ptr(), arguments, environment, libc::AT_EMPTY_PATH) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn execv(name: Name, arguments: Strings) -> c_int {
+    // SAFETY: the caller's contract is passed on.
+    unsafe { execve(name, arguments, environment::current()) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn execvp(name: Name, arguments: Strings) -> c_int {
+    // SAFETY: the caller's contract is passed on.
+    unsafe { execvpe(name, arguments, environment::current()) }
+}
+
+/// In `execle` the environment follows the null that ends the arguments.
+unsafe extern "C" fn execle_with_list(name: Name, arguments: Strings) -> c_int {
+    // SAFETY: the caller's contract is passed on.
+    unsafe { execve(name, arguments, arguments.add(environment::entries(arguments).count() + 1).read().cast()) }
+}
+
+/// Exports a variadic function. Its five arguments in registers are pushed just below those on the stack, in place of
+/// the return address, so that all form one list.
+macro_rules! export_variadic {
+    ($name:ident => $with_list:path) => {
+        #[unsafe(no_mangle)]
+        #[unsafe(naked)]
+        unsafe extern "C" fn $name() {
+            naked_asm!(
+                "pop rax",
+                "push r9", "push r8", "push rcx", "push rdx", "push rsi",
+                "mov rsi, rsp",
+                "push rax",
+                "call {}",
+                "pop rcx",
+                "add rsp, 40",
+                "push rcx",
+                "ret",
+                sym $with_list,
+            )
+        }
+    };
+}
+
+export_variadic!(execl => execv);
+export_variadic!(execlp => execvp);
+export_variadic!(execle => execle_with_list);
