@@ -390,6 +390,16 @@ fn a_loss_that_leaves_all_free_memory_on_one_lender_takes_nothing_from_what_a_jo
 }
 
 #[test]
+fn lenders_that_join_full_ones_are_not_left_unused_for_want_of_a_standby() {
+    let mut cluster = Cluster::new(1, &[(0, 30), (1, 30)], 2, 2);
+    cluster.fill(|_| ());
+    (2..4).for_each(|host| cluster.join(host.to_string(), 60));
+    cluster.run_until("safe", Cluster::has_room_for_any_loss);
+    cluster.fill(|cluster| assert!(cluster.has_room_for_any_loss()));
+    assert!(cluster.granted_units() >= 48, "{}", cluster.granted_units());
+}
+
+#[test]
 fn a_job_tells_of_a_loss_and_its_repair_in_a_line_each() {
     let mut cluster = Cluster::new(1, &[(0, 50), (1, 50), (2, 50)], 1, 1);
     cluster.fill(|_| ());

@@ -2,6 +2,7 @@
 
 mod events;
 mod heat;
+mod moves;
 mod peers;
 mod placement;
 mod replicas;
@@ -96,8 +97,13 @@ impl Coordinator {
             return self.grants.push((ticket, Err(self.refusal(bytes))));
         }
         let slabs: Vec<_> = sizes.iter().map(|&bytes| (self.new_id(), bytes)).collect();
-        let deadline = self.peers.now.saturating_add(self.unreachable_timeout);
-        self.reservations.push(Reservation::new(ticket, slabs.into_iter(), placement, deadline, &self.peers));
+        self.reservations.push(Reservation::new(
+            ticket,
+            slabs.into_iter(),
+            placement,
+            self.unreachable_timeout,
+            &self.peers,
+        ));
     }
 
     pub fn handle_release(&mut self, slab: Slab) {
@@ -274,8 +280,10 @@ impl Coordinator {
     }
 
     fn pursue(&mut self, mut reservation: Reservation) {
-        reservation.moving.retain(|&id| find(&mut self.slabs, id).is_some_and(|slab| slab.is_being_copied()));
         if !reservation.moving.is_empty() {
+            reservation.moving.retain(|&id| find(&mut self.slabs, id).is_some_and(|slab| slab.is_being_copied()));
+            // The old copies are dropped only after the new ones have standbys.
+            reservation.resumes_at = Some(self.peers.now + self.peers.patience);
             return self.reservations.push(reservation);
         }
         let progress = reservation.advance(&self.shortfall, &mut self.peers, &mut self.rng);
@@ -298,7 +306,7 @@ impl Coordinator {
             Progress::NoRoom { may_wait: false } => {
                 reservation.withdraw_from(|_| true, &mut self.peers);
                 self.free_handles.extend(reservation.parts.iter().map(|part| Slab::of(part.id)));
-                Err(self.refusal(reservation.parts.iter().map(|part| part.bytes).sum()))
+                Err(self.refusal(reservation.bytes()))
             }
             Progress::Granted => {
                 let slabs = reservation.parts.iter().map(|part| Slab::of(part.id)).collect();
@@ -326,14 +334,15 @@ impl Coordinator {
         has_extras
     }
 
-    /// Starts to move copies, if the memory that a loss has left would do for the reservation. False if none will move.
+    /// Starts to move copies, if the cluster's free memory would do for the reservation. False if none will move.
     fn make_room(&mut self, reservation: &mut Reservation) -> bool {
-        let bytes = reservation.missing_bytes();
-        if self.peers.are_standbys_waived
-            && reservation.moves < MOST_ROUNDS_OF_MOVES
-            && self.shortfall.could_fit(bytes, &self.peers)
-        {
-            reservation.moving = self.shortfall.make_room(bytes, &mut self.slabs, &mut self.peers);
+        let (slabs, peers, missing_bytes) = (&mut self.slabs, &mut self.peers, reservation.missing_bytes());
+        if reservation.moves < MOST_ROUNDS_OF_MOVES && self.shortfall.could_fit(missing_bytes, peers) {
+            reservation.moving = if peers.are_standbys_waived {
+                moves::fill_emptiest_lender(missing_bytes, self.shortfall.lost(peers), slabs, peers)
+            } else {
+                moves::relieve_full_lenders(reservation.bytes(), slabs, peers, &mut self.rng)
+            };
         }
         for &id in &reservation.moving {
             self.unsettled.insert(Slab::of(id));

@@ -77,7 +77,7 @@ pub(super) struct Replicas {
     pub copies: Copies,
     /// How many copies it should have: two, unless it is hot.
     pub wanted: usize,
-    /// Lenders so hot that it should move off them, if there is room to spare.
+    /// Lenders so hot or full that it should move off them, if there is room to spare.
     pub leaving: Copies,
     /// Writes are waiting for it.
     pub is_urgent: bool,
@@ -187,8 +187,26 @@ impl Replicas {
         can_move
     }
 
+    /// Starts to move its copy off a lender, as off a hot one, if a lender that is as far from the other copy has room to spare.
+    pub fn move_off(&mut self, from: Peer, peers: &mut Peers, rng: &mut fastrand::Rng) -> bool {
+        let Some(&other) = self.copies.iter().find(|&&peer| peer != from) else { return false };
+        let is_apart = |peer: Peer| peers[peer].member.host != peers[other].member.host;
+        let is_target = |peer: Peer| {
+            !self.copies.contains(&peer)
+                && is_apart(peer) >= is_apart(from)
+                && self.memory_on(peer, Purpose::Speed, peers).is_some()
+        };
+        let is_at_rest = self.has_its_copies(peers) && self.wanted == 2;
+        let can_move = is_at_rest && self.copies.contains(&from) && peers.iter().any(|(peer, _)| is_target(peer));
+        if can_move {
+            self.leaving = [from].into_iter().collect();
+            self.plan(peers, rng);
+        }
+        can_move
+    }
+
     pub fn is_being_copied(&self) -> bool {
-        self.change.as_ref().is_some_and(|change| change.new.is_some())
+        self.change.as_ref().map_or(self.is_queued && !self.leaving.is_empty(), |change| change.new.is_some())
     }
 
     /// Forgets who had no room. True if that may let it be made safer.

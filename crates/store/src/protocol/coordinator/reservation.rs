@@ -10,7 +10,7 @@ use arrayvec::ArrayVec;
 use farside_wire::SlabId;
 use farside_wire::control::Command;
 
-use super::peers::Peers;
+use super::peers::{Lender, Peers};
 use super::placement::Placement;
 use super::shortfall::Shortfall;
 use super::standby::Standby;
@@ -44,7 +44,8 @@ pub(super) struct Reservation {
     refusals: BTreeMap<Peer, u64>,
     /// Until then it may wait for lenders to come back.
     deadline: Duration,
-    /// Set once, when the job has begun to drop extra copies for it. It asks nobody before then.
+    timeout: Duration,
+    /// Set when the job has begun to drop or move copies for it. It asks nobody before then.
     pub resumes_at: Option<Duration>,
     /// The slabs that are being moved to make room for it, and how often some have been.
     pub moving: Vec<SlabId>,
@@ -56,7 +57,7 @@ impl Reservation {
         ticket: u64,
         slabs: impl Iterator<Item = (SlabId, u64)>,
         mut placement: Placement,
-        deadline: Duration,
+        timeout: Duration,
         peers: &Peers,
     ) -> Self {
         let part = |(id, bytes)| Part {
@@ -71,7 +72,8 @@ impl Reservation {
             parts: slabs.map(part).collect(),
             placement,
             refusals: BTreeMap::new(),
-            deadline,
+            deadline: peers.now.saturating_add(timeout),
+            timeout,
             resumes_at: None,
             moving: Vec::new(),
             moves: 0,
@@ -90,6 +92,10 @@ impl Reservation {
             let smallest = self.refusals.entry(peer).or_insert(part.bytes);
             *smallest = part.bytes.min(*smallest);
         }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.parts.iter().map(|part| part.bytes).sum()
     }
 
     /// The size of the copies that no lender has been asked for.
@@ -136,7 +142,7 @@ impl Reservation {
         let replaces = shortfall.lost(peers).filter(|_| peers.are_standbys_waived).map(|it| peers[it].member.id);
         if peers.are_standbys_waived && !shortfall.could_fit(self.missing_bytes(), peers) {
             let smallest_bytes = self.parts.iter().map(|part| part.bytes).min().unwrap_or(0);
-            return lacking_room(smallest_bytes, self.deadline, peers);
+            return lacking_room(smallest_bytes, self.deadline, self.timeout, peers);
         }
         for part in &mut self.parts {
             while !part.holders.is_full() {
@@ -147,7 +153,7 @@ impl Reservation {
                 let has_refused = |peer| self.refusals.get(&peer).is_some_and(|&smallest| smallest <= part.bytes);
                 let Some(peer) = self.placement.choose(part.number, part.bytes, partner, has_refused, peers, rng)
                 else {
-                    return lacking_room(part.bytes, self.deadline, peers);
+                    return lacking_room(part.bytes, self.deadline, self.timeout, peers);
                 };
                 part.holders.push((peer, false));
                 peers.charge(peer, part.bytes);
@@ -156,7 +162,7 @@ impl Reservation {
             // A lender with room for a copy can always stand by. So if all decline, no other pair would have done better.
             let pair = [part.holders[0].0, part.holders[1].0];
             if !part.standby.ask_anyone(pair, peers, rng) && Standby::is_possible(pair, peers) {
-                return lacking_room(part.bytes, self.deadline, peers);
+                return lacking_room(part.bytes, self.deadline, self.timeout, peers);
             }
         }
         let is_granted =
@@ -166,9 +172,12 @@ impl Reservation {
 }
 
 /// A pause or a partition should cost a job time, not an allocation. But a full cluster with a dead lender is full.
-fn lacking_room(bytes: u64, deadline: Duration, peers: &Peers) -> Progress {
+///
+/// A lender that has been silent for the whole timeout is not waited for again by each further allocation.
+fn lacking_room(bytes: u64, deadline: Duration, timeout: Duration, peers: &Peers) -> Progress {
     let is_cut_off = peers.iter().filter(|(_, lender)| lender.takes_copies()).count() < 2;
     let mut absent = peers.iter().filter(|(_, lender)| lender.may_return() && lender.room.bytes >= bytes);
-    let is_worth_waiting = peers.now < deadline && absent.any(|(_, lender)| is_cut_off || !lender.seems_dead());
+    let is_expected = |lender: &Lender| !lender.seems_dead() && peers.now - lender.suspected_at < timeout;
+    let is_worth_waiting = peers.now < deadline && absent.any(|(_, lender)| is_cut_off || is_expected(lender));
     Progress::NoRoom { may_wait: is_worth_waiting }
 }

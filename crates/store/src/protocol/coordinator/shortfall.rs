@@ -4,26 +4,20 @@
 //! again, the loss would end it after all, by a refused allocation. So until the lost capacity is back, a job that would be
 //! refused gives up its own standbys instead, and takes them again as far as there is room. It may also take what other
 //! jobs have set aside against a second loss, but never what their repairs of this one need. And it may put both
-//! copies on one host, as a repair may. If the loss has left all free memory on one lender, where no slab can have two
-//! copies, the job moves some of its copies there.
+//! copies on one host, as a repair may.
 //!
 //! It gets no more than the cluster could have granted without the loss. So all jobs end up as they would have, had the
 //! allocation come just before the loss.
 
 use std::time::Duration;
 
-use farside_wire::SlabId;
-
 use super::peers::{Lender, Peers};
-use super::replicas::Replicas;
 use crate::protocol::view::Peer;
 
 /// A lender that is only silent counts as lost after this long.
 const SILENCE: Duration = Duration::from_secs(3);
 /// Allocations come in bursts, so standbys that were given up are not sought again for this long.
 const WAIVER: Duration = Duration::from_secs(2);
-/// The most copies that are moved at once to make room.
-const MOST_MOVES: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Shortfall {
@@ -56,25 +50,6 @@ impl Shortfall {
         let lost_bytes = self.whole_bytes.saturating_sub(capacity_bytes(peers, Lender::is_up));
         let free_bytes: u64 = usable.map(|lender| lender.room.free_bytes).sum();
         bytes <= free_bytes.saturating_sub(largest_bytes.saturating_sub(lost_bytes))
-    }
-
-    /// Starts to move about so many bytes to the lender with the most free memory, and returns the slabs.
-    pub fn make_room(&self, bytes: u64, slabs: &mut [Option<Replicas>], peers: &mut Peers) -> Vec<SlabId> {
-        let usable = peers.iter().filter(|(_, lender)| lender.takes_copies());
-        let Some((target, _)) = usable.max_by_key(|(_, lender)| lender.room.free_bytes) else { return Vec::new() };
-        let mut slabs: Vec<_> = slabs.iter_mut().flatten().collect();
-        slabs.sort_by_key(|slab| slab.bytes.abs_diff(bytes));
-        let (mut moving, mut moved_bytes) = (Vec::new(), 0);
-        for slab in slabs {
-            // The target is also to get one copy of what is being reserved.
-            let fits = slab.bytes + bytes / 2 <= peers[target].room.free_bytes;
-            if moved_bytes < bytes && moving.len() < MOST_MOVES && fits && slab.move_to(target, self.lost(peers), peers)
-            {
-                moving.push(slab.id);
-                moved_bytes += slab.bytes;
-            }
-        }
-        moving
     }
 
     /// Whether the job does without standbys now.
