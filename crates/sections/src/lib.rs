@@ -1,6 +1,6 @@
 //! The calls that compiled loops make, and the sections behind them.
 //!
-//! A thread that runs a rewritten nest has a [`frame`] for it. Each access of the nest has a window in the frame; a
+//! A thread that runs a rewritten nest has a [`frame`] for it. Each access of the nest has a batch in the frame; a
 //! miss comes here, and is served either from the section's private [`buffers`] or in place, as a [`tile`].
 //!
 //! # Why buffers never change an answer
@@ -9,8 +9,8 @@
 //!
 //! 1. **Other threads.** Stores drain, and are acknowledged, whenever the thread leaves the nest, which it does before
 //!    every release. On its return, which is an acquire, buffered loads survive only if their object's version stands.
-//!    Copies from mapped or shared lines are *fragile*, as stores there move no version, and never survive.
-//! 2. **This thread.** A section buffers only objects that it has [claimed](claims), and no window of the frame ever
+//!    Copies from mapped or shared lines are *unversioned*, as stores there move no version, and never survive.
+//! 2. **This thread.** A section buffers only objects that it has [claimed](claims), and no batch of the frame ever
 //!    covers an address that conflicts with a claim. So a conflicting access misses, and the claim is given up first.
 //! 3. **Look-ahead.** Every buffered byte is found by its address, so a wrong prediction is only a miss.
 //!
@@ -19,20 +19,21 @@
 //!
 //! This crate knows nothing of LLVM, profiles or plans, and nothing of how lines are mapped.
 
-mod borders;
+mod boundaries;
 mod buffers;
 mod calls;
 mod claims;
+mod counters;
 mod errno;
 mod faults;
 mod frame;
 mod gather;
 mod governing;
+mod handle;
 mod job;
 mod mapped;
 mod nests;
 mod polls;
-mod port;
 mod readable;
 mod restrictions;
 mod runahead;
@@ -41,17 +42,16 @@ mod shared;
 mod stack;
 mod store_policy;
 mod stream;
-mod tally;
 mod thread;
 mod write;
 
 pub use calls::expect;
+pub use counters::{prefetch_stats, stats};
 pub use faults::{end_fault_handler, has_stranded_stores, leave_by_jump, run_fault_handler};
 pub use job::{Config, avoid, note_forked};
 pub use nests::has_entered_a_nest;
 pub use restrictions::quiesce;
 pub use store_policy::{note_fault_handler, note_jump_target};
-pub use tally::{prefetch_stats, stats};
 pub use thread::empty_buffers;
 
 /// Makes rewritten loops run. Until it is called, they all run their original code. Call it on the main thread.

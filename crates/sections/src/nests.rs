@@ -8,7 +8,7 @@
 use std::ffi::{CStr, CString};
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use farside_abi::{Access, Kind, Nest, Section};
+use farside_abi::{Access, Kind, Lookup, Nest, Section, Switching};
 use parking_lot::Mutex;
 
 use crate::governing::modes::Governed;
@@ -27,7 +27,7 @@ struct Description {
     sections: Vec<Outline>,
     accesses: Vec<Access>,
     runahead_count: u32,
-    may_switch: u32,
+    switching: Switching,
 }
 
 /// A [`Section`], in the same way.
@@ -36,8 +36,8 @@ struct Outline {
     kind: Kind,
     runahead: u32,
     stride: i32,
-    line_bytes: u32,
-    aligned: u32,
+    record_bytes: u32,
+    lookup: Lookup,
     wanders: bool,
     is_random: bool,
     site: CString,
@@ -96,15 +96,15 @@ pub(crate) fn parts(nest: &Nest) -> (&[Section], &[Access]) {
 fn describe(nest: &Nest) -> Description {
     let (sections, accesses) = parts(nest);
     // Every field is named, so that a new one cannot be forgotten.
-    let section = |&Section { kind, runahead, stride, line_bytes, aligned, range_share, density, site }| {
+    let section = |&Section { kind, runahead, stride, record_bytes, lookup, range_share, density, site }| {
         // SAFETY: the pass emits a C string.
         let site = unsafe { CStr::from_ptr(site) }.to_owned();
         Outline {
             kind,
             runahead,
             stride,
-            line_bytes,
-            aligned,
+            record_bytes,
+            lookup,
             wanders: range_share > 0.0,
             is_random: density > 0.0,
             site,
@@ -114,6 +114,6 @@ fn describe(nest: &Nest) -> Description {
         sections: sections.iter().map(section).collect(),
         accesses: accesses.to_vec(),
         runahead_count: nest.runahead_count,
-        may_switch: nest.may_switch,
+        switching: nest.switching,
     }
 }

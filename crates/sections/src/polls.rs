@@ -1,13 +1,13 @@
 //! When a nest that has found a signal waiting leaves, so that its handler can run.
 //!
-//! Leaving drains the buffers, and often wastes a window of look-ahead. Under a timer that ticks faster than a window is
-//! fetched, a nest that always left at once would fetch a whole window for each iteration. So the first signal is let in
+//! Leaving drains the buffers, and often wastes a batch of look-ahead. Under a timer that ticks faster than a batch is
+//! fetched, a nest that always left at once would fetch a whole batch for each iteration. So the first signal is let in
 //! at once, and after that the nest stays for a while. To the program that is a thread that was not scheduled.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-/// About one time slice, and many windows.
+/// About one time slice, and many batches.
 const SHORTEST_STAY: Duration = Duration::from_millis(10);
 
 thread_local! {

@@ -18,42 +18,42 @@ const IDLE: u64 = u64::MAX;
 
 /// Moves on with each new restriction.
 static EPOCH: AtomicU64 = AtomicU64::new(0);
-static LOOKOUTS: Mutex<Vec<Weak<Post>>> = Mutex::new(Vec::new());
+static ANNOUNCEMENTS: Mutex<Vec<Weak<Announcement>>> = Mutex::new(Vec::new());
 
 /// Alone on its line of memory, as its frame writes to it at every miss.
 #[repr(align(64))]
-struct Post {
+struct Announcement {
     /// The epoch that the call under way knows of, or [`IDLE`].
     epoch: AtomicU64,
     thread: libc::pid_t,
 }
 
 /// One frame's watch for new restrictions.
-pub(crate) struct Lookout {
-    post: Arc<Post>,
+pub(crate) struct EpochWatch {
+    announcement: Arc<Announcement>,
     epoch: u64,
 }
 
 /// A call that may read ahead. It must not outlive its frame.
-pub(crate) struct Reading(NonNull<Post>);
+pub(crate) struct Reading(NonNull<Announcement>);
 
-impl Lookout {
+impl EpochWatch {
     pub fn new() -> Self {
         // SAFETY: the call has no preconditions.
-        let post = Arc::new(Post { epoch: AtomicU64::new(IDLE), thread: unsafe { libc::gettid() } });
-        let mut all = LOOKOUTS.lock();
+        let announcement = Arc::new(Announcement { epoch: AtomicU64::new(IDLE), thread: unsafe { libc::gettid() } });
+        let mut all = ANNOUNCEMENTS.lock();
         all.retain(|other| other.strong_count() > 0);
-        all.push(Arc::downgrade(&post));
-        Self { post, epoch: EPOCH.load(SeqCst) }
+        all.push(Arc::downgrade(&announcement));
+        Self { announcement, epoch: EPOCH.load(SeqCst) }
     }
 
     /// `None` means that the frame must forget every range that it knows, and then ask again.
     #[inline]
     pub fn begin(&mut self) -> Option<Reading> {
-        self.post.epoch.store(self.epoch, Relaxed);
+        self.announcement.epoch.store(self.epoch, Relaxed);
         compiler_fence(SeqCst);
         let epoch = EPOCH.load(Acquire);
-        let reading = Reading(NonNull::from(&*self.post));
+        let reading = Reading(NonNull::from(&*self.announcement));
         (std::mem::replace(&mut self.epoch, epoch) == epoch).then_some(reading)
     }
 }
@@ -69,14 +69,14 @@ impl Drop for Reading {
 /// Returns when no other thread will read ahead in memory that has been restricted before this call.
 pub fn quiesce() {
     let epoch = EPOCH.fetch_add(1, SeqCst) + 1;
-    let posts: Vec<_> = LOOKOUTS.lock().iter().filter_map(Weak::upgrade).collect();
+    let announcements: Vec<_> = ANNOUNCEMENTS.lock().iter().filter_map(Weak::upgrade).collect();
     // SAFETY: the call has no preconditions.
     let own_thread = unsafe { libc::gettid() };
-    let others = || posts.iter().filter(|post| post.thread != own_thread);
+    let others = || announcements.iter().filter(|announcement| announcement.thread != own_thread);
     if others().next().is_some() {
         barrier_on_every_thread();
     }
-    while others().any(|post| post.epoch.load(Acquire) < epoch) {
+    while others().any(|announcement| announcement.epoch.load(Acquire) < epoch) {
         std::thread::sleep(POLL);
     }
 }

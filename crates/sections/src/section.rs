@@ -4,38 +4,38 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use farside_abi::{ARGUMENT, Kind, NO_RUNAHEAD, UPDATE};
+use farside_abi::{Effect, Kind, Lookup, NO_RUNAHEAD};
 use farside_cache::{Cache, Intent, Object};
 use farside_governor::budget::{Bid, Fallback};
 use farside_governor::trials::PERIOD;
 
-use crate::buffers::Buffers;
+use crate::buffers::{Batched, Buffer};
+use crate::counters::Counters;
 use crate::gather::hashed::HashedGather;
 use crate::gather::ordered::OrderedGather;
 use crate::governing::meter;
 use crate::governing::modes::Mode;
+use crate::handle::{AccessHandle, RowLimit, Side};
 use crate::job::Job;
 use crate::mapped::pinned::PINNED;
 use crate::mapped::pinned::Pin;
 use crate::mapped::tile::Tile;
-use crate::port::{Port, RowLimit, Side};
 use crate::runahead::list_ranking::ListRanking;
 use crate::shared::wants::Shared;
 use crate::stream::Stream;
 use crate::stream::rows::Shape;
-use crate::tally::Tally;
 use crate::write::combining::CombiningBuffer;
 use crate::write::scatter::Scatter;
 
 /// The rows of a fields section's view in place: its stores still mark their rows, if only in scrap memory.
 const SCRAP_ROWS: usize = 16 << 10;
 
-/// A gather that turns from one object to another this often in a window is taken to pick among them.
+/// A gather that turns from one object to another this often in a batch is taken to pick among them.
 const MOST_TURNS: u32 = 32;
 
 pub(crate) struct Section {
     pub spec: &'static farside_abi::Section,
-    pub ports: Vec<Port>,
+    pub handles: Vec<AccessHandle>,
     pub writes: bool,
     pub mode: Mode,
     /// The time that it has taken since the frame's last report.
@@ -44,11 +44,11 @@ pub(crate) struct Section {
     pub forecaster: Option<usize>,
     pub takes_forecasts: bool,
     /// The slice that feeds it for the moment, in place of its own.
-    pub relief: Option<usize>,
-    pub buffers: Option<Box<dyn Buffers>>,
+    pub inner_slice: Option<usize>,
+    pub buffers: Option<Box<dyn Buffer>>,
     /// The object that it claimed last.
     pub claimed: Range<usize>,
-    /// The start of the object that it turned to last, and how often it has turned to another in its slice's window.
+    /// The start of the object that it turned to last, and how often it has turned to another in its slice's batch.
     turns: (usize, u32),
     /// It picks among objects so often that a view of one is no use, so its buffers serve pinned objects too.
     pub is_interleaved: bool,
@@ -64,16 +64,16 @@ pub(crate) struct Section {
 }
 
 impl Section {
-    pub fn new(spec: &'static farside_abi::Section, ports: Vec<Port>) -> Self {
+    pub fn new(spec: &'static farside_abi::Section, handles: Vec<AccessHandle>) -> Self {
         Self {
             spec,
-            writes: ports.iter().any(|port| port.stores()),
-            forecaster: ports.iter().find_map(|port| port.forecaster()),
+            writes: handles.iter().any(|handle| handle.stores()),
+            forecaster: handles.iter().find_map(|handle| handle.forecaster()),
             mode: Mode::all(spec.kind)[0],
             cycles: 0,
             takes_forecasts: false,
-            relief: None,
-            ports,
+            inner_slice: None,
+            handles,
             buffers: None,
             claimed: 0..0,
             turns: (0, 0),
@@ -88,15 +88,15 @@ impl Section {
     }
 
     pub fn runahead(&self) -> Option<usize> {
-        self.relief.or((self.spec.runahead != NO_RUNAHEAD).then_some(self.spec.runahead as usize))
+        self.inner_slice.or((self.spec.runahead != NO_RUNAHEAD).then_some(self.spec.runahead as usize))
     }
 
     /// The buffers that a slice fills for it, if it has claimed an object.
-    pub fn fed_by(&mut self, runahead: usize) -> Option<&mut dyn Buffers> {
+    pub fn fed_by(&mut self, runahead: usize) -> Option<&mut dyn Batched> {
         let (is_own, is_forecast) =
             (self.runahead() == Some(runahead), self.takes_forecasts && self.forecaster == Some(runahead));
         let buffers = self.buffers.as_deref_mut().filter(|_| !self.claimed.is_empty())?;
-        if is_own { Some(buffers) } else { buffers.forecast().filter(|_| is_forecast) }
+        if is_own { buffers.batched() } else { buffers.forecast().filter(|_| is_forecast) }
     }
 
     /// Whether its slice's loads wait for rounds of fetching.
@@ -106,12 +106,12 @@ impl Section {
 
     /// Whether its addresses are those that a loop hands to calls. They may lead from a pinned object to what is not one.
     pub fn holds_arguments(&self) -> bool {
-        self.ports.first().is_some_and(|port| port.access.stores == ARGUMENT)
+        self.handles.first().is_some_and(|handle| handle.access.effect == Effect::Argument)
     }
 
     /// Whether its slice leaves large pinned objects to its [group prefetch](crate::runahead::GroupPrefetch), in a nest that `shares` or not.
     #[inline]
-    pub fn is_warmed(&self, shares: bool) -> bool {
+    pub fn is_group_prefetched(&self, shares: bool) -> bool {
         shares && self.takes_rounds() && !self.holds_arguments()
     }
 
@@ -126,11 +126,11 @@ impl Section {
         {
             self.turns.1 = 0;
             self.is_interleaved = self.buffers.as_mut().is_some_and(|buffers| buffers.interleave());
-            self.ports.iter().for_each(|port| port.close_views());
+            self.handles.iter().for_each(|handle| handle.close_views());
         }
     }
 
-    /// Its slice begins a window.
+    /// Its slice begins a batch.
     pub fn forget_turns(&mut self) {
         self.turns.1 = 0;
     }
@@ -147,7 +147,7 @@ impl Section {
     /// Makes the buffers if there are none yet. False if there can be none.
     pub fn prepare_buffers(&mut self, job: &'static Job) -> bool {
         if self.buffers.is_none() && self.may_buffer() {
-            self.buffers = create_buffers(job, self.spec, &self.ports);
+            self.buffers = create_buffers(job, self.spec, &self.handles);
             if self.buffers.is_none() {
                 self.do_without_buffers();
             }
@@ -158,13 +158,13 @@ impl Section {
     /// Drains and forgets what is buffered.
     pub fn clear(&mut self) {
         self.buffers.iter_mut().for_each(|buffers| buffers.clear());
-        self.ports.iter().for_each(|port| port.close_views());
+        self.handles.iter().for_each(|handle| handle.close_views());
         self.claimed = 0..0;
     }
 
     /// Works in place until it is renewed. It has been cleared.
     pub fn do_without_buffers(&mut self) {
-        self.ports.iter().for_each(|port| port.close());
+        self.handles.iter().for_each(|handle| handle.close());
         (self.buffers, self.is_starved, self.is_interleaved) = (None, true, false);
     }
 
@@ -179,16 +179,16 @@ impl Section {
 
     /// Gives back all memory, and forgets what it has learnt. It has been cleared.
     pub fn rest(&mut self) {
-        self.ports.iter().for_each(|port| port.close());
+        self.handles.iter().for_each(|handle| handle.close());
         let (mode, takes_forecasts) = (self.mode, self.takes_forecasts);
-        *self = Self { mode, takes_forecasts, ..Self::new(self.spec, std::mem::take(&mut self.ports)) };
+        *self = Self { mode, takes_forecasts, ..Self::new(self.spec, std::mem::take(&mut self.handles)) };
     }
 
     /// How it reaches a random object that is not pinned. This goes by its kind and not by its mode, or a trial of page
     /// faults would displace the object of a loop that has no other way to run.
     fn fallback(&self) -> Fallback {
         let needs_runahead = match self.spec.kind {
-            Kind::Shared => self.ports.iter().any(|port| port.access.stores == UPDATE),
+            Kind::Shared => self.handles.iter().any(|handle| handle.access.effect == Effect::ReadModifyWrite),
             kind => kind == Kind::Gather,
         };
         match self.spec.kind {
@@ -219,9 +219,9 @@ impl Section {
             self.refused = (start, now);
             return false;
         };
-        let tally = Tally::named(self.spec, "pinned");
-        tally.set_line(object.committed_bytes());
-        meter::invest(|| PINNED.load(job.cache, object, self.intent(), tally));
+        let counters = Counters::named(self.spec, "pinned");
+        counters.set_unit_bytes(object.committed_bytes());
+        meter::invest(|| PINNED.load(job.cache, object, self.intent(), counters));
         pin.renew(job.now());
         self.pins.retain(|old| old.range != pin.range);
         self.pins.push(pin);
@@ -236,7 +236,7 @@ impl Section {
         let was_refused = self.refused.0 != 0 && now >= self.refused.1 + PERIOD;
         let is_in_place = self.buffers.is_none() || self.spec.kind == Kind::Shared;
         if std::mem::take(&mut self.is_starved) || was_refused && is_in_place || self.pins.len() < before {
-            self.ports.iter().for_each(|port| port.close_views());
+            self.handles.iter().for_each(|handle| handle.close_views());
         }
     }
 
@@ -269,44 +269,50 @@ impl Section {
         let retired = tile.last_retired();
         let range = tile.reach(job, &object.range(), bytes, nest_lines);
         if tile.last_retired() != retired {
-            self.ports.iter().for_each(|port| port.close_views());
+            self.handles.iter().for_each(|handle| handle.close_views());
         }
         range
     }
 
-    /// Lets a port use `range`, which holds `address`, at `first_byte` without a call.
-    pub fn open(&mut self, port: Port, side: Side, range: &Range<usize>, first_byte: usize, address: usize) {
+    /// Lets a handle use `range`, which holds `address`, at `first_byte` without a call.
+    pub fn open(&mut self, handle: AccessHandle, side: Side, range: &Range<usize>, first_byte: usize, address: usize) {
         if self.spec.kind != Kind::Fields {
-            let mut view = port.view_of(range, first_byte);
+            let mut view = handle.view_of(range, first_byte);
             // A range of no fixed width may end where the memory does, but a slice reads from where it starts.
             if side == Side::Runahead {
                 view.span = view.span.min(range.len());
             }
-            return port.set_view(side, view);
+            return handle.set_view(side, view);
         }
-        if port.stores() && side == Side::Loop {
+        if handle.stores() && side == Side::Loop {
             self.scrap.resize(SCRAP_ROWS, 0);
-            let scrap = self.scrap.as_mut_ptr() as usize;
-            port.edit(|window| window.marks = scrap);
+            let scrap = self.scrap.as_mut_ptr();
+            handle.edit(|slot| slot.buffer.fields.marks = scrap);
         }
         let rows = RowLimit { stride: (self.spec.stride.unsigned_abs() as usize).max(1), most: SCRAP_ROWS };
-        port.set_view(side, port.rows_of(range, first_byte, address, rows));
+        handle.set_view(side, handle.rows_of(range, first_byte, address, rows));
     }
 }
 
 /// Makes a section's buffers. `None` if it has none, or the budget has no room for them.
-fn create_buffers(job: &'static Job, section: &farside_abi::Section, ports: &[Port]) -> Option<Box<dyn Buffers>> {
-    let tally = || Tally::of_buffers(section);
+fn create_buffers(
+    job: &'static Job,
+    section: &farside_abi::Section,
+    handles: &[AccessHandle],
+) -> Option<Box<dyn Buffer>> {
+    let counters = || Counters::of_buffers(section);
     Some(match section.kind {
         Kind::Guard | Kind::Tile => return None,
-        Kind::Stream => Box::new(Stream::new(job, Shape::bytes(), ports, tally())?),
+        Kind::Stream => Box::new(Stream::new(job, Shape::bytes(), handles, counters())?),
         Kind::Fields if !job.config.fields => return None,
-        Kind::Fields => Box::new(Stream::new(job, Shape::fields(section.stride, ports)?, ports, tally())?),
-        Kind::Combining | Kind::Partition => Box::new(CombiningBuffer::new(job, section.kind, ports, tally())?),
-        Kind::Gather if section.aligned != 0 => Box::new(HashedGather::new(job, section, ports, tally())?),
-        Kind::Gather => Box::new(OrderedGather::new(job, section, ports, tally())?),
-        Kind::Shared => Box::new(Shared::new(job, ports, tally())),
-        Kind::ListRanking => Box::new(ListRanking::new(job, section, tally())?),
-        Kind::Scatter => Box::new(Scatter::new(job, ports, tally())?),
+        Kind::Fields => Box::new(Stream::new(job, Shape::fields(section.stride, handles)?, handles, counters())?),
+        Kind::Combining | Kind::Partition => Box::new(CombiningBuffer::new(job, section.kind, handles, counters())?),
+        Kind::Gather if section.lookup == Lookup::Hashed => {
+            Box::new(HashedGather::new(job, section, handles, counters())?)
+        }
+        Kind::Gather => Box::new(OrderedGather::new(job, section, handles, counters())?),
+        Kind::Shared => Box::new(Shared::new(job, handles, counters())),
+        Kind::ListRanking => Box::new(ListRanking::new(job, section, counters())?),
+        Kind::Scatter => Box::new(Scatter::new(job, handles, counters())?),
     })
 }

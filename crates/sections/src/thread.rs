@@ -178,12 +178,12 @@ pub(crate) unsafe fn abandon_nest() {
 }
 
 /// Windows for a nest that is resumed where it can have no frame. They are never freed.
-pub(crate) fn open_windows(nest: &Nest) -> *mut AccessSlot {
+pub(crate) fn frameless_slots(nest: &Nest) -> *mut AccessSlot {
     thread_local! {
         static OPEN: RefCell<ManuallyDrop<BTreeMap<usize, Box<[AccessSlot]>>>> = const { RefCell::new(ManuallyDrop::new(BTreeMap::new())) };
     }
     OPEN.with_borrow_mut(|open| {
-        open.entry(std::ptr::from_ref(nest).addr()).or_insert_with(|| frame::open_slots(nest))[1..].as_mut_ptr()
+        open.entry(std::ptr::from_ref(nest).addr()).or_insert_with(|| frame::closed_slots(nest))[1..].as_mut_ptr()
     })
 }
 

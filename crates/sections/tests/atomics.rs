@@ -1,7 +1,7 @@
 //! Atomic loads that a gather serves, while another thread stores.
 #![allow(unsafe_op_in_unsafe_fn, clippy::undocumented_unsafe_blocks, clippy::cast_possible_truncation)]
 
-#[expect(dead_code, reason = "these loops have no runaheads")]
+#[expect(dead_code, reason = "these loops have no runahead slices")]
 #[path = "model/compiled.rs"]
 mod compiled;
 #[expect(dead_code, reason = "it measures no memory")]
@@ -12,7 +12,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use compiled::simple_loop;
-use farside_abi::{ATOMIC_STORE, Kind, LINE_BYTES};
+use farside_abi::{Effect, Kind, LINE_BYTES};
 use support::Far;
 
 const BUDGET_BYTES: usize = 64 << 20;
@@ -33,7 +33,7 @@ fn a_gathered_atomic_load_sees_every_store_that_has_ended() {
     let in_place = |word: usize, value| unsafe { AtomicU64::from_ptr(word as *mut u64) }.store(value, SeqCst);
     let by_sector = |word: usize, value: u64| unsafe { cache.store(word, &value.to_ne_bytes()) };
     let by_drain = |word: usize, value: u64| unsafe {
-        let mut scatter = simple_loop(Kind::Scatter, ATOMIC_STORE, 0.0);
+        let mut scatter = simple_loop(Kind::Scatter, Effect::AtomicStore, 0.0);
         scatter.enter();
         scatter.pointer(0, word).cast::<u64>().write(value);
         scatter.leave();
@@ -43,7 +43,7 @@ fn a_gathered_atomic_load_sees_every_store_that_has_ended() {
     let far = Far::new(cache, 2 * BUDGET_BYTES / LINE_BYTES);
     for (word, store) in far.lines().zip(stores.iter().cycle()) {
         by_drain(word, 1);
-        let mut gather = simple_loop(Kind::Gather, 0, 0.0);
+        let mut gather = simple_loop(Kind::Gather, Effect::Load, 0.0);
         // The loop makes no acquire between its first load and its last.
         std::thread::scope(|scope| unsafe {
             gather.enter();

@@ -1,7 +1,7 @@
 //! Sections that are short of memory, or that store to the same addresses.
 #![allow(unsafe_op_in_unsafe_fn, clippy::undocumented_unsafe_blocks, clippy::cast_possible_truncation)]
 
-#[expect(dead_code, reason = "these loops have no runaheads")]
+#[expect(dead_code, reason = "these loops have no runahead slices")]
 #[path = "model/compiled.rs"]
 mod compiled;
 
@@ -9,7 +9,7 @@ use std::sync::{Barrier, LazyLock};
 use std::time::{Duration, Instant};
 
 use compiled::simple_loop;
-use farside_abi::{ATOMIC_STORE, Kind, LINE_BYTES};
+use farside_abi::{Effect, Kind, LINE_BYTES};
 use farside_cache::{Cache, Class, Object, ObjectSpec, Op};
 use farside_store::testing::LocalCluster;
 use parking_lot::Mutex;
@@ -46,7 +46,7 @@ fn pinned_objects_and_buffers_fit_the_budget_together() {
     let cache = CACHE.lock();
     let object = allocate(&cache, cache.budget_bytes() / 100 * 60);
     let run = |kind, density| unsafe {
-        let mut nest = simple_loop(kind, 0, density);
+        let mut nest = simple_loop(kind, Effect::Load, density);
         nest.enter();
         nest.pointer(0, object.range().start);
         nest.leave();
@@ -65,7 +65,7 @@ fn cursors_that_were_refused_buffers_get_them_in_the_same_loop() {
     const CURSORS: usize = 40;
     let cache = CACHE.lock();
     let start = allocate(&cache, CURSORS * LINE_BYTES).range().start;
-    let mut nest = simple_loop(Kind::Combining, 1, 0.0);
+    let mut nest = simple_loop(Kind::Combining, Effect::Store, 0.0);
     let mut addresses = std::iter::repeat_with(|| start + fastrand::usize(..CURSORS) * LINE_BYTES);
     let borrowed: Vec<_> = std::iter::from_fn(|| cache.borrow_from_reserve(16 << 10)).collect();
     unsafe {
@@ -95,7 +95,7 @@ fn both_copies_agree_after_threads_scatter_atomically_to_the_same_words() {
     };
     let barrier = Barrier::new(THREADS as usize);
     let disagreements = |thread: u64| {
-        let mut nest = simple_loop(Kind::Scatter, ATOMIC_STORE, 0.0);
+        let mut nest = simple_loop(Kind::Scatter, Effect::AtomicStore, 0.0);
         let disagree = |round: &u64| unsafe {
             nest.enter();
             (0..WORDS).for_each(|word| nest.pointer(0, start + 8 * word).cast::<u64>().write(round * THREADS + thread));
@@ -120,18 +120,18 @@ fn a_sleeping_thread_gives_its_buffers_back_for_the_next_phase() {
     let turn = CACHE.lock();
     let cache = *turn;
     let start = allocate(cache, 8 * LINE_BYTES).range().start;
-    let run = |kind, stores| unsafe {
-        let mut nest = simple_loop(kind, stores, 0.0);
+    let run = |kind, effect| unsafe {
+        let mut nest = simple_loop(kind, effect, 0.0);
         nest.enter();
         nest.pointer(0, start);
         nest.leave();
         cache.usage().buffer_bytes
     };
-    let (before, barrier) = (run(Kind::Tile, 0), Barrier::new(2));
+    let (before, barrier) = (run(Kind::Tile, Effect::Load), Barrier::new(2));
     let (asleep, after) = std::thread::scope(|scope| {
-        scope.spawn(|| (run(Kind::Stream, 0), barrier.wait(), barrier.wait()));
+        scope.spawn(|| (run(Kind::Stream, Effect::Load), barrier.wait(), barrier.wait()));
         barrier.wait();
-        let bytes = (cache.usage().buffer_bytes, run(Kind::Tile, 0));
+        let bytes = (cache.usage().buffer_bytes, run(Kind::Tile, Effect::Load));
         barrier.wait();
         bytes
     });
@@ -143,7 +143,7 @@ fn copies_of_a_loop_share_their_buffers() {
     let cache = CACHE.lock();
     let start = allocate(&cache, 8 * LINE_BYTES).range().start;
     let place_of = |address| unsafe {
-        let mut copy = simple_loop(Kind::Stream, 0, 0.0);
+        let mut copy = simple_loop(Kind::Stream, Effect::Load, 0.0);
         copy.enter();
         let place = copy.pointer(0, address) as usize;
         copy.leave();

@@ -1,7 +1,7 @@
 //! A gather that reads lines which others still use through sectors.
 #![allow(unsafe_op_in_unsafe_fn, clippy::undocumented_unsafe_blocks, clippy::cast_possible_truncation)]
 
-#[expect(dead_code, reason = "these loops have no runaheads")]
+#[expect(dead_code, reason = "these loops have no runahead slices")]
 #[path = "model/compiled.rs"]
 mod compiled;
 #[expect(dead_code, reason = "it measures no memory")]
@@ -11,7 +11,7 @@ mod support;
 use std::collections::HashMap;
 
 use compiled::{Loop, simple_loop};
-use farside_abi::{Kind, LINE_BYTES, Section};
+use farside_abi::{Effect, Kind, LINE_BYTES, Lookup, Section};
 use farside_cache::Cache;
 use support::Far;
 
@@ -35,10 +35,12 @@ fn a_gather_sees_every_store_to_a_sector_and_leaves_its_line_shared() {
     let far = Far::new(cache, 3 * BUDGET_BYTES / LINE_BYTES);
     far.lines().for_each(|line| unsafe { (line as *mut u64).write_volatile(1) });
     cache.sync().unwrap();
-    let traced = simple_loop(Kind::Gather, 0, 0.0);
-    let indexed =
-        Loop::new(vec![Section { aligned: 1, line_bytes: 32, ..traced.sections[0] }], traced.accesses.to_vec());
-    for (gather, start) in [traced, indexed].into_iter().zip(far.lines().step_by(SHARED_LINES + 1)) {
+    let ordered = simple_loop(Kind::Gather, Effect::Load, 0.0);
+    let hashed = Loop::new(
+        vec![Section { lookup: Lookup::Hashed, record_bytes: 32, ..ordered.sections[0] }],
+        ordered.accesses.to_vec(),
+    );
+    for (gather, start) in [ordered, hashed].into_iter().zip(far.lines().step_by(SHARED_LINES + 1)) {
         check(cache, gather, start);
     }
 }

@@ -4,18 +4,19 @@ use super::checks::{Check, Layout};
 use super::sections::Section;
 use crate::analysis::numbering::location;
 use crate::ir::{Unit, Value};
-use farside_abi::{ARGUMENT, ATOMIC_STORE, Kind, NO_RUNAHEAD, UPDATE};
+use farside_abi::{Effect, Kind, Lookup, NO_RUNAHEAD, Switching};
 
 /// Emits a [`farside_abi::Nest`], and returns its address. Sections without accesses of their own are labelled `place`.
 pub fn emit(unit: Unit, layout: &Layout, runahead_count: usize, may_switch: bool, place: &str) -> Value {
     let table = |name, rows: Vec<Value>| unit.add_constant(name, rows[0].ty().constant_array(&rows)).aligned(8);
     let sections = table("farside.sections", layout.sections.iter().map(|one| section(unit, one, place)).collect());
     let accesses = table("farside.accesses", layout.checks.iter().map(|one| access(unit, layout, one)).collect());
-    let counts = [may_switch.into(), layout.sections.len(), layout.checks.len(), runahead_count];
-    let [may_switch, section_count, access_count, runahead_count] = counts.map(|count| index(unit, count));
+    let switching = if may_switch { Switching::BetweenIterations } else { Switching::OnEntry };
+    let counts = [switching as usize, layout.sections.len(), layout.checks.len(), runahead_count];
+    let [switching, section_count, access_count, runahead_count] = counts.map(|count| index(unit, count));
     let state = unit.pointer().zero();
     let nest =
-        unit.constant_struct(&[state, may_switch, section_count, access_count, runahead_count, sections, accesses]);
+        unit.constant_struct(&[state, switching, section_count, access_count, runahead_count, sections, accesses]);
     unit.add_variable("farside.nest", nest).aligned(8)
 }
 
@@ -30,7 +31,7 @@ fn section(unit: Unit, section: &Section, place: &str) -> Value {
         unit.i32(section.runahead.unwrap_or(NO_RUNAHEAD)),
         unit.i32(section.stride.cast_unsigned()),
         unit.i32(section.line_bytes),
-        unit.i32(section.aligned.into()),
+        unit.i32(if section.aligned { Lookup::Hashed } else { Lookup::InOrder } as u32),
         unit.f32(section.range_share),
         unit.f32(section.density),
         unit.add_constant("farside.site", unit.constant_string(label.as_bytes())),
@@ -44,14 +45,16 @@ fn access(unit: Unit, layout: &Layout, check: &Check) -> Value {
     let (column_offset, column_width) = column.copied().unwrap_or_default();
     let is_atomic = section.kind == Kind::Scatter && check.parts.iter().any(|(access, _)| access.is_atomic());
     let needs_bytes = check.parts.iter().any(|(access, _)| access.reads() || access.is_atomic());
-    let stores = match section.kind {
-        Kind::Shared if section.holds_arguments && check.width == 1 || check.parts.is_empty() => ARGUMENT,
-        Kind::Shared if check.stores && needs_bytes => UPDATE,
-        Kind::Fields if check.stores && !layout.allocates => UPDATE,
-        _ if is_atomic => ATOMIC_STORE,
-        _ => check.stores.into(),
+    let effect = match section.kind {
+        Kind::Shared if section.holds_arguments && check.width == 1 || check.parts.is_empty() => Effect::Argument,
+        Kind::Shared if check.stores && needs_bytes => Effect::ReadModifyWrite,
+        Kind::Fields if check.stores && !layout.allocates => Effect::ElidableStore,
+        _ if is_atomic => Effect::AtomicStore,
+        _ if check.stores => Effect::Store,
+        _ => Effect::Load,
     };
     let forecaster = check.forecaster.and_then(|runahead| u32::try_from(runahead).ok()).unwrap_or(NO_RUNAHEAD);
-    let numbers = [stores, check.width, check.offset, column_offset, column_width, forecaster].map(|n| unit.i32(n));
+    let numbers =
+        [effect as u32, check.width, check.offset, column_offset, column_width, forecaster].map(|n| unit.i32(n));
     unit.constant_struct(&[&[index(unit, check.section)][..], &numbers].concat())
 }

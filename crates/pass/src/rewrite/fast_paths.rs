@@ -1,4 +1,4 @@
-//! Calls to the inline halves of the runtime's calls, which `fast_paths.ll` defines.
+//! Calls to the inline halves of the runtime's calls, which `farside-fast-paths` defines.
 
 use super::checks::{Check, Layout};
 use crate::ir::{Builder, Unit, Value};
@@ -6,16 +6,10 @@ use farside_abi::{Kind, SLOT_BYTES};
 
 /// Adds the fast paths to a module. LLVM's optimiser inlines those that are used, and drops them all.
 pub fn link(unit: Unit) {
-    unit.link_text(concat!(
-        include_str!("fast_paths.ll"),
-        include_str!("runahead/pieces.ll"),
-        include_str!("gather/hashed.ll"),
-        include_str!("shared/pieces.ll"),
-        include_str!("strip/pieces.ll")
-    ));
+    unit.link_text(farside_fast_paths::text());
 }
 
-/// Calls a function that `fast_paths.ll` defines.
+/// Calls a function that `farside-fast-paths` defines.
 pub fn call(builder: &Builder, name: &str, arguments: &[Value]) -> Value {
     builder.call(builder.unit().function(name).expect("the fast paths are linked in"), arguments)
 }

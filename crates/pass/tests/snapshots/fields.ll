@@ -24,7 +24,7 @@ exit:
 ; ---- Output ----
 ; Fields [4, 6, 9] of [(0, 4), (24, 8)]
 ; @farside.sections: (3, -1, 96, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
-; @farside.accesses: (0, 0, 4, 0, 0, 4, -1) (0, 0, 8, 24, 24, 8, -1) (0, 3, 8, 24, 24, 8, -1)
+; @farside.accesses: (0, 0, 4, 0, 0, 4, -1) (0, 0, 8, 24, 24, 8, -1) (0, 5, 8, 24, 24, 8, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
   %allowance = alloca i64, align 8

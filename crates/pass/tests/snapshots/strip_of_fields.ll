@@ -20,7 +20,7 @@ exit:
 ; ---- Output ----
 ; Fields [3] of [(0, 8)]
 ; @farside.sections: (3, -1, 96, 0, 0, 0.000000e+00, 0.000000e+00) (0, -1, 0, 0, 0, 0.000000e+00, 0.000000e+00)
-; @farside.accesses: (0, 3, 8, 0, 0, 8, -1)
+; @farside.accesses: (0, 5, 8, 0, 0, 8, -1)
 define void @f(ptr %a, ptr %b, i64 %n) #0 {
 choose:
   %allowance = alloca i64, align 8

@@ -1,8 +1,8 @@
 //! What a thread's private buffers have in common: their contract with a frame, their memory, and their transfers.
 
 pub mod by_slab;
-pub mod loan;
 pub mod marks;
+pub mod memory;
 pub mod outbox;
 pub mod transfer;
 
@@ -10,21 +10,21 @@ use std::ops::Range;
 
 use farside_abi::Order;
 
-pub(crate) use self::loan::Loan;
-use crate::port::Port;
+pub(crate) use self::memory::BufferMemory;
+use crate::handle::AccessHandle;
 
 /// The buffers of one section in one frame.
 ///
-/// The frame calls `access` and `peek` only for addresses in an object that the section has claimed, and nothing
-/// outside that object may be buffered. Buffers point their ports' windows at their memory as they
-/// please. The frame closes those windows after `clear` and before it drops the buffers.
-pub(crate) trait Buffers {
+/// The frame calls `access` and `access_ahead` only for addresses in an object that the section has claimed, and nothing
+/// outside that object may be buffered. Buffers point their handles' batches at their memory as they
+/// please. The frame closes those batches after `clear` and before it drops the buffers.
+pub(crate) trait Buffer {
     /// Serves an access of the real loop. A store writes through the pointer before the next call.
-    fn access(&mut self, ask: &Ask) -> Served;
+    fn access(&mut self, miss: &Miss) -> Served;
 
     /// Serves an access of the runahead slice. `now` says that it is the next that the real loop will make.
-    fn peek(&mut self, _ask: &Ask, _now: bool) -> Peeked {
-        Peeked::Later
+    fn access_ahead(&mut self, _ask: &Miss, _now: bool) -> Ahead {
+        Ahead::Later
     }
 
     /// Returns once every buffered store has reached its home.
@@ -34,7 +34,7 @@ pub(crate) trait Buffers {
     fn clear(&mut self);
 
     /// Whether it holds bytes that no version vouches for, and so must be cleared at an acquire.
-    fn is_fragile(&self) -> bool {
+    fn is_unversioned(&self) -> bool {
         false
     }
 
@@ -43,50 +43,57 @@ pub(crate) trait Buffers {
         false
     }
 
-    /// Its slice is about to look `iterations` ahead.
-    fn begin_batch(&mut self, _iterations: usize) {}
-
-    /// Queues requests for what the slice's last round wanted. False if it wanted nothing.
-    fn send(&mut self) -> bool {
-        false
-    }
-
-    /// Its slice has finished, and all that it wanted has arrived. The real loop may now use that.
-    fn seal(&mut self) {}
-
-    /// Turns its windows, and the calls of a slice, to a second set of buffers, or back. False if it can have none.
-    fn face_ahead(&mut self, _ahead: bool) -> bool {
-        true
-    }
-
-    /// The part of it that an earlier loop's slice fills.
-    fn forecast(&mut self) -> Option<&mut dyn Buffers> {
+    /// Itself, if its runahead slice fills it in batches.
+    fn batched(&mut self) -> Option<&mut dyn Batched> {
         None
     }
 
-    /// Makes the second set the real loop's.
-    fn promote(&mut self) {}
+    /// The part of it that an earlier loop's slice fills, if there is one.
+    fn forecast(&mut self) -> Option<&mut dyn Batched> {
+        None
+    }
+}
 
-    /// Whether what `send` requested is there.
-    fn has_arrived(&self) -> bool {
+/// What a runahead slice fills, a batch of iterations at a time.
+///
+/// For each batch the frame calls `begin_batch`; then `send` and `receive` once a round; and then `seal`.
+pub(crate) trait Batched {
+    /// The slice is about to run over this many iterations.
+    fn begin_batch(&mut self, iterations: usize);
+
+    /// Queues requests for what the last round wanted. False if it wanted nothing.
+    fn send(&mut self) -> bool;
+
+    /// Whether all that `send` requested is there.
+    fn has_arrived(&self) -> bool;
+
+    /// Waits for all that `send` requested.
+    fn receive(&mut self);
+
+    /// The last round is over and all has arrived, so the loop may use the batch.
+    fn seal(&mut self) {}
+
+    /// Turns the access slots and the other calls to the batch after the loop's, or back to the loop's. False if there is
+    /// no room for two batches. The default suits what holds no bytes of its own.
+    fn select_next(&mut self, _is_next: bool) -> bool {
         true
     }
 
-    /// Waits for that.
-    fn receive(&mut self) {}
+    /// The loop moves on to the batch that was the next.
+    fn promote(&mut self) {}
 }
 
 /// An access that has missed.
-pub(crate) struct Ask {
-    pub port: Port,
+pub(crate) struct Miss {
+    pub handle: AccessHandle,
     pub address: usize,
     /// The range of the claimed object that it is in.
     pub object: Range<usize>,
-    /// Its place in the window of the section's slice.
+    /// Its place in the batch of the section's slice.
     pub order: Order,
 }
 
-/// The outcome of [`Buffers::access`].
+/// The outcome of [`Buffer::access`].
 pub(crate) enum Served {
     /// The bytes are here.
     At(usize),
@@ -96,8 +103,8 @@ pub(crate) enum Served {
     Refused,
 }
 
-/// The outcome of [`Buffers::peek`].
-pub(crate) enum Peeked {
+/// The outcome of [`Buffer::access_ahead`].
+pub(crate) enum Ahead {
     /// The bytes are here.
     At(usize),
     /// Perhaps in the next round.

@@ -6,12 +6,12 @@ use farside_abi::LINE_BYTES;
 use farside_cache::{Op, SignalMask, Slab, Ticket};
 use parking_lot::Mutex;
 
-use super::by_slab::BySlab;
-use super::loan::{Array, Loan};
+use super::by_slab::{BySlab, MOST_ELEMENTS};
+use super::memory::{Array, BufferMemory};
 use super::transfer::{MOST_TRIES, Settled, Transfer, settled};
 use super::{copy, marks, narrow, span};
+use crate::counters::Counters;
 use crate::job::Job;
-use crate::tally::Tally;
 
 /// The place of an element that is not allocated, or has nothing to store.
 const NOWHERE: [u32; 2] = [u32::MAX; 2];
@@ -36,7 +36,7 @@ pub(crate) struct Outbox {
     /// From an element's bytes to their marks, if only marked bytes are stored.
     marks_distance: Option<usize>,
     by_slab: BySlab,
-    /// Each element's slab and offset, between the two passes of the sort.
+    /// Each element's key and offset, between the two passes of the sort.
     places: Array<[u32; 2]>,
     offsets: usize,
     data: usize,
@@ -45,7 +45,7 @@ pub(crate) struct Outbox {
     /// By slab and then by line in it: the line's address.
     lines: Vec<Vec<usize>>,
     /// Last, so that it outlives the requests.
-    _memory: Loan,
+    _memory: BufferMemory,
 }
 
 impl Outbox {
@@ -54,16 +54,17 @@ impl Outbox {
         capacity: usize,
         width: usize,
         marks_distance: Option<usize>,
-        tally: &'static Tally,
+        counters: &'static Counters,
     ) -> Option<Self> {
+        assert!(capacity < MOST_ELEMENTS, "an outbox is sorted all at once");
         let marks_bytes = if marks_distance.is_some() { capacity * width } else { 0 };
-        let memory = Loan::new(job, capacity * (4 + width) + 2 * marks_bytes)?;
+        let memory = BufferMemory::new(job, capacity * (4 + width) + 2 * marks_bytes)?;
         let offsets = memory.address();
         let data = offsets + 4 * capacity;
         let marks = data + capacity * width;
         Some(Self {
             takes_turns: false,
-            transfer: Transfer::new(job.cache, tally),
+            transfer: Transfer::new(job.cache, counters),
             width,
             marks_distance,
             by_slab: BySlab::default(),
@@ -99,7 +100,7 @@ impl Outbox {
             return false;
         }
         let _signals = SignalMask::block();
-        for (slab, positions) in self.by_slab.finish() {
+        for (slab, positions) in self.by_slab.finish().collect::<Vec<_>>() {
             let lines = std::mem::take(&mut self.lines[slab.0 as usize]);
             // SAFETY: these positions were just filled.
             unsafe { self.send_to(slab, positions, lines) };
@@ -117,10 +118,10 @@ impl Outbox {
             let is_marked = |distance| marks::any(unsafe { &*span(element.data + distance, width) });
             let is_stored = self.marks_distance.is_none_or(is_marked);
             any |= is_stored;
-            *place = cache.place(element.address).filter(|_| is_stored).map_or(NOWHERE, |(slab, offset)| {
-                self.by_slab.count(slab);
-                [slab.0, offset]
-            });
+            *place = cache
+                .place(element.address)
+                .filter(|_| is_stored)
+                .map_or(NOWHERE, |(slab, offset)| [self.by_slab.count(slab), offset]);
         }
         if !any {
             return false;
@@ -128,12 +129,11 @@ impl Outbox {
         self.transfer.wait();
         self.by_slab.assign(0);
         for (index, element) in elements.enumerate() {
-            let place @ [slab, offset] = self.places[index];
+            let place @ [key, offset] = self.places[index];
             if place == NOWHERE {
                 continue;
             }
-            let slab = Slab(slab);
-            let position = self.by_slab.position(slab);
+            let (slab, position) = self.by_slab.position(key);
             self.note_line(slab, offset, element.address);
             // SAFETY: the position is below the capacity.
             unsafe {

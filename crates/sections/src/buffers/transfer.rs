@@ -7,12 +7,12 @@ use farside_abi::LINE_BYTES;
 use farside_cache::{Cache, Class, Home, Op, Slab, Ticket};
 
 use super::{copy, span, zero};
-use crate::tally::Tally;
+use crate::counters::Counters;
 
 /// Requests in flight. Dropping it waits for them, so it must be dropped before the memory that they use.
 pub(crate) struct Transfer {
     pub cache: &'static Cache,
-    tally: &'static Tally,
+    counters: &'static Counters,
     tickets: Vec<Ticket>,
 }
 
@@ -57,8 +57,8 @@ fn by_line(range: Range<usize>) -> impl Iterator<Item = Range<usize>> {
 }
 
 impl Transfer {
-    pub fn new(cache: &'static Cache, tally: &'static Tally) -> Self {
-        Self { cache, tally, tickets: Vec::new() }
+    pub fn new(cache: &'static Cache, counters: &'static Counters) -> Self {
+        Self { cache, counters, tickets: Vec::new() }
     }
 
     /// Queues a read of `bytes`.
@@ -67,7 +67,7 @@ impl Transfer {
     ///
     /// The memory of `op` must be left alone until `wait`.
     pub unsafe fn read(&mut self, slab: Slab, class: Class, op: Op, bytes: usize) {
-        self.tally.fetched(bytes);
+        self.counters.fetched(bytes);
         // SAFETY: the caller's.
         self.tickets.push(unsafe { self.cache.lane().read(slab, class, op) });
     }
@@ -81,7 +81,7 @@ impl Transfer {
     pub unsafe fn write(&mut self, slab: Slab, lines: &[usize], op: Op, bytes: usize) -> bool {
         // SAFETY: the caller's.
         let Some(ticket) = (unsafe { self.cache.lane().drain(slab, lines, op) }) else { return false };
-        self.tally.wrote(bytes);
+        self.counters.wrote(bytes);
         self.tickets.push(ticket);
         true
     }
@@ -94,7 +94,7 @@ impl Transfer {
     /// `into` must have room for them, and be left alone until `wait`.
     #[must_use]
     pub unsafe fn fetch(&mut self, far: Range<usize>, into: usize, class: Class) -> bool {
-        let mut fragile = false;
+        let mut unversioned = false;
         for part in by_line(far.clone()) {
             let (into, bytes) = (into + (part.start - far.start), part.len());
             // SAFETY: the caller's; and any far address may be read.
@@ -106,12 +106,12 @@ impl Transfer {
                     }
                     Settled::Mapped => {
                         copy(part.start, into, bytes);
-                        fragile = true;
+                        unversioned = true;
                     }
                 }
             }
         }
-        fragile
+        unversioned
     }
 
     /// Stores the bytes at `from` to their far addresses, in whichever homes they have.
@@ -172,7 +172,7 @@ impl Transfer {
             let began = Instant::now();
             self.tickets.iter().for_each(|ticket| ticket.wait());
             took = began.elapsed();
-            self.tally.stalled(took);
+            self.counters.stalled(took);
         }
         self.tickets.clear();
         took

@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::ptr::NonNull;
 use std::sync::atomic::Ordering::Relaxed;
 
-use farside_abi::{AccessSlot, Entry, Header, Nest, Order, Route, Runahead, UNTIMED_ALLOWANCE};
+use farside_abi::{AccessSlot, Entry, Header, Nest, Order, Runahead, SliceDescriptor, UNTIMED_ALLOWANCE};
 use farside_cache::Intent;
 use farside_critical::Critical;
 use farside_sampler::Cost;
@@ -23,22 +23,22 @@ use crate::governing::meter::OriginalMeter;
 use crate::job::Job;
 use crate::mapped::expect::start_sweep;
 use crate::runahead::Launch;
-use crate::shared::wants::peek_quickly;
+use crate::shared::wants::access_ahead_quickly;
 use crate::{faults, frame, nests, polls, stack, thread};
 
-/// The frame that a window belongs to, and its index there.
+/// The frame that a batch belongs to, and its index there.
 #[inline]
-unsafe fn owner<'a>(window: *mut AccessSlot) -> Option<(&'a mut Frame, usize)> {
-    // SAFETY: compiled code passes its own thread's windows, and no other call into their frame is under way.
-    unsafe { Some((((*window).frame as *mut Frame).as_mut()?, (*window).index)) }
+unsafe fn owner<'a>(slot: *mut AccessSlot) -> Option<(&'a mut Frame, usize)> {
+    // SAFETY: compiled code passes its own thread's batches, and no other call into their frame is under way.
+    unsafe { Some((((*slot).frame as *mut Frame).as_mut()?, (*slot).index)) }
 }
 
-/// The header of the slots that begin with `windows`, and their frame.
+/// The header of the slots that begin with `slots`, and their frame.
 #[inline]
-unsafe fn header<'a>(windows: *mut AccessSlot) -> (&'a mut Header, Option<&'a mut Frame>) {
-    // SAFETY: as above, and the header comes before the windows.
+unsafe fn header<'a>(slots: *mut AccessSlot) -> (&'a mut Header, Option<&'a mut Frame>) {
+    // SAFETY: as above, and the header comes before the batches.
     unsafe {
-        let header = windows.sub(1).cast::<Header>();
+        let header = slots.sub(1).cast::<Header>();
         (&mut *header, ((*header).frame as *mut Frame).as_mut())
     }
 }
@@ -72,7 +72,7 @@ fn enter(nest: &'static Nest, job: &'static Job, is_from_outside: bool) -> Optio
                 frame.note_entry();
             }
             section.begin_long_section(&frame.header().has_signal);
-            NonNull::new(frame.windows())
+            NonNull::new(frame.slots())
         }
     };
     // SAFETY: a section is open.
@@ -118,14 +118,14 @@ fn outside_nest<T>(work: impl FnOnce() -> T) -> T {
 #[unsafe(no_mangle)]
 extern "C" fn farside_resume(nest: &'static Nest) -> *mut AccessSlot {
     let entered = Job::current().filter(|_| !stack::is_unfit()).and_then(|job| enter(nest, job, false));
-    entered.map_or_else(|| farside_critical::run(|| thread::open_windows(nest)), NonNull::as_ptr)
+    entered.map_or_else(|| farside_critical::run(|| thread::frameless_slots(nest)), NonNull::as_ptr)
 }
 
 /// Signals that have been waiting are handled just before this returns.
 #[unsafe(no_mangle)]
-unsafe extern "C" fn farside_leave(windows: *mut AccessSlot) {
+unsafe extern "C" fn farside_leave(slots: *mut AccessSlot) {
     // SAFETY: the caller's.
-    if let (_, Some(frame)) = unsafe { header(windows) } {
+    if let (_, Some(frame)) = unsafe { header(slots) } {
         let section = Critical::begin();
         let leave = || {
             if !section.end_long_section() {
@@ -140,34 +140,34 @@ unsafe extern "C" fn farside_leave(windows: *mut AccessSlot) {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn farside_poll(windows: *mut AccessSlot, nest: &'static Nest, may_switch: bool) -> *mut AccessSlot {
+unsafe extern "C" fn farside_poll(slots: *mut AccessSlot, nest: &'static Nest, may_switch: bool) -> *mut AccessSlot {
     // SAFETY: the caller's.
-    let (header, frame) = unsafe { header(windows) };
+    let (header, frame) = unsafe { header(slots) };
     let Some(frame) = frame else {
         header.countdown = UNTIMED_ALLOWANCE.cast_signed() as i64;
-        return if may_switch { std::ptr::null_mut() } else { windows };
+        return if may_switch { std::ptr::null_mut() } else { slots };
     };
     let poll = || (frame.poll(may_switch), frame.header().has_signal.load(Relaxed) && polls::is_due());
     // SAFETY: the caller is a nest, and it has a frame.
     let (switches, lets_signal_in) = unsafe { in_nest(poll) };
     if !switches && !lets_signal_in {
-        return windows;
+        return slots;
     }
     // SAFETY: the caller's.
-    unsafe { farside_leave(windows) };
+    unsafe { farside_leave(slots) };
     if switches {
         return std::ptr::null_mut();
     }
-    let windows = farside_resume(nest);
+    let slots = farside_resume(nest);
     polls::begin_stay();
-    windows
+    slots
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn farside_acquire(windows: *mut AccessSlot) {
+unsafe extern "C" fn farside_acquire(slots: *mut AccessSlot) {
     // SAFETY: the caller's.
     unsafe {
-        if let (_, Some(frame)) = header(windows)
+        if let (_, Some(frame)) = header(slots)
             && frame.stale_section().is_some()
         {
             in_nest(|| frame.acquire());
@@ -176,27 +176,27 @@ unsafe extern "C" fn farside_acquire(windows: *mut AccessSlot) {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn farside_reach(window: *mut AccessSlot, address: usize, bytes: usize) {
+unsafe extern "C" fn farside_reach(slot: *mut AccessSlot, address: usize, bytes: usize) {
     // SAFETY: the caller's.
     unsafe {
-        if let Some((frame, index)) = owner(window) {
+        if let Some((frame, index)) = owner(slot) {
             in_nest(move || frame.miss_in_place(index, address, bytes));
         }
     }
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn farside_miss(window: *mut AccessSlot, address: usize) -> usize {
+unsafe extern "C" fn farside_miss(slot: *mut AccessSlot, address: usize) -> usize {
     // SAFETY: the caller's.
-    unsafe { owner(window).map_or(address, |(frame, index)| in_nest(move || frame.miss(index, address))) }
+    unsafe { owner(slot).map_or(address, |(frame, index)| in_nest(move || frame.miss(index, address))) }
 }
 
 /// Whether all that an access's section has buffered is the latest at this moment, as an atomic load's value must be.
 /// If not, the access is prepared to run in place.
 #[unsafe(no_mangle)]
-unsafe extern "C" fn farside_validate(window: *mut AccessSlot, address: usize) -> u32 {
+unsafe extern "C" fn farside_validate(slot: *mut AccessSlot, address: usize) -> u32 {
     // SAFETY: the caller's.
-    let Some((frame, index)) = (unsafe { owner(window) }) else { return 0 };
+    let Some((frame, index)) = (unsafe { owner(slot) }) else { return 0 };
     if frame.is_current(index) {
         return 1;
     }
@@ -206,10 +206,10 @@ unsafe extern "C" fn farside_validate(window: *mut AccessSlot, address: usize) -
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn farside_copy_out(window: *mut AccessSlot, address: usize, bytes: usize, copy: *mut u8) -> usize {
+unsafe extern "C" fn farside_copy_out(slot: *mut AccessSlot, address: usize, bytes: usize, copy: *mut u8) -> usize {
     // SAFETY: the caller's.
     let found =
-        unsafe { owner(window).and_then(|(frame, index)| in_nest(move || frame.find_range(index, address, bytes))) };
+        unsafe { owner(slot).and_then(|(frame, index)| in_nest(move || frame.find_range(index, address, bytes))) };
     found.map_or(address, |found| {
         // SAFETY: a range that is found is no wider than the caller's copy.
         unsafe { copy.copy_from_nonoverlapping(found as *const u8, bytes) };
@@ -219,29 +219,34 @@ unsafe extern "C" fn farside_copy_out(window: *mut AccessSlot, address: usize, b
 
 /// A slice calls for nearly every sector, so the usual answers about those need no frame.
 #[unsafe(no_mangle)]
-unsafe extern "C" fn farside_peek(window: *mut AccessSlot, address: usize, order: Order) -> usize {
+unsafe extern "C" fn farside_miss_ahead(slot: *mut AccessSlot, address: usize, order: Order) -> usize {
     // SAFETY: the caller's; `look_ahead` borrows nothing while its slice runs.
-    unsafe { peek_quickly(&mut *window, address).unwrap_or_else(|| peek(window, address, order)) }
+    unsafe { access_ahead_quickly(&mut *slot, address).unwrap_or_else(|| access_ahead(slot, address, order)) }
 }
 
 #[inline(never)]
-unsafe extern "C" fn peek(window: *mut AccessSlot, address: usize, order: Order) -> usize {
+unsafe extern "C" fn access_ahead(slot: *mut AccessSlot, address: usize, order: Order) -> usize {
     // SAFETY: the caller's.
-    unsafe { owner(window) }.map_or(0, |(frame, index)| frame.peek(index, address, order))
+    unsafe { owner(slot) }.map_or(0, |(frame, index)| frame.access_ahead(index, address, order))
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn farside_look_ahead(runahead: *mut Runahead, route: &'static Route, arguments: *const u64) {
+unsafe extern "C" fn farside_look_ahead(
+    runahead: *mut Runahead,
+    descriptor: &'static SliceDescriptor,
+    arguments: *const u64,
+) {
     // SAFETY: compiled code passes its own thread's slot, with that slice's route and arguments.
     unsafe {
         let Runahead { frame, index, .. } = *runahead;
-        let launch = Launch { route, arguments: std::slice::from_raw_parts(arguments, route.argument_words as usize) };
+        let launch =
+            Launch { descriptor, arguments: std::slice::from_raw_parts(arguments, descriptor.argument_words as usize) };
         match NonNull::new(frame as *mut Frame) {
             Some(frame) => farside_critical::on_own_stack(|| {
                 let _call = Call::new(Cost::LookAheadTime);
                 thread::with_reader(|reader| frame::look_ahead(frame, reader, index, launch));
             }),
-            None => (*runahead).credit = i64::MAX,
+            None => (*runahead).countdown = i64::MAX,
         }
     }
 }

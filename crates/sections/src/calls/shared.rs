@@ -7,7 +7,7 @@ use std::slice::{from_raw_parts, from_raw_parts_mut};
 use std::sync::atomic::Ordering::Release;
 use std::sync::atomic::{AtomicPtr, AtomicUsize};
 
-use farside_abi::{FAR_BITS, LINE_BYTES, MAX_WIDTH, SECTOR_BYTES};
+use farside_abi::{FAR_BITS, LINE_BYTES, MAX_WIDTH, Reaches, SECTOR_BYTES};
 use farside_cache::Cache;
 
 use crate::errno::Call;
@@ -17,17 +17,13 @@ use crate::job::Job;
 use crate::shared::alarm;
 use crate::stack;
 
-/// How many far lines there are, and their [`farside_abi::Reach`]es. Outside a job there are none.
-#[repr(C)]
-struct Reaches(AtomicUsize, AtomicPtr<u8>);
-
 #[unsafe(export_name = "farside_reaches")]
-static REACHES: Reaches = Reaches(AtomicUsize::new(0), AtomicPtr::new(std::ptr::null_mut()));
+static REACHES: Reaches = Reaches { lines: AtomicUsize::new(0), table: AtomicPtr::new(std::ptr::null_mut()) };
 
 /// Call it before any rewritten code runs.
 pub(crate) fn start(cache: &Cache) {
-    REACHES.1.store(cache.reaches().cast_mut(), Release);
-    REACHES.0.store((1 << FAR_BITS) / LINE_BYTES, Release);
+    REACHES.table.store(cache.reaches().cast_mut(), Release);
+    REACHES.lines.store((1 << FAR_BITS) / LINE_BYTES, Release);
 }
 
 #[inline]

@@ -1,6 +1,6 @@
-//! Running runahead slices: rounds of wanting and fetching, until one gets through every iteration of its window.
+//! Running runahead slices: rounds of wanting and fetching, until one gets through every iteration of its batch.
 //!
-//! A round ends in a wait. So, where it can, a slice works on the window after the real loop's, in a second set of
+//! A round ends in a wait. So, where it can, a slice works on the batch after the real loop's, in a second set of
 //! buffers, and never waits: it takes a round whenever the loop asks for another instalment of credit, and a slice of one
 //! whenever some other slice of the frame does have to wait.
 
@@ -11,20 +11,20 @@ use farside_governor::batch::{Batch, Outcome};
 use farside_shelter::floats::QuietX87;
 
 use super::Frame;
-use crate::buffers::Buffers;
+use crate::buffers::Batched;
 use crate::governing::meter::Stopwatch;
 use crate::readable::Reader;
 use crate::runahead::{GroupPrefetch, Launch, Phase};
 use crate::section::Section;
 
 /// Enough for the rounds of a hash probe.
-const INSTALMENTS: i64 = 10;
-/// Shorter windows are still finding their length, or end too often to be worth running on from.
+const INTERVALS: i64 = 10;
+/// Shorter batches are still finding their length, or end too often to be worth running on from.
 const FEWEST_AHEAD_ITERATIONS: usize = 4096;
-/// An iteration may want many sectors, so their windows can be full sooner.
+/// An iteration may want many sectors, so their batches can be full sooner.
 const FEWEST_SHARING_AHEAD_ITERATIONS: usize = 512;
 /// About a round trip's worth.
-const SLICE_ITERATIONS: usize = 4096;
+const STEP_ITERATIONS: usize = 4096;
 /// A slice that rests is given so many iterations at a time. A miss ends its rest early.
 const RESTING_ITERATIONS: usize = 1 << 40;
 
@@ -42,14 +42,14 @@ struct RunningFrame<'a> {
 pub(crate) unsafe fn look_ahead(frame: NonNull<Frame>, reader: &Reader, runahead: usize, launch: Launch) {
     let mut running = RunningFrame { frame, reader };
     let _reading = running.frame().begin_reading();
-    if !running.frame().take_charge(runahead, launch.route) {
+    if !running.frame().take_over(runahead, launch.descriptor) {
         return;
     }
-    let lead = &mut running.frame().runaheads.leads[runahead];
-    if !lead.resume() && !lead.pay_step() {
+    let slice = &mut running.frame().runaheads.slices[runahead];
+    if !slice.resume() && !slice.extend_countdown() {
         let stopwatch = Stopwatch::start();
-        running.give_credit(runahead, launch);
-        running.frame().runaheads.leads[runahead].cycles += stopwatch.overhead_cycles();
+        running.advance(runahead, launch);
+        running.frame().runaheads.slices[runahead].cycles += stopwatch.overhead_cycles();
     }
 }
 
@@ -60,13 +60,13 @@ impl RunningFrame<'_> {
         unsafe { self.frame.as_mut() }
     }
 
-    fn give_credit(&mut self, runahead: usize, launch: Launch) {
-        let lead = &mut self.frame().runaheads.leads[runahead];
-        if lead.withheld == 0 {
+    fn advance(&mut self, runahead: usize, launch: Launch) {
+        let slice = &mut self.frame().runaheads.slices[runahead];
+        if slice.uncounted == 0 {
             return self.begin_next_batch(runahead, launch);
         }
-        lead.pay();
-        if !std::mem::take(&mut lead.has_moved) {
+        slice.begin_interval();
+        if !std::mem::take(&mut slice.has_moved) {
             self.step_ahead(runahead, usize::MAX);
         }
     }
@@ -78,27 +78,27 @@ impl RunningFrame<'_> {
             .iter_mut()
             .filter(|section| section.runahead() == Some(runahead))
             .for_each(Section::forget_turns);
-        if std::mem::take(&mut frame.runaheads.leads[runahead].is_ahead) {
+        if std::mem::take(&mut frame.runaheads.slices[runahead].is_ahead) {
             frame.fed_by(runahead).for_each(|buffers| buffers.promote());
         } else {
             let Some(batch) = frame.next_batch(runahead) else {
-                return frame.runaheads.leads[runahead]
+                return frame.runaheads.slices[runahead]
                     .open(Outcome { visited: RESTING_ITERATIONS, ..Outcome::default() }, 1);
             };
             frame.fed_by(runahead).for_each(|buffers| buffers.begin_batch(batch.iterations));
-            let walk = &mut frame.runaheads.leads[runahead].walk;
-            walk.launch(launch);
-            walk.begin(frame.job, batch);
+            let rounds = &mut frame.runaheads.slices[runahead].rounds;
+            rounds.launch(launch);
+            rounds.begin(frame.job, batch);
             self.run(runahead, usize::MAX, true);
         }
         self.finish(runahead);
 
         let frame = self.frame();
-        let walk = &frame.runaheads.leads[runahead].walk;
-        let outcome = walk.outcome;
+        let rounds = &frame.runaheads.slices[runahead].rounds;
+        let outcome = rounds.outcome;
         let fewest = if frame.is_sharing { FEWEST_SHARING_AHEAD_ITERATIONS } else { FEWEST_AHEAD_ITERATIONS };
-        let goes_on = outcome.gathered && walk.breadth() >= fewest && walk.can_go_on();
-        frame.runaheads.leads[runahead].open(outcome, if goes_on { INSTALMENTS } else { 1 });
+        let goes_on = outcome.gathered && rounds.breadth() >= fewest && rounds.can_go_on();
+        frame.runaheads.slices[runahead].open(outcome, if goes_on { INTERVALS } else { 1 });
         if goes_on {
             frame.begin_ahead(runahead);
         }
@@ -108,43 +108,43 @@ impl RunningFrame<'_> {
     fn finish(&mut self, runahead: usize) {
         loop {
             let frame = self.frame();
-            let phase = frame.runaheads.leads[runahead].walk.phase;
+            let phase = frame.runaheads.slices[runahead].rounds.phase;
             if phase == Phase::Running {
                 self.run(runahead, usize::MAX, false);
                 continue;
             }
             if frame.fed_by(runahead).any(|buffers| !buffers.has_arrived()) {
-                for other in 0..frame.runaheads.leads.len() {
-                    self.frame().runaheads.leads[other].has_moved |= self.step_ahead(other, SLICE_ITERATIONS);
+                for other in 0..frame.runaheads.slices.len() {
+                    self.frame().runaheads.slices[other].has_moved |= self.step_ahead(other, STEP_ITERATIONS);
                 }
                 self.frame().fed_by(runahead).for_each(|buffers| buffers.receive());
             }
             if phase == Phase::Done {
                 return self.frame().fed_by(runahead).for_each(|buffers| buffers.seal());
             }
-            self.frame().runaheads.leads[runahead].walk.next_round();
+            self.frame().runaheads.slices[runahead].rounds.next_round();
         }
     }
 
     /// Takes a slice that is ahead further, unless it would have to wait. False if there was nothing to do.
     fn step_ahead(&mut self, runahead: usize, iterations: usize) -> bool {
         let frame = self.frame();
-        let lead = &frame.runaheads.leads[runahead];
-        let phase = lead.walk.phase;
-        if !lead.is_ahead || phase == Phase::Done || !frame.face_ahead(runahead, true) {
+        let slice = &frame.runaheads.slices[runahead];
+        let phase = slice.rounds.phase;
+        if !slice.is_ahead || phase == Phase::Done || !frame.select_next(runahead, true) {
             return false;
         }
         if phase == Phase::Fetching {
             frame.job.cache.lane().poll();
             if frame.fed_by(runahead).all(|buffers| buffers.has_arrived()) {
-                frame.runaheads.leads[runahead].walk.next_round();
+                frame.runaheads.slices[runahead].rounds.next_round();
             }
         }
-        let moves = frame.runaheads.leads[runahead].walk.phase == Phase::Running;
+        let moves = frame.runaheads.slices[runahead].rounds.phase == Phase::Running;
         if moves {
             self.run(runahead, iterations, false);
         }
-        self.frame().face_ahead(runahead, false);
+        self.frame().select_next(runahead, false);
         moves
     }
 
@@ -154,69 +154,72 @@ impl RunningFrame<'_> {
         let (stacks, epoch) = reader.runahead();
         let frame = self.frame();
         if frame.runaheads.start(runahead, from_loop, epoch) {
-            frame.ports.iter().for_each(|port| port.edit(|window| window.peek.span = 0));
+            frame.handles.iter().for_each(|handle| handle.edit(|slot| slot.slice_view.span = 0));
         }
-        let lead = &mut frame.runaheads.leads[runahead];
-        let (mut slot, was_ahead) = (*lead.slot(), lead.is_ahead);
-        let (route, arguments) = lead.walk.prepare(&mut slot, iterations);
-        *lead.slot() = slot;
-        let windows = frame.windows();
+        let slice = &mut frame.runaheads.slices[runahead];
+        let (mut slot, was_ahead) = (*slice.slot(), slice.is_ahead);
+        let (descriptor, arguments) = slice.rounds.prepare(&mut slot, iterations);
+        *slice.slot() = slot;
+        let slots = frame.slots();
         let quiet = QuietX87::begin();
         // SAFETY: the walk was launched with this frame's slice, and the frame is not borrowed.
-        unsafe { (route.function)(windows, arguments) };
+        unsafe { (descriptor.function)(slots, arguments) };
         drop((quiet, stacks));
 
         let frame = self.frame();
         if frame.runaheads.returned() {
             let sent = if was_ahead { frame.send_ahead(runahead) } else { frame.send(runahead) };
-            frame.runaheads.leads[runahead].walk.sent(sent);
+            frame.runaheads.slices[runahead].rounds.sent(sent);
         }
     }
 }
 
 impl Frame {
-    fn fed_by(&mut self, runahead: usize) -> impl Iterator<Item = &mut dyn Buffers> {
+    fn fed_by(&mut self, runahead: usize) -> impl Iterator<Item = &mut dyn Batched> {
         self.sections.iter_mut().filter_map(move |section| section.fed_by(runahead))
     }
 
     /// What a slice is to do next, unless it is to rest.
     fn next_batch(&mut self, runahead: usize) -> Option<Batch> {
-        let (lead, misses) = (&mut self.runaheads.leads[runahead], farside_cache::own_sector_misses());
-        let batch = lead.batches.next(misses.saturating_sub(std::mem::replace(&mut lead.sector_misses, misses)));
-        lead.is_local = batch.is_local;
-        if !self.job.config.prefetch || batch.is_local && !lead.prefetches {
+        let (slice, misses) = (&mut self.runaheads.slices[runahead], farside_cache::own_sector_misses());
+        let batch = slice.batches.next(misses.saturating_sub(std::mem::replace(&mut slice.sector_misses, misses)));
+        slice.is_local = batch.is_local;
+        if !self.job.config.prefetch || batch.is_local && !slice.prefetches {
             return None;
         }
         if GroupPrefetch::is_for(batch.iterations) {
-            let warmed = self.sections.iter().filter(|section| section.is_warmed(self.is_sharing));
-            warmed.flat_map(|section| &section.ports).for_each(|port| port.edit(|window| window.peek.span = 0));
+            let prefetched = self.sections.iter().filter(|section| section.is_group_prefetched(self.is_sharing));
+            prefetched
+                .flat_map(|section| &section.handles)
+                .for_each(|handle| handle.edit(|slot| slot.slice_view.span = 0));
         }
         Some(batch)
     }
 
     /// Turns a slice's sections to their second buffers, or back. If one has none, the slice stops running ahead.
-    fn face_ahead(&mut self, runahead: usize, ahead: bool) -> bool {
+    fn select_next(&mut self, runahead: usize, ahead: bool) -> bool {
         let sections = self.sections.iter_mut().filter(|section| section.runahead() == Some(runahead));
-        let mut faced =
-            sections.filter(|section| !ahead || !section.claimed.is_empty()).flat_map(|section| &mut section.buffers);
-        if faced.all(|buffers| buffers.face_ahead(ahead)) {
+        let mut batched = sections
+            .filter(|section| !ahead || !section.claimed.is_empty())
+            .filter_map(|section| section.buffers.as_mut()?.batched());
+        if batched.all(|buffers| buffers.select_next(ahead)) {
             return true;
         }
-        self.runaheads.leads[runahead].is_ahead = false;
-        self.face_ahead(runahead, false);
+        self.runaheads.slices[runahead].is_ahead = false;
+        self.select_next(runahead, false);
         false
     }
 
     fn begin_ahead(&mut self, runahead: usize) {
-        if self.face_ahead(runahead, true)
+        if self.select_next(runahead, true)
             && let Some(batch) = self.next_batch(runahead)
         {
             self.fed_by(runahead).for_each(|buffers| buffers.begin_batch(batch.iterations));
-            let lead = &mut self.runaheads.leads[runahead];
-            lead.walk.begin(self.job, batch);
-            lead.is_ahead = true;
+            let slice = &mut self.runaheads.slices[runahead];
+            slice.rounds.begin(self.job, batch);
+            slice.is_ahead = true;
         }
-        self.face_ahead(runahead, false);
+        self.select_next(runahead, false);
     }
 
     /// Requests what a round wanted, for the real loop to wait for. False if it wanted nothing.
@@ -233,6 +236,6 @@ impl Frame {
 
     /// The same ahead of the real loop. Nobody waits for these, so they must go only to buffers that it cannot see.
     fn send_ahead(&mut self, runahead: usize) -> bool {
-        self.runaheads.leads[runahead].is_ahead && self.face_ahead(runahead, true) && self.send(runahead)
+        self.runaheads.slices[runahead].is_ahead && self.select_next(runahead, true) && self.send(runahead)
     }
 }

@@ -1,39 +1,41 @@
 //! A frame: one thread's state for one nest. It decides, miss by miss, which accesses are buffered and which run in
 //! place, and keeps the two apart.
 
+mod access_ahead;
 mod look_ahead;
-mod peek;
 mod polls;
-mod relief;
 mod runaheads;
+mod takeover;
 
 use std::ops::Range;
 use std::ptr::NonNull;
 
-use farside_abi::{AccessSlot, FAR_RANGE, Header, Kind, LINE_BYTES, MAX_WIDTH, NO_RUNAHEAD, Nest, Order};
+use farside_abi::{
+    Access, AccessSlot, FAR_RANGE, Header, Kind, LINE_BYTES, Lookup, MAX_WIDTH, NO_RUNAHEAD, Nest, Order,
+};
 use farside_cache::{Intent, Object};
 
 pub(crate) use self::look_ahead::look_ahead;
 use self::polls::Departure;
-use self::runaheads::{Lead, Runaheads};
-use crate::buffers::{Ask, Served};
+use self::runaheads::{Runaheads, SliceState};
+use crate::buffers::{Miss, Served};
 use crate::claims::{Claim, Claims};
 use crate::governing::meter::{Meter, Stopwatch};
+use crate::handle::{AccessHandle, Side};
 use crate::job::Job;
 use crate::mapped::expect::start_sweep;
-use crate::port::{Port, Side};
-use crate::restrictions::{Lookout, Reading};
+use crate::restrictions::{EpochWatch, Reading};
 use crate::section::Section;
 use crate::{nests, store_policy};
 
 pub(crate) struct Frame {
     job: &'static Job,
-    /// The header, then the windows, then the runahead slices.
+    /// The header, then the batches, then the runahead slices.
     slots: NonNull<[AccessSlot]>,
-    ports: Vec<Port>,
+    handles: Vec<AccessHandle>,
     sections: Vec<Section>,
     claims: Claims<Object>,
-    lookout: Lookout,
+    watch: EpochWatch,
     /// The first section that has sectors and a slice.
     sharing: Option<usize>,
     /// Such a section has met an object that is not pinned.
@@ -46,10 +48,13 @@ pub(crate) struct Frame {
 }
 
 /// Slots for a nest that belong to no frame: every access misses, and runs in place.
-pub(crate) fn open_slots(nest: &Nest) -> Box<[AccessSlot]> {
+pub(crate) fn closed_slots(nest: &Nest) -> Box<[AccessSlot]> {
     let count = 1 + (nest.access_count + nest.runahead_count) as usize;
     let mut slots = vec![AccessSlot::default(); count].into_boxed_slice();
-    slots[1..=nest.access_count as usize].iter_mut().for_each(crate::port::close);
+    let (sections, accesses) = nests::parts(nest);
+    for (slot, access) in slots[1..].iter_mut().zip(accesses) {
+        crate::handle::close(slot, &sections[access.section as usize]);
+    }
     slots
 }
 
@@ -60,25 +65,28 @@ impl Frame {
         let count = 1 + accesses.len() + nest.runahead_count as usize;
         let slots = NonNull::from(Box::leak(vec![AccessSlot::default(); count].into_boxed_slice()));
         // SAFETY: there are `count` slots, which live as long as the frame.
-        let (slot, port) = unsafe {
+        let (slot, handle) = unsafe {
             let slot = move |index: usize| slots.cast::<AccessSlot>().add(index);
-            (slot, move |(index, access): (usize, &_)| Port::new(slot(1 + index), *access))
+            (slot, move |(index, access): (usize, &Access)| {
+                AccessHandle::new(slot(1 + index), *access, &specs[access.section as usize])
+            })
         };
-        let ports: Vec<Port> = accesses.iter().enumerate().map(port).collect();
-        let members =
-            |section: usize| ports.iter().copied().filter(|port| port.access.section as usize == section).collect();
+        let handles: Vec<AccessHandle> = accesses.iter().enumerate().map(handle).collect();
+        let members = |section: usize| {
+            handles.iter().copied().filter(|handle| handle.access.section as usize == section).collect()
+        };
         let sections = specs.iter().enumerate().map(|(index, spec)| Section::new(spec, members(index))).collect();
         let runahead_slots = (1 + accesses.len()..count).map(|index| slot(index).cast());
         // SAFETY: those slots are the slices' alone.
-        let runaheads = unsafe { Runaheads::new(runahead_slots, ports.len(), specs.len()) };
+        let runaheads = unsafe { Runaheads::new(runahead_slots, handles.len(), specs.len()) };
 
         let frame = Self {
             job,
             slots,
-            ports,
+            handles,
             sections,
             claims: Claims::new(),
-            lookout: Lookout::new(),
+            watch: EpochWatch::new(),
             sharing: specs.iter().position(|spec| spec.kind == Kind::Shared && spec.runahead != NO_RUNAHEAD),
             is_sharing: false,
             runaheads,
@@ -89,9 +97,9 @@ impl Frame {
         let frame = Box::leak(Box::new(frame));
         let address = std::ptr::from_mut(frame) as usize;
         frame.header().frame = address;
-        for (index, port) in frame.ports.iter().enumerate() {
-            port.close();
-            port.edit(|window| (window.frame, window.index) = (address, index));
+        for (index, handle) in frame.handles.iter().enumerate() {
+            handle.close();
+            handle.edit(|slot| (slot.frame, slot.index) = (address, index));
         }
         frame.runaheads.adopt(address);
         frame.adopt_modes();
@@ -99,7 +107,7 @@ impl Frame {
     }
 
     /// What compiled code knows as the frame.
-    pub fn windows(&self) -> *mut AccessSlot {
+    pub fn slots(&self) -> *mut AccessSlot {
         self.slots.as_ptr().cast::<AccessSlot>().wrapping_add(1)
     }
 
@@ -122,7 +130,7 @@ impl Frame {
     #[inline]
     fn set_alarm(&self) {
         if let Some(runahead) = self.sharing.and_then(|section| self.sections[section].runahead()) {
-            crate::shared::alarm::set(Some(self.runaheads.leads[runahead].alarm()));
+            crate::shared::alarm::set(Some(self.runaheads.slices[runahead].alarm()));
         }
     }
 
@@ -136,11 +144,12 @@ impl Frame {
         }
     }
 
-    /// What a gather reads from shared lines is fragile. If it has to be current after all, those lines are recalled.
+    /// What a gather reads from shared lines is unversioned. If it has to be current after all, those lines are recalled.
     #[cold]
     fn clear_stale(&mut self, index: usize) {
         let (cache, section) = (self.job.cache, &self.sections[index]);
-        if section.spec.kind == Kind::Gather && section.buffers.as_ref().is_some_and(|buffers| buffers.is_fragile()) {
+        if section.spec.kind == Kind::Gather && section.buffers.as_ref().is_some_and(|buffers| buffers.is_unversioned())
+        {
             let claims = self.claims.iter().filter(|claim| claim.section == index);
             claims.for_each(|claim| cache.recall_within(&claim.range));
         }
@@ -151,8 +160,9 @@ impl Frame {
     #[inline]
     pub fn stale_section(&self) -> Option<usize> {
         let is_stale = |claim: &&Claim<Object>| {
-            let fragile = || self.sections[claim.section].buffers.as_ref().is_some_and(|buffers| buffers.is_fragile());
-            claim.object.version() != claim.version || fragile() || claim.writes && !store_policy::may_buffer()
+            let unversioned =
+                || self.sections[claim.section].buffers.as_ref().is_some_and(|buffers| buffers.is_unversioned());
+            claim.object.version() != claim.version || unversioned() || claim.writes && !store_policy::may_buffer()
         };
         self.claims.iter().find(is_stale).map(|claim| claim.section)
     }
@@ -190,7 +200,7 @@ impl Frame {
             self.clear(section);
             self.sections[section].rest();
         }
-        self.runaheads.leads.iter_mut().for_each(Lead::rest);
+        self.runaheads.slices.iter_mut().for_each(SliceState::rest);
         self.is_sharing = false;
     }
 
@@ -198,7 +208,7 @@ impl Frame {
     #[inline]
     fn begin_reading(&mut self) -> Reading {
         loop {
-            match self.lookout.begin() {
+            match self.watch.begin() {
                 Some(reading) => return reading,
                 None => self.forget_ranges(),
             }
@@ -208,16 +218,16 @@ impl Frame {
     #[cold]
     fn forget_ranges(&mut self) {
         (0..self.sections.len()).for_each(|section| self.clear(section));
-        self.runaheads.forget_residents();
+        self.runaheads.forget_pinned_objects();
     }
 
-    /// Serves an access of a buffering section that has missed its window.
+    /// Serves an access of a buffering section that has missed its batch.
     #[inline]
     pub fn miss(&mut self, index: usize, address: usize) -> usize {
-        let port = self.ports[index];
+        let handle = self.handles[index];
         self.timed(index, |frame| {
-            frame.serve(port, address).unwrap_or_else(|| {
-                frame.reach(index, address, port.width());
+            frame.serve(handle, address).unwrap_or_else(|| {
+                frame.reach(index, address, handle.width());
                 address
             })
         })
@@ -233,24 +243,24 @@ impl Frame {
     #[inline(always)]
     fn timed<T>(&mut self, index: usize, call: impl FnOnce(&mut Self) -> T) -> T {
         let (stopwatch, result) = (Stopwatch::start(), call(self));
-        self.sections[self.ports[index].access.section as usize].cycles += stopwatch.overhead_cycles();
+        self.sections[self.handles[index].access.section as usize].cycles += stopwatch.overhead_cycles();
         result
     }
 
     /// Whether all that an access's section has buffered is the latest at this moment.
     #[inline]
     pub fn is_current(&self, index: usize) -> bool {
-        let section = self.ports[index].access.section as usize;
+        let section = self.handles[index].access.section as usize;
         let stands = |claim: &Claim<Object>| claim.section != section || claim.object.has_stood_since(claim.version);
         self.claims.iter().all(stands)
-            && self.sections[section].buffers.as_ref().is_some_and(|buffers| !buffers.is_fragile())
+            && self.sections[section].buffers.as_ref().is_some_and(|buffers| !buffers.is_unversioned())
     }
 
     /// Forgets what an access's section has buffered, and prepares for the access to run in place.
     pub fn reach_past_stale(&mut self, index: usize, address: usize) {
         self.timed(index, |frame| {
-            frame.clear_stale(frame.ports[index].access.section as usize);
-            frame.reach(index, address, frame.ports[index].width());
+            frame.clear_stale(frame.handles[index].access.section as usize);
+            frame.reach(index, address, frame.handles[index].width());
         });
     }
 
@@ -258,7 +268,7 @@ impl Frame {
     pub fn find_range(&mut self, index: usize, address: usize, bytes: usize) -> Option<usize> {
         let width = u32::try_from(bytes).ok().filter(|_| (1..=MAX_WIDTH).contains(&bytes));
         self.timed(index, |frame| {
-            let found = width.and_then(|width| frame.serve(frame.ports[index].with_width(width), address));
+            let found = width.and_then(|width| frame.serve(frame.handles[index].with_width(width), address));
             if found.is_none() && bytes > 0 {
                 frame.reach(index, address, bytes);
             }
@@ -268,36 +278,36 @@ impl Frame {
 
     /// Where the buffers have the bytes of an access.
     #[inline]
-    fn serve(&mut self, port: Port, address: usize) -> Option<usize> {
-        let (_reading, section) = (self.begin_reading(), port.access.section as usize);
+    fn serve(&mut self, handle: AccessHandle, address: usize) -> Option<usize> {
+        let (_reading, section) = (self.begin_reading(), handle.access.section as usize);
         let order = Order::of(
-            self.sections[section].runahead().map_or(0, |runahead| self.runaheads.leads[runahead].iteration()),
+            self.sections[section].runahead().map_or(0, |runahead| self.runaheads.slices[runahead].iteration()),
         );
         let object = self.claim(section, address)?;
-        match self.sections[section].buffers.as_mut()?.access(&Ask { port, address, object, order }) {
+        match self.sections[section].buffers.as_mut()?.access(&Miss { handle, address, object, order }) {
             Served::At(pointer) => Some(pointer),
             Served::Unforeseen(pointer) => {
                 self.sections[section]
                     .runahead()
                     .into_iter()
-                    .for_each(|runahead| self.runaheads.leads[runahead].missed());
-                self.runaheads.leads.iter_mut().for_each(Lead::hear_of_miss);
+                    .for_each(|runahead| self.runaheads.slices[runahead].missed());
+                self.runaheads.slices.iter_mut().for_each(SliceState::hear_of_miss);
                 Some(pointer)
             }
             Served::Refused => None,
         }
     }
 
-    /// Prepares for an access in place, and widens its window as far as the claims allow.
+    /// Prepares for an access in place, and widens its batch as far as the claims allow.
     fn reach(&mut self, index: usize, address: usize, bytes: usize) {
-        let (port, bytes) = (self.ports[index], address..address.saturating_add(bytes.max(1)));
-        self.make_way(&bytes, port.stores(), None);
-        let gap = self.claims.gap(address, port.stores());
+        let (handle, bytes) = (self.handles[index], address..address.saturating_add(bytes.max(1)));
+        self.make_way(&bytes, handle.stores(), None);
+        let gap = self.claims.gap(address, handle.stores());
         let nest_lines = self.tile_lines();
-        let section = &mut self.sections[port.access.section as usize];
+        let section = &mut self.sections[handle.access.section as usize];
         let hinted = match self.job.cache.object_at(address) {
             _ if section.spec.kind == Kind::Guard => {
-                start_sweep(bytes, if port.stores() { Intent::Write } else { Intent::Read });
+                start_sweep(bytes, if handle.stores() { Intent::Write } else { Intent::Read });
                 gap.clone()
             }
             Some(object) => section.reach(self.job, object, bytes, nest_lines),
@@ -305,7 +315,7 @@ impl Frame {
         };
         let range = gap.start.max(hinted.start)..gap.end.min(hinted.end);
         if range.contains(&address) {
-            section.open(port, Side::Loop, &range, range.start, address);
+            section.open(handle, Side::Loop, &range, range.start, address);
         }
     }
 
@@ -326,7 +336,7 @@ impl Frame {
     #[inline(never)]
     fn turn(&mut self, index: usize, address: usize) -> Option<Range<usize>> {
         let section = &mut self.sections[index];
-        if section.spec.kind == Kind::Gather && section.spec.aligned == 0 && !section.is_interleaved {
+        if section.spec.kind == Kind::Gather && section.spec.lookup == Lookup::InOrder && !section.is_interleaved {
             self.job
                 .cache
                 .object_at(address)
@@ -365,7 +375,7 @@ impl Frame {
         }
         self.make_way(&range, writes, Some(index));
         // Windows in place may cover the object.
-        self.ports.iter().for_each(|port| port.close_views());
+        self.handles.iter().for_each(|handle| handle.close_views());
         // The version comes first, as a later restriction moves it on.
         let version = object.version();
         let range =
@@ -391,7 +401,7 @@ impl Frame {
         section.clear();
         self.claims.remove(index);
         if let Some(runahead) = section.runahead().filter(|_| section.spec.kind == Kind::Gather) {
-            self.runaheads.leads[runahead].give_up();
+            self.runaheads.slices[runahead].give_up();
         }
     }
 }
@@ -399,7 +409,7 @@ impl Frame {
 impl Drop for Frame {
     fn drop(&mut self) {
         self.rest();
-        // SAFETY: `new` leaked this box, and the ports go with the frame.
+        // SAFETY: `new` leaked this box, and the handles go with the frame.
         drop(unsafe { Box::from_raw(self.slots.as_ptr()) });
     }
 }

@@ -86,11 +86,11 @@ impl Frame {
             cycles[modes.choice_of_section(index)] = section.is_in_use(own_cycles).then_some(own_cycles);
         }
         let mut sharing_cycles = 0;
-        for (runahead, lead) in self.runaheads.leads.iter_mut().enumerate() {
-            let own_cycles = std::mem::take(&mut lead.cycles);
+        for (runahead, slice) in self.runaheads.slices.iter_mut().enumerate() {
+            let own_cycles = std::mem::take(&mut slice.cycles);
             let forecasts = self.sections.iter().any(|section| section.forecaster == Some(runahead));
             cycles[modes.choice_of_runahead(runahead)] =
-                (lead.is_local || forecasts && own_cycles > 0).then_some(own_cycles);
+                (slice.is_local || forecasts && own_cycles > 0).then_some(own_cycles);
             if self.is_sharing
                 && self.sharing.is_some_and(|section| self.sections[section].runahead() == Some(runahead))
             {
@@ -116,15 +116,17 @@ impl Frame {
                 self.sections[index]
                     .runahead()
                     .into_iter()
-                    .for_each(|runahead| self.runaheads.leads[runahead].start_over());
+                    .for_each(|runahead| self.runaheads.slices[runahead].start_over());
             }
             self.sections[index].cycles = 0;
         }
-        for (runahead, lead) in self.runaheads.leads.iter_mut().enumerate() {
-            if std::mem::replace(&mut lead.prefetches, modes.prefetches(runahead)) != lead.prefetches && lead.is_local {
-                lead.give_up();
+        for (runahead, slice) in self.runaheads.slices.iter_mut().enumerate() {
+            if std::mem::replace(&mut slice.prefetches, modes.prefetches(runahead)) != slice.prefetches
+                && slice.is_local
+            {
+                slice.give_up();
             }
-            lead.cycles = 0;
+            slice.cycles = 0;
         }
         (self.departure, self.entries) = (Departure::default(), 0);
         self.meter.restart();

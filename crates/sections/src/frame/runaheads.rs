@@ -6,7 +6,7 @@ use farside_abi::{Order, Runahead};
 use farside_governor::batch::{Batches, Outcome};
 
 use crate::readable::Snapshot;
-use crate::runahead::{GroupPrefetch, Walk};
+use crate::runahead::{GroupPrefetch, Rounds};
 
 /// So many misses of sectors, none further from the last than this, mean that the loop is not where the slice went.
 const LOST_STREAK: u32 = 4;
@@ -14,55 +14,55 @@ const STREAK_GAP_ITERATIONS: i64 = 4;
 /// A stream may be read only for rows that pass a filter, or that have matched in a later round. Its first peek in so many
 /// iterations tells it where a new chunk begins.
 const ANCHOR_ITERATIONS: usize = 64;
-/// More than any window.
-const STANDBY_CREDIT: i64 = 1 << 50;
-/// A relief costs the outer slice its window, which is worth a few misses.
+/// More than any batch.
+const STANDBY_ITERATIONS: i64 = 1 << 50;
+/// A relief costs the outer slice its batch, which is worth a few misses.
 const MOST_STANDBY_MISSES: u32 = 4;
 /// A fault in a slice usually only spares the real loop one, and read-ahead keeps a sweep under this many in a run. A
 /// slice that takes more has probably strayed.
 const MOST_FAULTS: u64 = 16;
 /// What a slice may spend on strays for each iteration that it gets through, and how many it starts with.
-const STRAYED_FUEL: i64 = 2048;
-const FIRST_STRAYS: i64 = 8;
+const WILD_FUEL_PER_ITERATION: i64 = 2048;
+const WILD_HEAD_START_ITERATIONS: i64 = 8;
 
 /// One slice, and the real loop's place behind it.
-pub(super) struct Lead {
+pub(super) struct SliceState {
     slot: NonNull<Runahead>,
     pub batches: Batches,
     /// The time that it has taken since the frame's last report.
     pub cycles: u64,
-    /// Its last window needed nothing from lenders. Then it runs only if the governor says that it `prefetches`.
+    /// Its last batch needed nothing from lenders. Then it runs only if the governor says that it `prefetches`.
     pub is_local: bool,
     pub prefetches: bool,
-    /// How many sectors the thread had missed when its last window began.
+    /// How many sectors the thread had missed when its last batch began.
     pub sector_misses: usize,
-    pub walk: Walk,
-    /// The walk is for the window after the real loop's.
+    pub rounds: Rounds,
+    /// The walk is for the batch after the real loop's.
     pub is_ahead: bool,
     /// It has got further since the loop last asked for credit.
     pub has_moved: bool,
-    /// Iterations of the real loop's window that it has not been given credit for yet, and how many it gets at a time.
-    pub withheld: i64,
-    pub instalment: i64,
+    /// Iterations of the real loop's batch that it has not been given credit for yet, and how many it gets at a time.
+    pub uncounted: i64,
+    pub interval: i64,
     /// What is withheld of the current instalment, which is paid in steps if there is something to prefetch between them.
-    owed: i64,
+    interval_left: i64,
     step: Option<i64>,
-    /// How many iterations close together have missed a sector, and what was left of the window at the last.
+    /// How many iterations close together have missed a sector, and what was left of the batch at the last.
     streak: (u32, i64),
     /// How many accesses have missed since it last began to stand by.
     standby_misses: u32,
 }
 
 pub(super) struct Runaheads {
-    pub leads: Vec<Lead>,
+    pub slices: Vec<SliceState>,
     /// The job's count of faults when the running slice first turned to memory that may not be mapped.
     first_faults: Option<u64>,
     /// The slice that is running, and whether it has run out of room.
     running: usize,
     full: bool,
     /// What it has spent on strays in this run.
-    strayed_fuel: i64,
-    /// By section: whether the stream knows where the real loop is. A window's first peek tells it.
+    wild_fuel: i64,
+    /// By section: whether the stream knows where the real loop is. A batch's first peek tells it.
     anchored: Vec<bool>,
     /// By access.
     snapshots: Vec<Option<Snapshot>>,
@@ -70,51 +70,51 @@ pub(super) struct Runaheads {
     epoch: Option<u64>,
 }
 
-impl Lead {
+impl SliceState {
     #[inline]
     pub fn slot(&mut self) -> &mut Runahead {
         // SAFETY: compiled code is not running while the runtime is.
         unsafe { self.slot.as_mut() }
     }
 
-    /// The iterations that are left of the real loop's window.
+    /// The iterations that are left of the real loop's batch.
     #[inline]
     fn left(&mut self) -> i64 {
-        self.slot().credit + self.slot().suspended + self.withheld
+        self.slot().countdown + self.slot().set_aside + self.uncounted
     }
 
-    /// Starts the real loop on a window, which it gets in `instalments`. Its first iteration has begun already.
-    pub fn open(&mut self, outcome: Outcome, instalments: i64) {
+    /// Starts the real loop on a batch, which it gets in `intervals`. Its first iteration has begun already.
+    pub fn open(&mut self, outcome: Outcome, intervals: i64) {
         self.batches.finish(outcome);
-        self.withheld = outcome.visited.cast_signed() as i64;
-        self.instalment = (self.withheld / instalments).max(1);
-        self.step = self.walk.group_prefetch.hand_over(outcome.visited).and_then(|step| i64::try_from(step).ok());
-        self.pay();
+        self.uncounted = outcome.visited.cast_signed() as i64;
+        self.interval = (self.uncounted / intervals).max(1);
+        self.step = self.rounds.group_prefetch.hand_over(outcome.visited).and_then(|step| i64::try_from(step).ok());
+        self.begin_interval();
     }
 
     /// Gives the real loop its next instalment.
-    pub fn pay(&mut self) {
-        self.owed = self.instalment;
-        self.pay_step();
+    pub fn begin_interval(&mut self) {
+        self.interval_left = self.interval;
+        self.extend_countdown();
     }
 
     /// Gives it more of the current one. False if it has had all of that.
     #[inline]
-    pub fn pay_step(&mut self) -> bool {
-        let iterations = self.owed.min(self.withheld).min(self.step.unwrap_or(i64::MAX));
+    pub fn extend_countdown(&mut self) -> bool {
+        let iterations = self.interval_left.min(self.uncounted).min(self.step.unwrap_or(i64::MAX));
         if iterations == 0 {
             return false;
         }
-        (self.owed, self.withheld) = (self.owed - iterations, self.withheld - iterations);
-        self.slot().credit = iterations - 1;
+        (self.interval_left, self.uncounted) = (self.interval_left - iterations, self.uncounted - iterations);
+        self.slot().countdown = iterations - 1;
         if let Some(step) = self.step {
-            let unwarmed = usize::try_from(self.withheld - step).unwrap_or(0);
-            self.walk.group_prefetch.prefetch_up_to(self.batches.iterations().saturating_sub(unwarmed));
+            let unprefetched = usize::try_from(self.uncounted - step).unwrap_or(0);
+            self.rounds.group_prefetch.prefetch_up_to(self.batches.iterations().saturating_sub(unprefetched));
         }
         true
     }
 
-    /// Which iteration of its window the real loop is in.
+    /// Which iteration of its batch the real loop is in.
     #[inline]
     pub fn iteration(&mut self) -> u16 {
         let left = usize::try_from(self.left()).unwrap_or(0);
@@ -131,32 +131,32 @@ impl Lead {
 
     /// Lets its loop run on without it, until accesses miss or the loop is entered again.
     pub fn stand_by(&mut self) {
-        (self.slot().credit, self.withheld, self.is_ahead, self.standby_misses) = (STANDBY_CREDIT, 0, false, 0);
+        (self.slot().countdown, self.uncounted, self.is_ahead, self.standby_misses) = (STANDBY_ITERATIONS, 0, false, 0);
     }
 
     /// Some gather has missed. A slice that stands by is called after a few such.
     pub fn hear_of_miss(&mut self) {
-        if self.slot().credit > STANDBY_CREDIT / 2 {
+        if self.slot().countdown > STANDBY_ITERATIONS / 2 {
             self.standby_misses += 1;
             if self.standby_misses >= MOST_STANDBY_MISSES {
-                self.slot().credit = 0;
+                self.slot().countdown = 0;
             }
         }
     }
 
     /// Whether it has stopped standing by because of misses. It says so once.
-    pub fn is_summoned(&mut self) -> bool {
+    pub fn has_stopped_standing_by(&mut self) -> bool {
         std::mem::take(&mut self.standby_misses) >= MOST_STANDBY_MISSES
     }
 
-    /// Restores the credit that was suspended. False if there was none, or if sectors have been missed so thickly that
-    /// the rest of the window is given up.
+    /// Restores the credit that was set_aside. False if there was none, or if sectors have been missed so thickly that
+    /// the rest of the batch is given up.
     pub fn resume(&mut self) -> bool {
         let (left, slot) = (self.left(), self.slot());
-        let (suspended, has_missed) = (std::mem::take(&mut slot.suspended), std::mem::take(&mut slot.has_missed));
-        slot.credit += suspended;
-        if suspended == 0 || !has_missed {
-            return suspended > 0;
+        let (set_aside, has_missed) = (std::mem::take(&mut slot.set_aside), std::mem::take(&mut slot.has_missed));
+        slot.countdown += set_aside;
+        if set_aside == 0 || !has_missed {
+            return set_aside > 0;
         }
         let is_close = (0..=STREAK_GAP_ITERATIONS).contains(&(self.streak.1 - left));
         self.streak = (if is_close { self.streak.0 + 1 } else { 1 }, left);
@@ -175,15 +175,15 @@ impl Lead {
     /// Gives back its memory. Its sections' buffers have gone.
     pub fn rest(&mut self) {
         self.batches.start_again();
-        (self.walk, self.is_ahead) = (Walk::default(), false);
+        (self.rounds, self.is_ahead) = (Rounds::default(), false);
     }
 
     /// Makes the loop look ahead afresh at its next iteration.
     pub fn give_up(&mut self) {
         let left = self.left();
         self.batches.give_up(left);
-        (self.slot().credit, self.withheld, self.is_ahead) = (0, 0, false);
-        self.slot().suspended = 0;
+        (self.slot().countdown, self.uncounted, self.is_ahead) = (0, 0, false);
+        self.slot().set_aside = 0;
     }
 
     /// The same, after its sections have changed their modes.
@@ -198,58 +198,58 @@ impl Runaheads {
     ///
     /// The slots must outlive this, and be used by one thread at a time.
     pub unsafe fn new(slots: impl Iterator<Item = NonNull<Runahead>>, accesses: usize, sections: usize) -> Self {
-        let lead = |slot| Lead {
+        let slice = |slot| SliceState {
             slot,
             batches: Batches::default(),
             cycles: 0,
             is_local: false,
             prefetches: true,
             sector_misses: 0,
-            walk: Walk::default(),
+            rounds: Rounds::default(),
             is_ahead: false,
             has_moved: false,
-            withheld: 0,
-            instalment: 0,
-            owed: 0,
+            uncounted: 0,
+            interval: 0,
+            interval_left: 0,
             step: None,
             streak: (0, 0),
             standby_misses: 0,
         };
         let snapshots = std::iter::repeat_with(|| None).take(accesses).collect();
         Self {
-            leads: slots.map(lead).collect(),
+            slices: slots.map(slice).collect(),
             first_faults: None,
             running: 0,
             full: false,
-            strayed_fuel: 0,
+            wild_fuel: 0,
             anchored: vec![false; sections],
             snapshots,
             epoch: None,
         }
     }
 
-    pub fn forget_residents(&mut self) {
-        self.leads.iter_mut().for_each(|lead| lead.walk.group_prefetch.forget_residents());
+    pub fn forget_pinned_objects(&mut self) {
+        self.slices.iter_mut().for_each(|slice| slice.rounds.group_prefetch.forget_pinned_objects());
     }
 
     pub fn adopt(&mut self, frame: usize) {
-        self.leads
+        self.slices
             .iter_mut()
             .enumerate()
-            .for_each(|(index, lead)| *lead.slot() = Runahead { frame, index, ..Runahead::default() });
+            .for_each(|(index, slice)| *slice.slot() = Runahead { frame, index, ..Runahead::default() });
     }
 
     #[inline]
     pub fn entered(&mut self) {
-        for lead in &mut self.leads {
-            let left = lead.left();
-            lead.batches.entered(left);
+        for slice in &mut self.slices {
+            let left = slice.left();
+            slice.batches.entered(left);
         }
     }
 
     /// A slice is about to run, from where the real loop is if `from_loop`. True if its views are out of date.
     pub fn start(&mut self, runahead: usize, from_loop: bool, epoch: u64) -> bool {
-        (self.running, self.full, self.strayed_fuel) = (runahead, false, 0);
+        (self.running, self.full, self.wild_fuel) = (runahead, false, 0);
         self.first_faults = None;
         if from_loop {
             self.anchored.fill(false);
@@ -261,7 +261,7 @@ impl Runaheads {
     #[inline]
     pub fn is_in_step(&mut self, section: usize, order: Order) -> bool {
         order.iteration() < ANCHOR_ITERATIONS
-            && !self.leads[self.running].is_ahead
+            && !self.slices[self.running].is_ahead
             && !std::mem::replace(&mut self.anchored[section], true)
     }
 
@@ -273,29 +273,30 @@ impl Runaheads {
     /// The running slice's.
     #[inline]
     pub fn group_prefetch(&mut self) -> &mut GroupPrefetch {
-        &mut self.leads[self.running].walk.group_prefetch
+        &mut self.slices[self.running].rounds.group_prefetch
     }
 
     /// Makes the running slice return, as there is no room for what it wants.
     pub fn stop(&mut self) {
         self.full = true;
-        let slot = self.leads[self.running].slot();
+        let slot = self.slices[self.running].slot();
         (slot.limit, slot.waiting_end, slot.fuel) = (0, 0, 0);
     }
 
     /// The running slice has returned. True if its round is over.
     pub fn returned(&mut self) -> bool {
-        let lead = &mut self.leads[self.running];
-        let slot = *lead.slot();
-        lead.walk.absorb(&slot, self.full)
+        let slice = &mut self.slices[self.running];
+        let slot = *slice.slot();
+        slice.rounds.absorb(&slot, self.full)
     }
 
     /// Counts so many trips against the running slice, for a read of what is not the job's data. If it makes many of those
     /// and gets no further, it is going round in circles.
     pub fn spend(&mut self, fuel: i64, order: Order) {
-        self.strayed_fuel += fuel;
-        let is_lost = self.strayed_fuel > STRAYED_FUEL * (FIRST_STRAYS + i64::from(order.0 >> 16));
-        let slot = self.leads[self.running].slot();
+        self.wild_fuel += fuel;
+        let is_lost = self.wild_fuel
+            > WILD_FUEL_PER_ITERATION * (WILD_HEAD_START_ITERATIONS + order.iteration().cast_signed() as i64);
+        let slot = self.slices[self.running].slot();
         slot.fuel = if is_lost { 0 } else { slot.fuel - fuel };
     }
 

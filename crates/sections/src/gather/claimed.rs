@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use farside_abi::LINE_BYTES;
 
-use crate::port::Port;
+use crate::handle::AccessHandle;
 
 const ENTRIES: usize = 4096;
 
@@ -17,11 +17,14 @@ pub(crate) struct ClaimedLines(Vec<u32>);
 
 impl ClaimedLines {
     /// Enters the line of an address in a claimed object. A record in an object's last line might end beyond it.
-    pub fn add(&mut self, address: usize, object: &Range<usize>, ports: &[Port]) {
+    pub fn add(&mut self, address: usize, object: &Range<usize>, handles: &[AccessHandle]) {
         if self.0.is_empty() {
             self.0 = vec![0; ENTRIES];
-            let table = self.0.as_ptr().addr();
-            ports.iter().for_each(|port| port.edit(|window| (window.table, window.mask) = (table, ENTRIES - 1)));
+            let table = self.0.as_ptr();
+            for handle in handles {
+                handle
+                    .edit(|slot| (slot.buffer.ordered.claimed_lines, slot.buffer.ordered.mask) = (table, ENTRIES - 1));
+            }
         }
         let number = address / LINE_BYTES;
         if object.start <= number * LINE_BYTES && (number + 1) * LINE_BYTES + farside_abi::MAX_WIDTH <= object.end {

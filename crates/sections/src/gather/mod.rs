@@ -2,12 +2,13 @@
 //!
 //! The loop finds them again [in the order](ordered) in which the slice asked, or else [by hashing](hashed) their addresses.
 
+pub mod batch;
 pub mod claimed;
+pub mod double;
 pub mod forecast;
 pub mod hashed;
-pub mod lines;
 pub mod ordered;
-pub mod space;
+pub mod records;
 pub mod strays;
 pub mod table;
 pub mod trace;

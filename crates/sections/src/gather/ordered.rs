@@ -1,32 +1,30 @@
-//! Traced gathers: the records that a loop only reads, from anywhere, requested a window at a time.
+//! Traced gathers: the records that a loop only reads, from anywhere, requested a batch at a time.
 //!
-//! The runahead slice *wants* lines by appending them to the [trace](super::trace), and at the end of its round they are
-//! [requested](super::lines). The real loop then finds them there in order. Lines that nobody foresaw go to a
-//! [table](super::table) instead. A gather may have a second [space](super::space), which its slice
+//! The runahead slice *wants* records by appending them to the [trace](super::trace), and at the end of its round they are
+//! [requested](super::records). The real loop then finds them there in order. Records that nobody foresaw go to a
+//! [table](super::table) instead. A gather may have a second [space](super::batch), which its slice
 //! fills while the loop uses the first.
 
 use std::ops::Range;
 
 use farside_abi::{MAX_WIDTH, Section};
 
+use super::batch::{BatchBuffer, FEWEST_RECORDS, Full, Source};
 use super::claimed::ClaimedLines;
+use super::double::DoubleBuffer;
 use super::forecast::Forecast;
-use super::space::{FEWEST_LINES, Full, Source, Space};
 use super::strays::Strays;
-use crate::buffers::{Ask, Buffers, Peeked, Served};
+use crate::buffers::{Ahead, Batched, Buffer, Miss, Served};
+use crate::counters::Counters;
+use crate::handle::AccessHandle;
 use crate::job::Job;
-use crate::port::Port;
-use crate::tally::Tally;
 
 pub(crate) struct OrderedGather {
     job: &'static Job,
-    tally: &'static Tally,
-    ports: Vec<Port>,
-    line_bytes: usize,
-    /// The one that the windows point to: the real loop's, unless the gather faces ahead.
-    space: Space,
-    other: Option<Space>,
-    faces_ahead: bool,
+    counters: &'static Counters,
+    handles: Vec<AccessHandle>,
+    record_bytes: usize,
+    batch: DoubleBuffer<BatchBuffer>,
     forecast: Option<Forecast>,
     strays: Strays,
     /// Once its accesses are known to pick among several objects.
@@ -34,86 +32,92 @@ pub(crate) struct OrderedGather {
 }
 
 impl OrderedGather {
-    pub fn new(job: &'static Job, section: &Section, ports: &[Port], tally: &'static Tally) -> Option<Self> {
-        let line_bytes = section.line_bytes as usize;
-        if !(1..=MAX_WIDTH).contains(&line_bytes) || ports.iter().any(|port| port.stores()) {
+    pub fn new(
+        job: &'static Job,
+        section: &Section,
+        handles: &[AccessHandle],
+        counters: &'static Counters,
+    ) -> Option<Self> {
+        let record_bytes = section.record_bytes as usize;
+        if !(1..=MAX_WIDTH).contains(&record_bytes) || handles.iter().any(|handle| handle.stores()) {
             return None;
         }
-        tally.set_line(line_bytes);
-        let (space, strays) = (Space::new(job, line_bytes, FEWEST_LINES, tally)?, Strays::default());
-        let (forecasts, ports): (Vec<Port>, _) = ports.iter().partition(|port| port.forecaster().is_some());
-        let forecast = (!forecasts.is_empty()).then(|| Forecast::new(job, line_bytes, forecasts, tally));
+        counters.set_unit_bytes(record_bytes);
+        let (batch, strays) = (BatchBuffer::new(job, record_bytes, FEWEST_RECORDS, counters)?, Strays::default());
+        let (forecasts, handles): (Vec<AccessHandle>, _) =
+            handles.iter().partition(|handle| handle.forecaster().is_some());
+        let forecast = (!forecasts.is_empty()).then(|| Forecast::new(job, record_bytes, forecasts, counters));
         let gather = Self {
             job,
-            tally,
-            ports,
-            line_bytes,
-            space,
-            other: None,
-            faces_ahead: false,
+            counters,
+            handles,
+            record_bytes,
+            batch: DoubleBuffer::new(batch),
             forecast,
             strays,
             claimed: None,
         };
-        gather.open_windows();
+        gather.open_slots();
         Some(gather)
     }
 
-    fn open_windows(&self) {
-        self.ports.iter().for_each(|port| port.edit(|window| window.trace = self.space.trace.address()));
+    fn open_slots(&self) {
+        self.batch.show_to(&self.handles);
     }
 
-    /// The line that holds an access. `None` if it is not all in the object.
+    /// The record that holds an access. `None` if it is not all in the object.
     #[inline]
-    fn line_of(&self, ask: &Ask) -> Option<usize> {
-        let line = ask.address - ask.port.access.offset as usize;
-        (ask.object.start <= line && line + self.line_bytes <= ask.object.end).then_some(line)
+    fn record_of(&self, miss: &Miss) -> Option<usize> {
+        let record = miss.address - miss.handle.access.offset as usize;
+        (miss.object.start <= record && record + self.record_bytes <= miss.object.end).then_some(record)
     }
 
-    /// Fetches a line that nobody foresaw, and those that are likely to be missed next. To make room, it may end the
-    /// window.
+    /// Fetches a record that nobody foresaw, and those that are likely to be missed next. To make room, it may end the
+    /// batch.
     #[cold]
-    fn fetch_now(&mut self, line: usize, object: &Range<usize>) {
-        let _miss = self.tally.serve_miss();
-        if self.space.fetch_room() == 0 {
-            self.space.empty(self.space.capacity);
+    fn fetch_now(&mut self, record: usize, object: &Range<usize>) {
+        let _miss = self.counters.serve_miss();
+        if self.batch.fetch_room() == 0 {
+            let capacity = self.batch.capacity;
+            self.batch.empty(capacity);
         }
-        let most_bytes = (self.space.fetch_room() - 1) * self.line_bytes;
-        let wished = self.strays.missed(&(line..line + self.line_bytes), object, most_bytes);
-        self.space.fetch(wished.clone().step_by(self.line_bytes).take(wished.len() / self.line_bytes));
+        let most_bytes = (self.batch.fetch_room() - 1) * self.record_bytes;
+        let wished = self.strays.missed(&(record..record + self.record_bytes), object, most_bytes);
+        self.batch.fetch(wished.clone().step_by(self.record_bytes).take(wished.len() / self.record_bytes));
     }
 }
 
-impl Buffers for OrderedGather {
-    fn access(&mut self, ask: &Ask) -> Served {
-        let Some(line) = self.line_of(ask) else { return Served::Refused };
-        if let Some(place) = self.space.find(line, ask.order) {
-            return Served::At(place + (ask.address - line));
+impl Buffer for OrderedGather {
+    fn access(&mut self, miss: &Miss) -> Served {
+        let Some(record) = self.record_of(miss) else { return Served::Refused };
+        if let Some(place) = self.batch.find(record, miss.order) {
+            return Served::At(place + (miss.address - record));
         }
-        self.fetch_now(line, &ask.object);
-        self.space
-            .find(line, ask.order)
-            .map_or(Served::Refused, |place| Served::Unforeseen(place + (ask.address - line)))
+        self.fetch_now(record, &miss.object);
+        self.batch
+            .find(record, miss.order)
+            .map_or(Served::Refused, |place| Served::Unforeseen(place + (miss.address - record)))
     }
 
-    fn peek(&mut self, ask: &Ask, now: bool) -> Peeked {
-        let Some(line) = self.line_of(ask) else { return Peeked::Later };
-        if let Some(forecast) = self.forecast.as_mut().filter(|_| ask.port.forecaster().is_some()) {
-            return forecast.peek(ask, now);
+    fn access_ahead(&mut self, miss: &Miss, _: bool) -> Ahead {
+        let Some(record) = self.record_of(miss) else { return Ahead::Later };
+        if let Some(forecast) = self.forecast.as_mut().filter(|_| miss.handle.forecaster().is_some()) {
+            return forecast.access_ahead(miss);
         }
-        self.claimed.iter_mut().for_each(|claimed| claimed.add(line, &ask.object, &self.ports));
+        self.claimed.iter_mut().for_each(|claimed| claimed.add(record, &miss.object, &self.handles));
         // With the table, a test of one object's range would only be a branch that no processor predicts.
-        let lines = if self.claimed.is_some() { 0..0 } else { Space::starts_in(&ask.object, self.line_bytes) };
-        match self.space.peek(line, ask.order, &lines) {
-            Ok(place) => place.map_or(Peeked::Later, |place| Peeked::At(place + (ask.address - line))),
-            Err(Full) => Peeked::Full,
+        let records =
+            if self.claimed.is_some() { 0..0 } else { BatchBuffer::starts_in(&miss.object, self.record_bytes) };
+        match self.batch.access_ahead(record, miss.order, &records) {
+            Ok(place) => place.map_or(Ahead::Later, |place| Ahead::At(place + (miss.address - record))),
+            Err(Full) => Ahead::Full,
         }
     }
 
     fn release(&mut self) {}
 
     fn clear(&mut self) {
-        std::iter::once(&mut self.space).chain(&mut self.other).for_each(|space| space.empty(space.used()));
+        self.batch.halves_mut().for_each(|batch| batch.empty(batch.used()));
         self.forecast.iter_mut().for_each(Forecast::clear);
         self.claimed.iter_mut().for_each(ClaimedLines::clear);
     }
@@ -123,64 +127,65 @@ impl Buffers for OrderedGather {
         true
     }
 
-    fn is_fragile(&self) -> bool {
-        self.space.lines.fragile
-            || self.other.as_ref().is_some_and(|other| other.lines.fragile)
-            || self.forecast.as_ref().is_some_and(Forecast::is_fragile)
+    fn is_unversioned(&self) -> bool {
+        self.batch.halves().any(|batch| batch.records.unversioned)
+            || self.forecast.as_ref().is_some_and(Forecast::is_unversioned)
     }
 
+    fn batched(&mut self) -> Option<&mut dyn Batched> {
+        Some(self)
+    }
+
+    fn forecast(&mut self) -> Option<&mut dyn Batched> {
+        Some(self.forecast.as_mut()?)
+    }
+}
+
+impl Batched for OrderedGather {
     fn begin_batch(&mut self, iterations: usize) {
-        let last = self.other.as_ref().filter(|_| self.faces_ahead).unwrap_or(&self.space);
-        let lines = if last.overflowed { 3 } else { 1 } * last.used() * iterations / last.iterations.max(1);
-        let capacity = (lines.next_power_of_two() / 4 * 5).min(Space::most_lines(self.job, self.line_bytes));
-        if lines > self.space.capacity && capacity > self.space.capacity + self.space.capacity / 8 {
-            Space::new(self.job, self.line_bytes, capacity, self.tally)
+        let last = self.batch.of_loop();
+        let records = if last.overflowed { 3 } else { 1 } * last.used() * iterations / last.iterations.max(1);
+        let capacity =
+            (records.next_power_of_two() / 4 * 5).min(BatchBuffer::most_records(self.job, self.record_bytes));
+        if records > self.batch.capacity && capacity > self.batch.capacity + self.batch.capacity / 8 {
+            BatchBuffer::new(self.job, self.record_bytes, capacity, self.counters)
                 .into_iter()
-                .for_each(|space| self.space = space);
-            self.open_windows();
+                .for_each(|batch| *self.batch = batch);
+            self.open_slots();
         }
-        self.space.empty(lines + lines / 4);
-        (self.space.iterations, self.space.overflowed) = (iterations, false);
+        self.batch.empty(records + records / 4);
+        (self.batch.iterations, self.batch.overflowed) = (iterations, false);
         self.forecast.iter_mut().for_each(Forecast::reclaim);
     }
 
-    fn face_ahead(&mut self, ahead: bool) -> bool {
-        if ahead == self.faces_ahead {
-            return true;
-        }
-        // A forecast's lines are reclaimed when a window begins, so no other window may be using them.
-        if self.other.is_none() && self.forecast.is_none() {
-            self.other = Space::new(self.job, self.line_bytes, self.space.capacity, self.tally);
-        }
-        let Some(other) = &mut self.other else { return false };
-        std::mem::swap(&mut self.space, other);
-        self.faces_ahead = ahead;
-        self.open_windows();
-        true
-    }
-
-    fn forecast(&mut self) -> Option<&mut dyn Buffers> {
-        Some(self.forecast.as_mut()?)
+    fn select_next(&mut self, is_next: bool) -> bool {
+        // A forecast's records are reclaimed when a batch begins, so no other batch may be using them.
+        let make = |first: &BatchBuffer| {
+            self.forecast
+                .is_none()
+                .then(|| BatchBuffer::new(self.job, self.record_bytes, first.capacity, self.counters))?
+        };
+        self.batch.select(is_next, make, |batch| batch.show_to(&self.handles))
     }
 
     fn promote(&mut self) {
-        self.face_ahead(true);
-        self.faces_ahead = false;
+        self.select_next(true);
+        self.batch.give_to_loop();
     }
 
     fn send(&mut self) -> bool {
-        self.space.request(self.forecast.as_mut().map(|forecast| forecast as &mut dyn Source))
+        self.batch.request(self.forecast.as_mut().map(|forecast| forecast as &mut dyn Source))
     }
 
     fn seal(&mut self) {
-        self.space.seal();
+        self.batch.seal();
     }
 
     fn has_arrived(&self) -> bool {
-        self.space.lines.has_arrived()
+        self.batch.records.has_arrived()
     }
 
     fn receive(&mut self) {
-        self.space.lines.wait();
+        self.batch.records.wait();
     }
 }

@@ -11,7 +11,7 @@ use farside_governor::budget::{Bid, Budget, Fallback, Pinned};
 use parking_lot::Mutex;
 
 use super::prefetch::prefetch;
-use crate::tally::Tally;
+use crate::counters::Counters;
 
 /// One object's stay.
 pub(crate) struct Pin {
@@ -88,13 +88,13 @@ impl PinnedObjects {
     }
 
     /// Maps all of a pinned object. Threads that call this together share the work, as each skips what is under way.
-    pub fn load(&self, cache: &Cache, object: Object, intent: Intent, tally: &Tally) {
+    pub fn load(&self, cache: &Cache, object: Object, intent: Intent, counters: &Counters) {
         const AHEAD_LINES: usize = 3;
         let committed = object.range().step_by(LINE_BYTES).filter(|&line| cache.place(line).is_some());
         let lines: Vec<usize> = committed.take(object.committed_bytes() / LINE_BYTES).collect();
         let (mut mine, mut fetched_lines, began) = (std::collections::VecDeque::new(), 0, Instant::now());
         for &line in &lines {
-            if prefetch(cache, line, intent, tally) {
+            if prefetch(cache, line, intent, counters) {
                 mine.push_back(line);
                 fetched_lines += 1;
             }

@@ -3,13 +3,13 @@
 use farside_abi::LINE_BYTES;
 use farside_cache::{Cache, Home, Intent};
 
-use crate::tally::Tally;
+use crate::counters::Counters;
 
 /// Starts to fetch a line that is on the lenders. True if this call started it.
-pub(crate) fn prefetch(cache: &Cache, line: usize, intent: Intent, tally: &Tally) -> bool {
+pub(crate) fn prefetch(cache: &Cache, line: usize, intent: Intent, counters: &Counters) -> bool {
     let started = matches!(cache.home(line), Home::Lenders { .. }) && cache.prefetch(line, intent);
     if started {
-        tally.fetched(LINE_BYTES);
+        counters.fetched(LINE_BYTES);
     }
     started
 }

@@ -10,11 +10,11 @@ use farside_cache::{Booking, Cache, Hold, Intent};
 use farside_governor::budget::Use;
 
 use super::prefetch::prefetch;
+use crate::counters::Counters;
 use crate::job::Job;
-use crate::tally::Tally;
 
 /// How many retired lines are remembered. A return to one shows that the tile is wider than we thought.
-const GHOST_LINES: usize = 16;
+const REMEMBERED_LINES: usize = 16;
 /// Threads that share a sweep each see it in jumps of about their number.
 const LONGEST_STEP_LINES: usize = 48;
 
@@ -22,11 +22,11 @@ const LONGEST_STEP_LINES: usize = 48;
 pub(crate) struct Tile {
     intent: Intent,
     is_random: bool,
-    tally: &'static Tally,
+    counters: &'static Counters,
     /// The lines in use, the most recent last.
     held: VecDeque<(usize, Hold)>,
     width_lines: usize,
-    ghosts: VecDeque<usize>,
+    retired: VecDeque<usize>,
     /// The last line that was new, and the step that led to it.
     last: Option<(usize, isize)>,
     /// The furthest line that has been prefetched.
@@ -37,15 +37,15 @@ pub(crate) struct Tile {
 
 impl Tile {
     pub fn new(spec: &'static Section, intent: Intent) -> Self {
-        let tally = Tally::named(spec, "tile");
-        tally.set_line(LINE_BYTES);
+        let counters = Counters::named(spec, "tile");
+        counters.set_unit_bytes(LINE_BYTES);
         Self {
             intent,
             is_random: spec.density > 0.0,
-            tally,
+            counters,
             held: VecDeque::new(),
             width_lines: if spec.range_share > 0.0 { 3 } else { 2 },
-            ghosts: VecDeque::new(),
+            retired: VecDeque::new(),
             last: None,
             frontier: 0,
             booked: Vec::new(),
@@ -82,7 +82,7 @@ impl Tile {
 
     /// The line that was retired last. When it changes, earlier ranges may cover a line that has gone.
     pub fn last_retired(&self) -> Option<usize> {
-        self.ghosts.back().copied()
+        self.retired.back().copied()
     }
 
     fn visit(&mut self, job: &Job, object: &Range<usize>, line: usize, nest_lines: usize) {
@@ -91,7 +91,7 @@ impl Tile {
             self.held.extend(hold);
             return;
         }
-        let (cache, began, returned) = (job.cache, Instant::now(), self.ghosts.contains(&line));
+        let (cache, began, returned) = (job.cache, Instant::now(), self.retired.contains(&line));
         let share_lines = job.thread_share_bytes() / LINE_BYTES;
         self.width_lines += usize::from(returned && self.width_lines < job.most_bytes(Use::MappedLines) / LINE_BYTES);
         self.held.push_back((line, cache.hold(line)));
@@ -103,7 +103,7 @@ impl Tile {
         let steady = self.last.is_some_and(|(_, before)| before.signum() == step.signum());
         let sweeping = step.abs() == 1 || (steady && step.unsigned_abs() <= LONGEST_STEP_LINES);
         self.last = Some((line, step));
-        prefetch(cache, line, self.intent, self.tally);
+        prefetch(cache, line, self.intent, self.counters);
         // Tiles that take more than their thread's share leave no room for a line ahead, unless threads share their lines.
         let is_crowded = nest_lines >= share_lines && cache.held_bytes() > cache.budget_bytes() / 4;
         if sweeping && !is_crowded && job.config.prefetch {
@@ -112,11 +112,11 @@ impl Tile {
             self.booked.clear();
         }
         if cache.require(line, self.intent) {
-            self.tally.fetched(LINE_BYTES);
+            self.counters.fetched(LINE_BYTES);
         }
         // Mapping what has arrived spares the threads that share this sweep a wait.
         cache.lane().poll();
-        self.tally.stalled(began.elapsed());
+        self.counters.stalled(began.elapsed());
     }
 
     fn run_ahead(&mut self, job: &Job, object: &Range<usize>, line: usize, step: isize) {
@@ -129,7 +129,7 @@ impl Tile {
         self.booked.retain(|(line, _)| ahead[..done].contains(line));
         for &line in &ahead[done..] {
             self.booked.push((line, cache.book(line)));
-            prefetch(cache, line, self.intent, self.tally);
+            prefetch(cache, line, self.intent, self.counters);
             self.frontier = line;
         }
     }
@@ -142,10 +142,10 @@ impl Tile {
             cache.retire(line);
         }
         // Each counts once, or the frequent would crowd out the rest.
-        self.ghosts.retain(|&ghost| ghost != line);
-        if self.ghosts.len() == GHOST_LINES {
-            self.ghosts.pop_front();
+        self.retired.retain(|&other| other != line);
+        if self.retired.len() == REMEMBERED_LINES {
+            self.retired.pop_front();
         }
-        self.ghosts.push_back(line);
+        self.retired.push_back(line);
     }
 }

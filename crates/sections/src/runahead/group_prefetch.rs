@@ -1,6 +1,6 @@
 //! Keeps a runahead slice and its loop from waiting for the processor's misses on large pinned objects.
 //!
-//! A slice that feeds sectors has windows of thousands of iterations. If it finds their addresses in a pinned table, it
+//! A slice that feeds sectors has batches of thousands of iterations. If it finds their addresses in a pinned table, it
 //! misses the processor's cache there one load at a time; and by the time that the loop comes, it misses again. So the
 //! slice's first touch of a record is only noted, and suspends its iteration. The next round resumes iterations in the
 //! same order, so it prefetches a few notes ahead of itself. So does the real loop, between short steps of credit.
@@ -13,7 +13,7 @@ use std::ops::Range;
 /// A smaller object stays near the processor by itself.
 const LEAST_OBJECT_BYTES: usize = 4 << 20;
 const MOST_OBJECTS: usize = 8;
-/// A shorter window is still warm when the loop comes.
+/// A shorter batch is still warm when the loop comes.
 const FEWEST_ITERATIONS: usize = 512;
 const MOST_TOUCHES: usize = 32 << 10;
 /// Later rounds have only stragglers, and so has one that resumes fewer iterations than this.
@@ -52,7 +52,7 @@ impl Touch {
     }
 }
 
-/// One window's touches.
+/// One batch's touches.
 #[derive(Default)]
 struct Touches {
     all: Vec<Touch>,
@@ -64,7 +64,7 @@ struct Touches {
 #[derive(Default)]
 pub(crate) struct GroupPrefetch {
     is_wanted: bool,
-    /// The pinned objects that this window has turned to.
+    /// The pinned objects that this batch has turned to.
     objects: Vec<Range<usize>>,
     covered: Touches,
     used: Touches,
@@ -75,12 +75,12 @@ pub(crate) struct GroupPrefetch {
 }
 
 impl GroupPrefetch {
-    /// Whether it will adopt pinned objects in a window of this length. The slice must then have no view of them.
+    /// Whether it will adopt pinned objects in a batch of this length. The slice must then have no view of them.
     pub fn is_for(iterations: usize) -> bool {
         iterations >= FEWEST_ITERATIONS
     }
 
-    /// The slice begins a window.
+    /// The slice begins a batch.
     pub fn begin(&mut self, iterations: usize) {
         self.is_wanted = Self::is_for(iterations);
         self.objects.clear();
@@ -90,7 +90,7 @@ impl GroupPrefetch {
     }
 
     /// Gives up the pinned objects that it has adopted.
-    pub fn forget_residents(&mut self) {
+    pub fn forget_pinned_objects(&mut self) {
         self.objects.clear();
     }
 
@@ -149,7 +149,7 @@ impl GroupPrefetch {
         self.covered.all[self.resumed.clone()].iter().take(AHEAD_TOUCHES).for_each(Touch::prefetch);
     }
 
-    /// The real loop begins the window, which has so many iterations. Returns how many of them make a step, if it is to
+    /// The real loop begins the batch, which has so many iterations. Returns how many of them make a step, if it is to
     /// take steps.
     pub fn hand_over(&mut self, iterations: usize) -> Option<usize> {
         std::mem::swap(&mut self.covered, &mut self.used);

@@ -2,7 +2,7 @@
 
 pub mod group_prefetch;
 pub mod list_ranking;
-pub mod walk;
+pub mod rounds;
 
 pub(crate) use self::group_prefetch::GroupPrefetch;
-pub(crate) use self::walk::{Launch, Phase, Walk};
+pub(crate) use self::rounds::{Launch, Phase, Rounds};

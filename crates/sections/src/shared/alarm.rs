@@ -21,8 +21,9 @@ pub(crate) fn raise() {
     let Some(runahead) = ALARM.get().map(NonNull::as_ptr) else { return };
     // SAFETY: the slot outlives the thread's stay in its nest.
     unsafe {
-        let credit = (*runahead).credit.max(0);
-        ((*runahead).credit, (*runahead).suspended) = ((*runahead).credit - credit, (*runahead).suspended + credit);
+        let countdown = (*runahead).countdown.max(0);
+        ((*runahead).countdown, (*runahead).set_aside) =
+            ((*runahead).countdown - countdown, (*runahead).set_aside + countdown);
         (*runahead).has_missed = true;
     }
 }

@@ -4,20 +4,20 @@
 //! It collects the addresses of a round of its slice, and has them looked up and fetched together.
 //!
 //! A look at the cache's index is a miss of the processor's. The slice therefore finds only the sectors that its thread
-//! remembers, and waits a round for any other. As a window holds no bytes, the slice can run a window ahead for nothing.
+//! remembers, and waits a round for any other. As a batch holds no bytes, the slice can run a batch ahead for nothing.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
-use farside_abi::{ARGUMENT, AccessSlot, FAR_RANGE, MAX_WIDTH, SECTOR_BYTES, UPDATE, View};
+use farside_abi::{AccessSlot, Effect, FAR_RANGE, MAX_WIDTH, SECTOR_BYTES, View};
 use farside_cache::{Cache, Intent, Outlook, Ticket, Want};
 
-use crate::buffers::{Ask, Buffers, Peeked, Served, copy};
+use crate::buffers::{Ahead, Batched, Buffer, Miss, Served, copy};
+use crate::counters::Counters;
+use crate::handle::{AccessHandle, Side};
 use crate::job::Job;
-use crate::port::{Port, Side};
-use crate::tally::Tally;
 
 /// The most of a block that is fetched because a call may use it, and because a copy or comparison starts in it.
 const MOST_BLOCK_BYTES: usize = 8 << 10;
@@ -27,11 +27,7 @@ const HEADER_BYTES: usize = 3 * size_of::<usize>();
 /// After a round that wanted fewer, the slice does look for itself, as another round would cost more.
 const FEW_WANTS: usize = 128;
 
-/// In [`AccessSlot::mask`], which no other kind of section sets so high: `table` is the address of a [`Shared`], and the
-/// access needs so many bytes as `shift` says. If none, it only stores.
-const QUICK: usize = usize::MAX;
-
-/// How many more sectors a window may want. All of a thread's sections draw on one count, as they do on one ring.
+/// How many more sectors a batch may want. All of a thread's sections draw on one count, as they do on one ring.
 #[derive(Clone, Default)]
 struct Room(Arc<AtomicUsize>);
 
@@ -54,15 +50,15 @@ impl Room {
 pub(crate) struct Shared {
     job: &'static Job,
     cache: &'static Cache,
-    tally: &'static Tally,
-    ports: Vec<Port>,
+    counters: &'static Counters,
+    handles: Vec<AccessHandle>,
     room: Room,
     wants: Vec<Want>,
-    /// Whether this window has wanted so much that its slice need not look.
+    /// Whether this batch has wanted so much that its slice need not look.
     is_busy: bool,
     looks: bool,
     outlook: Outlook,
-    /// The sector that was found last in this window, and its place. A record's fields each ask for it.
+    /// The sector that was found last in this batch, and its place. A record's fields each ask for it.
     last: (usize, usize),
     tickets: Vec<Ticket>,
     /// Where the pieces of an access that straddles sectors are put together.
@@ -70,13 +66,25 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn new(job: &'static Job, ports: &[Port], tally: &'static Tally) -> Self {
-        tally.set_line(SECTOR_BYTES);
+    pub fn new(job: &'static Job, handles: &[AccessHandle], counters: &'static Counters) -> Self {
+        counters.set_unit_bytes(SECTOR_BYTES);
         let (wants, is_busy, looks, last, tickets) = Default::default();
         let room = ROOM.try_with(Room::clone).unwrap_or_default();
-        let (ports, outlook, joined) = (ports.to_vec(), job.cache.outlook(), [0; MAX_WIDTH]);
-        let mut shared =
-            Self { job, cache: job.cache, tally, ports, room, wants, is_busy, looks, outlook, last, tickets, joined };
+        let (handles, outlook, joined) = (handles.to_vec(), job.cache.outlook(), [0; MAX_WIDTH]);
+        let mut shared = Self {
+            job,
+            cache: job.cache,
+            counters,
+            handles,
+            room,
+            wants,
+            is_busy,
+            looks,
+            outlook,
+            last,
+            tickets,
+            joined,
+        };
         shared.begin_batch(0);
         shared
     }
@@ -130,17 +138,17 @@ impl Shared {
         is_whole.then_some(self.joined.as_ptr() as usize)
     }
 
-    /// Lets [`peek_quickly`] serve an access that needs so many bytes.
-    fn hasten(&mut self, port: Port, bytes: usize) {
-        if bytes <= SECTOR_BYTES && self.owns(port) {
-            let table = std::ptr::from_mut(self) as usize;
-            port.edit(|window| (window.table, window.shift, window.mask) = (table, bytes, QUICK));
+    /// Lets [`access_ahead_quickly`] serve an access that needs so many bytes.
+    fn enable_quick_path(&mut self, handle: AccessHandle, bytes: usize) {
+        if bytes <= SECTOR_BYTES && self.owns(handle) {
+            let shared = std::ptr::from_mut(self).cast();
+            handle.edit(|slot| (slot.shared, slot.shared_bytes) = (shared, bytes));
         }
     }
 
     /// If not, it is a guard's.
-    fn owns(&self, port: Port) -> bool {
-        self.ports.first().is_some_and(|own| own.access.section == port.access.section)
+    fn owns(&self, handle: AccessHandle) -> bool {
+        self.handles.first().is_some_and(|own| own.access.section == handle.access.section)
     }
 
     /// A store needs no fetch, only a way.
@@ -183,21 +191,22 @@ impl Shared {
 
 /// Lets the slice use the rest of the sector, in which it has found `address` at `found`, without a call.
 #[inline]
-fn open(port: Port, address: usize, found: usize) {
+fn open(handle: AccessHandle, address: usize, found: usize) {
     let within = address % SECTOR_BYTES;
-    port.set_view(Side::Runahead, port.view_of(&(address - within..address - within + SECTOR_BYTES), found - within));
+    handle
+        .set_view(Side::Runahead, handle.view_of(&(address - within..address - within + SECTOR_BYTES), found - within));
 }
 
 /// Answers a slice, unless that takes more than a look in the thread's memo and a note.
 ///
 /// # Safety
 ///
-/// Nothing may borrow the window's frame.
+/// Nothing may borrow the batch's frame.
 #[inline(always)]
-pub(crate) unsafe fn peek_quickly(window: &mut AccessSlot, address: usize) -> Option<usize> {
-    // SAFETY: the frame closes its windows before it drops their buffers.
-    let shared = (window.mask == QUICK).then(|| unsafe { &mut *(window.table as *mut Shared) })?;
-    let (cache, width, within) = (shared.cache, window.shift, address % SECTOR_BYTES);
+pub(crate) unsafe fn access_ahead_quickly(slot: &mut AccessSlot, address: usize) -> Option<usize> {
+    // SAFETY: the frame closes its batches before it drops their buffers.
+    let shared = unsafe { slot.shared.cast::<Shared>().as_mut() }?;
+    let (cache, width, within) = (shared.cache, slot.shared_bytes, address % SECTOR_BYTES);
     if shared.room.get() < 2 || shared.wants.capacity() - shared.wants.len() < 2 || !cache.is_shared(address) {
         return None;
     }
@@ -210,7 +219,7 @@ pub(crate) unsafe fn peek_quickly(window: &mut AccessSlot, address: usize) -> Op
     if within + width <= SECTOR_BYTES {
         let Some(place) = first else { return (!shared.looks).then(|| (shared.want(Want::fetch(address)), 0).1) };
         shared.last = (low, place);
-        window.peek = View { low, span: SECTOR_BYTES + 1 - width, base: place.wrapping_sub(low), pitch: 0 };
+        slot.slice_view = View { low, span: SECTOR_BYTES + 1 - width, base: place.wrapping_sub(low), pitch: 0 };
         return Some(place + within);
     }
     let last = Some(address + width - 1).filter(|&last| cache.is_shared(last))?;
@@ -230,51 +239,59 @@ pub(crate) unsafe fn peek_quickly(window: &mut AccessSlot, address: usize) -> Op
     }
 }
 
-impl Buffers for Shared {
-    fn access(&mut self, _: &Ask) -> Served {
+impl Buffer for Shared {
+    fn access(&mut self, _: &Miss) -> Served {
         Served::Refused
     }
 
     #[inline]
-    fn peek(&mut self, &Ask { port, address, .. }: &Ask, _: bool) -> Peeked {
+    fn access_ahead(&mut self, &Miss { handle, address, .. }: &Miss, _: bool) -> Ahead {
         if self.room.get() == 0 {
-            return Peeked::Full;
+            return Ahead::Full;
         }
-        let found = match (port.access.stores, port.width()) {
-            (0 | UPDATE, 0) => {
+        let found = match (handle.access.effect, handle.width()) {
+            (Effect::Load | Effect::ReadModifyWrite, 0) => {
                 self.join(self.block_from(address, MOST_RANGE_BYTES).unwrap_or(address..address + SECTOR_BYTES))
             }
-            // A guard comes here too. It cannot wait for a round, and a view of its would outlive the window.
-            (0 | UPDATE, width) if !self.owns(port) => self.find_at_once(address..address + width),
-            (0 | UPDATE, width) => {
-                self.hasten(port, width);
+            // A guard comes here too. It cannot wait for a round, and a view of its would outlive the batch.
+            (Effect::Load | Effect::ReadModifyWrite, width) if !self.owns(handle) => {
+                self.find_at_once(address..address + width)
+            }
+            (Effect::Load | Effect::ReadModifyWrite, width) => {
+                self.enable_quick_path(handle, width);
                 let found = self.find_range(address..address + width);
                 if let Some(found) = found.filter(|&found| found != self.joined.as_ptr() as usize) {
-                    open(port, address, found);
+                    open(handle, address, found);
                 }
                 found
             }
-            (ARGUMENT, _) => {
+            (Effect::Argument, _) => {
                 self.guess(address);
                 None
             }
             _ => {
-                self.hasten(port, 0);
+                self.enable_quick_path(handle, 0);
                 self.expect_store(address);
-                open(port, address, address);
+                open(handle, address, address);
                 None
             }
         };
-        found.map_or(Peeked::Later, Peeked::At)
+        found.map_or(Ahead::Later, Ahead::At)
     }
 
     fn release(&mut self) {}
 
     fn clear(&mut self) {
-        self.ports.iter().for_each(|port| port.close());
+        self.handles.iter().for_each(|handle| handle.close());
         self.begin_batch(0);
     }
 
+    fn batched(&mut self) -> Option<&mut dyn Batched> {
+        Some(self)
+    }
+}
+
+impl Batched for Shared {
     fn begin_batch(&mut self, _: usize) {
         // A slice that has wanted so little may have had to stop at a load that it cannot suspend.
         self.looks = !std::mem::take(&mut self.is_busy);
@@ -282,14 +299,14 @@ impl Buffers for Shared {
         self.outlook = self.cache.outlook();
         self.last = (0, 0);
         self.wants.clear();
-        self.ports.iter().for_each(|port| port.edit(|window| window.peek.span = 0));
+        self.handles.iter().for_each(|handle| handle.edit(|slot| slot.slice_view.span = 0));
     }
 
     fn send(&mut self) -> bool {
         self.tickets.retain(|ticket| !ticket.is_done());
         let any = !self.wants.is_empty();
         if any {
-            self.tally.fetched(SECTOR_BYTES * self.cache.fetch_sectors(&self.wants, &mut self.tickets));
+            self.counters.fetched(SECTOR_BYTES * self.cache.fetch_sectors(&self.wants, &mut self.tickets));
             self.looks = self.wants.len() < FEW_WANTS;
             self.is_busy |= !self.looks;
         }
@@ -305,6 +322,6 @@ impl Buffers for Shared {
     fn receive(&mut self) {
         let began = Instant::now();
         self.tickets.drain(..).for_each(Ticket::wait);
-        self.tally.stalled(began.elapsed());
+        self.counters.stalled(began.elapsed());
     }
 }

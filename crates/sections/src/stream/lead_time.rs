@@ -2,7 +2,7 @@
 //!
 //! Whatever it has fetched ahead is lost when its run ends, and another thread may steal the rest of a run at any moment.
 //! So it fetches only what its loop will reach within a *lead time*, a few times the longest recent wait for a lender. A
-//! quick loop or a slow network gets the whole ring, and a loop that spends its time elsewhere gets one short line.
+//! quick loop or a slow network gets the whole ring, and a loop that spends its time elsewhere gets one short chunk.
 
 use std::time::{Duration, Instant};
 
@@ -25,7 +25,7 @@ impl LeadTime {
         Self { length: SHORTEST, period_start: now, period_rows: 0, period_waits: Duration::ZERO, last_rows: 0 }
     }
 
-    /// The loop has waited for a line of this stream.
+    /// The loop has waited for a chunk of this stream.
     pub fn waited(&mut self, wait: Duration) {
         self.period_waits += wait;
         self.length = self.length.max(WAITS * wait);

@@ -1,19 +1,19 @@
-//! The rows that a stream reads, and how one line of them lies in its slot.
+//! The rows that a stream reads, and how one chunk of them lies in its buffer.
 //!
-//! A slot holds each column in turn, then a mark for each row of each written column, then room to pack those marks,
+//! A buffer holds each column in turn, then a mark for each row of each written column, then room to pack those marks,
 //! and perhaps the written columns once more, as they were fetched, and room for the offsets of their changes.
-//! A stream of whole lines is the special case of one-byte rows.
+//! A stream of whole chunks is the special case of one-byte rows.
 
 use std::ops::Range;
 
-use farside_abi::{LINE_BYTES, UPDATE, View};
+use farside_abi::{Effect, LINE_BYTES, View};
 use farside_cache::{Class, Op};
 use farside_wire::{Field, Fields};
 
 use super::changes;
 use crate::buffers::transfer::{Settled, Transfer, settled, straddles};
 use crate::buffers::{copy, marks, narrow, span, zero};
-use crate::port::Port;
+use crate::handle::AccessHandle;
 
 #[derive(Clone, Copy)]
 struct Column {
@@ -39,7 +39,7 @@ pub(crate) struct Shape {
     written_columns: usize,
     /// The written bytes of a row, if only changes are sent; else zero.
     original_bytes: usize,
-    /// `None` for whole lines.
+    /// `None` for whole chunks.
     fields: Option<Fields>,
 }
 
@@ -49,8 +49,8 @@ pub(crate) struct Rows {
     /// The address of the lowest.
     pub first: usize,
     pub count: usize,
-    pub slot: usize,
-    /// They are used in place; the slot only takes the marks.
+    pub buffer: usize,
+    /// They are used in place; the buffer only takes the marks.
     pub mapped: bool,
 }
 
@@ -69,17 +69,17 @@ impl Shape {
         }
     }
 
-    /// `None` if the ports break the rules of a fields section.
-    pub fn fields(stride: i32, ports: &[Port]) -> Option<Self> {
+    /// `None` if the handles break the rules of a fields section.
+    pub fn fields(stride: i32, handles: &[AccessHandle]) -> Option<Self> {
         let mut selected: Vec<_> =
-            ports.iter().map(|port| (port.access.column_offset, port.access.column_width)).collect();
+            handles.iter().map(|handle| (handle.access.column_offset, handle.access.column_width)).collect();
         selected.sort_unstable();
         selected.dedup();
         let (mut columns, mut fields) = (Vec::new(), Vec::new());
         let (mut reach, mut row_bytes, mut written_columns, mut written_bytes) = (0, 0, 0, 0);
         for (offset, width) in selected {
             fields.push(Field { offset: offset.try_into().ok()?, width: width.try_into().ok()? });
-            let is_written = ports.iter().any(|port| port.stores() && port.access.column_offset == offset);
+            let is_written = handles.iter().any(|handle| handle.stores() && handle.access.column_offset == offset);
             let (offset, width) = (offset as usize, width as usize);
             if offset < reach {
                 return None;
@@ -92,7 +92,8 @@ impl Shape {
         }
         let (backwards, stride) = (stride < 0, stride.unsigned_abs() as usize);
         let fields = Some(Fields::new(&fields)?);
-        let only_updates = ports.iter().all(|port| matches!(port.access.stores, 0 | UPDATE));
+        let only_updates =
+            handles.iter().all(|handle| matches!(handle.access.effect, Effect::Load | Effect::ElidableStore));
         let original_bytes = if only_updates { written_bytes } else { 0 };
         (reach <= stride).then_some(Self {
             stride,
@@ -114,16 +115,16 @@ impl Shape {
         self.written_columns > 0
     }
 
-    /// The bytes of a slot that one row needs.
-    pub fn slot_bytes_per_row(&self) -> usize {
+    /// The bytes of a buffer that one row needs.
+    pub fn buffer_bytes_per_row(&self) -> usize {
         // With one to spare, for their alignment.
         let offset_bytes = if self.original_bytes > 0 { size_of::<u32>() * (self.written_columns + 1) } else { 0 };
         self.row_bytes + 2 * self.written_columns + self.original_bytes + offset_bytes
     }
 
     /// The address of the row that an access falls in.
-    pub fn row_of(&self, port: Port, address: usize) -> usize {
-        if self.is_whole() { address } else { address - port.access.offset as usize }
+    pub fn row_of(&self, handle: AccessHandle, address: usize) -> usize {
+        if self.is_whole() { address } else { address - handle.access.offset as usize }
     }
 
     pub fn holds(&self, rows: &Rows, row: usize) -> bool {
@@ -146,25 +147,25 @@ impl Shape {
     }
 
     fn data(&self, rows: &Rows, column: &Column) -> usize {
-        rows.slot + rows.count * column.before
+        rows.buffer + rows.count * column.before
     }
 
     fn marks(&self, rows: &Rows, written: usize) -> usize {
-        rows.slot + rows.count * (self.row_bytes + 2 * written)
+        rows.buffer + rows.count * (self.row_bytes + 2 * written)
     }
 
     fn originals(&self, rows: &Rows, column: &Column) -> usize {
         self.marks(rows, self.written_columns) + rows.count * column.written_before
     }
 
-    /// How a port sees the rows, and where it marks them.
-    pub fn view(&self, rows: &Rows, port: Port) -> (View, usize) {
+    /// How a handle sees the rows, and where it marks them.
+    pub fn view(&self, rows: &Rows, handle: AccessHandle) -> (View, usize) {
         if self.is_whole() {
-            let first_byte = if rows.mapped { rows.first } else { rows.slot };
-            return (port.view_of(&(rows.first..rows.first + rows.count), first_byte), 0);
+            let first_byte = if rows.mapped { rows.first } else { rows.buffer };
+            return (handle.view_of(&(rows.first..rows.first + rows.count), first_byte), 0);
         }
-        let (offset, column_offset) = (port.access.offset as usize, port.access.column_offset as usize);
-        let column = self.columns.iter().find(|column| column.offset == column_offset).expect("made from the ports");
+        let (offset, column_offset) = (handle.access.offset as usize, handle.access.column_offset as usize);
+        let column = self.columns.iter().find(|column| column.offset == column_offset).expect("made from the handles");
         let low = rows.first + offset;
         let (base, pitch) = if rows.mapped {
             (low, self.stride)
@@ -174,11 +175,11 @@ impl Shape {
         (View { low, span: rows.count, base, pitch }, column.written.map_or(0, |written| self.marks(rows, written)))
     }
 
-    /// Starts to fill the rows' slot, or finds them mapped. True if the copy is fragile.
+    /// Starts to fill the rows' buffer, or finds them mapped. True if the copy is unversioned.
     ///
     /// # Safety
     ///
-    /// The slot must have room for them, and be left alone until `transfer` is done.
+    /// The buffer must have room for them, and be left alone until `transfer` is done.
     pub unsafe fn fill(&self, rows: &mut Rows, transfer: &mut Transfer, class: Class) -> bool {
         let bytes = rows.count * self.row_bytes;
         // SAFETY: the caller's.
@@ -187,13 +188,13 @@ impl Shape {
             if straddles(rows.first, self.reach) {
                 let far = |column: &Column| rows.first + column.offset..rows.first + column.offset + column.width;
                 let fetch = |column: &Column| transfer.fetch(far(column), self.data(rows, column), class);
-                return self.columns.iter().map(fetch).fold(false, |any, fragile| any | fragile);
+                return self.columns.iter().map(fetch).fold(false, |any, unversioned| any | unversioned);
             }
             match settled(transfer.cache, rows.first) {
                 Settled::Mapped => rows.mapped = true,
-                Settled::Zero => zero(rows.slot, bytes),
+                Settled::Zero => zero(rows.buffer, bytes),
                 Settled::Lenders { slab, offset } => {
-                    let (into, stride, count) = (span(rows.slot, bytes), narrow(self.stride), narrow(rows.count));
+                    let (into, stride, count) = (span(rows.buffer, bytes), narrow(self.stride), narrow(rows.count));
                     let op = match self.fields {
                         Some(fields) => Op::ReadFields { offset, stride, rows: count, fields, into },
                         None => Op::Read { offset, into },
@@ -209,12 +210,12 @@ impl Shape {
     ///
     /// # Safety
     ///
-    /// The slot must have been filled, and not yet be written.
+    /// The buffer must have been filled, and not yet be written.
     pub unsafe fn keep_originals(&self, rows: &Rows) {
         for column in
             self.columns.iter().filter(|column| column.written.is_some() && self.original_bytes > 0 && !rows.mapped)
         {
-            // SAFETY: the caller's; and the slot has room for them.
+            // SAFETY: the caller's; and the buffer has room for them.
             unsafe { copy(self.data(rows, column), self.originals(rows, column), rows.count * column.width) };
         }
     }
@@ -231,7 +232,7 @@ impl Shape {
         let after_originals = self.marks(rows, self.written_columns) + rows.count * self.original_bytes;
         let offsets = after_originals.next_multiple_of(size_of::<u32>()) + written * rows.count * size_of::<u32>();
         let (cells, originals) = (span(self.data(rows, column), bytes), self.originals(rows, column));
-        // SAFETY: the caller's; and these three lie apart in the slot.
+        // SAFETY: the caller's; and these three lie apart in the buffer.
         unsafe {
             let count =
                 changes::list(width, &*cells, &mut *span(originals, bytes), places, &mut *span(offsets, rows.count));
@@ -246,13 +247,13 @@ impl Shape {
     ///
     /// # Safety
     ///
-    /// The slot must have been filled, its originals kept, and it must be left alone until `transfer` is done.
+    /// The buffer must have been filled, its originals kept, and it must be left alone until `transfer` is done.
     pub unsafe fn drain(&self, rows: &Rows, transfer: &mut Transfer) {
         for column in self.columns.iter().filter(|_| !rows.mapped) {
             let Some(written) = column.written else { continue };
             let (address, data, width) = (rows.first + column.offset, self.data(rows, column), column.width);
             let marks_at = self.marks(rows, written);
-            // SAFETY: the caller's. The marks and their packed form lie side by side in the slot.
+            // SAFETY: the caller's. The marks and their packed form lie side by side in the buffer.
             let (set, bits) =
                 unsafe { (&*span::<u8>(marks_at, rows.count), &mut *span(marks_at + rows.count, rows.count)) };
             // SAFETY: the caller's.

@@ -12,12 +12,12 @@ pub(crate) struct Run {
     last_rows: usize,
     /// Requested so far.
     planned_rows: usize,
-    /// Up to the end of the line that the loop is in.
+    /// Up to the end of the chunk that the loop is in.
     reached_rows: usize,
 }
 
 impl Run {
-    /// For lines of `fewest_rows..=most_rows`.
+    /// For chunks of `fewest_rows..=most_rows`.
     pub fn new(fewest_rows: usize, most_rows: usize) -> Self {
         Self { fewest_rows, most_rows, expected_rows: 0, last_rows: 0, planned_rows: 0, reached_rows: 0 }
     }
@@ -32,7 +32,7 @@ impl Run {
         self.planned_rows = 0;
     }
 
-    /// The size of the next line.
+    /// The size of the next chunk.
     pub fn next_rows(&self) -> usize {
         match self.expected_rows.checked_sub(self.planned_rows) {
             Some(left @ 1..) => left,
@@ -41,7 +41,7 @@ impl Run {
         .clamp(self.fewest_rows, self.most_rows)
     }
 
-    /// The same for a line that is fetched ahead, by a loop that needs a lead of `lead_rows`.
+    /// The same for a chunk that is fetched ahead, by a loop that needs a lead of `lead_rows`.
     pub fn next_rows_of(&self, lead_rows: usize) -> usize {
         self.next_rows().min(lead_rows.max(self.fewest_rows))
     }
@@ -54,7 +54,7 @@ impl Run {
         self.reached_rows += rows;
     }
 
-    /// Whether another line should be fetched ahead, for such a loop.
+    /// Whether another chunk should be fetched ahead, for such a loop.
     pub fn wants_more(&self, lead_rows: usize) -> bool {
         let surprise_rows = self.reached_rows.saturating_sub(self.expected_rows);
         self.planned_rows < self.expected_rows.max(self.reached_rows + 2 * surprise_rows)
@@ -69,13 +69,13 @@ mod tests {
     /// Reads a run of `rows` with unlimited buffers, and returns how many were fetched.
     fn fetched(run: &mut Run, rows: usize) -> usize {
         run.restart();
-        let mut lines = std::collections::VecDeque::new();
+        let mut chunks = std::collections::VecDeque::new();
         while run.reached_rows < rows {
-            while lines.is_empty() || (run.wants_more(usize::MAX) && lines.len() < 6) {
-                lines.push_back(run.next_rows());
+            while chunks.is_empty() || (run.wants_more(usize::MAX) && chunks.len() < 6) {
+                chunks.push_back(run.next_rows());
                 run.planned(run.next_rows());
             }
-            run.reached(lines.pop_front().unwrap());
+            run.reached(chunks.pop_front().unwrap());
         }
         run.planned_rows
     }

@@ -3,32 +3,35 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Acquire};
 
-use farside_abi::LogHead;
+use farside_abi::{LogHead, LogState};
 
-use crate::buffers::loan::Loan;
+use crate::buffers::memory::BufferMemory;
 use crate::buffers::outbox::Element;
 use crate::buffers::transfer::straddles;
+use crate::handle::AccessHandle;
 use crate::job::Job;
-use crate::port::Port;
 
 pub(crate) struct Log {
-    ports: Vec<Port>,
+    handles: Vec<AccessHandle>,
     pub width: usize,
-    memory: Loan,
+    memory: BufferMemory,
     /// The entries before this one have been taken.
     taken: usize,
 }
 
 impl Log {
-    /// The width of all the ports' stores, if they have one.
-    pub fn width_of(ports: &[Port]) -> Option<usize> {
-        ports.first().map(|port| port.width()).filter(|&width| width > 0 && ports.iter().all(|it| it.width() == width))
+    /// The width of all the handles' stores, if they have one.
+    pub fn width_of(handles: &[AccessHandle]) -> Option<usize> {
+        handles
+            .first()
+            .map(|handle| handle.width())
+            .filter(|&width| width > 0 && handles.iter().all(|it| it.width() == width))
     }
 
-    pub fn new(job: &Job, ports: &[Port], capacity: usize) -> Option<Self> {
-        let width = Self::width_of(ports)?;
+    pub fn new(job: &Job, handles: &[AccessHandle], capacity: usize) -> Option<Self> {
+        let width = Self::width_of(handles)?;
         let bytes = size_of::<LogHead>() + capacity * LogHead::entry_bytes(width);
-        let mut log = Self { ports: ports.to_vec(), width, memory: Loan::new(job, bytes)?, taken: 0 };
+        let mut log = Self { handles: handles.to_vec(), width, memory: BufferMemory::new(job, bytes)?, taken: 0 };
         log.taken = log.first();
         *log.head() = LogHead { next: log.first(), end: log.memory.address() + bytes, published: log.first() };
         Some(log)
@@ -67,8 +70,8 @@ impl Log {
     }
 
     fn open(&self, range: &Range<usize>) {
-        let fields = (self.memory.address(), range.start, range.len());
-        self.ports.iter().for_each(|port| port.edit(|window| (window.table, window.shift, window.mask) = fields));
+        let log = LogState { head: self.memory.address() as *mut LogHead, low: range.start, span: range.len() };
+        self.handles.iter().for_each(|handle| handle.edit(|slot| slot.buffer.log = log));
     }
 
     /// Empties the log. Its stores stay readable until the next is logged.

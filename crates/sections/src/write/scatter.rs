@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use farside_abi::ATOMIC_STORE;
+use farside_abi::Effect;
 use farside_governor::budget::Use;
 use parking_lot::Mutex;
 
@@ -13,10 +13,10 @@ use super::log::Log;
 use super::overdue;
 use super::overdue::Watched;
 use crate::buffers::outbox::{Element, Outbox};
-use crate::buffers::{Ask, Buffers, Served};
+use crate::buffers::{Buffer, Miss, Served};
+use crate::counters::Counters;
+use crate::handle::AccessHandle;
 use crate::job::Job;
-use crate::port::Port;
-use crate::tally::Tally;
 
 /// Enough for a few thousand elements to each lender.
 const MOST_ELEMENTS: usize = 32 << 10;
@@ -36,15 +36,16 @@ struct Stores {
 unsafe impl Send for Stores {}
 
 impl Scatter {
-    pub fn new(job: &Job, ports: &[Port], tally: &'static Tally) -> Option<Self> {
-        let width = Log::width_of(ports)?;
+    pub fn new(job: &Job, handles: &[AccessHandle], counters: &'static Counters) -> Option<Self> {
+        let width = Log::width_of(handles)?;
         let capacity =
             (job.most_bytes(Use::WriteLog) / (2 * width + 40)).min(MOST_LOG_BYTES / width).clamp(64, MOST_ELEMENTS);
-        tally.set_line(width);
-        let mut outbox = Outbox::new(job, capacity, width, None, tally)?;
-        let is_atomic = ports.iter().any(|port| port.access.stores == ATOMIC_STORE);
+        counters.set_unit_bytes(width);
+        let mut outbox = Outbox::new(job, capacity, width, None, counters)?;
+        let is_atomic = handles.iter().any(|handle| handle.access.effect == Effect::AtomicStore);
         outbox.takes_turns = is_atomic;
-        let stores = Arc::new(Mutex::new(Stores { outbox, log: Log::new(job, ports, capacity)?, was_emptied: false }));
+        let stores =
+            Arc::new(Mutex::new(Stores { outbox, log: Log::new(job, handles, capacity)?, was_emptied: false }));
         (!is_atomic || overdue::watch(Arc::downgrade(&stores) as _)).then_some(Self(stores))
     }
 }
@@ -75,13 +76,13 @@ impl Watched for Mutex<Stores> {
     }
 }
 
-impl Buffers for Scatter {
-    fn access(&mut self, ask: &Ask) -> Served {
+impl Buffer for Scatter {
+    fn access(&mut self, miss: &Miss) -> Served {
         let mut stores = self.0.lock();
         if stores.log.is_full() {
             stores.empty();
         }
-        stores.log.push(ask.address, &ask.object).map_or(Served::Refused, Served::At)
+        stores.log.push(miss.address, &miss.object).map_or(Served::Refused, Served::At)
     }
 
     fn release(&mut self) {

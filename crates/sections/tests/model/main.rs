@@ -13,8 +13,8 @@ mod support;
 use std::ops::Range;
 use std::sync::Barrier;
 
-use compiled::{Loop, Step, farside_load, farside_store};
-use farside_abi::{Access, Kind, LINE_BYTES, NO_RUNAHEAD, Section, UPDATE};
+use compiled::{Loop, Step, with_shared};
+use farside_abi::{Access, Effect, Kind, LINE_BYTES, Lookup, NO_RUNAHEAD, Section};
 use farside_cache::ObjectSpec;
 use fastrand::Rng;
 
@@ -66,11 +66,15 @@ fn random_loop(rng: &mut Rng, is_rich: bool) -> Loop {
         };
         let runahead = u32::from(is_rich && rng.bool());
         let mut add = |stores: bool, offset| {
-            let stores = if stores && kind == Kind::Fields && section % 2 == 0 { UPDATE } else { stores.into() };
+            let effect = match stores {
+                false => Effect::Load,
+                true if kind == Kind::Fields && section % 2 == 0 => Effect::ElidableStore,
+                true => Effect::Store,
+            };
             let (column_offset, column_width) = (offset, width);
             accesses.push(Access {
                 section,
-                stores,
+                effect,
                 width,
                 offset,
                 column_offset,
@@ -94,9 +98,9 @@ fn random_loop(rng: &mut Rng, is_rich: bool) -> Loop {
             kind,
             runahead,
             stride: rng.choice([40, 96, 128, -48]).unwrap(),
-            line_bytes: if aligned { rng.choice([4, 16, 64]).unwrap() } else { 32 },
+            record_bytes: if aligned { rng.choice([4, 16, 64]).unwrap() } else { 32 },
             range_share: 0.0,
-            aligned: u32::from(aligned),
+            lookup: if aligned { Lookup::Hashed } else { Lookup::InOrder },
             density: if rng.u8(..8) == 0 { 1.0 } else { 0.0 },
             site: c"model".as_ptr(),
         });
@@ -149,7 +153,7 @@ unsafe fn run(nest: &mut Loop, steps: &[Step], memory: &Memory, is_rich: bool, r
     let call_odds = rng.choice([200, if is_rich { 3000 } else { 1_000_000 }]).unwrap();
     nest.enter();
     for (at, &(index, address)) in steps.iter().enumerate() {
-        let Access { stores, width, section, .. } = nest.accesses[index];
+        let Access { effect, width, section, .. } = nest.accesses[index];
         let mirror = std::slice::from_raw_parts_mut(memory.mirror(address), width as usize);
         let opaque = rng.u32(..call_odds) == 0;
         nest.header(&steps[at..]);
@@ -159,23 +163,21 @@ unsafe fn run(nest: &mut Loop, steps: &[Step], memory: &Memory, is_rich: bool, r
         } else {
             nest.pointer(index, address)
         };
-        let (is_shared, mut scratch) = (!opaque && nest.sections[section as usize].kind == Kind::Shared, [0; 16]);
-        let bytes =
-            std::slice::from_raw_parts_mut(if is_shared { scratch.as_mut_ptr() } else { pointer }, width as usize);
-        if stores == 0 {
-            if is_shared {
-                farside_load(address, bytes.len(), bytes.as_mut_ptr());
+        let mut access = |pointer| {
+            let bytes = std::slice::from_raw_parts_mut(pointer, width as usize);
+            if effect == Effect::Load {
+                return assert_eq!(bytes, mirror, "step {at} at {address:#x} of {:?}", nest.sections[section as usize]);
             }
-            assert_eq!(bytes, mirror, "step {at} at {address:#x} of {:?}", nest.sections[section as usize]);
-        } else {
             // In some runs of steps, most updates change nothing.
-            if stores != UPDATE || (at / 5000) % 2 == 0 || at % 7 == 0 {
+            if effect != Effect::ElidableStore || (at / 5000) % 2 == 0 || at % 7 == 0 {
                 rng.fill(mirror);
             }
             bytes.copy_from_slice(mirror);
-            if is_shared {
-                farside_store(address, bytes.len(), bytes.as_ptr());
-            }
+        };
+        if !opaque && nest.sections[section as usize].kind == Kind::Shared {
+            with_shared(address, width as usize, effect != Effect::Load, access);
+        } else {
+            access(pointer);
         }
         if opaque {
             // The call changes what look-ahead has fetched.

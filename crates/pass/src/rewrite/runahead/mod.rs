@@ -28,7 +28,7 @@ use super::protocol::Frame;
 use super::sections::Section;
 use crate::analysis::loops::{Loop, Loops};
 use crate::ir::{Block, Builder, Function, Value};
-use farside_abi::NO_RUNAHEAD;
+use farside_abi::{FanOut, NO_RUNAHEAD, Start, Takeover};
 
 /// A slice that has been written, but that its loop does not call yet.
 pub struct Runahead {
@@ -40,7 +40,7 @@ pub struct Runahead {
     /// What the slice starts from, each with its offset among the arguments.
     arguments: Vec<(Value, i64)>,
     argument_bytes: u64,
-    /// See [`farside_abi::Route`].
+    /// See [`farside_abi::SliceDescriptor`].
     record_bytes: u64,
     goes_on: bool,
     branches: bool,
@@ -92,18 +92,18 @@ impl Runahead {
         builder.jump(self.header);
     }
 
-    /// Emits a [`farside_abi::Route`], and returns its address.
+    /// Emits a [`farside_abi::SliceDescriptor`], and returns its address.
     fn describe(&self) -> Value {
         let unit = self.function.unit();
-        let relieves = self.relieves.map_or(NO_RUNAHEAD, |(outer, ..)| outer).into();
-        let numbers = [
-            self.argument_bytes / 8,
-            self.record_bytes,
-            self.goes_on.into(),
-            self.branches.into(),
-            relieves,
-            self.is_apart.into(),
-        ];
+        let start = if self.goes_on { Start::AtLoopOrLimit } else { Start::AtLoop };
+        let fan_out = if self.branches { FanOut::Many } else { FanOut::One };
+        let (outer, takeover) = match self.relieves {
+            None => (NO_RUNAHEAD, Takeover::Never),
+            Some((outer, ..)) if self.is_apart => (outer, Takeover::AtOnce),
+            Some((outer, ..)) => (outer, Takeover::AfterMisses),
+        };
+        let numbers =
+            [self.argument_bytes / 8, self.record_bytes, start as u64, fan_out as u64, outer.into(), takeover as u64];
         let members = [&[self.function.as_value()][..], &numbers.map(|number| unit.int(32).constant(number))].concat();
         unit.add_constant("farside.route", unit.constant_struct(&members)).aligned(8)
     }

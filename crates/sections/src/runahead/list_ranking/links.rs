@@ -5,11 +5,11 @@
 use farside_abi::FAR_RANGE;
 use farside_cache::{Class, Intent, Op, SignalMask, Slab};
 
-use crate::buffers::by_slab::BySlab;
+use crate::buffers::by_slab::{BySlab, MOST_ELEMENTS};
 use crate::buffers::transfer::{Settled, Transfer, settled};
 use crate::buffers::{narrow, span};
+use crate::counters::Counters;
 use crate::job::Job;
-use crate::tally::Tally;
 
 const LINK_BYTES: usize = size_of::<usize>();
 
@@ -24,16 +24,16 @@ pub struct Links {
     /// From where a link points to the next link.
     offset: isize,
     by_slab: BySlab,
-    /// The walkers that wait for a lender, each with its link's place.
-    away: Vec<(u32, Slab, u32)>,
+    /// The walkers that wait for a lender, each with its key in the sort and its link's offset in its slab.
+    away: Vec<(u32, u32, u32)>,
     offsets: Vec<u32>,
     replies: Vec<usize>,
 }
 
 impl Links {
-    pub fn new(job: &Job, offset: isize, tally: &'static Tally) -> Self {
+    pub fn new(job: &Job, offset: isize, counters: &'static Counters) -> Self {
         let (by_slab, away, offsets, replies) = Default::default();
-        Self { transfer: Transfer::new(job.cache, tally), offset, by_slab, away, offsets, replies }
+        Self { transfer: Transfer::new(job.cache, counters), offset, by_slab, away, offsets, replies }
     }
 
     /// What a link holds, if the next one is at this address.
@@ -44,25 +44,23 @@ impl Links {
 
     /// Replaces the address of each link by that of the next. Says whether that took a round trip.
     pub fn follow(&mut self, walkers: &mut [usize]) -> bool {
+        assert!(walkers.len() < MOST_ELEMENTS, "all walkers are sorted at once");
         self.away.clear();
         for (index, walker) in walkers.iter_mut().enumerate() {
             match self.locate(*walker) {
                 Ok(pointer) => *walker = pointer.wrapping_add_signed(self.offset),
-                Err((slab, offset)) => {
-                    self.by_slab.count(slab);
-                    self.away.push((narrow(index), slab, offset));
-                }
+                Err((slab, offset)) => self.away.push((narrow(index), self.by_slab.count(slab), offset)),
             }
         }
         let count = self.by_slab.assign(0);
         self.offsets.resize(count, 0);
         self.replies.resize(count, 0);
-        for (_, slab, offset) in &mut self.away {
-            let position = self.by_slab.position(*slab);
-            self.offsets[position] = std::mem::replace(offset, narrow(position));
+        for &(_, key, offset) in &self.away {
+            self.offsets[self.by_slab.position(key).1] = offset;
         }
+        self.away.iter_mut().for_each(|(_, key, _)| *key = narrow(self.by_slab.position(*key).1));
         self.fetch();
-        for &(index, _, position) in &self.away {
+        for &(index, position, _) in &self.away {
             walkers[index as usize] = self.replies[position as usize].wrapping_add_signed(self.offset);
         }
         count > 0

@@ -1,44 +1,44 @@
 //! Trails: the order of a long linked list, known before the loop that walks it gets there.
 //!
 //! Each link is a round trip away from the last, so no runahead slice could run ahead by itself. But a list can be walked from many
-//! places at once, if one knows which of those come next, and a [`survey`] says so. A trail walks the sublists between the
+//! places at once, if one knows which of those come next, and a [`index`] says so. A trail walks the sublists between the
 //! next few thousand splitters side by side, puts them end to end, and tells its slice each link's value at once. The slice
 //! then asks for the nodes, and for all that depends on them, as it would in a loop over an array.
 //!
-//! A survey costs a look at every slot of the arena. So a trail goes a step at a time until that has cost a fair part of
+//! A index costs a look at every slot of the arena. So a trail goes a step at a time until that has cost a fair part of
 //! one, and likewise when the lists have changed. It holds no bytes of the program's and claims nothing: it only predicts.
 
+pub mod index;
 pub mod links;
-pub mod survey;
 
 use std::sync::Arc;
 
 use farside_abi::Section;
 use farside_governor::budget::Use;
 
+use self::index::{NodeLayout, Onward, SplitterIndex};
 use self::links::{Links, is_link};
-use self::survey::{Ground, Onward, Survey};
-use crate::buffers::loan::Array;
-use crate::buffers::{Ask, Buffers, Peeked, Served, narrow};
+use crate::buffers::memory::Array;
+use crate::buffers::{Ahead, Buffer, Miss, Served, narrow};
+use crate::counters::Counters;
 use crate::governing::meter;
 use crate::job::Job;
-use crate::tally::Tally;
 
-/// A survey is made when one round trip has been wasted for so many of its slots.
+/// A index is made when one round trip has been wasted for so many of its slots.
 const SLOTS_PER_WASTED_ROUND: usize = 8 << 10;
-/// No survey takes fewer rounds than about this.
+/// No index takes fewer rounds than about this.
 const FEWEST_WASTED_ROUNDS: usize = 128;
 /// A round that brings fewer links than this is wasted.
 const FEWEST_ROUND_LINKS: usize = 8;
 /// So many links that were found in good time make up for one such round.
 const FORGIVING_LINKS: usize = 256;
-/// The sublists that are walked at once grow by this factor, from so few, while the survey is right.
+/// The sublists that are walked at once grow by this factor, from so few, while the index is right.
 const GROWTH: usize = 8;
 const FEWEST_SUBLISTS: usize = 32;
 const MOST_SUBLISTS: usize = 16 << 10;
 /// How many links are found at once.
 const BATCH_LINKS: std::ops::Range<usize> = 16 << 10..256 << 10;
-/// A slice starts again from where the real loop is, which is at most a window back.
+/// A slice starts again from where the real loop is, which is at most a batch back.
 const REMEMBERED_LINKS: usize = 32 << 10;
 /// So many links tell how far apart an array's nodes are.
 const SAMPLED_LINKS: usize = 24;
@@ -48,10 +48,10 @@ const ADDRESS_MASK: usize = (1 << SUBLIST_SHIFT) - 1;
 
 pub(crate) struct ListRanking {
     job: &'static Job,
-    tally: &'static Tally,
+    counters: &'static Counters,
     links: Links,
-    survey: Option<Arc<Survey>>,
-    /// Since the last survey.
+    index: Option<Arc<SplitterIndex>>,
+    /// Since the last index.
     wasted_rounds: usize,
     sublists: usize,
     /// The addresses of consecutive links, how many there are, and which was asked about last.
@@ -65,15 +65,15 @@ pub(crate) struct ListRanking {
 }
 
 impl ListRanking {
-    pub fn new(job: &'static Job, section: &Section, tally: &'static Tally) -> Option<Self> {
+    pub fn new(job: &'static Job, section: &Section, counters: &'static Counters) -> Option<Self> {
         let batch = job.most_bytes(Use::Runahead) / size_of::<usize>();
         let batch = batch.clamp(BATCH_LINKS.start, BATCH_LINKS.end);
-        tally.set_line(size_of::<usize>());
+        counters.set_unit_bytes(size_of::<usize>());
         Some(Self {
             job,
-            tally,
-            links: Links::new(job, section.stride as isize, tally),
-            survey: None,
+            counters,
+            links: Links::new(job, section.stride as isize, counters),
+            index: None,
             wasted_rounds: 0,
             sublists: FEWEST_SUBLISTS,
             order: Array::new(job, REMEMBERED_LINKS + batch)?,
@@ -118,13 +118,13 @@ impl ListRanking {
             (self.len, self.at) = (self.len - forgotten, self.at - forgotten);
         }
         let (last, before) = (self.order[self.at], self.len);
-        let walked = self.survey.clone().and_then(|survey| self.walk_sublists(&survey, last));
+        let walked = self.index.clone().and_then(|index| self.walk_sublists(&index, last));
         let rounds = walked.unwrap_or_else(|| self.step(last));
         let wasted_rounds = rounds.saturating_sub((self.len - before) / FEWEST_ROUND_LINKS);
         if wasted_rounds > 0 {
-            self.tally.missed();
+            self.counters.missed();
             self.wasted_rounds += wasted_rounds;
-            self.consider_survey();
+            self.consider_index();
         } else {
             self.wasted_rounds = self.wasted_rounds.saturating_sub((self.len - before) / FORGIVING_LINKS);
         }
@@ -140,16 +140,16 @@ impl ListRanking {
     }
 
     /// Walks on from a splitter, and from those after it. What is found counts as far as the first walker that has not
-    /// arrived where it should. Returns how many round trips it took, or `None` if the survey knows no way on.
-    fn walk_sublists(&mut self, survey: &Survey, first: usize) -> Option<usize> {
-        let fitting = self.log.len() / survey.usual_steps() * 3 / 4;
-        let goals: Vec<_> = survey.onward(first).take(self.sublists.min(fitting).max(1)).collect();
+    /// arrived where it should. Returns how many round trips it took, or `None` if the index knows no way on.
+    fn walk_sublists(&mut self, index: &SplitterIndex, first: usize) -> Option<usize> {
+        let fitting = self.log.len() / index.usual_steps() * 3 / 4;
+        let goals: Vec<_> = index.onward(first).take(self.sublists.min(fitting).max(1)).collect();
         let splitters = goals.split_last()?.1.iter().filter_map(|goal| goal.link());
         let mut walkers: Vec<_> = std::iter::once(first).chain(splitters).collect();
         let mut numbers: Vec<_> = (0..walkers.len()).collect();
         let (mut lengths, mut last) = (vec![0; goals.len()], goals.len() - 1);
         let (mut rounds, mut logged) = (0, 0);
-        for _ in 0..survey.most_steps() {
+        for _ in 0..index.most_steps() {
             if walkers.is_empty() || logged + walkers.len() > self.log.len() {
                 break;
             }
@@ -191,31 +191,31 @@ impl ListRanking {
         }
     }
 
-    /// Turns to another thread's survey if that is newer, or begins one if it is time.
-    fn consider_survey(&mut self) {
+    /// Turns to another thread's index if that is newer, or begins one if it is time.
+    fn consider_index(&mut self) {
         let Some(first) = self.at.checked_sub(SAMPLED_LINKS) else { return };
-        let Some((ground, bytes)) = Ground::of(self.job, &self.order[first..=self.at]) else { return };
-        let is_own = |other: &Arc<Survey>| self.survey.as_ref().is_some_and(|own| Arc::ptr_eq(own, other));
-        let newer = Survey::newest(ground).filter(|newest| !is_own(newest));
-        let is_due = self.wasted_rounds >= FEWEST_WASTED_ROUNDS.max(ground.slots(bytes) / SLOTS_PER_WASTED_ROUND);
+        let Some((layout, bytes)) = NodeLayout::of(self.job, &self.order[first..=self.at]) else { return };
+        let is_own = |other: &Arc<SplitterIndex>| self.index.as_ref().is_some_and(|own| Arc::ptr_eq(own, other));
+        let newer = SplitterIndex::newest(layout).filter(|newest| !is_own(newest));
+        let is_due = self.wasted_rounds >= FEWEST_WASTED_ROUNDS.max(layout.slots(bytes) / SLOTS_PER_WASTED_ROUND);
         if newer.is_some() || is_due {
-            (self.survey, self.wasted_rounds) = (None, 0);
-            self.survey = newer.or_else(|| Survey::begin(self.job, ground, bytes));
-            meter::invest(|| self.survey.iter().for_each(|survey| survey.complete(&mut self.links)));
+            (self.index, self.wasted_rounds) = (None, 0);
+            self.index = newer.or_else(|| SplitterIndex::begin(self.job, layout, bytes));
+            meter::invest(|| self.index.iter().for_each(|index| index.complete(&mut self.links)));
         }
     }
 }
 
-impl Buffers for ListRanking {
-    fn access(&mut self, _: &Ask) -> Served {
+impl Buffer for ListRanking {
+    fn access(&mut self, _: &Miss) -> Served {
         Served::Refused
     }
 
     #[inline]
-    fn peek(&mut self, ask: &Ask, _: bool) -> Peeked {
-        let next = self.after(ask.address);
+    fn access_ahead(&mut self, miss: &Miss, _: bool) -> Ahead {
+        let next = self.after(miss.address);
         self.answer = self.links.pointer_to(next);
-        Peeked::At(&raw const self.answer as usize)
+        Ahead::At(&raw const self.answer as usize)
     }
 
     fn release(&mut self) {}

@@ -1,20 +1,20 @@
-//! One window's running ahead. The first round runs every iteration as far as it can; each later one resumes those that
+//! One batch's running ahead. The first round runs every iteration as far as it can; each later one resumes those that
 //! the last has suspended. Any round may be taken a slice at a time.
 
 use std::ops::Range;
 
-use farside_abi::{PAGE_BYTES, Route, Runahead};
+use farside_abi::{FanOut, PAGE_BYTES, Runahead, SliceDescriptor, Start};
 use farside_governor::batch::{Batch, Outcome};
 use farside_governor::budget::Use;
 
 use super::group_prefetch::GroupPrefetch;
-use crate::buffers::Loan;
+use crate::buffers::BufferMemory;
 use crate::job::Job;
 
 /// The longest chain of dependent gathers that is followed.
 const MOST_ROUNDS: usize = 64;
 /// No trace has more entries to wait for.
-const MOST_RECORDS: usize = 64 << 10;
+const MOST_CONTEXTS: usize = 64 << 10;
 
 /// What a walk does next.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -30,82 +30,84 @@ pub(crate) enum Phase {
 /// A call of `farside_look_ahead`.
 #[derive(Clone, Copy)]
 pub(crate) struct Launch<'a> {
-    pub route: &'static Route,
+    pub descriptor: &'static SliceDescriptor,
     pub arguments: &'a [u64],
 }
 
 #[derive(Default)]
-pub(crate) struct Walk {
+pub(crate) struct Rounds {
     pub phase: Phase,
     pub outcome: Outcome,
     pub group_prefetch: GroupPrefetch,
-    route: Option<&'static Route>,
+    descriptor: Option<&'static SliceDescriptor>,
     /// The slice's arguments for iteration `at` of the first round.
     state: Vec<u64>,
     at: usize,
     past_end: bool,
     fuel: i64,
-    rounds: usize,
-    /// The end of the slice that is running: an iteration in the first round, a record in later ones.
+    round: usize,
+    /// The end of the slice that is running: an iteration in the first round, a context in later ones.
     limit: usize,
-    memory: Option<Loan>,
-    /// The records that this round has yet to resume, and those that it has left.
+    memory: Option<BufferMemory>,
+    /// The contexts that this round has yet to resume, and those that it has left.
     waiting: Range<usize>,
     suspended: Range<usize>,
-    /// The most that a round of this window has left, or twice that if they did not fit.
+    /// The most that a round of this batch has left, or twice that if they did not fit.
     needed_bytes: usize,
 }
 
-impl Walk {
-    /// The next window starts where the real loop is.
+impl Rounds {
+    /// The next batch starts where the real loop is.
     pub fn launch(&mut self, launch: Launch) {
-        self.route = Some(launch.route);
+        self.descriptor = Some(launch.descriptor);
         self.state.clear();
         self.state.extend_from_slice(launch.arguments);
     }
 
-    fn route(&self) -> &'static Route {
-        self.route.expect("a walk is launched before it begins")
+    fn descriptor(&self) -> &'static SliceDescriptor {
+        self.descriptor.expect("a rounds is launched before it begins")
     }
 
-    /// The iterations of its window, or those of inner loops if more of them have waited at once.
+    /// The iterations of its batch, or those of inner loops if more of them have waited at once.
     pub fn breadth(&self) -> usize {
-        self.outcome.visited.max(self.needed_bytes.checked_div(self.route().record_bytes as usize).unwrap_or(0))
+        self.outcome.visited.max(self.needed_bytes.checked_div(self.descriptor().context_bytes as usize).unwrap_or(0))
     }
 
-    /// Whether a window can start where this one ends, without waiting for the real loop to get there.
+    /// Whether a batch can start where this one ends, without waiting for the real loop to get there.
     pub fn can_go_on(&self) -> bool {
-        self.route().goes_on != 0 && self.at == self.outcome.visited && (self.past_end || self.outcome.end.is_none())
+        self.descriptor().start == Start::AtLoopOrLimit
+            && self.at == self.outcome.visited
+            && (self.past_end || self.outcome.end.is_none())
     }
 
     pub fn begin(&mut self, job: &Job, Batch { iterations, past_end, fuel, .. }: Batch) {
         self.make_room(job, iterations);
         self.group_prefetch.begin(iterations);
-        (self.past_end, self.fuel, self.rounds, self.needed_bytes) = (past_end, fuel.cast_signed() as i64, 0, 0);
+        (self.past_end, self.fuel, self.round, self.needed_bytes) = (past_end, fuel.cast_signed() as i64, 0, 0);
         self.outcome = Outcome { visited: iterations, ..Outcome::default() };
-        let start = self.memory.as_ref().map_or(0, Loan::address);
+        let start = self.memory.as_ref().map_or(0, BufferMemory::address);
         (self.phase, self.at, self.waiting, self.suspended) = (Phase::Running, 0, 0..0, start..start);
     }
 
     fn make_room(&mut self, job: &Job, iterations: usize) {
-        let record_bytes = self.route().record_bytes as usize;
+        let context_bytes = self.descriptor().context_bytes as usize;
         let expected_bytes = self.needed_bytes * iterations / self.outcome.visited.max(1);
-        let wanted_bytes = if self.route().branches == 0 { 0 } else { expected_bytes };
-        let most_bytes = (job.most_bytes(Use::Runahead) / self.parts()).min(MOST_RECORDS * record_bytes);
-        let wanted_bytes = wanted_bytes.max(iterations * record_bytes).min(most_bytes);
+        let wanted_bytes = if self.descriptor().fan_out == FanOut::One { 0 } else { expected_bytes };
+        let most_bytes = (job.most_bytes(Use::Runahead) / self.parts()).min(MOST_CONTEXTS * context_bytes);
+        let wanted_bytes = wanted_bytes.max(iterations * context_bytes).min(most_bytes);
         if wanted_bytes > self.part_bytes() {
             self.memory = None;
             let bytes = wanted_bytes.next_multiple_of(wanted_bytes.next_power_of_two().div_ceil(8));
-            // With no room for records, every access of the loop would wait for its own round trip.
+            // With no room for contexts, every access of the loop would wait for its own round trip.
             let mut sizes = std::iter::successors(Some(bytes), |&bytes| (bytes > PAGE_BYTES).then_some(bytes / 2));
-            self.memory = sizes.find_map(|bytes| Loan::new(job, self.parts() * bytes));
+            self.memory = sizes.find_map(|bytes| BufferMemory::new(job, self.parts() * bytes));
         }
     }
 
-    /// A round writes its records over those that it has resumed, which are still in the processor's cache. If it may
+    /// A round writes its contexts over those that it has resumed, which are still in the processor's cache. If it may
     /// write more than it reads, two halves take turns.
     fn parts(&self) -> usize {
-        if self.route().branches == 0 { 1 } else { 2 }
+        if self.descriptor().fan_out == FanOut::One { 1 } else { 2 }
     }
 
     fn part_bytes(&self) -> usize {
@@ -113,41 +115,42 @@ impl Walk {
     }
 
     pub fn next_round(&mut self) {
-        self.rounds += 1;
-        let start = self.memory.as_ref().map_or(0, Loan::address) + self.rounds % self.parts() * self.part_bytes();
+        self.round += 1;
+        let start =
+            self.memory.as_ref().map_or(0, BufferMemory::address) + self.round % self.parts() * self.part_bytes();
         self.waiting = std::mem::replace(&mut self.suspended, start..start);
-        self.group_prefetch.begin_round(self.waiting.len() / (self.route().record_bytes as usize).max(1));
+        self.group_prefetch.begin_round(self.waiting.len() / (self.descriptor().context_bytes as usize).max(1));
         self.phase = Phase::Running;
     }
 
     /// Prepares a slice of about `iterations`, and returns the slice's route and arguments.
-    pub fn prepare(&mut self, slot: &mut Runahead, iterations: usize) -> (&'static Route, *mut u8) {
-        let route = self.route();
-        let record_bytes = route.record_bytes as usize;
-        if self.rounds == 0 {
-            let iterations = if route.goes_on == 0 { usize::MAX } else { iterations };
+    pub fn prepare(&mut self, slot: &mut Runahead, iterations: usize) -> (&'static SliceDescriptor, *mut u8) {
+        let descriptor = self.descriptor();
+        let context_bytes = descriptor.context_bytes as usize;
+        if self.round == 0 {
+            let iterations = if descriptor.start == Start::AtLoop { usize::MAX } else { iterations };
             self.limit = self.at.saturating_add(iterations).min(self.outcome.visited);
             (slot.at, slot.limit, slot.waiting) = (self.at, self.limit, 0);
         } else {
-            self.limit = self.waiting.start + iterations.saturating_mul(record_bytes).min(self.waiting.len());
+            self.limit = self.waiting.start + iterations.saturating_mul(context_bytes).min(self.waiting.len());
             (slot.at, slot.waiting, slot.waiting_end) = (0, self.waiting.start, self.limit);
         }
-        slot.records = self.suspended.end;
-        slot.records_end = (self.suspended.start + self.part_bytes() + 1).saturating_sub(record_bytes.max(1));
+        slot.contexts = self.suspended.end;
+        slot.contexts_end = (self.suspended.start + self.part_bytes() + 1).saturating_sub(context_bytes.max(1));
         (slot.paused, slot.end, slot.past_end, slot.fuel) = (0, usize::MAX, self.past_end.into(), self.fuel);
-        (route, self.state.as_mut_ptr().cast())
+        (descriptor, self.state.as_mut_ptr().cast())
     }
 
     /// Takes in what the slice found. True if that ends the round.
     pub fn absorb(&mut self, slot: &Runahead, traces_are_full: bool) -> bool {
-        let is_crowded = slot.paused == 0 && self.route().record_bytes > 0 && slot.records >= slot.records_end;
+        let is_crowded = slot.paused == 0 && self.descriptor().context_bytes > 0 && slot.contexts >= slot.contexts_end;
         let (full, outcome) = (traces_are_full || is_crowded, &mut self.outcome);
-        self.suspended.end = slot.records;
+        self.suspended.end = slot.contexts;
         self.needed_bytes = self.needed_bytes.max(self.suspended.len() << u32::from(is_crowded));
         outcome.end = outcome.end.or((slot.end != usize::MAX).then_some(slot.end));
         outcome.full |= full;
         let has_paused = slot.paused != 0 && !full;
-        if self.rounds == 0 {
+        if self.round == 0 {
             self.at = if has_paused { slot.at + 1 } else { usize::MAX };
             let has_ended = outcome.end.is_some_and(|end| end <= self.at) && !self.past_end;
             if self.at == self.limit && self.limit < outcome.visited && !has_ended {
@@ -166,7 +169,7 @@ impl Walk {
     pub fn sent(&mut self, any: bool) {
         self.outcome.gathered |= any;
         let goes_on =
-            (self.group_prefetch.end_round() || any) && !self.suspended.is_empty() && self.rounds < MOST_ROUNDS;
+            (self.group_prefetch.end_round() || any) && !self.suspended.is_empty() && self.round < MOST_ROUNDS;
         self.phase = if goes_on { Phase::Fetching } else { Phase::Done };
     }
 }

@@ -4,8 +4,8 @@ use farside_abi::{FAR_RANGE, Kind, LINE_BYTES, MAX_WIDTH, Order, PAGE_BYTES};
 use farside_cache::Intent;
 
 use super::Frame;
-use crate::buffers::{Ask, Peeked};
-use crate::port::Side;
+use crate::buffers::{Ahead, Miss};
+use crate::handle::Side;
 
 /// A slice cannot fault for long in a range so small.
 const MOST_UNWATCHED_BYTES: usize = 4 * LINE_BYTES;
@@ -16,30 +16,30 @@ static ZEROS: [u8; MAX_WIDTH] = [0; MAX_WIDTH];
 /// A snapshot is a system call, and a slice that has strayed may ask for one at every trip of an inner loop.
 const SNAPSHOT_FUEL: i64 = 512;
 /// The same for an address at which there is nothing to read.
-const STRAY_FUEL: i64 = 64;
+const WILD_READ_FUEL: i64 = 64;
 
 impl Frame {
     /// Serves an access of the running slice. Zero means that it must do without.
     #[inline]
-    pub fn peek(&mut self, index: usize, address: usize, order: Order) -> usize {
-        let port = self.ports[index];
-        if self.runaheads.group_prefetch().covers(address, port.width())
-            && self.sections[port.access.section as usize].is_warmed(self.is_sharing)
+    pub fn access_ahead(&mut self, index: usize, address: usize, order: Order) -> usize {
+        let handle = self.handles[index];
+        if self.runaheads.group_prefetch().covers(address, handle.width())
+            && self.sections[handle.access.section as usize].is_group_prefetched(self.is_sharing)
         {
-            return self.peek_warmly(address, order);
+            return self.access_pinned_ahead(address, order);
         }
-        self.peek_further(index, address, order)
+        self.access_buffer_ahead(index, address, order)
     }
 
     #[inline]
-    fn peek_warmly(&mut self, address: usize, order: Order) -> usize {
+    fn access_pinned_ahead(&mut self, address: usize, order: Order) -> usize {
         if self.runaheads.group_prefetch().is_ready(order.iteration(), address) { address } else { 0 }
     }
 
     #[inline(never)]
-    fn peek_further(&mut self, index: usize, address: usize, order: Order) -> usize {
-        let port = self.ports[index];
-        let mut section = port.access.section as usize;
+    fn access_buffer_ahead(&mut self, index: usize, address: usize, order: Order) -> usize {
+        let handle = self.handles[index];
+        let mut section = handle.access.section as usize;
         // In place, it might fault on a shared line and so recall it.
         if let Some(sharing) = self.sharing.filter(|_| self.sections[section].spec.kind == Kind::Guard) {
             section = sharing;
@@ -51,27 +51,27 @@ impl Frame {
             && let Some(buffers) = &mut self.sections[section].buffers
         {
             let now = self.runaheads.is_in_step(section, order);
-            return match buffers.peek(&Ask { port, address, object, order }, now) {
-                Peeked::At(pointer) => pointer,
-                Peeked::Later => 0,
-                Peeked::Full => {
+            return match buffers.access_ahead(&Miss { handle, address, object, order }, now) {
+                Ahead::At(pointer) => pointer,
+                Ahead::Later => 0,
+                Ahead::Full => {
                     self.runaheads.stop();
                     0
                 }
             };
         }
-        self.peek_in_place(index, address, order)
+        self.access_in_place_ahead(index, address, order)
     }
 
     /// A slice may read what claims forbid the loop to: a stale value only makes a wrong prediction.
-    fn peek_in_place(&mut self, index: usize, address: usize, order: Order) -> usize {
-        let (job, port, nest_lines) = (self.job, self.ports[index], self.tile_lines());
-        let section = &mut self.sections[port.access.section as usize];
+    fn access_in_place_ahead(&mut self, index: usize, address: usize, order: Order) -> usize {
+        let (job, handle, nest_lines) = (self.job, self.handles[index], self.tile_lines());
+        let section = &mut self.sections[handle.access.section as usize];
         let in_place = |range: std::ops::Range<usize>| (range.start, range);
         let (first_byte, range) = if let Some(object) = job.cache.object_at(address) {
-            let is_sweep = section.spec.density == 0.0 && !port.stores() && section.spec.kind != Kind::Guard;
+            let is_sweep = section.spec.density == 0.0 && !handle.stores() && section.spec.kind != Kind::Guard;
             let range = if is_sweep && self.claims.rivals(&(address..address + 1), false).next().is_none() {
-                section.reach(job, object, address..address + port.width(), nest_lines)
+                section.reach(job, object, address..address + handle.width(), nest_lines)
             } else {
                 if section.spec.kind != Kind::Guard {
                     section.pin(job, object);
@@ -80,16 +80,16 @@ impl Frame {
             };
             // An arena's addresses go on far beyond what it has committed, and each page there would fault.
             let committed_end = object.range().start + object.committed_bytes();
-            let line_end = (address + port.width()).next_multiple_of(LINE_BYTES);
+            let line_end = (address + handle.width()).next_multiple_of(LINE_BYTES);
             let range = range.start..range.end.min(committed_end.max(line_end));
             let range = job.cache.unrestricted_around(address, range, Intent::Read);
-            if section.is_warmed(self.is_sharing)
+            if section.is_group_prefetched(self.is_sharing)
                 && object.is_pinned()
                 && range.start <= address
-                && address + port.width() <= range.end
+                && address + handle.width() <= range.end
                 && self.runaheads.group_prefetch().adopt(&range)
             {
-                return self.peek_warmly(address, order);
+                return self.access_pinned_ahead(address, order);
             }
             // What is scattered is only ever prefetched, which cannot fault.
             if range.len() <= MOST_UNWATCHED_BYTES || object.is_pinned() || section.spec.kind == Kind::Scatter {
@@ -109,28 +109,28 @@ impl Frame {
             // An empty container may point here.
             (0, 0..0)
         } else if FAR_RANGE.contains(&address) {
-            self.runaheads.spend(STRAY_FUEL, order);
+            self.runaheads.spend(WILD_READ_FUEL, order);
             (0, 0..0)
         } else if let Some(range) = job.readable.around(address) {
             in_place(range)
         } else if section.spec.kind == Kind::Gather {
             // Its view has no room for a translation. The slice has probably run past the end of its pointers.
-            self.runaheads.spend(STRAY_FUEL, order);
+            self.runaheads.spend(WILD_READ_FUEL, order);
             (0, 0..0)
         } else {
             self.runaheads.spend(SNAPSHOT_FUEL, order);
             let Some((range, copy)) = self.runaheads.snapshot(index).take(address) else { return 0 };
             (copy, range)
         };
-        if !range.contains(&address) || range.end - address < port.width() {
-            port.edit(|window| window.peek.span = 0);
+        if !range.contains(&address) || range.end - address < handle.width() {
+            handle.edit(|slot| slot.slice_view.span = 0);
             return if section.takes_rounds() || section.spec.kind == Kind::ListRanking {
                 0
             } else {
                 ZEROS.as_ptr() as usize
             };
         }
-        section.open(port, Side::Runahead, &range, first_byte, address);
+        section.open(handle, Side::Runahead, &range, first_byte, address);
         first_byte + (address - range.start)
     }
 }

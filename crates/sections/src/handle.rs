@@ -1,11 +1,14 @@
-//! The runtime's handle on one access: what it is, and the window that compiled code reads.
+//! The runtime's handle on one access: what it is, and the batch that compiled code reads.
 
 use std::ops::Range;
 use std::ptr::NonNull;
 
-use farside_abi::{Access, AccessSlot, NO_RUNAHEAD, TraceHead, Traced, View};
+use farside_abi::{
+    Access, AccessSlot, CombiningState, Effect, GatherEntry, HashedState, Kind, LogState, Lookup, NO_RUNAHEAD, Section,
+    TraceHead, View,
+};
 
-/// What a window without buffers looks at: one cursor that matches no far address, or an empty index; and an empty trace.
+/// What a batch without buffers looks at: one cursor that matches no far address, or an empty index; and an empty trace.
 static NO_TABLE: [usize; 8] = [0; 8];
 static NO_TRACE: NoTrace = NoTrace(
     TraceHead {
@@ -15,29 +18,43 @@ static NO_TRACE: NoTrace = NoTrace(
         low: 0,
         span: 0,
         orders: std::ptr::null_mut(),
-        before_first: Traced::VACANT,
+        before_first: GatherEntry::VACANT,
     },
-    Traced::VACANT,
+    GatherEntry::VACANT,
 );
 
 #[repr(C)]
-struct NoTrace(TraceHead, Traced);
+struct NoTrace(TraceHead, GatherEntry);
 
 // SAFETY: nothing writes to a trace that has no room and no entry to move on to.
 unsafe impl Sync for NoTrace {}
 
-/// Makes every use of a window miss.
-pub(crate) fn close(window: &mut AccessSlot) {
-    (window.view.span, window.peek.span) = (0, 0);
-    (window.table, window.shift, window.mask) = (NO_TABLE.as_ptr() as usize, 0, 0);
-    window.trace = (&raw const NO_TRACE) as usize;
+/// Makes every use of a batch miss.
+pub(crate) fn close(slot: &mut AccessSlot, section: &Section) {
+    (slot.view.span, slot.slice_view.span, slot.shared) = (0, 0, std::ptr::null_mut());
+    let (buffer, zeros) = (&mut slot.buffer, NO_TABLE.as_ptr().cast_mut());
+    match (section.kind, section.lookup) {
+        (Kind::Combining | Kind::Partition, _) => {
+            buffer.combining = CombiningState { cursors: zeros.cast(), block_shift: 0, mask: 0, key: 0 };
+        }
+        (Kind::Scatter, _) => buffer.log = LogState { head: zeros.cast(), low: 0, span: 0 },
+        (Kind::Gather, Lookup::Hashed) => {
+            buffer.hashed = HashedState { index: zeros.cast(), shift: 0, mask: 0, marks_distance: 0 };
+        }
+        (Kind::Gather, Lookup::InOrder) => {
+            buffer.ordered.trace = (&raw const NO_TRACE).cast_mut().cast();
+            (buffer.ordered.claimed_lines, buffer.ordered.mask) = (zeros.cast(), 0);
+        }
+        (Kind::Guard | Kind::Tile | Kind::Stream | Kind::Fields | Kind::Shared | Kind::ListRanking, _) => {}
+    }
 }
 
 /// One access of one frame. It lives no longer than the frame.
 #[derive(Clone, Copy)]
-pub(crate) struct Port {
-    window: NonNull<AccessSlot>,
+pub(crate) struct AccessHandle {
+    slot: NonNull<AccessSlot>,
     pub access: Access,
+    section: &'static Section,
 }
 
 /// Who is asking: the real loop, or its runahead slice.
@@ -47,25 +64,25 @@ pub(crate) enum Side {
     Runahead,
 }
 
-impl Port {
+impl AccessHandle {
     /// # Safety
     ///
-    /// `window` must outlive every copy of the port, and be used by one thread at a time.
-    pub unsafe fn new(window: NonNull<AccessSlot>, access: Access) -> Self {
-        Self { window, access }
+    /// `slot` must outlive every copy of the handle, and be used by one thread at a time.
+    pub unsafe fn new(slot: NonNull<AccessSlot>, access: Access, section: &'static Section) -> Self {
+        Self { slot, access, section }
     }
 
     pub fn width(self) -> usize {
         self.access.width as usize
     }
 
-    /// The same port, for one access of a range whose length varies.
+    /// The same handle, for one access of a range whose length varies.
     pub fn with_width(self, width: u32) -> Self {
         Self { access: Access { width, ..self.access }, ..self }
     }
 
     pub fn stores(self) -> bool {
-        self.access.stores != 0
+        self.access.effect != Effect::Load
     }
 
     /// The slice whose forecasts it is for, if it is.
@@ -74,22 +91,22 @@ impl Port {
     }
 
     pub fn edit<R>(self, change: impl FnOnce(&mut AccessSlot) -> R) -> R {
-        // SAFETY: compiled code is not running while the runtime is, and no `change` uses another port.
-        change(unsafe { &mut *self.window.as_ptr() })
+        // SAFETY: compiled code is not running while the runtime is, and no `change` uses another handle.
+        change(unsafe { &mut *self.slot.as_ptr() })
     }
 
     pub fn set_view(self, side: Side, view: View) {
-        self.edit(|window| *(if side == Side::Loop { &mut window.view } else { &mut window.peek }) = view);
+        self.edit(|slot| *(if side == Side::Loop { &mut slot.view } else { &mut slot.slice_view }) = view);
     }
 
     /// Makes the next use of either view miss.
     pub fn close_views(self) {
-        self.edit(|window| (window.view.span, window.peek.span) = (0, 0));
+        self.edit(|slot| (slot.view.span, slot.slice_view.span) = (0, 0));
     }
 
-    /// Makes the window point to no buffer at all.
+    /// Makes the batch point to no buffer at all.
     pub fn close(self) {
-        self.edit(close);
+        self.edit(|slot| close(slot, self.section));
     }
 
     /// The view in which the bytes of `range` are found from `first_byte` on.

@@ -19,17 +19,17 @@ declare i32 @farside_unlock(ptr) nounwind nonlazybind
 define linkonce_odr hidden i1 @farside.is_away(ptr %address) alwaysinline nounwind {
   %defined = freeze ptr %address
   %a = ptrtoint ptr %defined to i64
-  %distance = sub i64 %a, u0x100000000000
-  %line = lshr i64 %distance, 21
-  %lines = load i64, ptr @farside_reaches, align 8
+  %distance = sub i64 %a, $FAR_BASE
+  %line = lshr i64 %distance, $LINE_BITS
+  %lines = call i64 @farside.get(ptr @farside_reaches, i64 $Reaches.lines)
   %far = icmp ult i64 %line, %lines
   br i1 %far, label %look, label %near
 look:
-  %field = getelementptr i8, ptr @farside_reaches, i64 8
+  %field = getelementptr i8, ptr @farside_reaches, i64 $Reaches.table
   %table = load ptr, ptr %field, align 8
   %entry = getelementptr i8, ptr %table, i64 %line
   %reach = load atomic i8, ptr %entry monotonic, align 1
-  %away = icmp ne i8 %reach, 1
+  %away = icmp ne i8 %reach, $Reach.Mapped
   ret i1 %away
 near:
   ret i1 false
@@ -38,7 +38,7 @@ near:
 ; Where to use a record of at most 256 bytes, of which %bytes from %offset on are read.
 define linkonce_odr hidden ptr @farside.check_out(ptr %address, i64 %offset, i64 %bytes, ptr %scratch) alwaysinline nounwind {
   %away = call i1 @farside.is_away(ptr %address)
-  %short = icmp ule i64 %bytes, 256
+  %short = icmp ule i64 %bytes, $MAX_WIDTH
   %copies = and i1 %away, %short
   br i1 %copies, label %copy, label %direct
 direct:
@@ -130,7 +130,7 @@ define linkonce_odr hidden ptr @farside.unlocker(ptr %mutex, ptr %usual) alwaysi
 }
 
 ; A runahead slice asks for the sectors of a list, or of its first 16 KiB. True if they are all there.
-define linkonce_odr hidden i1 @farside.want_sectors(ptr %w, ptr %from, i32 %order, i64 %length) alwaysinline nounwind {
+define linkonce_odr hidden i1 @farside.want_sectors(ptr %access, ptr %from, i32 %order, i64 %length) alwaysinline nounwind {
 entry:
   %a = ptrtoint ptr %from to i64
   %any = icmp sgt i64 %length, 0
@@ -138,16 +138,16 @@ entry:
 first:
   %most = call i64 @llvm.umin.i64(i64 %length, i64 16384)
   %end = add i64 %a, %most
-  %start = and i64 %a, -64
+  %start = and i64 %a, -$SECTOR_BYTES
   br label %each
 each:
   %at = phi i64 [ %start, %first ], [ %next, %each ]
   %so_far = phi i1 [ true, %first ], [ %all, %each ]
   %address = inttoptr i64 %at to ptr
-  %pointer = call ptr @farside.peek(ptr %w, ptr %address, i32 %order)
+  %pointer = call ptr @farside.peek(ptr %access, ptr %address, i32 %order)
   %here = icmp ne ptr %pointer, null
   %all = and i1 %so_far, %here
-  %next = add i64 %at, 64
+  %next = add i64 %at, $SECTOR_BYTES
   %left = sub i64 %end, %next
   %more = icmp sgt i64 %left, 0
   br i1 %more, label %each, label %done

@@ -1,7 +1,7 @@
-//! A survey of all the lists in an arena or an array: for one node in each *cell* of its addresses, which such *splitter* comes next.
+//! A index of all the lists in an arena or an array: for one node in each *cell* of its addresses, which such *splitter* comes next.
 //!
 //! It is made by walking from thousands of splitters at once, each as far as the next. Slots that are free, or in no list,
-//! are walked from too, and nobody ever arrives at them. Threads share a survey and the work of making it, and none waits
+//! are walked from too, and nobody ever arrives at them. Threads share a index and the work of making it, and none waits
 //! for another's part: a splitter that is not known yet is walked from a step at a time.
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,12 +12,12 @@ use farside_cache::BlockAround;
 use parking_lot::Mutex;
 
 use super::links::{Links, is_link};
-use crate::buffers::{Loan, narrow, span};
+use crate::buffers::{BufferMemory, narrow, span};
 use crate::job::Job;
 
 /// With fewer nodes in a cell, a walk along the splitters would cost as much as one along the list.
 const FEWEST_CELL_SLOTS: usize = 8;
-/// A survey takes at most this fraction of the budget.
+/// A index takes at most this fraction of the budget.
 const BUDGET_DIVISOR: usize = 16;
 /// About one sublist in ten million is so many times as long as a cell.
 const LONGEST_SUBLIST_CELLS: usize = 16;
@@ -28,12 +28,12 @@ const UNKNOWN: u32 = 0;
 const LAST: u32 = 1;
 const FIRST_CELL: u32 = 2;
 
-/// Every survey that some thread still uses, the newest last.
-static SURVEYS: Mutex<Vec<Weak<Survey>>> = Mutex::new(Vec::new());
+/// Every index that some thread still uses, the newest last.
+static INDEXES: Mutex<Vec<Weak<SplitterIndex>>> = Mutex::new(Vec::new());
 
 /// Where lists of one kind keep their links: in one object, at one place in slots of one size.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Ground {
+pub struct NodeLayout {
     start: usize,
     slot_bytes: usize,
     within: usize,
@@ -41,20 +41,20 @@ pub struct Ground {
     is_array: bool,
 }
 
-impl Ground {
+impl NodeLayout {
     /// That of the last of some links, and how many bytes it has now.
     pub fn of(job: &Job, links: &[usize]) -> Option<(Self, usize)> {
         let (&link, earlier) = links.split_last()?;
         let object = job.cache.object_at(link)?;
         let start = object.range().start;
-        let ground = if let Some(slot) = (job.config.block_around)(link, 0) {
+        let layout = if let Some(slot) = (job.config.block_around)(link, 0) {
             Self { start, slot_bytes: slot.len(), within: link - slot.start, is_array: false }
         } else {
             let neighbours = earlier.iter().filter(|&other| object.range().contains(other));
             let slot_bytes = neighbours.map(|other| other.abs_diff(link)).fold(0, common_divisor);
             Self { start, slot_bytes, within: (link - start).checked_rem(slot_bytes)?, is_array: true }
         };
-        Some((ground, object.committed_bytes()))
+        Some((layout, object.committed_bytes()))
     }
 
     /// How many nodes so many bytes can hold.
@@ -81,12 +81,12 @@ impl Onward {
     }
 }
 
-pub struct Survey {
-    ground: Ground,
+pub struct SplitterIndex {
+    layout: NodeLayout,
     block_around: BlockAround,
     cell_bytes: usize,
     cells: usize,
-    table: Loan,
+    table: BufferMemory,
     /// The first cell that no thread has begun on.
     unbegun: AtomicUsize,
     /// How many sublists have ended at a splitter, and their steps.
@@ -94,40 +94,40 @@ pub struct Survey {
     steps: AtomicUsize,
 }
 
-// SAFETY: the loan's memory is used only through atomics.
-unsafe impl Sync for Survey {}
+// SAFETY: the memory's memory is used only through atomics.
+unsafe impl Sync for SplitterIndex {}
 
-impl Survey {
+impl SplitterIndex {
     /// The newest one of some ground.
-    pub fn newest(ground: Ground) -> Option<Arc<Self>> {
-        let all: Vec<_> = SURVEYS.lock().iter().rev().filter_map(Weak::upgrade).collect();
-        all.into_iter().find(|survey| survey.ground == ground)
+    pub fn newest(layout: NodeLayout) -> Option<Arc<Self>> {
+        let all: Vec<_> = INDEXES.lock().iter().rev().filter_map(Weak::upgrade).collect();
+        all.into_iter().find(|index| index.layout == layout)
     }
 
     /// An empty one, of so many bytes of some ground.
-    pub fn begin(job: &Job, ground: Ground, bytes: usize) -> Option<Arc<Self>> {
+    pub fn begin(job: &Job, layout: NodeLayout, bytes: usize) -> Option<Arc<Self>> {
         let most_cells = (job.cache.budget_bytes() / BUDGET_DIVISOR / size_of::<u32>()).clamp(1, i32::MAX as usize);
-        let cell_bytes = (FEWEST_CELL_SLOTS * ground.slot_bytes).max(bytes / most_cells).next_power_of_two();
+        let cell_bytes = (FEWEST_CELL_SLOTS * layout.slot_bytes).max(bytes / most_cells).next_power_of_two();
         let (cells, [unbegun, sublists, steps]) = (bytes.div_ceil(cell_bytes), Default::default());
-        let (table, block_around) = (Loan::zeroed(job, cells * size_of::<u32>())?, job.config.block_around);
-        let survey = Arc::new(Self { ground, block_around, cell_bytes, cells, table, unbegun, sublists, steps });
-        let mut surveys = SURVEYS.lock();
-        surveys.retain(|other| other.strong_count() > 0);
-        surveys.push(Arc::downgrade(&survey));
-        Some(survey)
+        let (table, block_around) = (BufferMemory::zeroed(job, cells * size_of::<u32>())?, job.config.block_around);
+        let index = Arc::new(Self { layout, block_around, cell_bytes, cells, table, unbegun, sublists, steps });
+        let mut indexes = INDEXES.lock();
+        indexes.retain(|other| other.strong_count() > 0);
+        indexes.push(Arc::downgrade(&index));
+        Some(index)
     }
 
     #[inline]
     fn table(&self) -> &[AtomicU32] {
-        // SAFETY: the loan is zeroed, aligned to a page, and holds so many.
+        // SAFETY: the memory is zeroed, aligned to a page, and holds so many.
         unsafe { &*span(self.table.address(), self.cells) }
     }
 
     /// The first link in a cell, if that has slots of the right size.
     #[inline]
     fn splitter(&self, cell: usize) -> Option<usize> {
-        let (Ground { slot_bytes, within, is_array, .. }, distance) = (self.ground, cell * self.cell_bytes);
-        let start = self.ground.start + distance;
+        let (NodeLayout { slot_bytes, within, is_array, .. }, distance) = (self.layout, cell * self.cell_bytes);
+        let start = self.layout.start + distance;
         let allocated = || (self.block_around)(start, 0).filter(|slot| slot.len() == slot_bytes);
         let link = within + if is_array { start - distance % slot_bytes } else { allocated()?.start };
         Some(if link < start { link + slot_bytes } else { link })
@@ -136,9 +136,9 @@ impl Survey {
     /// The cell whose splitter a link is.
     #[inline]
     fn cell_of(&self, link: usize) -> Option<usize> {
-        let distance = link.wrapping_sub(self.ground.start);
+        let distance = link.wrapping_sub(self.layout.start);
         let cell = distance >> self.cell_bytes.ilog2();
-        let may_be = distance & (self.cell_bytes - 1) < self.ground.slot_bytes && cell < self.cells;
+        let may_be = distance & (self.cell_bytes - 1) < self.layout.slot_bytes && cell < self.cells;
         (may_be && self.splitter(cell) == Some(link)).then_some(cell)
     }
 
@@ -154,12 +154,12 @@ impl Survey {
 
     /// How many steps lead from one splitter to the next, on average.
     pub fn usual_steps(&self) -> usize {
-        (self.steps.load(Relaxed) / self.sublists.load(Relaxed).max(1)).max(self.ground.slots(self.cell_bytes))
+        (self.steps.load(Relaxed) / self.sublists.load(Relaxed).max(1)).max(self.layout.slots(self.cell_bytes))
     }
 
     /// After so many steps a walker has gone astray.
     pub fn most_steps(&self) -> usize {
-        LONGEST_SUBLIST_CELLS * self.ground.slots(self.cell_bytes)
+        LONGEST_SUBLIST_CELLS * self.layout.slots(self.cell_bytes)
     }
 
     /// Walks from the splitters that no other thread has begun on.

@@ -18,19 +18,19 @@ thread_local! {
     static HELD_BYTES: Arc<AtomicUsize> = Arc::default();
 }
 
-pub(crate) struct Loan {
+pub(crate) struct BufferMemory {
     buffer: Buffer,
     held_bytes: Arc<AtomicUsize>,
 }
 
-impl Loan {
+impl BufferMemory {
     pub fn zeroed(job: &Job, bytes: usize) -> Option<Self> {
-        let loan = Self::new(job, bytes)?;
-        if !loan.buffer.is_zeroed() {
-            // SAFETY: the loan owns these bytes.
-            unsafe { zero(loan.address(), loan.bytes()) };
+        let memory = Self::new(job, bytes)?;
+        if !memory.buffer.is_zeroed() {
+            // SAFETY: the memory owns these bytes.
+            unsafe { zero(memory.address(), memory.bytes()) };
         }
-        Some(loan)
+        Some(memory)
     }
 
     /// Its bytes are arbitrary.
@@ -61,18 +61,18 @@ impl Loan {
     }
 }
 
-impl Drop for Loan {
+impl Drop for BufferMemory {
     fn drop(&mut self) {
         self.held_bytes.fetch_sub(self.bytes(), Relaxed);
     }
 }
 
 /// An array that is charged to the budget, as a vector would not be. It starts as zeros.
-pub(crate) struct Array<T>(Loan, usize, PhantomData<T>);
+pub(crate) struct Array<T>(BufferMemory, usize, PhantomData<T>);
 
 impl<T: FromZeros + Copy> Array<T> {
     pub fn new(job: &Job, len: usize) -> Option<Self> {
-        Some(Self(Loan::zeroed(job, len * size_of::<T>())?, len, PhantomData))
+        Some(Self(BufferMemory::zeroed(job, len * size_of::<T>())?, len, PhantomData))
     }
 }
 
@@ -81,7 +81,7 @@ impl<T> Deref for Array<T> {
 
     #[inline]
     fn deref(&self) -> &[T] {
-        // SAFETY: the loan is zeroed, aligned to a page, and holds so many.
+        // SAFETY: the memory is zeroed, aligned to a page, and holds so many.
         unsafe { &*span(self.0.address(), self.1) }
     }
 }

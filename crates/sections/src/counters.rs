@@ -10,11 +10,11 @@ use farside_launch::{PrefetchStats, SectionStats};
 use farside_sampler::{Cost, Scope};
 use parking_lot::Mutex;
 
-use crate::borders::Borders;
+use crate::boundaries::Boundaries;
 
 #[derive(Default)]
-pub(crate) struct Tally {
-    pub borders: Borders,
+pub(crate) struct Counters {
+    pub boundaries: Boundaries,
     line_bytes: AtomicU64,
     fetched_bytes: AtomicU64,
     written_bytes: AtomicU64,
@@ -24,10 +24,10 @@ pub(crate) struct Tally {
     wasted_bytes: AtomicU64,
 }
 
-static TALLIES: Mutex<BTreeMap<(String, &'static str), &'static Tally>> = Mutex::new(BTreeMap::new());
+static ALL: Mutex<BTreeMap<(String, &'static str), &'static Counters>> = Mutex::new(BTreeMap::new());
 
-impl Tally {
-    /// The tally of a section's buffers.
+impl Counters {
+    /// The counters of a section's buffers.
     pub fn of_buffers(section: &Section) -> &'static Self {
         let kind = match section.kind {
             Kind::Guard | Kind::Tile => "tile",
@@ -42,14 +42,14 @@ impl Tally {
         Self::named(section, kind)
     }
 
-    /// The tally of what a section does as `kind`.
+    /// The counters of what a section does as `kind`.
     pub fn named(section: &Section, kind: &'static str) -> &'static Self {
         // SAFETY: the pass emits a C string.
         let site = unsafe { CStr::from_ptr(section.site) }.to_string_lossy().into_owned();
-        TALLIES.lock().entry((site, kind)).or_insert_with(|| Box::leak(Box::default()))
+        ALL.lock().entry((site, kind)).or_insert_with(|| Box::leak(Box::default()))
     }
 
-    pub fn set_line(&self, bytes: usize) {
+    pub fn set_unit_bytes(&self, bytes: usize) {
         self.line_bytes.store(bytes as u64, Relaxed);
     }
 
@@ -86,23 +86,23 @@ impl Tally {
 
 /// Every section that has run.
 pub fn stats() -> Vec<SectionStats> {
-    let describe = |((site, kind), tally): (&(String, &'static str), &&Tally)| SectionStats {
+    let describe = |((site, kind), counters): (&(String, &'static str), &&Counters)| SectionStats {
         kind: (*kind).into(),
         site: site.clone(),
-        line_bytes: tally.line_bytes.load(Relaxed),
-        fetched_bytes: tally.fetched_bytes.load(Relaxed),
-        written_bytes: tally.written_bytes.load(Relaxed),
-        stall_seconds: Duration::from_nanos(tally.stall_ns.load(Relaxed)).as_secs_f64(),
-        misses: tally.misses.load(Relaxed),
+        line_bytes: counters.line_bytes.load(Relaxed),
+        fetched_bytes: counters.fetched_bytes.load(Relaxed),
+        written_bytes: counters.written_bytes.load(Relaxed),
+        stall_seconds: Duration::from_nanos(counters.stall_ns.load(Relaxed)).as_secs_f64(),
+        misses: counters.misses.load(Relaxed),
     };
-    TALLIES.lock().iter().map(describe).collect()
+    ALL.lock().iter().map(describe).collect()
 }
 
 /// What became of the bytes that all streams fetched ahead.
 pub fn prefetch_stats() -> PrefetchStats {
-    TALLIES.lock().values().fold(PrefetchStats::default(), |sum, tally| PrefetchStats {
-        used_bytes: sum.used_bytes + tally.used_bytes.load(Relaxed),
-        wasted_bytes: sum.wasted_bytes + tally.wasted_bytes.load(Relaxed),
+    ALL.lock().values().fold(PrefetchStats::default(), |sum, counters| PrefetchStats {
+        used_bytes: sum.used_bytes + counters.used_bytes.load(Relaxed),
+        wasted_bytes: sum.wasted_bytes + counters.wasted_bytes.load(Relaxed),
         ..sum
     })
 }

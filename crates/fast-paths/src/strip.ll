@@ -1,0 +1,212 @@
+; What strips ask of access slots. It continues `nest.ll`, and uses its pieces and its names.
+
+declare i64 @llvm.abs.i64(i64, i1)
+declare i64 @llvm.usub.sat.i64(i64, i64)
+
+; Whether a gather or a scatter works in place. A view of one gathered record is narrower.
+define linkonce_odr hidden i1 @farside.is_open(ptr %access) alwaysinline nounwind {
+  %span = call i64 @farside.get(ptr %access, i64 $View.span)
+  %open = icmp ugt i64 %span, $MAX_WIDTH
+  ret i1 %open
+}
+
+define linkonce_odr hidden i1 @farside.is_closed(ptr %access) alwaysinline nounwind {
+  %open = call i1 @farside.is_open(ptr %access)
+  %closed = xor i1 %open, true
+  ret i1 %closed
+}
+
+define linkonce_odr hidden i1 @farside.in_rows(ptr %access, ptr %address, i64 %inverse, i64 %twos) alwaysinline nounwind {
+  %row = call i64 @farside.row(ptr %access, ptr %address, i64 %inverse, i64 %twos)
+  %rows = call i64 @farside.get(ptr %access, i64 $View.span)
+  %hit = icmp ult i64 %row, %rows
+  ret i1 %hit
+}
+
+; How many of %first, %first + %step, ... are below the view's span before the first that is not.
+define linkonce_odr hidden i64 @farside.rows_inside(ptr %access, i64 %first, i64 %step) alwaysinline nounwind {
+  %span = call i64 @farside.get(ptr %access, i64 $View.span)
+  %inside = icmp ult i64 %first, %span
+  %last = sub i64 %span, 1
+  %above = sub i64 %last, %first
+  %down = icmp slt i64 %step, 0
+  %room = select i1 %down, i64 %first, i64 %above
+  %still = icmp eq i64 %step, 0
+  %size = call i64 @llvm.abs.i64(i64 %step, i1 false)
+  %divisor = select i1 %still, i64 1, i64 %size
+  %more = udiv i64 %room, %divisor
+  %count = add i64 %more, 1
+  %steps = select i1 %still, i64 -1, i64 %count
+  %result = select i1 %inside, i64 %steps, i64 0
+  ret i64 %result
+}
+
+; The same for addresses.
+define linkonce_odr hidden i64 @farside.steps_inside(ptr %access, ptr %address, i64 %stride) alwaysinline nounwind {
+  %a = ptrtoint ptr %address to i64
+  %low = call i64 @farside.get(ptr %access, i64 $View.low)
+  %distance = sub i64 %a, %low
+  %steps = call i64 @farside.rows_inside(ptr %access, i64 %distance, i64 %stride)
+  ret i64 %steps
+}
+
+define linkonce_odr hidden ptr @farside.buffered(ptr %access, ptr %address) alwaysinline nounwind {
+  %base = call i64 @farside.get(ptr %access, i64 $View.base)
+  %pointer = call ptr @farside.rebase(ptr %address, i64 %base)
+  ret ptr %pointer
+}
+
+define linkonce_odr hidden i64 @farside.pitch(ptr %access) alwaysinline nounwind {
+  %pitch = call i64 @farside.get(ptr %access, i64 $View.pitch)
+  ret i64 %pitch
+}
+
+define linkonce_odr hidden ptr @farside.mark(ptr %access, i64 %row) alwaysinline nounwind {
+  %marks = call i64 @farside.get(ptr %access, i64 $slot.fields.marks)
+  %flag.bits = add i64 %marks, %row
+  %flag = inttoptr i64 %flag.bits to ptr
+  ret ptr %flag
+}
+
+define linkonce_odr hidden ptr @farside.cursor_of(ptr %access, i64 %key) alwaysinline nounwind {
+  %mask = call i64 @farside.get(ptr %access, i64 $slot.combining.mask)
+  %index = and i64 %key, %mask
+  %table.bits = call i64 @farside.get(ptr %access, i64 $slot.combining.cursors)
+  %table = inttoptr i64 %table.bits to ptr
+  %cursor = getelementptr [$Append x i8], ptr %table, i64 %index
+  ret ptr %cursor
+}
+
+; The table's entry for an append that has no key.
+define linkonce_odr hidden ptr @farside.cursor(ptr %access, ptr %address, i64 %width) alwaysinline nounwind {
+  %a = ptrtoint ptr %address to i64
+  %end = add i64 %a, %width
+  %last = sub i64 %end, 1
+  %shift = call i64 @farside.get(ptr %access, i64 $slot.combining.block_shift)
+  %block = lshr i64 %last, %shift
+  %cursor = call ptr @farside.cursor_of(ptr %access, i64 %block)
+  ret ptr %cursor
+}
+
+; Whether a store is the next of its cursor.
+define linkonce_odr hidden i1 @farside.is_next(ptr %access, ptr %address, i64 %width) alwaysinline nounwind {
+  %a = ptrtoint ptr %address to i64
+  %cursor = call ptr @farside.cursor(ptr %access, ptr %address, i64 %width)
+  %next = call i64 @farside.get(ptr %cursor, i64 $Append.next)
+  %hit = icmp eq i64 %next, %a
+  ret i1 %hit
+}
+
+; The same with a key. That does not change at the end of a block, so the store must be seen not to enter the next.
+define linkonce_odr hidden i1 @farside.is_next_of(ptr %access, ptr %address, i64 %width, i64 %key) alwaysinline nounwind {
+  %a = ptrtoint ptr %address to i64
+  %cursor = call ptr @farside.cursor_of(ptr %access, i64 %key)
+  %next = call i64 @farside.get(ptr %cursor, i64 $Append.next)
+  %hit = icmp eq i64 %next, %a
+  br i1 %hit, label %measure, label %refuse, !prof !20
+measure:
+  %end = add i64 %a, %width
+  %last = sub i64 %end, 1
+  %shift = call i64 @farside.get(ptr %access, i64 $slot.combining.block_shift)
+  %block = shl i64 1, %shift
+  %before = sub i64 %a, 1
+  %changed = xor i64 %before, %last
+  %stays = icmp ult i64 %changed, %block
+  ret i1 %stays
+refuse:
+  ret i1 false
+}
+
+!20 = !{!"branch_weights", i32 2000, i32 1}
+
+; Moves an entry on, and returns where the store goes.
+define linkonce_odr hidden ptr @farside.append_at(ptr %cursor, ptr %address, i64 %width) alwaysinline nounwind {
+  %a = ptrtoint ptr %address to i64
+  %end = add i64 %a, %width
+  %pointer = call ptr @farside.appended(ptr %cursor, ptr %address)
+  call void @farside.set(ptr %cursor, i64 $Append.next, i64 %end)
+  ; No processor follows a thousand cursors by itself.
+  %ahead = getelementptr i8, ptr %pointer, i64 64
+  call void @llvm.prefetch.p0(ptr %ahead, i32 0, i32 2, i32 1)
+  ret ptr %pointer
+}
+
+define linkonce_odr hidden ptr @farside.append_next(ptr %access, ptr %address, i64 %width) alwaysinline nounwind {
+  %cursor = call ptr @farside.cursor(ptr %access, ptr %address, i64 %width)
+  %pointer = call ptr @farside.append_at(ptr %cursor, ptr %address, i64 %width)
+  ret ptr %pointer
+}
+
+define linkonce_odr hidden ptr @farside.append_next_of(ptr %access, ptr %address, i64 %width, i64 %key) alwaysinline nounwind {
+  %cursor = call ptr @farside.cursor_of(ptr %access, i64 %key)
+  %pointer = call ptr @farside.append_at(ptr %cursor, ptr %address, i64 %width)
+  ret ptr %pointer
+}
+
+; How many appends in a row, from %address on, this entry would serve. The address may be a wrong guess, even null,
+; which is what a vacant entry holds.
+define linkonce_odr hidden i64 @farside.appends_inside(ptr %access, ptr %cursor, ptr %address, i64 %width) alwaysinline nounwind {
+  %a = ptrtoint ptr %address to i64
+  %next = call i64 @farside.get(ptr %cursor, i64 $Append.next)
+  %is_next = icmp eq i64 %next, %a
+  %is_taken = icmp ne i64 %next, 0
+  %hit = and i1 %is_next, %is_taken
+  %end = add i64 %a, %width
+  %last = sub i64 %end, 1
+  %shift = call i64 @farside.get(ptr %access, i64 $slot.combining.block_shift)
+  %block = shl i64 1, %shift
+  %low_bits = sub i64 %block, 1
+  %block.last = or i64 %last, %low_bits
+  %room = sub i64 %block.last, %last
+  %more = udiv i64 %room, %width
+  %count = add i64 %more, 1
+  %result = select i1 %hit, i64 %count, i64 0
+  ret i64 %result
+}
+
+define linkonce_odr hidden ptr @farside.appended(ptr %cursor, ptr %address) alwaysinline nounwind {
+  %base = call i64 @farside.get(ptr %cursor, i64 $Append.base)
+  %pointer = call ptr @farside.rebase(ptr %address, i64 %base)
+  ret ptr %pointer
+}
+
+; Moves an entry on to %next, unless the appends were made in place.
+define linkonce_odr hidden void @farside.advance(ptr %cursor, ptr %next, i1 %in_place) alwaysinline nounwind {
+  br i1 %in_place, label %done, label %move
+move:
+  %end = ptrtoint ptr %next to i64
+  call void @farside.set(ptr %cursor, i64 $Append.next, i64 %end)
+  br label %done
+done:
+  ret void
+}
+
+; The iterations that may run before the next look-ahead, the current one included.
+define linkonce_odr hidden i64 @farside.credit(ptr %slice) alwaysinline nounwind {
+  %countdown = call i64 @farside.get(ptr %slice, i64 $Runahead.countdown)
+  %iterations = add i64 %countdown, 1
+  ret i64 %iterations
+}
+
+define linkonce_odr hidden void @farside.spend(ptr %slice, i64 %iterations) alwaysinline nounwind {
+  %countdown = call i64 @farside.get(ptr %slice, i64 $Runahead.countdown)
+  %left = sub i64 %countdown, %iterations
+  call void @farside.set(ptr %slice, i64 $Runahead.countdown, i64 %left)
+  ret void
+}
+
+define linkonce_odr hidden i64 @farside.least(i64 %left, i64 %right) alwaysinline nounwind {
+  %least = call i64 @llvm.umin.i64(i64 %left, i64 %right)
+  ret i64 %least
+}
+
+define linkonce_odr hidden i64 @farside.less(i64 %count, i64 %margin) alwaysinline nounwind {
+  %rest = call i64 @llvm.usub.sat.i64(i64 %count, i64 %margin)
+  ret i64 %rest
+}
+
+define linkonce_odr hidden void @farside.prefetch(ptr %address) alwaysinline nounwind {
+  %defined = freeze ptr %address
+  call void @llvm.prefetch.p0(ptr %defined, i32 0, i32 2, i32 1)
+  ret void
+}

@@ -1,0 +1,166 @@
+//! The buffers of one batch of a gather, carved from one memory.
+
+use std::ops::Range;
+
+use farside_abi::{GatherEntry, MAX_WIDTH, Order};
+use farside_governor::budget::Use;
+
+use super::records::Records;
+use super::table::Table;
+use super::trace::Trace;
+use crate::buffers::memory::BufferMemory;
+use crate::counters::Counters;
+use crate::handle::AccessHandle;
+use crate::job::Job;
+
+pub(crate) const FEWEST_RECORDS: usize = 5 * MAX_WIDTH;
+/// A runahead slice remembers entries by 16 bits.
+const MOST_RECORDS: usize = 60 << 10;
+const MOST_DATA_BYTES: usize = 1280 << 10;
+
+pub(crate) struct BatchBuffer {
+    pub capacity: usize,
+    pub trace: Trace,
+    /// The records that nobody foresaw.
+    table: Table,
+    pub records: Records,
+    /// The iterations of its batch, and whether that ran out of room.
+    pub iterations: usize,
+    pub overflowed: bool,
+    /// Last, so that it outlives the requests.
+    _memory: BufferMemory,
+}
+
+/// Records that are local already, and stay where they are until the space is emptied.
+pub(crate) trait Source {
+    /// Gives their places to the wants that it has. Returns the indices of the others.
+    fn serve(&mut self, wants: &mut [GatherEntry]) -> Vec<usize>;
+}
+
+/// There is no room to want another record.
+pub(crate) struct Full;
+
+impl BatchBuffer {
+    fn table_records(capacity: usize) -> usize {
+        (capacity / 16).max(FEWEST_RECORDS / 4)
+    }
+
+    /// The largest batch that the budget allows. A gather may have two.
+    pub fn most_records(job: &Job, record_bytes: usize) -> usize {
+        const BOOKKEEPING_BYTES: usize = 26;
+        let records = job.most_bytes(Use::OrderedGather) / (2 * (BOOKKEEPING_BYTES + record_bytes));
+        records.min(MOST_DATA_BYTES / record_bytes).clamp(FEWEST_RECORDS, MOST_RECORDS)
+    }
+
+    pub fn new(job: &Job, record_bytes: usize, capacity: usize, counters: &'static Counters) -> Option<Self> {
+        let capacity = capacity.next_multiple_of(16);
+        let table = Trace::bytes_for(capacity);
+        let records = table + Table::bytes_for(Self::table_records(capacity));
+        let memory = BufferMemory::new(job, records + Records::bytes_for(capacity, record_bytes, false))?;
+        let start = memory.address();
+        // SAFETY: each part has its own bytes of `memory`, which is dropped last.
+        let mut batch = unsafe {
+            Self {
+                capacity,
+                trace: Trace::new(start, capacity),
+                table: Table::new(start + table, Self::table_records(capacity)),
+                records: Records::new(job, start + records, capacity, record_bytes, false, counters)?,
+                iterations: 0,
+                overflowed: false,
+                _memory: memory,
+            }
+        };
+        batch.empty(capacity);
+        Some(batch)
+    }
+
+    /// Points the access slots at its trace.
+    pub fn show_to(&self, handles: &[AccessHandle]) {
+        handles.iter().for_each(|handle| handle.edit(|slot| slot.buffer.ordered.trace = self.trace.as_ptr()));
+    }
+
+    /// The records that its batch needed.
+    pub fn used(&self) -> usize {
+        self.records.used().max(self.trace.len())
+    }
+
+    /// Forgets every record, and makes room for about `records`.
+    pub fn empty(&mut self, records: usize) {
+        self.records.clear();
+        self.trace.clear();
+        self.table.reset(Self::table_records(records));
+    }
+
+    /// How many records `fetch` has room for.
+    pub fn fetch_room(&self) -> usize {
+        (self.capacity - self.records.used()).min(self.table.room()).saturating_sub(self.trace.unrequested())
+    }
+
+    /// How many more records the slice may want in this round.
+    fn room(&self) -> usize {
+        let unfetched = (self.capacity - self.records.used()).saturating_sub(self.trace.unrequested());
+        (self.capacity - self.trace.len()).min(unfetched)
+    }
+
+    #[inline]
+    pub fn look_up(&mut self, record: usize) -> Option<usize> {
+        (self.table.len() > 0).then(|| self.table.get(record))?
+    }
+
+    /// Finds a record for the real loop.
+    #[inline]
+    pub fn find(&mut self, record: usize, order: Order) -> Option<usize> {
+        self.trace.find(record, order).or_else(|| self.look_up(record))
+    }
+
+    /// Where a record may start, to lie in an object.
+    pub fn starts_in(object: &Range<usize>, record_bytes: usize) -> Range<usize> {
+        object.start..object.end - record_bytes + 1
+    }
+
+    /// Finds a record for the slice, or wants it. Either way it is then the trace's last. It may want those that start
+    /// in `records` by itself.
+    pub fn access_ahead(&mut self, record: usize, order: Order, records: &Range<usize>) -> Result<Option<usize>, Full> {
+        let found = self.look_up(record);
+        if self.trace.is_sealed() || self.trace.last().is_some_and(|last| last.record == record && last.place == 0) {
+            return Ok(found);
+        }
+        let room = self.room();
+        if room == 0 {
+            self.overflowed = true;
+            return Err(Full);
+        }
+        self.trace.open(records, self.trace.len() + room);
+        self.trace.push(GatherEntry { record, place: found.unwrap_or(0) }, order);
+        Ok(found)
+    }
+
+    /// Queues requests for what the round wanted. False if that was nothing.
+    pub fn request(&mut self, source: Option<&mut dyn Source>) -> bool {
+        let wants = self.trace.take_round();
+        if let Some(source) = source {
+            let unforeseen = source.serve(wants);
+            let mut rest: Vec<_> = unforeseen.iter().map(|&index| wants[index]).collect();
+            self.records.request(&mut rest, drop);
+            unforeseen.into_iter().zip(rest).for_each(|(index, entry)| wants[index] = entry);
+        } else {
+            self.records.request(wants, drop);
+        }
+        !wants.is_empty()
+    }
+
+    /// Fetches records that nobody foresaw. A walk that has not sealed the trace by now never will.
+    pub fn fetch(&mut self, records: impl Iterator<Item = usize>) {
+        let known = self.table.len();
+        records.for_each(|record| _ = self.table.add(record));
+        self.records.request(&mut self.table.records()[known..], drop);
+        self.records.wait();
+        self.trace.seal();
+    }
+
+    /// Lets the real loop at what the slice has requested.
+    pub fn seal(&mut self) {
+        self.records.wait();
+        self.trace.seal();
+    }
+}

@@ -1,0 +1,229 @@
+//! The bytes of a gather's records. Wants are sorted by slab, which gives each a position, and a reply lands at its
+//! positions without being looked at. If the gather stores, each byte has a mark, and marked bytes drain.
+
+use std::ops::Range;
+
+use farside_abi::{GatherEntry, LINE_BYTES};
+use farside_cache::{Class, Home, Object, Op, SignalMask};
+use rustc_hash::FxHashSet;
+
+use crate::buffers::by_slab::{BySlab, MOST_ELEMENTS};
+use crate::buffers::outbox::{Element, Outbox};
+use crate::buffers::transfer::{Settled, Transfer, settled, straddles};
+use crate::buffers::{narrow, span, zero};
+use crate::counters::Counters;
+use crate::job::Job;
+
+/// Between the two passes of the sort, a want's place holds its key above its offset in its slab. No address looks like this.
+const KEY_SHIFT: u32 = 32;
+/// A request is cut at this many times the mean of its round, but not into pieces that would cost more to ask for than to send.
+const MOST_OVER_MEAN: usize = 3;
+const SMALLEST_PIECE_BYTES: usize = 8 << 10;
+
+pub(crate) struct Records {
+    record_bytes: usize,
+    capacity: usize,
+    used: usize,
+    transfer: Transfer,
+    by_slab: BySlab,
+    offsets: *mut u32,
+    data: usize,
+    /// The way out, if the gather stores.
+    outbox: Option<Outbox>,
+    /// The whole records that it has sent home, by their number.
+    retired: FxHashSet<usize>,
+    /// Some record was copied from a mapped or a shared one.
+    pub unversioned: bool,
+}
+
+impl Records {
+    /// The memory that `capacity` records need, a multiple of sixteen.
+    pub fn bytes_for(capacity: usize, record_bytes: usize, stores: bool) -> usize {
+        capacity * (4 + record_bytes + if stores { record_bytes } else { 0 })
+    }
+
+    /// # Safety
+    ///
+    /// It must own `bytes_for` these arguments at `address`, aligned to sixteen, until after it has been dropped.
+    pub unsafe fn new(
+        job: &Job,
+        address: usize,
+        capacity: usize,
+        record_bytes: usize,
+        stores: bool,
+        counters: &'static Counters,
+    ) -> Option<Self> {
+        assert!(capacity < MOST_ELEMENTS, "a round is sorted all at once");
+        let outbox = || Outbox::new(job, capacity, record_bytes, Some(capacity * record_bytes), counters);
+        Some(Self {
+            record_bytes,
+            capacity,
+            used: 0,
+            transfer: Transfer::new(job.cache, counters),
+            by_slab: BySlab::default(),
+            offsets: address as *mut u32,
+            data: address + 4 * capacity,
+            outbox: if stores { Some(outbox()?) } else { None },
+            retired: FxHashSet::default(),
+            unversioned: false,
+        })
+    }
+
+    pub fn used(&self) -> usize {
+        self.used
+    }
+
+    /// From a byte to its mark.
+    pub fn marks_distance(&self) -> usize {
+        self.capacity * self.record_bytes
+    }
+
+    /// Queues requests for the wants, and gives each its place. There is room for them. `in_place` hears of those that
+    /// are not copied.
+    pub fn request(&mut self, wants: &mut [GatherEntry], mut in_place: impl FnMut(usize)) {
+        assert!(self.used + wants.len() <= self.capacity, "a gather wants no more than it has room for");
+        // A record that comes back must have what was stored to it.
+        self.finish_drains();
+        let first = self.used;
+        let mut rest = &mut *wants;
+        while let Some((want, later)) = self.count_plain_wants(rest).split_first_mut() {
+            want.place = self.locate(want.record);
+            if want.place == want.record {
+                in_place(want.record);
+            }
+            rest = later;
+        }
+        self.used = self.by_slab.assign(self.used);
+        self.assign_positions(wants);
+        if self.outbox.is_some() {
+            let marks = self.data + first * self.record_bytes + self.marks_distance();
+            // SAFETY: every position has its marks.
+            unsafe { zero(marks, (self.used - first) * self.record_bytes) };
+        }
+        self.submit(self.used - first);
+    }
+
+    /// The first pass, as far as it is plain. Returns the rest. It makes no call, and so stays in registers.
+    #[inline(never)]
+    fn count_plain_wants<'a>(&mut self, wants: &'a mut [GatherEntry]) -> &'a mut [GatherEntry] {
+        let (homes, record_bytes, by_slab) = (self.transfer.cache.homes(), self.record_bytes, &mut self.by_slab);
+        let mut plainly = |want: &mut GatherEntry| {
+            let (slab, offset) = homes.on_lenders(want.record).filter(|_| !straddles(want.record, record_bytes))?;
+            want.place = (by_slab.count_in_known(slab)? as usize) << KEY_SHIFT | offset as usize;
+            Some(())
+        };
+        let stop = wants.iter_mut().position(|want| plainly(want).is_none()).unwrap_or(wants.len());
+        &mut wants[stop..]
+    }
+
+    /// The key or the place of a want that is the first of its slab, or that is not plainly on the lenders.
+    fn locate(&mut self, record: usize) -> usize {
+        let cache = self.transfer.cache;
+        if self.outbox.is_none() && cache.is_shared(record) && !straddles(record, self.record_bytes) {
+            return self.locate_in_shared(record);
+        }
+        // A record that merely happens to be mapped may be evicted before the loop gets there. Its faults would map it
+        // again, and so on for ever. If it comes back all the same, somebody else is using it.
+        let is_incidental =
+            cache.home(record) == Home::Mapped && !cache.object_at(record).is_some_and(Object::is_pinned);
+        if is_incidental && self.retired.insert(record / LINE_BYTES) {
+            cache.retire(record);
+        }
+        match settled(cache, record) {
+            _ if straddles(record, self.record_bytes) => {}
+            Settled::Lenders { slab, offset } => {
+                return (self.by_slab.count(slab) as usize) << KEY_SHIFT | offset as usize;
+            }
+            Settled::Mapped => return record,
+            Settled::Zero => {}
+        }
+        let place = self.take_place();
+        // SAFETY: the position is this record's until the batch ends.
+        self.unversioned |= unsafe { self.transfer.fetch(record..record + self.record_bytes, place, Class::Demand) };
+        place
+    }
+
+    /// Other threads may still be in the phase that shares the record, and a recall would leave them to faults.
+    fn locate_in_shared(&mut self, record: usize) -> usize {
+        let cache = self.transfer.cache;
+        self.unversioned = true;
+        if let Some((slab, offset)) =
+            cache.place(record).filter(|_| cache.is_between_sectors(record..record + self.record_bytes))
+        {
+            return (self.by_slab.count(slab) as usize) << KEY_SHIFT | offset as usize;
+        }
+        let place = self.take_place();
+        // SAFETY: the position is this record's until the batch ends, and any far address may be read.
+        unsafe { cache.load_in_passing(record, &mut *span(place, self.record_bytes)) };
+        place
+    }
+
+    fn take_place(&mut self) -> usize {
+        self.used += 1;
+        self.data + (self.used - 1) * self.record_bytes
+    }
+
+    /// The second pass.
+    #[inline(never)]
+    #[expect(clippy::cast_possible_truncation, reason = "the offset is the low half")]
+    fn assign_positions(&self, wants: &mut [GatherEntry]) {
+        let (offsets, data, record_bytes) = (self.offsets, self.data, self.record_bytes);
+        for GatherEntry { place, .. } in wants {
+            let key = (*place >> KEY_SHIFT) as u32;
+            if BySlab::is_key(key) {
+                let (_, position) = self.by_slab.position(key);
+                // SAFETY: the position is below the capacity.
+                unsafe { offsets.add(position).write(*place as u32) };
+                *place = data + position * record_bytes;
+            }
+        }
+    }
+
+    /// Requests so many `records`. A round lasts as long as its longest reply, so a slab that has far more than its share
+    /// of them is asked in pieces, which the store can send to different copies.
+    fn submit(&mut self, records: usize) {
+        let _signals = SignalMask::block();
+        let requests = self.by_slab.finish();
+        let mean = records.div_ceil(requests.len().max(1));
+        let most = (MOST_OVER_MEAN * mean).max(SMALLEST_PIECE_BYTES / self.record_bytes);
+        for (slab, Range { start: first, end }) in requests {
+            for start in (first..end).step_by(most) {
+                let count = most.min(end - start);
+                let (offsets, bytes) =
+                    (span(self.offsets.wrapping_add(start) as usize, count), count * self.record_bytes);
+                let into = span(self.data + start * self.record_bytes, bytes);
+                let op = Op::Gather { width: narrow(self.record_bytes), offsets, into };
+                // SAFETY: these positions are not used before `wait`.
+                unsafe { self.transfer.read(slab, Class::Demand, op, bytes) };
+            }
+        }
+    }
+
+    pub fn has_arrived(&self) -> bool {
+        self.transfer.is_done()
+    }
+
+    /// Waits for what was requested.
+    pub fn wait(&mut self) {
+        self.transfer.wait();
+    }
+
+    /// Starts to write the marked bytes of `records` home. If there are any, it returns true and they must be cleared.
+    pub fn drain(&mut self, records: &[GatherEntry]) -> bool {
+        let buffered = records.iter().filter(|entry| entry.place != entry.record);
+        let elements = buffered.map(|entry| Element { address: entry.record, data: entry.place });
+        // SAFETY: there is at most one for each position, each has its marks, and only marked bytes are stored.
+        self.outbox.as_mut().is_some_and(|outbox| !records.is_empty() && unsafe { outbox.send(elements) })
+    }
+
+    /// Returns once everything drained has reached its home.
+    pub fn finish_drains(&mut self) {
+        self.outbox.iter_mut().for_each(Outbox::wait);
+    }
+
+    /// Forgets every record. They have been drained.
+    pub fn clear(&mut self) {
+        self.wait();
+        (self.used, self.unversioned) = (0, false);
+    }
+}
