@@ -48,21 +48,58 @@ fn write_sse(register: u32) {
 }
 
 /// The same for the x87 unit, which a slice uses for `long double`, and the maths library for some of its functions.
-pub struct QuietX87([u32; 7]);
+pub struct QuietX87 {
+    control: u16,
+    status: u16,
+}
+
+/// The six exception masks of the x87 unit's control word.
+const X87_MASKS: u16 = 0x3f;
+/// The bits of its status word that tell of exceptions.
+const X87_FLAGS: u16 = 0x80ff;
 
 impl QuietX87 {
-    /// It is slow, so it is only for the runs of a slice.
+    /// Storing or loading the unit's environment takes hundreds of cycles, so that is done only if it has to change.
+    #[inline]
     pub fn begin() -> Self {
-        let mut environment = [0; 7];
-        // SAFETY: it stores 28 bytes, and then masks every exception. It does not deliver one that is pending.
-        unsafe { asm!("fnstenv [{}]", in(reg) &raw mut environment, options(nostack)) };
-        Self(environment)
+        let (control, status) = read_x87();
+        if control & X87_MASKS != X87_MASKS {
+            write_x87(control | X87_MASKS, status);
+        }
+        Self { control, status }
     }
 }
 
 impl Drop for QuietX87 {
+    #[inline]
     fn drop(&mut self) {
-        // SAFETY: this is the environment that the unit had, and its register stack is empty between calls.
-        unsafe { asm!("fldenv [{}]", in(reg) &raw const self.0, options(nostack, readonly)) };
+        let (control, status) = read_x87();
+        if control != self.control || (status ^ self.status) & X87_FLAGS != 0 {
+            write_x87(self.control, self.status);
+        }
+    }
+}
+
+/// The control word and the status word.
+#[inline]
+fn read_x87() -> (u16, u16) {
+    let mut control = 0u16;
+    let status;
+    // SAFETY: it stores two bytes. Neither instruction delivers an exception that is pending.
+    unsafe {
+        asm!("fnstcw [{}]", "fnstsw ax", in(reg) &raw mut control, out("ax") status, options(nostack, preserves_flags))
+    };
+    (control, status)
+}
+
+#[cold]
+fn write_x87(control: u16, status: u16) {
+    let mut environment = [0u32; 7];
+    // SAFETY: the first stores 28 bytes and masks every exception, without delivering one that is pending. The second loads
+    // them again with words that the unit has had; its register stack is empty between calls.
+    unsafe {
+        asm!("fnstenv [{}]", in(reg) &raw mut environment, options(nostack));
+        (environment[0], environment[1]) = (control.into(), status.into());
+        asm!("fldenv [{}]", in(reg) &raw const environment, options(nostack, readonly));
     }
 }
