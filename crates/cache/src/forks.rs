@@ -20,6 +20,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use farside_store::{Class, Op};
+use parking_lot::{RwLock, RwLockReadGuard};
 
 use crate::Cache;
 use crate::address::{FAR_LINES, LineId, PAGE_BYTES, PageSet, addresses, lines_touched, page_range};
@@ -44,6 +45,8 @@ pub(crate) struct Forks {
     /// The least of those, or 0.
     oldest_protected: AtomicU64,
     has_refused: AtomicBool,
+    /// A fork holds it exclusively while the clock is odd.
+    exclusion: RwLock<()>,
 }
 
 impl Forks {
@@ -55,6 +58,12 @@ impl Forks {
     /// Whether the kernel may have copied the process at some moment from `time` until now.
     pub fn any_since(&self, time: u64) -> bool {
         time % 2 == 1 || self.now() != time
+    }
+
+    /// Keeps forks out while dirty pages are unmapped for a moment: a child would lack them, and so would the lenders.
+    /// Call it before locking a line.
+    pub fn exclude(&self) -> RwLockReadGuard<'_, ()> {
+        self.exclusion.read()
     }
 
     fn change_protections(&self, change: impl FnOnce(&mut Vec<u64>)) {
@@ -94,6 +103,7 @@ impl Cache {
             self.forks.has_refused.store(false, Relaxed);
             std::thread::sleep(TURN);
         }
+        std::mem::forget(self.forks.exclusion.write());
         let fork = Fork(self.forks.now() + 1);
         self.protect_fork(fork);
         self.forks.clock.store(fork.0, SeqCst);
@@ -106,6 +116,8 @@ impl Cache {
     pub fn end_fork(&self) {
         set_inherited(false);
         self.forks.clock.fetch_add(1, SeqCst);
+        // SAFETY: `begin_fork` leaked this hold.
+        unsafe { self.forks.exclusion.force_unlock_write() };
     }
 
     /// In the child: whether it has inherited all of far memory, because none had ever left the machine.

@@ -54,6 +54,7 @@ impl Cache {
         if !self.is_watching() {
             self.watch(&self.space.lock());
         }
+        let _no_fork = self.forks.exclude();
         self.line_at(part.start).is_some_and(|mut line| {
             let clean = PageSet::ALL.without(&line.pages().dirty);
             let pages = PageSet::from(pages_of(line.id, part)).without(&clean);
@@ -80,6 +81,7 @@ impl Cache {
             if !is_whole {
                 self.charge(charged_bytes);
             }
+            let no_fork = self.forks.exclude();
             let Some(mut line) = self.line_at(part.start) else {
                 self.budget.refund(charged_bytes);
                 return true;
@@ -90,7 +92,7 @@ impl Cache {
                 self.budget.refund(charged_bytes - added_bytes);
                 return true;
             }
-            drop(line);
+            drop((line, no_fork));
             self.budget.refund(charged_bytes);
             self.help_writes(&mut patience);
         }
@@ -98,7 +100,7 @@ impl Cache {
 
     /// Returns how many bytes of `part` had not been mapped before.
     fn zero_in_dirty_line(&self, line: &mut LineGuard, part: &Range<usize>) -> usize {
-        let (pages, began_at) = (PageSet::from(pages_of(line.id, part)), self.forks.now());
+        let pages = PageSet::from(pages_of(line.id, part));
         // SAFETY: the caller has given up these bytes, and the line is dirty, so its zeros will be written back.
         unsafe { sys::drop_pages(part) };
         if line.is_ceded() {
@@ -111,7 +113,6 @@ impl Cache {
                 (Event::MapPages(Intent::Write, line.machine().epoch), vec![0; run.len() * PAGE_BYTES]);
             assert!(line.fire_on(event, run, &zeros), "a split line takes pages of its own epoch");
         }
-        line.note_absence(began_at);
         absent.bytes()
     }
 }
