@@ -13,7 +13,7 @@ The janitor did see the first coming, but the cache had nothing left to give: th
 second. Nobody looked at sockets either. Sampled from outside, the core jobs' held up to 17 MiB, of a slack of 20 (4 GiB in 328 MiB),
 and nothing but a third of the budget bounded the prefetched lines that could wait there.
 
-So we listed all that grows and cannot be evicted. The list, with the remedy for each, opens `crates/cache/src/footprint.rs`, and
+So we listed all that grows and cannot be evicted. The list, with the remedy for each, opens `crates/cache/src/budget/footprint.rs`, and
 [sizing](../docs/sizing.md#what-else-is-in-the-budget) has the figures at the target. Those are arithmetic; nothing of that size was run.
 
 ## Bitmaps

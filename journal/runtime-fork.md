@@ -31,7 +31,7 @@ the machine that is all:** the child is an ordinary one, for as long as it lives
 
 Otherwise the child gets a pager thread, which asks the job for missing pages. Those are on the lenders, whose bytes change
 only by a few events of [the line's state machine](cache-line-protocol.md): those that move its epoch. One check, where all
-events pass, records which forks each such event spoils ([`forks.rs`](../crates/cache/src/forks.rs) has the rule).
+events pass, records which forks each such event spoils ([`forks.rs`](../crates/cache/src/services/forks.rs) has the rule).
 
 - While a child is **protected**, an event that would spoil it waits. That lasts until the child calls `exec` or exits, or
   has slept or computed for a quarter of a second; 10 s at most. A job that exits waits as long.

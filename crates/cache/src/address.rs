@@ -68,6 +68,12 @@ pub(crate) fn lines_touched(range: &Range<usize>) -> Range<usize> {
     start..if range.is_empty() { start } else { far_offset(range.end).div_ceil(LINE_BYTES) }
 }
 
+/// The part that two ranges have in common.
+pub(crate) fn overlap(a: &Range<usize>, b: &Range<usize>) -> Range<usize> {
+    let start = a.start.max(b.start);
+    start..a.end.min(b.end).max(start)
+}
+
 fn far_offset(address: usize) -> usize {
     address.saturating_sub(FAR_BASE).min(FAR_BYTES)
 }
@@ -75,6 +81,11 @@ fn far_offset(address: usize) -> usize {
 /// The addresses of some pages of the line or frame that starts at `base`.
 pub(crate) fn page_range(base: usize, pages: &Range<usize>) -> Range<usize> {
     base + pages.start * PAGE_BYTES..base + pages.end * PAGE_BYTES
+}
+
+/// The pages of a part of a line.
+pub(crate) fn pages_of(id: LineId, part: &Range<usize>) -> Range<usize> {
+    (part.start - id.start()) / PAGE_BYTES..(part.end - id.start()).div_ceil(PAGE_BYTES)
 }
 
 /// A set of the pages of one line.

@@ -1,8 +1,11 @@
 //! What a cache needs in order to start.
 
 use std::io;
+use std::sync::Once;
 
-use crate::sys::Userfault;
+use farside_store::Unreachable;
+
+use crate::sys::{self, Userfault};
 
 /// The least budget in which a process, its sockets and a few lines fit.
 pub const MIN_BUDGET_BYTES: usize = 48 << 20;
@@ -14,7 +17,7 @@ pub struct Config {
     pub budget_bytes: usize,
     /// Whether `prefetch` and the fallback's read-ahead fetch anything.
     pub prefetch: bool,
-    /// Whether `hold`, `retire` and `keep` are heeded.
+    /// Whether `hold`, `retire` and `pin` are heeded.
     pub hints: bool,
     /// Whether there are sections at all. Without, `is_roomy` is always true, so every loop runs its original code.
     pub sections: bool,
@@ -28,6 +31,20 @@ impl Config {
     /// Everything switched on.
     pub fn new(budget_bytes: usize) -> Self {
         Self { budget_bytes, prefetch: true, hints: true, sections: true, pacing: true, before_exit: || () }
+    }
+
+    /// Ends the job, since bytes that it needs are out of reach.
+    pub(crate) fn end_job(&self, error: &Unreachable) -> ! {
+        self.end_with(farside_abi::EXIT_UNREACHABLE, error)
+    }
+
+    pub(crate) fn end_with(&self, status: i32, error: impl std::fmt::Display) -> ! {
+        static ONCE: Once = Once::new();
+        ONCE.call_once(|| {
+            sys::say(error);
+            (self.before_exit)();
+        });
+        sys::exit(status)
     }
 }
 

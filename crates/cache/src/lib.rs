@@ -5,215 +5,206 @@
 //! mapped whole, by moving a huge *frame* into place, or is split into the pages that faults asked for, or is
 //! *shared*: not mapped at all, and reached through the small *sectors* that rewritten code asks for.
 //!
-//! This file has the [`Cache`], its start, and the look-ups that take no lock. Each module adds a part, with its methods.
 //! Addresses are `usize`. Wherever a line is asked for, any address inside it will do.
+//!
+//! # The stack
+//!
+//! Each part owns its state, and holds references only to parts that are listed before it. A completed request reaches the
+//! part that sent it by a callback. [`Cache`] builds the parts, and holds those that other crates use.
+//!
+//! | Folder | Part | Owns |
+//! |---|---|---|
+//! | `sys`, `address`, `config`, `stats`, [`protocol`] | | System calls, plain types, counters, and a line's pure state machine |
+//! | `table` | [`Table`] | What may be read without a lock: each line's home and version, and the objects |
+//! | `budget` | `Budget` | The charges, the frames, the eviction queues, and the measure of the rest of the process |
+//! | `restrictions` | [`Restrictions`] | A copy of each page's protection |
+//! | `lanes` | `Lanes` | Each thread's requests to the lenders |
+//! | `lines` | [`Lines`] | Each line's state and mapping |
+//! | `eviction` | `Evictor` | Making room, and write-back |
+//! | `sharing` | [`Sharing`] | Which lines belong to the [`SharedCache`], and its memory |
+//! | `pager` | [`Pager`] | Fetches of whole lines, hints and drains |
+//! | `space` | [`AddressSpace`] | Which object has which addresses and slabs |
+//! | `services` | [`Buffers`], [`Protection`], [`Forks`] | Those, and the fault handlers, the janitor and syncs |
 //!
 //! # Invariants
 //!
 //! - The cache knows nothing of loops, and never calls the far allocator.
-//! - Only `transition` changes a line's state or mapping, under that line's lock, as [`protocol`] tells it to.
-//! - Locks are taken in the order: space, sectors, lane, strays, line, attributes, budget, set, way. Nobody holds two lanes, and nobody waits for
-//!   the network or touches an unmapped far address while holding a line.
+//! - Only `lines` changes a line's state or mapping, under that line's lock, as [`protocol`] tells it to.
+//! - Locks are taken in the order: layout, space, sharing, lane, strays, line, restrictions, budget, set, way. Nobody holds two
+//!   lanes, and nobody waits for the network or touches an unmapped far address while holding a line.
 //! - Signals are blocked under every lock that a fault may need, since a signal handler may touch far memory. A
 //!   set or a way of sectors is locked too briefly for that, so there they are [postponed](farside_critical::Critical).
 //! - Nobody depends on a sleeping thread: whoever waits for a request pumps the lane that it is on.
 //! - The thread that wants a line does the work. Other threads only serve faults and tidy up.
 
 mod address;
-mod allocation;
-mod attributes;
 mod budget;
-mod buffer;
 mod config;
 mod eviction;
-mod extent;
-mod fault;
-mod footprint;
-mod forks;
-mod hints;
-mod janitor;
-mod lane;
-mod mapping;
-mod object;
-mod parcel;
-mod patience;
-mod prefetch_window;
+mod lanes;
+mod lines;
+mod pager;
 pub mod protocol;
-mod queue;
 mod readahead;
 mod recalls;
-mod references;
-mod sectors;
+mod restrictions;
+mod services;
+mod sharing;
+mod space;
 mod stats;
-mod sync;
 mod sys;
 mod table;
-mod transition;
-mod unwatched;
 
+pub use farside_shared_cache::{BlockAround, PeekContext, SectorBytes, Want, own_sector_misses};
 pub use farside_store::{Class, Op, Refused, Slab, Store, Unreachable};
 
 pub use address::{PAGE_BYTES, PageSet};
-pub use allocation::AllocError;
-pub use attributes::{Attributes, Change};
-pub use buffer::Buffer;
 pub use config::{Config, MIN_BUDGET_BYTES, StartError, check};
-pub use forks::{Fork, set_inherited};
-pub use hints::{Booking, Hold};
-pub use lane::{Lane, LaneGuard, Ticket, most_lanes};
-pub use object::{Object, ObjectSpec};
+pub use lanes::{Lane, LaneGuard, Ticket, most_lanes};
+pub use lines::Lines;
+pub use lines::references::Wire;
+pub use pager::Pager;
+pub use pager::hints::{Hold, Reservation};
 pub use protocol::Intent;
-pub use references::Wire;
-pub use sectors::{BlockAround, Outlook, Want, own_sector_misses};
+pub use restrictions::{Attributes, Restrictions};
+pub use services::buffers::{Buffer, Buffers};
+pub use services::forks::{Fork, Forks, set_inherited};
+pub use services::protection::{Change, Protection};
+pub use sharing::Sharing;
+pub use space::{AddressSpace, AllocError};
 pub use stats::{Peaks, Stats, Usage};
 pub use sys::{Fault, FaultListener, SignalMask, Userfault};
-pub use table::{Home, Homes};
+pub use table::object::{Object, ObjectSpec};
+pub use table::{Home, Homes, Table};
 
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
-use std::sync::{Arc, Once, OnceLock};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
 
-use crate::address::{FAR_BYTES, FAR_LINES, addresses};
-use crate::allocation::Space;
+use crate::address::{FAR_LINES, addresses};
 use crate::budget::Budget;
-use crate::buffer::Returned;
 use crate::config::open_userfault;
-use crate::fault::Strays;
-use crate::footprint::Footprint;
-use crate::forks::Forks;
-use crate::lane::Lanes;
-use crate::object::Objects;
-use crate::prefetch_window::PrefetchWindow;
-use crate::sectors::Sectors;
-use crate::stats::Counters;
-use crate::sync::Syncs;
-use crate::sys::{Lock, Region};
-use crate::table::Table;
-use crate::transition::Records;
+use crate::eviction::Evictor;
+use crate::lanes::Lanes;
+use crate::services::faults::{self, Faults};
+use crate::services::janitor;
+use crate::services::sync::Saver;
+use crate::sharing::lenders::SectorLanes;
+use crate::stats::{Counter, Counters};
+use crate::sys::Region;
 
-/// There is one far range, so there is one cache.
-static CACHE: OnceLock<Cache> = OnceLock::new();
+/// Loads and stores through sectors, on this crate's lines and lanes.
+pub type SharedCache = farside_shared_cache::SharedCache<&'static Sharing, SectorLanes>;
 
-/// One job's local memory.
+/// One job's local memory: its parts, and shorthands for the calls that nearly everyone makes.
 pub struct Cache {
-    config: Config,
-    cores: usize,
+    /// Look-ups that take no lock.
+    pub table: Table,
+    /// The protection of pages.
+    pub restrictions: &'static Restrictions,
+    /// What is mapped, and what has to stay so for the kernel's sake.
+    pub lines: &'static Lines,
+    /// Recalls of shared lines.
+    pub sharing: &'static Sharing,
+    /// Accesses through sectors.
+    pub shared: SharedCache,
+    /// Hints about whole lines, and drains.
+    pub pager: &'static Pager,
+    /// Allocation.
+    pub space: &'static AddressSpace,
+    /// Private memory for sections.
+    pub buffers: Buffers,
+    /// Changes of protection.
+    pub protection: Protection,
+    /// Support for `fork`.
+    pub forks: Forks,
+    saver: Saver,
+    budget: &'static Budget,
+    lanes: &'static Lanes,
+    counters: &'static Counters,
     store: Arc<Store>,
-    userfault: Userfault,
-    table: Table,
-    objects: Objects,
-    records: Records,
-    attributes: attributes::Directory,
-    lanes: Lanes,
-    sectors: Sectors,
-    watching: AtomicBool,
-    /// A line has had to give up its memory.
-    was_short: AtomicBool,
-    /// A device may have pinned pages only to read them.
-    has_devices: AtomicBool,
-    committed_bytes: AtomicUsize,
-    // Boxed, to keep what is written all the time off the cache lines that every look-up reads.
-    space: Box<Lock<Space>>,
-    strays: Box<Lock<Strays>>,
-    syncs: Box<Lock<Syncs>>,
-    returned: Box<Lock<Returned>>,
-    forks: Box<Forks>,
-    budget: Box<Budget>,
-    footprint: Box<Footprint>,
-    prefetch_window: Box<PrefetchWindow>,
-    counters: Box<Counters>,
-    /// Faults that were served with less than a line.
-    page_faults: Box<AtomicU64>,
-    _far: Region,
+}
+
+/// The parts last as long as the process, as its threads and its requests in flight refer to them. Each is aligned, so that
+/// what one writes all the time is not next to what every look-up reads in another.
+fn leak<T>(part: T) -> &'static T {
+    #[repr(align(128))]
+    struct Aligned<T>(T);
+    &Box::leak(Box::new(Aligned(part))).0
 }
 
 impl Cache {
-    /// Reserves the far range and starts the background threads. A process can do this once.
+    /// Reserves the far range and starts the background threads. There is one far range, so a process can do this once.
     pub fn start(config: Config, store: Arc<Store>) -> Result<&'static Cache, StartError> {
-        let userfault = open_userfault(config.budget_bytes)?;
+        let (config, counters) = (leak(config), leak(Counters::new()));
+        let userfault = leak(open_userfault(config.budget_bytes)?);
         let far =
             Region::at(addresses(&(0..FAR_LINES))).and_then(Region::for_frames).map_err(StartError::NoAddresses)?;
-        let budget = Budget::new(config.budget_bytes.min(FAR_BYTES)).map_err(StartError::NoAddresses)?;
+        let budget = leak(Budget::new(config).map_err(StartError::NoAddresses)?);
         userfault.register(&far.range())?;
         userfault.register(&budget.frames())?;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         store.expect_channels(most_lanes(cores))?;
         // What the process holds already, such as large globals, is no part of what sectors may have a share of.
         let free_bytes = config.budget_bytes.saturating_sub(sys::StatusFile::open()?.size()?.resident_bytes);
-        let cache = Cache {
-            sectors: Sectors::new(free_bytes, cores)?,
-            prefetch_window: Box::new(PrefetchWindow::new(footprint::socket_share_bytes(config.budget_bytes))),
-            config,
-            cores,
+
+        let (table, restrictions) = (Table::new()?, leak(Restrictions::new()?));
+        let lanes = leak(Lanes::new(store.clone(), cores, config, counters)?);
+        let lines = leak(Lines::new(counters, table, budget, restrictions, userfault)?);
+        let evictor = leak(Evictor::new(config, lines, lanes));
+        let sharing = leak(Sharing::new(evictor, free_bytes, cores)?);
+        let pager = leak(Pager::new(evictor, sharing));
+        let space = leak(AddressSpace::new(store.clone(), cores, evictor, sharing));
+        far.leak();
+        faults::start_handlers(leak(Faults::new(pager, space, cores)))?;
+        janitor::start(evictor)?;
+        sharing.start()?;
+        Ok(leak(Cache {
+            table,
+            restrictions,
+            lines,
+            sharing,
+            shared: SharedCache::new(sharing, sharing.sectors),
+            pager,
+            space,
+            buffers: Buffers::new(evictor),
+            protection: Protection::new(pager),
+            forks: Forks::new(pager),
+            saver: Saver::new(pager),
+            budget,
+            lanes,
+            counters,
             store,
-            userfault,
-            table: Table::new()?,
-            objects: Objects::new()?,
-            records: Records::new()?,
-            attributes: attributes::Directory::new()?,
-            lanes: Lanes::new()?,
-            watching: AtomicBool::new(false),
-            was_short: AtomicBool::new(false),
-            has_devices: AtomicBool::new(false),
-            committed_bytes: AtomicUsize::new(0),
-            footprint: Box::default(),
-            space: Box::new(Lock::new(Space::new())),
-            strays: Box::default(),
-            syncs: Box::default(),
-            returned: Box::default(),
-            forks: Box::default(),
-            budget: Box::new(budget),
-            counters: Box::new(Counters::new()),
-            page_faults: Box::default(),
-            _far: far,
-        };
-        // A second start has failed by now, as the far range is taken.
-        let cache = CACHE.get_or_init(|| cache);
-        fault::start_handlers(cache)?;
-        janitor::start(cache)?;
-        sectors::start(cache)?;
-        Ok(cache)
+        }))
     }
 
-    /// The descriptor by which faults arrive. Far memory reads as zeros once no copy of it is open.
-    pub fn userfault(&self) -> std::os::fd::BorrowedFd<'_> {
-        std::os::fd::AsFd::as_fd(&self.userfault)
-    }
-
-    /// The running cache, for handles that could not exist without it.
-    fn get() -> &'static Cache {
-        CACHE.get().expect("the cache has started")
-    }
-
-    /// The object that holds a committed address. Any address may be asked about, far or not.
+    /// See [`Table::object_at`].
     #[inline]
     pub fn object_at(&self, address: usize) -> Option<Object> {
-        self.table.summary(address).place().map(|place| self.objects.get(place.object))
+        self.table.object_at(address)
     }
 
-    /// Where the current value of a far address is.
+    /// See [`Table::home`].
     #[inline]
     pub fn home(&self, address: usize) -> Home {
-        self.table.summary(address).home(address)
+        self.table.home(address)
     }
 
-    /// The same, in a form that suits a loop over many addresses.
+    /// See [`Table::homes`].
     #[inline]
     pub fn homes(&self) -> Homes<'_> {
         self.table.homes()
     }
 
-    /// The slab and offset of a committed address, wherever its home is.
+    /// See [`Table::place`].
     #[inline]
     pub fn place(&self, address: usize) -> Option<(Slab, u32)> {
-        self.table.summary(address).place().map(|place| (place.slab, place.offset_of(address)))
+        self.table.place(address)
     }
 
-    /// Moves on after the line's home has stopped being `Lenders` or `Zero` and before any thread can write to it, at
-    /// the completion of each drain, and when it is freed or moved. Sample it before asking for the home.
+    /// This thread's lane.
     #[inline]
-    pub fn line_version(&self, address: usize) -> u64 {
-        self.table.version(address)
+    pub fn lane(&self) -> &'static Lane {
+        self.lanes.own()
     }
 
     /// What is left of the budget for lines and buffers, once the rest of the process is counted.
@@ -225,15 +216,24 @@ impl Cache {
     /// Whether compiled loops should run their original code, because all that is allocated fits locally.
     #[inline]
     pub fn is_roomy(&self) -> bool {
-        self.fits_locally() || !self.config.sections
+        self.budget.is_roomy()
     }
 
-    /// Programs allocate more than they touch, so until memory has once run short a half more is taken to fit.
+    /// Returns once every write that happened before the call is on two lenders. If it fails, the lines that it could
+    /// not save are dirty again, and the job may go on until it needs their room.
+    pub fn sync(&self) -> Result<(), Unreachable> {
+        self.saver.sync()
+    }
+
+    /// The descriptor by which faults arrive. Far memory reads as zeros once no copy of it is open.
+    pub fn userfault(&self) -> BorrowedFd<'_> {
+        self.lines.userfault.as_fd()
+    }
+
+    /// How many faults there have been.
     #[inline]
-    fn fits_locally(&self) -> bool {
-        let capacity_bytes = self.budget.capacity_bytes();
-        let hope_bytes = if self.was_short.load(Relaxed) { 0 } else { capacity_bytes / 2 };
-        self.committed_bytes.load(Relaxed) <= capacity_bytes + hope_bytes
+    pub fn fault_count(&self) -> u64 {
+        self.counters.get(Counter::Faults)
     }
 
     /// What the cache has done so far.
@@ -243,29 +243,11 @@ impl Cache {
 
     /// How the budget is divided now.
     pub fn usage(&self) -> Usage {
-        let Footprint { other, page_tables, sockets, .. } = &*self.footprint;
-        let (other_bytes, page_table_bytes, socket_bytes) = (other.bytes(), page_tables.bytes(), sockets.bytes());
-        Usage { other_bytes, page_table_bytes, socket_bytes, ..self.budget.usage() }
+        self.budget.usage()
     }
 
     /// The highest measures so far.
     pub fn peaks(&self) -> Peaks {
-        let Footprint { total, page_tables, sockets, .. } = &*self.footprint;
-        let (page_table_bytes, socket_bytes) = (page_tables.peak_bytes(), sockets.peak_bytes());
-        Peaks { total_bytes: total.peak_bytes(), page_table_bytes, socket_bytes }
-    }
-
-    /// Ends the job, since bytes that it needs are out of reach.
-    fn end_job(&self, error: &Unreachable) -> ! {
-        self.end_with(farside_abi::EXIT_UNREACHABLE, error)
-    }
-
-    fn end_with(&self, status: i32, error: impl std::fmt::Display) -> ! {
-        static ONCE: Once = Once::new();
-        ONCE.call_once(|| {
-            sys::say(error);
-            (self.config.before_exit)();
-        });
-        sys::exit(status)
+        self.budget.peaks()
     }
 }

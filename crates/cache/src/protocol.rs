@@ -21,7 +21,7 @@
 //! - The exception is a line that is mapped clean: the kernel moves it in writable, and only then protects it. A thread
 //!   may write in between, or pin a page for a device that writes at any later time. So a clean line is believed only
 //!   when it has been moved out again, which no pinned page can be, and its fingerprint has not changed.
-//! - A drain *pins* the line. That drops every local copy, and none is made until the drain has completed.
+//! - A drain writes straight to the lenders. It drops every local copy, and none is made until the drain has completed.
 //! - Pages are fetched without a state of their own, so that faults in one line overlap. They are mapped only if the
 //!   line's *epoch* has stood since before the fetch, and it moves whenever the lenders' bytes may start to change.
 //! - Sections read the lenders without any lock, while the home is `Lenders`. The home is published as something
@@ -81,7 +81,7 @@ pub enum Backing {
 
 /// Where sections must look for a line's bytes: a [`Home`](crate::Home) without the place.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Whereabouts {
+pub enum HomeKind {
     /// Nowhere: they are zeros.
     Zero,
     /// On the lenders.
@@ -122,11 +122,11 @@ pub enum Event {
     /// Its write-back has failed, and may have reached the lenders in any part.
     WriteFailed,
     /// A drain is sent.
-    Pin,
+    BeginDrain,
     /// A copy of its dirty bytes is sent, because they cannot be moved.
     Snapshot,
     /// A drain or a snapshot is on two lenders.
-    Unpin,
+    EndDrain,
     /// Rewritten code wants it by the sector.
     Share,
     /// Somebody wants it in another way.
@@ -179,20 +179,20 @@ pub struct Line {
     /// What the lenders hold.
     pub backing: Backing,
     /// Drains and snapshots in flight.
-    pub pins: u32,
+    pub drains: u32,
     /// Moves on whenever the lenders' bytes may start to change, or stop counting.
     pub epoch: u32,
 }
 
 impl Line {
     /// Where the line's bytes are.
-    pub fn home(self) -> Whereabouts {
+    pub fn home(self) -> HomeKind {
         match self.state {
-            State::Clean | State::Dirty => Whereabouts::Mapped,
-            State::DirtyPages | State::WritingLine | State::WritingPages => Whereabouts::Unsettled,
-            State::Shared | State::Recalling => Whereabouts::Unsettled,
-            _ if self.backing == Backing::Stored => Whereabouts::Lenders,
-            _ => Whereabouts::Zero,
+            State::Clean | State::Dirty => HomeKind::Mapped,
+            State::DirtyPages | State::WritingLine | State::WritingPages => HomeKind::Unsettled,
+            State::Shared | State::Recalling => HomeKind::Unsettled,
+            _ if self.backing == Backing::Stored => HomeKind::Lenders,
+            _ => HomeKind::Zero,
         }
     }
 
@@ -205,7 +205,7 @@ impl Line {
     pub fn may_fetch_pages(self) -> bool {
         matches!(self.state, State::Absent | State::CleanPages | State::DirtyPages)
             && self.backing == Backing::Stored
-            && self.pins == 0
+            && self.drains == 0
     }
 
     /// The next state and the way there, or `None` if the event cannot happen now.
@@ -215,15 +215,15 @@ impl Line {
 
         let to = |state| Self { state, ..self };
         let new_epoch = |line: Self| Self { epoch: line.epoch.wrapping_add(1), ..line };
-        let pinned = |state| new_epoch(Self { backing: Backing::Stored, pins: self.pins + 1, ..to(state) });
-        let (stored, unpinned) = (self.backing == Backing::Stored, self.pins == 0);
+        let draining = |state| new_epoch(Self { backing: Backing::Stored, drains: self.drains + 1, ..to(state) });
+        let (stored, is_drained) = (self.backing == Backing::Stored, self.drains == 0);
 
         Some(match (self.state, event) {
             (Vacant, Event::Commit) => (to(Absent), &[Publish]),
             (Absent, Event::Release) if !stored => (to(Dirty), &[Publish, Bump]),
             (Dirty, Event::Reclaim) if !stored => (to(Absent), &[Publish]),
 
-            (Absent, Event::Fetch) if stored && unpinned => (to(Fetching), &[Publish]),
+            (Absent, Event::Fetch) if stored && is_drained => (to(Fetching), &[Publish]),
             (Fetching, Event::Fetched) => (to(Staged), &[Publish]),
             (Absent, Event::Zeroed) if !stored => (to(Staged), &[Publish]),
             (Staged, Event::Map(Intent::Read)) => (to(Clean), &[Publish, Bump, MoveInChecked, Protect]),
@@ -243,8 +243,8 @@ impl Line {
             (Staged, Event::Evict) => (to(Absent), &[DropFrame, Publish]),
             (Clean, Event::Evict) => (to(Staged), &[MoveOutClean, Publish]),
             (CleanPages, Event::Evict) => (to(Absent), &[Unmap, Publish]),
-            (Dirty, Event::Evict) if unpinned => (new_epoch(to(WritingLine)), &[MoveOutDirty, Publish]),
-            (DirtyPages, Event::Evict) if unpinned => (new_epoch(to(WritingPages)), &[MoveOutDirty, Unmap, Publish]),
+            (Dirty, Event::Evict) if is_drained => (new_epoch(to(WritingLine)), &[MoveOutDirty, Publish]),
+            (DirtyPages, Event::Evict) if is_drained => (new_epoch(to(WritingPages)), &[MoveOutDirty, Unmap, Publish]),
             (WritingLine, Event::Written) => (Self { backing: Backing::Stored, ..to(Staged) }, &[Publish]),
             (WritingPages, Event::Written) => (to(Absent), &[DropFrame, Publish]),
 
@@ -254,21 +254,21 @@ impl Line {
             }
             (WritingPages, Event::WriteFailed) => (to(DirtyPages), &[Publish, MoveIn, Publish]),
 
-            (_, Event::Pin) if self.backing == Backing::Stale => return None,
-            (Absent, Event::Pin) if stored => (pinned(Absent), &[]),
-            (Absent | Fetching | Staged, Event::Pin) => (pinned(Absent), &[DropFrame, Publish]),
-            (CleanPages, Event::Pin) => (pinned(Absent), &[Unmap, Publish]),
-            (Dirty | DirtyPages, Event::Snapshot) if unpinned => (pinned(self.state), &[]),
-            (_, Event::Unpin) if !unpinned => (Self { pins: self.pins - 1, ..self }, &[Bump]),
+            (_, Event::BeginDrain) if self.backing == Backing::Stale => return None,
+            (Absent, Event::BeginDrain) if stored => (draining(Absent), &[]),
+            (Absent | Fetching | Staged, Event::BeginDrain) => (draining(Absent), &[DropFrame, Publish]),
+            (CleanPages, Event::BeginDrain) => (draining(Absent), &[Unmap, Publish]),
+            (Dirty | DirtyPages, Event::Snapshot) if is_drained => (draining(self.state), &[]),
+            (_, Event::EndDrain) if !is_drained => (Self { drains: self.drains - 1, ..self }, &[Bump]),
 
-            (Absent, Event::Share) if stored && unpinned => (new_epoch(to(Shared)), &[Publish, Bump, Admit]),
+            (Absent, Event::Share) if stored && is_drained => (new_epoch(to(Shared)), &[Publish, Bump, Admit]),
             (Shared, Event::Recall) => (to(Recalling), &[Publish]),
             (Recalling, Event::Recalled(epoch)) if epoch == self.epoch => (to(Absent), &[Publish]),
 
             (Vacant | WritingLine | WritingPages | Shared | Recalling, Event::Discard | Event::Decommit) => {
                 return None;
             }
-            (_, Event::Discard | Event::Decommit) if unpinned => {
+            (_, Event::Discard | Event::Decommit) if is_drained => {
                 let state = if event == Event::Discard { Absent } else { Vacant };
                 let backing = if stored { Backing::Stale } else { self.backing };
                 (new_epoch(Self { backing, ..to(state) }), &[Unmap, DropFrame, Publish, Bump])

@@ -5,7 +5,7 @@
 //! any two steps the program may write whatever is writable or pin it for a device, a section may take a step of reading the lenders without
 //! a lock, and the network may deliver any request in flight.
 
-use farside_cache::protocol::{Backing, Effect, Event, Intent, Line, State, Whereabouts};
+use farside_cache::protocol::{Backing, Effect, Event, HomeKind, Intent, Line, State};
 use stateright::{Checker, Model, Property};
 
 const PAGES: usize = 2;
@@ -57,7 +57,7 @@ enum Reader {
 struct World {
     line: Line,
     transition: Option<Transition>,
-    published: Whereabouts,
+    published: HomeKind,
     mapped: [Option<Mapping>; PAGES],
     frame: [Option<u8>; PAGES],
     fingerprint: Values,
@@ -121,16 +121,16 @@ struct Protocol(Option<Mistake>);
 
 impl Protocol {
     fn on(&self, mut line: Line, mut event: Event) -> Option<(Line, Vec<Effect>)> {
-        let pins = line.pins;
+        let pins = line.drains;
         match (self.0, &mut event) {
             (Some(Mistake::IgnoreEpochs), Event::MapPages(_, epoch)) => *epoch = line.epoch,
             (Some(Mistake::IgnoreRecallEpochs), Event::Recalled(epoch)) => *epoch = line.epoch,
-            (Some(Mistake::IgnorePins), Event::Fetch) => line.pins = 0,
+            (Some(Mistake::IgnorePins), Event::Fetch) => line.drains = 0,
             (Some(Mistake::ForgetStaleness), _) if line.backing == Backing::Stale => line.backing = Backing::Zero,
             _ => {}
         }
         let (mut next, effects) = line.on(event)?;
-        next.pins += pins - line.pins;
+        next.drains += pins - line.drains;
         let mut effects: Vec<_> = effects.iter().copied().filter(|&e| self.0 != Some(Mistake::Skip(e))).collect();
         if self.0 == Some(Mistake::BumpBeforePublish) && effects.starts_with(&[Effect::Publish, Effect::Bump]) {
             effects.swap(0, 1);
@@ -169,7 +169,7 @@ impl World {
         when(self.fetched.is_some(), Event::Fetched, None);
         when(applied(self.write_back), Event::Written, None);
         when(self.write_back.is_some(), Event::WriteFailed, None);
-        when(applied(self.pin.map(|pin| pin.1)), Event::Unpin, None);
+        when(applied(self.pin.map(|pin| pin.1)), Event::EndDrain, None);
         when(self.pin.is_none(), Event::Snapshot, None);
         when(is_whole, Event::Write, None);
         when(true, Event::Share, None);
@@ -177,7 +177,7 @@ impl World {
         when(self.swept.is_some(), Event::Recalled(self.swept.unwrap_or(0)), None);
         for page in 0..PAGES {
             when(!is_whole && self.mapped[page].is_some(), Event::Write, Some(page));
-            when(self.pin.is_none() && self.writes < WRITES, Event::Pin, Some(page));
+            when(self.pin.is_none() && self.writes < WRITES, Event::BeginDrain, Some(page));
         }
         for intent in [Intent::Read, Intent::Write] {
             when(true, Event::Map(intent), None);
@@ -260,7 +260,7 @@ impl World {
                 self.write_back = Some(Write { values, applied: false });
             }
             Event::Written | Event::WriteFailed => self.write_back = None,
-            Event::Pin => {
+            Event::BeginDrain => {
                 self.writes += 1;
                 let values = std::array::from_fn(|index| (Some(index) == page).then_some(self.writes));
                 self.pin = Some((event, Write { values, applied: false }));
@@ -270,8 +270,8 @@ impl World {
                 let values = self.mapped.map(|mapping| mapping.filter(is_dirty).map(|mapping| mapping.value));
                 self.pin = Some((event, Write { values, applied: false }));
             }
-            Event::Unpin => {
-                if let Some((Event::Pin, write)) = self.pin.take() {
+            Event::EndDrain => {
+                if let Some((Event::BeginDrain, write)) = self.pin.take() {
                     overwrite(&mut self.latest, write);
                 }
             }
@@ -282,7 +282,7 @@ impl World {
 
     /// Whether a read of `page` may return `value`. One that races with a drain or a free may see either side of it.
     fn is_current(&self, page: usize, value: u8) -> bool {
-        let is_draining = matches!(self.pin, Some((Event::Pin, write)) if write.values[page] == Some(value));
+        let is_draining = matches!(self.pin, Some((Event::BeginDrain, write)) if write.values[page] == Some(value));
         value == self.latest[page] || is_draining || self.is_freeing()
     }
 
@@ -307,7 +307,7 @@ impl Model for Protocol {
         vec![World {
             line: Line::default(),
             transition: None,
-            published: Whereabouts::Zero,
+            published: HomeKind::Zero,
             mapped: [None; PAGES],
             frame: [None; PAGES],
             fingerprint: [0; PAGES],
@@ -410,8 +410,8 @@ impl Model for Protocol {
             Action::Read => {
                 world.reader = match (world.reader, world.published) {
                     (Reader::Idle, _) => Reader::SampledVersion,
-                    (Reader::SampledVersion, Whereabouts::Lenders) => Reader::Requested,
-                    (Reader::SampledVersion, Whereabouts::Zero) => Reader::Has(0),
+                    (Reader::SampledVersion, HomeKind::Lenders) => Reader::Requested,
+                    (Reader::SampledVersion, HomeKind::Zero) => Reader::Has(0),
                     (Reader::Requested, _) => Reader::Has(world.lenders[0]),
                     _ => Reader::Idle,
                 }
@@ -430,7 +430,7 @@ impl Model for Protocol {
                 |_, world: &World| !matches!(world.reader, Reader::Has(value) if !world.is_current(0, value)),
             ),
             Property::always("what is not dirty, and would pass an audit, is saved", |_, world: &World| {
-                let is_unsaved = matches!(world.line.home(), Whereabouts::Unsettled)
+                let is_unsaved = matches!(world.line.home(), HomeKind::Unsettled)
                     || world.line.state == State::Dirty
                     || world.has_slipped();
                 let saved = if world.line.backing == Backing::Stored { world.lenders } else { [0; PAGES] };
@@ -460,7 +460,7 @@ impl Model for Protocol {
             }),
             Property::sometimes("a write slips in before the protection", |_, world: &World| world.has_slipped()),
             Property::sometimes("a drain overtakes a fault", |_, world: &World| {
-                matches!(world.pin, Some((Event::Pin, _)))
+                matches!(world.pin, Some((Event::BeginDrain, _)))
                     && world.page_fetch.is_some_and(|fetch| fetch.reply.is_some())
             }),
             Property::sometimes("a split line is written back", |_, world: &World| {

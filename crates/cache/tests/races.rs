@@ -48,10 +48,10 @@ fn hint(far: &Far) {
     let line = far.range().start + fastrand::usize(..far.range().len());
     let intent = if fastrand::bool() { Intent::Read } else { Intent::Write };
     match fastrand::u8(..8) {
-        0 => drop(CACHE.prefetch(line, intent)),
-        1 => _ = CACHE.require(line, intent),
-        2 => CACHE.settle(line),
-        _ => CACHE.retire(line),
+        0 => drop(CACHE.pager.prefetch(line, intent)),
+        1 => _ = CACHE.pager.require(line, intent),
+        2 => CACHE.pager.settle(line),
+        _ => CACHE.pager.retire(line),
     }
 }
 
@@ -67,17 +67,17 @@ fn stored_word(address: usize) -> u64 {
 fn buffered_load(word: &AtomicU64) -> u64 {
     let address = word.as_ptr() as usize;
     loop {
-        let version = CACHE.line_version(address);
+        let version = CACHE.table.version(address);
         let value = match CACHE.home(address) {
             Home::Mapped => return word.load(Relaxed),
             Home::Zero => 0,
             Home::Lenders { .. } => stored_word(address),
             Home::Unsettled => {
-                CACHE.settle(address);
+                CACHE.pager.settle(address);
                 continue;
             }
         };
-        if CACHE.line_version(address) == version {
+        if CACHE.table.version(address) == version {
             return value;
         }
     }
@@ -88,7 +88,7 @@ fn buffered_store(word: &AtomicU64, value: u64) -> bool {
     let (address, bytes) = (word.as_ptr() as usize, value.to_ne_bytes());
     let (slab, offset) = CACHE.place(address).unwrap();
     // SAFETY: `bytes` outlives the request, which writes to that line only.
-    let ticket = unsafe { CACHE.lane().drain(slab, &[address], Op::Write { offset, from: &raw const bytes[..] }) };
+    let ticket = unsafe { CACHE.pager.drain(slab, &[address], Op::Write { offset, from: &raw const bytes[..] }) };
     ticket.map_or_else(|| word.store(value, Relaxed), |ticket| ticket.wait());
     ticket.is_some()
 }
@@ -124,12 +124,12 @@ fn a_write_between_the_move_and_the_protection_is_pinned() {
                 unsafe { libc::mincore(line as *mut _, 1, &raw mut is_mapped) };
             }
             assert_eq!(word.fetch_add(1, Relaxed), round - 1);
-            CACHE.retire(line);
-            CACHE.settle(line);
+            CACHE.pager.retire(line);
+            CACHE.pager.settle(line);
             assert_eq!(buffered_load(word), round);
         }
     };
-    race(1, work, || _ = CACHE.require(line, Intent::Read));
+    race(1, work, || _ = CACHE.pager.require(line, Intent::Read));
 }
 
 #[test]
@@ -165,7 +165,7 @@ fn a_prefetch_that_a_drain_has_overtaken_is_dropped() {
         let far = Far::new(*CACHE, 1);
         let (line, word) = (far.range().start, &far.words()[0]);
         buffered_store(word, 1);
-        prefetches += u32::from(CACHE.prefetch(line, Intent::Read));
+        prefetches += u32::from(CACHE.pager.prefetch(line, Intent::Read));
         // This thread leaves the reply on its lane until another has written, and then takes it in.
         thread::scope(|scope| scope.spawn(|| buffered_store(word, 2)).join().unwrap());
         assert_eq!(stored_word(line), 2);
@@ -190,11 +190,11 @@ fn freed_lines_come_back_as_zeros_whatever_was_in_flight() {
                 probes().for_each(|word| word.store(round, Relaxed));
                 (0..6).for_each(|_| hint(&far));
                 if (round + pass) % 2 == 0 {
-                    CACHE.discard(far.range());
+                    CACHE.space.discard(far.range());
                 } else {
-                    CACHE.decommit(far.object, far.range().start + LINE_BYTES..far.range().end);
-                    CACHE.discard(far.range());
-                    CACHE.commit(far.object, far.range()).unwrap();
+                    CACHE.space.decommit(far.object, far.range().start + LINE_BYTES..far.range().end);
+                    CACHE.space.discard(far.range());
+                    CACHE.space.commit(far.object, far.range()).unwrap();
                 }
             }
             // What the lenders still hold must not show through beside a part that is written.
@@ -213,7 +213,7 @@ fn an_object_keeps_its_bytes_as_it_grows_moves_and_shrinks() {
         let far = Far::new(*CACHE, 1);
         let mut expected = Vec::new();
         for _ in 0..20 {
-            CACHE.resize(far.object, fastrand::usize(1..8) * LINE_BYTES, true).unwrap();
+            CACHE.space.resize(far.object, fastrand::usize(1..8) * LINE_BYTES, true).unwrap();
             let probes = far.words().iter().step_by(LINE_WORDS / 3 + 1);
             expected.resize(probes.len(), 0);
             for (word, expected) in probes.zip(&mut expected) {
@@ -226,16 +226,16 @@ fn an_object_keeps_its_bytes_as_it_grows_moves_and_shrinks() {
             (0..4).for_each(|_| hint(&far));
         }
     };
-    race(3, work, || drop(CACHE.allocate(ObjectSpec::new(1)).map(|object| CACHE.destroy(object))));
+    race(3, work, || drop(CACHE.space.allocate(ObjectSpec::new(1)).map(|object| CACHE.space.destroy(object))));
 }
 
 #[test]
 fn copies_that_straddle_lines_finish_however_greedy_the_hints_are() {
     const THREADS: usize = 8;
     let (far, hog) = (Far::new(*CACHE, 4 * THREADS), Far::new(*CACHE, 30));
-    CACHE.pin(hog.object, true);
-    let _holds: Vec<_> = hog.lines().step_by(2).map(|line| CACHE.hold(line)).collect();
-    let _buffers: Vec<_> = std::iter::from_fn(|| CACHE.borrow(1 << 20)).collect();
+    CACHE.pager.pin(hog.object, true);
+    let _holds: Vec<_> = hog.lines().step_by(2).map(|line| CACHE.pager.hold(line)).collect();
+    let _buffers: Vec<_> = std::iter::from_fn(|| CACHE.buffers.borrow(1 << 20)).collect();
     let work = |thread: usize| {
         let edge = |line: usize| (far.range().start + (4 * thread + line) * LINE_BYTES - 4) as *mut u64;
         for round in 0..40_u64 {
@@ -244,7 +244,7 @@ fn copies_that_straddle_lines_finish_however_greedy_the_hints_are() {
                 edge(1).write_unaligned(!round);
                 std::arch::asm!("movsq", inout("rsi") edge(1) => _, inout("rdi") edge(3) => _);
                 assert_eq!(edge(3).read_unaligned(), !round);
-                CACHE.retire(edge(3) as usize);
+                CACHE.pager.retire(edge(3) as usize);
             }
         }
     };
@@ -288,7 +288,7 @@ fn a_sync_saves_pages_that_cannot_be_moved() {
         };
         for value in 2..5 {
             word.store(value, Relaxed);
-            CACHE.retire(word.as_ptr() as usize);
+            CACHE.pager.retire(word.as_ptr() as usize);
             CACHE.sync().unwrap();
             assert_eq!((stored_word(word.as_ptr() as usize), word.load(Relaxed)), (value, value));
         }
@@ -326,13 +326,13 @@ fn a_signal_handler_may_fault_in_the_middle_of_any_call() {
 
 #[test]
 fn a_stray_read_sees_zeros_and_leaves_nothing_behind() {
-    let object = CACHE.create(ObjectSpec::new(100 * LINE_BYTES)).unwrap();
+    let object = CACHE.space.create(ObjectSpec::new(100 * LINE_BYTES)).unwrap();
     // SAFETY: any far address may be read.
     let word = |line: usize| unsafe { &*((object.range().start + line * LINE_BYTES) as *const AtomicU64) };
     assert!((0..100).all(|line| word(line).load(Relaxed) == 0));
-    CACHE.commit(object, object.range().end - 1..object.range().end).unwrap();
+    CACHE.space.commit(object, object.range().end - 1..object.range().end).unwrap();
     word(99).store(1, Relaxed);
     CACHE.sync().unwrap();
     assert_eq!(stored_word(word(99).as_ptr() as usize), 1);
-    CACHE.destroy(object);
+    CACHE.space.destroy(object);
 }

@@ -25,7 +25,7 @@ static CACHE: LazyLock<&Cache> = LazyLock::new(|| {
 /// Zeros that are on the lenders. A line that was never written would not be shared.
 fn stored(lines: usize) -> Far {
     let far = Far::new(*CACHE, lines);
-    far.lines().for_each(|line| _ = CACHE.require(line, Intent::Write));
+    far.lines().for_each(|line| _ = CACHE.pager.require(line, Intent::Write));
     CACHE.sync().unwrap();
     far
 }
@@ -37,13 +37,13 @@ fn race(far: &Far, work: impl Fn(usize) + Sync) {
         scope.spawn(|| {
             while !done.load(Relaxed) {
                 let address = fastrand::usize(far.range());
-                was_shared.fetch_or(CACHE.is_shared(address), Relaxed);
+                was_shared.fetch_or(CACHE.shared.is_shared(address), Relaxed);
                 match fastrand::u8(..16) {
                     0 => CACHE.sync().unwrap(),
-                    1 => _ = CACHE.require(address, if fastrand::bool() { Intent::Read } else { Intent::Write }),
-                    2..5 => CACHE.settle(address),
+                    1 => _ = CACHE.pager.require(address, if fastrand::bool() { Intent::Read } else { Intent::Write }),
+                    2..5 => CACHE.pager.settle(address),
                     5..8 => {
-                        _ = CACHE.fetch_sectors(
+                        _ = CACHE.shared.fetch_sectors(
                             &[
                                 Want::fetch(address),
                                 Want::room(address ^ 64),
@@ -52,7 +52,7 @@ fn race(far: &Far, work: impl Fn(usize) + Sync) {
                             &mut Vec::new(),
                         )
                     }
-                    _ => CACHE.retire(address),
+                    _ => CACHE.pager.retire(address),
                 }
                 thread::sleep(Duration::from_micros(300));
             }
@@ -70,21 +70,21 @@ fn race(far: &Far, work: impl Fn(usize) + Sync) {
 fn load<const N: usize>(address: usize) -> [u8; N] {
     let mut bytes = [0; N];
     // SAFETY: the tests load only from their own objects.
-    unsafe { CACHE.load(address, &mut bytes) };
+    unsafe { CACHE.shared.load(address, &mut bytes) };
     bytes
 }
 
 fn store(address: usize, bytes: &[u8]) {
     // SAFETY: as above.
-    unsafe { CACHE.store(address, bytes) };
+    unsafe { CACHE.shared.store(address, bytes) };
 }
 
 /// An atomic update, as rewritten code makes it. Returns the old value.
 fn update(word: &AtomicU64, change: impl Fn(u64) -> u64) -> u64 {
     let (address, mut old) = (word.as_ptr() as usize, [0; 8]);
-    while CACHE.load_sector(address, &mut old) {
+    while CACHE.shared.load_sector(address, &mut old) {
         // SAFETY: the word is the caller's.
-        if unsafe { CACHE.exchange(address, &old, &change(u64::from_ne_bytes(old)).to_ne_bytes()) } {
+        if unsafe { CACHE.shared.exchange(address, &old, &change(u64::from_ne_bytes(old)).to_ne_bytes()) } {
             return u64::from_ne_bytes(old);
         }
     }
@@ -181,10 +181,10 @@ fn copies_and_fills_match_plain_memory() {
             // SAFETY: both ranges are this thread's.
             unsafe {
                 if fastrand::bool() {
-                    CACHE.copy(start + from, start + to, bytes);
+                    CACHE.shared.copy(start + from, start + to, bytes);
                     mirror.copy_within(from..from + bytes, to);
                 } else {
-                    CACHE.fill(start + to, byte, bytes);
+                    CACHE.shared.fill(start + to, byte, bytes);
                     mirror[to..to + bytes].fill(byte);
                 }
             }
@@ -212,9 +212,9 @@ fn a_sync_saves_sectors_although_there_are_more_than_fit() {
 fn a_shared_line_moves_its_version_and_hides_the_lenders() {
     let far = stored(1);
     let address = far.range().start + 100;
-    let version = CACHE.line_version(address);
+    let version = CACHE.table.version(address);
     store(address, &[7]);
-    assert_ne!(CACHE.line_version(address), version);
+    assert_ne!(CACHE.table.version(address), version);
     if let Home::Lenders { .. } = CACHE.home(address) {
         let mut byte = [0];
         read_lenders(address, &mut byte);
@@ -228,10 +228,10 @@ fn sectors_follow_a_move_and_do_not_outlive_a_free() {
         let (far, _blocker) = (stored(2), Far::new(*CACHE, 1));
         assert_eq!(load(far.range().start + 64), [0; 8]);
         store(far.range().start + 64, &[1; 8]);
-        CACHE.resize(far.object, 4 * LINE_BYTES, true).unwrap();
+        CACHE.space.resize(far.object, 4 * LINE_BYTES, true).unwrap();
         assert_eq!(load(far.range().start + 64), [1; 8]);
         store(far.range().start + LINE_BYTES, &[2; 8]);
-        CACHE.discard(far.range().start + LINE_BYTES..far.range().end);
+        CACHE.space.discard(far.range().start + LINE_BYTES..far.range().end);
         assert_eq!(load(far.range().start + LINE_BYTES), [0; 8]);
         store(far.range().start + 64, &[3; 8]);
     }

@@ -56,7 +56,7 @@ fn only_what_must_move_does() {
     fresh_memory_is_not_fetched_and_is_written_once(cache, &far);
     pages(&small).for_each(check);
     scans_come_in_lines_and_write_nothing(cache, &far);
-    booked_lines_wait_for_their_thread_and_leave_room_for_another(cache, &far);
+    reserved_lines_wait_for_their_thread_and_leave_room_for_another(cache, &far);
     scattered_reads_come_in_pages(cache, &far);
     a_hinted_sweep_takes_no_fault(cache, &far);
     a_working_set_that_just_fits_comes_to_rest(cache, &far);
@@ -91,11 +91,13 @@ fn scans_come_in_lines_and_write_nothing(cache: &Cache, far: &Far) {
     }
 }
 
-fn booked_lines_wait_for_their_thread_and_leave_room_for_another(cache: &Cache, far: &Far) {
+fn reserved_lines_wait_for_their_thread_and_leave_room_for_another(cache: &Cache, far: &Far) {
     let lines: Vec<usize> = far.lines().collect();
     let (others, unread) = lines.split_at(LINES / 2);
     let take_all = |lines: &[usize]| -> Vec<_> {
-        let take = |&line: &usize| Some((line, cache.book(line))).filter(|_| cache.prefetch(line, Intent::Read));
+        let take = |&line: &usize| {
+            Some((line, cache.pager.reserve(line))).filter(|_| cache.pager.prefetch(line, Intent::Read))
+        };
         lines.iter().map_while(take).collect()
     };
     let first = take_all(unread);
@@ -104,8 +106,8 @@ fn booked_lines_wait_for_their_thread_and_leave_room_for_another(cache: &Cache, 
 
     // Long enough for a line that was merely prefetched to count as abandoned.
     std::thread::sleep(Duration::from_secs(1));
-    others.iter().for_each(|&line| _ = cache.require(line, Intent::Read));
-    assert!(first.iter().chain(&second).all(|&(line, _)| !cache.require(line, Intent::Read)));
+    others.iter().for_each(|&line| _ = cache.pager.require(line, Intent::Read));
+    assert!(first.iter().chain(&second).all(|&(line, _)| !cache.pager.require(line, Intent::Read)));
 }
 
 fn scattered_reads_come_in_pages(cache: &Cache, far: &Far) {
@@ -123,12 +125,12 @@ fn scattered_reads_come_in_pages(cache: &Cache, far: &Far) {
 fn a_hinted_sweep_takes_no_fault(cache: &Cache, far: &Far) {
     let seen = traffic(cache, || {
         for (line, words) in far.lines().zip(far.words().chunks(LINE_BYTES / 8)) {
-            cache.prefetch(line + LINE_BYTES, Intent::Write);
-            let hold = cache.hold(line);
-            cache.require(line, Intent::Write);
+            cache.pager.prefetch(line + LINE_BYTES, Intent::Write);
+            let hold = cache.pager.hold(line);
+            cache.pager.require(line, Intent::Write);
             words[1].store(1, Relaxed);
             drop(hold);
-            cache.retire(line);
+            cache.pager.retire(line);
         }
         cache.sync().unwrap();
     });
@@ -139,7 +141,7 @@ fn a_working_set_that_just_fits_comes_to_rest(cache: &Cache, far: &Far) {
     let lines = cache.budget_bytes() / LINE_BYTES - 2;
     // Every other line, so that this is no stream.
     let working_set = || pages(far).skip(100).step_by(2 * LINE_BYTES / 4096).take(lines);
-    working_set().for_each(|(word, _)| _ = cache.require(word.as_ptr() as usize, Intent::Read));
+    working_set().for_each(|(word, _)| _ = cache.pager.require(word.as_ptr() as usize, Intent::Read));
     let faults: Vec<_> = (0..8).map(|_| traffic(cache, || working_set().for_each(check)).faults).collect();
     assert_eq!(faults.last(), Some(&0), "{faults:?}");
 }
@@ -162,7 +164,7 @@ fn freed_memory_is_not_written(cache: &'static Cache) {
     let seen = traffic(cache, || {
         let dead = Far::new(cache, 24);
         // Kept until it is freed: any other dirty line may rightly be cleaned while it is still alive.
-        cache.pin(dead.object, true);
+        cache.pager.pin(dead.object, true);
         fill(&dead);
         drop(dead);
         cache.sync().unwrap();

@@ -9,10 +9,12 @@
 //! Neither makes a system call unless a signal comes. This crate knows nothing of far memory or of particular handlers.
 
 mod section;
+mod spin_wait;
 mod stack;
 mod state;
 
 pub use section::{Critical, FAULTS, Suspension, forget_suspension, is_critical, is_suspended, postpone_signal};
+pub use spin_wait::SpinWait;
 pub use stack::{on_own_stack, own_stack, shield_thread_ends, stay_on_this_stack, way_back};
 
 /// Runs `work` in a critical section, on the runtime's stack. A signal that came meanwhile is handled just before this

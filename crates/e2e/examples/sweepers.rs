@@ -15,7 +15,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use farside_abi::LINE_BYTES;
-use farside_cache::{Booking, Cache, Class, Config, Hold, Intent, Object, ObjectSpec, Op, PAGE_BYTES, Stats};
+use farside_cache::{Cache, Class, Config, Hold, Intent, Object, ObjectSpec, Op, PAGE_BYTES, Reservation, Stats};
 use serde::Deserialize;
 use serde_json::json;
 use zerocopy::IntoBytes;
@@ -49,8 +49,8 @@ unsafe fn words_in<'a>(line: usize) -> &'a mut [u64] {
 }
 
 fn hold(cache: &Cache, line: usize, intent: Intent) -> Hold {
-    let hold = cache.hold(line);
-    cache.require(line, intent);
+    let hold = cache.pager.hold(line);
+    cache.pager.require(line, intent);
     hold
 }
 
@@ -68,7 +68,7 @@ impl Table {
         // SAFETY: one thread fills each line.
         unsafe { words_in(line) }.iter_mut().zip(self.words(line)).for_each(|(word, value)| *word = value);
         drop(hold);
-        self.cache.retire(line);
+        self.cache.pager.retire(line);
     }
 
     /// Takes the next line, if `claim` makes something of it.
@@ -80,8 +80,8 @@ impl Table {
         Some((line, claimed))
     }
 
-    fn take_ahead(&self) -> Option<(usize, Booking)> {
-        self.take(|line| Some(self.cache.book(line)).filter(|_| self.cache.prefetch(line, Intent::Read)))
+    fn take_ahead(&self) -> Option<(usize, Reservation)> {
+        self.take(|line| Some(self.cache.pager.reserve(line)).filter(|_| self.cache.pager.prefetch(line, Intent::Read)))
     }
 
     /// Returns the bytes that it read in each second. When the time is up it goes on to the end of what it has taken.
@@ -90,7 +90,7 @@ impl Table {
         let is_on = || started_at.elapsed().as_secs() < load.seconds;
         let mut ahead = VecDeque::new();
         while let Some((line, _booking)) =
-            ahead.pop_front().or_else(|| self.take(|line| is_on().then(|| self.cache.book(line))))
+            ahead.pop_front().or_else(|| self.take(|line| is_on().then(|| self.cache.pager.reserve(line))))
         {
             let wanted = if is_on() { load.depth - ahead.len() } else { 0 };
             ahead.extend(std::iter::from_fn(|| self.take_ahead()).take(wanted));
@@ -98,7 +98,7 @@ impl Table {
             // SAFETY: the table is committed, and only read by now.
             self.check(line, unsafe { std::slice::from_raw_parts(line as *const u64, LINE_BYTES / WORD_BYTES) });
             drop(hold);
-            self.cache.retire(line);
+            self.cache.pager.retire(line);
 
             let steps = own[0];
             for page in own.chunks_mut(PAGE_BYTES / WORD_BYTES) {
@@ -139,7 +139,7 @@ fn main() {
     store.set_members(cluster::members(&input.next().unwrap()));
     let cache = Cache::start(Config::new(lines / 2 * LINE_BYTES), store).unwrap();
 
-    let allocate = |lines| cache.allocate(ObjectSpec::new(lines * LINE_BYTES)).unwrap();
+    let allocate = |lines| cache.space.allocate(ObjectSpec::new(lines * LINE_BYTES)).unwrap();
     let table = &Table { cache, number, object: allocate(lines), next: Mutex::new(0) };
     std::thread::scope(|scope| {
         for thread in 0..threads {

@@ -7,8 +7,9 @@
 //! | [`trials`] | which version of a loop runs, and how each of its sections is served | measured time for each iteration |
 //! | [`batch`] | how many iterations a runahead slice covers at once | what became of its last batches |
 //! | [`budget`] | which objects are pinned, and how large buffers may grow | time saved for each byte |
+//! | [`runs`] | how much an unpredicted miss fetches | the last few misses |
 //!
-//! **Invariant:** this crate has no clock, no I/O and no `unsafe`, and knows nothing of addresses. Figures go in and
+//! **Invariant:** this crate has no clock, no I/O and no `unsafe`, and touches no memory of the program. Figures go in and
 //! decisions come out, so recorded runs can be replayed through it. No decision can change a program's results.
 
 #![forbid(unsafe_code)]
@@ -16,4 +17,5 @@
 pub mod backoff;
 pub mod batch;
 pub mod budget;
+pub mod runs;
 pub mod trials;

@@ -36,11 +36,11 @@ impl FarMemory {
         if part.is_empty() || is_far(part.start) && self.cache.home(part.start) == Home::Zero {
             return;
         }
-        self.cache.replace_referenced_pages(&part);
-        if self.cache.is_shared(part.start) {
+        self.cache.lines.replace_referenced_pages(&part);
+        if self.cache.shared.is_shared(part.start) {
             // SAFETY: as below.
-            unsafe { self.cache.fill(part.start, 0, part.len()) };
-        } else if !self.cache.zero_unless_plain(&part) {
+            unsafe { self.cache.shared.fill(part.start, 0, part.len()) };
+        } else if !self.cache.protection.zero_unless_plain(&part) {
             // SAFETY: the heap zeroes only memory that it owns or is handing out.
             unsafe { ptr::write_bytes(ptr::with_exposed_provenance_mut::<u8>(part.start), 0, part.len()) };
         }
@@ -67,54 +67,60 @@ impl Backing for FarMemory {
             stripe_width: site.stripe_width,
             density: site.density,
         };
-        let object = if purpose == Purpose::Block { self.cache.allocate(spec) } else { self.cache.create(spec) };
+        let object =
+            if purpose == Purpose::Block { self.cache.space.allocate(spec) } else { self.cache.space.create(spec) };
         object.map(|object| self.remember(object)).map_err(exhausted)
     }
 
     fn destroy(&self, object: usize) {
         let object = self.forget(object);
         self.release(object.range());
-        self.cache.destroy(object);
+        self.cache.space.destroy(object);
     }
 
     fn resize(&self, object: usize, bytes: usize, may_move: bool) -> Result<usize, Exhausted> {
         let range = self.objects.lock()[&object].range();
-        if !self.cache.is_plain(&range) {
-            if self.cache.attributes(&range).iter().any(|(_, attributes)| attributes.is_overlaid) {
+        if !self.cache.restrictions.is_plain(&range) {
+            if self.cache.restrictions.attributes(&range).iter().any(|(_, attributes)| attributes.is_overlaid) {
                 return Err(Exhausted("a block cannot be resized while a file is mapped over it".into()));
             }
-            let reset = self.cache.change(range, Change::Reset, || {});
+            let reset = self.cache.protection.change(range, Change::Reset, || {});
             reset
                 .map_err(|_| Exhausted("the process has more mappings than `sysctl vm.max_map_count` allows".into()))?;
         }
         let object = self.forget(object);
-        let resized = self.cache.resize(object, bytes, may_move);
+        let resized = self.cache.space.resize(object, bytes, may_move);
         let start = self.remember(object);
         resized.map(|()| start).map_err(exhausted)
     }
 
     fn commit(&self, object: usize, range: Range<usize>) -> Result<(), Exhausted> {
         let object = self.objects.lock()[&object];
-        self.cache.commit(object, range).map_err(exhausted)
+        self.cache.space.commit(object, range).map_err(exhausted)
     }
 
     fn decommit(&self, object: usize, range: Range<usize>) {
         let (object, lines) =
             (self.objects.lock()[&object], range.start.next_multiple_of(LINE_BYTES)..line_start(range.end));
         // A small block may have been freed while it was locked. Mere protection outlasts its memory.
-        if !lines.is_empty() && !self.cache.is_plain(&lines) {
-            let local = self.cache.attributes(&lines).into_iter().filter(|(_, attributes)| attributes.stays_local());
+        if !lines.is_empty() && !self.cache.restrictions.is_plain(&lines) {
+            let local = self
+                .cache
+                .restrictions
+                .attributes(&lines)
+                .into_iter()
+                .filter(|(_, attributes)| attributes.stays_local());
             local.for_each(|(piece, _)| self.release(piece));
         }
-        self.cache.decommit(object, range);
+        self.cache.space.decommit(object, range);
     }
 
     fn release(&self, range: Range<usize>) {
-        self.cache.free_attributes(range);
+        self.cache.protection.free_attributes(range);
     }
 
     fn discard(&self, range: Range<usize>) {
-        self.cache.discard(range);
+        self.cache.space.discard(range);
     }
 
     fn zero(&self, range: Range<usize>) {
@@ -125,15 +131,15 @@ impl Backing for FarMemory {
         let tail_start = line_start(range.end).max(head_end);
         self.zero_part(range.start..head_end);
         if head_end < tail_start {
-            self.cache.discard(head_end..tail_start);
+            self.cache.space.discard(head_end..tail_start);
         }
         self.zero_part(tail_start..range.end);
     }
 
     fn copy(&self, from: Range<usize>, to: usize) {
-        if self.cache.is_shared(from.start) || self.cache.is_shared(to) {
+        if self.cache.shared.is_shared(from.start) || self.cache.shared.is_shared(to) {
             // SAFETY: as below.
-            return unsafe { self.cache.copy(from.start, to, from.len()) };
+            return unsafe { self.cache.shared.copy(from.start, to, from.len()) };
         }
         farside_sections::expect(from.clone(), Intent::Read);
         let (source, target) = (ptr::with_exposed_provenance::<u8>(from.start), ptr::with_exposed_provenance_mut(to));
@@ -148,7 +154,7 @@ impl Backing for FarMemory {
     }
 
     fn expect_metadata(&self, bytes: usize) {
-        self.cache.expect_metadata(bytes);
+        self.cache.space.expect_metadata(bytes);
     }
 }
 

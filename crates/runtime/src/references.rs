@@ -28,13 +28,15 @@ pub(crate) fn serve(call: &Call) -> Option<Verdict> {
     let [first, _, _, fourth, ..] = call.arguments;
     let thread = || call.thread.unwrap_or_else(wires::this_thread);
     match call.number {
-        libc::SYS_sendto | libc::SYS_sendmsg | libc::SYS_sendmmsg | libc::SYS_vmsplice => cache.expect_references(),
+        libc::SYS_sendto | libc::SYS_sendmsg | libc::SYS_sendmmsg | libc::SYS_vmsplice => {
+            cache.lines.expect_references()
+        }
         // What is submitted to a ring cannot be seen, and may be a zero-copy send.
         libc::SYS_io_uring_setup => {
-            cache.expect_references();
+            cache.lines.expect_references();
             return None;
         }
-        libc::SYS_ioctl if farside_gate::DEVICE_MAPPINGS.contains(&call.int(1)) => cache.expect_devices(),
+        libc::SYS_ioctl if farside_gate::DEVICE_MAPPINGS.contains(&call.int(1)) => cache.lines.expect_devices(),
 
         libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 | libc::SYS_fcntl => return Some(direct_io::serve(call)),
 

@@ -47,7 +47,7 @@ pub(crate) fn on_this_thread(work: impl FnOnce(&Cache, pid_t)) {
 
 /// Wires the word at `address`, if it is far, in place of the thread's last for that purpose.
 pub(crate) fn set(cache: &Cache, thread: pid_t, purpose: Purpose, address: usize) {
-    let wire = cache.wire(address);
+    let wire = cache.lines.wire(address);
     let mut wires = WIRES.lock();
     let old = wires.remove(&(thread, purpose));
     let depth = old.filter(|_| matches!(purpose, Purpose::Futex(_))).map_or(0, |old| old.depth + 1);

@@ -56,7 +56,7 @@ pub use thread::empty_buffers;
 
 /// Makes rewritten loops run. Until it is called, they all run their original code. Call it on the main thread.
 pub fn start(cache: &'static farside_cache::Cache, config: Config) {
-    cache.know_blocks(config.block_around);
+    cache.shared.set_block_finder(config.block_around);
     job::start(cache, config, thread::rest_other_frames);
     calls::shared::start(cache);
     write::overdue::start();

@@ -31,7 +31,7 @@ fn a_gathered_atomic_load_sees_every_store_that_has_ended() {
         },
     );
     let in_place = |word: usize, value| unsafe { AtomicU64::from_ptr(word as *mut u64) }.store(value, SeqCst);
-    let by_sector = |word: usize, value: u64| unsafe { cache.store(word, &value.to_ne_bytes()) };
+    let by_sector = |word: usize, value: u64| unsafe { cache.shared.store(word, &value.to_ne_bytes()) };
     let by_drain = |word: usize, value: u64| unsafe {
         let mut scatter = simple_loop(Kind::Scatter, Effect::AtomicStore, 0.0);
         scatter.enter();

@@ -38,7 +38,7 @@ static CACHE: LazyLock<Mutex<&'static Cache>> = LazyLock::new(|| {
 fn allocate(cache: &Cache, bytes: usize) -> Object {
     let address_bytes = bytes.next_multiple_of(LINE_BYTES);
     let spec = ObjectSpec { address_bytes, align_bytes: LINE_BYTES, site: "crowding", stripe_width: 0, density: 0.0 };
-    cache.allocate(spec).unwrap()
+    cache.space.allocate(spec).unwrap()
 }
 
 #[test]
@@ -53,11 +53,11 @@ fn pinned_objects_and_buffers_fit_the_budget_together() {
         object.is_pinned()
     };
     assert!(run(Kind::Tile, 1.0));
-    let borrowed = cache.borrow(cache.budget_bytes() / 100 * 45).unwrap();
+    let borrowed = cache.buffers.borrow(cache.budget_bytes() / 100 * 45).unwrap();
     assert!(!run(Kind::Tile, 1.0));
     drop(borrowed);
     assert!(run(Kind::Tile, 1.0));
-    cache.pin(object, false);
+    cache.pager.pin(object, false);
 }
 
 #[test]
@@ -67,7 +67,7 @@ fn cursors_that_were_refused_buffers_get_them_in_the_same_loop() {
     let start = allocate(&cache, CURSORS * LINE_BYTES).range().start;
     let mut nest = simple_loop(Kind::Combining, Effect::Store, 0.0);
     let mut addresses = std::iter::repeat_with(|| start + fastrand::usize(..CURSORS) * LINE_BYTES);
-    let borrowed: Vec<_> = std::iter::from_fn(|| cache.borrow_from_reserve(16 << 10)).collect();
+    let borrowed: Vec<_> = std::iter::from_fn(|| cache.buffers.borrow_from_reserve(16 << 10)).collect();
     unsafe {
         nest.enter();
         let is_buffered = |address| (nest.poll(), nest.pointer(0, address)).1 as usize != address;

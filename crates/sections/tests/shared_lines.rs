@@ -56,20 +56,20 @@ fn check(cache: &Cache, mut gather: Loop, start: usize) {
         // The gather has buffered the last round's first words, and no version says that they change.
         for &address in words.iter().chain(earlier.iter().rev().take(10)) {
             stored.insert(address, rng.u64(..));
-            unsafe { cache.store(address, &stored[&address].to_ne_bytes()) };
+            unsafe { cache.shared.store(address, &stored[&address].to_ne_bytes()) };
         }
         earlier.extend(&words[..10]);
         let old = (0..10).map(|_| earlier[rng.usize(..earlier.len())]);
         unsafe {
             gather.enter();
             for address in earlier.iter().copied().rev().take(20).chain(old) {
-                let was_shared = cache.is_shared(address);
+                let was_shared = cache.shared.is_shared(address);
                 assert_eq!(
                     gather.pointer(0, address).cast::<u64>().read_unaligned(),
                     stored[&address],
                     "round {round}"
                 );
-                left_shared += usize::from(was_shared && cache.is_shared(address));
+                left_shared += usize::from(was_shared && cache.shared.is_shared(address));
             }
             gather.leave();
         }

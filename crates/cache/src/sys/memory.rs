@@ -5,6 +5,8 @@ use std::io;
 use std::marker::PhantomData;
 use std::ops::{Deref, Range};
 use std::os::fd::AsRawFd;
+use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::Ordering::{Acquire, Release};
 
 use farside_abi::LINE_BYTES;
 use linux_raw_sys::general::{PAGE_IS_PRESENT, page_region, pm_scan_arg};
@@ -52,6 +54,11 @@ impl Region {
             advise(&self.0, libc::MADV_DONTFORK)?;
         }
         Ok(self)
+    }
+
+    /// Keeps the addresses for the life of the process.
+    pub fn leak(self) -> Range<usize> {
+        std::mem::ManuallyDrop::new(self).range()
     }
 
     #[inline]
@@ -179,8 +186,22 @@ pub(crate) fn visit_present(range: &Range<usize>, mut visit: impl FnMut(Range<us
 /// They must be, and the type must need no more alignment than a page has.
 pub(crate) unsafe trait Zeroable {}
 
+/// A reference that starts out empty in zeroed memory, which `OnceLock` does not promise. Its value is never dropped.
+pub(crate) struct SetOnce<T>(AtomicPtr<T>);
+
 // SAFETY: the null pointer.
-unsafe impl<T> Zeroable for std::sync::atomic::AtomicPtr<T> {}
+unsafe impl<T> Zeroable for SetOnce<T> {}
+
+impl<T: Sync> SetOnce<T> {
+    pub fn get(&self) -> Option<&T> {
+        // SAFETY: the pointer is null, or a box that `set` has leaked.
+        unsafe { self.0.load(Acquire).as_ref() }
+    }
+
+    pub fn set(&self, value: Box<T>) {
+        self.0.store(Box::into_raw(value), Release);
+    }
+}
 
 /// A large array, of which only the parts that are written take memory.
 pub(crate) struct ZeroedArray<T, const N: usize> {
@@ -194,6 +215,11 @@ impl<T: Zeroable, const N: usize> ZeroedArray<T, N> {
         // SAFETY: the advice changes no byte. A huge page for each touched part would waste a small budget.
         let _ = unsafe { advise(&region.0, libc::MADV_NOHUGEPAGE) };
         Ok(Self { region, elements: PhantomData })
+    }
+
+    /// Keeps the array for the life of the process.
+    pub fn leak(self) -> &'static [T; N] {
+        Box::leak::<'static>(Box::new(self))
     }
 }
 

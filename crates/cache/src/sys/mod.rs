@@ -10,7 +10,7 @@ use std::io;
 use std::sync::LazyLock;
 use std::time::Instant;
 
-pub(crate) use memory::{Region, Zeroable, ZeroedArray, drop_pages, populate, resident_pages, visit_present};
+pub(crate) use memory::{Region, SetOnce, Zeroable, ZeroedArray, drop_pages, populate, resident_pages, visit_present};
 pub(crate) use memory::{lock, protect, replace_with_zeros, set_inherited, unlock};
 pub use signals::SignalMask;
 pub(crate) use signals::{Guard, Lock, SharedGuard, SharedLock, is_own_thread, spawn};

@@ -50,7 +50,7 @@ pub struct Far {
 
 impl Far {
     pub fn new(cache: &'static Cache, lines: usize) -> Self {
-        Self { cache, object: cache.allocate(ObjectSpec::new(lines * LINE_BYTES)).unwrap() }
+        Self { cache, object: cache.space.allocate(ObjectSpec::new(lines * LINE_BYTES)).unwrap() }
     }
 
     pub fn range(&self) -> Range<usize> {
@@ -69,7 +69,7 @@ impl Far {
 
 impl Drop for Far {
     fn drop(&mut self) {
-        self.cache.destroy(self.object);
+        self.cache.space.destroy(self.object);
     }
 }
 

@@ -79,7 +79,7 @@ pub(crate) fn start_server() -> io::Result<()> {
 /// A job that exits right after a fork gives its child time to call `exec`.
 pub(crate) fn await_children() {
     if let Some(job) = JOB.get().filter(|job| job.is_this_process()) {
-        job.cache.await_children();
+        job.cache.forks.await_children();
     }
 }
 
@@ -93,12 +93,12 @@ fn prepare() {
     let signals = SignalMask::block();
     Thread::current().inside(|| {
         let turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
-        let fork = if is_job { job.cache.begin_fork() } else { Fork(ancestry) };
+        let fork = if is_job { job.cache.forks.begin_fork() } else { Fork(ancestry) };
         let socket = Birth { fork, is_protected: is_job }.announce(births.as_fd()).ok();
         if !is_job {
             farside_cache::set_inherited(true);
         } else if socket.is_none() {
-            job.cache.release_fork(fork);
+            job.cache.forks.release_fork(fork);
         }
         FORKING.set(Some(std::mem::ManuallyDrop::new(Forking { fork, socket, _turn: turn, _signals: signals })));
     });
@@ -111,7 +111,7 @@ fn take_forking() -> Option<Forking> {
 fn in_parent() {
     Thread::current().inside(|| {
         let (Some(_forking), Some(job)) = (take_forking(), JOB.get()) else { return };
-        if Mode::get() == Mode::Far { job.cache.end_fork() } else { farside_cache::set_inherited(false) }
+        if Mode::get() == Mode::Far { job.cache.forks.end_fork() } else { farside_cache::set_inherited(false) }
     });
 }
 
@@ -123,7 +123,7 @@ extern "C" fn in_child() {
     farside_sections::note_forked();
     Thread::current().leave_heap(false);
     let socket = forking.socket.as_ref();
-    if job.cache.is_wholly_inherited() {
+    if job.cache.forks.is_wholly_inherited() {
         descriptors::close_sheltered(&[socket.map_or(-1, AsRawFd::as_raw_fd)]);
     } else {
         let device = Userfault::device().map_or(-1, |device| device.as_raw_fd());

@@ -88,10 +88,10 @@ pub(super) fn start(
     }
     // Only there do the cache's records say which pages were inherited.
     if is_jobs_child {
-        cache.unmap_premature_pages(|pages| Mark::Premature.set(pages));
+        cache.forks.unmap_premature_pages(|pages| Mark::Premature.set(pages));
     }
     // The child has inherited all of a ceded line, which may not even be anonymous memory.
-    cache.unceded_ranges().try_for_each(|range| userfault.watch(&range))?;
+    cache.restrictions.unceded_ranges().try_for_each(|range| userfault.watch(&range))?;
     let (userfault_number, socket) = (userfault.as_fd().as_raw_fd(), socket.map(|socket| socket.as_raw_fd()));
     let stack = map_untouched(STACK_BYTES)?;
     // SAFETY: the stack is new and never freed. The thread's argument lies at its far end.

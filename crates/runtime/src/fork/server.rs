@@ -37,7 +37,7 @@ struct Protection {
 
 impl Drop for Protection {
     fn drop(&mut self) {
-        self.cache.release_fork(self.fork);
+        self.cache.forks.release_fork(self.fork);
     }
 }
 
@@ -53,7 +53,7 @@ pub(super) fn run(cache: &'static Cache, births: &OwnedFd) {
         // Births first: a child that forks and exits passes its protection on without a gap.
         while let Some((Birth { fork, is_protected }, socket)) = Birth::receive(births.as_fd()) {
             if !is_protected {
-                cache.protect_fork(fork);
+                cache.forks.protect_fork(fork);
             }
             let protection =
                 Protection { cache, fork, since: Instant::now(), ticks: 0, has_fetched: true, cpu_time: 0 };
@@ -86,7 +86,7 @@ impl Child {
         }
         self.protection.iter_mut().for_each(|protection| protection.has_fetched = true);
         let mut chunk = [0; CHUNK_BYTES];
-        let is_there = number.is_multiple_of(CHUNK_BYTES) && cache.read_at_fork(self.fork, number, &mut chunk);
+        let is_there = number.is_multiple_of(CHUNK_BYTES) && cache.forks.read_at_fork(self.fork, number, &mut chunk);
         let reply = if is_there { &chunk[..] } else { &[0] };
         rustix::net::send(&self.socket, reply, SendFlags::NOSIGNAL | SendFlags::DONTWAIT).ok().map(drop)
     }

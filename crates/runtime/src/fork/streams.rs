@@ -72,7 +72,7 @@ pub(super) fn hold() {
                 [stream.cast_const().cast(), lock_pointer.cast_const().cast(), lock, lock.wrapping_add(LOCK_BYTES - 1)];
             for part in parts.into_iter().filter(|part| is_far(part.addr())) {
                 part.read_volatile();
-                wires.extend(cache.and_then(|cache| cache.wire(part.addr())));
+                wires.extend(cache.and_then(|cache| cache.lines.wire(part.addr())));
             }
             stream = _IO_iter_next(stream);
         }

@@ -17,7 +17,11 @@ pub(super) fn advise(address: usize, bytes: usize, advice: c_int) -> Result<(), 
     // The kernel says whether it knows the advice.
     in_kernel(&(address..address), advice)?;
     holds(&range).then_some(()).ok_or(libc::ENOMEM)?;
-    cache().attributes(&range).into_iter().try_for_each(|(piece, attributes)| advise_piece(piece, attributes, advice))
+    cache()
+        .restrictions
+        .attributes(&range)
+        .into_iter()
+        .try_for_each(|(piece, attributes)| advise_piece(piece, attributes, advice))
 }
 
 fn advise_piece(range: Range<usize>, attributes: Attributes, advice: c_int) -> Result<(), c_int> {

@@ -37,7 +37,7 @@ pub(super) fn holds(range: &Range<usize>) -> bool {
 }
 
 pub(super) fn change(range: Range<usize>, change: Change) -> Result<(), c_int> {
-    cache().change(range, change, farside_sections::quiesce)
+    cache().protection.change(range, change, farside_sections::quiesce)
 }
 
 /// Gives lenders' memory to whatever in `range` is only reserved.
@@ -75,7 +75,7 @@ pub(super) fn read<T: Copy>(address: usize) -> Result<T, c_int> {
     let part = |start: usize| libc::iovec { iov_base: start as *mut _, iov_len: size_of::<T>() };
     // A far page may be missing, which only a plain access waits for. It is readable unless the program has protected it.
     if FAR_RANGE.contains(&address) {
-        let pieces = cache().attributes(&(address..address + size_of::<T>()));
+        let pieces = cache().restrictions.attributes(&(address..address + size_of::<T>()));
         let is_readable = pieces.iter().all(|(_, page)| page.protection & libc::PROT_READ != 0 && !page.is_guard);
         // SAFETY: likewise; and the callers' types are plain integers.
         return is_readable.then(|| unsafe { (address as *const T).read_unaligned() }).ok_or(libc::EFAULT);

@@ -69,7 +69,7 @@ fn renew(range: Range<usize>, protection: c_int) -> Result<(), c_int> {
         open(&range)?;
     }
     // Pages that are merely protected must not be open to other threads in between.
-    for (piece, old) in cache().attributes(&range) {
+    for (piece, old) in cache().restrictions.attributes(&range) {
         if old.stays_local() || old.is_guard {
             change(piece, Change::Free)?;
         }
@@ -147,7 +147,7 @@ fn remap_far(old: Range<usize>, new_bytes: usize, flags: c_int, target: usize) -
             error => errno_of(error, new_bytes),
         })
     };
-    let protection = match cache().attributes(&old)[..] {
+    let protection = match cache().restrictions.attributes(&old)[..] {
         [(_, Attributes::PLAIN)] => READ_WRITE,
         _ if new_bytes <= old.len() && !must_move => {
             heap().unmap(old.start + new_bytes..old.end);

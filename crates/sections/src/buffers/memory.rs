@@ -40,11 +40,11 @@ impl BufferMemory {
         if would_exceed(Use::Buffers) {
             job.rest_other_frames();
         }
-        let buffer = job.cache.borrow(bytes).or_else(|| {
+        let buffer = job.cache.buffers.borrow(bytes).or_else(|| {
             job.rest_other_frames();
             // Early threads can take all that there is to borrow, and the budget may shrink afterwards.
             let is_modest = !would_exceed(Use::BuffersWithReserve) || bytes <= job.most_bytes(Use::Trifle);
-            if is_modest { job.cache.borrow_from_reserve(bytes) } else { job.cache.borrow(bytes) }
+            if is_modest { job.cache.buffers.borrow_from_reserve(bytes) } else { job.cache.buffers.borrow(bytes) }
         })?;
         held_bytes.fetch_add(buffer.bytes(), Relaxed);
         PINNED.expire(job.cache, job.now());

@@ -38,7 +38,7 @@ pub(crate) fn settled(cache: &Cache, address: usize) -> Settled {
             Home::Mapped => break,
             Home::Lenders { slab, offset } => return Settled::Lenders { slab, offset },
             Home::Zero => return Settled::Zero,
-            Home::Unsettled => cache.settle(address),
+            Home::Unsettled => cache.pager.settle(address),
         }
     }
     Settled::Mapped
@@ -80,7 +80,7 @@ impl Transfer {
     #[must_use]
     pub unsafe fn write(&mut self, slab: Slab, lines: &[usize], op: Op, bytes: usize) -> bool {
         // SAFETY: the caller's.
-        let Some(ticket) = (unsafe { self.cache.lane().drain(slab, lines, op) }) else { return false };
+        let Some(ticket) = (unsafe { self.cache.pager.drain(slab, lines, op) }) else { return false };
         self.counters.wrote(bytes);
         self.tickets.push(ticket);
         true

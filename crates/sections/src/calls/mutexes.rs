@@ -44,12 +44,12 @@ impl Mutex {
     /// `None` if the field is to be used in place.
     fn load(&self, field: usize) -> Option<[u8; 4]> {
         let mut bytes = [0; 4];
-        self.cache.load_sector(self.address + field, &mut bytes).then_some(bytes)
+        self.cache.shared.load_sector(self.address + field, &mut bytes).then_some(bytes)
     }
 
     fn change_state(&self, old: [u8; 4], new: [u8; 4]) -> bool {
         // SAFETY: the program has handed us this mutex.
-        unsafe { self.cache.exchange(self.address + STATE, &old, &new) }
+        unsafe { self.cache.shared.exchange(self.address + STATE, &old, &new) }
     }
 
     /// Clears its owner, and adds to its users. The caller holds it.
@@ -57,9 +57,9 @@ impl Mutex {
         let mut bytes = [0; 8];
         // SAFETY: the program has handed us this mutex, and only its holder writes these fields.
         unsafe {
-            self.cache.load(self.address + OWNER_AND_USERS, &mut bytes);
+            self.cache.shared.load(self.address + OWNER_AND_USERS, &mut bytes);
             let users = (u64::from_ne_bytes(bytes) & !(ONE_USER - 1)).wrapping_add(more);
-            self.cache.store(self.address + OWNER_AND_USERS, &users.to_ne_bytes());
+            self.cache.shared.store(self.address + OWNER_AND_USERS, &users.to_ne_bytes());
         }
     }
 

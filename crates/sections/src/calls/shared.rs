@@ -22,7 +22,7 @@ static REACHES: Reaches = Reaches { lines: AtomicUsize::new(0), table: AtomicPtr
 
 /// Call it before any rewritten code runs.
 pub(crate) fn start(cache: &Cache) {
-    REACHES.table.store(cache.reaches().cast_mut(), Release);
+    REACHES.table.store(cache.table.reaches().cast_mut(), Release);
     REACHES.lines.store((1 << FAR_BITS) / LINE_BYTES, Release);
 }
 
@@ -62,7 +62,7 @@ fn first_bytes(address: usize, bytes: usize) -> usize {
 unsafe extern "C" fn farside_load(address: usize, bytes: usize, into: *mut u8) {
     // SAFETY: the program reads these bytes, and compiled code has room for them on its stack.
     unsafe {
-        if !Job::current().is_some_and(|job| job.cache.try_load(address, from_raw_parts_mut(into, bytes))) {
+        if !Job::current().is_some_and(|job| job.cache.shared.try_load(address, from_raw_parts_mut(into, bytes))) {
             load_in_pieces(address, from_raw_parts_mut(into, bytes));
         }
     }
@@ -76,8 +76,11 @@ unsafe fn load_in_pieces(address: usize, into: &mut [u8]) {
             return into.copy_from_slice(from_raw_parts(address as *const u8, into.len()));
         };
         let (first, rest) = into.split_at_mut(first_bytes(address, into.len()));
-        if rest.is_empty() || !cache.try_load(address, first) || !cache.try_load(address + first.len(), rest) {
-            slowly(move || cache.load(address, into));
+        if rest.is_empty()
+            || !cache.shared.try_load(address, first)
+            || !cache.shared.try_load(address + first.len(), rest)
+        {
+            slowly(move || cache.shared.load(address, into));
         }
     }
 }
@@ -104,7 +107,7 @@ unsafe extern "C" fn farside_load_string(address: usize, into: *mut u8) -> usize
 unsafe extern "C" fn farside_store(address: usize, bytes: usize, from: *const u8) {
     // SAFETY: the program writes these bytes, which are on its stack.
     unsafe {
-        if !cache().is_some_and(|cache| cache.try_store(address, from_raw_parts(from, bytes))) {
+        if !cache().is_some_and(|cache| cache.shared.try_store(address, from_raw_parts(from, bytes))) {
             store_in_pieces(address, from_raw_parts(from, bytes));
         }
     }
@@ -116,10 +119,10 @@ unsafe fn store_in_pieces(address: usize, from: &[u8]) {
     unsafe {
         let Some(cache) = cache() else { return from.as_ptr().copy_to_nonoverlapping(address as *mut u8, from.len()) };
         let (first, rest) = from.split_at(first_bytes(address, from.len()));
-        if rest.is_empty() || !cache.try_store(address, first) {
-            slowly(move || cache.store(address, from));
-        } else if !cache.try_store(address + first.len(), rest) {
-            slowly(move || cache.store(address + first.len(), rest));
+        if rest.is_empty() || !cache.shared.try_store(address, first) {
+            slowly(move || cache.shared.store(address, from));
+        } else if !cache.shared.try_store(address + first.len(), rest) {
+            slowly(move || cache.shared.store(address + first.len(), rest));
         }
     }
 }
@@ -127,7 +130,8 @@ unsafe fn store_in_pieces(address: usize, from: &[u8]) {
 #[unsafe(no_mangle)]
 extern "C" fn farside_load_atomic(address: usize, width: usize, [new, old]: &mut [[u8; 8]; 2]) -> c_int {
     let Some(cache) = cache().filter(|_| first_bytes(address, width) == width) else { return 0 };
-    let loaded = cache.try_load(address, &mut old[..width]) || slowly(|| cache.load_sector(address, &mut old[..width]));
+    let loaded = cache.shared.try_load(address, &mut old[..width])
+        || slowly(|| cache.shared.load_sector(address, &mut old[..width]));
     *new = *old;
     loaded.into()
 }
@@ -136,7 +140,7 @@ extern "C" fn farside_load_atomic(address: usize, width: usize, [new, old]: &mut
 unsafe extern "C" fn farside_exchange(address: usize, width: usize, [new, old]: &[[u8; 8]; 2]) -> c_int {
     let Some(cache) = cache() else { return 0 };
     // SAFETY: the program writes these bytes.
-    farside_critical::run(|| unsafe { cache.exchange(address, &old[..width], &new[..width]) }).into()
+    farside_critical::run(|| unsafe { cache.shared.exchange(address, &old[..width], &new[..width]) }).into()
 }
 
 #[unsafe(no_mangle)]
@@ -144,7 +148,7 @@ unsafe extern "C" fn farside_copy(to: usize, from: usize, bytes: usize) {
     // SAFETY: the program makes this copy.
     unsafe {
         match cache() {
-            Some(cache) => slowly(|| cache.copy(from, to, bytes)),
+            Some(cache) => slowly(|| cache.shared.copy(from, to, bytes)),
             None => std::ptr::copy(from as *const u8, to as *mut u8, bytes),
         }
     }
@@ -156,7 +160,7 @@ unsafe extern "C" fn farside_fill(to: usize, byte: c_int, bytes: usize) {
     // SAFETY: the program makes this fill.
     unsafe {
         match cache() {
-            Some(cache) => slowly(|| cache.fill(to, byte, bytes)),
+            Some(cache) => slowly(|| cache.shared.fill(to, byte, bytes)),
             None => std::ptr::write_bytes(to as *mut u8, byte, bytes),
         }
     }

@@ -82,7 +82,7 @@ impl Frame {
             let committed_end = object.range().start + object.committed_bytes();
             let line_end = (address + handle.width()).next_multiple_of(LINE_BYTES);
             let range = range.start..range.end.min(committed_end.max(line_end));
-            let range = job.cache.unrestricted_around(address, range, Intent::Read);
+            let range = job.cache.restrictions.unrestricted_around(address, range, Intent::Read);
             if section.is_group_prefetched(self.is_sharing)
                 && object.is_pinned()
                 && range.start <= address
@@ -101,7 +101,7 @@ impl Frame {
                 let near = if !is_rare && self.runaheads.may_fault(job.cache.fault_count()) {
                     address & !(LINE_BYTES - 1)..line_end
                 } else {
-                    job.cache.mapped_around(address)
+                    job.cache.lines.mapped_around(address)
                 };
                 in_place(range.start.max(near.start)..range.end.min(near.end))
             }

@@ -151,7 +151,7 @@ impl Frame {
         if section.spec.kind == Kind::Gather && section.buffers.as_ref().is_some_and(|buffers| buffers.is_unversioned())
         {
             let claims = self.claims.iter().filter(|claim| claim.section == index);
-            claims.for_each(|claim| cache.recall_within(&claim.range));
+            claims.for_each(|claim| cache.sharing.recall_within(&claim.range));
         }
         self.clear(index);
     }
@@ -358,7 +358,7 @@ impl Frame {
         let (range, writes) = (object.range(), section.writes);
         let intent = if writes { Intent::Write } else { Intent::Read };
         if !range.contains(&address)
-            || self.job.cache.is_restricted(address, intent)
+            || self.job.cache.restrictions.is_restricted(address, intent)
             || !section.holds_arguments() && section.pin(self.job, object) && !section.is_interleaved
             || !section.prepare_buffers(self.job)
         {
@@ -378,8 +378,8 @@ impl Frame {
         self.handles.iter().for_each(|handle| handle.close_views());
         // The version comes first, as a later restriction moves it on.
         let version = object.version();
-        let range =
-            Some(self.job.cache.unrestricted_around(address, range, intent)).filter(|range| !range.is_empty())?;
+        let range = Some(self.job.cache.restrictions.unrestricted_around(address, range, intent))
+            .filter(|range| !range.is_empty())?;
         self.claims.add(Claim { object, range: range.clone(), version, section: index, writes });
         Some(range)
     }

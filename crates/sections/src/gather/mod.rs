@@ -9,6 +9,5 @@ pub mod forecast;
 pub mod hashed;
 pub mod ordered;
 pub mod records;
-pub mod strays;
 pub mod table;
 pub mod trace;

@@ -8,12 +8,12 @@
 use std::ops::Range;
 
 use farside_abi::{MAX_WIDTH, Section};
+use farside_governor::runs::Runs;
 
 use super::batch::{BatchBuffer, FEWEST_RECORDS, Full, Source};
 use super::claimed::ClaimedLines;
 use super::double::DoubleBuffer;
 use super::forecast::Forecast;
-use super::strays::Strays;
 use crate::buffers::{Ahead, Batched, Buffer, Miss, Served};
 use crate::counters::Counters;
 use crate::handle::AccessHandle;
@@ -26,7 +26,7 @@ pub(crate) struct OrderedGather {
     record_bytes: usize,
     batch: DoubleBuffer<BatchBuffer>,
     forecast: Option<Forecast>,
-    strays: Strays,
+    runs: Runs,
     /// Once its accesses are known to pick among several objects.
     claimed: Option<ClaimedLines>,
 }
@@ -43,7 +43,7 @@ impl OrderedGather {
             return None;
         }
         counters.set_unit_bytes(record_bytes);
-        let (batch, strays) = (BatchBuffer::new(job, record_bytes, FEWEST_RECORDS, counters)?, Strays::default());
+        let (batch, runs) = (BatchBuffer::new(job, record_bytes, FEWEST_RECORDS, counters)?, Runs::NONE);
         let (forecasts, handles): (Vec<AccessHandle>, _) =
             handles.iter().partition(|handle| handle.forecaster().is_some());
         let forecast = (!forecasts.is_empty()).then(|| Forecast::new(job, record_bytes, forecasts, counters));
@@ -54,7 +54,7 @@ impl OrderedGather {
             record_bytes,
             batch: DoubleBuffer::new(batch),
             forecast,
-            strays,
+            runs,
             claimed: None,
         };
         gather.open_slots();
@@ -82,7 +82,7 @@ impl OrderedGather {
             self.batch.empty(capacity);
         }
         let most_bytes = (self.batch.fetch_room() - 1) * self.record_bytes;
-        let wished = self.strays.missed(&(record..record + self.record_bytes), object, most_bytes);
+        let wished = self.runs.missed(&(record..record + self.record_bytes), object, most_bytes);
         self.batch.fetch(wished.clone().step_by(self.record_bytes).take(wished.len() / self.record_bytes));
     }
 }

@@ -119,7 +119,7 @@ impl Records {
     /// The key or the place of a want that is the first of its slab, or that is not plainly on the lenders.
     fn locate(&mut self, record: usize) -> usize {
         let cache = self.transfer.cache;
-        if self.outbox.is_none() && cache.is_shared(record) && !straddles(record, self.record_bytes) {
+        if self.outbox.is_none() && cache.shared.is_shared(record) && !straddles(record, self.record_bytes) {
             return self.locate_in_shared(record);
         }
         // A record that merely happens to be mapped may be evicted before the loop gets there. Its faults would map it
@@ -127,7 +127,7 @@ impl Records {
         let is_incidental =
             cache.home(record) == Home::Mapped && !cache.object_at(record).is_some_and(Object::is_pinned);
         if is_incidental && self.retired.insert(record / LINE_BYTES) {
-            cache.retire(record);
+            cache.pager.retire(record);
         }
         match settled(cache, record) {
             _ if straddles(record, self.record_bytes) => {}
@@ -148,13 +148,13 @@ impl Records {
         let cache = self.transfer.cache;
         self.unversioned = true;
         if let Some((slab, offset)) =
-            cache.place(record).filter(|_| cache.is_between_sectors(record..record + self.record_bytes))
+            cache.place(record).filter(|_| cache.shared.is_between_sectors(record..record + self.record_bytes))
         {
             return (self.by_slab.count(slab) as usize) << KEY_SHIFT | offset as usize;
         }
         let place = self.take_place();
         // SAFETY: the position is this record's until the batch ends, and any far address may be read.
-        unsafe { cache.load_in_passing(record, &mut *span(place, self.record_bytes)) };
+        unsafe { cache.shared.load_in_passing(record, &mut *span(place, self.record_bytes)) };
         place
     }
 

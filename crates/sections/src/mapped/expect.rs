@@ -22,8 +22,8 @@ pub(crate) fn start_sweep(bytes: Range<usize>, intent: Intent) {
         let _errno = KeptErrno::new();
         let lines = bytes.start & !(LINE_BYTES - 1)..bytes.end.min(object.range().end);
         for line in lines.step_by(LINE_BYTES).take(FIRST_LINES) {
-            job.cache.prefetch(line, intent);
+            job.cache.pager.prefetch(line, intent);
         }
-        job.cache.require(bytes.start, intent);
+        job.cache.pager.require(bytes.start, intent);
     });
 }

@@ -77,7 +77,7 @@ impl PinnedObjects {
         let fetch_time = |bytes: usize| line_time.saturating_mul((bytes / LINE_BYTES).try_into().unwrap_or(u32::MAX));
         let leaving = budget(cache).admit(&describe(&pins, now), (object.committed_bytes(), bid), fetch_time);
         end(&mut pins, cache, leaving.as_deref().unwrap_or_default());
-        cache.pin(object, leaving.is_some());
+        cache.pager.pin(object, leaving.is_some());
         // Without hints nothing can be kept, and a stay would load the whole object again at every miss.
         if !object.is_pinned() {
             return None;
@@ -99,10 +99,10 @@ impl PinnedObjects {
                 fetched_lines += 1;
             }
             if mine.len() > AHEAD_LINES {
-                mine.pop_front().into_iter().for_each(|line| _ = cache.require(line, intent));
+                mine.pop_front().into_iter().for_each(|line| _ = cache.pager.require(line, intent));
             }
         }
-        mine.into_iter().chain(lines).for_each(|line| _ = cache.require(line, intent));
+        mine.into_iter().chain(lines).for_each(|line| _ = cache.pager.require(line, intent));
         if let Some(line_time) = began.elapsed().checked_div(fetched_lines) {
             self.line_fetch_ns.store(line_time.as_nanos().try_into().unwrap_or(u64::MAX), Relaxed);
         }
@@ -124,7 +124,7 @@ fn prune(pins: &mut Vec<Arc<Pin>>, cache: &Cache, now: Duration) {
 fn end(pins: &mut Vec<Arc<Pin>>, cache: &Cache, leaving: &[usize]) {
     for pin in leaving.iter().map(|&index| &pins[index]) {
         pin.ended.store(true, Relaxed);
-        cache.pin(pin.object, false);
+        cache.pager.pin(pin.object, false);
     }
     pins.retain(|pin| !pin.ended.load(Relaxed));
 }

@@ -7,7 +7,7 @@ use crate::counters::Counters;
 
 /// Starts to fetch a line that is on the lenders. True if this call started it.
 pub(crate) fn prefetch(cache: &Cache, line: usize, intent: Intent, counters: &Counters) -> bool {
-    let started = matches!(cache.home(line), Home::Lenders { .. }) && cache.prefetch(line, intent);
+    let started = matches!(cache.home(line), Home::Lenders { .. }) && cache.pager.prefetch(line, intent);
     if started {
         counters.fetched(LINE_BYTES);
     }

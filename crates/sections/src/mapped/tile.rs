@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use farside_abi::{LINE_BYTES, Section};
-use farside_cache::{Booking, Cache, Hold, Intent};
+use farside_cache::{Cache, Hold, Intent, Reservation};
 use farside_governor::budget::Use;
 
 use super::prefetch::prefetch;
@@ -32,7 +32,7 @@ pub(crate) struct Tile {
     /// The furthest line that has been prefetched.
     frontier: usize,
     /// Those that it still expects to reach.
-    booked: Vec<(usize, Booking)>,
+    booked: Vec<(usize, Reservation)>,
 }
 
 impl Tile {
@@ -94,7 +94,7 @@ impl Tile {
         let (cache, began, returned) = (job.cache, Instant::now(), self.retired.contains(&line));
         let share_lines = job.thread_share_bytes() / LINE_BYTES;
         self.width_lines += usize::from(returned && self.width_lines < job.most_bytes(Use::MappedLines) / LINE_BYTES);
-        self.held.push_back((line, cache.hold(line)));
+        self.held.push_back((line, cache.pager.hold(line)));
         while self.held.len() > self.width_lines {
             self.retire_oldest(cache);
         }
@@ -105,13 +105,13 @@ impl Tile {
         self.last = Some((line, step));
         prefetch(cache, line, self.intent, self.counters);
         // Tiles that take more than their thread's share leave no room for a line ahead, unless threads share their lines.
-        let is_crowded = nest_lines >= share_lines && cache.held_bytes() > cache.budget_bytes() / 4;
+        let is_crowded = nest_lines >= share_lines && cache.pager.held_bytes() > cache.budget_bytes() / 4;
         if sweeping && !is_crowded && job.config.prefetch {
             self.run_ahead(job, object, line, step);
         } else {
             self.booked.clear();
         }
-        if cache.require(line, self.intent) {
+        if cache.pager.require(line, self.intent) {
             self.counters.fetched(LINE_BYTES);
         }
         // Mapping what has arrived spares the threads that share this sweep a wait.
@@ -128,7 +128,7 @@ impl Tile {
         let done = ahead.iter().position(|&line| line == self.frontier).map_or(0, |place| place + 1);
         self.booked.retain(|(line, _)| ahead[..done].contains(line));
         for &line in &ahead[done..] {
-            self.booked.push((line, cache.book(line)));
+            self.booked.push((line, cache.pager.reserve(line)));
             prefetch(cache, line, self.intent, self.counters);
             self.frontier = line;
         }
@@ -139,7 +139,7 @@ impl Tile {
         drop(hold);
         // A search leaves lines that a merge is about to use.
         if !self.is_random {
-            cache.retire(line);
+            cache.pager.retire(line);
         }
         // Each counts once, or the frequent would crowd out the rest.
         self.retired.retain(|&other| other != line);

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use farside_abi::{AccessSlot, Effect, FAR_RANGE, MAX_WIDTH, SECTOR_BYTES, View};
-use farside_cache::{Cache, Intent, Outlook, Ticket, Want};
+use farside_cache::{Cache, Intent, PeekContext, SectorBytes, Ticket, Want};
 
 use crate::buffers::{Ahead, Batched, Buffer, Miss, Served, copy};
 use crate::counters::Counters;
@@ -57,7 +57,7 @@ pub(crate) struct Shared {
     /// Whether this batch has wanted so much that its slice need not look.
     is_busy: bool,
     looks: bool,
-    outlook: Outlook,
+    peek_context: PeekContext,
     /// The sector that was found last in this batch, and its place. A record's fields each ask for it.
     last: (usize, usize),
     tickets: Vec<Ticket>,
@@ -70,7 +70,7 @@ impl Shared {
         counters.set_unit_bytes(SECTOR_BYTES);
         let (wants, is_busy, looks, last, tickets) = Default::default();
         let room = ROOM.try_with(Room::clone).unwrap_or_default();
-        let (handles, outlook, joined) = (handles.to_vec(), job.cache.outlook(), [0; MAX_WIDTH]);
+        let (handles, peek_context, joined) = (handles.to_vec(), job.cache.shared.peek_context(), [0; MAX_WIDTH]);
         let mut shared = Self {
             job,
             cache: job.cache,
@@ -80,7 +80,7 @@ impl Shared {
             wants,
             is_busy,
             looks,
-            outlook,
+            peek_context,
             last,
             tickets,
             joined,
@@ -101,12 +101,12 @@ impl Shared {
     #[inline(always)]
     fn find(&mut self, address: usize) -> Option<usize> {
         let cache = self.cache;
-        if !cache.wants_sector(address) {
-            return (!cache.is_restricted(address, Intent::Read)).then_some(address);
+        if !cache.shared.wants_sector(address) {
+            return (!cache.restrictions.is_restricted(address, Intent::Read)).then_some(address);
         }
-        let mut place = cache.glimpse(self.outlook, address);
+        let mut place = cache.shared.peek_predicted(self.peek_context, address).map(place_of);
         if place.is_none() && self.looks {
-            place = cache.look_up(self.outlook, address);
+            place = cache.shared.peek(self.peek_context, address).map(place_of);
         }
         if place.is_none() {
             self.want(Want::fetch(address));
@@ -153,7 +153,7 @@ impl Shared {
 
     /// A store needs no fetch, only a way.
     fn expect_store(&mut self, address: usize) {
-        if self.cache.wants_sector(address) {
+        if self.cache.shared.wants_sector(address) {
             self.want(Want::room(address));
         }
     }
@@ -207,7 +207,7 @@ pub(crate) unsafe fn access_ahead_quickly(slot: &mut AccessSlot, address: usize)
     // SAFETY: the frame closes its batches before it drops their buffers.
     let shared = unsafe { slot.shared.cast::<Shared>().as_mut() }?;
     let (cache, width, within) = (shared.cache, slot.shared_bytes, address % SECTOR_BYTES);
-    if shared.room.get() < 2 || shared.wants.capacity() - shared.wants.len() < 2 || !cache.is_shared(address) {
+    if shared.room.get() < 2 || shared.wants.capacity() - shared.wants.len() < 2 || !cache.shared.is_shared(address) {
         return None;
     }
     if width == 0 {
@@ -215,19 +215,24 @@ pub(crate) unsafe fn access_ahead_quickly(slot: &mut AccessSlot, address: usize)
         return Some(0);
     }
     let (low, (last_low, last_place)) = (address - within, shared.last);
-    let first = if low == last_low { Some(last_place) } else { cache.glimpse(shared.outlook, address) };
+    let first = if low == last_low {
+        Some(last_place)
+    } else {
+        cache.shared.peek_predicted(shared.peek_context, address).map(place_of)
+    };
     if within + width <= SECTOR_BYTES {
         let Some(place) = first else { return (!shared.looks).then(|| (shared.want(Want::fetch(address)), 0).1) };
         shared.last = (low, place);
         slot.slice_view = View { low, span: SECTOR_BYTES + 1 - width, base: place.wrapping_sub(low), pitch: 0 };
         return Some(place + within);
     }
-    let last = Some(address + width - 1).filter(|&last| cache.is_shared(last))?;
-    match (first, cache.glimpse(shared.outlook, last)) {
+    let last = Some(address + width - 1).filter(|&last| cache.shared.is_shared(last))?;
+    match (first, cache.shared.peek_predicted(shared.peek_context, last).map(place_of)) {
         (Some(first), Some(second)) => {
-            // SAFETY: any sector may be read.
-            let both = [first, second].map(|place| unsafe { (place as *const [u8; SECTOR_BYTES]).read() });
-            shared.joined[..2 * SECTOR_BYTES].copy_from_slice(both.as_flattened());
+            for (place, into) in [first, second].into_iter().zip(shared.joined.chunks_mut(SECTOR_BYTES)) {
+                // SAFETY: the place is that of a sector's bytes, which stay mapped for ever.
+                unsafe { &*(place as *const SectorBytes) }.read(0, into);
+            }
             Some(shared.joined.as_ptr() as usize + within)
         }
         _ if shared.looks => None,
@@ -295,8 +300,8 @@ impl Batched for Shared {
     fn begin_batch(&mut self, _: usize) {
         // A slice that has wanted so little may have had to stop at a load that it cannot suspend.
         self.looks = !std::mem::take(&mut self.is_busy);
-        self.room.set(self.cache.sectors_per_batch(self.job.readable.thread_count()).max(1));
-        self.outlook = self.cache.outlook();
+        self.room.set(self.cache.shared.sectors_per_batch(self.job.readable.thread_count()).max(1));
+        self.peek_context = self.cache.shared.peek_context();
         self.last = (0, 0);
         self.wants.clear();
         self.handles.iter().for_each(|handle| handle.edit(|slot| slot.slice_view.span = 0));
@@ -306,11 +311,11 @@ impl Batched for Shared {
         self.tickets.retain(|ticket| !ticket.is_done());
         let any = !self.wants.is_empty();
         if any {
-            self.counters.fetched(SECTOR_BYTES * self.cache.fetch_sectors(&self.wants, &mut self.tickets));
+            self.counters.fetched(SECTOR_BYTES * self.cache.shared.fetch_sectors(&self.wants, &mut self.tickets));
             self.looks = self.wants.len() < FEW_WANTS;
             self.is_busy |= !self.looks;
         }
-        self.outlook = self.cache.outlook();
+        self.peek_context = self.cache.shared.peek_context();
         self.wants.clear();
         any
     }
@@ -324,4 +329,10 @@ impl Batched for Shared {
         self.tickets.drain(..).for_each(Ticket::wait);
         self.counters.stalled(began.elapsed());
     }
+}
+
+/// Where a runahead slice may read a sector. Its values are only guesses at addresses, so a stale one does no harm.
+#[inline(always)]
+fn place_of(bytes: &SectorBytes) -> usize {
+    std::ptr::from_ref(bytes).expose_provenance()
 }

@@ -130,7 +130,7 @@ impl Stream {
         let place = place - behind;
         self.reached_chunks = place + 1;
         if self.chunks[place].rows.mapped {
-            self.chunks[place].hold = Some(self.job.cache.hold(self.chunks[place].rows.first));
+            self.chunks[place].hold = Some(self.job.cache.pager.hold(self.chunks[place].rows.first));
         }
 
         // Two chunks at a time, since a send costs as much as 40 KiB.

@@ -218,7 +218,7 @@ fn sections_are_invisible() {
         density: 0.0,
     };
     let memory = Memory {
-        objects: (0..OBJECTS).map(|_| cache.allocate(spec).unwrap().range().start).collect(),
+        objects: (0..OBJECTS).map(|_| cache.space.allocate(spec).unwrap().range().start).collect(),
         mirrors: mirrors.iter_mut().map(|mirror| mirror.as_mut_ptr() as usize).collect(),
     };
 

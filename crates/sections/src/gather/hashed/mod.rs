@@ -15,10 +15,10 @@ use std::ops::Range;
 
 use farside_abi::{MAX_WIDTH, Section};
 use farside_governor::budget::Use;
+use farside_governor::runs::Runs;
 
 use self::set::HashedSet;
 use super::double::DoubleBuffer;
-use super::strays::Strays;
 use crate::buffers::{Ahead, Batched, Buffer, Miss, Served, copy};
 use crate::counters::Counters;
 use crate::handle::AccessHandle;
@@ -44,7 +44,7 @@ pub(crate) struct HashedGather {
     stores: bool,
     set: DoubleBuffer<HashedSet>,
     demand: Demand,
-    strays: Strays,
+    runs: Runs,
     /// For an access that straddles records.
     joined: Box<[u8; MAX_WIDTH]>,
     /// The bytes that a store has left in `joined`. Until they are committed the batches are closed, so that no access
@@ -81,7 +81,7 @@ impl HashedGather {
             stores,
             set: DoubleBuffer::new(HashedSet::new(job, record_bytes, stores, FEWEST_RECORDS, counters)?),
             demand: Demand::default(),
-            strays: Strays::default(),
+            runs: Runs::NONE,
             joined: Box::new([0; MAX_WIDTH]),
             uncommitted: None,
         };
@@ -133,7 +133,7 @@ impl HashedGather {
     #[cold]
     fn fetch_now(&mut self, missed: &Range<usize>, object: &Range<usize>) {
         let _miss = self.counters.serve_miss();
-        let wished = self.strays.missed(missed, object, self.set.capacity / 3 * self.record_bytes);
+        let wished = self.runs.missed(missed, object, self.set.capacity / 3 * self.record_bytes);
         self.set.request();
         self.make_room((missed.len() + wished.len()) / self.record_bytes);
         for record in missed.clone().step_by(self.record_bytes).chain(wished.clone().step_by(self.record_bytes)) {

@@ -70,11 +70,11 @@ impl Links {
     #[inline]
     fn locate(&self, link: usize) -> Result<usize, (Slab, u32)> {
         let cache = self.transfer.cache;
-        if !is_link(link) || cache.is_restricted(link, Intent::Read) {
+        if !is_link(link) || cache.restrictions.is_restricted(link, Intent::Read) {
             return Ok(0);
         }
-        if cache.is_shared(link) {
-            return cache.glance(link).map_or_else(|| cache.place(link).map_or(Ok(0), Err), Ok);
+        if cache.shared.is_shared(link) {
+            return cache.shared.peek_word(link).map_or_else(|| cache.place(link).map_or(Ok(0), Err), Ok);
         }
         match settled(cache, link) {
             Settled::Lenders { slab, offset } => Err((slab, offset)),

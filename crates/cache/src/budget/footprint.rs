@@ -1,0 +1,128 @@
+//! What the budget has to hold beside lines and buffers: the rest of the process, page tables, and socket buffers.
+//!
+//! Lines and buffers are charged one by one. Everything else is *measured*, by the janitor, and taken out of what they
+//! may use. A measure comes after the growth that it sees, so a *slack* is kept free, and whatever of ours could outgrow
+//! the slack between two measures is bounded or announced:
+//!
+//! | What grows | With | How it stays in the budget |
+//! |---|---|---|
+//! | lines' records, the heap's tables | the heap | announced before it is made; past a third of the budget, allocation is refused |
+//! | the heap's bitmaps | scattered frees | announced; past an allowance they are kept in far memory |
+//! | page tables | lines that are mapped in part | there may be only so many such lines |
+//! | replies in sockets | prefetches in flight | a window, which is part of the slack |
+//! | writes in sockets | threads that evict | each socket's send buffer is a small share of the budget; measured |
+//! | the program's stacks and globals | the program | measured; the job says so if they do not fit |
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use farside_abi::LINE_BYTES;
+
+use crate::address::PAGE_BYTES;
+use crate::sys::{self, ProcessSize};
+
+/// Lines get this much beside what is borrowed, even if the rest of the process leaves them nothing.
+pub(crate) const MIN_LINE_BYTES: usize = 4 * LINE_BYTES;
+/// The most local memory that a committed line needs for its record and, in an arena, for the heap's tables.
+const METADATA_BYTES_PER_LINE: usize = 2 << 10;
+/// Those may take this fraction of the budget.
+const METADATA_DIVISOR: usize = 3;
+
+/// What is kept free of the budget: for socket buffers, and for what the rest may grow by between two measures.
+fn slack_bytes(budget_bytes: usize) -> usize {
+    ((4 << 20) + budget_bytes / 20).min((64 << 20) + budget_bytes / 200)
+}
+
+/// The part of the slack that is for socket buffers. It is also the most that prefetches may have in flight.
+pub(crate) fn socket_share_bytes(budget_bytes: usize) -> usize {
+    slack_bytes(budget_bytes) / 3 * 2
+}
+
+/// How many lines may be mapped in part, each with a page table of its own. At 8% local, all of them may.
+pub(crate) fn most_split_lines(budget_bytes: usize) -> usize {
+    ((1 << 20) + budget_bytes / 40) / PAGE_BYTES
+}
+
+/// The largest heap whose metadata leaves the budget room to work in.
+pub(crate) fn most_committed_bytes(budget_bytes: usize) -> usize {
+    (budget_bytes / METADATA_DIVISOR / METADATA_BYTES_PER_LINE).saturating_mul(LINE_BYTES)
+}
+
+/// One measure of the process.
+#[derive(Clone, Copy)]
+pub(crate) struct Measure {
+    pub size: ProcessSize,
+    pub socket_bytes: usize,
+    /// What lines and buffers were charged meanwhile.
+    pub charged_bytes: usize,
+}
+
+impl Measure {
+    /// Code, stacks, globals and metadata. It is too low while memory is charged but not yet touched.
+    pub fn other_bytes(&self) -> usize {
+        self.size.resident_bytes.saturating_sub(self.charged_bytes)
+    }
+}
+
+/// A measured size, and the highest that it has been.
+#[derive(Default)]
+pub(crate) struct Gauge {
+    now: AtomicUsize,
+    peak: AtomicUsize,
+}
+
+impl Gauge {
+    fn set(&self, bytes: usize) {
+        self.now.store(bytes, Relaxed);
+        self.peak.fetch_max(bytes, Relaxed);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.now.load(Relaxed)
+    }
+
+    pub fn peak_bytes(&self) -> usize {
+        self.peak.load(Relaxed)
+    }
+}
+
+/// The latest measures.
+#[derive(Default)]
+pub(crate) struct Footprint {
+    pub other: Gauge,
+    pub page_tables: Gauge,
+    pub sockets: Gauge,
+    /// The resident size, page tables and socket buffers together: what the budget bounds.
+    pub total: Gauge,
+    has_said_excess: AtomicBool,
+}
+
+impl Footprint {
+    /// Records a measure, and returns what it leaves of the budget for lines and buffers.
+    pub fn record(&self, budget_bytes: usize, measure: &Measure, other_bytes: usize, socket_bytes: usize) -> usize {
+        let size = measure.size;
+        let total_bytes = (size.resident_bytes + size.page_table_bytes + measure.socket_bytes).max(size.peak_bytes);
+        self.other.set(other_bytes);
+        self.page_tables.set(size.page_table_bytes);
+        self.sockets.set(measure.socket_bytes);
+        self.total.set(total_bytes);
+
+        if total_bytes > budget_bytes && !self.has_said_excess.swap(true, Relaxed) {
+            let mib = |bytes: usize| bytes.div_ceil(1 << 20);
+            sys::say(format_args!(
+                "this job has exceeded its --local-memory of {} MiB, and goes on with {} MiB. These cannot be evicted: \
+                 {} MiB of stacks, global variables, code, mapped files and metadata, {} MiB of page tables, {} MiB of \
+                 socket buffers, and {} MiB for far memory to pass through. Raise --local-memory, or move large arrays \
+                 to the heap",
+                mib(budget_bytes),
+                mib(total_bytes),
+                mib(other_bytes),
+                mib(size.page_table_bytes),
+                mib(measure.socket_bytes),
+                mib(MIN_LINE_BYTES),
+            ));
+        }
+        let kernel_bytes = size.page_table_bytes + socket_bytes.saturating_sub(socket_share_bytes(budget_bytes));
+        budget_bytes.saturating_sub(other_bytes + kernel_bytes + slack_bytes(budget_bytes))
+    }
+}

@@ -1,0 +1,375 @@
+//! The local budget: who uses how much of it, and the frames that lines pass through.
+//!
+//! Memory is *charged* before it is touched and *refunded* after it is gone, so the charge is never below the truth.
+//! A whole line's charge travels with its huge page, from the pool into a line and back.
+
+pub mod footprint;
+pub mod queue;
+
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use farside_abi::LINE_BYTES;
+
+use crate::address::{FAR_BYTES, LineId};
+use crate::budget::footprint::{Footprint, MIN_LINE_BYTES, Measure};
+use crate::budget::queue::{Need, QueueEntry, Queues, Rank, Victim};
+use crate::config::Config;
+use crate::stats::{Peaks, Usage};
+use crate::sys::{self, Lock, Region};
+
+const MAX_RESERVE_BYTES: usize = 64 * LINE_BYTES;
+/// A split line's write-back takes a whole slot for a few pages. Eviction has at most half this many in flight.
+pub(crate) const SPARSE_SLOTS: usize = 8192;
+
+/// Two aligned MiB of addresses that the program does not know, and the memory that is there.
+#[derive(Debug)]
+#[must_use = "a frame must go back to the budget"]
+pub(crate) struct Frame {
+    start: usize,
+    /// It has just come from the kernel.
+    pub is_zeroed: bool,
+}
+
+impl Frame {
+    pub fn start(&self) -> usize {
+        self.start
+    }
+
+    pub fn range(&self) -> Range<usize> {
+        self.start..self.start + LINE_BYTES
+    }
+}
+
+#[derive(Default)]
+struct Ledger {
+    charged_bytes: usize,
+    borrowed_bytes: usize,
+    /// What a starving thread is waiting for. All others leave that much free.
+    claimed_bytes: usize,
+    /// How much may be cleaned ahead, in return for memory that was taken.
+    cleaning_credit_bytes: isize,
+    /// Frames with a huge page that no line uses. The last one is the warmest.
+    pool: Vec<Frame>,
+    /// Frames with no memory.
+    slots: Vec<Frame>,
+    /// How many frames of the region have been handed out so far.
+    slots_made: usize,
+    queues: Queues,
+}
+
+impl Ledger {
+    /// Twice what was taken, so that an empty reserve fills again.
+    fn earn_cleaning(&mut self, taken_bytes: usize) {
+        let credit_bytes = self.cleaning_credit_bytes.saturating_add_unsigned(2 * taken_bytes);
+        self.cleaning_credit_bytes = credit_bytes.min(2 * LINE_BYTES.cast_signed());
+    }
+}
+
+pub(crate) struct Budget {
+    /// Boxed, so that its writes stay off the memory that every loop reads as it starts.
+    ledger: Box<Lock<Ledger>>,
+    /// The most that may be charged.
+    capacity_bytes: AtomicUsize,
+    is_recycling: AtomicBool,
+    region: Region,
+    /// The size of the far heap.
+    committed_bytes: AtomicUsize,
+    /// A line has had to give up its memory.
+    was_short: AtomicBool,
+    config: &'static Config,
+    footprint: Footprint,
+}
+
+/// A thread's attempts to get memory. After many it claims what it needs, so that small takers cannot starve it.
+pub(crate) struct Attempts<'a> {
+    budget: &'a Budget,
+    failures: u32,
+    has_claim: bool,
+}
+
+impl Budget {
+    pub fn new(config: &'static Config) -> io::Result<Self> {
+        let budget_bytes = config.budget_bytes.min(FAR_BYTES);
+        let region = Region::aligned((budget_bytes / LINE_BYTES + SPARSE_SLOTS) * LINE_BYTES)?.for_frames()?;
+        Ok(Self {
+            ledger: Box::default(),
+            capacity_bytes: AtomicUsize::new(0),
+            is_recycling: AtomicBool::new(true),
+            region,
+            committed_bytes: AtomicUsize::new(0),
+            was_short: AtomicBool::new(false),
+            config,
+            footprint: Footprint::default(),
+        })
+    }
+
+    /// The addresses of all frames.
+    pub fn frames(&self) -> Range<usize> {
+        self.region.range()
+    }
+
+    #[inline]
+    pub fn capacity_bytes(&self) -> usize {
+        self.capacity_bytes.load(Relaxed)
+    }
+
+    /// Whether compiled loops should run their original code, because all that is allocated fits locally.
+    #[inline]
+    pub fn is_roomy(&self) -> bool {
+        self.fits_locally() || !self.config.sections
+    }
+
+    /// Programs allocate more than they touch, so until memory has once run short a half more is taken to fit.
+    #[inline]
+    pub fn fits_locally(&self) -> bool {
+        let capacity_bytes = self.capacity_bytes();
+        let hope_bytes = if self.was_short.load(Relaxed) { 0 } else { capacity_bytes / 2 };
+        self.committed_bytes.load(Relaxed) <= capacity_bytes + hope_bytes
+    }
+
+    pub fn note_shortage(&self) {
+        if !self.was_short.load(Relaxed) {
+            self.was_short.store(true, Relaxed);
+        }
+    }
+
+    pub fn committed_bytes(&self) -> usize {
+        self.committed_bytes.load(Relaxed)
+    }
+
+    /// Only the holder of the address space's lock calls this.
+    pub fn set_committed_bytes(&self, bytes: usize) {
+        self.committed_bytes.store(bytes, Relaxed);
+    }
+
+    /// The highest measures so far.
+    pub fn peaks(&self) -> Peaks {
+        let Footprint { total, page_tables, sockets, .. } = &self.footprint;
+        let (page_table_bytes, socket_bytes) = (page_tables.peak_bytes(), sockets.peak_bytes());
+        Peaks { total_bytes: total.peak_bytes(), page_table_bytes, socket_bytes }
+    }
+
+    /// Gives lines and buffers what a measure leaves of the budget. `other_bytes` and `socket_bytes` are the highest of
+    /// the recent measures: the first is often measured too low, and the second comes in bursts.
+    pub fn apply_measure(&self, measure: &Measure, other_bytes: usize, socket_bytes: usize) {
+        self.set_capacity(self.footprint.record(self.config.budget_bytes, measure, other_bytes, socket_bytes));
+    }
+
+    fn set_capacity(&self, bytes: usize) {
+        self.capacity_bytes.store(bytes.max(self.ledger.lock().borrowed_bytes + MIN_LINE_BYTES), Relaxed);
+    }
+
+    /// Turns a charge into a smaller capacity, until the next measure sets that afresh.
+    pub fn give_up(&self, bytes: usize) {
+        self.set_capacity(self.capacity_bytes().saturating_sub(bytes));
+        self.refund(bytes);
+    }
+
+    pub fn charged_bytes(&self) -> usize {
+        self.ledger.lock().charged_bytes
+    }
+
+    pub fn attempts(&self) -> Attempts<'_> {
+        Attempts { budget: self, failures: 0, has_claim: false }
+    }
+
+    pub fn refund(&self, bytes: usize) {
+        self.ledger.lock().charged_bytes -= bytes;
+    }
+
+    /// A frame with no memory and no charge.
+    pub fn slot(&self) -> Frame {
+        let mut ledger = self.ledger.lock();
+        ledger.slots.pop().unwrap_or_else(|| {
+            let start = self.frames().start + ledger.slots_made * LINE_BYTES;
+            assert!(start < self.frames().end, "more frames are in use than the budget allows");
+            ledger.slots_made += 1;
+            Frame { start, is_zeroed: false }
+        })
+    }
+
+    /// Takes back a frame whose memory has been moved away.
+    pub fn return_slot(&self, frame: Frame) {
+        self.ledger.lock().slots.push(Frame { is_zeroed: false, ..frame });
+    }
+
+    /// Takes back a full frame, with its charge, for the next line to use.
+    pub fn recycle(&self, frame: Frame) {
+        if self.is_recycling() {
+            self.ledger.lock().pool.push(Frame { is_zeroed: false, ..frame });
+        } else {
+            self.release(frame, LINE_BYTES);
+        }
+    }
+
+    pub fn is_recycling(&self) -> bool {
+        self.is_recycling.load(SeqCst)
+    }
+
+    /// Makes `recycle` give memory back to the kernel, for good.
+    pub fn stop_recycling(&self) {
+        self.is_recycling.store(false, SeqCst);
+    }
+
+    /// Gives a frame's memory, for which `bytes` were charged, back to the kernel.
+    pub fn release(&self, frame: Frame, bytes: usize) {
+        // SAFETY: the frame is ours by value, so nobody needs its bytes.
+        unsafe { sys::drop_pages(&frame.range()) };
+        self.return_slot(frame);
+        self.refund(bytes);
+    }
+
+    /// Releases a pooled frame if `bytes` more do not fit otherwise, and says whether it did.
+    pub fn trim_pool(&self, bytes: usize) -> bool {
+        let mut ledger = self.ledger.lock();
+        let is_short = ledger.charged_bytes + ledger.claimed_bytes + bytes > self.capacity_bytes();
+        let frame = if is_short { ledger.pool.pop() } else { None };
+        drop(ledger);
+        frame.map(|frame| self.release(frame, LINE_BYTES)).is_some()
+    }
+
+    /// Notes that `bytes` more are borrowed, unless that would be more than `most_eighths` of the capacity.
+    pub fn begin_loan(&self, bytes: usize, most_eighths: usize) -> bool {
+        let mut ledger = self.ledger.lock();
+        let fits = bytes <= (self.capacity_bytes() / 8 * most_eighths).saturating_sub(ledger.borrowed_bytes);
+        ledger.borrowed_bytes += if fits { bytes } else { 0 };
+        fits
+    }
+
+    /// A loan for sectors, which may have all that lines can do without: their loops have no other way to run.
+    pub fn begin_vital_loan(&self, bytes: usize) -> bool {
+        let mut ledger = self.ledger.lock();
+        let fits = ledger.borrowed_bytes + bytes + MIN_LINE_BYTES <= self.capacity_bytes();
+        ledger.borrowed_bytes += if fits { bytes } else { 0 };
+        fits
+    }
+
+    pub fn end_loan(&self, bytes: usize) {
+        self.ledger.lock().borrowed_bytes -= bytes;
+    }
+
+    pub fn requeue(&self, line: LineId, old: Option<QueueEntry>, new: Option<QueueEntry>) {
+        self.ledger.lock().queues.update(line, old, new);
+    }
+
+    pub fn victim(&self, need: Need) -> Option<Victim> {
+        self.ledger.lock().queues.victim(need, self.capacity_bytes(), sys::now_ns())
+    }
+
+    /// The oldest line that is mapped in part, if there are at least `most_lines` of those.
+    pub fn surplus_split_line(&self, most_lines: usize) -> Option<Victim> {
+        self.ledger.lock().queues.surplus_split_line(most_lines)
+    }
+
+    /// How many write-backs of parts of lines are in flight.
+    pub fn split_writes(&self) -> usize {
+        self.ledger.lock().queues.split_writes()
+    }
+
+    pub fn lines(&self, ranks: &[Rank]) -> Vec<LineId> {
+        self.ledger.lock().queues.lines(ranks)
+    }
+
+    /// Every line that uses memory.
+    pub fn all_lines(&self) -> Vec<LineId> {
+        self.lines(&Rank::ALL)
+    }
+
+    pub fn bytes_in(&self, ranks: &[Rank]) -> usize {
+        let ledger = self.ledger.lock();
+        ranks.iter().map(|&rank| ledger.queues.bytes(rank)).sum()
+    }
+
+    /// The line to clean ahead of need, if the reserve is low: what is free or spare, or soon will be.
+    ///
+    /// Only taking memory earns such cleaning. Mapping a spare again also lowers the reserve, but if that unmapped
+    /// another line, a working set that just fits would be unmapped and mapped for ever.
+    pub fn victim_ahead(&self) -> Option<Victim> {
+        let (mut ledger, capacity_bytes) = (self.ledger.lock(), self.capacity_bytes());
+        let bytes = |rank| ledger.queues.bytes(rank);
+        let idle_bytes = ledger.pool.len() * LINE_BYTES + bytes(Rank::Spare) + bytes(Rank::Writing);
+        let reserve_bytes = (capacity_bytes + idle_bytes).saturating_sub(ledger.charged_bytes);
+        let unhinted_bytes = reserve_bytes + bytes(Rank::Ordinary) + bytes(Rank::Split);
+        let goal_bytes = (capacity_bytes / 16).min(unhinted_bytes / 4).clamp(LINE_BYTES, MAX_RESERVE_BYTES);
+        if reserve_bytes >= goal_bytes || ledger.cleaning_credit_bytes <= 0 {
+            return None;
+        }
+        let victim = ledger.queues.victim(Need::Cleaning, capacity_bytes, sys::now_ns())?;
+        ledger.cleaning_credit_bytes -= victim.bytes.cast_signed();
+        Some(victim)
+    }
+
+    pub fn usage(&self) -> Usage {
+        let ledger = self.ledger.lock();
+        let sum = |ranks: &[Rank]| ranks.iter().map(|&rank| ledger.queues.bytes(rank)).sum();
+        Usage {
+            pinned_bytes: sum(&[Rank::Pinned]),
+            mapped_bytes: sum(&[
+                Rank::Ordinary,
+                Rank::Held,
+                Rank::Prefetched,
+                Rank::Reserved,
+                Rank::Fetching,
+                Rank::Writing,
+                Rank::Spare,
+                Rank::Stuck,
+            ]),
+            fallback_bytes: sum(&[Rank::Split]),
+            buffer_bytes: ledger.borrowed_bytes,
+            other_bytes: self.footprint.other.bytes(),
+            page_table_bytes: self.footprint.page_tables.bytes(),
+            socket_bytes: self.footprint.sockets.bytes(),
+        }
+    }
+}
+
+impl Attempts<'_> {
+    const FAILURES_BEFORE_CLAIM: u32 = 16;
+
+    /// Charges `bytes`, if they fit.
+    pub fn charge(&mut self, bytes: usize) -> bool {
+        let mut ledger = self.budget.ledger.lock();
+        let fits = self.fits(&ledger, bytes);
+        if fits {
+            ledger.charged_bytes += bytes;
+            ledger.earn_cleaning(bytes);
+        } else {
+            self.failures += 1;
+            if self.failures >= Self::FAILURES_BEFORE_CLAIM && ledger.claimed_bytes == 0 {
+                (ledger.claimed_bytes, self.has_claim) = (bytes, true);
+            }
+        }
+        fits
+    }
+
+    /// A full frame: a pooled one, else a fresh one if it fits.
+    pub fn frame(&mut self) -> Option<Frame> {
+        let mut ledger = self.budget.ledger.lock();
+        let pooled = if self.fits(&ledger, 0) { ledger.pool.pop() } else { None };
+        if pooled.is_some() {
+            ledger.earn_cleaning(LINE_BYTES);
+        }
+        drop(ledger);
+        pooled.or_else(|| {
+            let frame = self.charge(LINE_BYTES).then(|| self.budget.slot())?;
+            sys::populate(&frame.range()).unwrap_or_else(|error| sys::broken("get local memory", &error));
+            Some(Frame { is_zeroed: true, ..frame })
+        })
+    }
+
+    fn fits(&self, ledger: &Ledger, bytes: usize) -> bool {
+        let others = if self.has_claim { 0 } else { ledger.claimed_bytes };
+        ledger.charged_bytes + others + bytes <= self.budget.capacity_bytes()
+    }
+}
+
+impl Drop for Attempts<'_> {
+    fn drop(&mut self) {
+        if self.has_claim {
+            self.budget.ledger.lock().claimed_bytes = 0;
+        }
+    }
+}

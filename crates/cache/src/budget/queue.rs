@@ -1,0 +1,224 @@
+//! Which line gives up its memory next. This is pure policy: no choice here can make a program wrong.
+//!
+//! The kernel does not tell us which mapped lines are being used, so the clock is built from two queues. The oldest
+//! ordinary line is unmapped, cleaned if need be, and then waits as a *spare*. If it is touched there, it is mapped
+//! again without a fetch and starts afresh; if not, its frame is taken.
+
+use std::collections::BTreeSet;
+
+use farside_abi::LINE_BYTES;
+
+use crate::address::LineId;
+
+/// A line that was just mapped stays this long, so that an instruction that needs several lines gets them all.
+const GRACE_NS: u64 = 500_000;
+/// A prefetched line that is still unused after this long was abandoned, unless it is reserved.
+const ABANDONED_NS: u64 = 500_000_000;
+/// A tile keeps its lines between its loop's batches, and so also after the last. A hold this old yields to a pinned object.
+const LAPSED_NS: u64 = 100_000_000;
+/// The newest ordinary lines are spared for this long at the cost of all others: faults must have some room,
+/// however greedy the hints are.
+const FLOOR_NS: u64 = 50_000_000;
+/// Nothing announces that a page is no longer pinned. A stuck line is tried again this often, and sooner when there is
+/// no other.
+const RETRY_NS: u64 = 1_000_000_000;
+const MAX_FLOOR_BYTES: usize = 8 * LINE_BYTES;
+
+/// What a line's memory is being used for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rank {
+    /// Clean and unmapped: free for the taking.
+    Spare,
+    /// Mapped whole.
+    Ordinary,
+    /// Mapped in part.
+    Split,
+    /// Prefetched, and not used yet.
+    Prefetched,
+    /// The same, and a loop is still on its way there.
+    Reserved,
+    /// Part of a pinned object.
+    Pinned,
+    /// In use.
+    Held,
+    /// Being filled.
+    Fetching,
+    /// Being written back.
+    Writing,
+    /// It would not move out when that was last tried: the kernel or a device is using it.
+    Stuck,
+}
+
+impl Rank {
+    pub const ALL: [Self; 10] = [
+        Self::Spare,
+        Self::Ordinary,
+        Self::Split,
+        Self::Prefetched,
+        Self::Reserved,
+        Self::Pinned,
+        Self::Held,
+        Self::Fetching,
+        Self::Writing,
+        Self::Stuck,
+    ];
+}
+
+const RANKS: usize = Rank::ALL.len();
+
+/// Why memory is wanted, which decides what may be evicted for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Need {
+    /// A thread cannot go on without it: anything.
+    Demand,
+    /// A prefetch: nothing that is kept, in use, or not used yet.
+    Prefetch,
+    /// Nobody needs it yet: as for a prefetch, but spares are left as they are.
+    Cleaning,
+}
+
+/// A line's place in the queues.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct QueueEntry {
+    pub rank: Rank,
+    pub since_ns: u64,
+    pub bytes: usize,
+}
+
+/// A line that was chosen, as it stood then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Victim {
+    pub since_ns: u64,
+    pub line: LineId,
+    pub bytes: usize,
+}
+
+/// Every line that uses memory, by rank and then by age.
+#[derive(Default)]
+pub(crate) struct Queues {
+    lines: [BTreeSet<Victim>; RANKS],
+    bytes: [usize; RANKS],
+    split_writes: usize,
+}
+
+impl Queues {
+    pub fn update(&mut self, line: LineId, old: Option<QueueEntry>, new: Option<QueueEntry>) {
+        if let Some(QueueEntry { rank, since_ns, bytes }) = old {
+            self.lines[rank as usize].remove(&Victim { since_ns, line, bytes });
+            self.bytes[rank as usize] -= bytes;
+            self.split_writes -= usize::from(rank == Rank::Writing && bytes < LINE_BYTES);
+        }
+        if let Some(QueueEntry { rank, since_ns, bytes }) = new {
+            self.lines[rank as usize].insert(Victim { since_ns, line, bytes });
+            self.bytes[rank as usize] += bytes;
+            self.split_writes += usize::from(rank == Rank::Writing && bytes < LINE_BYTES);
+        }
+    }
+
+    pub fn bytes(&self, rank: Rank) -> usize {
+        self.bytes[rank as usize]
+    }
+
+    pub fn split_writes(&self) -> usize {
+        self.split_writes
+    }
+
+    pub fn surplus_split_line(&self, most_lines: usize) -> Option<Victim> {
+        let lines = &self.lines[Rank::Split as usize];
+        lines.first().copied().filter(|_| lines.len() >= most_lines)
+    }
+
+    /// The lines of some ranks, each oldest first.
+    pub fn lines(&self, ranks: &[Rank]) -> Vec<LineId> {
+        ranks.iter().flat_map(|&rank| &self.lines[rank as usize]).map(|victim| victim.line).collect()
+    }
+
+    /// The line to evict for `need`. `None` means that waiting is better, or all that is allowed.
+    pub fn victim(&self, need: Need, capacity_bytes: usize, now_ns: u64) -> Option<Victim> {
+        let oldest = |rank: Rank, age_ns: u64| {
+            self.lines[rank as usize].first().copied().filter(|line| now_ns.saturating_sub(line.since_ns) >= age_ns)
+        };
+        let ordinary = |age_ns| [Rank::Ordinary, Rank::Split].into_iter().filter_map(|rank| oldest(rank, age_ns)).min();
+        let above_floor =
+            self.bytes(Rank::Ordinary) + self.bytes(Rank::Split) > (capacity_bytes / 4).min(MAX_FLOOR_BYTES);
+
+        let cheap = (oldest(Rank::Spare, 0).filter(|_| need != Need::Cleaning))
+            .or_else(|| oldest(Rank::Prefetched, ABANDONED_NS))
+            .or_else(|| oldest(Rank::Stuck, RETRY_NS))
+            .or_else(|| ordinary(if above_floor { GRACE_NS } else { FLOOR_NS }));
+        // A write-back in flight, or the end of a grace, will soon give room at less cost than any of the rest.
+        if cheap.is_some() || need != Need::Demand || above_floor || self.bytes(Rank::Writing) > 0 {
+            return cheap;
+        }
+        (oldest(Rank::Prefetched, GRACE_NS))
+            .or_else(|| oldest(Rank::Reserved, GRACE_NS))
+            .or_else(|| oldest(Rank::Held, LAPSED_NS))
+            .or_else(|| oldest(Rank::Pinned, GRACE_NS))
+            .or_else(|| ordinary(GRACE_NS))
+            .or_else(|| oldest(Rank::Held, GRACE_NS))
+            .or_else(|| oldest(Rank::Stuck, GRACE_NS))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CAPACITY_BYTES: usize = 16 * LINE_BYTES;
+    const SOON_NS: u64 = 2 * GRACE_NS;
+
+    /// Line `i` has the `i`th rank, and all are equally old.
+    fn queues(ranks: &[Rank]) -> Queues {
+        let mut queues = Queues::default();
+        for (index, &rank) in ranks.iter().enumerate() {
+            queues.update(LineId::new(index), None, Some(QueueEntry { rank, since_ns: 0, bytes: LINE_BYTES }));
+        }
+        queues
+    }
+
+    fn victim(ranks: &[Rank], need: Need, now_ns: u64) -> Option<Rank> {
+        queues(ranks).victim(need, CAPACITY_BYTES, now_ns).map(|victim| ranks[victim.line.index()])
+    }
+
+    #[test]
+    fn spares_go_first_but_cleaning_makes_more() {
+        let ranks = [Rank::Ordinary, Rank::Spare];
+        assert_eq!(victim(&ranks, Need::Demand, FLOOR_NS), Some(Rank::Spare));
+        assert_eq!(victim(&ranks, Need::Cleaning, FLOOR_NS), Some(Rank::Ordinary));
+    }
+
+    #[test]
+    fn a_prefetch_takes_nothing_in_use_or_not_yet_used() {
+        let ranks = [Rank::Held, Rank::Pinned, Rank::Prefetched, Rank::Fetching];
+        assert_eq!(victim(&ranks, Need::Prefetch, SOON_NS), None);
+        assert_eq!(victim(&ranks, Need::Prefetch, ABANDONED_NS), Some(Rank::Prefetched));
+    }
+
+    #[test]
+    fn a_reserved_line_is_never_taken_for_abandoned() {
+        assert_eq!(victim(&[Rank::Reserved], Need::Prefetch, 100 * ABANDONED_NS), None);
+        assert_eq!(victim(&[Rank::Reserved, Rank::Ordinary], Need::Demand, ABANDONED_NS), Some(Rank::Ordinary));
+        assert_eq!(victim(&[Rank::Reserved, Rank::Held], Need::Demand, SOON_NS), Some(Rank::Reserved));
+    }
+
+    #[test]
+    fn a_demand_takes_a_held_line_last_and_never_within_its_grace() {
+        assert_eq!(victim(&[Rank::Held, Rank::Pinned], Need::Demand, SOON_NS), Some(Rank::Pinned));
+        assert_eq!(victim(&[Rank::Held, Rank::Writing], Need::Demand, SOON_NS), None);
+        assert_eq!(victim(&[Rank::Held], Need::Demand, SOON_NS), Some(Rank::Held));
+        assert_eq!(victim(&[Rank::Held], Need::Demand, GRACE_NS - 1), None);
+    }
+
+    #[test]
+    fn an_old_hold_yields_to_a_resident() {
+        assert_eq!(victim(&[Rank::Pinned, Rank::Held], Need::Demand, LAPSED_NS), Some(Rank::Held));
+        assert_eq!(victim(&[Rank::Pinned, Rank::Held], Need::Prefetch, LAPSED_NS), None);
+    }
+
+    #[test]
+    fn faults_keep_a_little_room_from_kept_lines_while_they_use_it() {
+        let ranks = [Rank::Pinned, Rank::Split];
+        assert_eq!(victim(&ranks, Need::Demand, SOON_NS), Some(Rank::Pinned));
+        assert_eq!(victim(&ranks, Need::Demand, FLOOR_NS), Some(Rank::Split));
+    }
+}

@@ -1,0 +1,50 @@
+//! Failed write-backs. One ends the job, unless a sync is there to report it to the program.
+
+use farside_store::Unreachable;
+
+use crate::sys::{self, Lock};
+
+#[derive(Default)]
+pub(crate) struct Failures(Lock<Syncs>);
+
+#[derive(Default)]
+struct Syncs {
+    running: usize,
+    /// The latest failed write-back, and when it failed.
+    failure: Option<(Unreachable, u64)>,
+    /// When a sync last returned an error.
+    reported_ns: u64,
+}
+
+impl Syncs {
+    fn failure_since(&self, since_ns: u64) -> Option<Unreachable> {
+        self.failure.as_ref().filter(|(_, failed_ns)| *failed_ns >= since_ns).map(|(error, _)| error.clone())
+    }
+}
+
+impl Failures {
+    pub fn begin_sync(&self) {
+        self.0.lock().running += 1;
+    }
+
+    pub fn any_since(&self, since_ns: u64) -> bool {
+        self.0.lock().failure_since(since_ns).is_some()
+    }
+
+    /// The result of a sync that began at `since_ns`.
+    pub fn end_sync(&self, since_ns: u64) -> Result<(), Unreachable> {
+        let mut syncs = self.0.lock();
+        syncs.running -= 1;
+        let Some(error) = syncs.failure_since(since_ns) else { return Ok(()) };
+        syncs.reported_ns = sys::now_ns();
+        Err(error)
+    }
+
+    /// Hands the failure of a write-back to the running syncs. Returns false if the program would not hear of it, as
+    /// no sync is running and none has failed since the write was sent.
+    pub fn report(&self, error: &Unreachable, sent_ns: u64) -> bool {
+        let mut syncs = self.0.lock();
+        syncs.failure = Some((error.clone(), sys::now_ns()));
+        syncs.running > 0 || sent_ns < syncs.reported_ns
+    }
+}

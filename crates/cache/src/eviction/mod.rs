@@ -1,0 +1,284 @@
+//! Making room, and the pacing of write-back.
+//!
+//! Each thread pays for the memory that it takes: afterwards it unmaps an old line, if the reserve of free and spare
+//! memory is low, and sends it on its own lane. So dirty lines are cleaned at exactly the rate at which their room is
+//! needed, a little before it is, and never more than a small window at a time. Lines that are freed in the meantime
+//! are never written.
+
+pub mod failures;
+pub mod returned;
+
+use std::ptr;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use farside_abi::LINE_BYTES;
+use farside_critical::SpinWait;
+use farside_store::{Class, Op, Unreachable};
+
+use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, narrow, page_range};
+use crate::budget::footprint::most_split_lines;
+use crate::budget::queue::{Need, Rank, Victim};
+use crate::budget::{Attempts, Budget, Frame, SPARSE_SLOTS};
+use crate::config::Config;
+use crate::eviction::failures::Failures;
+use crate::eviction::returned::Returned;
+use crate::lanes::{Lanes, Purpose};
+use crate::lines::{LineGuard, Lines};
+use crate::protocol::{Backing, Event, State};
+use crate::stats::Counters;
+use crate::table::Table;
+
+/// The most write-back that one lane has in flight: enough to keep two lenders busy while the thread fills a line.
+const MAX_WINDOW_BYTES: usize = 3 * LINE_BYTES;
+/// The unit in which a new line's zeros are left out of its write-back.
+const BLOCK_PAGES: usize = 16;
+/// Room for new metadata is made in steps of this size. Less is left to the slack.
+const METADATA_STEP_BYTES: usize = 128 << 10;
+/// How long a prefetch waits for write-backs to free a frame.
+const PREFETCH_WAIT_NS: u64 = 2_000_000;
+/// How long a demand finds nothing to evict, with no write in flight, before it gives up.
+const STUCK_NS: u64 = 10_000_000_000;
+
+/// Gets memory from the budget, by evicting lines if need be.
+pub(crate) struct Evictor {
+    pub(crate) returned: Returned,
+    pub(crate) failures: Failures,
+    /// Metadata that has been announced, and for which no room has been made yet.
+    expected_bytes: AtomicUsize,
+    pub(crate) config: &'static Config,
+    pub(crate) counters: &'static Counters,
+    pub(crate) table: Table,
+    pub(crate) budget: &'static Budget,
+    pub(crate) lanes: &'static Lanes,
+    pub(crate) lines: &'static Lines,
+}
+
+impl Evictor {
+    pub(crate) fn new(config: &'static Config, lines: &'static Lines, lanes: &'static Lanes) -> Self {
+        let &Lines { counters, table, budget, .. } = lines;
+        Self {
+            returned: Returned::default(),
+            failures: Failures::default(),
+            expected_bytes: AtomicUsize::new(0),
+            config,
+            counters,
+            table,
+            budget,
+            lanes,
+            lines,
+        }
+    }
+
+    /// A full frame. Only a prefetch can be declined.
+    pub(crate) fn take_frame(&'static self, need: Need) -> Option<Frame> {
+        self.make_room(need, 0, |attempts| attempts.frame())
+    }
+
+    /// Charges memory that the caller is about to touch, evicting lines until it fits.
+    pub(crate) fn charge(&'static self, bytes: usize) {
+        self.make_room(Need::Demand, bytes, |attempts| attempts.charge(bytes).then_some(()));
+    }
+
+    /// Evicts lines for `bytes` of ordinary memory that the caller is about to take for metadata, so that it need not
+    /// wait for the next measure to be counted. The caller holds no lock of the cache's but, once watching, the space's.
+    pub fn expect_metadata(&'static self, bytes: usize) {
+        let expected_bytes = &self.expected_bytes;
+        expected_bytes.fetch_add(bytes, Relaxed);
+        while expected_bytes.fetch_update(Relaxed, Relaxed, |bytes| bytes.checked_sub(METADATA_STEP_BYTES)).is_ok() {
+            self.charge(METADATA_STEP_BYTES);
+            self.budget.give_up(METADATA_STEP_BYTES);
+        }
+    }
+
+    /// Evicts split lines until there may be one more, with its page table. If the oldest cannot be evicted, as when a device
+    /// has pinned it, the fault goes ahead all the same, and the next one tries another line.
+    pub(crate) fn make_room_to_split(&'static self) {
+        let mut wait = SpinWait::default();
+        while let Some(victim) = self.budget.surplus_split_line(most_split_lines(self.config.budget_bytes)) {
+            let is_dirty = self.lines.line(victim.line).state() == State::DirtyPages;
+            if is_dirty && self.is_window_full() {
+                self.lanes.help_writes(&mut wait);
+            } else if !self.evict_victim(victim) {
+                return;
+            }
+        }
+    }
+
+    /// Evicts until `take` succeeds. Pooled frames are given up if `loose_bytes` more do not fit beside them.
+    fn make_room<T>(
+        &'static self,
+        need: Need,
+        loose_bytes: usize,
+        take: impl Fn(&mut Attempts) -> Option<T>,
+    ) -> Option<T> {
+        let (mut attempts, mut wait) = (self.budget.attempts(), SpinWait::default());
+        loop {
+            if let Some(taken) = take(&mut attempts) {
+                return Some(taken);
+            }
+            if self.free_some(need, loose_bytes) {
+                continue;
+            }
+            let is_writing = self.budget.bytes_in(&[Rank::Writing]) > 0;
+            match (need, wait.waited_ns()) {
+                (Need::Demand, STUCK_NS..) if !is_writing => self.end_if_all_is_stuck(),
+                (Need::Demand, _) => {}
+                (_, ..PREFETCH_WAIT_NS) if is_writing => {}
+                _ => return None,
+            }
+            self.lanes.own().poll();
+            self.lanes.help_writes(&mut wait);
+        }
+    }
+
+    /// Takes one step towards more free memory. Returns false if there is none to take but waiting.
+    pub(crate) fn free_some(&'static self, need: Need, loose_bytes: usize) -> bool {
+        if !self.lines.is_intercepting() {
+            self.lines.start_intercepting(&self.lines.lock_layout());
+            return true;
+        }
+        let lacks_idle_lines = || self.budget.victim(Need::Prefetch).is_none();
+        if self.budget.trim_pool(loose_bytes) || self.returned.free_oldest(lacks_idle_lines) {
+            return true;
+        }
+        let Some(victim) = self.budget.victim(need) else { return false };
+        self.budget.note_shortage();
+        let is_dirty = matches!(self.lines.line(victim.line).state(), State::Dirty | State::DirtyPages);
+        if is_dirty && !self.config.pacing {
+            self.clean_everything();
+        } else if is_dirty && self.is_window_full() {
+            return false;
+        }
+        self.evict_victim(victim)
+    }
+
+    /// What a cache without pacing does when it runs out of clean lines.
+    fn clean_everything(&'static self) {
+        for id in self.budget.lines(&[Rank::Ordinary, Rank::Split]).into_iter().take(SPARSE_SLOTS / 2) {
+            if self.lanes.own().write_back_bytes() < self.budget.capacity_bytes() {
+                self.evict(id, |line| matches!(line.state(), State::Dirty | State::DirtyPages));
+            }
+        }
+    }
+
+    /// Refills the reserve by a step or two. Whoever has taken memory calls this, once nobody is waiting for it.
+    pub(crate) fn clean_ahead(&'static self) {
+        if self.config.pacing && !self.budget.fits_locally() && self.lines.is_intercepting() {
+            while !self.is_window_full() && self.budget.victim_ahead().is_some_and(|victim| self.evict_victim(victim)) {
+            }
+        }
+    }
+
+    /// Whether this thread has as much write-back in flight as it may.
+    pub(crate) fn is_window_full(&self) -> bool {
+        let lane = self.lanes.own();
+        let window_bytes = (self.budget.capacity_bytes() / 16).clamp(LINE_BYTES, MAX_WINDOW_BYTES);
+        // A split line's write-back needs a page table too, in its slot.
+        let most_split_writes = (most_split_lines(self.config.budget_bytes) / 4).min(SPARSE_SLOTS / 2);
+        let is_full = || lane.write_back_bytes() >= window_bytes || self.budget.split_writes() >= most_split_writes;
+        is_full() && {
+            lane.poll();
+            is_full()
+        }
+    }
+
+    /// Returns false if the line cannot be evicted now; it is then the last to be tried again.
+    fn evict_victim(&'static self, victim: Victim) -> bool {
+        let is_unchanged = |line: &LineGuard| line.queue_entry().is_some_and(|now| now.since_ns == victim.since_ns);
+        if self.evict(victim.line, is_unchanged) {
+            return true;
+        }
+        let mut line = self.lines.line(victim.line);
+        let is_stuck = is_unchanged(&line);
+        if is_stuck {
+            line.touch();
+        }
+        !is_stuck
+    }
+
+    /// Takes a line one step towards using no memory, if `agreed` once it is locked. A dirty line's write-back goes on
+    /// this thread's lane.
+    pub(crate) fn evict(&'static self, id: LineId, agreed: impl FnOnce(&LineGuard) -> bool) -> bool {
+        let mut lane = self.lanes.own().lock();
+        let mut line = self.lines.line(id);
+        let was_whole = matches!(line.state(), State::Clean | State::Dirty);
+        if !agreed(&line) || !line.fire(Event::Evict) {
+            return false;
+        }
+        if was_whole {
+            line.was_evicted_in_use = line.holds > 0;
+        }
+        match line.state() {
+            State::WritingLine | State::WritingPages => {
+                let (place, start) =
+                    (line.place(), line.frame.as_ref().expect("dirty bytes move into a frame").start());
+                let is_new = line.machine().backing == Backing::Zero;
+                // SAFETY: only a whole line can be dirty before its first write-back, and it is in its frame.
+                let pages = if is_new { unsafe { written_blocks(start) } } else { line.pages().dirty };
+                for run in pages.runs() {
+                    let range = page_range(start, &run);
+                    let from = ptr::slice_from_raw_parts(range.start as *const u8, range.len());
+                    let op = Op::Write { offset: place.offset + narrow(range.start - start), from };
+                    let purpose = Purpose::write_back(range.len(), move |result| self.written(id, result));
+                    line.writes += 1;
+                    // SAFETY: a line that is being written back keeps its frame, unmapped, until every part is done.
+                    line.ticket = unsafe { lane.submit(place.slab, Class::WriteBack, op, purpose) };
+                }
+                drop(line);
+                lane.flush();
+            }
+            // A frame of zeros is not worth keeping.
+            State::Staged if line.machine().backing != Backing::Stored => line.must(Event::Evict),
+            _ => {}
+        }
+        true
+    }
+
+    /// Takes in one completed part of a line's write-back. A failure ends the job, unless a sync reports it.
+    fn written(&self, id: LineId, result: Result<(), Unreachable>) {
+        let mut line = self.lines.line(id);
+        line.writes -= 1;
+        if let Err(error) = result {
+            line.failure = Some(Box::new(error));
+        }
+        if line.writes > 0 {
+            return;
+        }
+        let Some(error) = line.failure.take() else { return line.must(Event::Written) };
+        let sent_ns = line.queue_entry().map_or(0, |queue_entry| queue_entry.since_ns);
+        if !self.failures.report(&error, sent_ns) {
+            self.config.end_job(&error);
+        }
+        line.must(Event::WriteFailed);
+    }
+
+    /// Ends the job if no line can leave, and no memory can therefore be had.
+    fn end_if_all_is_stuck(&self) {
+        let stuck_bytes = self.budget.bytes_in(&[Rank::Stuck]);
+        if stuck_bytes > 0 && stuck_bytes == self.budget.bytes_in(&Rank::ALL) {
+            self.config.end_with(
+                farside_abi::EXIT_REFUSED,
+                "all of the job's local memory has to stay local: it is pinned for a device (io_uring_register, direct \
+                 I/O, RDMA), or holds a robust mutex or a futex that is in use. Give the job a larger --local-memory",
+            );
+        }
+    }
+}
+
+/// The blocks of a line that are not all zeros, as a new slab's are; or, so that there is a write to complete, its first
+/// page. A line that is full of data costs one look at each block.
+///
+/// # Safety
+/// A whole line at `start` is readable, and does not change meanwhile.
+unsafe fn written_blocks(start: usize) -> PageSet {
+    // SAFETY: passed on to the caller.
+    let words = unsafe { std::slice::from_raw_parts(start as *const u64, LINE_BYTES / 8) };
+    let mut pages = PageSet::default();
+    for (first, block) in (0..LINE_PAGES).step_by(BLOCK_PAGES).zip(words.chunks(BLOCK_PAGES * PAGE_BYTES / 8)) {
+        if block.chunks(16).any(|words| words.iter().fold(0, |bits, word| bits | word) != 0) {
+            pages.insert(first..first + BLOCK_PAGES);
+        }
+    }
+    if pages == PageSet::default() { PageSet::from(0..1) } else { pages }
+}

@@ -1,0 +1,516 @@
+//! Lanes: each thread's way to the lenders, and the waiting that goes with it.
+//!
+//! A lane is a store channel behind a lock. Its thread does the socket work, but anyone who needs one of its requests
+//! to complete may *pump* it, so a thread that sleeps with requests in flight holds nobody up. Whoever pumps also
+//! runs the callbacks of the completed requests. Lanes know nothing of lines.
+//!
+//! Lanes are bounded, and with them a job's connections and its records of requests. The program's threads have one
+//! each while there are cores for them, and share them beyond that. Our own threads never share: no fault waits behind
+//! the program's requests.
+
+pub mod prefetch_window;
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::fmt;
+use std::io;
+use std::ptr;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use farside_critical::SpinWait;
+use farside_store::{Channel, Class, Completion, Op, Request, Slab, Store, Unreachable};
+
+use crate::budget::footprint::socket_share_bytes;
+use crate::config::Config;
+use crate::lanes::prefetch_window::{PrefetchWindow, window_bytes};
+use crate::stats::Counters;
+use crate::sys::{self, Guard, Lock};
+
+/// The longest that a lane's thread sleeps with the lane locked and its signals blocked.
+const SLEEP: Duration = Duration::from_millis(1);
+/// A request in flight has some 700 bytes of records here and in the store, whose tables never shrink. So each core may
+/// have one for every this many bytes of the budget, within these limits.
+const BUDGET_BYTES_A_REQUEST: usize = 16 << 10;
+const FEWEST_REQUESTS: usize = 256;
+const MOST_REQUESTS: usize = 8192;
+
+/// The most threads that serve faults.
+pub(crate) const MAX_HANDLERS: usize = 24;
+/// The fault handlers, the janitor and the thread that tidies sectors.
+const MOST_OWN_THREADS: usize = MAX_HANDLERS + 2;
+
+/// The most lanes that a job has on a machine with this many cores.
+pub const fn most_lanes(cores: usize) -> usize {
+    program_lanes(cores) + MOST_OWN_THREADS
+}
+
+/// A thread for each core, and the one that started them.
+const fn program_lanes(cores: usize) -> usize {
+    cores + 1
+}
+
+thread_local! {
+    static OWN: Cell<Option<&'static Lane>> = const { Cell::new(None) };
+}
+
+type Callback = Box<dyn FnOnce(Ticket, Result<(), Unreachable>) + Send>;
+
+/// What a request is, and what is to be done when it completes. Callbacks run with the lane locked, before the ticket is done.
+#[derive(Default)]
+pub(crate) struct Purpose {
+    is_write: bool,
+    /// What it takes of its lane's window of write-backs. Only such a request may fail without ending the job.
+    write_back_bytes: usize,
+    callback: Option<Callback>,
+}
+
+impl Purpose {
+    pub fn read(then: impl FnOnce(Ticket) + Send + 'static) -> Self {
+        Self { callback: Some(Box::new(|ticket, _| then(ticket))), ..Self::default() }
+    }
+
+    pub fn write(then: impl FnOnce() + Send + 'static) -> Self {
+        Self { is_write: true, ..Self::read(|_| then()) }
+    }
+
+    /// Part of an evicted line, which is not empty.
+    pub fn write_back(bytes: usize, then: impl FnOnce(Result<(), Unreachable>) + Send + 'static) -> Self {
+        Self { is_write: true, write_back_bytes: bytes, callback: Some(Box::new(|_, result| then(result))) }
+    }
+}
+
+/// Counts the requests that have completed under one token.
+struct Slot {
+    completed: AtomicU64,
+    token: u64,
+    lane: &'static Lane,
+}
+
+/// A request in flight.
+#[derive(Clone, Copy, Default)]
+pub struct Ticket {
+    slot: Option<&'static Slot>,
+    completed_before: u64,
+}
+
+impl Ticket {
+    /// A ticket that is done from the start.
+    pub const DONE: Ticket = Ticket { slot: None, completed_before: 0 };
+
+    /// Whether it has completed: one load. It does not poll.
+    #[inline]
+    pub fn is_done(self) -> bool {
+        self.slot.is_none_or(|slot| slot.completed.load(Acquire) != self.completed_before)
+    }
+
+    /// Flushes and pumps its lane until it has completed. The time counts as a stall.
+    #[inline]
+    pub fn wait(self) {
+        if let Some(slot) = self.slot.filter(|_| !self.is_done()) {
+            let _stall = slot.lane.lanes.counters.stall();
+            self.finish();
+        }
+    }
+
+    /// Like `wait`, for callers that count their own stalls.
+    pub(crate) fn finish(self) {
+        let mut wait = SpinWait::default();
+        while !self.is_done() {
+            self.pump(&mut wait);
+        }
+    }
+
+    /// Pumps its lane for a moment.
+    pub(crate) fn pump(self, wait: &mut SpinWait) {
+        let Some(&Slot { lane, token, .. }) = self.slot else { return };
+        // Whoever sleeps on a lane keeps it locked, so only a thread that has it to itself does.
+        if lane.is_own() && lane.threads.load(Relaxed) == 1 {
+            let mut guard = lane.lock();
+            if !self.is_done() {
+                guard.hurry(token);
+                guard.wait();
+            }
+        } else {
+            if let Some(mut guard) = lane.try_lock() {
+                guard.hurry(token);
+                guard.flush();
+                guard.poll();
+            }
+            if !self.is_done() {
+                wait.pause();
+            }
+        }
+    }
+}
+
+impl PartialEq for Ticket {
+    fn eq(&self, other: &Self) -> bool {
+        let slot = |ticket: &Self| ticket.slot.map(ptr::from_ref);
+        slot(self) == slot(other) && self.completed_before == other.completed_before
+    }
+}
+
+impl fmt::Debug for Ticket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Ticket").field("is_done", &self.is_done()).finish()
+    }
+}
+
+struct Token {
+    slot: &'static Slot,
+    purpose: Option<Purpose>,
+    /// The room that it takes in the window of prefetches.
+    window_bytes: usize,
+}
+
+struct Inner {
+    channel: Channel,
+    /// Prefetches for which the window had no room, oldest first.
+    waiting: VecDeque<Request>,
+    tokens: Vec<Token>,
+    free_tokens: Vec<usize>,
+    completions: Vec<Completion>,
+    /// Reads are queued, and the next ones will be sent in the same round.
+    has_open_round: bool,
+}
+
+/// A thread's way to the lenders.
+pub struct Lane {
+    inner: Lock<Inner>,
+    lanes: &'static Lanes,
+    /// It is for the program's threads, not for one of ours.
+    is_for_program: bool,
+    threads: AtomicUsize,
+    requests: AtomicUsize,
+    most_requests: usize,
+    writes: AtomicUsize,
+    write_back_bytes: AtomicUsize,
+    /// How many lines its threads have reserved.
+    pub(crate) reservations: AtomicUsize,
+    /// Set by every poll, and cleared by the janitor to find lanes that nobody tends.
+    was_polled: AtomicBool,
+    next: OnceLock<&'static Lane>,
+}
+
+impl Lane {
+    /// Locks the lane and blocks signals, for a batch of calls. Touch no far address, wait for no ticket and call
+    /// nothing of `Cache` but its look-ups while the guard lives.
+    pub fn lock(&'static self) -> LaneGuard {
+        LaneGuard { lane: self, inner: self.inner.lock() }
+    }
+
+    /// Queues a read, once the lane has room for another request.
+    ///
+    /// # Safety
+    /// The operation's memory is not far, and stays valid and untouched until the ticket is done.
+    pub unsafe fn read(&'static self, slab: Slab, class: Class, op: Op) -> Ticket {
+        self.wait_for_room();
+        // SAFETY: passed on to the caller.
+        unsafe { self.lock().read(slab, class, op) }
+    }
+
+    /// Sends what is queued.
+    pub fn flush(&'static self) {
+        self.lock().flush();
+    }
+
+    /// Takes in the replies that have come.
+    pub fn poll(&'static self) {
+        if self.is_busy() {
+            self.lock().poll();
+        }
+    }
+
+    /// A drain of scattered stores is a request for each, and nothing else bounds their number.
+    pub(crate) fn wait_for_room(&'static self) {
+        let mut stall = None;
+        while self.requests.load(Relaxed) >= self.most_requests {
+            stall.get_or_insert_with(|| self.lanes.counters.stall());
+            let mut guard = self.lock();
+            if let Some(oldest) = guard.inner.waiting.front().filter(|_| guard.inner.channel.in_flight() == 0) {
+                let token = oldest.token;
+                guard.hurry(token);
+            }
+            guard.wait();
+        }
+    }
+
+    fn is_own(&self) -> bool {
+        OWN.get().is_some_and(|own| ptr::eq(own, self))
+    }
+
+    pub(crate) fn is_busy(&self) -> bool {
+        self.requests.load(Relaxed) > 0
+    }
+
+    pub(crate) fn is_writing(&self) -> bool {
+        self.writes.load(Relaxed) > 0
+    }
+
+    pub(crate) fn write_back_bytes(&self) -> usize {
+        self.write_back_bytes.load(Relaxed)
+    }
+
+    /// Whether it has been polled since the last call.
+    pub(crate) fn take_was_polled(&self) -> bool {
+        self.was_polled.swap(false, Relaxed)
+    }
+
+    /// Sends and receives what it can, unless someone else is at it.
+    pub(crate) fn tend(&'static self) {
+        if let Some(mut guard) = self.try_lock() {
+            guard.flush();
+            guard.poll();
+        }
+    }
+
+    fn try_lock(&'static self) -> Option<LaneGuard> {
+        Some(LaneGuard { lane: self, inner: self.inner.try_lock()? })
+    }
+}
+
+/// A locked lane.
+pub struct LaneGuard {
+    lane: &'static Lane,
+    inner: Guard<'static, Inner>,
+}
+
+impl LaneGuard {
+    /// Queues a read.
+    ///
+    /// # Safety
+    /// The operation's memory is not far, and stays valid and untouched until the ticket is done.
+    pub unsafe fn read(&mut self, slab: Slab, class: Class, op: Op) -> Ticket {
+        // SAFETY: passed on to the caller.
+        unsafe { self.submit(slab, class, op, Purpose::default()) }
+    }
+
+    /// Sends what is queued.
+    pub fn flush(&mut self) {
+        self.inner.has_open_round = false;
+        self.admit_waiting();
+        self.inner.channel.flush();
+    }
+
+    /// Takes in the replies that have come.
+    pub fn poll(&mut self) {
+        let Inner { channel, completions, .. } = &mut *self.inner;
+        channel.poll(completions);
+        self.complete_all();
+    }
+
+    /// Sends what is queued, and waits a moment for a completion.
+    pub(crate) fn wait(&mut self) {
+        let Inner { channel, completions, .. } = &mut *self.inner;
+        channel.flush();
+        channel.wait(completions, SLEEP);
+        self.complete_all();
+    }
+
+    /// # Safety
+    /// As for `read`.
+    pub(crate) unsafe fn submit(&mut self, slab: Slab, class: Class, op: Op, purpose: Purpose) -> Ticket {
+        let (lane, inner) = (self.lane, &mut *self.inner);
+        let index = inner.free_tokens.pop().unwrap_or_else(|| {
+            let slot =
+                Box::leak(Box::new(Slot { completed: AtomicU64::new(0), token: inner.tokens.len() as u64, lane }));
+            inner.tokens.push(Token { slot, purpose: None, window_bytes: 0 });
+            inner.tokens.len() - 1
+        });
+        lane.requests.fetch_add(1, Relaxed);
+        if purpose.is_write {
+            lane.writes.fetch_add(1, Relaxed);
+        } else if !std::mem::replace(&mut inner.has_open_round, true) {
+            farside_sampler::count(farside_sampler::Cost::FetchRounds);
+        }
+        if purpose.write_back_bytes > 0 {
+            lane.write_back_bytes.fetch_add(purpose.write_back_bytes, Relaxed);
+        }
+        let request = Request { slab, class, op, token: index as u64 };
+        inner.tokens[index].purpose = Some(purpose);
+        inner.tokens[index].window_bytes = window_bytes(&request);
+        if self.lane.lanes.prefetch_window.admit(&request) {
+            // SAFETY: passed on to the caller.
+            unsafe { inner.channel.submit(request) };
+        } else {
+            inner.waiting.push_back(request);
+        }
+        inner.tokens[index].ticket()
+    }
+
+    /// The writes that are in flight now.
+    pub(crate) fn writes(&self) -> impl Iterator<Item = Ticket> {
+        let is_write = |token: &&Token| token.purpose.as_ref().is_some_and(|purpose| purpose.is_write);
+        self.inner.tokens.iter().filter(is_write).map(Token::ticket)
+    }
+
+    fn complete_all(&mut self) {
+        self.lane.was_polled.store(true, Relaxed);
+        self.inner.has_open_round = false;
+        let mut completions = std::mem::take(&mut self.inner.completions);
+        completions.drain(..).for_each(|completion| self.complete(completion));
+        self.inner.completions = completions;
+        if self.admit_waiting() {
+            self.inner.channel.flush();
+        }
+    }
+
+    /// Queues the waiting prefetches that now fit in the window, and says whether there were any.
+    fn admit_waiting(&mut self) -> bool {
+        let Inner { channel, waiting, .. } = &mut *self.inner;
+        let count = waiting.len();
+        while let Some(request) = waiting.pop_front_if(|request| self.lane.lanes.prefetch_window.admit(request)) {
+            // SAFETY: its submitter has validated its memory until it is done.
+            unsafe { channel.submit(request) };
+        }
+        waiting.len() < count
+    }
+
+    /// Queues a request that somebody needs now, if it is waiting for the window.
+    fn hurry(&mut self, token: u64) {
+        let Inner { channel, waiting, .. } = &mut *self.inner;
+        // SAFETY: its submitter has validated its memory until it is done.
+        self.lane.lanes.prefetch_window.hurry(waiting, token, |request| unsafe { channel.submit(request) });
+    }
+
+    fn complete(&mut self, Completion { token, result }: Completion) {
+        let (lane, inner) = (self.lane, &mut *self.inner);
+        let index = usize::try_from(token).expect("a token is an index");
+        let token = &mut inner.tokens[index];
+        let purpose = token.purpose.take().expect("a request completes once");
+        if let (Err(error), 0) = (&result, purpose.write_back_bytes) {
+            lane.lanes.config.end_job(error);
+        }
+        if purpose.is_write {
+            lane.writes.fetch_sub(1, Relaxed);
+        }
+        lane.lanes.prefetch_window.release(token.window_bytes);
+        if let Some(callback) = purpose.callback {
+            callback(token.ticket(), result);
+        }
+        if purpose.write_back_bytes > 0 {
+            lane.write_back_bytes.fetch_sub(purpose.write_back_bytes, Relaxed);
+        }
+        token.slot.completed.fetch_add(1, Release);
+        lane.requests.fetch_sub(1, Relaxed);
+        inner.free_tokens.push(index);
+    }
+}
+
+impl Token {
+    fn ticket(&self) -> Ticket {
+        Ticket { slot: Some(self.slot), completed_before: self.slot.completed.load(Relaxed) }
+    }
+}
+
+/// All lanes, in a list that only grows.
+pub(crate) struct Lanes {
+    first: OnceLock<&'static Lane>,
+    /// Held while a thread chooses its lane.
+    choosing: Lock<()>,
+    /// Frees a lane when its thread ends. A Rust thread-local's destructor would call the far allocator.
+    exit_key: libc::pthread_key_t,
+    prefetch_window: PrefetchWindow,
+    store: Arc<Store>,
+    cores: usize,
+    config: &'static Config,
+    counters: &'static Counters,
+}
+
+impl Lanes {
+    pub fn new(
+        store: Arc<Store>,
+        cores: usize,
+        config: &'static Config,
+        counters: &'static Counters,
+    ) -> io::Result<Self> {
+        extern "C" fn at_thread_exit(_: *mut libc::c_void) {
+            if let Some(lane) = OWN.take() {
+                lane.threads.fetch_sub(1, Relaxed);
+            }
+        }
+        let (mut exit_key, prefetch_window) = (0, PrefetchWindow::new(socket_share_bytes(config.budget_bytes)));
+        // SAFETY: `exit_key` outlives the call.
+        match unsafe { libc::pthread_key_create(&mut exit_key, Some(at_thread_exit)) } {
+            0 => Ok(Self {
+                first: OnceLock::new(),
+                choosing: Lock::new(()),
+                exit_key,
+                prefetch_window,
+                store,
+                cores,
+                config,
+                counters,
+            }),
+            error => Err(io::Error::from_raw_os_error(error)),
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &'static Lane> {
+        std::iter::successors(self.first.get().copied(), |lane| lane.next.get().copied())
+    }
+
+    /// This thread's lane.
+    #[inline]
+    pub fn own(&'static self) -> &'static Lane {
+        OWN.get().unwrap_or_else(|| self.take_lane())
+    }
+
+    #[cold]
+    fn take_lane(&'static self) -> &'static Lane {
+        let _choosing = self.choosing.lock();
+        // A signal handler may have taken one for this thread in the meantime.
+        if let Some(lane) = OWN.get() {
+            return lane;
+        }
+        let is_for_program = !sys::is_own_thread();
+        let kind = || self.iter().filter(|lane| lane.is_for_program == is_for_program);
+        let must_share = is_for_program && kind().count() >= program_lanes(self.cores);
+        let emptiest = kind().min_by_key(|lane| lane.threads.load(Relaxed));
+        let lane = emptiest.filter(|lane| must_share || lane.threads.load(Relaxed) == 0).unwrap_or_else(|| {
+            let end = self.iter().last().map_or(&self.first, |last| &last.next);
+            end.get_or_init(|| Box::leak(Box::new(self.new_lane(is_for_program))))
+        });
+        lane.threads.fetch_add(1, Relaxed);
+        OWN.set(Some(lane));
+        // SAFETY: the key is valid, and its value is never read; it only has to be other than null.
+        unsafe { libc::pthread_setspecific(self.exit_key, ptr::from_ref(lane).cast()) };
+        lane
+    }
+
+    fn new_lane(&'static self, is_for_program: bool) -> Lane {
+        let channel = self.store.channel();
+        let inner = Inner {
+            channel,
+            waiting: VecDeque::new(),
+            tokens: vec![],
+            free_tokens: vec![],
+            completions: vec![],
+            has_open_round: false,
+        };
+        let requests = self.config.budget_bytes / BUDGET_BYTES_A_REQUEST / self.cores;
+        Lane {
+            inner: Lock::new(inner),
+            lanes: self,
+            // Tables grow by doubling.
+            most_requests: 1 << requests.clamp(FEWEST_REQUESTS, MOST_REQUESTS).ilog2(),
+            is_for_program,
+            threads: AtomicUsize::new(0),
+            requests: AtomicUsize::new(0),
+            writes: AtomicUsize::new(0),
+            write_back_bytes: AtomicUsize::new(0),
+            reservations: AtomicUsize::new(0),
+            was_polled: AtomicBool::new(false),
+            next: OnceLock::new(),
+        }
+    }
+
+    /// Moves everyone's writes along, for a thread that needs one of them to complete and does not know which.
+    pub(crate) fn help_writes(&self, wait: &mut SpinWait) {
+        self.iter().filter(|lane| lane.is_writing()).for_each(Lane::tend);
+        wait.pause();
+    }
+}

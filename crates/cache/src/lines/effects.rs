@@ -1,0 +1,273 @@
+//! The effects of transitions that move, copy or drop a line's memory.
+
+use std::ops::Range;
+
+use farside_abi::LINE_BYTES;
+
+use super::{LineGuard, Lines, Pages};
+use crate::address::{LINE_PAGES, PAGE_BYTES, PageSet, page_range};
+use crate::protocol::{Event, Intent, State};
+use crate::stats::Counter;
+use crate::sys;
+
+impl LineGuard<'_> {
+    /// Makes sure that a staged line has a fingerprint. That costs a third as much just after its bytes have arrived.
+    pub fn take_fingerprint(&mut self) {
+        let start = self.frame.as_ref().expect("a staged line has a frame").start();
+        // SAFETY: a staged line's frame is full, and nobody else knows it.
+        self.fingerprint.get_or_insert_with(|| unsafe { fingerprint_of(start) });
+    }
+
+    pub(super) fn move_in(&mut self) {
+        let frame = self.frame.take().expect("the line is in a frame");
+        let split = self.record.pages.as_mut().map(|split| {
+            split.mapped = split.dirty;
+            split.dirty
+        });
+        for run in split.unwrap_or(PageSet::ALL).runs() {
+            // SAFETY: nothing of a line is mapped while it is in a frame.
+            unsafe {
+                self.lines.move_or_copy(&page_range(frame.start(), &run), page_range(self.id.start(), &run).start)
+            };
+        }
+        self.mapped_at = self.lines.forks.now();
+        self.lines.budget.return_slot(frame);
+    }
+
+    pub(super) fn copy_in(&mut self, pages: &Range<usize>, bytes: &[u8], intent: Intent) {
+        assert_eq!(bytes.len(), pages.len() * PAGE_BYTES);
+        let split = self.record.pages.get_or_insert_default();
+        split.mapped.insert(pages.clone());
+        if intent == Intent::Write {
+            split.dirty.insert(pages.clone());
+        }
+        self.touch();
+        let range = page_range(self.id.start(), pages);
+        // SAFETY: the pages are this line's, and `bytes` is as long as they are.
+        unsafe { self.lines.userfault.copy(bytes.as_ptr() as usize, &range, intent == Intent::Write) };
+        self.mapped_at = self.lines.forks.now();
+    }
+
+    /// Whether a forked child has shared its memory. That will not move as it is, and may no longer be one huge page.
+    fn was_inherited(&self) -> bool {
+        self.lines.forks.any_since(self.filled_at)
+    }
+
+    /// Moves some of the line's pages to the same offsets from `to`. The error is the number of bytes that did move.
+    ///
+    /// # Safety
+    /// The pages are mapped, and dirty or in a whole line. Nothing is mapped at their destination.
+    unsafe fn try_move(&self, pages: &Range<usize>, to: usize) -> Result<(), usize> {
+        let (from, to) = (page_range(self.id.start(), pages), page_range(to, pages).start);
+        let (mut moved_bytes, mut tried_at, mut failures) = (0, 0, 0);
+        loop {
+            let rest = from.start + moved_bytes..from.end;
+            // SAFETY: passed on to the caller.
+            let Err(bytes) = (unsafe { self.lines.userfault.try_move(&rest, to + moved_bytes) }) else { return Ok(()) };
+            moved_bytes += bytes;
+            // Each tick of the clock copies the process once at most, so two failures in a row may be its doing.
+            let now = self.lines.forks.now();
+            failures = if std::mem::replace(&mut tried_at, now) == now { failures + 1 } else { 1 };
+            if !self.was_inherited() || failures > 2 {
+                return Err(moved_bytes);
+            }
+            // A write fault makes a page ours alone again. It must not come to our own handlers, which need this lock.
+            // As when a line is mapped, its fingerprint catches a store that slips past the protection.
+            self.lines.userfault.set_protected(&(from.start + moved_bytes..from.end), false);
+            let holes = PageSet::ALL.without(&sys::resident_pages(self.id));
+            for run in PageSet::from(pages.clone()).without(&holes).runs() {
+                let _ = sys::populate(&page_range(self.id.start(), &run));
+            }
+        }
+    }
+
+    /// Notes that bytes which the lenders lack have been unmapped for a moment, from `time` on. A fork may have missed them.
+    pub fn note_absence(&mut self, time: u64) {
+        if self.lines.forks.any_since(time) {
+            self.invalidated_until = self.lines.forks.now();
+        }
+    }
+
+    pub(super) fn move_out_dirty(&mut self) -> bool {
+        self.is_stuck = self.wires > 0 || !self.move_out(self.pages().dirty);
+        if self.is_stuck {
+            self.requeue(None);
+        }
+        !self.is_stuck
+    }
+
+    /// Only a move tells us that no device is still writing to the pages, so writable ones are never just copied.
+    fn move_out(&mut self, all_pages: PageSet) -> bool {
+        let frozen = self.lines.restrictions.frozen(self.id);
+        if self.is_ceded() || frozen.is_device_held {
+            return false;
+        }
+        let (lines, start, frame) = (self.lines, self.id.start(), self.lines.budget.slot());
+        let began_at = lines.forks.now();
+        let pages = all_pages.without(&frozen.pages);
+        for run in pages.runs() {
+            // SAFETY: the pages are this line's, and the slot is empty.
+            let Err(moved_bytes) = (unsafe { self.try_move(&run, frame.start()) }) else { continue };
+            let unmoved = PageSet::from(run.start + moved_bytes / PAGE_BYTES..LINE_PAGES);
+            for run in pages.without(&unmoved).runs() {
+                // SAFETY: these pages have just left, and nothing else maps a locked line.
+                unsafe { lines.move_or_copy(&page_range(frame.start(), &run), page_range(start, &run).start) };
+                self.note_absence(began_at);
+            }
+            lines.budget.release(frame, 0);
+            return false;
+        }
+        // SAFETY: those pages are mapped, and nothing has moved to their places in the slot.
+        unsafe { frozen.move_to_frame(lines.userfault, all_pages, frame.start()) };
+        if all_pages == PageSet::ALL {
+            self.drop_page_table();
+        }
+        self.frame = Some(frame);
+        true
+    }
+
+    /// A huge page takes its page table along when it moves, but small pages leave an empty one behind. That would take
+    /// memory, and split the next huge page.
+    fn drop_page_table(&self) {
+        // SAFETY: all of the line's pages have just been moved away, and nothing else maps a locked line.
+        unsafe { sys::drop_pages(&self.id.range()) };
+    }
+
+    /// Whether none of these dirty pages is pinned. They are moved out and back again to find out.
+    pub fn would_move(&mut self, pages: PageSet) -> bool {
+        let began_at = self.lines.forks.now();
+        // A move also fails if a stray read has mapped zeros in the empty frame, and the failure clears those away.
+        if !(0..2).any(|_| self.move_out(pages)) {
+            return false;
+        }
+        let frame = self.frame.take().expect("moved out");
+        for run in pages.runs() {
+            // SAFETY: these pages have just left, and nothing else maps a locked line.
+            unsafe {
+                self.lines.move_or_copy(&page_range(frame.start(), &run), page_range(self.id.start(), &run).start)
+            };
+        }
+        self.note_absence(began_at);
+        self.lines.budget.release(frame, 0);
+        true
+    }
+
+    pub(super) fn move_out_clean(&mut self) -> bool {
+        let began_at = self.lines.forks.now();
+        if !self.move_out(PageSet::ALL) {
+            return false;
+        }
+        // SAFETY: the line is in its frame, which nobody else knows.
+        let is_clean =
+            Some(unsafe { fingerprint_of(self.frame.as_ref().expect("moved out").start()) }) == self.fingerprint;
+        if !is_clean {
+            self.move_in();
+            self.note_absence(began_at);
+        }
+        is_clean
+    }
+
+    pub(super) fn verify(&mut self) -> bool {
+        self.fill_holes(PageSet::ALL);
+        let frozen = self.lines.restrictions.frozen(self.id);
+        if frozen.hidden != PageSet::default() {
+            return false;
+        }
+        // SAFETY: the line is mapped, without holes, and stays so while it is locked. If it is still clean it is
+        // write-protected; a device's write that races with the reading came after the sync began.
+        self.state() == State::Clean && Some(unsafe { fingerprint_of(self.id.start()) }) == self.fingerprint
+    }
+
+    /// Frees a whole line's bytes, and keeps its huge page for another line if it can.
+    pub(super) fn unmap_whole(&mut self) {
+        if self.is_ceded() {
+            // SAFETY: the line's bytes are dead.
+            return unsafe { sys::drop_pages(&self.id.range()) };
+        }
+        let (lines, frame) = (self.lines, self.lines.budget.slot());
+        // SAFETY: the slot is empty, and the line's bytes are dead.
+        unsafe {
+            if lines.is_intercepting()
+                && !self.was_inherited()
+                && lines.userfault.try_move(&self.id.range(), frame.start()).is_ok()
+            {
+                self.drop_page_table();
+                return lines.budget.recycle(frame);
+            }
+            sys::drop_pages(&self.id.range());
+        }
+        lines.budget.release(frame, LINE_BYTES);
+    }
+
+    pub(super) fn unmap_pages(&mut self, next: State) {
+        let Some(split) = self.record.pages.take() else { return };
+        // SAFETY: the pages are clean, or dead; dirty ones have been moved out. Dropping the whole line frees its page
+        // table too, which would split the next huge page moved here.
+        unsafe { sys::drop_pages(&self.id.range()) };
+        let moved = if next == State::WritingPages { split.dirty } else { PageSet::default() };
+        self.lines.budget.refund(split.mapped.without(&moved).bytes());
+        self.record.pages =
+            (next == State::WritingPages).then(|| Box::new(Pages { mapped: PageSet::default(), ..*split }));
+    }
+
+    pub(super) fn drop_frame(&mut self) {
+        self.was_retired = false;
+        if std::mem::take(&mut self.is_prefetched) {
+            self.lines.counters.add(Counter::PrefetchWasted, LINE_BYTES);
+        }
+        match (self.frame.take(), self.record.pages.take()) {
+            (Some(frame), Some(split)) => self.lines.budget.release(frame, split.dirty.bytes()),
+            (Some(frame), None) if self.was_inherited() => self.lines.budget.release(frame, LINE_BYTES),
+            (Some(frame), None) => self.lines.budget.recycle(frame),
+            (None, _) => {}
+        }
+    }
+
+    /// Fills with zeros the mapped pages among `pages` that the program has dropped behind our back, as the kernel
+    /// would have.
+    pub fn fill_holes(&mut self, pages: PageSet) {
+        for hole in pages.without(&sys::resident_pages(self.id)).runs() {
+            let whole = self.state() == State::Clean;
+            self.fire_on(Event::Write, if whole { 0..LINE_PAGES } else { hole.clone() }, &[]);
+            for page in page_range(self.id.start(), &hole).step_by(PAGE_BYTES) {
+                // SAFETY: the page is this line's, and counts as dirty.
+                unsafe { self.lines.userfault.map_zeros(page) };
+            }
+        }
+    }
+
+    /// Makes a ceded line read as zeros, and says whether it is one.
+    pub fn drop_if_ceded(&self) -> bool {
+        if self.is_ceded() {
+            // SAFETY: the caller has freed its bytes.
+            unsafe { sys::drop_pages(&self.id.range()) };
+        }
+        self.is_ceded()
+    }
+}
+
+impl Lines {
+    /// Moves pages, and copies those that will not move. Afterwards nothing is mapped at `from`.
+    ///
+    /// # Safety
+    /// Both ranges are the cache's, nothing is mapped at `to`, and nothing writes to `from`.
+    pub(super) unsafe fn move_or_copy(&self, from: &Range<usize>, to: usize) {
+        // SAFETY: passed on to the caller.
+        unsafe {
+            if let Err(moved) = self.userfault.try_move(from, to) {
+                self.userfault.copy(from.start + moved, &(to + moved..to + from.len()), true);
+                sys::drop_pages(from);
+            }
+        }
+    }
+}
+
+/// A CRC-64 of a line: it changes with any write within eight bytes, and misses one in 2^64 of the others.
+///
+/// # Safety
+/// A whole line at `start` is mapped, and does not change meanwhile.
+unsafe fn fingerprint_of(start: usize) -> u64 {
+    // SAFETY: passed on to the caller.
+    let bytes = unsafe { std::slice::from_raw_parts(start as *const u8, LINE_BYTES) };
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, bytes)
+}

@@ -1,0 +1,415 @@
+//! Each line's locked record, and the one place where [`protocol`](crate::protocol)'s effects are carried out.
+//! Nothing here waits, allocates budget or uses the network.
+
+mod effects;
+pub mod fork_clock;
+pub mod passthrough;
+pub mod references;
+
+use std::io;
+use std::ops::{Deref, DerefMut, Range};
+use std::sync::atomic::AtomicBool;
+
+use farside_abi::LINE_BYTES;
+use farside_store::Unreachable;
+
+use crate::address::{FAR_LINES, LINE_PAGES, LineId, PAGE_BYTES, PageSet, page_range};
+use crate::budget::queue::{QueueEntry, Rank};
+use crate::budget::{Budget, Frame};
+use crate::lanes::Ticket;
+use crate::lines::fork_clock::ForkClock;
+use crate::protocol::{Backing, Effect, Event, Intent, Line, State};
+use crate::readahead::{Churn, Heat};
+use crate::recalls::Recalls;
+use crate::restrictions::Restrictions;
+use crate::stats::{Counter, Counters};
+use crate::sys::{self, Guard, Lock, SetOnce, Userfault, ZeroedArray};
+use crate::table::{Home, Place, Summary, Table};
+
+const CHUNK_LINES: usize = 128;
+
+/// The pages of a split line.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Pages {
+    pub mapped: PageSet,
+    /// Writable, or being written back.
+    pub dirty: PageSet,
+}
+
+/// All that is known of one line.
+#[derive(Default)]
+pub(crate) struct Record {
+    line: Line,
+    place: Option<Place>,
+    queue_entry: Option<QueueEntry>,
+    pages: Option<Box<Pages>>,
+    /// Of its bytes, while it is clean or staged. A clean line always has one.
+    fingerprint: Option<u64>,
+    /// Its bytes, while it is staged or being written back.
+    pub frame: Option<Frame>,
+    /// Its latest fetch or write-back.
+    pub ticket: Ticket,
+    /// How many requests of its write-back are in flight.
+    pub writes: u32,
+    /// Why one of them failed.
+    pub failure: Option<Box<Unreachable>>,
+    pub holds: u32,
+    pub reservations: u32,
+    /// Threads that are waiting to map some of it. It takes no drain meanwhile, or they might wait for ever.
+    pub waiters: u32,
+    /// Those of them that want all of it.
+    pub whole_waiters: u32,
+    /// It was prefetched, and has not been used since.
+    pub is_prefetched: bool,
+    /// It has been retired since it was last fetched.
+    pub was_retired: bool,
+    /// When it was last mapped whole, it was evicted although it was held: the tiles want more than there is.
+    pub was_evicted_in_use: bool,
+    /// Its faults have turned a drain away since it was last fetched whole. Those stores were made in place, by faults
+    /// that turn the next drain away, and so on for as long as the line stays in pages.
+    pub is_contested: bool,
+    /// While it has any, its dirty pages stay mapped.
+    pub wires: u32,
+    /// It would not move out when that was last tried.
+    pub is_stuck: bool,
+    /// By the clock of [forks](fork_clock): when it last got memory, when any of it was last mapped, and the time up to
+    /// which forks can no longer read it from the lenders.
+    filled_at: u64,
+    pub mapped_at: u64,
+    pub invalidated_until: u64,
+    pub heat: Heat,
+    pub churn: Churn,
+    pub recalls: Recalls,
+}
+
+type Chunk = [Lock<Record>; CHUNK_LINES];
+
+/// The proof that a thread holds [`Lines::lock_layout`].
+pub(crate) struct Layout(());
+
+/// A locked line.
+pub(crate) struct LineGuard<'a> {
+    lines: &'a Lines,
+    pub id: LineId,
+    record: Guard<'a, Record>,
+}
+
+/// The state of every line, and its mapping.
+pub struct Lines {
+    /// The records of all lines that were ever committed.
+    chunks: ZeroedArray<SetOnce<Chunk>, { FAR_LINES / CHUNK_LINES }>,
+    layout: Box<Lock<Layout>>,
+    /// Missing pages are ours to fill: see [`passthrough`].
+    intercepting: AtomicBool,
+    /// A device may be holding clean pages, to read them.
+    has_devices: AtomicBool,
+    pub(crate) forks: ForkClock,
+    pub(crate) counters: &'static Counters,
+    pub(crate) table: Table,
+    pub(crate) budget: &'static Budget,
+    pub(crate) restrictions: &'static Restrictions,
+    pub(crate) userfault: &'static Userfault,
+}
+
+impl Lines {
+    pub(crate) fn new(
+        counters: &'static Counters,
+        table: Table,
+        budget: &'static Budget,
+        restrictions: &'static Restrictions,
+        userfault: &'static Userfault,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            chunks: ZeroedArray::new()?,
+            layout: Box::new(Lock::new(Layout(()))),
+            intercepting: AtomicBool::new(false),
+            has_devices: AtomicBool::new(false),
+            forks: ForkClock::default(),
+            counters,
+            table,
+            budget,
+            restrictions,
+            userfault,
+        })
+    }
+
+    /// Locks a line that has been committed at some time.
+    pub(crate) fn line(&self, id: LineId) -> LineGuard<'_> {
+        LineGuard { lines: self, id, record: self.record(id).expect("the line was never committed").lock() }
+    }
+
+    pub(crate) fn line_if_ever_committed(&self, id: LineId) -> Option<LineGuard<'_>> {
+        Some(LineGuard { lines: self, id, record: self.record(id)?.lock() })
+    }
+
+    /// Locks a line without waiting, as a forked child must: whoever held the lock is not in that process.
+    pub(crate) fn try_line(&self, id: LineId) -> Option<LineGuard<'_>> {
+        Some(LineGuard { lines: self, id, record: self.record(id)?.try_lock()? })
+    }
+
+    /// Locks the line that holds an address, if it is committed.
+    pub(crate) fn line_at(&self, address: usize) -> Option<LineGuard<'_>> {
+        self.line_if_ever_committed(LineId::of(address)?).filter(|line| line.state() != State::Vacant)
+    }
+
+    /// The line or the page around an address, if it is mapped at the moment. Otherwise an empty range.
+    pub fn mapped_around(&self, address: usize) -> Range<usize> {
+        let around = |bytes: usize| address & !(bytes - 1)..(address | (bytes - 1)) + 1;
+        let has_page = |line: LineGuard| line.pages().mapped.contains(address % LINE_BYTES / PAGE_BYTES);
+        match self.table.home(address) {
+            Home::Mapped => around(LINE_BYTES),
+            _ if self.line_at(address).is_some_and(has_page) => around(PAGE_BYTES),
+            _ => address..address,
+        }
+    }
+
+    /// Keeps lines from being committed, freed or moved while the guard lives.
+    pub(crate) fn lock_layout(&self) -> Guard<'_, Layout> {
+        self.layout.lock()
+    }
+
+    /// Makes sure that a line has a record, and first tells `make_room` what that takes.
+    pub(crate) fn prepare(&self, _: &Layout, id: LineId, make_room: impl FnOnce(usize)) {
+        let chunk = &self.chunks[id.index() / CHUNK_LINES];
+        if chunk.get().is_none() {
+            make_room(size_of::<Chunk>());
+            chunk.set(Box::new(std::array::from_fn(|_| Lock::default())));
+        }
+    }
+
+    fn record(&self, id: LineId) -> Option<&Lock<Record>> {
+        Some(&self.chunks[id.index() / CHUNK_LINES].get()?[id.index() % CHUNK_LINES])
+    }
+}
+
+impl LineGuard<'_> {
+    pub fn machine(&self) -> Line {
+        self.line
+    }
+
+    pub fn state(&self) -> State {
+        self.line.state
+    }
+
+    pub fn place(&self) -> Place {
+        self.place.expect("a line that is not vacant has a place")
+    }
+
+    pub fn queue_entry(&self) -> Option<QueueEntry> {
+        self.queue_entry
+    }
+
+    pub fn is_pinned(&self) -> bool {
+        self.place.is_some_and(|place| self.lines.table.object(place.object).is_pinned())
+    }
+
+    /// Which pages are mapped and which are dirty, whether the line is whole or split.
+    pub fn pages(&self) -> Pages {
+        match self.state() {
+            State::Clean => Pages { mapped: PageSet::ALL, dirty: PageSet::default() },
+            State::Dirty => Pages { mapped: PageSet::ALL, dirty: PageSet::ALL },
+            State::WritingLine => Pages { mapped: PageSet::default(), dirty: PageSet::ALL },
+            _ => self.pages.as_deref().copied().unwrap_or_default(),
+        }
+    }
+
+    pub fn is_ceded(&self) -> bool {
+        self.lines.restrictions.is_ceded(self.id)
+    }
+
+    /// Maps the line whole, if that takes no memory and no waiting, and says whether it now is.
+    pub fn try_map(&mut self, intent: Intent) -> bool {
+        match (self.state(), intent) {
+            (State::Staged, _) => {
+                if std::mem::take(&mut self.is_prefetched) {
+                    self.lines.counters.add(Counter::PrefetchUsed, LINE_BYTES);
+                }
+                self.fire(Event::Map(intent))
+            }
+            (State::Clean, Intent::Write) => self.fire(Event::Write),
+            (state, _) => matches!(state, State::Clean | State::Dirty),
+        }
+    }
+
+    /// The time up to which forks are invalidated by an event that changes the lenders' bytes.
+    fn invalidates(&self, event: Event, now: u64) -> u64 {
+        match (event, self.state()) {
+            (Event::Evict | Event::Snapshot, _) | (_, State::Clean | State::Dirty) => self.mapped_at,
+            (Event::Discard | Event::Decommit, _) if self.machine().backing != Backing::Stored => 0,
+            _ => now,
+        }
+    }
+
+    /// Commits a vacant line to a place that holds `backing`.
+    pub fn commit(&mut self, place: Place, backing: Backing) {
+        self.place = Some(place);
+        self.line.backing = backing;
+        self.must(Event::Commit);
+    }
+
+    /// Fires an event that the caller has seen to be possible.
+    pub fn must(&mut self, event: Event) {
+        assert!(self.fire(event), "{event:?} cannot happen to {:?}", self.line);
+    }
+
+    /// Fires an event. Returns false if it cannot happen now, or if one of its effects failed.
+    pub fn fire(&mut self, event: Event) -> bool {
+        self.fire_on(event, 0..LINE_PAGES, &[])
+    }
+
+    /// Fires an event that concerns only some pages. To map them, the caller has charged them and passes their bytes.
+    pub fn fire_on(&mut self, event: Event, pages: Range<usize>, bytes: &[u8]) -> bool {
+        if matches!(event, Event::Evict | Event::BeginDrain) {
+            self.dirty_pages_that_devices_may_read();
+        }
+        let Some((next, effects)) = self.line.on(event) else { return false };
+        let (lines, range) = (self.lines, page_range(self.id.start(), &pages));
+        let (was_whole, drains) = (matches!(self.state(), State::Clean | State::Dirty), self.line.drains);
+        let invalidates = if next.epoch == self.line.epoch { 0 } else { self.invalidates(event, lines.forks.now()) };
+        if !lines.forks.may_invalidate(invalidates) {
+            return false;
+        }
+        if self.queue_entry.is_none() {
+            self.filled_at = lines.forks.now();
+        }
+        for &effect in effects {
+            match effect {
+                Effect::Publish => self.publish(next),
+                Effect::Bump => self.bump(),
+                Effect::Admit => lines.table.admit_sectors(self.id),
+                Effect::MoveIn => self.move_in(),
+                Effect::MoveInChecked => {
+                    self.take_fingerprint();
+                    self.move_in();
+                }
+                Effect::Protect => lines.userfault.set_protected(&range, true),
+                Effect::Verify | Effect::MoveOutClean => {
+                    if !(if effect == Effect::Verify { self.verify() } else { self.move_out_clean() }) {
+                        self.fire(Event::Write);
+                        return false;
+                    }
+                }
+                Effect::CopyIn(intent) => self.copy_in(&pages, bytes, intent),
+                Effect::Unprotect => {
+                    if let Some(split) = &mut self.record.pages {
+                        split.dirty.insert(pages.clone());
+                    }
+                    lines.userfault.set_protected(&range, false);
+                }
+                Effect::MoveOutDirty => {
+                    if !self.move_out_dirty() {
+                        return false;
+                    }
+                }
+                Effect::Unmap if was_whole => self.unmap_whole(),
+                Effect::Unmap => self.unmap_pages(next.state),
+                Effect::DropFrame => self.drop_frame(),
+            }
+        }
+        // A failed write-back may have reached the lenders in any part.
+        let invalidates = if event == Event::WriteFailed { lines.forks.now() } else { invalidates };
+        self.invalidated_until = self.invalidated_until.max(invalidates);
+        if next.drains != drains {
+            lines.table.object(self.place().object).count_drains(drains, next.drains);
+        }
+        self.line = next;
+        true
+    }
+
+    fn publish(&mut self, next: Line) {
+        self.fingerprint.take_if(|_| !matches!(next.state, State::Staged | State::Clean));
+        self.is_stuck &= matches!(next.state, State::Dirty | State::DirtyPages);
+        self.line = next;
+        let place = self.place.filter(|_| next.state != State::Vacant);
+        self.lines.table.publish(self.id, Summary::new(place, next.home()));
+        // Before any byte is writable, so that a sync that follows a write finds the line in the queues.
+        self.requeue(None);
+    }
+
+    pub fn bump(&self) {
+        self.lines.table.bump(self.id);
+        self.lines.table.object(self.place().object).bump();
+    }
+
+    /// Makes the line the newest of its rank.
+    pub fn touch(&mut self) {
+        self.requeue(Some(sys::now_ns()));
+    }
+
+    /// Brings the line's place in the queues up to date. Unless told its age, it is new if its rank is.
+    pub fn requeue(&mut self, since_ns: Option<u64>) {
+        let old = self.queue_entry;
+        let new = self.rank().map(|rank| {
+            let unchanged_ns = old.filter(|old| old.rank == rank).map(|old| old.since_ns);
+            QueueEntry { rank, since_ns: since_ns.or(unchanged_ns).unwrap_or_else(sys::now_ns), bytes: self.bytes() }
+        });
+        if new != old {
+            self.lines.budget.requeue(self.id, old, new);
+            self.queue_entry = new;
+        }
+    }
+
+    fn rank(&self) -> Option<Rank> {
+        Some(match self.state() {
+            State::Vacant | State::Absent | State::Shared | State::Recalling => return None,
+            _ if self.is_ceded() => return None,
+            State::Fetching => Rank::Fetching,
+            State::WritingLine | State::WritingPages => Rank::Writing,
+            State::Staged if self.waiters > 0 => Rank::Held,
+            State::Staged if self.is_prefetched && self.reservations + self.holds > 0 => Rank::Reserved,
+            State::Staged if self.is_prefetched => Rank::Prefetched,
+            State::Staged => Rank::Spare,
+            State::Dirty | State::DirtyPages if self.is_stuck => Rank::Stuck,
+            State::CleanPages | State::DirtyPages => Rank::Split,
+            State::Clean | State::Dirty if self.holds > 0 => Rank::Held,
+            State::Clean | State::Dirty if self.is_pinned() => Rank::Pinned,
+            State::Clean | State::Dirty => Rank::Ordinary,
+        })
+    }
+
+    fn bytes(&self) -> usize {
+        match self.state() {
+            State::CleanPages | State::DirtyPages => self.pages().mapped.bytes(),
+            State::WritingPages => self.pages().dirty.bytes(),
+            _ => LINE_BYTES,
+        }
+    }
+
+    /// Gives this line's bytes and place to the vacant line `to`, for `realloc`. The line is whole or absent, with
+    /// nothing in flight, and the program knows neither address at the moment.
+    pub fn relocate(&mut self, to: &mut Self) {
+        let line = self.line;
+        assert!(matches!(line.state, State::Absent | State::Staged | State::Clean | State::Dirty) && line.drains == 0);
+        if matches!(line.state, State::Clean | State::Dirty) {
+            // SAFETY: nothing is mapped in a vacant line, and nobody writes to an object while it is reallocated.
+            unsafe { self.lines.move_or_copy(&self.id.range(), to.id.start()) };
+        }
+        if line.state == State::Clean {
+            self.lines.userfault.set_protected(&to.id.range(), true);
+        }
+        (to.place, to.frame, to.is_prefetched) =
+            (self.place, self.frame.take(), std::mem::take(&mut self.is_prefetched));
+        (to.fingerprint, to.filled_at) = (self.fingerprint, self.filled_at);
+        let now = self.lines.forks.now();
+        (to.mapped_at, to.invalidated_until, self.invalidated_until) = (now, now, now);
+        let next_epoch = |side: &Self| side.line.epoch.wrapping_add(1);
+        to.publish(Line { epoch: next_epoch(to), ..line });
+        self.publish(Line { epoch: next_epoch(self), ..Line::default() });
+        to.bump();
+        self.bump();
+    }
+}
+
+impl Deref for LineGuard<'_> {
+    type Target = Record;
+
+    fn deref(&self) -> &Record {
+        &self.record
+    }
+}
+
+impl DerefMut for LineGuard<'_> {
+    fn deref_mut(&mut self) -> &mut Record {
+        &mut self.record
+    }
+}

@@ -1,0 +1,77 @@
+//! The start of a job, while all that it has allocated fits in its budget.
+//!
+//! A fault of ours costs two wake-ups more than the kernel's. So at first the kernel fills missing pages itself, and
+//! every committed line simply counts as dirty and is charged in full, touched or not. A job that never outgrows its
+//! budget runs like a local one. The first shortage, or the first sync, starts the *watch*, for good: from then on
+//! missing pages are ours, and lines that were never touched are known as zeros.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+use farside_abi::LINE_BYTES;
+
+use crate::address::{FAR_LINES, LineId, PageSet, addresses};
+use crate::lines::{Layout, Lines};
+use crate::protocol::Event;
+use crate::sys;
+
+const MAX_MARGIN_BYTES: usize = 64 << 20;
+
+impl Lines {
+    pub(crate) fn is_intercepting(&self) -> bool {
+        self.intercepting.load(Acquire)
+    }
+
+    /// Charges lines that are about to be committed and left to the kernel. If they do not fit it starts the watch,
+    /// and returns false.
+    pub(crate) fn charge_passthrough(&self, layout: &Layout, bytes: usize) -> bool {
+        if self.is_intercepting() {
+            return false;
+        }
+        // Untouched lines hide what the rest of the process uses from our measure, so that needs a wider margin here.
+        let margin_bytes = (self.budget.capacity_bytes() / 16).min(MAX_MARGIN_BYTES);
+        if self.budget.attempts().charge(bytes + margin_bytes) {
+            self.budget.refund(margin_bytes);
+            return true;
+        }
+        self.start_intercepting(layout);
+        false
+    }
+
+    /// Zeroes lines that are the kernel's to fill, with one flush for them all.
+    pub(crate) fn discard_passthrough(&self, lines: &Range<usize>) {
+        if !lines.is_empty() {
+            // SAFETY: the caller has freed these bytes.
+            unsafe { sys::drop_pages(&addresses(lines)) };
+            lines.clone().filter_map(|index| self.line_at(LineId::new(index).start())).for_each(|line| line.bump());
+        }
+    }
+
+    /// Starts the watch, unless it has started. The caller holds the layout, so no line is committed or freed meanwhile.
+    pub(crate) fn start_intercepting(&self, _layout: &Layout) {
+        if self.is_intercepting() {
+            return;
+        }
+        let is_untouched = |id: LineId| sys::resident_pages(id) == PageSet::default();
+        let mut untouched = Vec::new();
+        for id in self.budget.all_lines() {
+            if is_untouched(id) {
+                untouched.push(id);
+            } else {
+                // A mapped line has no holes. If this fails, their faults mend them one by one.
+                let _ = sys::populate(&id.range());
+            }
+        }
+        // This waits for the kernel's faults in progress, so a line that is untouched afterwards stays so.
+        let far = addresses(&(0..FAR_LINES));
+        self.userfault.watch(&far).unwrap_or_else(|error| sys::broken("intercept faults on far memory", &error));
+        for id in untouched {
+            let mut line = self.line(id);
+            if is_untouched(id) {
+                line.must(Event::Reclaim);
+                self.budget.refund(LINE_BYTES);
+            }
+        }
+        self.intercepting.store(true, Release);
+    }
+}

@@ -1,0 +1,88 @@
+//! Pages that the kernel refers to, or touches where it cannot wait for a fault to be served.
+//!
+//! | The kernel | Example | The cache |
+//! |---|---|---|
+//! | pins the page | `O_DIRECT`, an `io_uring` buffer | finds that the page will not move, so its line stays |
+//! | only counts a reference | `MSG_ZEROCOPY`, `vmsplice` | cannot see that. Once [told](Lines::expect_references), it reuses no page |
+//! | keeps the address | a robust or priority-inheritance mutex | keeps the page writable while it has a [`Wire`] |
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::SeqCst;
+
+use farside_abi::LINE_BYTES;
+
+use crate::address::{LineId, PAGE_BYTES, PageSet, page_range};
+use crate::lines::{LineGuard, Lines};
+use crate::protocol::{Event, State};
+use crate::sys;
+
+/// A page stays mapped and writable while this lives, unless the program frees or protects it.
+#[must_use]
+pub struct Wire(&'static Lines, LineId);
+
+impl Drop for Wire {
+    fn drop(&mut self) {
+        let mut line = self.0.line(self.1);
+        line.wires -= 1;
+        if line.wires == 0 && std::mem::take(&mut line.is_stuck) {
+            line.requeue(None);
+        }
+    }
+}
+
+impl LineGuard<'_> {
+    /// The clean pages of a split line are normally just dropped, pinned or not. With devices about they must prove that
+    /// they can move, as dirty ones do.
+    pub(crate) fn dirty_pages_that_devices_may_read(&mut self) {
+        if matches!(self.state(), State::CleanPages | State::DirtyPages) && self.lines.has_devices.load(SeqCst) {
+            for run in self.pages().mapped.without(&self.pages().dirty).runs() {
+                self.fire_on(Event::Write, run, &[]);
+            }
+        }
+    }
+}
+
+impl Lines {
+    /// Wires the page of an address, if that is committed. Whatever else of its line is dirty stays local with it.
+    pub fn wire(&'static self, address: usize) -> Option<Wire> {
+        let mut line = self.line_at(address)?;
+        line.wires += 1;
+        let (wire, page) = (Wire(self, line.id), address % LINE_BYTES / PAGE_BYTES);
+        // A wired line keeps its dirty pages, so it is enough to see the page dirty once.
+        while !(line.pages().mapped.contains(page) && line.pages().dirty.contains(page)) {
+            drop(line);
+            if sys::populate(&page_range(wire.1.start(), &(page..page + 1))).is_err() {
+                return Some(wire);
+            }
+            line = self.line_at(address)?;
+        }
+        drop(line);
+        Some(wire)
+    }
+
+    /// From now on the kernel may refer to any page that has been mapped, for as long as it likes. Memory that leaves a
+    /// line then goes back to the kernel, which frees it with the last reference, and is not used for the next line.
+    pub fn expect_references(&self) {
+        self.budget.stop_recycling();
+    }
+
+    /// From now on a device may also pin clean pages, and expect to read there what the program writes later.
+    pub fn expect_devices(&self) {
+        self.expect_references();
+        self.has_devices.store(true, SeqCst);
+    }
+
+    /// Call it before zeroing part of a line in place. If the kernel may refer to the pages wholly inside that part,
+    /// they are replaced, so that it keeps their old bytes as it would after `munmap`.
+    pub fn replace_referenced_pages(&self, part: &Range<usize>) {
+        let Some(mut line) = (!self.budget.is_recycling()).then(|| self.line_at(part.start)).flatten() else { return };
+        let start = line.id.start();
+        let inside = PageSet::from((part.start - start).div_ceil(PAGE_BYTES)..(part.end - start) / PAGE_BYTES);
+        let pages = inside.without(&PageSet::ALL.without(&line.pages().mapped));
+        for run in pages.runs() {
+            // SAFETY: the caller has given up these bytes.
+            unsafe { sys::drop_pages(&page_range(start, &run)) };
+        }
+        line.fill_holes(pages);
+    }
+}

@@ -1,0 +1,248 @@
+//! Bringing a whole line in: the path that hints and faults share.
+
+mod drain;
+pub mod hints;
+
+use std::ptr;
+use std::sync::atomic::Ordering::Relaxed;
+
+use farside_abi::LINE_BYTES;
+use farside_critical::SpinWait;
+use farside_store::{Class, Op};
+
+use crate::address::LineId;
+use crate::budget::queue::{Need, Rank};
+use crate::budget::{Budget, Frame};
+use crate::config::Config;
+use crate::eviction::Evictor;
+use crate::lanes::{Lanes, Purpose, Ticket};
+use crate::lines::{LineGuard, Lines};
+use crate::protocol::{Backing, Event, Intent, State};
+use crate::sharing::Sharing;
+use crate::stats::{Counter, Counters};
+use crate::table::Table;
+
+/// The line that a thread is waiting for, and the next.
+const FEW_RESERVATIONS: usize = 2;
+
+/// Who asked for a fetch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Cause {
+    Hint,
+    Fault,
+}
+
+/// What became of a wish to fetch a line ahead.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ahead {
+    Started,
+    /// It is local, or zeros, or something is in flight for it.
+    Needless,
+    /// There is no room.
+    Declined,
+}
+
+/// While this lives, a line takes no drain, and a staged copy of it is not given away.
+pub(crate) struct Waiter<'a> {
+    lines: &'a Lines,
+    id: LineId,
+    whole: bool,
+}
+
+impl<'a> Waiter<'a> {
+    /// The line must be unlocked again before the waiter is dropped.
+    pub fn new(lines: &'a Lines, line: &mut LineGuard<'_>, whole: bool) -> Self {
+        line.waiters += 1;
+        line.whole_waiters += u32::from(whole);
+        Self { lines, id: line.id, whole }
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        let mut line = self.lines.line(self.id);
+        line.waiters -= 1;
+        line.whole_waiters -= u32::from(self.whole);
+        line.requeue(None);
+    }
+}
+
+/// Brings whole lines in, heeds loops' hints, and sends their drains.
+pub struct Pager {
+    pub(crate) config: &'static Config,
+    pub(crate) counters: &'static Counters,
+    pub(crate) table: Table,
+    pub(crate) budget: &'static Budget,
+    pub(crate) lanes: &'static Lanes,
+    pub(crate) lines: &'static Lines,
+    pub(crate) evictor: &'static Evictor,
+    pub(crate) sharing: &'static Sharing,
+}
+
+impl Pager {
+    pub(crate) fn new(evictor: &'static Evictor, sharing: &'static Sharing) -> Self {
+        let &Evictor { config, counters, table, budget, lanes, lines, .. } = evictor;
+        Self { config, counters, table, budget, lanes, lines, evictor, sharing }
+    }
+
+    /// Maps a line whole, however long that takes. Returns false if it is not committed, or if it has to stay split
+    /// because a device has pinned a dirty page.
+    pub(crate) fn map_whole(&self, id: LineId, intent: Intent, cause: Cause) -> bool {
+        let (mut waiter, mut wait) = (None, SpinWait::default());
+        loop {
+            let Some(mut line) = self.lines.line_at(id.start()) else { return false };
+            if line.try_map(intent) {
+                return true;
+            }
+            waiter.get_or_insert_with(|| Waiter::new(self.lines, &mut line, true));
+            if std::mem::take(&mut line.is_prefetched) {
+                self.counters.add(Counter::PrefetchLate, LINE_BYTES);
+            }
+            let (machine, ticket) = (line.machine(), line.ticket);
+            drop(line);
+            match machine.state {
+                _ if machine.drains > 0 => self.lanes.help_writes(&mut wait),
+                State::Shared | State::Recalling => self.sharing.recall(id),
+                State::Absent => {
+                    let frame = self.evictor.take_frame(Need::Demand).expect("a demand is never declined");
+                    if machine.backing == Backing::Stored {
+                        self.fetch(id, frame, Class::Demand, intent, cause);
+                    } else {
+                        self.stage_zeros(id, frame);
+                    }
+                }
+                State::CleanPages | State::DirtyPages => {
+                    let is_split = |line: &LineGuard| matches!(line.state(), State::CleanPages | State::DirtyPages);
+                    if !self.evictor.evict(id, is_split) {
+                        if self.lines.line(id).is_stuck {
+                            return false;
+                        }
+                        wait.pause();
+                    }
+                }
+                // Of a split line's write-back this is only the last request.
+                _ if ticket.is_done() => self.lanes.help_writes(&mut wait),
+                _ => ticket.pump(&mut wait),
+            }
+        }
+    }
+
+    /// Starts to fetch a line that nobody needs yet.
+    pub(crate) fn fetch_ahead(&self, id: LineId, intent: Intent, cause: Cause) -> Ahead {
+        let Some(mut line) = self.lines.line_at(id.start()) else { return Ahead::Needless };
+        match line.state() {
+            State::Staged | State::Clean | State::Dirty => {
+                line.is_prefetched = line.state() == State::Staged;
+                line.touch();
+                return Ahead::Needless;
+            }
+            State::Absent | State::CleanPages | State::DirtyPages if line.machine().may_fetch_pages() => {}
+            _ => return Ahead::Needless,
+        }
+        let (is_pinned, state) = (line.is_pinned(), line.state());
+        drop(line);
+        if state != State::Absent {
+            self.evictor.evict(id, |line| line.state() == state && line.waiters == 0);
+        }
+        if state == State::DirtyPages {
+            return Ahead::Needless;
+        }
+        // A pinned object's lines will stay anyway, so they may come all at once.
+        if !is_pinned && !self.has_room_ahead() {
+            return Ahead::Declined;
+        }
+        let Some(frame) = self.evictor.take_frame(Need::Prefetch) else { return Ahead::Declined };
+        if self.fetch(id, frame, Class::Prefetch, intent, cause) { Ahead::Started } else { Ahead::Needless }
+    }
+
+    /// A third of the budget may be on its way. A thread that has a few lines of that gets more only while as many are left
+    /// for the others: their lines would become demands, which go before the prefetches of every job.
+    fn has_room_ahead(&self) -> bool {
+        let ahead_bytes = self.budget.bytes_in(&[Rank::Prefetched, Rank::Reserved, Rank::Fetching]);
+        let left_lines = (self.budget.capacity_bytes() / 3).saturating_sub(ahead_bytes).div_ceil(LINE_BYTES);
+        left_lines > 0 && self.lanes.own().reservations.load(Relaxed) <= left_lines.max(FEW_RESERVATIONS)
+    }
+
+    /// Requests a line into `frame`, unless it has gone another way since the caller looked.
+    fn fetch(&self, id: LineId, frame: Frame, class: Class, intent: Intent, cause: Cause) -> bool {
+        let mut lane = self.lanes.own().lock();
+        let mut line = self.lines.line(id);
+        if !line.fire(Event::Fetch) {
+            self.budget.recycle(frame);
+            return false;
+        }
+        let (place, into) = (line.place(), ptr::slice_from_raw_parts_mut(frame.start() as *mut u8, LINE_BYTES));
+        let op = Op::Read { offset: place.offset, into };
+        (line.is_prefetched, line.is_contested) = (class == Class::Prefetch, false);
+        let lines = self.lines;
+        let purpose = Purpose::read(move |ticket| fetched(lines, id, frame, intent, ticket));
+        // SAFETY: the frame belongs to the request until it completes.
+        line.ticket = unsafe { lane.submit(place.slab, class, op, purpose) };
+        drop(line);
+        lane.flush();
+        self.counters.add(if cause == Cause::Fault { Counter::FaultBytes } else { Counter::LineBytes }, LINE_BYTES);
+        true
+    }
+
+    /// Stages a line that has never been written, unless it has gone another way since the caller looked.
+    pub(crate) fn stage_zeros(&self, id: LineId, frame: Frame) {
+        if !frame.is_zeroed {
+            // SAFETY: the frame is full, and ours alone.
+            unsafe { ptr::write_bytes(frame.start() as *mut u8, 0, LINE_BYTES) };
+        }
+        let mut line = self.lines.line(id);
+        if line.fire(Event::Zeroed) {
+            line.frame = Some(frame);
+        } else {
+            self.budget.recycle(frame);
+        }
+    }
+
+    /// Blocks until the line was not `Unsettled` for a moment, unless it has to stay so because the kernel is using a page.
+    pub fn settle(&self, address: usize) {
+        let (mut stall, mut wait, mut awaited_epoch) = (None, SpinWait::default(), None);
+        while let Some(line) = self.lines.line_at(address) {
+            let (id, machine, ticket) = (line.id, line.machine(), line.ticket);
+            drop(line);
+            match machine.state {
+                State::Shared | State::Recalling => {
+                    let _stall = self.counters.stall();
+                    return self.sharing.recall(id);
+                }
+                State::DirtyPages if awaited_epoch.is_none() => {
+                    if !self.evictor.evict(id, |line| line.state() == State::DirtyPages) {
+                        if self.lines.line(id).is_stuck {
+                            return;
+                        }
+                        self.lanes.help_writes(&mut wait);
+                    }
+                }
+                State::WritingLine | State::WritingPages
+                    if *awaited_epoch.get_or_insert(machine.epoch) == machine.epoch =>
+                {
+                    if ticket.is_done() {
+                        self.lanes.help_writes(&mut wait)
+                    } else {
+                        ticket.pump(&mut wait)
+                    }
+                }
+                _ => return,
+            }
+            stall.get_or_insert_with(|| self.counters.stall());
+        }
+    }
+}
+
+/// Takes in a completed fetch.
+fn fetched(lines: &Lines, id: LineId, frame: Frame, intent: Intent, ticket: Ticket) {
+    let mut line = lines.line(id);
+    if line.state() == State::Fetching && line.ticket == ticket {
+        line.frame = Some(frame);
+        line.must(Event::Fetched);
+        if intent == Intent::Read {
+            line.take_fingerprint();
+        }
+    } else {
+        lines.budget.recycle(frame);
+    }
+}

@@ -1,0 +1,100 @@
+//! Reading and unmapping pages that the program has protected against writing.
+//!
+//! Writable pages leave only by a move, which tells us that no device has them pinned. A page is tested for pins as it is
+//! frozen, and cannot be pinned for writing afterwards. So if it had none, it is safe to copy, and then to drop.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use libc::{PROT_READ, PROT_WRITE};
+
+use super::{Ranges, Restrictions};
+use crate::address::{LineId, PAGE_BYTES, PageSet, page_range, pages_of};
+use crate::sys::{self, SharedGuard, Userfault};
+
+/// Unreadable pages are copied by way of a buffer of this many.
+const BOUNCE_PAGES: usize = 16;
+
+/// The frozen pages of a locked line. While this lives, no page's protection changes.
+pub(crate) struct Frozen<'a> {
+    /// The process's own memory.
+    memory: &'a File,
+    id: LineId,
+    pub pages: PageSet,
+    /// Those of them that cannot be read either.
+    pub hidden: PageSet,
+    /// Whether one of them was pinned. The line then stays.
+    pub is_device_held: bool,
+    _ranges: Option<SharedGuard<'a, Ranges>>,
+}
+
+impl Restrictions {
+    /// The caller has locked the line. A change that begins later waits for that lock.
+    pub(crate) fn frozen(&self, id: LineId) -> Frozen<'_> {
+        let ranges = (!self.is_plain(&id.range())).then(|| self.ranges.read());
+        let (mut pages, mut hidden, mut is_device_held) = (PageSet::default(), PageSet::default(), false);
+        for (piece, attributes) in ranges.iter().flat_map(|ranges| ranges.pieces(&id.range())) {
+            is_device_held |= attributes.is_device_held;
+            for (set, access) in [(&mut pages, PROT_WRITE), (&mut hidden, PROT_READ)] {
+                if !attributes.allows(access) {
+                    set.insert(pages_of(id, &piece));
+                }
+            }
+        }
+        Frozen { memory: &self.memory, id, pages, hidden, is_device_held, _ranges: ranges }
+    }
+}
+
+impl Frozen<'_> {
+    /// Copies the frozen ones among `pages` to the same offsets in the frame at `to`, and unmaps them.
+    ///
+    /// # Safety
+    /// The frozen pages count as mapped, the others have moved, and the frame is the caller's.
+    pub unsafe fn move_to_frame(&self, userfault: &Userfault, all_pages: PageSet, to: usize) {
+        let pages = all_pages.without(&all_pages.without(&self.pages));
+        if pages == PageSet::default() {
+            return;
+        }
+        let start = self.id.start();
+        // SAFETY: the source is readable, and the frame is the caller's.
+        let copy = |from: usize, to: Range<usize>| unsafe {
+            // Even a stray read of the empty frame maps zeros there, which the kernel's copy would leave as they are.
+            while !userfault.copy(from, &to, true) {
+                sys::drop_pages(&to);
+            }
+        };
+        // SAFETY: passed on to the caller. Once the holes are filled, reading the pages cannot fault.
+        unsafe {
+            for hole in pages.without(&sys::resident_pages(self.id)).runs() {
+                page_range(start, &hole).step_by(PAGE_BYTES).for_each(|page| userfault.map_zeros(page));
+            }
+            for run in pages.without(&self.hidden).runs() {
+                copy(page_range(start, &run).start, page_range(to, &run));
+            }
+            let mut bounce = vec![0; BOUNCE_PAGES * PAGE_BYTES];
+            for run in pages.without(&pages.without(&self.hidden)).runs() {
+                for run in run.clone().step_by(BOUNCE_PAGES).map(|first| first..run.end.min(first + BOUNCE_PAGES)) {
+                    self.read(&run, &mut bounce[..run.len() * PAGE_BYTES]);
+                    copy(bounce.as_ptr().expose_provenance(), page_range(to, &run));
+                }
+            }
+            all_pages.runs().for_each(|run| sys::drop_pages(&page_range(start, &run)));
+        }
+    }
+
+    /// Copies some of the line's pages, whatever their protection.
+    ///
+    /// # Safety
+    /// They are mapped, without holes.
+    pub unsafe fn read(&self, pages: &Range<usize>, into: &mut [u8]) {
+        let from = page_range(self.id.start(), pages).start;
+        if pages.clone().any(|page| self.hidden.contains(page)) {
+            let read = self.memory.read_exact_at(into, from as u64);
+            read.unwrap_or_else(|error| sys::broken("read memory under mprotect through /proc/self/mem", &error));
+        } else {
+            // SAFETY: passed on to the caller.
+            unsafe { libc::memcpy(into.as_mut_ptr().cast(), from as *const _, into.len()) };
+        }
+    }
+}

@@ -1,0 +1,321 @@
+//! The safety net: serving the faults of whatever touches far memory unannounced, the kernel included.
+//!
+//! Each handler thread serves one fault at a time on its own lane, and there are more handlers than cores, so the
+//! faults of several threads overlap. A handler wakes the thread first, and only then reads ahead and cleans.
+
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use farside_abi::LINE_BYTES;
+use farside_critical::SpinWait;
+use farside_store::{Class, Op};
+
+use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, page_range};
+use crate::budget::Budget;
+use crate::budget::queue::Need;
+use crate::config::Config;
+use crate::eviction::Evictor;
+use crate::lanes::{Lanes, MAX_HANDLERS};
+use crate::lines::{LineGuard, Lines};
+use crate::pager::{Ahead, Cause, Pager, Waiter};
+use crate::protocol::{Backing, Event, Intent, State};
+use crate::readahead::{self, Direction, MAX_RUN_PAGES};
+use crate::sharing::Sharing;
+use crate::space::AddressSpace;
+use crate::stats::{Counter, Counters};
+use crate::sys::{self, Fault, Userfault};
+use crate::table::object::Object;
+use crate::table::{Home, Table};
+
+/// The most lines that a stream gets for one fault.
+const MAX_WINDOW_LINES: usize = 4;
+/// A stream over lines that come whole anyway may skip this many pages at their edge.
+const EDGE_PAGES: usize = 16;
+/// How long a handler stays with its write-backs before it leaves them to the janitor.
+const PUMP_NS: u64 = 5_000_000;
+
+/// What the handler threads share.
+pub(crate) struct Faults {
+    /// Faults that were served with less than a line: the clock of [`Heat`].
+    page_faults: AtomicU64,
+    cores: usize,
+    config: &'static Config,
+    counters: &'static Counters,
+    table: Table,
+    budget: &'static Budget,
+    userfault: &'static Userfault,
+    lanes: &'static Lanes,
+    lines: &'static Lines,
+    evictor: &'static Evictor,
+    sharing: &'static Sharing,
+    pager: &'static Pager,
+    space: &'static AddressSpace,
+}
+
+impl Faults {
+    pub(crate) fn new(pager: &'static Pager, space: &'static AddressSpace, cores: usize) -> Self {
+        let &Pager { config, counters, table, budget, lanes, lines, evictor, sharing, .. } = pager;
+        let userfault = lines.userfault;
+        Self {
+            page_faults: AtomicU64::new(0),
+            cores,
+            config,
+            counters,
+            table,
+            budget,
+            userfault,
+            lanes,
+            lines,
+            evictor,
+            sharing,
+            pager,
+            space,
+        }
+    }
+
+    /// What has been fetched in order to be mapped: the clock by which lines age.
+    fn mapped_fetch_bytes(&self) -> u64 {
+        self.counters.get(Counter::FaultBytes) + self.counters.get(Counter::LineBytes)
+    }
+}
+
+pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
+    let handlers = (2 * faults.cores).min(faults.config.budget_bytes / (3 * LINE_BYTES)).clamp(4, MAX_HANDLERS);
+    for _ in 0..handlers {
+        let listener = faults.userfault.listener()?;
+        sys::spawn("farside-fault", move || {
+            let mut handler = Handler { faults, pages: Vec::new() };
+            loop {
+                match faults.userfault.take_fault() {
+                    Some(fault) => handler.serve(fault),
+                    None => listener.sleep(),
+                }
+            }
+        })?;
+    }
+    Ok(())
+}
+
+struct Handler {
+    faults: &'static Faults,
+    /// Where fetched pages land before they are copied into place.
+    pages: Vec<u8>,
+}
+
+/// A fault, and what its neighbourhood says about it.
+#[derive(Clone, Copy)]
+struct Access {
+    line: LineId,
+    page: usize,
+    intent: Intent,
+    missing: bool,
+    /// The pages that are mapped in the line that it seems to come from, and the way that it is going.
+    approach: Option<(Direction, PageSet)>,
+}
+
+impl Access {
+    /// The way that a long stream is going, if the fault is one's first in this line.
+    fn stream(&self, slack: usize) -> Option<Direction> {
+        let (direction, mapped) = self.approach?;
+        (Direction::entering_at(self.page, slack).is_some() && direction.is_long(&mapped)).then_some(direction)
+    }
+}
+
+impl Handler {
+    fn serve(&mut self, fault: Fault) {
+        let faults = self.faults;
+        let Some(line) = LineId::of(fault.address) else { return };
+        let sampled = farside_sampler::serve_fault(fault.thread_id);
+        let stall = faults.counters.stall();
+        faults.counters.add(Counter::Faults, 1);
+        // The first faults may come while the watch is still sorting touched lines from untouched ones.
+        let mut wait = SpinWait::default();
+        while !faults.lines.is_intercepting() {
+            wait.pause();
+        }
+        let page = fault.address % LINE_BYTES / PAGE_BYTES;
+        // With room to spare nothing will be written back, so tracking writes to fresh memory is a waste.
+        let is_fresh = faults.budget.fits_locally() && faults.table.home(fault.address) == Home::Zero;
+        let access = Access {
+            line,
+            page,
+            intent: if fault.write || is_fresh { Intent::Write } else { Intent::Read },
+            missing: fault.missing,
+            approach: Direction::entering_at(page, EDGE_PAGES).and_then(|direction| {
+                let previous = faults.lines.line_at(line.step(-(direction as isize))?.start())?;
+                Some((direction, previous.pages().mapped))
+            }),
+        };
+        let is_whole = self.resolve(&access);
+        drop((stall, sampled));
+        faults.userfault.wake(&line.range());
+        if let Some(direction) = access.stream(EDGE_PAGES).filter(|_| is_whole && access.missing) {
+            self.read_ahead(&access, direction);
+        }
+        faults.evictor.clean_ahead();
+        // What is left of a write-back is sent only while somebody pumps.
+        let mut wait = SpinWait::default();
+        while faults.lanes.own().write_back_bytes() >= LINE_BYTES && wait.waited_ns() < PUMP_NS {
+            faults.lanes.own().lock().wait();
+        }
+    }
+
+    /// Makes the access possible, and says whether its line is whole.
+    fn resolve(&mut self, access: &Access) -> bool {
+        let faults = self.faults;
+        let (mut waiter, mut wait, mut may_go_whole) = (None, SpinWait::default(), true);
+        loop {
+            let Some(mut line) = faults.lines.line_at(access.line.start()) else {
+                faults.space.map_stray(access.line, access.page);
+                return false;
+            };
+            if line.pages().mapped.contains(access.page) {
+                return Self::allow(&mut line, access);
+            }
+            let machine = line.machine();
+            if may_go_whole && self.goes_whole(&mut line, access, waiter.is_none()) {
+                drop(line);
+                if faults.pager.map_whole(access.line, access.intent, Cause::Fault) {
+                    return true;
+                }
+                may_go_whole = false;
+                continue;
+            }
+            waiter.get_or_insert_with(|| Waiter::new(faults.lines, &mut line, false));
+            if machine.may_fetch_pages() {
+                if self.fetch_pages(line, access) {
+                    return false;
+                }
+            } else if machine.has_sectors() {
+                drop(line);
+                faults.sharing.recall(access.line);
+            } else {
+                drop(line);
+                faults.lanes.help_writes(&mut wait);
+                may_go_whole = true;
+            }
+        }
+    }
+
+    /// Serves a fault on a page that is mapped: a first write, or a fault that another one has overtaken.
+    fn allow(line: &mut LineGuard, access: &Access) -> bool {
+        if access.missing {
+            line.fill_holes(PageSet::from(access.page..access.page + 1));
+        }
+        let is_whole = matches!(line.state(), State::Clean | State::Dirty);
+        let pages = line.pages();
+        if access.intent == Intent::Write && !pages.dirty.contains(access.page) {
+            let clean = pages.mapped.without(&pages.dirty);
+            let run = if is_whole { 0..LINE_PAGES } else { readahead::run(access.page, &pages.dirty, &clean, 0) };
+            line.fire_on(Event::Write, run, &[]);
+            line.touch();
+        }
+        is_whole
+    }
+
+    fn goes_whole(&self, line: &mut LineGuard, access: &Access, is_first_look: bool) -> bool {
+        let faults = self.faults;
+        if matches!(line.state(), State::Fetching | State::Staged | State::WritingLine)
+            || line.machine().backing != Backing::Stored
+            || line.whole_waiters > 0
+            || faults.budget.fits_locally()
+        {
+            return true;
+        }
+        let (fetched_bytes, capacity_bytes) = (faults.mapped_fetch_bytes(), faults.budget.capacity_bytes());
+        let is_stream = access.stream(0).is_some();
+        let is_fought_over = line.is_contested || line.recalls.is_contested(sys::now_ns());
+        let is_wanted = is_stream
+            || line.holds > 0 && !line.was_evicted_in_use
+            || line.is_pinned()
+            || is_first_look
+                && (is_fought_over || !faults.table.object(line.place().object).is_gathered())
+                && line.heat.is_hot_after(faults.page_faults.fetch_add(1, Relaxed), capacity_bytes / LINE_BYTES);
+        let is_due = line.pages().mapped.bytes() / PAGE_BYTES >= line.churn.pages_due(fetched_bytes, capacity_bytes);
+        if is_wanted && is_due && !is_stream {
+            line.churn.note_fetch(fetched_bytes, capacity_bytes);
+        }
+        is_wanted && is_due
+    }
+
+    /// Fetches and maps the page and perhaps its neighbours. Returns false if the line changed meanwhile.
+    fn fetch_pages(&mut self, line: LineGuard, access: &Access) -> bool {
+        let faults = self.faults;
+        let (mapped, place, epoch) = (line.pages().mapped, line.place(), line.machine().epoch);
+        drop(line);
+        let outside = access.approach.map_or(0, |(direction, previous)| direction.history(&previous));
+        let run = readahead::run(access.page, &mapped, &PageSet::ALL.without(&mapped), outside);
+        let range = page_range(access.line.start(), &run);
+        self.pages.reserve_exact((MAX_RUN_PAGES * PAGE_BYTES).saturating_sub(self.pages.len()));
+        self.pages.resize(self.pages.len().max(range.len()), 0);
+
+        let op = Op::Read { offset: place.offset_of(range.start), into: &raw mut self.pages[..range.len()] };
+        // SAFETY: the buffer is ours, and we wait for the ticket before we look at it.
+        unsafe { faults.lanes.own().read(place.slab, Class::Demand, op) }.finish();
+        faults.counters.add(Counter::FaultBytes, range.len());
+        faults.evictor.charge(range.len());
+        if mapped == PageSet::default() {
+            faults.evictor.make_room_to_split();
+        }
+
+        let mut line = faults.lines.line(access.line);
+        let fetched =
+            |pages: &Range<usize>| &self.pages[(pages.start - run.start) * PAGE_BYTES..][..pages.len() * PAGE_BYTES];
+        let mut unused_bytes = range.len();
+        for part in PageSet::from(run.clone()).without(&line.pages().mapped).runs() {
+            if line.fire_on(Event::MapPages(access.intent, epoch), part.clone(), fetched(&part)) {
+                unused_bytes -= part.len() * PAGE_BYTES;
+            }
+        }
+        if unused_bytes > 0 {
+            faults.budget.refund(unused_bytes);
+        }
+        line.pages().mapped.contains(access.page)
+    }
+
+    /// Maps a window of a stream's lines, as long as its mapped history, and requests the next. The stream faults
+    /// again when it gets there, which is how we learn that it goes on.
+    fn read_ahead(&self, access: &Access, direction: Direction) {
+        let faults = self.faults;
+        let object = faults.table.object_at(access.line.start());
+        // A tile does its own reading ahead; and a gather's faults fall near the edge of a line by chance.
+        let is_held = faults.lines.line_at(access.line.start()).is_some_and(|line| line.holds > 0);
+        if !faults.config.prefetch || is_held || object.is_some_and(Object::is_gathered) && access.stream(0).is_none() {
+            return;
+        }
+        let walk = |sign: isize| {
+            let lines = (1..).map_while(move |steps| access.line.step(sign * steps * direction as isize));
+            lines.take_while(move |line| faults.table.object_at(line.start()) == object)
+        };
+        let share =
+            (faults.budget.capacity_bytes() / LINE_BYTES / (8 * faults.cores.min(16))).clamp(1, MAX_WINDOW_LINES);
+        let window =
+            walk(-1).take(share).take_while(|line| faults.table.home(line.start()) == Home::Mapped).count().max(1);
+        let requested = walk(1)
+            .take(2 * window - 1)
+            .take_while(|&line| faults.pager.fetch_ahead(line, access.intent, Cause::Fault) != Ahead::Declined)
+            .count();
+        for id in walk(1).take(requested.min(window - 1)) {
+            let Some((machine, ticket)) = faults.lines.line_at(id.start()).map(|line| (line.machine(), line.ticket))
+            else {
+                return;
+            };
+            match machine.state {
+                State::Fetching => ticket.finish(),
+                State::Absent if machine.backing != Backing::Stored && access.intent == Intent::Write => {
+                    let Some(frame) = faults.evictor.take_frame(Need::Prefetch) else { return };
+                    faults.pager.stage_zeros(id, frame);
+                }
+                _ => {}
+            }
+            let mut line = faults.lines.line(id);
+            if line.state() == State::Staged {
+                line.try_map(access.intent);
+            }
+            drop(line);
+            faults.evictor.clean_ahead();
+        }
+    }
+}

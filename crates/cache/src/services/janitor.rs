@@ -1,0 +1,131 @@
+//! The one thread that looks after what nobody else does: the size of the process, and lanes whose threads are busy or
+//! asleep.
+
+use std::io;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use crate::budget::Budget;
+use crate::budget::footprint::Measure;
+use crate::budget::queue::Need;
+use crate::eviction::Evictor;
+use crate::lanes::Lanes;
+use crate::lines::Lines;
+use crate::sys::{self, StatusFile};
+
+const TICK: Duration = Duration::from_millis(5);
+/// A measure of the rest of the process stands for at least this long, unless a higher one comes.
+const PERIOD: Duration = Duration::from_secs(1);
+/// Ticks before a lane that is only reading counts as untended. Its own thread would rather receive the bytes itself,
+/// into its own processor self.
+const READ_TICKS: u32 = 8;
+/// Sockets are measured at one system call each, and so many a tick on average.
+const SOCKETS_PER_TICK: usize = 128;
+
+/// Returns once the process has been measured, and so the budget has a capacity.
+pub(crate) fn start(evictor: &'static Evictor) -> io::Result<()> {
+    let (started, has_started) = mpsc::channel();
+    sys::spawn("farside-janitor", move || {
+        let mut janitor = match StatusFile::open() {
+            Ok(status) => Janitor::new(evictor, status),
+            Err(error) => return drop(started.send(Err(error))),
+        };
+        janitor.measure();
+        drop(started.send(Ok(())));
+        loop {
+            std::thread::sleep(TICK);
+            janitor.tick();
+        }
+    })?;
+    has_started.recv().map_err(io::Error::other)?
+}
+
+/// The highest of some measures, in this period and in the last.
+#[derive(Default)]
+struct RecentPeak([usize; 2]);
+
+impl RecentPeak {
+    fn with(&mut self, bytes: usize) -> usize {
+        self.0[0] = self.0[0].max(bytes);
+        self.0[0].max(self.0[1])
+    }
+
+    fn begin_period(&mut self) {
+        self.0 = [0, self.0[0]];
+    }
+}
+
+struct Janitor {
+    budget: &'static Budget,
+    lanes: &'static Lanes,
+    lines: &'static Lines,
+    evictor: &'static Evictor,
+    status: StatusFile,
+    period_start: Instant,
+    other: RecentPeak,
+    sockets: RecentPeak,
+    ticks_until_sockets: usize,
+    /// For each lane, how long it has had requests in flight without being polled.
+    quiet_ticks: Vec<u32>,
+}
+
+impl Janitor {
+    fn new(evictor: &'static Evictor, status: StatusFile) -> Self {
+        let (&Evictor { budget, lanes, lines, .. }, period_start) = (evictor, Instant::now());
+        let (other, sockets, ticks_until_sockets, quiet_ticks) = Default::default();
+        Self { budget, lanes, lines, evictor, status, period_start, other, sockets, ticks_until_sockets, quiet_ticks }
+    }
+
+    fn tick(&mut self) {
+        self.measure();
+        while self.evictor.returned.free_oldest(|| false) {}
+        self.shrink();
+        self.tend_lanes();
+        if self.period_start.elapsed() >= PERIOD {
+            self.period_start = Instant::now();
+            // Before the watch, untouched lines make every measure too low.
+            if self.lines.is_intercepting() {
+                self.other.begin_period();
+            }
+            self.sockets.begin_period();
+        }
+    }
+
+    /// Takes what is neither lines nor buffers from the budget.
+    fn measure(&mut self) {
+        let socket_bytes = self.measure_sockets();
+        let charged_before = self.budget.charged_bytes();
+        let size = self.status.size().unwrap_or_else(|error| sys::broken("measure the process", &error));
+        let measure = Measure { size, socket_bytes, charged_bytes: charged_before.max(self.budget.charged_bytes()) };
+        self.budget.apply_measure(&measure, self.other.with(measure.other_bytes()), self.sockets.with(socket_bytes));
+    }
+
+    /// What our sockets hold, or held when they were last looked at.
+    fn measure_sockets(&mut self) -> usize {
+        if self.ticks_until_sockets > 0 {
+            self.ticks_until_sockets -= 1;
+            return self.budget.usage().socket_bytes;
+        }
+        self.ticks_until_sockets = farside_shelter::all().count() / SOCKETS_PER_TICK;
+        farside_shelter::all().map(sys::socket_bytes).sum()
+    }
+
+    /// Evicts until the charge fits again, after the rest of the process has grown.
+    fn shrink(&self) {
+        while self.budget.charged_bytes() > self.budget.capacity_bytes() && self.evictor.free_some(Need::Demand, 0) {}
+    }
+
+    fn tend_lanes(&mut self) {
+        for (index, lane) in self.lanes.iter().enumerate() {
+            if index == self.quiet_ticks.len() {
+                self.quiet_ticks.push(0);
+            }
+            let quiet_ticks = &mut self.quiet_ticks[index];
+            *quiet_ticks = if lane.take_was_polled() || !lane.is_busy() { 0 } else { *quiet_ticks + 1 };
+            if *quiet_ticks >= if lane.is_writing() { 1 } else { READ_TICKS } {
+                lane.tend();
+                lane.take_was_polled();
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Lines that have been ceded to the kernel, because a page of theirs has to stay local.
+//!
+//! A ceded line counts as dirty, but is in no queue, is not charged, and is not registered with the userfaultfd. It is
+//! local memory like a stack: the kernel fills it as it is touched, and the janitor's measure takes it out of the budget.
+
+use std::ffi::c_int;
+use std::ops::Range;
+use std::sync::Once;
+
+use farside_abi::LINE_BYTES;
+use farside_critical::SpinWait;
+
+use super::{Change, Protection};
+use crate::address::{LineId, PageSet, lines_inside, lines_touched};
+use crate::lines::LineGuard;
+use crate::pager::Cause;
+use crate::protocol::{Event, Intent, State};
+use crate::restrictions::Attributes;
+use crate::sys;
+use crate::table::Home;
+
+/// Ceding must leave this fraction of the budget to the cache.
+const KEPT_DIVISOR: usize = 4;
+/// How long a split line may refuse to leave before ceding it fails. Most causes pass sooner, such as a read in flight.
+const STUCK_NS: u64 = 500_000_000;
+
+impl Protection {
+    /// Cedes every line that `range` touches, unless their bytes would take too much of the budget.
+    pub(super) fn cede(&self, range: &Range<usize>, change: Change) -> Result<(), c_int> {
+        self.lines.start_intercepting(&self.lines.lock_layout());
+        let dead_lines = if matches!(change, Change::Overlay(..)) { lines_inside(range) } else { 0..0 };
+        let lines = || lines_touched(range).map(LineId::new);
+        let takes_memory = |id: &LineId| {
+            (matches!(change, Change::Lock(_)) || self.table.home(id.start()) != Home::Zero)
+                && !dead_lines.contains(&id.index())
+                && self.lines.line_at(id.start()).is_some_and(|line| !line.is_ceded())
+        };
+        let room_bytes = self.budget.capacity_bytes().saturating_sub(self.config.budget_bytes / KEPT_DIVISOR);
+        if lines().filter(takes_memory).count() * LINE_BYTES > room_bytes {
+            static ONCE: Once = Once::new();
+            ONCE.call_once(|| {
+                sys::say(
+                    "refused an mlock, mprotect or mmap of far memory. Pages that are locked, under a protection \
+                     key, both writable and executable, or next to a file's have to stay local, and these would take too \
+                     much of --local-memory",
+                );
+            });
+            return Err(libc::ENOMEM);
+        }
+        lines().try_for_each(|id| self.cede_line(id, dead_lines.contains(&id.index())))
+    }
+
+    fn cede_line(&self, id: LineId, is_dead: bool) -> Result<(), c_int> {
+        let mut wait = SpinWait::default();
+        loop {
+            let mut line = self.lines.line_at(id.start()).ok_or(libc::ENOMEM)?;
+            if line.is_ceded() {
+                return Ok(());
+            }
+            if is_dead {
+                line.fire(Event::Discard);
+            }
+            let machine = line.machine();
+            let is_blank = machine.on(Event::Release).is_some();
+            if machine.drains == 0 && (is_blank || machine.state == State::Dirty) {
+                self.userfault.unregister(&id.range()).map_err(|_| libc::ENOMEM)?;
+                self.restrictions.set_ceded(id, true);
+                if is_blank {
+                    line.must(Event::Release);
+                } else {
+                    line.requeue(None);
+                    self.budget.refund(LINE_BYTES);
+                }
+                return Ok(());
+            }
+            drop(line);
+            if machine.drains > 0 {
+                self.lanes.help_writes(&mut wait);
+            } else if !self.pager.map_whole(id, Intent::Write, Cause::Fault) {
+                if wait.waited_ns() > STUCK_NS {
+                    sys::say(
+                        "refused an mlock, mprotect or mmap of far memory. The 2 MiB around it would have to be made \
+                         local, which cannot be done while a page there is pinned for I/O or holds a locked robust or \
+                         priority-inheritance mutex",
+                    );
+                    return Err(libc::ENOMEM);
+                }
+                wait.pause();
+            }
+        }
+    }
+
+    /// Takes a line back from the kernel, if it was ceded and nothing calls for that any more.
+    pub(super) fn take_back(&self, id: LineId, is_dead: bool) {
+        let is_due = |line: &LineGuard| {
+            line.is_ceded() && !self.restrictions.ranges.read().of_line(id).any(Attributes::stays_local)
+        };
+        if !is_due(&self.lines.line(id)) {
+            return;
+        }
+        if !is_dead {
+            self.evictor.charge(LINE_BYTES);
+        }
+        let mut line = self.lines.line(id);
+        if !is_due(&line) {
+            return self.budget.refund(if is_dead { 0 } else { LINE_BYTES });
+        }
+        self.userfault.watch(&id.range()).unwrap_or_else(|error| sys::broken("intercept faults on far memory", &error));
+        // A fork, or a drain that raced with the free, may stand in the way for a while.
+        let mut wait = SpinWait::default();
+        while is_dead && !line.fire(Event::Discard) {
+            drop(line);
+            self.lanes.help_writes(&mut wait);
+            line = self.lines.line(id);
+        }
+        if !is_dead {
+            line.fill_holes(PageSet::ALL);
+        }
+        self.restrictions.set_ceded(id, false);
+        line.requeue(None);
+    }
+}

@@ -1,0 +1,118 @@
+//! Sync points: getting every earlier write onto two lenders.
+//!
+//! A write that happened before the call is in a line that is dirty or fails its audit, or in a write-back or a drain in flight, or is saved
+//! already, or is in a sector. So it is enough to recall all sectors, to send each line that is dirty now, once, and then to wait for all that is in flight.
+
+use std::ops::Range;
+use std::ptr;
+
+use farside_critical::SpinWait;
+use farside_store::{Class, Op, Unreachable};
+
+use crate::address::{LineId, narrow, page_range};
+use crate::budget::queue::Need;
+use crate::budget::{Budget, Frame};
+use crate::eviction::Evictor;
+use crate::lanes::{Lanes, Purpose, Ticket};
+use crate::lines::{LineGuard, Lines};
+use crate::pager::Pager;
+use crate::protocol::{Event, State};
+use crate::sharing::Sharing;
+use crate::stats::Counters;
+use crate::sys;
+
+fn is_dirty(line: &LineGuard) -> bool {
+    matches!(line.state(), State::Dirty | State::DirtyPages) && !line.is_ceded()
+}
+
+/// Serves `farside_sync`.
+pub(crate) struct Saver {
+    counters: &'static Counters,
+    budget: &'static Budget,
+    lanes: &'static Lanes,
+    lines: &'static Lines,
+    evictor: &'static Evictor,
+    sharing: &'static Sharing,
+}
+
+impl Saver {
+    pub(crate) fn new(pager: &'static Pager) -> Self {
+        let &Pager { counters, budget, lanes, lines, evictor, sharing, .. } = pager;
+        Self { counters, budget, lanes, lines, evictor, sharing }
+    }
+
+    pub fn sync(&self) -> Result<(), Unreachable> {
+        let _stall = self.counters.stall();
+        let since_ns = sys::now_ns();
+        self.sharing.recall_all();
+        self.evictor.failures.begin_sync();
+        self.send_dirty_lines(since_ns);
+        let writes: Vec<_> = self.lanes.iter().flat_map(|lane| lane.lock().writes().collect::<Vec<_>>()).collect();
+        writes.into_iter().for_each(Ticket::finish);
+        self.evictor.failures.end_sync(since_ns)
+    }
+
+    /// Gives up at the first failure since `since_ns`.
+    fn send_dirty_lines(&self, since_ns: u64) {
+        // No line moves to another address while the layout is locked.
+        let layout = self.lines.lock_layout();
+        self.lines.start_intercepting(&layout);
+        for id in self.budget.all_lines() {
+            self.lines.line(id).fire(Event::Audit);
+            let mut wait = SpinWait::default();
+            while is_dirty(&self.lines.line(id)) {
+                let is_window_full = self.evictor.is_window_full();
+                if self.evictor.failures.any_since(since_ns) {
+                    return;
+                }
+                if !is_window_full && (self.evictor.evict(id, is_dirty) || self.send_snapshot(id)) {
+                    break;
+                }
+                self.lanes.help_writes(&mut wait);
+            }
+        }
+    }
+
+    /// Saves a copy of a line whose dirty pages cannot be moved. It stays dirty. Returns false if it is not, or if an
+    /// earlier copy or a fault is still under way.
+    fn send_snapshot(&self, id: LineId) -> bool {
+        if !is_dirty(&self.lines.line(id)) {
+            return false;
+        }
+        let frame = self.evictor.take_frame(Need::Demand).expect("a demand is never declined");
+        let tickets = self.snapshot(id, &frame);
+        tickets.iter().copied().for_each(Ticket::finish);
+        self.budget.recycle(frame);
+        !tickets.is_empty()
+    }
+
+    fn snapshot(&self, id: LineId, frame: &Frame) -> Vec<Ticket> {
+        let mut lane = self.lanes.own().lock();
+        let mut line = self.lines.line(id);
+        // Each copy turns away the pages that are on their way to the line, so syncs in a row would starve its faults.
+        if line.waiters > 0 || line.is_ceded() || !line.fire(Event::Snapshot) {
+            return Vec::new();
+        }
+        let (dirty, place) = (line.pages().dirty, line.place());
+        line.fill_holes(dirty);
+        let (runs, frozen) = (dirty.runs().collect::<Vec<_>>(), self.lines.restrictions.frozen(id));
+        let send = |(index, pages): (usize, &Range<usize>)| {
+            let run = page_range(0, pages);
+            let copy = (frame.start() + run.start) as *mut u8;
+            let op = Op::Write {
+                offset: place.offset + narrow(run.start),
+                from: ptr::slice_from_raw_parts(copy, run.len()),
+            };
+            // One channel's writes to a slab apply in order, so the last of them may end the snapshot.
+            let (lines, is_last) = (self.lines, index + 1 == runs.len());
+            let purpose = Purpose::write(move || _ = is_last.then(|| lines.line(id).must(Event::EndDrain)));
+            // SAFETY: the pages stay mapped while the line is locked; a write that races with the copy came after the
+            // sync began. The caller keeps the frame until the tickets are done.
+            unsafe {
+                frozen.read(pages, std::slice::from_raw_parts_mut(copy, run.len()));
+                lane.submit(place.slab, Class::WriteBack, op, purpose)
+            }
+        };
+        runs.iter().enumerate().map(send).collect()
+    }
+}

@@ -1,0 +1,93 @@
+//! The shared cache's way to the lenders: the calling thread's lane.
+
+use std::ptr::{slice_from_raw_parts, slice_from_raw_parts_mut};
+
+use farside_abi::SECTOR_BYTES;
+use farside_critical::SpinWait;
+use farside_sampler::Cost;
+use farside_shared_cache::{Lenders, PART_BYTES, Transfer};
+use farside_store::{Class, Op, Slab};
+
+use crate::address::narrow;
+use crate::lanes::{Lanes, Purpose, Ticket};
+use crate::stats::{Counter, Counters};
+use crate::sys::{self, SignalMask};
+use crate::table::Table;
+
+/// Carries the shared cache's requests.
+#[derive(Clone, Copy)]
+pub struct SectorLanes {
+    pub(super) table: Table,
+    pub(super) lanes: &'static Lanes,
+    pub(super) counters: &'static Counters,
+}
+
+impl Lenders for SectorLanes {
+    type Ticket = Ticket;
+
+    #[inline]
+    fn place(self, address: usize) -> Option<(u32, u32)> {
+        self.table.place(address).map(|(slab, offset)| (slab.0, offset))
+    }
+
+    fn fetch(self, transfers: Vec<Transfer>, tickets: &mut Vec<Ticket>) {
+        let mut lane = self.lanes.own().lock();
+        for mut transfer in transfers {
+            let (slab, bytes) = (Slab(transfer.slab), transfer.offsets.len() * SECTOR_BYTES);
+            let into =
+                slice_from_raw_parts_mut(transfer.bytes.spare_capacity_mut()[..bytes].as_mut_ptr().cast(), bytes);
+            let op = Op::Gather { width: narrow(SECTOR_BYTES), offsets: &raw const transfer.offsets[..], into };
+            let purpose = Purpose::read(move |_| {
+                // SAFETY: the reply has filled that much of the vector's capacity.
+                unsafe { transfer.bytes.set_len(bytes) };
+                transfer.fetched();
+            });
+            // SAFETY: the request owns the transfer, whose vectors' elements stay where they are.
+            tickets.push(unsafe { lane.submit(slab, Class::Demand, op, purpose) });
+        }
+        lane.flush();
+    }
+
+    fn write_back(self, transfers: Vec<Transfer>) {
+        let mut lane = self.lanes.own().lock();
+        for transfer in transfers {
+            let (slab, from) = (Slab(transfer.slab), &raw const transfer.bytes[..]);
+            let is_partial = transfer.masks.iter().any(|&mask| mask != u16::MAX);
+            let mask = is_partial.then(|| slice_from_raw_parts(transfer.masks.as_ptr().cast(), from.len() / 8));
+            let op = Op::Scatter { width: narrow(PART_BYTES), offsets: &raw const transfer.offsets[..], from, mask };
+            // SAFETY: the request owns the transfer, whose vectors' elements stay where they are.
+            unsafe { lane.submit(slab, Class::WriteBack, op, Purpose::write(|| transfer.written())) };
+        }
+        lane.flush();
+    }
+
+    fn finish(self, ticket: Ticket) {
+        ticket.finish();
+    }
+
+    fn finish_own_writes(self) {
+        // Only those in flight now: another thread on this lane may keep adding more.
+        let writes: Vec<_> = self.lanes.own().lock().writes().collect();
+        writes.into_iter().for_each(Ticket::finish);
+    }
+
+    fn help_writes(self, wait: &mut SpinWait) {
+        self.lanes.help_writes(wait);
+    }
+
+    fn block_signals(self) -> impl Sized {
+        SignalMask::block()
+    }
+
+    fn count_miss(self, serve: impl FnOnce() -> usize) {
+        let _miss = farside_sampler::enter(Cost::MissTime);
+        let (_stall, began_ns) = (self.counters.stall(), sys::now_ns());
+        let fetched_bytes = serve();
+        if fetched_bytes > 0 {
+            self.counters.add(Counter::SectorMisses, 1);
+            self.counters.add(Counter::SectorMissBytes, fetched_bytes);
+            farside_sampler::count(Cost::SharedMisses);
+        }
+        self.counters.add(Counter::SectorMissNs, usize::try_from(sys::now_ns() - began_ns).unwrap_or(0));
+    }
+}

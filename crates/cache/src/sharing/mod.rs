@@ -1,0 +1,242 @@
+//! Which lines belong to the [shared cache](farside_shared_cache): sharing them, recalling them, and paying for its memory.
+//!
+//! A line is shared only when all of it is on the lenders, and is published as unsettled before its version moves. Whoever
+//! wants a shared line in any other way, be it by a fault, a hint, a drain or a free, *recalls* it first.
+
+pub mod lenders;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use farside_abi::{LINE_BYTES, Reach};
+use farside_critical::SpinWait;
+use farside_shared_cache::{Layout, Sectors};
+
+use crate::address::{LineId, PAGE_BYTES};
+use crate::budget::Budget;
+use crate::eviction::Evictor;
+use crate::lanes::Lanes;
+use crate::lines::{LineGuard, Lines};
+use crate::protocol::{Backing, Event, Intent, State};
+use crate::sharing::lenders::SectorLanes;
+use crate::sys::{self, Lock, Region, SignalMask};
+use crate::table::{Home, Table};
+
+/// Sectors take at most this fraction of the budget.
+const BUDGET_DIVISOR: usize = 8;
+/// When no sector has been used for this long, all lines are recalled, and the memory goes back to the budget.
+const IDLE: Duration = Duration::from_millis(25);
+/// A page that a fault has mapped stays this long, so that the thread that faulted gets to use it.
+const GRACE_NS: u64 = 200_000;
+/// A line that others keep busy for this long is used in place.
+const MOST_WAIT_NS: u64 = 20_000_000;
+
+#[derive(Default)]
+struct Ledger {
+    /// Every line that is shared or being recalled, and some that were.
+    lines: BTreeSet<LineId>,
+    has_index: bool,
+}
+
+/// Shares lines and recalls them.
+pub struct Sharing {
+    pub(crate) sectors: Sectors<SectorLanes>,
+    /// The memory of the shared cache's index, and that of its ways, which goes back to the budget when they are idle.
+    index: Range<usize>,
+    data: Range<usize>,
+    /// The ways have their memory. It changes only under the lock below.
+    is_open: AtomicBool,
+    /// Lines are shared only under this lock.
+    ledger: Box<Lock<Ledger>>,
+    table: Table,
+    budget: &'static Budget,
+    lanes: &'static Lanes,
+    lines: &'static Lines,
+    evictor: &'static Evictor,
+}
+
+impl Sharing {
+    pub(crate) fn new(evictor: &'static Evictor, bytes: usize, cores: usize) -> io::Result<Self> {
+        let &Evictor { table, budget, lanes, lines, .. } = evictor;
+        let layout = Layout::new(bytes / BUDGET_DIVISOR, cores);
+        let reserve = |bytes| Region::aligned(bytes).and_then(Region::for_frames).map(Region::leak);
+        let (index, data) = (reserve(layout.index_bytes())?, reserve(layout.data_bytes())?);
+        let lenders = SectorLanes { table, lanes, counters: evictor.counters };
+        // SAFETY: both regions are fresh, as large as the layout says, and never unmapped.
+        let sectors = unsafe { Sectors::new(layout, index.start, data.start, lenders) };
+        Ok(Self {
+            sectors,
+            index,
+            data,
+            is_open: AtomicBool::new(false),
+            ledger: Box::default(),
+            table,
+            budget,
+            lanes,
+            lines,
+            evictor,
+        })
+    }
+
+    /// Starts the thread that notices when a phase has ended.
+    pub(crate) fn start(&'static self) -> io::Result<()> {
+        sys::spawn("farside-sectors", move || {
+            loop {
+                std::thread::sleep(IDLE);
+                if !self.sectors.take_was_used() {
+                    self.recall_all();
+                }
+            }
+        })
+    }
+
+    /// Whether any line may be shared now.
+    #[inline]
+    fn has_sectors(&self) -> bool {
+        self.is_open.load(Relaxed)
+    }
+
+    /// A line that was never written is mapped for nothing, and is often about to be filled.
+    #[inline]
+    fn may_share(&self, address: usize) -> bool {
+        self.table.home(address) != Home::Zero
+            && !self.budget.is_roomy()
+            && !self.lines.restrictions.is_restricted(address, Intent::Write)
+            && self.table.object_at(address).is_some_and(|object| !object.is_pinned())
+    }
+
+    #[cold]
+    fn share_anew(&self, address: usize) -> bool {
+        let (_signals, mut wait) = (SignalMask::block(), SpinWait::default());
+        while wait.waited_ns() < MOST_WAIT_NS {
+            let Some(line) = self.lines.line_at(address) else { break };
+            let (id, machine, is_wanted) = (line.id, line.machine(), line.waiters > 0);
+            let is_taken = line.holds > 0 || line.is_prefetched || line.recalls.is_contested(sys::now_ns());
+            if is_taken || line.pages().mapped.contains(address % LINE_BYTES / PAGE_BYTES) {
+                break;
+            }
+            let is_fresh =
+                line.queue_entry().is_some_and(|queue_entry| sys::now_ns() - queue_entry.since_ns < GRACE_NS);
+            drop(line);
+            let is_unchanged = |line: &LineGuard| line.state() == machine.state && line.waiters == 0;
+            match machine.state {
+                State::Shared => return true,
+                State::Recalling => self.recall(id),
+                State::Fetching => break,
+                State::Absent if machine.backing != Backing::Stored => break,
+                // Evicting pages for sectors that cannot be had would make every access fault.
+                _ if !self.has_sectors() && !self.open(&mut self.ledger.lock()) => break,
+                _ if is_wanted || machine.drains > 0 => self.lanes.help_writes(&mut wait),
+                State::Absent => {
+                    let mut ledger = self.ledger.lock();
+                    if !self.open(&mut ledger) {
+                        break;
+                    }
+                    self.sectors.note_use();
+                    let mut line = self.lines.line(id);
+                    // Whoever restricts the line after this test finds it shared, and recalls it.
+                    if self.lines.restrictions.is_restricted(address, Intent::Write) {
+                        break;
+                    }
+                    if is_unchanged(&line) && line.fire(Event::Share) {
+                        ledger.lines.insert(id);
+                        return true;
+                    }
+                }
+                State::Staged => _ = self.evictor.evict(id, is_unchanged),
+                State::CleanPages | State::DirtyPages if !is_fresh && self.evictor.evict(id, is_unchanged) => {}
+                _ => self.lanes.help_writes(&mut wait),
+            }
+        }
+        false
+    }
+
+    /// Gives the table its memory, if the budget has it.
+    fn open(&self, ledger: &mut Ledger) -> bool {
+        ledger.has_index = ledger.has_index || self.borrow_range(&self.index);
+        let is_open = self.has_sectors() || ledger.has_index && self.borrow_range(&self.data);
+        self.is_open.store(is_open, Relaxed);
+        is_open
+    }
+
+    fn borrow_range(&self, range: &Range<usize>) -> bool {
+        let is_lent = self.budget.begin_vital_loan(range.len());
+        for start in range.clone().step_by(LINE_BYTES).filter(|_| is_lent) {
+            let part = start..(start + LINE_BYTES).min(range.end);
+            self.evictor.charge(part.len());
+            sys::populate(&part).unwrap_or_else(|error| sys::broken("get local memory", &error));
+        }
+        is_lent
+    }
+
+    /// If a line is shared, returns when its bytes have all been on the lenders for a moment. Any number may help.
+    pub(crate) fn recall(&self, id: LineId) {
+        let Some(epoch) = self.begin_recall(id) else { return };
+        let is_due = || self.lines.line(id).machine().on(Event::Recalled(epoch)).is_some();
+        self.sectors.flush_line(id.range(), is_due);
+        self.lines.line(id).fire(Event::Recalled(epoch));
+    }
+
+    /// Recalls the lines that start in a range.
+    pub fn recall_within(&self, range: &Range<usize>) {
+        if self.has_sectors() {
+            let _signals = SignalMask::block();
+            let lines: Vec<_> = self.ledger.lock().lines.iter().copied().collect();
+            let is_meant = |id: &LineId| range.contains(&id.start()) && self.table.reach(id.start()) == Reach::Shared;
+            lines.into_iter().filter(is_meant).for_each(|id| self.recall(id));
+        }
+    }
+
+    fn begin_recall(&self, id: LineId) -> Option<u32> {
+        let mut line = self.lines.line(id);
+        if line.fire(Event::Recall) {
+            line.recalls.note(sys::now_ns());
+        }
+        (line.state() == State::Recalling).then_some(line.machine().epoch)
+    }
+
+    /// Recalls every line in one sweep, and gives the ways' memory back.
+    pub(crate) fn recall_all(&self) {
+        if !self.has_sectors() {
+            return;
+        }
+        let mut ledger = self.ledger.lock();
+        if !self.has_sectors() {
+            return;
+        }
+        let lines = std::mem::take(&mut ledger.lines).into_iter();
+        let recalls: Vec<_> = lines.filter_map(|id| Some((id, self.begin_recall(id)?))).collect();
+        self.sectors.flush_all();
+        recalls.into_iter().for_each(|(id, epoch)| _ = self.lines.line(id).fire(Event::Recalled(epoch)));
+        self.is_open.store(false, Relaxed);
+        // SAFETY: every way is vacant, and stays so until a line is shared.
+        unsafe { sys::drop_pages(&self.data) };
+        self.budget.refund(self.data.len());
+        self.budget.end_loan(self.data.len());
+    }
+}
+
+impl farside_shared_cache::Lines for &Sharing {
+    #[inline]
+    fn is_shared(&self, address: usize) -> bool {
+        self.table.reach(address) == Reach::Shared
+    }
+
+    #[inline]
+    fn would_share(&self, address: usize) -> bool {
+        match self.table.reach(address) {
+            Reach::Shared => true,
+            Reach::Mapped => false,
+            Reach::Elsewhere => self.may_share(address),
+        }
+    }
+
+    #[inline]
+    fn share(&self, address: usize) -> bool {
+        self.is_shared(address) || self.would_share(address) && self.share_anew(address)
+    }
+}

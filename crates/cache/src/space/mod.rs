@@ -1,0 +1,429 @@
+//! Creating, committing, resizing and freeing objects: what the heap asks of the cache.
+
+mod extent;
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use farside_abi::LINE_BYTES;
+use farside_critical::SpinWait;
+use farside_store::{Placement, Refused, Store};
+
+use crate::address::{LineId, PAGE_BYTES, addresses, lines_inside, lines_touched, narrow, overlap};
+use crate::budget::Budget;
+use crate::budget::footprint::most_committed_bytes;
+use crate::config::Config;
+use crate::eviction::Evictor;
+use crate::lanes::Lanes;
+use crate::lines::{Layout, LineGuard, Lines};
+use crate::protocol::{Backing, Event, State};
+use crate::sharing::Sharing;
+use crate::space::extent::{Extent, Gaps, Stripe, slab_sizes};
+use crate::stats::Counters;
+use crate::sys::{self, Guard, Lock};
+use crate::table::object::{MAX_OBJECTS, Object, ObjectSpec};
+use crate::table::{Place, Table};
+
+/// ObjectSlabs this small find room in a cluster that is nearly full.
+const SMALL_SLAB_LINES: usize = 4;
+/// But an extent is not cut into more slabs than this for it.
+const MAX_SMALL_SLABS: usize = 4096;
+/// A planned stripe is wide enough for this many busy cores.
+const CORES_PER_STRIPE: usize = 4;
+/// Vacant lines in which stray reads may have zero pages mapped, each with a page table.
+const MAX_STRAY_LINES: usize = 64;
+
+/// Why an allocation failed.
+#[derive(Debug, thiserror::Error)]
+pub enum AllocError {
+    /// The lenders are full.
+    #[error(transparent)]
+    Refused(#[from] Refused),
+    /// The far range has no gap that large.
+    #[error("the far address range has no room for {0} more bytes")]
+    NoAddresses(usize),
+    /// The object would have to move, and cannot.
+    #[error("the block would have to move, but the kernel or a device is using part of it")]
+    Stuck,
+    /// The local metadata of a larger heap would leave the budget no room to work in.
+    #[error(
+        "a --local-memory of {} MiB can hold the metadata of {} GiB of heap at most; raise --local-memory",
+        .0 >> 20, most_committed_bytes(*.0) >> 30
+    )]
+    NoLocalMemory(usize),
+}
+
+/// An object's slabs.
+struct ObjectSlabs {
+    placement: Placement,
+    stripe_width: usize,
+    /// By their first line.
+    extents: BTreeMap<usize, Extent>,
+}
+
+impl ObjectSlabs {
+    fn extent_at(&mut self, line: usize) -> Option<&mut Extent> {
+        self.extents
+            .range_mut(..=line)
+            .next_back()
+            .map(|(_, extent)| extent)
+            .filter(|extent| extent.lines.contains(&line))
+    }
+}
+
+/// Who has which addresses and slabs. Faults never need it.
+struct Space {
+    gaps: Gaps,
+    /// By object id.
+    slabs: HashMap<u32, ObjectSlabs>,
+    free_ids: Vec<u32>,
+    /// Each label once, where an object can point to it for ever.
+    sites: BTreeMap<&'static str, &'static &'static str>,
+}
+
+impl Space {
+    fn new() -> Self {
+        Self { gaps: Gaps::new(), slabs: HashMap::new(), free_ids: Vec::new(), sites: BTreeMap::new() }
+    }
+
+    fn reservation(&mut self, object: Object) -> &mut ObjectSlabs {
+        self.slabs.get_mut(&object.id()).expect("the object has been destroyed")
+    }
+}
+
+fn lines_of(object: Object) -> Range<usize> {
+    lines_inside(&object.range())
+}
+
+/// The objects, with their addresses and their slabs.
+pub struct AddressSpace {
+    space: Lock<Space>,
+    /// The vacant lines in which stray reads have been given zeros, oldest first. Its lock keeps them vacant.
+    strays: Lock<VecDeque<LineId>>,
+    store: Arc<Store>,
+    cores: usize,
+    config: &'static Config,
+    counters: &'static Counters,
+    table: Table,
+    budget: &'static Budget,
+    lanes: &'static Lanes,
+    lines: &'static Lines,
+    evictor: &'static Evictor,
+    sharing: &'static Sharing,
+}
+
+impl AddressSpace {
+    pub(crate) fn new(store: Arc<Store>, cores: usize, evictor: &'static Evictor, sharing: &'static Sharing) -> Self {
+        let &Evictor { config, counters, table, budget, lanes, lines, .. } = evictor;
+        Self {
+            space: Lock::new(Space::new()),
+            strays: Lock::default(),
+            store,
+            cores,
+            config,
+            counters,
+            table,
+            budget,
+            lanes,
+            lines,
+            evictor,
+            sharing,
+        }
+    }
+
+    /// Makes an object with nothing committed: an arena.
+    pub fn create(&self, spec: ObjectSpec) -> Result<Object, AllocError> {
+        let (_layout, mut space) = self.lock();
+        let (lines, align_lines) = (spec.address_bytes.div_ceil(LINE_BYTES), spec.align_bytes.div_ceil(LINE_BYTES));
+        let has_id = space.slabs.len() + 1 < MAX_OBJECTS;
+        let lines = has_id.then(|| space.gaps.take(lines.max(1), align_lines.max(1))).flatten();
+        let lines = lines.ok_or(AllocError::NoAddresses(spec.address_bytes))?;
+        let id = space.free_ids.pop().unwrap_or_else(|| narrow(space.slabs.len() + 1));
+        let ObjectSpec { stripe_width, site, density, .. } = spec;
+        let stripe_width =
+            (stripe_width * self.cores.div_ceil(CORES_PER_STRIPE)).min(self.store.stripe_width(0).max(stripe_width));
+        let reservation =
+            ObjectSlabs { placement: Placement::new(stripe_width), stripe_width, extents: BTreeMap::new() };
+        space.slabs.insert(id, reservation);
+        let object = self.table.object(id);
+        object.describe(space.sites.entry(site).or_insert_with(|| Box::leak(Box::new(site))), density);
+        object.set_range(addresses(&lines));
+        Ok(object)
+    }
+
+    /// Makes an object and commits all of it: a large allocation. It reads as zeros.
+    pub fn allocate(&self, spec: ObjectSpec) -> Result<Object, AllocError> {
+        let object = self.create(spec)?;
+        self.commit(object, object.range()).inspect_err(|_| self.destroy(object)).map(|()| object)
+    }
+
+    /// Gives lenders' memory to every line that `range` touches and that has none. New lines read as zeros.
+    pub fn commit(&self, object: Object, range: Range<usize>) -> Result<(), AllocError> {
+        let (layout, mut space) = self.lock();
+        let all = lines_of(object);
+        let lines = overlap(&lines_touched(&range), &all);
+        self.admit_lines(
+            lines.clone().filter(|&index| self.table.object_at(LineId::new(index).start()).is_none()).count(),
+        )?;
+        self.reserve(space.reservation(object), lines.start - all.start..lines.end - all.start, all.len())?;
+        self.commit_lines(&layout, &mut space, object, lines);
+        Ok(())
+    }
+
+    /// Discards the lines wholly inside `range`, and gives up their lenders' memory.
+    pub fn decommit(&self, object: Object, range: Range<usize>) {
+        let (_layout, mut space) = self.lock();
+        self.decommit_lines(&mut space, object, overlap(&lines_inside(&range), &lines_of(object)));
+    }
+
+    /// The lines wholly inside `range` read as zeros from now on, and what they held is never written back.
+    pub fn discard(&self, range: Range<usize>) {
+        let lines = lines_inside(&range);
+        let _layout = self.lines.lock_layout();
+        if !self.lines.is_intercepting() {
+            return self.lines.discard_passthrough(&lines);
+        }
+        for id in lines.map(LineId::new).filter(|id| self.table.object_at(id.start()).is_some()) {
+            self.when_possible(id, |line| line.drop_if_ceded() || line.fire(Event::Discard));
+        }
+    }
+
+    /// Frees an object.
+    pub fn destroy(&self, object: Object) {
+        let (_layout, mut space) = self.lock();
+        let lines = lines_of(object);
+        self.decommit_lines(&mut space, object, lines.clone());
+        space.slabs.remove(&object.id());
+        space.gaps.give_back(lines);
+        space.free_ids.push(object.id());
+        object.set_range(0..0);
+        object.bump();
+    }
+
+    /// Changes the size of a wholly committed object, in place if it can, else (if `may_move`) by moving it to new
+    /// addresses: see its `range` afterwards. Nothing is copied. New lines read as zeros. On failure nothing changes.
+    pub fn resize(&self, object: Object, new_bytes: usize, may_move: bool) -> Result<(), AllocError> {
+        let (layout, mut space) = self.lock();
+        let (old, count) = (lines_of(object), new_bytes.div_ceil(LINE_BYTES).max(1));
+        if count <= old.len() {
+            self.decommit_lines(&mut space, object, old.start + count..old.end);
+            space.gaps.give_back(old.start + count..old.end);
+            object.set_range(addresses(&(old.start..old.start + count)));
+            return Ok(());
+        }
+        self.admit_lines(count - old.len())?;
+        let tail = old.end..old.start + count;
+        let taken = if space.gaps.take_exactly(&tail) {
+            Some(tail)
+        } else {
+            may_move.then(|| space.gaps.take(count, 1)).flatten()
+        };
+        let taken = taken.ok_or(AllocError::NoAddresses(new_bytes))?;
+        if taken.start != old.end && old.clone().map(LineId::new).any(|id| self.stays_split(id)) {
+            space.gaps.give_back(taken);
+            return Err(AllocError::Stuck);
+        }
+        if let Err(refused) = self.reserve(space.reservation(object), old.len()..count, count) {
+            space.gaps.give_back(taken);
+            return Err(refused.into());
+        }
+        let new = taken.end - count..taken.end;
+        if new.start != old.start {
+            self.relocate(&layout, &old, new.start);
+            space.gaps.give_back(old.clone());
+        }
+        object.set_range(addresses(&new));
+        self.commit_lines(&layout, &mut space, object, new.start + old.len()..new.end);
+        Ok(())
+    }
+
+    /// Evicts lines for `bytes` of ordinary memory that the caller is about to take for the heap's metadata, so that it need
+    /// not wait for the next measure to be counted.
+    pub fn expect_metadata(&self, bytes: usize) {
+        self.evictor.expect_metadata(bytes);
+    }
+
+    /// Lets a read of an uncommitted address see zeros. Look-ahead may stray there.
+    pub(crate) fn map_stray(&self, id: LineId, page: usize) {
+        let mut strays = self.strays.lock();
+        if self.table.object_at(id.start()).is_some() {
+            return;
+        }
+        if !strays.contains(&id) {
+            strays.push_back(id);
+        }
+        if strays.len() > MAX_STRAY_LINES
+            && let Some(oldest) = strays.pop_front().filter(|line| self.table.object_at(line.start()).is_none())
+        {
+            // SAFETY: the line is vacant, and stays so while the strays are locked.
+            unsafe { sys::drop_pages(&oldest.range()) };
+        }
+        // SAFETY: likewise; and committing the line will unmap the page.
+        unsafe { self.lines.userfault.map_zeros(id.start() + page * PAGE_BYTES) };
+    }
+
+    fn lock(&self) -> (Guard<'_, Layout>, Guard<'_, Space>) {
+        (self.lines.lock_layout(), self.space.lock())
+    }
+
+    /// Makes sure that `lines`, counted from the start of an object of `limit` lines, have places on the lenders.
+    fn reserve(&self, reservation: &mut ObjectSlabs, lines: Range<usize>, limit: usize) -> Result<(), Refused> {
+        let mut next = lines.start;
+        while next < lines.end {
+            if let Some(extent) = reservation.extent_at(next) {
+                next = extent.lines.end;
+                continue;
+            }
+            let room = reservation.extents.range(next..).next().map_or(limit, |(&start, _)| start) - next;
+            let needed = room.min(lines.end - next);
+            let stripe = Stripe {
+                pairs: self.store.stripe_width(reservation.stripe_width).max(1),
+                is_narrow: reservation.stripe_width != 0,
+            };
+            let reserved: usize = reservation.extents.values().map(|extent| extent.lines.len()).sum();
+            let generous = stripe.growth_lines(reserved).clamp(needed, room);
+            let mut attempt = |lines: usize, slabs: usize| {
+                let slabs = self.store.reserve(&slab_sizes(lines, slabs), &mut reservation.placement)?;
+                Ok(Extent::new(next..next + lines, slabs, stripe.pairs))
+            };
+            let count = stripe.slab_count(generous);
+            let small_count = needed.div_ceil(SMALL_SLAB_LINES).min(MAX_SMALL_SLABS).max(stripe.slab_count(needed));
+            let extent = attempt(generous, count).or_else(|refused| {
+                if generous > needed || small_count > count { attempt(needed, small_count) } else { Err(refused) }
+            });
+            let extent = extent.inspect_err(|_| self.release_unused(reservation))?;
+            reservation.extents.insert(next, extent);
+        }
+        Ok(())
+    }
+
+    /// Refuses `count` more lines if their metadata would not fit.
+    fn admit_lines(&self, count: usize) -> Result<(), AllocError> {
+        let budget_bytes = self.config.budget_bytes;
+        let fits =
+            self.budget.committed_bytes() / LINE_BYTES + count <= most_committed_bytes(budget_bytes) / LINE_BYTES;
+        if fits { Ok(()) } else { Err(AllocError::NoLocalMemory(budget_bytes)) }
+    }
+
+    /// Makes sure that lines have records, after making room for the new ones. Before the watch its margin covers them.
+    fn prepare_records(&self, layout: &Layout, lines: impl IntoIterator<Item = LineId>) {
+        for id in lines {
+            self.lines.prepare(layout, id, |bytes| {
+                if self.lines.is_intercepting() {
+                    self.evictor.expect_metadata(bytes);
+                }
+            });
+        }
+    }
+
+    fn release_unused(&self, reservation: &mut ObjectSlabs) {
+        for (_, extent) in reservation.extents.extract_if(.., |_, extent| extent.committed_lines == 0) {
+            self.store.release(&extent.slabs);
+        }
+    }
+
+    /// Commits those of an object's `lines` that are vacant. They have been reserved.
+    fn commit_lines(&self, layout: &Layout, space: &mut Space, object: Object, lines: Range<usize>) {
+        let vacant: Vec<_> = lines.map(LineId::new).filter(|id| self.table.object_at(id.start()).is_none()).collect();
+        let bytes = vacant.len() * LINE_BYTES;
+        let is_passthrough = self.lines.charge_passthrough(layout, bytes);
+        let (first, reservation) = (lines_of(object).start, space.reservation(object));
+        self.prepare_records(layout, vacant.iter().copied());
+        let _strays = self.clear_strays(&vacant);
+        for &id in &vacant {
+            let extent = reservation.extent_at(id.index() - first).expect("the line has been reserved");
+            let (slab, offset) = extent.place(id.index() - first);
+            let is_stale = extent.stale[id.index() - first - extent.lines.start];
+            extent.committed_lines += 1;
+            let mut line = self.lines.line(id);
+            line.commit(
+                Place { object: object.id(), slab, offset },
+                if is_stale { Backing::Stale } else { Backing::Zero },
+            );
+            if is_passthrough {
+                line.must(Event::Release);
+            }
+        }
+        object.set_committed_bytes(object.committed_bytes() + bytes);
+        let total_bytes = self.budget.committed_bytes() + bytes;
+        self.budget.set_committed_bytes(total_bytes);
+        self.counters.note_committed(total_bytes);
+    }
+
+    /// Unmaps what stray reads have left in some vacant lines. They stay clear while the guard lives.
+    fn clear_strays(&self, vacant: &[LineId]) -> impl Sized {
+        let strays = self.strays.lock();
+        for run in vacant.chunk_by(|a, b| a.step(1) == Some(*b)) {
+            // SAFETY: vacant lines hold nothing.
+            unsafe { sys::drop_pages(&(run[0].start()..run[run.len() - 1].range().end)) };
+        }
+        strays
+    }
+
+    fn decommit_lines(&self, space: &mut Space, object: Object, lines: Range<usize>) {
+        let (first, reservation, mut bytes) = (lines_of(object).start, space.reservation(object), 0);
+        for extent in reservation.extents.values_mut() {
+            let lines = overlap(&lines, &(first + extent.lines.start..first + extent.lines.end));
+            if !self.lines.is_intercepting() {
+                self.lines.discard_passthrough(&lines);
+            }
+            for id in lines.map(LineId::new).filter(|id| self.table.object_at(id.start()).is_some()) {
+                let line = self.when_possible(id, |line| line.fire(Event::Decommit));
+                extent.stale[id.index() - first - extent.lines.start] = line.machine().backing == Backing::Stale;
+                extent.committed_lines -= 1;
+                bytes += LINE_BYTES;
+            }
+        }
+        self.release_unused(reservation);
+        object.set_committed_bytes(object.committed_bytes() - bytes);
+        self.budget.set_committed_bytes(self.budget.committed_bytes() - bytes);
+    }
+
+    /// Tries to evict a line that is mapped in part, and says whether that is impossible.
+    fn stays_split(&self, id: LineId) -> bool {
+        let is_split = |line: &LineGuard| matches!(line.state(), State::CleanPages | State::DirtyPages);
+        !self.evictor.evict(id, is_split)
+            && Some(self.lines.line(id)).is_some_and(|line| is_split(&line) && line.is_stuck)
+    }
+
+    /// Moves committed lines to the vacant ones from `to` on.
+    fn relocate(&self, layout: &Layout, lines: &Range<usize>, to: usize) {
+        for (from, to) in lines.clone().map(LineId::new).zip((to..).map(LineId::new)) {
+            self.prepare_records(layout, [to]);
+            let mut wait = SpinWait::default();
+            loop {
+                let strays = self.strays.lock();
+                let mut line = self.lines.line(from);
+                let (machine, ticket) = (line.machine(), line.ticket);
+                if matches!(machine.state, State::Absent | State::Staged | State::Clean | State::Dirty)
+                    && machine.drains == 0
+                    && self.lines.forks.may_invalidate(self.lines.forks.now())
+                {
+                    // SAFETY: the line is vacant; a stray read may have mapped zeros there.
+                    unsafe { sys::drop_pages(&to.range()) };
+                    break line.relocate(&mut self.lines.line(to));
+                }
+                drop((line, strays));
+                self.sharing.recall(from);
+                self.evictor.evict(from, |line| matches!(line.state(), State::CleanPages | State::DirtyPages));
+                ticket.pump(&mut wait);
+                self.lanes.help_writes(&mut wait);
+            }
+        }
+    }
+
+    /// Locks a line and tries `change`, until the writes that stand in its way have completed.
+    fn when_possible(&self, id: LineId, change: impl Fn(&mut LineGuard) -> bool) -> LineGuard<'_> {
+        let mut wait = SpinWait::default();
+        loop {
+            let mut line = self.lines.line(id);
+            if change(&mut line) {
+                return line;
+            }
+            let has_sectors = line.machine().has_sectors();
+            drop(line);
+            if has_sectors { self.sharing.recall(id) } else { self.lanes.help_writes(&mut wait) }
+        }
+    }
+}

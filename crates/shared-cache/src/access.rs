@@ -1,0 +1,260 @@
+//! Loads, stores and copies that go through sectors where they can, and in place where they cannot.
+//!
+//! The `try_` calls make no system call that can fail, and wait for nothing but a way's lock. For all but
+//! [`SharedCache::try_load`], the caller's stack and the local side of a load or a store must not be far.
+
+use std::ops::Range;
+
+use farside_abi::SECTOR_BYTES;
+
+use crate::SharedCache;
+use crate::misses::pieces;
+use crate::owner::{Lenders, Lines};
+use crate::ring::Way;
+use crate::sector::Sector;
+use crate::table::edit;
+use crate::traffic::own_predictor;
+
+/// A longer copy is quicker by faults and whole lines.
+const MOST_COPY_BYTES: usize = 512 << 10;
+const BOUNCE_BYTES: usize = 512;
+/// Stores that nobody predicted mostly fill a new block, in one direction or the other.
+const NEIGHBOUR_BYTES: usize = 2 * SECTOR_BYTES;
+
+#[inline]
+fn is_in_one_sector(address: usize, bytes: usize) -> bool {
+    (1..=SECTOR_BYTES - address % SECTOR_BYTES).contains(&bytes)
+}
+
+impl<L: Lines, B: Lenders> SharedCache<L, B> {
+    /// Loads bytes if they lie in one sector whose way this thread predicts, and are valid there.
+    #[inline(always)]
+    pub fn try_load(&self, address: usize, into: &mut [u8]) -> bool {
+        let table = &self.sectors.table;
+        self.sectors.note_use();
+        let predicted =
+            is_in_one_sector(address, into.len()).then(|| table.predict(own_predictor(), address)).flatten();
+        predicted.is_some_and(|(way, _)| way.read(address, into))
+    }
+
+    /// The way of an address's sector if it has one, at a moment when that is not locked. This thread will predict it next time.
+    #[inline]
+    fn find_way(&self, address: usize) -> Option<&Way> {
+        let table = &self.sectors.table;
+        let (number, _) = self.is_shared(address).then(|| table.find(address))??;
+        table.predictors.record(own_predictor(), address, number, false);
+        table.ring.way(number).wait_unlocked();
+        Some(table.ring.way(number))
+    }
+
+    /// Loads bytes that lie in one sector; an aligned word at one moment. False if the caller is to load them in place.
+    pub fn load_sector(&self, address: usize, into: &mut [u8]) -> bool {
+        assert!(is_in_one_sector(address, into.len()));
+        let mut run = None;
+        while !self.try_load(address, into) {
+            if !self.lines.share(address) {
+                return false;
+            }
+            let way = self.find_way(address);
+            if way.is_some_and(|way| way.read(address, into)) {
+                break;
+            }
+            if !way.is_some_and(|way| way.is_valid(address, into.len())) {
+                self.demand(run.replace(address..address + 1).unwrap_or_else(|| self.run_around(address)));
+            }
+        }
+        true
+    }
+
+    /// Loads any bytes.
+    ///
+    /// # Safety
+    /// The program may read them.
+    pub unsafe fn load(&self, address: usize, into: &mut [u8]) {
+        for piece in pieces(address..address + into.len(), SECTOR_BYTES) {
+            let into = &mut into[piece.start - address..piece.end - address];
+            if !self.load_sector(piece.start, into) {
+                // SAFETY: passed on to the caller.
+                unsafe { copy_in_place(piece.start as *const u8, into.as_mut_ptr(), into.len()) };
+            }
+        }
+    }
+
+    /// Whether a few bytes of one line are on the lenders, although that line is shared: none of them has a sector. A fetch
+    /// then sees every store that happened before this call, for a sector goes only once both copies have acknowledged it.
+    /// But later stores move no version.
+    #[inline]
+    pub fn is_between_sectors(&self, range: Range<usize>) -> bool {
+        let is_absent = |piece: Range<usize>| self.sectors.table.find(piece.start).is_none();
+        self.is_shared(range.start) && pieces(range, SECTOR_BYTES).all(is_absent)
+    }
+
+    /// As [`Self::load`], for a reader that has no use for sectors itself, and so should not keep them open.
+    ///
+    /// # Safety
+    /// The program may read the bytes.
+    pub unsafe fn load_in_passing(&self, address: usize, into: &mut [u8]) {
+        let table = &self.sectors.table;
+        for piece in pieces(address..address + into.len(), SECTOR_BYTES) {
+            let into = &mut into[piece.start - address..piece.end - address];
+            let way = table.find(piece.start).map(|(number, _)| table.ring.way(number));
+            if !way.is_some_and(|way| way.read(piece.start, into)) {
+                // SAFETY: passed on to the caller.
+                unsafe { self.load(piece.start, into) };
+            }
+        }
+    }
+
+    /// Stores bytes if they lie in one sector whose way this thread predicts.
+    ///
+    /// # Safety
+    /// The program may write them.
+    #[inline(always)]
+    pub unsafe fn try_store(&self, address: usize, from: &[u8]) -> bool {
+        let table = &self.sectors.table;
+        self.sectors.note_use();
+        let predicted =
+            is_in_one_sector(address, from.len()).then(|| table.predict(own_predictor(), address)).flatten();
+        predicted
+            .and_then(|(way, _)| {
+                edit(way, address, || self.is_shared(address), |sector| sector.write(address % SECTOR_BYTES, from))
+            })
+            .is_some()
+    }
+
+    /// Stores any bytes. Nothing is fetched for them.
+    ///
+    /// # Safety
+    /// The program may write them.
+    pub unsafe fn store(&self, address: usize, from: &[u8]) {
+        let table = &self.sectors.table;
+        for piece in pieces(address..address + from.len(), SECTOR_BYTES) {
+            let (address, from) = (piece.start, &from[piece.start - address..piece.end - address]);
+            // SAFETY: passed on to the caller.
+            let mut is_stored = unsafe { self.try_store(address, from) };
+            while !is_stored {
+                let Some(found) = self.sectors.find_or_add(&self.lines, address) else {
+                    // SAFETY: likewise.
+                    unsafe { copy_in_place(from.as_ptr(), address as *mut u8, from.len()) };
+                    break;
+                };
+                table.predictors.record(own_predictor(), address, found.way, false);
+                table.index.prefetch(address - NEIGHBOUR_BYTES);
+                table.index.prefetch(address + NEIGHBOUR_BYTES);
+                let write = |sector: &mut Sector| sector.write(address % SECTOR_BYTES, from);
+                is_stored = edit(table.ring.way(found.way), address, || self.is_shared(address), write).is_some();
+            }
+        }
+    }
+
+    /// Atomically stores `new` if a sector holds `old` there. If not, the caller loads again.
+    ///
+    /// # Safety
+    /// The program may write the bytes, of which there are as many as in both slices.
+    #[inline]
+    pub unsafe fn exchange(&self, address: usize, old: &[u8], new: &[u8]) -> bool {
+        let (table, offset) = (&self.sectors.table, address % SECTOR_BYTES);
+        let exchange = |way: &Way| {
+            edit(
+                way,
+                address,
+                || self.is_shared(address),
+                |sector| {
+                    let holds = sector.holds(offset, old);
+                    if holds && old.iter().ne(new) {
+                        sector.write(offset, new);
+                    }
+                    holds
+                },
+            )
+        };
+        let predicted = || exchange(table.predict(own_predictor(), address)?.0);
+        is_in_one_sector(address, new.len()) && predicted().or_else(|| exchange(self.find_way(address)?)) == Some(true)
+    }
+
+    /// Fetches the sectors of a range that is about to be read, as far as they are worth fetching at once.
+    fn expect_sectors(&self, address: usize, bytes: usize) {
+        let table = &self.sectors.table;
+        let is_missing = |piece: Range<usize>| {
+            let has_bytes = |way: &Way| way.tag().is_for(piece.start) && way.is_valid(piece.start, piece.len());
+            self.wants_sector(piece.start)
+                && !table.predict(own_predictor(), piece.start).is_some_and(|(way, _)| has_bytes(way))
+                && !self.find_way(piece.start).is_some_and(has_bytes)
+        };
+        let range = address..address + bytes.min(self.most_run_bytes());
+        if bytes > 0 && pieces(range.clone(), SECTOR_BYTES).any(is_missing) {
+            self.demand(range);
+        }
+    }
+
+    /// `memmove`, between any addresses.
+    ///
+    /// # Safety
+    /// The ranges are valid for that C function.
+    pub unsafe fn copy(&self, from: usize, to: usize, bytes: usize) {
+        if !self.is_worth_sharing(from, bytes) && !self.is_worth_sharing(to, bytes) {
+            // SAFETY: passed on to the caller.
+            return unsafe { std::ptr::copy(from as *const u8, to as *mut u8, bytes) };
+        }
+        let mut bounce = [0; BOUNCE_BYTES];
+        let mut copy_piece = |piece: Range<usize>| {
+            let bounce = &mut bounce[..piece.len()];
+            // SAFETY: passed on to the caller.
+            unsafe {
+                self.load(piece.start, bounce);
+                self.store(to + (piece.start - from), bounce);
+            }
+        };
+        self.expect_sectors(from, bytes);
+        let pieces = pieces(from..from + bytes, BOUNCE_BYTES);
+        if (from..from + bytes).contains(&to) {
+            pieces.rev().for_each(copy_piece)
+        } else {
+            pieces.for_each(&mut copy_piece)
+        }
+    }
+
+    /// `memset`, at any address.
+    ///
+    /// # Safety
+    /// The ranges are valid for that C function.
+    pub unsafe fn fill(&self, to: usize, byte: u8, bytes: usize) {
+        // SAFETY: passed on to the caller.
+        unsafe {
+            if !self.is_worth_sharing(to, bytes) {
+                return std::ptr::write_bytes(to as *mut u8, byte, bytes);
+            }
+            let pattern = [byte; SECTOR_BYTES];
+            pieces(to..to + bytes, SECTOR_BYTES).for_each(|piece| self.store(piece.start, &pattern[..piece.len()]));
+        }
+    }
+
+    #[inline]
+    fn is_worth_sharing(&self, address: usize, bytes: usize) -> bool {
+        (1..=MOST_COPY_BYTES).contains(&bytes) && (self.lines.share(address) || self.lines.share(address + bytes - 1))
+    }
+}
+
+/// Makes the program's own access of at most a sector's bytes, by two moves that may overlap. A word takes one.
+///
+/// # Safety
+/// Both ranges must be valid and apart.
+#[inline(always)]
+unsafe fn copy_in_place(from: *const u8, to: *mut u8, bytes: usize) {
+    // SAFETY: passed on to the caller; no move is wider than the range.
+    let ends = |width: usize| unsafe {
+        from.copy_to_nonoverlapping(to, width);
+        if bytes > width {
+            from.add(bytes - width).copy_to_nonoverlapping(to.add(bytes - width), width);
+        }
+    };
+    match bytes {
+        8..16 => ends(8),
+        16..32 => ends(16),
+        32.. => ends(32),
+        4..8 => ends(4),
+        2..4 => ends(2),
+        1 => ends(1),
+        0 => {}
+    }
+}

@@ -1,0 +1,66 @@
+//! How large the table's parts are, and where they lie in the memory that the owner provides.
+
+use std::ops::Range;
+
+use crate::index::{Index, Set};
+use crate::predictor::Predictors;
+use crate::primitives::Quad;
+use crate::ring::{BLOCK_WAYS, Ring, WAY_BITS, Way};
+use crate::table::Table;
+
+/// With more ways for each set, sets would often be full.
+const WAYS_PER_SET: Range<usize> = 3..5;
+const FEWEST_SETS: usize = 1 << 12;
+const MOST_SETS: usize = 1 << ((1 << WAY_BITS) / WAYS_PER_SET.end).ilog2();
+/// More would hit a little more often, but leave the processor's cache.
+const MOST_SETS_PER_CORE: usize = 8 << 10;
+/// Threads come and go, and two that are busy should seldom have the same predictor.
+const PREDICTORS_PER_CORE: usize = 2;
+/// A larger predictor would not stay in its core's cache.
+const MOST_BUCKETS: usize = 8 << 10;
+
+/// The sizes of a shared cache.
+#[derive(Clone, Copy)]
+pub struct Layout {
+    sets: usize,
+    ways: usize,
+    predictors: usize,
+    buckets_each: usize,
+}
+
+impl Layout {
+    /// A shared cache that takes about `bytes`.
+    pub fn new(bytes: usize, cores: usize) -> Self {
+        let fitting = bytes / (size_of::<Set>() + WAYS_PER_SET.start * size_of::<Way>());
+        let sets = 1 << fitting.min(MOST_SETS_PER_CORE * cores).clamp(FEWEST_SETS, MOST_SETS).ilog2();
+        let fitting = bytes.saturating_sub(sets * size_of::<Set>()) / (size_of::<Way>() + size_of::<Quad>());
+        let ways = fitting.clamp(WAYS_PER_SET.start * sets, WAYS_PER_SET.end * sets) / BLOCK_WAYS * BLOCK_WAYS;
+        let predictors = PREDICTORS_PER_CORE * cores;
+        Self { sets, ways, predictors, buckets_each: 1 << (ways / predictors).clamp(1, MOST_BUCKETS).ilog2() }
+    }
+
+    /// The size of the index. Its memory must never be dropped, as a set may be locked at any time.
+    pub fn index_bytes(self) -> usize {
+        self.sets * size_of::<Set>()
+    }
+
+    /// The size of the predictors and the ways. Their memory may go back to zeros while every way is vacant.
+    pub fn data_bytes(self) -> usize {
+        self.predictors * self.buckets_each * size_of::<Quad>() + self.ways * size_of::<Way>()
+    }
+
+    /// # Safety
+    /// As for [`Sectors::new`](crate::Sectors::new).
+    pub(crate) unsafe fn table(self, index: usize, data: usize) -> Table {
+        let count = self.predictors * self.buckets_each;
+        // SAFETY: passed on to the caller. All three types consist of atomic integers.
+        let (sets, buckets, ways) = unsafe {
+            (
+                std::slice::from_raw_parts(index as *const Set, self.sets),
+                std::slice::from_raw_parts(data as *const Quad, count),
+                std::slice::from_raw_parts((data as *const Quad).add(count).cast::<Way>(), self.ways),
+            )
+        };
+        Table { ring: Ring::new(ways), index: Index(sets), predictors: Predictors::new(buckets, self.buckets_each) }
+    }
+}

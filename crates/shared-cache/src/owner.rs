@@ -1,0 +1,92 @@
+//! What the shared cache needs from the owner of the lines.
+
+use farside_critical::{Critical, SpinWait};
+
+use crate::ring::{AHEAD_SECTORS, Ring, SectorRef};
+
+/// Which lines are shared. Any address may be asked about, far or not.
+pub trait Lines {
+    /// Whether the line of an address is shared now. The load must be sequentially consistent, as must the store that
+    /// begins a recall. It is called under spin locks, so it takes no lock.
+    fn is_shared(&self, address: usize) -> bool;
+
+    /// Whether the line is shared, or [`share`](Self::share) would probably make it so. It takes no lock.
+    fn would_share(&self, address: usize) -> bool;
+
+    /// Shares the line, unless the address is better used in place. Says whether it was shared for a moment.
+    fn share(&self, address: usize) -> bool;
+}
+
+/// The calling thread's way to the lenders.
+pub trait Lenders: Copy {
+    /// A request in flight.
+    type Ticket;
+
+    /// The number of the slab that holds an address, and its offset there. A shared line keeps its place.
+    fn place(self, address: usize) -> Option<(u32, u32)>;
+
+    /// Starts to gather a sector from each offset into `bytes`, which has the capacity. [`Transfer::fetched`] is to be
+    /// called before the ticket is done.
+    fn fetch(self, transfers: Vec<Transfer>, tickets: &mut Vec<Self::Ticket>);
+
+    /// Starts to scatter a masked part to each offset. [`Transfer::written`] is to be called once both copies have them.
+    fn write_back(self, transfers: Vec<Transfer>);
+
+    /// Waits for a request.
+    fn finish(self, ticket: Self::Ticket);
+
+    /// Waits for the writes that this thread has in flight now.
+    fn finish_own_writes(self);
+
+    /// Moves every thread's writes along, and pauses.
+    fn help_writes(self, wait: &mut SpinWait);
+
+    /// Blocks this thread's signals for as long as the result lives.
+    fn block_signals(self) -> impl Sized;
+
+    /// Runs `serve`, which returns how many bytes it fetched for a miss, and accounts for the wait.
+    fn count_miss(self, serve: impl FnOnce() -> usize);
+}
+
+/// One request for sectors of one slab, with its memory.
+pub struct Transfer {
+    /// The slab's number.
+    pub slab: u32,
+    /// One for each sector that is fetched, or for each [part](crate::PART_BYTES) that is written back.
+    pub offsets: Vec<u32>,
+    /// Those sectors or parts, in order.
+    pub bytes: Vec<u8>,
+    /// For each part, a bit for each byte that is to be written.
+    pub masks: Vec<u16>,
+    pub(crate) sectors: Vec<SectorRef>,
+    pub(crate) ring: Ring,
+}
+
+impl Transfer {
+    /// Fills the sectors from `bytes`, which holds the reply.
+    pub fn fetched(self) {
+        let critical = Critical::begin();
+        for (sector, reply) in self.prefetched_sectors().zip(self.bytes.as_chunks().0) {
+            if let Some(mut locked) = self.ring.way(sector.way).lock_if(&critical, |tag| tag.address() != 0) {
+                locked.fill(sector.id, reply);
+            }
+        }
+    }
+
+    /// Lets the sectors be written back again, or replaced.
+    pub fn written(self) {
+        let critical = Critical::begin();
+        for sector in self.prefetched_sectors() {
+            let locked = self.ring.way(sector.way).lock_if(&critical, |tag| tag.id() == sector.id);
+            locked.expect("a sector keeps its way while it is being written back").end_write_back();
+        }
+    }
+
+    /// Its sectors, whose ways the processor prefetches meanwhile.
+    pub(crate) fn prefetched_sectors(&self) -> impl Iterator<Item = SectorRef> {
+        self.sectors.iter().enumerate().map(|(index, &sector)| {
+            self.sectors.get(index + AHEAD_SECTORS).inspect(|later| self.ring.prefetch_to_write(later.way));
+            sector
+        })
+    }
+}

@@ -1,0 +1,137 @@
+//! What runahead slices call: prefetches, and peeks whose answers may be out of date by the time that they are given.
+
+use farside_abi::SECTOR_BYTES;
+
+use crate::SharedCache;
+use crate::owner::{Lenders, Lines};
+use crate::predictor::Predictor;
+use crate::ring::AHEAD_SECTORS;
+use crate::sector::SectorBytes;
+use crate::traffic::BySlab;
+
+/// A sector that is going to be used: its address, and in the low bits what is needed of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Want(usize);
+
+impl Want {
+    const FETCHES: usize = 1;
+    const INSISTS: usize = 2;
+
+    /// The sector of an address that will only be written.
+    #[inline]
+    pub fn room(address: usize) -> Self {
+        Self(address - address % SECTOR_BYTES)
+    }
+
+    /// The sector of an address that will be read.
+    #[inline]
+    pub fn fetch(address: usize) -> Self {
+        Self(Self::room(address).0 | Self::FETCHES)
+    }
+
+    /// A sector that is needed now, and is fetched even if this thread seems to have requested it already.
+    pub(crate) fn insist(address: usize) -> Self {
+        Self(Self::fetch(address).0 | Self::INSISTS)
+    }
+
+    #[inline]
+    fn address(self) -> usize {
+        Self::room(self.0).0
+    }
+
+    #[inline]
+    fn fetches(self) -> bool {
+        self.0 & Self::FETCHES != 0
+    }
+
+    #[inline]
+    fn insists(self) -> bool {
+        self.0 & Self::INSISTS != 0
+    }
+}
+
+/// What a thread needs for a round of peeks, read once for them all.
+#[derive(Clone, Copy)]
+pub struct PeekContext {
+    predictor: Predictor,
+    hand: u32,
+}
+
+impl<L: Lines, B: Lenders> SharedCache<L, B> {
+    /// How many sectors a batch may want, if each of `threads` has two batches under way.
+    pub fn sectors_per_batch(&self, threads: usize) -> usize {
+        let table = &self.sectors.table;
+        (table.ring.len() / 4 / threads.max(1)).min(table.predictors.reliable_predictions() / 2)
+    }
+
+    /// Whether an address would be reached through a sector, and not in place.
+    #[inline]
+    pub fn wants_sector(&self, address: usize) -> bool {
+        self.lines.would_share(address)
+    }
+
+    /// This thread's context, as of now.
+    pub fn peek_context(&self) -> PeekContext {
+        PeekContext { predictor: self.sectors.take_predictor(), hand: self.sectors.table.ring.hand() }
+    }
+
+    /// The bytes of an address's sector, if this thread predicts its way and all are valid. They may become another sector's
+    /// at any time, but the sector is marked as referenced.
+    #[inline(always)]
+    pub fn peek_predicted(&self, context: PeekContext, address: usize) -> Option<&'static SectorBytes> {
+        let (way, prediction) = self.sectors.table.predict(context.predictor, address)?;
+        (way.tag().is_for(address) && way.is_whole()).then(|| {
+            self.sectors.table.ring.reference(prediction.way(), context.hand);
+            &way.bytes
+        })
+    }
+
+    /// Peeks through the index, which costs a miss in the processor's cache.
+    pub fn peek(&self, context: PeekContext, address: usize) -> Option<&'static SectorBytes> {
+        let table = &self.sectors.table;
+        let (number, _) = self.is_shared(address).then(|| table.find(address))??;
+        table.ring.way(number).is_whole().then(|| {
+            table.ring.reference(number, context.hand);
+            table.predictors.record(context.predictor, address, number, false);
+            &table.ring.way(number).bytes
+        })
+    }
+
+    /// The aligned word at an address, if it is valid in a sector. The sector is not marked as referenced.
+    #[inline]
+    pub fn peek_word(&self, address: usize) -> Option<usize> {
+        let (table, mut word) = (&self.sectors.table, [0; size_of::<usize>()]);
+        let way = table.ring.way(table.find(address)?.0);
+        (address.is_multiple_of(word.len()) && way.read(address, &mut word)).then(|| usize::from_ne_bytes(word))
+    }
+
+    /// Gives each sector a way, sharing its line if need be, and starts to fetch those that need it; the others are marked
+    /// as referenced. Adds a ticket for each request, and returns how many sectors it has requested.
+    pub fn fetch_sectors(&self, wants: &[Want], tickets: &mut Vec<B::Ticket>) -> usize {
+        let (sectors, table, mut missing) = (&self.sectors, &self.sectors.table, BySlab::default());
+        let _signals = sectors.lenders.block_signals();
+        let PeekContext { predictor, hand } = self.peek_context();
+        for (index, &want) in wants.iter().enumerate() {
+            if let Some(later) = wants.get(index + AHEAD_SECTORS) {
+                table.index.prefetch(later.address());
+                table.predictors.prefetch(predictor, later.address());
+            }
+            let address = want.address();
+            if let Some((way, prediction)) = table.predict(predictor, address)
+                && way.tag().is_for(address)
+                && (!want.fetches() || way.is_whole() || prediction.was_requested() && !want.insists())
+            {
+                table.ring.reference(prediction.way(), hand);
+                continue;
+            }
+            let Some(sector) = sectors.find_or_add(&self.lines, address) else { continue };
+            let is_needed = want.fetches() && !table.ring.way(sector.way).is_whole();
+            table.predictors.record(predictor, address, sector.way, is_needed);
+            if is_needed {
+                missing.add(sectors, sector);
+            }
+        }
+        sectors.note_use();
+        sectors.fetch(missing, tickets)
+    }
+}

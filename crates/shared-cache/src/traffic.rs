@@ -1,0 +1,261 @@
+//! Sectors on their way from and to the lenders, in one request for each slab.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use farside_abi::SECTOR_BYTES;
+use farside_critical::{Critical, SpinWait};
+
+use crate::index::Set;
+use crate::memory::Layout;
+use crate::owner::{Lenders, Lines, Transfer};
+use crate::predictor::Predictor;
+use crate::ring::{BLOCK_WAYS, Block, SectorRef};
+use crate::sector::{PART_BYTES, Tag};
+use crate::table::{Refusal, Table};
+
+/// A thread cleans at most this many blocks at a time, and at most this fraction of the ring.
+const MOST_BATCH_BLOCKS: usize = 32;
+const BATCH_DIVISOR: usize = 16;
+/// Ways are cleaned this many eighths of a lap ahead of the hand: after their loops' batches, and in time for the answer.
+const CLEANING_EIGHTHS: usize = 3;
+
+/// One thread's part.
+struct Own {
+    predictor: Cell<Predictor>,
+    has_predictor: Cell<bool>,
+    block: Cell<Block>,
+}
+
+thread_local! {
+    static OWN: Own = const {
+        let block = Cell::new(Block { next: 0, end: 0, lap: 0 });
+        Own { predictor: Cell::new(Predictor::FIRST), has_predictor: Cell::new(false), block }
+    };
+}
+
+impl Own {
+    /// The reference cannot leave the thread, as `Own` is not `Sync`.
+    #[inline(always)]
+    fn get() -> &'static Self {
+        // SAFETY: it has no destructor, and so lasts as long as the thread.
+        unsafe { &*OWN.with(std::ptr::from_ref) }
+    }
+}
+
+/// This thread's predictor. Until it has taken its own, it uses the first.
+#[inline(always)]
+pub(crate) fn own_predictor() -> Predictor {
+    Own::get().predictor.get()
+}
+
+/// Sectors, sorted by slab.
+#[derive(Default)]
+pub(crate) struct BySlab {
+    /// By slab: one more than the position of its transfer, or zero.
+    positions: Vec<usize>,
+    transfers: Vec<Transfer>,
+}
+
+impl BySlab {
+    #[inline]
+    pub fn add(&mut self, sectors: &Sectors<impl Lenders>, sector: SectorRef) {
+        let Some((slab, offset)) = sectors.lenders.place(Tag(sector.id).address()) else { return };
+        let position = match self.positions.get(slab as usize) {
+            Some(&position @ 1..) => position,
+            _ => self.begin(&sectors.table, slab),
+        };
+        let transfer = &mut self.transfers[position - 1];
+        transfer.sectors.push(sector);
+        transfer.offsets.push(offset);
+    }
+
+    #[cold]
+    fn begin(&mut self, table: &Table, slab: u32) -> usize {
+        let (sectors, offsets) = (Vec::with_capacity(BLOCK_WAYS), Vec::with_capacity(BLOCK_WAYS));
+        self.transfers.push(Transfer { slab, offsets, bytes: vec![], masks: vec![], sectors, ring: table.ring });
+        self.positions.resize(self.positions.len().max(slab as usize + 1), 0);
+        self.positions[slab as usize] = self.transfers.len();
+        self.transfers.len()
+    }
+}
+
+/// The table of sectors, and its way to the lenders. Copies are handles to the same table. A process has one, as each
+/// thread's part is in thread-local storage.
+#[derive(Clone, Copy)]
+pub struct Sectors<B> {
+    pub(crate) table: Table,
+    pub(crate) lenders: B,
+    was_used: &'static AtomicBool,
+}
+
+impl<B: Lenders> Sectors<B> {
+    /// Touches no memory.
+    ///
+    /// # Safety
+    /// At `index` and `data` lie as many zeros as `layout` says, aligned to 64 bytes. They stay mapped for as long as any
+    /// handle is used, and nothing else uses them.
+    pub unsafe fn new(layout: Layout, index: usize, data: usize, lenders: B) -> Self {
+        // SAFETY: passed on to the caller.
+        Self { table: unsafe { layout.table(index, data) }, lenders, was_used: Box::leak(Box::default()) }
+    }
+
+    /// Notes that sectors are in use.
+    #[inline]
+    pub fn note_use(&self) {
+        if !self.was_used.load(Relaxed) {
+            self.was_used.store(true, Relaxed);
+        }
+    }
+
+    /// Whether sectors have been used since the last call.
+    pub fn take_was_used(&self) -> bool {
+        self.was_used.swap(false, Relaxed)
+    }
+
+    /// Removes every sector of a line that has stopped being shared, by way of the lenders if it is dirty. Any number of
+    /// threads may do so at once; each gives up when the recall `is_due` no longer, as another has finished it.
+    pub fn flush_line(&self, line: Range<usize>, is_due: impl Fn() -> bool) {
+        self.flush(self.table.index.ways_of_line(line.start), |address| line.contains(&address), is_due);
+    }
+
+    /// Removes all sectors, when no line is shared.
+    pub fn flush_all(&self) {
+        self.table.index.0.iter().for_each(Set::wait_unlocked);
+        self.flush((0..).take(self.table.ring.len()).collect(), |_| true, || true);
+    }
+
+    fn flush(&self, mut ways: Vec<u32>, is_meant: impl Fn(usize) -> bool, is_due: impl Fn() -> bool) {
+        let mut wait = SpinWait::default();
+        loop {
+            let before = ways.len();
+            ways.retain(|&way| !self.table.try_to_vacate(way, &is_meant));
+            if ways.is_empty() || !is_due() {
+                return;
+            }
+            ways.chunks(self.batch_blocks() * BLOCK_WAYS).for_each(|batch| self.write_back(batch.iter().copied()));
+            self.lenders.finish_own_writes();
+            if ways.len() == before {
+                self.lenders.help_writes(&mut wait);
+            }
+        }
+    }
+
+    /// This thread's predictor, which it takes now if it has none of its own.
+    pub(crate) fn take_predictor(&self) -> Predictor {
+        let own = Own::get();
+        if !own.has_predictor.replace(true) {
+            own.predictor.set(self.table.predictors.take());
+        }
+        own.predictor.get()
+    }
+
+    /// An address's sector, which is given a way now if need be. `None` if the address is to be used in place.
+    #[inline]
+    pub(crate) fn find_or_add(&self, lines: &impl Lines, address: usize) -> Option<SectorRef> {
+        let mut refusals = (0, SpinWait::default());
+        while lines.share(address) {
+            match self.table.find_or_add(address, &Own::get().block, || lines.is_shared(address)) {
+                Ok(sector) => return Some(sector),
+                Err(refusal) => self.make_room(address, refusal, &mut refusals),
+            }
+        }
+        None
+    }
+
+    /// Takes a step towards a way for an address, which has been refused one `count` times already.
+    #[cold]
+    fn make_room(&self, address: usize, refusal: Refusal, (count, wait): &mut (usize, SpinWait)) {
+        *count += 1;
+        match refusal {
+            Refusal::Unshared => {}
+            Refusal::NoBlock => self.take_block(),
+            Refusal::NoEntry => {
+                let mut ways: Vec<_> = self.table.index.set_of(address).ways().collect();
+                let hand = self.table.ring.hand();
+                ways.sort_unstable_by_key(|&way| way.wrapping_sub(hand));
+                if !ways.iter().any(|&way| self.table.try_to_vacate(way, |_| true)) {
+                    self.write_back(ways);
+                    self.lenders.help_writes(wait);
+                }
+            }
+        }
+        if count.is_multiple_of(self.batch_blocks()) {
+            self.lenders.help_writes(wait);
+        }
+    }
+
+    fn batch_blocks(&self) -> usize {
+        (self.table.ring.blocks() / BATCH_DIVISOR).min(MOST_BATCH_BLOCKS)
+    }
+
+    /// Whoever moves the hand into a new batch of blocks cleans the batch that lies some way ahead.
+    fn take_block(&self) {
+        self.take_predictor();
+        let (ring, batch) = (&self.table.ring, self.batch_blocks() as u64);
+        let count = self.table.take_block(&Own::get().block);
+        if count.is_multiple_of(batch) {
+            let first = count + (ring.blocks() * CLEANING_EIGHTHS / 8) as u64;
+            self.write_back((first..first + batch).flat_map(|count| ring.block(count)));
+        }
+    }
+
+    /// Starts to fetch sectors, and returns how many they are.
+    pub(crate) fn fetch(&self, mut missing: BySlab, tickets: &mut Vec<B::Ticket>) -> usize {
+        let mut count = 0;
+        for transfer in &mut missing.transfers {
+            transfer.bytes.reserve_exact(transfer.sectors.len() * SECTOR_BYTES);
+            count += transfer.sectors.len();
+        }
+        self.lenders.fetch(missing.transfers, tickets);
+        count
+    }
+
+    /// Sends the dirty sectors among those in some ways, once this thread's earlier writes have completed.
+    fn write_back(&self, ways: impl IntoIterator<Item = u32>) {
+        /// A sweep only reads tags, so it prefetches further ahead than other loops.
+        const AHEAD_WAYS: u32 = 24;
+        // A signal handler that needed a sector between `pack` and the request would wait for ever.
+        let (_signals, ring, mut dirty) = (self.lenders.block_signals(), &self.table.ring, BySlab::default());
+        for way in ways {
+            ring.prefetch(way + AHEAD_WAYS);
+            let tag = ring.way(way).tag();
+            if tag.has(Tag::DIRTY) {
+                dirty.add(self, SectorRef { way, id: tag.id() });
+            }
+        }
+        if !dirty.transfers.is_empty() {
+            self.lenders.finish_own_writes();
+            self.lenders.write_back(dirty.transfers.into_iter().filter_map(pack).collect());
+        }
+    }
+}
+
+/// Copies in the dirty parts of those sectors that may be sent now. From then on others may be waiting for the request.
+fn pack(listed: Transfer) -> Option<Transfer> {
+    /// Room is made for this many parts of each sector at first.
+    const USUAL_PARTS: usize = 2;
+    let (critical, parts) = (Critical::begin(), USUAL_PARTS * listed.sectors.len());
+    let mut packed = Transfer {
+        offsets: Vec::with_capacity(parts),
+        bytes: Vec::with_capacity(parts * PART_BYTES),
+        masks: Vec::with_capacity(parts),
+        sectors: Vec::with_capacity(listed.sectors.len()),
+        ..listed
+    };
+    for (sector, &start) in listed.prefetched_sectors().zip(&listed.offsets) {
+        if let Some(mut locked) = listed.ring.way(sector.way).lock_if(&critical, |tag| tag.id() == sector.id)
+            && let Some(parts) = locked.begin_write_back()
+        {
+            packed.sectors.push(sector);
+            for (offset, bytes, mask) in parts {
+                packed.offsets.push(start + u32::try_from(offset).expect("it lies in a sector"));
+                packed.bytes.extend_from_slice(&bytes);
+                packed.masks.push(mask);
+            }
+        }
+    }
+    Some(packed).filter(|packed| !packed.sectors.is_empty())
+}
