@@ -8,7 +8,7 @@ effect that we can think of. Whoever adds a kind of speculation should go throug
 
 | What | It runs | It reads |
 |---|---|---|
-| A scout, with its forecasts and stages | the loop's own arithmetic, on values that the loop may never have | only what `farside_peek` has given it |
+| A scout, with its forecasts and stages | the loop's own arithmetic, on values that the loop may never have | only what `farside_miss_ahead` has given it |
 | A trail | the runtime's code | the lenders' copies, and mapped lines |
 | A stretch's checks | integer arithmetic on frozen values, and divisions by a stride that is not zero | the frame |
 | A stretch's prefetches | a copy of at most twelve levels of integer operations, never a division | 48 iterations ahead, inside the window that the stretch has checked, and only in far memory |

@@ -1,15 +1,15 @@
 //! What instrumented code and the profiler agree on.
 //!
-//! An instrumented function begins with `farside_profile_enter`, which gives it this thread's [`Tally`]. It bumps its
+//! An instrumented function begins with `farside_profile_enter`, which gives it this thread's [`Counts`]. It bumps its
 //! counters and keeps the shadow stack inline, and calls the profiler for each access.
 
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-/// `fn(&Descriptor) -> &Tally`
+/// `fn(&Descriptor) -> &Counts`
 pub const ENTER: &str = "farside_profile_enter";
-/// `fn(&Tally, probe: u32, address)`
+/// `fn(&Counts, probe: u32, address)`
 pub const ACCESS: &str = "farside_profile_access";
-/// `fn(&Tally, probe: u32, address, bytes: usize)`
+/// `fn(&Counts, probe: u32, address, bytes: usize)`
 pub const BULK: &str = "farside_profile_bulk";
 
 /// The depth at which the shadow stack wraps around. Only its top is ever read.
@@ -32,7 +32,7 @@ pub struct Descriptor {
 /// One thread's counts for one function.
 #[derive(Debug)]
 #[repr(C)]
-pub struct Tally {
+pub struct Counts {
     /// The thread's shadow stack.
     pub stack: &'static ShadowStack,
     /// The first of the function's counters.

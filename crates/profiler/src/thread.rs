@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
-use farside_abi::profile::{Descriptor, STACK_DEPTH, ShadowStack, Tally};
+use farside_abi::profile::{Counts, Descriptor, STACK_DEPTH, ShadowStack};
 use farside_plan::{ContextId, FunctionId, FunctionProfile};
 use parking_lot::Mutex;
 
@@ -45,7 +45,7 @@ impl Drop for Lease {
 #[repr(C)]
 pub struct Record {
     /// What instrumented code sees. It must come first.
-    tally: Tally,
+    tally: Counts,
     probes: Box<[Probe]>,
     entries: AtomicU64,
     function: FunctionId,
@@ -111,7 +111,7 @@ impl Thread {
             // One spare, so that there is a first counter to point at.
             let counters = &*Box::leak((0..=function.counter_count).map(|_| AtomicU64::new(0)).collect::<Box<[_]>>());
             let record = &*Box::leak(Box::new(Record {
-                tally: Tally { stack: &self.stack, counters: &counters[0] },
+                tally: Counts { stack: &self.stack, counters: &counters[0] },
                 probes: (0..function.probe_count).map(|_| Probe::default()).collect(),
                 entries: AtomicU64::new(0),
                 function: FunctionId(function.id),

@@ -1,14 +1,15 @@
-//! Where a loop's streams have lately begun, in any thread.
+//! The addresses at which a loop's streams have lately begun, in any thread.
 //!
-//! Threads cut a sweep into chunks, and no thread's loop says where its own ends. But it ends where another's begins. So
-//! a stream looks no further ahead than the next boundary, until its loop really goes there. A boundary that is out of date
-//! costs one wait, and is then gone.
+//! Threads split a sweep into parts, and no thread's loop says where its own part ends. But it ends where another's
+//! begins. So a stream fetches no further ahead than the next such *boundary*, until its loop really goes there. A
+//! boundary that is out of date costs one wait, and is then removed.
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-/// Enough for a few streams in each of a few dozen threads. The oldest gives way.
+/// How many are remembered: enough for a few streams in each of a few dozen threads. The oldest gives way.
 const BOUNDARIES: usize = 128;
+/// A vacant entry.
 const NONE: usize = 0;
 
 pub(crate) struct Boundaries {
@@ -29,14 +30,14 @@ impl Boundaries {
         }
     }
 
-    /// A loop has gone on through `range`.
+    /// Forgets the boundaries in a range that a loop has passed through.
     pub fn remove(&self, range: RangeInclusive<usize>) {
         for boundary in self.in_use().iter().filter(|boundary| range.contains(&boundary.load(Relaxed))) {
             boundary.store(NONE, Relaxed);
         }
     }
 
-    /// The lowest that is not below `address`.
+    /// The lowest boundary that is not below `address`.
     pub fn first_from(&self, address: usize) -> Option<usize> {
         self.in_use().iter().map(|boundary| boundary.load(Relaxed)).filter(|&boundary| boundary >= address).min()
     }

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-/// One section's hold on one object.
+/// One section's right to buffer one object.
 #[derive(Clone, Debug)]
 pub(crate) struct Claim<O> {
     pub object: O,
@@ -28,7 +28,7 @@ impl<O> Claims<O> {
         self.0.iter()
     }
 
-    /// The caller has removed every rival.
+    /// Adds a claim. The caller has ended every claim that conflicts with it.
     pub fn add(&mut self, claim: Claim<O>) {
         debug_assert!(self.rivals(&claim.range, claim.writes).all(|rival| rival.section == claim.section));
         let place = self.0.partition_point(|other| other.range.start <= claim.range.start);

@@ -1,4 +1,4 @@
-//! What each section has moved, summed over threads, and where they began.
+//! Statistics of each section, summed over threads; and the [boundaries](crate::boundaries) that its streams share.
 
 use std::collections::BTreeMap;
 use std::ffi::CStr;
@@ -49,6 +49,7 @@ impl Counters {
         ALL.lock().entry((site, kind)).or_insert_with(|| Box::leak(Box::default()))
     }
 
+    /// Notes the unit in which the section moves bytes.
     pub fn set_unit_bytes(&self, bytes: usize) {
         self.line_bytes.store(bytes as u64, Relaxed);
     }
@@ -70,7 +71,7 @@ impl Counters {
         farside_sampler::count(Cost::BufferMisses);
     }
 
-    /// Counts a miss, and the time for which the result lives as that of serving it.
+    /// Counts a miss. The time until the result is dropped is charged to serving it.
     #[must_use]
     pub fn serve_miss(&self) -> Scope {
         let serving = farside_sampler::enter(Cost::MissTime);
@@ -78,7 +79,7 @@ impl Counters {
         serving
     }
 
-    /// A line that was fetched ahead has ended its life.
+    /// Counts a chunk that was fetched ahead, and has now been dropped.
     pub fn dropped(&self, bytes: usize, used: bool) {
         if used { &self.used_bytes } else { &self.wasted_bytes }.fetch_add(bytes as u64, Relaxed);
     }

@@ -1,4 +1,4 @@
-//! The runtime's handle on one access: what it is, and the batch that compiled code reads.
+//! The runtime's handle on one access: what it is, and the slot that compiled code reads.
 
 use std::ops::Range;
 use std::ptr::NonNull;
@@ -8,7 +8,7 @@ use farside_abi::{
     TraceHead, View,
 };
 
-/// What a batch without buffers looks at: one cursor that matches no far address, or an empty index; and an empty trace.
+/// What a slot without a buffer points to: a cursor that matches no far address, an empty index, or a full log.
 static NO_TABLE: [usize; 8] = [0; 8];
 static NO_TRACE: NoTrace = NoTrace(
     TraceHead {
@@ -29,7 +29,7 @@ struct NoTrace(TraceHead, GatherEntry);
 // SAFETY: nothing writes to a trace that has no room and no entry to move on to.
 unsafe impl Sync for NoTrace {}
 
-/// Makes every use of a batch miss.
+/// Makes every use of a slot miss.
 pub(crate) fn close(slot: &mut AccessSlot, section: &Section) {
     (slot.view.span, slot.slice_view.span, slot.shared) = (0, 0, std::ptr::null_mut());
     let (buffer, zeros) = (&mut slot.buffer, NO_TABLE.as_ptr().cast_mut());
@@ -57,7 +57,7 @@ pub(crate) struct AccessHandle {
     section: &'static Section,
 }
 
-/// Who is asking: the real loop, or its runahead slice.
+/// Who is asking: the loop, or its runahead slice.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Side {
     Loop,
@@ -104,7 +104,7 @@ impl AccessHandle {
         self.edit(|slot| (slot.view.span, slot.slice_view.span) = (0, 0));
     }
 
-    /// Makes the batch point to no buffer at all.
+    /// Makes the slot point to no buffer at all.
     pub fn close(self) {
         self.edit(|slot| close(slot, self.section));
     }
@@ -115,7 +115,7 @@ impl AccessHandle {
         View { low: range.start, span, base: first_byte.wrapping_sub(range.start), pitch: 0 }
     }
 
-    /// The same for a fields section: at most `most_rows` rows around `address`.
+    /// The view of a fields section that holds the rows of `range` around `address`, found from `first_byte` on.
     pub fn rows_of(self, range: &Range<usize>, first_byte: usize, address: usize, rows: RowLimit) -> View {
         let Some(after) = range.end.checked_sub(address.saturating_add(self.width())) else { return View::default() };
         let before = ((address - range.start) / rows.stride).min(rows.most / 2);

@@ -48,7 +48,7 @@ pub fn note_forked() {
     FORKED.store(true, Relaxed);
 }
 
-/// Keeps look-ahead out of local memory that is about to become unreadable.
+/// Keeps runahead slices out of local memory that is about to become unreadable.
 pub fn avoid(range: Range<usize>) {
     if Job::current().is_some_and(|job| job.readable.avoid(range)) {
         crate::restrictions::quiesce();
@@ -63,7 +63,7 @@ impl Job {
 
     /// One thread's part of the budget.
     pub fn thread_share_bytes(&self) -> usize {
-        /// The first threads to arrive must not take what their colleagues are about to need.
+        /// The budget is divided among at least this many threads, so that the first to arrive leave room for the next.
         const FEWEST_THREADS: usize = 4;
         self.cache.budget_bytes() / self.readable.thread_count().max(FEWEST_THREADS)
     }

@@ -1,23 +1,35 @@
 //! The calls that compiled loops make, and the sections behind them.
 //!
-//! A thread that runs a rewritten nest has a [`frame`] for it. Each access of the nest has a batch in the frame; a
-//! miss comes here, and is served either from the section's private [`buffers`] or in place, as a [`tile`].
+//! A thread that runs a rewritten nest has a [`frame`] for it, with an access slot for each access. An access that
+//! misses its slot [calls] the frame, which hands it to its [section]. The section serves it from a private
+//! [buffer](buffers), or prepares for it to run in place.
+//!
+//! | Folder | What it serves |
+//! |---|---|
+//! | [`mapped`] | Any access, in place, with hints about whole lines |
+//! | [`stream`] | Loads and updates that follow one cursor |
+//! | [`mod@write`] | Stores that are not read back |
+//! | [`gather`] | Records at random addresses |
+//! | [`shared`] | Random accesses among locks, atomics and calls, through the shared cache |
+//! | [`runahead`] | The slices that compute addresses ahead of a loop |
+//! | [`governing`] | The measurements by which the governor chooses among all these |
 //!
 //! # Why buffers never change an answer
 //!
-//! Buffers are a thread's load and store buffers, and three rules keep them invisible.
+//! Buffers are a thread's load and store buffers, like a processor's, and three rules keep them invisible.
 //!
-//! 1. **Other threads.** Stores drain, and are acknowledged, whenever the thread leaves the nest, which it does before
-//!    every release. On its return, which is an acquire, buffered loads survive only if their object's version stands.
-//!    Copies from mapped or shared lines are *unversioned*, as stores there move no version, and never survive.
-//! 2. **This thread.** A section buffers only objects that it has [claimed](claims), and no batch of the frame ever
+//! 1. **Other threads.** Stores *drain* (are written home and acknowledged) whenever the thread leaves the nest, which it
+//!    does before every release. Its return is an acquire, and buffered loads survive that only if their object's version
+//!    is unchanged. Stores to mapped or shared lines change no version, so copies from those are *unversioned*, and never
+//!    survive.
+//! 2. **This thread.** A section buffers only objects that it has [claimed](claims), and no access slot of the frame ever
 //!    covers an address that conflicts with a claim. So a conflicting access misses, and the claim is given up first.
-//! 3. **Look-ahead.** Every buffered byte is found by its address, so a wrong prediction is only a miss.
+//! 3. **Runahead.** Every buffered byte is found by its address, so a wrong prediction is only a miss.
 //!
-//! A stay in a nest is a critical section, so a signal handler never finds buffers half written: the loop [`polls`],
-//! and leaves before the handler runs. Only [`faults`] cannot wait for that.
+//! A nest runs as a critical section, so a signal handler never finds a buffer half written: the loop [`polls`], and
+//! leaves before the handler runs. Only [`faults`] cannot wait for that.
 //!
-//! This crate knows nothing of LLVM, profiles or plans, and nothing of how lines are mapped.
+//! This crate knows nothing of profiles or plans, and nothing of how lines are mapped.
 
 mod boundaries;
 mod buffers;

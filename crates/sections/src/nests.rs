@@ -1,9 +1,9 @@
-//! The job's record of each nest that runs. A thread has one frame for each record.
+//! The job's state for each nest that has run. A thread has one frame for each such state.
 //!
-//! Inlining makes copies of a loop, and a program may go from one to another in the middle of a sweep: the two halves of
-//! a recursive split do. With a frame each, every change would throw away one look-ahead and start another. So copies
-//! that fetch into buffers share a record. That is as safe as entering one nest twice, since a frame knows nothing of a
-//! nest but its description.
+//! Inlining makes copies of a loop, and a program may go from one to another in the middle of a sweep: the two halves
+//! of a recursive split do. With a frame each, every change would throw away one batch and start another. So copies
+//! that fetch into buffers share their state. That is as safe as entering one nest twice, since a frame knows nothing
+//! of a nest but its description.
 
 use std::ffi::{CStr, CString};
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use crate::governing::modes::Governed;
 use crate::job::Job;
 
-pub(crate) struct Known {
-    /// Records are numbered from zero.
+pub(crate) struct NestState {
+    /// Nests are numbered from zero.
     pub number: usize,
     pub governed: Governed,
     description: Description,
@@ -30,7 +30,7 @@ struct Description {
     switching: Switching,
 }
 
-/// A [`Section`], in the same way.
+/// A [`Section`] without the profile's estimates.
 #[derive(PartialEq)]
 struct Outline {
     kind: Kind,
@@ -43,28 +43,28 @@ struct Outline {
     site: CString,
 }
 
-static ALL: Mutex<Vec<&'static Known>> = Mutex::new(Vec::new());
+static ALL: Mutex<Vec<&'static NestState>> = Mutex::new(Vec::new());
 
 /// Whether any thread has run the rewritten version of a loop.
 pub fn has_entered_a_nest() -> bool {
     !ALL.lock().is_empty()
 }
 
-/// A nest's record, if it has run before.
+/// A nest's state, if it has run before.
 #[inline]
-pub(crate) fn find(nest: &Nest) -> Option<&'static Known> {
-    // SAFETY: only `record` stores here, and records live for ever.
-    unsafe { nest.state.load(Acquire).cast::<Known>().as_ref() }
+pub(crate) fn find(nest: &Nest) -> Option<&'static NestState> {
+    // SAFETY: only `record` stores here, and what it stores lives for ever.
+    unsafe { nest.state.load(Acquire).cast::<NestState>().as_ref() }
 }
 
-/// A nest's record.
+/// A nest's state.
 #[inline]
-pub(crate) fn get(nest: &Nest) -> &'static Known {
+pub(crate) fn get(nest: &Nest) -> &'static NestState {
     find(nest).unwrap_or_else(|| record(nest))
 }
 
 #[cold]
-fn record(nest: &Nest) -> &'static Known {
+fn record(nest: &Nest) -> &'static NestState {
     let (description, mut all) = (describe(nest), ALL.lock());
     let looks_ahead = description
         .sections
@@ -76,7 +76,7 @@ fn record(nest: &Nest) -> &'static Known {
         let site = format!("{site} ({})", all.len());
         let age = Job::current().map(Job::now).unwrap_or_default();
         let governed = Governed::new(site, parts(nest), nest.runahead_count, age);
-        let known = &*Box::leak(Box::new(Known { number: all.len(), governed, description }));
+        let known = &*Box::leak(Box::new(NestState { number: all.len(), governed, description }));
         all.push(known);
         known
     });

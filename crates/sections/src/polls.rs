@@ -1,13 +1,13 @@
-//! When a nest that has found a signal waiting leaves, so that its handler can run.
+//! Decides when a nest that has found a signal waiting leaves, so that the handler can run.
 //!
-//! Leaving drains the buffers, and often wastes a batch of look-ahead. Under a timer that ticks faster than a batch is
+//! Leaving drains the buffers, and often wastes a batch of runahead. Under a timer that ticks faster than a batch is
 //! fetched, a nest that always left at once would fetch a whole batch for each iteration. So the first signal is let in
-//! at once, and after that the nest stays for a while. To the program that is a thread that was not scheduled.
+//! at once, and the next only after a while. To the program, that looks like a thread that was not scheduled.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-/// About one time slice, and many batches.
+/// How long a nest runs before it lets in another signal: about one of the scheduler's time slices, and many batches.
 const SHORTEST_STAY: Duration = Duration::from_millis(10);
 
 thread_local! {

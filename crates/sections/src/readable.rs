@@ -1,7 +1,7 @@
 //! The local memory that a runahead slice may read. Its addresses can be garbage, and it must not trap.
 //!
 //! The program's image and the allocator's pool are there for good. A thread's stack is there until the thread ends,
-//! which waits for every look-ahead that may know of it. Anything else is copied by the kernel, which reports a bad
+//! which waits for every runahead that may know of it. Anything else is copied by the kernel, which reports a bad
 //! address instead of raising a signal. That goes for any part of these which the program has ever made unreadable.
 
 use std::ffi::{c_int, c_void};
@@ -14,7 +14,7 @@ use farside_abi::{MAX_WIDTH, PAGE_BYTES};
 use parking_lot::{Mutex, MutexGuard};
 use rangemap::RangeSet;
 
-/// The main thread's stack has no fixed end, and a read below it would make it grow.
+/// How much of the main thread's stack may be read. It has no fixed end, and a read below it would make it grow.
 const MAIN_STACK_BYTES: usize = 1 << 20;
 
 pub(crate) struct Readable {
@@ -54,7 +54,7 @@ impl Readable {
         }
     }
 
-    /// Makes the calling thread's stack readable, and lets it slice.
+    /// Makes the calling thread's stack readable, and lets the thread run slices.
     pub fn join(&'static self) -> Reader {
         // SAFETY: neither call has preconditions.
         let is_main = unsafe { libc::gettid() == libc::getpid() };
@@ -69,7 +69,8 @@ impl Readable {
         self.thread_count.load(Relaxed)
     }
 
-    /// The range around `address` that stays readable while the caller slices, and after that while the epoch stands.
+    /// The range around `address` that stays readable while the caller runs a slice, and after that while the epoch is
+    /// unchanged.
     pub fn around(&self, address: usize) -> Option<Range<usize>> {
         let lasting = self.lasting.iter().find(|range| range.contains(&address)).cloned();
         let range = lasting.or_else(|| {

@@ -1,4 +1,4 @@
-//! Keeping look-ahead out of memory that the program is about to protect.
+//! Keeping runahead out of memory that the program is about to protect.
 //!
 //! A frame reads memory that its loop may never touch, in ranges that it found to be readable some time before. So before
 //! the kernel is told of a new restriction, every frame must have forgotten those ranges, or be sure to forget them before
@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+/// How long [`quiesce`] sleeps between looks. The calls that it waits for take about a round trip.
 const POLL: Duration = Duration::from_micros(50);
 const IDLE: u64 = u64::MAX;
 
@@ -20,7 +21,8 @@ const IDLE: u64 = u64::MAX;
 static EPOCH: AtomicU64 = AtomicU64::new(0);
 static ANNOUNCEMENTS: Mutex<Vec<Weak<Announcement>>> = Mutex::new(Vec::new());
 
-/// Alone on its line of memory, as its frame writes to it at every miss.
+/// What a frame tells [`quiesce`]. It is alone in its part of the processor's cache, as the frame writes to it at every
+/// miss.
 #[repr(align(64))]
 struct Announcement {
     /// The epoch that the call under way knows of, or [`IDLE`].
@@ -61,7 +63,7 @@ impl EpochWatch {
 impl Drop for Reading {
     #[inline]
     fn drop(&mut self) {
-        // SAFETY: the frame is alive, and so is its post.
+        // SAFETY: the frame is alive, and so is its announcement.
         unsafe { self.0.as_ref() }.epoch.store(IDLE, Release);
     }
 }

@@ -1,4 +1,4 @@
-//! One section of one frame: its buffers if it has any, and its ways of working in place.
+//! One section of one frame: its buffer if it has one, and its ways of working in place.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,10 +27,11 @@ use crate::stream::rows::Shape;
 use crate::write::combining::CombiningBuffer;
 use crate::write::scatter::Scatter;
 
-/// The rows of a fields section's view in place: its stores still mark their rows, if only in scrap memory.
+/// The most rows in a fields section's view of memory in place. Its stores still mark their rows, in this many bytes of
+/// scrap.
 const SCRAP_ROWS: usize = 16 << 10;
 
-/// A gather that turns from one object to another this often in a batch is taken to pick among them.
+/// A gather that changes from one object to another this often in a batch is taken to alternate between them.
 const MOST_TURNS: u32 = 32;
 
 pub(crate) struct Section {
@@ -43,14 +44,14 @@ pub(crate) struct Section {
     /// The earlier loop's runahead slice that may fetch for it, and whether the governor lets it.
     pub forecaster: Option<usize>,
     pub takes_forecasts: bool,
-    /// The slice that feeds it for the moment, in place of its own.
+    /// The inner loop's slice that has taken it over for the moment.
     pub inner_slice: Option<usize>,
     pub buffers: Option<Box<dyn Buffer>>,
     /// The object that it claimed last.
     pub claimed: Range<usize>,
     /// The start of the object that it turned to last, and how often it has turned to another in its slice's batch.
     turns: (usize, u32),
-    /// It picks among objects so often that a view of one is no use, so its buffers serve pinned objects too.
+    /// It alternates between objects so often that a view of one is no use, so its buffer serves pinned objects too.
     pub is_interleaved: bool,
     /// A range that holds every object that it has reached through sectors.
     shared: Option<Range<usize>>,
@@ -109,7 +110,8 @@ impl Section {
         self.handles.first().is_some_and(|handle| handle.access.effect == Effect::Argument)
     }
 
-    /// Whether its slice leaves large pinned objects to its [group prefetch](crate::runahead::GroupPrefetch), in a nest that `shares` or not.
+    /// Whether its slice leaves large pinned objects to [group prefetching](crate::runahead::GroupPrefetch). `shares`
+    /// says that the nest uses the shared cache.
     #[inline]
     pub fn is_group_prefetched(&self, shares: bool) -> bool {
         shares && self.takes_rounds() && !self.holds_arguments()
@@ -130,7 +132,7 @@ impl Section {
         }
     }
 
-    /// Its slice begins a batch.
+    /// Called when its slice begins a batch.
     pub fn forget_turns(&mut self) {
         self.turns.1 = 0;
     }
@@ -139,7 +141,7 @@ impl Section {
         self.mode == Mode::Buffered && !self.is_starved
     }
 
-    /// Whether its mode makes any difference, if it has just taken so many cycles.
+    /// Whether its mode makes any difference, if it has just taken this many cycles.
     pub fn is_in_use(&self, cycles: u64) -> bool {
         cycles > 0 && (self.buffers.is_some() || self.tile.is_some()) || self.mode != Mode::all(self.spec.kind)[0]
     }

@@ -1,9 +1,10 @@
 //! A thread's frames, and when they give their memory back.
 //!
-//! Buffers outlive their loop, so that short batches can share one look-ahead. A frame keeps them while its thread
-//! keeps coming back to it, and rests as soon as the thread has moved on. A pool's thread may never move on, but sleep
-//! through the program's next phase. So a thread that begins a phase, or is short of memory, also rests the frames of
-//! those that are in no nest and have no part in that phase.
+//! Buffers outlive their loop, so that a loop which is entered for a few iterations at a time can still use long
+//! batches. A frame keeps its buffers while its thread keeps coming back to it, and *rests*, freeing them, as soon as
+//! the thread has moved on. A pool's thread may never move on, but sleep through the program's next phase. So a thread
+//! that begins a phase, or is short of memory, also rests the frames of threads that are in no nest and have no part in
+//! that phase.
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
@@ -26,7 +27,7 @@ use crate::{frame, nests};
 /// Nests that take turns more quickly than this are parts of one phase.
 const TURN: Duration = Duration::from_millis(100);
 
-struct Known {
+struct ThreadFrame {
     frame: NonNull<Frame>,
     /// When the thread last turned to another nest, and how long it had been away before that.
     left_at: Option<Duration>,
@@ -36,7 +37,7 @@ struct Known {
 #[derive(Default)]
 struct Frames {
     /// By the nest's number.
-    known: Vec<Option<Known>>,
+    known: Vec<Option<ThreadFrame>>,
     /// The numbers of those that may hold memory, the current one last.
     awake: Vec<usize>,
 }
@@ -86,7 +87,7 @@ pub(crate) fn leave() {
 
 /// Lends this thread's meter for a nest's original version, if it has one. Call it in a critical section.
 #[inline]
-pub(crate) fn with_original<T>(known: &nests::Known, visit: impl FnOnce(&mut OriginalMeter) -> T) -> Option<T> {
+pub(crate) fn with_original<T>(known: &nests::NestState, visit: impl FnOnce(&mut OriginalMeter) -> T) -> Option<T> {
     let lend = |thread: &Thread| {
         Some(visit(thread.0.get()?.originals.try_borrow_mut().ok()?.get_mut(known.number)?.as_mut()?))
     };
@@ -94,7 +95,7 @@ pub(crate) fn with_original<T>(known: &nests::Known, visit: impl FnOnce(&mut Ori
 }
 
 /// Starts to time a nest's original version in the governor's present modes. Returns the first allowance.
-pub(crate) fn begin_original(job: &'static Job, known: &'static nests::Known) -> Option<usize> {
+pub(crate) fn begin_original(job: &'static Job, known: &'static nests::NestState) -> Option<usize> {
     let begin = |thread: &Thread| {
         let own = thread.0.get_or_init(|| Own::new(job));
         let mut originals = own.originals.try_borrow_mut().ok()?;
@@ -177,7 +178,7 @@ pub(crate) unsafe fn abandon_nest() {
     }
 }
 
-/// Windows for a nest that is resumed where it can have no frame. They are never freed.
+/// Access slots for a nest that is resumed where it can have no frame. They are never freed.
 pub(crate) fn frameless_slots(nest: &Nest) -> *mut AccessSlot {
     thread_local! {
         static OPEN: RefCell<ManuallyDrop<BTreeMap<usize, Box<[AccessSlot]>>>> = const { RefCell::new(ManuallyDrop::new(BTreeMap::new())) };
@@ -234,7 +235,7 @@ impl Frames {
         if number >= self.known.len() {
             self.known.resize_with(number + 1, || None);
         }
-        let new = || Known { frame: Frame::new(job, nest), left_at: None, absence: Duration::MAX };
+        let new = || ThreadFrame { frame: Frame::new(job, nest), left_at: None, absence: Duration::MAX };
         let known = self.known[number].get_or_insert_with(new);
         known.absence = known.left_at.map_or(Duration::MAX, |left_at| now - left_at);
         if known.absence >= TURN {

@@ -5,7 +5,7 @@
 
 use super::survey::Survey;
 use crate::ir::{Builder, Function, Opcode, Unit, Value};
-use farside_abi::profile::{self, STACK_DEPTH, ShadowStack, Tally};
+use farside_abi::profile::{self, Counts, STACK_DEPTH, ShadowStack};
 use std::mem::offset_of;
 
 pub fn insert(function: Function, survey: &Survey) {
@@ -20,7 +20,7 @@ pub fn insert(function: Function, survey: &Survey) {
     let entry = Builder::before(function.entry().first_insertion_point());
     let enter = unit.declare(profile::ENTER, pointer.function(&[pointer]));
     let tally = entry.call(enter, &[unit.add_variable("farside.function", descriptor)]);
-    let counters = entry.load(pointer, at(&entry, tally, offset_of!(Tally, counters)));
+    let counters = entry.load(pointer, at(&entry, tally, offset_of!(Counts, counters)));
     let count = |before: Value, counter: usize| {
         let builder = Builder::before(before);
         let address = at(&builder, counters, counter * size_of::<u64>());
@@ -61,7 +61,7 @@ struct Frame {
 impl Frame {
     fn push(entry: &Builder, tally: Value) -> Self {
         let unit = entry.unit();
-        let stack = entry.load(unit.pointer(), at(entry, tally, offset_of!(Tally, stack)));
+        let stack = entry.load(unit.pointer(), at(entry, tally, offset_of!(Counts, stack)));
         let depth_address = at(entry, stack, offset_of!(ShadowStack, depth));
         let outer_depth = entry.load(unit.int(64), depth_address);
         let inner_depth = entry.binary(Opcode::LLVMAdd, outer_depth, unit.i64(1));

@@ -1,4 +1,4 @@
-//! Memory that a thread's buffers have borrowed from the budget.
+//! The memory of a thread's buffers, which is charged to the job's local budget.
 
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
@@ -14,7 +14,7 @@ use crate::job::Job;
 use crate::mapped::pinned::PINNED;
 
 thread_local! {
-    /// Shared, as another thread may end the loans of one that is idle.
+    /// What this thread's buffers hold. It is shared, as another thread may free the buffers of one that is idle.
     static HELD_BYTES: Arc<AtomicUsize> = Arc::default();
 }
 
@@ -33,7 +33,7 @@ impl BufferMemory {
         Some(memory)
     }
 
-    /// Its bytes are arbitrary.
+    /// Memory with arbitrary contents, or `None` if the budget has no room even after idle frames have freed theirs.
     pub fn new(job: &Job, bytes: usize) -> Option<Self> {
         let held_bytes = HELD_BYTES.try_with(Arc::clone).ok()?;
         let would_exceed = |purpose| held_bytes.load(Relaxed) + bytes > job.most_bytes(purpose);
@@ -51,7 +51,7 @@ impl BufferMemory {
         Some(Self { buffer, held_bytes })
     }
 
-    /// Its first byte, at the start of a page.
+    /// The address of its first byte, which starts a page.
     pub fn address(&self) -> usize {
         self.buffer.as_ptr() as usize
     }
@@ -81,7 +81,7 @@ impl<T> Deref for Array<T> {
 
     #[inline]
     fn deref(&self) -> &[T] {
-        // SAFETY: the memory is zeroed, aligned to a page, and holds so many.
+        // SAFETY: the memory is zeroed, aligned to a page, and holds this many.
         unsafe { &*span(self.0.address(), self.1) }
     }
 }

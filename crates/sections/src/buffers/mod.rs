@@ -1,4 +1,10 @@
-//! What a thread's private buffers have in common: their contract with a frame, their memory, and their transfers.
+//! What all private buffers have in common: their contract with a frame, their [memory], and their
+//! [transfers](transfer).
+//!
+//! For example, a load misses its access slot. The frame claims the load's object and calls [`Buffer::access`]. The
+//! buffer fetches the bytes into its memory, points the slot's view at them so that the next loads hit inline, and
+//! returns where they are. At a release the frame calls [`Buffer::release`], and when the claim ends,
+//! [`Buffer::clear`].
 
 pub mod by_slab;
 pub mod marks;
@@ -13,16 +19,16 @@ use farside_abi::Order;
 pub(crate) use self::memory::BufferMemory;
 use crate::handle::AccessHandle;
 
-/// The buffers of one section in one frame.
+/// The buffer of one section in one frame.
 ///
-/// The frame calls `access` and `access_ahead` only for addresses in an object that the section has claimed, and nothing
-/// outside that object may be buffered. Buffers point their handles' batches at their memory as they
-/// please. The frame closes those batches after `clear` and before it drops the buffers.
+/// The frame calls `access` and `access_ahead` only for addresses in an object that the section has claimed, and
+/// nothing outside that object may be buffered. A buffer may point its section's access slots at its memory. The frame
+/// closes their views after `clear`, and the whole slots before it drops the buffer.
 pub(crate) trait Buffer {
-    /// Serves an access of the real loop. A store writes through the pointer before the next call.
+    /// Serves an access of the loop. A store writes through the pointer before the next call.
     fn access(&mut self, miss: &Miss) -> Served;
 
-    /// Serves an access of the runahead slice. `now` says that it is the next that the real loop will make.
+    /// Serves an access of a runahead slice. `now` says that it is the next that the loop will make in this section.
     fn access_ahead(&mut self, _ask: &Miss, _now: bool) -> Ahead {
         Ahead::Later
     }
@@ -33,12 +39,13 @@ pub(crate) trait Buffer {
     /// Releases, and forgets every buffered byte.
     fn clear(&mut self);
 
-    /// Whether it holds bytes that no version vouches for, and so must be cleared at an acquire.
+    /// Whether it holds bytes that can change without their object's version, so that it must be cleared at an acquire.
     fn is_unversioned(&self) -> bool {
         false
     }
 
-    /// Its accesses keep going from one object to another. True if it does best by serving them all, pinned objects too.
+    /// Tells it that its accesses keep alternating between objects. True if it should then serve them all, even pinned
+    /// ones.
     fn interleave(&mut self) -> bool {
         false
     }

@@ -1,4 +1,4 @@
-//! Scattered stores on their way home: sorted by slab, and sent as one request for each.
+//! Scattered stores that are draining: sorted by slab, and sent as one request for each slab.
 
 use std::ops::Range;
 
@@ -13,7 +13,7 @@ use super::{copy, marks, narrow, span};
 use crate::counters::Counters;
 use crate::job::Job;
 
-/// The place of an element that is not allocated, or has nothing to store.
+/// In `places`: the element is not allocated, or has nothing to store.
 const NOWHERE: [u32; 2] = [u32::MAX; 2];
 
 /// By slab, modulo their number: the last write of atomic stores. Two threads may store to one address, and if both
@@ -164,7 +164,8 @@ impl Outbox {
         self.lines[slab][line] = address & !(LINE_BYTES - 1);
     }
 
-    /// A line is judged once for all of its elements, so that they stay in order wherever they go.
+    /// Sends one slab's elements. Each line's home is looked up once for all of its elements, so that they stay in
+    /// order.
     unsafe fn send_to(&mut self, slab: Slab, mut positions: Range<usize>, mut lines: Vec<usize>) {
         let cache = self.transfer.cache;
         let mut tries = 0;

@@ -28,7 +28,8 @@ pub(crate) enum Settled {
     Zero,
 }
 
-/// Other threads can keep a line on the move for ever. Using it in place is always right, so that is the way out.
+/// How often to look again for the home of a line that is moving. Other threads can keep it moving for ever, so after
+/// that it is used in place, which is always right.
 pub(crate) const MOST_TRIES: usize = 3;
 
 #[inline]

@@ -1,5 +1,9 @@
 //! The calls that compiled loops make; `farside-abi` says when. Each is the slow half of an inline fast path.
 //!
+//! A nest that runs to its end makes `farside_enter`, then a `farside_miss` or `farside_reach` for each access that
+//! misses its slot, a `farside_look_ahead` for each batch, and `farside_leave`. If its body calls `printf`, it leaves
+//! before that and makes `farside_resume` afterwards.
+//!
 //! A nest that is resumed where no frame can be had, as in a forked child, gets slots that belong to no frame. Every
 //! access through them runs in place.
 //!
@@ -26,17 +30,17 @@ use crate::runahead::Launch;
 use crate::shared::wants::access_ahead_quickly;
 use crate::{faults, frame, nests, polls, stack, thread};
 
-/// The frame that a batch belongs to, and its index there.
+/// The frame that an access slot belongs to, and its index there.
 #[inline]
 unsafe fn owner<'a>(slot: *mut AccessSlot) -> Option<(&'a mut Frame, usize)> {
-    // SAFETY: compiled code passes its own thread's batches, and no other call into their frame is under way.
+    // SAFETY: compiled code passes its own thread's slots, and no other call into their frame is under way.
     unsafe { Some((((*slot).frame as *mut Frame).as_mut()?, (*slot).index)) }
 }
 
 /// The header of the slots that begin with `slots`, and their frame.
 #[inline]
 unsafe fn header<'a>(slots: *mut AccessSlot) -> (&'a mut Header, Option<&'a mut Frame>) {
-    // SAFETY: as above, and the header comes before the batches.
+    // SAFETY: as above, and the header comes before the access slots.
     unsafe {
         let header = slots.sub(1).cast::<Header>();
         (&mut *header, ((*header).frame as *mut Frame).as_mut())
@@ -50,7 +54,7 @@ unsafe fn header<'a>(slots: *mut AccessSlot) -> (&'a mut Header, Option<&'a mut 
 /// The caller is a nest that has a frame.
 #[inline(always)]
 unsafe fn in_nest<T>(work: impl FnOnce() -> T) -> T {
-    // SAFETY: a stay in a nest is a critical section.
+    // SAFETY: a nest runs as a critical section.
     unsafe {
         farside_critical::on_own_stack(move || {
             let _call = Call::new(Cost::RuntimeTime);
@@ -64,7 +68,7 @@ fn enter(nest: &'static Nest, job: &'static Job, is_from_outside: bool) -> Optio
     let section = Critical::begin();
     let enter = || {
         let _call = Call::new(Cost::RuntimeTime);
-        // SAFETY: the thread was inside no nest, so nothing borrows the frame, which outlives its stay.
+        // SAFETY: the thread was inside no nest, so nothing borrows the frame, which lives until it has left.
         unsafe {
             let frame = thread::enter(job, nest)?.as_mut();
             frame.enter();
@@ -217,7 +221,7 @@ unsafe extern "C" fn farside_copy_out(slot: *mut AccessSlot, address: usize, byt
     })
 }
 
-/// A slice calls for nearly every sector, so the usual answers about those need no frame.
+/// A slice calls for nearly every sector, so the usual answers about sectors are found without the frame.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_miss_ahead(slot: *mut AccessSlot, address: usize, order: Order) -> usize {
     // SAFETY: the caller's; `look_ahead` borrows nothing while its slice runs.
@@ -236,7 +240,7 @@ unsafe extern "C" fn farside_look_ahead(
     descriptor: &'static SliceDescriptor,
     arguments: *const u64,
 ) {
-    // SAFETY: compiled code passes its own thread's slot, with that slice's route and arguments.
+    // SAFETY: compiled code passes its own thread's slot, with that slice's descriptor and arguments.
     unsafe {
         let Runahead { frame, index, .. } = *runahead;
         let launch =
@@ -257,7 +261,7 @@ extern "C" fn farside_expect(address: usize, bytes: usize, writes: u32) {
     expect(address..address.saturating_add(bytes), intent);
 }
 
-/// Gives the fallback's read-ahead a running start on a range that is about to be swept.
+/// Starts to fetch a range that is about to be swept by page faults.
 pub fn expect(bytes: Range<usize>, intent: Intent) {
     if !stack::is_unfit() {
         start_sweep(bytes, intent);

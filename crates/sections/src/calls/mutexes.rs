@@ -23,10 +23,14 @@ const DEFAULT_KIND: [u8; 4] = [0; 4];
 const FREE: [u8; 4] = 0_u32.to_ne_bytes();
 const LOCKED: [u8; 4] = 1_u32.to_ne_bytes();
 
-/// A holder may be waiting for a lender. To sleep on the mutex would cost a recall, so a thread first spins, and then polls.
+/// A mutex's holder may be waiting for a lender, and sleeping on the mutex would recall its line. So a waiter first
+/// tries this many times, which covers a holder that is running.
 const SPINS: u32 = 64;
+/// Then it yields for this long, which covers a few round trips.
 const YIELDING: Duration = Duration::from_micros(500);
+/// Then it sleeps for about a round trip between tries.
 const POLL: Duration = Duration::from_micros(100);
+/// After this long the holder is not merely waiting for a lender, and the C library takes over.
 const PATIENCE: Duration = Duration::from_millis(50);
 
 /// A mutex of the default kind, in a line that was shared a moment ago.
@@ -81,7 +85,7 @@ impl Mutex {
         Some(())
     }
 
-    /// Likewise.
+    /// `None` leaves it to the library.
     fn unlock(&self) -> Option<()> {
         self.count_users(ONE_USER.wrapping_neg());
         while self.load(STATE) == Some(LOCKED) {

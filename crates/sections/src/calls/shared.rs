@@ -36,7 +36,8 @@ pub(crate) fn cache() -> Option<&'static Cache> {
     Some(job.cache)
 }
 
-/// Runs what may make system calls. If that misses, the loop is made to call for credit at its next iteration.
+/// Runs work that may make system calls. If it misses a sector, the loop is made to call its slice at the next
+/// iteration.
 #[inline(never)]
 pub(crate) fn slowly<T>(work: impl FnOnce() -> T) -> T {
     farside_critical::run(move || {

@@ -1,4 +1,4 @@
-//! The accesses of a running runahead slice.
+//! Serves the accesses of a running slice. Their addresses may be garbage, so none of this may trap or wait for long.
 
 use farside_abi::{FAR_RANGE, Kind, LINE_BYTES, MAX_WIDTH, Order, PAGE_BYTES};
 use farside_cache::Intent;
@@ -7,19 +7,20 @@ use super::Frame;
 use crate::buffers::{Ahead, Miss};
 use crate::handle::Side;
 
-/// A slice cannot fault for long in a range so small.
+/// A slice may read an object up to this size freely: it can cause only a few page faults there.
 const MOST_UNWATCHED_BYTES: usize = 4 * LINE_BYTES;
 
 /// What a slice reads where there is nothing.
 static ZEROS: [u8; MAX_WIDTH] = [0; MAX_WIDTH];
 
-/// A snapshot is a system call, and a slice that has strayed may ask for one at every trip of an inner loop.
+/// What a snapshot costs a slice, in trips of an inner loop. It is a system call, and a slice that follows garbage may
+/// ask at every trip.
 const SNAPSHOT_FUEL: i64 = 512;
-/// The same for an address at which there is nothing to read.
+/// What a read of an address that holds nothing costs a slice, in trips. That is only a call into the runtime.
 const WILD_READ_FUEL: i64 = 64;
 
 impl Frame {
-    /// Serves an access of the running slice. Zero means that it must do without.
+    /// Where the running slice may read the bytes of an access. Zero means that it must do without.
     #[inline]
     pub fn access_ahead(&mut self, index: usize, address: usize, order: Order) -> usize {
         let handle = self.handles[index];

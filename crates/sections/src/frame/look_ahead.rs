@@ -1,8 +1,9 @@
-//! Running runahead slices: rounds of wanting and fetching, until one gets through every iteration of its batch.
+//! Runs a frame's slices: rounds of wanting and fetching, until one round gets through every iteration of its batch.
 //!
-//! A round ends in a wait. So, where it can, a slice works on the batch after the real loop's, in a second set of
-//! buffers, and never waits: it takes a round whenever the loop asks for another instalment of credit, and a slice of one
-//! whenever some other slice of the frame does have to wait.
+//! A round ends in a wait for lenders. So, where it can, a slice works on the batch after the loop's, in the other half
+//! of a double buffer, and never waits. The loop's batch is then cut into *intervals*. After each the loop calls, and
+//! the slice takes its next round if the last has arrived. It also takes a *step*, which is a part of a round, whenever
+//! another slice of the frame does have to wait.
 
 use std::ptr::NonNull;
 
@@ -17,15 +18,17 @@ use crate::readable::Reader;
 use crate::runahead::{GroupPrefetch, Launch, Phase};
 use crate::section::Section;
 
-/// Enough for the rounds of a hash probe.
+/// How many intervals a batch is cut into: one for each round that a hash probe may need.
 const INTERVALS: i64 = 10;
-/// Shorter batches are still finding their length, or end too often to be worth running on from.
+/// The shortest batch after which a slice works on the next. Shorter ones are still growing, or their loop ends too
+/// often.
 const FEWEST_AHEAD_ITERATIONS: usize = 4096;
-/// An iteration may want many sectors, so their batches can be full sooner.
+/// The shortest such batch in a nest that uses the shared cache. There one iteration may want many sectors, so batches
+/// fill sooner.
 const FEWEST_SHARING_AHEAD_ITERATIONS: usize = 512;
-/// About a round trip's worth.
+/// The length of a step, which takes about as long as a round trip.
 const STEP_ITERATIONS: usize = 4096;
-/// A slice that rests is given so many iterations at a time. A miss ends its rest early.
+/// The batch of a slice that is not to run: longer than any loop. A miss ends it early.
 const RESTING_ITERATIONS: usize = 1 << 40;
 
 /// A frame while its slices run. They call back into it, so it is borrowed only between their runs.
@@ -34,7 +37,7 @@ struct RunningFrame<'a> {
     reader: &'a Reader,
 }
 
-/// Gives a loop more credit, looking ahead of it if need be.
+/// Restarts a loop's countdown, after running its slice if need be.
 ///
 /// # Safety
 ///
@@ -104,7 +107,7 @@ impl RunningFrame<'_> {
         }
     }
 
-    /// Takes a walk to its end, and waits for all that it wants.
+    /// Runs a batch's remaining rounds, and waits for all that they want.
     fn finish(&mut self, runahead: usize) {
         loop {
             let frame = self.frame();
@@ -126,7 +129,8 @@ impl RunningFrame<'_> {
         }
     }
 
-    /// Takes a slice that is ahead further, unless it would have to wait. False if there was nothing to do.
+    /// Takes a step in a slice that works on the next batch, unless it would have to wait. False if there was nothing
+    /// to do.
     fn step_ahead(&mut self, runahead: usize, iterations: usize) -> bool {
         let frame = self.frame();
         let slice = &frame.runaheads.slices[runahead];
@@ -148,7 +152,7 @@ impl RunningFrame<'_> {
         moves
     }
 
-    /// Runs a slice of a round. If that ends the round, requests what it wanted.
+    /// Runs a step of about `iterations`. If that ends the round, requests what the round wanted.
     fn run(&mut self, runahead: usize, iterations: usize, from_loop: bool) {
         let reader = self.reader;
         let (stacks, epoch) = reader.runahead();
@@ -162,7 +166,7 @@ impl RunningFrame<'_> {
         *slice.slot() = slot;
         let slots = frame.slots();
         let quiet = QuietX87::begin();
-        // SAFETY: the walk was launched with this frame's slice, and the frame is not borrowed.
+        // SAFETY: the batch was launched with this frame's slice, and the frame is not borrowed.
         unsafe { (descriptor.function)(slots, arguments) };
         drop((quiet, stacks));
 
@@ -179,7 +183,7 @@ impl Frame {
         self.sections.iter_mut().filter_map(move |section| section.fed_by(runahead))
     }
 
-    /// What a slice is to do next, unless it is to rest.
+    /// The batch that a slice is to run next, or `None` if it is not worth running.
     fn next_batch(&mut self, runahead: usize) -> Option<Batch> {
         let (slice, misses) = (&mut self.runaheads.slices[runahead], farside_cache::own_sector_misses());
         let batch = slice.batches.next(misses.saturating_sub(std::mem::replace(&mut slice.sector_misses, misses)));
@@ -196,7 +200,8 @@ impl Frame {
         Some(batch)
     }
 
-    /// Turns a slice's sections to their second buffers, or back. If one has none, the slice stops running ahead.
+    /// Turns a slice's sections to the next batch, or back to the loop's. If one cannot hold two, the slice gives the
+    /// next batch up.
     fn select_next(&mut self, runahead: usize, ahead: bool) -> bool {
         let sections = self.sections.iter_mut().filter(|section| section.runahead() == Some(runahead));
         let mut batched = sections
@@ -222,7 +227,7 @@ impl Frame {
         self.select_next(runahead, false);
     }
 
-    /// Requests what a round wanted, for the real loop to wait for. False if it wanted nothing.
+    /// Requests what a round wanted, for the loop to wait for. False if it wanted nothing.
     fn send(&mut self, runahead: usize) -> bool {
         let is_gathered = |section: &Section| section.takes_rounds() && !section.claimed.is_empty();
         if !self.sections.iter().any(is_gathered) {
@@ -234,7 +239,7 @@ impl Frame {
         sent
     }
 
-    /// The same ahead of the real loop. Nobody waits for these, so they must go only to buffers that it cannot see.
+    /// Requests what a round of the next batch wanted. Nobody waits for it, so it must go where the loop cannot see it.
     fn send_ahead(&mut self, runahead: usize) -> bool {
         self.runaheads.slices[runahead].is_ahead && self.select_next(runahead, true) && self.send(runahead)
     }

@@ -1,5 +1,10 @@
 //! A frame: one thread's state for one nest. It decides, miss by miss, which accesses are buffered and which run in
 //! place, and keeps the two apart.
+//!
+//! Take `for i in 0..n { out[i] = table[keys[i]] }`. The first load of `keys` misses, so its stream claims that object
+//! for reading and fetches a chunk. The first store claims `out` for writing. Should `out` and `table` turn out to be
+//! one object, the next load of `table` conflicts with that claim and so misses, and the frame drains the stores before
+//! it serves the load.
 
 mod access_ahead;
 mod look_ahead;
@@ -30,15 +35,15 @@ use crate::{nests, store_policy};
 
 pub(crate) struct Frame {
     job: &'static Job,
-    /// The header, then the batches, then the runahead slices.
+    /// The header, then a slot for each access, then one for each runahead slice.
     slots: NonNull<[AccessSlot]>,
     handles: Vec<AccessHandle>,
     sections: Vec<Section>,
     claims: Claims<Object>,
     watch: EpochWatch,
-    /// The first section that has sectors and a slice.
+    /// The first shared section that has a slice.
     sharing: Option<usize>,
-    /// Such a section has met an object that is not pinned.
+    /// A shared section has met an object that is not pinned.
     is_sharing: bool,
     runaheads: Runaheads,
     meter: Meter,
@@ -126,7 +131,7 @@ impl Frame {
         self.set_alarm();
     }
 
-    /// Has misses of sectors reported to the slice that asks for them.
+    /// Has misses in the shared cache reported to the slice that requests its sectors.
     #[inline]
     fn set_alarm(&self) {
         if let Some(runahead) = self.sharing.and_then(|section| self.sections[section].runahead()) {
@@ -144,7 +149,8 @@ impl Frame {
         }
     }
 
-    /// What a gather reads from shared lines is unversioned. If it has to be current after all, those lines are recalled.
+    /// Clears a section whose buffer is out of date. A gather's copies from shared lines would be so again at every
+    /// acquire, so those lines are recalled from the shared cache.
     #[cold]
     fn clear_stale(&mut self, index: usize) {
         let (cache, section) = (self.job.cache, &self.sections[index]);
@@ -221,7 +227,7 @@ impl Frame {
         self.runaheads.forget_pinned_objects();
     }
 
-    /// Serves an access of a buffering section that has missed its batch.
+    /// Serves an access of a buffering section that has missed its slot.
     #[inline]
     pub fn miss(&mut self, index: usize, address: usize) -> usize {
         let handle = self.handles[index];
@@ -233,7 +239,7 @@ impl Frame {
         })
     }
 
-    /// The same for an access that always runs in place.
+    /// Serves an access that always runs in place, and has missed its view.
     #[inline]
     pub fn miss_in_place(&mut self, index: usize, address: usize, bytes: usize) {
         self.timed(index, |frame| frame.reach(index, address, bytes));
@@ -264,7 +270,7 @@ impl Frame {
         });
     }
 
-    /// Serves a call that reads `bytes` from an indexed gather. Returns where they are, unless that is in place.
+    /// Serves a call that reads `bytes` from a hashed gather. Returns where they are, unless that is in place.
     pub fn find_range(&mut self, index: usize, address: usize, bytes: usize) -> Option<usize> {
         let width = u32::try_from(bytes).ok().filter(|_| (1..=MAX_WIDTH).contains(&bytes));
         self.timed(index, |frame| {
@@ -298,7 +304,7 @@ impl Frame {
         }
     }
 
-    /// Prepares for an access in place, and widens its batch as far as the claims allow.
+    /// Prepares for an access in place, and widens its view as far as the claims allow.
     fn reach(&mut self, index: usize, address: usize, bytes: usize) {
         let (handle, bytes) = (self.handles[index], address..address.saturating_add(bytes.max(1)));
         self.make_way(&bytes, handle.stores(), None);
@@ -364,7 +370,8 @@ impl Frame {
         {
             return None;
         }
-        // Sectors are no buffer of ours, a trail is only a guess, and nothing can conflict with either.
+        // The shared cache is no private buffer, and a ranked list is only a prediction, so nothing can conflict with
+        // either.
         match section.spec.kind {
             Kind::Shared => {
                 self.is_sharing |= !section.holds_arguments();
@@ -374,7 +381,7 @@ impl Frame {
             _ => {}
         }
         self.make_way(&range, writes, Some(index));
-        // Windows in place may cover the object.
+        // Views of memory in place may cover the object.
         self.handles.iter().for_each(|handle| handle.close_views());
         // The version comes first, as a later restriction moves it on.
         let version = object.version();

@@ -8,46 +8,51 @@ use farside_governor::batch::{Batches, Outcome};
 use crate::readable::Snapshot;
 use crate::runahead::{GroupPrefetch, Rounds};
 
-/// So many misses of sectors, none further from the last than this, mean that the loop is not where the slice went.
+/// This many misses of sectors in a row mean that the loop is not where its slice went.
 const LOST_STREAK: u32 = 4;
+/// Misses count as in a row if they are at most this far apart.
 const STREAK_GAP_ITERATIONS: i64 = 4;
-/// A stream may be read only for rows that pass a filter, or that have matched in a later round. Its first peek in so many
-/// iterations tells it where a new chunk begins.
+/// A slice's first access to a stream tells the stream where the loop is, if it comes this early in a batch. It need
+/// not come in the first iteration, as a stream may be read only for rows that pass a filter.
 const ANCHOR_ITERATIONS: usize = 64;
-/// More than any batch.
+/// The countdown of a slice that stands by: longer than any batch.
 const STANDBY_ITERATIONS: i64 = 1 << 50;
-/// A relief costs the outer slice its batch, which is worth a few misses.
+/// An inner slice takes over after this many misses. That costs the outer slice its batch, which is worth a few.
 const MOST_STANDBY_MISSES: u32 = 4;
-/// A fault in a slice usually only spares the real loop one, and read-ahead keeps a sweep under this many in a run. A
-/// slice that takes more has probably strayed.
+/// The page faults that a slice may cause in one step. One usually just spares the loop the same fault, and read-ahead
+/// keeps a sweep below this number. A slice that causes more is probably following garbage.
 const MOST_FAULTS: u64 = 16;
-/// What a slice may spend on strays for each iteration that it gets through, and how many it starts with.
+/// The fuel that a slice may spend on wild reads for each iteration that it gets through: the price of four snapshots.
 const WILD_FUEL_PER_ITERATION: i64 = 2048;
+/// A slice may spend that for this many iterations in advance, since its first ones fill its views.
 const WILD_HEAD_START_ITERATIONS: i64 = 8;
 
-/// One slice, and the real loop's place behind it.
+/// One slice, and how far the loop has got in its batch.
 pub(super) struct SliceState {
     slot: NonNull<Runahead>,
     pub batches: Batches,
     /// The time that it has taken since the frame's last report.
     pub cycles: u64,
-    /// Its last batch needed nothing from lenders. Then it runs only if the governor says that it `prefetches`.
+    /// Its last batch needed nothing from lenders.
     pub is_local: bool,
+    /// The governor lets it run even then, for the sake of processor prefetches.
     pub prefetches: bool,
     /// How many sectors the thread had missed when its last batch began.
     pub sector_misses: usize,
     pub rounds: Rounds,
-    /// The walk is for the batch after the real loop's.
+    /// `rounds` is for the batch after the loop's.
     pub is_ahead: bool,
-    /// It has got further since the loop last asked for credit.
+    /// It has taken a step since the loop last called.
     pub has_moved: bool,
-    /// Iterations of the real loop's batch that it has not been given credit for yet, and how many it gets at a time.
+    /// Iterations of the loop's batch that have not been put on its countdown yet.
     pub uncounted: i64,
+    /// The iterations between two rounds of the next batch.
     pub interval: i64,
-    /// What is withheld of the current instalment, which is paid in steps if there is something to prefetch between them.
+    /// Iterations of the current interval that have not been put on the countdown yet.
     interval_left: i64,
-    step: Option<i64>,
-    /// How many iterations close together have missed a sector, and what was left of the batch at the last.
+    /// The iterations between two calls for group prefetches, if there are any to make.
+    prefetch_gap: Option<i64>,
+    /// How many iterations in a row have missed a sector, and what was left of the batch at the last.
     streak: (u32, i64),
     /// How many accesses have missed since it last began to stand by.
     standby_misses: u32,
@@ -60,9 +65,9 @@ pub(super) struct Runaheads {
     /// The slice that is running, and whether it has run out of room.
     running: usize,
     full: bool,
-    /// What it has spent on strays in this run.
+    /// What it has spent on wild reads in this step.
     wild_fuel: i64,
-    /// By section: whether the stream knows where the real loop is. A batch's first peek tells it.
+    /// By section: whether the stream knows where the loop is. The slice's first access in a batch tells it.
     anchored: Vec<bool>,
     /// By access.
     snapshots: Vec<Option<Snapshot>>,
@@ -77,44 +82,45 @@ impl SliceState {
         unsafe { self.slot.as_mut() }
     }
 
-    /// The iterations that are left of the real loop's batch.
+    /// The iterations that are left of the loop's batch.
     #[inline]
     fn left(&mut self) -> i64 {
         self.slot().countdown + self.slot().set_aside + self.uncounted
     }
 
-    /// Starts the real loop on a batch, which it gets in `intervals`. Its first iteration has begun already.
+    /// Starts the loop on a batch, which is cut into this many intervals. Its first iteration has begun already.
     pub fn open(&mut self, outcome: Outcome, intervals: i64) {
         self.batches.finish(outcome);
         self.uncounted = outcome.visited.cast_signed() as i64;
         self.interval = (self.uncounted / intervals).max(1);
-        self.step = self.rounds.group_prefetch.hand_over(outcome.visited).and_then(|step| i64::try_from(step).ok());
+        self.prefetch_gap =
+            self.rounds.group_prefetch.hand_over(outcome.visited).and_then(|gap| i64::try_from(gap).ok());
         self.begin_interval();
     }
 
-    /// Gives the real loop its next instalment.
+    /// Lets the loop run its next interval.
     pub fn begin_interval(&mut self) {
         self.interval_left = self.interval;
         self.extend_countdown();
     }
 
-    /// Gives it more of the current one. False if it has had all of that.
+    /// Puts more of the current interval on the countdown. False if none of it is left.
     #[inline]
     pub fn extend_countdown(&mut self) -> bool {
-        let iterations = self.interval_left.min(self.uncounted).min(self.step.unwrap_or(i64::MAX));
+        let iterations = self.interval_left.min(self.uncounted).min(self.prefetch_gap.unwrap_or(i64::MAX));
         if iterations == 0 {
             return false;
         }
         (self.interval_left, self.uncounted) = (self.interval_left - iterations, self.uncounted - iterations);
         self.slot().countdown = iterations - 1;
-        if let Some(step) = self.step {
-            let unprefetched = usize::try_from(self.uncounted - step).unwrap_or(0);
+        if let Some(prefetch_gap) = self.prefetch_gap {
+            let unprefetched = usize::try_from(self.uncounted - prefetch_gap).unwrap_or(0);
             self.rounds.group_prefetch.prefetch_up_to(self.batches.iterations().saturating_sub(unprefetched));
         }
         true
     }
 
-    /// Which iteration of its batch the real loop is in.
+    /// Which iteration of its batch the loop is in.
     #[inline]
     pub fn iteration(&mut self) -> u16 {
         let left = usize::try_from(self.left()).unwrap_or(0);
@@ -134,7 +140,7 @@ impl SliceState {
         (self.slot().countdown, self.uncounted, self.is_ahead, self.standby_misses) = (STANDBY_ITERATIONS, 0, false, 0);
     }
 
-    /// Some gather has missed. A slice that stands by is called after a few such.
+    /// Notes a miss of any gather in the frame. A slice that stands by is called after a few.
     pub fn hear_of_miss(&mut self) {
         if self.slot().countdown > STANDBY_ITERATIONS / 2 {
             self.standby_misses += 1;
@@ -149,8 +155,8 @@ impl SliceState {
         std::mem::take(&mut self.standby_misses) >= MOST_STANDBY_MISSES
     }
 
-    /// Restores the credit that was set_aside. False if there was none, or if sectors have been missed so thickly that
-    /// the rest of the batch is given up.
+    /// Puts back the iterations that an alarm has set aside. False if there were none, or if so many sectors in a row
+    /// have missed that the rest of the batch is given up.
     pub fn resume(&mut self) -> bool {
         let (left, slot) = (self.left(), self.slot());
         let (set_aside, has_missed) = (std::mem::take(&mut slot.set_aside), std::mem::take(&mut slot.has_missed));
@@ -167,7 +173,7 @@ impl SliceState {
         !is_lost
     }
 
-    /// Where a miss of a sector suspends credit.
+    /// The slot in which a miss of a sector cuts the countdown short.
     pub fn alarm(&self) -> NonNull<Runahead> {
         self.slot
     }
@@ -186,7 +192,7 @@ impl SliceState {
         self.slot().set_aside = 0;
     }
 
-    /// The same, after its sections have changed their modes.
+    /// Gives up the batch and forgets its length, after its sections have changed their modes.
     pub fn start_over(&mut self) {
         self.give_up();
         self.batches.start_again();
@@ -211,7 +217,7 @@ impl Runaheads {
             uncounted: 0,
             interval: 0,
             interval_left: 0,
-            step: None,
+            prefetch_gap: None,
             streak: (0, 0),
             standby_misses: 0,
         };
@@ -247,7 +253,7 @@ impl Runaheads {
         }
     }
 
-    /// A slice is about to run, from where the real loop is if `from_loop`. True if its views are out of date.
+    /// A slice is about to run, from where the loop is if `from_loop`. True if its views are out of date.
     pub fn start(&mut self, runahead: usize, from_loop: bool, epoch: u64) -> bool {
         (self.running, self.full, self.wild_fuel) = (runahead, false, 0);
         self.first_faults = None;
@@ -257,7 +263,7 @@ impl Runaheads {
         self.epoch.replace(epoch) != Some(epoch)
     }
 
-    /// Whether the real loop will soon make the access to `section` that the running slice makes at `order`, and none before it.
+    /// Whether the loop will soon make the access to `section` that the running slice makes at `order`, and none before it.
     #[inline]
     pub fn is_in_step(&mut self, section: usize, order: Order) -> bool {
         order.iteration() < ANCHOR_ITERATIONS
@@ -265,12 +271,12 @@ impl Runaheads {
             && !std::mem::replace(&mut self.anchored[section], true)
     }
 
-    /// Whether the running slice may turn to memory that is not mapped, now that the job has had so many faults.
+    /// Whether the running slice may read memory that is not mapped, given the job's count of faults.
     pub fn may_fault(&mut self, faults: u64) -> bool {
         faults - *self.first_faults.get_or_insert(faults) < MOST_FAULTS
     }
 
-    /// The running slice's.
+    /// The group prefetch of the running slice.
     #[inline]
     pub fn group_prefetch(&mut self) -> &mut GroupPrefetch {
         &mut self.slices[self.running].rounds.group_prefetch
@@ -290,8 +296,8 @@ impl Runaheads {
         slice.rounds.absorb(&slot, self.full)
     }
 
-    /// Counts so many trips against the running slice, for a read of what is not the job's data. If it makes many of those
-    /// and gets no further, it is going round in circles.
+    /// Charges the running slice for a *wild* read: one of memory that is not the job's data. If it makes many and gets
+    /// no further, it is going round in circles, and is stopped.
     pub fn spend(&mut self, fuel: i64, order: Order) {
         self.wild_fuel += fuel;
         let is_lost = self.wild_fuel

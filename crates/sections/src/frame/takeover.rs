@@ -1,16 +1,17 @@
-//! Which of two runahead slices feeds a gather: its own, or that of an inner loop which has turned out to be long.
+//! Chooses which slice feeds a section: the section's own, or that of an inner loop which has turned out to be long.
 //!
-//! A slice starts only where its loop's iterations do, so it cannot help with the rest of one that has overflowed its
-//! batch: a hub's neighbours, or the rows of a very large group. There the inner loop's slice *relieves* it, until the
-//! outer loop's next iteration. So does that of a rehash or of a walk along a list, and for sectors too.
-//! A line is found only by its address, so it does not matter who has asked for it.
+//! A slice starts only where its loop's iterations do, so it cannot help with the rest of an iteration that has
+//! overflowed its batch, such as the neighbours of a hub in a graph. There the inner loop's slice *takes over* until
+//! the outer loop's next iteration. So does the slice of a rehash, or of a walk along a list. A record is found only by
+//! its address, so it does not matter which slice requested it.
 
 use farside_abi::{Kind, SliceDescriptor, Takeover};
 
 use super::Frame;
 
 impl Frame {
-    /// A slice's loop has run out of credit. False if the slice is not needed, and has been given more.
+    /// Called when a slice's countdown has run out. False if the slice is not needed, in which case its loop may run
+    /// on.
     #[inline]
     pub(super) fn take_over(&mut self, runahead: usize, descriptor: &SliceDescriptor) -> bool {
         if descriptor.takeover == Takeover::Never {
@@ -35,7 +36,7 @@ impl Frame {
         true
     }
 
-    /// Gives a slice its own gathers back.
+    /// Gives a slice its own sections back.
     #[inline]
     fn end_takeover(&mut self, runahead: usize) {
         for section in self.sections.iter_mut().filter(|section| section.spec.runahead as usize == runahead) {

@@ -1,11 +1,11 @@
-//! The buffers of one batch of a gather, carved from one memory.
+//! The trace, the table and the records of one batch of an in-order gather, in one piece of memory.
 
 use std::ops::Range;
 
 use farside_abi::{GatherEntry, MAX_WIDTH, Order};
 use farside_governor::budget::Use;
 
-use super::records::Records;
+use super::records::{MOST_RECORDS, Records};
 use super::table::Table;
 use super::trace::Trace;
 use crate::buffers::memory::BufferMemory;
@@ -13,9 +13,11 @@ use crate::counters::Counters;
 use crate::handle::AccessHandle;
 use crate::job::Job;
 
+/// The smallest capacity. A quarter of it, the least that the table holds, covers the widest access in records of one
+/// byte.
 pub(crate) const FEWEST_RECORDS: usize = 5 * MAX_WIDTH;
-/// A runahead slice remembers entries by 16 bits.
-const MOST_RECORDS: usize = 60 << 10;
+/// The most bytes of records in a batch. More would not stay in the processor's cache between their arrival and their
+/// use.
 const MOST_DATA_BYTES: usize = 1280 << 10;
 
 pub(crate) struct BatchBuffer {
@@ -31,7 +33,7 @@ pub(crate) struct BatchBuffer {
     _memory: BufferMemory,
 }
 
-/// Records that are local already, and stay where they are until the space is emptied.
+/// Records that are local already, and stay where they are until the batch is emptied.
 pub(crate) trait Source {
     /// Gives their places to the wants that it has. Returns the indices of the others.
     fn serve(&mut self, wants: &mut [GatherEntry]) -> Vec<usize>;
@@ -47,6 +49,7 @@ impl BatchBuffer {
 
     /// The largest batch that the budget allows. A gather may have two.
     pub fn most_records(job: &Job, record_bytes: usize) -> usize {
+        /// A record's entry, order and offset, and its share of the table.
         const BOOKKEEPING_BYTES: usize = 26;
         let records = job.most_bytes(Use::OrderedGather) / (2 * (BOOKKEEPING_BYTES + record_bytes));
         records.min(MOST_DATA_BYTES / record_bytes).clamp(FEWEST_RECORDS, MOST_RECORDS)
@@ -107,7 +110,7 @@ impl BatchBuffer {
         (self.table.len() > 0).then(|| self.table.get(record))?
     }
 
-    /// Finds a record for the real loop.
+    /// Finds a record for the loop.
     #[inline]
     pub fn find(&mut self, record: usize, order: Order) -> Option<usize> {
         self.trace.find(record, order).or_else(|| self.look_up(record))
@@ -149,7 +152,7 @@ impl BatchBuffer {
         !wants.is_empty()
     }
 
-    /// Fetches records that nobody foresaw. A walk that has not sealed the trace by now never will.
+    /// Fetches records that the slice did not foresee. A slice that has not sealed the trace by now never will.
     pub fn fetch(&mut self, records: impl Iterator<Item = usize>) {
         let known = self.table.len();
         records.for_each(|record| _ = self.table.add(record));
@@ -158,7 +161,7 @@ impl BatchBuffer {
         self.trace.seal();
     }
 
-    /// Lets the real loop at what the slice has requested.
+    /// Lets the loop use what the slice has requested.
     pub fn seal(&mut self) {
         self.records.wait();
         self.trace.seal();

@@ -9,6 +9,7 @@ use farside_abi::LINE_BYTES;
 
 use crate::handle::AccessHandle;
 
+/// The length of the table. It tells apart the lines of 8 GiB, and fits a processor's first cache.
 const ENTRIES: usize = 4096;
 
 /// Each entry is a line's number plus one, or zero. It must be cleared when the section's claims end.

@@ -1,22 +1,23 @@
-//! Records that an earlier loop's runahead slice has fetched for a gather, in the order in which the gather should want them.
+//! Forecasts: records that an earlier loop's slice has fetched for a gather, in the order in which the gather should
+//! want them.
 //!
-//! Each of that slice's batches fills one [space](super::batch). The gather's own wants are matched against those by
-//! address, and what is found is not requested. The spaces are under the gather's claims, and are cleared with it.
+//! Each of that slice's batches fills one [buffer](super::batch). The gather's own wants are matched against those by
+//! address, and what is found is not requested again. The buffers are under the gather's claims, and are cleared with
+//! it.
 
 use std::collections::VecDeque;
 
 use farside_abi::{GatherEntry, View};
 
 use super::batch::{BatchBuffer, FEWEST_RECORDS, Full, Source};
+use super::trace::NEAR_ENTRIES;
 use crate::buffers::{Ahead, Batched, Miss};
 use crate::counters::Counters;
 use crate::handle::{AccessHandle, Side};
 use crate::job::Job;
 
-/// The gather lags the earlier loop by less than a batch.
+/// The batches that are kept for the gather. It lags the earlier loop by less than one, so it uses at most two.
 const MOST_READY: usize = 2;
-/// The gather may skip so many records in a row.
-const NEAR_ENTRIES: usize = 8;
 
 pub(crate) struct Forecast {
     job: &'static Job,
@@ -27,7 +28,7 @@ pub(crate) struct Forecast {
     /// Oldest first. The gather's trace may point into any of them.
     ready: VecDeque<BatchBuffer>,
     spare: Vec<BatchBuffer>,
-    /// The space and the entry that the gather should want next.
+    /// The batch and the entry that the gather should want next.
     next: (usize, usize),
     /// The records and the iterations of the last batch.
     last: (usize, usize),
@@ -44,7 +45,7 @@ impl Forecast {
         Self { job, counters, handles, record_bytes, filling, ready, spare, next, last: (1, 1) }
     }
 
-    /// Frees the spaces that the gather has passed. Its trace is empty.
+    /// Frees the batches that the gather has passed. Its trace is empty.
     pub fn reclaim(&mut self) {
         let passed = self.next.0.max(self.ready.len().saturating_sub(MOST_READY));
         self.spare.extend(self.ready.drain(..passed));

@@ -1,9 +1,8 @@
-//! Traced gathers: the records that a loop only reads, from anywhere, requested a batch at a time.
+//! In-order gathers: records that a loop only reads, in the order in which its slice did.
 //!
-//! The runahead slice *wants* records by appending them to the [trace](super::trace), and at the end of its round they are
-//! [requested](super::records). The real loop then finds them there in order. Records that nobody foresaw go to a
-//! [table](super::table) instead. A gather may have a second [space](super::batch), which its slice
-//! fills while the loop uses the first.
+//! The slice wants records by appending them to the [trace](super::trace), and at the end of its round they are
+//! [requested](super::records). The loop then finds them there in order. Records that the slice did not foresee go to a
+//! [table](super::table) instead.
 
 use std::ops::Range;
 
@@ -27,7 +26,7 @@ pub(crate) struct OrderedGather {
     batch: DoubleBuffer<BatchBuffer>,
     forecast: Option<Forecast>,
     runs: Runs,
-    /// Once its accesses are known to pick among several objects.
+    /// Made once its accesses are known to alternate between objects.
     claimed: Option<ClaimedLines>,
 }
 

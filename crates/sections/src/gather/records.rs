@@ -16,9 +16,13 @@ use crate::job::Job;
 
 /// Between the two passes of the sort, a want's place holds its key above its offset in its slab. No address looks like this.
 const KEY_SHIFT: u32 = 32;
-/// A request is cut at this many times the mean of its round, but not into pieces that would cost more to ask for than to send.
+/// A request is split once it is this many times the mean of its round, since a round lasts as long as its longest
+/// reply.
 const MOST_OVER_MEAN: usize = 3;
+/// No request is split into pieces smaller than this, which would cost more to ask for than to send.
 const SMALLEST_PIECE_BYTES: usize = 8 << 10;
+/// The most records in one buffer. Compiled code numbers them in 16 bits, and capacities are rounded up.
+pub(super) const MOST_RECORDS: usize = 60 << 10;
 
 pub(crate) struct Records {
     record_bytes: usize,
@@ -28,11 +32,11 @@ pub(crate) struct Records {
     by_slab: BySlab,
     offsets: *mut u32,
     data: usize,
-    /// The way out, if the gather stores.
+    /// Where marked bytes drain, if the gather stores.
     outbox: Option<Outbox>,
-    /// The whole records that it has sent home, by their number.
+    /// The numbers of the mapped lines that it has asked the cache to evict.
     retired: FxHashSet<usize>,
-    /// Some record was copied from a mapped or a shared one.
+    /// Some record was copied from a mapped or a shared line.
     pub unversioned: bool,
 }
 
@@ -103,7 +107,8 @@ impl Records {
         self.submit(self.used - first);
     }
 
-    /// The first pass, as far as it is plain. Returns the rest. It makes no call, and so stays in registers.
+    /// The first pass of the sort, for as long as wants lie on lenders, in slabs that it has met. Returns the rest. It
+    /// makes no call, and so stays in registers.
     #[inline(never)]
     fn count_plain_wants<'a>(&mut self, wants: &'a mut [GatherEntry]) -> &'a mut [GatherEntry] {
         let (homes, record_bytes, by_slab) = (self.transfer.cache.homes(), self.record_bytes, &mut self.by_slab);
@@ -122,7 +127,7 @@ impl Records {
         if self.outbox.is_none() && cache.shared.is_shared(record) && !straddles(record, self.record_bytes) {
             return self.locate_in_shared(record);
         }
-        // A record that merely happens to be mapped may be evicted before the loop gets there. Its faults would map it
+        // A line that merely happens to be mapped may be evicted before the loop gets there. Its faults would map it
         // again, and so on for ever. If it comes back all the same, somebody else is using it.
         let is_incidental =
             cache.home(record) == Home::Mapped && !cache.object_at(record).is_some_and(Object::is_pinned);
@@ -143,7 +148,8 @@ impl Records {
         place
     }
 
-    /// Other threads may still be in the phase that shares the record, and a recall would leave them to faults.
+    /// Reads a record without recalling its line from the shared cache. Other threads may still be sharing the line,
+    /// and a recall would leave them to page faults.
     fn locate_in_shared(&mut self, record: usize) -> usize {
         let cache = self.transfer.cache;
         self.unversioned = true;
@@ -179,8 +185,8 @@ impl Records {
         }
     }
 
-    /// Requests so many `records`. A round lasts as long as its longest reply, so a slab that has far more than its share
-    /// of them is asked in pieces, which the store can send to different copies.
+    /// Sends the requests for this many records. A slab that has far more than its share of them is asked in pieces,
+    /// which the store can send to different copies.
     fn submit(&mut self, records: usize) {
         let _signals = SignalMask::block();
         let requests = self.by_slab.finish();

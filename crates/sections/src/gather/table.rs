@@ -4,11 +4,12 @@ use farside_abi::{FAR_BITS, GatherEntry, INDEX_FACTOR};
 
 use crate::buffers::{span, zero};
 
-/// Probes run on past the end instead of wrapping round.
+/// Cells after the last that a hash can name. Probes run on into them, which spares wrapping round.
 const TAIL_CELLS: usize = 128;
+/// The smallest table has `1 << FEWEST_BITS` cells, which are cleared in a few instructions.
 const FEWEST_BITS: u32 = 6;
-/// A cell holds a record's distance from the start of far memory, and below that its number. The first far record is
-/// never allocated, so zero is vacant.
+/// A cell holds a record's distance from the start of far memory, and in this many bits below that its number. The
+/// first far line is never allocated, so zero is vacant.
 const NUMBER_BITS: u32 = usize::BITS - FAR_BITS;
 
 pub(crate) struct Table {
@@ -65,7 +66,7 @@ impl Table {
     /// Its records, by their numbers.
     #[inline]
     pub fn records(&mut self) -> &mut [GatherEntry] {
-        // SAFETY: the table owns them, and has written so many.
+        // SAFETY: the table owns them, and has written this many.
         unsafe { &mut *span(self.records, self.len) }
     }
 

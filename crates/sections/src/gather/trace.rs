@@ -1,20 +1,22 @@
-//! The records that a gather's accesses will want, in the order in which they will want them.
+//! A trace: the records that a gather's accesses will want, in the order in which they will want them.
 //!
 //! Compiled code keeps a cursor in the trace, and an access hits if its record is at the cursor or just after it. So a
 //! hot loop reads memory in order, where a hash table would cost it a cache miss for each access. This file merges the
-//! runahead slice's rounds into that order, and finds the place again when the loop strays from what its slice did.
+//! slice's rounds into that order, and finds the place again when the loop departs from what its slice did.
 //!
-//! Until a trace is *sealed* its entries may not have arrived, and its cursor is parked where it matches nothing.
+//! Until a trace is *sealed* its records may not have arrived, and its cursor is parked where it matches nothing.
 
 use farside_abi::{GatherEntry, Order, TRACE_AHEAD, TraceHead};
 
 use crate::buffers::span;
 
-/// How far from the cursor a record is looked for.
-const NEAR_ENTRIES: usize = 8;
-/// The same, once the loop is known to have strayed.
+/// How far from the expected entry a record is looked for: two lines of the processor's cache. A loop may skip that
+/// many.
+pub(super) const NEAR_ENTRIES: usize = 8;
+/// How far a record is looked for from the start of its iteration, once the loop is known to have left the cursor
+/// behind.
 const FAR_ENTRIES: usize = 64;
-/// A straggler costs the loop a call, which is as much as moving so many entries.
+/// An entry that is kept beside the trace costs the loop a call, which takes as long as moving this many entries.
 const LATE_ENTRY_COST: usize = 12;
 static PARKING: [GatherEntry; 2] = [GatherEntry::VACANT; 2];
 
@@ -134,7 +136,7 @@ impl Trace {
         &mut self.parts().0[round]
     }
 
-    /// Puts what was requested in program order, and lets the real loop at it. It has all arrived.
+    /// Puts what was requested in program order, and lets the loop use it. It has all arrived.
     pub fn seal(&mut self) {
         if std::mem::replace(&mut self.is_sealed, true) {
             return;
@@ -171,7 +173,7 @@ impl Trace {
         self.parts().1.get(entry).map_or(Order::default(), |order| Order(order.0 & !u32::from(u16::MAX)))
     }
 
-    /// The place of a record among the first stragglers from `order` on.
+    /// The place of a record among the first late entries from `order` on.
     #[inline]
     pub fn find_late(&mut self, record: usize, order: Order) -> Option<usize> {
         let passed = self.late_entries[self.next_late..].iter().take_while(|&&(other, _)| other < order).count();
@@ -180,7 +182,7 @@ impl Trace {
         near.find(|(_, entry)| entry.record == record).map(|(_, entry)| entry.place)
     }
 
-    /// Finds the place of a record for the real loop, which is in the iteration of `order`.
+    /// Finds the place of a record for the loop, which is in the iteration of `order`.
     #[inline]
     pub fn find(&mut self, record: usize, order: Order) -> Option<usize> {
         self.find_late(record, order).or_else(|| self.search(record, order))

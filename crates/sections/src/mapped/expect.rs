@@ -8,9 +8,10 @@ use farside_cache::Intent;
 use crate::errno::KeptErrno;
 use crate::job::Job;
 
-/// Gives the fallback's read-ahead a running start on a range that is about to be swept.
+/// Starts to fetch a range that is about to be swept by page faults.
 #[inline]
 pub(crate) fn start_sweep(bytes: Range<usize>, intent: Intent) {
+    /// Two lines in a row are what the faults' read-ahead needs to go on by itself.
     const FIRST_LINES: usize = 2;
     if bytes.len() < LINE_BYTES / 8 {
         return;

@@ -1,6 +1,8 @@
 //! Mapped lines: far memory that is used in place. All of this is hints, so none of it can change an answer.
 //!
-//! A [tile] fetches lines ahead of a loop and retires them behind it. An object that is used at random may be [pinned].
+//! Say a loop sorts one partition after another. Its [tile] fetches the next partition's lines while it sorts this one,
+//! and retires the lines that it has left. If the loop also looks each row up in a small dictionary, that object may be
+//! [pinned]: mapped whole, and evicted last.
 
 pub mod expect;
 pub mod pinned;

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use super::prefetch::prefetch;
 use crate::counters::Counters;
 
-/// One object's stay.
+/// One pinned object.
 pub(crate) struct Pin {
     pub object: Object,
     pub range: Range<usize>,
@@ -26,7 +26,7 @@ impl Pin {
     /// Notes that a loop still uses the object. False if it is no longer pinned.
     pub fn renew(&self, now: Duration) -> bool {
         let now_ms = millis(now);
-        // Threads share this line of memory, so it is written once a millisecond.
+        // Threads share this word, so it is written only once a millisecond.
         if self.used_ms.load(Relaxed) < now_ms {
             self.used_ms.store(now_ms, Relaxed);
         }
@@ -44,7 +44,7 @@ impl Pin {
     }
 }
 
-/// The job's.
+/// All that the job has pinned.
 pub(crate) static PINNED: PinnedObjects =
     PinnedObjects { pins: Mutex::new(Vec::new()), line_fetch_ns: AtomicU64::new(0) };
 
@@ -55,12 +55,12 @@ pub(crate) struct PinnedObjects {
 }
 
 impl PinnedObjects {
-    /// Ends the stays of objects that the budget can no longer hold, or that no loop has used for a long time.
+    /// Unpins the objects that the budget can no longer hold, or that no loop has used for a long time.
     pub fn expire(&self, cache: &Cache, now: Duration) {
         self.pins.try_lock().into_iter().for_each(|mut pins| prune(&mut pins, cache, now));
     }
 
-    /// The object's stay, if it has one or `bid` wins it one.
+    /// The object's pin, if it has one or `bid` wins it one.
     pub fn admit(&self, cache: &Cache, object: Object, bid: Option<Bid>, now: Duration) -> Option<Arc<Pin>> {
         if !object.is_pinned() && bid.is_none_or(|bid| !fits(cache, object, bid)) {
             return None;
@@ -78,7 +78,7 @@ impl PinnedObjects {
         let leaving = budget(cache).admit(&describe(&pins, now), (object.committed_bytes(), bid), fetch_time);
         end(&mut pins, cache, leaving.as_deref().unwrap_or_default());
         cache.pager.pin(object, leaving.is_some());
-        // Without hints nothing can be kept, and a stay would load the whole object again at every miss.
+        // Without hints nothing can be kept, and a pin would load the whole object again at every miss.
         if !object.is_pinned() {
             return None;
         }
@@ -89,6 +89,7 @@ impl PinnedObjects {
 
     /// Maps all of a pinned object. Threads that call this together share the work, as each skips what is under way.
     pub fn load(&self, cache: &Cache, object: Object, intent: Intent, counters: &Counters) {
+        /// The lines that each thread has in flight: enough to overlap fetching with mapping.
         const AHEAD_LINES: usize = 3;
         let committed = object.range().step_by(LINE_BYTES).filter(|&line| cache.place(line).is_some());
         let lines: Vec<usize> = committed.take(object.committed_bytes() / LINE_BYTES).collect();

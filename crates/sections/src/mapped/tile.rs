@@ -13,9 +13,9 @@ use super::prefetch::prefetch;
 use crate::counters::Counters;
 use crate::job::Job;
 
-/// How many retired lines are remembered. A return to one shows that the tile is wider than we thought.
+/// How many retired lines are remembered. A return to one shows that the tile is too narrow.
 const REMEMBERED_LINES: usize = 16;
-/// Threads that share a sweep each see it in jumps of about their number.
+/// The longest jump that still counts as a sweep. Threads that share one each see it in jumps of about their number.
 const LONGEST_STEP_LINES: usize = 48;
 
 /// One thread's place in a tile section.
@@ -26,6 +26,7 @@ pub(crate) struct Tile {
     /// The lines in use, the most recent last.
     held: VecDeque<(usize, Hold)>,
     width_lines: usize,
+    /// The lines that it retired last, the most recent last.
     retired: VecDeque<usize>,
     /// The last line that was new, and the step that led to it.
     last: Option<(usize, isize)>,

@@ -1,28 +1,33 @@
-//! Keeps a runahead slice and its loop from waiting for the processor's misses on large pinned objects.
+//! Group prefetching: keeps a slice and its loop from waiting for the processor's misses on large pinned objects.
 //!
-//! A slice that feeds sectors has batches of thousands of iterations. If it finds their addresses in a pinned table, it
-//! misses the processor's cache there one load at a time; and by the time that the loop comes, it misses again. So the
-//! slice's first touch of a record is only noted, and suspends its iteration. The next round resumes iterations in the
-//! same order, so it prefetches a few notes ahead of itself. So does the real loop, between short steps of credit.
+//! A slice that feeds the shared cache has batches of thousands of iterations. If it finds their addresses in a pinned
+//! table, it misses the processor's cache there one load at a time; and by the time that the loop comes, it misses
+//! again. So the slice's first touch of a record is only noted, and suspends its iteration. The next round resumes
+//! iterations in the same order, so it prefetches a few touches ahead of itself. So does the loop, which calls every
+//! few iterations for that.
 //!
 //! All of this is hints.
 
 use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::ops::Range;
 
-/// A smaller object stays near the processor by itself.
+/// A smaller object stays in the processor's caches by itself.
 const LEAST_OBJECT_BYTES: usize = 4 << 20;
+/// The objects that one batch may adopt. Each load searches their list.
 const MOST_OBJECTS: usize = 8;
-/// A shorter batch is still warm when the loop comes.
+/// What a shorter batch has touched is still in the processor's cache when the loop comes.
 const FEWEST_ITERATIONS: usize = 512;
+/// The touches that one batch may note, in 256 KiB. A longer list would itself crowd the processor's cache.
 const MOST_TOUCHES: usize = 32 << 10;
-/// Later rounds have only stragglers, and so has one that resumes fewer iterations than this.
+/// The rounds that may note touches. Later ones resume too few iterations to be worth another round.
 const MOST_ROUNDS: usize = 3;
+/// A round that resumes fewer iterations notes none, for the same reason.
 const FEWEST_RESUMED: usize = 64;
-/// About as many misses as a processor overlaps.
+/// How far ahead to prefetch: about as many misses as a processor overlaps.
 const AHEAD_TOUCHES: usize = 12;
-/// A load so near the last is of the same record, and so far after its first field most records have ended.
+/// A load this near the last is taken to be of the same record.
 const NEAR_BYTES: usize = 64;
+/// Most records end within this distance of their first field, so that address is prefetched too.
 const RECORD_BYTES: usize = 32;
 
 /// An iteration's number, above a far address.
@@ -56,7 +61,7 @@ impl Touch {
 #[derive(Default)]
 struct Touches {
     all: Vec<Touch>,
-    /// The part that each round has noted, in order of iterations, less what the real loop has prefetched.
+    /// The part that each round has noted, in order of iterations, less what the loop has prefetched.
     rounds: Vec<Range<usize>>,
 }
 
@@ -143,21 +148,21 @@ impl GroupPrefetch {
         !self.resumed.is_empty()
     }
 
-    /// The next begins, with so many iterations to resume.
+    /// The next begins, with this many iterations to resume.
     pub fn begin_round(&mut self, resumed: usize) {
         self.is_noting = self.is_wanted && resumed >= FEWEST_RESUMED && self.covered.rounds.len() < MOST_ROUNDS;
         self.covered.all[self.resumed.clone()].iter().take(AHEAD_TOUCHES).for_each(Touch::prefetch);
     }
 
-    /// The real loop begins the batch, which has so many iterations. Returns how many of them make a step, if it is to
-    /// take steps.
+    /// The loop begins the batch, which has this many iterations. Returns after how many it is to call for more
+    /// prefetches, if at all.
     pub fn hand_over(&mut self, iterations: usize) -> Option<usize> {
         std::mem::swap(&mut self.covered, &mut self.used);
         self.begin(0);
         (iterations * AHEAD_TOUCHES).checked_div(self.used.all.len()).map(|step| step.max(1))
     }
 
-    /// Prefetches what the real loop touches before iteration `end`.
+    /// Prefetches what the loop touches before iteration `end`.
     #[inline]
     pub fn prefetch_up_to(&mut self, end: usize) {
         for round in &mut self.used.rounds {

@@ -1,5 +1,5 @@
-//! One batch's running ahead. The first round runs every iteration as far as it can; each later one resumes those that
-//! the last has suspended. Any round may be taken a slice at a time.
+//! The rounds of one batch. The first runs every iteration as far as it can; each later one resumes the iterations that
+//! the last has suspended. Any round may be taken in several *steps*.
 
 use std::ops::Range;
 
@@ -11,16 +11,16 @@ use super::group_prefetch::GroupPrefetch;
 use crate::buffers::BufferMemory;
 use crate::job::Job;
 
-/// The longest chain of dependent gathers that is followed.
+/// The most rounds in a batch, and so the longest chain of dependent loads that a slice follows.
 const MOST_ROUNDS: usize = 64;
-/// No trace has more entries to wait for.
+/// The most suspended iterations. No gather has more records for them to wait for.
 const MOST_CONTEXTS: usize = 64 << 10;
 
-/// What a walk does next.
+/// What a batch does next.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Phase {
     Running,
-    /// It waits for what its last round wanted, and then runahead slices again.
+    /// It waits for what its last round wanted, and then runs another.
     Fetching,
     /// It has wanted everything, though that may not have arrived.
     #[default]
@@ -46,7 +46,7 @@ pub(crate) struct Rounds {
     past_end: bool,
     fuel: i64,
     round: usize,
-    /// The end of the slice that is running: an iteration in the first round, a context in later ones.
+    /// The end of the step that is running: an iteration in the first round, a context in later ones.
     limit: usize,
     memory: Option<BufferMemory>,
     /// The contexts that this round has yet to resume, and those that it has left.
@@ -57,7 +57,7 @@ pub(crate) struct Rounds {
 }
 
 impl Rounds {
-    /// The next batch starts where the real loop is.
+    /// The next batch starts where the loop is.
     pub fn launch(&mut self, launch: Launch) {
         self.descriptor = Some(launch.descriptor);
         self.state.clear();
@@ -73,7 +73,7 @@ impl Rounds {
         self.outcome.visited.max(self.needed_bytes.checked_div(self.descriptor().context_bytes as usize).unwrap_or(0))
     }
 
-    /// Whether a batch can start where this one ends, without waiting for the real loop to get there.
+    /// Whether a batch can start where this one ends, without waiting for the loop to get there.
     pub fn can_go_on(&self) -> bool {
         self.descriptor().start == Start::AtLoopOrLimit
             && self.at == self.outcome.visited
@@ -123,7 +123,7 @@ impl Rounds {
         self.phase = Phase::Running;
     }
 
-    /// Prepares a slice of about `iterations`, and returns the slice's route and arguments.
+    /// Prepares a step of about `iterations`, and returns the slice and its arguments.
     pub fn prepare(&mut self, slot: &mut Runahead, iterations: usize) -> (&'static SliceDescriptor, *mut u8) {
         let descriptor = self.descriptor();
         let context_bytes = descriptor.context_bytes as usize;
@@ -141,7 +141,7 @@ impl Rounds {
         (descriptor, self.state.as_mut_ptr().cast())
     }
 
-    /// Takes in what the slice found. True if that ends the round.
+    /// Takes in the results of a step. True if that ends the round.
     pub fn absorb(&mut self, slot: &Runahead, traces_are_full: bool) -> bool {
         let is_crowded = slot.paused == 0 && self.descriptor().context_bytes > 0 && slot.contexts >= slot.contexts_end;
         let (full, outcome) = (traces_are_full || is_crowded, &mut self.outcome);

@@ -15,11 +15,11 @@ pub(crate) fn set(runahead: Option<NonNull<Runahead>>) {
     ALARM.set(runahead);
 }
 
-/// Makes the loop call for credit at its next iteration.
+/// Makes the loop call its slice at the next iteration.
 #[inline]
 pub(crate) fn raise() {
     let Some(runahead) = ALARM.get().map(NonNull::as_ptr) else { return };
-    // SAFETY: the slot outlives the thread's stay in its nest.
+    // SAFETY: the slot lives until the thread leaves its nest, which clears the alarm.
     unsafe {
         let countdown = (*runahead).countdown.max(0);
         ((*runahead).countdown, (*runahead).set_aside) =

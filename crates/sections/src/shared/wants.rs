@@ -19,12 +19,12 @@ use crate::counters::Counters;
 use crate::handle::{AccessHandle, Side};
 use crate::job::Job;
 
-/// The most of a block that is fetched because a call may use it, and because a copy or comparison starts in it.
+/// The most of a heap block that is fetched because a call is given its address. Calls rarely use all of a larger one.
 const MOST_BLOCK_BYTES: usize = 8 << 10;
-const MOST_RANGE_BYTES: usize = 256;
-/// So much is taken to be a container's header: a pointer, a length and a capacity, in any order.
+/// What is taken to be a container's header: a pointer, a length and a capacity, in any order.
 const HEADER_BYTES: usize = 3 * size_of::<usize>();
-/// After a round that wanted fewer, the slice does look for itself, as another round would cost more.
+/// After a round that wanted fewer sectors, the slice searches the cache's index itself, as another round would cost
+/// more.
 const FEW_WANTS: usize = 128;
 
 /// How many more sectors a batch may want. All of a thread's sections draw on one count, as they do on one ring.
@@ -54,8 +54,10 @@ pub(crate) struct Shared {
     handles: Vec<AccessHandle>,
     room: Room,
     wants: Vec<Want>,
-    /// Whether this batch has wanted so much that its slice need not look.
+    /// This batch has had a round with many wants.
     is_busy: bool,
+    /// The slice searches the cache's index, instead of waiting a round for each sector that its thread does not
+    /// remember.
     looks: bool,
     peek_context: PeekContext,
     /// The sector that was found last in this batch, and its place. A record's fields each ask for it.
@@ -114,7 +116,7 @@ impl Shared {
         Some(place? + address % SECTOR_BYTES)
     }
 
-    /// The same for up to [`MAX_WIDTH`] bytes. Of a longer range it only wants what is missing.
+    /// Where up to [`MAX_WIDTH`] bytes are, if they are here. Of a longer range it only wants what is missing.
     #[inline(always)]
     fn find_range(&mut self, range: Range<usize>) -> Option<usize> {
         let is_in_one = range.start % SECTOR_BYTES + range.len() <= SECTOR_BYTES;
@@ -138,7 +140,7 @@ impl Shared {
         is_whole.then_some(self.joined.as_ptr() as usize)
     }
 
-    /// Lets [`access_ahead_quickly`] serve an access that needs so many bytes.
+    /// Lets [`access_ahead_quickly`] serve an access that needs this many bytes.
     fn enable_quick_path(&mut self, handle: AccessHandle, bytes: usize) {
         if bytes <= SECTOR_BYTES && self.owns(handle) {
             let shared = std::ptr::from_mut(self).cast();
@@ -146,12 +148,12 @@ impl Shared {
         }
     }
 
-    /// If not, it is a guard's.
+    /// Whether an access is this section's. If not, it is a guard's.
     fn owns(&self, handle: AccessHandle) -> bool {
         self.handles.first().is_some_and(|own| own.access.section == handle.access.section)
     }
 
-    /// A store needs no fetch, only a way.
+    /// A store needs no fetch, only room in the cache.
     fn expect_store(&mut self, address: usize) {
         if self.cache.shared.wants_sector(address) {
             self.want(Want::room(address));
@@ -164,7 +166,7 @@ impl Shared {
         Some(address..end.min(address + most_bytes))
     }
 
-    /// A call that is given a small block will use it; one that is given a container may move its elements.
+    /// Wants what a call is likely to use: the small block that it is given, and the elements if that is a container.
     #[inline(never)]
     fn guess(&mut self, argument: usize) {
         if let Some(block) = self.block_from(argument, MOST_BLOCK_BYTES).filter(|block| block.len() < MOST_BLOCK_BYTES)
@@ -197,14 +199,14 @@ fn open(handle: AccessHandle, address: usize, found: usize) {
         .set_view(Side::Runahead, handle.view_of(&(address - within..address - within + SECTOR_BYTES), found - within));
 }
 
-/// Answers a slice, unless that takes more than a look in the thread's memo and a note.
+/// Answers a slice's miss, unless that takes more than a look at the sectors that the thread remembers.
 ///
 /// # Safety
 ///
-/// Nothing may borrow the batch's frame.
+/// Nothing may borrow the slot's frame.
 #[inline(always)]
 pub(crate) unsafe fn access_ahead_quickly(slot: &mut AccessSlot, address: usize) -> Option<usize> {
-    // SAFETY: the frame closes its batches before it drops their buffers.
+    // SAFETY: the frame closes its slots before it drops their buffers.
     let shared = unsafe { slot.shared.cast::<Shared>().as_mut() }?;
     let (cache, width, within) = (shared.cache, slot.shared_bytes, address % SECTOR_BYTES);
     if shared.room.get() < 2 || shared.wants.capacity() - shared.wants.len() < 2 || !cache.shared.is_shared(address) {
@@ -256,7 +258,7 @@ impl Buffer for Shared {
         }
         let found = match (handle.access.effect, handle.width()) {
             (Effect::Load | Effect::ReadModifyWrite, 0) => {
-                self.join(self.block_from(address, MOST_RANGE_BYTES).unwrap_or(address..address + SECTOR_BYTES))
+                self.join(self.block_from(address, MAX_WIDTH).unwrap_or(address..address + SECTOR_BYTES))
             }
             // A guard comes here too. It cannot wait for a round, and a view of its would outlive the batch.
             (Effect::Load | Effect::ReadModifyWrite, width) if !self.owns(handle) => {

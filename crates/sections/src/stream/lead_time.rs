@@ -6,8 +6,9 @@
 
 use std::time::{Duration, Instant};
 
-/// Long enough that the cost of a request in each is nothing to speak of.
+/// The shortest lead time: long enough that one request in each costs nothing to speak of.
 const SHORTEST: Duration = Duration::from_millis(8);
+/// The lead time is at least this many times the longest recent wait, which leaves slack for a slower reply.
 const WAITS: u32 = 4;
 
 pub(crate) struct LeadTime {
@@ -31,7 +32,7 @@ impl LeadTime {
         self.length = self.length.max(WAITS * wait);
     }
 
-    /// The loop has left so many rows behind.
+    /// The loop has left this many rows behind.
     pub fn passed(&mut self, rows: usize, now: Instant) {
         self.period_rows += rows;
         let worked = (now - self.period_start).saturating_sub(self.period_waits);

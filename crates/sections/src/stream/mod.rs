@@ -1,4 +1,9 @@
-//! Streams: a ring of chunks that runs ahead of one cursor, with whole bytes or selected fields.
+//! Stream buffers: a ring of *chunks* that runs ahead of one cursor, with whole bytes or selected fields.
+//!
+//! In `for row in rows { sum += row.price }`, with rows of 128 bytes, a chunk holds just the prices of some thousands
+//! of [rows]. The load's view covers one chunk. When the loop runs off its end, the stream points the view at the next,
+//! which has usually arrived, and requests another. How far ahead it fetches depends on the length of the [run] and on
+//! the [loop's speed](lead_time). If the loop also stores, the marked cells drain as each chunk is left.
 
 pub mod changes;
 pub mod lead_time;
@@ -23,20 +28,21 @@ use crate::counters::Counters;
 use crate::handle::{AccessHandle, Side};
 use crate::job::Job;
 
-/// One chunk behind the cursor, one under it, and enough ahead to keep several lenders busy.
-const BUFFERS: usize = 8;
-/// Written chunks keep their buffers until they are acknowledged.
-const DRAINING_BUFFERS: usize = 8;
+/// The chunks in a ring: one behind the cursor, one under it, and enough ahead to keep several lenders busy. A stream
+/// that writes has twice as many, since a chunk keeps its buffer until its stores are acknowledged.
+const RING_CHUNKS: usize = 8;
+/// A ring of larger chunks would not stay in the processor's cache.
 const LARGEST_CHUNK_BYTES: usize = 256 << 10;
+/// A smaller chunk would cost much more to request than to receive.
 const SMALLEST_CHUNK_BYTES: usize = 16 << 10;
-/// A stream starts a little before its first byte, for loops that look at their neighbours.
+/// A stream starts at a multiple of this before its first byte, for loops that look at their neighbours.
 const START_BYTES: usize = 4096;
 
 struct Chunk {
     rows: Rows,
     transfer: Transfer,
     used: bool,
-    /// Keeps a mapped chunk in place while the loop is in it.
+    /// If its rows are used in place, this keeps their line mapped while the loop is in them.
     hold: Option<Hold>,
 }
 
@@ -68,7 +74,7 @@ pub(crate) struct Stream {
 
 impl Stream {
     pub fn new(job: &'static Job, shape: Shape, handles: &[AccessHandle], counters: &'static Counters) -> Option<Self> {
-        let buffers = BUFFERS + if shape.writes() { DRAINING_BUFFERS } else { 0 };
+        let buffers = if shape.writes() { 2 * RING_CHUNKS } else { RING_CHUNKS };
         let chunk_bytes =
             (job.most_bytes(Use::StreamBuffer) / buffers).clamp(SMALLEST_CHUNK_BYTES, LARGEST_CHUNK_BYTES) & !63;
         let most_rows = (chunk_bytes / shape.row_bytes).min(LINE_BYTES.div_ceil(shape.stride));

@@ -31,7 +31,7 @@ struct Column {
 pub(crate) struct Shape {
     pub stride: usize,
     pub backwards: bool,
-    /// From a row's first selected byte to the end of its last.
+    /// The bytes from a row's first selected one to the end of its last.
     pub reach: usize,
     /// The selected bytes of a row.
     pub row_bytes: usize,

@@ -1,6 +1,6 @@
 //! How far ahead a stream dares to fetch.
 //!
-//! A *run* is what a loop reads between two jumps. Nobody says how long it will be, so look-ahead grows with the run,
+//! A *run* is what a loop reads between two jumps. Nobody says how long it will be, so runahead grows with the run,
 //! which bounds the waste at a jump by what was used. Runs of one loop tend to be alike, so the length of the last ones
 //! is fetched at once, and nothing beyond it until the loop goes there.
 
@@ -41,7 +41,7 @@ impl Run {
         .clamp(self.fewest_rows, self.most_rows)
     }
 
-    /// The same for a chunk that is fetched ahead, by a loop that needs a lead of `lead_rows`.
+    /// The size of the next chunk if it is fetched ahead, for a loop that needs `lead_rows` ahead of it.
     pub fn next_rows_of(&self, lead_rows: usize) -> usize {
         self.next_rows().min(lead_rows.max(self.fewest_rows))
     }

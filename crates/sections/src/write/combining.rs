@@ -1,9 +1,9 @@
-//! Cursors: stores that append, to one place or to thousands. Nothing is fetched.
+//! Write-combining buffers: stores that append, at one cursor or at thousands. Nothing is fetched.
 //!
-//! Addresses are cut into aligned blocks. An open block has a buffer that is an image of it, and a list of the extents
-//! that have been written; only those drain. Two cursors in one block share its buffer, so even overlapping stores keep
-//! their order. The table that compiled code uses is a direct-mapped cache of the extents' ends: by block, or in a
-//! partition by whatever key compiled code gives.
+//! Addresses are cut into aligned *blocks*. An open block has a buffer that is an image of it, and a list of the
+//! extents that have been written; only those drain. Two cursors in one block share its buffer, so even overlapping
+//! stores keep their order. The table that compiled code uses is a direct-mapped cache of the extents' ends: by block,
+//! or in a partition by whatever key compiled code gives.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -20,22 +20,28 @@ use crate::counters::Counters;
 use crate::handle::AccessHandle;
 use crate::job::Job;
 
-/// Blocks start large, and shrink as cursors turn out to be many.
+/// The sizes of a block, as powers of two. Blocks start large, and shrink as cursors turn out to be many.
 const SHIFTS: [u32; 7] = [18, 16, 14, 13, 12, 11, 10];
-/// Above 16 KiB, larger blocks save little, so they are not worth more memory than this.
+/// Large blocks save little over those of 16 KiB, so no more than this many are worth their memory.
 const MOST_LARGE_BLOCKS: usize = 48;
+/// A block of at least this size is large.
 const LARGE_BLOCK_BYTES: usize = 32 << 10;
 /// The table is sparse, as two cursors that share an entry take it from each other at every store.
 const ENTRIES_PER_BLOCK: usize = 16;
+/// The shortest table, which is sparse enough for all the large blocks.
 const FEWEST_ENTRIES: usize = 1024;
-/// After so many collisions it gets this long, which tells apart the largest blocks of 4 GiB.
+/// After this many collisions the table is lengthened. By then they have cost more than draining every block for that.
 const MOST_COLLISIONS: u32 = 1 << 14;
+/// Its length then, which tells apart the largest blocks of 4 GiB.
 const PARTING_ENTRIES: usize = 1 << 14;
+/// A block with this many extents drains, since each miss searches their list.
 const MOST_EXTENTS: usize = 64;
-/// Sends carry about this much, whatever the size of a block.
+/// Closed blocks are sent in groups of about this size, whatever the size of a block.
 const SEND_BYTES: usize = 1 << 20;
-/// One cursor writes to one pair of lenders for a whole block, so it takes several blocks' worth to keep a few busy.
+/// The most that is in flight. A cursor writes to one pair of lenders for a whole line, so it takes several lines to
+/// keep a few busy.
 const MOST_SENT_BYTES: usize = 5 << 20;
+/// With fewer open blocks than this, groups are a quarter of the size, so that several are in flight at once.
 const FEW_CURSORS: usize = 4;
 
 struct Block {

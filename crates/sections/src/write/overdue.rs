@@ -11,8 +11,9 @@ use std::time::Duration;
 use farside_cache::SignalMask;
 use parking_lot::Mutex;
 
-/// Several times what a busy loop takes to fill its log, so that such a loop is left to send full batches by itself.
+/// Several times what a busy loop takes to fill its log, so that such a loop is left to send full logs by itself.
 const PERIOD: Duration = Duration::from_millis(20);
+/// The thread's stack, which only has to hold a send.
 const STACK_BYTES: usize = 512 << 10;
 
 /// A buffer of atomic stores.

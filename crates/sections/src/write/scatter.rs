@@ -18,8 +18,9 @@ use crate::counters::Counters;
 use crate::handle::AccessHandle;
 use crate::job::Job;
 
-/// Enough for a few thousand elements to each lender.
+/// The most stores in a log: enough for a few thousand to each lender.
 const MOST_ELEMENTS: usize = 32 << 10;
+/// The most bytes of values in a log, so that it stays in the processor's cache.
 const MOST_LOG_BYTES: usize = 1 << 20;
 
 /// Compiled code appends to the log without this lock.

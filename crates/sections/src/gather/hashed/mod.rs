@@ -1,13 +1,13 @@
-//! Indexed gathers: aligned records, found by their addresses.
+//! Hashed gathers: aligned records, found by their addresses.
 //!
-//! A trace suits a loop that uses each record once, in the order in which its runahead slice did. A merge of two lists, a walk
-//! along a chain and an update of a table do not, so their records go on a [set](set), whose index compiled code
-//! probes. A hit points the access's view at the record, so the rest of a list costs what a stream does. Records stay
-//! until the set is full, so a hot one is seldom fetched. A gather that only loads may have a second set, which its
-//! slice fills while the loop uses the first.
+//! A trace suits a loop that uses each record once, in the order in which its slice did. A merge of two lists, a walk
+//! along a chain and an update of a table do not, so their records go in a [set], whose index compiled code probes. In
+//! `counts[key] += 1`, say, the load finds the record that holds `counts[key]`, and points its view at it. The store
+//! finds the same record, and marks its bytes. If the key comes again, so does the record, with the new count.
 //!
-//! Each byte is buffered only once. Stores change the record and mark their bytes; later loads find the same record. The
-//! marked bytes drain when the set is emptied, and nothing is fetched until they have been acknowledged.
+//! Records stay until the set is full, so a hot one is seldom fetched. Each byte is buffered only once. The marked
+//! bytes drain when the set is emptied, and nothing is fetched until they have been acknowledged. A gather that only
+//! loads is double-buffered.
 
 pub mod set;
 
@@ -19,21 +19,23 @@ use farside_governor::runs::Runs;
 
 use self::set::HashedSet;
 use super::double::DoubleBuffer;
+use super::records::MOST_RECORDS;
 use crate::buffers::{Ahead, Batched, Buffer, Miss, Served, copy};
 use crate::counters::Counters;
 use crate::handle::AccessHandle;
 use crate::job::Job;
 
+/// The smallest set. It holds the widest access several times over, even in records of one byte.
 const FEWEST_RECORDS: usize = 4 * MAX_WIDTH;
 /// Slices leave room for a few misses, each of which would otherwise empty the set.
 const SPARE_RECORDS: usize = 128;
-/// A round with this part of its batch's records costs little more than its round trip, so runs get so much more at once.
+/// A round that wants at most this fraction of its batch's records costs little more than its round trip.
 const SMALL_ROUND_DIVISOR: usize = 4;
+/// Such a round also fetches this much after each record that continues a run, to spare a long probe further rounds.
 const ONWARD_BYTES: usize = 256;
-const MOST_RECORDS: usize = 60 << 10;
-/// Records that are stored to have their marks and their way out beside them in the processor's cache.
+/// The largest set of a gather that stores. Its marks and its outbox must fit in the processor's cache too.
 const MOST_STORED_RECORDS: usize = 16 << 10;
-/// More would not stay in the processor's cache between its arrival and its use.
+/// The most bytes in a set. More would not stay in the processor's cache between their arrival and their use.
 const MOST_DATA_BYTES: usize = 2 << 20;
 
 pub(crate) struct HashedGather {
@@ -47,8 +49,8 @@ pub(crate) struct HashedGather {
     runs: Runs,
     /// For an access that straddles records.
     joined: Box<[u8; MAX_WIDTH]>,
-    /// The bytes that a store has left in `joined`. Until they are committed the batches are closed, so that no access
-    /// can pass them.
+    /// The bytes that a store has left in `joined`. Until they are committed the access slots are closed, so that no
+    /// access can pass them.
     uncommitted: Option<Range<usize>>,
 }
 

@@ -1,4 +1,4 @@
-//! The records of an indexed gather, and the index in which compiled code finds them, carved from one memory.
+//! The records of a hashed gather, and the index in which compiled code finds them, in one piece of memory.
 
 use std::ops::Range;
 
@@ -13,7 +13,8 @@ use crate::gather::records::Records;
 use crate::handle::AccessHandle;
 use crate::job::Job;
 
-/// At least so many. Nearly every probe then ends at its first bucket, and the table still fits a processor's own cache.
+/// The fewest buckets for each record. Nearly every probe then ends at its first, and the table still fits a
+/// processor's own cache.
 const BUCKETS_PER_RECORD: usize = 4;
 /// Below this share of the buckets, emptying those in use one by one is quicker than zeroing all.
 const SPARSE_DIVISOR: usize = 128;
@@ -26,7 +27,7 @@ pub(crate) struct HashedSet {
     /// Its `len` records in the order in which they were wanted, and then those that the runahead slice has noted in this round.
     list: *mut [GatherEntry],
     len: usize,
-    /// The numbers of the whole records in which it has records that are used in place.
+    /// The numbers of the lines in which it has records that are used in place.
     in_place: FxHashSet<usize>,
     pub records: Records,
     /// Last, so that it outlives the requests.
@@ -34,7 +35,7 @@ pub(crate) struct HashedSet {
 }
 
 impl HashedSet {
-    /// About the memory that each record needs, with its way out if it has one.
+    /// About the memory that each record needs, with its part of the outbox if the gather stores.
     pub fn bytes_per_record(record_bytes: usize, stores: bool) -> usize {
         let index_bytes = 3 * BUCKETS_PER_RECORD + size_of::<GatherEntry>();
         index_bytes + Records::bytes_for(1, record_bytes, stores) + if stores { 12 + 3 * record_bytes } else { 0 }
@@ -69,7 +70,7 @@ impl HashedSet {
         Some(set)
     }
 
-    /// Points an access's batch at the index.
+    /// Points the access slots at the index.
     pub fn show_to(&self, handles: &[AccessHandle]) {
         let hashed = HashedState {
             index: self.head,
@@ -139,7 +140,7 @@ impl HashedSet {
         self.probe(record).ok().map(|entry| entry.place).filter(|&place| place != 0)
     }
 
-    /// Whether a record that is used in place has left, so that each use would fault.
+    /// Whether the line of a record that is used in place has been evicted, so that each use would fault.
     pub fn has_lost_a_record(&self, cache: &Cache) -> bool {
         self.in_place.iter().any(|number| cache.home(number * LINE_BYTES) != Home::Mapped)
     }

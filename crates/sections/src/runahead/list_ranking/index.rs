@@ -1,8 +1,9 @@
-//! A index of all the lists in an arena or an array: for one node in each *cell* of its addresses, which such *splitter* comes next.
+//! An index of all the lists in an arena or an array. Its addresses are cut into *cells*, the first node in each is a
+//! *splitter*, and the index says which splitter comes after which.
 //!
-//! It is made by walking from thousands of splitters at once, each as far as the next. Slots that are free, or in no list,
-//! are walked from too, and nobody ever arrives at them. Threads share a index and the work of making it, and none waits
-//! for another's part: a splitter that is not known yet is walked from a step at a time.
+//! It is made by walking from thousands of splitters at once, each as far as the next. Slots that are free, or in no
+//! list, are walked from too, and nobody ever arrives at them. Threads share an index and the work of making it, and
+//! none waits for another's part: from a splitter that is not known yet, links are followed one at a time.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
@@ -17,10 +18,11 @@ use crate::job::Job;
 
 /// With fewer nodes in a cell, a walk along the splitters would cost as much as one along the list.
 const FEWEST_CELL_SLOTS: usize = 8;
-/// A index takes at most this fraction of the budget.
+/// An index takes at most this fraction of the budget. Beyond that its cells grow.
 const BUDGET_DIVISOR: usize = 16;
-/// About one sublist in ten million is so many times as long as a cell.
+/// A walker gives up after this many cells' worth of nodes. About one sublist in ten million is longer.
 const LONGEST_SUBLIST_CELLS: usize = 16;
+/// The most splitters that a thread walks from at once, and so the links in one round trip.
 const WALKERS: usize = 8 << 10;
 
 /// In the table: nothing is known of the splitter, or its list ends before the next. Cells are numbered after these.
@@ -42,7 +44,7 @@ pub struct NodeLayout {
 }
 
 impl NodeLayout {
-    /// That of the last of some links, and how many bytes it has now.
+    /// The layout of the last of some links, and how many bytes its object has now.
     pub fn of(job: &Job, links: &[usize]) -> Option<(Self, usize)> {
         let (&link, earlier) = links.split_last()?;
         let object = job.cache.object_at(link)?;
@@ -57,7 +59,7 @@ impl NodeLayout {
         Some((layout, object.committed_bytes()))
     }
 
-    /// How many nodes so many bytes can hold.
+    /// How many nodes this many bytes can hold.
     pub fn slots(self, bytes: usize) -> usize {
         bytes / self.slot_bytes
     }
@@ -94,17 +96,17 @@ pub struct SplitterIndex {
     steps: AtomicUsize,
 }
 
-// SAFETY: the memory's memory is used only through atomics.
+// SAFETY: the memory is used only through atomics.
 unsafe impl Sync for SplitterIndex {}
 
 impl SplitterIndex {
-    /// The newest one of some ground.
+    /// The newest index of the nodes with this layout.
     pub fn newest(layout: NodeLayout) -> Option<Arc<Self>> {
         let all: Vec<_> = INDEXES.lock().iter().rev().filter_map(Weak::upgrade).collect();
         all.into_iter().find(|index| index.layout == layout)
     }
 
-    /// An empty one, of so many bytes of some ground.
+    /// An empty index of this many bytes of nodes.
     pub fn begin(job: &Job, layout: NodeLayout, bytes: usize) -> Option<Arc<Self>> {
         let most_cells = (job.cache.budget_bytes() / BUDGET_DIVISOR / size_of::<u32>()).clamp(1, i32::MAX as usize);
         let cell_bytes = (FEWEST_CELL_SLOTS * layout.slot_bytes).max(bytes / most_cells).next_power_of_two();
@@ -119,7 +121,7 @@ impl SplitterIndex {
 
     #[inline]
     fn table(&self) -> &[AtomicU32] {
-        // SAFETY: the memory is zeroed, aligned to a page, and holds so many.
+        // SAFETY: the memory is zeroed, aligned to a page, and holds this many.
         unsafe { &*span(self.table.address(), self.cells) }
     }
 
@@ -157,7 +159,7 @@ impl SplitterIndex {
         (self.steps.load(Relaxed) / self.sublists.load(Relaxed).max(1)).max(self.layout.slots(self.cell_bytes))
     }
 
-    /// After so many steps a walker has gone astray.
+    /// After this many steps a walker has gone astray.
     pub fn most_steps(&self) -> usize {
         LONGEST_SUBLIST_CELLS * self.layout.slots(self.cell_bytes)
     }

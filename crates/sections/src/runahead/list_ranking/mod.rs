@@ -1,12 +1,13 @@
-//! Trails: the order of a long linked list, known before the loop that walks it gets there.
+//! List ranking: the order of a long linked list, found before the loop that walks it gets there.
 //!
-//! Each link is a round trip away from the last, so no runahead slice could run ahead by itself. But a list can be walked from many
-//! places at once, if one knows which of those come next, and a [`index`] says so. A trail walks the sublists between the
-//! next few thousand splitters side by side, puts them end to end, and tells its slice each link's value at once. The slice
-//! then asks for the nodes, and for all that depends on them, as it would in a loop over an array.
+//! Each link is a round trip away from the last, so no slice could run ahead by itself. But a list can be walked from
+//! many nodes at once, if one knows which of those *splitters* comes after which, and an [`index`] says so. For the
+//! list `A b c D e F`, with splitters in capitals, one round trip follows `A`, `D` and `F`, the next `b` and `e`, and
+//! the last `c`. The sublists are then put end to end. In practice there are thousands. The slice is told each link's
+//! value at once, and requests the nodes as it would in a loop over an array.
 //!
-//! A index costs a look at every slot of the arena. So a trail goes a step at a time until that has cost a fair part of
-//! one, and likewise when the lists have changed. It holds no bytes of the program's and claims nothing: it only predicts.
+//! Making an index costs a look at every slot of the arena. So links are followed one at a time until that has cost a
+//! fair part of an index, and again when the lists have changed. Nothing here is claimed: it only predicts.
 
 pub mod index;
 pub mod links;
@@ -24,23 +25,29 @@ use crate::counters::Counters;
 use crate::governing::meter;
 use crate::job::Job;
 
-/// A index is made when one round trip has been wasted for so many of its slots.
+/// An index is made when one round trip has been wasted for this many slots. Making it follows about that many in each
+/// of its own.
 const SLOTS_PER_WASTED_ROUND: usize = 8 << 10;
-/// No index takes fewer rounds than about this.
+/// No index takes fewer round trips to make than about this.
 const FEWEST_WASTED_ROUNDS: usize = 128;
-/// A round that brings fewer links than this is wasted.
+/// A round trip that brings fewer links than this counts as wasted.
 const FEWEST_ROUND_LINKS: usize = 8;
-/// So many links that were found in good time make up for one such round.
+/// This many links that were found without waste cancel one wasted round trip, so that rare changes never add up to a
+/// new index.
 const FORGIVING_LINKS: usize = 256;
-/// The sublists that are walked at once grow by this factor, from so few, while the index is right.
+/// While the index is right, the sublists that are walked at once grow by this factor. That bounds the waste when it is
+/// wrong.
 const GROWTH: usize = 8;
+/// They start from this many, which cost no more than one.
 const FEWEST_SUBLISTS: usize = 32;
+/// They end at this many, where the round trip is a small part of a request's cost.
 const MOST_SUBLISTS: usize = 16 << 10;
-/// How many links are found at once.
+/// How many links are found at once, as far as the budget allows: from 128 KiB to 2 MiB of addresses.
 const BATCH_LINKS: std::ops::Range<usize> = 16 << 10..256 << 10;
-/// A slice starts again from where the real loop is, which is at most a batch back.
+/// The links that are kept behind the slice. It starts again from where the loop is, which is at most a batch back.
 const REMEMBERED_LINKS: usize = 32 << 10;
-/// So many links tell how far apart an array's nodes are.
+/// The links from whose distances the size of an array's elements is found. With this many, their common divisor is
+/// rarely a multiple of it.
 const SAMPLED_LINKS: usize = 24;
 /// In the log, a link's address is below its sublist's number.
 const SUBLIST_SHIFT: u32 = 48;
