@@ -93,7 +93,7 @@ To see that this works, each bug was [planted](../tests/plants/README.md) again,
 
 | Plant | First seed that fails | Of the eight |
 |---|---|---|
-| `indexed-gather-keeps-a-shared-line` | 1 | 5 |
+| `hashed-gather-keeps-a-shared-line` | 1 | 5 |
 | `relaxed-store-waits-for-ever` | 0 | 8 |
 | `scout-raises-sse-flags` | 0 | 8 |
 | `scout-raises-x87-flags` | 0 | 7 |
