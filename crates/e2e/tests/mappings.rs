@@ -31,7 +31,7 @@ as_in_the_stock_build! {
     protection_outlasts_eviction write_barrier reserve_then_commit protection_while_others_read generated_code
     guards_of_fiber_stacks guard_advice protection_keys protection_of_pinned_pages every_advice advice_by_process locking
     files_at_fixed_addresses shared_memory_segments moving placement_and_queries children_stay_ordinary
-    attributes_in_a_forked_child protection_under_stray_reads
+    attributes_in_a_forked_child protection_under_stray_reads file_mapped_while_others_read
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn rewritten_loops_neither_touch_protected_pages_nor_go_round_them() {
     }
     let (cluster, folder) = (Cluster::start(3, "512MiB"), scratch());
     let stats = folder.path().join("stats.json");
-    for case in ["guards", "racing_guards", "barriers", "frozen"] {
+    for case in ["guards", "holes", "racing_guards", "barriers", "frozen"] {
         let mut job = cluster.run(&["--local-memory", "64MiB", "--stats", stats.to_str().unwrap()], &tuned);
         assert_eq!(job.args(["128", case]).finish().success_within(64), program.stock_output(&["128", case]), "{case}");
     }

@@ -1,6 +1,6 @@
 //! Length-prefixed JSON messages on a Unix socket.
 
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, BufWriter, ErrorKind, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::{Mutex, PoisonError};
@@ -28,17 +28,23 @@ impl Link {
     }
 
     /// Sends one message. A closed peer is an error, never a `SIGPIPE`: the job's signals are its own.
+    ///
+    /// A job's report may be a megabyte of text, which would come out of its budget. So the message is written twice, to
+    /// learn its length and to send it, and is never held whole.
     pub fn send(&self, message: &impl Serialize) -> io::Result<()> {
-        let body = serde_json::to_vec(message)?;
-        let length = u32::try_from(body.len()).ok().filter(|&length| length <= MAX_MESSAGE_BYTES);
-        let frame = [&length.ok_or(ErrorKind::InvalidInput)?.to_le_bytes()[..], &body].concat();
+        let mut bytes = 0;
+        let count = |piece: &[u8]| {
+            bytes += piece.len();
+            Ok(piece.len())
+        };
+        serde_json::to_writer(Sink(count), message)?;
+        let length = u32::try_from(bytes).ok().filter(|&length| length <= MAX_MESSAGE_BYTES);
         let _alone = self.sending.lock().unwrap_or_else(PoisonError::into_inner);
-        let mut rest = &frame[..];
-        while !rest.is_empty() {
-            let sent = rustix::io::retry_on_intr(|| rustix::net::send(&self.socket, rest, SendFlags::NOSIGNAL))?;
-            rest = &rest[sent..];
-        }
-        Ok(())
+        let mut writer =
+            BufWriter::new(Sink(|piece: &[u8]| Ok(rustix::net::send(&self.socket, piece, SendFlags::NOSIGNAL)?)));
+        writer.write_all(&length.ok_or(ErrorKind::InvalidInput)?.to_le_bytes())?;
+        serde_json::to_writer(&mut writer, message)?;
+        writer.flush()
     }
 
     /// Waits for the next message.
@@ -52,6 +58,19 @@ impl Link {
         let mut body = vec![0; length as usize];
         (&self.socket).read_exact(&mut body)?;
         Ok(serde_json::from_slice(&body)?)
+    }
+}
+
+/// Writes by calling a function.
+struct Sink<F>(F);
+
+impl<F: FnMut(&[u8]) -> io::Result<usize>> Write for Sink<F> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

@@ -3,7 +3,7 @@
 use std::arch::asm;
 use std::sync::Mutex;
 
-use farside_abi::FAR_RANGE;
+use farside_abi::{FAR_RANGE, PAGE_BYTES};
 use farside_launch::{Costs, Registers, Sample};
 
 /// How much of a stack is copied: enough for a few dozen frames.
@@ -70,7 +70,9 @@ pub(crate) fn copy_blocked(thread_id: u32, costs: impl FnOnce() -> Costs) -> Opt
 /// Keeps only the words that could be a return address or a saved frame pointer.
 fn sample(costs: Costs, registers: Registers, words: &[usize]) -> Sample {
     let is_link = |(_, word): &(u16, usize)| USER_ADDRESSES.contains(word) && !FAR_RANGE.contains(word);
-    Sample { costs, registers, words: (0..).zip(words.iter().copied()).filter(is_link).collect() }
+    let mut words: Vec<_> = (0..).zip(words.iter().copied()).filter(is_link).collect();
+    words.shrink_to_fit();
+    Sample { costs, registers, words }
 }
 
 /// Reads the stack that `registers` point to, or if that is the runtime's own, the one that the thread came from.
@@ -83,17 +85,24 @@ fn read_programs_stack(registers: Registers, words: &mut [usize; STACK_WORDS]) -
     (registers, length)
 }
 
-/// Returns how many words it has read. The kernel makes the copy, because it stops where the stack's mapping ends.
+/// Returns how many words it has read. Nobody knows where a fiber's stack ends, so it may read beyond. That must have no
+/// effect: the kernel makes the copy, and only of local pages that are in memory.
 fn read_stack(start: usize, words: &mut [usize; STACK_WORDS]) -> usize {
-    // A coroutine's stack may be far, and reading that could fault.
-    if FAR_RANGE.contains(&start) {
-        return 0;
-    }
-    let local = libc::iovec { iov_base: words.as_mut_ptr().cast(), iov_len: size_of_val(words) };
-    let remote = libc::iovec { iov_base: std::ptr::without_provenance_mut(start), ..local };
+    let is_present = |&page: &usize| {
+        let mut residence = 0_u8;
+        // SAFETY: it writes one byte for the one page.
+        !FAR_RANGE.contains(&page)
+            && unsafe { libc::syscall(libc::SYS_mincore, page, PAGE_BYTES, &raw mut residence) } == 0
+            && residence & 1 == 1
+    };
+    let end = start.saturating_add(size_of_val(words));
     // SAFETY: the call writes only to `words`, and `errno` is this thread's.
     let bytes = unsafe {
         let errno = *libc::__errno_location();
+        let absent = (start - start % PAGE_BYTES..end).step_by(PAGE_BYTES).find(|page| !is_present(page));
+        let iov_len = absent.unwrap_or(end).saturating_sub(start);
+        let local = libc::iovec { iov_base: words.as_mut_ptr().cast(), iov_len };
+        let remote = libc::iovec { iov_base: std::ptr::without_provenance_mut(start), iov_len };
         let bytes = libc::process_vm_readv(libc::gettid(), &raw const local, 1, &raw const remote, 1, 0);
         *libc::__errno_location() = errno;
         bytes
@@ -110,4 +119,22 @@ fn read_stack(start: usize, words: &mut [usize; STACK_WORDS]) -> usize {
 pub unsafe fn use_private_descriptors() -> bool {
     // SAFETY: other threads keep their descriptors.
     unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) == 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_brings_no_page_in() {
+        let (access, flags) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+        // SAFETY: the mapping is new.
+        let start = unsafe {
+            let start = libc::mmap(std::ptr::null_mut(), 8 * PAGE_BYTES, access, flags, -1, 0);
+            libc::madvise(start, 8 * PAGE_BYTES, libc::MADV_NOHUGEPAGE);
+            start.cast::<u8>().write_bytes(1, PAGE_BYTES);
+            start.addr()
+        };
+        assert_eq!(read_stack(start + 8, &mut [0; _]), PAGE_BYTES / 8 - 1);
+    }
 }

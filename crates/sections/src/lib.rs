@@ -60,7 +60,7 @@ mod write;
 pub use calls::expect;
 pub use counters::{prefetch_stats, stats};
 pub use faults::{end_fault_handler, has_stranded_stores, leave_by_jump, run_fault_handler};
-pub use job::{Config, avoid, note_forked};
+pub use job::{Config, avoid, avoid_hole, note_forked};
 pub use nests::has_entered_a_nest;
 pub use restrictions::quiesce;
 pub use store_policy::{note_fault_handler, note_jump_target};

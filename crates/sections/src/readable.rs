@@ -88,6 +88,11 @@ impl Readable {
         }
         avoided.insert(pages.clone());
         drop(avoided);
+        self.overlaps(&pages)
+    }
+
+    /// Whether any of `pages` is in the program's image, in the pool or in a known stack.
+    pub fn overlaps(&self, pages: &Range<usize>) -> bool {
         let overlaps = |other: &Range<usize>| other.start < pages.end && pages.start < other.end;
         self.lasting.iter().any(overlaps) || self.threads.lock().iter().any(|member| overlaps(&member.stack))
     }

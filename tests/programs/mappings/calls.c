@@ -388,6 +388,29 @@ static void files_at_fixed_addresses(void) {
     SHOW(sum(start, BIG) + sum(again, 6 * MIB));
 }
 
+static _Atomic int is_replaced;
+
+static void *count_zeros(void *start) {
+    long zeros = 0;
+    while (!is_replaced)
+        for (long at = 0; at < 16 * MIB; at += MIB) zeros += !((volatile char *)start)[at];
+    return (void *)zeros;
+}
+
+// The file has the same bytes as the memory that it replaces, so a reader sees no change.
+static void file_mapped_while_others_read(void) {
+    int file = memory_file(16 * MIB);
+    for (long at = 0; at < 16 * MIB; at += MIB) CHECK(pwrite(file, "x", 1, at) == 1);
+    for (int round = 0; round < 20; round++) {
+        pthread_t reader;
+        void *zeros, *start = memset(map(16 * MIB, RW), 'x', 16 * MIB);
+        is_replaced = 0, pthread_create(&reader, 0, count_zeros, start), usleep(1000);
+        CHECK(CALL(mmap, start, 16 * MIB, RW, MAP_SHARED | MAP_FIXED, file) == (long)start);
+        is_replaced = 1, pthread_join(reader, &zeros);
+        CHECK(!zeros && !munmap(start, 16 * MIB));
+    }
+}
+
 static void shared_memory_segments(void) {
     char *start = filled(BIG);
     int segment = shmget(IPC_PRIVATE, MIB, 0600);
@@ -536,7 +559,7 @@ int main(int count, char **words) {
     CASE(generated_code) CASE(guards_of_fiber_stacks) CASE(guard_advice) CASE(protection_keys) CASE(every_advice)
     CASE(advice_by_process) CASE(locking) CASE(files_at_fixed_addresses) CASE(shared_memory_segments) CASE(moving)
     CASE(placement_and_queries) CASE(protection_of_pinned_pages) CASE(children_stay_ordinary) CASE(child)
-    CASE(attributes_in_a_forked_child) CASE(protection_under_stray_reads)
+    CASE(attributes_in_a_forked_child) CASE(protection_under_stray_reads) CASE(file_mapped_while_others_read)
     CASE(parent_of) CASE(refused_calls)
     return 2;
 }

@@ -92,6 +92,11 @@ int main(int count, char **words) {
         batches(places[i], cells, 0);
         mprotect(places[i] + BATCH, PAGE, RW);
     }
+    for (int i = 0; i < 2 && !strcmp(name, "holes"); i++) {
+        batches(places[i], cells, 0);
+        if (munmap(places[i] + BATCH, PAGE)) abort();
+        batches(places[i], cells, 0);
+    }
     if (!strcmp(name, "racing_guards")) {
         pthread_t thread;
         pthread_create(&thread, 0, flicker, places[3] + BATCH);

@@ -12,7 +12,7 @@ use farside_abi::LINE_BYTES;
 use linux_raw_sys::general::{PAGE_IS_PRESENT, page_region, pm_scan_arg};
 
 use super::{broken, checked};
-use crate::address::{LINE_PAGES, LineId, PageSet};
+use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet};
 
 /// Private, writable addresses that cost nothing until they are touched. Unmapped on drop.
 pub(crate) struct Region(Range<usize>);
@@ -27,12 +27,16 @@ impl Region {
         Self::map(0, bytes, 0)
     }
 
-    /// Maps `bytes` that start where a huge page can.
+    /// Maps `bytes` that start where a huge page can. An unreadable page stays below them, so that whoever reads past the
+    /// end of a neighbour, as the sampler may, cannot pin or fill a frame.
     pub fn aligned(bytes: usize) -> io::Result<Self> {
-        let mut region = Self::anywhere(bytes + LINE_BYTES)?;
-        let start = region.0.start.next_multiple_of(LINE_BYTES);
+        let mut region = Self::anywhere(PAGE_BYTES + bytes + LINE_BYTES)?;
+        let start = (region.0.start + PAGE_BYTES).next_multiple_of(LINE_BYTES);
+        // SAFETY: nothing uses that page.
+        unsafe { protect(&(start - PAGE_BYTES..start), libc::PROT_NONE, None) }
+            .map_err(io::Error::from_raw_os_error)?;
         let outer = std::mem::replace(&mut region.0, start..start + bytes);
-        drop([Self(outer.start..start), Self(start + bytes..outer.end)]);
+        drop([Self(outer.start..start - PAGE_BYTES), Self(start + bytes..outer.end)]);
         Ok(region)
     }
 

@@ -35,7 +35,10 @@ pub(crate) fn serve(call: &Call) -> Verdict {
         _ if Mode::get() == Mode::Forked => in_forked_child(call),
         libc::SYS_io_uring_setup => io_uring::set_up(call),
         libc::SYS_process_madvise => advice::advise_process(call),
-        libc::SYS_mremap => placement::remap(call),
+        libc::SYS_mremap => {
+            note_local(call);
+            placement::remap(call)
+        }
         libc::SYS_shmat => placement::attach(call),
         libc::SYS_ioctl => placement::unregister_userfaults(call),
         libc::SYS_munlockall => {
@@ -88,6 +91,9 @@ fn protect(call: &Call, key: Option<c_int>) -> Result<(), c_int> {
 fn note_local(call: &Call) {
     let [address, bytes, ..] = call.arguments;
     let hides = match call.number {
+        libc::SYS_munmap | libc::SYS_mremap => {
+            return farside_sections::avoid_hole(address..address.saturating_add(bytes));
+        }
         libc::SYS_mmap | libc::SYS_mprotect => call.int(2) & PROT_READ == 0,
         libc::SYS_madvise => call.int(2) == MADV_GUARD_INSTALL,
         number => number == libc::SYS_pkey_mprotect,

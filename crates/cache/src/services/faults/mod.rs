@@ -171,6 +171,10 @@ impl Handler {
                 faults.space.map_stray(access.line, access.page);
                 return false;
             };
+            // It is the kernel's now, or is about to be replaced by a file.
+            if line.is_ceded() {
+                return false;
+            }
             if line.pages().mapped.contains(access.page) {
                 return Self::allow(&mut line, access);
             }

@@ -57,13 +57,17 @@ impl Protection {
             if line.is_ceded() {
                 return Ok(());
             }
-            if is_dead {
+            if is_dead && line.machine().drains == 0 {
                 line.fire(Event::Discard);
             }
             let machine = line.machine();
             let is_blank = machine.on(Event::Release).is_some();
             if machine.drains == 0 && (is_blank || machine.state == State::Dirty) {
-                self.userfault.unregister(&id.range()).map_err(|_| libc::ENOMEM)?;
+                // A dead line stays watched until the new mapping replaces it. A thread that touches it meanwhile faults
+                // again and again, and so reads the new bytes, not zeros.
+                if !is_dead {
+                    self.userfault.unregister(&id.range()).map_err(|_| libc::ENOMEM)?;
+                }
                 self.restrictions.set_ceded(id, true);
                 if is_blank {
                     line.must(Event::Release);
