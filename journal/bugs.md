@@ -131,13 +131,21 @@ One line each: what, how it was found, and the subject of the commit that mended
 - A forked child saw states of the heap that never existed. Found and mended likewise.
 - `FUTEX_WAKE_OP` failed with `EFAULT`, a dead thread's id was not cleared, and the child of a raw `fork` had no heap. Found by [going through such calls](system-calls-that-keep-references.md), and mended likewise.
 - Syncs in a row starved the faults of a line that could not move; and a buffer or `realloc` would have waited for ever for such a line. Found and mended likewise.
-- **Open.** A few uses of far memory by the kernel are not seen: a bare `clone3` or `set_robust_list` instruction, direct I/O on network file systems by some routes, and a race in `/proc/PID/mem`. See [what is left](system-calls-that-keep-references.md#what-is-left).
+- A bare `set_robust_list` lost dead owners, the child of a bare `clone3` crashed, and `O_DIRECT` on a network file system went unseen by `openat2`, by `io_uring` and by inheritance. Found by reading. Each is now [refused](system-calls-by-bare-instructions.md).
+- **Open.** Still not seen: a descriptor with `O_DIRECT` that arrives over a socket, direct I/O that a FUSE server chooses, a bare fork in a forked child, and a race in `/proc/PID/mem`. See [what is left](system-calls-that-keep-references.md#what-is-left).
 - `siglongjmp` out of a handler lost a loop's buffered stores, and `farside_sync` then returned 0. So did every other way out of a handler. Found by a test from outside; see [exits](exits-from-rewritten-code.md).
 - A deferred cancellation acted inside the runtime's own `connect`, `read` or `getrandom`, and left the program's mutex held. Found and mended likewise.
 - The runtime took 14 KB of the program's stack: a small thread crashed, and a fiber overwrote its neighbour. Found and mended likewise.
-- **Open.** A handler that a shared library sets by a `syscall` instruction of its own has no stand-in. A tuned job ends with status 78 when it finds one, but looks only each second and at exit. Found by reading; see [exits](exits-from-rewritten-code.md#what-is-left).
+- A handler that a shared library set by its own `syscall` instruction had no stand-in. Found by reading; see [bare instructions](system-calls-by-bare-instructions.md).
+- A program could read old values after a fault's handler had thrown or jumped; a new-handler's `longjmp` left signals waiting for ever; a postponed real-time signal could be lost; a handler could interrupt glibc's allocator. Found by reading; see [exits](exits-from-rewritten-code.md#faults).
+- **Open.** A handler that is set through glibc's own function, but round ours, is found only each second and at exit. A fault's handler can itself read old values, after a message, and so can code that it switches to by hand. See [exits](exits-from-rewritten-code.md#what-is-left).
+- A program with an older runtime hung in `malloc` under a newer `farside run`. They now compare versions first.
+- A lender that was out of descriptors left new connections unanswered. It now closes idle ones, and logs it. Lenders that joined while the program held every descriptor were never used. They are now tried again, and the job says so.
+- Look-ahead crashed on a hole that `munmap` had made in a global array; a thread read zeros while another mapped a file over far memory; the sampler could bring in pages beyond a stack. Found by reading, and the first two then by tests. "Keep look-ahead out of unmapped holes, readers from zeros under a new file, and the sampler off absent pages"
+- **Open.** Look-ahead does not hear of a hole that a bare `munmap` instruction makes in globals or a stack.
+- **Open.** When 16 of 50 lenders of 8 MiB came into use late, allocation was refused with 81% of the cluster in use (5 runs of 5), where 85% had been granted with all 50 from the start. The cause was not looked into.
 - **Open.** A thread that has called `setjmp`, in a program that handles `SIGSEGV`, makes its random stores by page faults. That is right, but costs about 100 µs a store. See [exits](exits-from-rewritten-code.md#faults).
-- **Open.** `lists.cpp` in 48 MiB sits at a cliff: with about a line less for data it falls back to page faults, and `trails.rs` (at most 187,500 waits) then fails. On a machine at a load of 100 it waited 3,400-13,000 times on e79b322 (6 runs), 3,400-41,000 times on b973115 (5 runs), and 4,100-288,000 times once [the footprint](cache-footprint.md) was counted too (12 runs, 3 over the limit). The rest of the process has grown from 8 MiB to 10-12, for reasons not found, and page tables now take 0.3 MiB.
+- **Open.** `lists.cpp` in 48 MiB sits at a cliff: with about a line less for data it falls back to page faults, and `trails.rs` (at most 187,500 waits) then fails. On a machine at a load of 100 it waited 3,400-13,000 times on e79b322 (6 runs), 3,400-41,000 times on b973115 (5 runs), and 4,100-288,000 times once [the footprint](cache-footprint.md) was counted too (12 runs, 3 over the limit). The rest of the process had grown from 8 MiB to 10-12. [Part of that is gone](cache-footprint.md#the-rest-of-the-process): twelve runs then waited 3,300-50,000 times, but about 1 MiB of growth remains.
 - During a long repair on a slow link, pulls starved the writes of healthy slabs, and jobs ended as if those lenders did not answer. Found by the same test of slow links. "Keep pulls from starving the writes and prefetches of healthy slabs"
 - A raw `close_range`, `close` or `dup2` took away the runtime's descriptors, the userfaultfd among them, and far memory then read as zeros. Found by [an attack on the process](attack-on-the-process.md). "Keep a job's descriptors and rights from the program's raw calls, and its helpers from the program's wait"
 - A program's own seccomp filter, or a limit of no open files, hung the job or made healthy lenders look dead. Found and mended likewise.
@@ -147,3 +155,16 @@ One line each: what, how it was found, and the subject of the commit that mended
 - `MADV_DONTNEED` on a protected page crashed the runtime if a held robust mutex kept the line split; and ceding a line gave up silently at the first obstacle. Found by the same attack. "Zero protected pages of a line that must stay split, and explain what limits and mappings deny the runtime"
 - A limit on the address space made every later `mmap` fail, and running out of mappings aborted the runtime, both unexplained. Found and mended likewise.
 - **Open.** A thread whose call is at the gate cannot be stopped by `SIGSTOP` or a debugger, and a program's seccomp filter is tried only with typical arguments. See [what is left](attack-on-the-process.md#what-is-left).
+
+## Tests that were changed, and the verdicts of someone who did not change them
+
+| Change | Verdict |
+|---|---|
+| `late_child_is_never_misled` accepts status 78, not death by a signal | Stricter. Any crash used to pass. A wrong byte is still status 1, and fails |
+| `a_fence_does_not_wait_while_a_half_applied_write_shares_the_link` watches for the rival's arrival, not for its bytes (2b2cf56) | As strict or stricter: the load is the same, and a write arrives before it is applied. It fails when the fence is made not to hurry the write |
+| The drain of three lenders under three jobs has 320 MiB each, not 256 | Needed: two survivors of 256 MiB cannot hold 288 MiB twice, so that load is now rightly refused. It uses 90% of what can be granted, and used 83% before |
+| Forty jobs: "nine tenths of each lender" became "any five could hold it all" | Stricter: at most 640 MiB in all, where 703 passed |
+| A full cluster grants 10 slabs, not 13; and 3-4 blocks, not 3-5 | As strict: 10 is exactly what two lenders of 10 can hold twice, and the range is narrower |
+| The guides' lenders have 192 MiB, not 128; the footprint test's 1,600, not 1,200 | Room for repair. Neither test is about capacity, and the second now counts page tables and sockets too |
+
+Nothing had to be put back.

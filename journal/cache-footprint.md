@@ -70,3 +70,22 @@ At 4 GiB in 328 MiB with 12 lenders, two runs each, alternating, before the limi
 
 The machine was busy, and times varied twofold, so **the cost in time is not known**. Pagerank was slower in three pairs of four, and we suspected the window.
 Three more runs of each setting did not bear that out: it took 33-35 s of processor time with neither bound, 32-35 s with the window, and 32-36 s with the small send buffers.
+
+## The second program no longer fits its first cluster
+
+It was found on four lenders of 3 GiB, and is now refused there. That is needed. It allocates 5,000 MiB and may write all of it. Once a lender is
+lost, every write must again be held twice: 10,000 MiB, on three lenders that have 9,216. That cluster can grant at most 4,608 MiB.
+
+## The rest of the process
+
+In 48 MiB, `lists.cpp` has about a line to spare, so every megabyte of code and metadata shows. That part grew from 7.7 MiB to 9-10. By `smaps`,
+the runtime's code is 0.5 MiB larger, and five more threads take 0.2. The remainder is in glibc's arenas, one for each of our threads, which stay at their
+largest size: 2 MiB of them was free at the exit. Each figure below is the median over a run, for three runs on an overloaded machine.
+
+| Tried | MiB | Kept |
+|---|---|---|
+| Sending reports without holding their text | 9.1-10.1 | Yes; a gain was not shown |
+| `malloc_trim` each second | 9.0-9.7 | No |
+| Counting lines that come and go during a measure. Our guess was that they made it too high | 9.7-10.4 | No |
+| Unmapping the dynamic linker's tables after the start | 0.25 less, in one run | No |
+| **A fixed threshold for trimming, and no padding** | 8.2-9.6 (12 runs) | Up to a budget of 64 MiB. Its cost in system calls was not measured, so larger jobs do without |

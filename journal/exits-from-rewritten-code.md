@@ -13,7 +13,7 @@ appends, one that scatters and one that updates. Before the changes below, 77 of
    in the thread. Our [stand-in](../crates/runtime/src/signals.rs) for each handler finds it set, blocks signals, and sends its own again.
 2. **Nests [poll](../crates/pass/src/rewrite/polls.rs).** If a signal is waiting, the loop leaves its frame between two iterations, just as it does
    around a call. The kernel then delivers the signal to a thread that holds no lock of ours and has no store in a buffer. The stand-in jumps to the
-   handler. What that does is no concern of ours, so `longjmp`, `swapcontext` and the unwinder are not interposed. Resuming looks the frame up
+   handler. What that does is no concern of ours, so `longjmp`, `swapcontext` and the unwinder have nothing to drain. Resuming looks the frame up
    again, which is why a fiber may come back on another thread.
 3. **The runtime works on [its own stack](../crates/critical/src/stack.rs),** one for each thread. The fiber above now uses 256 bytes.
 4. **The runtime's `read`, `poll` and the like are [plain system calls](../crates/runtime/src/uncancellable.rs),** so none is a cancellation point.
@@ -54,7 +54,11 @@ stock build. Unless the row says otherwise, the job's statistics must show that 
 | A handler is interrupted by another, which jumps | Neither is in a critical section | `handler-nested` |
 | Fibers are preempted by a handler, and move between threads | Each is outside its nest when it is suspended | `handler-swapcontext`, `handler-switches-by-hand` |
 | A handler is set by `signal`, `sigset`, `sysv_signal`, `syscall` or the executable's own instruction | It gets the stand-in, and reads back as the program's | `handler-by-*` |
-| A handler is set by a shared library's own instruction | The gate cannot tell that from glibc's. A look at all handlers, each second and at exit, ends a tuned job with **status 78** | `handler-by-private-name` |
+| A handler is set by a shared library's own instruction | [The same](system-calls-by-bare-instructions.md) | `handler-by-library` |
+| A handler is set by a private name of glibc's | A look at all handlers, each second and at exit, ends a tuned job with **status 78** | `handler-by-private-name` |
+| A signal has to wait, and the user's queue is full | **Status 78**, and a message | `signals-overflow` |
+| A signal finds the thread in glibc's allocator | It waits. After a thread's last destructor it goes to another thread; that has no test | `signals-meet-the-allocator` |
+| A C++ new-handler calls `longjmp` | The jump leaves the nest first | [`new_handler.cpp`](../tests/programs/exits/new_handler.cpp) |
 | A handler runs a tuned loop on an alternate stack of `AT_MINSIGSTKSZ` + 512 bytes | The runtime moves to its own | `handler-on-least-stack` |
 | Signals find the thread in the runtime | They wait. Queued ones keep their order and their values | `handler-jumps-often`, `signals-queued`, `signals-tick` |
 | Deferred cancellation | It acts only at the program's own points | `cancel-deferred`; `the_runtime_imports_no_cancellation_point` |
@@ -63,7 +67,7 @@ stock build. Unless the row says otherwise, the job's statistics must show that 
 | A fiber whose stack is far | Its loops run their original code, unbuffered | `stack-far-fiber` |
 | The loop raises `SIGBUS`, `SIGSEGV` or `SIGFPE`, and the handler jumps out | The thread had not buffered its stores | `sigbus-jumps`, `sigsegv-jumps`, `sigfpe-jumps` |
 | That handler mends the cause and returns | The loop goes on. The job says once that the handler could not see the latest stores | `sigsegv-returns` |
-| That handler throws, or returns somewhere else, with stores in buffers | **Status 78**, and a message | `sigsegv-throws`, `sigsegv-redirects` |
+| That handler throws, or returns somewhere else, with stores in buffers | **Status 78**, and a message | `sigsegv-throws`, `sigsegv-redirects`, `sigsegv-jumps-late` |
 
 ## Faults
 
@@ -77,9 +81,10 @@ had got: that is in registers that the optimiser chose. So a program that recove
 | None: the pass records progress at each store | It would stop appends from being vectorised, and every kind of buffer would need a drain that leaves it usable. Not built. |
 | **Threads that have called `setjmp` or `getcontext`, if there is such a handler; and all threads after a first fault** | Chosen. A handler that recovers needs somewhere to jump to, or else returns. |
 
-That leaves a handler which gets out with no saved context. The job prints a line at the fault, so it is never silent. It ends with status 78 at once if the handler
-changed its `ucontext`, and otherwise when the thread next enters a tuned loop, syncs or exits. Until then the program can read old values.
-`farside_sync` inside such a handler fails with `EIO`; that has no test. A crash handler that ends the process keeps its own status.
+That leaves a handler which gets out with no saved context. The job prints a line at the fault, so it is never silent. It ends with status 78 before
+any code beyond the handler runs. The handler is called from a frame whose personality routine the unwinder has to ask; `longjmp`, `setcontext` and `swapcontext`
+have [stand-ins](../crates/runtime/src/jumps.rs); and a changed `ucontext` is seen as the handler returns.
+`farside_sync` inside such a handler fails with `EIO` (`sigsegv-syncs`). A crash handler that ends the process keeps its own status.
 
 ## What it costs
 
@@ -93,10 +98,8 @@ counterpart. The machine was overloaded, and single runs were up to 30% from the
 
 ## What is left
 
-- A handler that a shared library sets by its own `syscall` instruction, and takes away again within a second, may go unnoticed.
+- A handler that is set through glibc's own function but round ours, and taken away again within a second, may go unnoticed.
+- A fault's handler can itself read old values, after the job's message. So can code that it switches to by hand, until that enters a tuned loop, syncs or exits.
 - A handler's `ucontext` shows the poll, so a profiler that samples by `SIGPROF` charges a nest's time to `farside_leave`.
 - A signal waits for the end of an inner loop that has a fixed count and no poll: one without checks, or one that the profile found short.
-- A handler that interrupts glibc's allocator, which a job enters only rarely, as when a thread ends, could deadlock if it runs a tuned loop.
-- A postponed real-time signal is lost if the user's queue of signals fills up in the instant before it is sent again.
-- A C++ new-handler runs inside the nest, with its buffers emptied. The standard lets it return, throw or end the program, and those work. One that calls `longjmp` leaves
-  the thread's signals waiting for ever.
+- A fault inside the runtime's own copying has no test.

@@ -79,6 +79,7 @@ instruction), and must print what its stock build prints. "Says why" means a lin
 | `pkey_mprotect` with a key | The lines are ceded | `protection_keys`. **It has never run:** our machines have no keys |
 | `mmap` with `PROT_NONE`, then `mprotect` or `MAP_FIXED` | Lenders' memory is taken as pages are opened, and given back by `MAP_FIXED` with `PROT_NONE` | `reserve_then_commit` |
 | `mmap` of a file or shared memory with `MAP_FIXED` | Works; the lines are ceded | `files_at_fixed_addresses` |
+| … while other threads read there | They see the old bytes or the new | `file_mapped_while_others_read` |
 | `mmap` with `MAP_FIXED` where the program has nothing mapped | `ENOMEM`, and says why: the addresses may be another block's | `refused_calls` |
 | `mmap` with `MAP_FIXED_NOREPLACE` | `EEXIST` | `placement_and_queries` |
 | `munmap` | Frees the range, with all its attributes | `reserve_then_commit`, `generated_code` |
@@ -124,9 +125,8 @@ mode, and then started Node.js and a JVM, printed what its stock build did.
 ## What still differs
 
 - An access to far memory after `munmap` does not fault. Making a guard page by unmapping it is unreliable anywhere, as the kernel
-  may reuse the gap. Nor does look-ahead hear of a `munmap` inside the program's own globals or stacks.
+  may reuse the gap. Look-ahead hears of a hole in the program's globals or stacks, unless a bare instruction made it.
 - A guard from `MADV_GUARD_INSTALL` reports `SEGV_ACCERR`, not `SEGV_MAPERR`, and counts towards `vm.max_map_count`.
 - Another thread's rewritten loop feels a new protection at its next acquire or miss. Until then it may use what it has buffered.
-- While a file is being mapped over whole lines, a thread that races with that call may read zeros there.
 - Ceded lines are local memory, so `farside_sync` does not copy them, as it does not copy a stack.
 - A new mapping is far only if it comes by the C library's `mmap`. Others are local, and come out of the budget.

@@ -30,7 +30,8 @@ is compared with the stock build. "As stock" means that they agree.
 | `vmsplice` out of a pipe | nothing: it copies | As stock | `vmsplice_out_of_a_pipe` |
 | `TCP_ZEROCOPY_RECEIVE` | a mapping of the socket, which is local | As stock | `zero_copy_receive` |
 | `O_DIRECT` on ext4, XFS, Btrfs, F2FS, overlays, tmpfs, block devices | a pin | As stock (run on ext4) | `direct_io` |
-| `O_DIRECT` elsewhere | perhaps only a counted reference, through which it *writes* | `open` and `fcntl` fail with `EINVAL` and a message | `direct_io_elsewhere` |
+| `O_DIRECT` elsewhere | perhaps only a counted reference, through which it *writes* | `open`, `openat2` and `fcntl` fail with `EINVAL` and a message | `direct_io_elsewhere` |
+| The same by an inherited descriptor, or opened by a ring | | Status 78 at the start. Where a network file system is mounted, a ring's opens fail with `EACCES` | `direct_io_by_routes_that_the_gate_cannot_see` |
 | Linux AIO | a pin | As stock | `linux_aio` |
 | `io_uring` reads, also by its workers | an address | As stock | `io_uring_reads` |
 | Its registered buffers | a lasting pin | As stock, across `fork` too | `io_uring_registered_buffers` |
@@ -54,7 +55,7 @@ is compared with the stock build. "As stock" means that they agree.
 | `pthread_attr_setstack` | | The thread gets [a local stack](runtime-what-stays-local.md) | `far_stacks`, in `torture.rs` |
 | `vfork`, `posix_spawn`, `system`, `popen` | the job's own memory | As stock | `every_way_to_fork` |
 | `fork`, `_Fork`, `clone`; `fork`, `clone` and `clone3` by `syscall()` | a copy of the mapped pages | [A true snapshot](runtime-fork.md), or status 78 in a late child | `every_way_to_fork`, `snapshot_*`, `late_*`, `orphans` |
-| `fork` or `clone` by a bare instruction | | `ENOSYS` and a message | `fork_by_a_bare_instruction` |
+| `fork`, `clone` or `clone3` by a bare instruction | | `ENOSYS` and a message | `fork_by_a_bare_instruction`, `clone3_by_a_bare_instruction` |
 
 ## Counted references
 
@@ -100,10 +101,12 @@ Two other designs lost on paper:
 
 These are not seen by the runtime. They are also in [the list of bugs](bugs.md).
 
-- A `clone3` fork by a bare instruction: the filter cannot read its flags, and stopping all of them would stop every `pthread_create`.
-  Its child has no far memory, and dies of `SIGSEGV` or gets `EFAULT`. Such a call's `child_tid` is not wired either.
-- A robust list that a bare instruction registers, with a local head and far locks: dead owners go unreported.
-- `O_DIRECT` on a network file system by a descriptor that was inherited, or opened by `openat2` or `io_uring`; and FUSE
-  servers that choose direct I/O themselves. We had no such file system to try.
+- A fork by a bare instruction in a forked child, whose calls the gate does not serve. The grandchild dies of `SIGSEGV`.
+- `O_DIRECT` on a network file system by a descriptor that arrives over a socket, or through a ring that is older than the mount;
+  and FUSE servers that choose direct I/O themselves. We had no such file system to try.
 - `/proc/PID/mem` and `ptrace` copy through a counted reference. If the copying thread is preempted for as long as an
   eviction takes, a write can be lost or a read see another line. We have not seen it happen.
+
+A test of each frame's reference count would close the last two without a list of file systems. But the kernel shows no such
+count; splitting a huge page tests it, and destroys the frame. Never recycling is not enough either: a late *write* through the
+reference would land in a page that has already been written back.

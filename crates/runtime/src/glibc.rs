@@ -60,6 +60,16 @@ pub(crate) unsafe fn free(block: *mut c_void) {
     undisturbed(|| unsafe { real_free(block) });
 }
 
+/// Makes the allocator give large blocks back as they are freed. Otherwise each of the runtime's threads keeps an arena at
+/// the largest size that it has ever had. That saves system calls, and takes a megabyte or two in all.
+pub(crate) fn keep_no_spare_memory() {
+    const LARGE_BYTES: c_int = 128 << 10;
+    for (option, value) in [(libc::M_TRIM_THRESHOLD, LARGE_BYTES), (libc::M_TOP_PAD, 0)] {
+        // SAFETY: that is its signature.
+        unsafe { next!(c"mallopt" as unsafe extern "C" fn(c_int, c_int) -> c_int)(option, value) };
+    }
+}
+
 /// The next definition of a symbol after ours, as a function of the given type. Use it inside `unsafe`.
 macro_rules! next {
     ($name:literal as $type:ty) => {{

@@ -38,6 +38,8 @@ const PLOT_DIVISOR: usize = 16;
 const BITMAP_DIVISOR: usize = 8;
 /// A socket's send buffer has this fraction, so that a dozen that are full fit in what the cache leaves free.
 const SEND_BUFFER_DIVISOR: usize = 256;
+/// In a budget of up to this size, a single line can decide whether a loop's buffers fit.
+const TIGHT_BUDGET_BYTES: usize = 64 << 20;
 /// The heap gives idle lines back, this often: lenders reclaim whole slabs, so one idle line may hold many.
 const TRIM_PERIOD: Duration = Duration::from_secs(1);
 /// Refusals that come closer together than this are reported as one.
@@ -69,6 +71,9 @@ pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn()) -> Result<(), Bo
         settings;
     let budget_bytes = usize::try_from(local_memory_bytes)?;
     farside_cache::check(budget_bytes)?;
+    if budget_bytes <= TIGHT_BUDGET_BYTES {
+        crate::glibc::keep_no_spare_memory();
+    }
 
     farside_transport::tcp::limit_send_buffers(budget_bytes / SEND_BUFFER_DIVISOR);
     let store = Store::new(farside_store::Config {
