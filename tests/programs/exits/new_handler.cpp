@@ -9,12 +9,12 @@
 
 static jmp_buf target;
 static volatile sig_atomic_t handled;
-static char *volatile kept;
+static void *volatile kept;
 
 [[gnu::noinline]] static void fill(uint64_t *cells, size_t rows, size_t failing_row) {
     for (size_t row = 0; row < rows; row++) {
         cells[row] = row + 1;
-        if (row % 1024 == 0) delete[] kept, kept = nullptr, kept = new char[row == failing_row ? size_t{1} << 46 : 16];
+        if (row % 1024 == 0) kept = operator new(row == failing_row ? size_t{1} << 46 : 16);
     }
 }
 
