@@ -11,11 +11,14 @@ static jmp_buf target;
 static volatile sig_atomic_t handled;
 static void *volatile kept;
 
-[[gnu::noinline]] static void fill(uint64_t *cells, size_t rows, size_t failing_row) {
+// Only a loop with a landing pad stays in its nest while it allocates.
+[[gnu::noinline]] static void fill(uint64_t *cells, size_t rows, size_t failing_row) try {
     for (size_t row = 0; row < rows; row++) {
         cells[row] = row + 1;
         if (row % 1024 == 0) kept = operator new(row == failing_row ? size_t{1} << 46 : 16);
     }
+} catch (const std::bad_alloc &) {
+    REQUIRE(false);
 }
 
 int main(int argument_count, char **) {
