@@ -32,7 +32,12 @@ Nearly all findings are of one kind: the mends had listed the calls that concern
 | Sets a handler in the child of a `vfork` | **The parent ran the child's handler,** as they share our table of handlers | That child's handlers are its own, and its `_exit` no longer runs the job's last checks | `handler_set_after_vfork` |
 | Calls `MADV_DONTNEED` on a read-only page, within 2 MiB of a robust mutex that it holds | **`SIGSEGV` in the runtime.** The line could not be made whole, so the runtime fell back to writing zeros | The pages are replaced in the split line | `changing_pages_next_to_a_held_mutex` |
 | Makes pages writable and executable while other threads protect, discard and fork | `ENOMEM` without a message, in 1 of 15 runs. We did not find the cause. From the code, one failed attempt to evict a split line was enough | It tries for half a second, and then says why it refuses | `neighbours_and_forks` |
+| Forks while another thread protects pages | The child ended at once with status 78, in 13 of 55 runs. Testing a page for pins unmaps it for a moment, and a fork in that moment lost its line | Forks and that test exclude each other | `barrier_with_forks` |
+| Protects a page for which another thread's tuned loop has buffered stores | **The job died of `SIGSEGV`**, in 3 of 115 runs. A core dump showed a drain, which blocks all signals, storing there | The runtime never blocks `SIGSEGV`, so the program's handler opens the page and the drain goes on | `barrier_with_forks` |
 | Uses up `vm.max_map_count` | Rust's abort, "memory allocation of 256 bytes failed" | It goes on, or ends with status 78 and a message that names the setting | `running_out_of_mappings` |
+
+`barrier_with_forks` passed its first few runs, and we had listed it as having held. Its two failures showed only when it was repeated
+many times at once under the restless governor. After both mends it passed all of 150 such runs.
 
 For filters we considered two other ways. Refusing all of them would stop the many that forbid only `execve` or `ptrace`. Editing a
 filter to let the runtime through would silently weaken a sandbox.
@@ -43,7 +48,7 @@ Each was compared with its stock build, in 48 or 64 MiB.
 
 | | |
 |---|---|
-| Protections | A write barrier with two protecting threads and a forking one. Four threads that share every line, and protect, discard, remap and lock their own pages against a model. Protecting a whole heap that a living child shares. A terabyte of reservations. |
+| Protections | Four threads that share every line, and protect, discard, remap and lock their own pages against a model. Protecting a whole heap that a living child shares. A terabyte of reservations. |
 | Forks | From a signal handler, inside a tuned loop, and between a `vmsplice` and its reader. Children that `realloc` and `free` while the parent's threads allocate. After `chroot`. `daemon`, whose child outlives the job. |
 | Libraries | Boehm's collector, plain and incremental, and jemalloc with immediate purging and a background thread; both tuned and untuned. |
 | Threads | `exec` and `exit` among busy threads. `setgid`, which signals every thread, every 2 ms during tuned loops. |
@@ -63,4 +68,6 @@ Each was compared with its stock build, in 48 or 64 MiB.
   A filter that tells the runtime's calls apart by other arguments can still end or hang the job. One that a job inherits is not tried.
 - A shared library's own `syscall` instruction can still close the runtime's descriptors. The job then ends, with a poor message,
   but reads no zeros (`closing_all_from_generated_code`).
+- A store that was buffered before another thread protected its page raises `SIGSEGV` late, if its line is local, and not at all if it drains to the lenders.
+  A write barrier that does not first synchronise with the storing threads can therefore miss it.
 - From reading: a collector that finds written pages by the kernel's soft-dirty bits may be misled by eviction. Our kernel lacks those bits.

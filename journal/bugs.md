@@ -168,3 +168,5 @@ One line each: what, how it was found, and the subject of the commit that mended
 | The guides' lenders have 192 MiB, not 128; the footprint test's 1,600, not 1,200 | Room for repair. Neither test is about capacity, and the second now counts page tables and sockets too |
 
 Nothing had to be put back.
+- A fork that raced with `mprotect` lost a line, and its child ended with status 78. Found by repeating `barrier_with_forks`. "Keep forks out while a change of protection has dirty pages unmapped"
+- A drain into a page that another thread had just protected killed the job, as it ran with `SIGSEGV` blocked. Found likewise. "Let a write barrier's handler run when a drain meets a protected page"

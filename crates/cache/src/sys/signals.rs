@@ -21,11 +21,12 @@ thread_local! {
 pub struct SignalMask(PhantomData<*const ()>);
 
 impl SignalMask {
-    /// Blocks all signals.
+    /// Blocks all signals but `SIGSEGV`. A buffered store may drain into a page that another thread has protected since,
+    /// and the program's write barrier must then open it; if the signal were blocked, the kernel would end the process.
     #[inline]
     pub fn block() -> Self {
         // The C library's own two signals (cancellation and `setuid`) stay open, as with `pthread_sigmask`.
-        const ALL: u64 = !(0b11 << 31);
+        const ALL: u64 = !(0b11 << 31 | 1 << (libc::SIGSEGV - 1));
         match MASKS.get() {
             (0, _) => MASKS.set((1, set_mask(ALL))),
             (depth, before) => MASKS.set((depth + 1, before)),
