@@ -24,6 +24,7 @@ struct Lender {
     member: Member,
     /// `None` once it has died.
     ledger: Option<Ledger<()>>,
+    is_silent: bool,
 }
 
 #[derive(Default)]
@@ -85,7 +86,7 @@ impl Cluster {
         let (index, capacity_bytes) = (self.lenders.len(), units * SLAB_UNIT_BYTES);
         let (id, address) = (LenderId(index as u64), address_of(index));
         let member = Member { id, address, host, capacity_bytes, draining: false };
-        self.lenders.push(Lender { member, ledger: Some(Ledger::new(capacity_bytes)) });
+        self.lenders.push(Lender { member, ledger: Some(Ledger::new(capacity_bytes)), is_silent: false });
         self.announce();
     }
 
@@ -105,6 +106,7 @@ impl Cluster {
         let mut turns: Vec<_> = busy
             .flat_map(|(index, peer, it)| std::iter::repeat_n((index, peer), it.commands.len() + it.pulls.len()))
             .collect();
+        turns.retain(|(_, peer)| !self.lenders[peer.index()].is_silent);
         self.rng.shuffle(&mut turns);
         for (index, peer) in turns {
             let job = &mut self.jobs[index];
@@ -397,6 +399,21 @@ fn lenders_that_join_full_ones_are_not_left_unused_for_want_of_a_standby() {
     cluster.run_until("safe", Cluster::has_room_for_any_loss);
     cluster.fill(|cluster| assert!(cluster.has_room_for_any_loss()));
     assert!(cluster.granted_units() >= 48, "{}", cluster.granted_units());
+}
+
+#[test]
+fn an_allocation_outwaits_the_first_seconds_of_a_full_lenders_silence() {
+    let mut cluster = Cluster::new(1, &[(0, 30), (1, 30), (2, 30)], 1, 1);
+    cluster.fill(|_| ());
+    cluster.join("3".into(), 30);
+    cluster.lenders[0].is_silent = true;
+    cluster.run_until("noticed", |it| !it.jobs[0].news.is_empty());
+    (0..100).for_each(|_| cluster.step());
+    let job = &mut cluster.jobs[0];
+    job.coordinator.handle_reserve(0, &[SLAB_UNIT_BYTES; 2], Placement::new(0));
+    (job.is_reserving, job.refusals) = (true, 0);
+    cluster.run_until("answered", |it| !it.jobs[0].is_reserving);
+    assert_eq!(cluster.jobs[0].refusals, 0);
 }
 
 #[test]

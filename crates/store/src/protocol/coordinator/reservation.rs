@@ -142,7 +142,7 @@ impl Reservation {
         let replaces = shortfall.lost(peers).filter(|_| peers.are_standbys_waived).map(|it| peers[it].member.id);
         if peers.are_standbys_waived && !shortfall.could_fit(self.missing_bytes(), peers) {
             let smallest_bytes = self.parts.iter().map(|part| part.bytes).min().unwrap_or(0);
-            return lacking_room(smallest_bytes, self.deadline, self.timeout, peers);
+            return lacking_room(smallest_bytes, self.deadline, self.timeout, shortfall, peers);
         }
         for part in &mut self.parts {
             while !part.holders.is_full() {
@@ -153,7 +153,7 @@ impl Reservation {
                 let has_refused = |peer| self.refusals.get(&peer).is_some_and(|&smallest| smallest <= part.bytes);
                 let Some(peer) = self.placement.choose(part.number, part.bytes, partner, has_refused, peers, rng)
                 else {
-                    return lacking_room(part.bytes, self.deadline, self.timeout, peers);
+                    return lacking_room(part.bytes, self.deadline, self.timeout, shortfall, peers);
                 };
                 part.holders.push((peer, false));
                 peers.charge(peer, part.bytes);
@@ -162,7 +162,7 @@ impl Reservation {
             // A lender with room for a copy can always stand by. So if all decline, no other pair would have done better.
             let pair = [part.holders[0].0, part.holders[1].0];
             if !part.standby.ask_anyone(pair, peers, rng) && Standby::is_possible(pair, peers) {
-                return lacking_room(part.bytes, self.deadline, self.timeout, peers);
+                return lacking_room(part.bytes, self.deadline, self.timeout, shortfall, peers);
             }
         }
         let is_granted =
@@ -174,10 +174,10 @@ impl Reservation {
 /// A pause or a partition should cost a job time, not an allocation. But a full cluster with a dead lender is full.
 ///
 /// A lender that has been silent for the whole timeout is not waited for again by each further allocation.
-fn lacking_room(bytes: u64, deadline: Duration, timeout: Duration, peers: &Peers) -> Progress {
+fn lacking_room(bytes: u64, deadline: Duration, timeout: Duration, shortfall: &Shortfall, peers: &Peers) -> Progress {
     let is_cut_off = peers.iter().filter(|(_, lender)| lender.takes_copies()).count() < 2;
     let mut absent = peers.iter().filter(|(_, lender)| lender.may_return() && lender.room.bytes >= bytes);
     let is_expected = |lender: &Lender| !lender.seems_dead() && peers.now - lender.suspected_at < timeout;
-    let is_worth_waiting = peers.now < deadline && absent.any(|(_, lender)| is_cut_off || is_expected(lender));
-    Progress::NoRoom { may_wait: is_worth_waiting }
+    let may_change = shortfall.is_impending(peers) || absent.any(|(_, lender)| is_cut_off || is_expected(lender));
+    Progress::NoRoom { may_wait: peers.now < deadline && may_change }
 }

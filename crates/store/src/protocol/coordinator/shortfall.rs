@@ -60,16 +60,24 @@ impl Shortfall {
         peers.now < self.waived_until
     }
 
+    /// Whether a lender will either answer again or count as lost in a moment. A refusal now would be premature.
+    pub fn is_impending(&self, peers: &Peers) -> bool {
+        self.lost.iter().any(|&peer| has_just_fallen_silent(&peers[peer], peers))
+    }
+
     /// Begins to do without standbys, if a lender is lost and that has not been tried just now.
     pub fn waive(&mut self, peers: &Peers) -> bool {
-        let is_there =
-            |it: &Lender| it.is_up() || (it.may_return() && !it.seems_dead() && peers.now < it.suspected_at + SILENCE);
+        let is_there = |lender: &Lender| lender.is_up() || has_just_fallen_silent(lender, peers);
         let begins = !self.is_waived(peers) && capacity_bytes(peers, is_there) < self.whole_bytes;
         if begins {
             self.waived_until = peers.now + WAIVER;
         }
         begins
     }
+}
+
+fn has_just_fallen_silent(lender: &Lender, peers: &Peers) -> bool {
+    lender.may_return() && !lender.seems_dead() && peers.now < lender.suspected_at + SILENCE
 }
 
 fn capacity_bytes(peers: &Peers, counts: impl Fn(&Lender) -> bool) -> u64 {
