@@ -170,3 +170,12 @@ One line each: what, how it was found, and the subject of the commit that mended
 Nothing had to be put back.
 - A fork that raced with `mprotect` lost a line, and its child ended with status 78. Found by repeating `barrier_with_forks`. "Keep forks out while a change of protection has dirty pages unmapped"
 - A drain into a page that another thread had just protected killed the job, as it ran with `SIGSEGV` blocked. Found likewise. "Let a write barrier's handler run when a drain meets a protected page"
+- A lender that answered probes but moved no data was never replaced, and hung or ended its jobs. Found by [an attack on the cluster](attack-on-the-cluster.md).
+- A repair said "no room" although a draining lender was empty; and `farside drain` began drains that could not end. Found and mended likewise.
+- One lender's loss made allocations fail: by other jobs' standbys, by the rule on hosts, by free memory stranded on too few lenders, and in the first seconds of a silence. Found and mended likewise.
+- The loss of a small lender let a job take the room for a large one's repair. Found and mended likewise.
+- A job's own extra copies of hot slabs made its allocations fail. Found and mended likewise.
+- `farside status` and `doctor` left out data that had lost both copies. Found and mended likewise.
+- Each restart of a lender cost every running job a socket for good. Found and mended likewise.
+- In a full cluster the allocator's bitmaps stayed local, and broke the budget. Found and mended likewise.
+- **Open.** Another job's extra or badly placed copies can still make an allocation fail, and a job that never spoke to a lost lender gets no allowance for it. With etcd down, an allocation in a full cluster waits once for the whole timeout for a lender that has vanished without a reset. See [what is left](attack-on-the-cluster.md#what-is-left).

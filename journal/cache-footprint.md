@@ -29,7 +29,7 @@ So we listed all that grows and cannot be evicted. The list, with the remedy for
 | **Keep them in a far object, past an eighth of the budget** | The cache evicts them like any data. At 8% local the worst case fits in the eighth, so nothing changes there. |
 
 The price is that `free` may now fault, with a size class locked. That is safe, as faults are served by threads that never use the heap.
-If the lenders are full, the bitmap stays local and is measured like a stack.
+Room for it is [reserved as spans are made](attack-on-the-cluster.md). If the lenders were full even then, the bitmap stays local and is measured like a stack.
 
 What remains local is at most about 2 KiB for a line. That may take a third of the budget, and then allocation is refused. The rule counts
 lines, and does not measure, so that a program is refused always or never. Records and bitmaps are announced before they are made, and

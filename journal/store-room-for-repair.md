@@ -30,7 +30,7 @@ So three lenders grant 26% less than before, and forty about 4% more. The cluste
 **After a loss.** At first the rule held unchanged for the lenders that were left. Then four lenders that were sized for two copies with one lender gone, and a kill 0.4 s after the start,
 ended `join` and `pagerank`: the repair succeeded, the three others set a third of their memory aside for the next loss, and an allocation was refused. So the loss ended the job after all.
 Now a job that has lost a lender, and would be refused, gives up its own standbys until that capacity is back ([`shortfall.rs`](../crates/store/src/protocol/coordinator/shortfall.rs)), and says what is at risk.
-All three core jobs then finish. It never takes what was promised to another job, so among many jobs in a nearly full cluster it may still be refused. A job that starts after the loss gets no such exception.
+All three core jobs then finish. At first it never took what was promised to another job; [an attack](attack-on-the-cluster.md) showed that this was not enough. A job that starts after the loss gets no such exception.
 
 **What the simulator found.** [`capacity.rs`](../crates/store/src/simulator/capacity.rs) has several jobs race for unequal lenders that join, drain and die, and checks the room at every step.
 
