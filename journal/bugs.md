@@ -178,4 +178,5 @@ Nothing had to be put back.
 - `farside status` and `doctor` left out data that had lost both copies. Found and mended likewise.
 - Each restart of a lender cost every running job a socket for good. Found and mended likewise.
 - In a full cluster the allocator's bitmaps stayed local, and broke the budget. Found and mended likewise.
+- **Open.** Four lenders may be full at 88% of what three hold twice, so the outside test of the budget (4 GiB of small blocks on four lenders of 3 GiB) is often refused. Found [likewise](attack-on-the-cluster.md#what-is-left).
 - **Open.** Another job's extra or badly placed copies can still make an allocation fail, and a job that never spoke to a lost lender gets no allowance for it. With etcd down, an allocation in a full cluster waits once for the whole timeout for a lender that has vanished without a reset. See [what is left](attack-on-the-cluster.md#what-is-left).

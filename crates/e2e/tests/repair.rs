@@ -71,13 +71,13 @@ fn copies_that_share_a_host_are_told_of_until_they_can_part() {
 fn a_job_gets_back_what_it_has_freed_although_another_wants_room_for_a_second_repair() {
     let cluster = Cluster::start(4, "128MiB");
     let [mut steady, mut phased] = [(); 2].map(|()| Ledger::start(&cluster, &[]));
-    steady.run(&["allocate 64", "write"]);
-    phased.run(&["allocate 104", "write"]);
+    steady.run(&["allocate 96", "write"]);
+    phased.run(&["allocate 56", "write"]);
     cluster.kill(0);
     cluster.wait_for_repair();
     phased.run(&["free"]);
     wait_until("room for a second repair", || cluster.status().no_standby_bytes == 0);
-    phased.run(&["allocate 104", "write", "check"]);
+    phased.run(&["allocate 56", "write", "check"]);
     steady.run(&["write", "check"]);
 }
 

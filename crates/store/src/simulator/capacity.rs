@@ -42,6 +42,8 @@ struct Job {
     /// Every job hears of the lenders in the same order, so a [`Peer`] is a lender's index.
     sessions: BTreeMap<Peer, Session>,
     slabs: Vec<Slab>,
+    /// As its latest grant left it.
+    placement: Placement,
     is_reserving: bool,
     refusals: u32,
     news: Vec<String>,
@@ -73,7 +75,7 @@ impl Cluster {
             let config = Config::new(id, Secret::from_bytes(b""));
             let coordinator = Coordinator::new(Arc::clone(&view), &config, seed ^ number << 32);
             let (sessions, slabs, is_reserving, refusals, news) = Default::default();
-            Job { id, view, coordinator, sessions, slabs, is_reserving, refusals, news }
+            Job { id, view, coordinator, sessions, slabs, placement: Placement::new(0), is_reserving, refusals, news }
         };
         let (rng, jobs) = (fastrand::Rng::with_seed(seed), (0..jobs).map(job).collect());
         let mut cluster =
@@ -224,7 +226,10 @@ impl Job {
         if let Some((_, grant)) = self.coordinator.poll_grant() {
             self.is_reserving = false;
             match grant {
-                Ok((slabs, _)) => self.slabs.extend(slabs),
+                Ok((slabs, placement)) => {
+                    self.slabs.extend(slabs);
+                    self.placement = placement;
+                }
                 Err(_) => self.refusals += 1,
             }
         }
@@ -414,6 +419,22 @@ fn an_allocation_outwaits_the_first_seconds_of_a_full_lenders_silence() {
     (job.is_reserving, job.refusals) = (true, 0);
     cluster.run_until("answered", |it| !it.jobs[0].is_reserving);
     assert_eq!(cluster.jobs[0].refusals, 0);
+}
+
+#[test]
+fn an_object_on_fixed_pairs_of_lenders_gets_most_of_the_cluster() {
+    for (width, least_units) in [(0, 142), (1, 132), (2, 134)] {
+        let mut cluster = Cluster::new(1, &[(0, 100), (1, 100), (2, 100), (3, 100)], 1, 1);
+        cluster.jobs[0].placement = Placement::new(width);
+        while cluster.jobs[0].refusals == 0 {
+            let placement = cluster.jobs[0].placement.clone();
+            cluster.jobs[0].coordinator.handle_reserve(0, &[SLAB_UNIT_BYTES; 2], placement);
+            cluster.jobs[0].is_reserving = true;
+            cluster.run_until("answered", |it| !it.jobs[0].is_reserving);
+        }
+        println!("width {width}: {} of 150", cluster.granted_units());
+        assert!(cluster.granted_units() >= least_units);
+    }
 }
 
 #[test]

@@ -108,6 +108,11 @@ impl Lender {
         self.health == Health::Suspect && !self.member.draining && (self.is_listed || self.copies > 0)
     }
 
+    /// Whether it is about to have more room than it last said.
+    pub fn is_freeing(&self) -> bool {
+        self.is_up() && self.has_session && !self.frees.is_empty()
+    }
+
     pub fn seems_dead(&self) -> bool {
         self.was_refused
     }

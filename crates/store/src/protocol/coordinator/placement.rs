@@ -14,6 +14,9 @@ const MAX_IMBALANCE: u64 = 2;
 /// Only a huge object has slabs larger than this. If their pairs were fixed, all that a lender loses of it would have to
 /// come from one partner, a slab at a time. So the second copy of each goes to a lender that the object has used least.
 const MAX_PAIRED_SLAB_BYTES: u64 = 128 << 20;
+/// A lender's usual partner cannot stand by for it, so fixed pairs leave more to be set aside on the others. Beside a lender
+/// that has less than one part in this many left, the second copy therefore goes to the one that it has shared least with.
+const CROWDED_DIVISOR: u64 = 4;
 
 /// All that a lender loses of an object comes from its partners, which hardly serve the job meanwhile. So in a wide stripe the
 /// second copies move on by one pair in each round, and each lender has this many. More would make batches of writes smaller.
@@ -28,13 +31,15 @@ pub struct Placement {
     placed: usize,
     /// How many copies each lender was chosen for, outside the pairs.
     scattered: BTreeMap<Peer, usize>,
+    /// How many slabs each two lenders were chosen for together.
+    shared: BTreeMap<(Peer, Peer), usize>,
 }
 
 impl Placement {
     /// Slab `i` of the object will go to pair `i % width`, or elsewhere if that has no room. Width 0 is as wide as is
     /// useful.
     pub fn new(width: usize) -> Self {
-        Self { width, pairs: Vec::new(), placed: 0, scattered: BTreeMap::new() }
+        Self { width, pairs: Vec::new(), placed: 0, scattered: BTreeMap::new(), shared: BTreeMap::new() }
     }
 
     /// How many pairs a width stands for, among so many lenders.
@@ -78,20 +83,28 @@ impl Placement {
         let candidates = usable.filter(|&(peer, lender)| {
             Some(peer) != partner && !has_refused(peer) && (is_elsewhere(lender) || !has_other_hosts)
         });
-        let most_empty = candidates.clone().map(|(_, lender)| lender.emptiness()).max()?;
-        let is_roomy = |lender: &Lender| lender.room.bytes >= bytes && lender.emptiness() * MAX_IMBALANCE >= most_empty;
+        let room_bytes =
+            |lender: &Lender| if peers.are_standbys_waived { lender.room.free_bytes } else { lender.room.bytes };
+        let emptiness = |lender: &Lender| (room_bytes(lender) << 16) / lender.member.capacity_bytes.max(1);
+        let most_empty = candidates.clone().map(|(_, lender)| emptiness(lender)).max()?;
+        let is_roomy = |lender: &Lender| room_bytes(lender) >= bytes && emptiness(lender) * MAX_IMBALANCE >= most_empty;
 
         let (pair, round) = (number % self.pairs.len(), number / self.pairs.len());
         let second = (pair + if self.width == 0 { round % PARTNERS } else { 0 }) % self.pairs.len();
         let side = usize::from(partner.is_some_and(|partner| self.pairs[second][1] != Some(partner)));
-        let is_scattered = side == 1 && bytes > MAX_PAIRED_SLAB_BYTES;
+        let is_crowded = |peer: Peer| peers[peer].room.bytes < peers[peer].member.capacity_bytes / CROWDED_DIVISOR;
+        let is_crowded = partner.is_some_and(is_crowded);
+        let is_scattered = is_crowded || (side == 1 && bytes > MAX_PAIRED_SLAB_BYTES);
+        let couple = |peer: Peer| partner.map(|partner| (partner.min(peer), partner.max(peer)));
         let usual = self.pairs[[pair, second][side]][side].filter(|_| !is_scattered);
         let (chosen, _) = candidates.min_by_key(|&(peer, lender)| {
             let uses = self.pairs.as_flattened().iter().filter(|&&used| used == Some(peer)).count();
             let uses = uses + self.scattered.get(&peer).unwrap_or(&0);
-            let fits = lender.room.bytes >= bytes;
-            (!fits, !is_roomy(lender), Some(peer) != usual, uses, Reverse(lender.emptiness()), rng.u32(..))
+            let fits = room_bytes(lender) >= bytes;
+            let shared = couple(peer).filter(|_| is_crowded).and_then(|couple| self.shared.get(&couple));
+            (!fits, !is_roomy(lender), Some(peer) != usual, shared, uses, Reverse(emptiness(lender)), rng.u32(..))
         })?;
+        couple(chosen).into_iter().for_each(|couple| *self.shared.entry(couple).or_default() += 1);
         if is_scattered {
             *self.scattered.entry(chosen).or_default() += 1;
         } else if side == 0 || second == pair {

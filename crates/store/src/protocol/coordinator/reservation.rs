@@ -178,6 +178,8 @@ fn lacking_room(bytes: u64, deadline: Duration, timeout: Duration, shortfall: &S
     let is_cut_off = peers.iter().filter(|(_, lender)| lender.takes_copies()).count() < 2;
     let mut absent = peers.iter().filter(|(_, lender)| lender.may_return() && lender.room.bytes >= bytes);
     let is_expected = |lender: &Lender| !lender.seems_dead() && peers.now - lender.suspected_at < timeout;
-    let may_change = shortfall.is_impending(peers) || absent.any(|(_, lender)| is_cut_off || is_expected(lender));
+    let is_freeing = peers.iter().any(|(_, lender)| lender.is_freeing());
+    let may_change =
+        is_freeing || shortfall.is_impending(peers) || absent.any(|(_, lender)| is_cut_off || is_expected(lender));
     Progress::NoRoom { may_wait: peers.now < deadline && may_change }
 }
