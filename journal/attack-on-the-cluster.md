@@ -10,7 +10,7 @@ refused allocation, and the truth of "no room" and of `status`.
 
 | Promise | Attack | Result |
 |---|---|---|
-| 1 to 5, and going on without etcd | The checker's short form, before the mends and after most of them: 47 and 48 faults | held |
+| 1 to 5, and going on without etcd | The checker's short form, before the mends and after them: 47 and 48 faults | held |
 | The same with three lenders, or many unequal ones | Its new `--layout`: 2 jobs on 3 lenders, and 5 jobs on 14 lenders of 32 to 256 MiB on 9 hosts; 12 and 14 faults | held |
 | One loss refuses nothing | 3 jobs on lenders of 400, 256, 512 and 320 MiB, the first two on one host | refusals and a hang; after the mends 36 faults without one |
 | The same, nearly full | 4 jobs on 4 lenders of 320 MiB and one of 128 | refusals and a hang; after most of the mends 22 faults without one |
