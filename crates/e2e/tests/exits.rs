@@ -106,7 +106,7 @@ fn a_program_may_recover_from_a_fault_in_a_loop() {
 #[test]
 fn a_job_ends_rather_than_go_on_without_the_stores_that_a_fault_stranded() {
     let exits = Exits::new();
-    for way in ["sigsegv-throws", "sigsegv-redirects", "sigsegv-jumps-late"] {
+    for way in ["sigsegv-throws", "sigsegv-redirects", "sigsegv-jumps-unseen"] {
         for pattern in 0..BUFFERS.len() {
             let (_, outcome, _) = exits.run(way, pattern);
             assert_eq!(outcome.status, EXIT_REFUSED, "{way}: {}", outcome.stderr);

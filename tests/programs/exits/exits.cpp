@@ -1,6 +1,7 @@
 // Leaves or interrupts a loop in the way that the first argument names, and checks that its stores are all there.
 // The second argument is the loop's pattern. A loop runs until it is stopped, so no signal can come too late.
 
+#include <dlfcn.h>
 #include <malloc.h>
 #include <pthread.h>
 #include <setjmp.h>
@@ -214,12 +215,11 @@ static void jump_from_fault(int number) {
     dprintf(1, "the last cell has %d\n", int(loop->cells[loop->place(loop->done - 1)]));
 }
 
-// The context is saved while no fault has a handler, and the handler is set while the loop is running.
-static void jump_from_late_handler() {
-    std::thread([] {
-        wait_for_progress(), signal(SIGSEGV, jump_out), protect_input(PROT_NONE);
-    }).detach();
-    if (!sigsetjmp(target, 1)) loop->run();
+// The runtime does not see this context being saved, so the loop buffers its stores although the handler will jump.
+[[clang::optnone]] static void jump_to_unseen_context() {
+    auto save = reinterpret_cast<int (*)(sigjmp_buf, int)>(dlsym(dlopen("libc.so.6", RTLD_NOW), "__sigsetjmp"));
+    protect_input(PROT_NONE), signal(SIGSEGV, jump_out);
+    if (!save(target, 1)) loop->run();
 }
 
 static const std::map<std::string, void (*)()> WAYS = {
@@ -331,7 +331,7 @@ static const std::map<std::string, void (*)()> WAYS = {
          protect_input(PROT_NONE), signal(SIGSEGV, [](int) { throw Thrown(); }), catch_from(run_loop);
          look_at_last_cell();
      }},
-    {"sigsegv-jumps-late", [] { jump_from_late_handler(), look_at_last_cell(); }},
+    {"sigsegv-jumps-unseen", [] { jump_to_unseen_context(), look_at_last_cell(); }},
     {"sigsegv-syncs", [] {
          protect_input(PROT_NONE);
          signal(SIGSEGV, [](int) { REQUIRE(!farside_sync || (farside_sync() < 0 && errno == EIO)), protect_input(PROT_READ), stop(); });
