@@ -4,7 +4,7 @@
 //! same text. It holds no number of the ABI's: `$View.span` stands for the offset of that field, `$slot.log.head` for an
 //! offset in an access slot, `$TraceHead` for the size of that type, and `$LINE_BYTES` for that constant.
 //!
-//! It is not written in Rust, which has neither `freeze` nor branch weights: see `journal/fast-paths.md`.
+//! `journal/fast-paths.md` says why it is not written in Rust.
 
 use std::mem::offset_of;
 use std::sync::LazyLock;
