@@ -114,5 +114,5 @@ pub struct Runahead {
 
 const _: () = assert!(size_of::<AccessSlot>() == SLOT_BYTES && size_of::<Runahead>() == SLOT_BYTES);
 const _: () = assert!(size_of::<Header>() <= SLOT_BYTES);
-// The fast paths take the address of a slot for that of its first field.
-const _: () = assert!(std::mem::offset_of!(AccessSlot, view) == 0);
+// The fast paths take the address of a slot for that of its first field, and so treat any countdown as a slice's.
+const _: () = assert!(std::mem::offset_of!(AccessSlot, view) == 0 && std::mem::offset_of!(Runahead, countdown) == 0);

@@ -110,7 +110,7 @@ done:
 
 ; The loop's loads and stores: a guard and an addition, and a probe for each new record. An access usually
 ; falls in the record that was found last.
-define linkonce_odr hidden ptr @farside.indexed(ptr %access, ptr %address, i64 %width, i64 %record_bytes, i1 %stores) alwaysinline nounwind {
+define linkonce_odr hidden ptr @farside.hashed(ptr %access, ptr %address, i64 %width, i64 %record_bytes, i1 %stores) alwaysinline nounwind {
   %hit = call i1 @farside.in_view(ptr %access, ptr %address)
   br i1 %hit, label %own, label %recall
 own:
@@ -175,7 +175,7 @@ slow:
 }
 
 ; A load whose value the slice needs. Null: suspend the iteration.
-define linkonce_odr hidden ptr @farside.peek_indexed(ptr %access, ptr %address, i32 %order, i64 %width, i64 %record_bytes) alwaysinline nounwind {
+define linkonce_odr hidden ptr @farside.load_hashed_ahead(ptr %access, ptr %address, i32 %order, i64 %width, i64 %record_bytes) alwaysinline nounwind {
   %view = getelementptr i8, ptr %access, i64 $AccessSlot.slice_view
   %hit = call i1 @farside.in_view(ptr %view, ptr %address)
   br i1 %hit, label %own, label %measure
@@ -217,8 +217,8 @@ slow:
 }
 
 ; An access whose value the slice does not need. If it is at hand, the processor prefetches it.
-define linkonce_odr hidden void @farside.want_indexed(ptr %access, ptr %address, i32 %order, i64 %width, i64 %record_bytes) alwaysinline nounwind {
-  %pointer = call ptr @farside.peek_indexed(ptr %access, ptr %address, i32 %order, i64 %width, i64 %record_bytes)
+define linkonce_odr hidden void @farside.want_hashed(ptr %access, ptr %address, i32 %order, i64 %width, i64 %record_bytes) alwaysinline nounwind {
+  %pointer = call ptr @farside.load_hashed_ahead(ptr %access, ptr %address, i32 %order, i64 %width, i64 %record_bytes)
   %is_local = icmp eq ptr %pointer, %address
   br i1 %is_local, label %prefetch, label %done
 prefetch:
@@ -244,7 +244,7 @@ each:
   %at = phi i64 [ %start, %first ], [ %next, %on ]
   %so_far = phi i1 [ true, %first ], [ %all, %on ]
   %address = inttoptr i64 %at to ptr
-  %pointer = call ptr @farside.peek_indexed(ptr %access, ptr %address, i32 %order, i64 1, i64 %record_bytes)
+  %pointer = call ptr @farside.load_hashed_ahead(ptr %access, ptr %address, i32 %order, i64 1, i64 %record_bytes)
   %is_local = icmp eq ptr %pointer, %address
   br i1 %is_local, label %prefetch, label %on
 prefetch:

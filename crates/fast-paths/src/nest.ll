@@ -228,7 +228,7 @@ done:
   ret void
 }
 
-; The same for an access of width zero, whose %bytes need not be constant.
+; The guard of a range, whose %bytes need not be constant.
 define linkonce_odr hidden void @farside.mapped_range(ptr %access, ptr %address, i64 %bytes) alwaysinline nounwind {
   %end = getelementptr i8, ptr %address, i64 %bytes
   %first = call i1 @farside.in_view(ptr %access, ptr %address)
@@ -294,8 +294,8 @@ slow:
   ret ptr %found
 }
 
-; A partition's stores: the same, but a key chooses the entry.
-define linkonce_odr hidden ptr @farside.deal(ptr %access, ptr %address, i64 %width, i64 %key) alwaysinline nounwind {
+; A partition's stores: a guard, then the entry that the key chooses.
+define linkonce_odr hidden ptr @farside.append_keyed(ptr %access, ptr %address, i64 %width, i64 %key) alwaysinline nounwind {
   %mapped = call i1 @farside.in_view(ptr %access, ptr %address)
   br i1 %mapped, label %direct, label %look
 direct:

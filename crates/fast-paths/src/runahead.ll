@@ -66,7 +66,7 @@ define linkonce_odr hidden i1 @farside.runahead.fuel(ptr %slice) alwaysinline no
 ; ---- Suspended iterations ----
 
 ; Contexts are read and written in order, but more quickly than a processor fetches ahead by itself.
-define linkonce_odr hidden void @farside.runahead.prefetch_records(ptr %context, i64 %bytes) alwaysinline nounwind {
+define linkonce_odr hidden void @farside.runahead.prefetch_contexts(ptr %context, i64 %bytes) alwaysinline nounwind {
   %ahead = getelementptr i8, ptr %context, i64 2048
   call void @llvm.prefetch.p0(ptr %ahead, i32 0, i32 3, i32 1)
   %is_long = icmp ugt i64 %bytes, 64
@@ -90,7 +90,7 @@ take:
   call void @farside.set(ptr %slice, i64 $Runahead.contexts, i64 %after)
   %pointer = inttoptr i64 %next to ptr
   %context = call ptr @farside.nonnull(ptr %pointer)
-  call void @farside.runahead.prefetch_records(ptr %context, i64 %bytes)
+  call void @farside.runahead.prefetch_contexts(ptr %context, i64 %bytes)
   ret ptr %context
 full:
   ret ptr null
@@ -113,7 +113,7 @@ define linkonce_odr hidden i1 @farside.runahead.may_resume(ptr %slice, ptr %cont
 ; ---- Accesses ----
 
 ; Any load of a guard, tile or stream section, wherever it points. Null: return from the slice.
-define linkonce_odr hidden ptr @farside.peek(ptr %access, ptr %address, i32 %order) alwaysinline nounwind {
+define linkonce_odr hidden ptr @farside.load_ahead(ptr %access, ptr %address, i32 %order) alwaysinline nounwind {
   %view = getelementptr i8, ptr %access, i64 $AccessSlot.slice_view
   %hit = call i1 @farside.in_view(ptr %view, ptr %address)
   br i1 %hit, label %fast, label %slow, !prof !10
@@ -127,8 +127,8 @@ slow:
   ret ptr %found
 }
 
-; The same for a fields section.
-define linkonce_odr hidden ptr @farside.peek_field(ptr %access, ptr %address, i32 %order, i64 %inverse, i64 %twos) alwaysinline nounwind {
+; A load of a fields section. Null: return from the slice.
+define linkonce_odr hidden ptr @farside.load_field_ahead(ptr %access, ptr %address, i32 %order, i64 %inverse, i64 %twos) alwaysinline nounwind {
   %view = getelementptr i8, ptr %access, i64 $AccessSlot.slice_view
   %row = call i64 @farside.row(ptr %view, ptr %address, i64 %inverse, i64 %twos)
   %rows = call i64 @farside.get(ptr %view, i64 $View.span)
@@ -204,7 +204,7 @@ refuse:
 ; A gathered load whose value the slice needs. Null: suspend the iteration.
 ;
 ; %latest is the slice's variable, with the entry that the section last used. An index that has gone stale is harmless.
-define linkonce_odr hidden ptr @farside.peek_gather(ptr %access, ptr %address, i32 %order, i64 %offset, ptr %latest) alwaysinline nounwind {
+define linkonce_odr hidden ptr @farside.load_gathered_ahead(ptr %access, ptr %address, i32 %order, i64 %offset, ptr %latest) alwaysinline nounwind {
   %view = getelementptr i8, ptr %access, i64 $AccessSlot.slice_view
   %is_local = call i1 @farside.in_view(ptr %view, ptr %address)
   br i1 %is_local, label %direct, label %look
@@ -307,7 +307,7 @@ define linkonce_odr hidden i64 @farside.bounded(i64 %length) alwaysinline nounwi
 }
 
 ; Copies a range of such a length to %copy, and returns that, or null. No piece leaves the sector that it starts in.
-define linkonce_odr hidden ptr @farside.peek_bytes(ptr %access, ptr %from, i32 %order, i64 %length, ptr %copy) alwaysinline nounwind {
+define linkonce_odr hidden ptr @farside.copy_ahead(ptr %access, ptr %from, i32 %order, i64 %length, ptr %copy) alwaysinline nounwind {
 entry:
   br label %test
 test:
@@ -317,7 +317,7 @@ test:
   br i1 %ends, label %whole, label %look
 look:
   %address = getelementptr i8, ptr %from, i64 %done
-  %found = call ptr @farside.peek(ptr %access, ptr %address, i32 %order)
+  %found = call ptr @farside.load_ahead(ptr %access, ptr %address, i32 %order)
   %absent = icmp eq ptr %found, null
   br i1 %absent, label %missing, label %piece
 piece:

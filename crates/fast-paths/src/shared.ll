@@ -55,7 +55,7 @@ done:
   ret ptr %scratch
 }
 
-; The same for a string that ends in a zero.
+; Where to read a string that ends in a zero.
 define linkonce_odr hidden ptr @farside.check_out_string(ptr %address, ptr %scratch) alwaysinline nounwind {
   %away = call i1 @farside.is_away(ptr %address)
   br i1 %away, label %copy, label %direct
@@ -144,7 +144,7 @@ each:
   %at = phi i64 [ %start, %first ], [ %next, %each ]
   %so_far = phi i1 [ true, %first ], [ %all, %each ]
   %address = inttoptr i64 %at to ptr
-  %pointer = call ptr @farside.peek(ptr %access, ptr %address, i32 %order)
+  %pointer = call ptr @farside.load_ahead(ptr %access, ptr %address, i32 %order)
   %here = icmp ne ptr %pointer, null
   %all = and i1 %so_far, %here
   %next = add i64 %at, $SECTOR_BYTES

@@ -41,7 +41,7 @@ define linkonce_odr hidden i64 @farside.rows_inside(ptr %access, i64 %first, i64
   ret i64 %result
 }
 
-; The same for addresses.
+; How many of %address, %address + %stride, ... are in the view before the first that is not.
 define linkonce_odr hidden i64 @farside.steps_inside(ptr %access, ptr %address, i64 %stride) alwaysinline nounwind {
   %a = ptrtoint ptr %address to i64
   %low = call i64 @farside.get(ptr %access, i64 $View.low)
@@ -97,7 +97,7 @@ define linkonce_odr hidden i1 @farside.is_next(ptr %access, ptr %address, i64 %w
   ret i1 %hit
 }
 
-; The same with a key. That does not change at the end of a block, so the store must be seen not to enter the next.
+; Whether a store is the next of the cursor with this key. A key does not change at the end of a block, so the store must be seen not to enter the next.
 define linkonce_odr hidden i1 @farside.is_next_of(ptr %access, ptr %address, i64 %width, i64 %key) alwaysinline nounwind {
   %a = ptrtoint ptr %address to i64
   %cursor = call ptr @farside.cursor_of(ptr %access, i64 %key)
@@ -182,13 +182,13 @@ done:
 }
 
 ; The iterations that may run before the next look-ahead, the current one included.
-define linkonce_odr hidden i64 @farside.credit(ptr %slice) alwaysinline nounwind {
+define linkonce_odr hidden i64 @farside.iterations_left(ptr %slice) alwaysinline nounwind {
   %countdown = call i64 @farside.get(ptr %slice, i64 $Runahead.countdown)
   %iterations = add i64 %countdown, 1
   ret i64 %iterations
 }
 
-define linkonce_odr hidden void @farside.spend(ptr %slice, i64 %iterations) alwaysinline nounwind {
+define linkonce_odr hidden void @farside.count_iterations(ptr %slice, i64 %iterations) alwaysinline nounwind {
   %countdown = call i64 @farside.get(ptr %slice, i64 $Runahead.countdown)
   %left = sub i64 %countdown, %iterations
   call void @farside.set(ptr %slice, i64 $Runahead.countdown, i64 %left)

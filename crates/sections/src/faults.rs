@@ -16,6 +16,7 @@ use libc::{REG_RIP, REG_RSP, ucontext_t};
 
 use crate::{store_policy, thread};
 
+/// The limit of x86-64.
 const LONGEST_INSTRUCTION_BYTES: u64 = 15;
 
 #[derive(Clone, Default, PartialEq)]

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 /// How long [`quiesce`] sleeps between looks. The calls that it waits for take about a round trip.
 const POLL: Duration = Duration::from_micros(50);
+/// In place of an epoch: no call is under way.
 const IDLE: u64 = u64::MAX;
 
 /// Moves on with each new restriction.

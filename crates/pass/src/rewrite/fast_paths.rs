@@ -63,12 +63,13 @@ impl Shape {
             Kind::Stream => ("farside.stream", Vec::new()),
             Kind::Fields => ("farside.field", [&self.row[..], &[self.stores]].concat()),
             Kind::Combining => ("farside.append", vec![self.width]),
-            Kind::Gather if self.is_indexed => ("farside.indexed", vec![self.width, self.line, self.stores]),
+            Kind::Gather if self.is_indexed => ("farside.hashed", vec![self.width, self.line, self.stores]),
             Kind::Gather => ("farside.gather", vec![self.offset]),
             Kind::Scatter => ("farside.scatter", vec![self.width]),
-            Kind::Partition => {
-                ("farside.deal", vec![self.width, builder.to_i64(self.key.expect("a partition's check has a key"))])
-            }
+            Kind::Partition => (
+                "farside.append_keyed",
+                vec![self.width, builder.to_i64(self.key.expect("a partition's check has a key"))],
+            ),
             Kind::Guard | Kind::Tile | Kind::Shared | Kind::ListRanking => {
                 unreachable!("only buffered accesses change their addresses")
             }
@@ -79,10 +80,10 @@ impl Shape {
     /// The pointer from which a runahead slice may load instead of `address`, or null. Only a traced gather has a `latest` entry.
     pub fn peek(&self, builder: &Builder, window: Value, address: Value, order: Value, latest: Option<Value>) -> Value {
         let (name, rest) = match self.kind {
-            Kind::Fields => ("farside.peek_field", self.row.to_vec()),
-            Kind::Gather if self.is_indexed => ("farside.peek_indexed", vec![self.width, self.line]),
-            Kind::Gather => ("farside.peek_gather", std::iter::once(self.offset).chain(latest).collect()),
-            _ => ("farside.peek", Vec::new()),
+            Kind::Fields => ("farside.load_field_ahead", self.row.to_vec()),
+            Kind::Gather if self.is_indexed => ("farside.load_hashed_ahead", vec![self.width, self.line]),
+            Kind::Gather => ("farside.load_gathered_ahead", std::iter::once(self.offset).chain(latest).collect()),
+            _ => ("farside.load_ahead", Vec::new()),
         };
         call(builder, name, &[&[window, address, order][..], &rest].concat())
     }
@@ -90,7 +91,7 @@ impl Shape {
     /// Asks for an access whose value a slice does not need.
     pub fn want(&self, builder: &Builder, window: Value, address: Value, order: Value) {
         if self.is_indexed {
-            call(builder, "farside.want_indexed", &[window, address, order, self.width, self.line]);
+            call(builder, "farside.want_hashed", &[window, address, order, self.width, self.line]);
         } else if self.kind == Kind::Gather {
             call(builder, "farside.want_gather", &[window, address, order, self.offset]);
         } else {

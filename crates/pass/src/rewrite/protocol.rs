@@ -160,7 +160,7 @@ impl Frame {
     /// Makes a block begin by counting an iteration.
     pub fn count(&self, block: Block) {
         let builder = Builder::before(block.first_insertion_point());
-        call(&builder, "farside.spend", &[self.countdown, builder.unit().i64(1)]);
+        call(&builder, "farside.count_iterations", &[self.countdown, builder.unit().i64(1)]);
     }
 
     /// Makes a block begin by counting an iteration, and now and then by calling the runtime. The frame may be left

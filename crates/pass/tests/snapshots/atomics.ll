@@ -137,7 +137,7 @@ begin:
   %13 = getelementptr i32, ptr %1, i64 %.013
   %14 = getelementptr i8, ptr %frame, i64 128
   %15 = freeze ptr %13
-  %16 = call ptr @farside.peek(ptr %14, ptr %15, i32 %12)
+  %16 = call ptr @farside.load_ahead(ptr %14, ptr %15, i32 %12)
   %17 = icmp eq ptr %16, null
   br i1 %17, label %stop, label %found
 pause:

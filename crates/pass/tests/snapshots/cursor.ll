@@ -51,7 +51,7 @@ loop:
   %pair = getelementptr [2 x i64], ptr %a, i64 %length
   %3 = load ptr, ptr %frame, align 8
   %4 = getelementptr i8, ptr %3, i64 128
-  %5 = call ptr @farside.deal(ptr %4, ptr %pair, i64 16, i64 %bin)
+  %5 = call ptr @farside.append_keyed(ptr %4, ptr %pair, i64 16, i64 %bin)
   %6 = getelementptr i8, ptr %5, i64 8
   store i64 %i, ptr %6, align 1
   store i64 %bin, ptr %5, align 1

@@ -62,7 +62,7 @@ head:
   %17 = select i1 %13, ptr %10, ptr %16
   %18 = select i1 %13, i64 %12, i64 %15
   %19 = call i64 @farside.less(i64 %18, i64 0)
-  %20 = call i64 @farside.credit(ptr %countdown)
+  %20 = call i64 @farside.iterations_left(ptr %countdown)
   %21 = mul i64 %i, 1
   %22 = add i64 1, %21
   %23 = freeze i64 %22
@@ -114,14 +114,14 @@ quick17:
 quick:
   br i1 %more15, label %end, label %end16
 end:
-  call void @farside.spend(ptr %countdown, i64 %done9)
+  call void @farside.count_iterations(ptr %countdown, i64 %done9)
   %47 = add i64 %done9, 1
   %48 = mul i64 32, %47
   %49 = getelementptr i8, ptr %10, i64 %48
   call void @farside.advance(ptr %14, ptr %49, i1 %13)
   br label %head
 end16:
-  call void @farside.spend(ptr %countdown, i64 %done9)
+  call void @farside.count_iterations(ptr %countdown, i64 %done9)
   %50 = add i64 %done9, 1
   %51 = mul i64 32, %50
   %52 = getelementptr i8, ptr %10, i64 %51

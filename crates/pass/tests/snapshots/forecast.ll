@@ -191,8 +191,8 @@ strip25:
   %57 = call i64 @farside.less(i64 %55, i64 48)
   %58 = load ptr, ptr %frame, align 8
   %59 = getelementptr i8, ptr %58, i64 768
-  %60 = call i64 @farside.credit(ptr %59)
-  %61 = call i64 @farside.credit(ptr %countdown)
+  %60 = call i64 @farside.iterations_left(ptr %59)
+  %61 = call i64 @farside.iterations_left(ptr %countdown)
   %62 = mul i64 %i, 1
   %63 = add i64 1, %62
   %64 = freeze i64 %63
@@ -314,26 +314,26 @@ quick:
 end:
   %141 = load ptr, ptr %frame, align 8
   %142 = getelementptr i8, ptr %141, i64 768
-  call void @farside.spend(ptr %142, i64 %done26)
-  call void @farside.spend(ptr %countdown, i64 %done26)
+  call void @farside.count_iterations(ptr %142, i64 %done26)
+  call void @farside.count_iterations(ptr %countdown, i64 %done26)
   br label %count
 end38:
   %143 = load ptr, ptr %frame, align 8
   %144 = getelementptr i8, ptr %143, i64 768
-  call void @farside.spend(ptr %144, i64 %done26)
-  call void @farside.spend(ptr %countdown, i64 %done26)
+  call void @farside.count_iterations(ptr %144, i64 %done26)
+  call void @farside.count_iterations(ptr %countdown, i64 %done26)
   br label %between
 end40:
   %145 = load ptr, ptr %frame, align 8
   %146 = getelementptr i8, ptr %145, i64 768
-  call void @farside.spend(ptr %146, i64 %done26)
-  call void @farside.spend(ptr %countdown, i64 %done26)
+  call void @farside.count_iterations(ptr %146, i64 %done26)
+  call void @farside.count_iterations(ptr %countdown, i64 %done26)
   br label %checked45
 end42:
   %147 = load ptr, ptr %frame, align 8
   %148 = getelementptr i8, ptr %147, i64 768
-  call void @farside.spend(ptr %148, i64 %done26)
-  call void @farside.spend(ptr %countdown, i64 %done26)
+  call void @farside.count_iterations(ptr %148, i64 %done26)
+  call void @farside.count_iterations(ptr %countdown, i64 %done26)
   br label %probe
 }
 define internal void @f.runahead(ptr %frame, ptr %0) #8 {
@@ -369,7 +369,7 @@ begin:
   store i16 -1, ptr %6, align 2
   %16 = getelementptr i64, ptr %1, i64 %.012
   %17 = freeze ptr %16
-  %18 = call ptr @farside.peek(ptr %frame, ptr %17, i32 %15)
+  %18 = call ptr @farside.load_ahead(ptr %frame, ptr %17, i32 %15)
   %19 = icmp eq ptr %18, null
   br i1 %19, label %stop, label %found
 pause:
@@ -383,7 +383,7 @@ found:
   %23 = getelementptr i64, ptr %5, i64 %22
   %24 = getelementptr i8, ptr %frame, i64 128
   %25 = freeze ptr %23
-  %26 = call ptr @farside.peek_gather(ptr %24, ptr %25, i32 %15, i64 0, ptr %6)
+  %26 = call ptr @farside.load_gathered_ahead(ptr %24, ptr %25, i32 %15, i64 0, ptr %6)
   %27 = icmp eq ptr %26, null
   br i1 %27, label %suspend, label %found1
 found1:
@@ -455,7 +455,7 @@ save7:
   br label %dispatch
 resume:
   %59 = getelementptr i8, ptr %.0, i64 16
-  call void @farside.runahead.prefetch_records(ptr %.0, i64 16)
+  call void @farside.runahead.prefetch_contexts(ptr %.0, i64 16)
   %60 = load i16, ptr %.0, align 2
   %61 = icmp eq i16 %60, 0
   br i1 %61, label %restore, label %stop
@@ -472,7 +472,7 @@ restore:
   %67 = load ptr, ptr %66, align 1
   %68 = getelementptr i8, ptr %frame, i64 128
   %69 = freeze ptr %67
-  %70 = call ptr @farside.peek_gather(ptr %68, ptr %69, i32 %65, i64 0, ptr %6)
+  %70 = call ptr @farside.load_gathered_ahead(ptr %68, ptr %69, i32 %65, i64 0, ptr %6)
   %71 = icmp eq ptr %70, null
   br i1 %71, label %suspend6, label %found8
 }
@@ -503,7 +503,7 @@ begin:
   %11 = getelementptr i64, ptr %1, i64 %.05
   %12 = getelementptr i8, ptr %frame, i64 640
   %13 = freeze ptr %11
-  %14 = call ptr @farside.peek(ptr %12, ptr %13, i32 %10)
+  %14 = call ptr @farside.load_ahead(ptr %12, ptr %13, i32 %10)
   %15 = icmp eq ptr %14, null
   br i1 %15, label %stop, label %found
 pause:

@@ -1,6 +1,6 @@
 ; Two nodes of one arena are read through different pointers. They share aligned lines that hold a whole node.
 ; holds: i64 8, i64 32, i1 false)
-; holds: farside.indexed
+; holds: farside.hashed
 
 @result = global i64 0
 
@@ -67,12 +67,12 @@ loop:
   %node = load ptr, ptr %10, align 1
   %11 = load ptr, ptr %frame, align 8
   %12 = getelementptr i8, ptr %11, i64 128
-  %13 = call ptr @farside.indexed(ptr %12, ptr %node, i64 8, i64 32, i1 false)
+  %13 = call ptr @farside.hashed(ptr %12, ptr %node, i64 8, i64 32, i1 false)
   %other = load ptr, ptr %13, align 1
   %value.at = getelementptr i8, ptr %other, i64 16
   %14 = load ptr, ptr %frame, align 8
   %15 = getelementptr i8, ptr %14, i64 256
-  %16 = call ptr @farside.indexed(ptr %15, ptr %value.at, i64 8, i64 32, i1 false)
+  %16 = call ptr @farside.hashed(ptr %15, ptr %value.at, i64 8, i64 32, i1 false)
   %value = load i64, ptr %16, align 1
   store i64 %value, ptr @result, align 8
   %next = add i64 %i, 1
@@ -117,7 +117,7 @@ begin:
   %12 = call i32 @farside.runahead.order(i64 %.010)
   %13 = getelementptr ptr, ptr %1, i64 %.012
   %14 = freeze ptr %13
-  %15 = call ptr @farside.peek(ptr %frame, ptr %14, i32 %12)
+  %15 = call ptr @farside.load_ahead(ptr %frame, ptr %14, i32 %12)
   %16 = icmp eq ptr %15, null
   br i1 %16, label %stop, label %found
 pause:
@@ -130,7 +130,7 @@ found:
   %19 = load ptr, ptr %15, align 1
   %20 = getelementptr i8, ptr %frame, i64 128
   %21 = freeze ptr %19
-  %22 = call ptr @farside.peek_indexed(ptr %20, ptr %21, i32 %12, i64 8, i64 32)
+  %22 = call ptr @farside.load_hashed_ahead(ptr %20, ptr %21, i32 %12, i64 8, i64 32)
   %23 = icmp eq ptr %22, null
   br i1 %23, label %suspend, label %found1
 found1:
@@ -138,7 +138,7 @@ found1:
   %25 = getelementptr i8, ptr %24, i64 16
   %26 = getelementptr i8, ptr %frame, i64 256
   %27 = freeze ptr %25
-  call void @farside.want_indexed(ptr %26, ptr %27, i32 %12, i64 8, i64 32)
+  call void @farside.want_hashed(ptr %26, ptr %27, i32 %12, i64 8, i64 32)
   %28 = add i64 %.012, 1
   %29 = icmp ult i64 %28, %5
   %30 = freeze i1 %29
@@ -177,7 +177,7 @@ found8:
   %40 = getelementptr i8, ptr %39, i64 16
   %41 = getelementptr i8, ptr %frame, i64 256
   %42 = freeze ptr %40
-  call void @farside.want_indexed(ptr %41, ptr %42, i32 %51, i64 8, i64 32)
+  call void @farside.want_hashed(ptr %41, ptr %42, i32 %51, i64 8, i64 32)
   br label %dispatch
 suspend6:
   %43 = call ptr @farside.runahead.suspend(ptr %runahead, i64 16)
@@ -192,7 +192,7 @@ save7:
   br label %dispatch
 resume:
   %47 = getelementptr i8, ptr %.0, i64 16
-  call void @farside.runahead.prefetch_records(ptr %.0, i64 16)
+  call void @farside.runahead.prefetch_contexts(ptr %.0, i64 16)
   %48 = load i16, ptr %.0, align 2
   %49 = icmp eq i16 %48, 0
   br i1 %49, label %restore, label %stop
@@ -206,7 +206,7 @@ restore:
   %53 = load ptr, ptr %52, align 1
   %54 = getelementptr i8, ptr %frame, i64 128
   %55 = freeze ptr %53
-  %56 = call ptr @farside.peek_indexed(ptr %54, ptr %55, i32 %51, i64 8, i64 32)
+  %56 = call ptr @farside.load_hashed_ahead(ptr %54, ptr %55, i32 %51, i64 8, i64 32)
   %57 = icmp eq ptr %56, null
   br i1 %57, label %suspend6, label %found8
 }

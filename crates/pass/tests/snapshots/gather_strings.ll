@@ -117,7 +117,7 @@ begin:
   %10 = call i32 @farside.runahead.order(i64 %.0)
   %11 = getelementptr [2 x i64], ptr %1, i64 %.06
   %12 = freeze ptr %11
-  %13 = call ptr @farside.peek(ptr %frame, ptr %12, i32 %10)
+  %13 = call ptr @farside.load_ahead(ptr %frame, ptr %12, i32 %10)
   %14 = icmp eq ptr %13, null
   br i1 %14, label %stop, label %found
 pause:
@@ -131,7 +131,7 @@ found:
   %18 = getelementptr i8, ptr %11, i64 8
   %19 = freeze ptr %18
   %20 = getelementptr i8, ptr %19, i64 -8
-  %21 = call ptr @farside.peek(ptr %frame, ptr %20, i32 %10)
+  %21 = call ptr @farside.load_ahead(ptr %frame, ptr %20, i32 %10)
   %22 = icmp eq ptr %21, null
   br i1 %22, label %stop, label %found1
 found1:

@@ -1,6 +1,6 @@
 ; a[b[i]]++: loads and stores share aligned lines.
 ; holds: i1 true)
-; holds: farside.indexed
+; holds: farside.hashed
 
 define void @f(ptr %a, ptr %b, i64 %n) {
 entry:
@@ -70,12 +70,12 @@ loop:
   %counter = getelementptr i64, ptr %a, i64 %wide
   %12 = load ptr, ptr %frame, align 8
   %13 = getelementptr i8, ptr %12, i64 128
-  %14 = call ptr @farside.indexed(ptr %13, ptr %counter, i64 8, i64 8, i1 false)
+  %14 = call ptr @farside.hashed(ptr %13, ptr %counter, i64 8, i64 8, i1 false)
   %old = load i64, ptr %14, align 1
   %new = add i64 %old, 1
   %15 = load ptr, ptr %frame, align 8
   %16 = getelementptr i8, ptr %15, i64 256
-  %17 = call ptr @farside.indexed(ptr %16, ptr %counter, i64 8, i64 8, i1 true)
+  %17 = call ptr @farside.hashed(ptr %16, ptr %counter, i64 8, i64 8, i1 true)
   store i64 %new, ptr %17, align 1
   %next = add i64 %i, 1
   %more = icmp ult i64 %next, %n
@@ -119,7 +119,7 @@ begin:
   %12 = call i32 @farside.runahead.order(i64 %.0)
   %13 = getelementptr i32, ptr %1, i64 %.05
   %14 = freeze ptr %13
-  %15 = call ptr @farside.peek(ptr %frame, ptr %14, i32 %12)
+  %15 = call ptr @farside.load_ahead(ptr %frame, ptr %14, i32 %12)
   %16 = icmp eq ptr %15, null
   br i1 %16, label %stop, label %found
 pause:
@@ -134,10 +134,10 @@ found:
   %21 = getelementptr i64, ptr %5, i64 %20
   %22 = getelementptr i8, ptr %frame, i64 128
   %23 = freeze ptr %21
-  call void @farside.want_indexed(ptr %22, ptr %23, i32 %12, i64 8, i64 8)
+  call void @farside.want_hashed(ptr %22, ptr %23, i32 %12, i64 8, i64 8)
   %24 = getelementptr i8, ptr %frame, i64 256
   %25 = freeze ptr %21
-  call void @farside.want_indexed(ptr %24, ptr %25, i32 %12, i64 8, i64 8)
+  call void @farside.want_hashed(ptr %24, ptr %25, i32 %12, i64 8, i64 8)
   %26 = add i64 %.05, 1
   %27 = icmp ult i64 %26, %7
   %28 = freeze i1 %27

@@ -52,7 +52,7 @@ head:
   %10 = call i1 @farside.is_far(ptr %9)
   %11 = call i64 @farside.steps_inside(ptr %2, ptr %9, i64 32)
   %12 = call i64 @farside.less(i64 %11, i64 0)
-  %13 = call i64 @farside.credit(ptr %countdown)
+  %13 = call i64 @farside.iterations_left(ptr %countdown)
   %14 = mul i64 %i, 1
   %15 = add i64 1, %14
   %16 = freeze i64 %15
@@ -103,9 +103,9 @@ quick19:
 quick:
   br i1 %more17, label %end, label %end18
 end:
-  call void @farside.spend(ptr %countdown, i64 %done10)
+  call void @farside.count_iterations(ptr %countdown, i64 %done10)
   br label %head
 end18:
-  call void @farside.spend(ptr %countdown, i64 %done10)
+  call void @farside.count_iterations(ptr %countdown, i64 %done10)
   br label %exit
 }

@@ -1,6 +1,6 @@
 ; A chained table. The runahead slice guards the division, follows the chain on fuel, and goes on to the next key when a node has
 ; not arrived.
-; holds: farside.peek_gather
+; holds: farside.load_gathered_ahead
 ; holds: farside.runahead.fuel
 ; holds: select i1
 
@@ -149,7 +149,7 @@ begin:
   store i16 -1, ptr %9, align 2
   %17 = getelementptr i64, ptr %1, i64 %.044
   %18 = freeze ptr %17
-  %19 = call ptr @farside.peek(ptr %frame, ptr %18, i32 %16)
+  %19 = call ptr @farside.load_ahead(ptr %frame, ptr %18, i32 %16)
   %20 = icmp eq ptr %19, null
   br i1 %20, label %stop, label %found
 pause:
@@ -170,7 +170,7 @@ run1:
   %.047 = phi ptr [ %28, %found ], [ %33, %edge15 ]
   %29 = getelementptr i8, ptr %frame, i64 128
   %30 = freeze ptr %.047
-  %31 = call ptr @farside.peek_gather(ptr %29, ptr %30, i32 %16, i64 0, ptr %8)
+  %31 = call ptr @farside.load_gathered_ahead(ptr %29, ptr %30, i32 %16, i64 0, ptr %8)
   %32 = icmp eq ptr %31, null
   br i1 %32, label %suspend, label %found7
 found7:
@@ -211,7 +211,7 @@ edge9:
   %51 = getelementptr i8, ptr %33, i64 8
   %52 = getelementptr i8, ptr %frame, i64 256
   %53 = freeze ptr %51
-  %54 = call ptr @farside.peek_gather(ptr %52, ptr %53, i32 %16, i64 0, ptr %9)
+  %54 = call ptr @farside.load_gathered_ahead(ptr %52, ptr %53, i32 %16, i64 0, ptr %9)
   %55 = icmp eq ptr %54, null
   br i1 %55, label %suspend11, label %found13
 suspend11:
@@ -262,7 +262,7 @@ retry:
   %.4 = phi i32 [ %111, %restore ], [ %.5, %edge38 ]
   %70 = getelementptr i8, ptr %frame, i64 128
   %71 = freeze ptr %.148
-  %72 = call ptr @farside.peek_gather(ptr %70, ptr %71, i32 %.4, i64 0, ptr %8)
+  %72 = call ptr @farside.load_gathered_ahead(ptr %70, ptr %71, i32 %.4, i64 0, ptr %8)
   %73 = icmp eq ptr %72, null
   br i1 %73, label %suspend28, label %found30
 found30:
@@ -277,7 +277,7 @@ retry33:
   %77 = getelementptr i8, ptr %.049, i64 8
   %78 = getelementptr i8, ptr %frame, i64 256
   %79 = freeze ptr %77
-  %80 = call ptr @farside.peek_gather(ptr %78, ptr %79, i32 %.5, i64 0, ptr %9)
+  %80 = call ptr @farside.load_gathered_ahead(ptr %78, ptr %79, i32 %.5, i64 0, ptr %9)
   %81 = icmp eq ptr %80, null
   br i1 %81, label %suspend34, label %found36
 found36:
@@ -333,7 +333,7 @@ edge38:
   br i1 %103, label %retry, label %stop
 resume:
   %104 = getelementptr i8, ptr %.0, i64 32
-  call void @farside.runahead.prefetch_records(ptr %.0, i64 32)
+  call void @farside.runahead.prefetch_contexts(ptr %.0, i64 32)
   %105 = load i16, ptr %.0, align 2
   switch i16 %105, label %stop [
     i16 0, label %restore

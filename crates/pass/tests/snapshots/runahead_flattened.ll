@@ -1,5 +1,5 @@
 ; A flattening iterator follows the chain that it has, and then gathers the head of the next. The runahead slice starts there.
-; holds: farside.peek_gather
+; holds: farside.load_gathered_ahead
 ; lacks: Unpredictable
 
 @found = global i32 0
@@ -155,7 +155,7 @@ begin:
   %21 = getelementptr i64, ptr %6, i64 %.039
   %22 = getelementptr i8, ptr %frame, i64 128
   %23 = freeze ptr %21
-  %24 = call ptr @farside.peek(ptr %22, ptr %23, i32 %20)
+  %24 = call ptr @farside.load_ahead(ptr %22, ptr %23, i32 %20)
   %25 = icmp eq ptr %24, null
   br i1 %25, label %stop, label %found7
 pause:
@@ -170,7 +170,7 @@ run1:
   %.036 = phi i32 [ %33, %edge5 ], [ %42, %edge11 ]
   %29 = getelementptr i32, ptr %3, i32 %.036
   %30 = freeze ptr %29
-  %31 = call ptr @farside.peek_gather(ptr %frame, ptr %30, i32 %20, i64 0, ptr %4)
+  %31 = call ptr @farside.load_gathered_ahead(ptr %frame, ptr %30, i32 %20, i64 0, ptr %4)
   %32 = icmp eq ptr %31, null
   br i1 %32, label %suspend, label %found
 found:
@@ -183,7 +183,7 @@ found7:
   %37 = getelementptr i32, ptr %10, i64 %36
   %38 = getelementptr i8, ptr %frame, i64 256
   %39 = freeze ptr %37
-  %40 = call ptr @farside.peek_gather(ptr %38, ptr %39, i32 %20, i64 0, ptr %11)
+  %40 = call ptr @farside.load_gathered_ahead(ptr %38, ptr %39, i32 %20, i64 0, ptr %11)
   %41 = icmp eq ptr %40, null
   br i1 %41, label %suspend8, label %found10
 found10:
@@ -255,7 +255,7 @@ retry:
   %.038 = phi ptr [ %98, %restore ], [ %67, %rest17 ]
   %.4 = phi i32 [ %96, %restore ], [ %.3, %rest17 ]
   %68 = freeze ptr %.038
-  %69 = call ptr @farside.peek_gather(ptr %frame, ptr %68, i32 %.4, i64 0, ptr %4)
+  %69 = call ptr @farside.load_gathered_ahead(ptr %frame, ptr %68, i32 %.4, i64 0, ptr %4)
   %70 = icmp eq ptr %69, null
   br i1 %70, label %suspend20, label %found22
 found22:
@@ -303,7 +303,7 @@ save27:
   br label %dispatch
 resume:
   %91 = getelementptr i8, ptr %.0, i64 24
-  call void @farside.runahead.prefetch_records(ptr %.0, i64 24)
+  call void @farside.runahead.prefetch_contexts(ptr %.0, i64 24)
   %92 = load i16, ptr %.0, align 2
   switch i16 %92, label %stop [
     i16 0, label %restore
@@ -334,7 +334,7 @@ restore31:
   %106 = load ptr, ptr %105, align 1
   %107 = getelementptr i8, ptr %frame, i64 256
   %108 = freeze ptr %106
-  %109 = call ptr @farside.peek_gather(ptr %107, ptr %108, i32 %104, i64 0, ptr %11)
+  %109 = call ptr @farside.load_gathered_ahead(ptr %107, ptr %108, i32 %104, i64 0, ptr %11)
   %110 = icmp eq ptr %109, null
   br i1 %110, label %suspend26, label %found28
 }

@@ -1,7 +1,7 @@
 ; The best value so far depends on gathered ones, so the runahead slice cannot know it, and expects the branch on it to be taken.
 ; holds: farside.want
 ; lacks: Unpredictable
-; lacks: farside.peek_gather
+; lacks: farside.load_gathered_ahead
 
 define void @f(ptr %a, ptr %b, i64 %n) {
 entry:
@@ -129,7 +129,7 @@ begin:
   %12 = call i32 @farside.runahead.order(i64 %.0)
   %13 = getelementptr i32, ptr %1, i64 %.013
   %14 = freeze ptr %13
-  %15 = call ptr @farside.peek(ptr %frame, ptr %14, i32 %12)
+  %15 = call ptr @farside.load_ahead(ptr %frame, ptr %14, i32 %12)
   %16 = icmp eq ptr %15, null
   br i1 %16, label %stop, label %found
 pause:

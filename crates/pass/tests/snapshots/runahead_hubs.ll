@@ -102,11 +102,11 @@ look19:
   call void @farside.look_ahead(ptr %17, ptr @farside.route.5, ptr %0)
   br label %sum
 sum:
-  call void @farside.spend(ptr %countdown, i64 1)
+  call void @farside.count_iterations(ptr %countdown, i64 1)
   %at = getelementptr i64, ptr %rows, i64 %r
   %22 = load ptr, ptr %frame, align 8
   %23 = getelementptr i8, ptr %22, i64 128
-  %24 = call ptr @farside.indexed(ptr %23, ptr %at, i64 8, i64 64, i1 false)
+  %24 = call ptr @farside.hashed(ptr %23, ptr %at, i64 8, i64 64, i1 false)
   %row = load i64, ptr %24, align 1
   %value.at = getelementptr i64, ptr %values, i64 %row
   %25 = load ptr, ptr %frame, align 8
@@ -162,7 +162,7 @@ begin:
   %14 = call i32 @farside.runahead.order(i64 %.046)
   %15 = getelementptr [2 x i64], ptr %1, i64 %.048
   %16 = freeze ptr %15
-  %17 = call ptr @farside.peek(ptr %frame, ptr %16, i32 %14)
+  %17 = call ptr @farside.load_ahead(ptr %frame, ptr %16, i32 %14)
   %18 = icmp eq ptr %17, null
   br i1 %18, label %stop, label %found
 pause:
@@ -176,7 +176,7 @@ found:
   %22 = getelementptr i8, ptr %15, i64 8
   %23 = freeze ptr %22
   %24 = getelementptr i8, ptr %23, i64 -8
-  %25 = call ptr @farside.peek(ptr %frame, ptr %24, i32 %14)
+  %25 = call ptr @farside.load_ahead(ptr %frame, ptr %24, i32 %14)
   %26 = icmp eq ptr %25, null
   br i1 %26, label %stop, label %found6
 found6:
@@ -197,7 +197,7 @@ run1:
   %37 = getelementptr i64, ptr %21, i64 %.049
   %38 = getelementptr i8, ptr %frame, i64 128
   %39 = freeze ptr %37
-  %40 = call ptr @farside.peek_indexed(ptr %38, ptr %39, i32 %.2, i64 8, i64 64)
+  %40 = call ptr @farside.load_hashed_ahead(ptr %38, ptr %39, i32 %.2, i64 8, i64 64)
   %41 = icmp eq ptr %40, null
   br i1 %41, label %suspend8, label %found10
 found10:
@@ -278,7 +278,7 @@ rest21:
   %73 = getelementptr i64, ptr %117, i64 %.150
   %74 = getelementptr i8, ptr %frame, i64 128
   %75 = freeze ptr %73
-  %76 = call ptr @farside.peek_indexed(ptr %74, ptr %75, i32 %.5, i64 8, i64 64)
+  %76 = call ptr @farside.load_hashed_ahead(ptr %74, ptr %75, i32 %.5, i64 8, i64 64)
   %77 = icmp eq ptr %76, null
   br i1 %77, label %suspend31, label %found33
 found33:
@@ -356,7 +356,7 @@ save41:
   br label %dispatch
 resume:
   %112 = getelementptr i8, ptr %.0, i64 32
-  call void @farside.runahead.prefetch_records(ptr %.0, i64 32)
+  call void @farside.runahead.prefetch_contexts(ptr %.0, i64 32)
   %113 = load i16, ptr %.0, align 2
   switch i16 %113, label %stop [
     i16 0, label %restore
@@ -392,7 +392,7 @@ restore44:
   %135 = load ptr, ptr %134, align 1
   %136 = getelementptr i8, ptr %frame, i64 128
   %137 = freeze ptr %135
-  %138 = call ptr @farside.peek_indexed(ptr %136, ptr %137, i32 %129, i64 8, i64 64)
+  %138 = call ptr @farside.load_hashed_ahead(ptr %136, ptr %137, i32 %129, i64 8, i64 64)
   %139 = icmp eq ptr %138, null
   br i1 %139, label %suspend40, label %found42
 }
@@ -427,7 +427,7 @@ begin:
   %15 = getelementptr i64, ptr %1, i64 %.010
   %16 = getelementptr i8, ptr %frame, i64 128
   %17 = freeze ptr %15
-  %18 = call ptr @farside.peek_indexed(ptr %16, ptr %17, i32 %14, i64 8, i64 64)
+  %18 = call ptr @farside.load_hashed_ahead(ptr %16, ptr %17, i32 %14, i64 8, i64 64)
   %19 = icmp eq ptr %18, null
   br i1 %19, label %suspend, label %found
 pause:
@@ -495,7 +495,7 @@ save5:
   br label %dispatch
 resume:
   %45 = getelementptr i8, ptr %.0, i64 16
-  call void @farside.runahead.prefetch_records(ptr %.0, i64 16)
+  call void @farside.runahead.prefetch_contexts(ptr %.0, i64 16)
   %46 = load i16, ptr %.0, align 2
   %47 = icmp eq i16 %46, 0
   br i1 %47, label %restore, label %stop
@@ -509,7 +509,7 @@ restore:
   %51 = load ptr, ptr %50, align 1
   %52 = getelementptr i8, ptr %frame, i64 128
   %53 = freeze ptr %51
-  %54 = call ptr @farside.peek_indexed(ptr %52, ptr %53, i32 %49, i64 8, i64 64)
+  %54 = call ptr @farside.load_hashed_ahead(ptr %52, ptr %53, i32 %49, i64 8, i64 64)
   %55 = icmp eq ptr %54, null
   br i1 %55, label %suspend4, label %found6
 }

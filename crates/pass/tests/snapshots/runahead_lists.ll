@@ -1,6 +1,6 @@
 ; Each row names two sorted lists, which are merged. The runahead slice asks for both whole, and never enters the merge.
 ; holds: @farside.want_list
-; lacks: @farside.peek_indexed
+; lacks: @farside.load_hashed_ahead
 ; lacks: @farside.runahead.fuel
 
 define i64 @f(ptr %rows, i64 %n) {
@@ -111,12 +111,12 @@ merge:
   %20 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 false)
   %21 = load ptr, ptr %frame, align 8
   %22 = getelementptr i8, ptr %21, i64 512
-  %23 = call ptr @farside.indexed(ptr %22, ptr %p, i64 4, i64 64, i1 false)
+  %23 = call ptr @farside.hashed(ptr %22, ptr %p, i64 4, i64 64, i1 false)
   %x = load i32, ptr %23, align 1
   %q = getelementptr i32, ptr %right, i64 %j
   %24 = load ptr, ptr %frame, align 8
   %25 = getelementptr i8, ptr %24, i64 640
-  %26 = call ptr @farside.indexed(ptr %25, ptr %q, i64 4, i64 64, i1 false)
+  %26 = call ptr @farside.hashed(ptr %25, ptr %q, i64 4, i64 64, i1 false)
   %y = load i32, ptr %26, align 1
   %less = icmp ult i32 %x, %y
   %p.on = getelementptr i8, ptr %p, i64 4
@@ -171,7 +171,7 @@ begin:
   %10 = call i32 @farside.runahead.order(i64 %.0)
   %11 = getelementptr [4 x ptr], ptr %1, i64 %.016
   %12 = freeze ptr %11
-  %13 = call ptr @farside.peek(ptr %frame, ptr %12, i32 %10)
+  %13 = call ptr @farside.load_ahead(ptr %frame, ptr %12, i32 %10)
   %14 = icmp eq ptr %13, null
   br i1 %14, label %stop, label %found
 pause:
@@ -185,7 +185,7 @@ found:
   %18 = getelementptr i8, ptr %11, i64 8
   %19 = getelementptr i8, ptr %frame, i64 128
   %20 = freeze ptr %18
-  %21 = call ptr @farside.peek(ptr %19, ptr %20, i32 %10)
+  %21 = call ptr @farside.load_ahead(ptr %19, ptr %20, i32 %10)
   %22 = icmp eq ptr %21, null
   br i1 %22, label %stop, label %found5
 found5:
@@ -193,7 +193,7 @@ found5:
   %24 = getelementptr i8, ptr %11, i64 16
   %25 = getelementptr i8, ptr %frame, i64 256
   %26 = freeze ptr %24
-  %27 = call ptr @farside.peek(ptr %25, ptr %26, i32 %10)
+  %27 = call ptr @farside.load_ahead(ptr %25, ptr %26, i32 %10)
   %28 = icmp eq ptr %27, null
   br i1 %28, label %stop, label %found6
 found6:
@@ -201,7 +201,7 @@ found6:
   %30 = getelementptr i8, ptr %11, i64 24
   %31 = getelementptr i8, ptr %frame, i64 384
   %32 = freeze ptr %30
-  %33 = call ptr @farside.peek(ptr %31, ptr %32, i32 %10)
+  %33 = call ptr @farside.load_ahead(ptr %31, ptr %32, i32 %10)
   %34 = icmp eq ptr %33, null
   br i1 %34, label %stop, label %found7
 found7:

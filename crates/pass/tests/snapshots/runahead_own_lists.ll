@@ -114,7 +114,7 @@ look37:
   call void @farside.look_ahead(ptr %22, ptr @farside.route.6, ptr %0)
   br label %head
 head:
-  call void @farside.spend(ptr %countdown, i64 1)
+  call void @farside.count_iterations(ptr %countdown, i64 1)
   %27 = load ptr, ptr %frame, align 8
   %28 = getelementptr i8, ptr %27, i64 384
   %29 = call i1 @farside.is_open(ptr %28)
@@ -170,7 +170,7 @@ strip19:
   %57 = call i64 @farside.less(i64 %55, i64 48)
   %58 = load ptr, ptr %frame, align 8
   %59 = getelementptr i8, ptr %58, i64 640
-  %60 = call i64 @farside.credit(ptr %59)
+  %60 = call i64 @farside.iterations_left(ptr %59)
   %61 = mul i64 %e, 1
   %62 = add i64 1, %61
   %63 = freeze i64 %62
@@ -251,20 +251,20 @@ quick:
 end:
   %111 = load ptr, ptr %frame, align 8
   %112 = getelementptr i8, ptr %111, i64 640
-  call void @farside.spend(ptr %112, i64 %done20)
-  call void @farside.spend(ptr %countdown, i64 %done20)
+  call void @farside.count_iterations(ptr %112, i64 %done20)
+  call void @farside.count_iterations(ptr %countdown, i64 %done20)
   br label %count36
 end30:
   %113 = load ptr, ptr %frame, align 8
   %114 = getelementptr i8, ptr %113, i64 640
-  call void @farside.spend(ptr %114, i64 %done20)
-  call void @farside.spend(ptr %countdown, i64 %done20)
+  call void @farside.count_iterations(ptr %114, i64 %done20)
+  call void @farside.count_iterations(ptr %countdown, i64 %done20)
   br label %latch
 end32:
   %115 = load ptr, ptr %frame, align 8
   %116 = getelementptr i8, ptr %115, i64 640
-  call void @farside.spend(ptr %116, i64 %done20)
-  call void @farside.spend(ptr %countdown, i64 %done20)
+  call void @farside.count_iterations(ptr %116, i64 %done20)
+  call void @farside.count_iterations(ptr %countdown, i64 %done20)
   br label %edges
 }
 define internal void @f.runahead(ptr %frame, ptr %0) #8 {
@@ -297,7 +297,7 @@ begin:
   %14 = call i32 @farside.runahead.order(i64 %.0)
   %15 = getelementptr i64, ptr %1, i64 %.017
   %16 = freeze ptr %15
-  %17 = call ptr @farside.peek(ptr %frame, ptr %16, i32 %14)
+  %17 = call ptr @farside.load_ahead(ptr %frame, ptr %16, i32 %14)
   %18 = icmp eq ptr %17, null
   br i1 %18, label %stop, label %found
 pause:
@@ -311,7 +311,7 @@ found:
   %22 = getelementptr i8, ptr %15, i64 8
   %23 = freeze ptr %22
   %24 = getelementptr i8, ptr %23, i64 -8
-  %25 = call ptr @farside.peek(ptr %frame, ptr %24, i32 %14)
+  %25 = call ptr @farside.load_ahead(ptr %frame, ptr %24, i32 %14)
   %26 = icmp eq ptr %25, null
   br i1 %26, label %stop, label %found5
 found5:
@@ -320,7 +320,7 @@ found5:
   %29 = getelementptr ptr, ptr %5, i64 %.017
   %30 = getelementptr i8, ptr %frame, i64 128
   %31 = freeze ptr %29
-  %32 = call ptr @farside.peek(ptr %30, ptr %31, i32 %14)
+  %32 = call ptr @farside.load_ahead(ptr %30, ptr %31, i32 %14)
   %33 = icmp eq ptr %32, null
   br i1 %33, label %stop, label %found6
 found6:
@@ -331,7 +331,7 @@ run1:
   %35 = getelementptr i32, ptr %34, i64 %.018
   %36 = getelementptr i8, ptr %frame, i64 256
   %37 = freeze ptr %35
-  %38 = call ptr @farside.peek(ptr %36, ptr %37, i32 %14)
+  %38 = call ptr @farside.load_ahead(ptr %36, ptr %37, i32 %14)
   %39 = icmp eq ptr %38, null
   br i1 %39, label %stop, label %found7
 found7:
@@ -388,7 +388,7 @@ begin:
   %13 = getelementptr i32, ptr %1, i64 %.05
   %14 = getelementptr i8, ptr %frame, i64 256
   %15 = freeze ptr %13
-  %16 = call ptr @farside.peek(ptr %14, ptr %15, i32 %12)
+  %16 = call ptr @farside.load_ahead(ptr %14, ptr %15, i32 %12)
   %17 = icmp eq ptr %16, null
   br i1 %17, label %stop, label %found
 pause:

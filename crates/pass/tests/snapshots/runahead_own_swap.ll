@@ -153,7 +153,7 @@ begin:
   %18 = call i32 @farside.runahead.order(i64 %.024)
   %19 = getelementptr i64, ptr %1, i64 %.026
   %20 = freeze ptr %19
-  %21 = call ptr @farside.peek(ptr %frame, ptr %20, i32 %18)
+  %21 = call ptr @farside.load_ahead(ptr %frame, ptr %20, i32 %18)
   %22 = icmp eq ptr %21, null
   br i1 %22, label %stop, label %found
 pause:
@@ -167,7 +167,7 @@ found:
   %26 = getelementptr i32, ptr %5, i64 %25
   %27 = getelementptr i8, ptr %frame, i64 128
   %28 = freeze ptr %26
-  %29 = call ptr @farside.peek(ptr %27, ptr %28, i32 %18)
+  %29 = call ptr @farside.load_ahead(ptr %27, ptr %28, i32 %18)
   %30 = icmp eq ptr %29, null
   br i1 %30, label %suspend, label %found5
 found5:
@@ -249,7 +249,7 @@ edge20:
   br label %rest15
 resume:
   %64 = getelementptr i8, ptr %.0, i64 24
-  call void @farside.runahead.prefetch_records(ptr %.0, i64 24)
+  call void @farside.runahead.prefetch_contexts(ptr %.0, i64 24)
   %65 = load i16, ptr %.0, align 2
   %66 = icmp eq i16 %65, 0
   br i1 %66, label %restore, label %stop
@@ -265,7 +265,7 @@ restore:
   %72 = load ptr, ptr %71, align 1
   %73 = getelementptr i8, ptr %frame, i64 128
   %74 = freeze ptr %72
-  %75 = call ptr @farside.peek(ptr %73, ptr %74, i32 %68)
+  %75 = call ptr @farside.load_ahead(ptr %73, ptr %74, i32 %68)
   %76 = icmp eq ptr %75, null
   br i1 %76, label %suspend17, label %found19
 }

@@ -84,7 +84,7 @@ look:
   call void @farside.look_ahead(ptr %9, ptr @farside.route, ptr %0)
   br label %head
 head:
-  call void @farside.spend(ptr %countdown, i64 1)
+  call void @farside.count_iterations(ptr %countdown, i64 1)
   %13 = load ptr, ptr %frame, align 8
   %14 = getelementptr i8, ptr %13, i64 256
   %15 = call i1 @farside.is_open(ptr %14)
@@ -140,7 +140,7 @@ strip17:
   %43 = call i64 @farside.less(i64 %41, i64 48)
   %44 = load ptr, ptr %frame, align 8
   %45 = getelementptr i8, ptr %44, i64 384
-  %46 = call i64 @farside.credit(ptr %45)
+  %46 = call i64 @farside.iterations_left(ptr %45)
   %47 = mul i64 %e, 1
   %48 = add i64 1, %47
   %49 = freeze i64 %48
@@ -221,20 +221,20 @@ quick:
 end:
   %97 = load ptr, ptr %frame, align 8
   %98 = getelementptr i8, ptr %97, i64 384
-  call void @farside.spend(ptr %98, i64 %done18)
-  call void @farside.spend(ptr %countdown, i64 %done18)
+  call void @farside.count_iterations(ptr %98, i64 %done18)
+  call void @farside.count_iterations(ptr %countdown, i64 %done18)
   br label %count
 end28:
   %99 = load ptr, ptr %frame, align 8
   %100 = getelementptr i8, ptr %99, i64 384
-  call void @farside.spend(ptr %100, i64 %done18)
-  call void @farside.spend(ptr %countdown, i64 %done18)
+  call void @farside.count_iterations(ptr %100, i64 %done18)
+  call void @farside.count_iterations(ptr %countdown, i64 %done18)
   br label %latch
 end30:
   %101 = load ptr, ptr %frame, align 8
   %102 = getelementptr i8, ptr %101, i64 384
-  call void @farside.spend(ptr %102, i64 %done18)
-  call void @farside.spend(ptr %countdown, i64 %done18)
+  call void @farside.count_iterations(ptr %102, i64 %done18)
+  call void @farside.count_iterations(ptr %countdown, i64 %done18)
   br label %edges
 }
 define internal void @f.runahead(ptr %frame, ptr %0) #8 {
@@ -264,7 +264,7 @@ begin:
   %11 = getelementptr i32, ptr %1, i64 %.03
   %12 = getelementptr i8, ptr %frame, i64 128
   %13 = freeze ptr %11
-  %14 = call ptr @farside.peek(ptr %12, ptr %13, i32 %10)
+  %14 = call ptr @farside.load_ahead(ptr %12, ptr %13, i32 %10)
   %15 = icmp eq ptr %14, null
   br i1 %15, label %stop, label %found
 pause:

@@ -122,7 +122,7 @@ look39:
   call void @farside.look_ahead(ptr %23, ptr @farside.route.6, ptr %0)
   br label %head
 head:
-  call void @farside.spend(ptr %countdown, i64 1)
+  call void @farside.count_iterations(ptr %countdown, i64 1)
   %28 = load ptr, ptr %frame, align 8
   %29 = getelementptr i8, ptr %28, i64 384
   %30 = call i1 @farside.is_open(ptr %29)
@@ -178,7 +178,7 @@ strip21:
   %58 = call i64 @farside.less(i64 %56, i64 48)
   %59 = load ptr, ptr %frame, align 8
   %60 = getelementptr i8, ptr %59, i64 640
-  %61 = call i64 @farside.credit(ptr %60)
+  %61 = call i64 @farside.iterations_left(ptr %60)
   %62 = mul i64 %e, 1
   %63 = add i64 1, %62
   %64 = freeze i64 %63
@@ -259,20 +259,20 @@ quick:
 end:
   %112 = load ptr, ptr %frame, align 8
   %113 = getelementptr i8, ptr %112, i64 640
-  call void @farside.spend(ptr %113, i64 %done22)
-  call void @farside.spend(ptr %countdown, i64 %done22)
+  call void @farside.count_iterations(ptr %113, i64 %done22)
+  call void @farside.count_iterations(ptr %countdown, i64 %done22)
   br label %count38
 end32:
   %114 = load ptr, ptr %frame, align 8
   %115 = getelementptr i8, ptr %114, i64 640
-  call void @farside.spend(ptr %115, i64 %done22)
-  call void @farside.spend(ptr %countdown, i64 %done22)
+  call void @farside.count_iterations(ptr %115, i64 %done22)
+  call void @farside.count_iterations(ptr %countdown, i64 %done22)
   br label %latch
 end34:
   %116 = load ptr, ptr %frame, align 8
   %117 = getelementptr i8, ptr %116, i64 640
-  call void @farside.spend(ptr %117, i64 %done22)
-  call void @farside.spend(ptr %countdown, i64 %done22)
+  call void @farside.count_iterations(ptr %117, i64 %done22)
+  call void @farside.count_iterations(ptr %countdown, i64 %done22)
   br label %edges
 }
 define internal void @f.runahead(ptr %frame, ptr %0) #8 {
@@ -307,7 +307,7 @@ begin:
   %16 = call i32 @farside.runahead.order(i64 %.0)
   %17 = getelementptr i64, ptr %1, i64 %.022
   %18 = freeze ptr %17
-  %19 = call ptr @farside.peek(ptr %frame, ptr %18, i32 %16)
+  %19 = call ptr @farside.load_ahead(ptr %frame, ptr %18, i32 %16)
   %20 = icmp eq ptr %19, null
   br i1 %20, label %stop, label %found
 pause:
@@ -321,7 +321,7 @@ found:
   %24 = getelementptr i8, ptr %17, i64 8
   %25 = freeze ptr %24
   %26 = getelementptr i8, ptr %25, i64 -8
-  %27 = call ptr @farside.peek(ptr %frame, ptr %26, i32 %16)
+  %27 = call ptr @farside.load_ahead(ptr %frame, ptr %26, i32 %16)
   %28 = icmp eq ptr %27, null
   br i1 %28, label %stop, label %found7
 found7:
@@ -330,7 +330,7 @@ found7:
   %31 = getelementptr i8, ptr %5, i64 %.022
   %32 = getelementptr i8, ptr %frame, i64 128
   %33 = freeze ptr %31
-  %34 = call ptr @farside.peek(ptr %32, ptr %33, i32 %16)
+  %34 = call ptr @farside.load_ahead(ptr %32, ptr %33, i32 %16)
   %35 = icmp eq ptr %34, null
   br i1 %35, label %stop, label %found8
 found8:
@@ -343,7 +343,7 @@ run2:
   %39 = getelementptr i32, ptr %7, i64 %.023
   %40 = getelementptr i8, ptr %frame, i64 256
   %41 = freeze ptr %39
-  %42 = call ptr @farside.peek(ptr %40, ptr %41, i32 %16)
+  %42 = call ptr @farside.load_ahead(ptr %40, ptr %41, i32 %16)
   %43 = icmp eq ptr %42, null
   br i1 %43, label %stop, label %found11
 found11:
@@ -400,7 +400,7 @@ begin:
   %13 = getelementptr i32, ptr %1, i64 %.05
   %14 = getelementptr i8, ptr %frame, i64 256
   %15 = freeze ptr %13
-  %16 = call ptr @farside.peek(ptr %14, ptr %15, i32 %12)
+  %16 = call ptr @farside.load_ahead(ptr %14, ptr %15, i32 %12)
   %17 = icmp eq ptr %16, null
   br i1 %17, label %stop, label %found
 pause:

@@ -104,7 +104,7 @@ batch:
 head:
   %i = phi i64 [ %first, %batch ], [ %i.next, %hash ], [ %i.next35, %end37 ]
   %end = phi ptr [ %rows, %batch ], [ %end.next, %hash ], [ %end.next34, %end37 ]
-  call void @farside.spend(ptr %countdown, i64 1)
+  call void @farside.count_iterations(ptr %countdown, i64 1)
   %12 = load ptr, ptr %frame, align 8
   %13 = ptrtoint ptr %keys to i64
   %14 = mul i64 %13, 1
@@ -144,7 +144,7 @@ hashes:
   br label %probe
 probe:
   %j = phi i64 [ 0, %hashes ], [ %j.next, %probe ]
-  call void @farside.spend(ptr %countdown, i64 1)
+  call void @farside.count_iterations(ptr %countdown, i64 1)
   %own = getelementptr i64, ptr %rows, i64 %j
   %bucket = load i64, ptr %own, align 8
   %slot = getelementptr i64, ptr %table, i64 %bucket
@@ -176,7 +176,7 @@ look43:
   call void @farside.look_ahead(ptr %42, ptr @farside.route.5, ptr %0)
   br label %read
 read:
-  call void @farside.spend(ptr %countdown, i64 1)
+  call void @farside.count_iterations(ptr %countdown, i64 1)
   %match = getelementptr i64, ptr %rows, i64 %k
   %index = load i64, ptr %match, align 8
   %cell = getelementptr i64, ptr %column, i64 %index
@@ -219,10 +219,10 @@ quick39:
 quick:
   br i1 %hashing36, label %end37, label %end38
 end37:
-  call void @farside.spend(ptr %countdown, i64 %done30)
+  call void @farside.count_iterations(ptr %countdown, i64 %done30)
   br label %head
 end38:
-  call void @farside.spend(ptr %countdown, i64 %done30)
+  call void @farside.count_iterations(ptr %countdown, i64 %done30)
   br label %hashes
 }
 define internal void @f.runahead(ptr %frame, ptr %0) #8 {
@@ -278,7 +278,7 @@ run5:
   %27 = add i64 %.040, %26
   %28 = getelementptr i64, ptr %3, i64 %27
   %29 = freeze ptr %28
-  %30 = call ptr @farside.peek(ptr %frame, ptr %29, i32 %.2)
+  %30 = call ptr @farside.load_ahead(ptr %frame, ptr %29, i32 %.2)
   %31 = icmp eq ptr %30, null
   br i1 %31, label %stop, label %found
 found:
@@ -290,7 +290,7 @@ found:
   %37 = getelementptr i64, ptr %7, i64 %36
   %38 = getelementptr i8, ptr %frame, i64 128
   %39 = freeze ptr %37
-  %40 = call ptr @farside.peek_gather(ptr %38, ptr %39, i32 %.2, i64 0, ptr %8)
+  %40 = call ptr @farside.load_gathered_ahead(ptr %38, ptr %39, i32 %.2, i64 0, ptr %8)
   %41 = icmp eq ptr %40, null
   br i1 %41, label %suspend, label %found18
 found18:
@@ -369,7 +369,7 @@ save35:
   br label %dispatch
 resume:
   %76 = getelementptr i8, ptr %.0, i64 24
-  call void @farside.runahead.prefetch_records(ptr %.0, i64 24)
+  call void @farside.runahead.prefetch_contexts(ptr %.0, i64 24)
   %77 = load i16, ptr %.0, align 2
   %78 = icmp eq i16 %77, 0
   br i1 %78, label %restore, label %stop
@@ -388,7 +388,7 @@ restore:
   %86 = load ptr, ptr %85, align 1
   %87 = getelementptr i8, ptr %frame, i64 128
   %88 = freeze ptr %86
-  %89 = call ptr @farside.peek_gather(ptr %87, ptr %88, i32 %82, i64 0, ptr %8)
+  %89 = call ptr @farside.load_gathered_ahead(ptr %87, ptr %88, i32 %82, i64 0, ptr %8)
   %90 = icmp eq ptr %89, null
   br i1 %90, label %suspend34, label %found36
 }
@@ -419,7 +419,7 @@ begin:
   %11 = getelementptr i64, ptr %1, i64 %.05
   %12 = getelementptr i8, ptr %frame, i64 384
   %13 = freeze ptr %11
-  %14 = call ptr @farside.peek(ptr %12, ptr %13, i32 %10)
+  %14 = call ptr @farside.load_ahead(ptr %12, ptr %13, i32 %10)
   %15 = icmp eq ptr %14, null
   br i1 %15, label %stop, label %found
 pause:

@@ -110,7 +110,7 @@ entry:
   %9 = call i32 @farside.runahead.order(i64 %8)
   %10 = getelementptr i8, ptr %frame, i64 384
   %11 = freeze ptr %1
-  %12 = call ptr @farside.peek(ptr %10, ptr %11, i32 %9)
+  %12 = call ptr @farside.load_ahead(ptr %10, ptr %11, i32 %9)
   %13 = icmp eq ptr %12, null
   br i1 %13, label %stop, label %found
 found:
@@ -133,7 +133,7 @@ begin:
   %18 = getelementptr i8, ptr %.06, i64 8
   %19 = getelementptr i8, ptr %frame, i64 128
   %20 = freeze ptr %.06
-  %21 = call ptr @farside.peek(ptr %19, ptr %20, i32 %17)
+  %21 = call ptr @farside.load_ahead(ptr %19, ptr %20, i32 %17)
   %22 = icmp eq ptr %21, null
   br i1 %22, label %stop, label %found1
 pause:

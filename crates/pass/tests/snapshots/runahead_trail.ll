@@ -60,7 +60,7 @@ look:
   br label %loop
 loop:
   %8 = load ptr, ptr %frame, align 8
-  %9 = call ptr @farside.indexed(ptr %8, ptr %node, i64 8, i64 16, i1 false)
+  %9 = call ptr @farside.hashed(ptr %8, ptr %node, i64 8, i64 16, i1 false)
   %key = load i64, ptr %9, align 1
   %at = getelementptr i64, ptr %table, i64 %key
   %10 = load ptr, ptr %frame, align 8
@@ -71,7 +71,7 @@ loop:
   %link.at = getelementptr i8, ptr %node, i64 8
   %13 = load ptr, ptr %frame, align 8
   %14 = getelementptr i8, ptr %13, i64 256
-  %15 = call ptr @farside.indexed(ptr %14, ptr %link.at, i64 8, i64 16, i1 false)
+  %15 = call ptr @farside.hashed(ptr %14, ptr %link.at, i64 8, i64 16, i1 false)
   %link = load ptr, ptr %15, align 1
   %more = icmp ne ptr %link, null
   br i1 %more, label %switch8, label %exit
@@ -111,7 +111,7 @@ begin:
   %9 = add i64 %.010, 1
   %10 = call i32 @farside.runahead.order(i64 %.010)
   %11 = freeze ptr %.012
-  %12 = call ptr @farside.peek_indexed(ptr %frame, ptr %11, i32 %10, i64 8, i64 16)
+  %12 = call ptr @farside.load_hashed_ahead(ptr %frame, ptr %11, i32 %10, i64 8, i64 16)
   %13 = icmp eq ptr %12, null
   br i1 %13, label %suspend, label %found
 pause:
@@ -128,7 +128,7 @@ found:
   %19 = getelementptr i8, ptr %.012, i64 8
   %20 = getelementptr i8, ptr %frame, i64 384
   %21 = freeze ptr %19
-  %22 = call ptr @farside.peek(ptr %20, ptr %21, i32 %10)
+  %22 = call ptr @farside.load_ahead(ptr %20, ptr %21, i32 %10)
   %23 = icmp eq ptr %22, null
   br i1 %23, label %stop, label %found1
 found1:
@@ -136,7 +136,7 @@ found1:
   %25 = getelementptr i8, ptr %.012, i64 8
   %26 = getelementptr i8, ptr %frame, i64 256
   %27 = freeze ptr %25
-  call void @farside.want_indexed(ptr %26, ptr %27, i32 %10, i64 8, i64 16)
+  call void @farside.want_hashed(ptr %26, ptr %27, i32 %10, i64 8, i64 16)
   %28 = icmp ne ptr %24, null
   %29 = freeze i1 %28
   br i1 %29, label %edge, label %end, !prof !2
@@ -158,7 +158,7 @@ save:
   %37 = getelementptr i8, ptr %.012, i64 8
   %38 = getelementptr i8, ptr %frame, i64 384
   %39 = freeze ptr %37
-  %40 = call ptr @farside.peek(ptr %38, ptr %39, i32 %10)
+  %40 = call ptr @farside.load_ahead(ptr %38, ptr %39, i32 %10)
   %41 = icmp eq ptr %40, null
   br i1 %41, label %stop, label %found2
 end:
@@ -185,7 +185,7 @@ found8:
   %47 = getelementptr i8, ptr %60, i64 8
   %48 = getelementptr i8, ptr %frame, i64 256
   %49 = freeze ptr %47
-  call void @farside.want_indexed(ptr %48, ptr %49, i32 %58, i64 8, i64 16)
+  call void @farside.want_hashed(ptr %48, ptr %49, i32 %58, i64 8, i64 16)
   br label %dispatch
 suspend6:
   %50 = call ptr @farside.runahead.suspend(ptr %runahead, i64 16)
@@ -200,7 +200,7 @@ save7:
   br label %dispatch
 resume:
   %54 = getelementptr i8, ptr %.0, i64 16
-  call void @farside.runahead.prefetch_records(ptr %.0, i64 16)
+  call void @farside.runahead.prefetch_contexts(ptr %.0, i64 16)
   %55 = load i16, ptr %.0, align 2
   %56 = icmp eq i16 %55, 0
   br i1 %56, label %restore, label %stop
@@ -213,7 +213,7 @@ restore:
   %59 = getelementptr i8, ptr %.0, i64 8
   %60 = load ptr, ptr %59, align 1
   %61 = freeze ptr %60
-  %62 = call ptr @farside.peek_indexed(ptr %frame, ptr %61, i32 %58, i64 8, i64 16)
+  %62 = call ptr @farside.load_hashed_ahead(ptr %frame, ptr %61, i32 %58, i64 8, i64 16)
   %63 = icmp eq ptr %62, null
   br i1 %63, label %suspend6, label %found8
 }

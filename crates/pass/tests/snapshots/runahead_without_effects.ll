@@ -167,7 +167,7 @@ begin:
   %14 = call i32 @farside.runahead.order(i64 %.0)
   %15 = getelementptr inbounds i64, ptr %1, i64 %.010
   %16 = freeze ptr %15
-  %17 = call ptr @farside.peek(ptr %frame, ptr %16, i32 %14)
+  %17 = call ptr @farside.load_ahead(ptr %frame, ptr %16, i32 %14)
   %18 = icmp eq ptr %17, null
   br i1 %18, label %stop, label %found
 pause:
@@ -180,7 +180,7 @@ found:
   %21 = load i64, ptr %17, align 1
   %22 = getelementptr i8, ptr %frame, i64 128
   %23 = freeze ptr %5
-  %24 = call ptr @farside.peek(ptr %22, ptr %23, i32 %14)
+  %24 = call ptr @farside.load_ahead(ptr %22, ptr %23, i32 %14)
   %25 = icmp eq ptr %24, null
   br i1 %25, label %stop, label %found3
 found3:

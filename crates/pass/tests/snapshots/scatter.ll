@@ -111,7 +111,7 @@ begin:
   %12 = call i32 @farside.runahead.order(i64 %.0)
   %13 = getelementptr i32, ptr %1, i64 %.05
   %14 = freeze ptr %13
-  %15 = call ptr @farside.peek(ptr %frame, ptr %14, i32 %12)
+  %15 = call ptr @farside.load_ahead(ptr %frame, ptr %14, i32 %12)
   %16 = icmp eq ptr %15, null
   br i1 %16, label %stop, label %found
 pause:

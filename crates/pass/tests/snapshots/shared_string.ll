@@ -127,7 +127,7 @@ begin:
   store i16 -1, ptr %6, align 2
   %16 = getelementptr i64, ptr %1, i64 %.012
   %17 = freeze ptr %16
-  %18 = call ptr @farside.peek(ptr %frame, ptr %17, i32 %15)
+  %18 = call ptr @farside.load_ahead(ptr %frame, ptr %17, i32 %15)
   %19 = icmp eq ptr %18, null
   br i1 %19, label %stop, label %found
 pause:
@@ -141,7 +141,7 @@ found:
   %23 = getelementptr ptr, ptr %5, i64 %22
   %24 = getelementptr i8, ptr %frame, i64 128
   %25 = freeze ptr %23
-  %26 = call ptr @farside.peek_gather(ptr %24, ptr %25, i32 %15, i64 0, ptr %6)
+  %26 = call ptr @farside.load_gathered_ahead(ptr %24, ptr %25, i32 %15, i64 0, ptr %6)
   %27 = icmp eq ptr %26, null
   br i1 %27, label %suspend, label %found1
 found1:
@@ -207,7 +207,7 @@ save7:
   br label %dispatch
 resume:
   %53 = getelementptr i8, ptr %.0, i64 16
-  call void @farside.runahead.prefetch_records(ptr %.0, i64 16)
+  call void @farside.runahead.prefetch_contexts(ptr %.0, i64 16)
   %54 = load i16, ptr %.0, align 2
   %55 = icmp eq i16 %54, 0
   br i1 %55, label %restore, label %stop
@@ -224,7 +224,7 @@ restore:
   %61 = load ptr, ptr %60, align 1
   %62 = getelementptr i8, ptr %frame, i64 128
   %63 = freeze ptr %61
-  %64 = call ptr @farside.peek_gather(ptr %62, ptr %63, i32 %59, i64 0, ptr %6)
+  %64 = call ptr @farside.load_gathered_ahead(ptr %62, ptr %63, i32 %59, i64 0, ptr %6)
   %65 = icmp eq ptr %64, null
   br i1 %65, label %suspend6, label %found8
 }

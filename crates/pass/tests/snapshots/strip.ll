@@ -1,7 +1,7 @@
 ; The stream is checked once a strip, and read ahead to prefetch the gather, which is tested each time.
 ; holds: farside.steps_inside
 ; holds: farside.prefetch
-; holds: farside.spend
+; holds: farside.count_iterations
 
 @result = global i64 0
 
@@ -114,8 +114,8 @@ strip9:
   %36 = call i64 @farside.less(i64 %34, i64 48)
   %37 = load ptr, ptr %frame, align 8
   %38 = getelementptr i8, ptr %37, i64 256
-  %39 = call i64 @farside.credit(ptr %38)
-  %40 = call i64 @farside.credit(ptr %countdown)
+  %39 = call i64 @farside.iterations_left(ptr %38)
+  %40 = call i64 @farside.iterations_left(ptr %countdown)
   %41 = mul i64 %i, 1
   %42 = add i64 1, %41
   %43 = freeze i64 %42
@@ -197,20 +197,20 @@ quick:
 end:
   %92 = load ptr, ptr %frame, align 8
   %93 = getelementptr i8, ptr %92, i64 256
-  call void @farside.spend(ptr %93, i64 %done10)
-  call void @farside.spend(ptr %countdown, i64 %done10)
+  call void @farside.count_iterations(ptr %93, i64 %done10)
+  call void @farside.count_iterations(ptr %countdown, i64 %done10)
   br label %switch25
 end20:
   %94 = load ptr, ptr %frame, align 8
   %95 = getelementptr i8, ptr %94, i64 256
-  call void @farside.spend(ptr %95, i64 %done10)
-  call void @farside.spend(ptr %countdown, i64 %done10)
+  call void @farside.count_iterations(ptr %95, i64 %done10)
+  call void @farside.count_iterations(ptr %countdown, i64 %done10)
   br label %exit
 end22:
   %96 = load ptr, ptr %frame, align 8
   %97 = getelementptr i8, ptr %96, i64 256
-  call void @farside.spend(ptr %97, i64 %done10)
-  call void @farside.spend(ptr %countdown, i64 %done10)
+  call void @farside.count_iterations(ptr %97, i64 %done10)
+  call void @farside.count_iterations(ptr %countdown, i64 %done10)
   br label %loop
 }
 define internal void @f.runahead(ptr %frame, ptr %0) #8 {
@@ -241,7 +241,7 @@ begin:
   %12 = call i32 @farside.runahead.order(i64 %.0)
   %13 = getelementptr i32, ptr %1, i64 %.05
   %14 = freeze ptr %13
-  %15 = call ptr @farside.peek(ptr %frame, ptr %14, i32 %12)
+  %15 = call ptr @farside.load_ahead(ptr %frame, ptr %14, i32 %12)
   %16 = icmp eq ptr %15, null
   br i1 %16, label %stop, label %found
 pause:

@@ -97,7 +97,7 @@ loop:
   %.039 = phi i64 [ %bin17, %end31 ], [ %.1, %checked35 ]
   %.036 = phi ptr [ %place21, %end31 ], [ %place, %checked35 ]
   %.0 = phi ptr [ %117, %end31 ], [ %15, %checked35 ]
-  %16 = call ptr @farside.deal(ptr %.0, ptr %.036, i64 8, i64 %.039)
+  %16 = call ptr @farside.append_keyed(ptr %.0, ptr %.036, i64 8, i64 %.039)
   store i64 %.040, ptr %16, align 1
   %next = add i64 %.045, 1
   %more = icmp ult i64 %next, %n
@@ -132,7 +132,7 @@ strip12:
   %42 = call ptr @farside.buffered(ptr %32, ptr %39)
   %43 = call i64 @farside.less(i64 %29, i64 0)
   %44 = call i64 @farside.less(i64 %41, i64 0)
-  %45 = call i64 @farside.credit(ptr %countdown)
+  %45 = call i64 @farside.iterations_left(ptr %countdown)
   %46 = mul i64 %i, 1
   %47 = add i64 1, %46
   %48 = freeze i64 %47
@@ -251,18 +251,18 @@ quick26:
 quick:
   br i1 %more23, label %end24, label %end25
 end24:
-  call void @farside.spend(ptr %countdown, i64 %done13)
+  call void @farside.count_iterations(ptr %countdown, i64 %done13)
   br label %head
 end25:
-  call void @farside.spend(ptr %countdown, i64 %done13)
+  call void @farside.count_iterations(ptr %countdown, i64 %done13)
   br label %exit
 end27:
-  call void @farside.spend(ptr %countdown, i64 %done13)
+  call void @farside.count_iterations(ptr %countdown, i64 %done13)
   br label %checked34
 end29:
-  call void @farside.spend(ptr %countdown, i64 %done13)
+  call void @farside.count_iterations(ptr %countdown, i64 %done13)
   br label %checked35
 end31:
-  call void @farside.spend(ptr %countdown, i64 %done13)
+  call void @farside.count_iterations(ptr %countdown, i64 %done13)
   br label %loop
 }

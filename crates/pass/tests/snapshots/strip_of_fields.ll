@@ -52,7 +52,7 @@ head:
   %15 = call ptr @farside.mark(ptr %2, i64 %11)
   %16 = call i64 @farside.rows_inside(ptr %2, i64 %11, i64 1)
   %17 = call i64 @farside.less(i64 %16, i64 0)
-  %18 = call i64 @farside.credit(ptr %countdown)
+  %18 = call i64 @farside.iterations_left(ptr %countdown)
   %19 = mul i64 %i, 1
   %20 = add i64 1, %19
   %21 = freeze i64 %20
@@ -95,9 +95,9 @@ quick11:
 quick:
   br i1 %more9, label %end, label %end10
 end:
-  call void @farside.spend(ptr %countdown, i64 %done6)
+  call void @farside.count_iterations(ptr %countdown, i64 %done6)
   br label %head
 end10:
-  call void @farside.spend(ptr %countdown, i64 %done6)
+  call void @farside.count_iterations(ptr %countdown, i64 %done6)
   br label %exit
 }

@@ -55,7 +55,7 @@ head:
   %10 = call i1 @farside.is_far(ptr %9)
   %11 = call i64 @farside.steps_inside(ptr %2, ptr %9, i64 16)
   %12 = call i64 @farside.less(i64 %11, i64 0)
-  %13 = call i64 @farside.credit(ptr %countdown)
+  %13 = call i64 @farside.iterations_left(ptr %countdown)
   %14 = mul i64 %i, 1
   %15 = add i64 1, %14
   %16 = freeze i64 %15
@@ -112,9 +112,9 @@ quick25:
 quick14:
   br i1 %more23, label %end, label %end24
 end:
-  call void @farside.spend(ptr %countdown, i64 %done15)
+  call void @farside.count_iterations(ptr %countdown, i64 %done15)
   br label %head
 end24:
-  call void @farside.spend(ptr %countdown, i64 %done15)
+  call void @farside.count_iterations(ptr %countdown, i64 %done15)
   br label %exit
 }

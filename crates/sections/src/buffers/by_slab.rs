@@ -9,6 +9,7 @@ use farside_cache::Slab;
 
 use super::narrow;
 
+/// The low half of a key.
 const RANK_BITS: u32 = 16;
 /// One sort has fewer elements than this.
 pub(crate) const MOST_ELEMENTS: usize = 1 << RANK_BITS;

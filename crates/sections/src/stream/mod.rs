@@ -113,16 +113,16 @@ impl Stream {
     /// Moves the cursor to `row`, and returns its chunk. `None` if the row is not wholly in the object.
     fn move_to(&mut self, row: usize, object: &Range<usize>) -> Option<usize> {
         let found = self.find(row);
-        if let Some(place) = found.filter(|&place| place < self.reached_chunks) {
-            return Some(place);
+        if let Some(position) = found.filter(|&position| position < self.reached_chunks) {
+            return Some(position);
         }
         let _signals = SignalMask::block();
         if let Some(left) = self.chunks.range(..self.reached_chunks).next_back() {
             self.lead_time.passed(left.rows.count, Instant::now());
         }
         let still_there = |chunk: &Chunk| !chunk.rows.mapped || self.job.cache.home(chunk.rows.first) == Home::Mapped;
-        let place = match found.filter(|&place| still_there(&self.chunks[place])) {
-            Some(place) => place,
+        let position = match found.filter(|&position| still_there(&self.chunks[position])) {
+            Some(position) => position,
             None if found.is_none() && self.is_next(row, object) => {
                 self.keep_only_last();
                 self.counters.boundaries.remove(self.frontier.max(self.own_boundary + 1)..=row);
@@ -130,13 +130,13 @@ impl Stream {
             }
             None => self.restart(row, object)?,
         };
-        self.chunks.range(self.reached_chunks..=place).for_each(|chunk| self.run.reached(chunk.rows.count));
-        let behind = place.saturating_sub(1);
+        self.chunks.range(self.reached_chunks..=position).for_each(|chunk| self.run.reached(chunk.rows.count));
+        let behind = position.saturating_sub(1);
         (0..behind).for_each(|_| self.retire_first());
-        let place = place - behind;
-        self.reached_chunks = place + 1;
-        if self.chunks[place].rows.mapped {
-            self.chunks[place].hold = Some(self.job.cache.pager.hold(self.chunks[place].rows.first));
+        let position = position - behind;
+        self.reached_chunks = position + 1;
+        if self.chunks[position].rows.mapped {
+            self.chunks[position].hold = Some(self.job.cache.pager.hold(self.chunks[position].rows.first));
         }
 
         // Two chunks at a time, since a send costs as much as 40 KiB.
@@ -148,7 +148,7 @@ impl Stream {
             }
         }
         self.job.cache.lane().flush();
-        Some(place)
+        Some(position)
     }
 
     /// Whether the next chunk would hold `row`.
@@ -166,7 +166,7 @@ impl Stream {
 
     /// The loop has jumped.
     fn restart(&mut self, row: usize, object: &Range<usize>) -> Option<usize> {
-        if let Some(last) = self.reached_chunks.checked_sub(1).map(|place| self.chunks[place].rows) {
+        if let Some(last) = self.reached_chunks.checked_sub(1).map(|position| self.chunks[position].rows) {
             let (low, high) = (last.first, last.first + last.count * self.shape.stride);
             let step_bytes = START_BYTES.max(2 * self.shape.stride);
             let turned = if self.backwards {
@@ -255,8 +255,8 @@ impl Stream {
     }
 
     /// Points a view at a chunk, and returns the place of `address` in it.
-    fn open(&mut self, place: usize, handle: AccessHandle, side: Side, address: usize) -> usize {
-        let chunk = &mut self.chunks[place];
+    fn open(&mut self, position: usize, handle: AccessHandle, side: Side, address: usize) -> usize {
+        let chunk = &mut self.chunks[position];
         self.lead_time.waited(chunk.transfer.wait_timed());
         if side == Side::Loop && !std::mem::replace(&mut chunk.used, true) {
             // SAFETY: it has arrived, and the loop has had no view of it.
@@ -287,9 +287,9 @@ impl Stream {
         let joined = self.joined.as_mut_ptr() as usize;
         let mut copied = 0;
         while copied < handle.width() {
-            let place = locate(self, self.shape.row_of(handle, address + copied))?;
-            let bytes = self.open(place, handle, side, address + copied);
-            let Rows { first, count, .. } = self.chunks[place].rows;
+            let position = locate(self, self.shape.row_of(handle, address + copied))?;
+            let bytes = self.open(position, handle, side, address + copied);
+            let Rows { first, count, .. } = self.chunks[position].rows;
             let here = (first + count).saturating_sub(address + copied).min(handle.width() - copied);
             if !self.shape.is_whole() || here == handle.width() {
                 return Some(bytes);

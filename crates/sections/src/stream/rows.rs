@@ -2,7 +2,7 @@
 //!
 //! A buffer holds each column in turn, then a mark for each row of each written column, then room to pack those marks,
 //! and perhaps the written columns once more, as they were fetched, and room for the offsets of their changes.
-//! A stream of whole chunks is the special case of one-byte rows.
+//! A stream of all bytes is the special case of one-byte rows.
 
 use std::ops::Range;
 
@@ -39,7 +39,7 @@ pub(crate) struct Shape {
     written_columns: usize,
     /// The written bytes of a row, if only changes are sent; else zero.
     original_bytes: usize,
-    /// `None` for whole chunks.
+    /// `None` if it takes every byte.
     fields: Option<Fields>,
 }
 

@@ -42,17 +42,17 @@ fast_paths! {
     "stream" fn stream(Slot, usize) -> usize;
     "field" fn field(Slot, usize, u64, u64, bool) -> usize;
     "append" fn append(Slot, usize, usize) -> usize;
-    "deal" fn deal(Slot, usize, usize, usize) -> usize;
+    "append_keyed" fn append_keyed(Slot, usize, usize, usize) -> usize;
     "scatter" fn scatter(Slot, usize, usize) -> usize;
     "gather" fn gather(Slot, usize, usize) -> usize;
-    "indexed" fn indexed(Slot, usize, usize, usize, bool) -> usize;
+    "hashed" fn hashed(Slot, usize, usize, usize, bool) -> usize;
     "latest" fn latest(Slot, usize, usize, usize, *mut u64) -> usize;
     "check_out" fn check_out(usize, usize, usize, *mut u8) -> *mut u8;
     "check_in" fn check_in(usize, usize, usize, *mut u8, *mut u8);
-    "peek" fn load_ahead(Slot, usize, Order) -> usize;
-    "peek_field" fn load_field_ahead(Slot, usize, Order, u64, u64) -> usize;
-    "peek_gather" fn load_gathered_ahead(Slot, usize, Order, usize, &mut u16) -> usize;
-    "peek_indexed" fn load_hashed_ahead(Slot, usize, Order, usize, usize) -> usize;
+    "load_ahead" fn load_ahead(Slot, usize, Order) -> usize;
+    "load_field_ahead" fn load_field_ahead(Slot, usize, Order, u64, u64) -> usize;
+    "load_gathered_ahead" fn load_gathered_ahead(Slot, usize, Order, usize, &mut u16) -> usize;
+    "load_hashed_ahead" fn load_hashed_ahead(Slot, usize, Order, usize, usize) -> usize;
     "want_gather" fn want_gather(Slot, usize, Order, usize);
     "runahead.first" fn first_iteration(Slice) -> usize;
     "runahead.may_begin" fn may_begin(Slice, usize) -> Bit;
@@ -216,10 +216,10 @@ impl Loop {
             (Kind::Stream, _) => stream(slot, address),
             (Kind::Fields, _) => field(slot, address, inverse(section), twos(section), stores),
             (Kind::Combining, _) => append(slot, address, width),
-            (Kind::Partition, _) => deal(slot, address, width, key(address)),
+            (Kind::Partition, _) => append_keyed(slot, address, width, key(address)),
             (Kind::Scatter, _) => scatter(slot, address, width),
             (Kind::Gather, Lookup::InOrder) => gather(slot, address, access.offset as usize),
-            (Kind::Gather, Lookup::Hashed) => indexed(slot, address, width, section.record_bytes as usize, stores),
+            (Kind::Gather, Lookup::Hashed) => hashed(slot, address, width, section.record_bytes as usize, stores),
         };
         found as *mut u8
     }

@@ -136,7 +136,7 @@ impl Records {
         builder.jump(self.stop);
         builder.move_to_end(resuming);
         builder.store(shift(&builder, record, bytes.cast_signed()), cursor);
-        call(&builder, "farside.runahead.prefetch_records", &[record, builder.unit().i64(bytes)]);
+        call(&builder, "farside.runahead.prefetch_contexts", &[record, builder.unit().i64(bytes)]);
         (builder, record)
     }
 }

@@ -268,7 +268,7 @@ impl<'a> Variables<'a> {
             is_hash(load).then(|| call(builder, "farside.bounded", &[self.read(builder, load.operand(1))]));
         let pointer = if let Some(length) = hashed_bytes {
             let copy = self.prologue.alloca(builder.unit().int(8).array(MAX_WIDTH as u64));
-            call(builder, "farside.peek_bytes", &[window, start, self.order(builder), length, copy])
+            call(builder, "farside.copy_ahead", &[window, start, self.order(builder), length, copy])
         } else {
             self.shape(check).peek(builder, window, start, self.order(builder), latest)
         };

@@ -131,7 +131,7 @@ pub fn add(nest: &Checked, inner: &Loop, runahead: Option<usize>, polls: Option<
         quick
             .counters(&builder, polls == Some(true))
             .into_iter()
-            .map(|counter| call(&builder, "farside.credit", &[counter])),
+            .map(|counter| call(&builder, "farside.iterations_left", &[counter])),
     );
     let countdown = Countdown::of(unit, inner);
     limits.extend(countdown.as_ref().map(|countdown| certain_iterations(&builder, countdown)));
@@ -231,7 +231,7 @@ impl Quick<'_> {
     fn end(&self, at: Value) -> Builder {
         let builder = Builder::at_end(self.inner.header.function().add_block("end"));
         for counter in self.counters(&builder, self.counts) {
-            call(&builder, "farside.spend", &[counter, self.done]);
+            call(&builder, "farside.count_iterations", &[counter, self.done]);
         }
         let last = at.block().expect("an instruction");
         for (fast_path, track) in self.checks.iter().filter_map(|(call, index)| Some((*call, self.tracks.get(index)?)))
