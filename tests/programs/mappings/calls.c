@@ -504,12 +504,24 @@ static void attributes_in_a_forked_child(void) {
     SHOW(start[MIB]);
 }
 
-// A child makes the same calls at the same addresses, while its parent lives and after that has gone.
+// A child makes the same calls at the same addresses, while its parent lives and after that has become another program.
 static void children_stay_ordinary(void) {
     if (!fork()) execl("/proc/self/exe", "calls", "child", arguments[2], "first", NULL);
     wait(0);
     fflush(stdout);
-    execl("/proc/self/exe", "calls", "child", arguments[2], "last", NULL);
+    int ends[2];
+    CHECK(pipe2(ends, O_CLOEXEC) == 0);
+    if (!fork()) {
+        close(ends[1]);
+        CHECK(read(ends[0], ends, 1) == 0);
+        execl("/proc/self/exe", "calls", "child", arguments[2], "last", NULL);
+    }
+    execl("/proc/self/exe", "calls", "successor", arguments[2], NULL);
+}
+
+static void successor(void) {
+    int status;
+    CHECK(wait(&status) > 0 && status == 0);
 }
 
 static void child(void) {
@@ -560,6 +572,6 @@ int main(int count, char **words) {
     CASE(advice_by_process) CASE(locking) CASE(files_at_fixed_addresses) CASE(shared_memory_segments) CASE(moving)
     CASE(placement_and_queries) CASE(protection_of_pinned_pages) CASE(children_stay_ordinary) CASE(child)
     CASE(attributes_in_a_forked_child) CASE(protection_under_stray_reads) CASE(file_mapped_while_others_read)
-    CASE(parent_of) CASE(refused_calls)
+    CASE(successor) CASE(parent_of) CASE(refused_calls)
     return 2;
 }
