@@ -6,7 +6,7 @@
 use crate::document::{Document, require};
 use crate::{FunctionId, Location, Obstacle, Ordinal, SectionKind, SiteId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The decisions for one program.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -41,6 +41,9 @@ pub struct FunctionPlan {
     pub entries: u64,
     /// The accesses that touch a site. Any other access touched only local memory, or hardly ran.
     pub accesses: BTreeMap<Ordinal, AccessPlan>,
+    /// The other accesses that ran often. They touched only stacks, temporaries and small objects.
+    #[serde(default)]
+    pub local_accesses: BTreeSet<Ordinal>,
     /// Every loop that ran.
     pub loops: BTreeMap<Ordinal, LoopPlan>,
     /// Every call that ran, memory intrinsics apart.

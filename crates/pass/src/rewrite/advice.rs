@@ -3,7 +3,7 @@
 use crate::analysis::{access::Access, loops::Loop, loops::Loops, numbering::Numbering};
 use crate::ir::{Block, Value};
 use farside_plan::{CallPlan, FunctionPlan, LoopPlan, Ordinal, Pattern};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 /// What the plan asks for one access.
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +20,7 @@ pub struct Wish {
 /// The plan for one function.
 pub struct Advice {
     wishes: HashMap<(Value, usize), Wish>,
+    local: HashSet<Value>,
     calls: HashMap<Value, CallPlan>,
     loops: HashMap<Block, (Ordinal, LoopPlan)>,
 }
@@ -47,12 +48,18 @@ impl Advice {
             let ordinal = numbering.loop_ordinal(found);
             (found.header, (ordinal, plan.loops.get(&ordinal).cloned().unwrap_or_default()))
         });
-        Self { wishes, calls: calls.collect(), loops: loops.collect() }
+        let local = plan.local_accesses.iter().filter_map(|&ordinal| numbering.instruction(ordinal)).collect();
+        Self { wishes, local, calls: calls.collect(), loops: loops.collect() }
     }
 
     /// What is asked for an access, if it was seen to touch far memory.
     pub fn wish(&self, access: &Access) -> Option<Wish> {
         self.wishes.get(&(access.instruction, access.operand)).copied()
+    }
+
+    /// Whether an access ran often, and never touched far memory.
+    pub fn is_local(&self, access: &Access) -> bool {
+        self.local.contains(&access.instruction)
     }
 
     /// The accesses of these blocks for which the plan asks more than a guard, in order.

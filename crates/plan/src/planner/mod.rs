@@ -25,7 +25,7 @@ use crate::{AccessKind, AccessPlan, CallPlan, FunctionPlan, LoopPlan, Outline, P
 use choice::Choice;
 use nests::Nests;
 use program::{Function, Program};
-use shape::{FarAccess, Shape};
+use shape::{FarAccess, LEAST_MOVES, Shape};
 use sites::{Sites, Tag};
 
 /// A gather in a loop of at most this many trips cannot fill a request to each of many lenders.
@@ -56,6 +56,9 @@ pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
                 insert(&mut planned, access, &choice, number);
             }
         }
+        let often = function.profile.accesses.iter().filter(|(_, access)| access.count as f64 >= LEAST_MOVES);
+        planned.local_accesses = often.map(|(&index, _)| function.outline.accesses[index].ordinal).collect();
+        accesses.iter().for_each(|far| _ = planned.local_accesses.remove(&far.outline.ordinal));
         if !planned.accesses.is_empty() || planned.calls.values().any(|call| call.site.is_some() || call.temporary) {
             plan.functions.insert(function.id, planned);
         }
@@ -139,6 +142,7 @@ fn counts(function: &Function, nests: &Nests, sites: &Sites) -> FunctionPlan {
         symbol: function.outline.symbol.clone(),
         entries: function.profile.entries,
         accesses: Default::default(),
+        local_accesses: Default::default(),
         shares: false,
         loops: loops.filter(|(_, planned)| planned.entries > 0).collect(),
         calls: calls.filter(|(_, planned)| planned.count > 0).collect(),

@@ -7,7 +7,7 @@ use crate::{AccessOutline, AccessProfile, Layout, SiteId};
 use std::collections::BTreeMap;
 
 /// An access that moved less often than this, and copied fewer bytes than that, shows no pattern worth having.
-const LEAST_MOVES: f64 = 256.0;
+pub const LEAST_MOVES: f64 = 256.0;
 const LEAST_BULK_BYTES: f64 = 256.0 * 1024.0;
 /// An access that jumps in this share of its bursts is judged by those alone.
 const JUMPING_SHARE: f64 = 1.0 / 64.0;

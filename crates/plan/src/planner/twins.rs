@@ -118,8 +118,11 @@ fn adopt_nests(
 fn copy_nest(donor: &Body, from: &FunctionPlan, twin: &Body, to: &mut FunctionPlan) {
     let first_group = to.accesses.values().map(|access| access.group.max(access.source_group) + 1).max().unwrap_or(0);
     for (likeness, &index) in &twin.accesses {
-        let model =
-            donor.accesses.get(likeness).and_then(|&model| from.accesses.get(&donor.function.accesses[model].ordinal));
+        let ordinal = |&model: &usize| donor.function.accesses[model].ordinal;
+        if donor.accesses.get(likeness).is_some_and(|model| from.local_accesses.contains(&ordinal(model))) {
+            to.local_accesses.insert(twin.function.accesses[index].ordinal);
+        }
+        let model = donor.accesses.get(likeness).and_then(|model| from.accesses.get(&ordinal(model)));
         if let Some(model) = model {
             let access = &twin.function.accesses[index];
             let [group, source_group] = [model.group, model.source_group].map(|group| first_group + group);

@@ -28,10 +28,11 @@ const SELDOM: u64 = 256;
 /// So much of a mutex is used to lock it.
 const MUTEX_BYTES: u64 = 20;
 
-/// Marks the instructions of these blocks that are not planned to be served in another way.
+/// Marks the instructions of these blocks that are neither local nor planned to be served in another way.
 pub fn mark(blocks: &[Block], advice: &Advice) {
     let is_free = |access: &Access| {
         access.may_be_far()
+            && !advice.is_local(access)
             && advice.wish(access).is_none_or(|wish| matches!(wish.pattern, Pattern::Guard | Pattern::Shared))
     };
     for instruction in blocks.iter().flat_map(|block| block.instructions()) {
