@@ -1,0 +1,55 @@
+# One governor in place of twenty controllers
+
+## The problem
+
+A plan comes from a small input, and is a guess about the large one. Where the guess was wrong, the job fell off a cliff:
+
+| Program, at e79b322 | Tuned | Untuned | All-local |
+|---|---|---|---|
+| GAP `cc` | 27-32 s | 7.8 s | 1.4 s |
+| SQLite, 8% local | 58 s | 23-29 s | 11-14 s |
+| `join`, 8 GiB at 2% local | not done in 90 s | | 13.5 s |
+
+Each earlier cliff had been met with a controller of its own, about twenty in all: one counted a stream's short runs, one a gather's
+wasted hops, one the quarrels between two sections, and so on. Each had its own thresholds, each watched a proxy for time, and none
+could see a failure that it was not written for. Unless another machine is named, the figures here are from 8-core EPYC machines,
+with 4 threads, 4 lenders, 4 GiB of heap and 8% of it local. Runs there vary by 10-20%.
+
+## The design
+
+Measure what we care about, which is **time for each iteration**, and try the alternatives.
+
+- The pass emits both versions of a loop nest. Both count iterations in a register, and either can jump to the other at the
+  header of the outermost loop.
+- A nest has a few *choices*: its version, its use of the shared cache, and for each section whether to use buffers, mapped lines or faults.
+- Threads report iterations, time, and the time that each choice was to blame for: its stalls, and its work in the runtime.
+- Blame decides only **what to try, and how soon**. A trial's measured time decides what stays. So wrong blame delays a good trial or
+  causes a lost one, and lost trials are held to 3% of the nest's time.
+- [`governor`](../crates/governor/src/lib.rs) has no clock and no I/O. `FARSIDE_GOVERNOR=FILE` records a run's reports, and
+  [the tests](../crates/governor/tests/replay.rs) replay such recordings. Two timed tests of tiles that give up became replays.
+
+Three controllers are left: the trials, the length of a slice's batch, and the division of the budget. A fourth small one,
+the length of read-ahead after a fault, has no loop to time.
+
+## What was tried
+
+| Design | Result | Lesson |
+|---|---|---|
+| 1. Try a rival as soon as a section's overhead is a large part of the time, and forget old trials whenever the cost surges | `join` 1.8x, reading 17.9 GB. A healthy gather spends much of its time in the runtime, and each phase of a job looks like a surge. | Overhead alone is no evidence of failure. Credit now grows with the *square* of overhead against the program's own time. |
+| 2. Offer a gather mapped lines as a middle way | Always lost, and expensively: it fetches 2 MiB for 8 bytes | Dropped. Faults map a line whole if it is hot, which covers the case. |
+| 3. Time everything that a nest does | Rivals won against a plan that was still loading a pinned object, and stayed | Time spent on such investments is left out of a period. |
+| 4. The same patience for every nest | `star_join` 25 s → 55 s. Trials cut off the sampled walk of a list before it had paid. | A nest that starts late in a job waits longer, and a trial that leads back to the plan runs longer. |
+| 5. Keep the countdown to the next report in the frame | The program's stores may alias it, so the compiler could not keep it in a register | It lives in a stack slot, which becomes a register. |
+| 6. Let a nest that does without the shared cache give that cache's room to pinned objects | `join` 19.6 s, with 325,000 faults: pins grew until they were evicted | Removed. |
+| 7. Do not drain buffers between OpenMP's chunks | No gain | Reverted (5784322). |
+
+The replay tests found two flaws that no timed run had shown. A mode that kept losing could keep another from ever being tried, and a
+mode's price could grow until a nest that came to need it waited for longer than it had run.
+
+## Wrong guesses
+
+- *The countdown and the second entry to the loop are what slows `join`.* Neither mattered. When the planner stopped assuming that 8% of the
+  heap is local, it marked for the shared cache every access of a nest that *might* need it, including those to small local tables. Those
+  checks cost `join` 12-20% and `bfs` 40-50%. Accesses that ran often in the profile and never touched far memory are now left alone.
+- *A nest's cost is in its iterations.* SQLite's sorter enters and leaves a nest for a few iterations at a time, at about 60 ns a pair.
+  Entering now counts as overhead of the planned version.
