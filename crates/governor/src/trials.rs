@@ -38,13 +38,16 @@ const RETURN_SHARE: f64 = 1.0 / 16.0;
 /// need it urgently waits no longer than that.
 const MOST_PRICE_OF_AGE: f64 = 1.0 / 16.0;
 /// A choice whose overhead is this many times the program's own time earns its rivals credit as fast as time passes.
-/// Below that, credit falls quickly, to this fraction of the overhead: a loop that merely waits for a busy link is first
-/// disturbed after about a second.
+/// Below that, credit falls with the square: a loop that waits for a busy link half of the time is first disturbed after
+/// two seconds.
 const URGENT_OVERHEAD: f64 = 8.0;
 /// The credit for each second of a mode that is likely to be good: one that is nearer the plan's, or of a keen choice.
 const KEEN_RATE: f64 = 1.0 / 4.0;
 /// The same for another version of the loop. Inline checks and lost optimisations do not show up as overhead.
 const IDLE_RATE: f64 = 1.0 / 32.0;
+/// They matter only in a nest that spends at least this share of its time in its own code. Any other is moving data, which
+/// its other version would have to fault on.
+const IDLE_OWN_SHARE: f64 = 0.875;
 /// A mode that costs this many times as much as another is clearly worse, whatever the noise. At the square of this it is
 /// hopeless: its trial ends after a quarter of a period, and counts twice.
 const CLEARLY: f64 = 4.0;
@@ -263,11 +266,10 @@ impl Governor {
             let is_keen = self.choices[candidate.choice].curiosity == Curiosity::Keen;
             let curiosity = match self.choices[candidate.choice].curiosity {
                 _ if is_nearer || is_keen => KEEN_RATE,
-                Curiosity::Idle => IDLE_RATE,
+                Curiosity::Idle if period.own_time >= IDLE_OWN_SHARE * period.time => IDLE_RATE,
                 _ => 0.0,
             };
-            let against_own_time = overhead / (URGENT_OVERHEAD * period.own_time).max(f64::MIN_POSITIVE);
-            let blame = against_own_time.powi(2) + overhead / (URGENT_OVERHEAD * period.time);
+            let blame = (overhead / (URGENT_OVERHEAD * period.own_time).max(f64::MIN_POSITIVE)).powi(2);
             let regret = candidate.last_cost.map_or(0.0, |last_cost| (1.0 - last_cost / usual_cost).max(0.0));
             if candidate.last_cost.is_some_and(|last_cost| CLEARLY * last_cost < usual_cost) {
                 candidate.trials = 0;
