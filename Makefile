@@ -35,7 +35,7 @@ test: build lint userfaultfd browser
 	$(WITH_RUST) cargo test --workspace --no-fail-fast
 	python3 tests/checker/test_judge.py
 	$(WITH_RUST) tests/checker/check short
-	$(WITH_RUST) fuzz/run short
+	$(WITH_RUST) tests/fuzz/run short
 
 soak: build userfaultfd
 	$(WITH_RUST) tests/soak $(SOAK)

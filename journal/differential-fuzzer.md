@@ -2,7 +2,7 @@
 
 Promise 3 says that prefetches, hints and field selection never change a result. The pass and the sections make that
 true between them, by guards, claims and versions, and a hand-written test covers only the conflicts that its author
-thought of. `crates/differential` generates programs, and lets the stock compiler say what is right.
+thought of. `tests/differential` generates programs, and lets the stock compiler say what is right.
 
 ## The programs
 

@@ -146,5 +146,5 @@ Cutting the run without balancing to 30 s does no harm, as no mark applies to it
 
 ## Admission, joins and drains
 
-These are about right answers, so they are tests, in `crates/e2e/tests/fleet.rs`: forty jobs race for the last memory of a cluster, and three
+These are about right answers, so they are tests, in `tests/e2e/tests/fleet.rs`: forty jobs race for the last memory of a cluster, and three
 busy jobs have all their lenders replaced by joins and drains. Neither found a bug.

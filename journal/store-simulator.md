@@ -19,4 +19,4 @@ were [planted](../tests/plants/README.md), and at first the thousand seeds of th
 
 All seven are now caught by the short form.
 
-The wire's decoders (`fuzz/fuzz_targets/wire.rs`) took 10 million coverage-guided inputs without a failure, before the relay's role was added to the handshake. `fuzz/run` now runs them, the readers of plans, profiles and reports, and writes through a real relay, in `make test` and `make soak`. It passes the coverage flags to stable rustc itself, since `cargo fuzz` wants a nightly compiler; so it has overflow checks, but no AddressSanitizer.
+The wire's decoders (`tests/fuzz/fuzz_targets/wire.rs`) took 10 million coverage-guided inputs without a failure, before the relay's role was added to the handshake. `tests/fuzz/run` now runs them, the readers of plans, profiles and reports, and writes through a real relay, in `make test` and `make soak`. It passes the coverage flags to stable rustc itself, since `cargo fuzz` wants a nightly compiler; so it has overflow checks, but no AddressSanitizer.

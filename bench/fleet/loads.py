@@ -1,4 +1,4 @@
-"""Jobs whose load can be set freely, from crates/e2e/examples.
+"""Jobs whose load can be set freely, from tests/e2e/examples.
 
 `readers` read records straight through the store, and `sweepers` read whole lines through the cache, within a budget.
 """

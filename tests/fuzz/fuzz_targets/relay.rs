@@ -4,7 +4,7 @@
 #![no_main]
 
 #[expect(dead_code, reason = "the lender's tests use more of it")]
-#[path = "../../crates/lender/tests/by_hand/client.rs"]
+#[path = "../../../crates/lender/tests/by_hand/client.rs"]
 mod client;
 
 use std::sync::{LazyLock, Mutex};
