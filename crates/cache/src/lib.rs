@@ -45,8 +45,6 @@ mod lanes;
 mod lines;
 mod pager;
 pub mod protocol;
-mod readahead;
-mod recalls;
 mod restrictions;
 mod services;
 mod sharing;

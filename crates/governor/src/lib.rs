@@ -7,6 +7,7 @@
 //! | [`trials`] | which version of a loop runs, and how each of its sections is served | measured time for each iteration |
 //! | [`batch`] | how many iterations a runahead slice covers at once | what became of its last batches |
 //! | [`budget`] | which objects are pinned, and how large buffers may grow | time saved for each byte |
+//! | [`line`](mod@line) | whether a line is served by pages, whole, or by sectors | its faults, and how soon such a choice was undone |
 //! | [`runs`] | how much an unpredicted miss fetches | the last few misses |
 //!
 //! **Invariant:** this crate has no clock, no I/O and no `unsafe`, and touches no memory of the program. Figures go in and
@@ -17,5 +18,6 @@
 pub mod backoff;
 pub mod batch;
 pub mod budget;
+pub mod line;
 pub mod runs;
 pub mod trials;

@@ -11,6 +11,7 @@ use std::ops::{Deref, DerefMut, Range};
 use std::sync::atomic::AtomicBool;
 
 use farside_abi::LINE_BYTES;
+use farside_governor::line::LinePolicy;
 use farside_store::Unreachable;
 
 use crate::address::{FAR_LINES, LINE_PAGES, LineId, PAGE_BYTES, PageSet, page_range};
@@ -19,8 +20,6 @@ use crate::budget::{Budget, Frame};
 use crate::lanes::Ticket;
 use crate::lines::fork_clock::ForkClock;
 use crate::protocol::{Backing, Effect, Event, Intent, Line, State};
-use crate::readahead::{Churn, Heat};
-use crate::recalls::Recalls;
 use crate::restrictions::Restrictions;
 use crate::stats::{Counter, Counters};
 use crate::sys::{self, Guard, Lock, SetOnce, Userfault, ZeroedArray};
@@ -65,9 +64,6 @@ pub(crate) struct Record {
     pub was_retired: bool,
     /// When it was last mapped whole, it was evicted although it was held: the tiles want more than there is.
     pub was_evicted_in_use: bool,
-    /// Its faults have turned a drain away since it was last fetched whole. Those stores were made in place, by faults
-    /// that turn the next drain away, and so on for as long as the line stays in pages.
-    pub is_contested: bool,
     /// While it has any, its dirty pages stay mapped.
     pub wires: u32,
     /// It would not move out when that was last tried.
@@ -77,9 +73,7 @@ pub(crate) struct Record {
     filled_at: u64,
     pub mapped_at: u64,
     pub invalidated_until: u64,
-    pub heat: Heat,
-    pub churn: Churn,
-    pub recalls: Recalls,
+    pub policy: LinePolicy,
 }
 
 type Chunk = [Lock<Record>; CHUNK_LINES];

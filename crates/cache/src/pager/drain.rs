@@ -27,8 +27,6 @@ impl Pager {
                         begun.push(line.id);
                         continue;
                     }
-                    line.is_contested |=
-                        line.waiters > 0 || matches!(line.state(), State::DirtyPages | State::WritingPages);
                     is_stale = line.state() == State::Absent && line.machine().backing == Backing::Stale;
                 }
                 begun.iter().for_each(|&id| records.line(id).must(Event::EndDrain));

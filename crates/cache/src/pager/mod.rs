@@ -173,7 +173,7 @@ impl Pager {
         }
         let (place, into) = (line.place(), ptr::slice_from_raw_parts_mut(frame.start() as *mut u8, LINE_BYTES));
         let op = Op::Read { offset: place.offset, into };
-        (line.is_prefetched, line.is_contested) = (class == Class::Prefetch, false);
+        line.is_prefetched = class == Class::Prefetch;
         let lines = self.lines;
         let purpose = Purpose::read(move |ticket| fetched(lines, id, frame, intent, ticket));
         // SAFETY: the frame belongs to the request until it completes.

@@ -115,7 +115,7 @@ impl Sharing {
         while wait.waited_ns() < MOST_WAIT_NS {
             let Some(line) = self.lines.line_at(address) else { break };
             let (id, machine, is_wanted) = (line.id, line.machine(), line.waiters > 0);
-            let is_taken = line.holds > 0 || line.is_prefetched || line.recalls.is_contested(sys::now_ns());
+            let is_taken = line.holds > 0 || line.is_prefetched || !line.policy.may_share(sys::now_ns());
             if is_taken || line.pages().mapped.contains(address % LINE_BYTES / PAGE_BYTES) {
                 break;
             }
@@ -194,7 +194,7 @@ impl Sharing {
     fn begin_recall(&self, id: LineId) -> Option<u32> {
         let mut line = self.lines.line(id);
         if line.fire(Event::Recall) {
-            line.recalls.note(sys::now_ns());
+            line.policy.note_recall(sys::now_ns());
         }
         (line.state() == State::Recalling).then_some(line.machine().epoch)
     }

@@ -6,12 +6,10 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64, AtomicUsize};
 
-use crate::sys::{self, Zeroable, ZeroedArray};
+use crate::sys::{Zeroable, ZeroedArray};
 
 /// Object ids are less than this. At a line each, that many objects are 2 TiB.
 pub(crate) const MAX_OBJECTS: usize = 1 << 20;
-/// How long an object counts as being gathered after it was last said to be.
-const GATHERED_NS: u64 = 1_000_000_000;
 
 /// What an object is to be.
 #[derive(Clone, Copy, Debug)]
@@ -48,7 +46,6 @@ struct Entry {
     site: AtomicPtr<&'static str>,
     density: AtomicU32,
     is_pinned: AtomicBool,
-    gathered_until_ns: AtomicU64,
 }
 
 // SAFETY: zero, null and false.
@@ -125,26 +122,9 @@ impl Object {
         self.entry.is_pinned.load(SeqCst)
     }
 
-    /// Says that a loop is gathering from it. For a while, frequent faults then bring none of its lines in whole.
-    ///
-    /// A gather plans to use mapped lines in place, and faults on those that leave before it gets there. If that mapped
-    /// them again it would plan on them again, and they would push each other out for ever.
-    pub fn note_gather(self) {
-        // Every thread reads this line of memory, so it is seldom written.
-        let until_ns = sys::now_ns() + GATHERED_NS;
-        if self.entry.gathered_until_ns.load(Relaxed) + GATHERED_NS / 16 < until_ns {
-            self.entry.gathered_until_ns.store(until_ns, Relaxed);
-        }
-    }
-
-    pub(crate) fn is_gathered(self) -> bool {
-        sys::now_ns() < self.entry.gathered_until_ns.load(Relaxed)
-    }
-
     pub(crate) fn describe(self, site: &'static &'static str, density: f32) {
         self.entry.site.store(std::ptr::from_ref(site).cast_mut(), SeqCst);
         self.entry.density.store(density.to_bits(), Relaxed);
-        self.entry.gathered_until_ns.store(0, Relaxed);
         self.set_pinned(false);
     }
 

@@ -139,7 +139,6 @@ impl Frame {
         PINNED.expire(job.cache, now);
         let gathered = self.claims.iter().filter(|claim| self.sections[claim.section].spec.kind == Kind::Gather);
         for (section, object) in gathered.map(|claim| (claim.section, claim.object)).collect::<Vec<_>>() {
-            object.note_gather();
             if !object.is_pinned() && self.sections[section].pin(job, object) {
                 self.clear(section);
             }

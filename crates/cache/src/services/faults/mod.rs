@@ -3,6 +3,8 @@
 //! Each handler thread serves one fault at a time on its own lane, and there are more handlers than cores, so the
 //! faults of several threads overlap. A handler wakes the thread first, and only then reads ahead and cleans.
 
+mod readahead;
+
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
@@ -10,8 +12,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
+use farside_governor::line::Progress;
 use farside_store::{Class, Op};
 
+use self::readahead::{Direction, MAX_RUN_PAGES};
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, page_range};
 use crate::budget::Budget;
 use crate::budget::queue::Need;
@@ -21,12 +25,10 @@ use crate::lanes::{Lanes, MAX_HANDLERS};
 use crate::lines::{LineGuard, Lines};
 use crate::pager::{Ahead, Cause, Pager, Waiter};
 use crate::protocol::{Backing, Event, Intent, State};
-use crate::readahead::{self, Direction, MAX_RUN_PAGES};
 use crate::sharing::Sharing;
 use crate::space::AddressSpace;
 use crate::stats::{Counter, Counters};
 use crate::sys::{self, Fault, Userfault};
-use crate::table::object::Object;
 use crate::table::{Home, Table};
 
 /// The most lines that a stream gets for one fault.
@@ -38,7 +40,7 @@ const PUMP_NS: u64 = 5_000_000;
 
 /// What the handler threads share.
 pub(crate) struct Faults {
-    /// Faults that were served with less than a line: the clock of [`Heat`].
+    /// Faults that were served with less than a line: the clock of lines' heat.
     page_faults: AtomicU64,
     cores: usize,
     config: &'static Config,
@@ -75,9 +77,9 @@ impl Faults {
         }
     }
 
-    /// What has been fetched in order to be mapped: the clock by which lines age.
-    fn mapped_fetch_bytes(&self) -> u64 {
-        self.counters.get(Counter::FaultBytes) + self.counters.get(Counter::LineBytes)
+    fn progress(&self) -> Progress {
+        let fetched_bytes = self.counters.get(Counter::FaultBytes) + self.counters.get(Counter::LineBytes);
+        Progress { fetched_bytes, capacity_bytes: self.budget.capacity_bytes() as u64 }
     }
 }
 
@@ -228,18 +230,15 @@ impl Handler {
         {
             return true;
         }
-        let (fetched_bytes, capacity_bytes) = (faults.mapped_fetch_bytes(), faults.budget.capacity_bytes());
+        let (job, frames) = (faults.progress(), faults.budget.capacity_bytes() / LINE_BYTES);
         let is_stream = access.stream(0).is_some();
-        let is_fought_over = line.is_contested || line.recalls.is_contested(sys::now_ns());
         let is_wanted = is_stream
             || line.holds > 0 && !line.was_evicted_in_use
             || line.is_pinned()
-            || is_first_look
-                && (is_fought_over || !faults.table.object(line.place().object).is_gathered())
-                && line.heat.is_hot_after(faults.page_faults.fetch_add(1, Relaxed), capacity_bytes / LINE_BYTES);
-        let is_due = line.pages().mapped.bytes() / PAGE_BYTES >= line.churn.pages_due(fetched_bytes, capacity_bytes);
+            || is_first_look && line.policy.is_hot_after(faults.page_faults.fetch_add(1, Relaxed), frames);
+        let is_due = line.policy.may_fetch_whole(line.pages().mapped.bytes() / PAGE_BYTES, job);
         if is_wanted && is_due && !is_stream {
-            line.churn.note_fetch(fetched_bytes, capacity_bytes);
+            line.policy.note_whole_fetch(job);
         }
         is_wanted && is_due
     }
@@ -284,9 +283,9 @@ impl Handler {
     fn read_ahead(&self, access: &Access, direction: Direction) {
         let faults = self.faults;
         let object = faults.table.object_at(access.line.start());
-        // A tile does its own reading ahead; and a gather's faults fall near the edge of a line by chance.
+        // A tile does its own reading ahead.
         let is_held = faults.lines.line_at(access.line.start()).is_some_and(|line| line.holds > 0);
-        if !faults.config.prefetch || is_held || object.is_some_and(Object::is_gathered) && access.stream(0).is_none() {
+        if !faults.config.prefetch || is_held {
             return;
         }
         let walk = |sign: isize| {
