@@ -19,8 +19,8 @@
 //! - Bytes are writable only in a dirty state, and a dirty state is left only by *moving* them out of the program's
 //!   reach. What is then sent cannot change, and nothing maps the line again before both lenders have it.
 //! - The exception is a line that is mapped clean: the kernel moves it in writable, and only then protects it. A thread
-//!   may write in between, or pin a page for a device that writes at any later time. So a clean line is believed only
-//!   when it has been moved out again, which no pinned page can be, and its fingerprint has not changed.
+//!   may write in between, or hand a page to a device that writes at any later time. So a clean line is believed only
+//!   when it has been moved out again, which no such page can be, and its fingerprint has not changed.
 //! - A drain writes straight to the lenders. It drops every local copy, and none is made until the drain has completed.
 //! - Pages are fetched without a state of their own, so that faults in one line overlap. They are mapped only if the
 //!   line's *epoch* has stood since before the fetch, and it moves whenever the lenders' bytes may start to change.
@@ -160,9 +160,9 @@ pub enum Effect {
     CopyIn(Intent),
     /// Make the line, or the pages in question, writable.
     Unprotect,
-    /// Move the dirty bytes into a frame. It fails while a device has them pinned, and then nothing has happened.
+    /// Move the dirty bytes into a frame. It fails while a device holds them, and then nothing has happened.
     MoveOutDirty,
-    /// Move the clean line into a frame. If it is pinned or its fingerprint has changed, put it back, fail, and turn
+    /// Move the clean line into a frame. If a device holds it or its fingerprint has changed, put it back, fail, and turn
     /// the event into a `Write`.
     MoveOutClean,
     /// Unmap whatever is mapped.

@@ -49,7 +49,7 @@ pub struct Stats {
 /// How the budget is divided at one moment.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
-    /// Lines of objects that are kept.
+    /// Lines of pinned objects.
     pub pinned_bytes: usize,
     /// Other whole lines: mapped, staged or in flight.
     pub mapped_bytes: usize,

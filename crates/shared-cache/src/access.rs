@@ -134,7 +134,7 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
             let mut is_stored = unsafe { self.try_store(address, from) };
             while !is_stored {
                 let Some(found) = self.sectors.find_or_add(&self.lines, address) else {
-                    // SAFETY: likewise.
+                    // SAFETY: passed on to the caller.
                     unsafe { copy_in_place(from.as_ptr(), address as *mut u8, from.len()) };
                     break;
                 };

@@ -19,7 +19,7 @@ const LAPSED_NS: u64 = 100_000_000;
 /// The newest ordinary lines are spared for this long at the cost of all others: faults must have some room,
 /// however greedy the hints are.
 const FLOOR_NS: u64 = 50_000_000;
-/// Nothing announces that a page is no longer pinned. A stuck line is tried again this often, and sooner when there is
+/// Nothing announces that a device has let go of a page. A stuck line is tried again this often, and sooner when there is
 /// no other.
 const RETRY_NS: u64 = 1_000_000_000;
 const MAX_FLOOR_BYTES: usize = 8 * LINE_BYTES;
@@ -35,7 +35,7 @@ pub(crate) enum Rank {
     Split,
     /// Prefetched, and not used yet.
     Prefetched,
-    /// The same, and a loop is still on its way there.
+    /// Prefetched and unused, but a loop has reserved it.
     Reserved,
     /// Part of a pinned object.
     Pinned,
@@ -71,13 +71,13 @@ const RANKS: usize = Rank::ALL.len();
 pub(crate) enum Need {
     /// A thread cannot go on without it: anything.
     Demand,
-    /// A prefetch: nothing that is kept, in use, or not used yet.
+    /// A prefetch: nothing that is pinned, in use, or not used yet.
     Prefetch,
     /// Nobody needs it yet: as for a prefetch, but spares are left as they are.
     Cleaning,
 }
 
-/// A line's place in the queues.
+/// Where a line is in the eviction queues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct QueueEntry {
     pub rank: Rank,
@@ -210,13 +210,13 @@ mod tests {
     }
 
     #[test]
-    fn an_old_hold_yields_to_a_resident() {
+    fn an_old_hold_yields_to_a_pinned_object() {
         assert_eq!(victim(&[Rank::Pinned, Rank::Held], Need::Demand, LAPSED_NS), Some(Rank::Held));
         assert_eq!(victim(&[Rank::Pinned, Rank::Held], Need::Prefetch, LAPSED_NS), None);
     }
 
     #[test]
-    fn faults_keep_a_little_room_from_kept_lines_while_they_use_it() {
+    fn faults_keep_a_little_room_from_pinned_lines_while_they_use_it() {
         let ranks = [Rank::Pinned, Rank::Split];
         assert_eq!(victim(&ranks, Need::Demand, SOON_NS), Some(Rank::Pinned));
         assert_eq!(victim(&ranks, Need::Demand, FLOOR_NS), Some(Rank::Split));

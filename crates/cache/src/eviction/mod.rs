@@ -81,7 +81,8 @@ impl Evictor {
     }
 
     /// Evicts lines for `bytes` of ordinary memory that the caller is about to take for metadata, so that it need not
-    /// wait for the next measure to be counted. The caller holds no lock of the cache's but, once watching, the space's.
+    /// wait for the next measure to be counted. The caller holds no lock of the cache's but, after pass-through, the layout's
+    /// and the space's.
     pub fn expect_metadata(&'static self, bytes: usize) {
         let expected_bytes = &self.expected_bytes;
         expected_bytes.fetch_add(bytes, Relaxed);
@@ -92,7 +93,7 @@ impl Evictor {
     }
 
     /// Evicts split lines until there may be one more, with its page table. If the oldest cannot be evicted, as when a device
-    /// has pinned it, the fault goes ahead all the same, and the next one tries another line.
+    /// holds it, the fault goes ahead all the same, and the next one tries another line.
     pub(crate) fn make_room_to_split(&'static self) {
         let mut wait = SpinWait::default();
         while let Some(victim) = self.budget.surplus_split_line(most_split_lines(self.config.budget_bytes)) {

@@ -133,7 +133,7 @@ impl LineGuard<'_> {
         unsafe { sys::drop_pages(&self.id.range()) };
     }
 
-    /// Whether none of these dirty pages is pinned. They are moved out and back again to find out.
+    /// Whether no device holds any of these dirty pages. They are moved out and back again to find out.
     pub fn would_move(&mut self, pages: PageSet) -> bool {
         let began_at = self.lines.forks.now();
         // A move also fails if a stray read has mapped zeros in the empty frame, and the failure clears those away.

@@ -1,5 +1,5 @@
 //! Each line's locked record, and the one place where [`protocol`](crate::protocol)'s effects are carried out.
-//! Nothing here waits, allocates budget or uses the network.
+//! Nothing here waits for memory or uses the network.
 
 mod effects;
 pub mod fork_clock;
@@ -42,21 +42,22 @@ pub(crate) struct Record {
     place: Option<Place>,
     queue_entry: Option<QueueEntry>,
     pages: Option<Box<Pages>>,
-    /// Of its bytes, while it is clean or staged. A clean line always has one.
+    /// A checksum of its bytes, while it is clean or staged. A clean line always has one.
     fingerprint: Option<u64>,
     /// Its bytes, while it is staged or being written back.
     pub frame: Option<Frame>,
-    /// Its latest fetch or write-back.
+    /// The ticket of its latest fetch or write-back.
     pub ticket: Ticket,
     /// How many requests of its write-back are in flight.
     pub writes: u32,
-    /// Why one of them failed.
+    /// Why one of those requests failed.
     pub failure: Option<Box<Unreachable>>,
+    /// Loops that are using it, and loops that are on their way to it.
     pub holds: u32,
     pub reservations: u32,
     /// Threads that are waiting to map some of it. It takes no drain meanwhile, or they might wait for ever.
     pub waiters: u32,
-    /// Those of them that want all of it.
+    /// Those waiters that want the whole line.
     pub whole_waiters: u32,
     /// It was prefetched, and has not been used since.
     pub is_prefetched: bool,
@@ -64,7 +65,7 @@ pub(crate) struct Record {
     pub was_retired: bool,
     /// When it was last mapped whole, it was evicted although it was held: the tiles want more than there is.
     pub was_evicted_in_use: bool,
-    /// While it has any, its dirty pages stay mapped.
+    /// While it has [wires](references::Wire), its dirty pages stay mapped.
     pub wires: u32,
     /// It would not move out when that was last tried.
     pub is_stuck: bool,
@@ -73,6 +74,7 @@ pub(crate) struct Record {
     filled_at: u64,
     pub mapped_at: u64,
     pub invalidated_until: u64,
+    /// What decides whether it is served by pages, whole or by sectors.
     pub policy: LinePolicy,
 }
 

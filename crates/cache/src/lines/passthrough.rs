@@ -2,8 +2,8 @@
 //!
 //! A fault of ours costs two wake-ups more than the kernel's. So at first the kernel fills missing pages itself, and
 //! every committed line simply counts as dirty and is charged in full, touched or not. A job that never outgrows its
-//! budget runs like a local one. The first shortage, or the first sync, starts the *watch*, for good: from then on
-//! missing pages are ours, and lines that were never touched are known as zeros.
+//! budget runs like a local one. The first shortage, or the first sync, ends this *pass-through* for good: from then on
+//! we intercept faults on missing pages, and lines that were never touched are known as zeros.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -22,7 +22,7 @@ impl Lines {
         self.intercepting.load(Acquire)
     }
 
-    /// Charges lines that are about to be committed and left to the kernel. If they do not fit it starts the watch,
+    /// Charges lines that are about to be committed and left to the kernel. If they do not fit it ends pass-through,
     /// and returns false.
     pub(crate) fn charge_passthrough(&self, layout: &Layout, bytes: usize) -> bool {
         if self.is_intercepting() {
@@ -47,7 +47,7 @@ impl Lines {
         }
     }
 
-    /// Starts the watch, unless it has started. The caller holds the layout, so no line is committed or freed meanwhile.
+    /// Ends pass-through, unless it has ended. The caller holds the layout, so no line is committed or freed meanwhile.
     pub(crate) fn start_intercepting(&self, _layout: &Layout) {
         if self.is_intercepting() {
             return;
@@ -58,7 +58,7 @@ impl Lines {
             if is_untouched(id) {
                 untouched.push(id);
             } else {
-                // A mapped line has no holes. If this fails, their faults mend them one by one.
+                // A mapped line has no holes. If this fails, their faults fill them one by one.
                 let _ = sys::populate(&id.range());
             }
         }

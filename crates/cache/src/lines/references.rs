@@ -2,7 +2,7 @@
 //!
 //! | The kernel | Example | The cache |
 //! |---|---|---|
-//! | pins the page | `O_DIRECT`, an `io_uring` buffer | finds that the page will not move, so its line stays |
+//! | holds the page for a device (`pin_user_pages`) | `O_DIRECT`, an `io_uring` buffer | finds that the page will not move, so its line stays |
 //! | only counts a reference | `MSG_ZEROCOPY`, `vmsplice` | cannot see that. Once [told](Lines::expect_references), it reuses no page |
 //! | keeps the address | a robust or priority-inheritance mutex | keeps the page writable while it has a [`Wire`] |
 
@@ -31,7 +31,7 @@ impl Drop for Wire {
 }
 
 impl LineGuard<'_> {
-    /// The clean pages of a split line are normally just dropped, pinned or not. With devices about they must prove that
+    /// The clean pages of a split line are normally just dropped, even if a device holds them. With devices about they must prove that
     /// they can move, as dirty ones do.
     pub(crate) fn dirty_pages_that_devices_may_read(&mut self) {
         if matches!(self.state(), State::CleanPages | State::DirtyPages) && self.lines.has_devices.load(SeqCst) {
@@ -66,7 +66,7 @@ impl Lines {
         self.budget.stop_recycling();
     }
 
-    /// From now on a device may also pin clean pages, and expect to read there what the program writes later.
+    /// From now on a device may also hold clean pages, and expect to read there what the program writes later.
     pub fn expect_devices(&self) {
         self.expect_references();
         self.has_devices.store(true, SeqCst);

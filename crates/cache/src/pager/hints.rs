@@ -9,7 +9,7 @@ use crate::address::LineId;
 use crate::budget::queue::Rank;
 use crate::lanes::Lane;
 use crate::lines::{LineGuard, Lines};
-use crate::pager::{Ahead, Cause, Pager};
+use crate::pager::{Cause, Pager, Prefetch};
 use crate::protocol::{Backing, Intent, State};
 use crate::stats::Counter;
 use crate::sys::SignalMask;
@@ -51,7 +51,7 @@ impl Pager {
     pub fn prefetch(&self, line: usize, intent: Intent) -> bool {
         let Some(id) = LineId::of(line).filter(|_| self.config.prefetch) else { return false };
         let _mask = SignalMask::block();
-        let started = self.fetch_ahead(id, intent, Cause::Hint) == Ahead::Started;
+        let started = self.prefetch_line(id, intent, Cause::Hint) == Prefetch::Started;
         if started {
             self.evictor.clean_ahead();
         }

@@ -32,9 +32,9 @@ pub(crate) enum Cause {
     Fault,
 }
 
-/// What became of a wish to fetch a line ahead.
+/// The outcome of a prefetch of a line.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Ahead {
+pub(crate) enum Prefetch {
     Started,
     /// It is local, or zeros, or something is in flight for it.
     Needless,
@@ -86,7 +86,7 @@ impl Pager {
     }
 
     /// Maps a line whole, however long that takes. Returns false if it is not committed, or if it has to stay split
-    /// because a device has pinned a dirty page.
+    /// because a device holds a dirty page.
     pub(crate) fn map_whole(&self, id: LineId, intent: Intent, cause: Cause) -> bool {
         let (mut waiter, mut wait) = (None, SpinWait::default());
         loop {
@@ -128,16 +128,16 @@ impl Pager {
     }
 
     /// Starts to fetch a line that nobody needs yet.
-    pub(crate) fn fetch_ahead(&self, id: LineId, intent: Intent, cause: Cause) -> Ahead {
-        let Some(mut line) = self.lines.line_at(id.start()) else { return Ahead::Needless };
+    pub(crate) fn prefetch_line(&self, id: LineId, intent: Intent, cause: Cause) -> Prefetch {
+        let Some(mut line) = self.lines.line_at(id.start()) else { return Prefetch::Needless };
         match line.state() {
             State::Staged | State::Clean | State::Dirty => {
                 line.is_prefetched = line.state() == State::Staged;
                 line.touch();
-                return Ahead::Needless;
+                return Prefetch::Needless;
             }
             State::Absent | State::CleanPages | State::DirtyPages if line.machine().may_fetch_pages() => {}
-            _ => return Ahead::Needless,
+            _ => return Prefetch::Needless,
         }
         let (is_pinned, state) = (line.is_pinned(), line.state());
         drop(line);
@@ -145,14 +145,14 @@ impl Pager {
             self.evictor.evict(id, |line| line.state() == state && line.waiters == 0);
         }
         if state == State::DirtyPages {
-            return Ahead::Needless;
+            return Prefetch::Needless;
         }
         // A pinned object's lines will stay anyway, so they may come all at once.
         if !is_pinned && !self.has_room_ahead() {
-            return Ahead::Declined;
+            return Prefetch::Declined;
         }
-        let Some(frame) = self.evictor.take_frame(Need::Prefetch) else { return Ahead::Declined };
-        if self.fetch(id, frame, Class::Prefetch, intent, cause) { Ahead::Started } else { Ahead::Needless }
+        let Some(frame) = self.evictor.take_frame(Need::Prefetch) else { return Prefetch::Declined };
+        if self.fetch(id, frame, Class::Prefetch, intent, cause) { Prefetch::Started } else { Prefetch::Needless }
     }
 
     /// A third of the budget may be on its way. A thread that has a few lines of that gets more only while as many are left

@@ -1,7 +1,8 @@
 //! Reading and unmapping pages that the program has protected against writing.
 //!
-//! Writable pages leave only by a move, which tells us that no device has them pinned. A page is tested for pins as it is
-//! frozen, and cannot be pinned for writing afterwards. So if it had none, it is safe to copy, and then to drop.
+//! Writable pages leave only by a move, which tells us that no device holds them. A page is tested for that as it is
+//! *frozen*, that is, stops being writable, and no device can take it for writing afterwards. So if none held it then, it is
+//! safe to copy, and then to drop.
 
 use std::fs::File;
 use std::ops::Range;
@@ -24,7 +25,7 @@ pub(crate) struct Frozen<'a> {
     pub pages: PageSet,
     /// Those of them that cannot be read either.
     pub hidden: PageSet,
-    /// Whether one of them was pinned. The line then stays.
+    /// Whether a device holds one of them. The line then stays.
     pub is_device_held: bool,
     _ranges: Option<SharedGuard<'a, Ranges>>,
 }

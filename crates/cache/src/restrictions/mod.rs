@@ -43,7 +43,7 @@ pub struct Attributes {
     pub is_locked: bool,
     /// Another mapping has taken its place: a file's, or shared memory.
     pub is_overlaid: bool,
-    /// It was pinned when it stopped being writable, so a device may still write to it, and a copy would not do.
+    /// A device held it when it stopped being writable, and may still write to it, and a copy would not do.
     pub(crate) is_device_held: bool,
 }
 

@@ -19,7 +19,7 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// Ticks before a lane that is only reading counts as untended. Its own thread would rather receive the bytes itself,
 /// into its own processor self.
 const READ_TICKS: u32 = 8;
-/// Sockets are measured at one system call each, and so many a tick on average.
+/// Sockets are measured at one system call each, and this many a tick on average.
 const SOCKETS_PER_TICK: usize = 128;
 
 /// Returns once the process has been measured, and so the budget has a capacity.
@@ -83,7 +83,7 @@ impl Janitor {
         self.tend_lanes();
         if self.period_start.elapsed() >= PERIOD {
             self.period_start = Instant::now();
-            // Before the watch, untouched lines make every measure too low.
+            // During pass-through, untouched lines make every measure too low.
             if self.lines.is_intercepting() {
                 self.other.begin_period();
             }

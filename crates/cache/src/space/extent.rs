@@ -20,7 +20,7 @@ pub(crate) struct Extent {
     /// Counted from the object's first line.
     pub lines: Range<usize>,
     pub slabs: Vec<Slab>,
-    /// So many slabs in a row are each on another pair of lenders.
+    /// This many slabs in a row are each on another pair of lenders.
     pairs: usize,
     pub committed_lines: usize,
     /// The lines whose place still holds what they had before they were decommitted.

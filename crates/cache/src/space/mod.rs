@@ -259,7 +259,7 @@ impl AddressSpace {
             // SAFETY: the line is vacant, and stays so while the strays are locked.
             unsafe { sys::drop_pages(&oldest.range()) };
         }
-        // SAFETY: likewise; and committing the line will unmap the page.
+        // SAFETY: the line is vacant while the strays are locked, and committing the line will unmap the page.
         unsafe { self.lines.userfault.map_zeros(id.start() + page * PAGE_BYTES) };
     }
 
@@ -306,7 +306,7 @@ impl AddressSpace {
         if fits { Ok(()) } else { Err(AllocError::NoLocalMemory(budget_bytes)) }
     }
 
-    /// Makes sure that lines have records, after making room for the new ones. Before the watch its margin covers them.
+    /// Makes sure that lines have records, after making room for the new ones. During pass-through a margin covers them.
     fn prepare_records(&self, layout: &Layout, lines: impl IntoIterator<Item = LineId>) {
         for id in lines {
             self.lines.prepare(layout, id, |bytes| {

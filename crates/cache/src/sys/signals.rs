@@ -98,7 +98,7 @@ pub(crate) fn is_own_thread() -> bool {
     IS_OWN.get()
 }
 
-/// The same for a lock that readers share.
+/// A reader-writer lock whose holders have their signals blocked.
 #[derive(Default)]
 pub(crate) struct SharedLock<T>(RwLock<T>);
 

@@ -30,7 +30,7 @@ const MOVE_ALLOW_SOURCE_HOLES: u64 = 2;
 const PROTECT: u64 = 1;
 const UNPROTECT_DONTWAKE: u64 = 2;
 
-/// How often a move that makes no progress is tried again before its pages count as pinned.
+/// How often a move that makes no progress is tried again before its pages count as held by a device.
 const MOVE_ATTEMPTS: u32 = 100;
 
 /// A userfaultfd. An operation that must succeed for reads to be right ends the process if it does not.
@@ -120,7 +120,7 @@ impl Userfault {
         unsafe { self.request(UFFDIO_REGISTER, &mut argument) }
     }
 
-    /// Moves the pages of `from` to `to`. If one will not move, as when it is pinned for a device, the error is the
+    /// Moves the pages of `from` to `to`. If one will not move, as when a device holds it, the error is the
     /// number of bytes that did.
     ///
     /// # Safety

@@ -23,7 +23,7 @@ use crate::config::Config;
 use crate::eviction::Evictor;
 use crate::lanes::{Lanes, MAX_HANDLERS};
 use crate::lines::{LineGuard, Lines};
-use crate::pager::{Ahead, Cause, Pager, Waiter};
+use crate::pager::{Cause, Pager, Prefetch, Waiter};
 use crate::protocol::{Backing, Event, Intent, State};
 use crate::sharing::Sharing;
 use crate::space::AddressSpace;
@@ -132,7 +132,7 @@ impl Handler {
         let sampled = farside_sampler::serve_fault(fault.thread_id);
         let stall = faults.counters.stall();
         faults.counters.add(Counter::Faults, 1);
-        // The first faults may come while the watch is still sorting touched lines from untouched ones.
+        // The first faults may come while `start_intercepting` is still sorting touched lines from untouched ones.
         let mut wait = SpinWait::default();
         while !faults.lines.is_intercepting() {
             wait.pause();
@@ -298,7 +298,7 @@ impl Handler {
             walk(-1).take(share).take_while(|line| faults.table.home(line.start()) == Home::Mapped).count().max(1);
         let requested = walk(1)
             .take(2 * window - 1)
-            .take_while(|&line| faults.pager.fetch_ahead(line, access.intent, Cause::Fault) != Ahead::Declined)
+            .take_while(|&line| faults.pager.prefetch_line(line, access.intent, Cause::Fault) != Prefetch::Declined)
             .count();
         for id in walk(1).take(requested.min(window - 1)) {
             let Some((machine, ticket)) = faults.lines.line_at(id.start()).map(|line| (line.machine(), line.ticket))

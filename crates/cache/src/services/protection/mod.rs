@@ -39,7 +39,7 @@ pub enum Change<'a> {
     Overlay(c_int, &'a dyn Fn() -> Result<(), c_int>),
     /// Makes the pages plain, and keeps their bytes. Overlaid ones become zeros.
     Reset,
-    /// The same for pages whose bytes are dead.
+    /// Makes pages plain whose bytes are dead.
     Free,
 }
 
@@ -181,7 +181,7 @@ impl Protection {
         lines.filter(|id| self.table.object_at(id.start()).is_some())
     }
 
-    /// Cedes the lines that a step needs to stay local. Returns the parts that it freezes while they are pinned.
+    /// Cedes the lines that a step needs to stay local. Returns the parts that it freezes while a device holds them.
     fn prepare(&self, step: &Step, change: Change) -> Result<Vec<Range<usize>>, c_int> {
         if step.new.stays_local() {
             return self.cede(&step.range, change).map(|()| Vec::new());
@@ -193,7 +193,7 @@ impl Protection {
         Ok(parts.filter(|part| self.is_device_held(part)).collect())
     }
 
-    /// Whether a device has pinned a page in this part of a line.
+    /// Whether a device holds a page in this part of a line.
     fn is_device_held(&self, part: &Range<usize>) -> bool {
         // The test takes pages away for a moment, and the kernel must not fill the gap with zeros.
         if !self.lines.is_intercepting() {
