@@ -79,6 +79,10 @@ impl SectorBytes {
     #[inline(always)]
     pub fn read(&self, offset: usize, into: &mut [u8]) {
         let bytes = into.len();
+        if (offset | bytes).is_multiple_of(WORD_BYTES) {
+            let words = into.as_chunks_mut().0.iter_mut().zip(&self.0[offset / WORD_BYTES..]);
+            return words.for_each(|(into, word)| *into = word.load(Relaxed).to_le_bytes());
+        }
         if bytes <= WORD_BYTES {
             return copy_short(&self.load(offset, bytes).to_le_bytes()[..bytes], into);
         }
@@ -90,6 +94,10 @@ impl SectorBytes {
     /// Copies bytes in. The caller holds the way's lock, so no other store races with this one.
     #[inline(always)]
     pub(crate) fn write(&self, offset: usize, from: &[u8]) {
+        if (offset | from.len()).is_multiple_of(WORD_BYTES) {
+            let words = from.as_chunks().0.iter().zip(&self.0[offset / WORD_BYTES..]);
+            return words.for_each(|(&from, word)| word.store(u64::from_le_bytes(from), Relaxed));
+        }
         let mut word = [0; WORD_BYTES];
         if from.len() <= WORD_BYTES {
             copy_short(from, &mut word[..from.len()]);
