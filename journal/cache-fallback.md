@@ -16,7 +16,7 @@ of whatever stream led there, in either direction:
 - With too many streams for the budget, their history is evicted, and they fall back to runs by themselves.
 - A line also comes whole when it draws so large a share of all faults that every line as hot fits in half the budget. A
   plain count would be wrong: under random reads of 4 GiB in 300 MiB, every line collects about 35 pages before it leaves.
-- A line that has come straight back three times is served by pages again, until more and more of them are in use. This was
+- A line that has come straight back three times [is served by pages again](cache-structure.md#one-policy-for-a-line), until more and more of them are in use. This was
   added after a hang: 512 cursors in nine lines need 2 MiB of pages, but with room for eight lines the missing one draws all
   the faults, counts as hot, and pushes out the next.
 
