@@ -2,6 +2,7 @@
 # make demo      the nightly jobs on a local cluster, with their slowdowns
 # make test      formatting, lints and every test
 # make soak      the long checks; SOAK='--shard 3/8' does one machine's share, and SOAK='checker fuzz' some parts
+# make regress   compares the corpus with its records; REGRESS='--quick' for counts alone, REGRESS='--record join' to rewrite one
 # make bench     measures, and writes docs/performance.md (hours; 16 cores, 32 GiB); BENCH='headline --runs 3' does a part
 # make install   the tools, under PREFIX; `make uninstall` removes them
 #
@@ -17,7 +18,7 @@ COMPLETIONS = $(DESTDIR)$(PREFIX)/share/bash-completion/completions/farside
 # Runs a command with a rustc whose LLVM the pass can read.
 WITH_RUST = scripts/with-rust
 
-.PHONY: build demo test lint soak bench install uninstall clean prerequisites browser userfaultfd
+.PHONY: build demo test lint soak regress bench install uninstall clean prerequisites browser userfaultfd
 
 build: prerequisites
 	$(WITH_RUST) cargo build --release --workspace --exclude farside-e2e --target-dir target
@@ -34,11 +35,15 @@ lint: prerequisites
 test: build lint userfaultfd browser
 	$(WITH_RUST) cargo test --workspace --no-fail-fast
 	python3 tests/checker/test_judge.py
+	python3 bench/harness/test_records.py
 	$(WITH_RUST) tests/checker/check short
 	$(WITH_RUST) tests/fuzz/run short
 
 soak: build userfaultfd
 	$(WITH_RUST) tests/soak $(SOAK)
+
+regress: build userfaultfd
+	$(WITH_RUST) bench/regress $(REGRESS)
 
 bench: build userfaultfd
 	$(WITH_RUST) bench/publish $(BENCH)

@@ -7,7 +7,8 @@ import json
 import resource
 import sys
 
-from playground import TOOLS, output, start, status
+from harness.cluster import status
+from harness.commands import TOOLS, output, start
 
 
 def build():

@@ -1,29 +1,14 @@
-"""Slowdowns as SVG. The same figures give the same bytes, so a page that is written again does not differ."""
+"""Slowdowns as SVG."""
 
 import math
 import textwrap
 
-import matplotlib
-from matplotlib.figure import Figure
 from matplotlib.ticker import LogLocator, NullFormatter, StrMethodFormatter
 
+from harness.plots import new_figure, save
 from measure import JOBS
 
 MARK = 1.5
-# Okabe and Ito's palette, which the colour-blind can tell apart.
-COLOURS = ["#0072b2", "#e69f00", "#009e73", "#cc79a7", "#56b4e9", "#d55e00"]
-
-matplotlib.rcParams.update(
-    {
-        "svg.hashsalt": "farside",
-        "axes.prop_cycle": matplotlib.cycler(color=COLOURS),
-        "axes.spines.top": False,
-        "axes.spines.right": False,
-        "axes.axisbelow": True,
-        "grid.color": "#e4e4e4",
-        "legend.frameon": False,
-    }
-)
 
 
 def jobs_of(cases):
@@ -48,12 +33,12 @@ def finish(figure, axis, path):
     axis.set_label_text("Slowdown against all-local")
     axis.grid(True)
     figure.legend(loc="outside upper center", ncols=6)
-    figure.savefig(path, metadata={"Date": None, "Creator": None})
+    save(figure, path)
 
 
 def bars(cases, path):
     jobs = jobs_of(cases)
-    figure = Figure(figsize=(8, 1.1 + len(cases) * (0.19 * len(jobs) + 0.2)), layout="constrained")
+    figure = new_figure(1.1 + len(cases) * (0.19 * len(jobs) + 0.2))
     axes = figure.subplots()
     height = 0.8 / len(jobs)
     for index, job in enumerate(jobs):
@@ -72,7 +57,7 @@ def bars(cases, path):
 
 
 def lines(cases, path, across):
-    figure = Figure(figsize=(8, 3.6), layout="constrained")
+    figure = new_figure(3.6)
     axes = figure.subplots()
     for job in jobs_of(cases):
         medians, spread = series(cases, job)

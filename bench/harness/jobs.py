@@ -1,0 +1,30 @@
+"""Building and tuning a program of bench/jobs or bench/corpus, with the commands that a user types."""
+
+import subprocess
+
+from .commands import run
+
+FAR_TOOLS = ["CC=farside-cc", "CXX=farside-c++", "CARGO=cargo farside"]
+BUILD_TIMEOUT_SECONDS = 3600
+
+
+def job_arguments(mb, threads, seed):
+    return ["--mb", str(mb), "--threads", str(threads), "--seed", str(seed)]
+
+
+def phony_targets(folder):
+    """A Makefile may name a job by itself or by its executable's path."""
+    rules = subprocess.run(["make", "-pq", "-C", folder], capture_output=True, text=True).stdout
+    return [word for line in rules.splitlines() if line.startswith(".PHONY:") for word in line.split()]
+
+
+def make(folder, executable, tools=()):
+    """Builds the job that `executable` is named after, by the Makefile in `folder`."""
+    target = executable.name if executable.name in phony_targets(folder) else executable
+    run(["make", "-s", "-C", folder, f"OUT={executable.parent}", *tools, target], BUILD_TIMEOUT_SECONDS)
+
+
+def tune(executable, tuned, mb, threads):
+    """Tunes for runs of `mb`: on a tenth of that size, and on a seed that no measured run has."""
+    small = job_arguments(max(mb // 10, 16), threads, seed=0)
+    run(["farside", "tune", "-o", tuned, "--", executable, *small], BUILD_TIMEOUT_SECONDS)
