@@ -68,6 +68,7 @@ stock build. Unless the row says otherwise, the job's statistics must show that 
 | The loop raises `SIGBUS`, `SIGSEGV` or `SIGFPE`, and the handler jumps out | The thread had not buffered its stores | `sigbus-jumps`, `sigsegv-jumps`, `sigfpe-jumps` |
 | That handler mends the cause and returns | The loop goes on. The job says once that the handler could not see the latest stores | `sigsegv-returns` |
 | That handler throws, or returns somewhere else, with stores in buffers | **Status 78**, and a message | `sigsegv-throws`, `sigsegv-redirects`, `sigsegv-jumps-unseen` |
+| That handler is set while the loop runs, and jumps out | Status 78 likewise, or the right answer if the loop has stopped buffering by then | `sigsegv-jumps-late` |
 
 ## Faults
 

@@ -115,6 +115,20 @@ fn a_job_ends_rather_than_go_on_without_the_stores_that_a_fault_stranded() {
     }
 }
 
+/// A race decides whether the loop still buffers its stores at the fault. Either way the program never goes on without them.
+#[test]
+fn a_handler_that_is_set_while_the_loop_runs_loses_no_store() {
+    let exits = Exits::new();
+    for pattern in 0..BUFFERS.len() {
+        let (expected, outcome, _) = exits.run("sigsegv-jumps-late", pattern);
+        if outcome.status == EXIT_REFUSED {
+            assert!(outcome.stdout.is_empty() && outcome.stderr.contains("SIGSEGV, SIGBUS or SIGFPE left"));
+        } else {
+            assert_eq!(outcome.success(), expected);
+        }
+    }
+}
+
 #[test]
 fn a_signal_that_cannot_be_queued_again_is_not_lost_in_silence() {
     Exits::new().run("signals-overflow", 0).1.failure(EXIT_REFUSED, &["rt_tgsigqueueinfo", "ulimit -i"]);

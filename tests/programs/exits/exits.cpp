@@ -215,6 +215,14 @@ static void jump_from_fault(int number) {
     dprintf(1, "the last cell has %d\n", int(loop->cells[loop->place(loop->done - 1)]));
 }
 
+// The context is saved while no fault has a handler, and the handler is set while the loop is running.
+static void jump_from_late_handler() {
+    std::thread([] {
+        wait_for_progress(), signal(SIGSEGV, jump_out), protect_input(PROT_NONE);
+    }).detach();
+    if (!sigsetjmp(target, 1)) loop->run();
+}
+
 // The runtime does not see this context being saved, so the loop buffers its stores although the handler will jump.
 [[clang::optnone]] static void jump_to_unseen_context() {
     auto save = reinterpret_cast<int (*)(sigjmp_buf, int)>(dlsym(dlopen("libc.so.6", RTLD_NOW), "__sigsetjmp"));
@@ -331,6 +339,7 @@ static const std::map<std::string, void (*)()> WAYS = {
          protect_input(PROT_NONE), signal(SIGSEGV, [](int) { throw Thrown(); }), catch_from(run_loop);
          look_at_last_cell();
      }},
+    {"sigsegv-jumps-late", [] { jump_from_late_handler(); }},
     {"sigsegv-jumps-unseen", [] { jump_to_unseen_context(), look_at_last_cell(); }},
     {"sigsegv-syncs", [] {
          protect_input(PROT_NONE);
