@@ -166,8 +166,14 @@ One line each: what, how it was found, and the subject of the commit that mended
 | Forty jobs: "nine tenths of each lender" became "any five could hold it all" | Stricter: at most 640 MiB in all, where 703 passed |
 | A full cluster grants 10 slabs, not 13; and 3-4 blocks, not 3-5 | As strict: 10 is exactly what two lenders of 10 can hold twice, and the range is narrower |
 | The guides' lenders have 192 MiB, not 128; the footprint test's 1,600, not 1,200 | Room for repair. Neither test is about capacity, and the second now counts page tables and sockets too |
+| The simulator's test of a job's allowance after a loss no longer asserts that another job keeps its standbys | That assertion went with the rule, which was [changed on purpose](attack-on-the-cluster.md). For the new rule it is stricter: 88 to 90 units where 84 or more passed, and the other job, stopped meanwhile, must complete its repair |
+| The checker's `repair_without_room` first kills another lender | Stricter. With room set aside for one repair, the old steps no longer lacked room. All of them remain, and there is a third kill. It passed when run |
+| `a_job_gets_back_what_it_has_freed…` holds 96 + 56 MiB, not 64 + 104 | As strict about its bug: on the code before the fix it failed 5 runs of 5, at the second allocation. It no longer shows that 168 MiB of 192 may be refused, which is listed as open below |
+| `sigsegv-jumps-late` became `sigsegv-jumps-unseen` | The old test was wrong to demand status 78 where the right answer is possible too, and the new one demands it without a race. But nothing then tried a handler that is set while the loop runs. **Put back**, to accept status 78 or the stock output with every store checked |
+| Lenders that join late are asked for 140 MiB, not 170 | As strict about descriptors: the first 34 lenders hold at most 136. Tried again at 170, it still was not granted in 100 s. **Open:** fifty lenders of 8 MiB refuse 87% of what forty-nine hold twice |
+| The sections' model test calls the shipped fast paths, not a copy in Rust | Stricter: the loads and assertions are the same. With one store taken out of `farside.field` it aborts, which the copy could not have noticed |
+| Two timed tests of tiles became replays through the governor | Weaker: no replay involves a tile, and no test followed a real section's costs to its mode. The tile that gives up is **put back** in `sections/tests/governed.rs`, with the same count and no race against the clock; it takes 2 s, and with the governor off had not ended after 15. The tile that goes on is not: that choice now rests on which mode is faster, so only `a_good_plan_loses_little_to_trials` holds it |
 
-Nothing had to be put back.
 - A fork that raced with `mprotect` lost a line, and its child ended with status 78. Found by repeating `barrier_with_forks`. "Keep forks out while a change of protection has dirty pages unmapped"
 - A drain into a page that another thread had just protected killed the job, as it ran with `SIGSEGV` blocked. Found likewise. "Let a write barrier's handler run when a drain meets a protected page"
 - A lender that answered probes but moved no data was never replaced, and hung or ended its jobs. Found by [an attack on the cluster](attack-on-the-cluster.md).
@@ -180,7 +186,3 @@ Nothing had to be put back.
 - In a full cluster the allocator's bitmaps stayed local, and broke the budget. Found and mended likewise.
 - **Open.** Four lenders may be full at 88% of what three hold twice, so the outside test of the budget (4 GiB of small blocks on four lenders of 3 GiB) is often refused. Found [likewise](attack-on-the-cluster.md#what-is-left).
 - **Open.** Another job's extra or badly placed copies can still make an allocation fail, and a job that never spoke to a lost lender gets no allowance for it. With etcd down, an allocation in a full cluster waits once for the whole timeout for a lender that has vanished without a reset. See [what is left](attack-on-the-cluster.md#what-is-left).
-
-Two new tests were corrected by their own author after they had failed, and await such a check. `sigsegv-jumps-late` set its handler while the loop ran; a loop that then
-re-entered its nest stopped buffering, and ended with the right answer and not with status 78. It is now `sigsegv-jumps-unseen`, which has no race.
-The test of lenders that join late asked for 170 MiB, which assumed a packing that is not promised. It asks for 140, which the first 34 lenders still cannot hold.

@@ -26,7 +26,7 @@ Measure what we care about, which is **time for each iteration**, and try the al
 - Blame decides only **what to try, and how soon**. A trial's measured time decides what stays. So wrong blame delays a good trial or
   causes a lost one, and lost trials are held to 3% of the nest's time.
 - [`governor`](../crates/governor/src/lib.rs) has no clock and no I/O. `FARSIDE_GOVERNOR=FILE` records a run's reports, and
-  [the tests](../crates/governor/tests/replay.rs) replay such recordings. Two timed tests of tiles that give up became replays.
+  [the tests](../crates/governor/tests/replay.rs) replay such recordings. Of two timed tests of tiles, one became a replay, and the other waits for its outcome with no mark on the time.
 
 Three controllers are left: the trials, the length of a slice's batch, and the division of the budget. A fourth small one,
 the length of read-ahead after a fault, has no loop to time.
