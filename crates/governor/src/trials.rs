@@ -123,6 +123,18 @@ impl Period {
         }
     }
 
+    /// Adds a later period, and lets what was there fade.
+    fn follow(&mut self, later: &Period) {
+        let fade = |sum: &mut f64, more: f64| *sum = MEMORY * *sum + more;
+        fade(&mut self.time, later.time);
+        fade(&mut self.work, later.work);
+        fade(&mut self.own_time, later.own_time);
+        self.overheads.resize(later.overheads.len(), None);
+        for (sum, overhead) in self.overheads.iter_mut().zip(&later.overheads) {
+            fade(sum.get_or_insert(0.0), overhead.unwrap_or(0.0));
+        }
+    }
+
     fn cost(&self) -> f64 {
         self.time / self.work.max(1.0)
     }
@@ -175,8 +187,8 @@ pub struct Governor {
     age: f64,
     candidates: Vec<Candidate>,
     period: Period,
-    /// The time and the work of recent periods in the current modes, with the older ones fading.
-    usual: (f64, f64),
+    /// The recent periods in the current modes, with the older ones fading. One long stall then blames nobody much.
+    usual: Period,
     trial: Option<Trial>,
     /// The seconds that must pass before a mode further from the plan is tried.
     pause: f64,
@@ -196,7 +208,7 @@ impl Governor {
             first_price: FIRST_PRICE_OF_AGE * age.as_secs_f64(),
             age: 0.0,
             period: Period::default(),
-            usual: (0.0, 0.0),
+            usual: Period::default(),
             trial: None,
             pause: 0.0,
         }
@@ -252,8 +264,8 @@ impl Governor {
 
     /// Ends a period outside any trial.
     fn observe(&mut self, period: &Period) {
-        self.usual = (MEMORY * self.usual.0 + period.time, MEMORY * self.usual.1 + period.work);
-        let usual_cost = self.usual.0 / self.usual.1.max(1.0);
+        self.usual.follow(period);
+        let (usual, usual_cost) = (&self.usual, self.usual.cost());
         (self.age, self.pause) = (self.age + period.elapsed, self.pause - period.elapsed);
 
         let mut due: Option<(usize, f64, f64)> = None;
@@ -266,10 +278,11 @@ impl Governor {
             let is_keen = self.choices[candidate.choice].curiosity == Curiosity::Keen;
             let curiosity = match self.choices[candidate.choice].curiosity {
                 _ if is_nearer || is_keen => KEEN_RATE,
-                Curiosity::Idle if period.own_time >= IDLE_OWN_SHARE * period.time => IDLE_RATE,
+                Curiosity::Idle if usual.own_time >= IDLE_OWN_SHARE * usual.time => IDLE_RATE,
                 _ => 0.0,
             };
-            let blame = (overhead / (URGENT_OVERHEAD * period.own_time).max(f64::MIN_POSITIVE)).powi(2);
+            let usual_overhead = usual.overheads[candidate.choice].unwrap_or(0.0);
+            let blame = (usual_overhead / (URGENT_OVERHEAD * usual.own_time).max(f64::MIN_POSITIVE)).powi(2);
             let regret = candidate.last_cost.map_or(0.0, |last_cost| (1.0 - last_cost / usual_cost).max(0.0));
             if candidate.last_cost.is_some_and(|last_cost| CLEARLY * last_cost < usual_cost) {
                 candidate.trials = 0;
@@ -348,7 +361,7 @@ impl Governor {
             }
         }
         if has_won {
-            self.usual = (period.time, period.work);
+            self.usual = period.clone();
         } else {
             self.pause = self.pause.max(0.0) + PAUSE_FACTOR * trial.loss.max(0.0);
             self.set(trial.changed);

@@ -23,7 +23,7 @@ const DYNAMIC: i64 = 35;
 const MODIFIERS: i64 = 3 << 29;
 
 /// Chunks grow until they have about this many iterations of their busiest loop,
-const ENOUGH_ITERATIONS: u64 = 256 << 10;
+const ENOUGH_ITERATIONS: u64 = 1 << 20;
 /// as long as each thread still gets so many.
 const CHUNKS_PER_THREAD: u64 = 32;
 
