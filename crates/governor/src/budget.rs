@@ -2,7 +2,8 @@
 //!
 //! A plan says how densely each loop uses an object, and nothing of sizes. When a loop meets an object that it uses at
 //! random, it makes a [`Bid`]. The worth of a bid is the time that pinning would save for each byte: accesses for each
-//! byte, times the cost of an access by the loop's [`Fallback`].
+//! byte, times the cost of an access by the loop's [`Fallback`]. What room is left goes to objects that loops sweep again
+//! and again, such as the ranks of a graph's vertices.
 
 use std::time::Duration;
 
@@ -15,10 +16,16 @@ const IDLE_SWAPS: u32 = 2;
 /// One that no loop has used for this long leaves unasked.
 const FORGOTTEN: Duration = Duration::from_secs(2);
 
+/// An object whose sweeps have moved this many times its size is taken to be swept again. If it is not, pinning it has
+/// added a third to its traffic.
+const REPEATED_SWEEPS: usize = 3;
+
 /// How a loop would reach an object that is not pinned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fallback {
-    /// Through private buffers.
+    /// By sweeping it through a stream buffer or a write buffer.
+    Sweeps,
+    /// Through a gather buffer or a write log.
     Buffers,
     /// Through the shared cache, with a runahead slice.
     SharedCache,
@@ -40,6 +47,7 @@ impl Fallback {
     /// See journal/sections-residents.md for the shares, and journal/cache-slivers.md for the costs.
     fn terms(self) -> Terms {
         let (cost, budget_percent, unborrowed_sixths) = match self {
+            Self::Sweeps => (0.0, 70, 5),
             Self::Buffers => (1.0, 55, 4),
             Self::SharedCache => (4.0, 86, 6),
             Self::RoundTrips => (1000.0, 86, 6),
@@ -58,6 +66,11 @@ pub struct Bid {
 }
 
 impl Bid {
+    /// The bid for an object of `bytes` that is only swept, once that has moved `swept_bytes`. It displaces nothing.
+    pub fn for_sweeps(bytes: usize, swept_bytes: usize) -> Option<Self> {
+        (swept_bytes / REPEATED_SWEEPS >= bytes).then_some(Self { density: 0.0, fallback: Fallback::Sweeps })
+    }
+
     fn worth(self) -> f32 {
         self.density * self.fallback.terms().cost
     }
@@ -216,6 +229,17 @@ mod tests {
     fn an_object_is_not_idle_just_because_its_rival_takes_long_to_fetch() {
         assert_eq!(admit(15, bid(1.0, Fallback::Buffers)), None);
         assert_eq!(admit(25, bid(1.0, Fallback::Buffers)), Some(vec![0]));
+    }
+
+    #[test]
+    fn an_object_that_is_swept_repeatedly_gets_only_spare_room() {
+        assert!(Bid::for_sweeps(100, 200).is_none());
+        let sweeps = Bid::for_sweeps(100, 300).unwrap();
+        assert_eq!(admit(1000, sweeps), None);
+        let swept = Pinned { bytes: 500, bid: sweeps, idle: Duration::ZERO };
+        let admit = |rival| BUDGET.admit(&[swept], (100, rival), |_| Duration::ZERO);
+        assert_eq!(admit(sweeps), Some(vec![]));
+        assert_eq!(admit(bid(0.001, Fallback::Buffers)), Some(vec![0]));
     }
 
     #[test]

@@ -18,6 +18,8 @@ pub(crate) struct Counters {
     line_bytes: AtomicU64,
     fetched_bytes: AtomicU64,
     written_bytes: AtomicU64,
+    /// The part of those two that has been [taken](Self::take_moved_bytes).
+    taken_bytes: AtomicU64,
     stall_ns: AtomicU64,
     misses: AtomicU64,
     used_bytes: AtomicU64,
@@ -60,6 +62,12 @@ impl Counters {
 
     pub fn wrote(&self, bytes: usize) {
         self.written_bytes.fetch_add(2 * bytes as u64, Relaxed);
+    }
+
+    /// The bytes that have been fetched or written since any thread last asked.
+    pub fn take_moved_bytes(&self) -> usize {
+        let moved_bytes = self.fetched_bytes.load(Relaxed) + self.written_bytes.load(Relaxed);
+        moved_bytes.saturating_sub(self.taken_bytes.fetch_max(moved_bytes, Relaxed)).try_into().unwrap_or(0)
     }
 
     pub fn stalled(&self, time: Duration) {

@@ -47,6 +47,8 @@ pub(crate) struct Section {
     /// The inner loop's slice that has taken it over for the moment.
     pub inner_slice: Option<usize>,
     pub buffers: Option<Box<dyn Buffer>>,
+    /// Those of its buffers, if they have been asked what they moved.
+    counters: Option<&'static Counters>,
     /// The object that it claimed last.
     pub claimed: Range<usize>,
     /// The start of the object that it turned to last, and how often it has turned to another in its slice's batch.
@@ -76,6 +78,7 @@ impl Section {
             inner_slice: None,
             handles,
             buffers: None,
+            counters: None,
             claimed: 0..0,
             turns: (0, 0),
             is_interleaved: false,
@@ -211,7 +214,25 @@ impl Section {
         }
         // A copy of a loop that hardly ran in the profile has a low density, but its object knows better.
         let density = self.spec.density.max(object.density());
-        let bid = (self.spec.density > 0.0).then_some(Bid { density, fallback: self.fallback() });
+        self.bid(job, object, (self.spec.density > 0.0).then_some(Bid { density, fallback: self.fallback() }))
+    }
+
+    /// Asks again whether the object that it is buffering should be pinned. True if it now is, and the buffer should go.
+    pub fn reconsider(&mut self, job: &Job, object: Object) -> bool {
+        match self.spec.kind {
+            Kind::Gather => !object.is_pinned() && self.pin(job, object),
+            Kind::Stream | Kind::Fields | Kind::Combining if object.is_pinned() => self.pin(job, object),
+            Kind::Stream | Kind::Fields | Kind::Combining => {
+                let counters = self.counters.get_or_insert_with(|| Counters::of_buffers(self.spec));
+                let bid = Bid::for_sweeps(object.committed_bytes(), object.count_swept(counters.take_moved_bytes()));
+                bid.is_some() && self.bid(job, object, bid)
+            }
+            _ => false,
+        }
+    }
+
+    /// Pins `object` if it is pinned for another section already, or if `bid` wins.
+    fn bid(&mut self, job: &Job, object: Object, bid: Option<Bid>) -> bool {
         let (start, now) = (object.range().start, job.now());
         // A bid takes a lock that all threads share, and an access in place may ask for one at every line.
         if self.refused.0 == start && now < self.refused.1 + PERIOD && !object.is_pinned() {

@@ -46,6 +46,7 @@ struct Entry {
     site: AtomicPtr<&'static str>,
     density: AtomicU32,
     is_pinned: AtomicBool,
+    swept_bytes: AtomicUsize,
 }
 
 // SAFETY: zero, null and false.
@@ -122,9 +123,15 @@ impl Object {
         self.entry.is_pinned.load(SeqCst)
     }
 
+    /// Notes that sweeps have moved so many of its bytes over the network. Returns the sum since it was last pinned.
+    pub fn count_swept(self, bytes: usize) -> usize {
+        self.entry.swept_bytes.fetch_add(bytes, Relaxed) + bytes
+    }
+
     pub(crate) fn describe(self, site: &'static &'static str, density: f32) {
         self.entry.site.store(std::ptr::from_ref(site).cast_mut(), SeqCst);
         self.entry.density.store(density.to_bits(), Relaxed);
+        self.entry.swept_bytes.store(0, Relaxed);
         self.set_pinned(false);
     }
 
@@ -139,6 +146,9 @@ impl Object {
 
     /// Returns the old value.
     pub(crate) fn set_pinned(self, is_pinned: bool) -> bool {
+        if is_pinned {
+            self.entry.swept_bytes.store(0, Relaxed);
+        }
         self.entry.is_pinned.swap(is_pinned, SeqCst)
     }
 

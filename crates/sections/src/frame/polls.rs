@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use farside_abi::Kind;
 use farside_governor::trials::PERIOD;
 
 use super::Frame;
@@ -137,9 +136,8 @@ impl Frame {
         let (job, now) = (self.job, self.job.now());
         self.sections.iter_mut().for_each(|section| section.renew(job.cache, now));
         PINNED.expire(job.cache, now);
-        let gathered = self.claims.iter().filter(|claim| self.sections[claim.section].spec.kind == Kind::Gather);
-        for (section, object) in gathered.map(|claim| (claim.section, claim.object)).collect::<Vec<_>>() {
-            if !object.is_pinned() && self.sections[section].pin(job, object) {
+        for (section, object) in self.claims.iter().map(|claim| (claim.section, claim.object)).collect::<Vec<_>>() {
+            if self.sections[section].reconsider(job, object) {
                 self.clear(section);
             }
         }
