@@ -53,3 +53,14 @@ mode's price could grow until a nest that came to need it waited for longer than
   checks cost `join` 12-20% and `bfs` 40-50%. Accesses that ran often in the profile and never touched far memory are now left alone.
 - *A nest's cost is in its iterations.* SQLite's sorter enters and leaves a nest for a few iterations at a time, at about 60 ns a pair.
   Entering now counts as overhead of the planned version.
+- *Trials that take 3% of the time cost 3%.* A lost trial of page faults leaves whole dirty lines behind, which are written back later. `rollup` read up
+  to 17.5 GB in place of 14.2, because a single long stall was enough blame to start one. Blame is now taken over recent periods, and a nest
+  whose overhead is below its own time is left alone for seconds. It reads 13.5-14.0 GB.
+
+## Spare memory goes to what is swept again
+
+At e79b322, `pagerank` fetched and wrote the same bytes whether it had 8% or 32% of its memory local: only objects that are used at random were ever pinned.
+One of the deleted controllers had hidden part of that, by mapping a write buffer's object when its runs were short, and without it the job wrote 18.2 GB in place of 16.5.
+
+Now an object whose sweeps have moved three times its size bids for whatever room is spare, and gives way to any other bid. The rule is the one for renting
+skis: if no further sweep comes, it has added a third to that object's traffic. `pagerank` at 8% reads 22.2 GB and mostly writes 15.8.

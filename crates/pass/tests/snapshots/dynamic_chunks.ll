@@ -61,7 +61,7 @@ entry:
   %2 = udiv i64 %n, 64
   %3 = udiv i64 %2, %1
   %4 = udiv i64 %3, 32
-  %5 = call i64 @farside.least(i64 %4, i64 262144)
+  %5 = call i64 @farside.least(i64 %4, i64 1048576)
   %6 = mul i64 64, %5
   %7 = icmp eq i64 %5, 0
   %8 = select i1 %7, i64 64, i64 %6
