@@ -39,10 +39,25 @@ impl Run for Command {
         let name = words.collect::<Vec<_>>().join(" ");
         let (stdout, stderr) = (tempfile::tempfile().unwrap(), tempfile::tempfile().unwrap());
         self.stdin(Stdio::piped()).stdout(stdout.try_clone().unwrap()).stderr(stderr.try_clone().unwrap());
-        // SAFETY: the closure makes one system call, and neither allocates nor locks.
-        unsafe { self.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        // SAFETY: both make only system calls, and neither allocates nor locks.
+        unsafe {
+            self.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?));
+            self.pre_exec(|| {
+                restore_default_signal_actions();
+                Ok(())
+            });
+        }
         let child = self.process_group(0).spawn().unwrap_or_else(|error| panic!("cannot start {name}: {error}"));
         Running { name, child, stdout, stderr }
+    }
+}
+
+/// Ignored signals stay ignored across `exec`. `nohup` ignores `SIGHUP`, and a script's `&` ignores `SIGINT` and `SIGQUIT`;
+/// what a test starts must not depend on how the tests were started.
+fn restore_default_signal_actions() {
+    for signal in 1..=libc::SIGSYS {
+        // SAFETY: no handler is set. The call fails harmlessly for `SIGKILL` and `SIGSTOP`.
+        unsafe { libc::signal(signal, libc::SIG_DFL) };
     }
 }
 

@@ -46,6 +46,24 @@ fn no_signal_leaves_anything_behind() {
 }
 
 #[test]
+fn under_nohup_it_outlives_a_hangup() {
+    let mut nohup = command("nohup");
+    nohup.args([
+        "farside",
+        "playground",
+        "--capacity=8MiB",
+        "--",
+        "sh",
+        "-c",
+        "echo is ready; read line; farside status",
+    ]);
+    let running = nohup.start();
+    running.wait_for_output("is ready");
+    running.signal(Signal::HUP);
+    assert!(running.finish().success().contains("4 of 4 lenders are up"));
+}
+
+#[test]
 fn a_kill_of_its_whole_process_group_leaves_nothing_behind() {
     let folder = scratch();
     let running = playground(folder.path(), 2, Some("sleep 1000 & echo is ready; wait")).start();
