@@ -6,9 +6,10 @@
 
 use std::env;
 use std::ffi::{OsStr, OsString};
-use std::process::{Command, ExitCode};
+use std::io::{BufRead, BufReader};
+use std::process::{Command, ExitCode, Stdio};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use farside_abi::LLVM_MAJOR;
 
 use crate::toolchain;
@@ -35,12 +36,38 @@ pub fn main() -> Result<ExitCode> {
                 println!("{USAGE}");
                 return Ok(ExitCode::SUCCESS);
             }
+            Some("build" | "b") if !rest.iter().any(chooses_cargos_output) => return build(&mut cargo(rest)?),
             Some(_) => cargo(rest)?,
         },
         (Some((program, rest)), Some(wrapper)) => rustc(&wrapper, program, rest),
         _ => bail!("run this program as `cargo farside SUBCOMMAND`"),
     };
     Err(toolchain::become_tool(&mut command))
+}
+
+fn chooses_cargos_output(argument: &OsString) -> bool {
+    let argument = argument.to_string_lossy();
+    argument.starts_with("--message-format") || ["-q", "--quiet", "-h", "--help"].contains(&&*argument)
+}
+
+/// Builds, and says where the executables are, for that is not where a cargo user would look.
+fn build(cargo: &mut Command) -> Result<ExitCode> {
+    cargo.arg("--message-format=json-render-diagnostics").stdout(Stdio::piped());
+    let mut child = cargo.spawn().context("cannot start cargo")?;
+    let mut executables = Vec::new();
+    for line in BufReader::new(child.stdout.take().context("cargo has no output")?).split(b'\n') {
+        let line = line?;
+        match serde_json::from_slice::<serde_json::Value>(&line) {
+            Ok(message) => executables.extend(message["executable"].as_str().map(str::to_owned)),
+            // A procedural macro may print.
+            Err(_) => println!("{}", String::from_utf8_lossy(&line)),
+        }
+    }
+    let status = child.wait()?;
+    for executable in executables {
+        eprintln!("{:>12} {executable}", "Executable");
+    }
+    Ok(toolchain::exit_code(status))
 }
 
 fn cargo(arguments: &[OsString]) -> Result<Command> {
