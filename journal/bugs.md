@@ -186,3 +186,10 @@ One line each: what, how it was found, and the subject of the commit that mended
 - In a full cluster the allocator's bitmaps stayed local, and broke the budget. Found and mended likewise.
 - **Open.** Four lenders may be full at 88% of what three hold twice, so the outside test of the budget (4 GiB of small blocks on four lenders of 3 GiB) is often refused. Found [likewise](attack-on-the-cluster.md#what-is-left).
 - **Open.** Another job's extra or badly placed copies can still make an allocation fail, and a job that never spoke to a lost lender gets no allowance for it. With etcd down, an allocation in a full cluster waits once for the whole timeout for a lender that has vanished without a reset. See [what is left](attack-on-the-cluster.md#what-is-left).
+- A core dump showed zeros for far memory that was on the lenders, and old values for stores that a tuned loop had buffered. Found by a new user. See [core dumps](core-dumps.md).
+- **Open.** gdb shows old values while a live job is stopped inside a loop that buffers stores; and zeros in a core that no handler could prepare, unless it has loaded our script. See [the guide](../docs/debugging.md#exceptions).
+- Under `nohup`, a test of the playground hung: its children inherited an ignored `SIGHUP`, which the playground rightly honours. The tests now start every process with default signal actions.
+
+Two new tests were corrected by their own author after they had failed, and await such a check. `sigsegv-jumps-late` set its handler while the loop ran; a loop that then
+re-entered its nest stopped buffering, and ended with the right answer and not with status 78. It is now `sigsegv-jumps-unseen`, which has no race.
+The test of lenders that join late asked for 170 MiB, which assumed a packing that is not promised. It asks for 140, which the first 34 lenders still cannot hold.

@@ -71,7 +71,7 @@ pub use services::protection::{Change, Protection};
 pub use sharing::Sharing;
 pub use space::{AddressSpace, AllocError};
 pub use stats::{Peaks, Stats, Usage};
-pub use sys::{Fault, FaultListener, SignalMask, Userfault};
+pub use sys::{Fault, FaultListener, SignalMask, Userfault, trim_for_core_dump};
 pub use table::object::{Object, ObjectSpec};
 pub use table::{Home, Homes, Table};
 

@@ -14,6 +14,7 @@ mod api;
 mod backing;
 mod caller;
 mod children;
+mod core_dump;
 mod descriptors;
 mod destructors;
 mod direct_io;

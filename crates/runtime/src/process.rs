@@ -55,6 +55,7 @@ fn choose_mode() -> Result<(), Box<dyn std::error::Error>> {
         // If its last descriptor were closed behind our back, the kernel would fill far memory with zeros.
         job::JOB.get().map(|job| gate.keep_open(job.cache.userfault())).transpose()?;
         fork::start_server()?;
+        signals::stand_in_for_core_dumps();
         farside_critical::shield_thread_ends();
         pthread::end_with_the_last_thread();
     } else if farside_profiler::start() {

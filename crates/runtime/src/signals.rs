@@ -20,9 +20,9 @@ use libc::{sighandler_t, siginfo_t};
 
 use crate::glibc::{self, next};
 use crate::job::{JOB, Job};
-use crate::jumps;
 use crate::mode::Mode;
 use crate::thread::Thread;
+use crate::{core_dump, jumps};
 
 /// On x86-64 every handler is given all three arguments, though `info` is filled only if it was asked for. It may unwind;
 /// but under `panic = "abort"`, saying so here would make the compiler stop it.
@@ -99,6 +99,8 @@ unsafe extern "C" fn choose(signal: c_int, info: *mut siginfo_t, context: *mut c
 
 /// The program has set one for this signal.
 unsafe fn handler_of(signal: c_int) -> Handler {
+    // With `SA_RESETHAND` the kernel has just restored the default, and a crash handler will raise its signal again.
+    replace_default(signal);
     // SAFETY: the caller's.
     unsafe { transmute::<usize, Handler>(HANDLERS[signal.unsigned_abs() as usize].load(SeqCst)) }
 }
@@ -163,6 +165,59 @@ unsafe extern "C" fn send_again(signal: c_int, info: *mut siginfo_t, _: *mut c_v
     glibc::set_errno(errno);
 }
 
+/// Stands in for the default action of a signal that dumps core.
+unsafe extern "C" fn dump_core(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    // SAFETY: the kernel has called this as a handler, and the signal ends the process as soon as it returns.
+    unsafe {
+        if let Some(job) = JOB.get().filter(|job| job.is_this_process()) {
+            farside_critical::run(|| {
+                // A thread that touches what is about to be unmapped must stop here too, and not run the program's handler.
+                change_action(libc::SIGSEGV, |_| Some(dump_core as Handler as usize));
+                farside_cache::trim_for_core_dump(|line| core_dump::may_lack_stores(job, line));
+            });
+        }
+        change_action(signal, |_| Some(libc::SIG_DFL));
+        send_again(signal, info, context);
+    }
+}
+
+/// Replaces the kernel's handler for good, if `choose` names another.
+fn change_action(signal: c_int, choose: impl FnOnce(sighandler_t) -> Option<sighandler_t>) {
+    let mut action = Action::default();
+    // SAFETY: the action is ours, and has had a restorer since `stand_in_for_core_dumps`.
+    unsafe {
+        if kernel_sigaction(signal, ptr::null(), &raw mut action)
+            && let Some(handler) = choose(action.handler)
+        {
+            action = Action { handler, flags: action.flags & !libc::SA_RESETHAND, ..action };
+            kernel_sigaction(signal, &raw const action, ptr::null_mut());
+        }
+    }
+}
+
+fn replace_default(signal: c_int) {
+    if core_dump::applies_to(signal) {
+        change_action(signal, |handler| (handler == libc::SIG_DFL).then_some(dump_core as Handler as usize));
+    }
+}
+
+/// Puts [`dump_core`] in the place of each default action that would write a core.
+pub(crate) fn stand_in_for_core_dumps() {
+    core_dump::prepare();
+    for signal in core_dump::SIGNALS.into_iter().filter(|&signal| core_dump::applies_to(signal)) {
+        // SAFETY: the action is ours, and zeros are one.
+        unsafe {
+            let mut action = zeroed::<libc::sigaction>();
+            real_sigaction(signal, ptr::null(), &raw mut action);
+            if action.sa_sigaction == libc::SIG_DFL {
+                (action.sa_sigaction, action.sa_flags) =
+                    (dump_core as Handler as usize, libc::SA_SIGINFO | libc::SA_ONSTACK);
+            }
+            real_sigaction(signal, &raw const action, ptr::null_mut());
+        }
+    }
+}
+
 /// A signal that is sent again joins the back of its queue. Each of those that it finds there takes the information of the
 /// one before, and it takes the last one's.
 #[inline(never)]
@@ -186,10 +241,16 @@ fn swap(signal: c_int, handler: sighandler_t, set: impl FnOnce(sighandler_t) -> 
             farside_sections::note_fault_handler();
         }
         (slot.swap(handler, SeqCst), set(ours))
+    } else if handler == libc::SIG_DFL && core_dump::applies_to(signal) {
+        (slot.load(SeqCst), set(dump_core as Handler as usize))
     } else {
         (slot.load(SeqCst), set(handler))
     };
-    if old == ours { before } else { old }
+    match old {
+        _ if old == ours => before,
+        _ if old == dump_core as Handler as usize => libc::SIG_DFL,
+        _ => old,
+    }
 }
 
 #[unsafe(no_mangle)]
@@ -229,7 +290,9 @@ handler_setters!(sysv_signal c"sysv_signal", __sysv_signal c"__sysv_signal");
 fn replace_action(signal: c_int, mut new: Option<Action>) -> Result<Action, c_int> {
     let (mut old, mut is_set) = (Action::default(), false);
     let handler = swap(signal, new.map_or(libc::SIG_DFL, |new| new.handler), |handler| {
-        new.iter_mut().for_each(|new| new.handler = handler);
+        // A handler needs a restorer, which `SIG_DFL` may have come without.
+        let can_take = |new: &&mut Action| new.handler != libc::SIG_DFL || new.restorer != 0;
+        new.iter_mut().filter(can_take).for_each(|new| new.handler = handler);
         // SAFETY: both are ours.
         is_set = unsafe { kernel_sigaction(signal, new.as_ref().map_or(ptr::null(), ptr::from_ref), &raw mut old) };
         old.handler
@@ -265,7 +328,8 @@ pub(crate) fn refuse_unseen_handlers() {
         let mut action = Action::default();
         // SAFETY: the action is ours.
         let is_known = unsafe { kernel_sigaction(signal, ptr::null(), &raw mut action) };
-        is_known && action.handler >= FIRST_HANDLER && action.handler != stand_in as Handler as usize
+        let is_ours = [stand_in as Handler as usize, dump_core as Handler as usize].contains(&action.handler);
+        is_known && action.handler >= FIRST_HANDLER && !is_ours
     };
     // glibc keeps two signals for itself.
     let mut signals = (1..SIGCANCEL).chain(FIRST_QUEUED_SIGNAL..=libc::SIGRTMAX());

@@ -64,7 +64,7 @@ pub use job::{Config, avoid, avoid_hole, note_forked};
 pub use nests::has_entered_a_nest;
 pub use restrictions::quiesce;
 pub use store_policy::{note_fault_handler, note_jump_target};
-pub use thread::empty_buffers;
+pub use thread::{empty_buffers, is_any_thread_in_a_nest};
 
 /// Makes rewritten loops run. Until it is called, they all run their original code. Call it on the main thread.
 pub fn start(cache: &'static farside_cache::Cache, config: Config) {

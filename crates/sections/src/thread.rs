@@ -151,6 +151,11 @@ pub unsafe fn empty_buffers() {
     }
 }
 
+/// Whether any thread may be inside a nest. If none is, no store is waiting in a buffer. It never waits.
+pub fn is_any_thread_in_a_nest() -> bool {
+    ALL_FRAMES.try_lock().is_none_or(|all| all.iter().any(|frames| frames.is_locked()))
+}
+
 /// Whether this thread is in a nest whose buffers may hold stores.
 pub(crate) fn may_hold_stores() -> bool {
     let mut holds = false;

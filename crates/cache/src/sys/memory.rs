@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use farside_abi::LINE_BYTES;
 use linux_raw_sys::general::{PAGE_IS_PRESENT, page_region, pm_scan_arg};
 
+use super::core_dump::unless_dying;
 use super::{broken, checked};
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet};
 
@@ -49,13 +50,15 @@ impl Region {
         Ok(Self(start..start + bytes))
     }
 
-    /// Asks for huge pages, and keeps the region from forked children.
+    /// Asks for huge pages, and keeps the region from forked children and from core dumps, which would both see zeros
+    /// wherever a page is missing.
     pub fn for_frames(self) -> io::Result<Self> {
-        // SAFETY: neither piece of advice changes what this process reads.
+        // SAFETY: none of this advice changes what this process reads.
         unsafe {
             // A kernel without huge pages refuses this, and is only slower.
             let _ = advise(&self.0, libc::MADV_HUGEPAGE);
             advise(&self.0, libc::MADV_DONTFORK)?;
+            advise(&self.0, libc::MADV_DONTDUMP)?;
         }
         Ok(self)
     }
@@ -84,7 +87,7 @@ impl Drop for Region {
 /// The advice must not destroy bytes that are still needed.
 unsafe fn advise(range: &Range<usize>, advice: i32) -> io::Result<()> {
     // SAFETY: passed on to the caller.
-    checked(unsafe { libc::syscall(libc::SYS_madvise, range.start, range.len(), advice) }).map(drop)
+    unless_dying(|| checked(unsafe { libc::syscall(libc::SYS_madvise, range.start, range.len(), advice) })).map(drop)
 }
 
 /// Frees the memory behind `range`, and the page table of each whole line in it.

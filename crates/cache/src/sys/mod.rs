@@ -1,5 +1,6 @@
 //! The kernel, as the cache uses it.
 
+mod core_dump;
 mod memory;
 mod signals;
 mod size;
@@ -7,8 +8,11 @@ mod userfault;
 
 use std::fmt::Display;
 use std::io;
+use std::ops::Range;
 use std::sync::LazyLock;
 use std::time::Instant;
+
+use farside_abi::{FAR_RANGE, LINE_BYTES};
 
 pub(crate) use memory::{Region, SetOnce, Zeroable, ZeroedArray, drop_pages, populate, resident_pages, visit_present};
 pub(crate) use memory::{lock, protect, replace_with_zeros, set_inherited, unlock};
@@ -42,8 +46,30 @@ pub(crate) fn exit(status: i32) -> ! {
 
 /// Ends the job because the kernel refused something that correctness depends on.
 pub(crate) fn broken(doing: &str, error: &io::Error) -> ! {
+    // A job that is dumping core has unmapped far memory itself, and must end by its signal.
+    core_dump::unless_dying(|| ());
     say(format_args!("cannot {doing}: {error}; the job ends here rather than read wrong data"));
     exit(BROKEN_STATUS)
+}
+
+/// Stops paging, and unmaps every far page that is not local, so that a core dump cannot show it as zeros; and each line
+/// whose address `is_stale`. Of several threads that call it, it returns only to the first.
+///
+/// # Safety
+/// The process ends next.
+pub unsafe fn trim_for_core_dump(is_stale: impl Fn(usize) -> bool) {
+    core_dump::stop_paging();
+    let visit_runs = |keep: &mut dyn FnMut(Range<usize>)| {
+        // If the pages cannot be listed, none is kept.
+        let _ = visit_present(&FAR_RANGE, |run| {
+            let lines = (run.start / LINE_BYTES * LINE_BYTES..run.end).step_by(LINE_BYTES);
+            lines
+                .filter(|&line| !is_stale(line))
+                .for_each(|line| keep(line.max(run.start)..run.end.min(line + LINE_BYTES)));
+        });
+    };
+    // SAFETY: the caller's.
+    unsafe { core_dump::keep_only(&FAR_RANGE, visit_runs) };
 }
 
 /// Turns a system call's -1 into its error.

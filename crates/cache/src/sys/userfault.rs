@@ -19,6 +19,7 @@ use linux_raw_sys::ioctl::{
     UFFDIO_API, UFFDIO_COPY, UFFDIO_REGISTER, UFFDIO_UNREGISTER, UFFDIO_WAKE, UFFDIO_WRITEPROTECT, UFFDIO_ZEROPAGE,
 };
 
+use super::core_dump::unless_dying;
 use super::{broken, checked};
 use crate::address::PAGE_BYTES;
 
@@ -94,7 +95,8 @@ impl Userfault {
     /// `T` is the request's argument, and what it asks for is sound.
     unsafe fn request<T>(&self, request: u32, argument: &mut T) -> io::Result<()> {
         // SAFETY: passed on to the caller.
-        checked(unsafe { libc::ioctl(self.0.as_raw_fd(), request.into(), std::ptr::from_mut(argument)) }).map(drop)
+        let call = || checked(unsafe { libc::ioctl(self.0.as_raw_fd(), request.into(), std::ptr::from_mut(argument)) });
+        unless_dying(call).map(drop)
     }
 
     /// Lets pages be moved into `range`, and protected there. The kernel still fills its missing pages.

@@ -39,6 +39,8 @@ struct Entry {
     version: AtomicU64,
     /// The sum of its lines' drains.
     drains: AtomicU32,
+    /// How many sections may buffer stores to it. Only a core dump asks.
+    store_buffers: AtomicU32,
     start: AtomicUsize,
     end: AtomicUsize,
     committed_bytes: AtomicUsize,
@@ -126,6 +128,21 @@ impl Object {
     /// Notes that sweeps have moved so many of its bytes over the network. Returns the sum since it was last pinned.
     pub fn count_swept(self, bytes: usize) -> usize {
         self.entry.swept_bytes.fetch_add(bytes, Relaxed) + bytes
+    }
+
+    /// A section may from now on hold stores to it in a buffer, until the matching [`Self::remove_store_buffer`].
+    pub fn add_store_buffer(self) {
+        self.entry.store_buffers.fetch_add(1, SeqCst);
+    }
+
+    /// A section has drained its stores, and buffers no more.
+    pub fn remove_store_buffer(self) {
+        self.entry.store_buffers.fetch_sub(1, SeqCst);
+    }
+
+    /// Whether any section may be buffering stores to it.
+    pub fn has_store_buffers(self) -> bool {
+        self.entry.store_buffers.load(SeqCst) > 0
     }
 
     pub(crate) fn describe(self, site: &'static &'static str, density: f32) {

@@ -387,6 +387,9 @@ impl Frame {
         let version = object.version();
         let range = Some(self.job.cache.restrictions.unrestricted_around(address, range, intent))
             .filter(|range| !range.is_empty())?;
+        if writes {
+            object.add_store_buffer();
+        }
         self.claims.add(Claim { object, range: range.clone(), version, section: index, writes });
         Some(range)
     }
@@ -406,6 +409,8 @@ impl Frame {
     fn clear(&mut self, index: usize) {
         let section = &mut self.sections[index];
         section.clear();
+        let written = self.claims.iter().filter(|claim| claim.section == index && claim.writes);
+        written.for_each(|claim| claim.object.remove_store_buffer());
         self.claims.remove(index);
         if let Some(runahead) = section.runahead().filter(|_| section.spec.kind == Kind::Gather) {
             self.runaheads.slices[runahead].give_up();

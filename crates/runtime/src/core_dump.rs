@@ -1,0 +1,58 @@
+//! Support for core dumps and debuggers.
+//!
+//! Before a job dumps core, it unmaps the far pages that are not local, which would be dumped as zeros. For that, `signals`
+//! has a stand-in for `SIG_DFL`, if the job starts with core dumps enabled.
+//!
+//! Where the kernel kills the job without running a handler, as after a stack overflow, the core holds no far
+//! memory at all; `deploy/farside-gdb.py` tells gdb so.
+
+use std::ffi::{c_int, c_void};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use farside_cache::Object;
+use rustix::process::{Resource, getrlimit};
+
+use crate::job::Job;
+
+/// The signals whose default action is to dump core.
+pub(crate) const SIGNALS: [c_int; 10] = [
+    libc::SIGQUIT,
+    libc::SIGILL,
+    libc::SIGTRAP,
+    libc::SIGABRT,
+    libc::SIGBUS,
+    libc::SIGFPE,
+    libc::SIGSEGV,
+    libc::SIGXCPU,
+    libc::SIGXFSZ,
+    libc::SIGSYS,
+];
+
+static IS_ENABLED: AtomicBool = AtomicBool::new(false);
+
+/// Finds out whether the kernel would write a core. It ignores the limit if cores go to a program or a socket.
+pub(crate) fn prepare() {
+    let is_sent_on =
+        || std::fs::read("/proc/sys/kernel/core_pattern").is_ok_and(|to| matches!(to[..], [b'|' | b'@', ..]));
+    IS_ENABLED.store(getrlimit(Resource::Core).current != Some(0) || is_sent_on(), Relaxed);
+}
+
+/// Whether the default action of `signal` needs a stand-in.
+pub(crate) fn applies_to(signal: c_int) -> bool {
+    IS_ENABLED.load(Relaxed) && SIGNALS.contains(&signal)
+}
+
+/// Whether a tuned loop may hold newer values for this line in its buffers. A crash can come between any two of the loop's
+/// instructions, where they cannot be drained.
+pub(crate) fn may_lack_stores(job: &Job, line: usize) -> bool {
+    job.cache.object_at(line).is_some_and(Object::has_store_buffers) && farside_sections::is_any_thread_in_a_nest()
+}
+
+/// For debuggers, which cannot cause a page fault themselves: makes the page of `address` local, and returns `address`.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_fetch(address: *const c_void) -> *const c_void {
+    // SAFETY: whoever types the call vouches for the address.
+    unsafe { address.cast::<u8>().read_volatile() };
+    address
+}
