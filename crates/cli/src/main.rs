@@ -10,6 +10,7 @@ mod host;
 mod lend;
 mod metrics;
 mod playground;
+mod rehearse;
 mod report;
 mod run;
 mod status;
@@ -27,6 +28,7 @@ const EXAMPLES: &str = "\
 From source to a job on far memory:
   farside-cc -O2 job.c -o job                      (or farside-c++, or cargo farside build --release)
   farside tune -o job.tuned -- ./job SMALL-INPUT
+  farside rehearse -- ./job.tuned MEDIUM-INPUT
   farside playground -- farside run --local-memory 256MiB -- ./job.tuned BIG-INPUT
 
 `farside help COMMAND` has examples for each command.";
@@ -43,6 +45,8 @@ enum Command {
     /// Show a tuned program's sections, and why each other loop was left alone
     #[command(disable_help_flag = true)]
     Explain(HandedOn),
+    /// Run a job all-local and on a private cluster; compare the outputs, and show the slowdown and its causes
+    Rehearse(rehearse::Options),
     /// Turn a run's --stats file into an HTML page
     Report(report::Options),
     /// Start a whole cluster on this machine
@@ -100,6 +104,7 @@ fn execute(command: Command) -> anyhow::Result<i32> {
         // The original arguments, for parsing swallows a leading `--`.
         Command::Tune(_) | Command::Explain(_) => match tools::hand_to_tuner(std::env::args_os().skip(1))? {},
         Command::Playground(options) => return playground::run(&options),
+        Command::Rehearse(options) => return rehearse::run(&options),
         Command::Doctor(options) => return doctor::run(&options),
         Command::Report(options) => report::run(&options)?,
         Command::Lend(options) => lend::run(&options)?,

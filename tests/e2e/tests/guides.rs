@@ -44,6 +44,7 @@ fn the_cmake_guide_works_with_installed_tools_and_those_on_sizing_and_slow_jobs_
     follow(command("bash"), "cmake.md");
     let libraries = command("ldd").arg(folder.path().join("readings.tuned")).success();
     assert!(libraries.contains(prefix.path().to_str().unwrap()), "{libraries}");
+    follow(command("bash"), "rehearsing.md");
     follow(command("bash"), "sizing.md");
     let cluster = Cluster::start(4, "192MiB");
     follow(cluster.command("bash"), "slow-jobs.md");

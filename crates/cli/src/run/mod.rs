@@ -6,7 +6,7 @@
 pub mod agent;
 mod detached;
 pub mod gate;
-mod program;
+pub mod program;
 mod watch;
 
 use std::convert::Infallible;

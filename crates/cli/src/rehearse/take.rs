@@ -1,0 +1,94 @@
+//! One run of a job: its time, its size, and copies of its outputs.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus, Stdio};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+
+pub struct Take {
+    pub status: ExitStatus,
+    pub seconds: f64,
+    /// The peak resident size.
+    pub peak_bytes: u64,
+    /// What the user calls each output, and where its copy is.
+    outputs: Vec<(String, PathBuf)>,
+}
+
+impl Take {
+    /// Runs `command`, and keeps its standard output and the `files` that it writes in a new `folder`.
+    pub fn record(command: &mut Command, input: Option<&Path>, files: &[PathBuf], folder: &Path) -> Result<Self> {
+        std::fs::create_dir(folder)?;
+        let open = |path: &Path| File::open(path).with_context(|| format!("cannot read {}", path.display()));
+        command.stdin(input.map(open).transpose()?.map_or_else(Stdio::null, Stdio::from));
+        command.stdout(File::create(folder.join("stdout"))?);
+        let modified = |file: &PathBuf| file.metadata().and_then(|metadata| metadata.modified()).ok();
+        let before: Vec<_> = files.iter().map(modified).collect();
+
+        let start = Instant::now();
+        let (status, peak_bytes) =
+            run_measured(command).with_context(|| format!("cannot run {}", command.get_program().display()))?;
+        let seconds = start.elapsed().as_secs_f64();
+
+        let mut outputs = vec![("standard output".to_owned(), folder.join("stdout"))];
+        for (index, (file, before)) in files.iter().zip(before).enumerate().filter(|_| status.success()) {
+            // An earlier run's file would always compare equal.
+            ensure!(modified(file) != before, "the job did not write {}, which --compare names", file.display());
+            let copy = folder.join(format!("{index}-{}", file.file_name().unwrap_or_default().display()));
+            std::fs::copy(file, &copy).with_context(|| format!("cannot copy {}", file.display()))?;
+            outputs.push((file.display().to_string(), copy));
+        }
+        Ok(Self { status, seconds, peak_bytes, outputs })
+    }
+
+    /// Where this run's outputs first differ from the other's, such as `line 3 of standard output`.
+    pub fn first_difference(&self, other: &Self) -> Result<Option<String>> {
+        for ((name, ours), (_, theirs)) in self.outputs.iter().zip(&other.outputs) {
+            if let Some(line) =
+                first_different_line(BufReader::new(File::open(ours)?), BufReader::new(File::open(theirs)?))?
+            {
+                return Ok(Some(format!("line {line} of {name}")));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn first_different_line(mut one: impl BufRead, mut other: impl BufRead) -> io::Result<Option<u64>> {
+    let (mut ours, mut theirs, mut number) = (Vec::new(), Vec::new(), 1);
+    while one.read_until(b'\n', &mut ours)? + other.read_until(b'\n', &mut theirs)? > 0 {
+        if ours != theirs {
+            return Ok(Some(number));
+        }
+        ours.clear();
+        theirs.clear();
+        number += 1;
+    }
+    Ok(None)
+}
+
+/// Returns the status and the peak resident size, which only `wait4` reports for one child.
+fn run_measured(command: &mut Command) -> io::Result<(ExitStatus, u64)> {
+    let pid = command.spawn()?.id().cast_signed();
+    // SAFETY: `rusage` is plain integers.
+    let (mut status, mut usage) = (0, unsafe { std::mem::zeroed::<libc::rusage>() });
+    // SAFETY: the call only fills those two.
+    if unsafe { libc::wait4(pid, &raw mut status, 0, &raw mut usage) } < 0 {
+        return Err(io::Error::last_os_error());
+    }
+    Ok((ExitStatus::from_raw(status), usage.ru_maxrss.cast_unsigned() << 10))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_missing_line_or_newline_is_a_difference() {
+        let compare = |one: &str, other: &str| first_different_line(one.as_bytes(), other.as_bytes()).unwrap();
+        assert_eq!([compare("a\nb", "a\nb"), compare("a\n", "a\nb"), compare("a\n", "a")], [None, Some(2), Some(1)]);
+    }
+}

@@ -1,0 +1,37 @@
+//! `farside rehearse`.
+
+use farside_e2e::{Outcome, Program, Run, command, processes_with, scratch};
+
+/// Also insists that it leaves no process behind.
+fn rehearse(arguments: &[&str]) -> Outcome {
+    let folder = scratch();
+    let outcome =
+        command("farside").arg("rehearse").args(arguments).env("TMPDIR", folder.path()).current_dir(&folder).finish();
+    farside_e2e::wait_until("its processes to go", || processes_with(folder.path().to_str().unwrap()).is_empty());
+    outcome
+}
+
+#[test]
+fn it_prints_the_slowdown_and_a_remedy_for_the_costliest_line() {
+    let program = Program::compile("crashes/crashes.c", &["-O1"]).far;
+    let said = rehearse(&[program.to_str().unwrap(), "33554432", "fill"]).success();
+    for words in ["Slowdown:", "in 48.0 MiB", "1. crashes.c:", "%, mostly ", "outputs are the same"] {
+        assert!(said.contains(words), "{words}: {said}");
+    }
+}
+
+#[test]
+fn it_tells_a_job_that_differs_on_far_memory_from_one_that_never_repeats() {
+    let differs = rehearse(&["--compare=out", "sh", "-c", "echo same > out; echo ${FARSIDE_CLUSTER:+far} >> out"]);
+    assert!(differs.status == 1 && differs.stdout.contains("line 2 of out"), "{differs:#?}");
+    assert!(differs.stdout.contains("Two local runs agree"), "{differs:#?}");
+    let never_repeats = rehearse(&["sh", "-c", "echo $$"]);
+    assert!(never_repeats.status == 1 && never_repeats.stdout.contains("not repeatable"), "{never_repeats:#?}");
+}
+
+#[test]
+fn it_fails_if_either_run_fails_or_leaves_an_old_file() {
+    rehearse(&["false"]).failure(1, &["failed in local memory"]);
+    rehearse(&["sh", "-c", "test -z $FARSIDE_CLUSTER"]).failure(1, &["failed on far memory"]);
+    rehearse(&["--compare=out", "sh", "-c", "test -e out || echo > out"]).failure(1, &["did not write out"]);
+}
