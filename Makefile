@@ -4,6 +4,7 @@
 # make soak      the long checks; SOAK='--shard 3/8' does one machine's share, and SOAK='checker fuzz' some parts
 # make regress   compares the corpus with its records; REGRESS='--quick' for counts alone, REGRESS='--record join' to rewrite one
 # make bench     measures, and writes docs/performance.md (hours; 16 cores, 32 GiB); BENCH='headline --runs 3' does a part
+# make packages  Debian packages and a Python wheel, in target/packages
 # make install   the tools, under PREFIX; `make uninstall` removes them
 #
 # Each first installs what is missing, and says so.
@@ -18,7 +19,7 @@ COMPLETIONS = $(DESTDIR)$(PREFIX)/share/bash-completion/completions/farside
 # Runs a command with a rustc whose LLVM the pass can read.
 WITH_RUST = scripts/with-rust
 
-.PHONY: build demo test lint soak regress bench install uninstall clean prerequisites browser userfaultfd
+.PHONY: build demo test lint soak regress bench packages install uninstall clean prerequisites browser userfaultfd
 
 build: prerequisites
 	$(WITH_RUST) cargo build --release --workspace --exclude farside-e2e --target-dir target
@@ -47,6 +48,9 @@ regress: build userfaultfd
 
 bench: build userfaultfd
 	$(WITH_RUST) bench/publish $(BENCH)
+
+packages: build
+	scripts/make-packages target/packages
 
 # The tools find each other, the runtime and the header beside their own files, so all lie in one folder.
 # Under sudo it builds nothing, for that would leave files of root's in target/: run `make build` first.

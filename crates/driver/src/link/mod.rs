@@ -26,8 +26,9 @@ use crate::{section, toolchain};
 /// objects, which is quick, and is exactly what the stock compiler would have made.
 pub(crate) const USER_LTO_VARIABLE: &str = "FARSIDE_USER_LTO";
 
-/// Where root's `make install` puts the runtime. A program that was built on another machine looks there too.
-const USUAL_HOME: &str = "/usr/local/lib/farside";
+/// Where root's `make install` and the Debian package put the runtime. A program that was built on another machine looks
+/// there too.
+const USUAL_HOMES: &str = "/usr/local/lib/farside:/usr/lib/farside";
 
 /// Links, and returns lld's status.
 pub fn main() -> Result<ExitCode> {
@@ -76,7 +77,7 @@ fn runtime_arguments() -> Result<Vec<OsString>> {
     let folder = toolchain::runtime_folder()?;
     Ok([
         &runtime_library("--no-as-needed", &folder)[..],
-        &["-rpath".into(), folder.into(), "-rpath".into(), USUAL_HOME.into()],
+        &["-rpath".into(), folder.into(), "-rpath".into(), USUAL_HOMES.into()],
     ]
     .concat())
 }

@@ -1,0 +1,32 @@
+//! What `make packages` builds, installed away from the source tree.
+
+use farside_e2e::{Cluster, Run, command, root, scratch};
+
+/// Builds a program with the packaged compiler, removes that, and runs the program with the wheel's `farside`.
+const SCRIPT: &str = r#"
+    for package in packages/*.deb; do dpkg-deb --extract "$package" debian; done
+    test -x "debian$(sed -n 's/^ExecStart=\([^ ]*\).*/\1/p' debian/lib/systemd/system/farside-lender.service)"
+    echo '#include <farside.h>
+          int main() { return farside_sync(); }' > job.c
+    debian/usr/bin/farside-cc -O2 job.c -o job
+    debian/usr/bin/farside run --local-memory 48MiB -- ./job
+    readelf --dynamic job | grep 'RUNPATH.*:/usr/lib/farside'
+    rm -r debian
+
+    python3 -m venv environment
+    . environment/bin/activate
+    pip install --quiet --no-index packages/*.whl
+    farside run --local-memory 48MiB -- ./job
+    farside run --local-memory 64MiB --stats run.json -- python3 -c 'print(sum((b"\1" * (96 << 20))[::4096]))'
+"#;
+
+#[test]
+fn the_debian_packages_build_and_run_a_job_and_the_wheel_runs_that_and_python() {
+    let (cluster, folder) = (Cluster::start(2, "256MiB"), scratch());
+    command(root().join("scripts/make-packages")).arg(folder.path().join("packages")).success();
+    let said =
+        cluster.command("bash").args(["-euxc", SCRIPT]).env("PATH", "/usr/bin:/bin").current_dir(&folder).success();
+    assert!(said.ends_with("\n24576\n"), "{said}");
+    let stats = std::fs::read(folder.path().join("run.json")).unwrap();
+    assert!(serde_json::from_slice::<farside_launch::Stats>(&stats).unwrap().written_bytes > 0);
+}
