@@ -43,6 +43,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has used slack for a repair, so the next one may find no room. Add a lender."
+      - alert: FarsideCannotGiveMemoryBack
+        expr: farside_lender_excess_bytes > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} owes its machine {{ $value | humanize1024 }}B, and keeps data in it. Add a lender or end a job."
       - alert: FarsideHotLender
         expr: |
           rate(farside_lender_served_bytes_total[5m]) > 3 * scalar(avg(rate(farside_lender_served_bytes_total[5m])))

@@ -7,6 +7,9 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 /// More descriptors than this only slow down programs that close every possible one.
 const USEFUL_DESCRIPTORS: u64 = 65_536;
 
+/// Where the kernel tells of the machine's memory.
+pub const MEMINFO: &str = "/proc/meminfo";
+
 /// This machine's name.
 pub fn name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
@@ -24,8 +27,34 @@ pub fn memory_limit_bytes() -> Option<u64> {
     limits.chain(meminfo_bytes("MemTotal:")).min()
 }
 
+/// How much more could be used before the machine, or a cgroup that this process is in, runs out. `meminfo` stands for
+/// the kernel's file of that name. Cached files count as spare.
+pub fn spare_bytes(meminfo: &Path) -> Option<u64> {
+    let cgroups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    limit_files(&cgroups)
+        .filter_map(|file| cgroup_spare_bytes(&file))
+        .chain(read_meminfo(meminfo, "MemAvailable:"))
+        .min()
+}
+
+fn cgroup_spare_bytes(limit_file: &Path) -> Option<u64> {
+    let read = |name: &str| std::fs::read_to_string(limit_file.with_file_name(name)).ok();
+    let limit_bytes: u64 = std::fs::read_to_string(limit_file).ok()?.trim().parse().ok()?;
+    let is_v2 = limit_file.ends_with("memory.max");
+    let (usage, prefix) = if is_v2 { ("memory.current", "") } else { ("memory.usage_in_bytes", "total_") };
+    let (used_bytes, stat) = (read(usage)?.trim().parse::<u64>().ok()?, read("memory.stat")?);
+    let fields = stat.lines().filter_map(|line| line.strip_prefix(prefix)?.split_once(' '));
+    let cached = fields.filter(|(name, _)| matches!(*name, "active_file" | "inactive_file"));
+    let cached_bytes = cached.filter_map(|(_, bytes)| bytes.parse::<u64>().ok()).sum();
+    Some(limit_bytes.saturating_sub(used_bytes.saturating_sub(cached_bytes)))
+}
+
 fn meminfo_bytes(key: &str) -> Option<u64> {
-    let meminfo = std::fs::read_to_string("/proc/meminfo").ok()?;
+    read_meminfo(Path::new(MEMINFO), key)
+}
+
+fn read_meminfo(file: &Path, key: &str) -> Option<u64> {
+    let meminfo = std::fs::read_to_string(file).ok()?;
     let line = meminfo.lines().find_map(|line| line.strip_prefix(key))?;
     Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
 }
@@ -53,6 +82,16 @@ pub fn raise_descriptor_limit() -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_cgroups_cached_files_are_spare() {
+        let group = tempfile::tempdir().unwrap();
+        let stat = "anon 700\ninactive_file 150\nactive_file 50\n";
+        for (name, text) in [("memory.max", "1000\n"), ("memory.current", "900\n"), ("memory.stat", stat)] {
+            std::fs::write(group.path().join(name), text).unwrap();
+        }
+        assert_eq!(cgroup_spare_bytes(&group.path().join("memory.max")), Some(300));
+    }
 
     #[test]
     fn limits_are_looked_for_in_both_versions_of_cgroups_and_in_ancestors() {

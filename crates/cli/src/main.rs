@@ -6,12 +6,14 @@
 mod cluster;
 mod doctor;
 mod drain;
+mod health;
 mod host;
 mod lend;
 mod metrics;
 mod playground;
 mod rehearse;
 mod report;
+mod resize;
 mod run;
 mod status;
 mod table;
@@ -57,6 +59,8 @@ enum Command {
     Status(status::Options),
     /// Empty a lender, keeping two copies of everything
     Drain(drain::Options),
+    /// Lower a running lender's capacity, or raise it again
+    Resize(resize::Options),
     /// Check this machine and the cluster, and say how to cure what is wrong
     Doctor(doctor::Options),
     /// Print completions for a shell
@@ -110,6 +114,7 @@ fn execute(command: Command) -> anyhow::Result<i32> {
         Command::Lend(options) => lend::run(&options)?,
         Command::Status(options) => status::run(&options)?,
         Command::Drain(options) => drain::run(&options)?,
+        Command::Resize(options) => resize::run(&options)?,
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Command::command(), "farside", &mut script);

@@ -12,22 +12,30 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use tiny_http::{Header, Response, Server};
 
+use crate::health::Health;
+
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// Serves `/metrics` from a thread of its own, and returns the address. `sample` gives `None` if it got no answer.
+/// Serves `/metrics` and `/health` from a thread of its own, and returns the address. `sample` gives `None` if it got no answer.
 pub fn serve<C: Collector>(
     address: SocketAddr,
     mut sample: impl FnMut() -> Option<C> + Send + 'static,
+    check: impl Fn() -> Health + Send + 'static,
 ) -> Result<SocketAddr> {
     let server = Server::http(address).map_err(|error| anyhow!("cannot serve metrics at {address}: {error}"))?;
     let bound = server.server_addr().to_ip().unwrap_or(address);
     let content_type = Header::from_bytes("Content-Type", CONTENT_TYPE).expect("the header is ASCII");
+    let json = Header::from_bytes("Content-Type", "application/json").expect("the header is ASCII");
     std::thread::Builder::new().name("metrics".into()).spawn(move || {
         for request in server.incoming_requests() {
             let response = match (request.url() == "/metrics").then(&mut sample) {
                 Some(Some(collector)) => Response::from_string(render(collector)).with_header(content_type.clone()),
                 Some(None) => Response::from_string("the job does not answer\n").with_status_code(503),
-                None => Response::from_string("see /metrics\n").with_status_code(404),
+                None if request.url() == "/health" => {
+                    let (code, body) = check().response();
+                    Response::from_string(body).with_status_code(code).with_header(json.clone())
+                }
+                None => Response::from_string("see /metrics and /health\n").with_status_code(404),
             };
             // A scraper that hung up is its own problem.
             let _ = request.respond(response);
@@ -69,6 +77,8 @@ impl Collector for LenderMetrics {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let (counters, mut out) = (&self.0, Family(encoder, "farside_lender"));
         out.gauge("capacity_bytes", "All that it lends, slack included.", counters.capacity_bytes as f64)?;
+        out.gauge("committed_bytes", "The memory that it has from its machine.", counters.committed_bytes as f64)?;
+        out.gauge("excess_bytes", "To be given back, once its data has moved.", counters.excess_bytes as f64)?;
         out.gauge("slack_bytes", "The part of the capacity that only repair may use.", counters.slack_bytes as f64)?;
         out.gauge("used_bytes", "The size of all its slabs.", counters.used_bytes as f64)?;
         out.gauge("connections", "Connections open now.", counters.connections as f64)?;

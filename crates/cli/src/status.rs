@@ -114,7 +114,7 @@ impl Status {
 }
 
 impl LenderStatus {
-    fn new(LenderRecord { member, pid }: LenderRecord, answer: &std::io::Result<Report>) -> Self {
+    fn new(LenderRecord { member, pid, .. }: LenderRecord, answer: &std::io::Result<Report>) -> Self {
         let counters = match answer {
             Ok(report) => report.counters.clone(),
             Err(_) => Counters { capacity_bytes: member.capacity_bytes, ..Counters::default() },
@@ -177,6 +177,10 @@ impl fmt::Display for Status {
         match self.risks.under_replicated_bytes {
             0 => writeln!(f, "Nothing awaits repair.")?,
             bytes => writeln!(f, "{} has only one copy in reach, or none.", show_size(bytes))?,
+        }
+        for lender in self.lenders.iter().filter(|lender| lender.counters.excess_bytes > 0) {
+            let excess = show_size(lender.counters.excess_bytes);
+            writeln!(f, "{} keeps {excess} more than it should, until other lenders take the data.", lender.address)?;
         }
         if self.risks.same_host_bytes > 0 {
             writeln!(f, "{} has both copies on one host.", show_size(self.risks.same_host_bytes))?;

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use etcd_client::{PutOptions, Txn, TxnOp};
+use etcd_client::{Client, PutOptions, Txn, TxnOp};
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::connection::{Connection, Error, RETRY_PAUSE};
 
@@ -12,45 +13,60 @@ use crate::connection::{Connection, Error, RETRY_PAUSE};
 pub const LEASE_TIME: Duration = Duration::from_secs(10);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 
-type Entry = (String, Vec<u8>);
+/// A key, its value, and whether it ends with the lease.
+pub(crate) type Entry = (String, Vec<u8>, bool);
 
 /// A lease that is renewed in the background, and taken out anew if it was lost. Dropping it lets the lease lapse.
 #[derive(Debug)]
-pub struct Registration(JoinHandle<()>);
+pub struct Registration<R> {
+    task: JoinHandle<()>,
+    record: watch::Sender<R>,
+}
 
-impl Registration {
-    /// Writes `leased` under a lease and `lasting` without one, both again whenever the lease is new.
-    pub(crate) async fn start(connection: Connection, leased: Entry, lasting: Option<Entry>) -> Result<Self, Error> {
-        let holder = Holder { connection, leased, lasting };
+impl<R: PartialEq + Send + Sync + 'static> Registration<R> {
+    /// Writes the `entries` of `record`, and again whenever the record has changed or the lease is new.
+    pub(crate) async fn start(connection: Connection, record: R, entries: fn(&R) -> Vec<Entry>) -> Result<Self, Error> {
+        let (sender, record) = watch::channel(record);
+        let mut holder = Holder { connection, record, entries };
         let lease = holder.grant().await?;
-        Ok(Self(tokio::spawn(holder.hold(lease))))
+        Ok(Self { task: tokio::spawn(holder.hold(lease)), record: sender })
+    }
+
+    /// Changes the record. This does not wait: etcd learns of it as soon as it can be reached.
+    pub fn update(&self, record: R) {
+        self.record.send_if_modified(|current| std::mem::replace(current, record) != *current);
     }
 }
 
-impl Drop for Registration {
+impl<R> Drop for Registration<R> {
     fn drop(&mut self) {
-        self.0.abort();
+        self.task.abort();
     }
 }
 
-struct Holder {
+struct Holder<R> {
     connection: Connection,
-    leased: Entry,
-    lasting: Option<Entry>,
+    record: watch::Receiver<R>,
+    entries: fn(&R) -> Vec<Entry>,
 }
 
-impl Holder {
-    async fn grant(&self) -> Result<i64, Error> {
+impl<R> Holder<R> {
+    async fn grant(&mut self) -> Result<i64, Error> {
         let mut client = self.connection.client().await?;
         let lease = self.connection.bounded(client.lease_grant(LEASE_TIME.as_secs().cast_signed(), None)).await?.id();
-        let put = |(key, value): &Entry, options| TxnOp::put(key.as_str(), value.as_slice(), options);
-        let mut puts = vec![put(&self.leased, Some(PutOptions::new().with_lease(lease)))];
-        puts.extend(self.lasting.iter().map(|entry| put(entry, None)));
-        self.connection.bounded(client.txn(Txn::new().and_then(puts))).await?;
+        self.write(&mut client, lease).await?;
         Ok(lease)
     }
 
-    async fn hold(self, mut lease: i64) {
+    async fn write(&mut self, client: &mut Client, lease: i64) -> Result<(), Error> {
+        let put = |(key, value, is_leased): Entry| {
+            TxnOp::put(key, value, is_leased.then(|| PutOptions::new().with_lease(lease)))
+        };
+        let puts: Vec<_> = (self.entries)(&self.record.borrow_and_update()).into_iter().map(put).collect();
+        self.connection.bounded(client.txn(Txn::new().and_then(puts))).await.map(drop)
+    }
+
+    async fn hold(mut self, mut lease: i64) {
         loop {
             let Err(error) = self.renew(lease).await;
             tracing::warn!(%error, "the lease could not be renewed; carrying on, and trying again");
@@ -66,11 +82,14 @@ impl Holder {
         }
     }
 
-    async fn renew(&self, lease: i64) -> Result<std::convert::Infallible, Error> {
+    async fn renew(&mut self, lease: i64) -> Result<std::convert::Infallible, Error> {
         let mut client = self.connection.client().await?;
         let (mut keeper, mut answers) = self.connection.bounded(client.lease_keep_alive(lease)).await?;
         loop {
-            sleep(RENEWAL_INTERVAL).await;
+            let due = Instant::now() + RENEWAL_INTERVAL;
+            while Instant::now() < due && matches!(timeout_at(due, self.record.changed()).await, Ok(Ok(()))) {
+                self.write(&mut client, lease).await?;
+            }
             self.connection.bounded(keeper.keep_alive()).await?;
             if self.connection.bounded(answers.message()).await?.is_none_or(|answer| answer.ttl() <= 0) {
                 return Err(self.connection.give_up("the lease has lapsed".to_owned()).await);

@@ -23,7 +23,7 @@ pub use connection::{Cluster, Error, Tls};
 pub use lease::{LEASE_TIME, Registration};
 pub use local::LocalEtcd;
 pub use members::MemberWatch;
-pub use mirror::{JobState, JobWatch};
+pub use mirror::{JobState, JobWatch, OrderWatch, Orders};
 use records::{Entries, Lenders};
 pub use records::{JobRecord, LenderRecord};
 
@@ -61,15 +61,22 @@ impl Directory {
     }
 
     /// Lists a lender, in place of any earlier one at its address, for as long as the result lives.
-    pub fn register_lender(&self, record: &LenderRecord) -> Result<Registration, Error> {
-        let leased = (records::alive_key(record.member.id), Vec::new());
-        let lasting = (records::roster_key(record.member.address), records::encode(record));
-        self.runtime.block_on(Registration::start(self.connection.clone(), leased, Some(lasting)))
+    pub fn register_lender(&self, record: &LenderRecord) -> Result<Registration<LenderRecord>, Error> {
+        let entries = |record: &LenderRecord| {
+            let (alive, roster) = (records::alive_key(record.member.id), records::roster_key(record.member.address));
+            vec![(alive, Vec::new(), true), (roster, records::encode(record), false)]
+        };
+        self.runtime.block_on(Registration::start(self.connection.clone(), record.clone(), entries))
     }
 
     /// Removes every trace of a lender that has stopped for good.
     pub fn forget_lender(&self, member: &Member) -> Result<(), Error> {
-        let keys = [records::roster_key(member.address), records::alive_key(member.id), records::drain_key(member.id)];
+        let keys = [
+            records::roster_key(member.address),
+            records::alive_key(member.id),
+            records::drain_key(member.id),
+            records::capacity_key(member.id),
+        ];
         self.runtime.block_on(self.connection.call(async |client| {
             for key in &keys {
                 client.delete(key.as_str(), None).await?;
@@ -87,10 +94,21 @@ impl Directory {
         }))
     }
 
+    /// Asks a lender to lend no more than `bytes`.
+    pub fn set_capacity(&self, lender: LenderId, bytes: u64) -> Result<(), Error> {
+        let (key, value) = (records::capacity_key(lender), records::encode(&bytes));
+        self.runtime.block_on(self.connection.call(async |client| client.put(&*key, &*value, None).await.map(drop)))
+    }
+
+    /// Follows what operators ask of a lender.
+    pub fn watch_orders(&self, lender: LenderId) -> OrderWatch {
+        OrderWatch::new(mirror::start(self.runtime.handle(), self.connection.clone(), records::LENDERS), lender)
+    }
+
     /// Holds a job's lease for as long as the result lives.
-    pub fn register_job(&self, record: &JobRecord) -> Result<Registration, Error> {
-        let leased = (records::job_key(record.id), records::encode(record));
-        self.runtime.block_on(Registration::start(self.connection.clone(), leased, None))
+    pub fn register_job(&self, record: &JobRecord) -> Result<Registration<JobRecord>, Error> {
+        let entries = |record: &JobRecord| vec![(records::job_key(record.id), records::encode(record), true)];
+        self.runtime.block_on(Registration::start(self.connection.clone(), record.clone(), entries))
     }
 
     /// Tells all lenders that a job's process has ended, so that they take its memory back at once.

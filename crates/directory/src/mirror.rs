@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use etcd_client::{EventType, GetOptions, WatchOptions};
-use farside_wire::JobId;
+use farside_wire::{JobId, LenderId};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -67,6 +67,35 @@ pub(crate) fn wait(runtime: &Handle, mirror: &mut Mirror, patience: Duration) {
     runtime.block_on(async {
         let _ = timeout(patience, mirror.changed()).await;
     });
+}
+
+/// What operators have asked of a lender.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Orders {
+    /// It is to be emptied.
+    pub is_draining: bool,
+    /// It is to lend no more than this.
+    pub capacity_bytes: Option<u64>,
+}
+
+/// A lender's [`Orders`], kept current.
+pub struct OrderWatch {
+    mirror: Mirror,
+    lender: LenderId,
+}
+
+impl OrderWatch {
+    pub(crate) fn new(mirror: Mirror, lender: LenderId) -> Self {
+        Self { mirror, lender }
+    }
+
+    /// `None` while etcd is out of reach.
+    pub fn orders(&self) -> Option<Orders> {
+        self.mirror.borrow().as_ref().map(|entries| Orders {
+            is_draining: entries.contains_key(&records::drain_key(self.lender)),
+            capacity_bytes: records::decode(entries, &records::capacity_key(self.lender)),
+        })
+    }
 }
 
 /// What the directory says of a job.

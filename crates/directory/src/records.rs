@@ -5,6 +5,7 @@
 //! | `lenders/roster/ADDRESS` | [`LenderRecord`] | until the lender leaves in good order, or another takes its address |
 //! | `lenders/alive/ID` | empty | as long as the lender's lease |
 //! | `lenders/drain/ID` | empty | until cancelled, or the lender leaves |
+//! | `lenders/capacity/ID` | the most that it should lend, in bytes | until the lender leaves |
 //! | `jobs/running/ID` | [`JobRecord`] | as long as the job's lease |
 //! | `jobs/exited/ID` | empty | an hour |
 
@@ -13,6 +14,7 @@ use std::net::SocketAddr;
 
 use etcd_client::KeyValue;
 use farside_wire::{JobId, LenderId, Member};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) const LENDERS: &str = "/farside/1/lenders/";
@@ -28,6 +30,9 @@ pub struct LenderRecord {
     pub member: Member,
     /// Its process on its own host.
     pub pid: u32,
+    /// The capacity that it started with, which it cannot exceed.
+    #[serde(default)]
+    pub max_capacity_bytes: u64,
 }
 
 /// A job's entry.
@@ -57,6 +62,10 @@ pub(crate) fn drain_key(lender: LenderId) -> String {
     format!("{LENDERS}drain/{lender}")
 }
 
+pub(crate) fn capacity_key(lender: LenderId) -> String {
+    format!("{LENDERS}capacity/{lender}")
+}
+
 pub(crate) fn job_key(job: JobId) -> String {
     format!("{JOBS}running/{job}")
 }
@@ -67,6 +76,10 @@ pub(crate) fn exit_key(job: JobId) -> String {
 
 pub(crate) fn encode(record: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(record).expect("records are plain data")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(entries: &Entries, key: &str) -> Option<T> {
+    serde_json::from_slice(entries.get(key)?).ok()
 }
 
 pub(crate) fn entry(pair: &KeyValue) -> (String, Vec<u8>) {
@@ -85,7 +98,7 @@ pub(crate) fn parse_jobs(entries: &Entries) -> impl Iterator<Item = JobRecord> {
 /// The entries under [`LENDERS`].
 #[derive(Debug, Default)]
 pub(crate) struct Lenders {
-    /// Ordered by address, with `draining` filled in.
+    /// Ordered by address, with `draining` set if an operator or the lender itself has asked for it.
     pub roster: Vec<LenderRecord>,
     /// Those of the roster that hold their leases.
     pub alive: BTreeSet<LenderId>,
@@ -95,7 +108,7 @@ impl Lenders {
     pub fn parse(entries: &Entries) -> Self {
         let mut lenders = Self::default();
         for mut record in entries.values().filter_map(|value| serde_json::from_slice::<LenderRecord>(value).ok()) {
-            record.member.draining = entries.contains_key(&drain_key(record.member.id));
+            record.member.draining |= entries.contains_key(&drain_key(record.member.id));
             if entries.contains_key(&alive_key(record.member.id)) {
                 lenders.alive.insert(record.member.id);
             }

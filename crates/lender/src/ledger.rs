@@ -123,6 +123,16 @@ impl<M> Ledger<M> {
         self.capacity_bytes
     }
 
+    /// Raises the capacity to `target_bytes`, or lowers it as far towards that as the copies and promises allow.
+    pub fn resize(&mut self, target_bytes: u64) {
+        self.capacity_bytes = self.needed_bytes().max(target_bytes);
+    }
+
+    /// The part of the capacity that copies use, or that has been promised for repairs.
+    pub fn needed_bytes(&self) -> u64 {
+        self.capacity_bytes.min(self.used_bytes + self.slack_bytes())
+    }
+
     /// What only repair may use: the most that has been promised against the loss of any one lender.
     pub fn slack_bytes(&self) -> u64 {
         self.slack.bytes(None)
@@ -433,6 +443,18 @@ mod tests {
         assert_eq!(ledger.slack_bytes(), SLAB_UNIT_BYTES);
         ledger.reclaim(JOB);
         assert_eq!(ledger.slack_bytes(), 0);
+    }
+
+    #[test]
+    fn a_lower_capacity_keeps_copies_and_promises_and_grants_nothing_new() {
+        let mut ledger = ledger_with_slab(4);
+        assert!(stands_by(&mut ledger, 2, [1, 2]));
+        ledger.resize(0);
+        assert_eq!((ledger.capacity_bytes(), ledger.room().bytes), (5 * SLAB_UNIT_BYTES, 0));
+        assert!(starts_pull(&mut ledger, 2, Some(1)));
+        run(&mut ledger, Command::Free { slab: SLAB });
+        ledger.resize(0);
+        assert_eq!(ledger.capacity_bytes(), SLAB_UNIT_BYTES);
     }
 
     #[test]

@@ -41,7 +41,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use farside_transport::tcp;
-use farside_wire::{JobId, LenderId, Member, Secret};
+use farside_wire::{JobId, LenderId, Member, SLAB_UNIT_BYTES, Secret};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
@@ -130,6 +130,27 @@ impl Lender {
     /// Its counters now.
     pub fn counters(&self) -> Counters {
         self.state.counters()
+    }
+
+    /// Moves its capacity towards `target_bytes`, but not above what it started with. It drops no copy and breaks no
+    /// promise, so call this again as jobs move theirs away.
+    ///
+    /// A lender that `is_draining` also releases the free part of its capacity. It commits some again only if a job
+    /// still sends it a copy, as a repair does that has nowhere else to go.
+    pub fn resize(&self, target_bytes: u64, is_draining: bool) {
+        let State { pool, ledger, config, .. } = &*self.state;
+        let mut target_bytes = target_bytes.min(config.capacity_bytes) / SLAB_UNIT_BYTES * SLAB_UNIT_BYTES;
+        if !is_draining {
+            pool.grow_to(target_bytes);
+            target_bytes = target_bytes.min(pool.committed_bytes());
+        }
+        let mut ledger = ledger.write();
+        ledger.resize(target_bytes);
+        self.state.target_bytes.store(target_bytes, Ordering::Relaxed);
+        let kept_bytes = if is_draining { ledger.needed_bytes() } else { ledger.capacity_bytes() };
+        drop(ledger);
+        pool.grow_to(kept_bytes);
+        pool.shrink_to(kept_bytes);
     }
 
     /// The jobs that hold slabs here, or did, and have not been reclaimed.

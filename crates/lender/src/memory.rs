@@ -4,6 +4,8 @@
 //! kernel moves free units side by side, and back afterwards: free memory is never unusable.
 //!
 //! Freed units are zeroed by idle workers, but can be granted at once. A request that reaches one first zeroes it.
+//!
+//! Free units can be released to the machine. They keep their addresses, and are committed again before they are granted.
 
 use std::ffi::c_void;
 use std::io;
@@ -78,6 +80,8 @@ pub(crate) struct Pool {
     is_free: Mutex<Vec<bool>>,
     /// Every dirty unit, and perhaps some that a request has zeroed since.
     to_scrub: Mutex<Vec<usize>>,
+    /// The units that have no pages. None of them counts as free.
+    released: Mutex<Vec<usize>>,
 }
 
 impl Pool {
@@ -100,11 +104,58 @@ impl Pool {
         }
         let is_free = Mutex::new(vec![true; units]);
         let units = (0..units).map(|_| Unit::default()).collect();
-        Ok(Arc::new(Self { mapping, units, is_free, to_scrub: Mutex::default() }))
+        Ok(Arc::new(Self { mapping, units, is_free, to_scrub: Mutex::default(), released: Mutex::default() }))
     }
 
-    /// A region that reads as zeros, or `None` if so much is not free.
+    /// The memory that it has from the machine now.
+    pub fn committed_bytes(&self) -> u64 {
+        (self.units.len() - self.released.lock().len()) as u64 * SLAB_UNIT_BYTES
+    }
+
+    /// Takes released memory back until `bytes` are committed, or the kernel refuses, or none is left.
+    pub fn grow_to(&self, bytes: u64) {
+        while self.committed_bytes() < bytes && self.commit_one() {}
+    }
+
+    /// Releases free memory until only `bytes` are committed, or none is free.
+    pub fn shrink_to(&self, bytes: u64) {
+        let mut end = self.units.len();
+        while self.committed_bytes() > bytes {
+            let mut is_free = self.is_free.lock();
+            let Some(unit) = is_free[..end].iter().rposition(|&is_free| is_free) else { return };
+            (is_free[unit], end) = (false, unit);
+            drop(is_free);
+            let _scrubbing = self.units[unit].scrubbing.lock();
+            // SAFETY: the unit was free, so it is in its place, and the lock keeps scrubbers out of it.
+            if unsafe { madvise(self.mapping.unit(unit).cast(), UNIT_BYTES, Advice::LinuxDontNeed) }.is_err() {
+                self.is_free.lock()[unit] = true;
+                return;
+            }
+            self.units[unit].is_dirty.store(false, Ordering::Release);
+            self.released.lock().push(unit);
+        }
+    }
+
+    fn commit_one(&self) -> bool {
+        let Some(unit) = self.released.lock().pop() else { return false };
+        // SAFETY: the unit lies in the mapping, and this advice changes no contents.
+        let outcome = unsafe { madvise(self.mapping.unit(unit).cast(), UNIT_BYTES, Advice::LinuxPopulateWrite) };
+        match outcome {
+            Ok(()) => self.is_free.lock()[unit] = true,
+            Err(_) => self.released.lock().push(unit),
+        }
+        outcome.is_ok()
+    }
+
+    /// A region that reads as zeros, or `None` if so much is not free and cannot be committed.
     pub fn allocate(self: &Arc<Self>, bytes: u64) -> Option<Region> {
+        self.allocate_committed(bytes).or_else(|| {
+            self.grow_to(self.committed_bytes() + bytes);
+            self.allocate_committed(bytes)
+        })
+    }
+
+    fn allocate_committed(self: &Arc<Self>, bytes: u64) -> Option<Region> {
         let count = usize::try_from(bytes / SLAB_UNIT_BYTES).ok()?;
         let units: Vec<usize> = {
             let mut is_free = self.is_free.lock();
@@ -233,6 +284,20 @@ mod tests {
         let contents = unsafe { std::slice::from_raw_parts_mut(region.open(0..bytes as u64).unwrap(), bytes) };
         assert!(contents == vec![0; bytes]);
         contents.fill(0xee);
+    }
+
+    #[test]
+    fn only_free_memory_is_released_and_it_comes_back_zeroed() {
+        let pool = Pool::commit(4 * SLAB_UNIT_BYTES).unwrap();
+        let [freed, kept] = [2, 1].map(|units| pool.allocate(units * SLAB_UNIT_BYTES).unwrap());
+        [&freed, &kept].into_iter().for_each(use_up);
+        drop(freed);
+        pool.shrink_to(0);
+        assert_eq!(pool.committed_bytes(), SLAB_UNIT_BYTES);
+        // SAFETY: the byte was opened, and this thread alone uses it.
+        assert_eq!(unsafe { kept.open(0..1).unwrap().read() }, 0xee);
+        use_up(&pool.allocate(3 * SLAB_UNIT_BYTES).unwrap());
+        assert_eq!(pool.committed_bytes(), 4 * SLAB_UNIT_BYTES);
     }
 
     #[test]

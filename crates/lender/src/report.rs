@@ -19,6 +19,10 @@ const MAX_REPORT_BYTES: usize = 64 << 20;
 pub struct Counters {
     /// All that it lends, slack included.
     pub capacity_bytes: u64,
+    /// The memory that it has from its machine. That is its capacity, unless it has been drained.
+    pub committed_bytes: u64,
+    /// The part of the capacity that it would give back, but keeps for data that has not moved yet.
+    pub excess_bytes: u64,
     /// The part of the capacity that only repair may use.
     pub slack_bytes: u64,
     /// The size of all slabs here.

@@ -31,6 +31,7 @@ pub struct LenderStatus {
     pub up: bool,
     pub draining: bool,
     pub capacity_bytes: u64,
+    pub excess_bytes: u64,
     pub used_bytes: u64,
     pub slack_bytes: u64,
     pub served_bytes: u64,
@@ -103,7 +104,12 @@ impl Cluster {
 
     /// Starts one more lender, with a host and a capacity of its own instead of the cluster's options.
     pub fn add_lender_on(&mut self, host: &str, capacity: &str) -> usize {
-        let own = ["--host", host, "--capacity", capacity].map(String::from).into();
+        self.add_lender_with(&["--host", host, "--capacity", capacity])
+    }
+
+    /// Starts one more lender, with these options of `farside lend` instead of the cluster's.
+    pub fn add_lender_with(&mut self, options: &[&str]) -> usize {
+        let own = options.iter().map(ToString::to_string).collect();
         let usual = std::mem::replace(&mut self.lender_options, own);
         let lender = self.add_lender();
         self.lender_options = usual;

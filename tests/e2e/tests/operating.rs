@@ -12,8 +12,12 @@ fn metrics_address(port: u16) -> String {
 }
 
 fn scrape(address: &str) -> String {
+    get(address, "/metrics")
+}
+
+fn get(address: &str, path: &str) -> String {
     let mut connection = TcpStream::connect(address).unwrap();
-    connection.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    connection.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
     std::io::read_to_string(connection).unwrap()
 }
 
@@ -23,7 +27,7 @@ fn metric(page: &str, name: &str) -> f64 {
 }
 
 #[test]
-fn lenders_and_jobs_serve_every_metric_that_the_alerts_use() {
+fn lenders_and_jobs_serve_every_metric_that_the_alerts_and_the_dashboard_use() {
     let (of_lender, of_job) = (metrics_address(7401), metrics_address(7402));
     let cluster = Cluster::start(1, "128MiB");
     let lender =
@@ -35,15 +39,31 @@ fn lenders_and_jobs_serve_every_metric_that_the_alerts_use() {
     assert!(metric(&pages, "farside_lender_used_bytes") >= f64::from(96 << 20));
     assert!(metric(&pages, "farside_job_written_bytes_total") >= f64::from(192 << 20));
     let alerts = std::fs::read_to_string(root().join("deploy/alerts.yml")).unwrap();
-    for name in alerts.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|word| word.starts_with("farside_")) {
+    let dashboard = std::fs::read_to_string(root().join("deploy/grafana.json")).unwrap();
+    assert!(serde_json::from_str::<serde_json::Value>(&dashboard).unwrap()["panels"].is_array());
+    let both = alerts + &dashboard;
+    for name in both.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|word| word.starts_with("farside_")) {
         metric(&pages, name);
     }
 
     ledger.process.signal(Signal::STOP);
     wait_until("a stopped job's scrape to fail", || scrape(&of_job).contains(" 503 "));
+    assert!(get(&of_job, "/health").contains(" 503 "));
     ledger.process.signal(Signal::CONT);
     wait_until("scrapes to work again", || scrape(&of_job).contains(" 200 "));
+    wait_until("a warning of the shared host", || get(&of_job, "/health").contains("both copies on one host"));
     ledger.run(&["check"]);
+}
+
+#[test]
+fn a_lender_without_etcd_warns_but_passes_its_health_check() {
+    let (mut cluster, address) = (Cluster::start(0, "8MiB"), metrics_address(7403));
+    let lender = cluster.farside(&["lend", "--capacity=8MiB", "--listen=127.0.0.1:0", "--metrics", &address]).start();
+    lender.wait_for_output("lending");
+    wait_until("good health", || get(&address, "/health").contains(r#""status":"pass""#));
+    cluster.etcd.kill();
+    wait_until("a warning", || get(&address, "/health").contains("etcd is out of reach"));
+    assert!(get(&address, "/health").contains(" 200 "));
 }
 
 #[test]
@@ -153,7 +173,9 @@ fn strangers_neither_disturb_a_job_nor_swell_a_lender() {
 #[test]
 fn every_command_has_examples_and_completions() {
     let completions = command("farside").args(["completions", "bash"]).success();
-    for name in ["run", "tune", "explain", "report", "playground", "lend", "status", "drain", "doctor", "completions"] {
+    for name in
+        ["run", "tune", "explain", "report", "playground", "lend", "status", "drain", "resize", "doctor", "completions"]
+    {
         let help = command("farside").args([name, "--help"]).success();
         assert!(help.contains("Example") && completions.contains(name), "{help}");
     }

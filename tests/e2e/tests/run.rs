@@ -101,7 +101,7 @@ fn lenders_of_another_version_are_refused_with_the_cure() {
         let challenge = [b"farsid".as_slice(), &999_u16.to_le_bytes(), &[0; 24]].concat();
         std::thread::spawn(move || listener.incoming().flatten().for_each(|mut to| drop(to.write_all(&challenge))));
         let member = Member { id, address, host, capacity_bytes: 1 << 30, draining: false };
-        directory.register_lender(&LenderRecord { member, pid: 1 }).unwrap()
+        directory.register_lender(&LenderRecord { member, pid: 1, max_capacity_bytes: 1 << 30 }).unwrap()
     });
     let words = ["protocol version 999", "Install the same Farside"];
     cluster.run(&BUDGET, citizen()).finish().failure(REFUSED, &words);

@@ -1,21 +1,23 @@
 //! `farside lend`: a lender, listed in the directory, that takes back the memory of jobs that have gone.
 
+mod pressure;
 mod reclaim;
+mod sizing;
 
 use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::BoolishValueParser;
-use farside_directory::{Directory, LenderRecord, Registration};
+use farside_directory::{Directory, JobWatch, LenderRecord, Registration};
 use farside_lender::{Config, JobBandwidth, Lender};
 use farside_wire::{Member, SLAB_UNIT_BYTES};
 use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
@@ -23,11 +25,15 @@ use tracing_subscriber::prelude::*;
 use crate::cluster::{self, ClusterOptions};
 use crate::metrics::{self, LenderMetrics};
 use crate::values::{self, show_size};
-use crate::{host, variables};
+use crate::{health, host, variables};
 use reclaim::Reclaimer;
+use sizing::{Limits, Sizing, Warnings};
 
-/// The longest time between two looks at the jobs, and at the signals.
-const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
+/// The longest time between two looks at the jobs, the signals and the machine's memory.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Unless told otherwise, a lender leaves its machine one part in this many.
+const KEEP_FREE_DIVISOR: u64 = 32;
 
 /// The smallest slab, and the slack to repair another.
 const MIN_CAPACITY_BYTES: u64 = 2 * SLAB_UNIT_BYTES;
@@ -37,7 +43,7 @@ Example:
   export FARSIDE_SECRET_FILE=/etc/farside/secret
   farside lend --capacity 64GiB --listen 0.0.0.0:7400 --advertise lender7:7400 --cluster etcd1:2379,etcd2:2379,etcd3:2379
 
-Stopping a lender is like its crash: jobs repair what it held. `farside drain` empties it first.";
+On SIGTERM it waits for jobs to move their data away. SIGINT, or a second SIGTERM, stops it at once; jobs repair what it held.";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -45,6 +51,15 @@ pub struct Options {
     /// The memory to commit and lend. That includes the room which it keeps free to repair other lenders' copies
     #[arg(long, value_name = "SIZE", value_parser = values::size)]
     capacity: u64,
+    /// Give memory back while the machine or the cgroup has less than this to spare; 0 never does [default: 1/32 of all]
+    #[arg(long, value_name = "SIZE", value_parser = values::size)]
+    keep_free: Option<u64>,
+    /// For tests: read this instead of the kernel's file
+    #[arg(long, hide = true, default_value = host::MEMINFO)]
+    meminfo: PathBuf,
+    /// How long to wait after SIGTERM for jobs to move their data away
+    #[arg(long, value_name = "TIME", default_value = "80s", value_parser = values::time)]
+    stop_timeout: Duration,
     /// Where to listen; port 0 takes a free one
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7400", value_parser = values::address)]
     listen: SocketAddr,
@@ -77,7 +92,7 @@ pub struct Options {
     /// The file through which the playground's lenders share that limit
     #[arg(long, hide = true)]
     job_links: Option<PathBuf>,
-    /// Serve Prometheus metrics at http://ADDRESS/metrics
+    /// Serve Prometheus metrics at http://ADDRESS/metrics, and a health check at /health
     #[arg(long, value_name = "ADDRESS", value_parser = values::address)]
     metrics: Option<SocketAddr>,
     /// How much to log: off, error, warn, info, debug or trace
@@ -106,28 +121,38 @@ pub fn run(options: &Options) -> Result<()> {
         bandwidth_bytes_per_s: options.bandwidth,
         job_bandwidth: job_bandwidth.map(|(bytes_per_s, file)| JobBandwidth { bytes_per_s, file }),
         workers: options.threads.map_or_else(farside_lender::default_workers, NonZeroUsize::get),
-        ..Config::new(options.capacity, secret)
+        ..Config::new(options.capacity, secret.clone())
     };
     let lending = || format!("cannot lend {} at {listen}", show_size(options.capacity));
     tracing::info!(bytes = options.capacity, "committing the memory");
     let lender = Arc::new(farside_lender::start(config).with_context(lending)?);
     tracing::info!(address = %lender.address(), tls = options.tls, "listening");
+    let warnings = Warnings::new(vec!["it has not joined the directory yet".to_owned()].into());
     if let Some(address) = options.metrics {
-        let lender = Arc::clone(&lender);
-        let address = metrics::serve(address, move || Some(LenderMetrics(lender.counters())))?;
+        let (own_address, lender, warnings) = (lender.address(), Arc::clone(&lender), Arc::clone(&warnings));
+        let check = move || match farside_lender::query(own_address, &secret, cluster::QUERY_TIMEOUT) {
+            Ok(_) => health::Health::Serving(warnings.lock().unwrap_or_else(PoisonError::into_inner).clone()),
+            Err(error) => health::Health::Failing(format!("the lender does not answer at {own_address}: {error}")),
+        };
+        let address = metrics::serve(address, move || Some(LenderMetrics(lender.counters())), check)?;
         tracing::info!(%address, "serving metrics");
     }
 
     let member = lender.member(&options.host.clone().unwrap_or_else(host::name));
     let member = Member { address: options.advertise.unwrap_or(member.address), ..member };
-    let registration = register(&directory, &member);
+    let record =
+        LenderRecord { member: member.clone(), pid: std::process::id(), max_capacity_bytes: member.capacity_bytes };
+    let registration = register(&directory, &record);
+    let signals = Signals::new([SIGINT, SIGTERM])?;
     tracing::info!(id = %member.id, address = %member.address, capacity_bytes = member.capacity_bytes, "lending");
-    serve_until_signalled(&lender, &directory, options.job_grace)?;
+    let keep_free_bytes = options.keep_free.unwrap_or(host::memory_limit_bytes().unwrap_or(0) / KEEP_FREE_DIVISOR);
+    let limits = Limits { capacity_bytes: member.capacity_bytes, keep_free_bytes, meminfo: options.meminfo.clone() };
+    let sizing = Sizing::new(limits, directory.watch_orders(member.id), registration, record, warnings);
+    serve(&lender, sizing, directory.watch_jobs(), signals, options);
 
-    drop(registration);
     match lender.counters().used_bytes {
         0 => directory.forget_lender(&member).unwrap_or_else(|error| tracing::warn!(%error, "still listed")),
-        used_bytes => tracing::warn!(used_bytes, "stopping without a drain; jobs will repair what was here"),
+        used_bytes => tracing::warn!(used_bytes, "stopping before it is empty; jobs will repair what was here"),
     }
     tracing::info!("stopped");
     Ok(())
@@ -162,11 +187,10 @@ fn start_logging(options: &Options) {
 }
 
 /// Waits for etcd as long as it takes: machines boot in any order.
-fn register(directory: &Directory, member: &Member) -> Registration {
-    let record = LenderRecord { member: member.clone(), pid: std::process::id() };
+fn register(directory: &Directory, record: &LenderRecord) -> Registration<LenderRecord> {
     let mut pause = Duration::from_millis(250);
     loop {
-        match directory.register_lender(&record) {
+        match directory.register_lender(record) {
             Ok(registration) => return registration,
             Err(error) => tracing::warn!(%error, "waiting for the directory; check --cluster if this goes on"),
         }
@@ -175,19 +199,25 @@ fn register(directory: &Directory, member: &Member) -> Registration {
     }
 }
 
-fn serve_until_signalled(lender: &Lender, directory: &Directory, grace: Duration) -> Result<()> {
-    let stopping = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register(signal, Arc::clone(&stopping))?;
-    }
-    let (mut watch, mut reclaimer) = (directory.watch_jobs(), Reclaimer::new(grace));
-    while !stopping.load(Ordering::Relaxed) {
+/// Returns when it is time to stop. The lease is no longer renewed then.
+fn serve(lender: &Lender, mut sizing: Sizing, mut watch: JobWatch, mut signals: Signals, options: &Options) {
+    let (mut reclaimer, mut deadline) = (Reclaimer::new(options.job_grace), None);
+    loop {
+        for signal in signals.pending() {
+            if signal == SIGINT || deadline.replace(Instant::now() + options.stop_timeout).is_some() {
+                return;
+            }
+            tracing::info!(timeout = ?options.stop_timeout, "draining before it stops");
+        }
         let jobs = watch.states(lender.jobs()).into_iter().map(|(job, state)| (job, state, lender.is_connected(job)));
         for (job, reason) in reclaimer.sweep(jobs, Instant::now()) {
             let bytes = lender.reclaim(job);
             tracing::info!(%job, bytes, ?reason, "took a job's memory back");
         }
+        let is_empty = sizing.adjust(lender, deadline.is_some()).capacity_bytes == 0;
+        if deadline.is_some_and(|deadline| is_empty || Instant::now() >= deadline) {
+            return;
+        }
         watch.wait(SWEEP_INTERVAL);
     }
-    Ok(())
 }

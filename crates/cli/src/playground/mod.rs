@@ -147,7 +147,8 @@ fn start_lenders(options: &Options, environment: &Environment, folder: &Path) ->
         if let Some(rate) = options.job_bandwidth {
             command.arg(format!("--job-bandwidth={rate}")).arg("--job-links").arg(folder.join("job-links"));
         }
-        command.args(options.tls.then_some("--tls"));
+        // Data that moves between these lenders frees nothing on their one machine.
+        command.arg("--keep-free=0").args(options.tls.then_some("--tls"));
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(&log)?).process_group(0);
         match own_cores(&cores, index, options.lenders.get()) {
             // SAFETY: the closure makes one system call, and neither allocates nor locks.

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use super::detached::spawn_detached;
 use super::watch::Watch;
 use crate::metrics::{self, JobMetrics};
-use crate::{cluster, host};
+use crate::{cluster, health, host};
 
 /// How long a lender has to answer before the next one is asked too.
 const QUERY_STAGGER: Duration = Duration::from_millis(20);
@@ -121,7 +121,7 @@ struct Agent {
     /// Its settings name the heap of the program that the job is running now.
     request: Request,
     directory: Directory,
-    lease: Registration,
+    lease: Registration<JobRecord>,
     watch: Watch,
     membership: Arc<Mutex<Membership>>,
     has_begun: bool,
@@ -138,7 +138,8 @@ impl Agent {
         let watch = Watch::default();
         if let Some(address) = request.metrics {
             let scrape = watch.scraper();
-            metrics::serve(address, move || scrape().map(JobMetrics))?;
+            let check = watch.scraper();
+            metrics::serve(address, move || scrape().map(JobMetrics), move || health::of_job(check().as_ref()))?;
         }
 
         let directory = Directory::new(request.cluster.clone())?;
@@ -185,7 +186,7 @@ impl Agent {
     }
 }
 
-fn register(directory: &Directory, request: &Request, id: JobId) -> Result<Registration> {
+fn register(directory: &Directory, request: &Request, id: JobId) -> Result<Registration<JobRecord>> {
     let (program, local_memory_bytes) = (request.program.clone(), request.settings.local_memory_bytes);
     let record = JobRecord { id, program, host: host::name(), pid: request.pid, local_memory_bytes };
     directory.register_job(&record).map_err(cluster::with_cure)

@@ -1,0 +1,109 @@
+//! Keeps a lender at the size that its operator wants and its machine can afford.
+//!
+//! Free memory is given back at once. If that is not enough, the lender lists itself as draining until it fits, and jobs
+//! move their copies away as in any drain. The lender itself never drops a copy, so there are two throughout.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+use farside_directory::{LenderRecord, OrderWatch, Orders, Registration};
+use farside_lender::{Counters, Lender};
+
+use super::pressure::Pressure;
+use crate::host;
+use crate::values::show_size;
+
+/// The alert is raised when memory is owed to the machine and none has been given back for this long.
+const ALERT_AFTER: Duration = Duration::from_secs(5);
+/// Every job hears of a change of the listed capacity, so one that only follows the machine must be this part of the whole.
+const LISTED_STEP_DIVISOR: u64 = 32;
+
+/// What an operator should know about a lender now.
+pub type Warnings = Arc<Mutex<Vec<String>>>;
+
+/// The sizes that a lender was started with.
+pub struct Limits {
+    pub capacity_bytes: u64,
+    pub keep_free_bytes: u64,
+    pub meminfo: PathBuf,
+}
+
+pub struct Sizing {
+    limits: Limits,
+    pressure: Pressure,
+    watch: OrderWatch,
+    /// The last that were heard. They hold while etcd is down.
+    orders: Orders,
+    registration: Registration<LenderRecord>,
+    record: LenderRecord,
+    /// The capacity when the excess last shrank, and when that was.
+    progress: Option<(u64, Instant)>,
+    was_stuck: bool,
+    warnings: Warnings,
+}
+
+impl Sizing {
+    pub fn new(
+        limits: Limits,
+        watch: OrderWatch,
+        registration: Registration<LenderRecord>,
+        record: LenderRecord,
+        warnings: Warnings,
+    ) -> Self {
+        let (pressure, orders) = (Pressure::new(limits.keep_free_bytes), Orders::default());
+        Self { limits, pressure, watch, orders, registration, record, progress: None, was_stuck: false, warnings }
+    }
+
+    /// Resizes the lender, to nothing if it `is_stopping`, and returns its counters after that.
+    pub fn adjust(&mut self, lender: &Lender, is_stopping: bool) -> Counters {
+        let (heard, now) = (self.watch.orders(), Instant::now());
+        self.orders = heard.unwrap_or(self.orders);
+        let ordered_bytes = self.orders.capacity_bytes.unwrap_or(u64::MAX).min(self.limits.capacity_bytes);
+        let wanted_bytes = if is_stopping { 0 } else { ordered_bytes };
+        let (committed_bytes, spare_bytes) =
+            (lender.counters().committed_bytes, host::spare_bytes(&self.limits.meminfo));
+        let affordable_bytes = self.pressure.affordable_bytes(committed_bytes, spare_bytes, now);
+        lender.resize(wanted_bytes.min(affordable_bytes), self.orders.is_draining);
+
+        let counters = lender.counters();
+        // An entry that is about to be deleted must not be written again behind the deletion.
+        if !(is_stopping && counters.capacity_bytes == 0) {
+            self.list(&counters, wanted_bytes <= affordable_bytes);
+        }
+        let warnings = [
+            self.alert(&counters, now),
+            heard.is_none().then(|| "etcd is out of reach. Running jobs are served as usual".to_owned()),
+        ];
+        *self.warnings.lock().unwrap_or_else(PoisonError::into_inner) = warnings.into_iter().flatten().collect();
+        counters
+    }
+
+    fn list(&mut self, counters: &Counters, is_as_wanted: bool) {
+        let (member, capacity_bytes) = (&mut self.record.member, counters.capacity_bytes - counters.excess_bytes);
+        let draining = counters.excess_bytes > 0 || capacity_bytes == 0;
+        let least_change_bytes = if is_as_wanted { 0 } else { self.limits.capacity_bytes / LISTED_STEP_DIVISOR };
+        if draining != member.draining || capacity_bytes.abs_diff(member.capacity_bytes) > least_change_bytes {
+            let cause = if is_as_wanted { "as asked" } else { "to suit the machine's spare memory" };
+            tracing::info!(capacity_bytes, excess_bytes = counters.excess_bytes, cause, "resized");
+            (member.draining, member.capacity_bytes) = (draining, capacity_bytes);
+            self.registration.update(self.record.clone());
+        }
+    }
+
+    fn alert(&mut self, counters: &Counters, now: Instant) -> Option<String> {
+        let unchanged = self.progress.filter(|&(bytes, _)| bytes == counters.capacity_bytes);
+        self.progress = (counters.excess_bytes > 0).then(|| unchanged.unwrap_or((counters.capacity_bytes, now)));
+        let alert = self.progress.filter(|&(_, since)| now - since >= ALERT_AFTER).map(|_| {
+            format!(
+                "cannot give {} back, and keeps the data in it: no other lender has room, or its job is paused, or etcd is \
+                 down. Add a lender or end a job",
+                show_size(counters.excess_bytes)
+            )
+        });
+        if !std::mem::replace(&mut self.was_stuck, alert.is_some()) {
+            alert.iter().for_each(|alert| tracing::error!(excess_bytes = counters.excess_bytes, "{alert}"));
+        }
+        alert
+    }
+}

@@ -1,0 +1,65 @@
+//! `farside resize`: changes a running lender's capacity. This only posts the order in the directory, and watches.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use farside_wire::SLAB_UNIT_BYTES;
+
+use crate::cluster::{self, ClusterOptions, QUERY_TIMEOUT};
+use crate::values::{self, show_size};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  farside resize lender7:7400 32GiB")]
+pub struct Options {
+    /// The lender, as `farside status` shows it
+    #[arg(value_parser = values::address)]
+    address: SocketAddr,
+    /// Its new capacity, up to the --capacity that it was started with
+    #[arg(value_parser = values::size)]
+    capacity: u64,
+    /// Give up when nothing has changed for this long; the order stands
+    #[arg(long, value_name = "TIME", default_value = "2min", value_parser = values::time)]
+    patience: Duration,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+pub fn run(options: &Options) -> Result<()> {
+    let (directory, secret, address) = (options.cluster.directory()?, cluster::secret()?, options.address);
+    let roster = directory.roster().map_err(cluster::with_cure)?;
+    let record = roster.iter().find(|record| record.member.address == address);
+    let record =
+        record.with_context(|| format!("the cluster has no lender at {address}. `farside status` lists them"))?;
+    let wanted_bytes = options.capacity / SLAB_UNIT_BYTES * SLAB_UNIT_BYTES;
+    let (wanted, most) = (show_size(wanted_bytes), show_size(record.max_capacity_bytes));
+    ensure!(
+        wanted_bytes <= record.max_capacity_bytes,
+        "{address} was started with {most}, and cannot lend more. Restart it with --capacity {wanted}"
+    );
+    directory.set_capacity(record.member.id, wanted_bytes)?;
+
+    let (mut last_bytes, mut changed) = (u64::MAX, Instant::now());
+    loop {
+        let report = cluster::query(&record.member, &secret, QUERY_TIMEOUT);
+        let counters = report.with_context(|| format!("cannot ask {address}"))?.counters;
+        if counters.capacity_bytes == wanted_bytes && counters.committed_bytes <= wanted_bytes {
+            eprintln!("{address} lends {wanted}.");
+            return Ok(());
+        }
+        if std::mem::replace(&mut last_bytes, counters.committed_bytes) != last_bytes {
+            changed = Instant::now();
+        }
+        let cause = match counters.capacity_bytes > wanted_bytes {
+            true => {
+                "It keeps data for which no other lender has room, or whose job is paused. Add a lender or end a job"
+            }
+            false => "Its machine cannot spare more",
+        };
+        let lent = show_size(counters.capacity_bytes);
+        ensure!(changed.elapsed() < options.patience, "{address} still lends {lent}, and goes on trying. {cause}");
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}

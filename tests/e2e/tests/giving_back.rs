@@ -1,0 +1,112 @@
+//! A lender gives memory back to its machine, while a job writes and checks its heap and other lenders die.
+
+use farside_e2e::{Cluster, Ledger, Run, Signal, scratch, wait_until};
+
+/// Waits until the kernel says that a lender has no more than its own code and buffers beside so many lent MiB.
+fn wait_for_size(cluster: &Cluster, lender: usize, lent_mib: u64) {
+    wait_until("memory to go back", || resident_mib(cluster, lender) < lent_mib + 48);
+}
+
+fn resident_mib(cluster: &Cluster, lender: usize) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.process(lender).pid())).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+    line.trim().trim_end_matches(" kB").parse::<u64>().unwrap() >> 10
+}
+
+/// A job that keeps rewriting and checking its heap, of which the first lender holds a part.
+fn busy_job(cluster: &Cluster) -> Ledger {
+    let mut ledger = Ledger::filled(cluster, &[]);
+    while cluster.status().lenders[0].used_bytes < 16 << 20 {
+        ledger.run(&["allocate 32"]);
+    }
+    ledger.begin("churn");
+    ledger
+}
+
+fn finish(mut ledger: Ledger) {
+    ledger.run(&["check", "write", "check"]);
+    ledger.finish().success();
+}
+
+#[test]
+fn a_lowered_capacity_is_reached_although_another_lender_dies_and_can_be_raised_again() {
+    let cluster = Cluster::start(5, "192MiB");
+    let (ledger, address) = (busy_job(&cluster), cluster.address(0).to_string());
+    let resize = cluster.farside(&["resize", &address, "8MiB"]).start();
+    wait_until("the order to arrive", || cluster.status().lenders[0].capacity_bytes < 192 << 20);
+    cluster.kill(1);
+    resize.finish().success();
+    wait_for_size(&cluster, 0, 8);
+    wait_until("it to take data again", || !cluster.status().lenders[0].draining);
+    cluster.wait_for_repair();
+
+    cluster.farside(&["resize", &address, "1GiB"]).finish().failure(1, &["started with 192.0 MiB"]);
+    cluster.farside(&["resize", &address, "192MiB"]).success();
+    assert!(resident_mib(&cluster, 0) >= 192);
+    finish(ledger);
+}
+
+#[test]
+fn a_drained_lender_gives_all_back_and_is_still_a_repairs_last_resort() {
+    let cluster = Cluster::start(3, "192MiB");
+    let ledger = busy_job(&cluster);
+    cluster.farside(&["drain", &cluster.address(0).to_string()]).success();
+    wait_for_size(&cluster, 0, 0);
+    cluster.kill(1);
+    cluster.wait_for_repair();
+    finish(ledger);
+}
+
+#[test]
+fn a_lender_whose_machine_runs_short_keeps_its_data_and_says_so_until_there_is_room() {
+    let folder = scratch();
+    let meminfo = folder.path().join("meminfo");
+    std::fs::write(&meminfo, "MemAvailable: 4000000 kB\n").unwrap();
+    let mut cluster = Cluster::start(0, "192MiB");
+    cluster.add_lender_with(&["--capacity=256MiB", "--keep-free=256MiB", "--meminfo", meminfo.to_str().unwrap()]);
+    cluster.add_lender();
+    let ledger = busy_job(&cluster);
+
+    std::fs::write(&meminfo, "MemAvailable: 1000 kB\n").unwrap();
+    cluster.process(0).wait_for_output("cannot give");
+    wait_for_size(&cluster, 0, 128);
+    let status = cluster.status();
+    assert!(status.under_replicated_bytes == 0 && status.lenders[0].excess_bytes >= 96 << 20, "{status:#?}");
+
+    cluster.add_lender();
+    wait_for_size(&cluster, 0, 0);
+    wait_until("the last copy to move", || cluster.status().lenders[0].used_bytes == 0);
+    cluster.add_lender();
+    cluster.add_lender();
+    cluster.kill(0);
+    cluster.kill(1);
+    finish(ledger);
+}
+
+#[test]
+fn on_sigterm_a_lender_hands_its_data_over_although_another_dies() {
+    let cluster = Cluster::start(5, "192MiB");
+    let ledger = busy_job(&cluster);
+    cluster.process(0).signal(Signal::TERM);
+    cluster.kill(1);
+    wait_until("it to stop", || !cluster.process(0).is_running());
+    assert!(!cluster.process(0).stderr().contains("before it is empty"));
+    assert_eq!(cluster.status().lenders.len(), 4);
+    cluster.wait_for_repair();
+    finish(ledger);
+}
+
+#[test]
+fn a_lender_that_cannot_drain_stops_at_its_deadline_or_at_a_second_signal() {
+    let mut cluster = Cluster::start(0, "128MiB");
+    let lenders = ["1s", "1h"].map(|time| cluster.add_lender_with(&["--capacity=128MiB", "--stop-timeout", time]));
+    let _ledger = Ledger::filled(&cluster, &[]);
+    let [hasty, patient] = lenders.map(|lender| cluster.process(lender));
+    patient.signal(Signal::TERM);
+    hasty.signal(Signal::TERM);
+    hasty.wait_for_output("before it is empty");
+    patient.wait_for_output("draining before it stops");
+    assert!(patient.is_running());
+    patient.signal(Signal::TERM);
+    patient.wait_for_output("before it is empty");
+}
