@@ -5,6 +5,7 @@
 //! | Module | Decides | From |
 //! |---|---|---|
 //! | [`trials`] | which version of a loop runs, and how each of its sections is served | measured time for each iteration |
+//! | [`traffic`] | whether a wait is the fault of a section, or of the link | bytes moved and bytes used |
 //! | [`batch`] | how many iterations a runahead slice covers at once | what became of its last batches |
 //! | [`budget`] | which objects are pinned, and how large buffers may grow | time saved for each byte |
 //! | [`line`](mod@line) | whether a line is served by pages, whole, or by sectors | its faults, and how soon such a choice was undone |
@@ -20,4 +21,5 @@ pub mod batch;
 pub mod budget;
 pub mod line;
 pub mod runs;
+pub mod traffic;
 pub mod trials;

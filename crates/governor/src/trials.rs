@@ -58,7 +58,7 @@ pub const PAUSE_FACTOR: f64 = 32.0;
 const MARGIN_OF_OVERHEAD: f64 = 0.25;
 const LEAST_MARGIN: f64 = 0.05;
 /// The weight that earlier periods keep in the usual cost, each time that a period ends.
-const MEMORY: f64 = 0.875;
+pub(crate) const MEMORY: f64 = 0.875;
 
 /// See [`Choice::curiosity`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

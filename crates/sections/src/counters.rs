@@ -1,5 +1,6 @@
 //! Statistics of each section, summed over threads; and the [boundaries](crate::boundaries) that its streams share.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -24,6 +25,15 @@ pub(crate) struct Counters {
     misses: AtomicU64,
     used_bytes: AtomicU64,
     wasted_bytes: AtomicU64,
+}
+
+thread_local! {
+    static MOVED_BYTES: Cell<u64> = const { Cell::new(0) };
+}
+
+/// The bytes that this thread's sections have fetched or written since it last asked.
+pub(crate) fn take_own_moved_bytes() -> u64 {
+    MOVED_BYTES.take()
 }
 
 static ALL: Mutex<BTreeMap<(String, &'static str), &'static Counters>> = Mutex::new(BTreeMap::new());
@@ -58,10 +68,12 @@ impl Counters {
 
     pub fn fetched(&self, bytes: usize) {
         self.fetched_bytes.fetch_add(bytes as u64, Relaxed);
+        MOVED_BYTES.set(MOVED_BYTES.get() + bytes as u64);
     }
 
     pub fn wrote(&self, bytes: usize) {
         self.written_bytes.fetch_add(2 * bytes as u64, Relaxed);
+        MOVED_BYTES.set(MOVED_BYTES.get() + 2 * bytes as u64);
     }
 
     /// The bytes that have been fetched or written since any thread last asked.

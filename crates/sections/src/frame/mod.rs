@@ -19,6 +19,7 @@ use farside_abi::{
     Access, AccessSlot, FAR_RANGE, Header, Kind, LINE_BYTES, Lookup, MAX_WIDTH, NO_RUNAHEAD, Nest, Order,
 };
 use farside_cache::{Intent, Object};
+use farside_governor::traffic::Traffic;
 
 pub(crate) use self::look_ahead::look_ahead;
 use self::polls::Departure;
@@ -47,6 +48,7 @@ pub(crate) struct Frame {
     is_sharing: bool,
     runaheads: Runaheads,
     meter: Meter,
+    traffic: Traffic,
     /// How often it has been entered or resumed since its last report.
     entries: u64,
     departure: Departure,
@@ -96,6 +98,7 @@ impl Frame {
             is_sharing: false,
             runaheads,
             meter: Meter::new(job, &nests::get(nest).governed),
+            traffic: Traffic::default(),
             entries: 0,
             departure: Departure::default(),
         };

@@ -5,6 +5,7 @@ use std::time::Duration;
 use farside_governor::trials::PERIOD;
 
 use super::Frame;
+use crate::counters::take_own_moved_bytes;
 use crate::governing::meter;
 use crate::governing::modes::{SHARING, VERSION};
 use crate::mapped::pinned::PINNED;
@@ -79,10 +80,14 @@ impl Frame {
         let mut cycles = vec![None; modes.choices()];
         let entry_cycles = ENTRY_CYCLES * std::mem::take(&mut self.entries);
         meter::add_overhead(entry_cycles);
-        let mut all_cycles = entry_cycles + self.sections.iter().map(|section| section.cycles).sum::<u64>();
+        let section_cycles = self.sections.iter().map(|section| section.cycles).sum::<u64>();
+        let used_bytes = self.meter.iterations * self.handles.iter().map(|handle| handle.width()).sum::<usize>();
+        let blame_percent = self.traffic.blame_percent(take_own_moved_bytes(), used_bytes as u64, section_cycles);
+        let mut all_cycles = entry_cycles + section_cycles * blame_percent / 100;
         for (index, section) in self.sections.iter_mut().enumerate() {
             let own_cycles = std::mem::take(&mut section.cycles);
-            cycles[modes.choice_of_section(index)] = section.is_in_use(own_cycles).then_some(own_cycles);
+            cycles[modes.choice_of_section(index)] =
+                section.is_in_use(own_cycles).then_some(own_cycles * blame_percent / 100);
         }
         let mut sharing_cycles = 0;
         for (runahead, slice) in self.runaheads.slices.iter_mut().enumerate() {

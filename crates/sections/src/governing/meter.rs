@@ -133,7 +133,8 @@ pub(crate) struct Meter {
     pub allowance: usize,
     polled_at: Duration,
     began: Totals,
-    iterations: usize,
+    /// Since the last report.
+    pub iterations: usize,
     /// The thread has been outside the nest since the report began.
     pub has_left: bool,
     /// This is its first report in these modes. It is not handed in, as it mostly shows the cost of changing them.
