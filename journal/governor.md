@@ -64,3 +64,13 @@ One of the deleted controllers had hidden part of that, by mapping a write buffe
 
 Now an object whose sweeps have moved three times its size bids for whatever room is spare, and gives way to any other bid. The rule is the one for renting
 skis: if no further sweep comes, it has added a third to that object's traffic. `pagerank` at 8% reads 22.2 GB and mostly writes 15.8.
+
+## A busy link is nobody's fault
+
+With 16 threads, or with 4 threads on two lender cores, a healthy `rollup` waits most of the time, and so its field streams were tried as mapped lines. Those move
+ten times the bytes and slow every other thread, and they sometimes won: it read 66-73 GB in place of 57, and 17-30 GB in place of 14. There were two causes.
+
+- Time was the only evidence. Now a nest that moves at most three times the bytes that it uses, in bulk, [has no section to blame](../crates/governor/src/traffic.rs).
+- A nest's first report after a long absence included the time that the thread had waited in *other* nests. That raised its usual cost fivefold, so that any rival looked cheap.
+
+On two lender cores it now reads 14.2 GB, as it does with `--without governor`.

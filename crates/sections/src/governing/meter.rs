@@ -197,13 +197,14 @@ impl Meter {
         let overhead = to_time(ended.overhead_cycles - began.overhead_cycles) + fault_time;
         let own_time = time.saturating_sub(overhead);
 
-        // A thread that has been busy elsewhere for long says nothing about this nest.
-        let was_present = !self.has_left || own_time < 2 * PERIOD || own_time < overhead;
+        // A thread that has been busy elsewhere for long, if only in other nests' sections, says nothing about this nest.
+        let sharing_cycles = ended.sharing_cycles - began.sharing_cycles;
+        let blamed = to_time(cycles[VERSION].unwrap_or(0) + sharing_cycles) + fault_time;
+        let was_present = !self.has_left || time.saturating_sub(blamed) < blamed.max(2 * PERIOD);
         if !std::mem::take(&mut self.is_first) && was_present {
-            let sharing_cycles = ended.sharing_cycles - began.sharing_cycles;
             cycles[SHARING] = Some(cycles[SHARING].unwrap_or(0) + sharing_cycles);
             let mut overheads: Vec<_> = cycles.into_iter().map(|cycles| cycles.map(to_time)).collect();
-            overheads[VERSION] = Some(overheads[VERSION].unwrap_or_default() + to_time(sharing_cycles) + fault_time);
+            overheads[VERSION] = Some(blamed);
             let report = Report { now: ended.now, time, work: self.iterations as u64, own_time, overheads };
             self.governed.report(self.job, &self.modes, &report);
         }
