@@ -220,7 +220,9 @@ impl Cache {
     /// Returns once every write that happened before the call is on two lenders. If it fails, the lines that it could
     /// not save are dirty again, and the job may go on until it needs their room.
     pub fn sync(&self) -> Result<(), Unreachable> {
-        self.saver.sync()
+        self.saver.sync()?;
+        let _stall = self.counters.stall();
+        self.store.await_repairs_of_written_slabs()
     }
 
     /// The descriptor by which faults arrive. Far memory reads as zeros once no copy of it is open.

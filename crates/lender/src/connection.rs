@@ -264,7 +264,11 @@ impl Connection {
         let step = state.ledger.write().handle_command(job, session, command, |bytes| state.pool.allocate(bytes));
         match step {
             Step::Answer(answer) => self.answer(answer, state, turn.buffers),
-            Step::Pull(order, copy) => pull::start(state, turn.worker, self.id, job, order, copy),
+            Step::Pull(order, copy) => {
+                let answer = state.ledger.read().announce_pull(&order);
+                self.answer(answer, state, turn.buffers);
+                pull::start(state, turn.worker, self.id, job, order, copy);
+            }
             Step::Close => return Err(io::ErrorKind::ConnectionAborted.into()),
             Step::Retry => {
                 // In their own turns those writes could take many seconds on a crowded link. This session would be

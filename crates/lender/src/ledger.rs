@@ -14,8 +14,10 @@ use std::time::Duration;
 use farside_wire::control::{Answer, Command, Outcome, Pull, Room};
 use farside_wire::data::Status;
 use farside_wire::{Epoch, JobId, LenderId, SlabId, is_slab_size};
+use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 
+use crate::fill::Fill;
 use crate::slack::{Promise, Slack};
 
 /// How many reclaimed jobs are remembered. One that is forgotten still finds none of its slabs.
@@ -33,6 +35,7 @@ pub struct Replica<M> {
     is_discarded: AtomicBool,
     /// Writes that were admitted and are not yet wholly applied.
     writers: AtomicU32,
+    fill: Mutex<Fill>,
 }
 
 impl<M> Replica<M> {
@@ -56,6 +59,11 @@ impl<M> Replica<M> {
         self.is_discarded.load(Ordering::Relaxed)
     }
 
+    /// The pieces on their way to it. Hold this while one lands.
+    pub fn fill(&self) -> MutexGuard<'_, Fill> {
+        self.fill.lock()
+    }
+
     fn is_complete(&self) -> bool {
         self.is_complete.load(Ordering::Relaxed)
     }
@@ -63,18 +71,26 @@ impl<M> Replica<M> {
 
 /// The right to apply one write. No fence of the copy is answered while it lives.
 #[derive(Debug)]
-pub struct WritePermit<M>(Arc<Replica<M>>);
+pub struct WritePermit<M> {
+    copy: Arc<Replica<M>>,
+    is_filling: bool,
+}
 
 impl<M> WritePermit<M> {
     /// The copy to write to.
     pub fn replica(&self) -> &Replica<M> {
-        &self.0
+        &self.copy
+    }
+
+    /// If the copy is still being filled, note the write here, and hold this while it is applied.
+    pub fn fill(&self) -> Option<MutexGuard<'_, Fill>> {
+        self.is_filling.then(|| self.copy.fill())
     }
 }
 
 impl<M> Drop for WritePermit<M> {
     fn drop(&mut self) {
-        self.0.writers.fetch_sub(1, Ordering::Release);
+        self.copy.writers.fetch_sub(1, Ordering::Release);
     }
 }
 
@@ -85,7 +101,7 @@ pub enum Step<M> {
     Answer(Answer),
     /// A write is still being applied. Offer the same command again, before any later one.
     Retry,
-    /// Fill this copy from its source, then call [`Ledger::finish_pull`].
+    /// Send [`Ledger::announce_pull`], fill this copy from its source, then call [`Ledger::finish_pull`].
     Pull(Pull, Arc<Replica<M>>),
     /// The session is over. Close its connection.
     Close,
@@ -259,6 +275,11 @@ impl<M> Ledger<M> {
         Step::Answer(self.answer(outcome))
     }
 
+    /// Tells the job that a pull's copy exists, and takes writes.
+    pub fn announce_pull(&self, pull: &Pull) -> Answer {
+        self.answer(Outcome::Pulling(pull.slab, pull.epoch))
+    }
+
     /// Ends a pull. The copy becomes readable if it was filled and nobody has freed it meanwhile.
     pub fn finish_pull(&mut self, job: JobId, pull: &Pull, copy: &Replica<M>, is_filled: bool) -> Answer {
         let mut outcome = Outcome::NotPulled(pull.slab, pull.epoch);
@@ -280,14 +301,14 @@ impl<M> Ledger<M> {
         if epoch < copy.first_epoch { Err(Status::WrongEpoch) } else { Ok(Arc::clone(copy)) }
     }
 
-    /// The right to write, for a request that has wholly arrived.
+    /// The right to write, for a request that has wholly arrived. The copy need not be complete.
     pub fn admit_write(&self, job: JobId, slab: SlabId, epoch: Epoch) -> Result<WritePermit<M>, Status> {
-        let copy = self.complete_copy(job, slab)?;
+        let copy = self.accounts.get(&job).and_then(|account| account.copies.get(&slab)).ok_or(Status::UnknownSlab)?;
         if epoch != copy.epoch() {
             return Err(Status::WrongEpoch);
         }
         copy.writers.fetch_add(1, Ordering::Relaxed);
-        Ok(WritePermit(Arc::clone(copy)))
+        Ok(WritePermit { copy: Arc::clone(copy), is_filling: !copy.is_complete() })
     }
 
     /// Drops all of a job's copies and returns their size. The job gets no session afterwards.
@@ -374,7 +395,7 @@ impl<M> Ledger<M> {
         if !is_slab_size(bytes) || bytes > room_bytes || account.copies.contains_key(&slab) {
             return None;
         }
-        let (is_complete, is_discarded, writers) = Default::default();
+        let (is_complete, is_discarded, writers, fill) = Default::default();
         let (first_epoch, epoch) = (epoch, AtomicU32::new(epoch.0));
         let copy = Arc::new(Replica {
             memory: allocate(bytes)?,
@@ -384,6 +405,7 @@ impl<M> Ledger<M> {
             is_complete,
             is_discarded,
             writers,
+            fill,
         });
         account.copies.insert(slab, Arc::clone(&copy));
         account.promises.get(&slab).inspect(|promise| self.slack.remove(promise));

@@ -15,6 +15,7 @@ mod buffers;
 mod connection;
 pub mod credits;
 mod dial;
+pub mod fill;
 mod inbox;
 mod job_link;
 pub mod ledger;

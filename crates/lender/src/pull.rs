@@ -1,8 +1,7 @@
 //! Filling a new copy from another lender's.
 //!
-//! Each pull has a thread and a connection of its own, and reads like any client of the job. The source was fenced
-//! and the job holds its writes, so the slab stands still. Nobody can read the new copy until it is complete, so the
-//! bytes go straight into it.
+//! Each pull has a thread and a connection of its own, and reads like any client of the job. Nobody can read the new
+//! copy until it is complete, but the job may write to it: [`Fill`](crate::fill::Fill) keeps those bytes.
 //!
 //! A source that is silent may be cut off, or just serving many others over a slow link. A new handshake tells which, as
 //! handshakes are served first. If it succeeds, the pull goes on from the piece where it was, with twice the patience.
@@ -102,7 +101,7 @@ fn receive_pieces(
     copy: &Replica<Region>,
 ) -> io::Result<()> {
     let pieces = u32::try_from(order.bytes / u64::from(PIECE_BYTES)).map_err(io::Error::other)?;
-    let mut asked = *done_pieces;
+    let (mut asked, mut data) = (*done_pieces, vec![0; PIECE_BYTES as usize]);
     for piece in *done_pieces..pieces {
         if copy.is_discarded() || state.is_stopping.load(Ordering::Acquire) {
             return Err(io::Error::other("the copy is no longer wanted"));
@@ -110,18 +109,23 @@ fn receive_pieces(
         while asked < pieces.min(piece + PIECES_IN_FLIGHT) {
             let shape = Shape::range(false, asked * PIECE_BYTES, PIECE_BYTES);
             let request = Request { slab: order.slab, epoch: order.epoch, tag: asked, class: Class::WriteBack, shape };
+            copy.fill().expect(shape.offset as usize..shape.offset as usize + data.len());
             stream.write_all(Header::new(&request).as_bytes())?;
             asked += 1;
         }
-        let offset = piece * PIECE_BYTES;
-        let start = copy.memory().open(offset.into()..(offset + PIECE_BYTES).into()).expect("within the slab");
-        // SAFETY: the range was opened, and the ledger gives an incomplete copy to nobody else.
-        let data = unsafe { std::slice::from_raw_parts_mut(start.add(offset as usize), PIECE_BYTES as usize) };
-        stream.read_exact(data)?;
-        let reply = receive::<Trailer>(stream)?.decode(piece, Checksum::of(data))?;
+        stream.read_exact(&mut data)?;
+        let reply = receive::<Trailer>(stream)?.decode(piece, Checksum::of(&data))?;
         if reply.status != Status::Done {
             return Err(io::Error::other(format!("the source answered {:?}", reply.status)));
         }
+        let offset = piece * PIECE_BYTES;
+        let start = copy.memory().open(offset.into()..(offset + PIECE_BYTES).into()).expect("within the slab");
+        copy.fill().land(|run| {
+            // SAFETY: the piece was opened, and writes to an incomplete copy hold the lock that is held here.
+            unsafe {
+                start.add(offset as usize + run.start).copy_from_nonoverlapping(data[run.clone()].as_ptr(), run.len())
+            };
+        });
         *done_pieces = piece + 1;
         state.tallies[worker].written_bytes.add(PIECE_BYTES.into());
         state.inbound.wait_to_carry(data.len());

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use farside_transport::Stream;
-use farside_wire::data::{Body, HEADER_BYTES, Header, Pattern, Reply, Request, Status, TRAILER_BYTES, Trailer};
+use farside_wire::data::{Body, HEADER_BYTES, Header, Pattern, Reply, Request, Shape, Status, TRAILER_BYTES, Trailer};
 use farside_wire::{Checksum, Class, FrameError, JobId};
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -168,9 +168,15 @@ impl Service {
             && let Ok(body) = Body::parse(shape, &inbox.bytes()[HEADER_BYTES..])
         {
             let rest = std::mem::replace(done_items, shape.count as usize)..shape.count as usize;
-            Access::new(permit.replica().memory(), shape, &body, rest).expect("its reach was checked").write();
+            apply(&permit, shape, &body, rest);
         }
     }
+}
+
+fn apply(permit: &WritePermit<Region>, shape: &Shape, body: &Body<'_>, items: Range<usize>) {
+    let mut fill = permit.fill();
+    fill.iter_mut().for_each(|fill| fill.note_write(shape, body, items.clone()));
+    Access::new(permit.replica().memory(), shape, body, items).expect("its reach was checked").write();
 }
 
 fn receive(socket: &mut Stream, inbox: &mut Inbox, frame_bytes: usize, turn: &mut Turn<'_>) -> io::Result<bool> {
@@ -235,7 +241,7 @@ impl Task {
         let shape = &self.request.shape;
         let is_last = items.end == shape.count as usize;
         if let Some(permit) = &self.permit {
-            Access::new(permit.replica().memory(), shape, body, items).expect("its reach was checked").write();
+            apply(permit, shape, body, items);
         }
         is_last.then(|| turn.buffers.take(TRAILER_BYTES))
     }

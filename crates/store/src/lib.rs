@@ -97,6 +97,26 @@ impl Store {
         self.control.shared.post(Order::Release(slabs.to_vec()));
     }
 
+    /// Waits until the writes that have completed would outlive the loss of any one lender.
+    ///
+    /// Each is on two lenders already. But one that completed during a repair is on a new copy that cannot be read until it
+    /// has been filled, so this waits for such copies. Without a repair it returns at once.
+    pub fn await_repairs_of_written_slabs(&self) -> Result<(), Unreachable> {
+        loop {
+            {
+                let tables = self.control.shared.view.read();
+                let mut single = tables.routes.iter().flatten().filter(|route| route.given_up.is_some()).peekable();
+                if single.peek().is_none() {
+                    return Ok(());
+                }
+                if let Some(route) = single.find(|route| route.writing == protocol::Writing::Stuck) {
+                    return Err(tables.blame(route, true));
+                }
+            }
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+    }
+
     /// How many pairs a placement of this width stripes over, in the cluster as it is now.
     pub fn stripe_width(&self, width: usize) -> usize {
         Placement::pairs_for(width, self.control.shared.lenders.load(Ordering::Relaxed))

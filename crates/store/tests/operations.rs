@@ -114,6 +114,31 @@ fn random_read(rng: &mut Rng, model: &[u8], buffers: &mut Buffers) -> Op {
     }
 }
 
+/// The links are slow, so that the writes meet pieces of the new copy that are on their way.
+#[test]
+fn writes_of_every_kind_during_a_repair_outlive_its_source() {
+    let config = farside_lender::Config::new(16 << 20, farside_wire::Secret::from_bytes(b"only for tests"));
+    let config = farside_lender::Config { bandwidth_bytes_per_s: Some(4_000_000), ..config };
+    let mut cluster = LocalCluster::start_with(3, &config);
+    let store = cluster.store();
+    let slab = store.reserve(&[SLAB_BYTES.into()], &mut Placement::new(0)).unwrap()[0];
+    let holders: Vec<_> = (0..3).filter(|&index| cluster.lender(index).counters().used_bytes > 0).collect();
+    let (mut channel, mut model, mut rng) = (store.channel(), vec![0; SLAB_BYTES as usize], Rng::with_seed(1));
+    cluster.kill(holders[0]);
+
+    for _ in 0..20 {
+        let mut buffers = Buffers::default();
+        let op = random_write(&mut rng, &mut model, &mut buffers);
+        // SAFETY: the buffers are left alone until it returns.
+        unsafe { testing::perform(&mut channel, slab, op) }.unwrap();
+    }
+    store.await_repairs_of_written_slabs().unwrap();
+    cluster.kill(holders[1]);
+    for (offset, expected) in (0..).step_by(MAX_PAYLOAD_BYTES).zip(model.chunks(MAX_PAYLOAD_BYTES)) {
+        assert!(testing::read(&mut channel, slab, offset, expected.len()).unwrap() == expected);
+    }
+}
+
 #[test]
 fn random_batches_agree_with_an_array() {
     let cluster = LocalCluster::start(3, 16 << 20);

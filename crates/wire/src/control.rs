@@ -1,7 +1,7 @@
 //! The commands by which a job creates, fences, copies and frees its slabs, and their framing.
 //!
-//! A lender carries out a session's commands in order, and answers each once. Only the answer to a
-//! [`Command::Pull`] may come after those of later commands.
+//! A lender carries out a session's commands in order, and answers each once. Only a [`Command::Pull`] that
+//! has begun gets a second answer, when it ends.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -120,6 +120,8 @@ pub enum Outcome {
     Fenced(SlabId, Epoch),
     /// There is no copy to fence.
     Missing(SlabId, Epoch),
+    /// The new copy is being filled. It takes writes that its source has acknowledged.
+    Pulling(SlabId, Epoch),
     /// The new copy is complete.
     Pulled(SlabId, Epoch),
     /// There is no room for the new copy.
@@ -138,8 +140,8 @@ pub enum Outcome {
 
 impl Outcome {
     /// Whether it answers a [`Command::Pull`], which may take any time.
-    pub fn ends_pull(self) -> bool {
-        matches!(self, Self::Pulled(..) | Self::NoRoomToPull(..) | Self::NotPulled(..))
+    pub fn answers_pull(self) -> bool {
+        matches!(self, Self::Pulling(..) | Self::Pulled(..) | Self::NoRoomToPull(..) | Self::NotPulled(..))
     }
 }
 

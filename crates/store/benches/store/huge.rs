@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use farside_store::testing::{self, LocalCluster};
-use farside_store::{Placement, Secret};
+use farside_store::{MAX_PAYLOAD_BYTES, MAX_SLAB_BYTES, Placement, Secret, Slab};
 
 const LENDERS: usize = 16;
 const CAPACITY_BYTES: u64 = 1280 << 20;
@@ -22,6 +22,39 @@ pub fn run(is_chosen: &dyn Fn(&str) -> bool) {
             println!("| {slab_mib} MiB | {} MiB | {stall:.2?} |", lost_bytes >> 20);
         }
     }
+    if is_chosen("largest") {
+        println!("\n| largest: each run | longest stall | restored after | written meanwhile |\n|---|---|---|---|");
+        (0..5).for_each(|_| write_through_a_repair());
+    }
+}
+
+/// Three slabs of the largest size on four lenders with links of 25 Gbit/s, and a thread writing lines to each. It needs 12 GB.
+fn write_through_a_repair() {
+    let config = farside_lender::Config::new(3 * MAX_SLAB_BYTES, Secret::from_bytes(b"only for the benchmark"));
+    let config = farside_lender::Config { bandwidth_bytes_per_s: Some(25 * LINK_BYTES_PER_S), workers: 1, ..config };
+    let mut cluster = LocalCluster::start_with(4, &config);
+    let store = cluster.store();
+    let slabs = store.reserve(&[MAX_SLAB_BYTES; 3], &mut Placement::new(0)).unwrap();
+    let (lost_bytes, fullest) = (0..4).map(|index| (cluster.lender(index).counters().used_bytes, index)).max().unwrap();
+    let write = |slab: Slab| {
+        let (mut channel, line, mut stall) = (store.channel(), vec![7; MAX_PAYLOAD_BYTES], Duration::ZERO);
+        let mut rng = fastrand::Rng::with_seed(slab.0.into());
+        while store.stats().repaired_bytes < lost_bytes {
+            let started_at = Instant::now();
+            testing::write(&mut channel, slab, rng.u32(..512) << 21, &line).unwrap();
+            stall = stall.max(started_at.elapsed());
+        }
+        stall
+    };
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = slabs.iter().map(|&slab| scope.spawn(move || write(slab))).collect();
+        std::thread::sleep(Duration::from_millis(200));
+        let (failed_at, written_bytes) = (Instant::now(), store.stats().written_bytes);
+        cluster.kill(fullest);
+        let stall = threads.into_iter().map(|thread| thread.join().unwrap()).max().unwrap();
+        let written_mib = (store.stats().written_bytes - written_bytes) >> 20;
+        println!("| {} MiB lost | {stall:.0?} | {:.2?} | {written_mib} MiB |", lost_bytes >> 20, failed_at.elapsed());
+    });
 }
 
 fn fail(slab_bytes: u64) -> (u64, Duration) {

@@ -6,13 +6,15 @@
 //! 1. **Every copy on a slab's route holds every completed write.** A write goes to all copies on the route, in the
 //!    route's epoch, and completes when all have acknowledged it. A copy joins a route only by being pulled from one
 //!    that was on it, after that one was fenced: so whatever the source acknowledged in older epochs is in the new copy.
-//!    The route takes no writes until all its copies are in the new epoch.
+//!    The route takes no writes until all its copies are in the new epoch. Those that it takes during the pull go to the
+//!    source first and then to the new copy, whose lender sees to it that the pull does not undo them.
 //! 2. **So any copy on the route may be read.** A dispatcher checks that its route is current when a read is
 //!    submitted, which is after any write that the read must see has completed.
 //! 3. **Nothing lands late.** A write is sent once in an epoch. If its fate is unknown, it is sent again only after
 //!    the slab's copies were fenced, together with all that followed it on its channel, in order.
 //! 4. **Suspicion is never fatal.** A silent lender's copy stays on the route, and the slab takes no writes, until two
-//!    other copies are complete. If the lender comes back before that, its copy is as good as it was.
+//!    other copies are complete. If the lender comes back before that, its copy is as good as it was. Only a lender
+//!    that is dead (its host refuses connections, or another has its address) has its copy given up sooner.
 //!
 //! Why there is always room for those copies is at the top of `coordinator/standby.rs`.
 
@@ -30,6 +32,4 @@ pub(crate) use dispatcher::FIRST_CREDIT_BYTES;
 pub(crate) use dispatcher::{Dispatcher, LinkId, Payload};
 pub use outcome::{Completion, Refused, Traffic, Unreachable};
 pub use view::Slab;
-#[cfg(test)]
-pub(crate) use view::Writing;
-pub(crate) use view::{Contact, Notice, Peer, View};
+pub(crate) use view::{Contact, Notice, Peer, View, Writing};

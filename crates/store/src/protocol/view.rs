@@ -8,6 +8,8 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use farside_wire::{Epoch, LenderId, Risks, SlabId};
 
+use super::outcome::Unreachable;
+
 /// The most copies of one slab. More than two are for slabs that are hot, or on the move.
 pub(crate) const MAX_COPIES: usize = 16;
 
@@ -59,8 +61,12 @@ pub(crate) struct Route {
     pub id: SlabId,
     pub bytes: u64,
     pub epoch: Epoch,
-    /// At least two.
+    /// The complete ones: at least two, unless one was `given_up`.
     pub copies: Copies,
+    /// A copy that is being filled. It is not read, and gets each write after the others have acknowledged it.
+    pub filling: Option<Peer>,
+    /// The dead lender whose copy has missed writes, for as long as the slab has only one other.
+    pub given_up: Option<Peer>,
     pub writing: Writing,
     /// It has one copy, and no lender in reach has room for a second.
     pub lacks_room: bool,
@@ -92,6 +98,17 @@ pub(crate) struct Tables {
 }
 
 impl Tables {
+    /// Why a request to this slab has failed.
+    pub fn blame(&self, route: &Route, is_write: bool) -> Unreachable {
+        let contact = |peer: &Peer| self.contacts[peer.index()];
+        let (up, down): (Vec<_>, Vec<_>) = route.copies.iter().map(contact).partition(|contact| contact.is_up);
+        let lacks_second_copy = is_write && up.len() == 1;
+        let blamed =
+            route.given_up.iter().map(contact).chain(down).chain(up.into_iter().filter(|_| !lacks_second_copy));
+        let lenders = blamed.map(|contact| contact.address).collect();
+        Unreachable { lenders, lacks_second_copy, lacks_room: route.lacks_room }
+    }
+
     pub fn under_replicated_bytes(&self) -> u64 {
         let reachable = |route: &Route| route.copies.iter().filter(|peer| self.contacts[peer.index()].is_up).count();
         self.routes.iter().flatten().filter(|route| reachable(route) < 2).map(|route| route.bytes).sum()

@@ -1,7 +1,7 @@
 //! A lender's machine: the shipped ledger and credits, with writes and pulls that take their time.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,11 +12,13 @@ use farside_wire::data::{Reply, Status};
 use farside_wire::handshake::Role;
 use farside_wire::{Class, LenderId, Member, SlabId};
 
-use super::model::{CELLS, Cells, Frame};
+use super::model::{CELLS, Cells, Frame, Value};
 use super::network::{JOB, Network, ToJob, ToLender};
 use crate::protocol::Loss;
 
 pub type Memory = Cell<Cells>;
+
+const CELLS_IN_FLIGHT: usize = 2;
 
 struct Relay {
     connection: u64,
@@ -41,7 +43,27 @@ struct Pulling {
     order: Pull,
     copy: Arc<Replica<Memory>>,
     next_cell: usize,
+    /// The cells before that one which are still on their way, as they were read, and when each arrives.
+    coming: VecDeque<(Duration, Value)>,
     heard_at: Duration,
+}
+
+impl Pulling {
+    fn advance(&mut self, original: &Cells, pull_time: Duration, network: &mut Network) {
+        self.heard_at = network.now;
+        if self.next_cell < CELLS && self.coming.len() < CELLS_IN_FLIGHT {
+            self.copy.fill().expect(self.next_cell..self.next_cell + 1);
+            let delay = if pull_time.is_zero() { pull_time } else { pull_time.mul_f64(network.rng.f64()) };
+            self.coming.push_back((network.now + delay, original[self.next_cell]));
+            self.next_cell += 1;
+        }
+        if let Some((_, value)) = self.coming.pop_front_if(|(due, _)| *due <= network.now) {
+            let cell = &self.copy.memory().as_array_of_cells()[self.next_cell - self.coming.len() - 1];
+            let mut is_stored = false;
+            self.copy.fill().land(|_| is_stored = true);
+            if is_stored { cell.set(value) } else { network.count("pull kept a newer cell") }
+        }
+    }
 }
 
 /// One run of a lender. Its books outlive it, so that what it acknowledged can still be checked.
@@ -53,6 +75,10 @@ pub struct Lender {
     pub paused_until: Duration,
     /// What each write takes. If it is zero, a few take seconds.
     pub write_time: Duration,
+    /// The longest that a cell which it pulls is on its way.
+    pub pull_time: Duration,
+    /// The tokens of the writes that it has applied.
+    pub applied: BTreeSet<u64>,
     credits: Credits,
     accepted: BTreeMap<u64, Accepted>,
     pulls: Vec<Pulling>,
@@ -60,9 +86,21 @@ pub struct Lender {
 
 impl Lender {
     pub fn new(member: Member, machine: usize) -> Self {
-        let (paused_until, write_time, credits, accepted, pulls) = Default::default();
+        let (paused_until, write_time, pull_time, applied, credits, accepted, pulls) = Default::default();
         let ledger = Ledger::new(member.capacity_bytes);
-        Self { member, machine, ledger, is_alive: true, paused_until, write_time, credits, accepted, pulls }
+        Self {
+            member,
+            machine,
+            ledger,
+            is_alive: true,
+            paused_until,
+            write_time,
+            pull_time,
+            applied,
+            credits,
+            accepted,
+            pulls,
+        }
     }
 
     pub fn cells(&self, slab: SlabId) -> Option<Cells> {
@@ -83,6 +121,11 @@ impl Lender {
             }
             if let Some((permit, frame)) = self.accepted.get_mut(&id).and_then(|accepted| accepted.applying.take()) {
                 let (memory, writes) = (permit.replica().memory(), frame.writes.unwrap());
+                if let Some(mut fill) = permit.fill() {
+                    (0..CELLS).filter(|&cell| writes[cell].is_some()).for_each(|cell| fill.note_bytes(cell..cell + 1));
+                    network.count("write to a copy being filled");
+                }
+                self.applied.insert(frame.token);
                 memory.update(|cells| std::array::from_fn(|cell| writes[cell].unwrap_or(cells[cell])));
                 self.reply(id, &frame, Ok(Cells::default()), network);
             }
@@ -113,11 +156,13 @@ impl Lender {
                     match self.ledger.handle_command(job, session, command, |_| Some(Memory::default())) {
                         Step::Answer(answer) => network.send_to_job(id, ToJob::Answer(answer)),
                         Step::Pull(order, copy) => {
+                            network.send_to_job(id, ToJob::Answer(self.ledger.announce_pull(&order)));
                             self.pulls.push(Pulling {
                                 connection: id,
                                 order,
                                 copy,
                                 next_cell: 0,
+                                coming: VecDeque::new(),
                                 heard_at: network.now,
                             });
                         }
@@ -205,7 +250,7 @@ impl Lender {
     }
 }
 
-/// Lets each pull of lender `index` copy one cell, if its source answers.
+/// Lets each pull of lender `index` read one cell, if its source answers, and store those that have arrived.
 pub fn pull(lenders: &mut [Lender], index: usize, network: &mut Network) {
     for mut pull in std::mem::take(&mut lenders[index].pulls) {
         let source = lenders.iter().find(|lender| lender.member.id == pull.order.source).unwrap();
@@ -214,14 +259,11 @@ pub fn pull(lenders: &mut [Lender], index: usize, network: &mut Network) {
         let mut has_failed = !source.is_alive || network.now - pull.heard_at > pull.order.patience;
         if !has_failed && !is_silent {
             match source.ledger.admit_read(JOB, pull.order.slab, pull.order.epoch) {
-                Ok(original) => {
-                    pull.copy.memory().as_array_of_cells()[pull.next_cell].set(original.memory().get()[pull.next_cell]);
-                    (pull.next_cell, pull.heard_at) = (pull.next_cell + 1, network.now);
-                }
+                Ok(original) => pull.advance(&original.memory().get(), lenders[index].pull_time, network),
                 Err(_) => has_failed = true,
             }
         }
-        if has_failed || pull.next_cell == CELLS {
+        if has_failed || (pull.next_cell == CELLS && pull.coming.is_empty()) {
             let answer = lenders[index].ledger.finish_pull(JOB, &pull.order, &pull.copy, !has_failed);
             network.count(if matches!(answer.outcome, Outcome::Pulled(..)) { "copy pulled" } else { "pull failed" });
             network.send_to_job(pull.connection, ToJob::Answer(answer));

@@ -31,6 +31,10 @@ fn run(seeds: Range<u64>) -> Tally {
     run_each(seeds, |seed| World::new(seed).run())
 }
 
+fn run_with_slow_pulls(seeds: Range<u64>) -> Tally {
+    run_each(seeds, |seed| World::new(seed).run_with_slow_pulls(seed))
+}
+
 fn run_in_full_clusters(seeds: Range<u64>) {
     run_each(seeds, |seed| {
         capacity::run(seed);
@@ -80,6 +84,12 @@ fn a_thousand_seeds_lose_nothing() {
 }
 
 #[test]
+fn writes_go_on_during_slow_pulls_and_none_is_undone() {
+    let tally = run_with_slow_pulls(0..300);
+    assert!(tally.contains_key("pull kept a newer cell"), "{tally:#?}");
+}
+
+#[test]
 fn whatever_is_granted_leaves_room_for_its_repair() {
     run_in_full_clusters(0..200);
 }
@@ -104,5 +114,6 @@ fn many_seeds_lose_nothing() {
     let first = number("SIMULATOR_FIRST_SEED", 0);
     let seeds = first..first + number("SIMULATOR_SEEDS", 100_000);
     println!("{:#?}", run(seeds.clone()));
+    println!("{:#?}", run_with_slow_pulls(seeds.clone()));
     run_in_full_clusters(seeds);
 }

@@ -77,6 +77,8 @@ pub struct Outage {
     pub from_lenders: Duration,
     /// Commands get through, but every request arrives damaged.
     pub damages_requests: Duration,
+    /// A firewall refuses every connection, so that a living lender seems dead.
+    pub refuses: Duration,
 }
 
 /// The network, with the clock and the dice that everything shares.

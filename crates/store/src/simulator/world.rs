@@ -12,7 +12,7 @@ use super::job::{Channel, Control};
 use super::lender::{self, Lender, Memory};
 use super::model::{CELLS, Frame, Model};
 use super::network::{JOB, Network, address_of};
-use crate::protocol::{Completion, Config, Loss, Placement, View};
+use crate::protocol::{Completion, Config, Loss, Peer, Placement, View};
 
 const FAULTY_TIME: Duration = Duration::from_secs(6);
 /// The job's patience may have grown to ten seconds, and a connection is given many times that.
@@ -44,6 +44,7 @@ pub struct World {
     hosts: usize,
     /// Lenders crash whenever they like, so data may be lost. Requests may then fail, but never lie.
     is_reckless: bool,
+    may_crash: bool,
     /// There are many lenders, and nearly all requests read one slab.
     is_skewed: bool,
     /// One step in this many brings a fault.
@@ -77,6 +78,7 @@ impl World {
             last_token,
             reserving,
             is_reckless,
+            may_crash: true,
             is_skewed,
         };
         for _ in 0..if is_skewed { 16 } else { world.network.rng.usize(2..7) } {
@@ -112,6 +114,29 @@ impl World {
             }
             self.allocate();
             self.step(true);
+        }
+        self.recover()
+    }
+
+    /// Pulls take seconds, so that many writes meet them. Besides the usual faults, lenders are often lost: they crash, or if
+    /// the seed is odd, they seem to and come back.
+    pub fn run_with_slow_pulls(mut self, seed: u64) -> Tally {
+        let only_seem_dead = seed % 2 == 1;
+        // A crash while a lender seems dead would be a second failure.
+        self.may_crash = !only_seem_dead;
+        while self.network.now < 2 * FAULTY_TIME {
+            self.lenders.iter_mut().for_each(|lender| lender.pull_time = Duration::from_millis(600));
+            let index = self.network.rng.usize(..self.lenders.len());
+            if self.network.one_in(200) && only_seem_dead {
+                self.network.outages[self.lenders[index].machine].refuses = self.network.later();
+            } else if self.network.one_in(200) && !only_seem_dead && self.is_repaired() {
+                self.lenders[index].is_alive = false;
+            } else if self.network.one_in(self.calm_steps) {
+                self.fault();
+            }
+            self.allocate();
+            self.step(true);
+            self.live_models().into_iter().for_each(|model| self.check_copies(model));
         }
         self.recover()
     }
@@ -157,7 +182,7 @@ impl World {
         network.rng.shuffle(&mut connections);
         for (id, machine) in connections {
             let lender = lenders.iter_mut().rfind(|lender| lender.machine == machine).unwrap();
-            if !lender.is_alive {
+            if !lender.is_alive || network.now < network.outages[machine].refuses {
                 network.cut(id, Loss::Refused);
             } else if network.now >= lender.paused_until {
                 lender.serve(id, network);
@@ -239,6 +264,8 @@ impl World {
                 self.network.count("read");
             }
             (Ok(()), Some(writes)) => {
+                let holders = self.lenders.iter().filter(|lender| lender.applied.contains(&token));
+                assert!(holders.count() >= 2 || model.is_released, "a write completed on fewer than two lenders");
                 model.complete_write(&writes);
                 self.check_copies(index);
                 self.network.count("write");
@@ -246,14 +273,18 @@ impl World {
         }
     }
 
-    /// Every copy that may be read holds all that was acknowledged, and there are at least two.
+    /// Every copy that may be read holds all that was acknowledged, and there are at least two, unless a dead one was given up.
     fn check_copies(&mut self, model: usize) {
         let (model, tables) = (&self.models[model], self.view.read());
         let Some(route) = tables.routes[model.slab.index()].as_ref().filter(|_| model.is_checked) else { return };
-        assert!(route.copies.len() >= 2 && route.copies[0] != route.copies[1], "{route:?}");
+        let lender = |peer: &Peer| self.lenders.iter().find(|it| it.member.id == tables.contacts[peer.index()].id);
+        let has_seemed_dead = |it: &Lender| !it.is_alive || !self.network.outages[it.machine].refuses.is_zero();
+        match route.copies[..] {
+            [first, second, ..] => assert!(first != second && route.given_up.is_none(), "{route:?}"),
+            _ => assert!(route.given_up.as_ref().and_then(lender).is_some_and(has_seemed_dead), "{route:?}"),
+        }
         for peer in &route.copies {
-            let lender = self.lenders.iter().find(|lender| lender.member.id == tables.contacts[peer.index()].id);
-            let cells = lender.unwrap().cells(route.id).expect("a copy on the route exists");
+            let cells = lender(peer).unwrap().cells(route.id).expect("a copy on the route exists");
             model.check(&cells, &model.completed, "a copy");
         }
         if route.copies.len() > 3 {
@@ -325,6 +356,7 @@ impl World {
         let was_used = |id| self.lenders.iter().any(|lender| lender.member.id == id && lender.ledger.used_bytes() > 0);
         let mut copies = tables.routes.iter().flatten().flat_map(|route| &route.copies);
         !tables.contacts.iter().any(|contact| contact.is_up && is_dead(contact.id) && was_used(contact.id))
+            && tables.routes.iter().flatten().all(|route| route.given_up.is_none())
             && !copies.any(|peer| is_dead(tables.contacts[peer.index()].id))
     }
 
@@ -335,7 +367,7 @@ impl World {
         let is_vacant = !self.lenders.iter().any(|lender| lender.machine == machine && lender.is_alive);
         self.network.count("fault");
         match self.network.rng.u32(..21) {
-            0 | 1 if self.is_reckless || self.is_repaired() => {
+            0 | 1 if self.may_crash && (self.is_reckless || self.is_repaired()) => {
                 self.lenders[index].is_alive = false;
                 self.network.count("crash");
             }

@@ -262,6 +262,34 @@ fn jobs_that_race_for_the_last_memory_are_each_granted_or_refused() {
 
 /// The repairs queue up, and together take longer than the timeout. That is no reason to give up.
 #[test]
+fn writes_complete_while_a_repair_stands_still_and_a_sync_only_after_it() {
+    let mut cluster = LocalCluster::start(3, 20 << 20);
+    let (store, mut members) = (Store::new(cluster.config()).unwrap(), cluster.members());
+    // The first two lenders get the slab. The victim has no proxy, so that its port refuses connections once it is dead.
+    let (address, source) = proxy::start(members[1].address, 0);
+    members[1].address = address;
+    store.set_members(members[..2].to_vec());
+    let mut heap = Heap::new(&store, 1);
+    store.set_members(members);
+    heap.write(|| ());
+
+    // The source reads the first piece of the pull before the writes that follow, and it lands after them.
+    source.holds_replies_after_bytes.store(400_000, Ordering::Relaxed);
+    cluster.kill(0);
+    (0..3).for_each(|_| heap.write(|| ()));
+    assert_eq!(store.stats().repaired_bytes, 0);
+    std::thread::scope(|scope| {
+        let sync =
+            scope.spawn(|| store.await_repairs_of_written_slabs().map(|()| store.stats().under_replicated_bytes));
+        heap.write(|| ());
+        source.holds_replies_after_bytes.store(0, Ordering::Relaxed);
+        assert_eq!(sync.join().unwrap(), Ok(0));
+    });
+    cluster.kill(1);
+    heap.check();
+}
+
+#[test]
 fn a_death_on_slow_links_costs_only_time() {
     let config = farside_lender::Config::new(64 << 20, farside_wire::Secret::from_bytes(b"only for tests"));
     let mut cluster =

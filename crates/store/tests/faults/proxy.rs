@@ -13,6 +13,8 @@ pub struct Mischief {
     pub is_frozen: AtomicBool,
     /// Unless zero, a connection is cut once it has carried so many bytes one way. Probes still get through.
     pub cuts_after_bytes: AtomicU64,
+    /// Unless zero, nothing more passes from the lender on a connection that has carried so many bytes from it.
+    pub holds_replies_after_bytes: AtomicU64,
     /// Unless zero, about one byte in this many is flipped, or ends its connection.
     pub sound_bytes: AtomicU64,
     pub accidents: AtomicU64,
@@ -28,25 +30,26 @@ pub fn start(lender: SocketAddr, seed: u64) -> (SocketAddr, Arc<Mischief>) {
         let mut rng = fastrand::Rng::with_seed(seed);
         for near in listener.incoming().flatten() {
             let Ok(far) = TcpStream::connect(lender) else { continue };
-            for (from, to) in [(&near, &far), (&far, &near)] {
+            for (from, to, is_reply) in [(&near, &far, false), (&far, &near, true)] {
                 let (from, to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
                 let (mischief, rng) = (Arc::clone(&mischief), rng.fork());
-                thread::spawn(move || forward(from, to, &mischief, rng));
+                thread::spawn(move || forward(from, to, is_reply, &mischief, rng));
             }
         }
     });
     result
 }
 
-fn forward(mut from: TcpStream, mut to: TcpStream, mischief: &Mischief, mut rng: fastrand::Rng) {
+fn forward(mut from: TcpStream, mut to: TcpStream, is_reply: bool, mischief: &Mischief, mut rng: fastrand::Rng) {
     let _ = to.set_nodelay(true);
     let (mut buffer, mut carried_bytes) = (vec![0; 64 << 10], 0);
     // Pieces of odd sizes, so that frames are split everywhere.
     while let Ok(bytes @ 1..) = from.read(&mut buffer[..1 << rng.u32(2..=16)]) {
-        while mischief.is_frozen.load(Ordering::Relaxed) {
+        carried_bytes += bytes as u64;
+        let is_held = || (1..carried_bytes).contains(&mischief.holds_replies_after_bytes.load(Ordering::Relaxed));
+        while mischief.is_frozen.load(Ordering::Relaxed) || (is_reply && is_held()) {
             thread::sleep(Duration::from_millis(5));
         }
-        carried_bytes += bytes as u64;
         if (1..carried_bytes).contains(&mischief.cuts_after_bytes.load(Ordering::Relaxed)) {
             break;
         }

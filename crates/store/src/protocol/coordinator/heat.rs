@@ -89,7 +89,7 @@ impl Heat {
             reads.idle_periods = if period_bytes > 0 { 0 } else { reads.idle_periods + 1 };
             let is_short =
                 |&peer: &Peer| peers[peer].room.bytes < peers[peer].member.capacity_bytes / SHORT_OF_ROOM_DIVISOR;
-            if reads.was_written || reads.idle_periods >= COOL_PERIODS || slab.copies[2..].iter().any(is_short) {
+            if reads.was_written || reads.idle_periods >= COOL_PERIODS || slab.copies.iter().skip(2).any(is_short) {
                 changed.extend((std::mem::replace(&mut slab.wanted, 2) != 2).then_some(Slab::of(id)));
                 slab.leaving.clear();
                 return false;

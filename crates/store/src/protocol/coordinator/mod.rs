@@ -157,6 +157,10 @@ impl Coordinator {
                 None
             }
             Outcome::Fenced(id, epoch) => find(slabs, id).and_then(|slab| slab.handle_fenced(peer, epoch, peers)),
+            Outcome::Pulling(id, epoch) => {
+                find(slabs, id).into_iter().for_each(|slab| slab.handle_pulling(peer, epoch));
+                None
+            }
             Outcome::Pulled(id, epoch) | Outcome::NoRoomToPull(id, epoch) | Outcome::NotPulled(id, epoch) => {
                 find(slabs, id).and_then(|slab| slab.handle_pulled(peer, epoch, answer.outcome, peers))
             }
@@ -239,8 +243,8 @@ impl Coordinator {
     /// Takes a lender that moves no data for lost, unless another that holds copies is lost already. Then the trouble
     /// may be the job's own, and this lender may have a last copy.
     fn handle_failing(&mut self, peer: Peer) {
-        let mut holders = self.slabs.iter().flatten().flat_map(|replicas| &replicas.copies);
-        if self.peers[peer].is_up() && holders.all(|&holder| self.peers[holder].is_up()) {
+        let is_whole = |slab: &Replicas| slab.copies.len() >= 2 && slab.copies.iter().all(|&it| self.peers[it].is_up());
+        if self.peers[peer].is_up() && self.slabs.iter().flatten().all(is_whole) {
             self.handle_loss(peer, Loss::Silent);
             // Time to copy its slabs elsewhere, but not so long that a request which needs it back times out.
             self.peers.ignore(peer, 2 * self.failing_after);

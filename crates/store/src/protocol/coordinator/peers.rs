@@ -117,6 +117,11 @@ impl Lender {
         self.was_refused
     }
 
+    /// Whether it seems dead, or has proved to have none of the job's copies.
+    pub fn is_dead(&self) -> bool {
+        self.seems_dead() || self.health == Health::Gone
+    }
+
     /// The part of its memory that is free for new slabs, out of 2^16.
     pub fn emptiness(&self) -> u64 {
         (self.room.bytes << 16) / self.member.capacity_bytes.max(1)
@@ -304,7 +309,7 @@ impl Peers {
     /// True if the lender was a suspect until now.
     pub fn handle_answer(&mut self, peer: Peer, answer: &Answer) -> bool {
         let lender = &mut self.lenders[peer.index()];
-        if !answer.outcome.ends_pull() {
+        if !answer.outcome.answers_pull() {
             lender.awaited = lender.awaited.saturating_sub(1);
             self.slowest_answer = self.slowest_answer.max(self.now - lender.quiet_since);
         }

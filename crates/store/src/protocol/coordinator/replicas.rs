@@ -4,6 +4,10 @@
 //! copy pulled from a fenced one; and only then replaces the route, and frees what is no longer on it. Failover,
 //! draining, parting copies that share a host, spreading a hot slab and merely fencing off a broken connection are all such changes. One that fails at
 //! any point leaves the old copies on the route, none of which has missed a completed write.
+//!
+//! A pull takes as long as its slab is large, so writes that are waiting go on beside it: to the kept copies and then to
+//! the new one. A copy that is not kept would miss them. So they go on only if each such copy's lender is dead, and that
+//! copy is given up first. A lender that is merely silent may yet hold the last copy, and writes wait for its replacement.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -18,6 +22,8 @@ use crate::protocol::view::{Copies, MAX_COPIES, Peer, Route, Slab, Writing};
 
 /// Few, so that each pull is soon done. A source keeps the last of them for a slab that writes are waiting for.
 const MAX_PULLS_PER_LENDER: usize = 2;
+/// The limit for a slab whose waiting writes will go on as soon as its pull has begun.
+const MAX_PULLS_THAT_FREE_WRITES: usize = 8;
 /// How long a lender that failed to pull is not asked again.
 const SHUN_FOR: Duration = Duration::from_millis(500);
 /// After so many failed pulls in a row, the time that further ones take counts towards the unreachable timeout.
@@ -25,7 +31,7 @@ const HOPELESS_PULLS: u32 = 4;
 /// A source may be silent for this many times the patience, and twice as long after each failure until it is hopeless.
 /// If it is silent for the job too, the pull is called off sooner.
 const PULL_PATIENCES: u32 = 2;
-/// A pull holds writes. So after one has failed that was no repair, the next waits this many times as long as it took.
+/// A pull may hold writes. So after one has failed that was no repair, the next waits this many times as long as it took.
 const REST_FACTOR: u32 = 4;
 
 #[derive(Clone, Copy, Debug)]
@@ -35,7 +41,16 @@ struct NewCopy {
     /// The lost lender, if the copy is to go into the target's slack.
     replaces: Option<Peer>,
     began: Duration,
-    is_done: bool,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Ordered,
+    /// The target has said that the copy exists.
+    Begun,
+    TakingWrites,
+    Complete,
 }
 
 #[derive(Debug)]
@@ -75,13 +90,15 @@ pub(super) struct Replicas {
     pub bytes: u64,
     epoch: Epoch,
     pub copies: Copies,
+    /// The dead lender whose copy was given up before its replacement was complete.
+    given_up: Option<Peer>,
     /// How many copies it should have: two, unless it is hot.
     pub wanted: usize,
     /// Lenders so hot or full that it should move off them, if there is room to spare.
     pub leaving: Copies,
     /// Writes are waiting for it.
     pub is_urgent: bool,
-    /// Its copies are not known to be in `epoch`, or a write of `epoch` may be astray.
+    /// A change has failed to bring its copies into `epoch`, or a write of `epoch` may be astray.
     needs_fence: bool,
     pub standby: Standby,
     /// The latest search for a target found none with room, or found all of them busy.
@@ -104,6 +121,7 @@ impl Replicas {
             bytes,
             epoch: Epoch::default(),
             copies,
+            given_up: None,
             wanted: 2,
             leaving: Copies::new(),
             is_urgent: false,
@@ -123,20 +141,22 @@ impl Replicas {
     /// A repair may take any time, and so may the wait for its turn. Only the time without either counts against `timeout`.
     pub fn route(&self, peers: &Peers, timeout: Duration) -> Route {
         let reachable = self.reachable(peers).len();
-        let writing = if !self.needs_fence && reachable == self.copies.len() {
+        let new = self.change.as_ref().and_then(|change| change.new);
+        let filling = new.filter(|new| new.stage == Stage::TakingWrites).map(|new| new.target);
+        let writing = if filling.is_some() || (self.is_at_rest() && reachable == self.copies.len()) {
             Writing::Open
         } else if self.hopeless_for >= timeout && self.is_hopeless(peers) {
             Writing::Stuck
         } else {
             Writing::Held
         };
-        let (copies, lacks_room) = (self.copies.clone(), self.awaits_room(peers));
-        Route { id: self.id, bytes: self.bytes, epoch: self.epoch, copies, writing, lacks_room }
+        let (copies, given_up, lacks_room) = (self.copies.clone(), self.given_up, self.awaits_room(peers));
+        Route { id: self.id, bytes: self.bytes, epoch: self.epoch, copies, filling, given_up, writing, lacks_room }
     }
 
     /// Whether it has as many copies as it should, on lenders that stay.
     pub fn has_its_copies(&self, peers: &Peers) -> bool {
-        !self.needs_fence && self.copies.len() == self.wanted && self.copies.iter().all(|&peer| self.stays(peer, peers))
+        self.is_at_rest() && self.copies.len() == self.wanted && self.copies.iter().all(|&peer| self.stays(peer, peers))
     }
 
     /// Whether there is nothing to do for it before the next review.
@@ -181,7 +201,7 @@ impl Replicas {
             let rank =
                 |&peer: &Peer| (peers[peer].member.host == peers[target].member.host, peers[peer].room.free_bytes);
             let source = self.copies.iter().copied().min_by_key(rank).expect("it has two copies");
-            let new = NewCopy { source, target, replaces: lost, began: peers.now, is_done: false };
+            let new = NewCopy { source, target, replaces: lost, began: peers.now, stage: Stage::Ordered };
             self.start([source].into_iter().collect(), Some(new), peers);
         }
         can_move
@@ -196,8 +216,8 @@ impl Replicas {
                 && is_apart(peer) >= is_apart(from)
                 && self.memory_on(peer, Purpose::Speed, peers).is_some()
         };
-        let is_at_rest = self.has_its_copies(peers) && self.wanted == 2;
-        let can_move = is_at_rest && self.copies.contains(&from) && peers.iter().any(|(peer, _)| is_target(peer));
+        let is_plain = self.has_its_copies(peers) && self.wanted == 2;
+        let can_move = is_plain && self.copies.contains(&from) && peers.iter().any(|(peer, _)| is_target(peer));
         if can_move {
             self.leaving = [from].into_iter().collect();
             self.plan(peers, rng);
@@ -216,7 +236,7 @@ impl Replicas {
     }
 
     pub fn request_fence(&mut self, failed_in: Epoch) {
-        // A change that is under way has a later epoch than any write, and ends in a fence anyway.
+        // If the write went to a copy that is being filled, the fence follows when that is complete.
         self.needs_fence |= failed_in == self.epoch;
     }
 
@@ -225,10 +245,29 @@ impl Replicas {
         if self.change.is_none() {
             self.plan_change(peers, rng);
         }
+        self.let_writes_go_on(peers);
         let is_waiting_in_vain = self.change.is_none() && self.is_hopeless(peers);
         if let Some(then) = std::mem::replace(&mut self.planned_at, is_waiting_in_vain.then_some(peers.now)) {
             self.hopeless_for += peers.now - then;
         }
+    }
+
+    fn let_writes_go_on(&mut self, peers: &mut Peers) {
+        if self.change.as_ref().is_some_and(|it| it.unfenced.is_empty() && self.can_free_writes(&it.kept, peers))
+            && let Some(Change { kept, new: Some(new @ NewCopy { stage: Stage::Begun, .. }), .. }) = &mut self.change
+        {
+            new.stage = Stage::TakingWrites;
+            for &dead in self.copies.iter().filter(|peer| !kept.contains(peer)) {
+                peers.free(dead, self.id);
+                self.given_up = Some(dead).filter(|_| kept.len() < 2);
+            }
+            self.copies.clone_from(kept);
+        }
+    }
+
+    /// Whether writes are waiting, and could go on beside a pull that keeps these copies.
+    fn can_free_writes(&self, kept: &[Peer], peers: &Peers) -> bool {
+        self.is_urgent && self.copies.iter().all(|&peer| kept.contains(&peer) || peers[peer].is_dead())
     }
 
     fn plan_change(&mut self, peers: &mut Peers, rng: &mut fastrand::Rng) {
@@ -286,16 +325,24 @@ impl Replicas {
         self.commit(peers)
     }
 
+    pub fn handle_pulling(&mut self, peer: Peer, epoch: Epoch) {
+        let new = self.change.as_mut().and_then(|change| change.new.as_mut());
+        new.into_iter()
+            .filter(|new| new.target == peer && epoch == self.epoch)
+            .for_each(|new| new.stage = Stage::Begun);
+    }
+
     /// Returns the bytes that were copied, if this completes a change.
     pub fn handle_pulled(&mut self, peer: Peer, epoch: Epoch, outcome: Outcome, peers: &mut Peers) -> Option<u64> {
         let new = self.change.as_mut()?.new.as_mut().filter(|new| new.target == peer && epoch == self.epoch)?;
-        new.is_done = matches!(outcome, Outcome::Pulled(..));
-        if matches!(outcome, Outcome::NoRoomToPull(..)) {
+        if matches!(outcome, Outcome::Pulled(..)) {
+            new.stage = Stage::Complete;
+        } else if matches!(outcome, Outcome::NoRoomToPull(..)) {
             self.refusals.push(peer);
             self.abort(peers);
-        } else if !new.is_done {
+        } else {
             let took = peers.now - new.began;
-            if self.failed_pulls >= HOPELESS_PULLS && self.copies.iter().any(|&peer| !peers[peer].is_up()) {
+            if self.failed_pulls >= HOPELESS_PULLS && self.lost(peers).is_some() {
                 self.hopeless_for += took;
             }
             (self.failed_pulls, self.rests_until) = (self.failed_pulls + 1, peers.now + took * REST_FACTOR);
@@ -318,6 +365,15 @@ impl Replicas {
         self.abort(peers);
         self.standby.release(peers);
         self.copies.iter().for_each(|&peer| peers.free(peer, self.id));
+    }
+
+    fn is_at_rest(&self) -> bool {
+        !self.needs_fence && self.change.is_none()
+    }
+
+    /// A lender whose copy has to be replaced.
+    fn lost(&self, peers: &Peers) -> Option<Peer> {
+        self.copies.iter().copied().find(|&peer| !peers[peer].is_up()).or(self.given_up)
     }
 
     fn reachable(&self, peers: &Peers) -> Copies {
@@ -380,8 +436,10 @@ impl Replicas {
         }
         let source =
             kept.iter().copied().min_by_key(|peer| (self.leaving.contains(peer), peers[*peer].pulls_out, rng.u32(..)));
-        let max_pulls = MAX_PULLS_PER_LENDER - usize::from(!self.is_urgent);
-        let Some(source) = source.filter(|&peer| peers[peer].pulls_out < max_pulls) else {
+        let frees_writes = purpose == Purpose::Repair && self.can_free_writes(kept, peers);
+        let max_pulls = if frees_writes { MAX_PULLS_THAT_FREE_WRITES } else { MAX_PULLS_PER_LENDER };
+        let Some(source) = source.filter(|&peer| peers[peer].pulls_out + usize::from(!self.is_urgent) < max_pulls)
+        else {
             return Search::Busy;
         };
         let shares_host = |lender: &Lender| staying.iter().any(|&peer| peers[peer].member.host == lender.member.host);
@@ -401,19 +459,18 @@ impl Replicas {
         });
         match target {
             None => Search::NoRoom,
-            Some((_, lender, _)) if is_shunned(lender) || lender.pulls_in >= MAX_PULLS_PER_LENDER => Search::Busy,
+            Some((_, lender, _)) if is_shunned(lender) || lender.pulls_in >= max_pulls => Search::Busy,
             Some(_) if peers.awaits_other_host(source) => Search::Busy,
             Some((target, _, memory)) => {
-                let lost = self.copies.iter().copied().find(|&peer| !peers[peer].is_up());
-                let replaces = lost.filter(|_| purpose == Purpose::Repair && memory != Memory::Unpromised);
-                Search::Found(NewCopy { source, target, replaces, began: peers.now, is_done: false })
+                let replaces = self.lost(peers).filter(|_| purpose == Purpose::Repair && memory != Memory::Unpromised);
+                Search::Found(NewCopy { source, target, replaces, began: peers.now, stage: Stage::Ordered })
             }
         }
     }
 
     fn start(&mut self, kept: Copies, new: Option<NewCopy>, peers: &mut Peers) {
         assert!(kept.len() + usize::from(new.is_some()) >= 2, "a route has two copies");
-        (self.epoch, self.needs_fence) = (self.epoch.next(), true);
+        (self.epoch, self.needs_fence) = (self.epoch.next(), false);
         for &peer in &kept {
             peers.send(peer, Command::Fence { slab: self.id, epoch: self.epoch });
         }
@@ -426,7 +483,9 @@ impl Replicas {
     }
 
     fn commit(&mut self, peers: &mut Peers) -> Option<u64> {
-        let is_ready = |change: &mut Change| change.unfenced.is_empty() && change.new.is_none_or(|new| new.is_done);
+        let is_ready = |change: &mut Change| {
+            change.unfenced.is_empty() && change.new.is_none_or(|new| new.stage == Stage::Complete)
+        };
         let Change { mut kept, new, .. } = self.change.take_if(is_ready)?;
         if let Some(new) = new {
             new.end(peers);
@@ -434,12 +493,13 @@ impl Replicas {
             self.failed_pulls = 0;
         }
         self.copies.iter().filter(|peer| !kept.contains(peer)).for_each(|&peer| peers.free(peer, self.id));
-        (self.copies, self.needs_fence, self.is_urgent) = (kept, false, false);
+        (self.copies, self.given_up, self.is_urgent) = (kept, None, false);
         self.hopeless_for = Duration::ZERO;
         Some(if new.is_some() { self.bytes } else { 0 })
     }
 
     fn abort(&mut self, peers: &mut Peers) {
+        self.needs_fence = true;
         if let Some(new) = self.change.take().and_then(|change| change.new) {
             new.end(peers);
             peers.free(new.target, self.id);

@@ -6,7 +6,8 @@
 //!
 //! A write goes either to each copy directly, or to one of two, which relays it. All writes to a slab that are in
 //! flight together take the same links, and so arrive in order. If one fails, it and every later write to its slab are
-//! parked, and go again in their first order once the slab is in a later epoch.
+//! parked, and go again in their first order once the slab is in a later epoch. While a new copy is being filled, a
+//! write goes to that one last, once the others have acknowledged it: its lender relies on that.
 //!
 //! The unreachable timeout measures a lack of progress, never a request's age. It runs while a request stays parked with
 //! nowhere to go, or while it keeps losing connections to a lender that replies to nothing. Long before that, such a lender is
@@ -65,6 +66,8 @@ struct Pending<P> {
     /// Of its latest try.
     epoch: Epoch,
     links: usize,
+    /// The copy that a write has yet to go to, after those links.
+    filling: Option<Peer>,
     has_failed: bool,
     failures: u32,
     losses: Losses,
@@ -105,6 +108,8 @@ struct Writes {
     epoch: Epoch,
     /// The link that those are on, if they are relayed.
     relay: Option<LinkId>,
+    /// The copy that those go to last.
+    filling: Option<Peer>,
     parked: usize,
     /// A write of this epoch failed, so none may be sent until a later one.
     failed_in: Option<Epoch>,
@@ -191,7 +196,7 @@ impl<P: Payload> Dispatcher<P> {
         }
         let class = if self.separates_classes || is_write { class } else { Class::Demand };
         self.serial += 1;
-        let (epoch, links, has_failed, failures, losses, parked_at, next_try_at) = Default::default();
+        let (epoch, links, filling, has_failed, failures, losses, parked_at, next_try_at) = Default::default();
         let serial = self.serial;
         let slot = self.pending.insert(Pending {
             payload,
@@ -201,6 +206,7 @@ impl<P: Payload> Dispatcher<P> {
             serial,
             epoch,
             links,
+            filling,
             has_failed,
             failures,
             losses,
@@ -354,7 +360,8 @@ impl<P: Payload> Dispatcher<P> {
 
     fn try_send(&mut self, slot: usize) -> Try {
         let id = self.pending[slot].id;
-        let Some(Route { epoch, copies, writing, .. }) = self.route(Slab::of(id)).filter(|r| r.id == id).cloned()
+        let Some(Route { epoch, mut copies, filling, writing, .. }) =
+            self.route(Slab::of(id)).filter(|r| r.id == id).cloned()
         else {
             return Try::Released;
         };
@@ -364,7 +371,7 @@ impl<P: Payload> Dispatcher<P> {
             let writes = self.writes.get_mut(&id).expect("an incomplete write is counted");
             let is_fenced = writes.failed_in.is_none_or(|failed| epoch > failed);
             let is_in_step = writes.on_links == 0 || writes.epoch == epoch;
-            let are_up = copies.iter().all(|&peer| self.lenders.contact(peer).is_up);
+            let are_up = copies.iter().chain(&filling).all(|&peer| self.lenders.contact(peer).is_up);
             if !(writing == Writing::Open && are_up && is_fenced && is_in_step) {
                 return if writing == Writing::Stuck { Try::Stuck } else { Try::Waiting };
             }
@@ -373,7 +380,11 @@ impl<P: Payload> Dispatcher<P> {
                 let pair = <[Peer; 2]>::try_from(&copies[..]).ok();
                 let pair = pair.filter(|_| self.relays && request.class != Class::Demand);
                 writes.relay = pair.and_then(|pair| self.lenders.relay(pair, self.now));
+                writes.filling = filling;
             }
+            // Even if that copy is complete by now, or this write would overtake the earlier ones on the way to it.
+            copies.retain(|peer| Some(*peer) != writes.filling);
+            request.filling = writes.filling;
             (writes.on_links, writes.epoch, writes.failed_in) = (writes.on_links + 1, epoch, None);
             match writes.relay {
                 Some(relay) => links.push(relay),
@@ -408,6 +419,17 @@ impl<P: Payload> Dispatcher<P> {
         let request = &mut self.pending[slot];
         request.links -= 1;
         request.has_failed |= !is_done;
+        if request.links == 0
+            && !request.has_failed
+            && let Some(peer) = request.filling.take()
+        {
+            // A lender that has gone down gets no link, and an earlier write that has failed must not be overtaken.
+            request.links = 1;
+            if !self.lenders.contact(peer).is_up || self.writes[&request.id].failed_in.is_some() {
+                return self.leave_link(slot, false);
+            }
+            return self.lenders.push(LinkId::direct(Class::WriteBack, peer), slot, request.payload.bytes().into());
+        }
         if request.payload.is_write() {
             let writes = self.writes.get_mut(&request.id).expect("an incomplete write is counted");
             if !is_done && writes.failed_in.replace(request.epoch).is_none() {
@@ -492,12 +514,8 @@ impl<P: Payload> Dispatcher<P> {
 
     /// `None` if the slab was released.
     fn blame(&mut self, id: SlabId, is_write: bool) -> Option<Unreachable> {
-        let Route { copies, lacks_room, .. } = self.route(Slab::of(id)).filter(|route| route.id == id)?.clone();
-        let contacts = copies.iter().map(|&peer| self.lenders.contact(peer));
-        let (up, down): (Vec<&Contact>, Vec<_>) = contacts.partition(|contact| contact.is_up);
-        let lacks_second_copy = is_write && up.len() == 1;
-        let blamed = down.iter().chain(up.iter().filter(|_| !lacks_second_copy));
-        Some(Unreachable { lenders: blamed.map(|contact| contact.address).collect(), lacks_second_copy, lacks_room })
+        let route = self.route(Slab::of(id)).filter(|route| route.id == id)?.clone();
+        Some(self.view.read().blame(&route, is_write))
     }
 
     fn complete(&mut self, slot: usize, result: Result<(), Unreachable>) {
