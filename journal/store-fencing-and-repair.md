@@ -13,7 +13,7 @@ Where a repair finds room, and what slow links changed, is in [store-room-for-re
 | Likewise a command. | Sessions are numbered, and a lender obeys only the newest. | Epochs on commands: they leave a late `Reserve` to leak. |
 | Who suspects? | The control thread alone, after a ping. Channels only report quiet. | Each channel: one that nobody pumps would accuse a healthy lender. |
 | How long? | Four times the slowest recent answer, from 400 ms to 10 s, on a clock that skips the time in which the job itself did not run. | A setting. |
-| Writes during a copy | Held. | Sending them to the new copy too: it would need to know which bytes are newer than the pull's. |
+| Writes during a copy | Held, if the lost lender is only silent. If it is dead, [they go on](store-writes-during-repair.md). | |
 
 **Measured** with `cargo bench -p farside-store -- fault`: 12 lenders, 1 GiB of copies lost in slabs of 64 MiB, and one thread
 writing to random slabs. Three runs each, on cores that nothing else was given, of a busy machine.
@@ -39,8 +39,8 @@ of 1 Gbit/s, four slabs lost, and a write waiting for each. Three runs on a quie
 | a partner for each slab | 1.15-1.16 s; one slab takes 1.09 s on such a link |
 
 Reads prefer a lender that their batch already goes to, so gathers should mostly stay on the stripe; that was not measured. Smaller slabs would cost a gather
-a request for each. Taking writes during the copy would end the wait altogether, but then a write would be acknowledged with one whole copy, and a
-suspect's copy would be spoilt before it is replaced. **So a write still waits for one whole slab,** which for 1 GiB misses the mark.
+a request for each. These figures are from when every write waited for its whole slab. Since [writes go on during a repair](store-writes-during-repair.md),
+that is so only if the lost lender is silent.
 
 ## Three partners for wide stripes
 

@@ -6,7 +6,7 @@
 //! Putting demand first shortens its wait only while there are gaps in it. Once it has had no gap for long, it would merely
 //! take the lender from jobs that prefetch. So then the prefetches of a job that has no demand waiting count as demand.
 //!
-//! A job's pulls are demand, since its writes wait for them, and take turns as if they were another job. Among its own
+//! A job's pulls are demand, since its writes may wait for them, and take turns as if they were another job. Among its own
 //! reads they would be slowest just when the lender is hot, and they are the cure. But a repair fills a slow link for
 //! minutes, and the writes and prefetches of healthy slabs must move meanwhile, or their jobs give their connections up.
 

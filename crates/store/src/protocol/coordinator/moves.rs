@@ -1,7 +1,7 @@
 //! Moving a job's copies when an allocation would be refused although the cluster has the memory.
 //!
 //! A new slab needs room on three lenders. A repair fills some lenders to the brim, and the lost one comes back empty, so
-//! the free memory can end up on fewer. Copies are moved only then, since a move holds the slab's writes.
+//! the free memory can end up on fewer. Copies are moved only then, since a move may hold the slab's writes.
 
 use std::collections::BTreeMap;
 
