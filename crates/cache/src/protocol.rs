@@ -133,6 +133,10 @@ pub enum Event {
     Recall,
     /// Every set has been seen without a sector of it, since the recall that began in the given epoch.
     Recalled(u32),
+    /// Some pages that are not mapped are freed, and become holes.
+    Punch,
+    /// Its write-back covers the last of its holes.
+    Filled,
     /// Its bytes are freed.
     Discard,
     /// Its bytes are freed, and so is its place.
@@ -178,6 +182,8 @@ pub struct Line {
     pub state: State,
     /// What the lenders hold.
     pub backing: Backing,
+    /// Some pages read as zeros, whatever the lenders hold of them.
+    pub has_holes: bool,
     /// Drains and snapshots in flight.
     pub drains: u32,
     /// Moves on whenever the lenders' bytes may start to change, or stop counting.
@@ -191,6 +197,7 @@ impl Line {
             State::Clean | State::Dirty => HomeKind::Mapped,
             State::DirtyPages | State::WritingLine | State::WritingPages => HomeKind::Unsettled,
             State::Shared | State::Recalling => HomeKind::Unsettled,
+            _ if self.has_holes => HomeKind::Unsettled,
             _ if self.backing == Backing::Stored => HomeKind::Lenders,
             _ => HomeKind::Zero,
         }
@@ -254,6 +261,12 @@ impl Line {
             }
             (WritingPages, Event::WriteFailed) => (to(DirtyPages), &[Publish, MoveIn, Publish]),
 
+            (_, Event::Punch) if self.may_fetch_pages() => {
+                (new_epoch(Self { has_holes: true, ..self }), &[Publish, Bump])
+            }
+            (WritingLine | WritingPages, Event::Filled) => (Self { has_holes: false, ..self }, &[]),
+            (_, Event::BeginDrain | Event::Share) if self.has_holes => return None,
+
             (_, Event::BeginDrain) if self.backing == Backing::Stale => return None,
             (Absent, Event::BeginDrain) if stored => (draining(Absent), &[]),
             (Absent | Fetching | Staged, Event::BeginDrain) => (draining(Absent), &[DropFrame, Publish]),
@@ -271,7 +284,7 @@ impl Line {
             (_, Event::Discard | Event::Decommit) if is_drained => {
                 let state = if event == Event::Discard { Absent } else { Vacant };
                 let backing = if stored { Backing::Stale } else { self.backing };
-                (new_epoch(Self { backing, ..to(state) }), &[Unmap, DropFrame, Publish, Bump])
+                (new_epoch(Self { backing, has_holes: false, ..to(state) }), &[Unmap, DropFrame, Publish, Bump])
             }
             _ => return None,
         })

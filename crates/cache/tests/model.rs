@@ -64,6 +64,8 @@ struct World {
     /// The page that a device has pinned, and may write to whatever its protection.
     device: Option<usize>,
     lenders: Values,
+    /// The pages that read as zeros, whatever the lenders hold.
+    holes: [bool; PAGES],
     /// The reply to the line's fetch, once the lenders have served it.
     fetched: Option<Values>,
     page_fetch: Option<PageFetch>,
@@ -115,6 +117,7 @@ enum Mistake {
     IgnoreRecallEpochs,
     AdmitBeforeBump,
     ForgetStaleness,
+    DrainIntoHoles,
 }
 
 struct Protocol(Option<Mistake>);
@@ -126,6 +129,7 @@ impl Protocol {
             (Some(Mistake::IgnoreEpochs), Event::MapPages(_, epoch)) => *epoch = line.epoch,
             (Some(Mistake::IgnoreRecallEpochs), Event::Recalled(epoch)) => *epoch = line.epoch,
             (Some(Mistake::IgnorePins), Event::Fetch) => line.drains = 0,
+            (Some(Mistake::DrainIntoHoles), Event::BeginDrain) => line.has_holes = false,
             (Some(Mistake::ForgetStaleness), _) if line.backing == Backing::Stale => line.backing = Backing::Zero,
             _ => {}
         }
@@ -172,11 +176,13 @@ impl World {
         when(applied(self.pin.map(|pin| pin.1)), Event::EndDrain, None);
         when(self.pin.is_none(), Event::Snapshot, None);
         when(is_whole, Event::Write, None);
+        when(self.line.has_holes && self.holes == [false; PAGES], Event::Filled, None);
         when(true, Event::Share, None);
         when(true, Event::Recall, None);
         when(self.swept.is_some(), Event::Recalled(self.swept.unwrap_or(0)), None);
         for page in 0..PAGES {
             when(!is_whole && self.mapped[page].is_some(), Event::Write, Some(page));
+            when(self.mapped[page].is_none(), Event::Punch, Some(page));
             when(self.pin.is_none() && self.writes < WRITES, Event::BeginDrain, Some(page));
         }
         for intent in [Intent::Read, Intent::Write] {
@@ -193,10 +199,17 @@ impl World {
         match event {
             Event::Release => (self.untouched, self.frame) = (true, [Some(0); PAGES]),
             Event::Reclaim => self.mapped = [None; PAGES],
-            Event::Fetched => self.frame = self.fetched.take().unwrap().map(Some),
+            Event::Fetched => {
+                let fetched = self.fetched.take().unwrap();
+                self.frame = self.with_holes(fetched).map(Some);
+            }
             Event::Zeroed => self.frame = [Some(0); PAGES],
             _ => {}
         }
+    }
+
+    fn with_holes(&self, stored: Values) -> Values {
+        std::array::from_fn(|page| if self.holes[page] { 0 } else { stored[page] })
     }
 
     fn values(&self) -> Values {
@@ -217,8 +230,8 @@ impl World {
             Effect::Verify => {}
             Effect::CopyIn(intent) => {
                 let fetch = self.page_fetch.take().unwrap();
-                self.mapped[fetch.page] =
-                    Some(Mapping { value: fetch.reply.unwrap(), writable: intent == Intent::Write });
+                let value = if self.holes[fetch.page] { 0 } else { fetch.reply.unwrap() };
+                self.mapped[fetch.page] = Some(Mapping { value, writable: intent == Intent::Write });
             }
             Effect::Unprotect => {
                 let pages = transition.page.map_or(0..PAGES, |page| page..page + 1);
@@ -258,6 +271,7 @@ impl World {
                 let is_needed = |value: &u8| *value != 0 || next.backing != Backing::Zero;
                 let values = self.frame.map(|value| value.filter(is_needed));
                 self.write_back = Some(Write { values, applied: false });
+                self.holes = std::array::from_fn(|page| self.holes[page] && self.frame[page].is_none());
             }
             Event::Written | Event::WriteFailed => self.write_back = None,
             Event::BeginDrain => {
@@ -275,7 +289,8 @@ impl World {
                     overwrite(&mut self.latest, write);
                 }
             }
-            Event::Discard | Event::Decommit => self.latest = [0; PAGES],
+            Event::Punch => (self.holes[page.unwrap()], self.latest[page.unwrap()]) = (true, 0),
+            Event::Discard | Event::Decommit => (self.latest, self.holes) = ([0; PAGES], [false; PAGES]),
             _ => {}
         }
     }
@@ -313,6 +328,7 @@ impl Model for Protocol {
             fingerprint: [0; PAGES],
             device: None,
             lenders: [0; PAGES],
+            holes: [false; PAGES],
             fetched: None,
             page_fetch: None,
             write_back: None,
@@ -433,7 +449,8 @@ impl Model for Protocol {
                 let is_unsaved = matches!(world.line.home(), HomeKind::Unsettled)
                     || world.line.state == State::Dirty
                     || world.has_slipped();
-                let saved = if world.line.backing == Backing::Stored { world.lenders } else { [0; PAGES] };
+                let saved =
+                    if world.line.backing == Backing::Stored { world.with_holes(world.lenders) } else { [0; PAGES] };
                 is_unsaved || world.transition.is_some() || (0..PAGES).all(|page| world.is_current(page, saved[page]))
             }),
             Property::always("bytes that are being sent do not change", |_, world: &World| {
@@ -490,6 +507,7 @@ fn the_check_finds_each_mistake() {
         Mistake::IgnoreRecallEpochs,
         Mistake::AdmitBeforeBump,
         Mistake::ForgetStaleness,
+        Mistake::DrainIntoHoles,
     ];
     for mistake in skips.into_iter().chain(others) {
         let checker = Protocol(Some(mistake)).checker().finish_when(stateright::HasDiscoveries::AnyFailures);

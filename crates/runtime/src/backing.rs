@@ -31,6 +31,19 @@ impl FarMemory {
         start
     }
 
+    /// Like [`Backing::zero`], for pages that the program gives up and may never use again. Those that are on the
+    /// lenders are not fetched in order to be zeroed.
+    pub(crate) fn give_up(&self, range: Range<usize>) {
+        self.cache.space.discard(range.clone());
+        edges(&range).flat_map(|edge| self.cache.space.punch(edge)).for_each(|left| self.zero_part(left));
+    }
+
+    /// Like `give_up`, but any of the pages may keep its bytes.
+    pub(crate) fn give_up_lazily(&self, range: Range<usize>) {
+        self.cache.space.discard(range.clone());
+        edges(&range).for_each(|edge| drop(self.cache.space.punch(edge)));
+    }
+
     /// Zeroes part of one line, unless it was never written.
     fn zero_part(&self, part: Range<usize>) {
         if part.is_empty() || is_far(part.start) && self.cache.home(part.start) == Home::Zero {
@@ -45,6 +58,12 @@ impl FarMemory {
             unsafe { ptr::write_bytes(ptr::with_exposed_provenance_mut::<u8>(part.start), 0, part.len()) };
         }
     }
+}
+
+/// The parts of `range` that do not fill a line.
+fn edges(range: &Range<usize>) -> impl Iterator<Item = Range<usize>> + use<> {
+    let head_end = range.start.next_multiple_of(LINE_BYTES).min(range.end);
+    [range.start..head_end, line_start(range.end).max(head_end)..range.end].into_iter().filter(|edge| !edge.is_empty())
 }
 
 fn line_start(address: usize) -> usize {
@@ -127,13 +146,8 @@ impl Backing for FarMemory {
         if range.is_empty() || !is_far(range.start) {
             return self.zero_part(range);
         }
-        let head_end = range.start.next_multiple_of(LINE_BYTES).min(range.end);
-        let tail_start = line_start(range.end).max(head_end);
-        self.zero_part(range.start..head_end);
-        if head_end < tail_start {
-            self.cache.space.discard(head_end..tail_start);
-        }
-        self.zero_part(tail_start..range.end);
+        self.cache.space.discard(range.clone());
+        edges(&range).for_each(|edge| self.zero_part(edge));
     }
 
     fn copy(&self, from: Range<usize>, to: usize) {

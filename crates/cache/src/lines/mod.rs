@@ -3,6 +3,7 @@
 
 mod effects;
 pub mod fork_clock;
+pub mod holes;
 pub mod passthrough;
 pub mod references;
 
@@ -42,6 +43,7 @@ pub(crate) struct Record {
     place: Option<Place>,
     queue_entry: Option<QueueEntry>,
     pages: Option<Box<Pages>>,
+    holes: Option<Box<PageSet>>,
     /// A checksum of its bytes, while it is clean or staged. A clean line always has one.
     fingerprint: Option<u64>,
     /// Its bytes, while it is staged or being written back.
@@ -309,6 +311,7 @@ impl LineGuard<'_> {
             lines.table.object(self.place().object).count_drains(drains, next.drains);
         }
         self.line = next;
+        self.update_holes();
         true
     }
 
@@ -385,7 +388,7 @@ impl LineGuard<'_> {
         }
         (to.place, to.frame, to.is_prefetched) =
             (self.place, self.frame.take(), std::mem::take(&mut self.is_prefetched));
-        (to.fingerprint, to.filled_at) = (self.fingerprint, self.filled_at);
+        (to.fingerprint, to.filled_at, to.holes) = (self.fingerprint, self.filled_at, self.holes.take());
         let now = self.lines.forks.now();
         (to.mapped_at, to.invalidated_until, self.invalidated_until) = (now, now, now);
         let next_epoch = |side: &Self| side.line.epoch.wrapping_add(1);

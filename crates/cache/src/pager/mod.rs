@@ -16,8 +16,9 @@ use crate::budget::{Budget, Frame};
 use crate::config::Config;
 use crate::eviction::Evictor;
 use crate::lanes::{Lanes, Purpose, Ticket};
+use crate::lines::holes::zero_holes;
 use crate::lines::{LineGuard, Lines};
-use crate::protocol::{Backing, Event, Intent, State};
+use crate::protocol::{Backing, Event, HomeKind, Intent, State};
 use crate::sharing::Sharing;
 use crate::stats::{Counter, Counters};
 use crate::table::Table;
@@ -209,6 +210,12 @@ impl Pager {
                     let _stall = self.counters.stall();
                     return self.sharing.recall(id);
                 }
+                // Mapped for writing, it loses its holes at its next eviction.
+                _ if machine.has_holes && machine.home() == HomeKind::Unsettled => {
+                    let _stall = self.counters.stall();
+                    self.map_whole(id, Intent::Write, Cause::Hint);
+                    return;
+                }
                 State::DirtyPages if awaited_epoch.is_none() => {
                     if !self.evictor.evict(id, |line| line.state() == State::DirtyPages) {
                         if self.lines.line(id).is_stuck {
@@ -237,6 +244,8 @@ impl Pager {
 fn fetched(lines: &Lines, id: LineId, frame: Frame, intent: Intent, ticket: Ticket) {
     let mut line = lines.line(id);
     if line.state() == State::Fetching && line.ticket == ticket {
+        // SAFETY: the frame is full, and ours alone.
+        zero_holes(line.holes(), 0, unsafe { std::slice::from_raw_parts_mut(frame.start() as *mut u8, LINE_BYTES) });
         line.frame = Some(frame);
         line.must(Event::Fetched);
         if intent == Intent::Read {

@@ -13,6 +13,7 @@ use farside_store::{Class, Op};
 
 use crate::address::{FAR_LINES, LineId, PAGE_BYTES, PageSet, addresses, lines_touched, page_range};
 use crate::lanes::Lanes;
+use crate::lines::holes::zero_holes;
 use crate::lines::{LineGuard, Lines};
 use crate::pager::Pager;
 use crate::protocol::{Backing, State};
@@ -137,8 +138,10 @@ impl Forks {
             let op = Op::Read { offset: line.place().offset_of(address), into };
             // SAFETY: the buffer is borrowed until the ticket is done.
             let ticket = unsafe { lane.read(line.place().slab, Class::Demand, op) };
+            let holes = line.holes();
             drop((line, lane));
             ticket.finish();
+            zero_holes(holes, address, into);
             return self.lines.line(id).invalidated_until < fork.0;
         }
     }

@@ -127,6 +127,7 @@ impl Sharing {
                 State::Shared => return true,
                 State::Recalling => self.recall(id),
                 State::Fetching => break,
+                _ if machine.has_holes => break,
                 State::Absent if machine.backing != Backing::Stored => break,
                 // Evicting pages for sectors that cannot be had would make every access fault.
                 _ if !self.has_sectors() && !self.open(&mut self.ledger.lock()) => break,

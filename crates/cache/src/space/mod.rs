@@ -10,7 +10,9 @@ use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
 use farside_store::{Placement, Refused, Store};
 
-use crate::address::{LineId, PAGE_BYTES, addresses, lines_inside, lines_touched, narrow, overlap};
+use crate::address::{
+    LineId, PAGE_BYTES, PageSet, addresses, lines_inside, lines_touched, narrow, overlap, page_range, pages_of,
+};
 use crate::budget::Budget;
 use crate::budget::footprint::most_committed_bytes;
 use crate::config::Config;
@@ -180,6 +182,9 @@ impl AddressSpace {
     /// The lines wholly inside `range` read as zeros from now on, and what they held is never written back.
     pub fn discard(&self, range: Range<usize>) {
         let lines = lines_inside(&range);
+        if lines.is_empty() {
+            return;
+        }
         let _layout = self.lines.lock_layout();
         if !self.lines.is_intercepting() {
             return self.lines.discard_passthrough(&lines);
@@ -187,6 +192,21 @@ impl AddressSpace {
         for id in lines.map(LineId::new).filter(|id| self.table.object_at(id.start()).is_some()) {
             self.when_possible(id, |line| line.drop_if_ceded() || line.fire(Event::Discard));
         }
+    }
+
+    /// Makes the pages wholly inside `part` of one line read as zeros, where that moves no bytes. Returns what is left of
+    /// `part`: mostly pages that are mapped.
+    pub fn punch(&self, part: Range<usize>) -> Vec<Range<usize>> {
+        let whole = part.start.next_multiple_of(PAGE_BYTES)..part.end / PAGE_BYTES * PAGE_BYTES;
+        let is_plain = !whole.is_empty() && self.lines.restrictions.is_plain(&whole);
+        let Some(id) = LineId::of(part.start).filter(|&id| is_plain && self.table.object_at(id.start()).is_some())
+        else {
+            return vec![part];
+        };
+        self.evictor.evict(id, |line| line.state() == State::Staged && line.waiters == 0);
+        let left = self.lines.line(id).punch(PageSet::from(pages_of(id, &whole)));
+        let edges = [part.start..whole.start, whole.end..part.end].into_iter().filter(|edge| !edge.is_empty());
+        left.runs().map(|run| page_range(id.start(), &run)).chain(edges).collect()
     }
 
     /// Frees an object.

@@ -29,8 +29,8 @@ fn advise_piece(range: Range<usize>, attributes: Attributes, advice: c_int) -> R
     match advice {
         _ if attributes.is_overlaid => return in_kernel(&range, advice),
         libc::MADV_DONTNEED | libc::MADV_FREE | MADV_GUARD_INSTALL if attributes.is_locked => return Err(libc::EINVAL),
-        libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED => backing.zero(range),
-        libc::MADV_FREE => backing.discard(range),
+        libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED => backing.give_up(range),
+        libc::MADV_FREE => backing.give_up_lazily(range),
         MADV_GUARD_INSTALL => {
             backing.zero(range.clone());
             change(range, Change::Guard(true))?;

@@ -246,18 +246,24 @@ impl Handler {
     /// Fetches and maps the page and perhaps its neighbours. Returns false if the line changed meanwhile.
     fn fetch_pages(&mut self, line: LineGuard, access: &Access) -> bool {
         let faults = self.faults;
-        let (mapped, place, epoch) = (line.pages().mapped, line.place(), line.machine().epoch);
+        let (mapped, holes, place, epoch) = (line.pages().mapped, line.holes(), line.place(), line.machine().epoch);
         drop(line);
         let outside = access.approach.map_or(0, |(direction, previous)| direction.history(&previous));
-        let run = readahead::run(access.page, &mapped, &PageSet::ALL.without(&mapped), outside);
+        let (absent, is_hole) = (PageSet::ALL.without(&mapped), holes.contains(access.page));
+        let available = if is_hole { holes.without(&mapped) } else { absent.without(&holes) };
+        let run = readahead::run(access.page, &mapped, &available, outside);
         let range = page_range(access.line.start(), &run);
         self.pages.reserve_exact((MAX_RUN_PAGES * PAGE_BYTES).saturating_sub(self.pages.len()));
         self.pages.resize(self.pages.len().max(range.len()), 0);
 
-        let op = Op::Read { offset: place.offset_of(range.start), into: &raw mut self.pages[..range.len()] };
-        // SAFETY: the buffer is ours, and we wait for the ticket before we look at it.
-        unsafe { faults.lanes.own().read(place.slab, Class::Demand, op) }.finish();
-        faults.counters.add(Counter::FaultBytes, range.len());
+        if is_hole {
+            self.pages[..range.len()].fill(0);
+        } else {
+            let op = Op::Read { offset: place.offset_of(range.start), into: &raw mut self.pages[..range.len()] };
+            // SAFETY: the buffer is ours, and we wait for the ticket before we look at it.
+            unsafe { faults.lanes.own().read(place.slab, Class::Demand, op) }.finish();
+            faults.counters.add(Counter::FaultBytes, range.len());
+        }
         faults.evictor.charge(range.len());
         if mapped == PageSet::default() {
             faults.evictor.make_room_to_split();
