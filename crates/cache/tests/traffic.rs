@@ -63,6 +63,7 @@ fn only_what_must_move_does() {
     cursors_in_more_lines_than_fit_come_to_rest(cache, &far);
     freed_memory_is_not_written(cache);
     a_sparse_object_is_not_written_whole(cache);
+    holes_are_neither_fetched_nor_written(cache);
     assert!(support::peak_resident_bytes() <= BUDGET_BYTES);
 }
 
@@ -181,4 +182,25 @@ fn a_sparse_object_is_not_written_whole(cache: &'static Cache) {
     });
     assert!(seen.written_bytes < LINE_BYTES as u64, "{seen:?}");
     touched().for_each(check);
+}
+
+fn holes_are_neither_fetched_nor_written(cache: &'static Cache) {
+    let far = Far::new(cache, 1);
+    let (line, holes) = (far.range().start, 100..164);
+    fill(&far);
+    cache.sync().unwrap();
+    let seen = traffic(cache, || {
+        assert_eq!(cache.space.punch(line + holes.start * 4096..line + holes.end * 4096), []);
+        pages(&far).take(holes.end).skip(holes.start).for_each(|(word, _)| check((word, 0)));
+        cache.sync().unwrap();
+    });
+    assert_eq!((seen.fetched_bytes, seen.written_bytes), (0, 0));
+
+    assert_eq!(cache.home(line), Home::Unsettled);
+    cache.pager.settle(line);
+    cache.sync().unwrap();
+    assert!(matches!(cache.home(line), Home::Lenders { .. }));
+    for (page, (word, value)) in pages(&far).enumerate() {
+        check((word, if holes.contains(&page) { 0 } else { value }));
+    }
 }

@@ -10,8 +10,9 @@
 //! | whole | it is wanted again soon after the last whole fetch | enough of its pages are in use |
 //! | sectors | it is recalled soon after it could be shared again | enough time has passed |
 
-/// Faults. Fetching a line takes about as long as this many faults of a page (journal/cache-fallback.md).
-const HOT_FAULTS: u32 = 12;
+/// Faults. Fetching a line, and writing all of it back after one store, takes about as long as this many faults of a page
+/// (journal/cache-engines-by-faults.md).
+const HOT_FAULTS: u32 = 24;
 /// Setbacks in a row before a choice is made harder. A line that a few phases each use once is not thrashing.
 const FREE_SETBACKS: u32 = 3;
 /// The condition stops growing at half of a line's pages, where pages cost more than the line, and at 160 ms.

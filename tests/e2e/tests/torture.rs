@@ -39,12 +39,12 @@ macro_rules! cases {
 cases! {
     parallel:
         overlapping_copies straddling_accesses neighbouring_bytes pointers_in_far_memory locks_and_atomics
-        blocks_change_hands growing_vectors remapping
+        blocks_change_hands growing_vectors remapping purging_parts_of_lines
         files pipes_and_sockets libc_strings
         signals threads_come_and_go far_stacks loading_libraries
         fork_then_exec,
     serial:
-        malloc_family own_allocator protections
+        malloc_family own_allocator protections purged_pages_after_fork_and_mremap
         closing_every_descriptor blocked_signals main_thread_exits_first
         spawning child_reads_its_snapshot late_child_is_never_misled,
     jemalloc:

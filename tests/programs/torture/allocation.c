@@ -5,6 +5,7 @@
 #include <setjmp.h>
 #include <signal.h>
 #include <sys/mman.h>
+#include <sys/wait.h>
 
 #define READ_WRITE (PROT_READ | PROT_WRITE)
 #define ANONYMOUS (MAP_PRIVATE | MAP_ANONYMOUS)
@@ -159,3 +160,52 @@ static void remap_repeatedly(size_t thread) {
 }
 
 CASE(remapping) { in_parallel(remap_repeatedly); }
+
+enum { PURGED_PAGES = 4 * LINE / PAGE };
+
+// A page's seed is 0 if it should read as zeros.
+static void check_pages(const uint8_t *base, const uint64_t *seeds, size_t first, size_t count) {
+    for (size_t page = first; page < first + count; page++)
+        CHECK(seeds[page] ? is_filled(base + page * PAGE, PAGE, seeds[page]) : is_zero(base + page * PAGE, PAGE));
+}
+
+static void purge_and_reuse(size_t thread) {
+    uint64_t seeds[PURGED_PAGES] = {0}, random = thread;
+    uint8_t *base = mmap(NULL, PURGED_PAGES * PAGE, READ_WRITE, ANONYMOUS, -1, 0);
+    CHECK(base != MAP_FAILED);
+    for (size_t page = 0; page < PURGED_PAGES; page++) fill(base + page * PAGE, PAGE, seeds[page] = page + 1);
+    for (int round = 0; round < 200; round++) {
+        size_t count = 1 + next_random(&random) % 200, first = next_random(&random) % (PURGED_PAGES - count);
+        int action = (int)(next_random(&random) % 4);
+        if (action == 0) {
+            CHECK(!madvise(base + first * PAGE, count * PAGE, MADV_DONTNEED));
+            memset(seeds + first, 0, count * sizeof *seeds);
+        } else if (action == 1) {
+            CHECK(!madvise(base + first * PAGE, count * PAGE, MADV_FREE));
+            for (size_t page = first; page < first + count; page++)
+                fill(base + page * PAGE, PAGE, seeds[page] = next_random(&random) | 1);
+        } else {
+            check_pages(base, seeds, first, count);
+        }
+        if (round % 25 == 0) CHECK(!farside_sync());
+    }
+    check_pages(base, seeds, 0, PURGED_PAGES);
+    CHECK(!munmap(base, PURGED_PAGES * PAGE));
+}
+
+// Allocators give up runs of pages whose lines are mapped, on the lenders, or anywhere between.
+CASE(purging_parts_of_lines) { under_pressure(purge_and_reuse); }
+
+CASE(purged_pages_after_fork_and_mremap) {
+    uint8_t *base = mmap(NULL, 32 * MIB, READ_WRITE, ANONYMOUS, -1, 0);
+    fill(base, 32 * MIB, 1);
+    evict_all();
+    CHECK(!madvise(base + MIB, MIB / 2, MADV_DONTNEED));
+    pid_t child = fork();
+    if (!child) _exit(is_filled(base, MIB, 1) && is_zero(base + MIB, MIB / 2) ? 0 : 1);
+    int status;
+    CHECK(waitpid(child, &status, 0) == child && status == 0);
+    CHECK(mmap(NULL, 32 * MIB, READ_WRITE, ANONYMOUS, -1, 0) != MAP_FAILED);
+    base = mremap(base, 32 * MIB, 40 * MIB, MREMAP_MAYMOVE);
+    CHECK(base != MAP_FAILED && is_filled(base, MIB, 1) && is_zero(base + MIB, MIB / 2));
+}

@@ -66,6 +66,37 @@ impl Rank {
 
 const RANKS: usize = Rank::ALL.len();
 
+/// The most turns of the queue that a line may skip.
+const MAX_CHANCES: u8 = 4;
+
+/// How often a line goes round the queue again without being unmapped.
+///
+/// Finding out whether a dirty line is in use costs a write-back, for which its thread then waits. So a line that was
+/// wanted straight back is asked less and less often.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct SecondChances {
+    was_unmapped: bool,
+    earned: u8,
+    left: u8,
+}
+
+impl SecondChances {
+    /// The line is the oldest. Says whether it stays; otherwise it is about to be unmapped.
+    pub fn take(&mut self) -> bool {
+        self.was_unmapped = self.left == 0;
+        self.left = self.left.saturating_sub(1);
+        !self.was_unmapped
+    }
+
+    /// A thread has faulted on the line while it was unmapped, but still local.
+    pub fn note_fault(&mut self) {
+        if std::mem::take(&mut self.was_unmapped) {
+            self.earned = (2 * self.earned).clamp(1, MAX_CHANCES);
+            self.left = self.earned;
+        }
+    }
+}
+
 /// Why memory is wanted, which decides what may be evicted for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Need {
@@ -178,6 +209,17 @@ mod tests {
 
     fn victim(ranks: &[Rank], need: Need, now_ns: u64) -> Option<Rank> {
         queues(ranks).victim(need, CAPACITY_BYTES, now_ns).map(|victim| ranks[victim.line.index()])
+    }
+
+    #[test]
+    fn a_line_in_constant_use_is_unmapped_ever_less_often() {
+        let mut chances = SecondChances::default();
+        let mut turns_until_unmapped = || {
+            let turns = std::iter::repeat_with(|| chances.take()).take_while(|&stays| stays).count();
+            chances.note_fault();
+            turns
+        };
+        assert_eq!([(); 5].map(|()| turns_until_unmapped()), [0, 1, 2, 4, 4]);
     }
 
     #[test]

@@ -187,6 +187,13 @@ impl Evictor {
     /// Returns false if the line cannot be evicted now; it is then the last to be tried again.
     fn evict_victim(&'static self, victim: Victim) -> bool {
         let is_unchanged = |line: &LineGuard| line.queue_entry().is_some_and(|now| now.since_ns == victim.since_ns);
+        let mut line = self.lines.line(victim.line);
+        let is_ordinary = line.queue_entry().is_some_and(|entry| entry.rank == Rank::Ordinary);
+        if is_ordinary && is_unchanged(&line) && line.second_chances.take() {
+            line.touch();
+            return true;
+        }
+        drop(line);
         if self.evict(victim.line, is_unchanged) {
             return true;
         }

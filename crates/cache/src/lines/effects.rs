@@ -211,7 +211,7 @@ impl LineGuard<'_> {
     }
 
     pub(super) fn drop_frame(&mut self) {
-        self.was_retired = false;
+        (self.was_retired, self.second_chances) = Default::default();
         if std::mem::take(&mut self.is_prefetched) {
             self.lines.counters.add(Counter::PrefetchWasted, LINE_BYTES);
         }

@@ -16,7 +16,7 @@ use farside_governor::line::LinePolicy;
 use farside_store::Unreachable;
 
 use crate::address::{FAR_LINES, LINE_PAGES, LineId, PAGE_BYTES, PageSet, page_range};
-use crate::budget::queue::{QueueEntry, Rank};
+use crate::budget::queue::{QueueEntry, Rank, SecondChances};
 use crate::budget::{Budget, Frame};
 use crate::lanes::Ticket;
 use crate::lines::fork_clock::ForkClock;
@@ -76,6 +76,7 @@ pub(crate) struct Record {
     filled_at: u64,
     pub mapped_at: u64,
     pub invalidated_until: u64,
+    pub second_chances: SecondChances,
     /// What decides whether it is served by pages, whole or by sectors.
     pub policy: LinePolicy,
 }

@@ -9,13 +9,15 @@ use std::io;
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
 use farside_governor::line::Progress;
 use farside_store::{Class, Op};
+use farside_transport::Spinner;
 
-use self::readahead::{Direction, MAX_RUN_PAGES};
+use self::readahead::{Direction, Locality, MAX_RUN_PAGES};
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, page_range};
 use crate::budget::Budget;
 use crate::budget::queue::Need;
@@ -35,13 +37,18 @@ use crate::table::{Home, Table};
 const MAX_WINDOW_LINES: usize = 4;
 /// A stream over lines that come whole anyway may skip this many pages at their edge.
 const EDGE_PAGES: usize = 16;
+/// How long a handler looks out for the next fault before it sleeps. Being woken costs a third of a page fault.
+const POLL_TIME: Duration = Duration::from_micros(200);
 /// How long a handler stays with its write-backs before it leaves them to the janitor.
 const PUMP_NS: u64 = 5_000_000;
+/// Threads whose ids differ by a multiple of this share a [`Locality`].
+const LOCALITIES: usize = 256;
 
 /// What the handler threads share.
 pub(crate) struct Faults {
     /// Faults that were served with less than a line: the clock of lines' heat.
     page_faults: AtomicU64,
+    localities: [Locality; LOCALITIES],
     cores: usize,
     config: &'static Config,
     counters: &'static Counters,
@@ -62,6 +69,7 @@ impl Faults {
         let userfault = lines.userfault;
         Self {
             page_faults: AtomicU64::new(0),
+            localities: std::array::from_fn(|_| Locality::default()),
             cores,
             config,
             counters,
@@ -89,9 +97,14 @@ pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
         let listener = faults.userfault.listener()?;
         sys::spawn("farside-fault", move || {
             let mut handler = Handler { faults, pages: Vec::new() };
+            let (mut spinner, mut served_at) = (Spinner::default(), None::<Instant>);
             loop {
                 match faults.userfault.take_fault() {
-                    Some(fault) => handler.serve(fault),
+                    Some(fault) => {
+                        handler.serve(fault);
+                        served_at = Some(Instant::now());
+                    }
+                    None if served_at.is_some_and(|at| at.elapsed() < POLL_TIME) && spinner.pause(Instant::now()) => {}
                     None => listener.sleep(),
                 }
             }
@@ -113,6 +126,7 @@ struct Access {
     page: usize,
     intent: Intent,
     missing: bool,
+    locality: &'static Locality,
     /// The pages that are mapped in the line that it seems to come from, and the way that it is going.
     approach: Option<(Direction, PageSet)>,
 }
@@ -145,6 +159,7 @@ impl Handler {
             page,
             intent: if fault.write || is_fresh { Intent::Write } else { Intent::Read },
             missing: fault.missing,
+            locality: &faults.localities[fault.thread_id as usize % LOCALITIES],
             approach: Direction::entering_at(page, EDGE_PAGES).and_then(|direction| {
                 let previous = faults.lines.line_at(line.step(-(direction as isize))?.start())?;
                 Some((direction, previous.pages().mapped))
@@ -152,7 +167,8 @@ impl Handler {
         };
         let is_whole = self.resolve(&access);
         drop((stall, sampled));
-        faults.userfault.wake(&line.range());
+        // A thread that is woken in vain faults again, and a second handler fetches its page too.
+        faults.userfault.wake(&if is_whole { line.range() } else { page_range(line.start(), &(page..page + 1)) });
         if let Some(direction) = access.stream(EDGE_PAGES).filter(|_| is_whole && access.missing) {
             self.read_ahead(&access, direction);
         }
@@ -181,6 +197,9 @@ impl Handler {
                 return Self::allow(&mut line, access);
             }
             let machine = line.machine();
+            if waiter.is_none() && may_go_whole && matches!(machine.state, State::WritingLine | State::Staged) {
+                line.second_chances.note_fault();
+            }
             if may_go_whole && self.goes_whole(&mut line, access, waiter.is_none()) {
                 drop(line);
                 if faults.pager.map_whole(access.line, access.intent, Cause::Fault) {
@@ -214,7 +233,7 @@ impl Handler {
         let pages = line.pages();
         if access.intent == Intent::Write && !pages.dirty.contains(access.page) {
             let clean = pages.mapped.without(&pages.dirty);
-            let run = if is_whole { 0..LINE_PAGES } else { readahead::run(access.page, &pages.dirty, &clean, 0) };
+            let run = if is_whole { 0..LINE_PAGES } else { readahead::run(access.page, &pages.dirty, &clean, 0, 1) };
             line.fire_on(Event::Write, run, &[]);
             line.touch();
         }
@@ -235,7 +254,9 @@ impl Handler {
         let is_wanted = is_stream
             || line.holds > 0 && !line.was_evicted_in_use
             || line.is_pinned()
-            || is_first_look && line.policy.is_hot_after(faults.page_faults.fetch_add(1, Relaxed), frames);
+            || is_first_look
+                && !readahead::continues_stream(access.page, &line.pages().mapped)
+                && line.policy.is_hot_after(faults.page_faults.fetch_add(1, Relaxed), frames);
         let is_due = line.policy.may_fetch_whole(line.pages().mapped.bytes() / PAGE_BYTES, job);
         if is_wanted && is_due && !is_stream {
             line.policy.note_whole_fetch(job);
@@ -251,7 +272,8 @@ impl Handler {
         let outside = access.approach.map_or(0, |(direction, previous)| direction.history(&previous));
         let (absent, is_hole) = (PageSet::ALL.without(&mapped), holes.contains(access.page));
         let available = if is_hole { holes.without(&mapped) } else { absent.without(&holes) };
-        let run = readahead::run(access.page, &mapped, &available, outside);
+        let least = access.locality.least_pages_after(readahead::continues_stream(access.page, &mapped));
+        let run = readahead::run(access.page, &mapped, &available, outside, least);
         let range = page_range(access.line.start(), &run);
         self.pages.reserve_exact((MAX_RUN_PAGES * PAGE_BYTES).saturating_sub(self.pages.len()));
         self.pages.resize(self.pages.len().max(range.len()), 0);

@@ -5,11 +5,16 @@
 //! budget, their history is evicted, and they fall back to smaller fetches.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 use crate::address::{LINE_PAGES, PageSet};
 
 /// The longest run of pages that is fetched without the rest of its line.
-pub(crate) const MAX_RUN_PAGES: usize = 32;
+pub(crate) const MAX_RUN_PAGES: usize = 64;
+/// The shortest run for a thread that mostly reads on from where it faults. So many pages cost about as much as a fault.
+const FIRST_RUN_PAGES: usize = 32;
+/// A fault next to so many mapped pages continues a stream. Fewer are often there by chance.
+const STREAM_PAGES: usize = 4;
 /// A stream that has come this far without a gap gets its next line whole.
 const WHOLE_LINE_PAGES: usize = LINE_PAGES / 2;
 
@@ -41,15 +46,41 @@ impl Direction {
 }
 
 /// The pages to take with `page`, out of those `available`: twice as many as the run of pages `done` that leads to
-/// it, which is `outside` long if it comes from another line. A single neighbour is taken for chance.
-pub(crate) fn run(page: usize, done: &PageSet, available: &PageSet, outside: usize) -> Range<usize> {
+/// it, which is `outside` long if it comes from another line. A single neighbour is taken for chance. `least` are
+/// taken even without such a run.
+pub(crate) fn run(page: usize, done: &PageSet, available: &PageSet, outside: usize, least: usize) -> Range<usize> {
     let below = if page == 0 { outside } else { done.run_before(page) };
     let above = if page == LINE_PAGES - 1 { outside } else { done.run_from(page + 1) };
     let (up, down) = (available.run_from(page), available.run_before(page + 1));
-    let length =
-        |history: usize, room: usize| if history < 2 { 1 } else { (2 * history).min(MAX_RUN_PAGES).min(room).max(1) };
-    let (up, down) = (length(below, up), length(above, down));
-    if up >= down { page..page + up } else { page + 1 - down..page + 1 }
+    let earned = |history: usize| if history < 2 { 1 } else { (2 * history).min(MAX_RUN_PAGES) };
+    let is_down = earned(above).min(down) > earned(below).min(up) || up <= 1;
+    let length = |history: usize, room: usize| earned(history).max(least).min(room).max(1);
+    if is_down { page + 1 - length(above, down)..page + 1 } else { page..page + length(below, up) }
+}
+
+/// Whether a fault at `page` continues a stream inside its line.
+pub(crate) fn continues_stream(page: usize, mapped: &PageSet) -> bool {
+    mapped.run_before(page) >= STREAM_PAGES || mapped.run_from(page + 1) >= STREAM_PAGES
+}
+
+/// The share of a thread's recent page faults that continued a stream, as a moving average.
+///
+/// A column store reads many short streams, and starting each from one page would take six faults for 256 KiB. Whether
+/// a lone fault starts a stream cannot be seen in the line, but a thread tends to go on as it has.
+#[derive(Debug, Default)]
+pub(crate) struct Locality(AtomicU16);
+
+impl Locality {
+    const WHOLE: u16 = 1024;
+    const RECENT_FAULTS: u16 = 16;
+
+    /// Notes a fault, and returns the fewest pages to fetch for it.
+    pub fn least_pages_after(&self, continues_stream: bool) -> usize {
+        let old = self.0.load(Relaxed);
+        let share = old - old / Self::RECENT_FAULTS + u16::from(continues_stream) * (Self::WHOLE / Self::RECENT_FAULTS);
+        self.0.store(share, Relaxed);
+        if share > Self::WHOLE / 4 { FIRST_RUN_PAGES } else { 1 }
+    }
 }
 
 #[cfg(test)]
@@ -57,7 +88,7 @@ mod tests {
     use super::*;
 
     fn next_run(page: usize, done: &PageSet, outside: usize) -> Range<usize> {
-        run(page, done, &PageSet::ALL.without(done), outside)
+        run(page, done, &PageSet::ALL.without(done), outside, 1)
     }
 
     #[test]
@@ -69,11 +100,31 @@ mod tests {
     #[test]
     fn runs_grow_in_both_directions_and_stop_at_what_is_there() {
         assert_eq!(next_run(10, &PageSet::from(7..10), 0), 10..16);
-        assert_eq!(next_run(99, &PageSet::from(100..200), 0), 68..100);
+        assert_eq!(next_run(99, &PageSet::from(100..200), 0), 36..100);
         assert_eq!(next_run(510, &PageSet::from(0..510), 0), 510..512);
         let mut done = PageSet::from(0..10);
         done.insert(13..14);
         assert_eq!(next_run(10, &done, 0), 10..13);
+    }
+
+    #[test]
+    fn a_thread_that_reads_blocks_takes_two_faults_for_each_until_it_turns_to_random_reads() {
+        let locality = Locality::default();
+        let faults_for = |pages: Range<usize>| {
+            let mut mapped = PageSet::default();
+            let faults = pages.filter(|&page| {
+                let is_missing = !mapped.contains(page);
+                if is_missing {
+                    let least = locality.least_pages_after(continues_stream(page, &mapped));
+                    mapped.insert(run(page, &mapped, &PageSet::ALL.without(&mapped), 0, least));
+                }
+                is_missing
+            });
+            (faults.count(), mapped.bytes() / crate::address::PAGE_BYTES)
+        };
+        assert_eq!(faults_for(64..128).0, 6);
+        assert_eq!((0..10).map(|_| faults_for(64..128).0).last(), Some(2));
+        assert_eq!((0..20).map(|_| faults_for(7..8)).last(), Some((1, 1)));
     }
 
     #[test]
