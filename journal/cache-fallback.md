@@ -5,6 +5,8 @@
 In the study a scan by 4 KiB faults took 116x all-local on four threads, and by 2 MiB lines 3.3x. Random reads want the
 opposite: a line costs twenty times a page. The fallback has to find out which it is facing, for any number of streams.
 
+[Serving database engines by faults](cache-engines-by-faults.md) later changed the sizes below, and made handlers poll.
+
 ## No table of streams
 
 A table has a size, and a 256-way partition overflows it. Instead the pages mapped beside a fault are taken as the history

@@ -59,8 +59,13 @@ pub(crate) fn watch() -> io::Result<()> {
         in_parent();
         streams::release();
     }
+    type Handler = extern "C" fn();
+    unsafe extern "C" {
+        fn __register_atfork(before: Handler, parent: Handler, child: Handler, library: *mut c_void) -> c_int;
+    }
+    // `pthread_atfork` would name this library, whose handlers `exit` then removes, even in the middle of a fork.
     // SAFETY: the handlers live as long as the process.
-    match unsafe { libc::pthread_atfork(Some(before), Some(after), Some(in_child)) } {
+    match unsafe { __register_atfork(before, after, in_child, std::ptr::null_mut()) } {
         0 => Ok(()),
         error => Err(io::Error::from_raw_os_error(error)),
     }
