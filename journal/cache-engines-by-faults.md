@@ -34,10 +34,10 @@ and one store sent all of it back. That traffic turned the cache over so fast th
 
 | One 8-core machine; each entry is a run | DuckDB | Read, written (both copies) | polars | Read, written |
 |---|---|---|---|---|
-| Before (all but the last run traced or profiled) | 9.6x, 10.5x | 73, 118 GB | 8.6x, 6.5x, 8.3x | 57, 73 GB |
+| Before (the last run of each neither traced nor profiled) | 9.6x, 10.5x | 73, 118 GB | 8.6x, 6.5x, 8.3x | 57, 73 GB |
 | Streams, skipped turns and waking (traced) | 6.1x | 39, 67 GB | 6.0x | 40, 47 GB |
 | And holes | 5.3x | 35, 54 GB | | |
-| And polling, and 24 faults | 4.4x, 5.0x | 28-30, 47-49 GB | @POLARS2@ |
+| And polling, and 24 faults | 4.4x, 5.0x | 28-30, 47-49 GB | 4.5x, 5.5x | 32, 42 GB |
 
 Times on that machine vary by 10-20%, so the bytes are the better evidence for each step.
 
