@@ -123,8 +123,8 @@ mod tests {
             (faults.count(), mapped.bytes() / crate::address::PAGE_BYTES)
         };
         assert_eq!(faults_for(64..128).0, 6);
-        assert_eq!((0..10).map(|_| faults_for(64..128).0).last(), Some(2));
-        assert_eq!((0..20).map(|_| faults_for(7..8)).last(), Some((1, 1)));
+        assert_eq!([(); 10].map(|()| faults_for(64..128).0)[9], 2);
+        assert_eq!([(); 20].map(|()| faults_for(7..8))[19], (1, 1));
     }
 
     #[test]
