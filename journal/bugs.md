@@ -191,6 +191,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - Under `nohup`, a test of the playground hung: its children inherited an ignored `SIGHUP`, which the playground rightly honours. The tests now start every process with default signal actions.
 - A job could hang in `exit` while another thread forked: `exit` removed our fork handlers between the two halves of a fork, and a lock stayed held. Found by `exit_among_busy_threads` on a loaded machine. The handlers now belong to no library.
 - `MADV_DONTNEED` on part of a line fetched those pages, zeroed them and wrote them back; and serving one page woke every thread that waited in its line, so their pages were fetched twice. Found by [tracing DuckDB and polars](cache-engines-by-faults.md).
+- **Open.** numpy's `test_read_write_bool_array` failed in one of two runs of `tests/numpy/check`. Its workers come from a plain `fork`, and ended with status 78 by [the rule for such children](runtime-fork.md). So that part of the soak can fail until children get a lasting snapshot.
 - **Open.** Stock DuckDB and polars take 4.4-5.5x at 8 GiB, against an aim of 3x; and DuckDB thrashes at 3 GiB in 246 MiB. See [what is left](cache-engines-by-faults.md#what-is-left).
 
 Two new tests were corrected by their own author after they had failed, and await such a check. `sigsegv-jumps-late` set its handler while the loop ran; a loop that then
