@@ -9,13 +9,14 @@ effect that we can think of. Whoever adds a kind of speculation should go throug
 | What | It runs | It reads |
 |---|---|---|
 | A scout, with its forecasts and stages | the loop's own arithmetic, on values that the loop may never have | only what `farside_miss_ahead` has given it |
+| A [twin](#twins) | whole functions of the program, on values that they may never have | only what its views show |
 | A trail | the runtime's code | the lenders' copies, and mapped lines |
 | A stretch's checks | integer arithmetic on frozen values, and divisions by a stride that is not zero | the frame |
 | A stretch's prefetches | a copy of at most twelve levels of integer operations, never a division | 48 iterations ahead, inside the window that the stretch has checked, and only in far memory |
 | A load that joins an earlier one's check | nothing new | what the loop is about to read: it passes nothing that writes or might not return |
 | The sweep hints of untuned loops | integer arithmetic, frozen | nothing |
 
-So the scout is the only one that runs code which we do not control, and the table is mostly about it.
+So only a scout and a twin run code which we do not control. The table is about the first, and the section after it says how a twin differs.
 
 ## The table
 
@@ -61,6 +62,24 @@ watchpoint; and it could crash on a hole that the program had made in its own gl
 Writing the tests found one more bug than the report had: a scout's copy of an untouched page of shared memory allocated that page.
 It could as well have waited for a file server. A scout now stops there, and the loop's own access brings the page in. Giving the scout
 zeros instead would have had it mispredict a whole window of a file that is not yet cached.
+
+## Twins
+
+A twin of the [general tier](general-tier.md) keeps every row of that table, mostly by the same means: it runs on the runtime's stack with the same
+guards, reads local memory by the same rules, and is waited for by each new restriction. `speculation.rs` runs all of `effects.c` again
+with `--governor general`. A twin takes an `if` whose condition it has never known, so it too runs on the harmful rows.
+The rows below are those where it differs. [twins.c](../tests/programs/speculation/twins.c) tests the first five at once.
+
+| Effect | Why it cannot happen | Test |
+|---|---|---|
+| A store, to any memory | It goes to a private copy of its sector, which is thrown away. A twin's own variables are addresses that exist only there. | `store`, `atomic`, `thread_local`; `twins.c` |
+| Erasing what another thread or a signal handler has stored meanwhile | Nothing is restored. A twin is a function of its own, and is handed copies of the live values. | `twins.c`: both count in the sector of the loop's stack that the twin stores to |
+| Memory that is freed or unmapped during an episode | As above. No view outlives its pass. | `twins.c`, `vanishing_memory` |
+| A call through a wild or a wrongly typed pointer, or to unknown code | A twin calls only twins, which the runtime finds by the function's address. All have one signature. | `call`; `twins.c` |
+| Endless recursion | Each call spends fuel, and returns at once if half of the runtime's stack is used. | `twins.c` |
+| An allocation | It returns an address in the overlay. Freeing does nothing. | `allocation` |
+| An exception, a panic or an abort | A twin has no landing pads, and none of the blocks that lead to those. | `no_return` |
+| A twin whose library is unloaded | The library's destructor removes its twins, and waits for every episode. | none |
 
 ## Floating point: mask it, or leave it out?
 

@@ -41,6 +41,7 @@
 
 mod buffers;
 mod frame;
+pub mod general;
 mod nest;
 pub mod profile;
 

@@ -38,6 +38,10 @@ pub enum Switching {
     OnEntry = 0,
     /// Also between two iterations of the outermost loop.
     BetweenIterations = 1,
+    /// The same, and it has a [general](crate::general) version too.
+    WithGeneral,
+    /// It has no planned version, and so no frame: only the original and the general one.
+    OnlyToGeneral,
 }
 
 /// Accesses that share a buffer and a policy.

@@ -16,7 +16,8 @@ const SOURCE: &str = concat!(
     include_str!("runahead.ll"),
     include_str!("hashed.ll"),
     include_str!("shared.ll"),
-    include_str!("strip.ll")
+    include_str!("strip.ll"),
+    include_str!("general.ll")
 );
 
 /// One module that defines every fast path, each `linkonce_odr hidden` and `alwaysinline`.
@@ -79,17 +80,21 @@ fn constant(name: &str) -> Option<usize> {
         "COUNTDOWN" => offset_of!(Header, countdown).wrapping_sub(SLOT_BYTES),
         "FAR_BASE" => FAR_BASE,
         "FAR_BITS" => FAR_BITS as usize,
+        "HISTORIES" => general::HISTORIES,
         "INDEX_FACTOR" => INDEX_FACTOR,
         "LINE_BITS" => LINE_BYTES.ilog2() as usize,
         "LINE_BYTES" => LINE_BYTES,
         "LINE_MASK" => LINE_BYTES - 1,
         "MAX_WIDTH" => MAX_WIDTH,
         "Order.INNER_BITS" => Order::INNER_BITS as usize,
+        "PATIENCE_STEPS" => general::PATIENCE_STEPS.try_into().ok()?,
         "PLACE_AHEAD" => TRACE_AHEAD * size_of::<GatherEntry>() + offset_of!(GatherEntry, place),
         "Reach.Mapped" => Reach::Mapped as usize,
         "SECTOR_BYTES" => SECTOR_BYTES,
         "SECTOR_MASK" => SECTOR_BYTES - 1,
         "UNTIMED_ALLOWANCE" => UNTIMED_ALLOWANCE,
+        "VALUES_BYTES" => general::VALUES_BYTES,
+        "VIEWS" => general::VIEWS,
         _ => return None,
     })
 }

@@ -57,6 +57,10 @@ pub const PAUSE_FACTOR: f64 = 32.0;
 /// at least. One that leads back may cost half as much more: timings are noisy, and the plan is the better guess.
 const MARGIN_OF_OVERHEAD: f64 = 0.25;
 const LEAST_MARGIN: f64 = 0.05;
+/// Each period of a [patient](Curiosity::Patient) trial is at least so many usual ones. It goes on while each costs less than
+/// this share of the one before.
+const SLOW_START_PERIODS: f64 = 5.0;
+const FALLING: f64 = 0.85;
 /// The weight that earlier periods keep in the usual cost, each time that a period ends.
 pub(crate) const MEMORY: f64 = 0.875;
 
@@ -69,6 +73,9 @@ pub enum Curiosity {
     Idle,
     /// Often, and the cheaper mode wins by any margin: neither can be much slower than the other.
     Keen,
+    /// The choice of a last resort, which is never hopeless but slow to take up and to leave. It is tried in proportion to
+    /// the overhead, whatever other trials have lost; and each trial goes on for as long as its cost keeps falling.
+    Patient,
 }
 
 /// One thing that can be done in several ways.
@@ -159,6 +166,13 @@ fn price(trials: u32, age: f64) -> f64 {
     (first * 4f64.powf(trials.into())).min(first.max(MOST_PRICE_OF_AGE * age))
 }
 
+/// The same for a [patient](Curiosity::Patient) choice, whose trials are dearer. A loop's first tenth of a second, in which
+/// the plan's buffers are still growing, earns none.
+fn patient_price(trials: u32, age: f64) -> f64 {
+    let first = price(1, f64::INFINITY);
+    price(trials + 1, f64::INFINITY).min(first.max(age / 2.0))
+}
+
 struct Trial {
     /// The choices that it has changed, each with its earlier mode.
     changed: Vec<(usize, u8)>,
@@ -167,6 +181,8 @@ struct Trial {
     /// How long it goes on even if it looks hopeless.
     least_length: f64,
     is_warm: bool,
+    /// The cost of its last period, if it goes on for as long as that falls.
+    earlier_cost: Option<f64>,
     /// How many more timed periods it must win. A mode that leads away from the plan needs two, so that luck seldom does it.
     periods_left: u32,
     /// The cost of the earlier modes, and the cost that it must beat.
@@ -277,6 +293,7 @@ impl Governor {
             let is_nearer = candidate.mode < current;
             let is_keen = self.choices[candidate.choice].curiosity == Curiosity::Keen;
             let curiosity = match self.choices[candidate.choice].curiosity {
+                Curiosity::Patient => overhead / period.time,
                 _ if is_nearer || is_keen => KEEN_RATE,
                 Curiosity::Idle if usual.own_time >= IDLE_OWN_SHARE * usual.time => IDLE_RATE,
                 _ => 0.0,
@@ -291,7 +308,10 @@ impl Governor {
             candidate.suffered += period.elapsed * (1.0 - period.own_time / period.time);
             let is_patient =
                 is_nearer && !is_keen || self.pause <= 0.0 && (is_keen || candidate.credit >= self.first_price);
-            let is_due = candidate.credit >= price(candidate.trials, self.age) && is_patient;
+            let is_due = match self.choices[candidate.choice].curiosity {
+                Curiosity::Patient => candidate.credit >= patient_price(candidate.trials, self.age),
+                _ => candidate.credit >= price(candidate.trials, self.age) && is_patient,
+            };
             // Credit counts too, or a mode that keeps losing could keep another from ever being tried.
             let claim = candidate.credit * (overhead + period.own_time);
             if is_due && due.is_none_or(|(.., most)| claim > most) {
@@ -326,12 +346,18 @@ impl Governor {
             (true, false) => -LEAST_MARGIN / 2.0,
             (false, false) => LEAST_MARGIN.max(MARGIN_OF_OVERHEAD * (overhead / period.time).min(1.0)),
         };
-        let least_length = if mode < current { RETURN_SHARE * suffered } else { 0.0 };
+        let starts_slowly = self.choices[choice].curiosity == Curiosity::Patient;
+        let least_length = match (starts_slowly, mode < current) {
+            (true, _) => (RETURN_SHARE / CLEARLY * suffered).max(SLOW_START_PERIODS * PERIOD.as_secs_f64()),
+            (false, true) => RETURN_SHARE * suffered,
+            (false, false) => 0.0,
+        };
         self.trial = Some(Trial {
             changed: moved.iter().map(|&choice| (choice, current)).collect(),
             length: (PERIOD.as_secs_f64() * (price(trials, self.age) / price(0, 0.0)).sqrt()).max(least_length),
             least_length,
             is_warm: false,
+            earlier_cost: starts_slowly.then_some(f64::INFINITY),
             periods_left: if mode < current { 1 } else { 2 },
             baseline,
             mark: baseline * (1.0 - margin),
@@ -344,6 +370,10 @@ impl Governor {
     fn judge(&mut self, mut trial: Trial, period: &Period) {
         let cost = period.cost();
         trial.loss += period.elapsed * (1.0 - trial.baseline / cost);
+        if cost >= trial.mark && trial.earlier_cost.is_some_and(|earlier| cost < FALLING * earlier) {
+            self.trial = Some(Trial { is_warm: true, earlier_cost: Some(cost), ..trial });
+            return;
+        }
         if !trial.is_warm && cost < CLEARLY * trial.baseline {
             self.trial = Some(Trial { is_warm: true, ..trial });
             return;

@@ -39,6 +39,8 @@ pub enum Governing {
     Off,
     /// At random, once a millisecond. That tests that no change of mode alters a result.
     Restless,
+    /// Every loop that has a general version runs that, so that the general tier can be tested and timed alone.
+    General,
 }
 
 /// The switches of `--without`. `true` means switched *off*.

@@ -40,6 +40,7 @@ const FINISH: &str = "elim-avail-extern,globaldce,function(lower-constant-intrin
 /// The result depends on the input alone, so an access has the same place in it every time.
 pub fn canonicalise(module: &Module) -> Result<(), LlvmError> {
     allow_optimisation(module);
+    crate::library::stand_in(module.unit());
     // Its header does not say so, and a runahead slice can replay only a plain call.
     module.unit().function(HASH_BYTES).filter(|hash| !hash.is_defined()).inspect(|hash| hash.add_attribute("nounwind"));
     module.run_passes(LOWER_COROUTINES)?;

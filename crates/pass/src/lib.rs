@@ -5,6 +5,7 @@ mod canonicalise;
 mod codegen;
 mod instrument;
 pub mod ir;
+mod library;
 mod module;
 mod rewrite;
 

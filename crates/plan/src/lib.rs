@@ -22,11 +22,11 @@ mod remark;
 mod report;
 
 pub use document::{Document, FormatError};
-pub use explain::{demangle, explain, summary};
+pub use explain::{demangle, explain, summary, warnings};
 pub use id::{FunctionId, InstructionId, Ordinal, SiteId};
 pub use location::{Location, SourceLine};
 pub use outline::{AccessKind, AccessOutline, CallOutline, FunctionOutline, LoopOutline, Outline};
-pub use plan::{AccessPlan, CallPlan, FunctionPlan, LoopPlan, Pattern, Plan, SitePlan};
+pub use plan::{AccessPlan, CallPlan, FunctionPlan, GeneralPlan, LoopPlan, Pattern, Plan, SitePlan};
 pub use planner::plan;
 pub use profile::{
     AccessProfile, Context, ContextId, FunctionProfile, Layout, Motion, PROFILE_VARIABLE, Profile, Snapshot,

@@ -15,6 +15,22 @@ pub struct Plan {
     pub sites: Vec<SitePlan>,
     /// The functions that touch or allocate them. All others are left as they are.
     pub functions: BTreeMap<FunctionId, FunctionPlan>,
+    /// The functions that have a part in the general tier.
+    #[serde(default)]
+    pub general: BTreeMap<FunctionId, GeneralPlan>,
+}
+
+/// A function that gets a speculative twin, and general versions of itself or of its loops.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct GeneralPlan {
+    /// The loops that a governor may move to the general tier, whether or not they are planned nests.
+    pub governed_loops: BTreeSet<Ordinal>,
+    /// Such a loop can call it, so all of it has a general version.
+    pub is_called: bool,
+    /// It ran, and so is compiled for speed rather than size.
+    pub is_hot: bool,
+    /// The loops that ran long. A twin guesses its way on through them, rather than wait for what it lacks.
+    pub long_loops: BTreeSet<Ordinal>,
 }
 
 /// An allocation site whose objects live far.

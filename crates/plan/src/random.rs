@@ -1,8 +1,8 @@
 //! Plans without rhyme or reason. A program must compute the same answer under every one of them.
 
 use crate::{
-    AccessKind, AccessOutline, AccessPlan, CallPlan, FunctionOutline, FunctionPlan, LoopPlan, Outline, Pattern, Plan,
-    SiteId, SitePlan,
+    AccessKind, AccessOutline, AccessPlan, CallPlan, FunctionId, FunctionOutline, FunctionPlan, GeneralPlan, LoopPlan,
+    Outline, Pattern, Plan, SiteId, SitePlan,
 };
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -27,7 +27,16 @@ pub fn random_plan(outlines: &[Outline], seed: u64) -> Plan {
     });
     let sites = sites.collect();
     let functions = outlines.iter().flat_map(|module| &module.functions);
-    Plan { sites, functions: functions.map(|outline| (outline.id(), function(outline, rng))).collect() }
+    let planned = functions.clone().map(|outline| (outline.id(), function(outline, rng))).collect();
+    Plan { sites, functions: planned, general: functions.filter_map(|outline| general(outline, rng)).collect() }
+}
+
+fn general(outline: &FunctionOutline, rng: &mut SmallRng) -> Option<(FunctionId, GeneralPlan)> {
+    let mut some_loops = || outline.loops.iter().map(|found| found.ordinal).filter(|_| rng.random::<bool>()).collect();
+    let (governed_loops, long_loops) = (some_loops(), some_loops());
+    let plan =
+        GeneralPlan { governed_loops, long_loops, is_called: rng.random::<bool>(), is_hot: rng.random_bool(0.25) };
+    rng.random::<bool>().then_some((outline.id(), plan))
 }
 
 fn function(outline: &FunctionOutline, rng: &mut SmallRng) -> FunctionPlan {

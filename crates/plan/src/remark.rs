@@ -97,6 +97,8 @@ pub enum Obstacle {
     Atomic,
     /// The address depends on something that look-ahead cannot compute.
     Unpredictable,
+    /// The address comes from the same load in the iteration before, all through a long loop.
+    Chain,
     /// The address does not advance by a constant, or the fields overlap.
     IrregularStride,
     /// The loop holds something that cannot be cloned or checked.

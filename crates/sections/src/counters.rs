@@ -12,6 +12,7 @@ use farside_sampler::{Cost, Scope};
 use parking_lot::Mutex;
 
 use crate::boundaries::Boundaries;
+use crate::governing::meter::{MissWatch, Stopwatch};
 
 #[derive(Default)]
 pub(crate) struct Counters {
@@ -93,8 +94,8 @@ impl Counters {
 
     /// Counts a miss. The time until the result is dropped is charged to serving it.
     #[must_use]
-    pub fn serve_miss(&self) -> Scope {
-        let serving = farside_sampler::enter(Cost::MissTime);
+    pub fn serve_miss(&self) -> (Scope, MissWatch) {
+        let serving = (farside_sampler::enter(Cost::MissTime), MissWatch(Stopwatch::start()));
         self.missed();
         serving
     }

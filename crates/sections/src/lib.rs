@@ -40,6 +40,7 @@ mod errno;
 mod faults;
 mod frame;
 mod gather;
+mod general;
 mod governing;
 mod handle;
 mod job;

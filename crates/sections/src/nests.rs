@@ -75,7 +75,10 @@ fn record(nest: &Nest) -> &'static NestState {
         let site = description.sections.first().map(|section| section.site.to_string_lossy()).unwrap_or_default();
         let site = format!("{site} ({})", all.len());
         let age = Job::current().map(Job::now).unwrap_or_default();
-        let governed = Governed::new(site, parts(nest), nest.runahead_count, age);
+        let governed = Governed::new(site, parts(nest), nest.runahead_count, nest.switching, age);
+        if Job::current().is_some_and(|job| job.config.governing == farside_launch::Governing::General) {
+            governed.begin_general();
+        }
         let known = &*Box::leak(Box::new(NestState { number: all.len(), governed, description }));
         all.push(known);
         known

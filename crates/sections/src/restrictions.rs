@@ -4,6 +4,8 @@
 //! the kernel is told of a new restriction, every frame must have forgotten those ranges, or be sure to forget them before
 //! it reads again. A frame checks an epoch at the start of each call that may read ahead, and [`quiesce`] waits only for
 //! the calls that are under way. The barrier that this needs is the waiter's to pay for, by `membarrier`.
+//!
+//! An episode of the [general tier](crate::general) is such a call too.
 
 use std::ptr::NonNull;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};

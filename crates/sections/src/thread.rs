@@ -111,6 +111,11 @@ pub(crate) fn with_reader(runahead: impl FnOnce(&Reader)) {
     THREAD.with(|thread| thread.0.get().map(|own| runahead(&own.reader)));
 }
 
+/// The same for a thread that may never have entered one.
+pub(crate) fn with_any_reader(job: &'static Job, visit: impl FnOnce(&Reader)) -> Option<()> {
+    THREAD.try_with(|thread| visit(&thread.0.get_or_init(|| Own::new(job)).reader)).ok()
+}
+
 /// Lends the frames of a thread that is inside a nest.
 fn with_frames(visit: impl FnOnce(&Frames)) {
     // SAFETY: the thread holds their lock; and only `enter` changes them, which it cannot while the thread is inside.

@@ -34,8 +34,9 @@ impl Want {
         Self(Self::fetch(address).0 | Self::INSISTS)
     }
 
+    /// The address of its sector.
     #[inline]
-    fn address(self) -> usize {
+    pub fn address(self) -> usize {
         Self::room(self.0).0
     }
 

@@ -129,7 +129,8 @@ impl Trial<'_> {
         let budget = pick(&mut self.rng, &["48MiB", "48MiB", "48MiB", "64MiB"]);
         let switch = pick(&mut self.rng, &["prefetch", "hints", "fields", "sections", "credits", "pacing"]);
         let without = if self.rng.u8(..6) == 0 { format!(" --without {switch}") } else { String::new() };
-        let governor = if self.rng.u8(..3) == 0 { " --governor restless" } else { "" };
+        let governor =
+            pick(&mut self.rng, &["", "", "", " --governor restless", " --governor restless", " --governor general"]);
         let actual = self.shell(&format!(
             "farside run --local-memory {budget}{without}{governor} --stats {name}.json -- ./{name}"
         ))?;

@@ -11,6 +11,13 @@ fn assert_far_run_agrees(program: &Program, tuned: &Path, arguments: &[&str]) {
     assert_eq!(output, program.stock_output(arguments));
 }
 
+/// Runs every hot loop in the general tier.
+fn assert_general_run_agrees(program: &Program, tuned: &Path) {
+    let cluster = Cluster::start(4, "256MiB");
+    let output = cluster.run(&["--local-memory", "48MiB", "--governor", "general"], tuned).success();
+    assert_eq!(output, program.stock_output(&[]));
+}
+
 /// Counts the sections of one kind, without which a test would prove nothing.
 fn count_sections(tuned: &Path, kind: &str) -> usize {
     let explanation = command("farside").arg("explain").arg(tuned).success();
@@ -28,6 +35,25 @@ fn runaheads_that_run_on_harmful_values_have_no_effect() {
         assert!(symbols.contains(&format!(" {name}.runahead")), "`{name}` has no runahead, so it would prove nothing");
     }
     assert_far_run_agrees(&program, &tuned, &[]);
+    for name in COVERED.split_whitespace().chain(["strict", "assembly", "volatile_load"]) {
+        assert!(symbols.contains(&format!(" {name}.twin")), "`{name}` has no twin, so it would prove nothing");
+    }
+    assert_general_run_agrees(&program, &tuned);
+}
+
+#[test]
+fn twins_erase_no_store_and_survive_memory_that_vanishes() {
+    let program = Program::compile("speculation/twins.c", &[]);
+    assert_general_run_agrees(&program, &program.tune(&[]));
+}
+
+#[test]
+fn stand_ins_for_libstdcxx_behave_as_the_library_does() {
+    let program = Program::compile("speculation/containers.cpp", &["-std=c++17"]);
+    let tuned = program.tune(&[]);
+    let imports = command("nm").arg("--undefined-only").arg(&tuned).success();
+    assert!(!["_Rb_tree_", "_M_hook", "_M_assign"].iter().any(|name| imports.contains(name)), "{imports}");
+    assert_general_run_agrees(&program, &tuned);
 }
 
 #[test]

@@ -201,7 +201,7 @@ impl Sharing {
     }
 
     /// Recalls every line in one sweep, and gives the ways' memory back.
-    pub(crate) fn recall_all(&self) {
+    pub fn recall_all(&self) {
         if !self.has_sectors() {
             return;
         }

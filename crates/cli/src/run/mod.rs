@@ -45,7 +45,7 @@ pub struct Options {
     /// Switch mechanisms off, to measure what they are worth
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     without: Vec<Mechanism>,
-    /// For tests: `restless` changes how each loop runs at random, and a file's name records the governor's reports
+    /// For tests: `restless` changes how each loop runs at random, `general` runs general versions, and a file's name records the governor's reports
     #[arg(long, hide = true, env = crate::variables::GOVERNOR)]
     governor: Option<PathBuf>,
     /// Write the run's figures to this file as JSON: every second, and at exit
@@ -110,6 +110,7 @@ pub fn run(options: Options) -> Result<Infallible> {
         governing: match &options.governor {
             _ if off(Mechanism::Governor) => Governing::Off,
             Some(word) if word.as_os_str() == "restless" => Governing::Restless,
+            Some(word) if word.as_os_str() == "general" => Governing::General,
             Some(path) => Governing::Recorded(std::path::absolute(path)?),
             None => Governing::Measured,
         },

@@ -52,6 +52,21 @@ pub enum Part {
 }
 
 impl Bundle {
+    /// Swaps the machine code of Rust's `core` and `alloc` for the bitcode that they carry. Tuning can then follow a loop
+    /// through them, as when it formats a far string.
+    pub fn open_rust_library(&mut self) {
+        for part in &mut self.parts {
+            if let Part::Object { name, contents, .. } = part
+                && ["core-", "alloc-"].iter().any(|stem| name.starts_with(stem))
+                && name.ends_with(".rcgu.o")
+                && let Some(bitcode) =
+                    crate::section::find(contents, ".llvmbc").filter(|bitcode| bitcode.starts_with(b"BC"))
+            {
+                *contents = bitcode.to_vec();
+            }
+        }
+    }
+
     /// The ELF section in which an executable carries its bundle.
     pub const SECTION: &str = ".farside.bundle";
 

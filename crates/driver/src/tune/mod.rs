@@ -94,7 +94,9 @@ impl Tune {
         let progress = Progress::start(self.keep.is_some());
 
         let stored = program.bundle()?;
-        let bundle = Bundle::from_bytes(stored).with_context(|| format!("cannot tune {}", program.path.display()))?;
+        let mut bundle =
+            Bundle::from_bytes(stored).with_context(|| format!("cannot tune {}", program.path.display()))?;
+        bundle.open_rust_library();
         let libraries = program.libraries()?;
         let relink = Relink::unpack(bundle, &libraries)?;
         let units = relink.resolve(farside_pass::MAX_CALLEE_INSTRUCTIONS)?;
@@ -127,7 +129,7 @@ impl Tune {
 
         // Without a slash, a shell would look for the program on its path.
         let name = if output.parent() == Some(Path::new("")) { Path::new(".").join(output) } else { output };
-        let (name, summary) = (name.display(), farside_plan::summary(&report.plan));
+        let (name, summary) = (name.display(), farside_plan::summary(&report.plan) + &farside_plan::warnings(&report));
         Ok(format!(
             "Wrote {name}\n\n{summary}\nNext:\n  farside explain {name}\n  farside run --local-memory SIZE -- {name} BIG-INPUT\n"
         ))

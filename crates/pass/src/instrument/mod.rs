@@ -99,7 +99,7 @@ mod tests {
         let tagged = CallPlan { site: Some(SiteId(0)), ..CallPlan::default() };
         let calls = outline.calls.iter().map(|call| (call.ordinal, tagged.clone())).collect();
         let functions = [(outline.id(), FunctionPlan { calls, ..FunctionPlan::default() })].into();
-        let plan = Plan { sites: vec![SitePlan::default()], functions };
+        let plan = Plan { sites: vec![SitePlan::default()], functions, ..Plan::default() };
 
         let module = Module::parse(PROGRAM.as_bytes()).unwrap();
         mark_sites(&module, &plan);

@@ -112,6 +112,12 @@ impl Value {
         }
     }
 
+    /// What an atomic read-modify-write computes.
+    pub fn update(self) -> super::Update {
+        assert!(self.opcode() == Some(Opcode::LLVMAtomicRMW));
+        ffi!(LLVMGetAtomicRMWBinOp(self.0))
+    }
+
     /// Whether this is a volatile load or store.
     pub fn is_volatile(self) -> bool {
         (self.is_load() || self.is_store()) && ffi!(LLVMGetVolatile(self.0)) != 0
@@ -128,6 +134,13 @@ impl Value {
         assert!(self.is_load() || self.is_store() || self.is(LLVMIsAAllocaInst) || self.is(LLVMIsAGlobalVariable));
         ffi!(LLVMSetAlignment(self.0, bytes));
         self
+    }
+
+    /// The bytes of a local variable, if this is an `alloca` of a constant size.
+    pub fn variable_bytes(self) -> Option<u64> {
+        let count = (self.opcode() == Some(Opcode::LLVMAlloca)).then(|| self.operand(0).as_int())??;
+        let element = super::Type(ffi!(LLVMGetAllocatedType(self.0)));
+        self.block()?.function().unit().stride_bytes(element).checked_mul(count.try_into().ok()?)
     }
 
     /// What a call calls: a function, a pointer or inline assembly.

@@ -19,6 +19,13 @@ impl Function {
         matches!(ffi!(LLVMGetLinkage(self.0)), LLVMLinkage::LLVMWeakAnyLinkage | LLVMLinkage::LLVMLinkOnceAnyLinkage)
     }
 
+    /// Whether anything but a direct call in this module may reach the function.
+    pub fn may_escape(self) -> bool {
+        let only_calls =
+            |user: &super::Value| user.callee() == Some(self) && !user.arguments().contains(&self.as_value());
+        !self.is_local() || !self.as_value().users().iter().all(only_calls)
+    }
+
     /// Changes the symbol of a local function.
     pub fn rename(self, name: &str) {
         assert!(self.is_local());

@@ -22,6 +22,7 @@ mod unit;
 mod value;
 
 pub use builder::Builder;
+pub use llvm_sys::LLVMAtomicRMWBinOp as Update;
 pub use llvm_sys::{LLVMAtomicOrdering as Ordering, LLVMIntPredicate as Predicate, LLVMOpcode as Opcode};
 pub use location::SourceFrame;
 

@@ -101,6 +101,17 @@ impl Unit {
         ffi!(LLVMSetSection(slot.0, c".init_array.100".as_ptr()));
     }
 
+    /// Has one function run when the module is loaded, and another when it is unloaded or the program ends.
+    pub fn run_at_load_and_unload(self, load: Function, unload: Function) {
+        for (function, section) in [(load, c".init_array.100"), (unload, c".fini_array.100")] {
+            let slot = self.add_variable(&format!("{}.hook", function.name()), function.as_value()).aligned(8);
+            // Weak, for the same reason as above.
+            ffi!(LLVMSetLinkage(slot.0, LLVMLinkage::LLVMWeakAnyLinkage));
+            ffi!(LLVMSetVisibility(slot.0, llvm_sys::LLVMVisibility::LLVMHiddenVisibility));
+            ffi!(LLVMSetSection(slot.0, section.as_ptr()));
+        }
+    }
+
     /// The integer type of this width.
     pub fn int(self, bits: u32) -> Type {
         Type(ffi!(LLVMIntTypeInContext(self.context(), bits)))

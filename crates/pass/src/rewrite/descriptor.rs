@@ -7,16 +7,24 @@ use crate::ir::{Unit, Value};
 use farside_abi::{Effect, Kind, Lookup, NO_RUNAHEAD, Switching};
 
 /// Emits a [`farside_abi::Nest`], and returns its address. Sections without accesses of their own are labelled `place`.
-pub fn emit(unit: Unit, layout: &Layout, runahead_count: usize, may_switch: bool, place: &str) -> Value {
+pub fn emit(unit: Unit, layout: &Layout, runahead_count: usize, switching: Switching, place: &str) -> Value {
     let table = |name, rows: Vec<Value>| unit.add_constant(name, rows[0].ty().constant_array(&rows)).aligned(8);
     let sections = table("farside.sections", layout.sections.iter().map(|one| section(unit, one, place)).collect());
     let accesses = table("farside.accesses", layout.checks.iter().map(|one| access(unit, layout, one)).collect());
-    let switching = if may_switch { Switching::BetweenIterations } else { Switching::OnEntry };
     let counts = [switching as usize, layout.sections.len(), layout.checks.len(), runahead_count];
     let [switching, section_count, access_count, runahead_count] = counts.map(|count| index(unit, count));
     let state = unit.pointer().zero();
     let nest =
         unit.constant_struct(&[state, switching, section_count, access_count, runahead_count, sections, accesses]);
+    unit.add_variable("farside.nest", nest).aligned(8)
+}
+
+/// The same for a loop that has no planned version. Its one section only says where it is.
+pub fn emit_unplanned(unit: Unit, place: &str) -> Value {
+    let sections =
+        unit.add_constant("farside.sections", section(unit, &Section::new(Kind::Guard, Vec::new()), place)).aligned(8);
+    let [switching, one, none] = [Switching::OnlyToGeneral as usize, 1, 0].map(|count| index(unit, count));
+    let nest = unit.constant_struct(&[unit.pointer().zero(), switching, one, none, none, sections, sections]);
     unit.add_variable("farside.nest", nest).aligned(8)
 }
 

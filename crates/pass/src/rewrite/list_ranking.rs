@@ -4,8 +4,9 @@
 //! the link's value at once. The real loop never uses that section, and loads its links as it was planned to.
 
 use super::advice::Advice;
-use super::sections::{Member, Section};
+use super::sections::{Member, Section, is_random};
 use crate::analysis::{access::Access, address::split_offset, loops::Loops};
+use crate::ir::Block;
 use farside_abi::Kind;
 use farside_plan::Pattern;
 
@@ -35,8 +36,16 @@ pub fn sections(loops: &Loops, advice: &Advice, sections: &[Section]) -> Vec<Sec
     fetched.flat_map(|section| &section.members).filter_map(trail).collect()
 }
 
+/// Whether any of these blocks walks a long list whose nodes lie at random.
+pub fn is_needed(loops: &Loops, advice: &Advice, blocks: &[Block]) -> bool {
+    advice
+        .wishes_in(blocks)
+        .iter()
+        .any(|(access, wish)| is_random(wish.pattern) && offset(loops, advice, access).is_some())
+}
+
 /// If an access takes a long loop from one node to the next, where in the node it is.
-fn offset(loops: &Loops, advice: &Advice, access: &Access) -> Option<i32> {
+pub fn offset(loops: &Loops, advice: &Advice, access: &Access) -> Option<i32> {
     let load = Some(access.instruction).filter(|load| load.is_load() && load.ty().is_pointer() && access.is_plain())?;
     let around = loops.innermost(load.block()?).filter(|around| advice.runs(around).trip_count() >= FEWEST_TRIPS)?;
     let (node, offset) = split_offset(around.header.function().unit(), access.address());

@@ -3,11 +3,13 @@
 //! For each nest: [`grouping`] forms its [`sections`], [`checks`] decides what is checked, [`runahead`] builds the code that
 //! runs ahead of it, and [`protocol`] versions it and inserts the calls. Then [`strip`] takes the
 //! checks out of its innermost loops, [`polls`] count iterations, and [`shared`] sends accesses through sectors.
+//! Beside all that, [`general`] gives hot loops a version that needs no plan.
 //!
 //! **Invariant:** a plan decides only speed. So does every analysis, apart from
 //! [`Effect`](crate::analysis::effects::Effect) and the functions that call themselves exact.
 
 mod advice;
+mod chains;
 mod checks;
 mod chunks;
 mod copies;
@@ -15,6 +17,7 @@ mod descriptor;
 mod fast_paths;
 mod fills;
 mod gather;
+mod general;
 mod grouping;
 mod list_ranking;
 mod nests;
@@ -37,26 +40,35 @@ use crate::ir::{Block, Builder, Function, Value};
 use crate::module::{LlvmError, Module};
 use advice::Advice;
 use checks::Layout;
+use farside_abi::Switching;
 use farside_plan::{FunctionId, FunctionPlan, Obstacle, Outcome, Plan, Remark};
+use general::Twins;
 use protocol::Frame;
+use version::General;
 
 /// Rewrites a canonical module as the plan asks, and says what became of each nest. The module still has to be
 /// optimised. `defines` tells which symbols the program defines itself, so that its own `malloc` is not trusted.
 pub fn rewrite(module: &Module, plan: &Plan, defines: Defines) -> Result<Vec<Remark>, LlvmError> {
     let unit = module.unit();
-    let planned = |function: Function| Some((function, plan.functions.get(&FunctionId::new(&function.name()))?));
+    let (no_plan, id) = (FunctionPlan::default(), |function: Function| FunctionId::new(&function.name()));
+    let planned = |function| {
+        let unplanned = || plan.general.contains_key(&id(function)).then_some(&no_plan);
+        Some((function, plan.functions.get(&id(function)).or_else(unplanned)?))
+    };
     let functions: Vec<_> = unit.definitions().into_iter().filter_map(planned).collect();
     if functions.is_empty() {
         return Ok(Vec::new());
     }
     fast_paths::link(unit);
+    let twins = Twins::new(unit, plan, defines);
     let remarks =
-        functions.into_iter().flat_map(|(function, plan)| rewrite_function(function, plan, defines)).collect();
+        functions.into_iter().flat_map(|(function, plan)| rewrite_function(function, plan, &twins, defines)).collect();
+    twins.register(unit);
     module.verify()?;
     Ok(remarks)
 }
 
-fn rewrite_function(function: Function, plan: &FunctionPlan, defines: Defines) -> Vec<Remark> {
+fn rewrite_function(function: Function, plan: &FunctionPlan, twins: &Twins, defines: Defines) -> Vec<Remark> {
     let numbering = Numbering::new(function);
     let mut advice = Advice::new(plan, &numbering, &Loops::new(function));
     copies::lower(function, &mut advice);
@@ -72,7 +84,7 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, defines: Defines) -
     if shared::is_wanted(&outside, &advice) {
         shared::mark(&outside, &advice);
     }
-    let mut remarks = Vec::new();
+    let (mut remarks, chains) = (Vec::new(), chains::remarks(function, &loops, &advice));
     let (ranges, single): (Vec<_>, Vec<_>) =
         advice.wishes_in(&outside).into_iter().partition(|(access, _)| access.bytes().is_none());
     remarks.extend(remarks::outside_loops(function, &single));
@@ -82,7 +94,8 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, defines: Defines) -
         fast_paths::call(&builder, "farside.expect", &[range.address(), builder.to_i64(range.length), writes]);
     }
 
-    lengthen_chunks(&loops, &headers, &advice, defines);
+    lengthen_chunks(&loops, &[&headers[..], &twins.governed(&loops, &advice, &headers)].concat(), &advice, defines);
+    let mut versions = twins.prepare(function, &advice, &headers);
 
     for header in headers {
         // Rewriting one nest adds blocks around the others.
@@ -91,7 +104,7 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, defines: Defines) -
         let location = remarks::place(nest, &advice);
         let outcome = match nests::obstacle(&loops, nest, &advice) {
             Some(obstacle) => left_alone(nest, &advice, obstacle),
-            None => rewrite_nest(&loops, nest, &advice, defines, &location.to_string()),
+            None => rewrite_nest(&loops, nest, &advice, versions.take(nest), defines, &location.to_string()),
         };
         remarks.push(Remark {
             function: FunctionId::new(&function.name()),
@@ -100,13 +113,15 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, defines: Defines) -
             outcome,
         });
     }
+    let has_general_versions = versions.link(function, protocol::govern_unplanned);
     if shared::translate(function, defines)
+        || has_general_versions
         || !ranges.is_empty()
         || remarks.iter().any(|remark| matches!(remark.outcome, Outcome::Rewritten(_)))
     {
         protocol::forget_promises(function);
     }
-    remarks
+    [remarks, chains].concat()
 }
 
 /// Once for each dynamic loop, however many nests it has.
@@ -136,18 +151,31 @@ fn may_switch(nest: &Loop, layout: &Layout, barriers: &[Value]) -> bool {
     !nest.children.is_empty() || !barriers.is_empty() || layout.sections.iter().any(sections::Section::wants_runahead)
 }
 
-fn rewrite_nest(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines, place: &str) -> Outcome {
+fn rewrite_nest(
+    loops: &Loops,
+    nest: &Loop,
+    advice: &Advice,
+    general: Option<General>,
+    defines: Defines,
+    place: &str,
+) -> Outcome {
     let mut layout = Layout::new(loops, nest, grouping::form(loops, nest, advice, defines), defines);
     let mut runaheads = runahead::build(loops, nest, advice, &mut layout);
     let (barriers, exits) = (protocol::barriers(nest, &layout, defines), nest.exits());
     let may_switch = may_switch(nest, &layout, &barriers);
-    let descriptor = descriptor::emit(nest.header.function().unit(), &layout, runaheads.len(), may_switch, place);
+    let general = general.filter(|_| may_switch);
+    let switching = match (may_switch, &general) {
+        (false, _) => Switching::OnEntry,
+        (true, None) => Switching::BetweenIterations,
+        (true, Some(_)) => Switching::WithGeneral,
+    };
+    let descriptor = descriptor::emit(nest.header.function().unit(), &layout, runaheads.len(), switching, place);
 
     let stripped = strip::candidates(loops, nest, advice, defines);
     let (mut counted, polls): (Vec<_>, Vec<_>) = polls::places(loops, nest, &layout, advice).into_iter().unzip();
     let outermost = counted.iter().position(|&block| block == nest.header);
 
-    let frame = Frame::enter(nest, &layout, descriptor, &counted, may_switch);
+    let frame = Frame::enter(nest, &layout, descriptor, &counted, may_switch, general.as_ref());
     if shared::is_wanted(&nest.blocks, advice) {
         shared::mark(&nest.blocks, advice);
     } else {

@@ -53,7 +53,8 @@ pub fn obstacle(loops: &Loops, nest: &Loop, advice: &Advice) -> Option<Obstacle>
     (is_short && !moves_ranges).then_some(Obstacle::ShortLoop)
 }
 
-fn unsupported(nest: &Loop) -> Option<&'static str> {
+/// What keeps a loop from being copied, if anything does.
+pub fn unsupported(nest: &Loop) -> Option<&'static str> {
     if nest.preheader.is_none_or(|preheader| preheader.terminator().opcode() != Some(Opcode::LLVMBr)) {
         return Some("a computed jump into the loop");
     }

@@ -12,9 +12,9 @@
 use super::checks::{Check, Layout};
 use super::fast_paths::{Shape, call, shift, slot};
 use super::sections::Section;
-use super::version::{self, Progress, Switch};
+use super::version::{self, General, Progress, Switch};
 use crate::analysis::effects::{Defines, Effect};
-use crate::analysis::{access::Access, address::split_offset, loops::Loop};
+use crate::analysis::{access::Access, address::split_offset, loops::Loop, numbering::location};
 use crate::ir::{Block, Builder, Function, Opcode, Ordering, Value};
 use farside_abi::{Kind, MAX_WIDTH, UNTIMED_ALLOWANCE};
 use std::collections::HashMap;
@@ -35,17 +35,19 @@ pub struct Frame {
 
 impl Frame {
     /// Versions the nest, and enters the frame before it. Both versions count iterations at the `counted` blocks.
-    pub fn enter(nest: &Loop, layout: &Layout, descriptor: Value, counted: &[Block], may_switch: bool) -> Self {
-        let (function, unit) = (nest.header.function(), nest.header.function().unit());
-        let variable = |name, first: Value| {
-            let slot = function.add_stack_slot(first.ty()).named(name);
-            Builder::after(slot).store(first, slot);
-            slot
-        };
-        let (holder, done) = (variable("frame", unit.pointer().zero()), variable("done", unit.i64(0)));
-        let countdown = variable("countdown", unit.i64(0));
-        let allowance = variable("allowance", unit.i64(UNTIMED_ALLOWANCE as u64));
-        let switch = version::duplicate(nest, &Progress { counted, done, allowance }, may_switch, |builder| {
+    pub fn enter(
+        nest: &Loop,
+        layout: &Layout,
+        descriptor: Value,
+        counted: &[Block],
+        may_switch: bool,
+        general: Option<&General>,
+    ) -> Self {
+        let unit = nest.header.function().unit();
+        let [holder, done, countdown, allowance] = variables(nest.header.function());
+        let is_general = |builder: &Builder| call(builder, "farside.general.is_chosen", &[allowance, descriptor]);
+        let rival = general.map(|general| (general, &is_general as _));
+        let switch = version::duplicate(nest, &Progress { counted, done, allowance }, may_switch, rival, |builder| {
             let declines = any_far(builder, layout.local_pointers()).unwrap_or(unit.int(1).zero());
             call(builder, "farside.enter", &[holder, countdown, done, allowance, descriptor, declines])
         });
@@ -205,6 +207,35 @@ impl Frame {
             call(&builder, "farside.leave", &[self.holder, self.countdown]);
             call(&builder, "farside.ran", &[self.done, self.allowance, self.descriptor]);
         }
+    }
+}
+
+/// The stack slots of one governed loop: see [`Frame`].
+fn variables(function: Function) -> [Value; 4] {
+    let unit = function.unit();
+    let untimed = unit.i64(UNTIMED_ALLOWANCE as u64);
+    [("frame", unit.pointer().zero()), ("done", unit.i64(0)), ("countdown", unit.i64(0)), ("allowance", untimed)].map(
+        |(name, first)| {
+            let slot = function.add_stack_slot(first.ty()).named(name);
+            Builder::after(slot).store(first, slot);
+            slot
+        },
+    )
+}
+
+/// Has a governor choose between a loop that is no planned nest and its general version. It never gets a frame.
+pub fn govern_unplanned(found: &Loop, general: &General) {
+    let (function, exits) = (found.header.function(), found.exits());
+    let unit = function.unit();
+    let [holder, done, countdown, allowance] = variables(function);
+    let descriptor = super::descriptor::emit_unplanned(unit, &location(found.header.terminator()).to_string());
+    let is_general = |builder: &Builder| call(builder, "farside.general.is_chosen", &[allowance, descriptor]);
+    let progress = Progress { counted: &[found.header], done, allowance };
+    version::pair(found, &progress, (general, &is_general), |builder| {
+        call(builder, "farside.enter", &[holder, countdown, done, allowance, descriptor, unit.int(1).zero()]);
+    });
+    for exit in exits {
+        call(&Builder::before(exit.first_insertion_point()), "farside.ran", &[done, allowance, descriptor]);
     }
 }
 

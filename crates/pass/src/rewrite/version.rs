@@ -8,6 +8,9 @@
 //!              ▲  └───► original version ──► exits
 //!              └── either version, between two iterations of the outermost loop, if the nest may switch
 //! ```
+//!
+//! A [general](super::general) version is a third, which is chosen and left as the original is. A loop with no plan has
+//! only those two.
 
 use crate::analysis::loops::Loop;
 use crate::ir::{Block, Builder, Opcode, Predicate, Value};
@@ -29,45 +32,87 @@ pub struct Switch {
     preheader: Block,
 }
 
+/// The general version of one loop, to which nothing jumps yet.
+pub struct General {
+    pub preheader: Block,
+    /// Each block of the loop, with its copy.
+    pub blocks: HashMap<Block, Block>,
+    /// The jump into the loop itself. Rewriting may split the blocks at either end of it.
+    pub way_in: Value,
+}
+
+/// A loop's general version, and code that says whether to run it instead of the original.
+pub type Rival<'a> = (&'a General, &'a dyn Fn(&Builder) -> Value);
+
 /// Copies the loop. `choose` adds code to the end of the old preheader, and returns whether to run the copy. If the nest
 /// `may_switch`, that code also runs whenever the copy has used up its allowance.
 pub fn duplicate(
     nest: &Loop,
     progress: &Progress,
     may_switch: bool,
+    rival: Option<Rival>,
     choose: impl FnOnce(&Builder) -> Value,
 ) -> Option<Switch> {
     let preheader = nest.preheader.expect("a nest has a preheader");
-    let exits = nest.exits();
     spill_escaping_values(nest);
 
     let function = preheader.function();
     let blocks: HashMap<_, _> =
         [preheader].iter().chain(&nest.blocks).map(|&block| (block, function.add_block("plain"))).collect();
-    let before = may_switch.then(|| Block::split_before(preheader.terminator(), "before"));
-    before.into_iter().for_each(|before| _ = Builder::at_end(before).jump(preheader));
-    let choice = Block::split_before(preheader.terminator(), "choose");
-    let chooser = Builder::at_end(choice);
-    chooser.locate_at(preheader.terminator());
-    before.into_iter().for_each(|before| add_starts(nest, &chooser, before));
-    chooser.branch(choose(&chooser), blocks[&preheader], preheader);
+    let chooser = add_choice(nest, may_switch);
+    let switch = Switch { choice: chooser.block(), preheader };
+    let is_unplanned = choose(&chooser);
+    let unplanned =
+        rival.map_or(blocks[&preheader], |rival| switch.add_rival(nest, progress, rival, blocks[&preheader]));
+    chooser.branch(is_unplanned, unplanned, preheader);
     Builder::at_end(blocks[&preheader]).jump(blocks[&nest.header]);
 
-    let mut values: HashMap<_, _> =
-        nest.blocks.iter().map(|block| (block.as_value(), blocks[block].as_value())).collect();
-    copy_instructions(nest, &blocks, &mut values, None);
-    let copy_of = |value| values.get(&value).copied().unwrap_or(value);
-    for phi in exits.into_iter().flat_map(Block::phis) {
-        for (value, from) in phi.incoming().into_iter().filter(|&(_, from)| nest.contains(from)) {
-            phi.add_incoming(copy_of(value), blocks[&from]);
-        }
-    }
+    join_exits(nest, &blocks, &copy_blocks(&nest.blocks, &blocks));
     progress.counted.iter().for_each(|block| progress.count(blocks[block]));
     may_switch.then(|| {
-        let copy = Switch { choice, preheader: blocks[&preheader] };
+        let copy = Switch { preheader: blocks[&preheader], ..switch };
         copy.leave_if(blocks[&nest.header], |builder| progress.is_used_up(builder));
-        Switch { choice, preheader }
+        switch
     })
+}
+
+/// Lets a loop that has no planned version switch between itself and its general version. `ask` adds code that runs
+/// before each choice.
+pub fn pair(found: &Loop, progress: &Progress, rival: Rival, ask: impl FnOnce(&Builder)) {
+    let preheader = found.preheader.expect("a governed loop has a preheader");
+    let chooser = add_choice(found, true);
+    let switch = Switch { choice: chooser.block(), preheader };
+    ask(&chooser);
+    chooser.jump(switch.add_rival(found, progress, rival, preheader));
+    progress.counted.iter().for_each(|&block| progress.count(block));
+    switch.leave_if(found.header, |builder| progress.is_used_up(builder));
+}
+
+/// Puts a block without a terminator before the loop's preheader. If versions `may_switch`, they come back to it.
+fn add_choice(nest: &Loop, may_switch: bool) -> Builder {
+    let preheader = nest.preheader.expect("a nest has a preheader");
+    let before = may_switch.then(|| Block::split_before(preheader.terminator(), "before"));
+    before.into_iter().for_each(|before| _ = Builder::at_end(before).jump(preheader));
+    let chooser = Builder::at_end(Block::split_before(preheader.terminator(), "choose"));
+    chooser.locate_at(preheader.terminator());
+    before.into_iter().for_each(|before| add_starts(nest, &chooser, before));
+    chooser
+}
+
+/// Fills the counterparts of some blocks, and returns each instruction's copy.
+pub fn copy_blocks(originals: &[Block], blocks: &HashMap<Block, Block>) -> HashMap<Value, Value> {
+    let mut values = originals.iter().map(|block| (block.as_value(), blocks[block].as_value())).collect();
+    copy_instructions(originals, blocks, &mut values, None);
+    values
+}
+
+/// Gives the phis of a loop's exits their values from a copy of the loop.
+pub fn join_exits(nest: &Loop, blocks: &HashMap<Block, Block>, values: &HashMap<Value, Value>) {
+    for phi in nest.exits().into_iter().flat_map(Block::phis) {
+        for (value, from) in phi.incoming().into_iter().filter(|&(_, from)| nest.contains(from)) {
+            phi.add_incoming(values.get(&value).copied().unwrap_or(value), blocks[&from]);
+        }
+    }
 }
 
 impl Progress<'_> {
@@ -84,6 +129,26 @@ impl Progress<'_> {
 }
 
 impl Switch {
+    /// Returns a block that goes on to the general version if that is chosen, and else to `original`.
+    fn add_rival(self, nest: &Loop, progress: &Progress, (general, is_chosen): Rival, original: Block) -> Block {
+        let builder = Builder::at_end(self.choice.add_after("choose"));
+        builder.locate_at(self.preheader.terminator());
+        builder.branch(is_chosen(&builder), general.preheader, original);
+        let header = general.preheader.successors()[0];
+        let (own_phis, phis) = (header.phis(), nest.header.phis());
+        assert_eq!(own_phis.len(), phis.len(), "rewriting adds no phi to the header of a loop around it");
+        for (own, phi) in own_phis.into_iter().zip(phis) {
+            let index = own.incoming().iter().position(|&(_, from)| from == general.preheader);
+            let start = phi.incoming_from(self.preheader).expect("a nest is entered from its preheader");
+            own.set_operand(index.expect("so is its copy"), start);
+        }
+        let copy_of =
+            |block: &Block| if *block == nest.header { Some(header) } else { general.blocks.get(block).copied() };
+        progress.counted.iter().filter_map(copy_of).for_each(|block| progress.count(block));
+        Self { preheader: general.preheader, ..self }.leave_if(header, |builder| progress.is_used_up(builder));
+        builder.block()
+    }
+
     /// Makes a version go back to choose again, before an iteration of its outermost loop, if `test` says so. `header`
     /// has that loop's phis, which are all of its state.
     pub fn leave_if(self, header: Block, test: impl FnOnce(&Builder) -> Value) {
@@ -108,15 +173,15 @@ fn add_starts(nest: &Loop, builder: &Builder, before: Block) {
     }
 }
 
-/// Fills the loop's counterparts in `blocks`, and adds each instruction's copy to `values`, through which operands are
+/// Fills the counterparts in `blocks`, and adds each instruction's copy to `values`, through which operands are
 /// mapped. The phis of the block that is left `open` get no edges.
 pub fn copy_instructions(
-    copied: &Loop,
+    copied: &[Block],
     blocks: &HashMap<Block, Block>,
     values: &mut HashMap<Value, Value>,
     open: Option<Block>,
 ) {
-    for block in &copied.blocks {
+    for block in copied {
         let builder = Builder::at_end(blocks[block]);
         for original in block.instructions() {
             builder.locate_at(original);
@@ -125,7 +190,7 @@ pub fn copy_instructions(
         }
     }
     let copy_of = |value| values.get(&value).copied().unwrap_or(value);
-    for original in copied.instructions() {
+    for original in copied.iter().flat_map(|block| block.instructions()) {
         let copy = values[&original];
         if !original.is_phi() {
             for (index, used) in original.operands().into_iter().enumerate() {
@@ -141,7 +206,7 @@ pub fn copy_instructions(
 
 /// In canonical form a value leaves its loop only through a phi of an exit. Any other use would see only one version,
 /// so it goes through a stack slot, which the optimiser turns back into phis.
-fn spill_escaping_values(nest: &Loop) {
+pub fn spill_escaping_values(nest: &Loop) {
     for value in nest.instructions() {
         let mut slot = None;
         for user in value.users().into_iter().filter(|&user| !nest.defines(user)) {

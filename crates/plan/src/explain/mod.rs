@@ -19,6 +19,17 @@ pub fn summary(plan: &Plan) -> String {
     SiteTable { plan, limit: SUMMARY_SITES }.to_string()
 }
 
+/// A paragraph for each loop that no tier can help.
+pub fn warnings(report: &Report) -> String {
+    let is_chain = |remark: &&Remark| matches!(remark.outcome, Outcome::LeftAlone { obstacle: Obstacle::Chain, .. });
+    let places: BTreeSet<_> =
+        report.remarks.iter().filter(is_chain).map(|remark| remark.location.to_string()).collect();
+    let (reason, advice) = describe(&Obstacle::Chain);
+    let warn =
+        |place| format!("\nWarning: {place} will wait for a lender at every step,\n  because {reason}.\n  {advice}\n");
+    places.into_iter().map(warn).collect()
+}
+
 /// A tuned program's sites, the sections of each hot loop, and the accesses that nothing fetches ahead for.
 pub fn explain(report: &Report) -> String {
     format!(
@@ -236,6 +247,10 @@ fn describe(obstacle: &Obstacle) -> (String, &'static str) {
         Obstacle::Unpredictable => (
             "its address cannot be computed ahead of the loop",
             "Compute a batch of indices in one loop, and use them in the next.",
+        ),
+        Obstacle::Chain => (
+            "the loop is a single chain of dependent loads: each address comes from the last load",
+            "Follow thousands of shorter chains in one loop, or give the job enough local memory for this object.",
         ),
         Obstacle::IrregularStride => (
             "the address does not advance by a constant, or the fields overlap",

@@ -8,10 +8,12 @@
 //! 4. `choice`: which section serves them all?
 //!
 //! Then `sharing` finds a way for what is left to fault, and `twins` sees to the copies of those loops that did not run.
+//! Last, `general` chooses the code that the general tier can take over, should any of this be wrong.
 //!
 //! The profiled input is small, so every test is of a ratio, or of a length that does not grow with the input.
 
 mod choice;
+mod general;
 mod nests;
 mod program;
 mod shape;
@@ -75,6 +77,7 @@ pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
         .collect();
     sharing::share(&mut plan, &program, &sites);
     twins::adopt(&mut plan, profile, outlines);
+    plan.general = general::plan(&program, &sites, outlines);
     plan
 }
 

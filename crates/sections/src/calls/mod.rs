@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::ptr::NonNull;
 use std::sync::atomic::Ordering::Relaxed;
 
-use farside_abi::{AccessSlot, Entry, Header, Nest, Order, Runahead, SliceDescriptor, UNTIMED_ALLOWANCE};
+use farside_abi::{AccessSlot, Entry, Header, Nest, Order, Runahead, SliceDescriptor, Switching, UNTIMED_ALLOWANCE};
 use farside_cache::Intent;
 use farside_critical::Critical;
 use farside_sampler::Cost;
@@ -92,7 +92,8 @@ extern "C" fn farside_enter(nest: &'static Nest) -> Entry {
     let Some(job) = Job::current().filter(|job| !job.cache.is_roomy() && !stack::is_unfit()) else {
         return original(None);
     };
-    if let Some(known) = nests::find(nest).filter(|known| known.governed.runs_original()) {
+    let unplanned = || (nest.switching == Switching::OnlyToGeneral).then(|| outside_nest(|| nests::get(nest)));
+    if let Some(known) = nests::find(nest).or_else(unplanned).filter(|known| known.governed.runs_original()) {
         let _section = Critical::begin();
         let allowance = thread::with_original(known, |meter| meter.allowance()).flatten();
         return original(allowance.or_else(|| outside_nest(|| thread::begin_original(job, known))));

@@ -46,6 +46,8 @@ pub(crate) fn slowly<T>(work: impl FnOnce() -> T) -> T {
         let (stopwatch, result) = (Stopwatch::start(), work());
         stopwatch.charge_shared_cache();
         if farside_cache::own_sector_misses() != misses {
+            crate::general::note_miss(stopwatch.cycles());
+            drop(meter::MissWatch(stopwatch));
             alarm::raise();
         }
         result

@@ -15,6 +15,9 @@ use crate::mapped::pinned::PINNED;
 const CHANCES: u32 = 4;
 const MOST_WAITED_ITERATIONS: usize = 4096;
 
+/// One long inner loop, such as a hub's list of neighbours, must not keep the other threads from the general version.
+const LONGEST_WAIT_FOR_GENERAL: Duration = Duration::from_secs(1);
+
 /// About what it takes to enter a frame and leave it. To time each such pair would double that.
 const ENTRY_CYCLES: u64 = 120;
 
@@ -67,6 +70,13 @@ impl Frame {
         let waited = now - *self.departure.began.get_or_insert(now);
         let is_late = self.departure.iterations >= MOST_WAITED_ITERATIONS
             || waited > CHANCES * PERIOD && self.departure.chances < 2;
+        // To be caught in the general version is never hopeless, so the first chance will do.
+        if self.meter.modes.is_general() {
+            if !may_switch && waited > LONGEST_WAIT_FOR_GENERAL {
+                self.meter.governed.refuse_general();
+            }
+            return may_switch;
+        }
         let is_ready = self.departure.chances >= CHANCES && !is_late;
         if is_ready || is_late {
             self.meter.governed.note_switches(is_ready);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use farside_abi::UNTIMED_ALLOWANCE;
 use farside_governor::trials::{PERIOD, Report};
 
-use super::modes::{Governed, Modes, SHARING, VERSION};
+use super::modes::{GENERAL, Governed, Modes, SHARING, VERSION};
 use crate::job::Job;
 
 /// The time between reports. It is also the longest that a signal or a change of mode should wait.
@@ -19,6 +19,16 @@ const REPORT_GAP: Duration = Duration::from_millis(1);
 const FIRST_ALLOWANCE: usize = 8;
 /// A poll then costs under 1% of the quickest loops. More would delay the news that a loop has begun to fault.
 const MOST_ALLOWANCE: usize = UNTIMED_ALLOWANCE / 4;
+
+/// The general version adds at least this much to an iteration, so less overhead is no reason to try it. And it beats a
+/// plan only if misses take this fraction of the time, or the overhead is this many times the program's own time.
+const GENERAL_CYCLES: u64 = 600;
+const GENERAL_MISS_DIVISOR: u32 = 4;
+const GENERAL_OVERHEAD: u32 = 12;
+/// An unplanned loop with longer iterations only drives other loops, which have governors of their own. After one such
+/// iteration, a loop is taken for a driver for so many times as long.
+const LONGEST_GENERAL_ITERATION: Duration = Duration::from_millis(50);
+const DRIVING_FACTOR: u32 = 2;
 
 /// A reading of the processor's time-stamp counter, which takes half as long as reading a clock. It stands still during
 /// an [investment](invest).
@@ -52,6 +62,15 @@ impl Stopwatch {
     }
 }
 
+/// The thread is waiting for something that nobody had asked for, until this is dropped.
+pub(crate) struct MissWatch(pub Stopwatch);
+
+impl Drop for MissWatch {
+    fn drop(&mut self) {
+        THREAD.with(|thread| thread.miss_cycles.set(thread.miss_cycles.get() + self.0.cycles()));
+    }
+}
+
 /// Counts time that this thread has spent in the runtime.
 #[inline]
 pub(crate) fn add_overhead(cycles: u64) {
@@ -77,13 +96,15 @@ struct Thread {
     /// All that the thread has spent in calls from compiled code, and the part that the shared cache took.
     overhead_cycles: Cell<u64>,
     sharing_cycles: Cell<u64>,
+    /// The part that misses took, of either kind.
+    miss_cycles: Cell<u64>,
     /// Until when it does without the shared cache. That lapses by itself, as nobody says when a nest is over for good.
     declines_sharing_until: Cell<Option<Duration>>,
 }
 
 thread_local! {
     static THREAD: Thread = const {
-        Thread { invested_cycles: Cell::new(0), overhead_cycles: Cell::new(0), sharing_cycles: Cell::new(0), declines_sharing_until: Cell::new(None) }
+        Thread { invested_cycles: Cell::new(0), overhead_cycles: Cell::new(0), sharing_cycles: Cell::new(0), miss_cycles: Cell::new(0), declines_sharing_until: Cell::new(None) }
     };
 }
 
@@ -107,6 +128,7 @@ struct Totals {
     stopwatch: Stopwatch,
     overhead_cycles: u64,
     sharing_cycles: u64,
+    miss_cycles: u64,
     fault_time: Duration,
 }
 
@@ -120,6 +142,7 @@ impl Totals {
             stopwatch: Stopwatch::start(),
             overhead_cycles,
             sharing_cycles,
+            miss_cycles: THREAD.with(|thread| thread.miss_cycles.get()),
             fault_time: farside_sampler::own_fault_time(),
         }
     }
@@ -139,6 +162,8 @@ pub(crate) struct Meter {
     pub has_left: bool,
     /// This is its first report in these modes. It is not handed in, as it mostly shows the cost of changing them.
     is_first: bool,
+    /// See [`LONGEST_GENERAL_ITERATION`].
+    drives_until: Duration,
 }
 
 impl Meter {
@@ -155,6 +180,7 @@ impl Meter {
             iterations: 0,
             has_left: false,
             is_first: true,
+            drives_until: Duration::ZERO,
         }
     }
 
@@ -166,6 +192,10 @@ impl Meter {
 
     /// Takes the governor's modes. The caller puts them into effect, and then [restarts](Self::restart).
     pub fn adopt(&mut self) {
+        // Other versions would recall the general one's lines one at a time, which takes hundreds of times as long.
+        if self.modes.is_general() && !self.governed.modes().is_general() {
+            invest(|| self.job.cache.sharing.recall_all());
+        }
         (self.modes, self.allowance, self.is_first) = (self.governed.modes(), FIRST_ALLOWANCE, true);
         self.apply_sharing(self.job.now());
     }
@@ -197,14 +227,29 @@ impl Meter {
         let overhead = to_time(ended.overhead_cycles - began.overhead_cycles) + fault_time;
         let own_time = time.saturating_sub(overhead);
 
+        if own_time > LONGEST_GENERAL_ITERATION && !self.governed.has_plan {
+            self.drives_until = ended.now + DRIVING_FACTOR * own_time;
+        }
         // A thread that has been busy elsewhere for long, if only in other nests' sections, says nothing about this nest.
         let sharing_cycles = ended.sharing_cycles - began.sharing_cycles;
-        let blamed = to_time(cycles[VERSION].unwrap_or(0) + sharing_cycles) + fault_time;
+        let blamed = match self.governed.has_plan {
+            true => to_time(cycles[VERSION].unwrap_or(0) + sharing_cycles) + fault_time,
+            false => overhead,
+        };
         let was_present = !self.has_left || time.saturating_sub(blamed) < blamed.max(2 * PERIOD);
         if !std::mem::take(&mut self.is_first) && was_present {
             cycles[SHARING] = Some(cycles[SHARING].unwrap_or(0) + sharing_cycles);
             let mut overheads: Vec<_> = cycles.into_iter().map(|cycles| cycles.map(to_time)).collect();
             overheads[VERSION] = Some(blamed);
+            if self.modes.is_general() {
+                overheads.fill(None);
+            }
+            let each = |total: Duration| total.div_f64(self.iterations.max(1) as f64);
+            let misses = to_time(ended.miss_cycles - began.miss_cycles) + fault_time;
+            let may_gain = each(overhead) > to_time(GENERAL_CYCLES)
+                && (misses > time / GENERAL_MISS_DIVISOR || overhead > GENERAL_OVERHEAD * own_time)
+                && ended.now > self.drives_until;
+            overheads[GENERAL] = (self.modes.is_general() || may_gain).then_some(overhead);
             let report = Report { now: ended.now, time, work: self.iterations as u64, own_time, overheads };
             self.governed.report(self.job, &self.modes, &report);
         }
@@ -215,8 +260,8 @@ impl Meter {
     fn apply_sharing(&self, now: Duration) {
         // Without its runahead slice, a nest's own use of the shared cache would cost a round trip for each sector.
         let needs_slice = self.governed.has_shared_sections;
-        let declines = !self.modes.shares() || needs_slice && self.modes.is_original();
-        if declines || needs_slice {
+        let declines = !self.modes.shares() || needs_slice && self.modes.is_original() && !self.modes.is_general();
+        if declines || needs_slice || self.modes.is_general() {
             THREAD.with(|thread| thread.declines_sharing_until.set(declines.then_some(now + 2 * PERIOD)));
         }
     }
@@ -231,6 +276,10 @@ pub(crate) struct OriginalMeter {
 impl OriginalMeter {
     pub fn new(job: &'static Job, governed: &'static Governed) -> Self {
         Self { meter: Meter::new(job, governed), iterations: 0 }
+    }
+
+    pub fn is_general(&self) -> bool {
+        self.meter.modes.is_general()
     }
 
     /// What is left of its allowance, unless the modes have changed.

@@ -1,7 +1,7 @@
 //! What the governor may choose for one nest, and what it has chosen.
 //!
 //! The governor knows only numbered choices with numbered modes. This file gives the numbers their meaning. A nest's
-//! choices are, in order: its version, its use of the shared cache, one for each section, and one for each runahead slice.
+//! choices are, in order: its version, its use of the shared cache, its use of the general tier, one for each section, and one for each runahead slice.
 
 use std::fs::File;
 use std::io::Write;
@@ -9,7 +9,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use farside_abi::{Access, Kind, Section};
+use farside_abi::{Access, Kind, Section, Switching};
 use farside_governor::trials::{Choice, Curiosity, Governor, Report};
 use farside_launch::Governing;
 use parking_lot::Mutex;
@@ -20,6 +20,8 @@ use crate::job::Job;
 pub(crate) const VERSION: usize = 0;
 /// The choice of whether accesses use the shared cache, or fault. It covers the code that the nest calls or that calls it.
 pub(crate) const SHARING: usize = 1;
+/// The choice of whether to run the general version. If so, no other choice matters.
+pub(crate) const GENERAL: usize = 2;
 
 /// How a section serves what is not pinned. Later modes rely less on the plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,19 +62,24 @@ impl Modes {
     }
 
     pub fn choice_of_section(&self, section: usize) -> usize {
-        SHARING + 1 + section
+        GENERAL + 1 + section
     }
 
     pub fn choice_of_runahead(&self, runahead: usize) -> usize {
         self.choice_of_section(self.sections) + runahead
     }
 
+    /// Whether a version without a frame is to run: the original, or the general one.
     pub fn is_original(&self) -> bool {
-        self.modes[VERSION] != 0
+        self.modes[VERSION] != 0 || self.is_general()
+    }
+
+    pub fn is_general(&self) -> bool {
+        self.modes[GENERAL] != 0
     }
 
     pub fn shares(&self) -> bool {
-        self.modes[SHARING] == 0
+        self.modes[SHARING] == 0 || self.is_general()
     }
 
     pub fn of_section(&self, section: usize, kind: Kind) -> Mode {
@@ -98,20 +105,35 @@ pub(crate) struct Governed {
     /// Copies of the governor's, which threads read without its lock.
     generation: AtomicU32,
     wants_original: AtomicBool,
+    /// The nest is to run without a frame, however seldom it could switch back.
+    needs_no_frame: AtomicBool,
+    pub has_plan: bool,
     /// A thread has seen that the nest offers frequent chances to switch. Otherwise a thread that began the original
     /// version might be caught in it for a long time.
     switches_often: AtomicBool,
 }
 
 impl Governed {
-    pub fn new(site: String, (sections, accesses): (&[Section], &[Access]), runaheads: u32, age: Duration) -> Self {
+    pub fn new(
+        site: String,
+        (sections, accesses): (&[Section], &[Access]),
+        runaheads: u32,
+        switching: Switching,
+        age: Duration,
+    ) -> Self {
         let has_shared_sections = sections.iter().any(|section| section.kind == Kind::Shared);
         let choice = |modes: usize, family: u8| Choice {
             modes: modes.try_into().unwrap_or(1),
             curiosity: Curiosity::None,
             family,
         };
-        let mut choices = vec![Choice { curiosity: Curiosity::Idle, ..choice(2, u8::MAX) }, choice(2, u8::MAX - 1)];
+        let has_plan = switching != Switching::OnlyToGeneral;
+        let has_general = matches!(switching, Switching::WithGeneral | Switching::OnlyToGeneral);
+        let mut choices = vec![
+            Choice { curiosity: Curiosity::Idle, ..choice(1 + usize::from(has_plan), u8::MAX) },
+            choice(1 + usize::from(has_plan), u8::MAX - 1),
+            Choice { curiosity: Curiosity::Patient, ..choice(1 + usize::from(has_general), u8::MAX - 3) },
+        ];
         choices.extend(sections.iter().map(|section| choice(Mode::all(section.kind).len(), section.kind as u8)));
         // Switching forecasts off and on again wastes what they have fetched.
         let forecasts = |runahead| accesses.iter().any(|access| access.forecaster == runahead);
@@ -125,6 +147,8 @@ impl Governed {
             governor: Mutex::new(Governor::new(choices, age)),
             generation: AtomicU32::new(0),
             wants_original: AtomicBool::new(false),
+            needs_no_frame: AtomicBool::new(!has_plan),
+            has_plan,
             switches_often: AtomicBool::new(false),
         }
     }
@@ -142,7 +166,7 @@ impl Governed {
     /// Whether a thread that enters the nest now is to run the original version.
     #[inline]
     pub fn runs_original(&self) -> bool {
-        self.wants_original.load(Relaxed) && self.switches_often.load(Relaxed)
+        self.needs_no_frame.load(Relaxed) || self.wants_original.load(Relaxed) && self.switches_often.load(Relaxed)
     }
 
     /// Says whether the nest offers frequent chances to switch. If not, the governor must do without the original.
@@ -153,14 +177,25 @@ impl Governed {
         }
     }
 
+    /// Starts in the general version, if there is one.
+    pub fn begin_general(&self) {
+        self.change(|governor| governor.set([(GENERAL, 1)]));
+    }
+
+    /// Says that a thread has found no chance to switch to the general version.
+    pub fn refuse_general(&self) {
+        self.change(|governor| governor.refuse(GENERAL));
+    }
+
     /// Hands in a report that was measured in `modes`, unless they have changed meanwhile.
     pub fn report(&self, job: &Job, modes: &Modes, report: &Report) {
         self.change(|governor| match &job.config.governing {
             _ if governor.generation() != modes.generation => {}
-            Governing::Off => {}
+            Governing::Off | Governing::General => {}
             Governing::Restless => {
                 let choice = fastrand::usize(..modes.choices());
                 governor.set([(choice, fastrand::u8(..6)), (fastrand::usize(..modes.choices()), 0), (VERSION, 0)]);
+                governor.set([(GENERAL, u8::from(fastrand::u8(..3) == 0))]);
                 governor.set((choice == VERSION).then_some((VERSION, 1)));
             }
             Governing::Measured => governor.report(report),
@@ -182,6 +217,7 @@ impl Governed {
         change(&mut governor);
         if governor.generation() != self.generation() {
             self.wants_original.store(governor.modes()[VERSION] != 0, Relaxed);
+            self.needs_no_frame.store(!self.has_plan || governor.modes()[GENERAL] != 0, Relaxed);
             self.generation.store(governor.generation(), Relaxed);
         }
     }

@@ -35,6 +35,15 @@ pub fn mark(blocks: &[Block], advice: &Advice) {
             && !advice.is_local(access)
             && advice.wish(access).is_none_or(|wish| matches!(wish.pattern, Pattern::Guard | Pattern::Shared))
     };
+    mark_where(blocks, &is_free);
+}
+
+/// Marks every instruction of these blocks that may touch far memory.
+pub fn mark_all(blocks: &[Block]) {
+    mark_where(blocks, &Access::may_be_far);
+}
+
+fn mark_where(blocks: &[Block], is_free: &dyn Fn(&Access) -> bool) {
     for instruction in blocks.iter().flat_map(|block| block.instructions()) {
         let is_known_call = !strings_read(instruction).is_empty() || MutexCall::of(instruction).is_some();
         if Access::of(instruction).iter().any(is_free) || is_known_call {
@@ -110,9 +119,15 @@ pub fn translate(function: Function, defines: Defines) -> bool {
         return false;
     }
     let unit = function.unit();
-    let scratch = || function.add_stack_slot(unit.int(8).array(MAX_WIDTH as u64)).aligned(16).named("sector");
-    let scratch = [scratch(), scratch()];
     let records: Vec<_> = function.blocks().into_iter().flat_map(|block| records(block, defines)).collect();
+    // They take room in every call of the function, which may run on a fiber's small stack.
+    let record_bytes = records
+        .iter()
+        .map(|record| hull(record.parts.iter().map(|part| &part.1)))
+        .map(|all| all.end.abs_diff(all.start));
+    let bytes = record_bytes.chain(marked.iter().map(|&one| scratch_bytes(one))).max().unwrap_or(0);
+    let scratch = || function.add_stack_slot(unit.int(8).array(bytes)).aligned(16).named("sector");
+    let scratch = [scratch(), scratch()];
     records.iter().for_each(|record| record.translate(scratch[0]));
     for instruction in marked {
         instruction.remove_metadata(MARK);
@@ -123,6 +138,18 @@ pub fn translate(function: Function, defines: Defines) -> bool {
         }
     }
     true
+}
+
+/// The room that a call or an atomic needs for a copy of an operand.
+fn scratch_bytes(instruction: Value) -> u64 {
+    let needed = |access: &Access| match access.bytes() {
+        _ if access.is_atomic() => 2 * size_of::<u64>() as u64,
+        Some(bytes) if access.is_narrow() => bytes,
+        _ if super::copies::is_plain_intrinsic(instruction) => 0,
+        _ => MAX_WIDTH as u64,
+    };
+    let for_strings = if strings_read(instruction).is_empty() { 0 } else { MAX_WIDTH as u64 };
+    Access::of(instruction).iter().map(needed).fold(for_strings, u64::max)
 }
 
 /// Plain accesses, each with the bytes that it touches, counted from one pointer.

@@ -122,7 +122,7 @@ pub fn add(nest: &Checked, inner: &Loop, runahead: Option<usize>, polls: Option<
         done,
     };
 
-    copy_instructions(inner, &quick.blocks, &mut quick.twins, Some(inner.header));
+    copy_instructions(&inner.blocks, &quick.blocks, &mut quick.twins, Some(inner.header));
     let margin = prefetch::insert(&quick);
 
     let mut limits: Vec<_> =

@@ -1,0 +1,163 @@
+//! The general versions of a function's loops, and of its whole body.
+//!
+//! A general version is the program's own code with three additions, none of which can change a result: its accesses are
+//! marked for the shared cache, it counts steps and sometimes lets the twin run ahead, and it asks its callees to run
+//! their general versions too.
+
+use super::Twins;
+use super::flow::{self, Flow};
+use crate::analysis::loops::{Loop, Loops};
+use crate::ir::{Block, Builder, Function, Value};
+use crate::rewrite::fast_paths::call;
+use crate::rewrite::shared;
+use crate::rewrite::version::{General, copy_blocks, join_exits};
+use std::collections::HashMap;
+
+/// The general versions of one function that are not yet linked.
+#[derive(Default)]
+pub struct Versions {
+    loops: Vec<General>,
+    /// Where the copy of the whole body starts.
+    body: Option<Block>,
+    is_used: bool,
+}
+
+/// Adds the general tier's code to one copy.
+struct Copy<'a> {
+    twins: &'a Twins<'a>,
+    twin: Function,
+    flow: &'a Flow,
+    /// The stack slot through which live values are handed over.
+    handed: Value,
+    blocks: HashMap<Block, Block>,
+    values: HashMap<Value, Value>,
+}
+
+impl Versions {
+    pub(super) fn new(twins: &Twins, twin: Function, flow: &Flow, governed: &[Block], is_called: bool) -> Self {
+        if governed.is_empty() && !is_called {
+            return Self::default();
+        }
+        let (function, unit) = (flow.blocks[0].function(), twin.unit());
+        let lists = flow.entries.iter().map(|entry| entry.live.clone()).chain([function.parameters()]);
+        let most_bytes = lists.map(|values| flow::places(unit, &values).1).max().unwrap_or(0);
+        let handed = function.add_stack_slot(unit.int(8).array(most_bytes)).aligned(8).named("live");
+        let new_copy = |originals: &[Block], preheader: Option<Block>| {
+            let all = preheader.iter().chain(originals);
+            let blocks: HashMap<_, _> = all.map(|&block| (block, function.add_block("general"))).collect();
+            let values = copy_blocks(originals, &blocks);
+            Copy { twins, twin, flow, handed, blocks, values }
+        };
+
+        let body = is_called.then(|| {
+            separate_variables(function);
+            let copy = new_copy(flow.loops.cfg.blocks(), None);
+            let start = function.add_block("general");
+            let builder = Builder::at_end(start);
+            call(&builder, "farside.general.mark_call", &[unit.int(8).zero()]);
+            copy.step(builder.jump(copy.blocks[&flow.blocks[0]]), Some((0, &function.parameters())));
+            copy.complete(flow.loops.cfg.blocks());
+            start_of(start)
+        });
+        let copy_loop = |found: &Loop| {
+            let preheader = found.preheader.expect("a governed loop has a preheader");
+            let copy = new_copy(&found.blocks, Some(preheader));
+            Builder::at_end(copy.blocks[&preheader]).jump(copy.blocks[&found.header]);
+            join_exits(found, &copy.blocks, &copy.values);
+            copy.complete(&found.blocks);
+            General { preheader: copy.blocks[&preheader], way_in: preheader.terminator(), blocks: copy.blocks }
+        };
+        let loops = Loops::new(function);
+        let loops = governed.iter().filter_map(|&header| loops.headed_by(header)).map(copy_loop).collect();
+        Self { loops, body, is_used: true }
+    }
+
+    /// The general version of a planned nest, which is then the caller's to link.
+    pub fn take(&mut self, nest: &Loop) -> Option<General> {
+        let index = self.loops.iter().position(|general| general.way_in.successors() == [nest.header])?;
+        Some(self.loops.remove(index))
+    }
+
+    /// Links all that has not been taken, once the nests have been rewritten. Says whether the function has changed.
+    pub fn link(self, function: Function, govern: fn(&Loop, &General)) -> bool {
+        for general in &self.loops {
+            let loops = Loops::new(function);
+            let found = loops.headed_by(general.way_in.successors()[0]);
+            if let Some(found) = found.filter(|found| found.preheader.is_some()) {
+                govern(found, general);
+            }
+        }
+        if let Some(body) = self.body {
+            let jump = function.entry().terminator();
+            let builder = Builder::before(jump);
+            builder.branch(call(&builder, "farside.general.is_called", &[]), body, jump.successors()[0]);
+            jump.erase();
+        }
+        self.is_used
+    }
+}
+
+/// The first of the blocks into which a block that nothing jumps to has been split.
+fn start_of(block: Block) -> Block {
+    block.predecessors().first().map_or(block, |&earlier| start_of(earlier))
+}
+
+/// Gives the local variables a first block of their own, which all versions share.
+fn separate_variables(function: Function) {
+    let old = function.entry();
+    let builder = Builder::at_end(Block::split_before(old.first_insertion_point(), "variables"));
+    old.instructions().into_iter().filter(|one| one.variable_bytes().is_some()).for_each(|one| builder.adopt(one));
+    builder.jump(old);
+}
+
+impl Copy<'_> {
+    fn complete(&self, originals: &[Block]) {
+        let copies: Vec<_> = originals.iter().map(|block| self.blocks[block]).collect();
+        shared::mark_all(&copies);
+        let instructions = copies.iter().flat_map(|block| block.instructions());
+        for followed in instructions.filter(|&one| self.twins.follows(one)).collect::<Vec<_>>() {
+            let byte = self.twin.unit().int(8);
+            call(&Builder::before(followed), "farside.general.mark_call", &[byte.constant(1)]);
+            // A callee that has no general version leaves the mark for whichever function is called next.
+            let nexts = match followed.next() {
+                Some(next) => vec![next],
+                None => followed.successors().into_iter().map(Block::first_insertion_point).collect(),
+            };
+            for next in nexts.into_iter().filter(|next| next.block().is_some_and(|block| copies.contains(&block))) {
+                call(&Builder::before(next), "farside.general.mark_call", &[byte.zero()]);
+            }
+        }
+        for block in originals.iter().filter(|block| self.flow.steps.contains(block)) {
+            let entry = (1..).zip(&self.flow.entries).find(|(_, entry)| entry.header == *block);
+            self.step(
+                self.blocks[block].first_insertion_point(),
+                entry.map(|(number, entry)| (number, &entry.live[..])),
+            );
+        }
+    }
+
+    /// Counts a step before an instruction. If the twin can start there, with these live values, it does so when that is due.
+    fn step(&self, before: Value, entry: Option<(u32, &[Value])>) {
+        let Some((number, live)) = entry else {
+            call(&Builder::before(before), "farside.general.step", &[]);
+            return;
+        };
+        let (unit, rest) = (self.twin.unit(), before.block().expect("an instruction"));
+        let builder = Builder::at_end(Block::split_before(before, "step"));
+        builder.locate_at(before);
+        let launch = builder.block().add_after("run_ahead");
+        builder.branch(call(&builder, "farside.general.step", &[]), launch, rest).set_branch_weights(&[1, 2000]);
+        builder.move_to_end(launch);
+        let (places, bytes) = flow::places(unit, live);
+        for (value, place) in live.iter().zip(places).filter_map(|(value, place)| Some((value, place?))) {
+            let value = self.values.get(value).unwrap_or(value);
+            builder.store(*value, builder.offset(self.handed, unit.i64(place))).aligned(1);
+        }
+        call(
+            &builder,
+            "farside.general.run_ahead",
+            &[self.twin.as_value(), unit.i32(number), self.handed, unit.i64(bytes)],
+        );
+        builder.jump(rest);
+    }
+}

@@ -1,0 +1,197 @@
+//! Chooses the code that gets a general version: the loops that a governor may move there, and whatever they can call.
+//!
+//! No pattern matters here, since a pattern may be what the profile got wrong. A loop is chosen if a real share of the
+//! accesses to far memory happen during it, in its own body or in any function that it calls.
+
+use super::program::{Function, Program};
+use super::shape::FarAccess;
+use super::sites::Sites;
+use crate::{FunctionId, FunctionOutline, GeneralPlan, Outline};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// At a round trip each, a smaller share of the accesses would not slow the job much.
+const LEAST_SHARE: f64 = 1.0 / 4096.0;
+/// Entering a governed loop costs as much as a few dozen accesses.
+const LEAST_ACCESSES_PER_ENTRY: f64 = 128.0;
+/// A loop with so many accesses for each entry needs no help from the loop around it. One with so many in each iteration
+/// only drives phases, and could not change its version in time.
+const PHASE_ACCESSES: f64 = 32768.0;
+/// A function with so many accesses in each call is not followed through a pointer.
+const TASK_ACCESSES: f64 = 4096.0;
+/// A function is a likely target of a call through a pointer if it ran at least this fraction as often as the call.
+const LIKELY_TARGET: f64 = 1.0 / 256.0;
+/// A loop is long from this many iterations for each entry. No binary search is.
+const LONG_TRIPS: u64 = 32;
+/// Tuning time grows with the accesses and calls of the functions that are copied. These are the most for those that ran,
+/// and for those that did not.
+const MOST_HOT_SIZE: usize = 12_000;
+const MOST_COLD_SIZE: usize = 1_500;
+
+pub fn plan(program: &Program, sites: &Sites, outlines: &[Outline]) -> BTreeMap<FunctionId, GeneralPlan> {
+    let mut traffic = Traffic::new(program, sites);
+    let least = LEAST_SHARE * traffic.own.values().flatten().map(|&(_, touches)| touches).sum::<f64>();
+    let mut governed: Vec<_> = program
+        .functions()
+        .flat_map(|function| traffic.governed_loops(function, least).into_iter().map(move |found| (function, found)))
+        .collect();
+    governed.sort_by(|(_, (_, left)), (_, (_, right))| right.total_cmp(left));
+
+    let outlines: BTreeMap<_, _> = outlines.iter().flat_map(|one| &one.functions).map(|one| (one.id(), one)).collect();
+    let mut plans = BTreeMap::<_, GeneralPlan>::new();
+    let (mut hot_room, mut cold_room) = (MOST_HOT_SIZE, MOST_COLD_SIZE);
+    let mut cold = VecDeque::new();
+    for (function, (index, _)) in governed {
+        if !plans.contains_key(&function.id) && !take(&mut hot_room, Some(function.outline)) {
+            continue;
+        }
+        let plan = plans.entry(function.id).or_insert_with(|| hot_plan(function));
+        plan.governed_loops.insert(function.outline.loops[index].ordinal);
+        let mut pending: VecDeque<_> = traffic.callees(function, Some(index)).into();
+        while let Some((id, has_run)) = pending.pop_front() {
+            let Some(callee) = program.function(id).filter(|_| has_run) else {
+                cold.push_back(id);
+                continue;
+            };
+            if (plans.contains_key(&id) || take(&mut hot_room, Some(callee.outline)))
+                && !std::mem::replace(&mut plans.entry(id).or_insert_with(|| hot_plan(callee)).is_called, true)
+            {
+                pending.extend(traffic.callees(callee, None));
+            }
+        }
+    }
+    while let Some(id) = cold.pop_front() {
+        let outline = outlines.get(&id).copied();
+        if (plans.contains_key(&id) || take(&mut cold_room, outline))
+            && !std::mem::replace(&mut plans.entry(id).or_default().is_called, true)
+        {
+            cold.extend(outline.iter().flat_map(|outline| &outline.calls).filter_map(|call| call.callee));
+        }
+    }
+    plans
+}
+
+/// Takes a function's size out of `room`, if it fits. One that has no outline only computes, or is not ours.
+fn take(room: &mut usize, outline: Option<&FunctionOutline>) -> bool {
+    let size = outline.map_or(0, |outline| outline.accesses.len() + outline.calls.len());
+    room.checked_sub(size).map(|left| *room = left).is_some()
+}
+
+fn hot_plan(function: &Function) -> GeneralPlan {
+    let is_long = |&index: &usize| function.iterations(index) / LONG_TRIPS >= function.entries(index).max(1);
+    let long = (0..function.outline.loops.len()).filter(is_long);
+    let long_loops = long.map(|index| function.outline.loops[index].ordinal).collect();
+    GeneralPlan { is_hot: true, long_loops, ..GeneralPlan::default() }
+}
+
+/// Counts accesses to far memory, including those of callees.
+struct Traffic<'a> {
+    program: &'a Program<'a>,
+    /// Each function's own, with the innermost loop of each.
+    own: BTreeMap<FunctionId, Vec<(Option<usize>, f64)>>,
+    /// The functions that ran more often than direct calls account for, with the difference.
+    called_indirectly: Vec<(FunctionId, f64)>,
+    per_call: BTreeMap<FunctionId, f64>,
+}
+
+impl<'a> Traffic<'a> {
+    fn new(program: &'a Program<'a>, sites: &Sites) -> Self {
+        let own = |function: &Function| {
+            FarAccess::all(function, sites).iter().map(|access| (access.outline.within, access.touches)).collect()
+        };
+        let mut entries: BTreeMap<_, _> = program.functions().map(|one| (one.id, one.profile.entries)).collect();
+        for function in program.functions() {
+            for (index, call) in function.outline.calls.iter().enumerate() {
+                if let Some(left) = call.callee.and_then(|callee| entries.get_mut(&callee)) {
+                    *left = left.saturating_sub(function.calls(index));
+                }
+            }
+        }
+        let mut traffic = Self {
+            program,
+            own: program.functions().map(|function| (function.id, own(function))).collect(),
+            called_indirectly: entries.into_iter().filter(|one| one.1 > 0).map(|(id, n)| (id, n as f64)).collect(),
+            per_call: BTreeMap::new(),
+        };
+        // What does so much in each call is a task that some scheduler has called, and governs its own loops.
+        let mut callbacks = traffic.called_indirectly.clone();
+        callbacks.retain(|&(id, _)| traffic.per_call(id) < TASK_ACCESSES);
+        Self { called_indirectly: callbacks, per_call: BTreeMap::new(), ..traffic }
+    }
+
+    /// What one call may reach, each with a weight.
+    fn targets(&self, function: &Function, call: usize) -> Vec<(FunctionId, f64)> {
+        let (outline, count) = (&function.outline.calls[call], function.calls(call) as f64);
+        match outline.callee {
+            Some(callee) => vec![(callee, 1.0)],
+            None if outline.is_call && count > 0.0 => self
+                .called_indirectly
+                .iter()
+                .copied()
+                .filter(|&(_, entries)| entries >= LIKELY_TARGET * count)
+                .collect(),
+            None => Vec::new(),
+        }
+    }
+
+    fn calls_in(function: &Function, within: Option<usize>) -> Vec<usize> {
+        let is_inside =
+            |&call: &usize| within.is_none_or(|at| function.encloses(at, function.outline.calls[call].within));
+        (0..function.outline.calls.len()).filter(is_inside).collect()
+    }
+
+    /// What a loop or a whole function may call, and whether that call ran. The most frequent come first.
+    fn callees(&self, function: &Function, within: Option<usize>) -> Vec<(FunctionId, bool)> {
+        let mut calls = Self::calls_in(function, within);
+        calls.sort_by_key(|&call| std::cmp::Reverse(function.calls(call)));
+        let targets =
+            |call| self.targets(function, call).into_iter().map(move |(id, _)| (id, function.calls(call) > 0));
+        calls.into_iter().flat_map(targets).collect()
+    }
+
+    /// All that happen during a loop, or during all calls of a function.
+    fn during(&mut self, function: &Function, within: Option<usize>) -> f64 {
+        let own =
+            self.own[&function.id].iter().filter(|(at, _)| within.is_none_or(|outer| function.encloses(outer, *at)));
+        let mut sum: f64 = own.map(|(_, touches)| touches).sum();
+        for call in Self::calls_in(function, within).into_iter().filter(|&call| function.calls(call) > 0) {
+            let targets = self.targets(function, call);
+            let weights: f64 = targets.iter().map(|(_, weight)| weight).sum();
+            for (id, weight) in targets {
+                sum += function.calls(call) as f64 * weight / weights * self.per_call(id);
+            }
+        }
+        sum
+    }
+
+    /// A recursive call counts for nothing, as its accesses are already among the function's own.
+    fn per_call(&mut self, id: FunctionId) -> f64 {
+        if let Some(function) = self.program.function(id).filter(|_| !self.per_call.contains_key(&id)) {
+            self.per_call.insert(id, 0.0);
+            let mean = self.during(function, None) / function.profile.entries.max(1) as f64;
+            self.per_call.insert(id, mean);
+        }
+        self.per_call.get(&id).copied().unwrap_or(0.0)
+    }
+
+    /// The loops to govern, each with the accesses that happen during it.
+    fn governed_loops(&mut self, function: &Function, least: f64) -> Vec<(usize, f64)> {
+        let loops = &function.outline.loops;
+        let during: Vec<_> = (0..loops.len()).map(|index| self.during(function, Some(index))).collect();
+        let is_phase = |index: usize, times: u64| during[index] >= PHASE_ACCESSES * times as f64;
+        // The pass lengthens the chunks of a dynamic schedule, so it is the loop over one chunk that runs long.
+        let entries =
+            |index: usize| function.entries(loops[index].parent.filter(|&at| loops[at].takes_chunks).unwrap_or(index));
+        let is_fit = |index: usize| {
+            during[index] > least
+                && during[index] >= LEAST_ACCESSES_PER_ENTRY * entries(index) as f64
+                && !is_phase(index, function.iterations(index))
+                && !loops[index].takes_chunks
+        };
+        let fit: BTreeSet<_> = (0..loops.len()).filter(|&index| is_fit(index)).collect();
+        let is_outermost = |&index: &usize| {
+            is_phase(index, entries(index))
+                || !function.outline.loops_around(loops[index].parent).any(|around| fit.contains(&around))
+        };
+        fit.iter().copied().filter(is_outermost).map(|index| (index, during[index])).collect()
+    }
+}

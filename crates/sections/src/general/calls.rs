@@ -1,0 +1,112 @@
+//! The calls of general code and of twins; `farside_abi::general` says when.
+
+use std::ptr::NonNull;
+use std::slice::from_raw_parts;
+
+use farside_abi::Nest;
+use farside_abi::general::{Answer, Episode, Library, Pace, Twin, TwinOf};
+use farside_critical::Critical;
+use farside_sampler::Cost;
+
+use super::episode::{self, Launch, Speculation};
+use super::{library, registry};
+use crate::errno::Call;
+use crate::job::Job;
+use crate::{nests, stack, thread};
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_register_twins(rows: *const TwinOf, count: usize) {
+    if Job::current().is_some() {
+        // SAFETY: the pass emits so many rows.
+        farside_critical::run(|| registry::add(unsafe { from_raw_parts(rows, count) }));
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_forget_twins(rows: *const TwinOf, count: usize) {
+    if Job::current().is_some() {
+        // SAFETY: as above.
+        farside_critical::run(|| registry::remove(unsafe { from_raw_parts(rows, count) }));
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn farside_runs_general(nest: &'static Nest) -> bool {
+    let _section = Critical::begin();
+    nests::find(nest).and_then(|known| thread::with_original(known, |meter| meter.is_general())) == Some(true)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_run_ahead(
+    pace: NonNull<Pace>,
+    twin: Twin,
+    entry: u32,
+    values: *const u8,
+    bytes: usize,
+    stack_pointer: usize,
+) {
+    // SAFETY: compiled code passes so many bytes on its stack.
+    let launch = Launch { twin, entry, values: unsafe { from_raw_parts(values, bytes) }, stack_pointer };
+    let has_run = Job::current().filter(|_| !stack::is_unfit()).and_then(|job| {
+        farside_critical::run(|| {
+            let _call = Call::new(Cost::LookAheadTime);
+            // SAFETY: compiled code passes its own thread's pace, and a twin that the pass has built.
+            unsafe { episode::run_ahead(job, pace, &launch) }
+        })
+    });
+    if has_run.is_none() {
+        // SAFETY: as above.
+        unsafe { (*pace.as_ptr()).countdown = farside_abi::general::PATIENCE_STEPS };
+    }
+}
+
+/// # Safety
+///
+/// The caller is a twin, which passes the episode that it was given. Nothing borrows that while a twin runs.
+#[inline(always)]
+unsafe fn speculation<'a>(episode: *mut Episode) -> &'a mut Speculation {
+    // SAFETY: the caller's, and an episode is the first field of its speculation.
+    unsafe { &mut *episode.cast() }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_twin_load(episode: *mut Episode, address: usize, bytes: usize) -> Answer {
+    // SAFETY: the caller's.
+    unsafe { speculation(episode) }.memory.load(address, bytes)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_twin_store(
+    episode: *mut Episode,
+    address: usize,
+    bytes: usize,
+    is_unknown: bool,
+) -> usize {
+    // SAFETY: the caller's.
+    unsafe { speculation(episode) }.memory.store(address, bytes, is_unknown)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_twin_refuel(episode: *mut Episode) -> bool {
+    // SAFETY: the caller's.
+    unsafe { speculation(episode) }.refuel()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_twin_find(episode: *mut Episode, function: usize) -> Option<Twin> {
+    // SAFETY: the caller's.
+    unsafe { speculation(episode) }.twins.find(function)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_twin_library(
+    episode: *mut Episode,
+    function: Library,
+    a: usize,
+    b: usize,
+    c: usize,
+) -> Answer {
+    // SAFETY: the caller's.
+    let result = library::imitate(&mut unsafe { speculation(episode) }.memory, function, [a, b, c]);
+    Answer { value: result.unwrap_or(0), is_unknown: result.is_none().into() }
+}

@@ -1,0 +1,111 @@
+//! Imitates the C and C++ libraries' functions on memory and strings, as a twin sees memory. `None` is an unknown result.
+
+use farside_abi::SECTOR_BYTES;
+use farside_abi::general::Library;
+
+use super::memory::Memory;
+
+/// Only so much of a range is looked at. A longer one is a sweep, which is cheap enough without help.
+const MOST_BYTES: usize = 2048;
+
+pub(super) fn imitate(memory: &mut Memory, function: Library, [a, b, c]: [usize; 3]) -> Option<usize> {
+    match function {
+        Library::Allocate => {
+            let block = memory.allocate();
+            copy(memory, block, a, b);
+            Some(block)
+        }
+        Library::Copy => {
+            copy(memory, a, b, c);
+            Some(a)
+        }
+        Library::Fill => {
+            for (offset, bytes) in pieces(a, c) {
+                memory.write(a.wrapping_add(offset), &[b.to_le_bytes()[0]; SECTOR_BYTES][..bytes], 0);
+            }
+            Some(a)
+        }
+        Library::Compare => compare(memory, [a, b], c, false),
+        Library::CompareStrings => compare(memory, [a, b], c, true),
+        Library::Find => find(memory, a, b.to_le_bytes()[0], c).map(|at| at.map_or(0, |at| a.wrapping_add(at))),
+        Library::Length => find(memory, a, 0, usize::MAX).flatten(),
+        Library::Hash => hash(memory, a, b, c),
+        Library::Lock => {
+            memory.load(a, size_of::<libc::pthread_mutex_t>() / 2);
+            Some(0)
+        }
+    }
+}
+
+/// The offset and the length of each part of a range that lies in one sector.
+#[inline]
+fn pieces(start: usize, bytes: usize) -> impl Iterator<Item = (usize, usize)> {
+    let (end, mut offset) = (bytes.min(MOST_BYTES), 0);
+    std::iter::from_fn(move || {
+        let bytes = (SECTOR_BYTES - start.wrapping_add(offset) % SECTOR_BYTES).min(end - offset);
+        offset += bytes;
+        (bytes > 0).then_some((offset - bytes, bytes))
+    })
+}
+
+fn copy(memory: &mut Memory, to: usize, from: usize, bytes: usize) {
+    let mut piece = [0; SECTOR_BYTES];
+    let mut copy_piece = |(offset, bytes): (usize, usize)| {
+        let unknown = memory.read(from.wrapping_add(offset), &mut piece[..bytes]);
+        memory.write(to.wrapping_add(offset), &piece[..bytes], unknown);
+    };
+    if to.wrapping_sub(from) < bytes {
+        pieces(to, bytes).collect::<Vec<_>>().into_iter().rev().for_each(copy_piece);
+    } else {
+        pieces(to, bytes).for_each(&mut copy_piece);
+    }
+}
+
+fn compare(memory: &mut Memory, starts: [usize; 2], length: usize, ends_at_zero: bool) -> Option<usize> {
+    let mut both = [[0; SECTOR_BYTES]; 2];
+    for (offset, bytes) in pieces(starts[0], length) {
+        let unknown = [0, 1].map(|side| memory.read(starts[side].wrapping_add(offset), &mut both[side][..bytes]));
+        let known = bytes.min((unknown[0] | unknown[1]).trailing_zeros() as usize);
+        let mut pairs = both[0][..known].iter().zip(&both[1]);
+        if let Some((left, right)) = pairs.find(|(left, right)| left != right || ends_at_zero && **left == 0) {
+            return Some(usize::from(*left).wrapping_sub(usize::from(*right)));
+        }
+        if known < bytes {
+            // Keys that are compared are mostly equal, so a short one's last sector will be needed too.
+            if length <= 2 * SECTOR_BYTES {
+                starts.into_iter().for_each(|start| _ = memory.load(start.wrapping_add(length - 1), 1));
+            }
+            return None;
+        }
+    }
+    (length <= MOST_BYTES).then_some(0)
+}
+
+/// The offset of the first such byte, if there is one.
+fn find(memory: &mut Memory, start: usize, wanted: u8, length: usize) -> Option<Option<usize>> {
+    let mut piece = [0; SECTOR_BYTES];
+    for (offset, bytes) in pieces(start, length) {
+        let known = bytes.min(memory.read(start.wrapping_add(offset), &mut piece[..bytes]).trailing_zeros() as usize);
+        match piece[..known].iter().position(|&byte| byte == wanted) {
+            Some(at) => return Some(Some(offset + at)),
+            None if known < bytes => return None,
+            None => {}
+        }
+    }
+    (length <= MOST_BYTES).then_some(None)
+}
+
+/// MurmurHash64A, which libstdc++ uses.
+fn hash(memory: &mut Memory, start: usize, length: usize, seed: usize) -> Option<usize> {
+    const FACTOR: usize = 0xc6a4_a793_5bd1_e995;
+    let fold = |word: usize| word ^ word >> 47;
+    let (mut hash, mut unknown) = (seed ^ length.wrapping_mul(FACTOR), u64::from(length > MOST_BYTES));
+    for offset in (0..length.min(MOST_BYTES)).step_by(size_of::<usize>()) {
+        let (mut word, bytes) = ([0; size_of::<usize>()], (length - offset).min(size_of::<usize>()));
+        unknown |= memory.read(start.wrapping_add(offset), &mut word[..bytes]);
+        let word = usize::from_le_bytes(word);
+        hash ^= if bytes == size_of::<usize>() { fold(word.wrapping_mul(FACTOR)).wrapping_mul(FACTOR) } else { word };
+        hash = hash.wrapping_mul(FACTOR);
+    }
+    (unknown == 0).then(|| fold(fold(hash).wrapping_mul(FACTOR)))
+}

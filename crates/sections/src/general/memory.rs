@@ -1,0 +1,296 @@
+//! Memory as a twin sees it: the program's own, under an overlay that holds the twin's stores.
+//!
+//! A sector is copied into the overlay when it is first stored to, and the overlay is thrown away after each pass. Nothing is
+//! ever copied back, so other threads and signal handlers may store anywhere meanwhile, even to this thread's stack.
+//! Bytes that cannot be read are *unknown*, and so are those to which an unknown value has been stored.
+
+use std::ops::Range;
+
+use farside_abi::general::{Answer, Episode, HISTORIES, VALUES_BYTES, VIEWS, View};
+use farside_abi::{FAR_RANGE, PAGE_BYTES, SECTOR_BYTES};
+
+use super::far::{Far, ZEROS};
+use crate::job::Job;
+use crate::readable::Snapshot;
+
+type Sector = [u8; SECTOR_BYTES];
+
+/// The sectors that one pass may store to. Their index has four times as many places.
+const COPIES: usize = 2048;
+const INDEX_BITS: u32 = (4 * COPIES).ilog2();
+/// Addresses that exist only in the overlay: a twin's local variables, and then the blocks that it allocates.
+const PRIVATE: Range<usize> = FAR_RANGE.end..FAR_RANGE.end + (1 << 40);
+const FIRST_BLOCK: usize = PRIVATE.start + (1 << 32);
+/// The distance between those blocks. It is an odd number of sectors, so that they use different views.
+const BLOCK_BYTES: usize = (1 << 20) + 3 * SECTOR_BYTES;
+/// The pages of unknown local memory that one episode may have the kernel copy.
+const SNAPSHOTS: usize = 16;
+
+#[derive(Clone, Copy)]
+#[repr(C)]
+struct Private {
+    bytes: Sector,
+    /// As [`View::unknown`]. While a view shows this copy, the view's bits are the newer ones.
+    unknown: u64,
+    address: usize,
+}
+
+#[repr(C)]
+pub(super) struct Memory {
+    /// It comes first, as twins pass its address for the whole.
+    pub episode: Episode,
+    pub far: Far,
+    job: &'static Job,
+    copies: Vec<Private>,
+    /// An open-addressed table of one more than each copy's position.
+    index: Vec<u16>,
+    next_block: usize,
+    /// Local ranges that may be read in place during this episode, and pages that have been copied, each with its copy if any.
+    in_place: Vec<Range<usize>>,
+    pages: Vec<(usize, Option<usize>)>,
+    snapshots: Vec<Snapshot>,
+    /// Where the two halves of a load that straddles sectors are put together.
+    joined: Sector,
+}
+
+/// A bit for each of so many bytes, from 1 to 64.
+#[inline]
+fn bits(bytes: usize) -> u64 {
+    u64::MAX >> (SECTOR_BYTES - bytes)
+}
+
+/// An address that does not belong to this view, so that no access matches it.
+#[inline]
+fn foreign(view: usize) -> usize {
+    (view ^ 1) * SECTOR_BYTES
+}
+
+impl Memory {
+    pub fn new(job: &'static Job) -> Self {
+        let episode = Episode {
+            fuel: 0,
+            variables: 0,
+            stack_limit: 0,
+            values: [0; VALUES_BYTES],
+            sink: ZEROS,
+            views: [View { readable: 0, writable: 0, shift: 0, unknown: 0 }; VIEWS],
+            histories: [0; HISTORIES],
+        };
+        let (in_place, pages, snapshots) = Default::default();
+        let (copies, index) = (Vec::with_capacity(COPIES), vec![0; 1 << INDEX_BITS]);
+        Self {
+            episode,
+            far: Far::new(job),
+            job,
+            copies,
+            index,
+            next_block: 0,
+            in_place,
+            pages,
+            snapshots,
+            joined: ZEROS,
+        }
+    }
+
+    /// Forgets which local memory was readable.
+    pub fn begin_episode(&mut self) {
+        self.in_place.clear();
+        self.pages.clear();
+    }
+
+    /// Forgets the last pass's stores, and all that it has seen.
+    pub fn begin_pass(&mut self) {
+        for (number, view) in self.episode.views.iter_mut().enumerate() {
+            (view.readable, view.writable) = (foreign(number), foreign(number));
+        }
+        if !self.copies.is_empty() {
+            self.copies.clear();
+            self.index.fill(0);
+        }
+        (self.episode.variables, self.next_block) = (PRIVATE.start, FIRST_BLOCK);
+    }
+
+    /// Whether the pass has used up the overlay, or its share of the shared cache.
+    pub fn is_full(&self) -> bool {
+        self.copies.len() == COPIES || self.far.is_full()
+    }
+
+    /// The address of a new block of zeros.
+    pub fn allocate(&mut self) -> usize {
+        self.next_block += BLOCK_BYTES;
+        self.next_block
+    }
+
+    /// Where to read from 1 to 64 bytes.
+    #[inline]
+    pub fn load(&mut self, address: usize, bytes: usize) -> Answer {
+        let within = address % SECTOR_BYTES;
+        if within + bytes > SECTOR_BYTES {
+            return self.load_straddling(address, bytes);
+        }
+        let view = self.readable_view(address);
+        Answer {
+            value: address.wrapping_add(view.shift),
+            is_unknown: (view.unknown >> within & bits(bytes) != 0).into(),
+        }
+    }
+
+    #[inline(never)]
+    fn load_straddling(&mut self, address: usize, bytes: usize) -> Answer {
+        let mut joined = ZEROS;
+        let is_unknown = (self.read(address, &mut joined[..bytes]) != 0).into();
+        self.joined = joined;
+        Answer { value: self.joined.as_ptr() as usize, is_unknown }
+    }
+
+    /// Copies from 1 to 64 bytes. Returns a bit for each that is unknown.
+    pub fn read(&mut self, address: usize, into: &mut [u8]) -> u64 {
+        let within = address % SECTOR_BYTES;
+        let (first, rest) = into.split_at_mut(into.len().min(SECTOR_BYTES - within));
+        let view = *self.readable_view(address);
+        // SAFETY: a view's sector can be read, if not always with the same result.
+        unsafe { first.as_mut_ptr().copy_from(address.wrapping_add(view.shift) as *const u8, first.len()) };
+        let later = if rest.is_empty() { 0 } else { self.read(address.wrapping_add(first.len()), rest) << first.len() };
+        view.unknown >> within & bits(first.len()) | later
+    }
+
+    /// Where to write from 1 to 64 bytes. A store that straddles sectors only makes its bytes unknown.
+    #[inline]
+    pub fn store(&mut self, address: usize, bytes: usize, is_unknown: bool) -> usize {
+        let first = bytes.min(SECTOR_BYTES - address % SECTOR_BYTES);
+        let place = self.place_of_store(address, first, if is_unknown || first < bytes { u64::MAX } else { 0 });
+        if first < bytes {
+            self.place_of_store(address.wrapping_add(first), bytes - first, u64::MAX);
+        }
+        place.filter(|_| first == bytes).unwrap_or(self.episode.sink.as_mut_ptr() as usize)
+    }
+
+    /// Stores bytes that lie in one sector.
+    pub fn write(&mut self, address: usize, from: &[u8], unknown: u64) {
+        assert!(address % SECTOR_BYTES + from.len() <= SECTOR_BYTES);
+        if let Some(place) = self.place_of_store(address, from.len(), unknown) {
+            // SAFETY: it lies in one of the overlay's copies.
+            unsafe { from.as_ptr().copy_to(place as *mut u8, from.len()) };
+        }
+    }
+
+    /// `None` drops the store: its sector is missing, so all of that reads as unknown anyway.
+    #[inline]
+    fn place_of_store(&mut self, address: usize, bytes: usize, unknown: u64) -> Option<usize> {
+        let (within, number) = (address % SECTOR_BYTES, address / SECTOR_BYTES % VIEWS);
+        if self.episode.views[number].writable != address - within {
+            self.open_for_stores(address - within, number)?;
+        }
+        let view = &mut self.episode.views[number];
+        view.unknown = view.unknown & !(bits(bytes) << within) | (unknown & bits(bytes)) << within;
+        Some(address.wrapping_add(view.shift))
+    }
+
+    #[inline]
+    fn open_for_stores(&mut self, sector: usize, number: usize) -> Option<()> {
+        let view = self.episode.views[number];
+        if view.readable == sector && view.unknown == u64::MAX {
+            return None;
+        }
+        let copy = match self.find_copy(sector) {
+            Ok(copy) => copy,
+            Err(_) if self.copies.len() == COPIES => return None,
+            Err(vacancy) => {
+                let is_shown = view.readable == sector;
+                let source = if is_shown { sector.wrapping_add(view.shift) } else { self.find(sector, false)? };
+                // SAFETY: what was found can be read.
+                let bytes = unsafe { (source as *const Sector).read_unaligned() };
+                self.copies.push(Private { bytes, unknown: 0, address: sector });
+                self.index[vacancy] = self.copies.len().try_into().ok()?;
+                self.copies.len() - 1
+            }
+        };
+        self.show_copy(copy, number);
+        Some(())
+    }
+
+    #[inline(always)]
+    fn readable_view(&mut self, address: usize) -> &View {
+        let (sector, number) = (address - address % SECTOR_BYTES, address / SECTOR_BYTES % VIEWS);
+        if self.episode.views[number].readable != sector {
+            match self.find_copy(sector) {
+                Ok(copy) => self.show_copy(copy, number),
+                Err(_) => {
+                    let (place, unknown) =
+                        self.find(sector, true).map_or((ZEROS.as_ptr() as usize, u64::MAX), |at| (at, 0));
+                    let shift = place.wrapping_sub(sector);
+                    self.replace_view(number, View { readable: sector, writable: foreign(number), shift, unknown });
+                }
+            }
+        }
+        &self.episode.views[number]
+    }
+
+    /// The position of a sector's copy, or else the place in the index where that would go.
+    #[inline(always)]
+    fn find_copy(&self, sector: usize) -> Result<usize, usize> {
+        let mut place = sector.wrapping_mul(farside_abi::INDEX_FACTOR) >> (usize::BITS - INDEX_BITS);
+        while let Some(copy) = usize::from(self.index[place]).checked_sub(1) {
+            if self.copies[copy].address == sector {
+                return Ok(copy);
+            }
+            place = (place + 1) % (1 << INDEX_BITS);
+        }
+        Err(place)
+    }
+
+    #[inline]
+    fn show_copy(&mut self, copy: usize, number: usize) {
+        let Private { unknown, address, .. } = self.copies[copy];
+        let shift = (self.copies.as_mut_ptr().wrapping_add(copy) as usize).wrapping_sub(address);
+        self.replace_view(number, View { readable: address, writable: address, shift, unknown });
+    }
+
+    #[inline(always)]
+    fn replace_view(&mut self, number: usize, view: View) {
+        let old = std::mem::replace(&mut self.episode.views[number], view);
+        if old.writable != foreign(number) {
+            // SAFETY: a writable view shows a copy, and copies never move.
+            unsafe { (*(old.writable.wrapping_add(old.shift) as *mut Private)).unknown = old.unknown };
+        }
+    }
+
+    /// Where the program's own bytes of a sector can be read. If they are far and missing, they are wanted.
+    #[inline(always)]
+    fn find(&mut self, sector: usize, reads: bool) -> Option<usize> {
+        if FAR_RANGE.contains(&sector) { self.far.find(sector, reads) } else { self.find_local(sector) }
+    }
+
+    #[inline(never)]
+    fn find_local(&mut self, sector: usize) -> Option<usize> {
+        if PRIVATE.contains(&sector) {
+            return Some(ZEROS.as_ptr() as usize);
+        }
+        if self.in_place.iter().any(|range| range.contains(&sector)) {
+            return Some(sector);
+        }
+        let page = sector - sector % PAGE_BYTES;
+        let copy = match self.pages.iter().find(|(known, _)| *known == page) {
+            Some(&(_, copy)) => copy,
+            None if page == 0 => None,
+            None => {
+                // A sector lies in one page, so it is readable if any of its bytes is.
+                if let Some(range) = self.job.readable.around(sector) {
+                    self.in_place.push(range);
+                    return Some(sector);
+                }
+                self.take_snapshot(page)
+            }
+        };
+        Some(copy? + (sector - page))
+    }
+
+    fn take_snapshot(&mut self, page: usize) -> Option<usize> {
+        let number = Some(self.pages.len()).filter(|&count| count < SNAPSHOTS)?;
+        self.snapshots.resize_with(self.snapshots.len().max(number + 1), Snapshot::new);
+        let copy =
+            self.snapshots[number].take(page).filter(|(range, _)| range.len() >= PAGE_BYTES).map(|(_, copy)| copy);
+        self.pages.push((page, copy));
+        copy
+    }
+}

@@ -1,0 +1,17 @@
+//! The runtime's half of the general tier: whole-program runahead, for code that fits no pattern.
+//!
+//! General code sends every access through the shared cache. Now and then it hands its live values to an [`episode`],
+//! which runs the speculative twin of that code a few thousand steps ahead. The twin sees [`memory`] through a private
+//! overlay, and notes the sectors that it lacks. They are fetched together, so the real run finds them.
+//!
+//! **Invariant:** an episode writes only its own memory, and reads only what a runahead slice may read.
+
+mod calls;
+mod episode;
+mod far;
+mod library;
+mod memory;
+mod registry;
+mod sweeps;
+
+pub(crate) use episode::note_miss;
