@@ -9,7 +9,7 @@
 
 use std::collections::HashMap;
 
-use crate::analysis::{access::HASH_BYTES, loops::Loops};
+use crate::analysis::{known::HASH_BYTES, loops::Loops};
 use crate::ir::{Function, Value};
 use crate::module::{LlvmError, Module};
 

@@ -1,6 +1,6 @@
 //! Which bytes an instruction reads and writes.
 
-use super::address::may_be_far;
+use super::{address::may_be_far, known::Known};
 use crate::ir::{Opcode, Ordering, Value};
 
 /// What an access does to its bytes.
@@ -101,25 +101,24 @@ impl Access {
 
 /// The pointer operands of the C library's range functions and of LLVM's versions. The length is always the third.
 fn range_operands(call: Value) -> &'static [(usize, Direction)] {
-    let Some(callee) = call.callee().filter(|callee| !callee.is_defined()) else { return &[] };
+    let Some(known) = Known::imported_by(call) else { return &[] };
     if call.arguments().len() < 3 || call.operand(2).ty().int_bits().is_none() {
         return &[];
     }
-    let name = callee.name();
-    match name.strip_prefix("llvm.").and_then(|rest| rest.split_once(".p0")).map_or(&*name, |(stem, _)| stem) {
-        "memcpy" | "memcpy.inline" | "memmove" => &[(1, Direction::Read), (0, Direction::Write)],
-        "memset" | "memset.inline" => &[(0, Direction::Write)],
-        "memcmp" | "bcmp" => &[(0, Direction::Read), (1, Direction::Read)],
+    match known {
+        Known::Copy => &[(1, Direction::Read), (0, Direction::Write)],
+        Known::Fill => &[(0, Direction::Write)],
+        Known::Compare => &[(0, Direction::Read), (1, Direction::Read)],
         _ => &[],
     }
 }
 
 /// The operands of a call to the C library that are strings, which it reads up to their zeros, and keeps nothing of.
 pub fn strings_read(call: Value) -> &'static [usize] {
-    let Some(callee) = call.callee().filter(|callee| !callee.is_defined()) else { return &[] };
-    let operands: &[usize] = match &*callee.name() {
-        "strlen" => &[0],
-        "strcmp" => &[0, 1],
+    let Some(known) = Known::imported_by(call) else { return &[] };
+    let operands: &[usize] = match known {
+        Known::StringLength => &[0],
+        Known::CompareStrings => &[0, 1],
         _ => &[],
     };
     let arguments = call.arguments();
@@ -138,9 +137,9 @@ pub enum MutexCall {
 impl MutexCall {
     /// Which one a call is, if either.
     pub fn of(call: Value) -> Option<Self> {
-        let kind = match &*call.callee().filter(|callee| !callee.is_defined())?.name() {
-            "pthread_mutex_lock" => Self::Lock,
-            "pthread_mutex_unlock" => Self::Unlock,
+        let kind = match Known::imported_by(call)? {
+            Known::Lock => Self::Lock,
+            Known::Unlock => Self::Unlock,
             _ => return None,
         };
         let takes_pointer = matches!(call.arguments()[..], [mutex] if mutex.ty().is_pointer() && may_be_far(mutex));
@@ -148,12 +147,9 @@ impl MutexCall {
     }
 }
 
-/// The C++ runtime ABI's hash of a range: a pure function of its bytes and a seed.
-pub const HASH_BYTES: &str = "_ZSt11_Hash_bytesPKvmm";
-
-/// Whether this is a call of [`HASH_BYTES`].
+/// Whether this is a call of the C++ runtime's hash of a range.
 pub fn is_hash(call: Value) -> bool {
     call.opcode() == Some(Opcode::LLVMCall)
-        && call.callee().is_some_and(|callee| !callee.is_defined() && callee.name() == HASH_BYTES)
+        && Known::imported_by(call) == Some(Known::Hash)
         && matches!(call.arguments()[..], [_, length, _] if length.ty().int_bits() == Some(64))
 }

@@ -4,6 +4,7 @@
 //! compiled loops check every address that they really use. Only [`Linear::exactly`], [`split_offset`] and
 //! [`may_be_far`] are exact.
 
+use super::known::Known;
 use crate::ir::{Opcode, Unit, Value};
 use std::collections::HashSet;
 
@@ -150,5 +151,5 @@ pub fn may_be_far(pointer: Value) -> bool {
 }
 
 fn is_thread_local_address(call: Value) -> bool {
-    call.callee().is_some_and(|callee| callee.name().starts_with("llvm.threadlocal.address"))
+    Known::called_by(call) == Some(Known::ThreadLocal)
 }

@@ -4,7 +4,7 @@
 //! and revalidated after it. Everything milder rests on LLVM's own attributes, or on the contract of the C library's
 //! and the languages' allocation functions, provided that the program has not replaced them.
 
-use super::{access::Access, address::may_be_far};
+use super::{access::Access, address::may_be_far, known::Known};
 use crate::ir::{Function, Opcode, Ordering, Value};
 
 /// Bits of the `memory` attribute: a read bit and a write bit for each kind of location.
@@ -12,18 +12,6 @@ const ARGUMENT_MEMORY: u64 = 0b11;
 const INACCESSIBLE_MEMORY: u64 = 0b11 << 2;
 const ERRNO_MEMORY: u64 = 0b11 << 4;
 const WRITE_BITS: u64 = 0xaaaa_aaaa;
-
-/// Intrinsics that LLVM describes as touching memory only so that they stay in place.
-const MARKERS: [&str; 8] = [
-    "llvm.assume",
-    "llvm.lifetime.",
-    "llvm.invariant.",
-    "llvm.experimental.noalias.scope.decl",
-    "llvm.prefetch",
-    "llvm.sideeffect",
-    "llvm.stacksave",
-    "llvm.stackrestore",
-];
 
 /// Says whether the program itself, in any module, defines the function with this symbol.
 pub type Defines<'a> = &'a dyn Fn(&str) -> bool;
@@ -83,14 +71,15 @@ impl Effect {
         }
         let is_intrinsic = call.callee().is_some_and(Function::is_intrinsic);
         if let Some(name) = call.callee().filter(|callee| !callee.is_defined()).map(Function::name) {
-            if MARKERS.iter().any(|marker| name.starts_with(marker)) || name == "farside_site_swap" {
+            let known = Known::named(&name);
+            if known == Some(Known::Marker) {
                 return Self::None;
             }
             if is_intrinsic || !defines(&name) {
                 if !Access::of(call).is_empty() {
                     return Self::Accesses;
                 }
-                if let Some(effect) = Self::of_allocator(call, &name) {
+                if let Some(effect) = Self::of_allocator(call, known) {
                     return effect;
                 }
             }
@@ -116,21 +105,13 @@ impl Effect {
         }
     }
 
-    fn of_allocator(call: Value, name: &str) -> Option<Self> {
-        // Rust's entry points are mangled into a namespace of the compiler's own.
-        let rust = name.strip_prefix("_R").filter(|rest| rest.contains("7___rustc"));
-        let name = rust
-            .and_then(|rest| rest.rsplit_once("___rust_").or(rest.rsplit_once("___rdl_")))
-            .map(|parts| parts.1)
-            .unwrap_or(name);
-        let (frees, fills) = match (name, rust.is_some()) {
-            ("no_alloc_shim_is_unstable_v2", true) => return Some(Self::None),
-            ("malloc" | "aligned_alloc", false) | ("alloc", true) => (false, false),
-            ("calloc", false) | ("alloc_zeroed", true) => (false, true),
-            ("realloc", _) => (true, true),
-            ("free", false) | ("dealloc", true) => (true, false),
-            ("_Znwm" | "_Znam" | "_ZnwmSt11align_val_t" | "_ZnamSt11align_val_t", false) => (false, false),
-            (_, false) if name.starts_with("_ZdlPv") || name.starts_with("_ZdaPv") => (true, false),
+    fn of_allocator(call: Value, known: Option<Known>) -> Option<Self> {
+        let (frees, fills) = match known? {
+            Known::AllocatorCheck => return Some(Self::None),
+            Known::Allocate => (false, false),
+            Known::AllocateZeroed => (false, true),
+            Known::Reallocate => (true, true),
+            Known::Free => (true, false),
             _ => return None,
         };
         // An exception must find a landing pad, where the frame is left; and a result is guarded straight after its call.

@@ -3,7 +3,7 @@
 //! A loop is a header, and the blocks that reach one of its back edges without passing it. Two such loops are nested
 //! or disjoint. A cycle with several entries is no loop: it counts as plain blocks of whatever loop surrounds it.
 
-use super::cfg::Cfg;
+use super::{cfg::Cfg, known::Known};
 use crate::ir::{Block, Function, Value};
 use std::collections::{HashMap, HashSet};
 
@@ -33,8 +33,7 @@ pub struct Loop {
 impl Loop {
     /// Whether it asks OpenMP's runtime for chunks of a dynamic schedule.
     pub fn takes_chunks(&self) -> bool {
-        let mut callees = self.instructions().into_iter().filter_map(Value::callee);
-        callees.any(|callee| callee.name().starts_with("__kmpc_dispatch_next_"))
+        self.instructions().into_iter().any(|call| Known::called_by(call) == Some(Known::NextChunk))
     }
 
     /// Whether a block is in this loop or in one nested in it.

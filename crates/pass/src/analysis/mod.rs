@@ -5,6 +5,7 @@ pub mod address;
 pub mod cfg;
 pub mod effects;
 pub mod induction;
+pub mod known;
 pub mod loops;
 pub mod numbering;
 pub mod waiting;

@@ -5,13 +5,13 @@
 //! program has allowed. A team's threads must agree on the length, which therefore depends only on what they all pass in;
 //! and they must all run the same copy of the loop.
 
+use crate::analysis::known::{Known, TEAM_SIZE};
 use crate::analysis::{effects::Defines, loops::Loop, loops::Loops};
 use crate::ir::{Builder, Function, Opcode, Predicate, Value};
 use crate::rewrite::advice::Advice;
 use crate::rewrite::fast_paths::call;
 
-/// The call that the compiler makes before such a loop, in each thread, and its operands.
-const BEGIN: &str = "__kmpc_dispatch_init_";
+/// The operands of the call that each thread makes before such a loop.
 const PLACE: usize = 0;
 const SCHEDULE: usize = 2;
 const FIRST: usize = 3;
@@ -44,14 +44,16 @@ pub fn find(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Op
 }
 
 fn is_begin(call: &Value) -> bool {
-    call.callee().is_some_and(|callee| callee.name().starts_with(BEGIN))
+    Known::called_by(*call) == Some(Known::BeginChunks)
 }
 
 /// Whether a whole team runs this function, as the body of a parallel region.
 fn is_region(function: Function) -> bool {
-    let callees =
-        function.as_value().users().into_iter().filter(|user| user.is_instruction()).filter_map(Value::callee);
-    callees.map(Function::name).any(|name| name.starts_with("__kmpc_fork_call"))
+    function
+        .as_value()
+        .users()
+        .into_iter()
+        .any(|user| user.is_instruction() && Known::called_by(user) == Some(Known::ForkTeam))
 }
 
 /// Whether no thread of the team can get to this loop in another copy, which would have chunks of another length. A loop
@@ -70,7 +72,7 @@ pub fn lengthen(begin: Value, factor: u64) {
     let (builder, chunk) = (Builder::before(begin), begin.operand(CHUNK));
     let unit = builder.unit();
     let least = |left, right| call(&builder, "farside.least", &[left, right]);
-    let team = unit.declare("__kmpc_bound_num_threads", unit.int(32).function(&[unit.pointer()]));
+    let team = unit.declare(TEAM_SIZE, unit.int(32).function(&[unit.pointer()]));
     let threads = builder.to_i64(builder.call(team, &[begin.operand(PLACE)]));
     let [last, length] = [begin.operand(LAST), chunk].map(|value| builder.resize(value, unit.int(64), false));
     let is_valid = builder.compare(Predicate::LLVMIntSGT, chunk, chunk.ty().zero());

@@ -1,0 +1,137 @@
+//! Every library function that the pass knows by its symbol.
+//!
+//! The table only says what a symbol stands for. Whoever relies on that must still check the call's types, and that the
+//! program has not defined a function of its own under the same name. The stand-ins for libstdc++'s containers are not
+//! here: the pass knows nothing about those, and only [swaps their bodies in](crate::library).
+
+use crate::ir::{Function, Value};
+
+/// The C++ runtime ABI's hash of a range: a pure function of its bytes and a seed.
+pub const HASH_BYTES: &str = "_ZSt11_Hash_bytesPKvmm";
+/// OpenMP's count of the threads in the current team, which rewritten code calls.
+pub const TEAM_SIZE: &str = "__kmpc_bound_num_threads";
+
+/// What a known function does.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub enum Known {
+    /// `(to, from, bytes)`.
+    Copy,
+    /// `(to, byte, bytes)`.
+    Fill,
+    /// `(left, right, bytes)`.
+    Compare,
+    /// `(start, byte, bytes)`.
+    Find,
+    /// `(start, bytes, seed)`.
+    Hash,
+    /// `(string)`.
+    StringLength,
+    /// `(left, right)`.
+    CompareStrings,
+    /// `(left, right, most_bytes)`.
+    CompareStringsUpTo,
+    /// Locks a pthread mutex.
+    Lock,
+    /// Unlocks a pthread mutex.
+    Unlock,
+    /// Returns a block without writing it.
+    Allocate,
+    /// Returns a block of zeros.
+    AllocateZeroed,
+    /// Moves its first argument to a block of another size.
+    Reallocate,
+    /// Frees its first argument.
+    Free,
+    /// Does nothing. Rust calls it before each allocation, so that linking fails without an allocator.
+    AllocatorCheck,
+    /// Runs an OpenMP parallel region.
+    ForkTeam,
+    /// Begins an OpenMP loop whose chunks are handed out at run time.
+    BeginChunks,
+    /// Takes the next chunk of such a loop.
+    NextChunk,
+    /// Gives the address of a thread-local variable.
+    ThreadLocal,
+    /// Touches none of the program's memory, although LLVM says that it may, so that the call stays in place.
+    Marker,
+}
+
+/// A symbol that ends in `*` is a prefix. `rust::` stands for the namespace of rustc's allocator shims.
+const TABLE: &[(Known, &[&str])] = &[
+    (Known::Copy, &["memcpy", "memmove", "llvm.memcpy.p0*", "llvm.memcpy.inline.p0*", "llvm.memmove.p0*"]),
+    (Known::Fill, &["memset", "llvm.memset.p0*", "llvm.memset.inline.p0*"]),
+    (Known::Compare, &["memcmp", "bcmp"]),
+    (Known::Find, &["memchr"]),
+    (Known::Hash, &[HASH_BYTES]),
+    (Known::StringLength, &["strlen"]),
+    (Known::CompareStrings, &["strcmp"]),
+    (Known::CompareStringsUpTo, &["strncmp"]),
+    (Known::Lock, &["pthread_mutex_lock"]),
+    (Known::Unlock, &["pthread_mutex_unlock"]),
+    (Known::Allocate, &["malloc", "aligned_alloc", "rust::alloc"]),
+    // C++'s `new` and `new[]`, plain and aligned.
+    (Known::Allocate, &["_Znwm", "_Znam", "_ZnwmSt11align_val_t", "_ZnamSt11align_val_t"]),
+    (Known::AllocateZeroed, &["calloc", "rust::alloc_zeroed"]),
+    (Known::Reallocate, &["realloc", "rust::realloc"]),
+    // The prefixes are every form of `delete` and `delete[]`.
+    (Known::Free, &["free", "rust::dealloc", "_ZdlPv*", "_ZdaPv*"]),
+    (Known::AllocatorCheck, &["rust::no_alloc_shim_is_unstable_v2"]),
+    (Known::ForkTeam, &["__kmpc_fork_call*"]),
+    (Known::BeginChunks, &["__kmpc_dispatch_init_*"]),
+    (Known::NextChunk, &["__kmpc_dispatch_next_*"]),
+    (Known::ThreadLocal, &["llvm.threadlocal.address*"]),
+    (Known::Marker, &["llvm.assume", "llvm.lifetime.*", "llvm.invariant.*", "llvm.experimental.noalias.scope.decl"]),
+    (Known::Marker, &["llvm.prefetch*", "llvm.sideeffect", "llvm.stacksave*", "llvm.stackrestore*"]),
+    (Known::Marker, &["farside_site_swap"]),
+];
+
+impl Known {
+    /// Looks a symbol up.
+    pub fn named(symbol: &str) -> Option<Self> {
+        let shim = rust_shim(symbol);
+        let matches = |pattern: &&str| match (pattern.strip_prefix("rust::"), pattern.strip_suffix('*')) {
+            (Some(name), _) => shim == Some(name),
+            (_, Some(prefix)) => symbol.starts_with(prefix),
+            _ => symbol == *pattern,
+        };
+        TABLE.iter().find(|(_, patterns)| patterns.iter().any(matches)).map(|&(known, _)| known)
+    }
+
+    /// What a direct call calls, even if this module defines it.
+    pub fn called_by(call: Value) -> Option<Self> {
+        Self::named(&call.callee().map(Function::name)?)
+    }
+
+    /// What a direct call calls, unless this module defines it.
+    pub fn imported_by(call: Value) -> Option<Self> {
+        Self::named(&call.callee().filter(|callee| !callee.is_defined())?.name())
+    }
+}
+
+/// The last part of a symbol in the namespace into which rustc mangles its allocator's entry points.
+fn rust_shim(symbol: &str) -> Option<&str> {
+    let rest = symbol.strip_prefix("_R").filter(|rest| rest.contains("7___rustc"))?;
+    rest.rsplit_once("___rust_").or(rest.rsplit_once("___rdl_")).map(|(_, name)| name)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Known;
+
+    #[test]
+    fn symbols_match_exactly_unless_they_are_prefixes() {
+        for (symbol, known) in [
+            ("memcpy", Some(Known::Copy)),
+            ("memcpy_s", None),
+            ("llvm.memcpy.p0.p0.i64", Some(Known::Copy)),
+            ("llvm.memcpy.element.unordered.atomic.p0.p0.i64", None),
+            ("_ZdlPvm", Some(Known::Free)),
+            ("_RNvCs1a_7___rustc19___rust_alloc_zeroed", Some(Known::AllocateZeroed)),
+            ("_RNvCs1a_7___rustc11___rdl_alloc", Some(Known::Allocate)),
+            ("_RNvCs1a_4mine12___rust_alloc", None),
+            ("alloc", None),
+        ] {
+            assert_eq!(Known::named(symbol), known, "{symbol}");
+        }
+    }
+}
