@@ -60,7 +60,7 @@ impl Access {
         self.length.as_int().and_then(|bytes| u64::try_from(bytes).ok())
     }
 
-    /// Whether it has a constant length that a window can be made for.
+    /// Whether it has a constant length that a buffer can serve.
     pub fn is_narrow(&self) -> bool {
         self.bytes().is_some_and(|bytes| (1..=farside_abi::MAX_WIDTH as u64).contains(&bytes))
     }

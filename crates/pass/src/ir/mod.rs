@@ -1,7 +1,7 @@
 //! Thin, copyable handles over LLVM's C API, so that analyses and rewrites hold no `unsafe`.
 //!
 //! A handle is a pointer into a module. It stays valid until the module is disposed of, an LLVM pass runs over it, or
-//! the thing that it names is erased; whoever calls [`Unit::from_raw`] vouches that no handle is used later than that.
+//! the thing that it names is erased; whoever calls [`Unit::from_raw`] promises that no handle is used later than that.
 
 /// Calls the C API with handles that are valid by the contract of [`Unit::from_raw`].
 macro_rules! ffi {

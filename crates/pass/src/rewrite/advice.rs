@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 
 /// What the plan asks for one access.
 #[derive(Clone, Copy, Debug)]
-pub struct Wish {
+pub struct PlannedAccess {
     pub ordinal: Ordinal,
     pub pattern: Pattern,
     /// Equal for accesses that were seen in the same object.
@@ -19,7 +19,7 @@ pub struct Wish {
 
 /// The plan for one function.
 pub struct Advice {
-    wishes: HashMap<(Value, usize), Wish>,
+    planned: HashMap<(Value, usize), PlannedAccess>,
     local: HashSet<Value>,
     calls: HashMap<Value, CallPlan>,
     loops: HashMap<Block, (Ordinal, LoopPlan)>,
@@ -28,7 +28,7 @@ pub struct Advice {
 impl Advice {
     /// Ordinals that name nothing suitable are ignored.
     pub fn new(plan: &FunctionPlan, numbering: &Numbering, loops: &Loops) -> Self {
-        let mut wishes = HashMap::new();
+        let mut by_operand = HashMap::new();
         for (&ordinal, planned) in &plan.accesses {
             let accesses = numbering.instruction(ordinal).map(Access::of).unwrap_or_default();
             for access in accesses.into_iter().filter(Access::may_be_far) {
@@ -38,8 +38,8 @@ impl Advice {
                     (Some(planned.pattern), planned.group.into())
                 };
                 let Some(pattern) = pattern else { continue };
-                let wish = Wish { ordinal, pattern, object, count: planned.count, density: planned.density };
-                wishes.insert((access.instruction, access.operand), wish);
+                let found = PlannedAccess { ordinal, pattern, object, count: planned.count, density: planned.density };
+                by_operand.insert((access.instruction, access.operand), found);
             }
         }
         let calls =
@@ -49,12 +49,12 @@ impl Advice {
             (found.header, (ordinal, plan.loops.get(&ordinal).cloned().unwrap_or_default()))
         });
         let local = plan.local_accesses.iter().filter_map(|&ordinal| numbering.instruction(ordinal)).collect();
-        Self { wishes, local, calls: calls.collect(), loops: loops.collect() }
+        Self { planned: by_operand, local, calls: calls.collect(), loops: loops.collect() }
     }
 
     /// What is asked for an access, if it was seen to touch far memory.
-    pub fn wish(&self, access: &Access) -> Option<Wish> {
-        self.wishes.get(&(access.instruction, access.operand)).copied()
+    pub fn planned(&self, access: &Access) -> Option<PlannedAccess> {
+        self.planned.get(&(access.instruction, access.operand)).copied()
     }
 
     /// Whether an access ran often, and never touched far memory.
@@ -63,16 +63,16 @@ impl Advice {
     }
 
     /// The accesses of these blocks for which the plan asks more than a guard, in order.
-    pub fn wishes_in(&self, blocks: &[Block]) -> Vec<(Access, Wish)> {
+    pub fn planned_in(&self, blocks: &[Block]) -> Vec<(Access, PlannedAccess)> {
         let accesses = blocks.iter().flat_map(|block| block.instructions()).flat_map(Access::of);
-        let wishes = accesses.filter_map(|access| Some((access, self.wish(&access)?)));
-        wishes.filter(|(_, wish)| wish.pattern != Pattern::Guard).collect()
+        let planned = accesses.filter_map(|access| Some((access, self.planned(&access)?)));
+        planned.filter(|(_, planned)| planned.pattern != Pattern::Guard).collect()
     }
 
-    /// Hands an access's wish to the instruction that replaces it.
+    /// Hands an access's plan to the instruction that replaces it.
     pub fn transfer(&mut self, from: &Access, to: Value) {
-        if let Some(wish) = self.wishes.remove(&(from.instruction, from.operand)) {
-            self.wishes.insert((to, Access::of(to)[0].operand), wish);
+        if let Some(planned) = self.planned.remove(&(from.instruction, from.operand)) {
+            self.planned.insert((to, Access::of(to)[0].operand), planned);
         }
     }
 

@@ -3,7 +3,7 @@
 //! When each address comes from the last load, there is nothing to run ahead to. Short chains are followed side by side,
 //! and a linked list is served by [`list_ranking`](super::list_ranking). Any other costs a round trip for each load.
 
-use super::advice::{Advice, Wish};
+use super::advice::{Advice, PlannedAccess};
 use super::list_ranking;
 use super::sections::is_random;
 use crate::analysis::{access::Access, loops::Loop, loops::Loops, numbering::location};
@@ -16,22 +16,22 @@ const FEWEST_TRIPS: u64 = 4096;
 
 /// A remark for each such load of a function.
 pub fn remarks(function: Function, loops: &Loops, advice: &Advice) -> Vec<Remark> {
-    let remark = |(access, wish): (Access, Wish)| {
+    let remark = |(access, planned): (Access, PlannedAccess)| {
         let around = loops.innermost(access.instruction.block()?)?;
         let runs = advice.runs(around);
-        let is_chain = is_random(wish.pattern)
+        let is_chain = is_random(planned.pattern)
             && runs.trip_count() >= FEWEST_TRIPS
-            && 2 * wish.count > runs.iterations
+            && 2 * planned.count > runs.iterations
             && feeds_itself(&access, around)
             && list_ranking::offset(loops, advice, &access).is_none();
         is_chain.then(|| Remark {
             function: FunctionId::new(&function.name()),
             nest: advice.loop_ordinal(around),
             location: location(access.instruction),
-            outcome: Outcome::LeftAlone { accesses: vec![wish.ordinal], obstacle: Obstacle::Chain },
+            outcome: Outcome::LeftAlone { accesses: vec![planned.ordinal], obstacle: Obstacle::Chain },
         })
     };
-    advice.wishes_in(loops.cfg.blocks()).into_iter().filter_map(remark).collect()
+    advice.planned_in(loops.cfg.blocks()).into_iter().filter_map(remark).collect()
 }
 
 fn feeds_itself(access: &Access, around: &Loop) -> bool {

@@ -18,7 +18,7 @@ use farside_abi::{Kind, MAX_WIDTH};
 use farside_plan::Obstacle;
 use std::collections::HashMap;
 
-/// One window of the frame, and the accesses that go through it.
+/// One slot of the frame, and the accesses that go through it.
 pub struct Check {
     pub section: usize,
     /// The accesses in program order, each with its distance from the first byte that is checked.
@@ -28,9 +28,9 @@ pub struct Check {
     pub stores: bool,
     /// See [`Member::offset`].
     pub offset: u32,
-    /// If not, the real loop skips it, and the window is there for a runahead slice.
+    /// Whether the real loop makes this check. If not, the slot is there only for a runahead slice.
     pub active: bool,
-    /// The earlier slice whose forecasts it is for, if it is.
+    /// If the slot serves a forecast: the slice of the earlier loop that makes it.
     pub forecaster: Option<usize>,
     /// In a partition: see [`partitions::key`].
     pub key: Option<Value>,
@@ -40,13 +40,13 @@ pub struct Check {
 pub struct Layout {
     pub sections: Vec<Section>,
     pub checks: Vec<Check>,
-    /// The frees and zeroing allocations that are guarded, each with the check whose window it uses.
+    /// The frees and zeroing allocations that are guarded, each with the check whose slot it uses.
     pub allocator_guards: Vec<(Value, Effect, usize)>,
     /// The nest calls the allocator, which may give it a block that another thread has written since the last acquire.
     pub allocates: bool,
     /// For each access that has a check: which, and its distance from the first byte that is checked.
     places: HashMap<(Value, usize), (usize, u32)>,
-    /// Loads that only slices make, each with the one whose window it uses.
+    /// Loads that only slices make, each with the one whose slot it uses.
     copies: HashMap<Value, Value>,
 }
 
@@ -125,7 +125,7 @@ impl Layout {
         self.places.get(&key(&self.original(access))).copied()
     }
 
-    /// The same, for a slice: an access that has no check gets a window all the same.
+    /// The check and distance of an access that a slice makes. One that the real loop does not check gets a slot of its own.
     pub fn place_for_runahead(&mut self, access: &Access) -> (usize, u32) {
         self.place(access).unwrap_or_else(|| {
             let access = self.original(access);
@@ -134,7 +134,7 @@ impl Layout {
         })
     }
 
-    /// Lets a slice's copy of a load use the window of its original.
+    /// Lets a slice's copy of a load use the slot of its original.
     pub fn add_copy(&mut self, copy: Value, original: Value) {
         self.copies.insert(copy, original);
     }
@@ -311,7 +311,7 @@ impl Layout {
         });
     }
 
-    /// Gives a window to each pointer that is handed to a call, for the slice's sake.
+    /// Gives a slot to each pointer that is handed to a call, for the slice's sake.
     fn add_arguments(&mut self) {
         let sections = self.sections.iter().enumerate().filter(|(_, section)| section.holds_arguments);
         let members = sections.flat_map(|(index, section)| section.members.iter().map(move |one| (index, one.access)));
@@ -320,7 +320,7 @@ impl Layout {
         }
     }
 
-    /// Gives each trail its window.
+    /// Gives each ranked list its slot.
     fn add_ranked_lists(&mut self) {
         for section in (0..self.sections.len()).filter(|&section| self.sections[section].kind == Kind::ListRanking) {
             let (parts, stores, offset, active, forecaster, key) = Default::default();

@@ -22,9 +22,9 @@ const CHUNK: usize = 6;
 const DYNAMIC: i64 = 35;
 const MODIFIERS: i64 = 3 << 29;
 
-/// Chunks grow until they have about this many iterations of their busiest loop,
+/// Chunks grow until they have about this many iterations of their busiest loop.
 const ENOUGH_ITERATIONS: u64 = 1 << 20;
-/// as long as each thread still gets so many.
+/// Chunks stop growing sooner if a thread would get fewer than this many, so that the load stays balanced.
 const CHUNKS_PER_THREAD: u64 = 32;
 
 /// The call that begins the dynamic loop that a nest is, or is the body of, and by how much its chunks should grow.

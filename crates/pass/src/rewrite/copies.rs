@@ -14,7 +14,9 @@ pub fn lower(function: Function, advice: &mut Advice) {
     for call in function.instructions() {
         let accesses = Access::of(call);
         let wants_buffer = |access| {
-            advice.wish(access).is_some_and(|wish| !matches!(wish.pattern, Pattern::Guard | Pattern::Tile { .. }))
+            advice
+                .planned(access)
+                .is_some_and(|planned| !matches!(planned.pattern, Pattern::Guard | Pattern::Tile { .. }))
         };
         if !is_plain_intrinsic(call) || !accesses.iter().any(wants_buffer) {
             continue;

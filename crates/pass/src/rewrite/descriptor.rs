@@ -19,7 +19,7 @@ pub fn emit(unit: Unit, layout: &Layout, runahead_count: usize, switching: Switc
     unit.add_variable("farside.nest", nest).aligned(8)
 }
 
-/// The same for a loop that has no planned version. Its one section only says where it is.
+/// Emits the descriptor of a loop that has no planned version. Its one section only says where it is.
 pub fn emit_unplanned(unit: Unit, place: &str) -> Value {
     let sections =
         unit.add_constant("farside.sections", section(unit, &Section::new(Kind::Guard, Vec::new()), place)).aligned(8);

@@ -27,7 +27,7 @@ pub fn shift(builder: &Builder, pointer: Value, bytes: i64) -> Value {
 /// The constants with which one check calls its fast paths.
 pub struct Shape {
     kind: Kind,
-    is_indexed: bool,
+    is_hashed: bool,
     stores: Value,
     width: Value,
     /// Gathers: the bytes of a line, and how far into one a traced access starts.
@@ -47,7 +47,7 @@ impl Shape {
         let twos = stride.trailing_zeros();
         Self {
             kind: section.kind,
-            is_indexed: section.aligned,
+            is_hashed: section.aligned,
             stores: unit.int(1).constant(check.stores.into()),
             width: unit.i64(check.width.into()),
             line: unit.i64(section.line_bytes.into()),
@@ -58,12 +58,12 @@ impl Shape {
     }
 
     /// The pointer that the real loop's buffered access must use instead of `address`.
-    pub fn redirect(&self, builder: &Builder, window: Value, address: Value) -> Value {
+    pub fn redirect(&self, builder: &Builder, slot: Value, address: Value) -> Value {
         let (name, constants) = match self.kind {
             Kind::Stream => ("farside.stream", Vec::new()),
             Kind::Fields => ("farside.field", [&self.row[..], &[self.stores]].concat()),
             Kind::Combining => ("farside.append", vec![self.width]),
-            Kind::Gather if self.is_indexed => ("farside.hashed", vec![self.width, self.line, self.stores]),
+            Kind::Gather if self.is_hashed => ("farside.hashed", vec![self.width, self.line, self.stores]),
             Kind::Gather => ("farside.gather", vec![self.offset]),
             Kind::Scatter => ("farside.scatter", vec![self.width]),
             Kind::Partition => (
@@ -74,37 +74,44 @@ impl Shape {
                 unreachable!("only buffered accesses change their addresses")
             }
         };
-        call(builder, name, &[&[window, address][..], &constants].concat())
+        call(builder, name, &[&[slot, address][..], &constants].concat())
     }
 
-    /// The pointer from which a runahead slice may load instead of `address`, or null. Only a traced gather has a `latest` entry.
-    pub fn peek(&self, builder: &Builder, window: Value, address: Value, order: Value, latest: Option<Value>) -> Value {
+    /// The pointer from which a runahead slice may load instead of `address`, or null. Only an in-order gather has a `latest` entry.
+    pub fn load_ahead(
+        &self,
+        builder: &Builder,
+        slot: Value,
+        address: Value,
+        order: Value,
+        latest: Option<Value>,
+    ) -> Value {
         let (name, rest) = match self.kind {
             Kind::Fields => ("farside.load_field_ahead", self.row.to_vec()),
-            Kind::Gather if self.is_indexed => ("farside.load_hashed_ahead", vec![self.width, self.line]),
+            Kind::Gather if self.is_hashed => ("farside.load_hashed_ahead", vec![self.width, self.line]),
             Kind::Gather => ("farside.load_gathered_ahead", std::iter::once(self.offset).chain(latest).collect()),
             _ => ("farside.load_ahead", Vec::new()),
         };
-        call(builder, name, &[&[window, address, order][..], &rest].concat())
+        call(builder, name, &[&[slot, address, order][..], &rest].concat())
     }
 
     /// Asks for an access whose value a slice does not need.
-    pub fn want(&self, builder: &Builder, window: Value, address: Value, order: Value) {
-        if self.is_indexed {
-            call(builder, "farside.want_hashed", &[window, address, order, self.width, self.line]);
+    pub fn want(&self, builder: &Builder, slot: Value, address: Value, order: Value) {
+        if self.is_hashed {
+            call(builder, "farside.want_hashed", &[slot, address, order, self.width, self.line]);
         } else if self.kind == Kind::Gather {
-            call(builder, "farside.want_gather", &[window, address, order, self.offset]);
+            call(builder, "farside.want_gather", &[slot, address, order, self.offset]);
         } else {
-            call(builder, "farside.want", &[window, address, order]);
+            call(builder, "farside.want", &[slot, address, order]);
         }
     }
 
-    /// The same for all of a list of an indexed gather. The result says whether it is there.
-    pub fn want_list(&self, builder: &Builder, window: Value, address: Value, order: Value, bytes: Value) -> Value {
+    /// Asks for a whole list, of a hashed gather or the shared cache. The result says whether it has arrived.
+    pub fn want_list(&self, builder: &Builder, slot: Value, address: Value, order: Value, bytes: Value) -> Value {
         if self.kind == Kind::Shared {
-            return call(builder, "farside.want_sectors", &[window, address, order, bytes]);
+            return call(builder, "farside.want_sectors", &[slot, address, order, bytes]);
         }
-        call(builder, "farside.want_list", &[window, address, order, bytes, self.line])
+        call(builder, "farside.want_list", &[slot, address, order, bytes, self.line])
     }
 }
 

@@ -53,7 +53,7 @@ pub fn recognise(
         }
         for other in Access::of(between).into_iter().filter(|other| other.may_be_far() && !accesses.contains(other)) {
             let base = split_offset(unit, other.address()).0;
-            local.push((!nest.defines(base) && advice.wish(&other).is_none()).then_some(base)?);
+            local.push((!nest.defines(base) && advice.planned(&other).is_none()).then_some(base)?);
         }
     }
     Some(local)

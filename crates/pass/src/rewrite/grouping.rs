@@ -20,21 +20,21 @@ const QUIET_RUN: u64 = 64;
 /// The sections of a nest, in the order of their first accesses.
 pub fn form(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Vec<Section> {
     let unit = nest.header.function().unit();
-    let members = advice.wishes_in(&nest.blocks).into_iter().map(|(access, wish)| Member {
+    let members = advice.planned_in(&nest.blocks).into_iter().map(|(access, planned)| Member {
         access,
-        wish,
+        planned,
         form: Linear::of(unit, access.address()),
         offset: 0,
     });
     let same_purpose = |left: &Member, right: &Member| {
-        left.wish.object == right.wish.object
-            && discriminant(&left.wish.pattern) == discriminant(&right.wish.pattern)
-            && is_random(left.wish.pattern) == is_random(right.wish.pattern)
+        left.planned.object == right.planned.object
+            && discriminant(&left.planned.pattern) == discriminant(&right.planned.pattern)
+            && is_random(left.planned.pattern) == is_random(right.planned.pattern)
     };
     let mut groups = partition(members.collect(), same_purpose);
     groups.iter_mut().for_each(|group| list_ranking::prefer_gather(loops, advice, group));
     let mut sections: Vec<_> = groups.into_iter().flat_map(|group| serve(unit, loops, nest, advice, group)).collect();
-    let objects: Vec<_> = sections.iter().map(|section| section.members[0].wish.object).collect();
+    let objects: Vec<_> = sections.iter().map(|section| section.members[0].planned.object).collect();
     for (section, object) in sections.iter_mut().zip(&objects) {
         let is_alone = objects.iter().filter(|&other| other == object).count() == 1;
         if let Some(local) = fills::recognise(loops, nest, advice, section, defines).filter(|_| is_alone) {
@@ -44,8 +44,8 @@ pub fn form(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Ve
     }
     if let Some((count, obstacle)) = most_frequent_barrier(loops, nest, advice, defines) {
         for section in &mut sections {
-            let accesses = section.hottest().map_or(0, |member| member.wish.count);
-            // For random accesses even a short window is far better than faults.
+            let accesses = section.hottest().map_or(0, |member| member.planned.count);
+            // For random accesses even a short batch is far better than faults.
             if section.is_buffered() && !section.wants_runahead() && accesses / QUIET_RUN < count {
                 section.demote(obstacle.clone());
             }
@@ -87,7 +87,7 @@ fn partition(members: Vec<Member>, together: impl Fn(&Member, &Member) -> bool) 
 
 /// The sections for accesses of one pattern to one object.
 fn serve(unit: Unit, loops: &Loops, nest: &Loop, advice: &Advice, group: Vec<Member>) -> Vec<Section> {
-    let pattern = group[0].wish.pattern;
+    let pattern = group[0].planned.pattern;
     let records = |members| partition(members, Member::shares_record).into_iter();
     let tiles = |members: Vec<Member>, obstacle: Option<Obstacle>| -> Vec<Section> {
         let wanders = matches!(pattern, Pattern::Tile { range_share, .. } if range_share > 0.0) || is_random(pattern);
@@ -141,7 +141,7 @@ fn serve(unit: Unit, loops: &Loops, nest: &Loop, advice: &Advice, group: Vec<Mem
 /// Why an access cannot go through the buffers that its pattern asks for, in a group that `only_reads` or not.
 fn unfitness(loops: &Loops, nest: &Loop, member: &Member, only_reads: bool) -> Option<Obstacle> {
     let access = &member.access;
-    let what = match member.wish.pattern {
+    let what = match member.planned.pattern {
         Pattern::Gather { .. } if gather::is_range(access) || only_reads && access.is_atomic_load() => return None,
         _ if access.instruction.is_call() => "a copy or comparison that is long, or of varying length",
         // The log keeps each element naturally aligned, and stores it whole.

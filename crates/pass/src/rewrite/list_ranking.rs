@@ -18,30 +18,30 @@ const WIDEST_TILE_SHARE: f32 = 0.005;
 /// Has a group of accesses gathered, if it was planned as a wide tile and only reads a long list. Most of such a list's
 /// nodes are in the order of their allocation, but each of the others would be a fault.
 pub fn prefer_gather(loops: &Loops, advice: &Advice, group: &mut [Member]) {
-    let is_wide = |member: &Member| matches!(member.wish.pattern, Pattern::Tile { range_share, .. } if range_share > WIDEST_TILE_SHARE);
+    let is_wide = |member: &Member| matches!(member.planned.pattern, Pattern::Tile { range_share, .. } if range_share > WIDEST_TILE_SHARE);
     if group.iter().any(|member| is_wide(member) && offset(loops, advice, &member.access).is_some())
         && group.iter().all(|member| !member.access.writes())
     {
-        group.iter_mut().for_each(|member| member.wish.pattern = Pattern::Gather { writes: false, line_bytes: 1 });
+        group.iter_mut().for_each(|member| member.planned.pattern = Pattern::Gather { writes: false, line_bytes: 1 });
     }
 }
 
 /// A section for each link that one of `sections` fetches in rounds.
 pub fn sections(loops: &Loops, advice: &Advice, sections: &[Section]) -> Vec<Section> {
     let fetched = sections.iter().filter(|section| matches!(section.kind, Kind::Gather | Kind::Shared));
-    let trail = |Member { access, .. }: &Member| {
+    let ranked_list = |Member { access, .. }: &Member| {
         let (link, stride) = (Some(access.instruction), offset(loops, advice, access)?);
         Some(Section { link, stride, ..Section::new(Kind::ListRanking, Vec::new()) })
     };
-    fetched.flat_map(|section| &section.members).filter_map(trail).collect()
+    fetched.flat_map(|section| &section.members).filter_map(ranked_list).collect()
 }
 
 /// Whether any of these blocks walks a long list whose nodes lie at random.
 pub fn is_needed(loops: &Loops, advice: &Advice, blocks: &[Block]) -> bool {
     advice
-        .wishes_in(blocks)
+        .planned_in(blocks)
         .iter()
-        .any(|(access, wish)| is_random(wish.pattern) && offset(loops, advice, access).is_some())
+        .any(|(access, planned)| is_random(planned.pattern) && offset(loops, advice, access).is_some())
 }
 
 /// If an access takes a long loop from one node to the next, where in the node it is.

@@ -86,7 +86,7 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, twins: &Twins, defi
     }
     let (mut remarks, chains) = (Vec::new(), chains::remarks(function, &loops, &advice));
     let (ranges, single): (Vec<_>, Vec<_>) =
-        advice.wishes_in(&outside).into_iter().partition(|(access, _)| access.bytes().is_none());
+        advice.planned_in(&outside).into_iter().partition(|(access, _)| access.bytes().is_none());
     remarks.extend(remarks::outside_loops(function, &single));
     for (range, _) in &ranges {
         let builder = Builder::before(range.instruction);
@@ -140,7 +140,7 @@ fn left_alone(nest: &Loop, advice: &Advice, obstacle: Obstacle) -> Outcome {
         shared::mark(&nest.blocks, advice);
     }
     Outcome::LeftAlone {
-        accesses: advice.wishes_in(&nest.blocks).iter().map(|(_, wish)| wish.ordinal).collect(),
+        accesses: advice.planned_in(&nest.blocks).iter().map(|(_, planned)| planned.ordinal).collect(),
         obstacle,
     }
 }

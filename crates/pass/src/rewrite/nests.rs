@@ -13,7 +13,7 @@ use farside_plan::{Obstacle, Pattern};
 const BRIEF_RUN: u64 = 64;
 /// With fewer than this, faults are cheaper than frames.
 const SHORT_RUN: u64 = 4;
-/// The same for a nest that would only hint which lines it uses. So short a run nearly always stays in lines that its
+/// A nest that would only hint which lines it uses needs this many iterations. A shorter run nearly always stays in lines that its
 /// caller has brought in, and its own tiles would retire them from under that caller.
 const SHORT_HINTING_RUN: u64 = 128;
 
@@ -22,7 +22,7 @@ pub fn choose(loops: &Loops, advice: &Advice) -> Vec<Block> {
     let mut chosen = Vec::new();
     let mut pending: Vec<_> = loops.outermost().collect();
     while let Some(found) = pending.pop() {
-        if advice.wishes_in(&found.blocks).is_empty() {
+        if advice.planned_in(&found.blocks).is_empty() {
             continue;
         }
         let children = found.children.iter().map(|&child| loops.get(child));
@@ -45,9 +45,9 @@ pub fn obstacle(loops: &Loops, nest: &Loop, advice: &Advice) -> Option<Obstacle>
     if let Some(what) = unsupported(nest) {
         return Some(Obstacle::Unsupported { what: what.into() });
     }
-    let wishes = advice.wishes_in(&nest.blocks);
-    let moves_ranges = wishes.iter().any(|(access, _)| access.bytes().is_none());
-    let only_hints = wishes.iter().all(|(_, wish)| matches!(wish.pattern, Pattern::Tile { random: false, .. }));
+    let planned = advice.planned_in(&nest.blocks);
+    let moves_ranges = planned.iter().any(|(access, _)| access.bytes().is_none());
+    let only_hints = planned.iter().all(|(_, planned)| matches!(planned.pattern, Pattern::Tile { random: false, .. }));
     let least = if only_hints { SHORT_HINTING_RUN } else { SHORT_RUN };
     let is_short = advice.runs(nest).entries > 0 && advice.work_per_entry(loops, nest) < least;
     (is_short && !moves_ranges).then_some(Obstacle::ShortLoop)

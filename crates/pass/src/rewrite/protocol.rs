@@ -102,14 +102,14 @@ impl Frame {
     fn announce(&self, index: usize, check: &Check, only_if: Option<Value>) -> Value {
         let (access, distance) = check.parts[0];
         let builder = Builder::before(access.instruction);
-        let (window, start) = (self.slot(&builder, index), shift(&builder, access.address(), -i64::from(distance)));
+        let (slot, start) = (self.slot(&builder, index), shift(&builder, access.address(), -i64::from(distance)));
         let width = builder.unit().i64(check.width.into());
         match only_if {
             _ if check.width == 0 => {
-                call(&builder, "farside.mapped_range", &[window, start, builder.to_i64(access.length)])
+                call(&builder, "farside.mapped_range", &[slot, start, builder.to_i64(access.length)])
             }
-            Some(condition) => call(&builder, "farside.mapped_if", &[window, start, width, condition]),
-            None => call(&builder, "farside.mapped", &[window, start, width]),
+            Some(condition) => call(&builder, "farside.mapped_if", &[slot, start, width, condition]),
+            None => call(&builder, "farside.mapped", &[slot, start, width]),
         }
     }
 

@@ -1,6 +1,6 @@
 //! Puts what the rewrites did in the terms of `farside explain`.
 
-use super::advice::{Advice, Wish};
+use super::advice::{Advice, PlannedAccess};
 use super::sections::{Member, Section};
 use crate::analysis::{access::Access, loops::Loop, numbering::location};
 use crate::ir::Function;
@@ -11,18 +11,18 @@ use farside_plan::{FunctionId, Location, Obstacle, Outcome, Remark, SectionKind,
 /// hottest access says more.
 pub fn place(nest: &Loop, advice: &Advice) -> Location {
     let branches = nest.latches.iter().chain(&nest.preheader).map(|block| block.terminator());
-    let mut wishes = advice.wishes_in(&nest.blocks);
-    wishes.sort_by_key(|(_, wish)| std::cmp::Reverse(wish.count));
+    let mut planned = advice.planned_in(&nest.blocks);
+    planned.sort_by_key(|(_, planned)| std::cmp::Reverse(planned.count));
     let candidates: Vec<_> =
-        branches.chain(wishes.iter().map(|(access, _)| access.instruction)).map(location).collect();
+        branches.chain(planned.iter().map(|(access, _)| access.instruction)).map(location).collect();
     let users = candidates.iter().find(|candidate| candidate.users_lines().next().is_some());
     users.or(candidates.iter().find(|candidate| !candidate.0.is_empty())).cloned().unwrap_or_default()
 }
 
 /// The remark for a function's planned accesses that no nest holds, if there are any.
-pub fn outside_loops(function: Function, wishes: &[(Access, Wish)]) -> Option<Remark> {
-    let (hottest, _) = wishes.iter().max_by_key(|(_, wish)| wish.count)?;
-    let accesses = wishes.iter().map(|(_, wish)| wish.ordinal).collect();
+pub fn outside_loops(function: Function, planned: &[(Access, PlannedAccess)]) -> Option<Remark> {
+    let (hottest, _) = planned.iter().max_by_key(|(_, planned)| planned.count)?;
+    let accesses = planned.iter().map(|(_, planned)| planned.ordinal).collect();
     Some(Remark {
         function: FunctionId::new(&function.name()),
         nest: None,
@@ -44,9 +44,9 @@ pub fn section(section: &Section) -> Option<SectionRemark> {
         Kind::Shared if section.holds_arguments => return None,
         Kind::Shared => SectionKind::Shared,
     };
-    let accesses = section.members.iter().map(|member| member.wish.ordinal).collect();
+    let accesses = section.members.iter().map(|member| member.planned.ordinal).collect();
     let is_unpredicted = |member: &&Member| member.access.reads() && section.unpredicted.contains(&member.access);
-    let unpredicted = section.members.iter().filter(is_unpredicted).map(|member| member.wish.ordinal).collect();
+    let unpredicted = section.members.iter().filter(is_unpredicted).map(|member| member.planned.ordinal).collect();
     Some(SectionRemark {
         kind,
         accesses,

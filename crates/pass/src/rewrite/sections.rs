@@ -1,6 +1,6 @@
 //! A section as the pass sees it: planned accesses that share buffers and a policy.
 
-use super::advice::Wish;
+use super::advice::PlannedAccess;
 use crate::analysis::{access::Access, address::Linear, induction, loops::Loop};
 use crate::ir::Value;
 use farside_abi::Kind;
@@ -13,7 +13,7 @@ const MANY_CURSORS: u32 = 24;
 #[derive(Clone)]
 pub struct Member {
     pub access: Access,
-    pub wish: Wish,
+    pub planned: PlannedAccess,
     pub form: Linear,
     /// Fields and read-only gathers: its distance from the record's first selected byte.
     pub offset: u32,
@@ -46,7 +46,7 @@ impl Member {
             && own.iter().all(|&(value, _)| !value.is_load() && !value.ty().is_pointer() && varies(value))
     }
 
-    /// The same as [`Member::shares_record`], but for an index that chooses among an element's fields, as in `edges[i].ends[side]`.
+    /// Whether both are in one element of an array, although an index chooses among its fields, as in `edges[i].ends[side]`.
     pub fn shares_element(&self, other: &Member, nest: &Loop) -> bool {
         let element = |member: &Member| {
             let mut element = member.clone();
@@ -76,7 +76,7 @@ pub struct Section {
     pub fill: Option<Vec<Value>>,
     /// Its members are not accesses: see [`shared::arguments`](super::shared::arguments).
     pub holds_arguments: bool,
-    /// In a [trail](super::list_ranking), which has no members: the load that it foretells.
+    /// For a [ranked list](super::list_ranking), which has no members: the load of the link whose value it predicts.
     pub link: Option<Value>,
     pub runahead: Option<u32>,
     pub obstacle: Option<Obstacle>,
@@ -87,9 +87,9 @@ pub struct Section {
 impl Section {
     /// A section with no parameters.
     pub fn new(kind: Kind, members: Vec<Member>) -> Self {
-        let is_random = |member: &&Member| is_random(member.wish.pattern);
+        let is_random = |member: &&Member| is_random(member.planned.pattern);
         let density =
-            members.iter().filter(is_random).map(|member| member.wish.density).fold(0.0, |sum, one| sum + one);
+            members.iter().filter(is_random).map(|member| member.planned.density).fold(0.0, |sum, one| sum + one);
         let (columns, runahead, obstacle) = (Vec::new(), None, None);
         Self {
             kind,
@@ -111,7 +111,7 @@ impl Section {
 
     /// A section that runs in place.
     pub fn tile(members: Vec<Member>, obstacle: Option<Obstacle>) -> Self {
-        let share = |member: &Member| match member.wish.pattern {
+        let share = |member: &Member| match member.planned.pattern {
             Pattern::Tile { range_share, .. } => range_share,
             _ => 0.0,
         };
@@ -141,18 +141,18 @@ impl Section {
 
     /// Whether its addresses jump about, so that a slice should predict them.
     pub fn wants_runahead(&self) -> bool {
-        self.members.iter().any(|member| is_random(member.wish.pattern))
+        self.members.iter().any(|member| is_random(member.planned.pattern))
     }
 
     /// Whether it appends to so many cursors that they do not fit the processor's first cache.
     pub fn has_many_cursors(&self) -> bool {
-        let are_many = |member: &Member| matches!(member.wish.pattern, Pattern::Combining { count: MANY_CURSORS.. });
+        let are_many = |member: &Member| matches!(member.planned.pattern, Pattern::Combining { count: MANY_CURSORS.. });
         self.kind == Kind::Combining && self.fill.is_none() && self.members.iter().any(are_many)
     }
 
     /// The member that ran most often.
     pub fn hottest(&self) -> Option<&Member> {
-        self.members.iter().rev().max_by_key(|member| member.wish.count)
+        self.members.iter().rev().max_by_key(|member| member.planned.count)
     }
 }
 

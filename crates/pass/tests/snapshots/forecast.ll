@@ -92,7 +92,7 @@ look:
   store ptr %table, ptr %11, align 8
   %12 = getelementptr i8, ptr %1, i64 24
   store i64 %last, ptr %12, align 8
-  call void @farside.look_ahead(ptr %8, ptr @farside.route, ptr %1)
+  call void @farside.look_ahead(ptr %8, ptr @farside.slice, ptr %1)
   br label %head
 head:
   %13 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 false)
@@ -148,7 +148,7 @@ look48:
   store i64 %j, ptr %27, align 8
   %28 = getelementptr i8, ptr %0, i64 16
   store ptr %column, ptr %28, align 8
-  call void @farside.look_ahead(ptr %25, ptr @farside.route.5, ptr %0)
+  call void @farside.look_ahead(ptr %25, ptr @farside.slice.5, ptr %0)
   br label %read
 read:
   %29 = call i1 @farside.poll(ptr %frame, ptr %countdown, ptr @farside.nest, i1 false)

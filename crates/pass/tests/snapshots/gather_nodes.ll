@@ -58,7 +58,7 @@ look:
   store i64 %i, ptr %7, align 8
   %8 = getelementptr i8, ptr %0, i64 16
   store i64 %n, ptr %8, align 8
-  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %0)
+  call void @farside.look_ahead(ptr %5, ptr @farside.slice, ptr %0)
   br label %loop
 loop:
   %at = getelementptr ptr, ptr %b, i64 %i

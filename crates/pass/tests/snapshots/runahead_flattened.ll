@@ -85,7 +85,7 @@ look:
   store ptr %heads, ptr %14, align 8
   %15 = getelementptr i8, ptr %0, i64 40
   store i64 %n, ptr %15, align 8
-  call void @farside.look_ahead(ptr %9, ptr @farside.route, ptr %0)
+  call void @farside.look_ahead(ptr %9, ptr @farside.slice, ptr %0)
   br label %advance
 advance:
   %key.at = getelementptr i64, ptr %keys, i64 %i

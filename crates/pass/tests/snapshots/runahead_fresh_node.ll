@@ -61,7 +61,7 @@ look:
   store ptr %buckets, ptr %7, align 8
   %8 = getelementptr i8, ptr %0, i64 16
   store i64 %n, ptr %8, align 8
-  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %0)
+  call void @farside.look_ahead(ptr %5, ptr @farside.slice, ptr %0)
   br label %before12
 before12:
   %node = call ptr @malloc(i64 32)

@@ -71,7 +71,7 @@ look:
   store ptr %base, ptr %9, align 8
   %10 = getelementptr i8, ptr %0, i64 24
   store i64 %n, ptr %10, align 8
-  call void @farside.look_ahead(ptr %6, ptr @farside.route, ptr %0)
+  call void @farside.look_ahead(ptr %6, ptr @farside.slice, ptr %0)
   br label %loop
 loop:
   %at = getelementptr i32, ptr %b, i64 %i

@@ -72,7 +72,7 @@ look:
   store ptr %values, ptr %9, align 8
   %10 = getelementptr i8, ptr %1, i64 24
   store i64 %n, ptr %10, align 8
-  call void @farside.look_ahead(ptr %6, ptr @farside.route, ptr %1)
+  call void @farside.look_ahead(ptr %6, ptr @farside.slice, ptr %1)
   br label %loop
 loop:
   %group = getelementptr [2 x i64], ptr %groups, i64 %i
@@ -99,7 +99,7 @@ look19:
   store ptr %values, ptr %20, align 8
   %21 = getelementptr i8, ptr %0, i64 24
   store i64 %count, ptr %21, align 8
-  call void @farside.look_ahead(ptr %17, ptr @farside.route.5, ptr %0)
+  call void @farside.look_ahead(ptr %17, ptr @farside.slice.5, ptr %0)
   br label %sum
 sum:
   call void @farside.count_iterations(ptr %countdown, i64 1)

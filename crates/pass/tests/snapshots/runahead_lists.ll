@@ -82,7 +82,7 @@ look:
   store i64 %i, ptr %7, align 8
   %8 = getelementptr i8, ptr %0, i64 16
   store i64 %n, ptr %8, align 8
-  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %0)
+  call void @farside.look_ahead(ptr %5, ptr @farside.slice, ptr %0)
   br label %row
 row:
   %at = getelementptr [4 x ptr], ptr %rows, i64 %i

@@ -79,7 +79,7 @@ look:
   store ptr %a, ptr %11, align 8
   %12 = getelementptr i8, ptr %1, i64 32
   store i64 %n, ptr %12, align 8
-  call void @farside.look_ahead(ptr %7, ptr @farside.route, ptr %1)
+  call void @farside.look_ahead(ptr %7, ptr @farside.slice, ptr %1)
   br label %loop
 loop:
   %first.at = getelementptr i64, ptr %offsets, i64 %i
@@ -111,7 +111,7 @@ look37:
   store ptr %a, ptr %25, align 8
   %26 = getelementptr i8, ptr %0, i64 24
   store i64 %last, ptr %26, align 8
-  call void @farside.look_ahead(ptr %22, ptr @farside.route.6, ptr %0)
+  call void @farside.look_ahead(ptr %22, ptr @farside.slice.6, ptr %0)
   br label %head
 head:
   call void @farside.count_iterations(ptr %countdown, i64 1)

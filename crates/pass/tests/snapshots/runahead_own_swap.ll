@@ -71,7 +71,7 @@ look:
   store ptr %paths, ptr %10, align 8
   %11 = getelementptr i8, ptr %0, i64 40
   store i64 %n, ptr %11, align 8
-  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %0)
+  call void @farside.look_ahead(ptr %5, ptr @farside.slice, ptr %0)
   br label %before16
 before16:
   %at = getelementptr i64, ptr %edges, i64 %i

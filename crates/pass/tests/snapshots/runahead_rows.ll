@@ -81,7 +81,7 @@ look:
   store i64 %e, ptr %11, align 8
   %12 = getelementptr i8, ptr %0, i64 16
   store ptr %a, ptr %12, align 8
-  call void @farside.look_ahead(ptr %9, ptr @farside.route, ptr %0)
+  call void @farside.look_ahead(ptr %9, ptr @farside.slice, ptr %0)
   br label %head
 head:
   call void @farside.count_iterations(ptr %countdown, i64 1)

@@ -84,7 +84,7 @@ look:
   store ptr %a, ptr %12, align 8
   %13 = getelementptr i8, ptr %1, i64 40
   store i64 %n, ptr %13, align 8
-  call void @farside.look_ahead(ptr %7, ptr @farside.route, ptr %1)
+  call void @farside.look_ahead(ptr %7, ptr @farside.slice, ptr %1)
   br label %loop
 loop:
   %first.at = getelementptr i64, ptr %offsets, i64 %i
@@ -119,7 +119,7 @@ look39:
   store ptr %a, ptr %26, align 8
   %27 = getelementptr i8, ptr %0, i64 24
   store i64 %last, ptr %27, align 8
-  call void @farside.look_ahead(ptr %23, ptr @farside.route.6, ptr %0)
+  call void @farside.look_ahead(ptr %23, ptr @farside.slice.6, ptr %0)
   br label %head
 head:
   call void @farside.count_iterations(ptr %countdown, i64 1)

@@ -96,7 +96,7 @@ look:
   store ptr %table, ptr %10, align 8
   %11 = getelementptr i8, ptr %1, i64 32
   store ptr %column, ptr %11, align 8
-  call void @farside.look_ahead(ptr %6, ptr @farside.route, ptr %1)
+  call void @farside.look_ahead(ptr %6, ptr @farside.slice, ptr %1)
   br label %batch
 batch:
   %last = add i64 %first, 32
@@ -173,7 +173,7 @@ look43:
   store i64 %k, ptr %44, align 8
   %45 = getelementptr i8, ptr %0, i64 16
   store ptr %column, ptr %45, align 8
-  call void @farside.look_ahead(ptr %42, ptr @farside.route.5, ptr %0)
+  call void @farside.look_ahead(ptr %42, ptr @farside.slice.5, ptr %0)
   br label %read
 read:
   call void @farside.count_iterations(ptr %countdown, i64 1)

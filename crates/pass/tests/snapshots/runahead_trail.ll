@@ -56,7 +56,7 @@ look:
   store ptr %node, ptr %0, align 8
   %7 = getelementptr i8, ptr %0, i64 8
   store ptr %table, ptr %7, align 8
-  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %0)
+  call void @farside.look_ahead(ptr %5, ptr @farside.slice, ptr %0)
   br label %loop
 loop:
   %8 = load ptr, ptr %frame, align 8

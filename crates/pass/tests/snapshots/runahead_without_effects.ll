@@ -87,7 +87,7 @@ look:
   store ptr %table, ptr %11, align 8
   %12 = getelementptr i8, ptr %0, i64 32
   store i64 %n, ptr %12, align 8
-  call void @farside.look_ahead(ptr %7, ptr @farside.route, ptr %0)
+  call void @farside.look_ahead(ptr %7, ptr @farside.slice, ptr %0)
   br label %loop
 loop:
   %is_ready = load volatile i1, ptr %device, align 1

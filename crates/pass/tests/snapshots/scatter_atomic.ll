@@ -58,7 +58,7 @@ look:
   store ptr %a, ptr %8, align 8
   %9 = getelementptr i8, ptr %0, i64 24
   store i64 %n, ptr %9, align 8
-  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %0)
+  call void @farside.look_ahead(ptr %5, ptr @farside.slice, ptr %0)
   br label %loop
 loop:
   %at = getelementptr i32, ptr %b, i64 %i

@@ -65,7 +65,7 @@ look:
   store ptr %table, ptr %8, align 8
   %9 = getelementptr i8, ptr %0, i64 24
   store i64 %n, ptr %9, align 8
-  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %0)
+  call void @farside.look_ahead(ptr %5, ptr @farside.slice, ptr %0)
   br label %before16
 before16:
   %key.at = getelementptr i64, ptr %keys, i64 %i

@@ -63,7 +63,7 @@ look:
   store ptr %names, ptr %8, align 8
   %9 = getelementptr i8, ptr %0, i64 24
   store i64 %n, ptr %9, align 8
-  call void @farside.look_ahead(ptr %5, ptr @farside.route, ptr %0)
+  call void @farside.look_ahead(ptr %5, ptr @farside.slice, ptr %0)
   br label %loop
 loop:
   %row.at = getelementptr i64, ptr %rows, i64 %i

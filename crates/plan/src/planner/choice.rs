@@ -11,9 +11,9 @@ use crate::{AccessKind, Obstacle, Pattern};
 
 /// Fields are selected if the nest uses at most this share of a record.
 const FIELDS_SHARE: f64 = 0.5;
-/// A member with less than this share of the busiest one's moves has no say.
+/// A member with less than this share of the busiest one's moves does not affect the choice of section.
 const SAY_SHARE: f64 = 1.0 / 4096.0;
-/// The same beside cursors, which can afford to drain for it.
+/// Beside appends that share is larger: a write-combining buffer can afford to drain for a rare access, as when a vector grows.
 const GROWTH_SHARE: f64 = 1.0 / 128.0;
 /// A gather with this share of a tile's moves takes that tile's loads along.
 const GATHER_SHARE: f64 = 1.0 / 8.0;
@@ -147,7 +147,7 @@ impl<'a> Choice<'a> {
         }
     }
 
-    /// A nest that reads a short stretch forwards and then backwards should fetch it only once.
+    /// A nest that reads a short range forwards and then backwards should fetch it only once.
     fn for_second_reading(&self) -> Option<Pattern> {
         let run = |wanted: bool| {
             self.deciders().find_map(|access| match access.shape {

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 const LEAST_SHARE: f64 = 1.0 / 4096.0;
 /// Entering a governed loop costs as much as a few dozen accesses.
 const LEAST_ACCESSES_PER_ENTRY: f64 = 128.0;
-/// A loop with so many accesses for each entry needs no help from the loop around it. One with so many in each iteration
+/// A loop with this many accesses for each entry needs no help from the loop around it. One with this many in each iteration
 /// only drives phases, and could not change its version in time.
 const PHASE_ACCESSES: f64 = 32768.0;
 /// A function with so many accesses in each call is not followed through a pointer.

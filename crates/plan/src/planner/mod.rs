@@ -34,7 +34,7 @@ use sites::{Sites, Tag};
 const SHORT_BATCH_TRIPS: u64 = 4096;
 /// The lender pairs for an object that is gathered in such batches.
 const NARROW_STRIPE: u32 = 1;
-/// The same for one whose gathers follow from each other: every round costs a send to each lender, however small it is.
+/// The lender pairs for a site whose gathers depend on each other. Every round costs a send to each lender, however small it is.
 const CHAIN_STRIPE: u32 = 2;
 
 /// Plans the program that `outlines` describe. Whatever in `profile` does not match them is ignored.

@@ -30,7 +30,7 @@ const MODEST_SHARE: f64 = 0.06;
 /// The tiles of this many threads take at most this share of their site.
 const MOST_THREADS: u32 = 4;
 const TILE_SITE_SHARE: f64 = 0.6;
-/// A sweep leads accesses that move so many times less often than it does.
+/// An access may count as following a sweep only if the sweep moves at least this many times as often.
 const LEADER_MOVES: f64 = 16.0;
 /// A fault costs about as much as this many moves of a sweep.
 const MOVES_PER_FAULT: f64 = 512.0;

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// An access that runs this many times less often than its nest's busiest is left to fault.
 const SELDOM: u64 = 4096;
-/// A callee's nest with so many iterations for each entry is a phase of its own, such as a rehash.
+/// A callee's nest with at least this many iterations for each entry is a phase of its own, such as a rehash.
 const LONG_ITERATIONS: u64 = 1024;
 /// The lender pairs for a site that is fetched by the sector. Each round makes a request of every slab.
 const STRIPE_WIDTH: u32 = 2;

@@ -16,7 +16,7 @@ use std::ops::Range;
 const GATHER_GAP_BYTES: i64 = 64;
 /// The largest node of a list or a tree that is fetched whole.
 const NODE_BYTES: i64 = 64;
-/// Each line has a fixed cost, about that of so many bytes. So a list is best covered by two or three of its own.
+/// Each line has a fixed cost, about that of fetching this many bytes. So a list is best covered by two or three of its own.
 const USUAL_LINE_BYTES: u64 = 64;
 const SEARCH_LINE_BYTES: u32 = 64;
 /// A shorter loop is a probe of a hash table, and a longer one no search.
@@ -27,7 +27,7 @@ pub fn for_loads(unit: Unit, loops: &Loops, advice: &Advice, records: Vec<Vec<Me
     let is_run =
         |record: &Vec<Member>| record.iter().any(|member| is_range(&member.access)) || is_scan(unit, loops, record);
     let (scans, others): (Vec<_>, Vec<_>) = records.into_iter().partition(is_run);
-    let count = |records: &[Vec<Member>]| records.iter().flatten().map(|member| member.wish.count).sum::<u64>();
+    let count = |records: &[Vec<Member>]| records.iter().flatten().map(|member| member.planned.count).sum::<u64>();
     // Lists that are mostly scanned are in the scans' lines anyway, for whoever else looks at them.
     if count(&scans) / 4 > count(&others) {
         return vec![aligned([scans, others].concat().concat())];
@@ -62,7 +62,7 @@ fn is_scan(unit: Unit, loops: &Loops, record: &[Member]) -> bool {
         loops.innermost(block).is_none_or(|around| induction::stride(unit, around, &record[0].form) == Some(0));
     let span =
         record.iter().map(Member::end).max().unwrap_or(0).abs_diff(record.iter().map(Member::start).min().unwrap_or(0));
-    let runs_on = |member: &Member| matches!(member.wish.pattern, Pattern::Gather { line_bytes, .. } if u64::from(line_bytes) >= 4 * span);
+    let runs_on = |member: &Member| matches!(member.planned.pattern, Pattern::Gather { line_bytes, .. } if u64::from(line_bytes) >= 4 * span);
     // Rows that an index picks may lie close together, and yet the next is no step away.
     let is_picked = loops.innermost(block).is_some_and(|around| is_picked(around, &record[0].form));
     !is_constant && !is_picked && record.iter().any(runs_on)
@@ -143,7 +143,7 @@ fn record_gathers(mut record: Vec<Member>) -> Vec<Section> {
 /// With aligned lines, neighbouring addresses share a line, and a load finds the byte that a store has changed.
 pub fn aligned(members: Vec<Member>) -> Section {
     let line = |member: &Member| {
-        let planned = if let Pattern::Gather { line_bytes, .. } = member.wish.pattern { line_bytes } else { 1 };
+        let planned = if let Pattern::Gather { line_bytes, .. } = member.planned.pattern { line_bytes } else { 1 };
         if member.access.instruction.is_call() {
             return u64::from(planned).clamp(USUAL_LINE_BYTES / 2, USUAL_LINE_BYTES);
         }

@@ -19,11 +19,11 @@ pub struct Whole {
     pub pointer: Value,
     /// One of the accesses to it.
     pub access: Access,
-    /// The window through which it is asked for, once that has been reserved.
+    /// The slot through which it is asked for, once that has been reserved.
     pub check: usize,
 }
 
-/// Takes the targets in such blocks out of `targets`, as far as they `may_go`.
+/// Finds such blocks, and removes the accesses to them from `targets`. Only accesses that `may_go` accepts are considered.
 pub fn take(
     loops: &Loops,
     advice: &Advice,

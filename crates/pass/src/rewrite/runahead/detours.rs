@@ -1,7 +1,7 @@
 //! Finds the loops that are seldom entered but then run long, as a table's rehash does inside the loop that fills it.
 //!
-//! The runahead slice of the loop around such a *detour* does not take it. The detour has a slice of its own, which relieves that
-//! one for as long as it lasts.
+//! The runahead slice of the loop around such a *detour* does not take it. The detour has a slice of its own, which takes over
+//! from the outer slice for as long as the detour lasts.
 
 use crate::analysis::loops::{Loop, Loops};
 use crate::ir::Value;
@@ -20,7 +20,7 @@ pub fn is_detour(loops: &Loops, advice: &Advice, nest: &Loop, found: &Loop) -> b
     (1..advice.runs(parent).iterations / SELDOM).contains(&runs.entries) && runs.trip_count() >= FEWEST_ITERATIONS
 }
 
-/// Whether an instruction of `nest` is on one.
+/// Whether an instruction of `nest` is inside a detour.
 pub fn is_on_detour(loops: &Loops, advice: &Advice, nest: &Loop, instruction: Value) -> bool {
     let mut around = instruction.block().into_iter().flat_map(|block| loops.around(block));
     around.any(|around| is_detour(loops, advice, nest, around))

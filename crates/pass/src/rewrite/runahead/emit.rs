@@ -1,18 +1,18 @@
 //! Writes a runahead slice's function.
 //!
 //! A *unit* is a loop that can go on without gathered values: the covered loop, and some of its inner ones. When a
-//! value has not arrived, the slice [suspends](super::records) the iteration of the innermost unit around it, and starts
+//! value has not arrived, the slice [suspends](super::contexts) the iteration of the innermost unit around it, and starts
 //! that iteration again in a *skip* copy, which computes only the loop's next state.
 //!
 //! The function has a *pass* for the first round, which runs the covered loop, and one for each unit, in which later
 //! rounds finish that unit's suspended iterations. A pass is a copy of its loop's body, and the skip copies within it.
 
 use super::Runahead;
+use super::contexts::Contexts;
 use super::gathered::{is_gathered, reads, waits};
-use super::records::Records;
 use super::region::{Cell, Region};
-use super::route::Route;
 use super::slice::Slice;
+use super::spec::SliceSpec;
 use super::variables::Variables;
 use crate::analysis::{access::Access, loops::Loop, loops::Loops};
 use crate::ir::{Block, Builder, Function, Opcode, Value};
@@ -21,10 +21,10 @@ use crate::rewrite::fast_paths::{call, slot};
 use farside_abi::Kind;
 use std::collections::HashMap;
 
-/// A loop that runs longer than this tells the runtime, which may then let its slice relieve the outer one.
+/// A loop that runs longer than this tells the runtime, which may then let the loop's own slice take over from the outer one.
 const HUB_ITERATIONS: u64 = 256;
-/// The same for a walk along a list or a detour, which misses at every step.
-const APART_ITERATIONS: u64 = 4;
+/// A walk along a list or a detour tells the runtime far sooner, because it misses at every step.
+const SKIPPED_LOOP_ITERATIONS: u64 = 4;
 
 /// One copy of a loop's body.
 struct Copy<'a> {
@@ -46,7 +46,7 @@ struct Pass<'a> {
 
 struct Emitter<'a> {
     loops: &'a Loops,
-    route: &'a Route<'a>,
+    spec: &'a SliceSpec<'a>,
     region: &'a Region<'a>,
     layout: &'a Layout,
     /// What each unit does in an iteration that is suspended. Outer loops come first.
@@ -55,12 +55,12 @@ struct Emitter<'a> {
     own_slot: Value,
     stop: Block,
     variables: Variables<'a>,
-    records: Records,
+    contexts: Contexts,
 }
 
-/// Writes the slice for a route, whose state is the frame's slot number `slot_index`.
-pub fn runahead(loops: &Loops, route: &Route, layout: &Layout, slot_index: usize) -> Runahead {
-    let region = &route.region;
+/// Writes the slice that `spec` describes. Its state is in the frame's slot number `slot_index`.
+pub fn runahead(loops: &Loops, spec: &SliceSpec, layout: &Layout, slot_index: usize) -> Runahead {
+    let region = &spec.region;
     let owner = region.covered.header.function();
     let unit = owner.unit();
     let function = unit.add_function(&format!("{}.runahead", owner.name()), unit.void().function(&[unit.pointer(); 2]));
@@ -70,54 +70,55 @@ pub fn runahead(loops: &Loops, route: &Route, layout: &Layout, slot_index: usize
     let [entry, start, stop] = ["entry", "start", "stop"].map(|name| function.add_block(name));
     let prologue = Builder::before(Builder::at_end(entry).jump(start));
     let own_slot = slot(&prologue, function.parameters()[0].named("frame"), slot_index).named("runahead");
-    let main = route.slice();
-    let units = units(loops, route, layout, &main);
-    let (variables, records) = (Variables::new(region, layout, prologue), Records::new(function, own_slot, stop));
+    let main = spec.slice();
+    let units = units(loops, spec, layout, &main);
+    let (variables, contexts) = (Variables::new(region, layout, prologue), Contexts::new(function, own_slot, stop));
     let mut emitter =
-        Emitter { loops, route, region, layout, units: &units, function, own_slot, stop, variables, records };
+        Emitter { loops, spec, region, layout, units: &units, function, own_slot, stop, variables, contexts };
 
     let builder = Builder::at_end(start);
     let first = call(&builder, "farside.runahead.first", &[own_slot]);
     emitter.variables.begin_iteration(&builder, first);
     emitter.variables.compute_fixed(&builder, &main, stop);
     let once = function.blocks();
-    let (beginning, goes_on) = emitter.first_pass(&main, first);
-    let resumed = units.iter().filter(|unit| emitter.records.has_unit(unit.scope));
+    let (beginning, resumes_at_limit) = emitter.first_pass(&main, first);
+    let resumed = units.iter().filter(|unit| emitter.contexts.has_unit(unit.scope));
     resumed.collect::<Vec<_>>().into_iter().for_each(|unit| emitter.later_pass(&main, unit.scope));
 
-    let Emitter { variables, records, .. } = emitter;
-    let branches = units[1..].iter().any(|inner| records.has_unit(inner.scope));
-    let record_bytes = records.finish(&builder, beginning, &variables.varying(&once));
+    let Emitter { variables, contexts, .. } = emitter;
+    let fans_out = units[1..].iter().any(|inner| contexts.has_unit(inner.scope));
+    let context_bytes = contexts.finish(&builder, beginning, &variables.varying(&once));
     let builder = Builder::at_end(stop);
     call(&builder, "farside.runahead.return", &[own_slot, variables.order(&builder)]);
     builder.ret(None);
     let (header, Variables { arguments, argument_bytes, .. }) = (region.start_of(region.covered), variables);
-    let patience = if route.is_apart { APART_ITERATIONS } else { HUB_ITERATIONS };
-    let relieves = route.relieves.zip(region.covered.preheader).map(|(outer, preheader)| (outer, preheader, patience));
-    let is_apart = route.is_apart;
+    let patience = if spec.is_skipped_by_outer { SKIPPED_LOOP_ITERATIONS } else { HUB_ITERATIONS };
+    let takes_over_from =
+        spec.takes_over_from.zip(region.covered.preheader).map(|(outer, preheader)| (outer, preheader, patience));
+    let is_skipped_by_outer = spec.is_skipped_by_outer;
     Runahead {
         function,
         header,
         slot: slot_index,
         arguments,
         argument_bytes,
-        record_bytes,
-        goes_on,
-        branches,
-        relieves,
-        is_apart,
+        context_bytes,
+        resumes_at_limit,
+        fans_out,
+        takes_over_from,
+        is_skipped_by_outer,
     }
 }
 
 /// The covered loop, and those inner ones that have gathered loads but can go on without them.
-fn units<'a>(loops: &'a Loops, route: &'a Route, layout: &Layout, main: &Slice<'a>) -> Vec<Slice<'a>> {
-    let region = &route.region;
+fn units<'a>(loops: &'a Loops, spec: &'a SliceSpec, layout: &Layout, main: &Slice<'a>) -> Vec<Slice<'a>> {
+    let region = &spec.region;
     let mut loads = region.instructions();
     loads.retain(|&load| main.contains(load) && is_gathered(layout, load));
-    let waiting_lists = route.lists.iter().filter(|list| list.may_wait(layout, main));
+    let waiting_lists = spec.lists.iter().filter(|list| list.may_wait(layout, main));
     loads.extend(waiting_lists.map(|list| list.preheader.terminator()));
     let mut outermost = main.carried_by(region.covered);
-    route.demand_ends(&mut outermost);
+    spec.demand_ends(&mut outermost);
     let inner = loops.all().iter().filter(|inner| {
         inner.id != region.covered.id
             && region.blocks.contains(&inner.header)
@@ -155,7 +156,7 @@ impl<'a> Emitter<'a> {
     }
 
     fn later_pass(&mut self, main: &'a Slice<'a>, unit: &'a Loop) {
-        let end = self.records.dispatcher();
+        let end = self.contexts.dispatcher();
         let pass = self.add_pass(main, unit, end, true);
         self.emit_pass(&pass);
     }
@@ -200,7 +201,7 @@ impl<'a> Emitter<'a> {
         }
         let mut wanted = Vec::new();
         for instruction in block.instructions().into_iter().filter(|one| !one.is_phi()) {
-            // A trail is followed in order, and only the first round goes on to the next node.
+            // A ranked list is followed in order, and only the first round goes on to the next node.
             let is_past = pass.resumes && self.layout.ranked_list_of(instruction).is_some();
             let is_left_out = is_past || instruction.is_terminator() || self.region.fixed.contains(instruction);
             if copy.slice.contains(instruction) && !is_left_out {
@@ -208,19 +209,19 @@ impl<'a> Emitter<'a> {
                 let missing = may_wait.then(|| self.suspension(&builder, instruction, pass)).flatten();
                 self.variables.replay(&builder, instruction, missing.unwrap_or(self.stop));
             }
-            for target in self.route.targets.iter().filter(|target| is_main && target.instruction == instruction) {
+            for target in self.spec.targets.iter().filter(|target| is_main && target.instruction == instruction) {
                 if !self.is_asked_for(target, copy.slice, &mut wanted) {
                     self.variables.want(&builder, target);
                 }
             }
-            for whole in self.route.blocks.iter().filter(|whole| is_main && whole.pointer == instruction) {
+            for whole in self.spec.blocks.iter().filter(|whole| is_main && whole.pointer == instruction) {
                 self.variables.want_block(&builder, whole);
             }
-            for origin in self.route.origins.iter().filter(|origin| is_main && origin.target.instruction == instruction)
+            for origin in self.spec.origins.iter().filter(|origin| is_main && origin.target.instruction == instruction)
             {
                 self.variables.note_origin(&builder, origin);
             }
-            for forecast in self.route.forecasts.iter().filter(|forecast| is_main && forecast.store == instruction) {
+            for forecast in self.spec.forecasts.iter().filter(|forecast| is_main && forecast.store == instruction) {
                 self.variables.forecast(&builder, forecast);
             }
         }
@@ -228,7 +229,7 @@ impl<'a> Emitter<'a> {
             self.want_lists(&builder, block, pass);
         }
         let terminator = block.terminator();
-        if !pass.resumes && self.route.ends.contains(&terminator) {
+        if !pass.resumes && self.spec.ends.contains(&terminator) {
             self.note_end(&builder, terminator);
         }
         let kept = self.region.successors(block);
@@ -247,7 +248,7 @@ impl<'a> Emitter<'a> {
 
     /// Asks for the lists that the loop after `preheader` scans. If the slice needs their values, it waits for them.
     fn want_lists(&mut self, builder: &Builder, preheader: Block, pass: &Pass) {
-        let lists: Vec<_> = self.route.lists.iter().filter(|list| list.preheader == preheader).collect();
+        let lists: Vec<_> = self.spec.lists.iter().filter(|list| list.preheader == preheader).collect();
         let may_wait = lists.iter().any(|list| list.may_wait(self.layout, pass.main.slice));
         let missing = may_wait.then(|| self.suspension(builder, preheader.terminator(), pass)).flatten();
         let missing = missing.unwrap_or(self.stop);
@@ -259,7 +260,7 @@ impl<'a> Emitter<'a> {
         }
     }
 
-    /// Whether the line of a target is already asked for, by a load of the slice or by an earlier target.
+    /// Whether the record of a target is already asked for, by a load of the slice or by an earlier target.
     fn is_asked_for(&self, target: &Access, main: &Slice, wanted: &mut Vec<usize>) -> bool {
         let (check, _) = self.layout.place(target).expect("a target has a check");
         let section = &self.layout.sections[self.layout.checks[check].section];
@@ -271,7 +272,7 @@ impl<'a> Emitter<'a> {
             let at = other.access.instruction.block().expect("an instruction");
             let is_first =
                 if at == block { asks(other.access.instruction) } else { self.loops.cfg.dominates(at, block) };
-            is_first && self.route.targets.contains(&other.access)
+            is_first && self.spec.targets.contains(&other.access)
         });
         let is_covered = earlier.any(|other| is_one_line || other.form == own.form && !target.instruction.is_call());
         let is_repeat = wanted.contains(&check);
@@ -326,12 +327,12 @@ impl<'a> Emitter<'a> {
             Some(_) if !self.loops.cfg.dominates(self.region.start_of(unit), load.block()?) => pass.end,
             Some(skip) => self.start_again(skip),
             None if unit.id == pass.main.scope.id => {
-                self.records.resume_here(builder, load, unit);
+                self.contexts.resume_here(builder, load, unit);
                 pass.end
             }
             None => return None,
         };
-        Some(self.records.suspend(load, unit, going_on))
+        Some(self.contexts.suspend(load, unit, going_on))
     }
 
     /// A block that starts the current iteration again, in a skip copy.

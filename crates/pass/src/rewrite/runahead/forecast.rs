@@ -7,48 +7,48 @@
 //!
 //! The second loop keeps its own slice, which only finds its lines already there. A wrong link wastes some bytes.
 
-use super::route::{Forecast, Origin, Route};
+use super::spec::{Forecast, Origin, SliceSpec};
 use super::stages::sources;
 use crate::analysis::{access::Access, address::Linear, induction, loops::Loops};
 use crate::ir::{Unit, Value};
 use crate::rewrite::checks::Layout;
 use farside_abi::Kind;
 
-/// Links the routes of a nest, and gives each forecast a window.
-pub fn link(loops: &Loops, routes: &mut [Route], layout: &mut Layout) {
-    let count = routes.iter().take_while(|route| route.relieves.is_none()).count();
+/// Finds the forecasts among a nest's slices, and gives each a slot.
+pub fn link(loops: &Loops, specs: &mut [SliceSpec], layout: &mut Layout) {
+    let count = specs.iter().take_while(|spec| spec.takes_over_from.is_none()).count();
     for second in 0..count {
-        for target in routes[second].targets.clone() {
+        for target in specs[second].targets.clone() {
             let Some((check, _)) = layout.place(&target) else { continue };
             let section = layout.checks[check].section;
             let is_linked = layout.checks.iter().any(|other| other.section == section && other.forecaster.is_some());
             if is_linked || layout.sections[section].kind != Kind::Gather || layout.sections[section].aligned {
                 continue;
             }
-            let Some((index, scale)) = index_of(&routes[second], &target) else { continue };
-            let feeds = |first: usize| Some((first, store_for(loops, &routes[first], &routes[second], index)?));
+            let Some((index, scale)) = index_of(&specs[second], &target) else { continue };
+            let feeds = |first: usize| Some((first, store_for(loops, &specs[first], &specs[second], index)?));
             let Some((first, store)) = (0..count).find_map(feeds) else { continue };
             let check = layout.add_forecast(check, first);
-            routes[first].forecasts.push(Forecast { store, scale, check });
-            routes[second].origins.push(Origin { target, index, scale, check });
+            specs[first].forecasts.push(Forecast { store, scale, check });
+            specs[second].origins.push(Origin { target, index, scale, check });
         }
     }
 }
 
-fn unit_of(route: &Route) -> Unit {
-    route.region.covered.header.function().unit()
+fn unit_of(spec: &SliceSpec) -> Unit {
+    spec.region.covered.header.function().unit()
 }
 
 /// The one part of a target's address that changes in its loop, if that is a load; and its scale.
-fn index_of(route: &Route, target: &Access) -> Option<(Value, i64)> {
-    let form = Linear::of(unit_of(route), target.address());
-    let mut moving = form.parts().filter(|&(part, _)| !induction::is_invariant(route.region.covered, part));
+fn index_of(spec: &SliceSpec, target: &Access) -> Option<(Value, i64)> {
+    let form = Linear::of(unit_of(spec), target.address());
+    let mut moving = form.parts().filter(|&(part, _)| !induction::is_invariant(spec.region.covered, part));
     let is_index = |(part, _): &(Value, i64)| part.is_load() && part.ty().int_bits().is_some_and(|bits| bits <= 64);
     moving.next().filter(is_index).filter(|_| moving.next().is_none())
 }
 
 /// The store of the first loop that fills the array which the second reads, in order, at `load`.
-fn store_for(loops: &Loops, first: &Route, second: &Route, load: Value) -> Option<Value> {
+fn store_for(loops: &Loops, first: &SliceSpec, second: &SliceSpec, load: Value) -> Option<Value> {
     let (unit, earlier, later) = (unit_of(first), first.region.covered, second.region.covered);
     let read = Linear::of(unit, load.operand(0));
     let is_before = loops.cfg.position(earlier.header) < loops.cfg.position(later.header);

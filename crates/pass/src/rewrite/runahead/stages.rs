@@ -15,7 +15,7 @@ use std::collections::{HashMap, HashSet};
 /// A load of what an earlier stage has stored.
 pub struct Handover<'a> {
     pub load: Value,
-    /// What stands for it.
+    /// The computed value that a slice uses in place of the load.
     pub value: Value,
     /// The loop that has both stages.
     pub batches: &'a Loop,
@@ -44,7 +44,7 @@ struct Copier<'a> {
 }
 
 impl<'a> Stages<'a> {
-    /// Finds them, and gives each copy of a load the window of its original.
+    /// Finds the handovers of `nest`, and gives each copy of a load the slot of its original.
     pub fn add(loops: &'a Loops, nest: &Loop, layout: &mut Layout) -> Self {
         let mut stages = Self::default();
         for load in nest.instructions().into_iter().filter(|load| load.is_load()) {

@@ -10,8 +10,8 @@ use super::blocks::Whole;
 use super::gathered::reads;
 use super::lists::List;
 use super::region::{Cell, Region, is_comparison};
-use super::route::{Forecast, Origin};
 use super::slice::Slice;
+use super::spec::{Forecast, Origin};
 use crate::analysis::access::{Access, is_hash};
 use crate::ir::{Block, Builder, Function, Opcode, Predicate, Type, Value};
 use crate::rewrite::checks::Layout;
@@ -37,7 +37,7 @@ pub struct Variables<'a> {
     /// Inserts into the entry block.
     prologue: Builder,
     slots: HashMap<Name, Value>,
-    /// The same, in the order in which they were made.
+    /// Each stack slot with its type, in the order in which they were made.
     typed: Vec<(Value, Type)>,
     /// What the slice starts from, each with its offset among the arguments.
     pub arguments: Vec<(Value, i64)>,
@@ -91,7 +91,7 @@ impl<'a> Variables<'a> {
         for load in region.instructions().into_iter().filter(|&load| load.is_load() && main.contains(load)) {
             if let Some(cell) = region.fixed.cell(load).filter(|&cell| !self.slots.contains_key(&Name::Cell(cell))) {
                 let address = shift(builder, self.read(builder, cell.base), cell.offset);
-                let value = self.peek(builder, load, address, missing);
+                let value = self.load_ahead(builder, load, address, missing);
                 builder.store(value, self.slot(Name::Cell(cell), cell.ty));
             }
         }
@@ -115,7 +115,7 @@ impl<'a> Variables<'a> {
             Some(cell) => builder.load(cell.ty, self.cell(cell)),
             None if reads(instruction) => {
                 let address = self.read(builder, instruction.operand(0));
-                let found = self.peek(builder, instruction, address, missing);
+                let found = self.load_ahead(builder, instruction, address, missing);
                 self.region.swap_before(instruction).map_or(found, |swap| {
                     let [expected, new] = [1, 2].map(|operand| self.read(builder, swap.operand(operand)));
                     builder.select(builder.compare(Predicate::LLVMIntEQ, found, expected), new, found)
@@ -135,12 +135,12 @@ impl<'a> Variables<'a> {
     /// Asks for the line of an access whose value the slice does not need.
     pub fn want(&mut self, builder: &Builder, target: &Access) {
         let address = self.read(builder, target.address());
-        let (check, window, start, _) = self.locate(builder, target, address);
+        let (check, slot, start, _) = self.locate(builder, target, address);
         if target.instruction.is_call() && self.layout.sections[self.layout.checks[check].section].aligned {
             let bytes = builder.freeze(builder.to_i64(self.read(builder, target.length)));
-            self.shape(check).want_list(builder, window, start, self.order(builder), bytes);
+            self.shape(check).want_list(builder, slot, start, self.order(builder), bytes);
         } else {
-            self.shape(check).want(builder, window, start, self.order(builder));
+            self.shape(check).want(builder, slot, start, self.order(builder));
         }
     }
 
@@ -152,14 +152,14 @@ impl<'a> Variables<'a> {
         let steps = builder.binary(Opcode::LLVMSub, builder.to_i64(bound), builder.to_i64(counter));
         let steps = builder.binary(Opcode::LLVMAdd, steps, constant(list.beyond));
         let bytes = builder.freeze(builder.binary(Opcode::LLVMMul, steps, constant(list.scale)));
-        let (check, window, start, _) = self.locate(builder, &list.access, from);
-        self.shape(check).want_list(builder, window, start, self.order(builder), bytes)
+        let (check, slot, start, _) = self.locate(builder, &list.access, from);
+        self.shape(check).want_list(builder, slot, start, self.order(builder), bytes)
     }
 
     /// Asks for a small block.
     pub fn want_block(&mut self, builder: &Builder, block: &Whole) {
         let pointer = builder.freeze(self.read(builder, block.pointer));
-        self.shape(block.check).want(builder, self.window(builder, block.check), pointer, self.order(builder));
+        self.shape(block.check).want(builder, self.access_slot(builder, block.check), pointer, self.order(builder));
     }
 
     /// Tells an earlier slice where the array of a target starts.
@@ -167,15 +167,15 @@ impl<'a> Variables<'a> {
         let (address, offset) =
             (self.read(builder, origin.target.address()), self.scaled(builder, origin.index, -origin.scale));
         let (_, _, start, _) = self.locate(builder, &origin.target, builder.offset(address, offset));
-        call(builder, "farside.set_origin", &[self.window(builder, origin.check), start]);
+        call(builder, "farside.set_origin", &[self.access_slot(builder, origin.check), start]);
     }
 
     /// Asks for a line on behalf of a later loop.
     pub fn forecast(&mut self, builder: &Builder, forecast: &Forecast) {
-        let window = self.window(builder, forecast.check);
+        let slot = self.access_slot(builder, forecast.check);
         let offset = self.scaled(builder, forecast.store.operand(0), forecast.scale);
-        let start = builder.offset(call(builder, "farside.origin", &[window]), offset);
-        self.shape(forecast.check).want(builder, window, start, self.order(builder));
+        let start = builder.offset(call(builder, "farside.origin", &[slot]), offset);
+        self.shape(forecast.check).want(builder, slot, start, self.order(builder));
     }
 
     fn scaled(&mut self, builder: &Builder, index: Value, scale: i64) -> Value {
@@ -183,7 +183,7 @@ impl<'a> Variables<'a> {
         builder.binary(Opcode::LLVMMul, index, builder.unit().i64(scale.cast_unsigned()))
     }
 
-    fn window(&self, builder: &Builder, check: usize) -> Value {
+    fn access_slot(&self, builder: &Builder, check: usize) -> Value {
         slot(builder, self.function.parameters()[0], check)
     }
 
@@ -217,7 +217,7 @@ impl<'a> Variables<'a> {
         let operands: Vec<_> =
             value.operands().into_iter().map(|one| self.first(builder, list, one, missing)).collect();
         if value.is_load() {
-            self.peek(builder, value, operands[0], missing)
+            self.load_ahead(builder, value, operands[0], missing)
         } else {
             Self::compute(builder, value, operands)
         }
@@ -248,17 +248,17 @@ impl<'a> Variables<'a> {
         Shape::new(self.function.unit(), self.layout, &self.layout.checks[check])
     }
 
-    /// The check of an access, its window, the first byte that it covers, and the access's distance from that.
+    /// The check of an access, its slot, the first byte that it covers, and the access's distance from that.
     fn locate(&self, builder: &Builder, access: &Access, address: Value) -> (usize, Value, Value, i64) {
-        let (check, distance) = self.layout.place(access).expect("windows were reserved");
-        let (window, distance) = (self.window(builder, check), i64::from(distance));
-        (check, window, shift(builder, builder.freeze(address), -distance), distance)
+        let (check, distance) = self.layout.place(access).expect("slots were reserved");
+        let (slot, distance) = (self.access_slot(builder, check), i64::from(distance));
+        (check, slot, shift(builder, builder.freeze(address), -distance), distance)
     }
 
     /// Loads what `load` would from `address`, or goes to `missing`.
-    fn peek(&mut self, builder: &Builder, load: Value, address: Value, missing: Block) -> Value {
-        let (check, window, start, distance) = match self.layout.ranked_list_of(load) {
-            Some(check) => (check, self.window(builder, check), builder.freeze(address), 0),
+    fn load_ahead(&mut self, builder: &Builder, load: Value, address: Value, missing: Block) -> Value {
+        let (check, slot, start, distance) = match self.layout.ranked_list_of(load) {
+            Some(check) => (check, self.access_slot(builder, check), builder.freeze(address), 0),
             None => self.locate(builder, &Access::of(load)[0], address),
         };
         let section = self.layout.checks[check].section;
@@ -268,9 +268,9 @@ impl<'a> Variables<'a> {
             is_hash(load).then(|| call(builder, "farside.bounded", &[self.read(builder, load.operand(1))]));
         let pointer = if let Some(length) = hashed_bytes {
             let copy = self.prologue.alloca(builder.unit().int(8).array(MAX_WIDTH as u64));
-            call(builder, "farside.copy_ahead", &[window, start, self.order(builder), length, copy])
+            call(builder, "farside.copy_ahead", &[slot, start, self.order(builder), length, copy])
         } else {
-            self.shape(check).peek(builder, window, start, self.order(builder), latest)
+            self.shape(check).load_ahead(builder, slot, start, self.order(builder), latest)
         };
         let found = builder.block().add_after("found");
         builder.branch(builder.compare(Predicate::LLVMIntEQ, pointer, pointer.ty().zero()), missing, found);
@@ -288,7 +288,7 @@ impl<'a> Variables<'a> {
         builder.insert(builder.insert(load.ty().zero(), 0, found), 1, succeeds)
     }
 
-    /// Whether a value is better computed again at each use than kept, for that would lengthen the records: a field's
+    /// Whether a value is better computed again at each use than kept, for that would lengthen the saved contexts: a field's
     /// address, or a vector of one number.
     fn is_cheap(&self, value: Value) -> bool {
         let varying = || value.operands().into_iter().filter(|operand| !operand.is_constant()).count();

@@ -10,7 +10,7 @@
 //! - An atomic works on such a copy too, and then exchanges it for the value that it started from, or starts again.
 //! - A pthread mutex is locked and unlocked by the runtime.
 
-use super::advice::{Advice, Wish};
+use super::advice::{Advice, PlannedAccess};
 use super::fast_paths::{call, shift};
 use super::sections::{Member, Section, is_random};
 use crate::analysis::access::{Access, Direction, MutexCall, strings_read};
@@ -25,7 +25,7 @@ use std::ops::Range;
 const MARK: &str = "farside.shared";
 /// A call that is this many times rarer than the nest's hottest access is left to miss.
 const SELDOM: u64 = 256;
-/// So much of a mutex is used to lock it.
+/// The bytes at the start of a pthread mutex that locking it touches.
 const MUTEX_BYTES: u64 = 20;
 
 /// Marks the instructions of these blocks that are neither local nor planned to be served in another way.
@@ -33,7 +33,7 @@ pub fn mark(blocks: &[Block], advice: &Advice) {
     let is_free = |access: &Access| {
         access.may_be_far()
             && !advice.is_local(access)
-            && advice.wish(access).is_none_or(|wish| matches!(wish.pattern, Pattern::Guard | Pattern::Shared))
+            && advice.planned(access).is_none_or(|planned| matches!(planned.pattern, Pattern::Guard | Pattern::Shared))
     };
     mark_where(blocks, &is_free);
 }
@@ -54,7 +54,7 @@ fn mark_where(blocks: &[Block], is_free: &dyn Fn(&Access) -> bool) {
 
 /// Whether the plan wants sectors for any access of these blocks.
 pub fn is_wanted(blocks: &[Block], advice: &Advice) -> bool {
-    advice.wishes_in(blocks).iter().any(|(_, wish)| wish.pattern == Pattern::Shared)
+    advice.planned_in(blocks).iter().any(|(_, planned)| planned.pattern == Pattern::Shared)
 }
 
 /// Whether a call reads a C string that a random access has found, or that lies in the record of one. No profile sees such
@@ -66,7 +66,10 @@ fn reads_picked_string(call: Value, nest: &Loop, advice: &Advice) -> bool {
             string.parts().any(|(part, _)| part == access.instruction)
                 || Linear::of(unit, access.address()).same_record(&string, induction::are_alike)
         };
-        advice.wishes_in(&nest.blocks).iter().any(|(access, wish)| is_random(wish.pattern) && leads_there(access))
+        advice
+            .planned_in(&nest.blocks)
+            .iter()
+            .any(|(access, planned)| is_random(planned.pattern) && leads_there(access))
     })
 }
 
@@ -81,12 +84,12 @@ pub fn mark_picked_strings(nest: &Loop, advice: &Advice) {
 /// Their members stand for no real access, and are never checked.
 pub fn arguments(nest: &Loop, advice: &Advice, defines: Defines) -> Vec<Section> {
     let unit = nest.header.function().unit();
-    let wishes = advice.wishes_in(&nest.blocks).into_iter().map(|(_, wish)| wish);
-    let random = wishes.filter(|wish| is_random(wish.pattern));
-    let Some(hottest) = random.max_by_key(|wish| (wish.pattern == Pattern::Shared, wish.count)) else {
+    let planned = advice.planned_in(&nest.blocks).into_iter().map(|(_, planned)| planned);
+    let random = planned.filter(|planned| is_random(planned.pattern));
+    let Some(hottest) = random.max_by_key(|planned| (planned.pattern == Pattern::Shared, planned.count)) else {
         return Vec::new();
     };
-    let (shares, hottest) = (hottest.pattern == Pattern::Shared, Wish { pattern: Pattern::Shared, ..hottest });
+    let (shares, hottest) = (hottest.pattern == Pattern::Shared, PlannedAccess { pattern: Pattern::Shared, ..hottest });
     let locks = |call: Value| MutexCall::of(call) == Some(MutexCall::Lock);
     let follows = |&call: &Value| {
         if !shares && !reads_picked_string(call, nest, advice) {
@@ -103,8 +106,8 @@ pub fn arguments(nest: &Loop, advice: &Advice, defines: Defines) -> Vec<Section>
                 let (members, bytes, density) =
                     if locks(call) { (&mut mutexes, MUTEX_BYTES, hottest.density) } else { (&mut guessed, 1, 0.0) };
                 let access = Access { instruction: call, operand, length: unit.i64(bytes), direction: Direction::Read };
-                let wish = Wish { count: advice.call_count(call), density, ..hottest };
-                members.push(Member { access, wish, form: Linear::of(unit, argument), offset: 0 });
+                let planned = PlannedAccess { count: advice.call_count(call), density, ..hottest };
+                members.push(Member { access, planned, form: Linear::of(unit, argument), offset: 0 });
             }
         }
     }

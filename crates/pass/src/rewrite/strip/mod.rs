@@ -1,13 +1,13 @@
 //! Runs an innermost loop in *strips*: runs of iterations for which its strided accesses are checked all at once.
 //!
 //! ```text
-//! header ── how many iterations stay in their windows? ── none ──► one checked iteration ──► header
+//! header ── how many iterations stay in their views? ── none ──► one checked iteration ──► header
 //!                       └─ some ──► the quick copy ── another check misses ──┘ (in mid-iteration)
 //! ```
 //!
-//! The quick copy calls nothing, so no window changes while it runs. An access whose address moves by an exact
-//! stride is inside its window if the strip's first and last are. An array's base that the loop reloads is tested for
-//! being the same, and any other access for being in its window. If a test fails, the copy hands the rest of the iteration to the checked loop.
+//! The quick copy calls nothing, so no view changes while it runs. An access whose address moves by an exact
+//! stride is inside its view if the strip's first and last are. An array's base that the loop reloads is tested for
+//! being the same, and any other access for being in its view. If a test fails, the copy hands the rest of the iteration to the checked loop.
 
 mod prefetch;
 mod track;
@@ -36,7 +36,7 @@ const APPENDS: &str = "farside.appends";
 pub fn candidates<'a>(loops: &'a Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Vec<&'a Loop> {
     let is_validated = |access: &Access| {
         access.is_atomic_load()
-            && advice.wish(access).is_some_and(|wish| matches!(wish.pattern, Pattern::Gather { .. }))
+            && advice.planned(access).is_some_and(|planned| matches!(planned.pattern, Pattern::Gather { .. }))
     };
     let is_simple = |instruction: Value| match Effect::of(instruction, defines) {
         _ if instruction.is_terminator() => matches!(instruction.opcode(), Some(Opcode::LLVMBr | Opcode::LLVMSwitch)),
@@ -165,7 +165,7 @@ pub fn add(nest: &Checked, inner: &Loop, runahead: Option<usize>, polls: Option<
     head
 }
 
-/// At least so many iterations run before the loop's own count ends it.
+/// The number of iterations that are certain to run before the loop's own count ends it.
 fn certain_iterations(builder: &Builder, countdown: &Countdown) -> Value {
     let unit = builder.unit();
     let tested = track::evaluate(builder, &countdown.tested);
@@ -273,14 +273,14 @@ impl Quick<'_> {
                 misses.extend(all_same.map(|test| (original, self.leave_unless(test, original))));
                 track.access(&Builder::before(twin), self.done)
             } else {
-                let (kind, window) = (self.kind(index), track::copy_window(start, self.nest.frame.slot(start, index)));
-                let hits = track::hits(&Builder::before(twin), kind, window, twin);
+                let (kind, slot) = (self.kind(index), track::copy_view(start, self.nest.frame.slot(start, index)));
+                let hits = track::hits(&Builder::before(twin), kind, slot, twin);
                 misses.push((original, self.leave_unless(hits, original)));
                 // A field is found as usual; after the test, the optimiser sees that it cannot miss.
                 if kind == Kind::Fields {
                     continue;
                 }
-                track::after_hit(&Builder::before(twin), kind, window, twin)
+                track::after_hit(&Builder::before(twin), kind, slot, twin)
             };
             if !twin.ty().is_void() {
                 twin.replace_uses_with(pointer);

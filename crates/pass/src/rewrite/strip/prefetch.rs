@@ -1,6 +1,6 @@
 //! Processor prefetches for `a[f(b[i])]` where `a` is pinned.
 //!
-//! Within a strip, the next few dozen values of `b` are known to be in its window. Computing the address once more
+//! Within a strip, the next few dozen values of `b` are known to be in its view. Computing the address once more
 //! from one of those takes two or three instructions, where a runahead slice takes twenty.
 
 use super::Quick;

@@ -1,4 +1,4 @@
-//! Checks that a strip makes once: where a strided access starts, and for how long it stays in its window.
+//! Checks that a strip makes once: where a strided access starts, and for how long it stays in its view.
 
 use super::Checked;
 use crate::analysis::{address::Linear, induction, loops::Loop};
@@ -6,11 +6,11 @@ use crate::ir::{Block, Builder, Opcode, Value};
 use crate::rewrite::fast_paths::call;
 use farside_abi::Kind;
 
-/// An access that runs in fewer than one in this many iterations might find its window closed, and so would keep
+/// An access that runs in fewer than one in this many iterations might find its view empty, and so would keep
 /// strips from starting.
 const SELDOM: u64 = 4;
-/// The real loop's half of a window.
-const WINDOW_WORDS: u64 = 8;
+/// The words of an access's slot that the real loop reads: its view, and what goes with that. The rest is the slice's.
+const VIEW_WORDS: u64 = 8;
 
 /// An address that moves by exactly `stride` in each iteration, for as long as its steady parts do not change.
 pub struct Motion {
@@ -26,7 +26,7 @@ pub struct Motion {
 pub fn motion(nest: &Checked, inner: &Loop, fast_path: Value, index: usize) -> Option<Motion> {
     let check = &nest.layout.checks[index];
     let section = &nest.layout.sections[check.section];
-    let count = nest.advice.wish(&check.parts[0].0).map_or(0, |wish| wish.count);
+    let count = nest.advice.planned(&check.parts[0].0).map_or(0, |planned| planned.count);
     let is_certain = nest.loops.runs_every_iteration(inner, fast_path.block()?);
     let is_usual = is_certain || count >= nest.advice.runs(inner).iterations / SELDOM;
     let unit = inner.header.function().unit();
@@ -66,20 +66,20 @@ pub fn evaluate(builder: &Builder, form: &Linear) -> Value {
     )
 }
 
-/// A copy of the real loop's half of a window, which the optimiser keeps in registers. It could not hoist the window's
+/// A copy of the real loop's half of a slot, which the optimiser keeps in registers. It could not hoist the slot's
 /// own loads past the loop's stores, and behind stores that miss the processor's cache such loads are slow.
-pub fn copy_window(start: &Builder, window: Value) -> Value {
+pub fn copy_view(start: &Builder, slot: Value) -> Value {
     let unit = start.unit();
-    let copy = start.block().function().add_stack_slot(unit.int(64).array(WINDOW_WORDS));
-    for offset in (0..WINDOW_WORDS).map(|word| unit.i64(8 * word)) {
-        start.store(start.load(unit.int(64), start.offset(window, offset)), start.offset(copy, offset));
+    let copy = start.block().function().add_stack_slot(unit.int(64).array(VIEW_WORDS));
+    for offset in (0..VIEW_WORDS).map(|word| unit.i64(8 * word)) {
+        start.store(start.load(unit.int(64), start.offset(slot, offset)), start.offset(copy, offset));
     }
     copy
 }
 
 /// Whether a call of a fast path would do without the runtime, and, for a gather or a scatter, stay in place.
-pub fn hits(builder: &Builder, kind: Kind, window: Value, fast_path: Value) -> Value {
-    let arguments = [&[window], &fast_path.arguments()[1..]].concat();
+pub fn hits(builder: &Builder, kind: Kind, slot: Value, fast_path: Value) -> Value {
+    let arguments = [&[slot], &fast_path.arguments()[1..]].concat();
     match kind {
         Kind::Fields => call(builder, "farside.in_rows", &arguments[..4]),
         Kind::Combining => call(builder, "farside.is_next", &arguments),
@@ -92,13 +92,13 @@ pub fn hits(builder: &Builder, kind: Kind, window: Value, fast_path: Value) -> V
 }
 
 /// What such a call then does. The result is an instruction, so that it can be shared like any other of the copy.
-pub fn after_hit(builder: &Builder, kind: Kind, window: Value, fast_path: Value) -> Value {
+pub fn after_hit(builder: &Builder, kind: Kind, slot: Value, fast_path: Value) -> Value {
     let address = fast_path.operand(1);
     match kind {
-        Kind::Stream => call(builder, "farside.buffered", &[window, address]),
-        Kind::Combining => call(builder, "farside.append_next", &[window, address, fast_path.operand(2)]),
+        Kind::Stream => call(builder, "farside.buffered", &[slot, address]),
+        Kind::Combining => call(builder, "farside.append_next", &[slot, address, fast_path.operand(2)]),
         Kind::Partition => {
-            call(builder, "farside.append_next_of", &[window, address, fast_path.operand(2), fast_path.operand(3)])
+            call(builder, "farside.append_next_of", &[slot, address, fast_path.operand(2), fast_path.operand(3)])
         }
         _ => builder.freeze(address),
     }
@@ -140,20 +140,20 @@ pub struct Track {
     /// Where its bytes are in the first iteration, and how far they move in each.
     first: Value,
     pitch: Value,
-    /// The same for the marks of a field that is stored.
+    /// For a field that is stored: where its first dirty mark is, and how far the marks move in each iteration.
     marks: Option<(Value, Value)>,
     /// For appends: their entry in the table, their first address, and whether they are made in place instead.
     cursor: Option<(Value, Value, Value)>,
-    /// The iterations for which it stays in its window.
+    /// The iterations for which it stays in its view.
     inside: Value,
-    /// Whether bytes of the window that the loop never reads may be read all the same.
+    /// Whether bytes of the view that the loop never reads may be read all the same.
     is_far: Value,
     /// The steady parts of its address, each with the value that the strip relies on.
     pub steady: Vec<(Value, Value)>,
 }
 
 impl Track {
-    /// Reads the window at the start of a strip. Steady parts are expected to be as the checked loop `last_saw` them.
+    /// Reads the view at the start of a strip. Steady parts are expected to be as the checked loop `last_saw` them.
     pub fn new(builder: &Builder, nest: &Checked, fast_path: Value, motion: &Motion, last_saw: &mut LastSeen) -> Self {
         let index = nest.calls[&fast_path];
         let steady: Vec<_> = motion.steady.iter().map(|&(part, _)| (part, last_saw.value(builder, part))).collect();
@@ -161,35 +161,35 @@ impl Track {
         form.terms.extend(steady.iter().zip(&motion.steady).map(|(&(_, seen), &(_, scale))| (seen, scale)));
         let (unit, check) = (builder.unit(), &nest.layout.checks[index]);
         let kind = nest.layout.sections[check.section].kind;
-        let window = nest.frame.slot(builder, index);
+        let slot = nest.frame.slot(builder, index);
         let address = builder.cast(Opcode::LLVMIntToPtr, evaluate(builder, &form), unit.pointer());
         let (stride, is_far) = (unit.i64(motion.stride.cast_unsigned()), call(builder, "farside.is_far", &[address]));
         if kind == Kind::Fields {
             let direction = unit.i64(motion.stride.signum().cast_unsigned());
-            let row = call(builder, "farside.row", &[window, address, fast_path.operand(2), fast_path.operand(3)]);
+            let row = call(builder, "farside.row", &[slot, address, fast_path.operand(2), fast_path.operand(3)]);
             return Self {
                 kind,
-                first: call(builder, "farside.cell", &[window, row]),
-                pitch: builder.binary(Opcode::LLVMMul, call(builder, "farside.pitch", &[window]), direction),
-                marks: check.stores.then(|| (call(builder, "farside.mark", &[window, row]), direction)),
+                first: call(builder, "farside.cell", &[slot, row]),
+                pitch: builder.binary(Opcode::LLVMMul, call(builder, "farside.pitch", &[slot]), direction),
+                marks: check.stores.then(|| (call(builder, "farside.mark", &[slot, row]), direction)),
                 cursor: None,
-                inside: call(builder, "farside.rows_inside", &[window, row, direction]),
+                inside: call(builder, "farside.rows_inside", &[slot, row, direction]),
                 is_far,
                 steady,
             };
         }
-        let inside = call(builder, "farside.steps_inside", &[window, address, stride]);
+        let inside = call(builder, "farside.steps_inside", &[slot, address, stride]);
         if kind == Kind::Combining {
-            let in_place = call(builder, "farside.in_view", &[window, address]);
-            let entry = call(builder, "farside.cursor", &[window, address, stride]);
-            let buffered = call(builder, "farside.appends_inside", &[window, entry, address, stride]);
+            let in_place = call(builder, "farside.in_view", &[slot, address]);
+            let entry = call(builder, "farside.cursor", &[slot, address, stride]);
+            let buffered = call(builder, "farside.appends_inside", &[slot, entry, address, stride]);
             let first = builder.select(in_place, address, call(builder, "farside.appended", &[entry, address]));
             let (inside, cursor) = (builder.select(in_place, inside, buffered), Some((entry, address, in_place)));
             return Self { kind, first, pitch: stride, marks: None, cursor, inside, is_far, steady };
         }
         let inside = exemption(builder, kind, fast_path)
             .map_or(inside, |exempt| builder.select(exempt, unit.i64(u64::MAX), inside));
-        let first = if kind == Kind::Stream { call(builder, "farside.buffered", &[window, address]) } else { address };
+        let first = if kind == Kind::Stream { call(builder, "farside.buffered", &[slot, address]) } else { address };
         Self { kind, first, pitch: stride, marks: None, cursor: None, inside, is_far, steady }
     }
 

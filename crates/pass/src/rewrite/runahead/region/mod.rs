@@ -17,7 +17,7 @@ use std::collections::{HashMap, HashSet};
 
 /// A call is rare if it ran in fewer than one in this many iterations.
 const RARE: u64 = 32;
-/// The same for a comparison of keys whose hashes agree.
+/// A comparison of keys that ran in fewer than one in this many iterations may be due only to collisions of hashes.
 const FALSE_ALARMS: u64 = 4;
 
 /// The state that a loop gathers one iteration before it uses it.
@@ -346,7 +346,8 @@ fn spread(start: Block, edges: &HashMap<Block, Vec<Block>>) -> HashSet<Block> {
 
 /// Whether a comparison seems to run only when hashes agree by chance: it is rare, and nothing is planned for a match.
 fn is_false_alarm(cfg: &Cfg, covered: &Loop, advice: &Advice, comparison: Value) -> bool {
-    let count = Access::of(comparison).iter().filter_map(|side| advice.wish(side)).map(|wish| wish.count).max();
+    let count =
+        Access::of(comparison).iter().filter_map(|side| advice.planned(side)).map(|planned| planned.count).max();
     let on_match = |test: Value| {
         let branch = test.users().into_iter().find(|user| user.opcode() == Some(Opcode::LLVMBr))?;
         let side = [Predicate::LLVMIntEQ, Predicate::LLVMIntNE].iter().position(|&it| test.predicate() == Some(it))?;
@@ -354,7 +355,7 @@ fn is_false_alarm(cfg: &Cfg, covered: &Loop, advice: &Advice, comparison: Value)
     };
     let is_idle = |first: Block| {
         let after: Vec<_> = covered.blocks.iter().copied().filter(|&block| cfg.dominates(first, block)).collect();
-        advice.wishes_in(&after).is_empty()
+        advice.planned_in(&after).is_empty()
     };
     count.is_some_and(|count| count < advice.runs(covered).iterations / FALSE_ALARMS)
         && comparison.users().into_iter().all(|test| on_match(test).is_some_and(is_idle))

@@ -1,6 +1,6 @@
-//! The records that a runahead slice's suspended iterations leave, and the code that resumes them.
+//! The contexts that a runahead slice's suspended iterations leave, and the code that resumes them.
 //!
-//! A record holds the number of the load that waits, and the variables that the rest of its iteration needs. Which those
+//! A context holds the number of the load that waits, and the variables that the rest of its iteration needs. Which those
 //! are is worked out on the code that has been written, backwards from its branches and calls. A mistake here could
 //! only give a variable a stale value, and so cost a prediction.
 
@@ -18,11 +18,11 @@ struct Wait {
     unit: LoopId,
     /// Where a later round tries it again.
     resumption: Option<Block>,
-    /// For each of its copies: the call that makes a record, and the empty block that is to fill it.
+    /// For each of its copies: the call that makes a context, and the empty block that is to fill it.
     suspensions: Vec<(Value, Block)>,
 }
 
-pub struct Records {
+pub struct Contexts {
     function: Function,
     own_slot: Value,
     stop: Block,
@@ -30,7 +30,7 @@ pub struct Records {
     waits: Vec<Wait>,
 }
 
-impl Records {
+impl Contexts {
     pub fn new(function: Function, own_slot: Value, stop: Block) -> Self {
         Self { function, own_slot, stop, dispatcher: None, waits: Vec::new() }
     }
@@ -40,23 +40,23 @@ impl Records {
         self.waits.iter().any(|wait| wait.unit == unit.id)
     }
 
-    /// The block that resumes the next record.
+    /// The block that resumes the next context.
     pub fn dispatcher(&mut self) -> Block {
         *self.dispatcher.get_or_insert_with(|| self.function.add_block("dispatch"))
     }
 
-    /// A block that leaves a record for `load`, and goes on.
+    /// A block that leaves a context for `load`, and goes on.
     pub fn suspend(&mut self, load: Value, unit: &Loop, going_on: Block) -> Block {
         let [block, saving] = ["suspend", "save"].map(|name| self.function.add_block(name));
         let builder = Builder::at_end(block);
-        let record = call(&builder, "farside.runahead.suspend", &[self.own_slot, builder.unit().i64(0)]);
-        builder.branch(builder.compare(Predicate::LLVMIntEQ, record, record.ty().zero()), self.stop, saving);
+        let context = call(&builder, "farside.runahead.suspend", &[self.own_slot, builder.unit().i64(0)]);
+        builder.branch(builder.compare(Predicate::LLVMIntEQ, context, context.ty().zero()), self.stop, saving);
         Builder::at_end(saving).jump(going_on);
-        self.wait(load, unit).suspensions.push((record, saving));
+        self.wait(load, unit).suspensions.push((context, saving));
         block
     }
 
-    /// Makes the records of `load` resume where `builder` is.
+    /// Makes the contexts of `load` resume where `builder` is.
     pub fn resume_here(&mut self, builder: &Builder, load: Value, unit: &Loop) {
         let block = builder.block().add_after("retry");
         builder.jump(block);
@@ -73,7 +73,7 @@ impl Records {
     }
 
     /// Saves and restores those of `variables` that matter, and ends the block of `start` with the choice between
-    /// `first_round` and a later one. Returns the length of a record.
+    /// `first_round` and a later one. Returns the length of a context.
     pub fn finish(self, start: &Builder, first_round: Block, variables: &[(Value, Type)]) -> u64 {
         let Some(dispatcher) = self.dispatcher else {
             start.jump(first_round);
@@ -87,40 +87,40 @@ impl Records {
         };
         let layouts: Vec<_> = Liveness::find(&self.waits, dispatcher, self.stop).iter().map(lay_out).collect();
         let length = |fields: &Vec<(Value, Type)>| fields.iter().map(|&(_, ty)| unit.store_bytes(ty)).sum::<u64>();
-        let record_bytes = (NUMBER_BYTES + layouts.iter().map(length).max().unwrap_or(0)).next_multiple_of(8);
-        // Fields are packed against the record's end, the widest last, which aligns them.
-        let each_field = |builder: &Builder, record, fields: &Vec<_>, transfer: &dyn Fn(Value, Value, Type)| {
-            fields.iter().fold(record_bytes - length(fields), |offset, &(slot, ty)| {
-                transfer(slot, shift(builder, record, offset.cast_signed()), ty);
+        let context_bytes = (NUMBER_BYTES + layouts.iter().map(length).max().unwrap_or(0)).next_multiple_of(8);
+        // Fields are packed against the context's end, the widest last, which aligns them.
+        let each_field = |builder: &Builder, context, fields: &Vec<_>, transfer: &dyn Fn(Value, Value, Type)| {
+            fields.iter().fold(context_bytes - length(fields), |offset, &(slot, ty)| {
+                transfer(slot, shift(builder, context, offset.cast_signed()), ty);
                 offset + unit.store_bytes(ty)
             });
         };
 
-        let (builder, record) = self.next_record(start, first_round, dispatcher, record_bytes);
-        let number = builder.load(unit.int(16), record);
+        let (builder, context) = self.next_record(start, first_round, dispatcher, context_bytes);
+        let number = builder.load(unit.int(16), context);
         for ((wait, fields), own) in self.waits.iter().zip(&layouts).zip((0..).map(|own| number.ty().constant(own))) {
-            for &(record, saving) in &wait.suspensions {
-                record.set_operand(1, unit.i64(record_bytes));
+            for &(context, saving) in &wait.suspensions {
+                context.set_operand(1, unit.i64(context_bytes));
                 let builder = Builder::before(saving.terminator());
-                builder.store(own, record);
-                each_field(&builder, record, fields, &|slot, field, ty| {
+                builder.store(own, context);
+                each_field(&builder, context, fields, &|slot, field, ty| {
                     builder.store(builder.load(ty, slot), field).aligned(1);
                 });
             }
             let [restoring, other] = ["restore", "other"].map(|name| self.function.add_block(name));
             builder.branch(builder.compare(Predicate::LLVMIntEQ, number, own), restoring, other);
             builder.move_to_end(restoring);
-            each_field(&builder, record, fields, &|slot, field, ty| {
+            each_field(&builder, context, fields, &|slot, field, ty| {
                 builder.store(builder.load(ty, field).aligned(1), slot);
             });
             builder.jump(wait.resumption.expect("each unit that waits has its pass"));
             builder.move_to_end(other);
         }
         builder.jump(self.stop);
-        record_bytes
+        context_bytes
     }
 
-    /// Writes the dispatcher, up to where it has a record.
+    /// Writes the dispatcher, up to where it has a context.
     fn next_record(&self, start: &Builder, first_round: Block, dispatcher: Block, bytes: u64) -> (Builder, Value) {
         let cursor = self.function.add_stack_slot(start.unit().pointer());
         let first = call(start, "farside.runahead.waiting", &[self.own_slot]);
@@ -129,15 +129,15 @@ impl Records {
 
         let [resuming, pausing] = ["resume", "pause"].map(|name| self.function.add_block(name));
         let builder = Builder::at_end(dispatcher);
-        let record = builder.load(first.ty(), cursor);
-        builder.branch(call(&builder, "farside.runahead.may_resume", &[self.own_slot, record]), resuming, pausing);
+        let context = builder.load(first.ty(), cursor);
+        builder.branch(call(&builder, "farside.runahead.may_resume", &[self.own_slot, context]), resuming, pausing);
         builder.move_to_end(pausing);
         call(&builder, "farside.runahead.pause", &[self.own_slot]);
         builder.jump(self.stop);
         builder.move_to_end(resuming);
-        builder.store(shift(&builder, record, bytes.cast_signed()), cursor);
-        call(&builder, "farside.runahead.prefetch_contexts", &[record, builder.unit().i64(bytes)]);
-        (builder, record)
+        builder.store(shift(&builder, context, bytes.cast_signed()), cursor);
+        call(&builder, "farside.runahead.prefetch_contexts", &[context, builder.unit().i64(bytes)]);
+        (builder, context)
     }
 }
 

@@ -19,43 +19,45 @@ use crate::rewrite::{advice::Advice, checks::Layout, sections::Member, sections:
 use farside_abi::Kind;
 use farside_plan::Obstacle;
 
-/// Accesses for each entry from which a loop is worth running ahead by itself.
-const FULL_WINDOW: u64 = 512;
-/// The same for a [stage](super::stages) of a batch, past whose end there is nothing to see.
+/// A loop gets a slice of its own if it makes at least this many accesses each time it is entered.
+const FULL_BATCH: u64 = 512;
+/// A [stage](super::stages) of a batch needs more accesses, because its slice cannot look past the batch's end.
 const FULL_STAGE: u64 = 4096;
-/// A loop with fewer iterations for each entry is not expected to have hubs.
+/// An inner loop that averages fewer iterations is not expected ever to run long, as it would over a hub's edges.
 const FEWEST_HUB_TRIPS: u64 = 2;
 
-/// One slice's loop and purpose.
-pub struct Route<'a> {
+/// What one slice is to do: the loop that it replays, and what it asks for there.
+pub struct SliceSpec<'a> {
     pub region: Region<'a>,
     /// The accesses whose addresses it computes.
     pub targets: Vec<Access>,
-    /// Those whose addresses it cannot compute.
+    /// The accesses whose addresses it cannot compute.
     pub lost: Vec<Access>,
     /// The lists that it asks for whole. Their accesses are not among the targets.
     pub lists: Vec<List<'a>>,
-    /// The same for small blocks.
+    /// The small blocks that it asks for whole.
     pub blocks: Vec<Whole>,
     /// The branches at which the real loop ends by counting.
     pub ends: Vec<Value>,
-    /// What it forecasts for later loops, and what it tells earlier ones for their forecasts.
+    /// What it asks for on behalf of later loops.
     pub forecasts: Vec<Forecast>,
+    /// The base addresses that it publishes for the forecasts of earlier loops.
     pub origins: Vec<Origin>,
-    /// The route around this one that it takes over from, when one entry of its loop is more than a window holds.
-    pub relieves: Option<u32>,
-    /// Its loop follows a [trail](crate::rewrite::trails) or is a [detour](super::detours), so no outer slice enters it.
-    pub is_apart: bool,
+    /// The outer slice whose sections this one takes over, when one run of its loop is longer than a batch.
+    pub takes_over_from: Option<u32>,
+    /// Its loop walks a [long list](crate::rewrite::list_ranking) or is a [detour](super::detours), so no outer slice enters it.
+    pub is_skipped_by_outer: bool,
 }
 
-/// A line that a slice asks for on behalf of a later loop: the stored value times `scale`, from an origin that is in the window.
+/// A record that a slice asks for on behalf of a later loop. Its address is the value that `store` stores, times `scale`,
+/// plus the [`Origin`] in the slot of `check`.
 pub struct Forecast {
     pub store: Value,
     pub scale: i64,
     pub check: usize,
 }
 
-/// Where the later loop's slice leaves that origin, which is `target`'s address for an `index` of zero.
+/// The base address of a [`Forecast`]: `target`'s address for an `index` of zero. The later loop's slice leaves it in the slot.
 pub struct Origin {
     pub target: Access,
     pub index: Value,
@@ -63,7 +65,7 @@ pub struct Origin {
     pub check: usize,
 }
 
-impl<'a> Route<'a> {
+impl<'a> SliceSpec<'a> {
     /// All that the slice computes.
     pub fn slice(&'a self) -> Slice<'a> {
         let mut slice = Slice::new(&self.region, self.region.covered);
@@ -86,8 +88,8 @@ impl<'a> Route<'a> {
         self.ends.iter().for_each(|end| slice.demand(end.operand(0), block_of(*end)));
     }
 
-    /// Gives a window to each load of the slice that the real loop does not check, and to each block.
-    pub fn reserve_windows(&mut self, layout: &mut Layout) {
+    /// Gives a slot to each load of the slice that the real loop does not check, and to each block.
+    pub fn reserve_slots(&mut self, layout: &mut Layout) {
         self.blocks.iter_mut().for_each(|block| block.check = layout.add_block(&block.access));
         let slice = self.slice();
         let loads = self.region.instructions().into_iter().filter(|&load| slice.contains(load) && reads(load));
@@ -99,26 +101,26 @@ impl<'a> Route<'a> {
 
 /// A section's accesses, apart from those on rare paths.
 fn usual_accesses(section: &Section) -> impl Iterator<Item = Access> {
-    let least = section.hottest().map_or(0, |hottest| hottest.wish.count / SELDOM);
-    section.members.iter().filter(move |member| member.wish.count >= least).map(|member| member.access)
+    let least = section.hottest().map_or(0, |hottest| hottest.planned.count / SELDOM);
+    section.members.iter().filter(move |member| member.planned.count >= least).map(|member| member.access)
 }
 
 fn block_of(instruction: Value) -> Block {
     instruction.block().expect("an instruction")
 }
 
-/// The routes of a nest. Each section that wants a slice is given one, or the reason why it has none.
+/// Chooses the slices of a nest. Each section that wants a slice is given one, or the reason why it has none.
 pub fn choose<'a>(
     loops: &'a Loops,
     nest: &'a Loop,
     advice: &Advice,
     stages: &Stages,
     layout: &mut Layout,
-) -> Vec<Route<'a>> {
+) -> Vec<SliceSpec<'a>> {
     let chooser = Chooser { loops, nest, advice, stages, layout };
     let mut choices: Vec<_> = layout.sections.iter().map(|section| chooser.loop_for(section)).collect();
     // A short loop that would run on by itself gives way to a slice around it, which may need its values. And a
-    // detour's sections are the outer slice's until it is relieved.
+    // detour's sections are the outer slice's until the detour's own slice takes them over.
     for index in 0..choices.len() {
         let gives_way = |&(inner, runs_on): &(&Loop, bool)| runs_on || is_detour(loops, advice, nest, inner);
         let Some((inner, _)) = choices[index].filter(gives_way) else { continue };
@@ -127,37 +129,38 @@ pub fn choose<'a>(
             choices[index] = Some(outer);
         }
     }
-    let mut routes = Vec::new();
+    let mut specs = Vec::new();
     let mut runaheads = vec![None; choices.len()];
     for covered in loops.all() {
         let is_fed = |index: usize| choices[index].is_some_and(|(chosen, _)| chosen.id == covered.id);
         let fed: Vec<_> = (0..choices.len()).filter(|&index| is_fed(index)).collect();
         let runs_on = fed.iter().all(|&index| choices[index].is_some_and(|(_, runs_on)| runs_on));
-        if let Some(route) = chooser.route(covered, &fed, runs_on) {
-            fed.iter().for_each(|&index| runaheads[index] = u32::try_from(routes.len()).ok());
-            routes.push(route);
+        if let Some(spec) = chooser.spec(covered, &fed, runs_on) {
+            fed.iter().for_each(|&index| runaheads[index] = u32::try_from(specs.len()).ok());
+            specs.push(spec);
         }
     }
-    for (number, outer) in (0..).zip(0..routes.len()) {
+    for (number, outer) in (0..).zip(0..specs.len()) {
         for inner in loops.all() {
-            let is_relieved = |kind: Kind| kind == Kind::Gather || kind == Kind::Shared && chooser.is_apart(inner);
-            let is_fed = |&index: &usize| runaheads[index] == Some(number) && is_relieved(layout.sections[index].kind);
+            let is_taken_over =
+                |kind: Kind| kind == Kind::Gather || kind == Kind::Shared && chooser.is_skipped_by_outer(inner);
+            let is_fed =
+                |&index: &usize| runaheads[index] == Some(number) && is_taken_over(layout.sections[index].kind);
             let fed: Vec<_> = (0..runaheads.len()).filter(is_fed).collect();
-            if routes.iter().all(|route: &Route| route.region.covered.id != inner.id)
-                && let Some(relief) = chooser.relief(inner, &routes[outer], &fed)
+            if specs.iter().all(|spec: &SliceSpec| spec.region.covered.id != inner.id)
+                && let Some(takeover) = chooser.takeover(inner, &specs[outer], &fed)
             {
-                routes.push(Route { relieves: Some(number), ..relief });
+                specs.push(SliceSpec { takes_over_from: Some(number), ..takeover });
             }
         }
     }
     for (section, runahead) in layout.sections.iter_mut().zip(runaheads) {
         let walked = section.link.and_then(|link| loops.innermost(block_of(link)));
-        let walks_it = |route: &Route| walked.is_some_and(|walked| walked.id == route.region.covered.id);
-        section.runahead =
-            runahead.or((0..).zip(&routes).find_map(|(number, route)| walks_it(route).then_some(number)));
-        let own = routes.iter().zip(0..).find(|&(_, number)| runahead == Some(number));
-        section.unpredicted = own.map_or(Vec::new(), |(route, _)| route.lost.clone());
-        section.unpredicted.retain(|access| routes.iter().all(|route| !route.targets.contains(access)));
+        let walks_it = |spec: &SliceSpec| walked.is_some_and(|walked| walked.id == spec.region.covered.id);
+        section.runahead = runahead.or((0..).zip(&specs).find_map(|(number, spec)| walks_it(spec).then_some(number)));
+        let own = specs.iter().zip(0..).find(|&(_, number)| runahead == Some(number));
+        section.unpredicted = own.map_or(Vec::new(), |(spec, _)| spec.lost.clone());
+        section.unpredicted.retain(|access| specs.iter().all(|spec| !spec.targets.contains(access)));
         // A store to a sector needs no fetch.
         let fetches = section.kind == Kind::Gather
             || section.kind == Kind::Shared && usual_accesses(section).any(|access| access.reads());
@@ -165,7 +168,7 @@ pub fn choose<'a>(
             section.obstacle = Some(Obstacle::Unpredictable);
         }
     }
-    routes
+    specs
 }
 
 struct Chooser<'a, 'b> {
@@ -182,17 +185,17 @@ impl<'a> Chooser<'a, '_> {
     fn loop_for(&self, section: &Section) -> Option<(&'a Loop, bool)> {
         const MOST_TRIES: usize = 12;
         let hottest = section.hottest().filter(|_| section.wants_runahead())?;
-        // A rehash may make most of the accesses, but its slice only relieves that of the loop around it.
+        // A rehash may make most of the accesses, but its slice only takes over for a while from that of the loop around it.
         let is_aside = |member: &Member| is_on_detour(self.loops, self.advice, self.nest, member.access.instruction);
         if section.kind != Kind::Shared {
             let usual = section.members.iter().rev().filter(|member| !is_aside(member));
-            return self.loop_to_predict(usual.max_by_key(|member| member.wish.count).unwrap_or(hottest));
+            return self.loop_to_predict(usual.max_by_key(|member| member.planned.count).unwrap_or(hottest));
         }
         let mut members: Vec<_> = section.members.iter().collect();
         let is_in_walk =
             |member: &Member| self.loops.around(block_of(member.access.instruction)).any(|around| self.walks(around));
         members.sort_by_key(|member| {
-            (!member.access.reads(), is_in_walk(member) || is_aside(member), std::cmp::Reverse(member.wish.count))
+            (!member.access.reads(), is_in_walk(member) || is_aside(member), std::cmp::Reverse(member.planned.count))
         });
         members.into_iter().take(MOST_TRIES).find_map(|member| self.loop_to_predict(member))
     }
@@ -209,11 +212,11 @@ impl<'a> Chooser<'a, '_> {
             let Some(slice) = self.predict(&region, &hottest.access) else { continue };
             let is_stage = self.stages.handovers.iter().any(|handover| slice.contains(handover.load))
                 || self.stages.is_repeated(hottest.access.instruction, |copy| !around.defines(copy));
-            let enough = if is_stage { FULL_STAGE } else { FULL_WINDOW };
+            let enough = if is_stage { FULL_STAGE } else { FULL_BATCH };
             // A flattening loop is entered for each item that it yields, and goes on where it was.
             if region.lag.is_some()
                 || self.walks(around)
-                || hottest.wish.count / self.advice.runs(around).entries.max(1) >= enough
+                || hottest.planned.count / self.advice.runs(around).entries.max(1) >= enough
             {
                 return Some((around, false));
             }
@@ -226,13 +229,13 @@ impl<'a> Chooser<'a, '_> {
         best
     }
 
-    fn route(&self, covered: &'a Loop, fed: &[usize], runs_on: bool) -> Option<Route<'a>> {
+    fn spec(&self, covered: &'a Loop, fed: &[usize], runs_on: bool) -> Option<SliceSpec<'a>> {
         let mut targets: Vec<_> = fed.iter().flat_map(|&index| usual_accesses(&self.layout.sections[index])).collect();
         let sought: Vec<_> = targets.iter().map(|target| target.instruction).collect();
         if sought.is_empty() {
             return None;
         }
-        // A gather's window belongs to one slice.
+        // A gather's slot belongs to one slice.
         let is_foreign = |load: Value| {
             let section = Access::of(load).first().and_then(|access| self.layout.section_of(access));
             is_gathered(self.layout, load) && !section.is_some_and(|section| fed.contains(&section))
@@ -267,7 +270,7 @@ impl<'a> Chooser<'a, '_> {
         });
         let exits = region.blocks.iter().map(|block| block.terminator());
         let ends = exits.filter(|&branch| !runs_on && self.is_counted_exit(&region, branch)).collect();
-        (!targets.is_empty() || !lists.is_empty() || !blocks.is_empty()).then_some(Route {
+        (!targets.is_empty() || !lists.is_empty() || !blocks.is_empty()).then_some(SliceSpec {
             region,
             targets,
             lost,
@@ -276,36 +279,36 @@ impl<'a> Chooser<'a, '_> {
             ends,
             forecasts: Vec::new(),
             origins: Vec::new(),
-            relieves: None,
-            is_apart: self.is_apart(covered),
+            takes_over_from: None,
+            is_skipped_by_outer: self.is_skipped_by_outer(covered),
         })
     }
 
-    /// A route for a counted loop inside another route's, if it picks gathered records by what it reads. Such a loop is
-    /// short on average, but a hub's may be longer than any window, and a slice cannot begin in mid-iteration.
-    fn relief(&self, inner: &'a Loop, outer: &Route, gathers: &[usize]) -> Option<Route<'a>> {
+    /// A slice for a counted loop inside `outer`'s loop, if it picks gathered records by what it reads. A loop over a vertex's edges is
+    /// short on average, but a hub's may be longer than any batch, and a slice cannot begin in mid-iteration.
+    fn takeover(&self, inner: &'a Loop, outer: &SliceSpec, gathers: &[usize]) -> Option<SliceSpec<'a>> {
         let is_own =
             |target: &Access| self.loops.innermost(block_of(target.instruction)).is_some_and(|own| own.id == inner.id);
-        if self.is_apart(inner) && outer.region.covered.contains(inner.header) {
-            return self.route(inner, gathers, false).filter(|_| inner.preheader.is_some());
+        if self.is_skipped_by_outer(inner) && outer.region.covered.contains(inner.header) {
+            return self.spec(inner, gathers, false).filter(|_| inner.preheader.is_some());
         }
         if !outer.targets.iter().any(is_own) || self.advice.runs(inner).trip_count() < FEWEST_HUB_TRIPS {
             return None;
         }
-        let route =
-            self.route(inner, gathers, false).filter(|route| !route.ends.is_empty() && route.region.lag.is_none())?;
+        let spec =
+            self.spec(inner, gathers, false).filter(|spec| !spec.ends.is_empty() && spec.region.lag.is_none())?;
         let is_picked = |target: &Access| {
             let varies = |load: Value| reads(load) && !induction::is_invariant(inner, load);
-            self.predict(&route.region, target).is_some_and(|slice| slice.iter().any(varies))
+            self.predict(&spec.region, target).is_some_and(|slice| slice.iter().any(varies))
         };
-        (inner.preheader.is_some() && route.targets.iter().any(is_picked)).then_some(route)
+        (inner.preheader.is_some() && spec.targets.iter().any(is_picked)).then_some(spec)
     }
 
-    fn is_apart(&self, found: &Loop) -> bool {
+    fn is_skipped_by_outer(&self, found: &Loop) -> bool {
         self.walks(found) || is_detour(self.loops, self.advice, self.nest, found)
     }
 
-    /// Whether a loop follows a trail.
+    /// Whether a loop walks a ranked list.
     fn walks(&self, found: &Loop) -> bool {
         let mut links = self.layout.sections.iter().filter_map(|section| section.link);
         links.any(|link| self.loops.innermost(block_of(link)).is_some_and(|around| around.id == found.id))
@@ -336,9 +339,9 @@ impl<'a> Chooser<'a, '_> {
         let member = |target: &Access| self.section(target).members.iter().find(|member| member.access == *target);
         let mut lists: Vec<List> = Vec::new();
         targets.retain(|target| {
-            let is_indexed = self.section(target).aligned && !target.instruction.is_call()
+            let is_hashed = self.section(target).aligned && !target.instruction.is_call()
                 || self.section(target).kind == Kind::Shared && target.is_plain() && target.reads();
-            let Some(list) = List::scanned_by(self.loops, region, *target).filter(|_| is_indexed) else { return true };
+            let Some(list) = List::scanned_by(self.loops, region, *target).filter(|_| is_hashed) else { return true };
             let is_same = |other: &&mut List| {
                 let records = member(&other.access).zip(member(target));
                 other.preheader == list.preheader && records.is_some_and(|(left, right)| left.shares_record(right))
@@ -406,7 +409,8 @@ impl<'a> Chooser<'a, '_> {
         if stuck.is_empty() {
             return Some(whole);
         }
-        // A table's address depends on gathered values only through the count that decides when it grows.
+        // Leave out as little state as possible. A growing table's address, for example, depends on gathered values
+        // only through its count of entries, so it is enough to leave out the count.
         let is_culprit = |state: &Value| {
             let others: Vec<_> = stuck.iter().copied().filter(|other| other != state).collect();
             without(&others).is_none_or(|region| self.stuck_state(&region).contains(state))
