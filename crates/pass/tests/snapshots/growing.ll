@@ -26,7 +26,7 @@ exit:
 ; @farside.accesses: (0, 1, 8, 0, 0, 0, -1)
 define i64 @f(ptr %table, i64 %n) #1 {
 before:
-  %sector = alloca [256 x i8], align 16
+  %sector = alloca [8 x i8], align 16
   %0 = alloca [3 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8

@@ -31,7 +31,7 @@ exit:
 ; @farside.accesses: (0, 3, 8, 0, 0, 0, -1)
 define void @f(ptr %buckets, i64 %n) #1 {
 before:
-  %sector = alloca [256 x i8], align 16
+  %sector = alloca [16 x i8], align 16
   %0 = alloca [3 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8

@@ -35,7 +35,7 @@ exit:
 ; @farside.accesses: (0, 0, 8, 0, 0, 0, -1) (1, 3, 4, 0, 0, 0, -1) (2, 3, 8, 0, 0, 0, -1)
 define void @f(ptr %edges, ptr %depths, ptr %paths, i32 %depth, i64 %n) #0 {
 before:
-  %sector = alloca [256 x i8], align 16
+  %sector = alloca [16 x i8], align 16
   %0 = alloca [6 x i64], align 8
   %allowance = alloca i64, align 8
   store i64 65536, ptr %allowance, align 8
