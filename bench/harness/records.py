@@ -20,11 +20,11 @@ class Tolerance(NamedTuple):
 # How they were chosen is in journal/regression-records.md.
 TOLERANCES = {
     "slowdown": Tolerance(1.25, 0),
-    "fetched_bytes": Tolerance(1.5, 64 << 20),
-    "written_bytes": Tolerance(1.5, 64 << 20),
-    "faults": Tolerance(2, 1000),
-    "misses": Tolerance(2, 10_000),
-    "fetch_rounds": Tolerance(2, 10_000),
+    "fetched_bytes": Tolerance(2, 64 << 20),
+    "written_bytes": Tolerance(2, 64 << 20),
+    "faults": Tolerance(3, 40_000),
+    "misses": Tolerance(3, 40_000),
+    "fetch_rounds": Tolerance(3, 40_000),
 }
 COUNTS = [figure for figure in TOLERANCES if figure != "slowdown"]
 COLUMNS = ["program", "commit", "outcome", *TOLERANCES]

@@ -17,9 +17,9 @@ UNCHANGED = ([], [])
 class Comparing(unittest.TestCase):
     def test_each_figure_is_watched_both_ways(self):
         for figure in records.TOLERANCES:
-            tripled = ROW | {figure: 3 * ROW[figure]}
-            (complaint,), () = compare(ROW, tripled)
-            (), (praise,) = compare(tripled, ROW)
+            larger = ROW | {figure: 4 * ROW[figure]}
+            (complaint,), () = compare(ROW, larger)
+            (), (praise,) = compare(larger, ROW)
             self.assertTrue(complaint.startswith(figure) and praise.startswith(figure))
 
     def test_a_gain_does_not_hide_a_loss(self):
