@@ -23,8 +23,10 @@ const USAGE: &str = "\
 Builds Rust programs for far memory.
 
 Usage: cargo farside SUBCOMMAND [ARGUMENTS]
+       cargo farside exec -- COMMAND [ARGUMENTS]
 
 Any of cargo's subcommands will do: build, run, test, install --path . and so on.
+`exec` is for a tool that calls cargo itself, such as maturin or pip.
 Executables are left in target/x86_64-unknown-linux-gnu/PROFILE.";
 
 /// Becomes cargo, or rustc when cargo calls back.
@@ -37,6 +39,10 @@ pub fn main() -> Result<ExitCode> {
                 return Ok(ExitCode::SUCCESS);
             }
             Some("build" | "b") if !rest.iter().any(chooses_cargos_output) => return build(&mut cargo(rest)?),
+            Some("exec") => match rest[1..].strip_prefix(&["--".into()]).unwrap_or(&rest[1..]).split_first() {
+                Some((program, arguments)) => set_up_for_cargo(program, arguments)?,
+                None => bail!("name a command, as in `cargo farside exec -- maturin build --release`"),
+            },
             Some(_) => cargo(rest)?,
         },
         (Some((program, rest)), Some(wrapper)) => rustc(&wrapper, program, rest),
@@ -71,12 +77,17 @@ fn build(cargo: &mut Command) -> Result<ExitCode> {
 }
 
 fn cargo(arguments: &[OsString]) -> Result<Command> {
+    set_up_for_cargo(&env::var_os("CARGO").unwrap_or("cargo".into()), arguments)
+}
+
+/// A command whose environment has cargo build for far memory, whether the command is cargo or only calls it.
+fn set_up_for_cargo(program: &OsStr, arguments: &[OsString]) -> Result<Command> {
     check_rustc()?;
     let home = toolchain::home()?;
     let target = TARGET.replace('-', "_");
     let users_wrapper = env::var_os(INNER_WRAPPER_VARIABLE).or(env::var_os("RUSTC_WRAPPER"));
 
-    let mut cargo = Command::new(env::var_os("CARGO").unwrap_or("cargo".into()));
+    let mut cargo = Command::new(program);
     cargo.args(arguments);
     cargo.env("CARGO_BUILD_TARGET", TARGET);
     // Cargo's fingerprints ignore the wrapper but cover the linker, so stock artefacts are never taken for ours.

@@ -9,7 +9,7 @@
 //! **Invariant:** clang parses the user's command lines, and lld has the last word on any link that we cannot improve.
 //! We only add to what they are given, so whatever builds with the stock tools builds with these.
 //!
-//! **Invariant:** an executable carries all that is needed to link it again, apart from the system's own libraries.
+//! **Invariant:** an executable or a shared library carries all that is needed to link it again, apart from the system's own libraries.
 
 pub mod cargo;
 pub mod compiler;

@@ -1,8 +1,10 @@
 //! Where the stock tools and our own files are.
 
+use std::ffi::c_int;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode, ExitStatus};
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
 use farside_abi::{LLVM_MAJOR, RUNTIME_LIBRARY};
@@ -60,4 +62,36 @@ pub fn exit_code(status: ExitStatus) -> ExitCode {
 
 fn cannot_start(command: &Command) -> String {
     format!("cannot start {} (`farside doctor` says what is missing)", command.get_program().display())
+}
+
+/// While this lives, a signal that asks us to end is only noted. Then it takes effect.
+pub struct HeldInterrupts([(c_int, libc::sighandler_t); 3]);
+
+static HELD_SIGNAL: AtomicI32 = AtomicI32::new(0);
+
+impl HeldInterrupts {
+    /// Begins to hold them. Children get the default actions, as `exec` resets handlers.
+    pub fn begin() -> Self {
+        extern "C" fn note(signal: c_int) {
+            HELD_SIGNAL.store(signal, Relaxed);
+        }
+        let handler = note as extern "C" fn(c_int) as libc::sighandler_t;
+        // SAFETY: the handler only stores to an atomic.
+        Self(
+            [libc::SIGINT, libc::SIGTERM, libc::SIGHUP]
+                .map(|signal| (signal, unsafe { libc::signal(signal, handler) })),
+        )
+    }
+}
+
+impl Drop for HeldInterrupts {
+    fn drop(&mut self) {
+        // SAFETY: these are the actions that the signals had before, and raising signal 0 does nothing.
+        unsafe {
+            for (signal, action) in self.0 {
+                libc::signal(signal, action);
+            }
+            libc::raise(HELD_SIGNAL.swap(0, Relaxed));
+        }
+    }
 }

@@ -24,7 +24,7 @@ const DEFAULT_PRIORITY: u64 = 65535;
 struct Machine(LLVMTargetMachineRef);
 
 impl Machine {
-    fn new(module: &Module) -> Result<Self, LlvmError> {
+    fn new(module: &Module, level: LLVMCodeGenOptLevel) -> Result<Self, LlvmError> {
         static TARGET: Once = Once::new();
         // SAFETY: registration takes no arguments, and happens once.
         TARGET.call_once(|| unsafe {
@@ -46,7 +46,7 @@ impl Machine {
                 triple,
                 c"x86-64".as_ptr(),
                 c"".as_ptr(),
-                LLVMCodeGenOptLevel::LLVMCodeGenLevelAggressive,
+                level,
                 LLVMRelocMode::LLVMRelocPIC,
                 module.code_model(),
             )))
@@ -77,7 +77,7 @@ impl Module {
     fn run_pipeline(&self, pipeline: &str, widen_loops: bool) -> Result<(), LlvmError> {
         let failure = |message| LlvmError { action: "run its passes", message };
         let pipeline = CString::new(pipeline).map_err(|error| failure(error.to_string()))?;
-        let machine = Machine::new(self)?;
+        let machine = Machine::new(self, LLVMCodeGenOptLevel::LLVMCodeGenLevelAggressive)?;
         // SAFETY: the module and the machine are live; the options and the error's message are freed once.
         unsafe {
             let options = LLVMCreatePassBuilderOptions();
@@ -121,9 +121,18 @@ impl Module {
 
     /// Generates a position-independent ELF object.
     pub fn into_object(self) -> Result<Vec<u8>, LlvmError> {
+        self.generate(LLVMCodeGenOptLevel::LLVMCodeGenLevelAggressive)
+    }
+
+    /// The same in a fraction of the time, with slower code.
+    pub fn into_unoptimised_object(self) -> Result<Vec<u8>, LlvmError> {
+        self.generate(LLVMCodeGenOptLevel::LLVMCodeGenLevelNone)
+    }
+
+    fn generate(self, level: LLVMCodeGenOptLevel) -> Result<Vec<u8>, LlvmError> {
         self.lower_structors(c"llvm.global_ctors", ".init_array");
         self.lower_structors(c"llvm.global_dtors", ".fini_array");
-        let machine = Machine::new(&self)?;
+        let machine = Machine::new(&self, level)?;
         let (mut buffer, mut message) = (null_mut(), null_mut());
         // SAFETY: the module and the machine are live; exactly one of the buffer and the message becomes ours.
         unsafe {

@@ -7,9 +7,11 @@ mod instrument;
 pub mod ir;
 mod library;
 mod module;
+mod partition;
 mod rewrite;
 
 pub use canonicalise::{MAX_CALLEE_INSTRUCTIONS, canonicalise};
-pub use instrument::{instrument, mark_sites, tag_sites};
+pub use instrument::{cover, instrument, mark_sites, tag_sites};
 pub use module::{LlvmError, Module};
+pub use partition::Partition;
 pub use rewrite::{hint_sweeps, rewrite};

@@ -9,7 +9,10 @@ use llvm_sys::core::*;
 use llvm_sys::ir_reader::LLVMParseIRInContext2;
 use llvm_sys::prelude::*;
 
-use crate::ir::Unit;
+use farside_plan::Code;
+
+use crate::analysis::fingerprint::fingerprint;
+use crate::ir::{Function, Unit};
 
 /// What LLVM refused to do, in its own words.
 #[derive(Debug, thiserror::Error)]
@@ -75,9 +78,25 @@ impl Module {
         unsafe { Unit::from_raw(self.raw) }
     }
 
-    /// The symbols of the functions that the module defines.
+    /// The symbols of the functions that the module defines, apart from those that it has imported.
     pub fn function_names(&self) -> Vec<String> {
-        self.unit().definitions().into_iter().map(|function| function.name()).collect()
+        self.unit().definitions().into_iter().filter(|one| !one.is_imported()).map(Function::name).collect()
+    }
+
+    /// The symbol and the fingerprint of each function that the module defines, and whether it is local.
+    pub fn code(&self) -> Vec<(Code, bool)> {
+        let code = |one: Function| (Code { symbol: one.name(), fingerprint: fingerprint(one) }, one.is_local());
+        self.unit().definitions().into_iter().map(code).collect()
+    }
+
+    /// Runs `work`, which must run no pass, while each function for which `new_name` has another name goes by that.
+    pub fn with_names<T>(&self, new_name: impl Fn(&str) -> Option<String>, work: impl FnOnce() -> T) -> T {
+        let names = self.unit().functions().into_iter().map(|function| (function.symbol(), function.name()));
+        let renamed: Vec<_> = names.filter_map(|(symbol, old)| Some((symbol, new_name(&old)?, old))).collect();
+        renamed.iter().for_each(|(symbol, new, _)| symbol.rename(new));
+        let result = work();
+        renamed.iter().for_each(|(symbol, _, old)| symbol.rename(old));
+        result
     }
 
     /// Renames each local function for which `new_name` has another.

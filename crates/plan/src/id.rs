@@ -16,6 +16,16 @@ impl FunctionId {
         let bytes = symbol.bytes();
         Self(bytes.fold(0xcbf2_9ce4_8422_2325, |hash, byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3)))
     }
+
+    /// Names `symbol` without the suffixes, such as `.llvm.123` and `.4`, that are added to make a local name unique.
+    pub fn stem(mut symbol: &str) -> Self {
+        while let Some((rest, suffix)) = symbol.rsplit_once('.')
+            && (suffix == "llvm" || suffix.parse::<u128>().is_ok())
+        {
+            symbol = rest;
+        }
+        Self::new(symbol)
+    }
 }
 
 /// An instruction's position in its canonical function. A loop goes by the ordinal of its header's first instruction.

@@ -12,6 +12,7 @@
 mod document;
 mod explain;
 mod id;
+mod kept;
 mod location;
 mod outline;
 mod plan;
@@ -20,10 +21,12 @@ mod profile;
 mod random;
 mod remark;
 mod report;
+mod scope;
 
 pub use document::{Document, FormatError};
 pub use explain::{demangle, explain, summary, warnings};
 pub use id::{FunctionId, InstructionId, Ordinal, SiteId};
+pub use kept::{Code, KeptPlan, Misfit};
 pub use location::{Location, SourceLine};
 pub use outline::{AccessKind, AccessOutline, CallOutline, FunctionOutline, LoopOutline, Outline};
 pub use plan::{AccessPlan, CallPlan, FunctionPlan, GeneralPlan, LoopPlan, Pattern, Plan, SitePlan};
@@ -34,3 +37,4 @@ pub use profile::{
 pub use random::random_plan;
 pub use remark::{Obstacle, Outcome, Remark, SectionKind, SectionRemark};
 pub use report::Report;
+pub use scope::{Scope, Sketch};

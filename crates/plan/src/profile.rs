@@ -8,7 +8,8 @@ use crate::document::{Document, require};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// The environment variable that makes an instrumented program record a profile, and names the file for it.
+/// The environment variable that makes an instrumented program record a profile, and names the folder in which each
+/// process leaves its own.
 pub const PROFILE_VARIABLE: &str = "FARSIDE_PROFILE";
 
 /// A position in [`Profile::contexts`].
@@ -139,6 +140,50 @@ impl Motion {
             &mut self.revisits,
         ]
     }
+}
+
+impl Profile {
+    /// Adds another run of the same code, as if it had followed this one.
+    pub fn merge(&mut self, other: Self) {
+        let mut known: BTreeMap<_, ContextId> = self.contexts.iter().map(|one| one.calls.clone()).zip(0..).collect();
+        let mut new_ids = Vec::new();
+        for context in other.contexts {
+            let next = ContextId::try_from(self.contexts.len()).unwrap_or(ContextId::MAX);
+            let id = *known.entry(context.calls.clone()).or_insert(next);
+            match self.contexts.get_mut(id as usize) {
+                Some(sum) => {
+                    sum.allocations += context.allocations;
+                    sum.allocated_bytes += context.allocated_bytes;
+                }
+                None => self.contexts.push(context),
+            }
+            new_ids.push(id);
+        }
+        for snapshot in other.timeline {
+            let live_bytes = renumbered(snapshot.live_bytes, &new_ids);
+            self.timeline.push(Snapshot { at_us: self.duration_us + snapshot.at_us, live_bytes });
+        }
+        self.duration_us += other.duration_us;
+        self.peak_bytes = self.peak_bytes.max(other.peak_bytes);
+        for (id, function) in other.functions {
+            let sum = self.functions.entry(id).or_default();
+            sum.entries += function.entries;
+            sum.counters.resize(function.counters.len(), 0);
+            sum.counters.iter_mut().zip(function.counters).for_each(|(sum, counter)| *sum += counter);
+            for (index, mut access) in function.accesses {
+                let sum = sum.accesses.entry(index).or_default();
+                sum.count += access.count;
+                sum.bulk_bytes += access.bulk_bytes;
+                sum.threads = sum.threads.max(access.threads);
+                access.contexts = renumbered(access.contexts, &new_ids);
+                sum.absorb(&access, 1.0);
+            }
+        }
+    }
+}
+
+fn renumbered<T>(by_context: BTreeMap<ContextId, T>, new_ids: &[ContextId]) -> BTreeMap<ContextId, T> {
+    by_context.into_iter().map(|(id, value)| (new_ids[id as usize], value)).collect()
 }
 
 impl AccessProfile {

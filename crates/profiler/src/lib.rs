@@ -16,17 +16,19 @@ mod shadow;
 mod thread;
 mod timeline;
 
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+
 use farside_plan::{Document, PROFILE_VARIABLE, Profile};
 use recording::{recording, with_heap};
 use thread::Thread;
 
 /// Starts recording if the environment asks for it, and says whether it did. Call it before any thread starts.
 pub fn start() -> bool {
-    let Some(path) = std::env::var_os(PROFILE_VARIABLE) else { return false };
-    let path = std::path::absolute(&path).unwrap_or_else(|_| path.into());
-    // SAFETY: no other thread exists yet. Without the variable, programs that this one starts record nothing.
-    unsafe { std::env::remove_var(PROFILE_VARIABLE) };
-    recording::begin(path);
+    // The variable stays, for the code that is being tuned may run in a program that this one starts.
+    let Some(folder) = std::env::var_os(PROFILE_VARIABLE) else { return false };
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    recording::begin(Path::new(&folder).join(format!("{}-{}.json", now.as_nanos(), std::process::id())));
     true
 }
 
@@ -45,7 +47,10 @@ pub fn finish() {
     let Some(recording) = recording() else { return };
     with_heap(|heap| {
         let profile = Profile { functions: thread::collect(heap), ..heap.profile() };
-        if let Err(error) = std::fs::write(&recording.path, profile.to_bytes()) {
+        // A child may still be writing when its parent has ended and the profiles are read.
+        let partial = recording.path.with_extension("partial");
+        let written = std::fs::write(&partial, profile.to_bytes());
+        if let Err(error) = written.and_then(|()| std::fs::rename(&partial, &recording.path)) {
             eprintln!("farside: cannot write the profile to {}: {error}", recording.path.display());
         }
     });

@@ -40,16 +40,17 @@ struct SiteRow {
     density: f32,
 }
 
-/// Gives meaning to tags: row `i` has tag `i + 1`. A tuned program calls it from a constructor.
+/// Gives meaning to tags: row `i` has `i + 1` more than the result. Tuned code calls it from a constructor.
 #[unsafe(no_mangle)]
-unsafe extern "C" fn farside_sites(table: *const SiteRow, count: u32) {
-    let Some(heap) = HEAP.get().filter(|_| count > 0) else { return };
-    // SAFETY: the table and its labels are constants of the executable.
+unsafe extern "C" fn farside_sites(table: *const SiteRow, count: u32) -> Tag {
+    let Some(heap) = HEAP.get().filter(|_| count > 0 && Mode::get() == Mode::Far) else { return 0 };
+    // SAFETY: the table and its labels are constants of the executable, or of a tuned library, which is never unloaded.
     let rows = unsafe { std::slice::from_raw_parts(table, count as usize) };
-    heap.set_sites(rows.iter().map(|row| Site {
+    let sites = rows.iter().map(|row| Site {
         // SAFETY: as above.
         label: unsafe { CStr::from_ptr(row.label) }.to_str().unwrap_or("?"),
         stripe_width: row.stripe_width as usize,
         density: row.density,
-    }));
+    });
+    Thread::current().inside(|| heap.add_sites(sites))
 }

@@ -55,6 +55,9 @@ fn check(sources: &str, script: &str) -> String {
     let tune = far.shell("", "farside tune -o moved/tuned -- moved/job").success();
     assert!(tune.starts_with(&expected) && tune.contains("farside explain moved/tuned"), "{tune}");
     assert_eq!(far.shell("moved", "./tuned").success(), expected);
+    // As a large program is: cut into the part that ran and the rest, and those into pieces.
+    assert!(far.shell("moved", "farside tune --scope ran -o cut -- ./job").success().starts_with(&expected));
+    assert_eq!(far.shell("moved", "./cut").success(), expected);
     far.shell("moved", "farside explain tuned").success()
 }
 
@@ -208,4 +211,23 @@ fn a_kept_plan_gives_the_same_program_again() {
     let script = "farside tune --keep kept -o once ./job; farside tune --plan kept/plan.json -o twice ./once
                   ls kept/*.1-canonical.ll kept/profile.json; cmp once twice";
     folder.shell("out", script).success();
+}
+
+#[test]
+fn a_kept_plan_survives_edits_elsewhere_and_no_others() {
+    let folder = Folder::with("project");
+    let build =
+        |edit: &str| folder.build(FAR, &format!("{edit}; $CC -O2 $first main.c tally.c scramble.c -o ../out/job"));
+    let follow = || folder.shell("out", "farside tune --plan kept/plan.json ./job; farside explain job.tuned").finish();
+    build("sed -i 's/^uint64_t tally/__attribute__((noinline)) &/' tally.c");
+    folder.shell("out", "farside tune --keep kept ./job").success();
+
+    build(
+        "first=new.c; echo 'int other(void) { return 1; }' > new.c; echo 'int added(int x) { return 3 * x; }' >> tally.c; sed -i 's/%d plugins/%d parts/' main.c",
+    );
+    assert!(follow().success().contains("tally.c:7"));
+    build("sed -i 's/at++/at += 2/' tally.c");
+    follow().failure(1, &["tally has changed", "without --plan"]);
+    folder.build(FAR, "echo 'int main(void) { return 0; }' | $CC -x c - -o ../out/job");
+    follow().failure(1, &["tally is not in the program"]);
 }

@@ -29,6 +29,14 @@ fn the_rust_guide_works() {
 }
 
 #[test]
+fn the_guide_to_libraries_works() {
+    let (folder, cluster) = (scratch(), Cluster::start(4, "192MiB"));
+    cluster.command("bash").arg("-c").arg(unpack("libraries.md", folder.path())).current_dir(&folder).success();
+    let stats = std::fs::read_to_string(folder.path().join("run.json")).unwrap();
+    assert!(stats.contains("lookup.c:"), "{stats}");
+}
+
+#[test]
 fn the_cmake_guide_works_with_installed_tools_and_those_on_sizing_and_slow_jobs_after_it() {
     let (prefix, folder) = (scratch(), scratch());
     let make = |target| {

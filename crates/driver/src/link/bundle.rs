@@ -6,6 +6,13 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::input::is_bitcode;
+use super::line::{self, Product};
+
+/// An image is large if it has this much bitcode, or one module that would keep a single core busy as long.
+const LARGE_TOTAL_BYTES: usize = 32 << 20;
+const LARGE_MODULE_BYTES: usize = 3 << 20;
+
 /// Starts a stored bundle. Its number moves on whenever [`Part`] changes.
 const MAGIC: &[u8] = b"farside bundle 2\n";
 
@@ -67,7 +74,7 @@ impl Bundle {
         }
     }
 
-    /// The ELF section in which an executable carries its bundle.
+    /// The ELF section in which an executable or a shared library carries its bundle.
     pub const SECTION: &str = ".farside.bundle";
 
     /// Where each shared library was when the program was first linked.
@@ -77,6 +84,23 @@ impl Bundle {
             _ => None,
         };
         self.parts.iter().filter_map(library).collect()
+    }
+
+    /// Whether the link makes a shared library.
+    pub fn is_library(&self) -> bool {
+        let verbatim = |part: &Part| if let Part::Verbatim(argument) = part { Some(argument.into()) } else { None };
+        line::product(&line::parse(&self.parts.iter().filter_map(verbatim).collect::<Vec<_>>()))
+            == Product::SharedLibrary
+    }
+
+    /// Whether compiling all of its bitcode takes so long that it is worth finding out which part matters.
+    pub fn is_large(&self) -> bool {
+        let bitcode_bytes = |part: &Part| match part {
+            Part::Object { contents, .. } if is_bitcode(contents) => contents.len(),
+            _ => 0,
+        };
+        let sizes = || self.parts.iter().map(bitcode_bytes);
+        sizes().sum::<usize>() > LARGE_TOTAL_BYTES || sizes().any(|bytes| bytes > LARGE_MODULE_BYTES)
     }
 
     /// The stored form.

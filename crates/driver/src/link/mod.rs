@@ -1,4 +1,4 @@
-//! `farside-ld`: lld, with the runtime and a [`Bundle`] added to each executable.
+//! `farside-ld`: lld, with a [`Bundle`] added to each executable and shared library, and the runtime to each executable.
 
 mod bundle;
 mod input;
@@ -19,6 +19,7 @@ pub use bundle::{Bundle, Part};
 use line::{Product, Word};
 pub use relink::Relink;
 pub use unit::{Unit, in_parallel};
+pub use untuned::ORDINARY_IMPORT_INSTRUCTIONS;
 
 use crate::{section, toolchain};
 
@@ -40,8 +41,9 @@ pub fn main() -> Result<ExitCode> {
     let work = tempfile::tempdir().context("cannot make a temporary folder")?;
     let status = match line::product(&words) {
         Product::Executable => link_executable(users, &words, work.path())?,
-        // A library needs the runtime only for `farside_sync`. Its heap is the executable's concern.
+        // Until it is tuned, a library needs the runtime only for `farside_sync`. Its heap is the process's concern.
         Product::SharedLibrary => {
+            users.push(carrier(&input::collect(&words).to_bytes()?, work.path())?);
             users.extend(runtime_library("--as-needed", &toolchain::runtime_folder()?));
             toolchain::run(&mut lld(&users, work.path())?)?
         }
@@ -53,11 +55,8 @@ pub fn main() -> Result<ExitCode> {
 fn link_executable(users: Vec<OsString>, words: &[Word], work: &Path) -> Result<ExitStatus> {
     let bundle = input::collect(words);
     let stored = bundle.to_bytes()?;
-    let link_as_asked = || {
-        let carrier = work.join("bundle.o");
-        std::fs::write(&carrier, section::object_with(&[(Bundle::SECTION, &stored)])?)?;
-        toolchain::run(&mut lld(&[runtime_arguments()?, users, vec![carrier.into()]].concat(), work)?)
-    };
+    let link_as_asked =
+        || toolchain::run(&mut lld(&[runtime_arguments()?, users, vec![carrier(&stored, work)?]].concat(), work)?);
     // Whatever stops a link with hints, lld either links without them or says what is wrong in the user's own terms.
     let link_with_hints = || untuned::link(bundle, &stored, words).unwrap_or(false);
 
@@ -70,6 +69,19 @@ fn link_executable(users: Vec<OsString>, words: &[Word], work: &Path) -> Result<
         link_with_hints();
     }
     Ok(status)
+}
+
+/// The path of a new object that holds only a stored bundle.
+fn carrier(stored: &[u8], work: &Path) -> Result<OsString> {
+    let path = work.join("bundle.o");
+    std::fs::write(&path, section::object_with(&[(Bundle::SECTION, stored)])?)?;
+    Ok(path.into())
+}
+
+/// What links the runtime into a shared library that calls it. The runtime keeps pointers into the library's tables, so
+/// the library is never unloaded.
+fn runtime_arguments_for_library() -> Result<Vec<OsString>> {
+    Ok([runtime_arguments()?, vec!["-z".into(), "nodelete".into()]].concat())
 }
 
 /// What links the runtime into an executable. It goes first, so that its `malloc` is the one that the loader finds.

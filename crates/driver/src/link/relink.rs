@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use super::bundle::{Bundle, Part};
 use super::input::is_bitcode;
 use super::unit::Unit;
-use super::{lld, runtime_arguments};
+use super::{lld, runtime_arguments, runtime_arguments_for_library};
 use crate::{section, toolchain};
 
 /// The name of the one module into which lld merges all bitcode that was not made for ThinLTO.
@@ -35,7 +35,8 @@ impl Relink {
     /// Unpacks `bundle`. `libraries` gives the path of each shared library that the program loads.
     pub fn unpack(bundle: Bundle, libraries: &HashMap<String, PathBuf>) -> Result<Self> {
         let work = tempfile::Builder::new().prefix("farside-").tempdir().context("cannot make a temporary folder")?;
-        let mut relink = Self { work, slots: vec![Slot::Fixed(runtime_arguments()?)] };
+        let runtime = if bundle.is_library() { runtime_arguments_for_library()? } else { runtime_arguments()? };
+        let mut relink = Self { work, slots: vec![Slot::Fixed(runtime)] };
         for part in bundle.parts {
             let slot = relink.unpack_part(part, libraries)?;
             relink.slots.push(slot);
@@ -107,21 +108,26 @@ impl Relink {
         let saved = names.into_iter().map(|(name, file)| (name.to_owned(), self.folder().join(file)));
         saved
             .filter(|(_, path)| path.exists())
-            .map(|(name, path)| Ok(Unit { name, contents: fs::read(path)? }))
+            .map(|(name, path)| {
+                let contents = fs::read(&path)?;
+                fs::remove_file(path)?;
+                Ok(Unit { name, contents })
+            })
             .collect()
     }
 
-    /// The second half. `objects` are what became of the modules; `sections` are carried along, unloaded.
-    pub fn link(
+    /// The second half. `objects` are what became of the modules, any number for each; `sections` are carried along, unloaded.
+    pub fn link<'a>(
         &self,
-        objects: &[Unit],
+        objects: impl IntoIterator<Item = &'a Unit>,
         sections: &[(&str, &[u8])],
         options: &[OsString],
         output: &Path,
     ) -> Result<()> {
-        let mut paths = HashMap::new();
+        let mut paths = HashMap::<_, Vec<OsString>>::new();
         for object in objects {
-            paths.insert(&*object.name, OsString::from(self.write(&format!("{}.o", object.name), &object.contents)?));
+            let siblings = paths.entry(&*object.name).or_default();
+            siblings.push(self.write(&format!("{}.{}.o", object.name, siblings.len()), &object.contents)?.into());
         }
         let mut arguments = Vec::new();
         for slot in &self.slots {
@@ -129,7 +135,7 @@ impl Relink {
                 Slot::Fixed(fixed) => arguments.extend_from_slice(fixed),
                 // In its old place, so that constructors run in their old order.
                 Slot::Bitcode { name, .. } => {
-                    arguments.extend(paths.remove(MERGED).into_iter().chain(paths.remove(&**name)))
+                    arguments.extend(paths.remove(MERGED).into_iter().chain(paths.remove(&**name)).flatten())
                 }
             }
         }

@@ -9,19 +9,20 @@ use super::line::{self, REPORTS, Word};
 use super::{Bundle, Relink, in_parallel};
 
 /// ThinLTO's own default. With no profile to follow, more inlining would only slow the link.
-const IMPORT_INSTRUCTIONS: usize = 100;
+pub const ORDINARY_IMPORT_INSTRUCTIONS: usize = 100;
 
 /// Links the program that `words` describe, with hints, and with `stored` as its bundle.
 ///
 /// Returns false, having written nothing, if there is nothing to hint at, or if the user wants a link of lld's own.
+/// A large program goes without hints too: compiling it all again would double its build's time.
 pub fn link(bundle: Bundle, stored: &[u8], words: &[Word]) -> Result<bool> {
     let is_for_debugging = line::values(words, &["plugin-opt"]).any(|option| option == "O0" || option == "O1");
-    if is_for_debugging || line::values(words, REPORTS).next().is_some() {
+    if is_for_debugging || line::values(words, REPORTS).next().is_some() || bundle.is_large() {
         return Ok(false);
     }
     let libraries = bundle.libraries();
     let relink = Relink::unpack(bundle, &libraries)?;
-    let (units, hinted) = in_parallel(&relink.resolve(IMPORT_INSTRUCTIONS)?, |unit| {
+    let (units, hinted) = in_parallel(&relink.resolve(ORDINARY_IMPORT_INSTRUCTIONS)?, |unit| {
         let module = Module::parse(&unit.contents)?;
         module.run_passes("function(loop-simplify)")?;
         let is_hinted = farside_pass::hint_sweeps(&module);

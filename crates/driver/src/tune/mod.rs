@@ -1,38 +1,44 @@
 //! `farside tune` and `farside explain`.
 //!
 //! ```text
-//! bundle ─ resolve ─ canonicalise ─┬─ instrument ─ link ─ run ─ plan ─┐
-//!                                  └────────────── rewrite ◄──────────┘
-//!                                                     └─ O3 ─ link ─► the tuned program, with its report
+//!                  ┌─ count ─ link ─ run ─ scope ─┐ (large images only)
+//! bundle ─ resolve ┴──────────────────────────────┴─ canonicalise ─┬─ instrument ─ link ─ run ─ plan ─┐
+//!                                                                  └────────────── rewrite ◄──────────┘
+//!                                                                                     └─ O3 ─ link ─► tuned, with its report
 //! ```
+//!
+//! The program and the libraries that are named are each an [`Image`]. They are profiled together and share one plan, since
+//! one may read what another allocates.
 
-mod modules;
+mod image;
 mod program;
+mod progress;
+mod workload;
 
-use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs;
-use std::io::{IsTerminal, Write};
-use std::os::unix::process::CommandExt;
+use std::io::Write;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, ExitCode};
-use std::time::Instant;
+use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use farside_pass::Module;
-use farside_plan::{Document, Outline, PROFILE_VARIABLE, Plan, Profile, Remark, Report};
+use farside_plan::{Document, KeptPlan, Outline, Plan, Profile, Remark, Report, Scope};
 
-use crate::link::{Bundle, Relink};
-use crate::toolchain;
-use modules::{Canonical, Stage};
+use crate::link::Bundle;
+use image::{Contents, Image, Stage};
 use program::Program;
+use progress::Progress;
+use workload::{Failed, Instrumented, Output, Workload};
 
 #[derive(Parser)]
 #[command(name = "farside", bin_name = "farside")]
 enum Subcommand {
     /// Profiles a program on a small input, plans its far memory, and links it again. Needs no cluster.
-    #[command(after_help = "Example:\n  farside tune -o job.tuned -- ./job SMALL-INPUT")]
+    #[command(after_help = "Examples:\n  farside tune -o job.tuned -- ./job SMALL-INPUT\n  \
+                            farside tune --library packages -- python3 job.py SMALL-INPUT")]
     Tune(Tune),
     /// Shows a tuned program's sections and loops, and why any loop was left alone.
     #[command(after_help = "Example:\n  farside explain job.tuned")]
@@ -47,23 +53,44 @@ struct Tune {
     /// Where to write the tuned program [default: PROGRAM.tuned]
     #[arg(short, long, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// Tune this shared library, or all in this folder that were built with Farside, and replace it (may be repeated)
+    #[arg(short, long = "library", value_name = "PATH")]
+    libraries: Vec<PathBuf>,
+    /// Run the program with these arguments too, split as a shell would, and merge the profiles (may be repeated)
+    #[arg(long, value_name = "ARGUMENTS", allow_hyphen_values = true)]
+    also: Vec<String>,
+    /// Which code to tune
+    #[arg(long, value_enum, default_value = "auto")]
+    scope: Extent,
     /// Keep the profile, the plan and each module's IR at each stage in this folder
     #[arg(long, value_name = "FOLDER", help_heading = DEVELOPERS)]
     keep: Option<PathBuf>,
-    /// Follow this plan, without running the program
+    /// Follow this kept plan, without running the program; refused if the code that it names has changed
     #[arg(long, value_name = "FILE", help_heading = DEVELOPERS)]
     plan: Option<PathBuf>,
     /// Follow a random plan, without running the program: it must still be right
     #[arg(long, value_name = "SEED", conflicts_with = "plan", help_heading = DEVELOPERS)]
     random_plan: Option<u64>,
-    /// A program built with farside-cc, farside-c++ or `cargo farside`
+    /// A program built with farside-cc, farside-c++ or `cargo farside`; with --library, any program
     program: OsString,
     /// Arguments for a run that is small, but like the real one
     #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
     arguments: Vec<OsString>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Extent {
+    /// `ran` for a large program or library, and `all` for a small one
+    Auto,
+    /// The code that ran, and what its hot loops can call; the program is run twice
+    Ran,
+    /// All that was linked; the program is run once
+    All,
+}
+
 const DEVELOPERS: &str = "For developers";
+/// Two runs on the same input differ, but the second should reach at least this fraction of the first one's heap.
+const LEAST_REPEAT_DIVISOR: u64 = 4;
 
 /// Runs the subcommand that the command line names.
 pub fn main() -> Result<ExitCode> {
@@ -90,48 +117,50 @@ impl Tune {
     fn run(&self) -> Result<String> {
         let program = Program::open(&self.program)?;
         let output = self.output.clone().unwrap_or_else(|| program.path.with_added_extension("tuned"));
+        let tunes_program = self.libraries.is_empty() || self.output.is_some() || program.bundle().is_ok();
         self.check_folders(&output)?;
-        let progress = Progress::start(self.keep.is_some());
+        let libraries = Program::find_libraries(&self.libraries)?;
+        let (kept, workload) = (self.plan.as_deref().map(read_plan).transpose()?, self.workload()?);
 
-        let stored = program.bundle()?;
-        let mut bundle =
-            Bundle::from_bytes(stored).with_context(|| format!("cannot tune {}", program.path.display()))?;
-        bundle.open_rust_library();
-        let libraries = program.libraries()?;
-        let relink = Relink::unpack(bundle, &libraries)?;
-        let units = relink.resolve(farside_pass::MAX_CALLEE_INSTRUCTIONS)?;
-        progress.step(&format!("preparing {} modules", units.len()));
-        let canonical = Canonical::new(&units, self.keep.as_deref())?;
-        drop(units);
-
-        let plan = match (&self.plan, self.random_plan) {
-            (Some(path), _) => {
-                Plan::from_bytes(&fs::read(path).with_context(|| format!("cannot read {}", path.display()))?)?
-            }
-            (None, Some(seed)) => farside_plan::random_plan(&canonical.inspect(instrument)?, seed),
-            (None, None) => {
-                progress.step("building the profiled program");
-                let (objects, outlines) = canonical.compile(Stage::Instrumented, instrument)?;
-                let profiled = relink.folder().join("profiled");
-                relink.link(&objects, &[], &search_path(&libraries), &profiled)?;
-                progress.step("running it");
-                farside_plan::plan(&self.profile(&profiled)?, &outlines)
-            }
+        let mut progress = Progress::start(self.keep.is_some());
+        let mut images = Vec::new();
+        for (index, file) in tunes_program.then_some(&program).into_iter().chain(&libraries).enumerate() {
+            images.push(self.unpack(file, index, kept.as_ref(), &mut progress)?);
+        }
+        let (scope, coverage) = match &kept {
+            Some(kept) => (kept.scope.clone(), None),
+            None => choose_scope(&images, &workload, &progress)?.unzip(),
         };
-        self.keep("plan.json", &plan.to_bytes())?;
+        let mut contents = Contents::default();
+        for image in &mut images {
+            progress.step(&format!("preparing {}", image.program.name()));
+            image.canonicalise(scope.as_ref(), &mut contents, &progress)?;
+        }
 
-        progress.step("rewriting loops");
-        let (objects, remarks) = canonical.compile(Stage::Rewritten, |module| rewrite(module, &plan, &canonical))?;
-        let report = Report { plan, remarks: remarks.concat() };
-        self.keep("report.json", &report.to_bytes())?;
-        relink.link(&objects, &[(Bundle::SECTION, stored), (Report::ELF_SECTION, &report.to_bytes())], &[], &output)?;
+        let plan = match (kept.zip(self.plan.as_ref()), self.random_plan) {
+            (Some((kept, path)), _) => {
+                kept.fit(&contents.code).with_context(|| format!("cannot follow {}", path.display()))?
+            }
+            (None, Some(seed)) => {
+                let outlines = images.iter().map(|image| image.inspect(instrument)).collect::<Result<Vec<_>>>()?;
+                farside_plan::random_plan(&outlines.concat(), seed)
+            }
+            (None, None) => self.profile_and_plan(&images, &workload, coverage.as_ref(), &progress)?,
+        };
+        self.keep("plan.json", || KeptPlan::new(plan.clone(), scope, &contents.code).to_bytes())?;
+        let report = self.write(&images, plan, &contents, &output, &progress)?;
         progress.step("done");
 
         // Without a slash, a shell would look for the program on its path.
-        let name = if output.parent() == Some(Path::new("")) { Path::new(".").join(output) } else { output };
-        let (name, summary) = (name.display(), farside_plan::summary(&report.plan) + &farside_plan::warnings(&report));
+        let output = if output.parent() == Some(Path::new("")) { Path::new(".").join(output) } else { output };
+        let files = tunes_program.then_some(&output).into_iter().chain(libraries.iter().map(|library| &library.path));
+        let files: Vec<_> = files.map(|path| path.display().to_string()).collect();
+        let name = if tunes_program { output.display().to_string() } else { self.program.display().to_string() };
+        let summary = farside_plan::summary(&report.plan) + &farside_plan::warnings(&report);
         Ok(format!(
-            "Wrote {name}\n\n{summary}\nNext:\n  farside explain {name}\n  farside run --local-memory SIZE -- {name} BIG-INPUT\n"
+            "Wrote {}\n\n{summary}\nNext:\n  farside explain {}\n  farside run --local-memory SIZE -- {name} BIG-INPUT\n",
+            files.join(", "),
+            files[0]
         ))
     }
 
@@ -145,52 +174,150 @@ impl Tune {
         Ok(())
     }
 
-    fn profile(&self, profiled: &Path) -> Result<Profile> {
-        let path = profiled.with_extension("json");
-        let mut command = Command::new(profiled);
-        command.arg0(&self.program).args(&self.arguments).env(PROFILE_VARIABLE, &path);
-        let (status, name) = (toolchain::run(&mut command)?, self.program.display());
-        ensure!(status.success(), "{name} failed ({status}); tune it with arguments on which it succeeds");
-        let bytes = fs::read(&path)
-            .with_context(|| format!("{name} left no profile; it must end by returning from main or calling exit"))?;
-        self.keep("profile.json", &bytes)?;
-        Ok(Profile::from_bytes(&bytes)?)
-    }
-
-    fn keep(&self, name: &str, contents: &[u8]) -> Result<()> {
-        let Some(path) = self.keep.as_ref().map(|folder| folder.join(name)) else { return Ok(()) };
-        fs::write(&path, contents).with_context(|| format!("cannot write {}", path.display()))
-    }
-}
-
-/// The profiled program runs from a temporary folder, where `$ORIGIN` would not find its libraries.
-fn search_path(libraries: &HashMap<String, PathBuf>) -> Vec<OsString> {
-    let folders = libraries.values().filter_map(|path| path.parent());
-    folders.flat_map(|folder| ["-rpath".into(), folder.into()]).collect()
-}
-
-/// Says what is going on, to someone who is watching.
-struct Progress(Option<Instant>);
-
-impl Progress {
-    fn start(is_forced: bool) -> Self {
-        Self((is_forced || std::io::stderr().is_terminal()).then(Instant::now))
-    }
-
-    fn step(&self, what: &str) {
-        if let Some(start) = self.0 {
-            eprintln!("farside tune: [{:5.1} s] {what}", start.elapsed().as_secs_f32());
+    fn workload(&self) -> Result<Workload> {
+        let mut runs = vec![self.arguments.clone()];
+        for line in &self.also {
+            let words = shlex::split(line).with_context(|| format!("--also {line} has a quote that is not closed"))?;
+            runs.push(words.into_iter().map(OsString::from).collect());
         }
+        Ok(Workload::new(self.program.clone(), runs))
     }
+
+    fn unpack<'a>(
+        &self,
+        file: &'a Program,
+        index: usize,
+        kept: Option<&KeptPlan>,
+        progress: &mut Progress,
+    ) -> Result<Image<'a>> {
+        let mut bundle =
+            Bundle::from_bytes(file.bundle()?).with_context(|| format!("cannot tune {}", file.path.display()))?;
+        let is_large = match self.scope {
+            Extent::Auto if self.random_plan.is_some() || kept.is_some_and(|kept| kept.scope.is_none()) => false,
+            Extent::Auto => bundle.is_large(),
+            Extent::Ran => true,
+            Extent::All => false,
+        };
+        if bundle.is_large() {
+            progress.show_all();
+        }
+        // Only now, as the standard library does not make a program large.
+        bundle.open_rust_library();
+        progress.step(&format!("unpacking {}", file.name()));
+        let keep = self.keep.as_ref().map(|keep| if index == 0 { keep.clone() } else { keep.join(index.to_string()) });
+        Image::unpack(file, bundle, is_large, keep)
+    }
+
+    fn profile_and_plan(
+        &self,
+        images: &[Image],
+        workload: &Workload,
+        coverage: Option<&Profile>,
+        progress: &Progress,
+    ) -> Result<Plan> {
+        let (mut instrumented, mut outlines) = (Instrumented::default(), Vec::new());
+        for image in images {
+            progress.step(&format!("building {} to be profiled", image.program.name()));
+            let (objects, more) = image.compile(Stage::Instrumented, progress, instrument)?;
+            instrumented.add(image.program, image.link_instrumented(&objects)?);
+            outlines.extend(more);
+        }
+        progress.step("profiling");
+        let profile = workload.profile(&instrumented, Output::Shown)?;
+        self.keep("profile.json", || profile.to_bytes())?;
+        ensure!(
+            self.libraries.is_empty() || !profile.functions.is_empty(),
+            "{} ran no code of those libraries; check that it loads these copies of them, and ends by calling exit",
+            self.program.display()
+        );
+        ensure!(
+            coverage.is_none_or(|first| profile.peak_bytes >= first.peak_bytes / LEAST_REPEAT_DIVISOR),
+            "{} used far less memory in its second run than in its first; \
+             if the first uses up its input, give that as a file, or tune with --scope all",
+            self.program.display()
+        );
+        progress.step("planning");
+        Ok(farside_plan::plan(&profile, &outlines))
+    }
+
+    /// Writes the tuned program to `output`, and each tuned library over its original. Returns the report of them all.
+    fn write(
+        &self,
+        images: &[Image],
+        plan: Plan,
+        all: &Contents,
+        output: &Path,
+        progress: &Progress,
+    ) -> Result<Report> {
+        let (mut report, mut objects) = (Report { plan, remarks: Vec::new() }, Vec::new());
+        for image in images {
+            progress.step(&format!("rewriting the loops of {}", image.program.name()));
+            let (more, remarks) =
+                image.compile(Stage::Rewritten, progress, |module| rewrite(module, &report.plan, all))?;
+            objects.push(more);
+            report.remarks.extend(remarks.concat());
+        }
+        let stored = report.to_bytes();
+        self.keep("report.json", || stored.clone())?;
+        for (image, objects) in images.iter().zip(objects) {
+            let sections = [(Bundle::SECTION, image.program.bundle()?), (Report::ELF_SECTION, &stored)];
+            let (path, is_library) = (&image.program.path, image.program.is_library);
+            let tuned = image.link_tuned(&objects, &sections, (!is_library).then_some(output))?;
+            if is_library {
+                workload::replace(path, &tuned).with_context(|| format!("cannot write {}", path.display()))?;
+            }
+        }
+        Ok(report)
+    }
+
+    fn keep(&self, name: &str, contents: impl FnOnce() -> Vec<u8>) -> Result<()> {
+        let Some(path) = self.keep.as_ref().map(|folder| folder.join(name)) else { return Ok(()) };
+        fs::write(&path, contents()).with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+fn read_plan(path: &Path) -> Result<KeptPlan> {
+    Ok(KeptPlan::from_bytes(&fs::read(path).with_context(|| format!("cannot read {}", path.display()))?)?)
+}
+
+/// Runs the workload on the large images with only counters in them. Returns the scope, and the counts behind it.
+fn choose_scope(images: &[Image], workload: &Workload, progress: &Progress) -> Result<Option<(Scope, Profile)>> {
+    if !images.iter().any(|image| image.is_large) {
+        return Ok(None);
+    }
+    let (mut instrumented, mut sketches) = (Instrumented::default(), Vec::new());
+    for image in images.iter().filter(|image| image.is_large) {
+        progress.step(&format!("building {} with counters", image.program.name()));
+        let (path, more) = image.cover(progress)?;
+        instrumented.add(image.program, path);
+        sketches.extend(more);
+    }
+    progress.step("finding the code that runs");
+    let coverage = match workload.profile(&instrumented, Output::Dropped) {
+        // Unoptimised code needs more stack, which a small thread may not have.
+        Err(error) if error.downcast_ref::<Failed>().is_some_and(|run| run.status.signal() == Some(libc::SIGSEGV)) => {
+            progress.step("that run crashed, so all the code will be profiled");
+            return Ok(None);
+        }
+        outcome => outcome?,
+    };
+    let scope = Scope::choose(&coverage, &sketches);
+    progress.step(&format!(
+        "{} of {} functions ran; tuning {}",
+        coverage.functions.len(),
+        sketches.len(),
+        scope.size()
+    ));
+    Ok(Some((scope, coverage)))
 }
 
 fn instrument(module: &Module) -> Result<Outline> {
     Ok(farside_pass::instrument(module))
 }
 
-fn rewrite(module: &Module, plan: &Plan, program: &Canonical) -> Result<Vec<Remark>> {
+fn rewrite(module: &Module, plan: &Plan, all: &Contents) -> Result<Vec<Remark>> {
     farside_pass::mark_sites(module, plan);
-    let remarks = farside_pass::rewrite(module, plan, &|name| program.defines(name))?;
+    let remarks = farside_pass::rewrite(module, plan, &|name| all.defined.contains(name))?;
     farside_pass::tag_sites(module, plan);
     Ok(remarks)
 }

@@ -1,11 +1,12 @@
-//! The executable that is being tuned or explained.
+//! The executable or shared library that is being tuned or explained.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsStr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use walkdir::WalkDir;
 
 use crate::link::Bundle;
 use crate::{section, toolchain};
@@ -13,10 +14,14 @@ use crate::{section, toolchain};
 /// The x86-64 ABI fixes this path.
 const LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
 
-/// An executable, read into memory.
+const ORIGINAL_EXTENSION: &str = "farside-original";
+
+/// An executable or a shared library, read into memory.
 pub struct Program {
     /// Where it was found.
     pub path: PathBuf,
+    /// It was named as a library, and so is tuned in place.
+    pub is_library: bool,
     contents: Vec<u8>,
 }
 
@@ -26,7 +31,40 @@ impl Program {
         let path = if name.as_encoded_bytes().contains(&b'/') { None } else { which::which(name).ok() };
         let path = path.unwrap_or_else(|| name.into());
         let contents = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Self { path, contents })
+        Ok(Self { path, is_library: false, contents })
+    }
+
+    /// Opens each of `paths` that is a file, and in each folder the shared libraries that were built with Farside.
+    pub fn find_libraries(paths: &[PathBuf]) -> Result<Vec<Self>> {
+        let mut found = BTreeMap::new();
+        for path in paths {
+            let is_folder = path.is_dir();
+            let mut has_any = false;
+            for entry in WalkDir::new(path).into_iter().filter_entry(|entry| !is_ours(entry.path())) {
+                let entry = entry.with_context(|| format!("cannot read {}", path.display()))?;
+                if !is_folder || (entry.path().is_file() && entry.file_name().to_string_lossy().contains(".so")) {
+                    // The file is replaced, and the links to it stay.
+                    let real = entry.path().canonicalize()?;
+                    restore(&real);
+                    let library = Self { is_library: true, ..Self::open(real.as_os_str())? };
+                    if !is_folder || library.bundle().is_ok() {
+                        has_any = true;
+                        found.insert(real, library);
+                    }
+                }
+            }
+            ensure!(
+                has_any,
+                "{} holds no shared library that was built with farside-cc, farside-c++ or `cargo farside`",
+                path.display()
+            );
+        }
+        Ok(found.into_values().collect())
+    }
+
+    /// The name of its file.
+    pub fn name(&self) -> String {
+        self.path.file_name().unwrap_or_default().to_string_lossy().into_owned()
     }
 
     /// The contents of one of its sections.
@@ -61,5 +99,22 @@ impl Program {
             }
         }
         Ok(libraries)
+    }
+}
+
+/// Where a library is kept while an instrumented one stands in for it.
+pub fn original(library: &Path) -> PathBuf {
+    library.with_added_extension(ORIGINAL_EXTENSION)
+}
+
+fn is_ours(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == ORIGINAL_EXTENSION)
+}
+
+/// Puts the real library back if a stand-in is in its place, as it is after a tuning that was killed.
+pub fn restore(library: &Path) {
+    // A rename does nothing if both names are links to one file.
+    if std::fs::rename(original(library), library).is_ok() {
+        let _ = std::fs::remove_file(original(library));
     }
 }

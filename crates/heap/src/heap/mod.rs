@@ -29,6 +29,8 @@ const GENERAL_ARENA_DIVISOR: usize = 8;
 const SITE_ARENA_DIVISOR: usize = 128;
 /// Sites after these have objects of their own, but share the general arena. The plan lists the costliest first.
 const MAX_SITE_ARENAS: usize = 48;
+/// Sites after these, of all the plans in the process, count as unplanned.
+const MAX_SITES: usize = 1024;
 
 /// Where a heap lives.
 #[derive(Clone, Debug)]
@@ -78,7 +80,10 @@ pub struct Heap<B> {
     far_bytes: usize,
     pool: Arena,
     general: Arena,
-    sites: OnceLock<Box<[PlannedSite]>>,
+    /// Filled from the front, a plan at a time.
+    sites: Box<[OnceLock<Box<PlannedSite>>]>,
+    /// The sites of each plan, after the tag from which they are counted.
+    plans: Mutex<Vec<(Tag, Vec<Site>)>>,
 }
 
 impl<B: Backing> Heap<B> {
@@ -100,13 +105,25 @@ impl<B: Backing> Heap<B> {
             far_bytes,
             pool: Arena::new(ArenaId::POOL, config.pool, Memory::Local),
             general: Arena::new(ArenaId::GENERAL, general, Memory::Far { max_idle_lines }),
-            sites: OnceLock::new(),
+            sites: (0..MAX_SITES).map(|_| OnceLock::new()).collect(),
+            plans: Mutex::default(),
         })
     }
 
-    /// Gives meaning to tags. Only the first call counts; a tag outside the table is no tag.
-    pub fn set_sites(&self, sites: impl IntoIterator<Item = Site>) {
-        self.sites.get_or_init(|| sites.into_iter().map(|site| PlannedSite { site, arena: OnceLock::new() }).collect());
+    /// Gives tags to the sites of one plan: site `i` gets `i + 1` more than the result. Libraries that were tuned apart have
+    /// a plan each, and all the modules of one plan get the same answer. A tag that was never given is no tag.
+    pub fn add_sites(&self, sites: impl IntoIterator<Item = Site>) -> Tag {
+        let (sites, mut plans) = (Vec::from_iter(sites), self.plans.lock());
+        if let Some(&(base, _)) = plans.iter().find(|(_, known)| *known == sites) {
+            return base;
+        }
+        let taken = plans.iter().map(|(_, known)| known.len()).sum();
+        for (slot, &site) in self.sites.iter().skip(taken).zip(&sites) {
+            slot.get_or_init(|| Box::new(PlannedSite { site, arena: OnceLock::new() }));
+        }
+        let base = Tag::try_from(taken).expect("sites are few");
+        plans.push((base, sites));
+        base
     }
 
     /// What it allocates from.
@@ -236,7 +253,7 @@ impl<B: Backing> Heap<B> {
 
     /// Gives the lenders back every line that holds nothing.
     pub fn trim(&self) {
-        let planned = self.sites.get().into_iter().flatten().filter_map(|site| site.arena.get()?.as_ref());
+        let planned = self.sites.iter().map_while(OnceLock::get).filter_map(|site| site.arena.get()?.as_ref());
         planned.chain([&self.general]).for_each(|arena| arena.trim(&self.ground));
         self.ground.bitmaps.trim(&self.ground.backing);
     }
@@ -360,7 +377,7 @@ impl<B: Backing> Heap<B> {
     }
 
     fn planned(&self, tag: Tag) -> Option<&PlannedSite> {
-        self.sites.get()?.get((tag as usize).checked_sub(1)?)
+        Some(self.sites.get((tag as usize).checked_sub(1)?)?.get()?)
     }
 
     fn known(&self, tag: Tag) -> Tag {

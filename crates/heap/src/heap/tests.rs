@@ -30,7 +30,7 @@ fn one_class_leaves_room_in_the_pool_for_others() {
 #[test]
 fn a_site_is_packed_densely_into_an_object_of_its_own() {
     let (heap, cache) = (fake::heap(1024 * MIB), &mut ThreadCache::default());
-    heap.set_sites([SITE]);
+    heap.add_sites([SITE]);
     let bins = allocate_many(&heap, cache, Request::new(1, 425_000), 1000);
     assert_eq!(state(&heap).objects[&bins[0]].site, SITE);
     assert!(bins.windows(2).all(|pair| pair[1] - pair[0] == 425_000_usize.next_multiple_of(PAGE_BYTES)));
@@ -39,7 +39,7 @@ fn a_site_is_packed_densely_into_an_object_of_its_own() {
 #[test]
 fn threads_that_allocate_a_lot_get_lines_of_their_own_and_give_them_back() {
     let (heap, mut caches) = (fake::heap(1024 * MIB), [(); 3].map(|()| ThreadCache::default()));
-    heap.set_sites([SITE]);
+    heap.add_sites([SITE]);
     let mut blocks = BTreeMap::new();
     for turn in 0..900_000 {
         let (thread, bytes) = (turn % 3, [48, 80, 160, 320][turn / 3 % 4]);
@@ -166,7 +166,7 @@ proptest! {
     #[test]
     fn blocks_are_apart_committed_zeroed_and_kept(steps in prop::collection::vec(step(), 200)) {
         let (heap, cache, mut live) = (fake::heap(1 << 40), &mut ThreadCache::default(), Live::default());
-        heap.set_sites([SITE]);
+        heap.add_sites([SITE]);
         for step in steps {
             match step {
                 Step::Allocate(request) => {

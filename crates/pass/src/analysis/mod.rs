@@ -4,6 +4,7 @@ pub mod access;
 pub mod address;
 pub mod cfg;
 pub mod effects;
+pub mod fingerprint;
 pub mod induction;
 pub mod known;
 pub mod loops;

@@ -2,10 +2,12 @@
 //!
 //! Both name instructions by their ordinals in the canonical module, so each must come before any other change to it.
 
+mod coverage;
 mod probes;
 mod sites;
 mod survey;
 
+pub use coverage::cover;
 pub use sites::{mark_sites, tag_sites};
 
 use crate::ir::{Function, Value};
@@ -20,9 +22,7 @@ use survey::Survey;
 pub fn instrument(module: &Module) -> Outline {
     let mut outline = Outline::default();
     let mut files = survey::Files::default();
-    let too_early = run_by_the_loader(module);
-    let can_report = |function: &Function| function.attribute("naked").is_none() && !too_early.contains(function);
-    for function in module.unit().definitions().into_iter().filter(can_report) {
+    for function in reporters(module) {
         let survey = Survey::new(function, &mut files);
         if !survey.is_empty() {
             probes::insert(function, &survey);
@@ -30,6 +30,13 @@ pub fn instrument(module: &Module) -> Outline {
         }
     }
     outline
+}
+
+/// The functions that can call the profiler.
+fn reporters(module: &Module) -> Vec<Function> {
+    let too_early = run_by_the_loader(module);
+    let can_report = |function: &Function| function.attribute("naked").is_none() && !too_early.contains(function);
+    module.unit().definitions().into_iter().filter(can_report).collect()
 }
 
 /// Resolvers and what they call. They run before the program has been bound to the profiler.
@@ -109,6 +116,6 @@ mod tests {
         let swapping = text.split("\n\n").filter(|block| block.contains("call i32 @farside_site_swap"));
         let labels: Vec<_> = swapping.filter_map(|block| block.split(':').next()).collect();
         assert_eq!(labels, ["rare", "farside.untag", "pad"]);
-        assert!(text.contains("call void @farside_sites("));
+        assert!(text.contains("call i32 @farside_sites("));
     }
 }

@@ -10,7 +10,7 @@ use farside_plan::{FunctionId, Plan};
 use std::collections::HashSet;
 
 const MARK: &str = "farside-site";
-/// The tag of allocations that have no site. Site `i` has tag `i + 1`.
+/// The tag of allocations that have no site. Site `i` has tag `i + 1`, counted from the base that the runtime gives its plan.
 const UNTAGGED: u32 = 0;
 
 /// Marks the calls that `plan` gives a site to.
@@ -40,9 +40,15 @@ pub fn tag_sites(module: &Module, plan: &Plan) {
     }
 
     let swap = unit.declare("farside_site_swap", unit.int(32).function(&[unit.int(32)]));
+    let base = unit.add_variable("farside.tag_base", unit.i32(0));
     let mut pads = HashSet::new();
     for (call, tag) in marked {
-        let outer = Builder::before(call).call(swap, &[unit.i32(tag)]);
+        let before = Builder::before(call);
+        let tag = match tag {
+            UNTAGGED => unit.i32(UNTAGGED),
+            _ => before.binary(Opcode::LLVMAdd, before.load(unit.int(32), base), unit.i32(tag)),
+        };
+        let outer = before.call(swap, &[tag]);
         let after = match call.block().filter(|_| call.opcode() == Some(Opcode::LLVMInvoke)) {
             Some(block) => {
                 // A pad is shared by many calls, so it cannot know the outer tag. No tag is always a safe one.
@@ -56,10 +62,10 @@ pub fn tag_sites(module: &Module, plan: &Plan) {
         };
         after.call(swap, &[outer]);
     }
-    register(unit, plan);
+    register(unit, plan, base);
 }
 
-fn register(unit: Unit, plan: &Plan) {
+fn register(unit: Unit, plan: &Plan, base: Value) {
     let rows: Vec<Value> = (plan.sites.iter())
         .map(|site| {
             let label = unit.add_constant("farside.label", unit.constant_string(site.label.as_bytes()));
@@ -72,8 +78,8 @@ fn register(unit: Unit, plan: &Plan) {
     let constructor = unit.add_function("farside.register_sites", unit.void().function(&[]));
     constructor.make_internal();
     let builder = Builder::at_end(constructor.add_block("entry"));
-    let register = unit.declare("farside_sites", unit.void().function(&[unit.pointer(), unit.int(32)]));
-    builder.call(register, &[table, unit.int(32).constant(rows.len() as u64)]);
+    let register = unit.declare("farside_sites", unit.int(32).function(&[unit.pointer(), unit.int(32)]));
+    builder.store(builder.call(register, &[table, unit.int(32).constant(rows.len() as u64)]), base);
     builder.ret(None);
     unit.run_at_start(constructor);
 }

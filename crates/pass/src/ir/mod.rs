@@ -17,14 +17,17 @@ mod function;
 mod instruction;
 mod linkage;
 mod location;
+mod symbol;
 mod types;
 mod unit;
 mod value;
 
 pub use builder::Builder;
 pub use llvm_sys::LLVMAtomicRMWBinOp as Update;
+pub use llvm_sys::LLVMLinkage as Linkage;
 pub use llvm_sys::{LLVMAtomicOrdering as Ordering, LLVMIntPredicate as Predicate, LLVMOpcode as Opcode};
 pub use location::SourceFrame;
+pub use symbol::Symbol;
 
 use llvm_sys::prelude::{LLVMBasicBlockRef, LLVMModuleRef, LLVMTypeRef, LLVMValueRef};
 use std::ffi::{CString, c_char};

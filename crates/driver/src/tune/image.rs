@@ -1,0 +1,261 @@
+//! Takes one executable or library through the pass, on all cores.
+//!
+//! With a [`Scope`], each module is cut in two. Its *hot* part is canonicalised, profiled and rewritten. Its *cold* part is
+//! compiled once, as an ordinary build would, and serves both the profiled image and the tuned one.
+
+use std::collections::HashSet;
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use farside_pass::{Module, Partition};
+use farside_plan::{Code, Scope, Sketch};
+use rayon::prelude::*;
+
+use super::program::Program;
+use super::progress::Progress;
+use crate::link::{Bundle, ORDINARY_IMPORT_INSTRUCTIONS, Relink, Unit, in_parallel};
+
+/// A module of a large image is compiled in one piece for each such fraction of the image that it holds.
+const PIECES_PER_IMAGE: usize = 32;
+/// Each piece reads the whole module first.
+const MAX_PIECES: usize = 12;
+/// What must be inlined before a module is cut, as nothing is inlined across pieces.
+const INLINE: &str = "always-inline,cgscc(inline,function(sroa,early-cse,simplifycfg)),globaldce";
+
+/// The functions of a module, each with whether it is local.
+type Functions = Vec<(Code, bool)>;
+
+/// An executable or a shared library, unpacked.
+pub struct Image<'a> {
+    /// The file that it came from.
+    pub program: &'a Program,
+    /// Whether it has so much code that only a part should be tuned.
+    pub is_large: bool,
+    relink: Relink,
+    /// Where its own shared libraries are.
+    search_path: Vec<OsString>,
+    /// As they were linked, and after [`Self::canonicalise`] their hot parts in canonical form.
+    units: Vec<Unit>,
+    cold_objects: Vec<Unit>,
+    /// Names that more than one module gives to a function.
+    clashes: HashSet<String>,
+    /// Names that an earlier image has too, and what is added to them in profiles and plans.
+    taken: (HashSet<String>, String),
+    keep: Option<PathBuf>,
+}
+
+/// What an image holds, by the names that profiles and plans use.
+#[derive(Default)]
+pub struct Contents {
+    /// The canonical functions.
+    pub code: Vec<Code>,
+    /// All functions, hot or cold.
+    pub defined: HashSet<String>,
+}
+
+/// Which image is being built.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    /// The profiled one. It is not optimised again, which would take longer than it runs.
+    Instrumented,
+    /// The tuned one.
+    Rewritten,
+}
+
+impl<'a> Image<'a> {
+    /// Finds the live modules of `program`. Each later stage's IR is written to `keep`.
+    pub fn unpack(program: &'a Program, bundle: Bundle, is_large: bool, keep: Option<PathBuf>) -> Result<Self> {
+        let libraries = program.libraries()?;
+        let relink = Relink::unpack(bundle, &libraries)?;
+        let units = relink.resolve(farside_pass::MAX_CALLEE_INSTRUCTIONS)?;
+        // An instrumented program runs from a temporary folder, where `$ORIGIN` would not find its libraries.
+        let folders = libraries.values().filter_map(|path| path.parent());
+        let search_path = folders.flat_map(|folder| ["-rpath".into(), folder.into()]).collect();
+        let (cold_objects, clashes, taken) = Default::default();
+        Ok(Self { program, is_large, relink, search_path, units, cold_objects, clashes, taken, keep })
+    }
+
+    /// Builds the image that only counts calls and iterations. Returns its path, and what its functions are like.
+    pub fn cover(&self, progress: &Progress) -> Result<(PathBuf, Vec<Sketch>)> {
+        let (objects, sketches) = in_parallel(&self.units, |unit| {
+            let module = Module::parse(&unit.contents)?;
+            module.run_passes("elim-avail-extern,default<O0>")?;
+            let sketches = farside_pass::cover(&module);
+            module.strip_debug_information();
+            let object = module.into_unoptimised_object()?;
+            progress.advance(self.units.len());
+            Ok((object, sketches))
+        })?;
+        Ok((self.link_instrumented(&objects)?, sketches.into_iter().flatten().collect()))
+    }
+
+    /// Canonicalises the functions in `scope`, compiles the others, and adds both to the `contents` of the earlier images.
+    pub fn canonicalise(&mut self, scope: Option<&Scope>, contents: &mut Contents, progress: &Progress) -> Result<()> {
+        let scope = scope.filter(|_| self.is_large);
+        let (units, results): (_, Vec<_>) = in_parallel(&self.units, |unit| {
+            let (hot, cold) = rayon::join(|| self.hot_part(unit, scope), || self.cold_parts(unit, scope));
+            let (bitcode, code) = hot?;
+            progress.advance(self.units.len());
+            Ok((bitcode, (code, cold?)))
+        })?;
+        self.units = units;
+
+        let mut seen = HashSet::new();
+        let names = results.iter().flat_map(|(code, _)| code).map(|(code, _)| &code.symbol);
+        self.clashes = names.filter(|&name| !seen.insert(name)).cloned().collect();
+        let earlier = contents.code.iter().map(|code| &code.symbol).filter(|&name| seen.contains(name));
+        self.taken = (earlier.cloned().collect(), format!(".00{}", contents.code.len()));
+        for (unit, (code, cold)) in self.units.iter().zip(results) {
+            for (Code { symbol, fingerprint }, is_local) in code {
+                let symbol = self.unique_in_image(unit, &symbol).filter(|_| is_local).unwrap_or(symbol);
+                let unique = self.unique_in_process(&symbol).unwrap_or_else(|| symbol.clone());
+                contents.defined.extend([symbol, unique.clone()]);
+                contents.code.push(Code { symbol: unique, fingerprint });
+            }
+            for (object, names) in cold {
+                contents.defined.extend(names);
+                self.cold_objects.push(Unit { name: unit.name.clone(), contents: object });
+            }
+        }
+        Ok(())
+    }
+
+    fn hot_part(&self, unit: &Unit, scope: Option<&Scope>) -> Result<(Vec<u8>, Functions)> {
+        let module = Module::parse(&unit.contents)?;
+        self.snapshot(unit, "0-input", &module)?;
+        if let Some(scope) = scope {
+            self.cut(unit, scope, &module, 0, |name, _| scope.contains(name))?;
+        }
+        farside_pass::canonicalise(&module)?;
+        Ok((module.to_bitcode(), module.code()))
+    }
+
+    /// The object of each, and the names of its functions.
+    fn cold_parts(&self, unit: &Unit, scope: Option<&Scope>) -> Result<Vec<(Vec<u8>, Vec<String>)>> {
+        let Some(scope) = scope else { return Ok(Vec::new()) };
+        let compile = |part| {
+            let module = Module::parse(&unit.contents)?;
+            if !self.cut(unit, scope, &module, part, |_, size| size <= ORDINARY_IMPORT_INSTRUCTIONS)? {
+                return Ok(None);
+            }
+            let names = module.function_names();
+            module.verify()?;
+            module.optimise()?;
+            Ok(Some((module.into_object()?, names)))
+        };
+        (1..=self.pieces(unit)).into_par_iter().map(compile).filter_map(Result::transpose).collect()
+    }
+
+    fn cut(
+        &self,
+        unit: &Unit,
+        scope: &Scope,
+        module: &Module,
+        part: usize,
+        keeps_import: impl Fn(&str, usize) -> bool,
+    ) -> Result<bool> {
+        let (first, suffix) = (|name: &str| scope.contains(name), format!(".llvm.{}", unit.number()));
+        let partition = Partition { first: Some(&first), shares: self.pieces(unit), suffix: &suffix };
+        Ok(partition.keep(module, part, keeps_import)?)
+    }
+
+    fn pieces(&self, unit: &Unit) -> usize {
+        let image_bytes: usize = self.units.iter().map(|unit| unit.contents.len()).sum();
+        if self.is_large { (PIECES_PER_IMAGE * unit.contents.len() / image_bytes).clamp(1, MAX_PIECES) } else { 1 }
+    }
+
+    /// Looks at a copy of each canonical module.
+    pub fn inspect<T: Send>(&self, look: impl Fn(&Module) -> Result<T> + Sync) -> Result<Vec<T>> {
+        Ok(in_parallel(&self.units, |unit| Ok((Vec::new(), self.change(unit, &look)?.1)))?.1)
+    }
+
+    /// Makes objects of each canonical module, once `change` has been applied to it.
+    pub fn compile<T: Send>(
+        &self,
+        stage: Stage,
+        progress: &Progress,
+        change: impl Fn(&Module) -> Result<T> + Sync,
+    ) -> Result<(Vec<Unit>, Vec<T>)> {
+        let (_, results) = in_parallel(&self.units, |unit| {
+            let (module, result) = self.change(unit, &change)?;
+            self.snapshot(unit, if stage == Stage::Rewritten { "2-rewritten" } else { "2-instrumented" }, &module)?;
+            module.verify()?;
+            let objects = self.generate(unit, stage, module)?;
+            progress.advance(self.units.len());
+            let objects: Vec<_> =
+                objects.into_iter().map(|contents| Unit { name: unit.name.clone(), contents }).collect();
+            Ok((Vec::new(), (objects, result)))
+        })?;
+        let (objects, results): (Vec<_>, _) = results.into_iter().unzip();
+        Ok((objects.into_iter().flatten().collect(), results))
+    }
+
+    fn generate(&self, unit: &Unit, stage: Stage, module: Module) -> Result<Vec<Vec<u8>>> {
+        let (shares, suffix) = (self.pieces(unit), format!(".llvm.0{}", unit.number()));
+        match stage {
+            // Its outline has all the lines that a profile needs.
+            Stage::Instrumented => module.strip_debug_information(),
+            Stage::Rewritten if shares > 1 => module.run_passes(INLINE)?,
+            Stage::Rewritten => {}
+        }
+        let finish = |module: Module, part: usize| {
+            if stage == Stage::Rewritten {
+                module.optimise()?;
+                self.snapshot(unit, &format!("3-rewritten-optimised-{part}"), &module)?;
+            }
+            Ok(module.into_object()?)
+        };
+        if shares == 1 {
+            return Ok(vec![finish(module, 0)?]);
+        }
+        let bitcode = module.to_bitcode();
+        drop(module);
+        let piece = |part| {
+            let module = Module::parse(&bitcode)?;
+            let exists = Partition { first: None, shares, suffix: &suffix }.keep(&module, part, |_, _| true)?;
+            exists.then(|| finish(module, part)).transpose()
+        };
+        (0..shares).into_par_iter().map(piece).filter_map(Result::transpose).collect()
+    }
+
+    /// Profiles and plans know a function by its name, so functions that share one are told apart. A local one is renamed
+    /// for good. One that another image has too must keep its symbol, and has the other name only during `change`.
+    fn change<T>(&self, unit: &Unit, change: impl Fn(&Module) -> Result<T>) -> Result<(Module, T)> {
+        let module = Module::parse(&unit.contents)?;
+        module.rename_local_functions(|name| self.unique_in_image(unit, name));
+        self.snapshot(unit, "1-canonical", &module)?;
+        let result = module.with_names(|name| self.unique_in_process(name), || change(&module))?;
+        Ok((module, result))
+    }
+
+    fn unique_in_image(&self, unit: &Unit, name: &str) -> Option<String> {
+        self.clashes.contains(name).then(|| format!("{name}.{}", unit.number()))
+    }
+
+    fn unique_in_process(&self, name: &str) -> Option<String> {
+        self.taken.0.contains(name).then(|| format!("{name}{}", self.taken.1))
+    }
+
+    /// Links an image that is run only during tuning, and returns its path.
+    pub fn link_instrumented(&self, objects: &[Unit]) -> Result<PathBuf> {
+        self.link(objects, &[], &self.search_path, &self.relink.folder().join("instrumented"))
+    }
+
+    /// Links the tuned image, with `sections` in it, at `output` or else in a temporary folder.
+    pub fn link_tuned(&self, objects: &[Unit], sections: &[(&str, &[u8])], output: Option<&Path>) -> Result<PathBuf> {
+        self.link(objects, sections, &[], output.unwrap_or(&self.relink.folder().join("tuned")))
+    }
+
+    fn link(&self, hot: &[Unit], sections: &[(&str, &[u8])], options: &[OsString], output: &Path) -> Result<PathBuf> {
+        self.relink.link(hot.iter().chain(&self.cold_objects), sections, options, output)?;
+        Ok(output.into())
+    }
+
+    fn snapshot(&self, unit: &Unit, stage: &str, module: &Module) -> Result<()> {
+        let Some(folder) = &self.keep else { return Ok(()) };
+        let path = folder.join(format!("{}.{stage}.ll", unit.name));
+        let written = std::fs::create_dir_all(folder).and_then(|()| std::fs::write(&path, module.to_text()));
+        written.with_context(|| format!("cannot write {}", path.display()))
+    }
+}

@@ -1,0 +1,151 @@
+//! Runs the user's commands on instrumented code, and gathers the profiles of all their processes.
+
+use std::ffi::OsString;
+use std::fs;
+use std::io::Seek;
+use std::os::fd::AsFd;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use farside_plan::{Document, PROFILE_VARIABLE, Profile};
+
+use super::program::{Program, original, restore};
+use crate::toolchain;
+
+const PRELOAD_VARIABLE: &str = "LD_PRELOAD";
+
+/// What is run to profile the code.
+pub struct Workload {
+    /// The program, as the user named it.
+    name: OsString,
+    /// The arguments of each run.
+    runs: Vec<Vec<OsString>>,
+    /// Our standard input and its first position, if it is a file that can be read again.
+    input: Option<(fs::File, u64)>,
+}
+
+/// A run that did not succeed.
+#[derive(Debug, thiserror::Error)]
+#[error("{} failed ({status}); tune it with arguments on which it succeeds", name.display())]
+pub struct Failed {
+    name: OsString,
+    /// How it ended.
+    pub status: ExitStatus,
+}
+
+/// Whether the user sees what a run prints on its standard output.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Output {
+    /// As usual.
+    Shown,
+    /// The next run will print the same.
+    Dropped,
+}
+
+/// The instrumented files for one round of runs.
+#[derive(Default)]
+pub struct Instrumented {
+    /// What to run in the program's place.
+    program: Option<PathBuf>,
+    /// Each library's own path, and what stands in for it there.
+    libraries: Vec<(PathBuf, PathBuf)>,
+}
+
+impl Instrumented {
+    /// Has the file at `path` stand in for `original`.
+    pub fn add(&mut self, original: &Program, path: PathBuf) {
+        if original.is_library {
+            self.libraries.push((original.path.clone(), path));
+        } else {
+            self.program = Some(path);
+        }
+    }
+}
+
+impl Workload {
+    /// One run of the program `name` for each list of arguments.
+    pub fn new(name: OsString, runs: Vec<Vec<OsString>>) -> Self {
+        let file = std::io::stdin().as_fd().try_clone_to_owned().ok().map(fs::File::from);
+        Self { name, runs, input: file.and_then(|mut file| file.stream_position().ok().map(|start| (file, start))) }
+    }
+
+    /// Makes all the runs, and merges what they recorded.
+    pub fn profile(&self, instrumented: &Instrumented, output: Output) -> Result<Profile> {
+        let folder = tempfile::tempdir().context("cannot make a temporary folder")?;
+        // Ctrl-C reaches the command too. We outlive it, so as to put the libraries back.
+        let _held = (!instrumented.libraries.is_empty()).then(toolchain::HeldInterrupts::begin);
+        let stand_ins = instrumented.libraries.iter().map(|(library, stand_in)| StandIn::put(library, stand_in));
+        let stand_ins = stand_ins.collect::<Result<Vec<_>>>()?;
+        for arguments in &self.runs {
+            let mut command = Command::new(instrumented.program.as_deref().unwrap_or(Path::new(&self.name)));
+            command.arg0(&self.name).args(arguments).env(PROFILE_VARIABLE, folder.path());
+            if !stand_ins.is_empty() {
+                // A runtime that only a library brings in comes too late to see `malloc`.
+                let mut preload = std::env::var_os(PRELOAD_VARIABLE).unwrap_or_default();
+                preload.push(":");
+                preload.push(toolchain::runtime_folder()?.join(farside_abi::RUNTIME_LIBRARY));
+                command.env(PRELOAD_VARIABLE, preload);
+            }
+            if output == Output::Dropped {
+                command.stdout(Stdio::null());
+            }
+            if let Some((mut file, start)) = self.input.as_ref().map(|(file, start)| (file, *start)) {
+                file.seek(std::io::SeekFrom::Start(start))?;
+            }
+            let status = toolchain::run(&mut command)?;
+            ensure!(status.success(), Failed { name: self.name.clone(), status });
+        }
+        drop(stand_ins);
+        self.gather(folder.path())
+    }
+
+    fn gather(&self, folder: &Path) -> Result<Profile> {
+        let mut paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+        paths.retain(|path| path.extension().is_some_and(|extension| extension == "json"));
+        paths.sort();
+        let name = self.name.display();
+        ensure!(!paths.is_empty(), "{name} left no profile; it must end by returning from main or calling exit");
+        let mut merged = Profile::default();
+        for path in paths {
+            let profile = Profile::from_bytes(&fs::read(path)?)?;
+            // A shell or a helper that ran none of the code would only add its own heap.
+            if !profile.functions.is_empty() {
+                merged.merge(profile);
+            }
+        }
+        Ok(merged)
+    }
+}
+
+/// An instrumented library that lies in the real one's place for a while.
+///
+/// A command may load a library by any spelling of its path, and the library may look for files beside itself. So no other
+/// place will do. Each change is one rename, and either file computes the same, so other users of the library are safe.
+struct StandIn<'a>(&'a Path);
+
+impl<'a> StandIn<'a> {
+    fn put(library: &'a Path, stand_in: &Path) -> Result<Self> {
+        let cannot = || format!("cannot replace {}; tune a copy that you may write to", library.display());
+        fs::hard_link(library, original(library))
+            .or_else(|_| replace(&original(library), library))
+            .with_context(cannot)?;
+        let guard = Self(library);
+        replace(library, stand_in).with_context(cannot)?;
+        Ok(guard)
+    }
+}
+
+impl Drop for StandIn<'_> {
+    fn drop(&mut self) {
+        restore(self.0);
+    }
+}
+
+/// Puts a copy of `new` at `path` in one step. Processes that have the old file mapped keep it.
+pub fn replace(path: &Path, new: &Path) -> std::io::Result<()> {
+    let copy = tempfile::Builder::new().prefix(".farside-").tempfile_in(path.parent().unwrap_or(Path::new(".")))?;
+    fs::copy(new, copy.path())?;
+    Ok(copy.into_temp_path().persist(path)?)
+}

@@ -1,0 +1,130 @@
+//! A module's global symbols, whatever their kind: functions, variables and aliases.
+
+use super::{Function, Unit, Value, list, text};
+use llvm_sys::{LLVMLinkage as Linkage, LLVMVisibility, comdat::LLVMSetComdat, core::*, prelude::LLVMValueRef};
+
+/// A function, a global variable or an alias.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Symbol(LLVMValueRef);
+
+impl Unit {
+    /// All its functions, variables and aliases, declared or defined.
+    pub fn symbols(self) -> Vec<Symbol> {
+        let functions = list(ffi!(LLVMGetFirstFunction(self.0)), LLVMGetNextFunction);
+        let variables = list(ffi!(LLVMGetFirstGlobal(self.0)), LLVMGetNextGlobal);
+        let aliases = list(ffi!(LLVMGetFirstGlobalAlias(self.0)), LLVMGetNextGlobalAlias);
+        functions.chain(variables).chain(aliases).map(Symbol).collect()
+    }
+
+    /// The assembly that stands outside any function.
+    pub fn assembly(self) -> String {
+        let mut length = 0;
+        text(ffi!(LLVMGetModuleInlineAsm(self.0, &mut length)), length)
+    }
+}
+
+impl Function {
+    /// The function as a symbol.
+    pub fn symbol(self) -> Symbol {
+        Symbol(self.0)
+    }
+}
+
+impl Symbol {
+    /// Its address.
+    pub fn as_value(self) -> Value {
+        Value(self.0)
+    }
+
+    /// Empty if it has none.
+    pub fn name(self) -> String {
+        self.as_value().name()
+    }
+
+    /// Changes its name in this module only.
+    pub fn rename(self, name: &str) {
+        ffi!(LLVMSetValueName2(self.0, name.as_ptr().cast(), name.len()));
+    }
+
+    /// How the linker treats it.
+    pub fn linkage(self) -> Linkage {
+        ffi!(LLVMGetLinkage(self.0))
+    }
+
+    /// Changes how the linker treats it.
+    pub fn set_linkage(self, linkage: Linkage) {
+        ffi!(LLVMSetLinkage(self.0, linkage));
+    }
+
+    /// Whether only this module can name it.
+    pub fn is_local(self) -> bool {
+        matches!(self.linkage(), Linkage::LLVMInternalLinkage | Linkage::LLVMPrivateLinkage)
+    }
+
+    /// Whether this module's object will hold it.
+    pub fn is_emitted(self) -> bool {
+        ffi!(LLVMIsDeclaration(self.0)) == 0 && self.linkage() != Linkage::LLVMAvailableExternallyLinkage
+    }
+
+    /// Keeps it out of a shared library's exports.
+    pub fn hide(self) {
+        ffi!(LLVMSetVisibility(self.0, LLVMVisibility::LLVMHiddenVisibility));
+    }
+
+    /// What it stands for, if it is an alias.
+    pub fn aliasee(self) -> Option<Value> {
+        (!ffi!(LLVMIsAGlobalAlias(self.0)).is_null()).then(|| Value(ffi!(LLVMAliasGetAliasee(self.0))))
+    }
+
+    /// Takes it out of the group of sections that the linker keeps or drops together.
+    pub fn leave_comdat(self) {
+        if self.aliasee().is_none() {
+            ffi!(LLVMSetComdat(self.0, std::ptr::null_mut()));
+        }
+    }
+
+    /// The symbols whose bodies or values refer to it.
+    pub fn referrers(self) -> Vec<Self> {
+        let (mut found, mut pending) = (Vec::new(), self.as_value().users());
+        while let Some(user) = pending.pop() {
+            if user.is_instruction() {
+                found.extend(user.block().map(|block| block.function().symbol()));
+            } else if ffi!(LLVMIsAGlobalValue(user.0)).is_null() {
+                pending.extend(user.users());
+            } else {
+                found.push(Self(user.0));
+            }
+        }
+        found
+    }
+
+    /// Puts a declaration of the same name in an alias's place. The alias is left unused, for `globaldce` to remove.
+    pub fn replace_with_declaration(self) {
+        let (name, module) = (self.name(), ffi!(LLVMGetGlobalParent(self.0)));
+        let ty = ffi!(LLVMGlobalGetValueType(self.0));
+        let declaration = if ffi!(LLVMGetTypeKind(ty)) == llvm_sys::LLVMTypeKind::LLVMFunctionTypeKind {
+            ffi!(LLVMAddFunction(module, c"".as_ptr(), ty))
+        } else {
+            let variable = ffi!(LLVMAddGlobal(module, ty, c"".as_ptr()));
+            let mut target = self;
+            while let Some(next) = target.aliasee() {
+                target = Self(next.0);
+            }
+            if !ffi!(LLVMIsAGlobalVariable(target.0)).is_null() {
+                ffi!(LLVMSetThreadLocalMode(variable, LLVMGetThreadLocalMode(target.0)));
+            }
+            variable
+        };
+        ffi!(LLVMSetVisibility(declaration, LLVMGetVisibility(self.0)));
+        self.as_value().replace_uses_with(Value(declaration));
+        self.rename("");
+        self.set_linkage(Linkage::LLVMInternalLinkage);
+        Self(declaration).rename(&name);
+    }
+
+    /// Removes one of LLVM's own lists, such as that of constructors. Nothing refers to those.
+    pub fn erase_list(self) {
+        assert!(self.linkage() == Linkage::LLVMAppendingLinkage);
+        ffi!(LLVMDeleteGlobal(self.0));
+    }
+}

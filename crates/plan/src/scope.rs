@@ -1,0 +1,107 @@
+//! Chooses the part of a large program that is worth tuning, from a run that only counted calls and iterations.
+
+use crate::{FunctionId, Profile};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeSet, HashMap};
+use std::hash::Hash;
+
+/// A function is hot if it has this fraction of all calls and iterations.
+const HOT_DIVISOR: u64 = 4096;
+/// What a hot function could have called is taken along up to this size, so that it can be inlined and followed.
+const MAX_CALLEE_INSTRUCTIONS: usize = 200;
+/// A loop with more copies or callers than this is a generic that has many unrelated uses.
+const MAX_COPIES: usize = 16;
+
+/// The little that is known of a function before it is canonicalised.
+pub struct Sketch {
+    /// Its [stem](FunctionId::stem).
+    pub id: FunctionId,
+    /// Its size.
+    pub instructions: usize,
+    /// The stems of what it calls directly.
+    pub callees: BTreeSet<FunctionId>,
+    /// For each of its loops, a number that all copies of the loop share.
+    pub loops: BTreeSet<u64>,
+}
+
+/// The functions that are profiled and may be rewritten. The others are compiled as they are.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Scope(BTreeSet<FunctionId>);
+
+impl Scope {
+    /// All that ran; the small callees of what is hot; and whatever holds or calls a copy of a hot loop, since which copy
+    /// runs may depend on the input or on luck.
+    pub fn choose(coverage: &Profile, sketches: &[Sketch]) -> Self {
+        let iterations = |id| coverage.functions.get(id).map_or(0, |ran| ran.counters.iter().sum::<u64>());
+        let work = |id| iterations(id) + coverage.functions.get(id).map_or(0, |ran| ran.entries);
+        let least = coverage.functions.keys().map(work).sum::<u64>() / HOT_DIVISOR;
+        let small: BTreeSet<_> =
+            sketches.iter().filter(|one| one.instructions <= MAX_CALLEE_INSTRUCTIONS).map(|one| one.id).collect();
+        let (callers, copies) = (holders(sketches, |one| &one.callees), holders(sketches, |one| &one.loops));
+
+        let mut chosen: BTreeSet<_> = coverage.functions.keys().copied().collect();
+        for hot in sketches.iter().filter(|one| work(&one.id) > least) {
+            chosen.extend(hot.callees.intersection(&small));
+            if iterations(&hot.id) > least {
+                let groups = hot.loops.iter().map(|found| &copies[found]).chain(callers.get(&hot.id));
+                chosen.extend(groups.filter(|group| group.len() <= MAX_COPIES).flatten());
+            }
+        }
+        Self(chosen)
+    }
+
+    /// Whether it has the function of this name.
+    pub fn contains(&self, symbol: &str) -> bool {
+        self.0.contains(&FunctionId::stem(symbol))
+    }
+
+    /// How many functions it has.
+    pub fn size(&self) -> usize {
+        self.0.len()
+    }
+}
+
+/// The functions that have each key.
+fn holders<Key: Copy + Eq + Hash>(
+    sketches: &[Sketch],
+    keys: impl Fn(&Sketch) -> &BTreeSet<Key>,
+) -> HashMap<Key, BTreeSet<FunctionId>> {
+    let mut holders = HashMap::<_, BTreeSet<_>>::new();
+    for sketch in sketches {
+        for &key in keys(sketch) {
+            holders.entry(key).or_default().insert(sketch.id);
+        }
+    }
+    holders
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::FunctionProfile;
+
+    #[test]
+    fn what_ran_brings_along_the_neighbours_of_hot_loops_only() {
+        let sketch = |name, instructions, callees: &[&str], loops: &[u64]| Sketch {
+            id: FunctionId::new(name),
+            instructions,
+            callees: callees.iter().map(|callee| FunctionId::new(callee)).collect(),
+            loops: loops.iter().copied().collect(),
+        };
+        let sketches = [
+            sketch("probe", 50, &["collide", "fail"], &[1]),
+            sketch("parse", 50, &["escape"], &[2]),
+            sketch("collide", 50, &[], &[]),
+            sketch("fail", 5000, &[], &[]),
+            sketch("escape", 50, &[], &[2]),
+            sketch("stolen", 50, &[], &[1]),
+        ];
+        let ran = |name, iterations| {
+            (FunctionId::new(name), FunctionProfile { entries: 1, counters: vec![iterations], ..Default::default() })
+        };
+        let coverage = Profile { functions: [ran("probe", 1 << 30), ran("parse", 9)].into(), ..Profile::default() };
+        let scope = Scope::choose(&coverage, &sketches);
+        assert!(["probe.llvm.7", "parse", "collide", "stolen"].iter().all(|name| scope.contains(name)));
+        assert_eq!(scope.size(), 4);
+    }
+}

@@ -1,0 +1,68 @@
+//! Shared libraries are tuned through a program that loads them, which was not built with Farside.
+
+use std::path::Path;
+
+use farside_e2e::{Cluster, Run, command, root, scratch};
+
+const BIG_RUN: [&str; 4] = ["8000000", "chase", "lib/one.so", "lib/two.so"];
+
+/// A folder with `host`, and two libraries in `lib/` that differ in their code and their file's name but not their symbols.
+fn built() -> tempfile::TempDir {
+    let folder = scratch();
+    let script = "mkdir lib; cp $0/table.cpp one.cpp; cp $0/table.cpp two.cpp; clang++-22 -O2 $0/host.cpp -o host
+                  farside-c++ -O2 -fPIC -shared -DSTEP=1 one.cpp -o lib/one.so
+                  farside-c++ -O2 -fPIC -shared -DSTEP='1 + at % 2' two.cpp -o lib/two.so";
+    let sources = root().join("tests/programs/build/libraries");
+    command("sh").args(["-ec", script]).arg(sources).current_dir(&folder).success();
+    folder
+}
+
+fn shell(folder: &Path, script: &str) -> std::process::Command {
+    let mut shell = command("sh");
+    shell.args(["-ec", script]).current_dir(folder);
+    shell
+}
+
+/// After `tuning`, the libraries give the same answers, locally and on far memory, where both use their own sections.
+fn check(tuning: &str) -> tempfile::TempDir {
+    let (folder, cluster) = (built(), Cluster::start(4, "192MiB"));
+    let local = || command("./host").args(BIG_RUN).current_dir(&folder).success();
+    let expected = local();
+    shell(folder.path(), tuning).success();
+    assert_eq!(shell(folder.path(), "ls -A lib").success(), "one.so\ntwo.so\n");
+    assert_eq!(local(), expected);
+
+    let mut far = cluster.run(&["--local-memory=48MiB", "--stats=stats.json"], "./host");
+    assert_eq!(far.args(BIG_RUN).current_dir(&folder).success(), expected);
+    let stats = std::fs::read_to_string(folder.path().join("stats.json")).unwrap();
+    assert!(stats.contains("one.cpp:18") && stats.contains("two.cpp:18"), "{stats}");
+    folder
+}
+
+#[test]
+fn libraries_that_are_tuned_together_on_merged_runs() {
+    let folder =
+        check("farside tune -l lib --also '500000 peak lib/one.so' -- ./host 500000 chase lib/one.so lib/two.so");
+    let explanation = shell(folder.path(), "farside explain lib/one.so").success();
+    assert!(["one.cpp:18", "two.cpp:18", "one.cpp:24"].iter().all(|line| explanation.contains(line)), "{explanation}");
+}
+
+#[test]
+fn libraries_that_are_tuned_apart_behind_a_shell_and_only_where_they_ran() {
+    check(
+        "farside tune -l lib/one.so --scope ran -- sh -c './host 500000 chase lib/one.so; true'
+         farside tune -l lib/two.so --scope ran -- ./host 500000 chase lib/one.so lib/two.so",
+    );
+}
+
+#[test]
+fn a_tuning_that_fails_or_is_interrupted_leaves_the_libraries_as_they_were() {
+    let folder = built();
+    shell(folder.path(), "cp -r lib before").success();
+    let tune = |rest: &str| shell(folder.path(), &format!("farside tune {rest}")).finish();
+    tune("-l lib -- false").failure(1, &["false failed"]);
+    tune("-l lib -- true").failure(1, &["ran no code of those libraries"]);
+    tune("-l host -- true").failure(1, &["not built with Farside"]);
+    assert_ne!(tune("-l lib -- sh -c 'kill $PPID'").status, 0);
+    shell(folder.path(), "diff -r lib before").success();
+}
