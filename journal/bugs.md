@@ -155,6 +155,8 @@ One line each: what, how it was found, and the subject of the commit that mended
 - `MADV_DONTNEED` on a protected page crashed the runtime if a held robust mutex kept the line split; and ceding a line gave up silently at the first obstacle. Found by the same attack. "Zero protected pages of a line that must stay split, and explain what limits and mappings deny the runtime"
 - A limit on the address space made every later `mmap` fail, and running out of mappings aborted the runtime, both unexplained. Found and mended likewise.
 - **Open.** A thread whose call is at the gate cannot be stopped by `SIGSTOP` or a debugger, and a program's seccomp filter is tried only with typical arguments. See [what is left](attack-on-the-process.md#what-is-left).
+- `farside tune --plan` followed a stale plan, or another program's, in silence. Found by a user. It is now [refused, with what changed](driver-large-programs-and-libraries.md#kept-plans).
+- **Open.** A kept plan that is followed after edits elsewhere still shows the old line numbers in `explain` and in the labels of sites.
 
 ## Tests that were changed, and the verdicts of someone who did not change them
 
