@@ -6,12 +6,14 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::input::is_bitcode;
 use super::line::{self, Product};
 
 /// An image is large if it has this much bitcode, or one module that would keep a single core busy as long.
 const LARGE_TOTAL_BYTES: usize = 32 << 20;
 const LARGE_MODULE_BYTES: usize = 3 << 20;
+
+/// How every bitcode file starts: its magic number, then the block that names its producer.
+pub const BITCODE_START: &[u8] = b"BC\xc0\xde\x35\x14\0\0";
 
 /// Starts a stored bundle. Its number moves on whenever [`Part`] changes.
 const MAGIC: &[u8] = b"farside bundle 2\n";
@@ -116,6 +118,11 @@ impl Bundle {
         let damaged = "its bitcode is damaged; build it again";
         postcard::from_bytes(&zstd::decode_all(&bytes[MAGIC.len()..]).context(damaged)?).context(damaged)
     }
+}
+
+/// Whether `contents` is a bitcode file.
+pub fn is_bitcode(contents: &[u8]) -> bool {
+    contents.starts_with(&BITCODE_START[..4])
 }
 
 #[cfg(test)]

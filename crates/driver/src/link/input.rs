@@ -9,7 +9,7 @@ use object::read::archive::ArchiveFile;
 use object::read::elf::{Dyn, FileHeader};
 use object::{Endianness, LittleEndian};
 
-use super::bundle::{Bundle, Part};
+use super::bundle::{BITCODE_START, Bundle, Part, is_bitcode};
 use super::line::{self, REPORTS, Word};
 use crate::section;
 
@@ -25,9 +25,6 @@ const READS_A_FILE: &[&str] = &[
 
 /// Options that mean nothing to the next link, besides [`REPORTS`].
 const FOR_THIS_LINK_ONLY: &[&str] = &["dependency-file", "fat-lto-objects", "o", "output", "thinlto-cache-dir"];
-
-/// How every bitcode file starts: its magic number, then the block that names its producer.
-const BITCODE_START: &[u8] = b"BC\xc0\xde\x35\x14\0\0";
 
 /// Where a fat object keeps its bitcode.
 const FAT_SECTION: &str = ".llvm.lto";
@@ -63,11 +60,6 @@ pub fn collect(words: &[Word]) -> Bundle {
         collector.parts.extend(replacement.unwrap_or_else(verbatim));
     }
     Bundle { parts: collector.parts }
-}
-
-/// Whether `contents` is a bitcode file.
-pub fn is_bitcode(contents: &[u8]) -> bool {
-    contents.starts_with(&BITCODE_START[..4])
 }
 
 // These methods return what replaces a word, or `None` to keep it as it was written.

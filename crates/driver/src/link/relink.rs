@@ -11,8 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use tempfile::TempDir;
 
-use super::bundle::{Bundle, Part};
-use super::input::is_bitcode;
+use super::bundle::{Bundle, Part, is_bitcode};
 use super::unit::Unit;
 use super::{lld, runtime_arguments, runtime_arguments_for_library};
 use crate::{section, toolchain};
