@@ -105,7 +105,10 @@ pub fn query_all<'a>(members: impl Iterator<Item = &'a Member>, secret: &Secret)
 }
 
 /// The same for any question.
-pub fn ask_all<'a, T: Send>(members: impl Iterator<Item = &'a Member>, ask: impl Fn(&Member) -> T + Sync) -> Vec<T> {
+pub fn ask_all<'a, M: Sync + 'a, T: Send>(
+    members: impl Iterator<Item = &'a M>,
+    ask: impl Fn(&M) -> T + Sync,
+) -> Vec<T> {
     std::thread::scope(|scope| {
         let asking: Vec<_> = members.map(|member| scope.spawn(|| ask(member))).collect();
         asking.into_iter().map(|thread| thread.join().expect("a query does not panic")).collect()

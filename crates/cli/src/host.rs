@@ -15,6 +15,17 @@ pub fn name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
+/// The name of this process's user, or failing that the number.
+pub fn user() -> String {
+    let named = ["USER", "LOGNAME"].into_iter().find_map(|variable| std::env::var(variable).ok());
+    named.unwrap_or_else(|| rustix::process::getuid().as_raw().to_string())
+}
+
+/// The seconds since 1970.
+pub fn unix_seconds() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs())
+}
+
 /// The memory that could be committed now without swapping, if the kernel tells; in a container, at most its limit.
 pub fn available_bytes() -> Option<u64> {
     Some(meminfo_bytes("MemAvailable:")?.min(memory_limit_bytes()?))

@@ -3,6 +3,7 @@
 //! **Invariant:** it links no LLVM, so that a lender's machine needs only this one file. What needs the compiler is
 //! handed to `farside-tune`, which lies beside it.
 
+mod cancel;
 mod cluster;
 mod doctor;
 mod drain;
@@ -11,6 +12,7 @@ mod host;
 mod lend;
 mod metrics;
 mod playground;
+mod quota;
 mod rehearse;
 mod report;
 mod resize;
@@ -57,6 +59,10 @@ enum Command {
     Lend(lend::Options),
     /// Show a cluster's lenders and jobs
     Status(status::Options),
+    /// End a job, on whichever machine it runs
+    Cancel(cancel::Options),
+    /// Show or set how much far memory an owner's jobs may have together
+    Quota(quota::Options),
     /// Empty a lender, keeping two copies of everything
     Drain(drain::Options),
     /// Lower a running lender's capacity, or raise it again
@@ -113,6 +119,8 @@ fn execute(command: Command) -> anyhow::Result<i32> {
         Command::Report(options) => report::run(&options)?,
         Command::Lend(options) => lend::run(&options)?,
         Command::Status(options) => status::run(&options)?,
+        Command::Cancel(options) => cancel::run(&options)?,
+        Command::Quota(options) => quota::run(&options)?,
         Command::Drain(options) => drain::run(&options)?,
         Command::Resize(options) => resize::run(&options)?,
         Command::Completions { shell } => {

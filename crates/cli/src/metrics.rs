@@ -80,6 +80,7 @@ impl Collector for LenderMetrics {
         out.gauge("committed_bytes", "The memory that it has from its machine.", counters.committed_bytes as f64)?;
         out.gauge("excess_bytes", "To be given back, once its data has moved.", counters.excess_bytes as f64)?;
         out.gauge("slack_bytes", "The part of the capacity that only repair may use.", counters.slack_bytes as f64)?;
+        out.gauge("held_bytes", "Free, but kept for jobs that have reserved it.", counters.held_bytes as f64)?;
         out.gauge("used_bytes", "The size of all its slabs.", counters.used_bytes as f64)?;
         out.gauge("connections", "Connections open now.", counters.connections as f64)?;
         out.counter("served_bytes", "Payload read by jobs and other lenders.", counters.served_bytes as f64)?;

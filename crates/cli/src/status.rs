@@ -1,19 +1,20 @@
 //! `farside status`: the directory's lists, checked against what each lender says itself.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::io::{IsTerminal, Write};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use farside_directory::{Directory, JobRecord, LenderRecord};
+use farside_directory::{Activity, Directory, JobRecord, LenderRecord};
 use farside_lender::{Counters, Report};
 use farside_wire::{Member, Risks, Secret};
 use serde::Serialize;
 
 use crate::cluster::{self, ClusterOptions};
-use crate::table;
 use crate::values::show_size;
+use crate::{host, table};
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
@@ -83,12 +84,23 @@ struct LenderStatus {
 #[derive(Serialize)]
 struct JobStatus {
     id: String,
+    name: String,
+    owner: String,
+    /// `waiting` or `running`.
+    state: &'static str,
+    /// Its wait included.
+    age_seconds: u64,
     program: String,
     host: String,
     pid: u32,
     local_memory_bytes: u64,
+    reserved_bytes: u64,
+    /// Counting one copy.
+    far_bytes: u64,
     /// Counting both copies.
     lent_bytes: u64,
+    bytes_per_second: Option<f64>,
+    stalled_share: Option<f64>,
 }
 
 impl Status {
@@ -147,15 +159,44 @@ impl LenderStatus {
 }
 
 impl JobStatus {
-    fn new(JobRecord { id, program, host, pid, local_memory_bytes }: JobRecord, reports: &[Report]) -> Self {
-        let copies = reports.iter().flat_map(|report| &report.copies);
-        let lent_bytes = copies.filter(|copy| copy.job == id).map(|copy| copy.bytes).sum();
-        Self { id: id.to_string(), program, host, pid, local_memory_bytes, lent_bytes }
+    fn new(job: JobRecord, reports: &[Report]) -> Self {
+        let copies = reports.iter().flat_map(|report| &report.copies).filter(|copy| copy.job == job.id);
+        let slabs: BTreeMap<_, _> = copies.clone().map(|copy| (copy.slab, copy.bytes)).collect();
+        Self {
+            id: job.id.to_string(),
+            name: job.name,
+            owner: job.owner,
+            state: if job.is_waiting { "waiting" } else { "running" },
+            age_seconds: host::unix_seconds().saturating_sub(job.submitted_at),
+            program: job.program,
+            host: job.host,
+            pid: job.pid,
+            local_memory_bytes: job.local_memory_bytes,
+            reserved_bytes: job.reserved_bytes,
+            far_bytes: slabs.values().sum(),
+            lent_bytes: copies.map(|copy| copy.bytes).sum(),
+            bytes_per_second: job.activity.map(|Activity { bytes_per_second, .. }| bytes_per_second),
+            stalled_share: job.activity.map(|activity| activity.stalled_share),
+        }
     }
 
-    fn row(&self) -> [String; 6] {
-        let [local, lent] = [self.local_memory_bytes, self.lent_bytes].map(show_size);
-        [self.id.clone(), self.program.clone(), self.host.clone(), self.pid.to_string(), local, lent]
+    fn row(&self) -> [String; 12] {
+        let or_dash = |text: Option<String>| text.unwrap_or_else(|| "-".to_owned());
+        let age = self.age_seconds;
+        [
+            self.id.clone(),
+            self.name.clone(),
+            self.owner.clone(),
+            self.state.to_owned(),
+            self.host.clone(),
+            self.pid.to_string(),
+            format!("{}:{:02}:{:02}", age / 3600, age / 60 % 60, age % 60),
+            show_size(self.local_memory_bytes),
+            show_size(self.far_bytes),
+            or_dash((self.reserved_bytes > 0).then(|| show_size(self.reserved_bytes))),
+            or_dash(self.bytes_per_second.map(|rate| format!("{:.0} MB/s", rate / 1e6))),
+            or_dash(self.stalled_share.map(|share| format!("{:.0}%", 100.0 * share))),
+        ]
     }
 }
 
@@ -167,8 +208,9 @@ impl fmt::Display for Status {
         let header = ["LENDER", "HOST", "STATE", "PID", "CAPACITY", "USED", "SERVED", "WRITTEN"];
         writeln!(f, "{}", table::render(header, 3, self.lenders.iter().map(LenderStatus::row)))?;
         if !self.jobs.is_empty() {
-            let header = ["JOB", "PROGRAM", "HOST", "PID", "LOCAL", "ON LENDERS"];
-            writeln!(f, "{}", table::render(header, 3, self.jobs.iter().map(JobStatus::row)))?;
+            let header =
+                ["JOB", "NAME", "OWNER", "STATE", "HOST", "PID", "AGE", "LOCAL", "FAR", "RESERVED", "RATE", "STALLED"];
+            writeln!(f, "{}", table::render(header, 5, self.jobs.iter().map(JobStatus::row)))?;
         }
         let up: Vec<_> = self.lenders.iter().filter(|lender| lender.up).map(|lender| &lender.counters).collect();
         let used = show_size(up.iter().map(|counters| counters.used_bytes).sum());
@@ -181,6 +223,10 @@ impl fmt::Display for Status {
         for lender in self.lenders.iter().filter(|lender| lender.counters.excess_bytes > 0) {
             let excess = show_size(lender.counters.excess_bytes);
             writeln!(f, "{} keeps {excess} more than it should, until other lenders take the data.", lender.address)?;
+        }
+        let held_bytes = up.iter().map(|counters| counters.held_bytes).sum();
+        if held_bytes > 0 {
+            writeln!(f, "Another {} is held for reservations.", show_size(held_bytes))?;
         }
         if self.risks.same_host_bytes > 0 {
             writeln!(f, "{} has both copies on one host.", show_size(self.risks.same_host_bytes))?;

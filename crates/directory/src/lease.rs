@@ -32,15 +32,30 @@ impl<R: PartialEq + Send + Sync + 'static> Registration<R> {
         Ok(Self { task: tokio::spawn(holder.hold(lease)), record: sender })
     }
 
+    /// The record as it is now.
+    pub fn record(&self) -> R
+    where
+        R: Clone,
+    {
+        self.record.borrow().clone()
+    }
+
     /// Changes the record. This does not wait: etcd learns of it as soon as it can be reached.
     pub fn update(&self, record: R) {
         self.record.send_if_modified(|current| std::mem::replace(current, record) != *current);
     }
 }
 
+impl<R> Registration<R> {
+    /// Lets the lease lapse, as dropping this does.
+    pub fn end(&self) {
+        self.task.abort();
+    }
+}
+
 impl<R> Drop for Registration<R> {
     fn drop(&mut self) {
-        self.task.abort();
+        self.end();
     }
 }
 

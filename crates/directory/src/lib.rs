@@ -12,9 +12,10 @@ mod members;
 mod mirror;
 mod records;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use etcd_client::{GetOptions, PutOptions};
+use etcd_client::{GetOptions, GetResponse, PutOptions};
 use farside_wire::{JobId, LenderId, Member};
 use tokio::runtime::Runtime;
 
@@ -24,8 +25,8 @@ pub use lease::{LEASE_TIME, Registration};
 pub use local::LocalEtcd;
 pub use members::MemberWatch;
 pub use mirror::{JobState, JobWatch, OrderWatch, Orders};
+pub use records::{Activity, Cancellation, JobRecord, LenderRecord};
 use records::{Entries, Lenders};
-pub use records::{JobRecord, LenderRecord};
 
 /// How long the notice of a job's exit stays, for lenders that were cut off when it was posted.
 const EXIT_NOTICE_TIME: Duration = Duration::from_secs(3600);
@@ -55,9 +56,35 @@ impl Directory {
         Ok(Lenders::parse(&self.list(records::LENDERS)?).roster)
     }
 
-    /// The jobs that hold their leases now.
+    /// The jobs that hold their leases now, in the order of their arrival.
     pub fn jobs(&self) -> Result<Vec<JobRecord>, Error> {
-        Ok(records::parse_jobs(&self.list(records::JOBS)?).collect())
+        Ok(records::parse_jobs(self.get(records::JOBS)?.kvs()))
+    }
+
+    /// For each owner who has a quota, the most that their jobs may reserve together.
+    pub fn quotas(&self) -> Result<BTreeMap<String, u64>, Error> {
+        let entries = self.list(records::QUOTAS)?;
+        let quota =
+            |key: &String| Some((key.strip_prefix(records::QUOTAS)?.to_owned(), records::decode(&entries, key)?));
+        Ok(entries.keys().filter_map(quota).collect())
+    }
+
+    /// Sets an owner's quota, or removes it.
+    pub fn set_quota(&self, owner: &str, bytes: Option<u64>) -> Result<(), Error> {
+        let key = format!("{}{owner}", records::QUOTAS);
+        self.runtime.block_on(self.connection.call(async |client| match bytes {
+            Some(bytes) => client.put(key.as_str(), records::encode(&bytes), None).await.map(drop),
+            None => client.delete(key.as_str(), None).await.map(drop),
+        }))
+    }
+
+    /// Asks a job's agent to end it.
+    pub fn cancel_job(&self, job: JobId, order: &Cancellation) -> Result<(), Error> {
+        self.runtime.block_on(self.connection.call(async |client| {
+            let lease = client.lease_grant(EXIT_NOTICE_TIME.as_secs().cast_signed(), None).await?.id();
+            let options = PutOptions::new().with_lease(lease);
+            client.put(records::cancel_key(job), records::encode(order), Some(options)).await.map(drop)
+        }))
     }
 
     /// Lists a lender, in place of any earlier one at its address, for as long as the result lives.
@@ -133,9 +160,13 @@ impl Directory {
     }
 
     fn list(&self, prefix: &str) -> Result<Entries, Error> {
+        Ok(records::entries(self.get(prefix)?.kvs()))
+    }
+
+    fn get(&self, prefix: &str) -> Result<GetResponse, Error> {
         let get =
             async |client: &mut etcd_client::Client| client.get(prefix, Some(GetOptions::new().with_prefix())).await;
-        Ok(records::entries(self.runtime.block_on(self.connection.call(get))?.kvs()))
+        self.runtime.block_on(self.connection.call(get))
     }
 }
 

@@ -114,6 +114,8 @@ fn spawn(folder: &Path, client: SocketAddr, peer: SocketAddr) -> io::Result<Chil
     ]);
     // A lone member has nobody to wait for, and data that is thrown away at the end needs no disk.
     command.args(["--heartbeat-interval=20", "--election-timeout=100", "--unsafe-no-fsync"]);
+    // Jobs keep rewriting their entries.
+    command.arg("--auto-compaction-retention=1");
     for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"ETCD_")) {
         command.env_remove(name);
     }

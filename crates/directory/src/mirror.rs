@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::connection::{Connection, Error, RETRY_PAUSE, root_cause};
-use crate::records::{self, Entries};
+use crate::records::{self, Cancellation, Entries};
 
 /// The copy; `None` while etcd is out of reach, for then nothing is known.
 pub(crate) type Mirror = watch::Receiver<Option<Entries>>;
@@ -125,6 +125,11 @@ impl JobWatch {
     /// Waits until something changes, or for `patience`.
     pub fn wait(&mut self, patience: Duration) {
         wait(&self.runtime, &mut self.mirror, patience);
+    }
+
+    /// The order to end a job, if there is one.
+    pub fn cancellation(&self, job: JobId) -> Option<Cancellation> {
+        records::decode(self.mirror.borrow().as_ref()?, &records::cancel_key(job))
     }
 
     /// The state of each of `jobs`.

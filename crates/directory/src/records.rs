@@ -8,9 +8,12 @@
 //! | `lenders/capacity/ID` | the most that it should lend, in bytes | until the lender leaves |
 //! | `jobs/running/ID` | [`JobRecord`] | as long as the job's lease |
 //! | `jobs/exited/ID` | empty | an hour |
+//! | `jobs/cancel/ID` | [`Cancellation`] | an hour |
+//! | `quotas/OWNER` | the most that the owner's jobs may reserve together, in bytes | until removed |
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use etcd_client::KeyValue;
 use farside_wire::{JobId, LenderId, Member};
@@ -19,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) const LENDERS: &str = "/farside/1/lenders/";
 pub(crate) const JOBS: &str = "/farside/1/jobs/";
+pub(crate) const QUOTAS: &str = "/farside/1/quotas/";
 
 /// Keys and their values.
 pub(crate) type Entries = BTreeMap<String, Vec<u8>>;
@@ -36,10 +40,14 @@ pub struct LenderRecord {
 }
 
 /// A job's entry.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobRecord {
     /// The id that its slabs carry.
     pub id: JobId,
+    /// Its `--name`.
+    pub name: String,
+    /// Its `--owner`.
+    pub owner: String,
     /// The program's file name.
     pub program: String,
     /// Its machine.
@@ -48,6 +56,32 @@ pub struct JobRecord {
     pub pid: u32,
     /// Its `--local-memory`.
     pub local_memory_bytes: u64,
+    /// Its `--reserve`, or 0.
+    pub reserved_bytes: u64,
+    /// When `farside run` was started, in seconds since 1970 by its machine's clock.
+    pub submitted_at: u64,
+    /// It is in the queue for its reservation, and its program has not started.
+    pub is_waiting: bool,
+    /// What it has lately done. `None` if it has not answered, as when it is stopped.
+    pub activity: Option<Activity>,
+}
+
+/// What a job has done between the last two looks at it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Activity {
+    /// Payload read from lenders and written to them.
+    pub bytes_per_second: f64,
+    /// The part of its threads' working time in which they waited for far memory.
+    pub stalled_share: f64,
+}
+
+/// An operator's order to end a job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cancellation {
+    /// Who gave it.
+    pub by: String,
+    /// The time between SIGTERM and SIGKILL.
+    pub grace: Duration,
 }
 
 pub(crate) fn roster_key(address: SocketAddr) -> String {
@@ -70,6 +104,10 @@ pub(crate) fn job_key(job: JobId) -> String {
     format!("{JOBS}running/{job}")
 }
 
+pub(crate) fn cancel_key(job: JobId) -> String {
+    format!("{JOBS}cancel/{job}")
+}
+
 pub(crate) fn exit_key(job: JobId) -> String {
     format!("{JOBS}exited/{job}")
 }
@@ -90,9 +128,13 @@ pub(crate) fn entries(pairs: &[KeyValue]) -> Entries {
     pairs.iter().map(entry).collect()
 }
 
-/// The entries under [`JOBS`]. Only running jobs have a record.
-pub(crate) fn parse_jobs(entries: &Entries) -> impl Iterator<Item = JobRecord> {
-    entries.values().filter_map(|value| serde_json::from_slice(value).ok())
+/// The jobs among the pairs under [`JOBS`], in the order in which etcd first heard of them.
+pub(crate) fn parse_jobs(pairs: &[KeyValue]) -> Vec<JobRecord> {
+    let (all, mut pairs) = (entries(pairs), Vec::from_iter(pairs));
+    pairs.sort_by_key(|pair| pair.create_revision());
+    let jobs = pairs.into_iter().filter_map(|pair| serde_json::from_slice::<JobRecord>(pair.value()).ok());
+    // A job's last update may land just after the notice of its exit.
+    jobs.filter(|job| !all.contains_key(&exit_key(job.id))).collect()
 }
 
 /// The entries under [`LENDERS`].

@@ -12,7 +12,19 @@ fn lender(id: u64, port: u16) -> LenderRecord {
 }
 
 fn job(id: u64) -> JobRecord {
-    JobRecord { id: JobId(id), program: "job".into(), host: "host".into(), pid: 1, local_memory_bytes: 0 }
+    JobRecord {
+        id: JobId(id),
+        name: "job".into(),
+        owner: "alice".into(),
+        program: "job".into(),
+        host: "host".into(),
+        pid: 1,
+        local_memory_bytes: 0,
+        reserved_bytes: 0,
+        submitted_at: 0,
+        is_waiting: false,
+        activity: None,
+    }
 }
 
 fn wait_for_state(watch: &mut JobWatch, job: JobId, state: JobState) {

@@ -15,6 +15,8 @@ pub struct Settings {
     pub secret: Secret,
     /// The bound on the whole process's peak resident size.
     pub local_memory_bytes: u64,
+    /// The bound on its far memory, counting one copy.
+    pub far_limit_bytes: Option<u64>,
     /// How long a read waits while both copies are unreachable.
     pub unreachable_timeout: Duration,
     /// The mechanisms that are switched off.

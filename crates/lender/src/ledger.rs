@@ -113,6 +113,19 @@ struct Account<M> {
     copies: FxHashMap<SlabId, Arc<Replica<M>>>,
     /// One counts towards the slack unless its slab has a copy here. So a pull that fails leaves the promise as it was.
     promises: FxHashMap<SlabId, Promise>,
+    /// The memory that is kept for this job alone.
+    held_bytes: u64,
+    /// The part of that which its copies and promises have not taken yet.
+    unspent_bytes: u64,
+}
+
+impl<M> Account<M> {
+    /// What its copies take, and what its promises would keep free if they were the only ones.
+    fn spent_bytes(&self) -> u64 {
+        let mut slack = Slack::default();
+        self.promises.iter().filter(|(slab, _)| !self.copies.contains_key(slab)).for_each(|(_, it)| slack.add(it));
+        self.copies.values().map(|copy| copy.bytes).sum::<u64>() + slack.bytes(None)
+    }
 }
 
 /// A lender's books.
@@ -120,6 +133,8 @@ struct Account<M> {
 pub struct Ledger<M> {
     capacity_bytes: u64,
     used_bytes: u64,
+    /// The sum over all accounts.
+    unspent_bytes: u64,
     slack: Slack,
     served_bytes: AtomicU64,
     accounts: BTreeMap<JobId, Account<M>>,
@@ -131,7 +146,16 @@ impl<M> Ledger<M> {
     /// The books of an empty lender.
     pub fn new(capacity_bytes: u64) -> Self {
         let (slack, served_bytes, accounts, reclaimed, reclaimed_in_order) = Default::default();
-        Self { capacity_bytes, used_bytes: 0, slack, served_bytes, accounts, reclaimed, reclaimed_in_order }
+        Self {
+            capacity_bytes,
+            used_bytes: 0,
+            unspent_bytes: 0,
+            slack,
+            served_bytes,
+            accounts,
+            reclaimed,
+            reclaimed_in_order,
+        }
     }
 
     /// All that may be granted, slack included.
@@ -157,6 +181,11 @@ impl<M> Ledger<M> {
     /// The size of all copies, complete or not.
     pub fn used_bytes(&self) -> u64 {
         self.used_bytes
+    }
+
+    /// The free memory that is kept for jobs which have reserved it.
+    pub fn held_bytes(&self) -> u64 {
+        self.unspent_bytes
     }
 
     /// The payload of all reads so far.
@@ -210,7 +239,8 @@ impl<M> Ledger<M> {
             return false;
         }
         let (copies, promises) = Default::default();
-        let account = self.accounts.entry(job).or_insert(Account { session, copies, promises });
+        let account =
+            self.accounts.entry(job).or_insert(Account { session, copies, promises, held_bytes: 0, unspent_bytes: 0 });
         account.session = account.session.max(session);
         true
     }
@@ -226,11 +256,25 @@ impl<M> Ledger<M> {
         if self.accounts.get(&job).is_none_or(|account| account.session != session) {
             return Step::Close;
         }
-        let outcome = match command {
+        let step = self.carry_out(job, command, allocate);
+        if command != Command::Ping {
+            self.recount_hold(job);
+        }
+        step.map_or_else(|step| step, |outcome| Step::Answer(self.answer(job, outcome)))
+    }
+
+    /// The outcome, or what has to happen before there is one.
+    fn carry_out(
+        &mut self,
+        job: JobId,
+        command: Command,
+        allocate: impl FnOnce(u64) -> Option<M>,
+    ) -> Result<Outcome, Step<M>> {
+        Ok(match command {
             Command::Ping => Outcome::Pong,
             Command::Reserve { slab, bytes, replaces } => {
                 let kept_bytes = replaces.map_or(self.slack_bytes(), |lost| self.slack.against(lost));
-                let room_bytes = self.free_bytes().saturating_sub(kept_bytes);
+                let room_bytes = self.free_bytes_for(job).saturating_sub(kept_bytes);
                 match self.create(job, slab, bytes, Epoch::default(), room_bytes, allocate) {
                     Some(copy) => {
                         copy.is_complete.store(true, Ordering::Relaxed);
@@ -243,7 +287,7 @@ impl<M> Ledger<M> {
                 Ok(copy) => {
                     copy.epoch.fetch_max(epoch.0, Ordering::Relaxed);
                     if copy.writers.load(Ordering::Acquire) > 0 {
-                        return Step::Retry;
+                        return Err(Step::Retry);
                     }
                     Outcome::Fenced(slab, epoch)
                 }
@@ -252,7 +296,7 @@ impl<M> Ledger<M> {
             Command::Pull(pull) => {
                 let room_bytes = self.room_to_pull(job, &pull);
                 match self.create(job, pull.slab, pull.bytes, pull.epoch, room_bytes, allocate) {
-                    Some(copy) => return Step::Pull(pull, copy),
+                    Some(copy) => return Err(Step::Pull(pull, copy)),
                     None if pull.bytes > room_bytes => Outcome::NoRoomToPull(pull.slab, pull.epoch),
                     None => Outcome::NotPulled(pull.slab, pull.epoch),
                 }
@@ -271,8 +315,11 @@ impl<M> Ledger<M> {
                 self.end_promise(job, slab);
                 Outcome::StoodDown(slab)
             }
-        };
-        Step::Answer(self.answer(outcome))
+            Command::Hold { bytes, inherits_from } => match self.hold(job, bytes, inherits_from) {
+                true => Outcome::Held,
+                false => Outcome::NotHeld,
+            },
+        })
     }
 
     /// Tells the job that a pull's copy exists, and takes writes.
@@ -289,9 +336,10 @@ impl<M> Ledger<M> {
                 outcome = Outcome::Pulled(pull.slab, pull.epoch);
             } else {
                 self.discard(job, pull.slab);
+                self.recount_hold(job);
             }
         }
-        self.answer(outcome)
+        self.answer(job, outcome)
     }
 
     /// The copy to read from. A read may be ahead of its copy's epoch: the job reads on while a fence is under way.
@@ -313,6 +361,7 @@ impl<M> Ledger<M> {
 
     /// Drops all of a job's copies and returns their size. The job gets no session afterwards.
     pub fn reclaim(&mut self, job: JobId) -> u64 {
+        self.set_hold(job, 0);
         let promised = self.accounts.get(&job).into_iter().flat_map(|account| account.promises.keys().copied());
         promised.collect::<Vec<_>>().into_iter().for_each(|slab| self.end_promise(job, slab));
         let mut bytes = 0;
@@ -332,22 +381,57 @@ impl<M> Ledger<M> {
         bytes
     }
 
-    fn answer(&self, outcome: Outcome) -> Answer {
-        Answer { outcome, room: self.room(), served_bytes: self.served_bytes(), slowest_request: Duration::ZERO }
+    fn answer(&self, job: JobId, outcome: Outcome) -> Answer {
+        Answer { outcome, room: self.room(job), served_bytes: self.served_bytes(), slowest_request: Duration::ZERO }
     }
 
     fn free_bytes(&self) -> u64 {
         self.capacity_bytes - self.used_bytes
     }
 
-    fn room(&self) -> Room {
+    /// The free memory, less what is held for other jobs. Only a repair may take that.
+    fn free_bytes_for(&self, job: JobId) -> u64 {
+        let own_bytes = self.accounts.get(&job).map_or(0, |account| account.unspent_bytes);
+        self.free_bytes().saturating_sub(self.unspent_bytes - own_bytes)
+    }
+
+    fn hold(&mut self, job: JobId, bytes: u64, inherits_from: Option<JobId>) -> bool {
+        let inherited_bytes = inherits_from.and_then(|old| self.accounts.get(&old)).map_or(0, |old| old.held_bytes);
+        let fits = bytes <= self.room(job).bytes.max(inherited_bytes);
+        if fits {
+            inherits_from.into_iter().for_each(|old| self.set_hold(old, 0));
+            self.set_hold(job, bytes);
+        }
+        fits
+    }
+
+    fn set_hold(&mut self, job: JobId, bytes: u64) {
+        if let Some(account) = self.accounts.get_mut(&job) {
+            account.held_bytes = bytes;
+            self.recount_hold(job);
+        }
+    }
+
+    fn recount_hold(&mut self, job: JobId) {
+        if let Some(account) = self.accounts.get_mut(&job) {
+            let bytes = match account.held_bytes {
+                0 => 0,
+                held_bytes => held_bytes.saturating_sub(account.spent_bytes()),
+            };
+            self.unspent_bytes = self.unspent_bytes - std::mem::replace(&mut account.unspent_bytes, bytes) + bytes;
+        }
+    }
+
+    fn room(&self, job: JobId) -> Room {
         let (free_bytes, slack_bytes) = (self.free_bytes(), self.slack_bytes());
-        Room { bytes: free_bytes.saturating_sub(slack_bytes), free_bytes, is_overpromised: slack_bytes > free_bytes }
+        let bytes = self.free_bytes_for(job).saturating_sub(slack_bytes);
+        Room { bytes, free_bytes, is_overpromised: slack_bytes > free_bytes }
     }
 
     fn room_to_pull(&self, job: JobId, pull: &Pull) -> u64 {
         let own = self.accounts[&job].promises.get(&pull.slab);
-        self.free_bytes().saturating_sub(match pull.replaces {
+        let free_bytes = if pull.replaces.is_some() { self.free_bytes() } else { self.free_bytes_for(job) };
+        free_bytes.saturating_sub(match pull.replaces {
             Some(lost) if own.is_some_and(|promise| promise.copies.contains(&lost)) => 0,
             Some(lost) => self.slack.against(lost),
             None => self.slack.bytes(own),
@@ -355,7 +439,7 @@ impl<M> Ledger<M> {
     }
 
     fn promise(&mut self, job: JobId, slab: SlabId, promise: Promise) -> Option<()> {
-        let free_bytes = self.free_bytes();
+        let free_bytes = self.free_bytes_for(job);
         let account = self.accounts.get_mut(&job)?;
         if !is_slab_size(promise.bytes) || account.promises.contains_key(&slab) {
             return None;
@@ -472,11 +556,35 @@ mod tests {
         let mut ledger = ledger_with_slab(4);
         assert!(stands_by(&mut ledger, 2, [1, 2]));
         ledger.resize(0);
-        assert_eq!((ledger.capacity_bytes(), ledger.room().bytes), (5 * SLAB_UNIT_BYTES, 0));
+        assert_eq!((ledger.capacity_bytes(), ledger.room(JOB).bytes), (5 * SLAB_UNIT_BYTES, 0));
         assert!(starts_pull(&mut ledger, 2, Some(1)));
         run(&mut ledger, Command::Free { slab: SLAB });
         ledger.resize(0);
         assert_eq!(ledger.capacity_bytes(), SLAB_UNIT_BYTES);
+    }
+
+    #[test]
+    fn held_memory_goes_only_to_its_job_and_passes_on_at_an_exec() {
+        let (mut ledger, holder, heir) = (ledger_with_slab(3), JobId(2), JobId(3));
+        let ask = |ledger: &mut Ledger<()>, job, command| {
+            assert!(ledger.open_session(job, 1));
+            let Step::Answer(answer) = ledger.handle_command(job, 1, command, |_| Some(())) else { panic!() };
+            matches!(answer.outcome, Outcome::Held | Outcome::Reserved(_))
+        };
+        let hold = |units: u64, inherits_from| Command::Hold { bytes: units * SLAB_UNIT_BYTES, inherits_from };
+        let reserve = |units: u64| Command::Reserve { slab: SlabId(9), bytes: units * SLAB_UNIT_BYTES, replaces: None };
+        assert!(!ask(&mut ledger, holder, hold(8, None)) && ask(&mut ledger, holder, hold(7, None)));
+        assert!(!ask(&mut ledger, JOB, reserve(1)) && !stands_by(&mut ledger, 2, [1, 2]));
+        assert!(!starts_pull(&mut ledger, 2, None));
+        assert!(ask(&mut ledger, holder, reserve(7)) && ledger.held_bytes() == 0);
+        ask(&mut ledger, holder, Command::Free { slab: SlabId(9) });
+        assert!(!ask(&mut ledger, JOB, reserve(1)), "what it frees is held again");
+        assert!(!ask(&mut ledger, heir, hold(7, None)) && ask(&mut ledger, heir, hold(7, Some(holder))));
+        ledger.reclaim(holder);
+        assert_eq!(ledger.held_bytes(), 7 * SLAB_UNIT_BYTES);
+        assert!(starts_pull(&mut ledger, 2, Some(1)), "a repair comes first");
+        ledger.reclaim(heir);
+        assert_eq!(ledger.held_bytes(), 0);
     }
 
     #[test]

@@ -47,7 +47,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 pub use job_link::JobBandwidth;
-pub use report::{CopyReport, Counters, Report, query};
+pub use report::{CopyReport, Counters, Report, hold, query};
 pub use state::Config;
 use state::State;
 

@@ -1,12 +1,14 @@
 //! What a lender says about itself, and what follows from all lenders' reports.
 
 use std::collections::{HashMap, HashSet};
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use farside_wire::control::{Answer, Command, Outcome};
 use farside_wire::handshake::Role;
 use farside_wire::{Epoch, JobId, LenderId, Risks, Secret, SlabId, control};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::dial::dial;
@@ -25,6 +27,8 @@ pub struct Counters {
     pub excess_bytes: u64,
     /// The part of the capacity that only repair may use.
     pub slack_bytes: u64,
+    /// Free memory that is kept for jobs which have reserved it.
+    pub held_bytes: u64,
     /// The size of all slabs here.
     pub used_bytes: u64,
     /// Payload read by jobs and by other lenders.
@@ -86,11 +90,31 @@ pub struct CopyReport {
 /// A wrong secret is [`io::ErrorKind::PermissionDenied`], and another protocol version [`io::ErrorKind::Unsupported`].
 pub fn query(address: SocketAddr, secret: &Secret, timeout: Duration) -> io::Result<Report> {
     let (mut stream, _) = dial(address, secret, Role::Observer, timeout)?;
+    receive(&mut stream)
+}
+
+/// Asks a lender to keep `bytes` for a job that has not started yet, and says whether it does. See [`Command::Hold`].
+pub fn hold(
+    address: SocketAddr,
+    secret: &Secret,
+    job: JobId,
+    bytes: u64,
+    inherits_from: Option<JobId>,
+    timeout: Duration,
+) -> io::Result<bool> {
+    // The job's own sessions are numbered from 1.
+    let (mut stream, _) = dial(address, secret, Role::Control(job, 0), timeout)?;
+    stream.write_all(&control::encode(&Command::Hold { bytes, inherits_from }))?;
+    stream.flush()?;
+    Ok(receive::<Answer>(&mut stream)?.outcome == Outcome::Held)
+}
+
+fn receive<T: DeserializeOwned>(stream: &mut impl Read) -> io::Result<T> {
     let mut received = Vec::new();
     let mut piece = vec![0; 64 << 10];
     loop {
-        if let Some((report, _)) = control::decode(&received, MAX_REPORT_BYTES)? {
-            return Ok(report);
+        if let Some((message, _)) = control::decode(&received, MAX_REPORT_BYTES)? {
+            return Ok(message);
         }
         match stream.read(&mut piece) {
             Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),

@@ -143,6 +143,7 @@ impl State {
             committed_bytes: self.pool.committed_bytes(),
             excess_bytes: ledger.capacity_bytes().saturating_sub(self.target_bytes.load(Ordering::Relaxed)),
             slack_bytes: ledger.slack_bytes(),
+            held_bytes: ledger.held_bytes(),
             used_bytes: ledger.used_bytes(),
             served_bytes: ledger.served_bytes(),
             written_bytes: sum(&|tally| &tally.written_bytes),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Checksum, Epoch, FrameError, LenderId, SlabId};
+use crate::{Checksum, Epoch, FrameError, JobId, LenderId, SlabId};
 
 /// The limit on an encoded [`Command`] or [`Answer`].
 pub const MAX_MESSAGE_BYTES: usize = 256;
@@ -60,6 +60,13 @@ pub enum Command {
         /// The slab.
         slab: SlabId,
     },
+    /// Keeps so much memory for this job alone, in place of what was kept before. Its copies and promises count towards it.
+    Hold {
+        /// How much; 0 ends the hold.
+        bytes: u64,
+        /// A job that has ended in an `exec`, and whose hold passes to this one.
+        inherits_from: Option<JobId>,
+    },
 }
 
 /// A lender-to-lender copy.
@@ -87,7 +94,7 @@ pub struct Pull {
 pub struct Answer {
     /// What became of the command.
     pub outcome: Outcome,
-    /// What the lender could grant just after it.
+    /// What the lender could grant this job just after it.
     pub room: Room,
     /// All that it has served so far, to any job. From this a job tells which lenders are hot.
     pub served_bytes: u64,
@@ -136,6 +143,10 @@ pub enum Outcome {
     Declined(SlabId, u64),
     /// There is no promise any more.
     StoodDown(SlabId),
+    /// The memory is held for the job.
+    Held,
+    /// There is no room for that, and the earlier hold stands.
+    NotHeld,
 }
 
 impl Outcome {

@@ -32,6 +32,7 @@ pub struct LenderStatus {
     pub draining: bool,
     pub capacity_bytes: u64,
     pub excess_bytes: u64,
+    pub held_bytes: u64,
     pub used_bytes: u64,
     pub slack_bytes: u64,
     pub served_bytes: u64,
@@ -42,6 +43,14 @@ pub struct LenderStatus {
 #[derive(Debug, Deserialize)]
 #[allow(missing_docs, reason = "the keys of `farside status --json`")]
 pub struct JobStatus {
+    pub id: String,
+    pub name: String,
+    pub owner: String,
+    pub state: String,
+    pub age_seconds: u64,
+    pub far_bytes: u64,
+    pub bytes_per_second: Option<f64>,
+    pub stalled_share: Option<f64>,
     pub program: String,
     pub pid: u32,
     pub lent_bytes: u64,

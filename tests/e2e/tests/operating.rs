@@ -173,9 +173,21 @@ fn strangers_neither_disturb_a_job_nor_swell_a_lender() {
 #[test]
 fn every_command_has_examples_and_completions() {
     let completions = command("farside").args(["completions", "bash"]).success();
-    for name in
-        ["run", "tune", "explain", "report", "playground", "lend", "status", "drain", "resize", "doctor", "completions"]
-    {
+    for name in [
+        "run",
+        "tune",
+        "explain",
+        "report",
+        "playground",
+        "lend",
+        "status",
+        "drain",
+        "resize",
+        "cancel",
+        "quota",
+        "doctor",
+        "completions",
+    ] {
         let help = command("farside").args([name, "--help"]).success();
         assert!(help.contains("Example") && completions.contains(name), "{help}");
     }

@@ -12,17 +12,20 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use farside_directory::{Cluster, Directory, JobRecord, Registration};
+use farside_directory::{Cluster, Directory, JobRecord};
 use farside_launch::{Admission, Event, Link, Settings};
 use farside_wire::{JobId, Member, Secret};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::process::{Pid, PidfdFlags};
 use serde::{Deserialize, Serialize};
 
+use super::admission::{self, Holds, Turn};
 use super::detached::spawn_detached;
+use super::listing::Listing;
 use super::watch::Watch;
 use crate::metrics::{self, JobMetrics};
-use crate::{cluster, health, host};
+use crate::values::show_size;
+use crate::{cluster, health};
 
 /// How long a lender has to answer before the next one is asked too.
 const QUERY_STAGGER: Duration = Duration::from_millis(20);
@@ -37,13 +40,18 @@ pub struct Request {
     pub cluster: Cluster,
     /// The agent fills in the members.
     pub settings: Settings,
-    pub program: String,
-    pub pid: u32,
+    pub record: JobRecord,
     pub metrics: Option<SocketAddr>,
 }
 
-/// The agent's answer: why the job may not start, if so.
-type Verdict = Result<(), String>;
+/// The agent's answers.
+#[derive(Serialize, Deserialize)]
+enum Verdict {
+    /// A line for the user. Another answer follows.
+    Waiting(String),
+    Admitted,
+    Refused(String),
+}
 
 /// Starts an agent, and waits until it has admitted the job. Returns the socket for the job's handover.
 pub fn start(request: &Request) -> Result<OwnedFd> {
@@ -51,8 +59,15 @@ pub fn start(request: &Request) -> Result<OwnedFd> {
     spawn_detached("agent", theirs.into()).context("cannot start the job's agent")?;
 
     let link = Link::new(ours);
-    let verdict = link.send(request).and_then(|()| link.receive::<Verdict>());
-    verdict.map_err(|error| anyhow!("the job's agent ended unexpectedly: {error}"))?.map_err(anyhow::Error::msg)?;
+    let ended = |error| anyhow!("the job's agent ended unexpectedly: {error}");
+    link.send(request).map_err(ended)?;
+    loop {
+        match link.receive().map_err(ended)? {
+            Verdict::Waiting(line) => eprintln!("farside: {line}"),
+            Verdict::Admitted => break,
+            Verdict::Refused(reason) => bail!(reason),
+        }
+    }
     Ok(link.as_fd().try_clone_to_owned()?)
 }
 
@@ -64,13 +79,14 @@ pub fn serve() -> Result<()> {
     }
     let link = Link::new(UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?));
     let request = link.receive().context("an agent is started only by `farside run`")?;
-    let (mut agent, process) = match Agent::admit(request) {
+    let (mut agent, process) = match Agent::admit(request, &link) {
         Ok(admitted) => admitted,
-        Err(error) => return Ok(link.send(&Verdict::Err(format!("{error:#}")))?),
+        Err(error) => return Ok(link.send(&Verdict::Refused(format!("{error:#}")))?),
     };
 
     // A send fails if the job has gone or has closed its socket. Only the end of its process says which.
-    let _ = link.send(&Verdict::Ok(()));
+    let _ = link.send(&Verdict::Admitted);
+    agent.listing.publish_activity(agent.watch.scraper());
     let mut members = agent.directory.watch_members(agent.request.settings.members.clone());
     let membership = Arc::clone(&agent.membership);
     thread::spawn(move || {
@@ -79,25 +95,21 @@ pub fn serve() -> Result<()> {
             membership.lock().unwrap_or_else(PoisonError::into_inner).update(changed);
         }
     });
-    let has_ended = |timeout: Option<&Timespec>| {
-        let poll = || rustix::event::poll(&mut [PollFd::new(&process, PollFlags::IN)], timeout);
-        rustix::io::retry_on_intr(poll).map(|ready| ready > 0)
-    };
     // A child may hold the socket open after the job has ended, so both are waited for.
     loop {
         let mut both = [PollFd::new(&process, PollFlags::IN), PollFd::new(&link, PollFlags::IN)];
         rustix::io::retry_on_intr(|| rustix::event::poll(&mut both, None))?;
-        if has_ended(Some(&Timespec::default()))? {
+        if has_ended(&process, Some(Duration::ZERO))? {
             break;
         }
-        match farside_launch::accept(&link, agent.request.pid) {
+        match farside_launch::accept(&link, agent.request.record.pid) {
             Ok(Some(program)) => agent.welcome(program),
             Ok(None) => {}
             Err(_) => break,
         }
     }
-    has_ended(None)?;
-    drop(agent.lease);
+    has_ended(&process, None)?;
+    agent.listing.lock().end();
     let Settings { job, members, .. } = &agent.request.settings;
     agent.unreported.iter().chain([job]).for_each(|&job| report_exit(&agent.directory, job, members));
     // The members are still being watched, so the directory must not be dropped.
@@ -121,7 +133,8 @@ struct Agent {
     /// Its settings name the heap of the program that the job is running now.
     request: Request,
     directory: Directory,
-    lease: Registration<JobRecord>,
+    listing: Listing,
+    holds: Holds,
     watch: Watch,
     membership: Arc<Mutex<Membership>>,
     has_begun: bool,
@@ -130,9 +143,10 @@ struct Agent {
 }
 
 impl Agent {
-    /// Checks the cluster, and takes out the job's lease. The descriptor becomes readable when the job's process has ended.
-    fn admit(mut request: Request) -> Result<(Self, OwnedFd)> {
-        let pid = Pid::from_raw(request.pid.cast_signed()).context("no such process")?;
+    /// Checks the cluster, takes out the job's lease, and waits for its reservation.
+    /// The descriptor becomes readable when the job's process has ended.
+    fn admit(mut request: Request, link: &Link) -> Result<(Self, OwnedFd)> {
+        let pid = Pid::from_raw(request.record.pid.cast_signed()).context("no such process")?;
         let process =
             rustix::process::pidfd_open(pid, PidfdFlags::empty()).context("cannot watch the job's process")?;
         let watch = Watch::default();
@@ -149,9 +163,50 @@ impl Agent {
         check_secret(&members, &request.settings.secret)?;
         request.settings.members.clone_from(&members);
 
-        let lease = register(&directory, &request, request.settings.job)?;
+        request.settings.far_limit_bytes = admission::check(&request.record, &directory)?;
+
+        let listing = Listing::new(directory.register_job(&request.record).map_err(cluster::with_cure)?);
         let membership = Arc::new(Mutex::new(Membership { members, program: None }));
-        Ok((Self { request, directory, lease, watch, membership, has_begun: false, unreported: Vec::new() }, process))
+        let audience = Arc::clone(&membership);
+        listing.obey_cancellation(directory.watch_jobs(), process.try_clone()?, move |line| {
+            let program = audience.lock().unwrap_or_else(PoisonError::into_inner).program.clone();
+            let _ = program.map(|program| program.send(&Event::Notice(line)));
+        });
+        let (holds, has_begun, unreported) = Default::default();
+        let mut agent = Self { request, directory, listing, holds, watch, membership, has_begun, unreported };
+        if let Err(error) = agent.await_reservation(link, &process) {
+            agent.listing.lock().end();
+            report_exit(&agent.directory, agent.request.record.id, &agent.request.settings.members);
+            // A thread still watches the directory.
+            std::mem::forget(agent);
+            return Err(error);
+        }
+        Ok((agent, process))
+    }
+
+    fn await_reservation(&mut self, link: &Link, process: &OwnedFd) -> Result<()> {
+        let Request { record, settings, .. } = &mut self.request;
+        let (size, mut last_reason) = (show_size(record.reserved_bytes), None);
+        while record.is_waiting {
+            match admission::try_reserve(record, &self.directory, &settings.secret)? {
+                Turn::Granted(holds) => (self.holds, record.is_waiting) = (holds, false),
+                Turn::Wait(reason) => {
+                    if last_reason.as_ref() != Some(&reason) {
+                        link.send(&Verdict::Waiting(format!("waiting for {size} of far memory: {reason}")))?;
+                    }
+                    last_reason = Some(reason);
+                    ensure!(!has_ended(process, Some(admission::RETRY_INTERVAL))?, "the job ended while it waited");
+                }
+            }
+        }
+        self.listing.edit(|record| record.is_waiting = false);
+        if last_reason.is_some() {
+            link.send(&Verdict::Waiting(format!("{size} of far memory is reserved; starting")))?;
+            // Lenders may have come and gone meanwhile.
+            settings.members = self.directory.members().unwrap_or_else(|_| settings.members.clone());
+            self.membership.lock().unwrap_or_else(PoisonError::into_inner).update(settings.members.clone());
+        }
+        Ok(())
     }
 
     /// Sends a program its settings, and then follows it.
@@ -163,33 +218,39 @@ impl Agent {
             .map(|()| Settings { members: membership.members.clone(), ..settings.clone() })
             .map_err(|error| format!("{error:#}"));
         if farside_launch::send_admission(&program, &admission).is_ok() {
-            self.watch.begin(&program, self.request.pid, settings.stats_path.is_some());
+            self.watch.begin(&program, self.request.record.pid, settings.stats_path.is_some());
             membership.program = Some(program);
         }
     }
 
     /// An `exec` has ended a heap. To the lenders that is the exit of one job and the start of another.
     fn replace_heap(&mut self) -> Result<()> {
-        if let Ok(path) = std::fs::read_link(format!("/proc/{}/exe", self.request.pid)) {
-            self.request.program = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        }
         let (job, began) = (farside_directory::new_job_id()?, Instant::now());
-        self.lease = loop {
-            match register(&self.directory, &self.request, job) {
-                Err(_) if began.elapsed() < self.request.settings.unreachable_timeout => thread::sleep(RETRY_PAUSE),
-                outcome => break outcome?,
+        let Request { record, settings, .. } = &mut self.request;
+        if let Ok(path) = std::fs::read_link(format!("/proc/{}/exe", record.pid)) {
+            record.program = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        }
+        record.id = job;
+        let registration = loop {
+            match self.directory.register_job(record) {
+                Err(_) if began.elapsed() < settings.unreachable_timeout => thread::sleep(RETRY_PAUSE),
+                outcome => break outcome.map_err(cluster::with_cure)?,
             }
         };
+        *self.listing.lock() = registration;
+        // A lender that does not answer loses its share, as if it had died.
+        self.holds.ask(job, Some(settings.job), &settings.secret);
         self.unreported.push(std::mem::replace(&mut self.request.settings.job, job));
         self.unreported.retain(|&ended| self.directory.announce_exit(ended).is_err());
         Ok(())
     }
 }
 
-fn register(directory: &Directory, request: &Request, id: JobId) -> Result<Registration<JobRecord>> {
-    let (program, local_memory_bytes) = (request.program.clone(), request.settings.local_memory_bytes);
-    let record = JobRecord { id, program, host: host::name(), pid: request.pid, local_memory_bytes };
-    directory.register_job(&record).map_err(cluster::with_cure)
+/// Waits for the end of a process, for as long as it takes if there is no `timeout`.
+fn has_ended(process: &OwnedFd, timeout: Option<Duration>) -> Result<bool> {
+    let timeout = timeout.map(Timespec::try_from).transpose()?;
+    let poll = || rustix::event::poll(&mut [PollFd::new(process, PollFlags::IN)], timeout.as_ref());
+    Ok(rustix::io::retry_on_intr(poll)? > 0)
 }
 
 /// Succeeds as soon as one lender accepts the secret. A silent or misconfigured lender delays that only by a moment.

@@ -3,9 +3,11 @@
 //! Because it ends in `exec`, standard input and output, signals and the exit status need no passing on, and the job's
 //! process is the very one that its caller started.
 
+mod admission;
 pub mod agent;
 mod detached;
 pub mod gate;
+mod listing;
 pub mod program;
 mod watch;
 
@@ -18,6 +20,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use farside_directory::JobRecord;
 use farside_launch::{Governing, Handover, PRELOAD_VARIABLE, Settings, Stats, Without};
 
 use crate::cluster::{self, ClusterOptions};
@@ -37,6 +40,15 @@ pub struct Options {
     /// Bound the peak resident size of the whole process, plus its page tables and socket buffers
     #[arg(long, value_name = "SIZE", value_parser = values::size)]
     local_memory: u64,
+    /// Wait until this much far memory is free, and keep it for this job. Give the job's peak; copies and repair are added
+    #[arg(long, value_name = "SIZE", value_parser = values::size)]
+    reserve: Option<u64>,
+    /// What `farside status` and `farside cancel` call the job [default: the program's name]
+    #[arg(long)]
+    name: Option<String>,
+    /// Whose job it is, and so whose quota it counts towards [default: the user]
+    #[arg(long, value_name = "NAME")]
+    owner: Option<String>,
     #[command(flatten)]
     cluster: ClusterOptions,
     /// How long a read waits while both copies are unreachable, before the job ends with status 69
@@ -51,7 +63,7 @@ pub struct Options {
     /// Write the run's figures to this file as JSON: every second, and at exit
     #[arg(long, value_name = "FILE")]
     stats: Option<PathBuf>,
-    /// Serve Prometheus metrics at http://ADDRESS/metrics while the job runs
+    /// Serve Prometheus metrics at http://ADDRESS/metrics, and a health check at /health, while the job runs
     #[arg(long, value_name = "ADDRESS", value_parser = values::address)]
     metrics: Option<SocketAddr>,
     /// The program and its arguments: any dynamically linked program, or a script
@@ -96,6 +108,7 @@ pub fn run(options: Options) -> Result<Infallible> {
     let settings = Settings {
         job: farside_directory::new_job_id()?,
         secret: cluster::secret()?,
+        far_limit_bytes: None,
         local_memory_bytes: options.local_memory,
         unreachable_timeout: options.unreachable_timeout,
         without: Without {
@@ -117,15 +130,23 @@ pub fn run(options: Options) -> Result<Infallible> {
         stats_path: options.stats.as_deref().map(|path| prepare_stats_file(path, &first_stats)).transpose()?,
         members: Vec::new(),
     };
+    let reserved_bytes = options.reserve.unwrap_or(0);
+    let record = JobRecord {
+        id: settings.job,
+        name: options.name.unwrap_or_else(|| program_name.clone()),
+        owner: options.owner.unwrap_or_else(host::user),
+        program: program_name,
+        host: host::name(),
+        pid: std::process::id(),
+        local_memory_bytes: options.local_memory,
+        reserved_bytes,
+        submitted_at: host::unix_seconds(),
+        is_waiting: reserved_bytes > 0,
+        activity: None,
+    };
     host::raise_descriptor_limit();
 
-    let socket = agent::start(&agent::Request {
-        cluster,
-        settings,
-        program: program_name,
-        pid: std::process::id(),
-        metrics: options.metrics,
-    })?;
+    let socket = agent::start(&agent::Request { cluster, settings, record, metrics: options.metrics })?;
     gate::enter()?;
     let handover = Handover::new(socket, runtime);
     handover.set_inherited(true)?;

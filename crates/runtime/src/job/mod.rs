@@ -67,8 +67,17 @@ pub(crate) static JOB: OnceLock<Job> = OnceLock::new();
 
 /// Connects to the cluster, and makes the heap far. `tidy` is called every second. The error names its cure.
 pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn()) -> Result<(), Box<dyn Error>> {
-    let Settings { job, secret, local_memory_bytes, unreachable_timeout, without, governing, stats_path, members } =
-        settings;
+    let Settings {
+        job,
+        secret,
+        local_memory_bytes,
+        far_limit_bytes,
+        unreachable_timeout,
+        without,
+        governing,
+        stats_path,
+        members,
+    } = settings;
     let budget_bytes = usize::try_from(local_memory_bytes)?;
     farside_cache::check(budget_bytes)?;
     if budget_bytes <= TIGHT_BUDGET_BYTES {
@@ -78,6 +87,7 @@ pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn()) -> Result<(), Bo
     farside_transport::tcp::limit_send_buffers(budget_bytes / SEND_BUFFER_DIVISOR);
     let store = Store::new(farside_store::Config {
         unreachable_timeout,
+        limit_bytes: far_limit_bytes,
         credits: !without.credits,
         balancing: !without.balancing,
         log: |line| say(line),

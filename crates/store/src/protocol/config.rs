@@ -13,6 +13,8 @@ pub struct Config {
     pub secret: Secret,
     /// How long a request waits for a slab that cannot serve it.
     pub unreachable_timeout: Duration,
+    /// The most that its slabs may add up to.
+    pub limit_bytes: Option<u64>,
     /// Whether requests wait for the lenders' credits, and prefetches queue apart from demand reads.
     pub credits: bool,
     /// Whether reads go to the less busy copy, and hot slabs get more copies.
@@ -38,6 +40,7 @@ impl Config {
             job,
             secret,
             unreachable_timeout: Duration::from_secs(60),
+            limit_bytes: None,
             credits: true,
             balancing: true,
             relays: true,

@@ -47,10 +47,19 @@ pub struct Refused {
     pub bytes: u64,
     /// How many lenders do not answer, and might have had room.
     pub silent_lenders: usize,
+    /// Set if no lender was asked, because the job would have gone over this limit of its own.
+    pub limit_bytes: Option<u64>,
 }
 
 impl fmt::Display for Refused {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(limit_bytes) = self.limit_bytes {
+            return write!(
+                f,
+                "{} more bytes would take the job over its --reserve of {limit_bytes} bytes, to which its owner's quota binds it",
+                self.bytes
+            );
+        }
         match self.silent_lenders {
             0 => write!(f, "the lenders have no room")?,
             silent => write!(f, "no answer comes from {silent} of the lenders, and the others have no room")?,

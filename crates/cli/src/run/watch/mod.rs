@@ -21,6 +21,7 @@ use threads::Threads;
 const REPORT_PERIOD: Duration = Duration::from_millis(500);
 /// How long a scrape waits for the job's figures.
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
+const MOST_WAITING_SCRAPES: usize = 8;
 
 enum Message {
     Report(Box<Report>),
@@ -58,12 +59,12 @@ impl Watch {
 
 fn serve(link: &Link, messages: &Receiver<Message>, mut analyst: Analyst) -> std::io::Result<()> {
     // At most one question is open, so that a stopped job's socket does not fill up.
-    let (mut has_asked, mut scrape) = (false, None);
+    let (mut has_asked, mut scrapes) = (false, Vec::new());
     loop {
         match messages.recv_timeout(REPORT_PERIOD) {
             Ok(Message::Report(report)) => {
                 has_asked = false;
-                if let Some(scrape) = scrape.take() {
+                for scrape in scrapes.drain(..) {
                     // A scraper that has given up no longer listens.
                     let _ = Sender::send(&scrape, report.stats.clone());
                 }
@@ -74,7 +75,11 @@ fn serve(link: &Link, messages: &Receiver<Message>, mut analyst: Analyst) -> std
                 link.send(&Event::Findings(analyst.findings.clone()))?;
                 continue;
             }
-            Ok(Message::Scrape(sender)) => scrape = Some(sender),
+            Ok(Message::Scrape(sender)) => {
+                // Those that a stopped job left unanswered have given up.
+                scrapes.drain(..scrapes.len().saturating_sub(MOST_WAITING_SCRAPES));
+                scrapes.push(sender);
+            }
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         }

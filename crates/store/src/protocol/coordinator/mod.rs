@@ -46,6 +46,7 @@ pub(crate) struct Coordinator {
     view: Arc<View>,
     unreachable_timeout: Duration,
     failing_after: Duration,
+    limit_bytes: Option<u64>,
     peers: Peers,
     /// By [`Slab`]. `None` for handles that are free, or still being reserved.
     slabs: Vec<Option<Replicas>>,
@@ -70,6 +71,7 @@ impl Coordinator {
             view,
             unreachable_timeout: config.unreachable_timeout,
             failing_after: config.failing_after(),
+            limit_bytes: config.limit_bytes,
             slabs: Vec::new(),
             free_handles: Vec::new(),
             serial: 0,
@@ -92,6 +94,9 @@ impl Coordinator {
 
     pub fn handle_reserve(&mut self, ticket: u64, sizes: &[u64], placement: Placement) {
         let bytes: u64 = sizes.iter().sum();
+        if self.limit_bytes.is_some_and(|limit_bytes| self.reserved_bytes() + bytes > limit_bytes) {
+            return self.grants.push((ticket, Err(Refused { limit_bytes: self.limit_bytes, ..self.refusal(bytes) })));
+        }
         let usable = self.peers.iter().filter(|(_, lender)| lender.takes_copies() || lender.may_return());
         if bytes > usable.map(|(_, lender)| lender.member.capacity_bytes).sum::<u64>() / 2 {
             return self.grants.push((ticket, Err(self.refusal(bytes))));
@@ -150,7 +155,7 @@ impl Coordinator {
         }
         let (slabs, peers) = (&mut self.slabs, &mut self.peers);
         let copied_bytes = match answer.outcome {
-            Outcome::Pong | Outcome::Freed(_) | Outcome::StoodDown(_) => None,
+            Outcome::Pong | Outcome::Freed(_) | Outcome::StoodDown(_) | Outcome::Held | Outcome::NotHeld => None,
             Outcome::Reserved(id) | Outcome::Refused(id) => {
                 let is_granted = answer.outcome == Outcome::Reserved(id);
                 self.reservations.iter_mut().for_each(|r| r.handle_answer(peer, id, is_granted, peers));
@@ -251,8 +256,15 @@ impl Coordinator {
         }
     }
 
+    /// The size of all slabs, those being asked for included.
+    fn reserved_bytes(&self) -> u64 {
+        let granted = self.slabs.iter().flatten().map(|replicas| replicas.bytes);
+        granted.chain(self.reservations.iter().map(Reservation::bytes)).sum()
+    }
+
     fn refusal(&self, bytes: u64) -> Refused {
-        Refused { bytes, silent_lenders: self.peers.iter().filter(|(_, lender)| lender.may_return()).count() }
+        let silent_lenders = self.peers.iter().filter(|(_, lender)| lender.may_return()).count();
+        Refused { bytes, silent_lenders, limit_bytes: None }
     }
 
     fn review(&mut self) {

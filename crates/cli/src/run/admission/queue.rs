@@ -1,0 +1,33 @@
+//! Whose turn it is. Each waiting job works that out for itself from the directory, so there is no scheduler to fail.
+
+use std::collections::BTreeMap;
+
+use farside_directory::JobRecord;
+use farside_wire::JobId;
+
+use crate::values::show_size;
+
+/// Why a job may not try for its memory yet, given all `jobs` in the order of their arrival.
+///
+/// First come, first served, so that small jobs cannot starve a large one. But a job that waits for its owner's quota
+/// holds up only that owner.
+pub fn obstacle(job: JobId, jobs: &[JobRecord], quotas: &BTreeMap<String, u64>) -> Option<String> {
+    let Some(place) = jobs.iter().position(|each| each.id == job) else {
+        return Some("it is registering with etcd again".to_owned());
+    };
+    let exceeded_quota = |place: usize| {
+        let owner = &jobs[place].owner;
+        let counted = jobs.iter().enumerate().filter(|&(at, it)| it.owner == *owner && (at <= place || !it.is_waiting));
+        let reserved_bytes: u64 = counted.map(|(_, it)| it.reserved_bytes).sum();
+        quotas.get(owner).copied().filter(|&quota| reserved_bytes > quota)
+    };
+    if let Some(quota) = exceeded_quota(place) {
+        return Some(format!(
+            "other jobs of {} leave too little of the quota of {}",
+            jobs[place].owner,
+            show_size(quota)
+        ));
+    }
+    let ahead = (0..place).filter(|&at| jobs[at].is_waiting && exceeded_quota(at).is_none()).count();
+    (ahead > 0).then(|| format!("it is number {} in the queue", ahead + 1))
+}

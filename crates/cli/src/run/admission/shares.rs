@@ -1,0 +1,67 @@
+//! Dividing a reservation among the lenders.
+
+use std::collections::BTreeMap;
+
+use farside_wire::SLAB_UNIT_BYTES;
+
+/// Slabs do not fill a share exactly, so one part in this many more is held than was asked for.
+const MARGIN_DIVISOR: u64 = 8;
+
+/// How much each lender, given by its host and its room, should hold so that a job can allocate `bytes`. The shares are as
+/// even as the room allows. `None` if the room is too little.
+pub fn divide(bytes: u64, lenders: &[(&str, u64)]) -> Option<Vec<u64>> {
+    let bytes = bytes + bytes / MARGIN_DIVISOR;
+    let shares = |units: u64| lenders.iter().map(move |&(host, room)| (host, room.min(units * SLAB_UNIT_BYTES)));
+    let is_enough = |units| suffice(bytes, &shares(units).collect::<Vec<_>>());
+    let (mut too_few, mut enough) = (0, bytes.div_ceil(SLAB_UNIT_BYTES));
+    if !is_enough(enough) {
+        return None;
+    }
+    while enough - too_few > 1 {
+        let units = too_few.midpoint(enough);
+        if is_enough(units) { enough = units } else { too_few = units }
+    }
+    Some(shares(enough).map(|(_, share)| share).collect())
+}
+
+/// Whether the shares hold two copies on different hosts, and still do after the loss of any one lender.
+fn suffice(bytes: u64, shares: &[(&str, u64)]) -> bool {
+    let mut sizes: Vec<u64> = shares.iter().map(|&(_, share)| share).collect();
+    sizes.sort_unstable_by(|a, b| b.cmp(a));
+    let mut hosts = BTreeMap::<&str, u64>::new();
+    shares.iter().for_each(|&(host, share)| *hosts.entry(host).or_default() += share);
+    let total: u64 = sizes.iter().sum();
+    let fits_hosts = hosts.len() == 1 || hosts.values().all(|host_bytes| total - host_bytes >= bytes);
+    fits_hosts
+        && match sizes[..] {
+            [] | [_] => false,
+            [_, second] => second >= bytes,
+            [first, second, ..] => total - first >= 2 * bytes && total - first - second >= bytes,
+        }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Divides 80 units, which are 90 with the margin.
+    fn units(lenders: &[(&str, u64)]) -> Option<Vec<u64>> {
+        let lenders: Vec<_> = lenders.iter().map(|&(host, room)| (host, room * SLAB_UNIT_BYTES)).collect();
+        Some(divide(80 * SLAB_UNIT_BYTES, &lenders)?.iter().map(|share| share / SLAB_UNIT_BYTES).collect())
+    }
+
+    #[test]
+    fn shares_cover_two_copies_and_a_repair() {
+        assert_eq!(units(&[("a", 999); 2]), Some(vec![90; 2]));
+        assert_eq!(units(&[("a", 999); 3]), Some(vec![90; 3]));
+        assert_eq!(units(&[("a", 999); 10]), Some(vec![20; 10]));
+        assert_eq!(units(&[("a", 999), ("b", 999), ("c", 999), ("d", 20)]), Some(vec![80, 80, 80, 20]));
+    }
+
+    #[test]
+    fn room_on_too_few_lenders_or_hosts_is_no_room() {
+        assert_eq!(units(&[]), None);
+        assert_eq!(units(&[("a", 999), ("b", 999), ("c", 50)]), None);
+        assert_eq!(units(&[("a", 999), ("a", 999), ("a", 999), ("b", 50)]), None);
+    }
+}
