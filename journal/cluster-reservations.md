@@ -1,0 +1,30 @@
+# Reservations, the queue and quotas
+
+**The problem.** Lenders refuse an allocation that does not fit, which is right, but the job that is refused may be three hours old and the job that filled the cluster three minutes.
+
+These options were weighed on paper; only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Add up reservations in etcd, and admit a job when the sum fits | A job without a reservation can still take the memory. To stop it, allocations would have to ask etcd, and running jobs must not depend on etcd. |
+| The job makes all its slabs at the start | Exact. But a slab's size and stripe depend on the object that it will hold, which is not known yet. |
+| **Each lender holds a share for the job** | Chosen. A lender is already the authority on its own room, so races need no new rule, and a hold outlives etcd. |
+
+A hold is one number in the job's account. The job's copies and promises count towards it, and what is left of it is taken off the room that every other job sees. Only repairs ignore holds.
+The job's agent asks for the shares before the program starts, all or none, and hands them on at an `exec`, since any script begins with one.
+
+**The queue has no scheduler.** A waiting job is listed under its lease like any other, so one that dies leaves by itself. Each reads the list twice a second, in the order of etcd's revisions, and tries only when
+no earlier job is waiting. If two both believe that they are first, the lenders still grant only what fits. There is no backfilling, because jobs do not say how long they will run.
+
+**A quota makes the reservation a limit.** Bounding what an owner's jobs use together would need a shared counter on the path of each allocation. Instead the queue bounds the sum of their reservations, and each job's store
+refuses to go beyond its own. The price is that such an owner's jobs must all say `--reserve`.
+
+**A job's figures go through etcd,** so that machines which run jobs still listen on no port. An update every 10 s makes 4 writes a second for 40 jobs.
+
+## What a hold does not guarantee
+
+- It is bytes, and slabs are whole. An eighth more is held for that.
+- Placement does not know the shares. A job that takes more than its share from one lender leaves room unused on the others until it ends.
+- Promises of different jobs share memory. A promise that cost a lender nothing still counts towards the hold, and freeing it frees nothing.
+- A lender that leaves takes the unused part of its share with it.
+- If etcd loses its data, the queue forms again in the order in which the jobs register, and the quotas are gone.
