@@ -265,7 +265,7 @@ impl Connection {
         match step {
             Step::Answer(answer) => self.answer(answer, state, turn.buffers),
             Step::Pull(order, copy) => {
-                let answer = state.ledger.read().announce_pull(&order);
+                let answer = state.ledger.read().announce_pull(job, &order);
                 self.answer(answer, state, turn.buffers);
                 pull::start(state, turn.worker, self.id, job, order, copy);
             }

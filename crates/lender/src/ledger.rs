@@ -256,21 +256,7 @@ impl<M> Ledger<M> {
         if self.accounts.get(&job).is_none_or(|account| account.session != session) {
             return Step::Close;
         }
-        let step = self.carry_out(job, command, allocate);
-        if command != Command::Ping {
-            self.recount_hold(job);
-        }
-        step.map_or_else(|step| step, |outcome| Step::Answer(self.answer(job, outcome)))
-    }
-
-    /// The outcome, or what has to happen before there is one.
-    fn carry_out(
-        &mut self,
-        job: JobId,
-        command: Command,
-        allocate: impl FnOnce(u64) -> Option<M>,
-    ) -> Result<Outcome, Step<M>> {
-        Ok(match command {
+        let outcome = match command {
             Command::Ping => Outcome::Pong,
             Command::Reserve { slab, bytes, replaces } => {
                 let kept_bytes = replaces.map_or(self.slack_bytes(), |lost| self.slack.against(lost));
@@ -287,7 +273,7 @@ impl<M> Ledger<M> {
                 Ok(copy) => {
                     copy.epoch.fetch_max(epoch.0, Ordering::Relaxed);
                     if copy.writers.load(Ordering::Acquire) > 0 {
-                        return Err(Step::Retry);
+                        return Step::Retry;
                     }
                     Outcome::Fenced(slab, epoch)
                 }
@@ -296,7 +282,10 @@ impl<M> Ledger<M> {
             Command::Pull(pull) => {
                 let room_bytes = self.room_to_pull(job, &pull);
                 match self.create(job, pull.slab, pull.bytes, pull.epoch, room_bytes, allocate) {
-                    Some(copy) => return Err(Step::Pull(pull, copy)),
+                    Some(copy) => {
+                        self.recount_hold(job);
+                        return Step::Pull(pull, copy);
+                    }
                     None if pull.bytes > room_bytes => Outcome::NoRoomToPull(pull.slab, pull.epoch),
                     None => Outcome::NotPulled(pull.slab, pull.epoch),
                 }
@@ -319,12 +308,16 @@ impl<M> Ledger<M> {
                 true => Outcome::Held,
                 false => Outcome::NotHeld,
             },
-        })
+        };
+        if command != Command::Ping {
+            self.recount_hold(job);
+        }
+        Step::Answer(self.answer(job, outcome))
     }
 
     /// Tells the job that a pull's copy exists, and takes writes.
-    pub fn announce_pull(&self, pull: &Pull) -> Answer {
-        self.answer(Outcome::Pulling(pull.slab, pull.epoch))
+    pub fn announce_pull(&self, job: JobId, pull: &Pull) -> Answer {
+        self.answer(job, Outcome::Pulling(pull.slab, pull.epoch))
     }
 
     /// Ends a pull. The copy becomes readable if it was filled and nobody has freed it meanwhile.

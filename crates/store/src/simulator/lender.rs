@@ -156,7 +156,7 @@ impl Lender {
                     match self.ledger.handle_command(job, session, command, |_| Some(Memory::default())) {
                         Step::Answer(answer) => network.send_to_job(id, ToJob::Answer(answer)),
                         Step::Pull(order, copy) => {
-                            network.send_to_job(id, ToJob::Answer(self.ledger.announce_pull(&order)));
+                            network.send_to_job(id, ToJob::Answer(self.ledger.announce_pull(job, &order)));
                             self.pulls.push(Pulling {
                                 connection: id,
                                 order,
