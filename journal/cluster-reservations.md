@@ -23,7 +23,8 @@ refuses to go beyond its own. The price is that such an owner's jobs must all sa
 
 ## What a hold does not guarantee
 
-- It is bytes, and slabs are whole. An eighth more is held for that.
+- It is bytes, and slabs are whole. We first held an eighth more, and had two jobs allocate their reservations, in blocks of five sizes, after a third had filled the cluster.
+  That worked on 3, 4, 5 and 12 lenders. On 24, shares of 20 MiB could not take a block of 196 MiB, whose smallest slabs have 8 MiB. So each share now has 16 MiB more.
 - Placement does not know the shares. A job that takes more than its share from one lender leaves room unused on the others until it ends.
 - Promises of different jobs share memory. A promise that cost a lender nothing still counts towards the hold, and freeing it frees nothing.
 - A lender that leaves takes the unused part of its share with it.

@@ -81,6 +81,16 @@ fn reserved_memory_is_there_after_an_exec_a_hoarder_and_the_end_of_etcd() {
 }
 
 #[test]
+fn a_reservation_that_is_spread_thinly_still_holds_one_large_block() {
+    let cluster = Cluster::start(24, "40MiB");
+    let mut ledger = Ledger::start(&cluster, &["--reserve=200MiB"]);
+    ledger.run(&["check"]);
+    let mut hoarder = Ledger::start(&cluster, &[]);
+    while hoarder.ask("allocate 2") == "ok" {}
+    ledger.run(&["allocate 196"]);
+}
+
+#[test]
 fn jobs_wait_in_order_through_an_outage_and_one_that_dies_leaves_the_queue() {
     let mut cluster = Cluster::start(4, "128MiB");
     let hoarder = hoarder(&cluster);

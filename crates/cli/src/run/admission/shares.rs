@@ -4,14 +4,18 @@ use std::collections::BTreeMap;
 
 use farside_wire::SLAB_UNIT_BYTES;
 
-/// Slabs do not fill a share exactly, so one part in this many more is held than was asked for.
+/// One part in this many more is held than was asked for, against a lender that leaves and for the larger slabs of huge objects.
 const MARGIN_DIVISOR: u64 = 8;
+/// In a full cluster a job falls back on slabs of 8 MiB. So each share may end in a piece that is too small for a copy and a promise.
+const REMNANT_BYTES: u64 = 16 << 20;
 
 /// How much each lender, given by its host and its room, should hold so that a job can allocate `bytes`. The shares are as
 /// even as the room allows. `None` if the room is too little.
 pub fn divide(bytes: u64, lenders: &[(&str, u64)]) -> Option<Vec<u64>> {
     let bytes = bytes + bytes / MARGIN_DIVISOR;
-    let shares = |units: u64| lenders.iter().map(move |&(host, room)| (host, room.min(units * SLAB_UNIT_BYTES)));
+    let shares = |units: u64| {
+        lenders.iter().map(move |&(host, room)| (host, room.saturating_sub(REMNANT_BYTES).min(units * SLAB_UNIT_BYTES)))
+    };
     let is_enough = |units| suffice(bytes, &shares(units).collect::<Vec<_>>());
     let (mut too_few, mut enough) = (0, bytes.div_ceil(SLAB_UNIT_BYTES));
     if !is_enough(enough) {
@@ -21,7 +25,7 @@ pub fn divide(bytes: u64, lenders: &[(&str, u64)]) -> Option<Vec<u64>> {
         let units = too_few.midpoint(enough);
         if is_enough(units) { enough = units } else { too_few = units }
     }
-    Some(shares(enough).map(|(_, share)| share).collect())
+    Some(shares(enough).map(|(_, share)| if share > 0 { share + REMNANT_BYTES } else { 0 }).collect())
 }
 
 /// Whether the shares hold two copies on different hosts, and still do after the loss of any one lender.
@@ -44,10 +48,16 @@ fn suffice(bytes: u64, shares: &[(&str, u64)]) -> bool {
 mod tests {
     use super::*;
 
-    /// Divides 80 units, which are 90 with the margin.
+    /// Divides 80 units, which are 90 with the margin. Rooms and shares are given without their remnants.
     fn units(lenders: &[(&str, u64)]) -> Option<Vec<u64>> {
-        let lenders: Vec<_> = lenders.iter().map(|&(host, room)| (host, room * SLAB_UNIT_BYTES)).collect();
-        Some(divide(80 * SLAB_UNIT_BYTES, &lenders)?.iter().map(|share| share / SLAB_UNIT_BYTES).collect())
+        let lenders: Vec<_> =
+            lenders.iter().map(|&(host, room)| (host, room * SLAB_UNIT_BYTES + REMNANT_BYTES)).collect();
+        Some(
+            divide(80 * SLAB_UNIT_BYTES, &lenders)?
+                .iter()
+                .map(|share| (share - REMNANT_BYTES) / SLAB_UNIT_BYTES)
+                .collect(),
+        )
     }
 
     #[test]
