@@ -127,7 +127,7 @@ def baseline(bench):
         archive = subprocess.run(["git", "-C", ROOT, "archive", commit], capture_output=True, check=True).stdout
         subprocess.run(["tar", "-x", "-C", tree], input=archive, check=True)
     subprocess.run(["make", "-C", tree, "build"], check=True)
-    return {"This version": bench.slowdown(), f"Baseline ({commit})": bench.slowdown(tree=tree)}
+    return {"This version": bench.slowdown(), "Baseline": bench.slowdown(tree=tree)}
 
 
 def duckdb(bench):
