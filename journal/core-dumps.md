@@ -22,4 +22,5 @@ ours, which block signals. So every `madvise` and userfaultfd request passes a c
 
 **What is left.** The kernel sometimes kills without running a handler, as after a stack overflow. `MADV_DONTDUMP` stays as the default for that case, and a
 script makes gdb refuse the empty segment. Suppressing such cores would have lost the backtrace, which is what one wants from them. A live job that
-is stopped inside a tuned loop shows values from before its buffered stores; `--without sections` avoids that. [The guide](../docs/debugging.md) lists both.
+is stopped inside a tuned loop has values from before its buffered stores, so the script hides the heap then too; `--without sections` avoids that. Both cases
+still show false values in a debugger without the script, as [the guide](../docs/debugging.md#the-gdb-script) says.

@@ -9,7 +9,8 @@ use std::cell::Cell;
 use std::mem::offset_of;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-/// All zeros is its first value.
+/// All zeros is its first value. `deploy/farside-gdb.py` reads `request` to see whether a thread is inside a nest.
+#[repr(C)]
 pub(crate) struct State {
     /// How many critical sections are open.
     pub depth: Cell<usize>,

@@ -3,19 +3,30 @@
 use std::path::Path;
 use std::process::Command;
 
-use farside_e2e::{Cluster, Program, Run, command, root, scratch};
+use farside_e2e::{Cluster, Program, Run, command, root, scratch, tools};
 
 /// 96 MiB, which is twice the budget.
 const ROWS: &str = "12582912";
 const BUDGET: [&str; 2] = ["--local-memory", "48MiB"];
 
-fn tuned() -> std::path::PathBuf {
-    Program::compile("crashes/crashes.c", &[]).tune(&["4194304", "none"])
+fn tuned(flags: &[&str]) -> std::path::PathBuf {
+    Program::compile("crashes/crashes.c", flags).tune(&["4194304", "none"])
 }
 
 fn gdb(program: &Path) -> Command {
     let mut gdb = command("gdb");
     gdb.args(["-batch", "-nx"]).arg(program);
+    gdb
+}
+
+/// Has gdb load our script when it meets the runtime, as the Debian package does.
+fn load_script_automatically<'a>(gdb: &'a mut Command, folder: &Path) -> &'a mut Command {
+    let beside_runtime = folder.join(tools().canonicalize().unwrap().strip_prefix("/").unwrap());
+    std::fs::create_dir_all(&beside_runtime).unwrap();
+    std::fs::copy(root().join("deploy/farside-gdb.py"), beside_runtime.join("libfarside_runtime.so-gdb.py")).unwrap();
+    for setting in ["add-auto-load-scripts-directory", "add-auto-load-safe-path"] {
+        gdb.arg("-iex").arg(format!("{setting} {}", folder.display()));
+    }
     gdb
 }
 
@@ -25,12 +36,11 @@ fn check(gdb: &mut Command) -> (u64, String) {
     let counts = outcome.stdout.lines().find_map(|line| line.strip_prefix("pages: "));
     let counts: Vec<u64> = counts.unwrap_or_default().split(' ').flat_map(str::parse).collect();
     assert!(matches!(counts[..], [_, 0, absent] if absent > 0), "right, wrong and absent pages: {outcome:#?}");
-    eprintln!("{counts:?}");
     (counts[0], outcome.stdout + &outcome.stderr)
 }
 
 /// Crashes a job, and checks its core. `None` if this machine does not put cores in the working directory.
-fn check_core(how: &str, signal: i32, gdb_options: &[&str]) -> Option<(u64, String)> {
+fn check_core(flags: &[&str], how: &str, signal: i32) -> Option<(u64, String)> {
     let pattern = std::fs::read_to_string("/proc/sys/kernel/core_pattern").unwrap();
     if pattern.contains(['|', '@', '/'])
         || !command("sh").args(["-c", "ulimit -c unlimited"]).status().unwrap().success()
@@ -38,42 +48,45 @@ fn check_core(how: &str, signal: i32, gdb_options: &[&str]) -> Option<(u64, Stri
         eprintln!("not checked: cores are forbidden here, or go elsewhere ({})", pattern.trim());
         return None;
     }
-    let (cluster, folder, program) = (Cluster::start(2, "256MiB"), scratch(), tuned());
+    let (cluster, folder, program) = (Cluster::start(2, "256MiB"), scratch(), tuned(flags));
     let mut job = cluster.command("sh");
     job.args(["-c", "ulimit -c unlimited; exec farside run \"$@\"", "sh"]).args(BUDGET).arg(&program).args([ROWS, how]);
     job.current_dir(&folder).finish().failure(128 + signal, &[]);
     let core = folder.path().read_dir().unwrap().next().expect("a core").unwrap().path();
-    Some(check(gdb(&program).arg(core).args(gdb_options).current_dir(root())))
+    Some(check(load_script_automatically(gdb(&program).arg(core), folder.path()).args(["-ex", "backtrace"])))
 }
 
 #[test]
 fn a_core_has_the_local_pages_and_no_others_though_threads_were_paging() {
     for (how, signal) in [("abort", libc::SIGABRT), ("handler", libc::SIGSEGV)] {
-        let Some((readable, said)) = check_core(how, signal, &["-ex", "backtrace"]) else { return };
-        assert!(readable > 0 && said.contains(" main "), "{said}");
+        let Some((readable, said)) = check_core(&[], how, signal) else { return };
+        assert!(readable > 0 && said.contains(" main ") && !said.contains("farside: "), "{said}");
     }
 }
 
 #[test]
-fn a_core_from_inside_a_tuned_loop_shows_no_value_that_a_buffered_store_has_replaced() {
-    let Some((_, said)) = check_core("store", libc::SIGFPE, &["-ex", "backtrace"]) else { return };
-    assert!(said.contains("overwrite"), "{said}");
+fn a_core_from_inside_a_tuned_loop_shows_no_value_that_a_buffer_or_the_shared_cache_has_replaced() {
+    for flags in [&[][..], &["-DATOMIC"]] {
+        let Some((_, said)) = check_core(flags, "store", libc::SIGFPE) else { return };
+        assert!(said.contains("overwrite") && !said.contains("farside: "), "{said}");
+    }
 }
 
 #[test]
 fn a_core_that_no_handler_could_prepare_is_known_to_lack_the_heap() {
-    let Some((_, said)) = check_core("overflow", libc::SIGSEGV, &["-x", "deploy/farside-gdb.py"]) else { return };
+    let Some((_, said)) = check_core(&[], "overflow", libc::SIGSEGV) else { return };
     assert!(said.contains("holds no far memory"), "{said}");
 }
 
 #[test]
 fn a_live_job_shows_what_is_local_and_fetches_the_rest_on_request() {
-    let (cluster, folder, program) = (Cluster::start(2, "256MiB"), scratch(), tuned());
+    let (cluster, folder, program) = (Cluster::start(2, "256MiB"), scratch(), tuned(&[]));
     let job = cluster.run(&BUDGET, &program).args([ROWS, "wait"]).start();
     job.wait_for_output("waiting");
     let attach = || {
         let mut gdb = gdb(&program);
         gdb.arg("-p").arg(job.pid().to_string()).current_dir(&folder);
+        load_script_automatically(&mut gdb, folder.path());
         gdb
     };
     assert!(check(&mut attach()).0 > 0);
@@ -87,11 +100,17 @@ fn a_live_job_shows_what_is_local_and_fetches_the_rest_on_request() {
 }
 
 #[test]
-fn without_sections_a_loop_that_gdb_has_stopped_has_made_all_its_stores() {
-    let cluster = Cluster::start(2, "256MiB");
-    let mut gdb = cluster.command("gdb");
-    gdb.args(["-batch", "-nx", "-ex"]);
-    gdb.arg(format!("run run --local-memory=48MiB --without=sections {} {ROWS} store", tuned().display()));
-    let (readable, said) = check(gdb.arg(farside_e2e::tools().join("farside")));
+fn a_live_job_that_is_stopped_inside_a_loop_hides_its_heap_unless_it_runs_without_sections() {
+    let (cluster, folder) = (Cluster::start(2, "512MiB"), scratch());
+    let stop_in_loop = |option: &str| {
+        let mut gdb = cluster.command("gdb");
+        let run = format!("run run --local-memory=48MiB {option} {} {ROWS} store", tuned(&[]).display());
+        gdb.args(["-batch", "-nx", "-ex", &run]).arg(tools().join("farside"));
+        check(load_script_automatically(&mut gdb, folder.path()))
+    };
+    // The governor might choose the loop's original code.
+    let (readable, said) = stop_in_loop("--without=governor");
+    assert!(readable == 0 && said.contains("inside a tuned loop"), "{said}");
+    let (readable, said) = stop_in_loop("--without=sections");
     assert!(readable > 0 && said.contains("SIGFPE"), "{said}");
 }

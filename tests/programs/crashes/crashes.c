@@ -19,7 +19,11 @@ static void *keep_paging(void *unused) {
 
 // A divisor of zero raises SIGFPE while earlier stores are still in the loop's buffers.
 __attribute__((noinline)) static void overwrite(long *into, const int *order, const int *divisors, long count) {
+#ifdef ATOMIC // These updates go through the shared cache instead.
+    for (long i = 0; i < count; i++) __atomic_fetch_add(&into[order[i]], 7L / divisors[i] - 6, __ATOMIC_RELAXED);
+#else
     for (long i = 0; i < count; i++) into[order[i]] = (4L * order[i] + 3) / divisors[i];
+#endif
 }
 
 static void raise_again(int signal) { raise(signal); }
