@@ -16,7 +16,7 @@ and shrinks as each copy leaves. The pool releases free units with `MADV_DONTNEE
 
 **A drained lender keeps its capacity on the books.** The obvious design sets it to nothing. That would undo [a mend](attack-on-the-cluster.md): of three lenders one is drained
 and another dies, and the repair has only the drained one to go to. So a drained lender releases its pages but still offers what its machine can afford, and commits memory before it accepts such a copy.
-That is done under the ledger's lock, so the lender answers nothing else meanwhile. `giving_back.rs` tests that sequence.
+That is done under the ledger's lock, so the lender answers nothing else meanwhile, and the job may give up on a large slab. The memory then stays for 10 s, for the next try. `giving_back.rs` tests the sequence, but only with small slabs.
 
 **What "short" means.** `MemAvailable`, or a cgroup's limit less its use without cached files, whichever is less. Pressure stall information would tell only once the machine's own work is already waiting.
 The floor of 1/32, the gap above it and the calm minute are judgements, not measurements. The playground switches the floor off, since its lenders share one machine.

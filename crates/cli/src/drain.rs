@@ -78,7 +78,8 @@ fn check_room(directory: &Directory, member: &Member, secret: &Secret) -> Result
     let others = members.iter().filter(|other| other.id != member.id && !other.draining);
     let others: Vec<_> =
         cluster::query_all(others, secret).into_iter().flatten().map(|report| report.counters).collect();
-    let free_bytes: u64 = others.iter().map(|other| other.capacity_bytes.saturating_sub(other.used_bytes)).sum();
+    let free_bytes: u64 =
+        others.iter().map(|other| other.capacity_bytes.saturating_sub(other.used_bytes + other.held_bytes)).sum();
     ensure!(
         held_bytes == 0 || (others.len() >= 2 && free_bytes >= held_bytes),
         "{} holds {}, and the {} other lenders, with {} free, cannot keep two copies of it. Add a lender first",

@@ -54,6 +54,8 @@ use state::State;
 /// After this much silence the kernel asks whether a peer's machine is still there. A paused job's kernel says yes.
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(60);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+/// Committing memory for a large copy may outlast its job's patience. So a drained lender keeps that memory this long, for the next try.
+const RECOMMITTED_TIME: Duration = Duration::from_secs(10);
 
 impl Config {
     /// One worker on a free loopback port, with no TLS, no added latency and no bandwidth limit.
@@ -148,10 +150,11 @@ impl Lender {
         let mut ledger = ledger.write();
         ledger.resize(target_bytes);
         self.state.target_bytes.store(target_bytes, Ordering::Relaxed);
-        let kept_bytes = if is_draining { ledger.needed_bytes() } else { ledger.capacity_bytes() };
+        let capacity_bytes = ledger.capacity_bytes();
+        let kept_bytes = if is_draining { ledger.needed_bytes() } else { capacity_bytes };
         drop(ledger);
         pool.grow_to(kept_bytes);
-        pool.shrink_to(kept_bytes);
+        pool.shrink_to(if pool.ran_out_within(RECOMMITTED_TIME) { capacity_bytes } else { kept_bytes });
     }
 
     /// The jobs that hold slabs here, or did, and have not been reclaimed.

@@ -13,6 +13,7 @@ use std::ops::Range;
 use std::ptr::{self, NonNull};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use farside_wire::SLAB_UNIT_BYTES;
 use parking_lot::Mutex;
@@ -82,6 +83,8 @@ pub(crate) struct Pool {
     to_scrub: Mutex<Vec<usize>>,
     /// The units that have no pages. None of them counts as free.
     released: Mutex<Vec<usize>>,
+    /// When a region last needed released units.
+    ran_out_at: Mutex<Option<Instant>>,
 }
 
 impl Pool {
@@ -104,12 +107,24 @@ impl Pool {
         }
         let is_free = Mutex::new(vec![true; units]);
         let units = (0..units).map(|_| Unit::default()).collect();
-        Ok(Arc::new(Self { mapping, units, is_free, to_scrub: Mutex::default(), released: Mutex::default() }))
+        Ok(Arc::new(Self {
+            mapping,
+            units,
+            is_free,
+            to_scrub: Mutex::default(),
+            released: Mutex::default(),
+            ran_out_at: Mutex::default(),
+        }))
     }
 
     /// The memory that it has from the machine now.
     pub fn committed_bytes(&self) -> u64 {
         (self.units.len() - self.released.lock().len()) as u64 * SLAB_UNIT_BYTES
+    }
+
+    /// Whether a region has had to wait for memory to be committed within so much time.
+    pub fn ran_out_within(&self, time: Duration) -> bool {
+        self.ran_out_at.lock().is_some_and(|then| then.elapsed() < time)
     }
 
     /// Takes released memory back until `bytes` are committed, or the kernel refuses, or none is left.
@@ -151,6 +166,7 @@ impl Pool {
     pub fn allocate(self: &Arc<Self>, bytes: u64) -> Option<Region> {
         self.allocate_committed(bytes).or_else(|| {
             self.grow_to(self.committed_bytes() + bytes);
+            *self.ran_out_at.lock() = Some(Instant::now());
             self.allocate_committed(bytes)
         })
     }
@@ -297,6 +313,7 @@ mod tests {
         // SAFETY: the byte was opened, and this thread alone uses it.
         assert_eq!(unsafe { kept.open(0..1).unwrap().read() }, 0xee);
         use_up(&pool.allocate(3 * SLAB_UNIT_BYTES).unwrap());
+        assert!(pool.ran_out_within(Duration::MAX));
         assert_eq!(pool.committed_bytes(), 4 * SLAB_UNIT_BYTES);
     }
 

@@ -61,8 +61,10 @@ impl Sizing {
         self.orders = heard.unwrap_or(self.orders);
         let ordered_bytes = self.orders.capacity_bytes.unwrap_or(u64::MAX).min(self.limits.capacity_bytes);
         let wanted_bytes = if is_stopping { 0 } else { ordered_bytes };
-        let (committed_bytes, spare_bytes) =
-            (lender.counters().committed_bytes, host::spare_bytes(&self.limits.meminfo));
+        let (committed_bytes, spare_bytes) = (
+            lender.counters().committed_bytes,
+            (self.limits.keep_free_bytes > 0).then(|| host::spare_bytes(&self.limits.meminfo)).flatten(),
+        );
         let affordable_bytes = self.pressure.affordable_bytes(committed_bytes, spare_bytes, now);
         lender.resize(wanted_bytes.min(affordable_bytes), self.orders.is_draining);
 
