@@ -18,7 +18,13 @@ pub fn name() -> String {
 /// The name of this process's user, or failing that the number.
 pub fn user() -> String {
     let named = ["USER", "LOGNAME"].into_iter().find_map(|variable| std::env::var(variable).ok());
-    named.unwrap_or_else(|| rustix::process::getuid().as_raw().to_string())
+    let uid = rustix::process::getuid().as_raw().to_string();
+    let listed = || {
+        let users = std::fs::read_to_string("/etc/passwd").ok()?;
+        let entry = users.lines().find(|line| line.split(':').nth(2) == Some(&uid))?;
+        entry.split(':').next().map(str::to_owned)
+    };
+    named.or_else(listed).unwrap_or(uid)
 }
 
 /// The seconds since 1970.
