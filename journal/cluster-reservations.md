@@ -19,12 +19,15 @@ no earlier job is waiting. If two both believe that they are first, the lenders 
 **A quota makes the reservation a limit.** Bounding what an owner's jobs use together would need a shared counter on the path of each allocation. Instead the queue bounds the sum of their reservations, and each job's store
 refuses to go beyond its own. The price is that such an owner's jobs must all say `--reserve`.
 
+We first told users to reserve `peak_far_bytes` and a few percent. A Python script that did so under a quota ended in `MemoryError`: over eight runs that figure was 354 or 380 MB, while its slabs came to 382 MB each time.
+So `--stats` now has `peak_reserved_bytes`, which is what the limit counts. That script, `pagerank` and `rollup` each finish with exactly that as their limit.
+
 **A job's figures go through etcd,** so that machines which run jobs still listen on no port. An update every 10 s makes 4 writes a second for 40 jobs.
 
 ## What a hold does not guarantee
 
 - It is bytes, and slabs are whole. We first held an eighth more, and had two jobs allocate their reservations, in blocks of five sizes, after a third had filled the cluster.
-  That worked on 3, 4, 5 and 12 lenders. On 24, shares of 20 MiB could not take a block of 196 MiB, whose smallest slabs have 8 MiB. So each share now has 16 MiB more.
+  That worked on 3, 4, 5 and 12 lenders. On 24, shares of 20 MiB could not take a block of 196 MiB, whose smallest slabs have 8 MiB. So each share now has 16 MiB more, and all 25 cases work.
 - Placement does not know the shares. A job that takes more than its share from one lender leaves room unused on the others until it ends.
 - Promises of different jobs share memory. A promise that cost a lender nothing still counts towards the hold, and freeing it frees nothing.
 - A lender that leaves takes the unused part of its share with it.

@@ -38,6 +38,8 @@ pub struct Stats {
     pub peak_socket_bytes: u64,
     /// The most that was allocated in far memory at once.
     pub peak_far_bytes: u64,
+    /// The most that it had on lenders at once, counting one copy and its arenas' room to grow: what `--reserve` must cover.
+    pub peak_reserved_bytes: u64,
     /// Far memory that has fewer than two copies in reach now.
     pub under_replicated_bytes: u64,
     /// Far memory whose copies are all on one host now.

@@ -52,6 +52,8 @@ pub struct Stats {
     pub written_bytes: u64,
     /// Bytes copied from lender to lender.
     pub repaired_bytes: u64,
+    /// The most that its slabs have added up to.
+    pub peak_reserved_bytes: u64,
     /// The size of the slabs that are known to have fewer than two reachable copies now.
     pub under_replicated_bytes: u64,
     /// The size of the slabs whose copies were all on one host, a second ago at most.
@@ -154,6 +156,7 @@ impl Store {
             fetched_bytes: traffic.iter().map(|lender| lender.fetched_bytes).sum(),
             written_bytes: traffic.iter().map(|lender| lender.written_bytes).sum(),
             repaired_bytes: tables.repaired_bytes,
+            peak_reserved_bytes: tables.peak_reserved_bytes,
             under_replicated_bytes: tables.under_replicated_bytes(),
             same_host_bytes: tables.risks.same_host_bytes,
             no_standby_bytes: tables.risks.no_standby_bytes,

@@ -80,6 +80,7 @@ impl Job {
             same_host_bytes: store.same_host_bytes,
             no_standby_bytes: store.no_standby_bytes,
             repaired_bytes: store.repaired_bytes,
+            peak_reserved_bytes: store.peak_reserved_bytes,
             prefetch: PrefetchStats {
                 used_bytes: streams.used_bytes + cache.prefetch_used_bytes,
                 late_bytes: cache.prefetch_late_bytes,

@@ -93,6 +93,7 @@ pub(crate) struct Tables {
     /// How long a lender may take to answer a command, on this network and under this load.
     pub patience: Duration,
     pub repaired_bytes: u64,
+    pub peak_reserved_bytes: u64,
     /// As of the coordinator's last review.
     pub risks: Risks,
 }

@@ -47,6 +47,8 @@ pub(crate) struct Coordinator {
     unreachable_timeout: Duration,
     failing_after: Duration,
     limit_bytes: Option<u64>,
+    /// The size of all slabs.
+    granted_bytes: u64,
     peers: Peers,
     /// By [`Slab`]. `None` for handles that are free, or still being reserved.
     slabs: Vec<Option<Replicas>>,
@@ -72,6 +74,7 @@ impl Coordinator {
             unreachable_timeout: config.unreachable_timeout,
             failing_after: config.failing_after(),
             limit_bytes: config.limit_bytes,
+            granted_bytes: 0,
             slabs: Vec::new(),
             free_handles: Vec::new(),
             serial: 0,
@@ -113,6 +116,7 @@ impl Coordinator {
 
     pub fn handle_release(&mut self, slab: Slab) {
         if let Some(replicas) = self.slabs.get_mut(slab.index()).and_then(Option::take) {
+            self.granted_bytes -= replicas.bytes;
             replicas.release(&mut self.peers);
             self.publish(slab);
             self.free_handles.push(slab);
@@ -258,8 +262,7 @@ impl Coordinator {
 
     /// The size of all slabs, those being asked for included.
     fn reserved_bytes(&self) -> u64 {
-        let granted = self.slabs.iter().flatten().map(|replicas| replicas.bytes);
-        granted.chain(self.reservations.iter().map(Reservation::bytes)).sum()
+        self.granted_bytes + self.reservations.iter().map(Reservation::bytes).sum::<u64>()
     }
 
     fn refusal(&self, bytes: u64) -> Refused {
@@ -325,6 +328,10 @@ impl Coordinator {
                 Err(self.refusal(reservation.bytes()))
             }
             Progress::Granted => {
+                self.granted_bytes += reservation.bytes();
+                if self.granted_bytes > self.view.read().peak_reserved_bytes {
+                    self.view.change(|tables| tables.peak_reserved_bytes = self.granted_bytes);
+                }
                 let slabs = reservation.parts.iter().map(|part| Slab::of(part.id)).collect();
                 for part in reservation.parts {
                     let (slab, copies) = (Slab::of(part.id), part.holders.iter().map(|&(peer, _)| peer).collect());
