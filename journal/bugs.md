@@ -175,6 +175,9 @@ One line each: what, how it was found, and the subject of the commit that mended
 | Lenders that join late are asked for 140 MiB, not 170 | As strict about descriptors: the first 34 lenders hold at most 136. Tried again at 170, it still was not granted in 100 s. **Open:** fifty lenders of 8 MiB refuse 87% of what forty-nine hold twice |
 | The sections' model test calls the shipped fast paths, not a copy in Rust | Stricter: the loads and assertions are the same. With one store taken out of `farside.field` it aborts, which the copy could not have noticed |
 | Two timed tests of tiles became replays through the governor | Weaker: no replay involves a tile, and no test followed a real section's costs to its mode. The tile that gives up is **put back** in `sections/tests/governed.rs`, with the same count and no race against the clock; it takes 2 s, and with the governor off had not ended after 15. The tile that goes on is not: that choice now rests on which mode is faster, so only `a_good_plan_loses_little_to_trials` holds it |
+| `children_stay_ordinary` starts its late child by `fork`, not by the job's own `exec` | As strict. What a job becomes by `exec` is now the job, so the old premise is gone. The late child makes the same four checks, after the job's first program has been replaced, and its status is now checked too. Neither form has a child that outlives the job's process |
+| `run.rs` refuses static and setuid programs, no longer stock ones | As strict: those are now the programs that would ignore the budget, and each is tried directly, behind `env` and as a script's interpreter. Running stock programs is a feature with tests of its own |
+| numpy's check calls `gc.freeze()` after collecting its tests | Its verdicts are as strict: the same tests, budget, sweeps and killed lender, frozen in both runs. Its load is **lighter**: collections no longer chase pointers through pytest's own objects in far memory. It came with a change for speed, and its times cannot be compared with earlier ones |
 
 - A fork that raced with `mprotect` lost a line, and its child ended with status 78. Found by repeating `barrier_with_forks`. "Keep forks out while a change of protection has dirty pages unmapped"
 - A drain into a page that another thread had just protected killed the job, as it ran with `SIGSEGV` blocked. Found likewise. "Let a write barrier's handler run when a drain meets a protected page"
@@ -193,6 +196,8 @@ One line each: what, how it was found, and the subject of the commit that mended
 - Under `nohup`, a test of the playground hung: its children inherited an ignored `SIGHUP`, which the playground rightly honours. The tests now start every process with default signal actions.
 - A job could hang in `exit` while another thread forked: `exit` removed our fork handlers between the two halves of a fork, and a lock stayed held. Found by `exit_among_busy_threads` on a loaded machine. The handlers now belong to no library.
 - `MADV_DONTNEED` on part of a line fetched those pages, zeroed them and wrote them back; and serving one page woke every thread that waited in its line, so their pages were fetched twice. Found by [tracing DuckDB and polars](cache-engines-by-faults.md).
+- A twin that guessed a test of the processor's features ran a kernel that the processor lacked, and the job died of `SIGILL`. Found by a review of the general tier. See [twins](effects-of-speculation.md#twins).
+- A tuned library with a few KiB of thread-locals could not be opened by `dlopen`: the general tier's own variable forced them all into the static block. Found likewise. A library now asks the runtime for that variable, at the cost of a call in each function that has a general version.
 - **Open.** numpy's `test_read_write_bool_array` failed in one of two runs of `tests/numpy/check`. Its workers come from a plain `fork`, and ended with status 78 by [the rule for such children](runtime-fork.md). So that part of the soak can fail until children get a lasting snapshot.
 - **Open.** Stock DuckDB and polars take 4.4-5.5x at 8 GiB, against an aim of 3x; and DuckDB thrashes at 3 GiB in 246 MiB. See [what is left](cache-engines-by-faults.md#what-is-left).
 

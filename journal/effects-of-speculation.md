@@ -79,6 +79,7 @@ The rows below are those where it differs. [twins.c](../tests/programs/speculati
 | Endless recursion | Each call spends fuel, and returns at once if half of the runtime's stack is used. | `twins.c` |
 | An allocation | It returns an address in the overlay. Freeing does nothing. | `allocation` |
 | An exception, a panic or an abort | A twin has no landing pads, and none of the blocks that lead to those. | `no_return` |
+| An instruction that this processor lacks, in a kernel that the program calls only after asking | A twin calls only twins that were compiled for its own processor, or for any x86-64. At first it did not, and died of `SIGILL`. | `dispatch.c` |
 | A twin whose library is unloaded | The library's destructor removes its twins, and waits for every episode. | none |
 
 ## Floating point: mask it, or leave it out?

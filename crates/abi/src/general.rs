@@ -6,12 +6,13 @@
 //! | Call | When |
 //! |---|---|
 //! | `farside_register_twins(*TwinOf, count)` | A module starts. `farside_forget_twins` undoes it when the module is unloaded. |
+//! | `farside_thread_pace() -> *Pace` | A shared library needs the thread's [`Pace`]. |
 //! | `farside_runs_general(*Nest) -> bool` | After an entry that has chosen a timed version without a frame. |
 //! | `farside_run_ahead(*Pace, twin, entry, values, bytes, stack_pointer)` | A step is due. |
 //! | `farside_twin_load(*Episode, address, bytes) -> Answer` | A twin's load missed its [`View`]. The answer is where to read. |
 //! | `farside_twin_store(*Episode, address, bytes, is_unknown) -> pointer` | The same for a store. |
 //! | `farside_twin_refuel(*Episode) -> bool` | [`Episode::fuel`] has run out. False means that the twin must return. |
-//! | `farside_twin_find(*Episode, function) -> twin` | A call through a pointer, or into another module. Null skips it. |
+//! | `farside_twin_find(*Episode, function, instruction_set) -> twin` | A call through a pointer, or into another module. Null skips it. |
 //! | `farside_twin_library(*Episode, Library, a, b, c) -> Answer` | A call to a function of the C or C++ library. |
 
 /// The room for a call's arguments, its result, or the live values at a loop's header.
@@ -27,6 +28,9 @@ pub const PATIENCE_STEPS: i64 = 4096;
 /// and starts at the function's entry (0) or at a numbered loop. It is safe to call with any values.
 pub type Twin = unsafe extern "C" fn(episode: *mut Episode, unknown: u64, entry: u32);
 
+/// The [`TwinOf::instruction_set`] that every processor has.
+pub const BASIC_INSTRUCTION_SET: u64 = 0;
+
 /// A row of a module's table of twins.
 #[repr(C)]
 pub struct TwinOf {
@@ -34,9 +38,11 @@ pub struct TwinOf {
     pub function: usize,
     /// Its twin.
     pub twin: Twin,
+    /// The processor that it needs. Unless that is the basic one, only twins with the same number may call it.
+    pub instruction_set: u64,
 }
 
-/// When a thread next runs ahead. Compiled code defines it, as the thread-local `farside_pace`. All of it is a hint.
+/// When a thread next runs ahead. An executable defines it, as the thread-local `farside_pace`. All of it is a hint.
 #[repr(C)]
 pub struct Pace {
     /// Each step takes one off. A step is due below zero.

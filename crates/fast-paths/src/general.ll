@@ -6,12 +6,13 @@
 
 @farside_pace = weak_odr thread_local(initialexec) global %farside.Pace zeroinitializer, align 8
 
+declare ptr @farside_thread_pace() nounwind nonlazybind willreturn memory(inaccessiblemem: readwrite)
 declare zeroext i1 @farside_runs_general(ptr) nounwind nonlazybind
 declare void @farside_run_ahead(ptr, ptr, i32, ptr, i64, ptr) nounwind nonlazybind
 declare { ptr, i64 } @farside_twin_load(ptr, i64, i64) nounwind nonlazybind
 declare ptr @farside_twin_store(ptr, i64, i64, i1 zeroext) nounwind nonlazybind
 declare zeroext i1 @farside_twin_refuel(ptr) nounwind nonlazybind
-declare ptr @farside_twin_find(ptr, ptr) nounwind nonlazybind
+declare ptr @farside_twin_find(ptr, ptr, i64) nounwind nonlazybind
 declare { i64, i64 } @farside_twin_library(ptr, i32, i64, i64, i64) nounwind nonlazybind
 
 ; ---- General code
@@ -20,6 +21,13 @@ declare { i64, i64 } @farside_twin_library(ptr, i32, i64, i64, i64) nounwind non
 ; `\24` is a dollar sign.
 define linkonce_odr hidden ptr @farside.general.pace() alwaysinline nounwind {
   %pace = call ptr asm sideeffect "movq %fs:0, \240\0Aaddq farside_pace@gottpoff(%rip), \240", "=r,~{flags}"() nounwind willreturn memory(inaccessiblemem: readwrite)
+  ret ptr %pace
+}
+
+; A shared library asks the runtime. Reaching its own variable as above would put all of its thread-locals in the static
+; block, where `dlopen` has room for less than 2 KiB.
+define linkonce_odr hidden ptr @farside.general.pace_in_library() alwaysinline nounwind {
+  %pace = call ptr @farside_thread_pace()
   ret ptr %pace
 }
 
@@ -248,12 +256,12 @@ learn:
 }
 
 ; Calls the twin of the function at an address, if it has one. True if the result is unknown.
-define linkonce_odr hidden i1 @farside.twin.call(ptr %episode, ptr %any_target, i1 %any_unknown, i64 %unknown_arguments) alwaysinline nounwind {
+define linkonce_odr hidden i1 @farside.twin.call(ptr %episode, ptr %any_target, i1 %any_unknown, i64 %unknown_arguments, i64 %instruction_set) alwaysinline nounwind {
   %target = freeze ptr %any_target
   %nowhere = freeze i1 %any_unknown
   br i1 %nowhere, label %skip, label %find
 find:
-  %twin = call ptr @farside_twin_find(ptr %episode, ptr %target)
+  %twin = call ptr @farside_twin_find(ptr %episode, ptr %target, i64 %instruction_set)
   %none = icmp eq ptr %twin, null
   br i1 %none, label %skip, label %call
 call:

@@ -14,4 +14,4 @@ pub use canonicalise::{MAX_CALLEE_INSTRUCTIONS, canonicalise};
 pub use instrument::{cover, instrument, mark_sites, tag_sites};
 pub use module::{LlvmError, Module};
 pub use partition::Partition;
-pub use rewrite::{hint_sweeps, rewrite};
+pub use rewrite::{fit_for_library, hint_sweeps, rewrite};

@@ -48,6 +48,12 @@ fn twins_erase_no_store_and_survive_memory_that_vanishes() {
 }
 
 #[test]
+fn twins_run_no_instruction_that_the_processor_lacks() {
+    let program = Program::compile("speculation/dispatch.c", &[]);
+    assert_general_run_agrees(&program, &program.tune(&[]));
+}
+
+#[test]
 fn stand_ins_for_libstdcxx_behave_as_the_library_does() {
     let program = Program::compile("speculation/containers.cpp", &["-std=c++17"]);
     let tuned = program.tune(&[]);

@@ -252,8 +252,9 @@ impl Tune {
         let (mut report, mut objects) = (Report { plan, remarks: Vec::new() }, Vec::new());
         for image in images {
             progress.step(&format!("rewriting the loops of {}", image.program.name()));
-            let (more, remarks) =
-                image.compile(Stage::Rewritten, progress, |module| rewrite(module, &report.plan, all))?;
+            let (more, remarks) = image.compile(Stage::Rewritten, progress, |module| {
+                rewrite(module, &report.plan, all, image.program.is_library)
+            })?;
             objects.push(more);
             report.remarks.extend(remarks.concat());
         }
@@ -315,9 +316,12 @@ fn instrument(module: &Module) -> Result<Outline> {
     Ok(farside_pass::instrument(module))
 }
 
-fn rewrite(module: &Module, plan: &Plan, all: &Contents) -> Result<Vec<Remark>> {
+fn rewrite(module: &Module, plan: &Plan, all: &Contents, is_library: bool) -> Result<Vec<Remark>> {
     farside_pass::mark_sites(module, plan);
     let remarks = farside_pass::rewrite(module, plan, &|name| all.defined.contains(name))?;
+    if is_library {
+        farside_pass::fit_for_library(module);
+    }
     farside_pass::tag_sites(module, plan);
     Ok(remarks)
 }

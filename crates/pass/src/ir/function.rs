@@ -89,6 +89,17 @@ impl Function {
         }
     }
 
+    /// The value of an attribute that is a string; empty if there is none.
+    pub fn string_attribute(self, key: &str) -> String {
+        let attribute = ffi!(LLVMGetStringAttributeAtIndex(self.0, FUNCTION, key.as_ptr().cast(), count(key.len())));
+        if attribute.is_null() {
+            return String::new();
+        }
+        let mut length = 0;
+        let start = ffi!(LLVMGetStringAttributeValue(attribute, &mut length));
+        super::text(start, length as usize)
+    }
+
     /// Compiles this function for the same processor as `model`, so that it may use the same instructions.
     pub fn copy_target_from(self, model: Function) {
         for key in ["target-cpu", "target-features", "tune-cpu", "min-legal-vector-width"] {

@@ -68,6 +68,14 @@ pub fn rewrite(module: &Module, plan: &Plan, defines: Defines) -> Result<Vec<Rem
     Ok(remarks)
 }
 
+/// Makes a rewritten module fit to be part of a shared library, which may be loaded late.
+pub fn fit_for_library(module: &Module) {
+    let pace = ["farside.general.pace", "farside.general.pace_in_library"].map(|name| module.unit().function(name));
+    if let [Some(inline), Some(by_call)] = pace {
+        inline.as_value().replace_uses_with(by_call.as_value());
+    }
+}
+
 fn rewrite_function(function: Function, plan: &FunctionPlan, twins: &Twins, defines: Defines) -> Vec<Remark> {
     let numbering = Numbering::new(function);
     let mut advice = Advice::new(plan, &numbering, &Loops::new(function));

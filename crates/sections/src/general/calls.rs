@@ -1,5 +1,6 @@
 //! The calls of general code and of twins; `farside_abi::general` says when.
 
+use std::cell::UnsafeCell;
 use std::ptr::NonNull;
 use std::slice::from_raw_parts;
 
@@ -28,6 +29,14 @@ unsafe extern "C" fn farside_forget_twins(rows: *const TwinOf, count: usize) {
         // SAFETY: as above.
         farside_critical::run(|| registry::remove(unsafe { from_raw_parts(rows, count) }));
     }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn farside_thread_pace() -> *mut Pace {
+    thread_local! {
+        static PACE: UnsafeCell<Pace> = const { UnsafeCell::new(Pace { countdown: 0, floor: 0, is_general_call: false }) };
+    }
+    PACE.with(UnsafeCell::get)
 }
 
 #[unsafe(no_mangle)]
@@ -93,9 +102,9 @@ unsafe extern "C" fn farside_twin_refuel(episode: *mut Episode) -> bool {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn farside_twin_find(episode: *mut Episode, function: usize) -> Option<Twin> {
+unsafe extern "C" fn farside_twin_find(episode: *mut Episode, function: usize, instruction_set: u64) -> Option<Twin> {
     // SAFETY: the caller's.
-    unsafe { speculation(episode) }.twins.find(function)
+    unsafe { speculation(episode) }.twins.find(function, instruction_set)
 }
 
 #[unsafe(no_mangle)]

@@ -2,34 +2,43 @@
 
 use std::collections::BTreeMap;
 
-use farside_abi::general::{Twin, TwinOf};
+use farside_abi::general::{BASIC_INSTRUCTION_SET, Twin, TwinOf};
 use parking_lot::RwLock;
 
 const REMEMBERED: usize = 512;
 
-static TWINS: RwLock<BTreeMap<usize, Twin>> = RwLock::new(BTreeMap::new());
+/// A twin, and its instruction set.
+type Entry = (Twin, u64);
+
+static TWINS: RwLock<BTreeMap<usize, Entry>> = RwLock::new(BTreeMap::new());
 
 pub(super) fn add(rows: &[TwinOf]) {
-    TWINS.write().extend(rows.iter().map(|row| (row.function, row.twin)));
+    TWINS.write().extend(rows.iter().map(|row| (row.function, (row.twin, row.instruction_set))));
 }
 
 /// Returns when no twin of these rows is running, or will run again.
 pub(super) fn remove(rows: &[TwinOf]) {
-    TWINS.write().retain(|_, &mut twin| rows.iter().all(|row| row.twin as usize != twin as usize));
+    TWINS.write().retain(|_, &mut (twin, _)| rows.iter().all(|row| row.twin as usize != twin as usize));
     crate::restrictions::quiesce();
 }
 
 /// One thread's latest answers. They must be forgotten after each new restriction.
-pub(super) struct Recent([(usize, Option<Twin>); REMEMBERED]);
+pub(super) struct Recent([(usize, Option<Entry>); REMEMBERED]);
 
 impl Recent {
     pub fn new() -> Self {
         Self([(0, None); REMEMBERED])
     }
 
-    /// `function` may be any number.
+    /// The twin of `function`, which may be any number, if a twin with this instruction set may call it.
     #[inline]
-    pub fn find(&mut self, function: usize) -> Option<Twin> {
+    pub fn find(&mut self, function: usize, instruction_set: u64) -> Option<Twin> {
+        let (twin, needed) = self.entry(function)?;
+        [BASIC_INSTRUCTION_SET, instruction_set].contains(&needed).then_some(twin)
+    }
+
+    #[inline]
+    fn entry(&mut self, function: usize) -> Option<Entry> {
         let home = function.wrapping_mul(farside_abi::INDEX_FACTOR) >> (usize::BITS - REMEMBERED.ilog2());
         if let Some(place) = [home, home ^ 1].into_iter().find(|&place| self.0[place].0 == function) {
             return self.0[place].1;

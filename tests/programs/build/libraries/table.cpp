@@ -24,3 +24,6 @@ extern "C" uint64_t peak() {
     for (uint64_t value : values) most = value % 1000003 > most ? value % 1000003 : most;
     return most;
 }
+
+// More than `dlopen` could find in the static block of thread-locals.
+thread_local char scratch[64 << 10];

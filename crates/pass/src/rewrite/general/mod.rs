@@ -12,6 +12,7 @@
 
 mod flow;
 mod guesses;
+mod instruction_set;
 mod library;
 mod twin;
 mod version;
@@ -136,7 +137,9 @@ impl<'a> Twins<'a> {
         let is_wanted = |(real, _): &&(Function, Function)| {
             real.may_escape() && self.plan_of(*real).is_some_and(|plan| plan.is_called)
         };
-        let row = |(real, twin): &(Function, Function)| unit.constant_struct(&[real.as_value(), twin.as_value()]);
+        let row = |&(real, twin): &(Function, Function)| {
+            unit.constant_struct(&[real.as_value(), twin.as_value(), unit.i64(instruction_set::of(twin))])
+        };
         let rows: Vec<_> = self.pairs.iter().filter(is_wanted).map(row).collect();
         let Some(first) = rows.first() else { return };
         let table = unit.add_constant("farside.twins", first.ty().constant_array(&rows)).aligned(8);

@@ -8,6 +8,7 @@
 //! - It reads and writes only where the runtime tells it to, and it is told to write only in a private overlay. Its local
 //!   variables are addresses in that overlay. Atomics become plain accesses; volatile ones are left out.
 //! - It calls only other twins, the runtime's imitations of library functions, and intrinsics that LLVM may speculate.
+//! - It calls no twin with [instructions](instruction_set) that this processor may lack.
 //! - Divisors are made safe, and any value is frozen before it decides an address, a branch or a call.
 //! - Every cycle and every call spends fuel, and every call checks the stack's depth.
 //!
@@ -16,7 +17,7 @@
 
 use super::flow::{self, Flow};
 use super::guesses::{Guesses, Policy};
-use super::{Callee, Twins, library};
+use super::{Callee, Twins, instruction_set, library};
 use crate::ir::{Block, Builder, Function, Opcode, Predicate, Type, Unit, Value};
 use crate::rewrite::fast_paths::call;
 use farside_abi::SECTOR_BYTES;
@@ -341,6 +342,7 @@ impl Twin<'_> {
 
     fn call(&mut self, instruction: Value) -> Option<Guess> {
         let unknown = match self.twins.callee(instruction) {
+            Callee::Twin(twin) if !instruction_set::may_call(self.function, twin) => return None,
             Callee::Twin(twin) => {
                 let unknown_arguments = self.hand_over(&instruction.arguments());
                 self.builder.call(twin, &[self.episode, unknown_arguments, self.unit.i32(0)])
@@ -348,7 +350,8 @@ impl Twin<'_> {
             Callee::Elsewhere => {
                 let target = self.get(instruction.called_value());
                 let unknown_arguments = self.hand_over(&instruction.arguments());
-                self.helper("farside.twin.call", &[target.value, target.unknown, unknown_arguments])
+                let own_set = self.unit.i64(instruction_set::of(self.function));
+                self.helper("farside.twin.call", &[target.value, target.unknown, unknown_arguments, own_set])
             }
             Callee::Library => return self.call_library(instruction),
             Callee::Unknown => return None,
