@@ -12,6 +12,7 @@ use farside_wire::Field;
 use farside_wire::data::{Body, Pattern, Shape};
 use zerocopy::little_endian::U32;
 
+use crate::bulk;
 use crate::memory::Region;
 
 /// How many elements ahead a gather or scatter prefetches.
@@ -68,9 +69,7 @@ impl<'a> Access<'a> {
         // SAFETY: `new` checked that the items lie in the region, and `out` has just been checked to have their size.
         unsafe {
             match (pattern, &self.body.fields) {
-                (Pattern::Range, _) => {
-                    copy_nonoverlapping(first.wrapping_add(items.start), out.as_mut_ptr(), out.len())
-                }
+                (Pattern::Range, _) => bulk::load(first.wrapping_add(items.start), out),
                 (Pattern::Elements, _) => by_width!(gather(width, self.slab, &self.body.offsets[items], out)),
                 (Pattern::Rows, fields) => {
                     let fields = fields.as_ref().filter(|fields| fields.row_bytes() == width);
@@ -91,9 +90,7 @@ impl<'a> Access<'a> {
         // SAFETY: `new` checked that the items lie in the region, and `data` has just been checked to hold them.
         unsafe {
             match pattern {
-                Pattern::Range => {
-                    copy_nonoverlapping(data[items.clone()].as_ptr(), first.wrapping_add(items.start), items.len());
-                }
+                Pattern::Range => bulk::store(&data[items.clone()], first.wrapping_add(items.start)),
                 Pattern::Rows => by_width!(unpack(width, first, stride as usize, items, data, mask)),
                 Pattern::Elements => by_width!(scatter(width, self.slab, offsets, items, data, mask)),
             }

@@ -12,6 +12,7 @@
 
 mod access;
 mod buffers;
+mod bulk;
 mod connection;
 pub mod credits;
 mod dial;
@@ -22,6 +23,7 @@ pub mod ledger;
 mod mailbox;
 mod memory;
 mod outbox;
+mod polling;
 mod pull;
 mod relay;
 mod report;

@@ -19,6 +19,8 @@ use farside_wire::SLAB_UNIT_BYTES;
 use parking_lot::Mutex;
 use rustix::mm::{Advice, MapFlags, MremapFlags, ProtFlags, madvise, mmap_anonymous, mremap_fixed, munmap};
 
+use crate::bulk;
+
 #[expect(clippy::cast_possible_truncation, reason = "2 MiB")]
 const UNIT_BYTES: usize = SLAB_UNIT_BYTES as usize;
 
@@ -218,7 +220,7 @@ impl Pool {
             let _scrubbing = unit.scrubbing.lock();
             if unit.is_dirty.load(Ordering::Acquire) {
                 // SAFETY: a dirty unit is in its place in the pool, and whoever wants to use it comes here first.
-                unsafe { self.mapping.unit(index).write_bytes(0, UNIT_BYTES) };
+                unsafe { bulk::zero(self.mapping.unit(index), UNIT_BYTES) };
                 unit.is_dirty.store(false, Ordering::Release);
             }
         }

@@ -39,7 +39,7 @@ pub struct Config {
     pub bandwidth_bytes_per_s: Option<u64>,
     /// Stands in for each job's link, which other lenders on this machine share.
     pub job_bandwidth: Option<JobBandwidth>,
-    /// Threads that serve requests. Each polls while it is in use, so each should have a core to itself.
+    /// Threads that serve requests. Each is quickest with a core to itself.
     pub workers: usize,
 }
 

@@ -19,7 +19,8 @@ const PREFETCH_TURNS_PER_DEMAND_READ: usize = 4;
 const MIN_PREFETCH_TURN_BYTES: usize = 512;
 /// A pull's turn is as long as this many. The job's own reads would otherwise take half the link that it is to relieve.
 const TURNS_PER_PULL_TURN: usize = 4;
-const POLL_AFTER_REQUEST: Duration = Duration::from_millis(4);
+/// Longer than the gaps between a busy job's rounds, and short enough that a lender with little to do mostly sleeps.
+const POLL_AFTER_REQUEST: Duration = Duration::from_micros(400);
 /// Below this a page takes longer on the link than a thread does to wake, so polling gains little.
 const MIN_POLLED_BYTES_PER_S: u64 = 64 << 20;
 

@@ -1,7 +1,4 @@
 //! A worker's event loop: look at the sockets, send what is due, give one connection a turn.
-//!
-//! Waking a sleeping thread costs more than a small request does, and the client pays part of it. So a worker polls
-//! for a while after each request. It stops when it finds that it keeps others from the core.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -14,7 +11,6 @@ use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use farside_transport::Spinner;
 use farside_wire::Class;
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -26,6 +22,7 @@ use crate::buffers::Buffers;
 use crate::connection::Connection;
 use crate::credits::Credits;
 use crate::mailbox::{ConnectionId, Letter};
+use crate::polling::{Polling, preemptions};
 use crate::scheduler::{Queue, Scheduler};
 use crate::service::Turn;
 use crate::state::State;
@@ -97,8 +94,7 @@ struct Worker {
     tempo: Tempo,
     started_at: Instant,
     now: Instant,
-    poll_until: Instant,
-    spinner: Spinner,
+    polling: Polling,
     sweep_at: Instant,
     /// When it last logged a shortage of descriptors.
     warned_at: Option<Instant>,
@@ -107,8 +103,10 @@ struct Worker {
 impl Worker {
     fn new(state: Arc<State>, index: usize, epoll: OwnedFd, listener: Option<TcpListener>) -> Self {
         let now = Instant::now();
+        let tempo = Tempo::new(state.config.bandwidth_bytes_per_s);
         Self {
-            tempo: Tempo::new(state.config.bandwidth_bytes_per_s),
+            polling: Polling::new(tempo.poll_after_request, now),
+            tempo,
             state,
             index,
             epoll,
@@ -124,8 +122,6 @@ impl Worker {
             buffers: Rc::default(),
             started_at: now,
             now,
-            poll_until: now,
-            spinner: Spinner::default(),
             sweep_at: now,
             warned_at: None,
         }
@@ -337,7 +333,7 @@ impl Worker {
         connection.crossed_at = connection.crossed_at.max(self.state.outbound.carry(relayed_bytes, self.now));
         let has_written = received_bytes > 0 && connection.is_for_writes();
         if connection.queue() != Queue::Control {
-            self.poll_until = self.now + self.tempo.poll_after_request;
+            self.polling.handle_request(self.now, preemptions);
         }
         if has_written {
             self.note_postponed();
@@ -412,10 +408,17 @@ impl Worker {
         let openings = waiting.map(|class| Self::closed_until(&self.state, class, self.now).unwrap_or(self.now));
         let departure = self.departures.peek().map(|Reverse((due, _))| *due);
         let sleep = openings.chain(departure).fold(self.sweep_at, Instant::min).saturating_duration_since(self.now);
-        if sleep < SHORTEST_SLEEP || self.state.pool.scrub_one() {
+        if sleep < SHORTEST_SLEEP {
+            // Only an injected latency or a limited link makes such waits. Another lender on this core may have real work.
+            if !sleep.is_zero() {
+                std::thread::yield_now();
+            }
             return Duration::ZERO;
         }
-        if self.now < self.poll_until && self.spinner.pause(self.now) { Duration::ZERO } else { sleep }
+        if self.state.pool.scrub_one() {
+            return Duration::ZERO;
+        }
+        if self.polling.pause(self.now) { Duration::ZERO } else { sleep }
     }
 
     /// The place of the oldest postponed connection that need not wait any longer.

@@ -57,24 +57,25 @@ pub(crate) struct Stripe {
 }
 
 impl Stripe {
-    /// How many lines an arena reserves at once. More make fewer slabs and round trips, but the excess is nobody else's
-    /// to use.
+    /// How many lines an arena reserves at once: at most a slab on each pair. The excess is nobody else's to use. But a
+    /// round of a gather costs a request for every slab, so an arena that grew in small steps would be slow to read.
     pub fn growth_lines(self, reserved_lines: usize) -> usize {
-        if self.is_narrow {
-            reserved_lines.clamp(SLAB_LINES / 4, NARROW_SLAB_LINES * self.pairs)
-        } else {
-            (reserved_lines / 8).min(SLAB_LINES * self.pairs)
-        }
+        let lines = if self.is_narrow { reserved_lines.max(SLAB_LINES / 4) } else { reserved_lines / 2 };
+        lines.min(self.slab_lines(reserved_lines) * self.pairs)
     }
 
-    /// How many slabs `lines` should be laid over: few, and if there are many, the same number on every pair.
-    pub fn slab_count(self, lines: usize) -> usize {
-        let (fewest_lines, usual_lines) =
-            if self.is_narrow { (SLAB_LINES, NARROW_SLAB_LINES) } else { (2, SLAB_LINES) };
+    /// How many slabs `lines` should be laid over, in an object that has `reserved_lines` besides: few, and if there are
+    /// many, the same number on every pair.
+    pub fn slab_count(self, lines: usize, reserved_lines: usize) -> usize {
         if lines <= NARROW_SLAB_LINES * self.pairs {
-            return lines.div_ceil(fewest_lines).min(self.pairs);
+            return lines.div_ceil(if self.is_narrow { SLAB_LINES } else { 2 }).min(self.pairs);
         }
-        lines.div_ceil((lines / MANY_SLABS).clamp(usual_lines, MAX_SLAB_LINES)).next_multiple_of(self.pairs)
+        lines.div_ceil(self.slab_lines(reserved_lines + lines)).next_multiple_of(self.pairs)
+    }
+
+    /// The size of a full slab in an object of so many lines.
+    fn slab_lines(self, object_lines: usize) -> usize {
+        (object_lines / MANY_SLABS).clamp(if self.is_narrow { NARROW_SLAB_LINES } else { SLAB_LINES }, MAX_SLAB_LINES)
     }
 }
 
@@ -128,13 +129,28 @@ mod tests {
     #[test]
     fn every_line_has_a_place_of_its_own() {
         for (lines, width) in [(1, 6), (5, 6), (64, 1), (65, 1), (384, 6), (2049, 6), (300_000, 8)] {
-            let sizes = slab_sizes(lines, Stripe { pairs: width, is_narrow: width == 1 }.slab_count(lines));
+            let sizes = slab_sizes(lines, Stripe { pairs: width, is_narrow: width == 1 }.slab_count(lines, 0));
             assert_eq!(sizes.iter().sum::<u64>(), (lines * LINE_BYTES) as u64);
             assert!(sizes.iter().all(|size| (1..=MAX_SLAB_BYTES).contains(size)));
             let extent = Extent::new(3..3 + lines, (0..narrow(sizes.len())).map(Slab).collect(), width);
             let places: HashSet<_> = extent.lines.clone().map(|line| extent.place(line)).collect();
             assert_eq!(places.len(), lines);
             assert!(places.iter().all(|&(slab, offset)| u64::from(offset) < sizes[slab.0 as usize]));
+        }
+    }
+
+    #[test]
+    fn an_arena_grows_in_few_slabs_and_reserves_little_too_much() {
+        let stripe = Stripe { pairs: 8, is_narrow: false };
+        for (gibibytes, most_slabs) in [(3, 128), (100, 900)] {
+            let (lines, mut reserved, mut slabs) = ((gibibytes << 30) / LINE_BYTES, 0, 0);
+            while reserved < lines {
+                let growth = stripe.growth_lines(reserved).max(1);
+                slabs += stripe.slab_count(growth, reserved);
+                reserved += growth;
+            }
+            assert!(slabs <= most_slabs, "{slabs}");
+            assert!(reserved - lines <= (lines / 32).max(SLAB_LINES * stripe.pairs));
         }
     }
 

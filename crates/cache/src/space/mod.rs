@@ -307,8 +307,9 @@ impl AddressSpace {
                 let slabs = self.store.reserve(&slab_sizes(lines, slabs), &mut reservation.placement)?;
                 Ok(Extent::new(next..next + lines, slabs, stripe.pairs))
             };
-            let count = stripe.slab_count(generous);
-            let small_count = needed.div_ceil(SMALL_SLAB_LINES).min(MAX_SMALL_SLABS).max(stripe.slab_count(needed));
+            let count = stripe.slab_count(generous, reserved);
+            let small_count =
+                needed.div_ceil(SMALL_SLAB_LINES).min(MAX_SMALL_SLABS).max(stripe.slab_count(needed, reserved));
             let extent = attempt(generous, count).or_else(|refused| {
                 if generous > needed || small_count > count { attempt(needed, small_count) } else { Err(refused) }
             });
