@@ -24,4 +24,4 @@ the decision was made, so [ARCHITECTURE.md](../ARCHITECTURE.md) is the place for
 | programs that were not written for us | [generality-table](generality-table.md) first; `generality-*`, [pass-corpus](pass-corpus.md) |
 | installing, and the report | [newcomer](newcomer.md), [packages-and-slurm](packages-and-slurm.md), [core-dumps](core-dumps.md), [runtime-sampler](runtime-sampler.md) |
 | how a loss of speed is noticed | [regression-records](regression-records.md) |
-| many jobs at once | `fleet-*`, [scale-to-the-target](scale-to-the-target.md) |
+| many jobs at once | `fleet-*`, [scale-to-the-target](scale-to-the-target.md), [scale-sixteen-threads](scale-sixteen-threads.md) |

@@ -4,7 +4,7 @@
 //! doubles while the loop uses them up, and stays under what the buffers can hold. The slice runs on past its loop's
 //! end for as long as the next run of the loop turns out to continue there.
 //!
-//! A slice that finds all its data local only issues processor prefetches, a few dozen iterations ahead.
+//! A slice that finds all its data local only issues processor prefetches, about a hundred iterations ahead.
 
 use crate::backoff::Backoff;
 
@@ -18,8 +18,8 @@ const MOST_ITERATIONS: usize = 32 << 10;
 const AMPLE_ITERATIONS: usize = 8 << 10;
 /// So many misses in a batch are chance. Misses that are so few iterations apart mean that the slice has lost the loop.
 const FEW: usize = 3;
-/// About as many iterations as it takes to hide a miss of the processor's cache.
-const LOCAL_ITERATIONS: usize = 64;
+/// Enough to hide a miss of the processor's cache, and to pay for starting a batch (journal/scale-sixteen-threads.md).
+const LOCAL_ITERATIONS: usize = 128;
 /// The trips that a slice's inner loops may make for each iteration of its longest batch. This ends a slice that is
 /// going round in circles.
 const TRIPS_PER_ITERATION: usize = 32;

@@ -1,0 +1,74 @@
+# Sixteen threads, and 120 lenders
+
+**Problem.** With 4 threads the core jobs take 1.0-1.5 times their all-local time. With 16 threads and 16 GiB they took about twice, and with 120 lenders on 16 cores more.
+
+The figures in this page's first three sections are **single runs** on an otherwise idle virtual machine of 32 EPYC cores: 16 GiB, 8% local, 16 threads, 20 µs. Runs of one setting differed by about 5%.
+All-local, in huge pages, `join`, `rollup` and `pagerank` take 11.6, 7.3 and 11.1 s. One series was spoilt by a crowded host, and is left out.
+
+## Where the time went
+
+From a profile of all 32 cores, with the governor's trials off.
+
+| Phase | All-local | Far | What the profile showed |
+|---|---|---|---|
+| `join`, probe | 9.6 s | 15.0 s | 23 million requests in 274,000 rounds: 86 in each, one for every slab touched. |
+| The same, 120 lenders | | 27.3 s | The lenders used 479 s of processor in all, and served requests for 204. The job's cores were idle for over a fifth of the phase. |
+| `pagerank`, rank | 7.6 s | 14.2 s | 44 s of the job's 227 went to starting a runahead slice, once in 64 edges. |
+| `pagerank`, build | 2.3 s | 9.5 s | Two partitions of 3 s each, in writes of 16 KiB. The lenders were nearly 80% busy, and the job's threads idle for a third. |
+| `rollup`, scans | 7.1 s | 10.0 s | The lenders read a cache line of every row, as the all-local run does, and then send the fields. |
+| Generating the tables | 0.5-0.9 s | 1.2-2.9 s | The job waits for half of the time, and the lenders are idle for a third to a half. |
+
+**The wrong guess** was locks and remapping in the job. Neither came among any phase's first ten symbols; interrupts for TLB shoot-downs took about 1% of `pagerank`'s build.
+
+## What was changed
+
+**A lender polls only on a core of its own, and for 0.4 ms, not 4.** `join` with 120 lenders, each row against its own series:
+
+| Policy | Job | Lenders' CPU | |
+|---|---|---|---|
+| Poll for 4 ms, and stop after a yield that takes 500 µs | 32.1 s | 479 s | The start. Lenders that yield to each other never see so long a yield. |
+| Never poll, and yield while an injected latency passes | 23.9 s | 241 s | |
+| Poll for 0.4 ms, and rest for 2 ms after a yield that let another thread run | 25.7 s | 296 s | Never polling took 22.7 s and 210 s in this series. A core that polls does not look idle to the kernel. |
+| **Count preemptions, and do not poll for a second once there are 500 a second** | 24.1 s | 231 s | Chosen. |
+
+We kept polling on a core of its own because a sleeping virtual processor has to be woken by its host. The spoilt series, whose lenders polled for 0.1 ms, was 60% slower in `join`; we did not separate the two causes.
+
+**An arena grows by a half, not an eighth.** Each step is a slab on every pair, so `join`'s index of 2.7 GB lay in about 300 slabs. It is still never more than one slab for each pair ahead of its use.
+Slabs now also grow with the whole arena, as they do with a large object; by calculation one of 100 GiB has under 900, where it had over 1,600.
+
+| Growth | Requests | `join` | Lenders busy |
+|---|---|---|---|
+| An eighth | 23.4 million | 20.9 s | 147 s |
+| Doubling, up to 1 GiB | 9.9 million | 19.1 s | 130 s |
+| **A half, up to 512 MiB** (a later commit) | 13.1 million | 17.6 s | 135 s |
+
+Doubling was not kept, as every small arena would then hold up to twice the lenders' memory that it uses.
+
+**Long copies go past the lender's cache.** Writes and zeroing use non-temporal stores, and reads a loop with prefetches. [An earlier try](cache-convoys.md) had dropped the first for too little gain.
+Now `rollup` generated its table in 2.7 s against 3.2, with the lenders busy for 27 s against 32; but the slower run was the first of its series, and another of the old code took 2.7 s. The copy's own samples fell from 6.0 to 3.9 s.
+With 4 threads no difference showed through the noise.
+
+**A slice that only prefetches covers 128 iterations, not 64.** Once it no longer saved the whole x87 environment at each start, `pagerank` ranked in 12.0 s with 64, 11.1 s with 128, 11.0 s with 256, and 12.0 s with no prefetching at all.
+
+## What did not help
+
+Seconds to generate `rollup`'s table, against 2.7, and to build `pagerank`'s graph, against 8.7-9.2.
+
+| Change | Generate | Build | |
+|---|---|---|---|
+| 2 or 8 MiB in flight for a thread, not 5 | 2.8, 2.7 | | With 8 the lenders were busier, and no quicker. |
+| Turns of 48 or 512 KiB, not 128 | 2.8, 2.5 | | A long turn is what a fault waits for. |
+| No credits; at least 512 KiB of credit | 3.4 | 8.4 | |
+| Sends of 2 MiB, with 8 in flight | | 9.0 | 7.8 together with the long turns and the credit. |
+| A small write that is alone goes directly | | | No change in `join`'s or `pagerank`'s times. |
+| One partner for a lender, not three | 2.2 | 7.6 | No gain for `join`. It is [paid back at a kill](store-fencing-and-repair.md). |
+| No relays | 2.0 | 8.0 | It doubles what leaves the job, which only loopback carries for nothing. |
+
+**Writes remain the largest cost, and are not explained in full.** A relayed gigabyte costs the lenders 1.6 s. A thread has two or three lines in flight, each on one pair, so at any moment some lenders have queues and others none.
+Laying a line over several pairs would even that out, and was not tried. Nor were reads sent straight from the slab, or records kept by field, which is what `rollup`'s scans need.
+
+## The job's link
+
+`farside playground --job-bandwidth` is one link for each job. The lenders are separate processes, so they keep the time at which each link is next free in a file that all of them map.
+A reply leaves when it would have crossed, and a write is acknowledged no sooner. A relayed connection says so in its handshake, and is not counted.
+Throttling in the job would have been simpler, but the job reads its sockets only when it needs to, whereas a link carries bytes all the time.
