@@ -200,6 +200,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - A tuned library with a few KiB of thread-locals could not be opened by `dlopen`: the general tier's own variable forced them all into the static block. Found likewise. A library now asks the runtime for that variable, at the cost of a call in each function that has a general version.
 - **Open.** numpy's `test_read_write_bool_array` failed in one of two runs of `tests/numpy/check`. Its workers come from a plain `fork`, and ended with status 78 by [the rule for such children](runtime-fork.md). So that part of the soak can fail until children get a lasting snapshot.
 - **Open.** Stock DuckDB and polars take 4.4-5.5x at 8 GiB, against an aim of 3x; and DuckDB thrashes at 3 GiB in 246 MiB. See [what is left](cache-engines-by-faults.md#what-is-left).
+- `farside drain` did not check for room if the lender held nothing and was only a standby, and then waited in vain. `a_drain_that_would_leave_no_room_for_repair_is_refused` failed in about one run of six, when placement made it so. Promised room now counts.
 
 Two new tests were corrected by their own author after they had failed, and await such a check. `sigsegv-jumps-late` set its handler while the loop ran; a loop that then
 re-entered its nest stopped buffering, and ended with the right answer and not with status 78. It is now `sigsegv-jumps-unseen`, which has no race.

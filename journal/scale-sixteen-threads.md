@@ -67,6 +67,22 @@ Seconds to generate `rollup`'s table, against 2.7, and to build `pagerank`'s gra
 **Writes remain the largest cost, and are not explained in full.** A relayed gigabyte costs the lenders 1.6 s. A thread has two or three lines in flight, each on one pair, so at any moment some lenders have queues and others none.
 Laying a line over several pairs would even that out, and was not tried. Nor were reads sent straight from the slab, or records kept by field, which is what `rollup`'s scans need.
 
+## The result: the marks are missed
+
+By the rules of `bench/slowdown`, with the governor on. The 16-thread rows are one pair each, on a virtual machine whose all-local runs took 9.8-10.6, 6.5 and 10.1 s: a tenth less than above.
+The 4-thread rows are medians of three with the worst in brackets, at 4 GiB on noisy machines of 8 cores.
+
+| Case | Mark | `join` | `rollup` | `pagerank` | Lenders' CPU over the all-local run's |
+|---|---|---|---|---|---|
+| 16 threads, 16 lenders | 1.5x | 1.97x | 2.06x | 2.15x | 1.8, 1.7, 1.3 |
+| 16 threads, 120 lenders on 16 cores | 2x | 2.80x | 2.30x | 2.35x | 1.6, 1.9, 1.2 |
+| 4 threads, 4 lenders | 1.5x | 1.38x (2.26) | 1.35x (1.73) | 1.55x (1.61) | 1.0, 1.2, 0.9 |
+| The same on 2 lender cores | 1.6x | 1.83x (2.75) | 2.62x (3.08) | 1.71x (1.82) | 0.6, 1.1, 0.7 |
+| The same on 4 cores, over 25 Gbit/s | 1.5x | 1.50x (2.47) | 1.94x (1.96) | 1.70x (1.73) | 0.9, 1.4, 1.0 |
+
+At 16 GiB the jobs read 40, 57 and 88 GB, and write 34, 37 and 64 GB, counting both copies; at 4 GiB, a quarter of that. `rollup`'s bytes alone take 6.0 s of the 25 Gbit/s link if its reads and writes
+do not overlap, which is 1.6x. In the run of `join` on 120 lenders, 11% of the bytes came by faults, against under 1% on 16. We did not find out why.
+
 ## The job's link
 
 `farside playground --job-bandwidth` is one link for each job. The lenders are separate processes, so they keep the time at which each link is next free in a file that all of them map.

@@ -73,7 +73,8 @@ fn ask(member: &Member, secret: &Secret) -> Result<Report> {
 
 /// Refuses a drain that could not finish.
 fn check_room(directory: &Directory, member: &Member, secret: &Secret) -> Result<()> {
-    let held_bytes = ask(member, secret)?.counters.used_bytes;
+    let own = ask(member, secret)?.counters;
+    let held_bytes = own.used_bytes;
     let members = directory.members()?;
     let others = members.iter().filter(|other| other.id != member.id && !other.draining);
     let others: Vec<_> =
@@ -89,9 +90,10 @@ fn check_room(directory: &Directory, member: &Member, secret: &Secret) -> Result
         show_size(free_bytes),
     );
     // Three lenders or more keep room for the loss of their largest, and jobs rely on this one until they can.
+    // They do so even if it holds nothing, and is only the standby of their slabs.
     let largest_bytes = others.iter().map(|other| other.capacity_bytes).max().unwrap_or(0);
     ensure!(
-        held_bytes == 0 || others.len() == 2 || free_bytes >= held_bytes + largest_bytes,
+        held_bytes + own.slack_bytes == 0 || others.len() <= 2 || free_bytes >= held_bytes + largest_bytes,
         "{} holds {}. The other lenders have {} free, and need {} more for repairs without it. Add a lender first",
         member.address,
         show_size(held_bytes),
