@@ -12,6 +12,7 @@ declare i32 @farside_load_atomic(ptr, i64, ptr) nounwind nonlazybind
 declare i32 @farside_exchange(ptr, i64, ptr) nounwind nonlazybind
 declare void @farside_copy(ptr, ptr, i64) nounwind nonlazybind
 declare void @farside_fill(ptr, i32, i64) nounwind nonlazybind
+declare i32 @farside_compare(ptr, ptr, i64) nounwind nonlazybind
 declare i32 @farside_lock(ptr) nounwind nonlazybind
 declare i32 @farside_unlock(ptr) nounwind nonlazybind
 
@@ -114,6 +115,15 @@ define linkonce_odr hidden void @farside.fill(ptr %to, i8 %byte, i64 %bytes) alw
   %wide = zext i8 %byte to i32
   call void @farside_fill(ptr %to, i32 %wide, i64 %bytes)
   ret void
+}
+
+; The function that is to compare two ranges: the runtime's, or else the C library's.
+define linkonce_odr hidden ptr @farside.comparer(ptr %left, ptr %right, ptr %usual) alwaysinline nounwind {
+  %left.away = call i1 @farside.is_away(ptr %left)
+  %right.away = call i1 @farside.is_away(ptr %right)
+  %away = or i1 %left.away, %right.away
+  %chosen = select i1 %away, ptr @farside_compare, ptr %usual
+  ret ptr %chosen
 }
 
 ; The function that is to lock a mutex: the runtime's, or else the C library's.

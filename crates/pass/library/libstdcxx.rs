@@ -7,6 +7,7 @@
 #![no_std]
 #![allow(unsafe_op_in_unsafe_fn)]
 
+use core::mem::MaybeUninit;
 use core::ptr::{copy, null_mut};
 
 unsafe extern "C-unwind" {
@@ -18,6 +19,10 @@ unsafe extern "C-unwind" {
     fn library_replace(string: *mut String, at: usize, removed: usize, from: *const u8, added: usize) -> *mut String;
     #[link_name = "_ZNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEE9_M_appendEPKcm"]
     fn library_append(string: *mut String, from: *const u8, added: usize) -> *mut String;
+    #[link_name = "_ZNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEE9_M_createERmm"]
+    fn library_create(string: *mut String, capacity: *mut usize, old: usize) -> *mut u8;
+    #[link_name = "_ZNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEE7reserveEm"]
+    fn library_reserve(string: *mut String, capacity: usize);
 }
 
 unsafe extern "Rust" {
@@ -28,6 +33,8 @@ unsafe extern "Rust" {
 unsafe extern "C" {
     #[link_name = "_ZdlPv"]
     fn release(block: *mut u8);
+    fn strlen(string: *const u8) -> usize;
+    fn memcmp(left: *const u8, right: *const u8, bytes: usize) -> i32;
 }
 
 // ---- std::map and std::set: a red-black tree. The header's parent is the root, whose parent is the header; and the
@@ -269,38 +276,124 @@ pub unsafe extern "C-unwind" fn next_bucket_count(policy: *mut Policy, least: us
 
 // ---- std::string
 
-/// A short string's bytes lie in place of `capacity`.
+/// A short string's bytes lie in place of `capacity` and `rest`.
 #[repr(C)]
 pub struct String {
     bytes: *mut u8,
     length: usize,
     capacity: usize,
+    rest: usize,
 }
 
 const SHORT_CAPACITY: usize = 15;
 /// Anything longer is left to the library, which knows its own limit and what to throw there.
 const MOST_BYTES: usize = 1 << 40;
 
+#[inline(always)]
+unsafe fn short_bytes(string: *mut String) -> *mut u8 {
+    (&raw mut (*string).capacity).cast()
+}
+
+#[inline(always)]
+unsafe fn capacity(string: *mut String) -> usize {
+    if (*string).bytes == short_bytes(string) { SHORT_CAPACITY } else { (*string).capacity }
+}
+
+/// Allocates room for a string that grows from an `old` capacity, and says how much that is.
+#[unsafe(export_name = "stand_in._ZNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEE9_M_createERmm")]
+pub unsafe extern "C-unwind" fn create(string: *mut String, capacity: *mut usize, old: usize) -> *mut u8 {
+    let mut wanted = *capacity;
+    if wanted > MOST_BYTES {
+        let bytes = library_create(string, &raw mut wanted, old);
+        *capacity = wanted;
+        return bytes;
+    }
+    *capacity = if wanted > old { wanted.max(2 * old) } else { wanted };
+    allocate(*capacity + 1)
+}
+
+/// Moves a string to a new block, with `added` bytes in place of those `removed`. The caller sets its length, and any bytes
+/// that it does not supply.
+#[unsafe(export_name = "stand_in._ZNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEE9_M_mutateEmmPKcm")]
+pub unsafe extern "C-unwind" fn move_out(string: *mut String, at: usize, removed: usize, from: *const u8, added: usize) {
+    let (old, length) = ((*string).bytes, (*string).length);
+    let mut room = length - removed + added;
+    let bytes = create(string, &raw mut room, capacity(string));
+    copy(old, bytes, at);
+    if !from.is_null() {
+        copy(from, bytes.add(at), added);
+    }
+    copy(old.add(at + removed), bytes.add(at + added), length - at - removed);
+    if old != short_bytes(string) {
+        release(old);
+    }
+    ((*string).bytes, (*string).capacity) = (bytes, room);
+}
+
+#[inline(always)]
+unsafe fn set_length(string: *mut String, length: usize) {
+    ((*string).length, *(*string).bytes.add(length)) = (length, 0);
+}
+
 /// Keeps the first `kept` bytes, and puts others after them. Those may be part of the string.
 #[inline(always)]
 unsafe fn set_tail(string: *mut String, kept: usize, from: *const u8, added: usize) {
-    let (old, length) = ((*string).bytes, kept + added);
-    let is_short = old == (&raw mut (*string).capacity).cast();
-    let capacity = if is_short { SHORT_CAPACITY } else { (*string).capacity };
-    let mut bytes = old;
-    if length > capacity {
-        let capacity = length.max(2 * capacity);
-        bytes = allocate(capacity + 1);
-        copy(old, bytes, kept);
-        copy(from, bytes.add(kept), added);
-        if !is_short {
-            release(old);
-        }
-        ((*string).bytes, (*string).capacity) = (bytes, capacity);
+    if kept + added > capacity(string) {
+        move_out(string, kept, (*string).length - kept, from, added);
     } else {
-        copy(from, bytes.add(kept), added);
+        copy(from, (*string).bytes.add(kept), added);
     }
-    ((*string).length, *bytes.add(length)) = (length, 0);
+    set_length(string, kept + added);
+}
+
+/// Versions of the library differ in whether this may shrink a string, so that case is left to it.
+#[unsafe(export_name = "stand_in._ZNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEE7reserveEm")]
+pub unsafe extern "C-unwind" fn reserve(string: *mut String, wanted: usize) {
+    let (length, old) = ((*string).length, capacity(string));
+    if wanted > MOST_BYTES || wanted < old && (*string).bytes != short_bytes(string) {
+        library_reserve(string, wanted);
+    } else if wanted > old {
+        move_out(string, length, 0, core::ptr::null(), wanted - length);
+        set_length(string, length);
+    }
+}
+
+/// Fills a string that is being constructed, and so far points at its short bytes.
+#[unsafe(export_name = "stand_in._ZNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEE12_M_constructEmc")]
+pub unsafe extern "C-unwind" fn construct(string: *mut String, length: usize, byte: i8) {
+    if length > SHORT_CAPACITY {
+        let mut room = length;
+        (*string).bytes = create(string, &raw mut room, 0);
+        (*string).capacity = room;
+    }
+    (*string).bytes.write_bytes(byte as u8, length);
+    set_length(string, length);
+}
+
+#[unsafe(export_name = "stand_in._ZNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEE8_M_eraseEmm")]
+pub unsafe extern "C" fn erase_part(string: *mut String, at: usize, removed: usize) {
+    let (bytes, length) = ((*string).bytes, (*string).length - removed);
+    copy(bytes.add(at + removed), bytes.add(at), length - at);
+    set_length(string, length);
+}
+
+#[unsafe(export_name = "stand_in._ZNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEE4swapERS4_")]
+pub unsafe extern "C" fn swap(left: *mut String, right: *mut String) {
+    // Part of a short string's room may never have been written.
+    let both = [left, right].map(|from| ((*from).bytes, (*from).length, short_bytes(from).cast::<[MaybeUninit<usize>; 2]>().read()));
+    for (from, to, (bytes, length, room)) in [(left, right, both[0]), (right, left, both[1])] {
+        ((*to).bytes, (*to).length) = (if bytes == short_bytes(from) { short_bytes(to) } else { bytes }, length);
+        short_bytes(to).cast::<[MaybeUninit<usize>; 2]>().write(room);
+    }
+}
+
+#[unsafe(export_name = "stand_in._ZNKSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEE7compareEPKc")]
+pub unsafe extern "C" fn compare(string: *mut String, other: *const u8) -> i32 {
+    let (length, others) = ((*string).length, strlen(other));
+    match memcmp((*string).bytes, other, length.min(others)) {
+        0 => (length.wrapping_sub(others) as i64).max(i32::MIN.into()).min(i32::MAX.into()) as i32,
+        order => order,
+    }
 }
 
 #[unsafe(export_name = "stand_in._ZNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEE9_M_assignERKS4_")]

@@ -58,7 +58,10 @@ fn stand_ins_for_libstdcxx_behave_as_the_library_does() {
     let program = Program::compile("speculation/containers.cpp", &["-std=c++17"]);
     let tuned = program.tune(&[]);
     let imports = command("nm").arg("--undefined-only").arg(&tuned).success();
-    assert!(!["_Rb_tree_", "_M_hook", "_M_assign"].iter().any(|name| imports.contains(name)), "{imports}");
+    assert!(
+        !["_Rb_tree_", "_M_hook", "_M_assign", "_M_mutate", "4swap"].iter().any(|name| imports.contains(name)),
+        "{imports}"
+    );
     assert_general_run_agrees(&program, &tuned);
 }
 

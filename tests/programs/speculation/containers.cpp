@@ -44,13 +44,18 @@ int main() {
         else group.list.push_back(key);
 
         std::string &text = group.text;
-        switch (text.size() > 200 ? 0 : random() % 7) {
+        switch (text.size() > 200 ? 0 : random() % 12) {
         case 0: text.assign(letters.data(), length); break;
         case 1: text.append(letters.data(), length); break;
         case 2: text.append(text); break;
         case 3: text = groups[random() % 40 * 7001].text; break;
         case 4: text.assign(text.data() + text.size() / 2, text.size() / 2); break;
         case 5: text.replace(text.size() / 2, key % 9, text.data(), text.size() / 3); break;
+        case 6: text.swap(groups[random() % 40 * 7001].text); break;
+        case 7: text.erase(text.size() / 3, length); break;
+        case 8: text.reserve(key), text.push_back('x'); break;
+        case 9: add(text.compare(letters.c_str() + length) < 0), add(std::string(text).capacity()); break;
+        case 10: text = std::string(length, 'y'); break;
         default: text.shrink_to_fit();
         }
         add(text.capacity()), add(std::hash<std::string>()(text)), add(text.c_str()[text.size()]);

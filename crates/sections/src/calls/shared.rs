@@ -105,6 +105,29 @@ unsafe extern "C" fn farside_load_string(address: usize, into: *mut u8) -> usize
     address
 }
 
+/// It loads no sector beyond the first that differs.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_compare(left: usize, right: usize, bytes: usize) -> c_int {
+    let (mut both, mut done) = ([[0; SECTOR_BYTES]; 2], 0);
+    while done < bytes {
+        let length = first_bytes(right + done, first_bytes(left + done, bytes - done));
+        let [left, right] = [(left, 0), (right, 1)].map(|(start, side)| {
+            if !Job::current().is_some_and(|job| job.cache.shared.wants_sector(start + done)) {
+                return (start + done) as *const libc::c_void;
+            }
+            // SAFETY: the program reads these bytes, and they fit.
+            unsafe { farside_load(start + done, length, both[side].as_mut_ptr()) };
+            both[side].as_ptr().cast()
+        });
+        // SAFETY: so many bytes can be read at both.
+        match unsafe { libc::memcmp(left, right, length) } {
+            0 => done += length,
+            order => return order,
+        }
+    }
+    0
+}
+
 /// A look in the thread's memo, and a copy under a lock that no other core is likely to have touched.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_store(address: usize, bytes: usize, from: *const u8) {

@@ -13,6 +13,7 @@ pub(super) static ZEROS: [u8; SECTOR_BYTES] = [0; SECTOR_BYTES];
 const PART_SECTORS: usize = 1024;
 /// So many sweeps are followed at once.
 const MOST_SWEEPS: usize = 8;
+const MAPPED_LINES: usize = 64;
 
 pub(super) struct Far {
     job: &'static Job,
@@ -27,6 +28,8 @@ pub(super) struct Far {
     uses_index: bool,
     found_by_index: usize,
     tickets: Vec<Ticket>,
+    /// Lines that this pass has found mapped and unrestricted. One that is evicted meanwhile only faults.
+    mapped: [usize; MAPPED_LINES],
     sweeps: Sweeps,
     /// The lines that sweeps will come to next.
     expected: Vec<usize>,
@@ -49,6 +52,7 @@ impl Far {
             uses_index: false,
             found_by_index: 0,
             tickets,
+            mapped: [0; MAPPED_LINES],
             sweeps,
             expected,
             swept: [0; MOST_SWEEPS],
@@ -60,7 +64,7 @@ impl Far {
         if self.lacked + self.found_by_index > 0 {
             self.uses_index = 2 * self.fetched < self.lacked + self.found_by_index;
         }
-        self.found_by_index = 0;
+        (self.found_by_index, self.mapped) = (0, [0; MAPPED_LINES]);
         (self.peek_context, self.lacked, self.fetched) = (self.cache.shared.peek_context(), 0, 0);
         self.room = self.cache.shared.sectors_per_batch(self.job.readable.thread_count()).max(1);
     }
@@ -74,6 +78,9 @@ impl Far {
     pub fn find(&mut self, sector: usize, reads: bool) -> Option<usize> {
         if reads && let Some(next) = self.sweeps.touch(sector) {
             self.follow_sweep(sector, next);
+        }
+        if self.mapped[sector / LINE_BYTES % MAPPED_LINES] == sector / LINE_BYTES {
+            return Some(sector);
         }
         if !self.cache.shared.is_shared(sector) && !self.is_for_sectors(sector) {
             return self.find_in_place(sector);
@@ -101,7 +108,10 @@ impl Far {
     fn find_in_place(&mut self, sector: usize) -> Option<usize> {
         match self.cache.home(sector) {
             _ if self.cache.restrictions.is_restricted(sector, Intent::Read) => None,
-            Home::Mapped => Some(sector),
+            Home::Mapped => {
+                self.mapped[sector / LINE_BYTES % MAPPED_LINES] = sector / LINE_BYTES;
+                Some(sector)
+            }
             Home::Zero => Some(ZEROS.as_ptr() as usize),
             // The real run would fault on it: its object is pinned, or a sweep has come to it.
             _ => self.map(sector),

@@ -26,7 +26,11 @@ pub(super) fn imitate(memory: &mut Memory, function: Library, [a, b, c]: [usize;
             Some(a)
         }
         Library::Compare => compare(memory, [a, b], c, false),
-        Library::CompareStrings => compare(memory, [a, b], c, true),
+        Library::CompareStrings => {
+            // The real call copies both strings whole.
+            [a, b].into_iter().for_each(|string| _ = find(memory, string, 0, c));
+            compare(memory, [a, b], c, true)
+        }
         Library::Find => find(memory, a, b.to_le_bytes()[0], c).map(|at| at.map_or(0, |at| a.wrapping_add(at))),
         Library::Length => find(memory, a, 0, usize::MAX).flatten(),
         Library::Hash => hash(memory, a, b, c),

@@ -77,6 +77,7 @@ impl<'a> Twins<'a> {
             };
         };
         match self.of.get(&callee) {
+            _ if library::allocates(call) => Callee::Library,
             Some(&twin) => Callee::Twin(twin),
             None if callee.is_defined() => Callee::Unknown,
             None if callee.is_intrinsic() || !(self.defines)(&callee.name()) => Callee::Library,

@@ -7,7 +7,7 @@
 //!
 //! - It reads and writes only where the runtime tells it to, and it is told to write only in a private overlay. Its local
 //!   variables are addresses in that overlay. Atomics become plain accesses; volatile ones are left out.
-//! - It calls only other twins, the runtime's imitations of library functions, and intrinsics that LLVM may speculate.
+//! - It calls only other twins, the runtime's imitations of library functions, and a few functions that only compute.
 //! - It calls no twin with [instructions](instruction_set) that this processor may lack.
 //! - Divisors are made safe, and any value is frozen before it decides an address, a branch or a call.
 //! - Every cycle and every call spends fuel, and every call checks the stack's depth.
@@ -332,6 +332,16 @@ impl Twin<'_> {
     fn exchange(&mut self, instruction: Value) -> Option<Guess> {
         let old = self.load(instruction.operand(1).ty(), instruction.operand(0))?;
         let [expected, new] = [1, 2].map(|index| self.get(instruction.operand(index)));
+        // One that swaps a constant for a constant takes a lock. Its holder would never let go, for as long as a twin can see.
+        if [1, 2].iter().all(|&index| instruction.operand(index).is_constant()) {
+            let pair = self.builder.insert(
+                self.builder.insert(instruction.ty().zero(), 0, expected.value),
+                1,
+                self.flag(true),
+            );
+            self.store(new, instruction.operand(0));
+            return Some(Guess { value: pair, unknown: self.flag(false) });
+        }
         let unknown = self.either(old.unknown, expected.unknown);
         let succeeds = self.builder.compare(Predicate::LLVMIntEQ, old.value, expected.value);
         let value = self.builder.select(succeeds, new.value, old.value);
@@ -372,13 +382,29 @@ impl Twin<'_> {
         unknown
     }
 
+    fn call_pure(&mut self, instruction: Value) -> Option<Guess> {
+        let callee = instruction.callee().filter(|_| !instruction.is_terminator() && !instruction.ty().is_void())?;
+        let (name, arguments) = (callee.name(), instruction.arguments());
+        let takes_byte =
+            library::classifies_a_byte(&name) && matches!(arguments[..], [one] if one.ty().int_bits().is_some());
+        let is_speculatable = callee.attribute("speculatable").is_some() && callee.attribute("memory") == Some(0);
+        if !(callee.is_intrinsic() && is_speculatable || takes_byte || library::only_computes(&name)) {
+            return None;
+        }
+        let copy = self.replay(instruction);
+        ["noundef", "dereferenceable"].into_iter().for_each(|promise| copy.value.remove_call_attribute(promise));
+        let before = Builder::before(copy.value);
+        for (index, argument) in copy.value.arguments().into_iter().enumerate().filter(|_| !callee.is_intrinsic()) {
+            let frozen = before.freeze(argument);
+            let byte = || before.binary(Opcode::LLVMAnd, frozen, frozen.ty().constant(u8::MAX.into()));
+            copy.value.set_operand(index, if takes_byte { byte() } else { frozen });
+        }
+        Some(copy)
+    }
+
     fn call_library(&mut self, instruction: Value) -> Option<Guess> {
         let Some((function, operands)) = library::imitation(instruction) else {
-            let callee = instruction.callee().filter(|callee| callee.is_intrinsic())?;
-            let is_pure = callee.attribute("speculatable").is_some() && callee.attribute("memory") == Some(0);
-            let copy = (is_pure && !instruction.is_terminator()).then(|| self.replay(instruction))?;
-            ["noundef", "dereferenceable"].into_iter().for_each(|promise| copy.value.remove_call_attribute(promise));
-            return Some(copy);
+            return self.call_pure(instruction);
         };
         let (mut arguments, mut is_skipped) = (vec![self.unit.i32(function as u32)], self.flag(false));
         for operand in operands {

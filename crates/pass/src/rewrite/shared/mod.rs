@@ -143,12 +143,18 @@ pub fn translate(function: Function, defines: Defines) -> bool {
     true
 }
 
+/// Whether a call compares ranges that may be longer than a sector. It mostly stops in the first, so they are not copied whole.
+fn is_long_comparison(call: Value) -> bool {
+    let is_long = |access: &Access| !access.writes() && access.bytes().is_none_or(|bytes| bytes > SECTOR_BYTES as u64);
+    matches!(&Access::of(call)[..], [left, right] if is_long(left) && is_long(right))
+}
+
 /// The room that a call or an atomic needs for a copy of an operand.
 fn scratch_bytes(instruction: Value) -> u64 {
     let needed = |access: &Access| match access.bytes() {
         _ if access.is_atomic() => 2 * size_of::<u64>() as u64,
         Some(bytes) if access.is_narrow() => bytes,
-        _ if super::copies::is_plain_intrinsic(instruction) => 0,
+        _ if super::copies::is_plain_intrinsic(instruction) || is_long_comparison(instruction) => 0,
         _ => MAX_WIDTH as u64,
     };
     let for_strings = if strings_read(instruction).is_empty() { 0 } else { MAX_WIDTH as u64 };
@@ -265,6 +271,12 @@ fn translate_call(instruction: Value, scratch: [Value; 2], defines: Defines) {
     if let Some(kind) = MutexCall::of(instruction) {
         let name = if kind == MutexCall::Lock { "farside.locker" } else { "farside.unlocker" };
         let chosen = call(&builder, name, &[instruction.operand(0), callee.as_value()]);
+        return instruction.set_operand(instruction.operands().len() - 1, chosen);
+    }
+    if is_long_comparison(instruction) {
+        let chosen =
+            call(&builder, "farside.comparer", &[instruction.operand(0), instruction.operand(1), callee.as_value()]);
+        ["memory", "nosync"].into_iter().for_each(|promise| instruction.remove_call_attribute(promise));
         return instruction.set_operand(instruction.operands().len() - 1, chosen);
     }
     instruction.forget_tail();
