@@ -8,6 +8,7 @@
 //! | `farside_register_twins(*TwinOf, count)` | A module starts. `farside_forget_twins` undoes it when the module is unloaded. |
 //! | `farside_thread_pace() -> *Pace` | A shared library needs the thread's [`Pace`]. |
 //! | `farside_runs_general(*Nest) -> bool` | After an entry that has chosen a timed version without a frame. |
+//! | `farside_wants_general(*Nest) -> bool` | Before a poll in an inner loop of a planned version. |
 //! | `farside_run_ahead(*Pace, twin, entry, values, bytes, stack_pointer)` | A step is due. |
 //! | `farside_twin_load(*Episode, address, bytes) -> Answer` | A twin's load missed its [`View`]. The answer is where to read. |
 //! | `farside_twin_store(*Episode, address, bytes, is_unknown) -> pointer` | The same for a store. |

@@ -8,6 +8,7 @@
 
 declare ptr @farside_thread_pace() nounwind nonlazybind willreturn memory(inaccessiblemem: readwrite)
 declare zeroext i1 @farside_runs_general(ptr) nounwind nonlazybind
+declare zeroext i1 @farside_wants_general(ptr) nounwind nonlazybind
 declare void @farside_run_ahead(ptr, ptr, i32, ptr, i64, ptr) nounwind nonlazybind
 declare { ptr, i64 } @farside_twin_load(ptr, i64, i64) nounwind nonlazybind
 declare ptr @farside_twin_store(ptr, i64, i64, i1 zeroext) nounwind nonlazybind
@@ -40,6 +41,22 @@ ask:
   %chosen = call zeroext i1 @farside_runs_general(ptr %nest)
   ret i1 %chosen
 no:
+  ret i1 false
+}
+
+; In an inner loop of a planned version. True if the frame has been left, and the general version is to go on.
+define linkonce_odr hidden i1 @farside.general.takes_over(ptr %holder, ptr %countdown, ptr %done, ptr %nest) alwaysinline nounwind {
+  %left = load i64, ptr %countdown
+  %due = icmp sle i64 %left, 0
+  br i1 %due, label %ask, label %stay, !prof !{!"branch_weights", i32 1, i32 2000}
+ask:
+  %wanted = call zeroext i1 @farside_wants_general(ptr %nest)
+  br i1 %wanted, label %leave, label %stay
+leave:
+  call void @farside.leave(ptr %holder, ptr %countdown)
+  store i64 $UNTIMED_ALLOWANCE, ptr %done
+  ret i1 true
+stay:
   ret i1 false
 }
 

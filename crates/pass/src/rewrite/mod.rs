@@ -19,6 +19,7 @@ mod fills;
 mod gather;
 mod general;
 mod grouping;
+mod handover;
 mod list_ranking;
 mod nests;
 mod partitions;
@@ -184,6 +185,10 @@ fn rewrite_nest(
     let outermost = counted.iter().position(|&block| block == nest.header);
 
     let frame = Frame::enter(nest, &layout, descriptor, &counted, may_switch, general.as_ref());
+    let is_inner = |block: &Block| *block != nest.header && stripped.iter().all(|inner| inner.header != *block);
+    let polled = counted.iter().zip(&polls).filter(|(_, polls)| **polls).map(|(&block, _)| block);
+    let inner: Vec<_> = polled.filter(is_inner).filter(|block| block.landing_pad().is_none()).collect();
+    let handovers = general.map(|general| handover::prepare(loops, nest, &general, &inner)).unwrap_or_default();
     if shared::is_wanted(&nest.blocks, advice) {
         shared::mark(&nest.blocks, advice);
     } else {
@@ -204,6 +209,7 @@ fn rewrite_nest(
         place.into_iter().for_each(|place| counted[place] = head);
     }
     for (place, block) in counted.into_iter().enumerate() {
+        handovers.get(&block).into_iter().for_each(|handover| frame.hand_over(handover));
         if polls[place] { frame.poll(block, Some(place) == outermost) } else { frame.count(block) }
     }
     runaheads.iter().for_each(|runahead| runahead.launch(&frame));

@@ -11,6 +11,7 @@
 
 use super::checks::{Check, Layout};
 use super::fast_paths::{Shape, call, shift, slot};
+use super::handover::Handover;
 use super::sections::Section;
 use super::version::{self, General, Progress, Switch};
 use crate::analysis::effects::{Defines, Effect};
@@ -177,6 +178,17 @@ impl Frame {
             Some(switch) => switch.leave_if(block, poll),
             None => _ = poll(&Builder::before(block.first_insertion_point())),
         }
+    }
+
+    /// Makes the nest leave its frame at a handover, if the governor wants the general version and a poll is due. That
+    /// version then comes back to choose again at the next iteration of the outermost loop.
+    pub fn hand_over(&self, &Handover { from, to }: &Handover) {
+        let rest = from.block().expect("an instruction");
+        let builder = Builder::at_end(Block::split_before(from, "handover"));
+        builder.locate_at(from);
+        let leaves =
+            call(&builder, "farside.general.takes_over", &[self.holder, self.countdown, self.done, self.descriptor]);
+        builder.branch(leaves, to, rest).set_branch_weights(&[1, 2000]);
     }
 
     /// Leaves the frame on each exit and before each barrier, and resumes it after each barrier. Nothing may be

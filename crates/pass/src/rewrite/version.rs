@@ -37,6 +37,8 @@ pub struct General {
     pub preheader: Block,
     /// Each block of the loop, with its copy.
     pub blocks: HashMap<Block, Block>,
+    /// Each of its instructions, with its copy.
+    pub values: HashMap<Value, Value>,
     /// The jump into the loop itself. Rewriting may split the blocks at either end of it.
     pub way_in: Value,
 }

@@ -46,6 +46,11 @@ extern "C" fn farside_runs_general(nest: &'static Nest) -> bool {
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn farside_wants_general(nest: &'static Nest) -> bool {
+    nests::find(nest).is_some_and(|known| known.governed.needs_no_frame())
+}
+
+#[unsafe(no_mangle)]
 unsafe extern "C" fn farside_run_ahead(
     pace: NonNull<Pace>,
     twin: Twin,

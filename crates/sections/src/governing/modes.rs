@@ -177,6 +177,12 @@ impl Governed {
         }
     }
 
+    /// For a planned nest, whether the general version has been chosen.
+    #[inline]
+    pub fn needs_no_frame(&self) -> bool {
+        self.needs_no_frame.load(Relaxed)
+    }
+
     /// Starts in the general version, if there is one.
     pub fn begin_general(&self) {
         self.change(|governor| governor.set([(GENERAL, 1)]));

@@ -65,7 +65,12 @@ impl Versions {
             Builder::at_end(copy.blocks[&preheader]).jump(copy.blocks[&found.header]);
             join_exits(found, &copy.blocks, &copy.values);
             copy.complete(&found.blocks);
-            General { preheader: copy.blocks[&preheader], way_in: preheader.terminator(), blocks: copy.blocks }
+            General {
+                preheader: copy.blocks[&preheader],
+                way_in: preheader.terminator(),
+                blocks: copy.blocks,
+                values: copy.values,
+            }
         };
         let loops = Loops::new(function);
         let loops = governed.iter().filter_map(|&header| loops.headed_by(header)).map(copy_loop).collect();

@@ -1,0 +1,71 @@
+//! Lets a planned nest hand over to its general version at an inner loop.
+//!
+//! Versions otherwise change only between iterations of the outermost loop. One of those may be most of a job, as a
+//! quicksort's first partition is, and a plan that fails there would cost a round trip for each access until it ended.
+//!
+//! The state at an inner header is the values whose definitions dominate it. In the general version those live in stack
+//! slots, so that it can be entered there; the planned version fills the same slots. The optimiser removes them again.
+
+use super::version::General;
+use crate::analysis::loops::{Loop, Loops};
+use crate::ir::{Block, Builder, Value};
+use std::collections::HashMap;
+
+/// A place where a thread can change versions.
+pub struct Handover {
+    /// A mark in the planned version's header, just after the slots have been filled.
+    pub from: Value,
+    /// Where the general version goes on.
+    pub to: Block,
+}
+
+/// Prepares a handover at each of these headers that can have one.
+/// Call it before the nest's blocks are split.
+pub fn prepare(loops: &Loops, nest: &Loop, general: &General, headers: &[Block]) -> HashMap<Block, Handover> {
+    let state_at = |header: Block| -> Vec<Value> {
+        let above = nest.blocks.iter().filter(|&&block| block != header && loops.cfg.dominates(block, header));
+        let all = above.flat_map(|block| block.instructions()).chain(header.phis());
+        all.filter(|value| !value.ty().is_void() && general.values.contains_key(value)).collect()
+    };
+    // The result of an `invoke` can be stored only at the start of a block that nothing else leads to.
+    let can_store = |value: &Value| {
+        !value.is_terminator()
+            || matches!(general.values[value].successors()[0], next if next.phis().is_empty() && next.predecessors().len() == 1)
+    };
+    let states = headers.iter().map(|&header| (header, state_at(header)));
+    let states: Vec<_> = states.filter(|(_, state)| state.iter().all(can_store)).collect();
+    for target in states.iter().map(|(header, _)| general.blocks[header]) {
+        Builder::at_end(Block::split_before(target.first_insertion_point(), "phis")).jump(target);
+    }
+    let mut slots = HashMap::new();
+    let mut fill = |(header, state): (Block, Vec<Value>)| {
+        let builder = Builder::before(header.first_insertion_point());
+        for value in state {
+            builder.store(value, *slots.entry(value).or_insert_with(|| demote(general.values[&value])));
+        }
+        // The program's own first instruction might be moved, or get a check before it.
+        (header, Handover { from: builder.freeze(builder.unit().i64(0)), to: general.blocks[&header] })
+    };
+    states.into_iter().map(&mut fill).collect()
+}
+
+/// Has every use of a value in another block load it from a new stack slot.
+fn demote(value: Value) -> Value {
+    let (block, users) = (value.block().expect("an instruction"), value.users());
+    let slot = block.function().add_stack_slot(value.ty());
+    for user in users {
+        // A phi must have the same value on all edges from one block.
+        let mut loads = HashMap::new();
+        for index in (0..user.operand_count()).filter(|&index| user.operand(index) == value) {
+            let at = if user.is_phi() { user.incoming()[index].1.terminator() } else { user };
+            if at.block() != Some(block) {
+                user.set_operand(index, *loads.entry(at).or_insert_with(|| Builder::before(at).load(value.ty(), slot)));
+            }
+        }
+    }
+    match value.is_terminator() {
+        true => Builder::before(value.successors()[0].first_insertion_point()).store(value, slot),
+        false => Builder::after(value).store(value, slot),
+    };
+    slot
+}
