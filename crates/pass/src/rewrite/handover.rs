@@ -22,17 +22,26 @@ pub struct Handover {
 /// Prepares a handover at each of these headers that can have one.
 /// Call it before the nest's blocks are split.
 pub fn prepare(loops: &Loops, nest: &Loop, general: &General, headers: &[Block]) -> HashMap<Block, Handover> {
-    let state_at = |header: Block| -> Vec<Value> {
+    let state_at = |header: Block| -> Option<Vec<Value>> {
         let above = nest.blocks.iter().filter(|&&block| block != header && loops.cfg.dominates(block, header));
-        let all = above.flat_map(|block| block.instructions()).chain(header.phis());
-        all.filter(|value| !value.ty().is_void() && general.values.contains_key(value)).collect()
+        let mut state = header.phis();
+        for &block in above {
+            // A loop that has ended passes its values on through the phis of its exits. Strips rely on that too.
+            match loops.innermost(block).filter(|earlier| !earlier.contains(header)) {
+                Some(earlier) if block.instructions().into_iter().any(|value| escapes(value, earlier)) => return None,
+                Some(_) => {}
+                None => state.extend(block.instructions()),
+            }
+        }
+        state.retain(|value| !value.ty().is_void() && general.values.contains_key(value));
+        Some(state)
     };
     // The result of an `invoke` can be stored only at the start of a block that nothing else leads to.
     let can_store = |value: &Value| {
         !value.is_terminator()
             || matches!(general.values[value].successors()[0], next if next.phis().is_empty() && next.predecessors().len() == 1)
     };
-    let states = headers.iter().map(|&header| (header, state_at(header)));
+    let states = headers.iter().filter_map(|&header| Some((header, state_at(header)?)));
     let states: Vec<_> = states.filter(|(_, state)| state.iter().all(can_store)).collect();
     for target in states.iter().map(|(header, _)| general.blocks[header]) {
         Builder::at_end(Block::split_before(target.first_insertion_point(), "phis")).jump(target);
@@ -47,6 +56,14 @@ pub fn prepare(loops: &Loops, nest: &Loop, general: &General, headers: &[Block])
         (header, Handover { from: builder.freeze(builder.unit().i64(0)), to: general.blocks[&header] })
     };
     states.into_iter().map(&mut fill).collect()
+}
+
+/// Whether a value is used outside its loop, other than by a phi of an exit.
+fn escapes(value: Value, around: &Loop) -> bool {
+    let is_on_exit = |user: &Value| {
+        user.is_phi() && user.incoming().into_iter().all(|(incoming, from)| incoming != value || around.contains(from))
+    };
+    !value.users().iter().all(|user| around.defines(*user) || is_on_exit(user))
 }
 
 /// Has every use of a value in another block load it from a new stack slot.

@@ -20,7 +20,6 @@ entry:
 ; left alone: [0] NoLoop
 define i32 @f(ptr %a, ptr %b, i64 %n) #0 {
 before:
-  %sector1 = alloca [256 x i8], align 16
   %sector = alloca [256 x i8], align 16
   %byte = load volatile i8, ptr %a, align 1
   call void @farside.expect(ptr %b, i64 %n, i32 0)
@@ -41,8 +40,7 @@ entry:
   call void @farside.check_in(ptr %b, i64 0, i64 24, ptr %sector, ptr %3)
   %4 = call ptr @farside.check_out_string(ptr %a, ptr %sector)
   %length = call i64 @strlen(ptr %4)
-  %5 = call ptr @farside.check_out(ptr %a, i64 0, i64 %length, ptr %sector)
-  %6 = call ptr @farside.check_out(ptr %b, i64 0, i64 %length, ptr %sector1)
-  %order = call i32 @memcmp(ptr %5, ptr %6, i64 %length)
+  %5 = call ptr @farside.comparer(ptr %a, ptr %b, ptr @memcmp)
+  %order = tail call i32 %5(ptr %a, ptr %b, i64 %length)
   ret i32 %order
 }

@@ -70,7 +70,7 @@ impl Frame {
         let waited = now - *self.departure.began.get_or_insert(now);
         let is_late = self.departure.iterations >= MOST_WAITED_ITERATIONS
             || waited > CHANCES * PERIOD && self.departure.chances < 2;
-        // To be caught in the general version is never hopeless, so the first chance will do.
+        // To be caught in the general version costs a bounded factor, so the first chance will do.
         if self.meter.modes.is_general() {
             if !may_switch && waited > LONGEST_WAIT_FOR_GENERAL {
                 self.meter.governed.refuse_general();

@@ -187,6 +187,7 @@ impl Speculation {
         let (mut window_steps, mut pass_cycles) = (self.window_steps, 0);
         while passes < self.passes {
             let pass_stopwatch = Stopwatch::start();
+            self.memory.far.begin_pass(miss_cycles);
             // Once a window is known to be worth it, later passes go through all of it.
             let idle_cycles =
                 if fetched > 0 { u64::MAX } else { miss_cycles.saturating_mul(if self.has_paid { 16 } else { 2 }) };
@@ -223,7 +224,6 @@ impl Speculation {
 
     unsafe fn run_pass(&mut self, launch: &Launch, window_steps: i64, idle_cycles: u64) {
         self.memory.begin_pass();
-        self.memory.far.begin_pass();
         self.pass = Pass { steps: 0, window_steps, end: None, progress: (Stopwatch::start(), 0), idle_cycles };
         self.memory.episode.fuel = 0;
         self.memory.episode.values[..launch.values.len()].copy_from_slice(launch.values);

@@ -11,6 +11,9 @@ pub(super) static ZEROS: [u8; SECTOR_BYTES] = [0; SECTOR_BYTES];
 
 /// Wants are sent in parts of this size, so that lenders work on one while the twin finds the next.
 const PART_SECTORS: usize = 1024;
+/// A pass touches one sector for each so many cycles that a miss takes. Its round trip is then a small part of its time, and
+/// a longer one would only push its sectors out of the processor's cache.
+const MISS_CYCLES_PER_SECTOR: u64 = 64;
 /// So many sweeps are followed at once.
 const MOST_SWEEPS: usize = 8;
 const MAPPED_LINES: usize = 64;
@@ -59,14 +62,15 @@ impl Far {
         }
     }
 
-    pub fn begin_pass(&mut self) {
+    pub fn begin_pass(&mut self, miss_cycles: u64) {
         // The index costs a miss in the processor's cache, but it knows the sectors that this thread has forgotten.
         if self.lacked + self.found_by_index > 0 {
             self.uses_index = 2 * self.fetched < self.lacked + self.found_by_index;
         }
         (self.found_by_index, self.mapped) = (0, [0; MAPPED_LINES]);
         (self.peek_context, self.lacked, self.fetched) = (self.cache.shared.peek_context(), 0, 0);
-        self.room = self.cache.shared.sectors_per_batch(self.job.readable.thread_count()).max(1);
+        let enough = usize::try_from(miss_cycles / MISS_CYCLES_PER_SECTOR).unwrap_or(usize::MAX).max(PART_SECTORS);
+        self.room = self.cache.shared.sectors_per_batch(self.job.readable.thread_count()).clamp(1, enough);
     }
 
     pub fn is_full(&self) -> bool {
