@@ -10,12 +10,14 @@
 //! | [`budget`] | which objects are pinned, and how large buffers may grow | time saved for each byte |
 //! | [`line`](mod@line) | whether a line is served by pages, whole, or by sectors | its faults, and how soon such a choice was undone |
 //! | [`runs`] | how much an unpredicted miss fetches | the last few misses |
+//! | [`allowance`] | how much time packing may take | time spent waiting |
 //!
 //! **Invariant:** this crate has no clock, no I/O and no `unsafe`, and touches no memory of the program. Figures go in and
 //! decisions come out, so recorded runs can be replayed through it. No decision can change a program's results.
 
 #![forbid(unsafe_code)]
 
+pub mod allowance;
 pub mod backoff;
 pub mod batch;
 pub mod budget;

@@ -49,6 +49,14 @@ pub(crate) struct Buffer {
     home: Rc<Buffers>,
 }
 
+impl Buffer {
+    /// Its first `length` bytes. They move if they are only a small part, so that what waits to be sent holds little memory.
+    pub fn shrink(mut self, length: usize) -> Self {
+        self.length = length.min(self.length);
+        if length < self.bytes.len() / 8 { self.home.copy(&self) } else { self }
+    }
+}
+
 impl Deref for Buffer {
     type Target = [u8];
 

@@ -23,6 +23,7 @@ pub mod ledger;
 mod mailbox;
 mod memory;
 mod outbox;
+mod packer;
 mod polling;
 mod pull;
 mod relay;

@@ -7,10 +7,11 @@ use std::io;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use farside_transport::Stream;
 use farside_wire::data::{Body, HEADER_BYTES, Header, Pattern, Reply, Request, Shape, Status, TRAILER_BYTES, Trailer};
+use farside_wire::packing::PAGE_BYTES;
 use farside_wire::{Checksum, Class, FrameError, JobId};
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -21,6 +22,7 @@ use crate::inbox::{BATCH_BYTES, Inbox};
 use crate::ledger::WritePermit;
 use crate::memory::Region;
 use crate::outbox::Outbox;
+use crate::packer::Packer;
 use crate::relay::Relay;
 use crate::scheduler::Queue;
 use crate::state::{State, Tally};
@@ -38,7 +40,10 @@ pub(crate) struct Turn<'a> {
     pub buffers: &'a Rc<Buffers>,
     pub credits: &'a mut Credits,
     pub tempo: &'a mut Tempo,
+    pub packer: &'a mut Packer,
     pub started_at: Instant,
+    /// How long the worker had been running by then.
+    pub uptime: Duration,
     /// The work that may still be done, in bytes copied or their like.
     pub work_bytes: usize,
     pub received_bytes: usize,
@@ -129,9 +134,20 @@ impl Service {
 
         let item_work_bytes =
             if shape.pattern == Pattern::Range { 1 } else { ITEM_WORK_BYTES.max(shape.width as usize) };
-        let end = (task.done_items + turn.work_bytes.div_ceil(item_work_bytes)).min(shape.count as usize);
+        let mut step_items = turn.work_bytes.div_ceil(item_work_bytes);
+        let page_items = (PAGE_BYTES / shape.width as usize).max(1);
+        if shape.is_packed {
+            // Each piece is packed by itself. Only its whole pages shrink, and only if they begin on a word.
+            step_items = (step_items - step_items % page_items).max(step_items.min(page_items).next_multiple_of(4));
+        }
+        let end = (task.done_items + step_items).min(shape.count as usize);
         let items = std::mem::replace(&mut task.done_items, end)..end;
-        turn.spend(items.len() * item_work_bytes);
+        // A turn is not used up on a remainder of less than a page.
+        turn.spend(if shape.is_packed && end < shape.count as usize {
+            usize::MAX
+        } else {
+            items.len() * item_work_bytes
+        });
         let piece =
             if shape.is_write { task.write(&body, items, turn) } else { task.read(self.job, &body, items, turn) };
         let Some(mut piece) = piece else { return Ok(true) };
@@ -247,7 +263,7 @@ impl Task {
     }
 
     /// Reads some items, and returns what can be sent. The last piece has room for the trailer.
-    fn read(&mut self, job: JobId, body: &Body<'_>, items: Range<usize>, turn: &Turn<'_>) -> Option<Buffer> {
+    fn read(&mut self, job: JobId, body: &Body<'_>, items: Range<usize>, turn: &mut Turn<'_>) -> Option<Buffer> {
         let Request { slab, epoch, shape, .. } = self.request;
         let is_last = items.end == shape.count as usize;
         let is_columnar = shape.pattern == Pattern::Rows;
@@ -278,6 +294,10 @@ impl Task {
             data.fill(0);
         }
         self.checksum.add(data);
+        if shape.is_packed {
+            let idle = turn.uptime.saturating_sub(Duration::from_nanos(turn.tally().busy_ns.get()));
+            return Some(turn.packer.pack(data, piece_bytes - data_bytes, idle, turn.buffers));
+        }
         Some(piece)
     }
 

@@ -22,6 +22,7 @@ use crate::buffers::Buffers;
 use crate::connection::Connection;
 use crate::credits::Credits;
 use crate::mailbox::{ConnectionId, Letter};
+use crate::packer::Packer;
 use crate::polling::{Polling, preemptions};
 use crate::scheduler::{Queue, Scheduler};
 use crate::service::Turn;
@@ -92,6 +93,7 @@ struct Worker {
     credits: Credits,
     buffers: Rc<Buffers>,
     tempo: Tempo,
+    packer: Packer,
     started_at: Instant,
     now: Instant,
     polling: Polling,
@@ -120,6 +122,7 @@ impl Worker {
             departures: BinaryHeap::new(),
             credits: Credits::default(),
             buffers: Rc::default(),
+            packer: Packer::default(),
             started_at: now,
             now,
             sweep_at: now,
@@ -312,6 +315,8 @@ impl Worker {
             worker: self.index,
             buffers: &self.buffers,
             credits: &mut self.credits,
+            packer: &mut self.packer,
+            uptime: started_at - self.started_at,
             started_at,
             work_bytes: self.tempo.turn_bytes(queue.unwrap_or(connection.queue())),
             tempo: &mut self.tempo,

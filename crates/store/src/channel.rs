@@ -18,6 +18,7 @@ use crate::protocol::{Completion, Contact, Dispatcher, LinkId, Loss};
 use crate::request::Request;
 use crate::socket::{self, Socket};
 use crate::transfer::Transfer;
+use crate::unpacker::Unpacker;
 
 /// How long a wait spins after the last sign of life. Sleeping and waking cost more than most replies take.
 const SPIN: Duration = Duration::from_micros(200);
@@ -44,6 +45,7 @@ pub struct Channel {
     control: Arc<Control>,
     requests: Dispatcher<Transfer>,
     links: FxHashMap<LinkId, Link>,
+    unpacker: Unpacker,
     clock: Clock,
     spinner: Spinner,
     late_replies: u32,
@@ -58,8 +60,20 @@ impl Channel {
         let shared = &control.shared;
         let seed = shared.seed.fetch_add(1, Ordering::Relaxed);
         let requests = Dispatcher::new(Arc::clone(&shared.view), &shared.config, seed);
+        let unpacker = Unpacker::new(shared.config.packing);
         let (links, spinner, late_replies, order, sockets, readable) = Default::default();
-        Self { control, requests, links, clock: Clock::new(), spinner, late_replies, order, sockets, readable }
+        Self {
+            control,
+            requests,
+            links,
+            unpacker,
+            clock: Clock::new(),
+            spinner,
+            late_replies,
+            order,
+            sockets,
+            readable,
+        }
     }
 
     /// Queues a request. It makes no system call.
@@ -76,7 +90,9 @@ impl Channel {
     pub unsafe fn submit(&mut self, request: Request) {
         let Request { slab, class, op, token } = request;
         // SAFETY: as the caller promises; the dispatcher drops a transfer before it hands out its completion.
-        self.requests.handle_request(slab, class, token, unsafe { Transfer::new(op, class) });
+        let mut transfer = unsafe { Transfer::new(slab, op, class) };
+        transfer.shape.is_packed = self.unpacker.wants_packed(slab, &transfer.shape);
+        self.requests.handle_request(slab, class, token, transfer);
     }
 
     /// Sends what is queued, as far as credit and the sockets allow. Later calls, of any kind, send the rest.
@@ -113,10 +129,14 @@ impl Channel {
     pub fn wait(&mut self, completions: &mut Vec<Completion>, timeout: Duration) {
         self.flush();
         let started_at = Instant::now();
-        let (mut active_at, mut sleep) = (started_at, Duration::ZERO);
+        let (mut active_at, mut pumped_at, mut sleep) = (started_at, started_at, Duration::ZERO);
         while self.in_flight() > 0 && !self.requests.has_completions() {
             let was_active = self.pump(sleep, Appetite::OneCompletion);
             let now = self.clock.looked_at();
+            let round = now - std::mem::replace(&mut pumped_at, now);
+            if !was_active || !sleep.is_zero() {
+                self.unpacker.handle_wait(round);
+            }
             let Some(left) = timeout.checked_sub(now - started_at) else { break };
             sleep = Duration::ZERO;
             if was_active {
@@ -227,7 +247,7 @@ impl Channel {
     /// True if there may be more to receive.
     fn receive(&mut self, id: LinkId) -> Result<bool, Loss> {
         match self.links.get_mut(&id) {
-            Some(link) if link.socket.is_open() => link.receive(&mut self.requests),
+            Some(link) if link.socket.is_open() => link.receive(&mut self.requests, &mut self.unpacker),
             Some(link) => link.socket.shake(&self.control.shared.config.secret).map(|()| false),
             None => Ok(false),
         }

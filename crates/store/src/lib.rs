@@ -27,6 +27,7 @@ mod socket;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod transfer;
+mod unpacker;
 
 use std::io;
 use std::net::SocketAddr;

@@ -1,15 +1,20 @@
 //! One data connection: moves its requests' bytes between the socket and the caller's memory, with no copy between.
+//!
+//! Only packed replies pass through a buffer, as their length is not known before they have come.
 
 use std::io::{IoSlice, IoSliceMut};
+use std::time::Instant;
 
 use arrayvec::ArrayVec;
 use farside_wire::Checksum;
 use farside_wire::data::{TRAILER_BYTES, Trailer};
+use farside_wire::packing;
 use zerocopy::IntoBytes;
 
 use crate::protocol::{Dispatcher, LinkId, Loss};
 use crate::socket::Socket;
 use crate::transfer::Transfer;
+use crate::unpacker::Unpacker;
 
 /// The most that one system call moves. So much stays in the cache between its checksum and its copies.
 const PIECE_BYTES: usize = 256 << 10;
@@ -32,12 +37,27 @@ pub(crate) struct Link {
     received_bytes: usize,
     checksum: Checksum,
     trailers: Trailers,
+    /// How much of that reply has come as blocks, and the start of a block that has not wholly come.
+    packed_bytes: usize,
+    partial_block: Vec<u8>,
 }
 
 impl Link {
     pub fn new(id: LinkId, socket: Socket) -> Self {
         let (is_blocked, sent_requests, sent_bytes, received_bytes, checksum, trailers) = Default::default();
-        Self { socket, is_blocked, id, sent_requests, sent_bytes, received_bytes, checksum, trailers }
+        let (packed_bytes, partial_block) = Default::default();
+        Self {
+            socket,
+            is_blocked,
+            id,
+            sent_requests,
+            sent_bytes,
+            received_bytes,
+            checksum,
+            trailers,
+            packed_bytes,
+            partial_block,
+        }
     }
 
     pub fn can_send(&self, requests: &Dispatcher<Transfer>) -> bool {
@@ -74,17 +94,26 @@ impl Link {
     }
 
     /// Receives one piece, of as many replies as it takes, from a readable socket. True if more may be there.
-    pub fn receive(&mut self, requests: &mut Dispatcher<Transfer>) -> Result<bool, Loss> {
+    pub fn receive(&mut self, requests: &mut Dispatcher<Transfer>, unpacker: &mut Unpacker) -> Result<bool, Loss> {
         if self.sent_requests == 0 {
             // Nothing is due, so this is the connection's end, or garbage.
             return Err(Loss::Broken);
+        }
+        if requests.payload(self.id, 0).shape.is_packed {
+            let mut buffer = unpacker.take_buffer();
+            let result = self.receive_through(&mut buffer, requests, unpacker);
+            unpacker.keep_buffer(buffer);
+            return result;
         }
         let mut trailers = ArrayVec::<Trailers, REPLIES_PER_RECEIVE>::new();
         trailers.extend(std::iter::repeat_n(self.trailers, self.sent_requests.min(REPLIES_PER_RECEIVE)));
         let mut slices = ArrayVec::<IoSliceMut<'_>, { 2 * REPLIES_PER_RECEIVE }>::new();
         let (mut asked_bytes, mut start) = (0, self.received_bytes);
         for (place, trailer) in trailers.iter_mut().enumerate() {
-            let into = requests.payload(self.id, place).into;
+            let Transfer { into, shape, .. } = *requests.payload(self.id, place);
+            if shape.is_packed {
+                break;
+            }
             let (data_start, trailer_start) = (start.min(into.len()), start.saturating_sub(into.len()));
             let data_bytes = (into.len() - data_start).min(PIECE_BYTES);
             if data_bytes > 0 {
@@ -105,6 +134,60 @@ impl Link {
         drop(slices);
         self.absorb(bytes, &trailers, requests)?;
         Ok(bytes == asked_bytes && self.sent_requests > 0)
+    }
+
+    /// Likewise, for a packed reply and whatever has come behind it.
+    fn receive_through(
+        &mut self,
+        buffer: &mut [u8],
+        requests: &mut Dispatcher<Transfer>,
+        unpacker: &mut Unpacker,
+    ) -> Result<bool, Loss> {
+        let (old, new) = buffer.split_at_mut(self.partial_block.len());
+        old.copy_from_slice(&self.partial_block);
+        let end = old.len() + self.socket.receive(&mut [IoSliceMut::new(new)])?;
+        let (mut rest, began) = (&buffer[..end], Instant::now());
+        while !rest.is_empty() {
+            let Some(taken_bytes) = self.deliver(rest, requests, unpacker)? else { break };
+            rest = &rest[taken_bytes..];
+        }
+        rest.clone_into(&mut self.partial_block);
+        unpacker.handle_work(began.elapsed());
+        Ok(end == buffer.len() && self.sent_requests > 0)
+    }
+
+    /// Moves a block, some data or a trailer from the front of `bytes` to the oldest request, and returns its length. `None`
+    /// if `bytes` is only a part of a block.
+    fn deliver(
+        &mut self,
+        bytes: &[u8],
+        requests: &mut Dispatcher<Transfer>,
+        unpacker: &mut Unpacker,
+    ) -> Result<Option<usize>, Loss> {
+        if self.sent_requests == 0 {
+            return Err(Loss::Broken);
+        }
+        let (Transfer { into, shape, slab, .. }, mut trailers) = (requests.payload(self.id, 0), self.trailers);
+        // SAFETY: as in `receive`.
+        let into = unsafe { &mut **into };
+        let (space, is_block) = match self.received_bytes.checked_sub(into.len()) {
+            None => (&mut into[self.received_bytes..], shape.is_packed),
+            Some(start) => (&mut trailers.as_mut_bytes()[start..self.trailer_bytes()], false),
+        };
+        let (taken_bytes, made_bytes) = if is_block {
+            let Some((taken_bytes, made_bytes)) = packing::unpack_block(bytes, space)? else { return Ok(None) };
+            self.packed_bytes += taken_bytes;
+            if made_bytes == space.len() {
+                unpacker.handle_reply(*slab, shape, std::mem::take(&mut self.packed_bytes));
+            }
+            (taken_bytes, made_bytes)
+        } else {
+            let length = space.len().min(bytes.len());
+            space[..length].copy_from_slice(&bytes[..length]);
+            (length, length)
+        };
+        self.absorb(made_bytes, &[trailers], requests)?;
+        Ok(Some(taken_bytes))
     }
 
     fn trailer_bytes(&self) -> usize {

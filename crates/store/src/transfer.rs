@@ -6,7 +6,7 @@ use farside_wire::data::{self, HEADER_BYTES, Header, Pattern, Shape};
 use farside_wire::{Checksum, Class, Epoch, Fields, SlabId};
 use zerocopy::IntoBytes;
 
-use crate::protocol::Payload;
+use crate::protocol::{Payload, Slab};
 use crate::request::Op;
 
 const NOTHING: *mut [u8] = slice_from_raw_parts_mut(std::ptr::dangling_mut(), 0);
@@ -14,6 +14,7 @@ const NOTHING: *mut [u8] = slice_from_raw_parts_mut(std::ptr::dangling_mut(), 0)
 pub(crate) struct Transfer {
     pub shape: Shape,
     pub header: Header,
+    pub slab: Slab,
     /// Where the reply's data goes.
     pub into: *mut [u8],
     class: Class,
@@ -35,7 +36,7 @@ impl Transfer {
     ///
     /// # Panics
     /// If the operation breaks the limits or the rules on lengths that [`Op`] states.
-    pub unsafe fn new(op: Op, class: Class) -> Self {
+    pub unsafe fn new(slab: Slab, op: Op, class: Class) -> Self {
         let count = |length: usize| u32::try_from(length).unwrap_or(u32::MAX);
         let list = |offsets: *const [u32]| slice_from_raw_parts(offsets.cast::<u8>(), offsets.len() * size_of::<u32>());
         let rows = |is_write, offset, stride, count, width| Shape {
@@ -76,7 +77,7 @@ impl Transfer {
 
         let parts = [offsets, from, slice_from_raw_parts(mask.cast(), mask_bytes)];
         let (header, checksum, summed_bytes, checksum_bytes) = Default::default();
-        Self { shape, header, into, class, fields, parts, checksum, summed_bytes, checksum_bytes }
+        Self { shape, header, slab, into, class, fields, parts, checksum, summed_bytes, checksum_bytes }
     }
 
     /// Passes the frame's bytes from `start` on to `emit`, in at most five pieces, which stay valid until the transfer

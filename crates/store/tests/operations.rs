@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farside_store::testing::{self, LocalCluster};
-use farside_store::{Class, Field, Fields, MAX_PAYLOAD_BYTES, Op, Placement, Request, SLAB_UNIT_BYTES};
+use farside_store::{Class, Config, Field, Fields, MAX_PAYLOAD_BYTES, Op, Placement, Request, SLAB_UNIT_BYTES};
 use fastrand::Rng;
 
 const SLAB_BYTES: u32 = 4 << 20;
@@ -141,11 +141,36 @@ fn writes_of_every_kind_during_a_repair_outlive_its_source() {
 
 #[test]
 fn random_batches_agree_with_an_array() {
+    run_random_batches(false);
+}
+
+#[test]
+fn so_do_batches_in_which_some_replies_are_packed() {
+    run_random_batches(true);
+}
+
+/// Pages of zeros, of small numbers, of sparse bytes and of noise.
+fn packable_bytes(rng: &mut Rng, length: usize) -> Vec<u8> {
+    let page = |_| {
+        let (bits, sparseness) = (rng.u32(0..=32), rng.u8(1..4));
+        let word = |_| if rng.u8(..sparseness) == 0 { rng.u32(..).checked_shr(bits).unwrap_or(0) } else { 0 };
+        (0..1024).map(word).flat_map(u32::to_le_bytes).collect::<Vec<_>>()
+    };
+    (0..length / 4096).flat_map(page).collect()
+}
+
+fn run_random_batches(packing: bool) {
     let cluster = LocalCluster::start(3, 16 << 20);
-    let store = cluster.store();
+    let store = cluster.store_with(Config { packing, ..cluster.config() });
     let slab = store.reserve(&[SLAB_BYTES.into()], &mut Placement::new(0)).unwrap()[0];
     let (mut channel, mut model, mut rng) = (store.channel(), vec![0; SLAB_BYTES as usize], Rng::with_seed(1));
     for round in 0..24 {
+        if packing && round % 2 == 1 {
+            model = packable_bytes(&mut rng, model.len());
+            for (offset, part) in (0..).step_by(MAX_PAYLOAD_BYTES).zip(model.chunks(MAX_PAYLOAD_BYTES)) {
+                testing::write(&mut channel, slab, offset, part).unwrap();
+            }
+        }
         let mut batch: Vec<Buffers> = (0..rng.usize(1..100)).map(|_| Buffers::default()).collect();
         for (buffers, token) in batch.iter_mut().zip(0..) {
             let op = match round % 2 {

@@ -9,6 +9,8 @@
 //! asked for, with zeros in place of what could not be read. So a client knows where every byte belongs before it
 //! arrives, and receives many replies straight into their buffers with one system call. Checksums and the status
 //! come last, so that both ends can work through a large frame in pieces that stay in the processor's cache.
+//!
+//! A read may ask for its data to be [packed](crate::packing). The data then comes as blocks that unpack to that length.
 
 use zerocopy::little_endian::U32;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
@@ -42,6 +44,8 @@ pub struct Shape {
     pub is_write: bool,
     /// Whether a write has a mask: a bit for each of its rows, or for each byte of its elements.
     pub is_masked: bool,
+    /// Whether a read's data comes back packed.
+    pub is_packed: bool,
     /// How many fields a read of rows lists.
     pub fields: u8,
     /// Where a range or the first row starts.
@@ -58,7 +62,17 @@ impl Shape {
     /// A read or write of a range.
     pub fn range(is_write: bool, offset: u32, bytes: u32) -> Self {
         let pattern = Pattern::Range;
-        Self { pattern, is_write, is_masked: false, fields: 0, offset, stride: 0, count: bytes, width: 1 }
+        Self {
+            pattern,
+            is_write,
+            is_masked: false,
+            is_packed: false,
+            fields: 0,
+            offset,
+            stride: 0,
+            count: bytes,
+            width: 1,
+        }
     }
 
     /// Checks the protocol's rules and limits. The sizes below are bounded only for a shape that passed.
@@ -69,6 +83,7 @@ impl Shape {
             || (self.pattern == Pattern::Range && self.width != 1)
             || lists_fields != (self.fields > 0)
             || (self.is_masked && !may_mask)
+            || (self.is_packed && self.is_write)
         {
             return Err(FrameError::Malformed);
         }
@@ -110,7 +125,7 @@ impl Shape {
         }
     }
 
-    /// The reply's data, without its trailer.
+    /// The reply's data, unpacked and without its trailer.
     pub fn reply_data_bytes(&self) -> usize {
         if self.is_write { 0 } else { self.payload_bytes() }
     }
@@ -151,11 +166,12 @@ pub struct Header {
 
 const WRITE: u8 = 1;
 const MASKED: u8 = 2;
+const PACKED: u8 = 4;
 
 impl Header {
     /// Encodes a request.
     pub fn new(request: &Request) -> Self {
-        let Shape { pattern, is_write, is_masked, fields, offset, stride, count, width } = request.shape;
+        let Shape { pattern, is_write, is_masked, is_packed, fields, offset, stride, count, width } = request.shape;
         let mut header = Self {
             slab: request.slab.0,
             epoch: request.epoch.0,
@@ -165,7 +181,7 @@ impl Header {
             count,
             width,
             pattern: pattern as u8,
-            flags: (u8::from(is_write) * WRITE) | (u8::from(is_masked) * MASKED),
+            flags: (u8::from(is_write) * WRITE) | (u8::from(is_masked) * MASKED) | (u8::from(is_packed) * PACKED),
             fields,
             class: request.class as u8,
             checksum: 0,
@@ -183,13 +199,13 @@ impl Header {
         let (Some(&pattern), Some(class), 0) = (
             patterns.get(usize::from(self.pattern)),
             Class::from_code(self.class.into()),
-            self.flags & !(WRITE | MASKED),
+            self.flags & !(WRITE | MASKED | PACKED),
         ) else {
             return Err(FrameError::Malformed);
         };
         let Self { fields, offset, stride, count, width, .. } = *self;
-        let (is_write, is_masked) = (self.flags & WRITE != 0, self.flags & MASKED != 0);
-        let shape = Shape { pattern, is_write, is_masked, fields, offset, stride, count, width };
+        let [is_write, is_masked, is_packed] = [WRITE, MASKED, PACKED].map(|flag| self.flags & flag != 0);
+        let shape = Shape { pattern, is_write, is_masked, is_packed, fields, offset, stride, count, width };
         shape.check()?;
         Ok(Request { slab: SlabId(self.slab), epoch: Epoch(self.epoch), tag: self.tag, class, shape })
     }

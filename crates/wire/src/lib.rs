@@ -15,6 +15,7 @@ pub mod data;
 mod fields;
 pub mod handshake;
 mod ids;
+pub mod packing;
 mod risks;
 mod secret;
 

@@ -4,7 +4,7 @@ use farside_e2e::{Cluster, Program, Run, command};
 
 const SMALL: [&str; 6] = ["--mb", "16", "--threads", "2", "--seed", "0"];
 const LARGE: [&str; 6] = ["--mb", "64", "--threads", "3", "--seed", "7"];
-const SWITCHES: [&str; 7] = ["prefetch", "hints", "fields", "sections", "credits", "pacing", "balancing"];
+const SWITCHES: [&str; 8] = ["prefetch", "hints", "fields", "sections", "credits", "pacing", "balancing", "packing"];
 
 /// Runs the tuned program locally, then on far memory once with each of `options`.
 fn check(folder: &str, name: &str, options: &[String]) {

@@ -6,18 +6,19 @@
 use farside_wire::control::{self, Answer, Command, MAX_MESSAGE_BYTES};
 use farside_wire::data::{Body, HEADER_BYTES, Header, Pattern, Trailer};
 use farside_wire::handshake::{Challenge, Hello, Role, Welcome};
-use farside_wire::{Checksum, MAX_PAYLOAD_BYTES, Secret};
+use farside_wire::{Checksum, MAX_PAYLOAD_BYTES, Secret, packing};
 use zerocopy::{FromBytes, IntoBytes};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((decoder, bytes)) = input.split_first() else { return };
-    match decoder % 4 {
+    match decoder % 5 {
         0 => [bytes, &resum(bytes, HEADER_BYTES)].into_iter().for_each(request),
         1 => [bytes, &resum(bytes, size_of::<Trailer>())].into_iter().for_each(reply),
         2 => {
             let prefix = [bytes.len() as u32, Checksum::of(bytes).value()];
             [bytes, &[prefix.as_bytes(), bytes].concat()].into_iter().for_each(message);
         }
+        3 => blocks(bytes),
         _ => handshake(bytes),
     }
 });
@@ -61,6 +62,20 @@ fn reply(bytes: &[u8]) {
     if let Ok(reply) = trailer.decode(tag, Checksum::of(data)) {
         assert_eq!(Trailer::new(&reply, Checksum::of(data)).as_bytes(), trailer.as_bytes());
     }
+}
+
+/// Packs a page that the input is spread over. Then it is unpacked as it is, and again with the input over its body.
+fn blocks(bytes: &[u8]) {
+    let Some((&gap, bytes)) = bytes.split_first() else { return };
+    let (mut page, mut unpacked) = ([0; packing::PAGE_BYTES], [0xaa; packing::PAGE_BYTES]);
+    let _ = packing::unpack_block(bytes, &mut unpacked);
+    page.iter_mut().step_by(usize::from(gap) + 1).zip(bytes.iter().cycle()).for_each(|(to, from)| *to = *from);
+    let mut block = [0; packing::MAX_BLOCK_BYTES];
+    let length = packing::pack(&page, true, &mut block);
+    assert_eq!(packing::unpack_block(&block[..length], &mut unpacked), Ok(Some((length, page.len()))));
+    assert!(unpacked == page);
+    block[packing::MAX_BLOCK_BYTES - page.len()..].iter_mut().zip(bytes).for_each(|(to, from)| *to ^= *from);
+    let _ = packing::unpack_block(&block[..length], &mut unpacked);
 }
 
 fn message(bytes: &[u8]) {

@@ -89,6 +89,8 @@ enum Mechanism {
     Pacing,
     /// Reading from the less busy copy, and moving hot slabs
     Balancing,
+    /// Compressing large replies while the network is the narrowest place
+    Packing,
 }
 
 pub fn run(options: Options) -> Result<Infallible> {
@@ -119,6 +121,7 @@ pub fn run(options: Options) -> Result<Infallible> {
             credits: off(Mechanism::Credits),
             pacing: off(Mechanism::Pacing),
             balancing: off(Mechanism::Balancing),
+            packing: off(Mechanism::Packing),
         },
         governing: match &options.governor {
             _ if off(Mechanism::Governor) => Governing::Off,

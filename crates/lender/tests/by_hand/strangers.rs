@@ -109,7 +109,7 @@ fn no_request_with_right_checksums_leaves_its_slab() {
         let pattern = rng.choice([Pattern::Range, Pattern::Rows, Pattern::Elements]).unwrap();
         let (is_write, is_masked, fields) = (rng.bool(), rng.bool(), rng.u8(..2));
         let (offset, stride, count, width) = (edgy(&mut rng), edgy(&mut rng), rng.u32(..5), rng.u32(..9));
-        let shape = Shape { pattern, is_write, is_masked, fields, offset, stride, count, width };
+        let shape = Shape { pattern, is_write, is_masked, is_packed: false, fields, offset, stride, count, width };
         if shape.check().is_err() {
             continue;
         }

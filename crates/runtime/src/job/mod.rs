@@ -90,6 +90,7 @@ pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn()) -> Result<(), Bo
         limit_bytes: far_limit_bytes,
         credits: !without.credits,
         balancing: !without.balancing,
+        packing: !without.packing,
         log: |line| say(line),
         ..farside_store::Config::new(job, secret)
     })?;

@@ -21,6 +21,8 @@ pub struct Config {
     pub balancing: bool,
     /// Whether a write that is not urgent is sent to one lender, which passes it on, rather than to both.
     pub relays: bool,
+    /// Whether large reads may ask for packed replies, while that pays.
+    pub packing: bool,
     /// Tells the user of lost lenders and of repairs, a line at a time. It is called on the store's thread.
     pub log: fn(&str),
 }
@@ -34,7 +36,7 @@ impl Config {
         LONGEST_FAILING.min(self.unreachable_timeout / 4)
     }
 
-    /// Every defence on, and a minute's patience.
+    /// Every defence on, no packing, and a minute's patience.
     pub fn new(job: JobId, secret: Secret) -> Self {
         Self {
             job,
@@ -44,6 +46,7 @@ impl Config {
             credits: true,
             balancing: true,
             relays: true,
+            packing: false,
             log: |_| (),
         }
     }

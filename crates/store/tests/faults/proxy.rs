@@ -18,6 +18,7 @@ pub struct Mischief {
     /// Unless zero, about one byte in this many is flipped, or ends its connection.
     pub sound_bytes: AtomicU64,
     pub accidents: AtomicU64,
+    pub replied_bytes: AtomicU64,
     /// A long run of one byte has passed, as the tests' data has and cipher text has not.
     pub has_overheard: AtomicBool,
 }
@@ -46,6 +47,7 @@ fn forward(mut from: TcpStream, mut to: TcpStream, is_reply: bool, mischief: &Mi
     // Pieces of odd sizes, so that frames are split everywhere.
     while let Ok(bytes @ 1..) = from.read(&mut buffer[..1 << rng.u32(2..=16)]) {
         carried_bytes += bytes as u64;
+        mischief.replied_bytes.fetch_add(if is_reply { bytes as u64 } else { 0 }, Ordering::Relaxed);
         let is_held = || (1..carried_bytes).contains(&mischief.holds_replies_after_bytes.load(Ordering::Relaxed));
         while mischief.is_frozen.load(Ordering::Relaxed) || (is_reply && is_held()) {
             thread::sleep(Duration::from_millis(5));

@@ -1,0 +1,165 @@
+//! Fast lossless compression of replies, for links that are slower than memory.
+//!
+//! ```text
+//! packed data:  block | block | ...
+//! block:        body's length (2 bytes) | method | check of these three | body
+//! ```
+//!
+//! A block stands for one page of the data, or for a shorter remainder. Each page takes the method that leaves least of
+//! it. General-purpose compressors are ten times slower than these two, and would themselves be the narrowest place.
+//! The reply's checksum is that of the unpacked data, so it covers the packing too.
+
+mod frame;
+mod zeros;
+
+use crate::FrameError;
+
+/// The unit of packing. Shorter data is sent as it is.
+pub const PAGE_BYTES: usize = 4 << 10;
+/// The length of the longest block.
+pub const MAX_BLOCK_BYTES: usize = PREFIX_BYTES + PAGE_BYTES;
+const PREFIX_BYTES: usize = 4;
+/// A page that would not shrink to this is not worth unpacking.
+const MAX_PACKED_PAGE_BYTES: usize = PAGE_BYTES / 16 * 15;
+
+type Page = [u8; PAGE_BYTES];
+
+const VERBATIM: u8 = 0;
+const FRAME: u8 = 1;
+const ZEROS: u8 = 2;
+
+/// Whether this processor can pack and unpack. One that cannot still writes and reads verbatim blocks.
+pub fn is_supported() -> bool {
+    is_x86_feature_detected!("avx2") && is_x86_feature_detected!("popcnt")
+}
+
+/// The room that [`pack`] needs for so much data.
+pub fn max_packed_bytes(data_bytes: usize) -> usize {
+    data_bytes + data_bytes.div_ceil(PAGE_BYTES) * PREFIX_BYTES
+}
+
+/// Writes `data` to `out` as blocks, and returns their length. Unless it `shrinks` them, they are verbatim.
+///
+/// # Panics
+/// If `out` is shorter than [`max_packed_bytes`].
+pub fn pack(data: &[u8], shrinks: bool, out: &mut [u8]) -> usize {
+    let (shrinks, mut packed_bytes) = (shrinks && is_supported(), 0);
+    for part in data.chunks(PAGE_BYTES) {
+        let (prefix, body) = out[packed_bytes..][..PREFIX_BYTES + part.len()].split_at_mut(PREFIX_BYTES);
+        let shrunk = match (part.try_into(), (&mut *body).try_into()) {
+            // SAFETY: the processor has the features.
+            (Ok(page), Ok(body)) if shrinks => unsafe { shrink(page, body) },
+            _ => None,
+        };
+        let (method, body_bytes) = shrunk.unwrap_or_else(|| {
+            body.copy_from_slice(part);
+            (VERBATIM, part.len())
+        });
+        let [low, high, ..] = body_bytes.to_le_bytes();
+        prefix.copy_from_slice(&[low, high, method, check(low, high, method)]);
+        packed_bytes += PREFIX_BYTES + body_bytes;
+    }
+    packed_bytes
+}
+
+/// Unpacks the first block of `packed` to the start of `out`, and returns how much of each that took. `None` if only a
+/// part of the block is there.
+pub fn unpack_block(packed: &[u8], out: &mut [u8]) -> Result<Option<(usize, usize)>, FrameError> {
+    let Some((&[low, high, method, sum], rest)) = packed.split_first_chunk() else { return Ok(None) };
+    // A damaged length must not be waited for.
+    let body_bytes = usize::from(u16::from_le_bytes([low, high]));
+    if sum != check(low, high, method) || !(1..=PAGE_BYTES).contains(&body_bytes) {
+        return Err(FrameError::Corrupt);
+    }
+    let Some(body) = rest.get(..body_bytes) else { return Ok(None) };
+    let data_bytes = match (method, out.first_chunk_mut().filter(|_| is_supported())) {
+        // SAFETY: the processor has the features.
+        (FRAME, Some(page)) => unsafe { frame::unpack(body, page) }.map(|()| PAGE_BYTES),
+        // SAFETY: as above.
+        (ZEROS, Some(page)) => unsafe { zeros::unpack(body, page) }.map(|()| PAGE_BYTES),
+        (VERBATIM, _) => out.get_mut(..body_bytes).map(|out| out.copy_from_slice(body)).map(|()| body_bytes),
+        _ => None,
+    };
+    Ok(Some((PREFIX_BYTES + body_bytes, data_bytes.ok_or(FrameError::Malformed)?)))
+}
+
+fn check(low: u8, high: u8, method: u8) -> u8 {
+    !(low ^ high.rotate_left(3) ^ method.rotate_left(6))
+}
+
+/// The method that was used, and the length of the body. `None` if neither pays.
+#[target_feature(enable = "avx2,popcnt")]
+fn shrink(page: &Page, body: &mut Page) -> Option<(u8, usize)> {
+    let (frames, zeros_bytes) = (frame::Frames::of(page), zeros::packed_bytes(page));
+    if frames.packed_bytes().min(zeros_bytes) > MAX_PACKED_PAGE_BYTES {
+        None
+    } else if frames.packed_bytes() <= zeros_bytes {
+        Some((FRAME, frames.pack(page, body)))
+    } else {
+        Some((ZEROS, zeros::pack(page, body)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn unpack(mut packed: &[u8], data_bytes: usize) -> Result<Vec<u8>, FrameError> {
+        let (mut data, mut done) = (vec![0xaa; data_bytes], 0);
+        while let Some((taken, made)) = unpack_block(packed, &mut data[done..])? {
+            (packed, done) = (&packed[taken..], done + made);
+        }
+        data.truncate(done);
+        Ok(data)
+    }
+
+    fn packed(data: &[u8]) -> Vec<u8> {
+        let mut out = vec![0xee; max_packed_bytes(data.len())];
+        let packed_bytes = pack(data, true, &mut out);
+        out[..packed_bytes].to_vec()
+    }
+
+    /// Records of four words, each in a range of its own width, with some share of all bytes zeroed.
+    fn records() -> impl Strategy<Value = Vec<u8>> {
+        let parts = (any::<[u32; 4]>(), prop::array::uniform4(0..=32_u32), 0..4_u8, 0..3 * PAGE_BYTES, any::<u64>());
+        parts.prop_map(|(bases, widths, zero_quarters, length, seed)| {
+            let mut noise = vec![0; 2 * length + 4];
+            blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut noise);
+            let words = noise.as_chunks().0.iter().enumerate().flat_map(|(index, &word)| {
+                let offset = u32::from_le_bytes(word).checked_shr(32 - widths[index % 4]).unwrap_or(0);
+                bases[index % 4].wrapping_add(offset).to_le_bytes()
+            });
+            words
+                .zip(&noise[length + 4..])
+                .map(|(byte, dice)| if dice % 4 < zero_quarters { 0 } else { byte })
+                .collect()
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn data_comes_back_as_it_was(data in records()) {
+            prop_assert_eq!(unpack(&packed(&data), data.len()), Ok(data));
+        }
+
+        #[test]
+        fn a_damaged_block_is_refused_or_unpacked_within_bounds(data in records(), at in 0..600_usize, flip in 1..=255_u8) {
+            let mut packed = packed(&data);
+            let Some(byte) = packed.get_mut(at) else { return Ok(()) };
+            *byte ^= flip;
+            let result = unpack(&packed, data.len());
+            prop_assert!(at >= PREFIX_BYTES || result == Err(FrameError::Corrupt));
+        }
+    }
+
+    #[test]
+    fn small_numbers_and_padded_strings_shrink() {
+        let numbers: Vec<u8> = (0..512_u64).flat_map(|n| (1 << 40 | (n * 77)).to_le_bytes()).collect();
+        let strings: Vec<u8> = (0..PAGE_BYTES).map(|at| if at % 40 < 10 { b'x' } else { 0 }).collect();
+        for page in [numbers, strings, vec![0; PAGE_BYTES]] {
+            assert!(packed(&page).len() < PAGE_BYTES * 2 / 5 || !is_supported());
+        }
+    }
+}
