@@ -31,6 +31,7 @@ demo: build userfaultfd
 lint: prerequisites
 	$(WITH_RUST) cargo fmt --all --check
 	scripts/module-cycles
+	scripts/broken-links
 	$(WITH_RUST) cargo clippy --workspace --all-targets -- -D warnings
 
 test: build lint userfaultfd browser
