@@ -21,6 +21,7 @@ mod profile;
 mod random;
 mod remark;
 mod report;
+pub mod scales;
 mod scope;
 
 pub use document::{Document, FormatError};

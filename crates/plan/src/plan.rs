@@ -60,6 +60,9 @@ pub struct FunctionPlan {
     /// The other accesses that ran often. They touched only stacks, temporaries and small objects.
     #[serde(default)]
     pub local_accesses: BTreeSet<Ordinal>,
+    /// The accesses in `accesses` that the general tier can take over.
+    #[serde(default)]
+    pub general_accesses: BTreeSet<Ordinal>,
     /// Every loop that ran.
     pub loops: BTreeMap<Ordinal, LoopPlan>,
     /// Every call that ran, memory intrinsics apart.

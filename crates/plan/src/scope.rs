@@ -1,16 +1,13 @@
 //! Chooses the part of a large program that is worth tuning, from a run that only counted calls and iterations.
 
+use crate::scales::{MOST_COPIES, NEGLIGIBLE_RATIO};
 use crate::{FunctionId, Profile};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, HashMap};
 use std::hash::Hash;
 
-/// A function is hot if it has this fraction of all calls and iterations.
-const HOT_DIVISOR: u64 = 4096;
 /// What a hot function could have called is taken along up to this size, so that it can be inlined and followed.
 const MAX_CALLEE_INSTRUCTIONS: usize = 200;
-/// A loop with more copies or callers than this is a generic that has many unrelated uses.
-const MAX_COPIES: usize = 16;
 
 /// The little that is known of a function before it is canonicalised.
 pub struct Sketch {
@@ -34,7 +31,7 @@ impl Scope {
     pub fn choose(coverage: &Profile, sketches: &[Sketch]) -> Self {
         let iterations = |id| coverage.functions.get(id).map_or(0, |ran| ran.counters.iter().sum::<u64>());
         let work = |id| iterations(id) + coverage.functions.get(id).map_or(0, |ran| ran.entries);
-        let least = coverage.functions.keys().map(work).sum::<u64>() / HOT_DIVISOR;
+        let least = coverage.functions.keys().map(work).sum::<u64>() / u64::from(NEGLIGIBLE_RATIO);
         let small: BTreeSet<_> =
             sketches.iter().filter(|one| one.instructions <= MAX_CALLEE_INSTRUCTIONS).map(|one| one.id).collect();
         let (callers, copies) = (holders(sketches, |one| &one.callees), holders(sketches, |one| &one.loops));
@@ -44,7 +41,7 @@ impl Scope {
             chosen.extend(hot.callees.intersection(&small));
             if iterations(&hot.id) > least {
                 let groups = hot.loops.iter().map(|found| &copies[found]).chain(callers.get(&hot.id));
-                chosen.extend(groups.filter(|group| group.len() <= MAX_COPIES).flatten());
+                chosen.extend(groups.filter(|group| group.len() <= MOST_COPIES).flatten());
             }
         }
         Self(chosen)

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use farside_cache::{BlockAround, Cache};
-use farside_governor::budget::Use;
+use farside_governor::budget::{Use, thread_share_bytes};
 use farside_launch::Governing;
 
 use crate::readable::Readable;
@@ -71,9 +71,7 @@ impl Job {
 
     /// One thread's part of the budget.
     pub fn thread_share_bytes(&self) -> usize {
-        /// The budget is divided among at least this many threads, so that the first to arrive leave room for the next.
-        const FEWEST_THREADS: usize = 4;
-        self.cache.budget_bytes() / self.readable.thread_count().max(FEWEST_THREADS)
+        thread_share_bytes(self.cache.budget_bytes(), self.readable.thread_count())
     }
 
     /// The most of its part that a thread may put to one use.

@@ -27,7 +27,7 @@ use crate::sys::{self, Guard, Lock};
 use crate::table::object::{MAX_OBJECTS, Object, ObjectSpec};
 use crate::table::{Place, Table};
 
-/// ObjectSlabs this small find room in a cluster that is nearly full.
+/// Slabs this small find room in a cluster that is nearly full.
 const SMALL_SLAB_LINES: usize = 4;
 /// But an extent is not cut into more slabs than this for it.
 const MAX_SMALL_SLABS: usize = 4096;

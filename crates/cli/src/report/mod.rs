@@ -27,7 +27,7 @@ const KINDS: [(&str, &str); 10] = [
     ("combining", "appended to, so nothing is fetched"),
     ("gather", "random reads, fetched thousands at a time"),
     ("scatter", "random writes, sent thousands at a time"),
-    ("shared", "small lines that all threads share, for updates under locks or atomics"),
+    ("shared", "the cache that all threads share, for the general tier and for updates under locks or atomics"),
     ("ranking", "the links of a long list, followed from thousands of places at once"),
     ("fallback", "page faults, for all that no tuned loop asked for"),
 ];

@@ -8,8 +8,8 @@ use super::known::Known;
 use crate::ir::{Opcode, Unit, Value};
 use std::collections::HashSet;
 
-/// How deep an expression is taken apart.
-const DEPTH_LIMIT: u32 = 12;
+/// How many instructions deep an address is traced, by any analysis.
+pub const DEPTH_LIMIT: u32 = 12;
 
 /// `root + sum(value * scale) + constant`, in bytes.
 #[derive(Clone, PartialEq, Debug)]

@@ -8,11 +8,9 @@ use super::list_ranking;
 use super::sections::is_random;
 use crate::analysis::{access::Access, loops::Loop, loops::Loops, numbering::location};
 use crate::ir::Function;
+use farside_plan::scales::BATCH_ITERATIONS;
 use farside_plan::{FunctionId, Obstacle, Outcome, Remark};
 use std::collections::HashSet;
-
-/// Runahead does not reach the next chain beyond one that is this long.
-const FEWEST_TRIPS: u64 = 4096;
 
 /// A remark for each such load of a function.
 pub fn remarks(function: Function, loops: &Loops, advice: &Advice) -> Vec<Remark> {
@@ -20,7 +18,7 @@ pub fn remarks(function: Function, loops: &Loops, advice: &Advice) -> Vec<Remark
         let around = loops.innermost(access.instruction.block()?)?;
         let runs = advice.runs(around);
         let is_chain = is_random(planned.pattern)
-            && runs.trip_count() >= FEWEST_TRIPS
+            && runs.trip_count() >= BATCH_ITERATIONS
             && 2 * planned.count > runs.iterations
             && feeds_itself(&access, around)
             && list_ranking::offset(loops, advice, &access).is_none();

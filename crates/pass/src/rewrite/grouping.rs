@@ -12,11 +12,10 @@ use crate::analysis::waiting::may_be_delayed;
 use crate::analysis::{address::Linear, induction, loops::Loop, loops::Loops};
 use crate::ir::{Function, Unit};
 use farside_abi::{Kind, MAX_COLUMNS, MAX_WIDTH};
+use farside_plan::scales::BRIEF_ITERATIONS;
 use farside_plan::{Obstacle, Pattern};
 use std::mem::discriminant;
 
-/// Accesses between two synchronisations below which a buffer that has to drain, or to start again, is not worth it.
-const QUIET_RUN: u64 = 64;
 /// The sections of a nest, in the order of their first accesses.
 pub fn form(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Vec<Section> {
     let unit = nest.header.function().unit();
@@ -46,7 +45,7 @@ pub fn form(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Ve
         for section in &mut sections {
             let accesses = section.hottest().map_or(0, |member| member.planned.count);
             // For random accesses even a short batch is far better than faults.
-            if section.is_buffered() && !section.wants_runahead() && accesses / QUIET_RUN < count {
+            if section.is_buffered() && !section.wants_runahead() && accesses / BRIEF_ITERATIONS < count {
                 section.demote(obstacle.clone());
             }
         }

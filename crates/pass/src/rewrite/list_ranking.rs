@@ -9,16 +9,15 @@ use crate::analysis::{access::Access, address::split_offset, loops::Loops};
 use crate::ir::Block;
 use farside_abi::Kind;
 use farside_plan::Pattern;
+use farside_plan::scales::TINY_SHARE;
 
 /// Shorter lists are walked side by side, by the slice of a loop around them.
 pub const FEWEST_TRIPS: u64 = 48;
-/// A list that wanders over more than this share of the heap cannot count on finding its lines mapped.
-const WIDEST_TILE_SHARE: f32 = 0.005;
 
 /// Has a group of accesses gathered, if it was planned as a wide tile and only reads a long list. Most of such a list's
 /// nodes are in the order of their allocation, but each of the others would be a fault.
 pub fn prefer_gather(loops: &Loops, advice: &Advice, group: &mut [Member]) {
-    let is_wide = |member: &Member| matches!(member.planned.pattern, Pattern::Tile { range_share, .. } if range_share > WIDEST_TILE_SHARE);
+    let is_wide = |member: &Member| matches!(member.planned.pattern, Pattern::Tile { range_share, .. } if range_share > TINY_SHARE);
     if group.iter().any(|member| is_wide(member) && offset(loops, advice, &member.access).is_some())
         && group.iter().all(|member| !member.access.writes())
     {

@@ -7,13 +7,10 @@
 use super::advice::Advice;
 use crate::analysis::loops::{Loop, Loops};
 use crate::ir::{Block, Opcode, Value};
+use farside_plan::scales::{BRIEF_ITERATIONS, PHASE_ITERATIONS};
 use farside_plan::{Obstacle, Pattern};
 
-/// With fewer iterations for each entry than this, a nest has nothing to look ahead in.
-const BRIEF_RUN: u64 = 64;
-/// A loop with so many inner iterations in each of its own only drives phases. As a nest it would govern them all alike.
-const PHASE_RUN: u64 = 1 << 15;
-/// With fewer than this, faults are cheaper than frames.
+/// With fewer iterations for each entry than this, faults are cheaper than frames.
 const SHORT_RUN: u64 = 4;
 /// A nest that would only hint which lines it uses needs this many iterations. A shorter run nearly always stays in lines that its
 /// caller has brought in, and its own tiles would retire them from under that caller.
@@ -30,8 +27,8 @@ pub fn choose(loops: &Loops, advice: &Advice) -> Vec<Block> {
         let children = found.children.iter().map(|&child| loops.get(child));
         let holds_nest =
             |around: &Loop| loops.all().iter().any(|inner| around.contains(inner.header) && advice.runs(inner).nest);
-        let is_brief_nest = |child: &Loop| holds_nest(child) && advice.work_per_entry(loops, child) < BRIEF_RUN;
-        let drives_phases = advice.work_per_entry(loops, found) / PHASE_RUN > advice.runs(found).trip_count();
+        let is_brief_nest = |child: &Loop| holds_nest(child) && advice.work_per_entry(loops, child) < BRIEF_ITERATIONS;
+        let drives_phases = advice.work_per_entry(loops, found) / PHASE_ITERATIONS > advice.runs(found).trip_count();
         let is_planned_inside =
             !advice.runs(found).nest && holds_nest(found) && (drives_phases || !children.clone().any(is_brief_nest));
         if is_planned_inside || unsupported(found).is_some() && !found.children.is_empty() {

@@ -4,11 +4,9 @@
 //! table stays in the processor's first cache. A key only chooses the entry to try, and so a wrong one costs only time.
 
 use crate::analysis::access::Access;
+use crate::analysis::address::DEPTH_LIMIT;
 use crate::analysis::{address::Linear, induction, loops::Loop, loops::Loops};
 use crate::ir::Value;
-
-/// The most instructions between an address and its key.
-const DEPTH_LIMIT: u32 = 12;
 
 /// The index of a counter that the loop moves on, if nothing else that changes decides where `append` goes.
 pub fn key(loops: &Loops, append: &Access) -> Option<Value> {

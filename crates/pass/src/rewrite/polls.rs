@@ -10,10 +10,8 @@ use super::advice::Advice;
 use super::checks::Layout;
 use crate::analysis::{access::Access, induction::Countdown, loops::Loop, loops::Loops};
 use crate::ir::{Block, Value};
+use farside_plan::scales::LONG_ITERATIONS;
 use std::collections::HashMap;
-
-/// A loop with fewer iterations for each entry is soon back at the poll of the loop around it.
-const SHORT_RUN: u64 = 256;
 
 /// Where a nest counts iterations, each with whether it also polls there. Ask before the checks are inserted.
 pub fn places(loops: &Loops, nest: &Loop, layout: &Layout, advice: &Advice) -> Vec<(Block, bool)> {
@@ -29,7 +27,7 @@ pub fn places(loops: &Loops, nest: &Loop, layout: &Layout, advice: &Advice) -> V
     {
         // A loop without checks may be vectorised, unless it counts.
         Some(inner) if !has_checks(inner, layout) => None,
-        Some(inner) => Some((block, advice.runs(inner).trip_count() >= SHORT_RUN)),
+        Some(inner) => Some((block, advice.runs(inner).trip_count() >= LONG_ITERATIONS)),
         None => Some((block, true)),
     };
     targets.into_iter().filter_map(place).collect()

@@ -1,4 +1,4 @@
-; An atomic load may be gathered, but the runtime must vouch for the buffer each time. Its neighbour gets a check of its own.
+; An atomic load may be gathered, but the runtime must validate the buffer each time. Its neighbour gets a check of its own.
 ; holds: farside.latest
 
 define i64 @f(ptr %a, ptr %b, i64 %n) {

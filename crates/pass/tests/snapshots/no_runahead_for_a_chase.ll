@@ -1,4 +1,4 @@
-; Each address is the last one's value, and the list is too short for a trail, so there is nothing to run ahead with.
+; Each address is the last one's value, and the list is too short for list ranking, so there is nothing to run ahead with.
 ; holds: because Unpredictable
 ; lacks: look_due
 

@@ -1,6 +1,7 @@
-//! The accesses that nothing will fetch ahead for, whether or not their loop was rewritten.
+//! The accesses that no section will fetch ahead for, whether or not their loop was rewritten.
 //!
-//! Each costs a round trip whenever its bytes are not local, so these are the first suspects when a job thrashes.
+//! Each costs a round trip whenever its bytes are not local, unless the general tier takes its loop over. So these are
+//! the first suspects when a job thrashes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
@@ -14,6 +15,7 @@ const LEAST_SHARE: f64 = 1e-6;
 
 const BY_FAULTS: &str = "is served by page faults";
 const UNLESS_PINNED: &str = "waits for a lender each time, unless its object fits in local memory";
+const BY_GENERAL_TIER: &str = "is left to the general tier, which is several times slower than a section";
 
 /// A source line, the allocation site that it touches, what becomes of its accesses, and why with what to do.
 type Key<'a> = (String, &'a str, &'static str, (String, &'static str));
@@ -74,7 +76,9 @@ impl<'a> LeftAlone<'a> {
             }
         }
         let mut lines = BTreeMap::<Key, f64>::new();
-        for (access, fate, obstacle) in fates.into_values() {
+        for ((function, ordinal), (access, fate, obstacle)) in fates {
+            let is_general = plan.functions[&function].general_accesses.contains(&ordinal);
+            let fate = if is_general && *obstacle != Obstacle::Chain { BY_GENERAL_TIER } else { fate };
             let key = (access.location.to_string(), &*plan.sites[access.site.index()].label, fate, describe(obstacle));
             *lines.entry(key).or_default() += runs(access) / total;
         }
@@ -93,7 +97,7 @@ impl Display for LeftAlone<'_> {
                 "\nLeft alone: 0. Look-ahead can still guess wrong: `farside report` shows the misses of a real run."
             );
         }
-        write!(f, "\nLeft alone: {count}, which nothing fetches ahead for")?;
+        write!(f, "\nLeft alone: {count}, which no section fetches ahead for")?;
         match self.lines.iter().map(|(_, share)| share).sum() {
             0.0 => writeln!(f)?,
             share => writeln!(f, ", with {} of far accesses", percent(share))?,

@@ -30,7 +30,7 @@ pub fn warnings(report: &Report) -> String {
     places.into_iter().map(warn).collect()
 }
 
-/// A tuned program's sites, the sections of each hot loop, and the accesses that nothing fetches ahead for.
+/// A tuned program's sites, the sections of each hot loop, and the accesses that no section fetches ahead for.
 pub fn explain(report: &Report) -> String {
     format!(
         "{}{}{}",
@@ -211,7 +211,7 @@ fn technique(section: &SectionRemark, access: &AccessPlan) -> String {
         }
         (SectionKind::Gather, _) => "pinned if it fits, else fetched ahead in batches".to_owned(),
         (SectionKind::Scatter, _) => "pinned if it fits, else stored in batches".to_owned(),
-        (SectionKind::Shared, _) => "pinned if it fits, else in small lines that all threads share".to_owned(),
+        (SectionKind::Shared, _) => "pinned if it fits, else in the cache that all threads share".to_owned(),
     }
 }
 

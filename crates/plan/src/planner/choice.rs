@@ -7,18 +7,16 @@ use super::nests::Group;
 use super::shape::{FarAccess, MAX_LINE_BYTES, Shape};
 use super::sites::Sites;
 use super::{ratio, share, whole};
+use crate::scales::{NEGLIGIBLE_RATIO, SMALL_RECORD_BYTES};
 use crate::{AccessKind, Obstacle, Pattern};
 
 /// Fields are selected if the nest uses at most this share of a record.
 const FIELDS_SHARE: f64 = 0.5;
-/// A member with less than this share of the busiest one's moves does not affect the choice of section.
-const SAY_SHARE: f64 = 1.0 / 4096.0;
-/// Beside appends that share is larger: a write-combining buffer can afford to drain for a rare access, as when a vector grows.
+/// Beside appends, a member with less than this share of their moves does not affect the choice of section. A write-combining
+/// buffer can afford to drain for it, as when a vector grows.
 const GROWTH_SHARE: f64 = 1.0 / 128.0;
 /// A gather with this share of a tile's moves takes that tile's loads along.
 const GATHER_SHARE: f64 = 1.0 / 8.0;
-/// The most that is fetched of a record that is updated at random.
-const UPDATED_LINE_BYTES: u32 = 64;
 
 pub struct Choice<'a> {
     group: &'a Group<'a>,
@@ -77,10 +75,10 @@ impl<'a> Choice<'a> {
     fn deciders(&self) -> impl Iterator<Item = &'a FarAccess<'a>> + Clone + use<'a> {
         let volume = |access: &FarAccess| access.moves().max(1.0) * access.width();
         let hot = self.group.members.iter().copied().filter(|access| access.is_hot());
-        let least = SAY_SHARE * hot.clone().map(volume).fold(0.0, f64::max);
+        let least = hot.clone().map(volume).fold(0.0, f64::max) / f64::from(NEGLIGIBLE_RATIO);
         // However many bytes it moves, the zeroing of a table that has grown cannot make up for faults on its updates.
         let random = hot.clone().filter(|access| matches!(access.shape, Shape::Random { .. }));
-        let fewest = SAY_SHARE * random.map(|access| access.touches).fold(0.0, f64::max);
+        let fewest = random.map(|access| access.touches).fold(0.0, f64::max) / f64::from(NEGLIGIBLE_RATIO);
         // Nor can the moves of vectors that have grown make up for faults on their appends.
         let growths = self.most_growths();
         hot.filter(move |access| {
@@ -162,7 +160,8 @@ impl<'a> Choice<'a> {
     fn for_writers(&self) -> Pattern {
         let buffered = !self.group.drains_often && self.deciders().all(can_buffer);
         // Even a load that never moves would drain a write-only buffer each time.
-        let least_touches = SAY_SHARE * self.deciders().map(|access| access.touches).fold(0.0, f64::max);
+        let least_touches =
+            self.deciders().map(|access| access.touches).fold(0.0, f64::max) / f64::from(NEGLIGIBLE_RATIO);
         let least_touches = least_touches.max(self.most_growths());
         let reads = self.deciders().any(|access| access.outline.kind.reads())
             || self.group.members.iter().any(|access| access.outline.kind.reads() && access.touches >= least_touches);
@@ -178,7 +177,7 @@ impl<'a> Choice<'a> {
         let range_bytes = self.wanderer().map_or(0.0, |(_, range_bytes)| range_bytes);
 
         if random_bytes > 0.0 {
-            let record_bytes = record(self.deciders()).map_or(0, |record| record.stride.min(UPDATED_LINE_BYTES));
+            let record_bytes = record(self.deciders()).map_or(0, |record| record.stride.min(SMALL_RECORD_BYTES));
             let can_scatter =
                 |access: &FarAccess| can_buffer(access) || access.outline.kind == AccessKind::RelaxedStore;
             let scatters = !self.group.drains_often && !reads && self.deciders().all(can_scatter);

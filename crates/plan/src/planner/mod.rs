@@ -7,12 +7,13 @@
 //! 3. `nests`: which accesses run together, on the same object?
 //! 4. `choice`: which section serves them all?
 //!
-//! Then `sharing` finds a way for what is left to fault, and `twins` sees to the copies of those loops that did not run.
+//! Then `sharing` finds a way for what is left to fault, and `copies` sees to the copies of those loops that did not run.
 //! Last, `general` chooses the code that the general tier can take over, should any of this be wrong.
 //!
 //! The profiled input is small, so every test is of a ratio, or of a length that does not grow with the input.
 
 mod choice;
+mod copies;
 mod general;
 mod nests;
 mod program;
@@ -21,18 +22,16 @@ mod sharing;
 mod sites;
 #[cfg(test)]
 mod tests;
-mod twins;
 
+use crate::scales::{BATCH_ITERATIONS, FEWEST_SAMPLES};
 use crate::{AccessKind, AccessPlan, CallPlan, FunctionPlan, LoopPlan, Outline, Pattern, Plan, Profile, SitePlan};
 use choice::Choice;
 use nests::Nests;
 use program::{Function, Program};
-use shape::{FarAccess, LEAST_MOVES, Shape};
+use shape::{FarAccess, Shape};
 use sites::{Sites, Tag};
 
-/// A gather in a loop of at most this many trips cannot fill a request to each of many lenders.
-const SHORT_BATCH_TRIPS: u64 = 4096;
-/// The lender pairs for an object that is gathered in such batches.
+/// The lender pairs for an object that is gathered in short batches, which could not fill a request to each of many lenders.
 const NARROW_STRIPE: u32 = 1;
 /// The lender pairs for a site whose gathers depend on each other. Every round costs a send to each lender, however small it is.
 const CHAIN_STRIPE: u32 = 2;
@@ -58,7 +57,7 @@ pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
                 insert(&mut planned, access, &choice, number);
             }
         }
-        let often = function.profile.accesses.iter().filter(|(_, access)| access.count as f64 >= LEAST_MOVES);
+        let often = function.profile.accesses.iter().filter(|(_, access)| access.count >= u64::from(FEWEST_SAMPLES));
         planned.local_accesses = often.map(|(&index, _)| function.outline.accesses[index].ordinal).collect();
         accesses.iter().for_each(|far| _ = planned.local_accesses.remove(&far.outline.ordinal));
         if !planned.accesses.is_empty() || planned.calls.values().any(|call| call.site.is_some() || call.temporary) {
@@ -76,9 +75,21 @@ pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
         })
         .collect();
     sharing::share(&mut plan, &program, &sites);
-    twins::adopt(&mut plan, profile, outlines);
+    copies::adopt(&mut plan, profile, outlines);
     plan.general = general::plan(&program, &sites, outlines);
+    program.functions().for_each(|function| note_general_accesses(&mut plan, function));
     plan
+}
+
+fn note_general_accesses(plan: &mut Plan, Function { id, outline, .. }: &Function) {
+    let (Some(general), Some(planned)) = (plan.general.get(id), plan.functions.get_mut(id)) else { return };
+    let is_governed = |index: usize| general.governed_loops.contains(&outline.loops[index].ordinal);
+    let covered = outline
+        .accesses
+        .iter()
+        .filter(|access| general.is_called || outline.loops_around(access.within).any(is_governed));
+    planned.general_accesses =
+        covered.map(|access| access.ordinal).filter(|ordinal| planned.accesses.contains_key(ordinal)).collect();
 }
 
 /// The accesses to one site.
@@ -126,7 +137,7 @@ fn in_short_batches(function: &Function, access: &FarAccess, far: &[FarAccess]) 
     let short = access
         .outline
         .within
-        .is_some_and(|within| function.iterations(within) / SHORT_BATCH_TRIPS <= function.entries(within));
+        .is_some_and(|within| function.iterations(within) / BATCH_ITERATIONS <= function.entries(within));
     short && drivers.peek().is_some() && !drivers.any(is_far)
 }
 
@@ -145,6 +156,7 @@ fn counts(function: &Function, nests: &Nests, sites: &Sites) -> FunctionPlan {
         symbol: function.outline.symbol.clone(),
         entries: function.profile.entries,
         accesses: Default::default(),
+        general_accesses: Default::default(),
         local_accesses: Default::default(),
         shares: false,
         loops: loops.filter(|(_, planned)| planned.entries > 0).collect(),

@@ -8,10 +8,9 @@
 
 use super::program::Function;
 use super::shape::FarAccess;
+use crate::scales::PHASE_ITERATIONS;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The iterations for each entry from which a loop is a nest by itself.
-const NEST_ITERATIONS: u64 = 1 << 15;
 /// Stores that drain more often than once in this many accesses are not worth buffering.
 pub const ACCESSES_PER_DRAIN: u64 = 256;
 /// Two accesses are companions if one found the other in its object this often.
@@ -36,7 +35,7 @@ impl<'a> Nests<'a> {
         let innermost = accesses.iter().filter(|access| access.is_hot()).filter_map(|access| {
             // An access in an outer loop that seldom turns must not pull the phases inside it together.
             let within = access.outline.within?;
-            let is_outer = function.work(within) / NEST_ITERATIONS > function.iterations(within);
+            let is_outer = function.work(within) / PHASE_ITERATIONS > function.iterations(within);
             (!is_outer || access.moves() >= busiest).then_some(within)
         });
         let innermost: BTreeSet<_> = innermost.collect();
@@ -82,13 +81,13 @@ impl<'a> Nests<'a> {
 fn long_entries(function: &Function, nest: usize) -> u64 {
     let is_chunk =
         function.outline.loops[nest].parent.is_some_and(|parent| function.outline.loops[parent].takes_chunks);
-    function.entries(nest).min(if is_chunk { function.work(nest) / NEST_ITERATIONS } else { u64::MAX })
+    function.entries(nest).min(if is_chunk { function.work(nest) / PHASE_ITERATIONS } else { u64::MAX })
 }
 
 /// Moves outwards from a loop for as long as it is short, and the next one would be interrupted less often.
 fn widen(function: &Function, mut nest: usize) -> usize {
     while let Some(parent) = function.outline.loops[nest].parent
-        && function.work(nest) / NEST_ITERATIONS < function.entries(nest)
+        && function.work(nest) / PHASE_ITERATIONS < function.entries(nest)
         && function.synchronisations(parent) - function.synchronisations(nest) < function.entries(nest)
     {
         nest = parent;

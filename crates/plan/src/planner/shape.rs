@@ -3,11 +3,11 @@
 use super::program::Function;
 use super::sites::Sites;
 use super::whole;
+use crate::scales::{FEWEST_SAMPLES, TINY_SHARE};
 use crate::{AccessOutline, AccessProfile, Layout, SiteId};
 use std::collections::BTreeMap;
 
-/// An access that moved less often than this, and copied fewer bytes than that, shows no pattern worth having.
-pub const LEAST_MOVES: f64 = 256.0;
+/// Copies that are long count as a sweep once they have moved this much.
 const LEAST_BULK_BYTES: f64 = 256.0 * 1024.0;
 /// An access that jumps in this share of its bursts is judged by those alone.
 const JUMPING_SHARE: f64 = 1.0 / 64.0;
@@ -25,7 +25,6 @@ const DISORDER_SHARE: f64 = 0.15;
 const RUN_SHARE: f64 = 0.6;
 /// A tile is a few ranges that together are tiny, or that are modest and move on. Shares are of the heap's peak.
 const TILE_RANGES: f64 = 16.0;
-pub const TINY_SHARE: f64 = 0.005;
 const MODEST_SHARE: f64 = 0.06;
 /// The tiles of this many threads take at most this share of their site.
 const MOST_THREADS: u32 = 4;
@@ -152,14 +151,14 @@ impl<'a> FarAccess<'a> {
         if width >= SWEEP_RUN_BYTES && self.touches * width >= LEAST_BULK_BYTES {
             return Shape::Sweep { backward: false, step_bytes: width, run_bytes: width };
         }
-        if self.moves() < LEAST_MOVES || self.moves().is_nan() {
+        if self.moves() < f64::from(FEWEST_SAMPLES) || self.moves().is_nan() {
             return Shape::Still;
         }
 
         // A gather serves a sweep at a few times the cost, but a stream would serve random accesses at a thousand.
         let AccessProfile { motion, jumping, .. } = self.profile;
-        let often_jumps =
-            jumping.touches - jumping.repeats >= LEAST_MOVES.max(JUMPING_SHARE * (motion.touches - motion.repeats));
+        let often_jumps = jumping.touches - jumping.repeats
+            >= f64::from(FEWEST_SAMPLES).max(JUMPING_SHARE * (motion.touches - motion.repeats));
         let motion = if often_jumps { jumping } else { motion };
         let moves = motion.touches - motion.repeats;
         let backward = motion.backward > motion.forward;
@@ -177,7 +176,7 @@ impl<'a> FarAccess<'a> {
         if steps >= SWEEP_SHARE * moves && run_bytes >= SWEEP_RUN_BYTES && !returns {
             return Shape::Sweep { backward, step_bytes: bytes / steps, run_bytes };
         }
-        let tiny = range_bytes <= TINY_SHARE * heap_bytes;
+        let tiny = range_bytes <= f64::from(TINY_SHARE) * heap_bytes;
         let moves_on = range_bytes <= MODEST_SHARE * heap_bytes && motion.revisits * 2.0 < motion.compared;
         let in_runs = steps >= RUN_SHARE * moves;
         let appends = motion.appends >= APPEND_SHARE * moves

@@ -5,15 +5,14 @@
 
 use super::nests::{ACCESSES_PER_DRAIN, Nests};
 use super::program::{Function, Program};
-use super::shape::{FarAccess, TINY_SHARE};
+use super::shape::FarAccess;
 use super::sites::Sites;
+use crate::scales::{NEGLIGIBLE_RATIO, TINY_SHARE};
 use crate::{AccessKind, AccessPlan, FunctionId, FunctionPlan, Pattern, Plan, SiteId};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// An access that runs this many times less often than its nest's busiest is left to fault.
-const SELDOM: u64 = 4096;
 /// A callee's nest with at least this many iterations for each entry is a phase of its own, such as a rehash.
-const LONG_ITERATIONS: u64 = 1024;
+const OWN_NEST_ITERATIONS: u64 = 1024;
 /// The lender pairs for a site that is fetched by the sector. Each round makes a request of every slab.
 const STRIPE_WIDTH: u32 = 2;
 
@@ -73,8 +72,10 @@ fn share_nest(plan: &mut Plan, function: &Function, accesses: &[FarAccess], nest
             _ => false,
         }
     };
-    let stuck: Vec<_> =
-        inside.iter().filter(|access| access.profile.count >= busiest / SELDOM && is_stuck(access)).collect();
+    let stuck: Vec<_> = inside
+        .iter()
+        .filter(|access| access.profile.count >= busiest / u64::from(NEGLIGIBLE_RATIO) && is_stuck(access))
+        .collect();
     let mut shared: BTreeSet<_> = stuck.iter().map(|access| access.site).collect();
     if shared.is_empty() {
         return BTreeSet::new();
@@ -88,7 +89,7 @@ fn share_nest(plan: &mut Plan, function: &Function, accesses: &[FarAccess], nest
             Some(Pattern::Tile { random, range_share, .. }) => {
                 random
                     || range_share > 0.0 && shared.contains(&access.site)
-                    || f64::from(range_share) > TINY_SHARE && growing.contains(&access.site)
+                    || range_share > TINY_SHARE && growing.contains(&access.site)
             }
             // What is only read stays valid through a synchronisation, as long as nobody writes its object.
             Some(Pattern::Gather { writes: false, .. }) => shared.contains(&access.site),
@@ -159,7 +160,7 @@ fn share_function(plan: &mut Plan, function: &Function, accesses: &[FarAccess], 
     let long_nest = |access: &FarAccess| {
         nests
             .around(access.outline.within)
-            .filter(|&nest| function.work(nest) / LONG_ITERATIONS >= function.entries(nest))
+            .filter(|&nest| function.work(nest) / OWN_NEST_ITERATIONS >= function.entries(nest))
     };
     let accesses: Vec<_> = accesses.iter().filter(|access| shared.contains(&access.site)).collect();
     let random = accesses.iter().filter(|access| pattern(&planned.accesses, access).is_some_and(is_random));

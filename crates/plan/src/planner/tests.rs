@@ -254,14 +254,14 @@ fn a_site_is_the_users_call_and_not_the_librarys() {
 }
 
 #[test]
-fn a_copy_that_did_not_run_takes_its_twins_plan_and_a_stranger_does_not() {
+fn a_copy_that_did_not_run_takes_the_plan_of_one_that_did_and_a_stranger_does_not() {
     let case = Case::new().word(Load, 0, sweep(8)).word(Load, 1, random());
-    let twin = FunctionOutline { symbol: "twin".into(), ..case.outline.clone() };
+    let copy = FunctionOutline { symbol: "copy".into(), ..case.outline.clone() };
     let mut stranger = FunctionOutline { symbol: "stranger".into(), calls: Vec::new(), ..case.outline.clone() };
     stranger.accesses[1].location = at("/job/other.c", 1);
 
-    let plan = case.plan_with(&[twin.clone(), stranger.clone()]);
-    let adopted = &plan.functions[&twin.id()];
+    let plan = case.plan_with(&[copy.clone(), stranger.clone()]);
+    let adopted = &plan.functions[&copy.id()];
     assert_eq!(adopted.accesses.values().map(|access| access.pattern).collect::<Vec<_>>(), case.patterns());
     assert!(adopted.loops[&3].nest && adopted.calls[&1].site.is_some());
     assert!(!plan.functions.contains_key(&stranger.id()));

@@ -105,7 +105,7 @@ pub(crate) enum Served {
     /// The bytes are here.
     At(usize),
     /// They are here now, but the slice had not foreseen them.
-    Unforeseen(usize),
+    Unpredicted(usize),
     /// This access cannot be buffered.
     Refused,
 }

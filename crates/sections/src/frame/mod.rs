@@ -295,7 +295,7 @@ impl Frame {
         let object = self.claim(section, address)?;
         match self.sections[section].buffers.as_mut()?.access(&Miss { handle, address, object, order }) {
             Served::At(pointer) => Some(pointer),
-            Served::Unforeseen(pointer) => {
+            Served::Unpredicted(pointer) => {
                 self.sections[section]
                     .runahead()
                     .into_iter()

@@ -142,10 +142,10 @@ impl BatchBuffer {
     pub fn request(&mut self, source: Option<&mut dyn Source>) -> bool {
         let wants = self.trace.take_round();
         if let Some(source) = source {
-            let unforeseen = source.serve(wants);
-            let mut rest: Vec<_> = unforeseen.iter().map(|&index| wants[index]).collect();
+            let unpredicted = source.serve(wants);
+            let mut rest: Vec<_> = unpredicted.iter().map(|&index| wants[index]).collect();
             self.records.request(&mut rest, drop);
-            unforeseen.into_iter().zip(rest).for_each(|(index, entry)| wants[index] = entry);
+            unpredicted.into_iter().zip(rest).for_each(|(index, entry)| wants[index] = entry);
         } else {
             self.records.request(wants, drop);
         }

@@ -91,7 +91,7 @@ impl Forecast {
 
 impl Source for Forecast {
     fn serve(&mut self, wants: &mut [GatherEntry]) -> Vec<usize> {
-        let (mut unforeseen, mut index) = (Vec::new(), 0);
+        let (mut unpredicted, mut index) = (Vec::new(), 0);
         while index < wants.len() {
             let entries = self.ready.get(self.next.0).map_or(&[][..], |batch| &batch.trace.entries()[self.next.1..]);
             let pairs = wants[index..].iter_mut().zip(entries).take_while(|(want, entry)| want.record == entry.record);
@@ -102,11 +102,11 @@ impl Source for Forecast {
                 want.place = place;
                 index += 1;
             } else if !self.find_again(&wants[index..]) {
-                unforeseen.push(index);
+                unpredicted.push(index);
                 index += 1;
             }
         }
-        unforeseen
+        unpredicted
     }
 }
 

@@ -95,7 +95,7 @@ impl Buffer for OrderedGather {
         self.fetch_now(record, &miss.object);
         self.batch
             .find(record, miss.order)
-            .map_or(Served::Refused, |place| Served::Unforeseen(place + (miss.address - record)))
+            .map_or(Served::Refused, |place| Served::Unpredicted(place + (miss.address - record)))
     }
 
     fn access_ahead(&mut self, miss: &Miss, _: bool) -> Ahead {

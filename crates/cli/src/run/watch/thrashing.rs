@@ -17,7 +17,7 @@ const TOLERATED: [(Cost, f64); 5] = [
     (Cost::WaitTime, 20.0),
 ];
 /// Far memory must also keep at least this many threads busy. A job that mostly sleeps is not held up by far memory.
-const FEWEST_THREADS: f64 = 0.4;
+const LEAST_BUSY_THREADS: f64 = 0.4;
 /// Each line is named once, and two notices are at least this far apart.
 const QUIET_SECONDS: f64 = 10.0;
 
@@ -66,7 +66,7 @@ impl Detector {
     pub fn is_thrashing(&self) -> bool {
         let wall_seconds = self.sum(|period| period.wall_seconds);
         wall_seconds >= WINDOW_SECONDS
-            && self.sum(Period::overhead_seconds) >= FEWEST_THREADS * wall_seconds
+            && self.sum(Period::overhead_seconds) >= LEAST_BUSY_THREADS * wall_seconds
             && self.sum(Period::due_seconds) > self.sum(|period| period.program_seconds)
             // A short, sharp stall in a healthy job is not enough.
             && self.sum(|period| if period.is_bad() { period.wall_seconds } else { 0.0 }) > wall_seconds / 2.0

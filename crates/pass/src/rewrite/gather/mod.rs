@@ -10,15 +10,11 @@ use crate::analysis::{access::Access, address::Linear, induction, loops::Loop, l
 use crate::ir::{Opcode, Unit, Value};
 use farside_abi::{Kind, MAX_WIDTH};
 use farside_plan::Pattern;
+use farside_plan::scales::SMALL_RECORD_BYTES;
 use std::ops::Range;
 
-/// Fields of a gathered record that are further apart than this are fetched separately.
-const GATHER_GAP_BYTES: i64 = 64;
-/// The largest node of a list or a tree that is fetched whole.
-const NODE_BYTES: i64 = 64;
-/// Each line has a fixed cost, about that of fetching this many bytes. So a list is best covered by two or three of its own.
-const USUAL_LINE_BYTES: u64 = 64;
-const SEARCH_LINE_BYTES: u32 = 64;
+/// Since each record has a fixed cost, a list is best covered by two or three records.
+const USUAL_LINE_BYTES: u64 = SMALL_RECORD_BYTES as u64;
 /// A shorter loop is a probe of a hash table, and a longer one no search.
 const SEARCH_TRIPS: Range<u64> = 6..list_ranking::FEWEST_TRIPS;
 
@@ -35,7 +31,7 @@ pub fn for_loads(unit: Unit, loops: &Loops, advice: &Advice, records: Vec<Vec<Me
     // The first steps of all searches meet in a few records, which an index keeps; and the last ones share a line.
     if others.iter().any(|record| is_search(unit, loops, advice, record)) {
         let section = aligned([scans, others].concat().concat());
-        return vec![Section { line_bytes: section.line_bytes.max(SEARCH_LINE_BYTES), ..section }];
+        return vec![Section { line_bytes: section.line_bytes.max(SMALL_RECORD_BYTES), ..section }];
     }
     let (mut nodes, mut lookups): (Vec<_>, Vec<_>) = others.into_iter().partition(|record| is_node(loops, record));
     let is_walked = nodes.iter().any(|record| is_walk(loops, advice, record));
@@ -96,7 +92,7 @@ fn is_node(loops: &Loops, record: &[Member]) -> bool {
     };
     form.root.is_some_and(is_found)
         && form.terms.iter().all(picks_field)
-        && record.iter().all(|member| member.start() >= 0 && member.end() <= NODE_BYTES)
+        && record.iter().all(|member| member.start() >= 0 && member.end() <= i64::from(SMALL_RECORD_BYTES))
 }
 
 /// Whether a long loop goes from each of these records to one that it points to.
@@ -126,7 +122,9 @@ fn record_gathers(mut record: Vec<Member>) -> Vec<Section> {
     for member in record {
         let is_near = |cluster: &&mut Vec<Member>| {
             member.end().abs_diff(cluster[0].start()) <= MAX_WIDTH as u64
-                && cluster.iter().any(|other| member.start() <= other.end().saturating_add(GATHER_GAP_BYTES))
+                && cluster
+                    .iter()
+                    .any(|other| member.start() <= other.end().saturating_add(i64::from(SMALL_RECORD_BYTES)))
         };
         match clusters.last_mut().filter(is_near) {
             Some(cluster) => cluster.push(member),

@@ -6,10 +6,10 @@
 use crate::analysis::loops::{Loop, Loops};
 use crate::ir::Value;
 use crate::rewrite::advice::Advice;
+use farside_plan::scales::LONG_ITERATIONS;
 
 /// An access or a loop that ran this many times less often than those around it is off the usual path.
-pub const SELDOM: u64 = 1024;
-const FEWEST_ITERATIONS: u64 = 256;
+pub const DETOUR_RATIO: u64 = 1024;
 
 /// Whether a loop inside `nest` is a detour.
 pub fn is_detour(loops: &Loops, advice: &Advice, nest: &Loop, found: &Loop) -> bool {
@@ -17,7 +17,7 @@ pub fn is_detour(loops: &Loops, advice: &Advice, nest: &Loop, found: &Loop) -> b
         return false;
     };
     let runs = advice.runs(found);
-    (1..advice.runs(parent).iterations / SELDOM).contains(&runs.entries) && runs.trip_count() >= FEWEST_ITERATIONS
+    (1..advice.runs(parent).iterations / DETOUR_RATIO).contains(&runs.entries) && runs.trip_count() >= LONG_ITERATIONS
 }
 
 /// Whether an instruction of `nest` is inside a detour.

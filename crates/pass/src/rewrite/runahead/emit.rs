@@ -19,11 +19,11 @@ use crate::ir::{Block, Builder, Function, Opcode, Value};
 use crate::rewrite::checks::Layout;
 use crate::rewrite::fast_paths::{call, slot};
 use farside_abi::Kind;
+use farside_plan::scales::LONG_ITERATIONS;
 use std::collections::HashMap;
 
-/// A loop that runs longer than this tells the runtime, which may then let the loop's own slice take over from the outer one.
-const HUB_ITERATIONS: u64 = 256;
-/// A walk along a list or a detour tells the runtime far sooner, because it misses at every step.
+/// A loop that runs long tells the runtime, which may then let the loop's own slice take over from the outer one. A walk
+/// along a list or a detour does so after only this many iterations, because it misses at every step.
 const SKIPPED_LOOP_ITERATIONS: u64 = 4;
 
 /// One copy of a loop's body.
@@ -92,7 +92,7 @@ pub fn runahead(loops: &Loops, spec: &SliceSpec, layout: &Layout, slot_index: us
     call(&builder, "farside.runahead.return", &[own_slot, variables.order(&builder)]);
     builder.ret(None);
     let (header, Variables { arguments, argument_bytes, .. }) = (region.start_of(region.covered), variables);
-    let patience = if spec.is_skipped_by_outer { SKIPPED_LOOP_ITERATIONS } else { HUB_ITERATIONS };
+    let patience = if spec.is_skipped_by_outer { SKIPPED_LOOP_ITERATIONS } else { LONG_ITERATIONS };
     let takes_over_from =
         spec.takes_over_from.zip(region.covered.preheader).map(|(outer, preheader)| (outer, preheader, patience));
     let is_skipped_by_outer = spec.is_skipped_by_outer;

@@ -7,12 +7,10 @@
 use super::gathered::is_gathered;
 use super::region::Region;
 use super::slice::Slice;
+use crate::analysis::address::DEPTH_LIMIT;
 use crate::analysis::{access::Access, address::Linear, induction, loops::Loop, loops::Loops};
 use crate::ir::{Block, Opcode, Value};
 use crate::rewrite::checks::Layout;
-
-/// How many instructions deep values are traced.
-const DEPTH_LIMIT: u32 = 10;
 
 /// The bytes that one access scans, from its first address on: `(bound - counter + beyond) * scale`, where each value
 /// is that of the loop's first iteration.

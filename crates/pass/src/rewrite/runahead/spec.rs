@@ -4,7 +4,7 @@
 //! entry must bring enough accesses to fill a request. The innermost loop that has both is the cheapest to replay.
 
 use super::blocks::{self, Whole};
-use super::detours::{SELDOM, is_detour, is_on_detour};
+use super::detours::{DETOUR_RATIO, is_detour, is_on_detour};
 use super::gaps;
 use super::gathered::{is_gathered, reads, section_of, waits};
 use super::lag;
@@ -18,11 +18,10 @@ use crate::ir::{Block, Opcode, Value};
 use crate::rewrite::{advice::Advice, checks::Layout, sections::Member, sections::Section};
 use farside_abi::Kind;
 use farside_plan::Obstacle;
+use farside_plan::scales::BATCH_ITERATIONS;
 
 /// A loop gets a slice of its own if it makes at least this many accesses each time it is entered.
 const FULL_BATCH: u64 = 512;
-/// A [stage](super::stages) of a batch needs more accesses, because its slice cannot look past the batch's end.
-const FULL_STAGE: u64 = 4096;
 /// An inner loop that averages fewer iterations is not expected ever to run long, as it would over a hub's edges.
 const FEWEST_HUB_TRIPS: u64 = 2;
 
@@ -101,7 +100,7 @@ impl<'a> SliceSpec<'a> {
 
 /// A section's accesses, apart from those on rare paths.
 fn usual_accesses(section: &Section) -> impl Iterator<Item = Access> {
-    let least = section.hottest().map_or(0, |hottest| hottest.planned.count / SELDOM);
+    let least = section.hottest().map_or(0, |hottest| hottest.planned.count / DETOUR_RATIO);
     section.members.iter().filter(move |member| member.planned.count >= least).map(|member| member.access)
 }
 
@@ -212,7 +211,8 @@ impl<'a> Chooser<'a, '_> {
             let Some(slice) = self.predict(&region, &hottest.access) else { continue };
             let is_stage = self.stages.handovers.iter().any(|handover| slice.contains(handover.load))
                 || self.stages.is_repeated(hottest.access.instruction, |copy| !around.defines(copy));
-            let enough = if is_stage { FULL_STAGE } else { FULL_BATCH };
+            // A stage of a batch needs more accesses, because its slice cannot look past the batch's end.
+            let enough = if is_stage { BATCH_ITERATIONS } else { FULL_BATCH };
             // A flattening loop is entered for each item that it yields, and goes on where it was.
             if region.lag.is_some()
                 || self.walks(around)
@@ -363,7 +363,7 @@ impl<'a> Chooser<'a, '_> {
     /// cannot be known far ahead; but a branch on it can be guessed.
     fn region(&self, covered: &'a Loop, sought: &[Value], is_foreign: impl Fn(Value) -> bool) -> Option<Region<'a>> {
         // A table's rehash makes many accesses, but is no more on the usual path than the allocation before it.
-        let fewest_entries = self.advice.runs(covered).iterations / SELDOM;
+        let fewest_entries = self.advice.runs(covered).iterations / DETOUR_RATIO;
         let is_usual = |access: &Value| {
             let mut between = self.loops.around(block_of(*access)).take_while(|around| around.id != covered.id);
             !covered.defines(*access) || between.all(|inner| self.advice.runs(inner).entries >= fewest_entries)

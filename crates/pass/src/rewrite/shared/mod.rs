@@ -24,7 +24,7 @@ use std::ops::Range;
 
 const MARK: &str = "farside.shared";
 /// A call that is this many times rarer than the nest's hottest access is left to miss.
-const SELDOM: u64 = 256;
+const RARE_CALL_RATIO: u64 = 256;
 /// The bytes at the start of a pthread mutex that locking it touches.
 const MUTEX_BYTES: u64 = 20;
 
@@ -97,7 +97,7 @@ pub fn arguments(nest: &Loop, advice: &Advice, defines: Defines) -> Vec<Section>
         }
         let moves_block = Effect::of(call, defines) == Effect::Allocator { frees: true, fills: true };
         let is_followed = moves_block || advice.call_shares(call) || !strings_read(call).is_empty();
-        (is_followed || locks(call)) && advice.call_count(call) > hottest.count / SELDOM
+        (is_followed || locks(call)) && advice.call_count(call) > hottest.count / RARE_CALL_RATIO
     };
     let (mut guessed, mut mutexes) = (Vec::new(), Vec::new());
     for call in nest.instructions().into_iter().filter(|call| call.is_call()).filter(follows) {

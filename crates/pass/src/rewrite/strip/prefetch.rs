@@ -4,6 +4,7 @@
 //! from one of those takes two or three instructions, where a runahead slice takes twenty.
 
 use super::Quick;
+use crate::analysis::address::DEPTH_LIMIT;
 use crate::analysis::{access::Access, induction};
 use crate::ir::{Builder, Opcode, Value};
 use crate::rewrite::fast_paths::{call, shift};
@@ -11,8 +12,6 @@ use farside_abi::Kind;
 
 /// Enough iterations of a tight loop to cover a miss to main memory.
 const AHEAD: u64 = 48;
-/// The most instructions between a random address and the loads that it comes from.
-const DEPTH_LIMIT: u32 = 12;
 
 /// Adds the prefetches to the copy. Returns how many iterations ahead they read.
 pub fn insert(quick: &Quick) -> u64 {

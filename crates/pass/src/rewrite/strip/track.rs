@@ -8,7 +8,7 @@ use farside_abi::Kind;
 
 /// An access that runs in fewer than one in this many iterations might find its view empty, and so would keep
 /// strips from starting.
-const SELDOM: u64 = 4;
+const UNUSUAL_RATIO: u64 = 4;
 /// The words of an access's slot that the real loop reads: its view, and what goes with that. The rest is the slice's.
 const VIEW_WORDS: u64 = 8;
 
@@ -28,7 +28,7 @@ pub fn motion(nest: &Checked, inner: &Loop, fast_path: Value, index: usize) -> O
     let section = &nest.layout.sections[check.section];
     let count = nest.advice.planned(&check.parts[0].0).map_or(0, |planned| planned.count);
     let is_certain = nest.loops.runs_every_iteration(inner, fast_path.block()?);
-    let is_usual = is_certain || count >= nest.advice.runs(inner).iterations / SELDOM;
+    let is_usual = is_certain || count >= nest.advice.runs(inner).iterations / UNUSUAL_RATIO;
     let unit = inner.header.function().unit();
     let mut form = Linear::exactly(unit, fast_path.operand(1));
     let is_steady = |part: Value| {

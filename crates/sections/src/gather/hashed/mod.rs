@@ -204,7 +204,7 @@ impl Buffer for HashedGather {
         } else if miss.handle.stores() {
             self.mark(miss.address, place, miss.handle.width());
         }
-        if foreseen.is_some() { Served::At(place) } else { Served::Unforeseen(place) }
+        if foreseen.is_some() { Served::At(place) } else { Served::Unpredicted(place) }
     }
 
     fn access_ahead(&mut self, miss: &Miss, _: bool) -> Ahead {

@@ -5,20 +5,17 @@
 //! takes the plan of a nest that has much the same accesses, from the same lines of source. So does a call that
 //! allocates.
 
+use crate::scales::{FEWEST_SAMPLES, MOST_COPIES};
 use crate::{
     AccessKind, AccessPlan, CallPlan, FunctionId, FunctionOutline, FunctionPlan, Location, LoopPlan, Outline, Plan,
     Profile, SourceLine,
 };
 use std::collections::{BTreeMap, HashMap};
 
-/// The share of their accesses that twins have in common.
+/// The share of their accesses that copies have in common.
 const LIKENESS: f64 = 0.7;
-/// A nest with more twins than this is a generic that has many unrelated uses.
-const MAX_TWINS: usize = 16;
 /// How many frames of inlining identify an instruction that has none in the user's code.
 const LIBRARY_FRAMES: usize = 4;
-/// A loop that ran fewer iterations than this had no chance to show a pattern.
-const IDLE_ITERATIONS: u64 = 256;
 
 /// What all copies of an access have in common; the last is a count of those before it that have the same rest.
 type Likeness<'a> = (&'a [SourceLine], AccessKind, Option<u32>, usize);
@@ -78,7 +75,7 @@ fn adopt_nests(
     profile: &Profile,
     functions: &[&FunctionOutline],
 ) {
-    // By the number of their loops, which twins must share so that they can be paired.
+    // By the number of their loops, which copies must share so that they can be paired.
     let mut donors = BTreeMap::<usize, Vec<(Body, Vec<Body>)>>::new();
     for &function in functions {
         let Some(planned) = original.get(&function.id()) else { continue };
@@ -92,39 +89,39 @@ fn adopt_nests(
         let mut taken = Vec::new();
         for outer in 0..function.loops.len() {
             let iterations = |&index: &usize| counter(profile, function, function.iteration_counter(index));
-            if iterations(&outer) >= IDLE_ITERATIONS || taken.contains(&outer) {
+            if iterations(&outer) >= u64::from(FEWEST_SAMPLES) || taken.contains(&outer) {
                 continue;
             }
             let body = Body::new(function, outer);
             let candidates = donors.get_mut(&body.loops.len()).into_iter().flatten();
             let alike = candidates
-                .map(|(donor, twins)| (donor.likeness(&body), twins))
+                .map(|(donor, copies)| (donor.likeness(&body), copies))
                 .filter(|(likeness, _)| *likeness >= LIKENESS);
-            if body.loops.iter().all(|inner| iterations(inner) < IDLE_ITERATIONS)
-                && let Some((_, twins)) = alike.max_by(|a, b| a.0.total_cmp(&b.0))
+            if body.loops.iter().all(|inner| iterations(inner) < u64::from(FEWEST_SAMPLES))
+                && let Some((_, copies)) = alike.max_by(|a, b| a.0.total_cmp(&b.0))
             {
                 taken.extend(&body.loops);
-                twins.push(body);
+                copies.push(body);
             }
         }
     }
-    for (donor, twins) in donors.values().flatten().filter(|(_, twins)| twins.len() <= MAX_TWINS) {
-        for twin in twins {
-            copy_nest(donor, &original[&donor.function.id()], twin, entry(plan, twin.function));
+    for (donor, copies) in donors.values().flatten().filter(|(_, copies)| copies.len() <= MOST_COPIES) {
+        for copy in copies {
+            copy_nest(donor, &original[&donor.function.id()], copy, entry(plan, copy.function));
         }
     }
 }
 
-fn copy_nest(donor: &Body, from: &FunctionPlan, twin: &Body, to: &mut FunctionPlan) {
+fn copy_nest(donor: &Body, from: &FunctionPlan, copy: &Body, to: &mut FunctionPlan) {
     let first_group = to.accesses.values().map(|access| access.group.max(access.source_group) + 1).max().unwrap_or(0);
-    for (likeness, &index) in &twin.accesses {
+    for (likeness, &index) in &copy.accesses {
         let ordinal = |&model: &usize| donor.function.accesses[model].ordinal;
         if donor.accesses.get(likeness).is_some_and(|model| from.local_accesses.contains(&ordinal(model))) {
-            to.local_accesses.insert(twin.function.accesses[index].ordinal);
+            to.local_accesses.insert(copy.function.accesses[index].ordinal);
         }
         let model = donor.accesses.get(likeness).and_then(|model| from.accesses.get(&ordinal(model)));
         if let Some(model) = model {
-            let access = &twin.function.accesses[index];
+            let access = &copy.function.accesses[index];
             let [group, source_group] = [model.group, model.source_group].map(|group| first_group + group);
             let location = access.location.clone();
             to.accesses.entry(access.ordinal).or_insert(AccessPlan {
@@ -136,9 +133,9 @@ fn copy_nest(donor: &Body, from: &FunctionPlan, twin: &Body, to: &mut FunctionPl
             });
         }
     }
-    for (&model, &index) in donor.loops.iter().zip(&twin.loops) {
+    for (&model, &index) in donor.loops.iter().zip(&copy.loops) {
         let model: Option<&LoopPlan> = from.loops.get(&donor.function.loops[model].ordinal);
-        to.loops.extend(model.map(|model| (twin.function.loops[index].ordinal, model.clone())));
+        to.loops.extend(model.map(|model| (copy.function.loops[index].ordinal, model.clone())));
     }
     let calls = |body: &Body<'_>| -> Vec<usize> {
         let calls = body.function.calls.iter().enumerate();
@@ -148,7 +145,7 @@ fn copy_nest(donor: &Body, from: &FunctionPlan, twin: &Body, to: &mut FunctionPl
             .collect()
     };
     let models = calls(donor);
-    for call in calls(twin).into_iter().map(|index| &twin.function.calls[index]) {
+    for call in calls(copy).into_iter().map(|index| &copy.function.calls[index]) {
         let mut models = models.iter().map(|&index| &donor.function.calls[index]);
         let model = models.find(|model| origin(&model.location) == origin(&call.location));
         if let Some(model) = model.and_then(|model| from.calls.get(&model.ordinal)) {
