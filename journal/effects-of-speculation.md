@@ -57,7 +57,7 @@ Each loop skips its harmful rows on the strength of a volatile load. A scout may
 "Plant" means that the [fuzzer](differential-fuzzer.md#what-it-had-missed) finds the bug when it is put back.
 
 What remains is that a scout reads the program's image and stacks in place. So it can bring in a page of those, or hit a debugger's
-watchpoint; and it could crash on a hole that the program had made in its own globals or stacks by `munmap`.
+watchpoint; and it could crash on a hole that a shared library had made in the program's globals or stacks by a `munmap` instruction of its own.
 
 Writing the tests found one more bug than the report had: a scout's copy of an untouched page of shared memory allocated that page.
 It could as well have waited for a file server. A scout now stops there, and the loop's own access brings the page in. Giving the scout
@@ -80,7 +80,9 @@ The rows below are those where it differs. [twins.c](../tests/programs/speculati
 | An allocation | It returns an address in the overlay. Freeing does nothing. | `allocation` |
 | An exception, a panic or an abort | A twin has no landing pads, and none of the blocks that lead to those. | `no_return` |
 | An instruction that this processor lacks, in a kernel that the program calls only after asking | A twin calls only twins that were compiled for its own processor, or for any x86-64. At first it did not, and died of `SIGILL`. | `dispatch.c` |
-| A twin whose library is unloaded | The library's destructor removes its twins, and waits for every episode. | none |
+| A twin whose library is unloaded | The library's destructor removes its twins, and waits for every episode. | `turmoil.cpp` |
+| Memory that is protected, purged or moved, and a `fork`, during an episode; exceptions, `longjmp` and handlers in general code | Each restriction waits for the episodes. General code holds no buffered store. | `turmoil.cpp` |
+| A call to another library's function that has the name of a pure one, such as a `logf` that logs | The arguments' types must be those of the C library's. At first only the name counted, and the answer was wrong. | `namesake.c` |
 
 ## Floating point: mask it, or leave it out?
 

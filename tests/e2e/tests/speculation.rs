@@ -54,6 +54,29 @@ fn twins_run_no_instruction_that_the_processor_lacks() {
 }
 
 #[test]
+fn twins_take_no_other_librarys_function_for_the_maths_librarys() {
+    let library = Program::compile("speculation/namesake.c", &["-fno-builtin", "-DLIBRARY", "-shared", "-fPIC"]).stock;
+    let program = Program::compile("speculation/namesake.c", &["-fno-builtin", library.to_str().unwrap()]);
+    assert_general_run_agrees(&program, &program.tune(&[]));
+}
+
+#[test]
+fn general_code_survives_exceptions_jumps_handlers_forks_and_the_unloading_of_twins() {
+    let folder = farside_e2e::scratch();
+    let library = folder.path().join("plugin.so");
+    std::fs::copy(Program::compile("speculation/plugin.c", &["-shared", "-fPIC"]).far, &library).unwrap();
+    let host = folder.path().join("host");
+    let source = farside_e2e::root().join("tests/programs/speculation/plugin.c");
+    command("clang-22").arg("-DHOST").args([&source, &library]).arg("-o").arg(&host).success();
+    command("farside").args(["tune", "--library"]).arg(&library).arg("--").arg(&host).success();
+    assert!(command("nm").arg(&library).success().contains("plugin.twin"));
+
+    let (program, cluster) = (Program::compile("speculation/turmoil.cpp", &[]), Cluster::start(4, "256MiB"));
+    let mut job = cluster.run(&["--local-memory", "48MiB", "--governor", "general"], &program.tune(&["4"]));
+    assert_eq!(job.arg("8").arg(&library).success(), program.stock_output(&["8"]));
+}
+
+#[test]
 fn stand_ins_for_libstdcxx_behave_as_the_library_does() {
     let program = Program::compile("speculation/containers.cpp", &["-std=c++17"]);
     let tuned = program.tune(&[]);

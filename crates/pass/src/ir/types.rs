@@ -18,6 +18,11 @@ impl Type {
         self.kind() == Kind::LLVMPointerTypeKind && ffi!(LLVMGetPointerAddressSpace(self.0)) == 0
     }
 
+    /// Whether this is `float` or `double`.
+    pub fn is_float(self) -> bool {
+        matches!(self.kind(), Kind::LLVMFloatTypeKind | Kind::LLVMDoubleTypeKind)
+    }
+
     /// Whether this is a structure.
     pub fn is_struct(self) -> bool {
         self.kind() == Kind::LLVMStructTypeKind

@@ -1,7 +1,7 @@
 //! The calls to the C, C++ and Rust libraries that the runtime imitates for twins, and those that twins may make.
 
 use crate::analysis::{effects::Effect, known::Known};
-use crate::ir::Value;
+use crate::ir::{Function, Value};
 use farside_abi::general::Library;
 
 /// The imitation of a direct call to a function that the program does not define, and its three operands.
@@ -33,15 +33,30 @@ pub fn allocates(call: Value) -> bool {
     call.ty().is_pointer() && (is_named || call.call_attribute("allocsize").is_some())
 }
 
-/// Whether a function of the C library has no effect but on `errno` and the floating-point flags, whatever numbers it is
-/// given. Keys are often made with these.
-pub fn only_computes(name: &str) -> bool {
-    const NAMES: &str = "tolower toupper __ctype_b_loc __ctype_tolower_loc __ctype_toupper_loc \
-                         log log2 log10 log1p exp exp2 pow sqrt cbrt sin cos fmod floor ceil round lround llround";
-    NAMES.split(' ').any(|known| known == name || Some(known) == name.strip_suffix('f'))
+/// Whether a call to the C library has no effect but on `errno` and the floating-point flags, whatever numbers it is given.
+/// Keys are often made with these. The types must fit too: another library may have a `logf` that writes to a log.
+pub fn only_computes(call: Value) -> bool {
+    const MATHS: &str = "log log2 log10 log1p exp exp2 pow sqrt cbrt sin cos fmod floor ceil round lround llround";
+    let (name, arguments) = (callee_name(call), call.arguments());
+    let takes_floats = !arguments.is_empty() && arguments.iter().all(|one| one.ty().is_float());
+    takes_floats && (is_among(MATHS, &name) || name.strip_suffix('f').is_some_and(|name| is_among(MATHS, name)))
+        || takes_an_int(call) && is_among("tolower toupper", &name)
+        || is_among("__ctype_b_loc __ctype_tolower_loc __ctype_toupper_loc", &name)
 }
 
 /// The same, provided that its argument is a byte.
-pub fn classifies_a_byte(name: &str) -> bool {
-    "isalnum isalpha isdigit islower ispunct isspace isupper".split(' ').any(|known| known == name)
+pub fn classifies_a_byte(call: Value) -> bool {
+    takes_an_int(call) && is_among("isalnum isalpha isdigit islower ispunct isspace isupper", &callee_name(call))
+}
+
+fn takes_an_int(call: Value) -> bool {
+    matches!(call.arguments()[..], [one] if one.ty().int_bits() == Some(32))
+}
+
+fn callee_name(call: Value) -> String {
+    call.callee().map(Function::name).unwrap_or_default()
+}
+
+fn is_among(names: &str, name: &str) -> bool {
+    names.split(' ').any(|known| known == name)
 }

@@ -384,11 +384,9 @@ impl Twin<'_> {
 
     fn call_pure(&mut self, instruction: Value) -> Option<Guess> {
         let callee = instruction.callee().filter(|_| !instruction.is_terminator() && !instruction.ty().is_void())?;
-        let (name, arguments) = (callee.name(), instruction.arguments());
-        let takes_byte =
-            library::classifies_a_byte(&name) && matches!(arguments[..], [one] if one.ty().int_bits().is_some());
+        let takes_byte = library::classifies_a_byte(instruction);
         let is_speculatable = callee.attribute("speculatable").is_some() && callee.attribute("memory") == Some(0);
-        if !(callee.is_intrinsic() && is_speculatable || takes_byte || library::only_computes(&name)) {
+        if !(callee.is_intrinsic() && is_speculatable || takes_byte || library::only_computes(instruction)) {
             return None;
         }
         let copy = self.replay(instruction);
