@@ -59,6 +59,7 @@ fn choose_mode() -> Result<(), Box<dyn std::error::Error>> {
         farside_critical::shield_thread_ends();
         pthread::end_with_the_last_thread();
     } else if farside_profiler::start() {
+        fork::watch_while_profiling()?;
         Mode::Profiling.set();
     }
     at_quick_exit(finish);

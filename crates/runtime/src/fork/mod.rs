@@ -14,6 +14,7 @@ mod streams;
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::io;
+use std::mem::ManuallyDrop;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
@@ -46,7 +47,7 @@ struct Forking {
 }
 
 thread_local! {
-    static FORKING: Cell<Option<std::mem::ManuallyDrop<Forking>>> = const { Cell::new(None) };
+    static FORKING: Cell<Option<ManuallyDrop<Forking>>> = const { Cell::new(None) };
 }
 
 /// Registers the handlers. Ours come first, so they run nearest to the system call, before and after it.
@@ -59,13 +60,33 @@ pub(crate) fn watch() -> io::Result<()> {
         in_parent();
         streams::release();
     }
-    type Handler = extern "C" fn();
+    register(before, after, in_child)
+}
+
+/// Keeps signals waiting during the forks of a profiling run. `fork` holds all of the allocator's locks, and the profiler
+/// allocates when a handler's code calls it.
+pub(crate) fn watch_while_profiling() -> io::Result<()> {
+    thread_local! {
+        static SIGNALS: Cell<Option<ManuallyDrop<SignalMask>>> = const { Cell::new(None) };
+    }
+    extern "C" fn before() {
+        SIGNALS.set(Some(ManuallyDrop::new(SignalMask::block())));
+    }
+    extern "C" fn after() {
+        drop(SIGNALS.take().map(ManuallyDrop::into_inner));
+    }
+    register(before, after, after)
+}
+
+type Handler = extern "C" fn();
+
+fn register(before: Handler, in_parent: Handler, in_child: Handler) -> io::Result<()> {
     unsafe extern "C" {
         fn __register_atfork(before: Handler, parent: Handler, child: Handler, library: *mut c_void) -> c_int;
     }
     // `pthread_atfork` would name this library, whose handlers `exit` then removes, even in the middle of a fork.
     // SAFETY: the handlers live as long as the process.
-    match unsafe { __register_atfork(before, after, in_child, std::ptr::null_mut()) } {
+    match unsafe { __register_atfork(before, in_parent, in_child, std::ptr::null_mut()) } {
         0 => Ok(()),
         error => Err(io::Error::from_raw_os_error(error)),
     }
@@ -105,12 +126,12 @@ fn prepare() {
         } else if socket.is_none() {
             job.cache.forks.release_fork(fork);
         }
-        FORKING.set(Some(std::mem::ManuallyDrop::new(Forking { fork, socket, _turn: turn, _signals: signals })));
+        FORKING.set(Some(ManuallyDrop::new(Forking { fork, socket, _turn: turn, _signals: signals })));
     });
 }
 
 fn take_forking() -> Option<Forking> {
-    FORKING.take().map(std::mem::ManuallyDrop::into_inner)
+    FORKING.take().map(ManuallyDrop::into_inner)
 }
 
 fn in_parent() {
