@@ -32,6 +32,7 @@ is compared with the stock build. "As stock" means that they agree.
 | `O_DIRECT` on ext4, XFS, Btrfs, F2FS, overlays, tmpfs, block devices | a pin | As stock (run on ext4) | `direct_io` |
 | `O_DIRECT` elsewhere | perhaps only a counted reference, through which it *writes* | `open`, `openat2` and `fcntl` fail with `EINVAL` and a message | `direct_io_elsewhere` |
 | The same by an inherited descriptor, or opened by a ring | | Status 78 at the start. Where a network file system is mounted, a ring's opens fail with `EACCES` | `direct_io_by_routes_that_the_gate_cannot_see` |
+| The same by a descriptor that `recvmsg` or `recvmmsg` brings | | Status 78, as the message has been taken by then | the same |
 | Linux AIO | a pin | As stock | `linux_aio` |
 | `io_uring` reads, also by its workers | an address | As stock | `io_uring_reads` |
 | Its registered buffers | a lasting pin | As stock, across `fork` too | `io_uring_registered_buffers` |
@@ -102,7 +103,7 @@ Two other designs lost on paper:
 These are not seen by the runtime. They are also in [the list of bugs](bugs.md).
 
 - A fork by a bare instruction in a forked child, whose calls the gate does not serve. The grandchild dies of `SIGSEGV`.
-- `O_DIRECT` on a network file system by a descriptor that arrives over a socket, or through a ring that is older than the mount;
+- `O_DIRECT` on a network file system by a descriptor that arrives without the C library's `recvmsg` or `recvmmsg`, or through a ring that is older than the mount;
   and FUSE servers that choose direct I/O themselves. We had no such file system to try.
 - `/proc/PID/mem` and `ptrace` copy through a counted reference. If the copying thread is preempted for as long as an
   eviction takes, a write can be lost or a read see another line. We have not seen it happen.

@@ -3,15 +3,17 @@
 //! The block layer pins them, so they stay. A network file system may only count a reference, and the reply to a read
 //! would then land in a page that had been evicted.
 
-use std::ffi::{CStr, c_int};
+use std::ffi::{CStr, c_int, c_uint};
 use std::os::fd::BorrowedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use farside_gate::{Call, Verdict};
+use farside_launch::EXIT_REFUSED;
 use rustix::fs::{FsWord, OFlags};
 
-use crate::glibc::{read_memory, say};
+use crate::glibc::{exit_now, next, read_memory, say};
+use crate::mode::Mode;
 
 const PIPEFS_MAGIC: FsWord = 0x5049_5045;
 const SAFE: [FsWord; 7] = [
@@ -50,11 +52,7 @@ pub(crate) fn serve(call: &Call) -> Verdict {
 pub(crate) fn check_inherited() -> Result<(), String> {
     let entries = std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
     for number in entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()) {
-        // SAFETY: it is open, and the program has not started.
-        let file = unsafe { BorrowedFd::borrow_raw(number) };
-        if rustix::fs::fcntl_getfl(file).is_ok_and(|flags| flags.contains(OFlags::DIRECT))
-            && rustix::fs::fstatfs(file).is_ok_and(|status| !SAFE.contains(&status.f_type))
-        {
+        if is_direct_and_unsafe(number) {
             return Err(format!(
                 "it has inherited descriptor {number} with O_DIRECT, on a file system that is not known to pin the pages \
                  that it uses; open the file without it"
@@ -62,6 +60,61 @@ pub(crate) fn check_inherited() -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+fn is_direct_and_unsafe(descriptor: c_int) -> bool {
+    // SAFETY: the kernel checks its number, and neither call changes anything.
+    let file = unsafe { BorrowedFd::borrow_raw(descriptor) };
+    rustix::fs::fcntl_getfl(file).is_ok_and(|flags| flags.contains(OFlags::DIRECT))
+        && rustix::fs::fstatfs(file).is_ok_and(|status| !SAFE.contains(&status.f_type))
+}
+
+/// Ends the job if a message has brought it such a file. The call cannot be refused, as the message has been taken.
+unsafe fn check_received(message: *const libc::msghdr) {
+    // SAFETY: the kernel has just filled the message, and says how long each of its parts is.
+    unsafe {
+        let first = libc::CMSG_FIRSTHDR(message).as_ref();
+        let parts = std::iter::successors(first, |&part| libc::CMSG_NXTHDR(message, part).as_ref());
+        for part in parts.filter(|part| (part.cmsg_level, part.cmsg_type) == (libc::SOL_SOCKET, libc::SCM_RIGHTS)) {
+            let count = (part.cmsg_len - size_of::<libc::cmsghdr>()) / size_of::<c_int>();
+            let descriptors = std::slice::from_raw_parts(libc::CMSG_DATA(part).cast::<c_int>(), count);
+            if Mode::get() == Mode::Far && descriptors.iter().copied().any(is_direct_and_unsafe) {
+                say("`recvmsg` has brought a descriptor with O_DIRECT, on a file system that is not known to pin the \
+                     pages that it uses; open the file without it");
+                exit_now(EXIT_REFUSED);
+            }
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn recvmsg(socket: c_int, message: *mut libc::msghdr, flags: c_int) -> isize {
+    // SAFETY: the caller's contract is passed on.
+    unsafe {
+        let real = next!(c"recvmsg" as unsafe extern "C" fn(c_int, *mut libc::msghdr, c_int) -> isize);
+        let bytes = real(socket, message, flags);
+        if bytes >= 0 {
+            check_received(message);
+        }
+        bytes
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn recvmmsg(
+    socket: c_int,
+    messages: *mut libc::mmsghdr,
+    most: c_uint,
+    flags: c_int,
+    timeout: *mut libc::timespec,
+) -> c_int {
+    type Real = unsafe extern "C" fn(c_int, *mut libc::mmsghdr, c_uint, c_int, *mut libc::timespec) -> c_int;
+    // SAFETY: the caller's contract is passed on, and so many messages have been filled.
+    unsafe {
+        let count = next!(c"recvmmsg" as Real)(socket, messages, most, flags, timeout);
+        (0..usize::try_from(count).unwrap_or(0)).for_each(|at| check_received(&raw const (*messages.add(at)).msg_hdr));
+        count
+    }
 }
 
 /// Whether a file system of another machine is mounted, or may be mounted on demand. As for `df`, that is one whose

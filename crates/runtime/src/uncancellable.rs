@@ -44,7 +44,7 @@ macro_rules! system_calls {
 system_calls!(with_errno, "": "read" SYS_read, "readv" SYS_readv, "pread64" SYS_pread64);
 system_calls!(with_errno, "": "write" SYS_write, "writev" SYS_writev, "pwrite64" SYS_pwrite64);
 system_calls!(with_errno, "": "open" SYS_open, "open64" SYS_open, "getrandom" SYS_getrandom);
-system_calls!(with_errno, "": "connect" SYS_connect, "recvmsg" SYS_recvmsg, "sendmsg" SYS_sendmsg);
+system_calls!(with_errno, "": "connect" SYS_connect, "sendmsg" SYS_sendmsg);
 system_calls!(with_errno, "": "poll" SYS_poll, "epoll_wait" SYS_epoll_wait, "pause" SYS_pause);
 // These have no address as their last two arguments.
 system_calls!(with_errno, "xor r8d, r8d; xor r9d, r9d": "recv" SYS_recvfrom, "send" SYS_sendto);

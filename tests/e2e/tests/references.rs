@@ -82,6 +82,12 @@ fn direct_io_by_routes_that_the_gate_cannot_see() {
         fcntl.fcntl(f, fcntl.F_SETFL, os.O_DIRECT); os.dup2(f, 9); os.execvp(sys.argv[1], sys.argv[1:])";
     run(&format!("mount -t ramfs none $FOLDER && python3 -c '{set_flag}'"))
         .failure(78, &["descriptor 9 with O_DIRECT"]);
+    // Here the job is Python, and the pipe waits for it in a socket.
+    let send = "import fcntl, os, socket, sys; os.mkfifo(p := os.environ[\"FOLDER\"] + \"/p\"); f = os.open(p, os.O_RDWR); \
+        fcntl.fcntl(f, fcntl.F_SETFL, os.O_DIRECT); ours, its = socket.socketpair(); socket.send_fds(ours, [b\"x\"], [f]); \
+        os.dup2(its.fileno(), 9); receive = \"import socket; socket.recv_fds(socket.socket(fileno=9), 1, 1)\"; \
+        os.execvp(sys.argv[1], sys.argv[1:5] + [sys.executable, \"-c\", receive])";
+    run(&format!("mount -t ramfs none $FOLDER && python3 -c '{send}'")).failure(78, &["`recvmsg`", "O_DIRECT"]);
 }
 
 #[test]
