@@ -53,6 +53,9 @@ pub const RULES: &[(c_long, When)] = &[
     (libc::SYS_mmap, When::All(&[FIXED, UNREADABLE])),
     (libc::SYS_munmap, FAR),
     (libc::SYS_mremap, FAR),
+    // These may make a hole in memory that look-ahead reads.
+    (libc::SYS_munmap, When::InExecutable),
+    (libc::SYS_mremap, When::InExecutable),
     (
         libc::SYS_mremap,
         When::All(&[When::Has { argument: 3, bits: libc::MREMAP_FIXED }, When::Far { address: 4, bytes: Some(2) }]),
@@ -126,13 +129,7 @@ pub const RULES: &[(c_long, When)] = &[
 
 /// These hold only for calls made through the C library's `syscall`. The filter cannot tell them from glibc's own, which
 /// must not be stopped: they are frequent, and a signal would make a stopped one fail with `EINTR`.
-const WRAPPER_RULES: &[(c_long, When)] = &[
-    // These may make a hole in memory that look-ahead reads.
-    (libc::SYS_munmap, When::Always),
-    (libc::SYS_mremap, When::Always),
-    (libc::SYS_futex, far_pointer(0)),
-    (libc::SYS_futex, far_pointer(4)),
-];
+const WRAPPER_RULES: &[(c_long, When)] = &[(libc::SYS_futex, far_pointer(0)), (libc::SYS_futex, far_pointer(4))];
 
 /// The requests that give memory to a device: `RDMA_VERBS_IOCTL`, `VFIO_IOMMU_MAP_DMA`, `IOMMU_IOAS_MAP` and
 /// `VHOST_SET_OWNER`.

@@ -76,9 +76,9 @@ mod tests {
     fn the_gates_own_filter_stops_what_its_rules_say() {
         let encode = |step: &libc::sock_filter| [step.code.as_bytes(), &[step.jt, step.jf], step.k.as_bytes()].concat();
         let filter: Vec<_> = crate::filter::compile().iter().flat_map(encode).collect();
-        let action = |address| run_filter(&filter, &Call::new(libc::SYS_munmap, &[address, 4096]));
+        let action = |address| run_filter(&filter, &Call::new(libc::SYS_mlock, &[address, 4096]));
         assert_eq!(action(FAR_RANGE.start), Some(libc::SECCOMP_RET_USER_NOTIF));
         assert_eq!(action(4096), Some(libc::SECCOMP_RET_ALLOW));
-        assert_eq!(run_filter(&filter[..8], &Call::new(libc::SYS_munmap, &[])), None);
+        assert_eq!(run_filter(&filter[..8], &Call::new(libc::SYS_mlock, &[])), None);
     }
 }

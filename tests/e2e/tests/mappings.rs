@@ -34,6 +34,17 @@ as_in_the_stock_build! {
     attributes_in_a_forked_child protection_under_stray_reads file_mapped_while_others_read
 }
 
+/// This reads until the last writer has gone.
+#[test]
+fn a_child_that_outlives_the_job_stays_ordinary() {
+    let (program, cluster) = calls();
+    for route in ROUTES {
+        let [stock, far] = [command(&program.stock), cluster.run(&OPTIONS, &program.far)]
+            .map(|mut run| String::from_utf8(run.args(["leave_an_orphan", route]).output().unwrap().stdout).unwrap());
+        assert_eq!((far.matches("done").count(), &far), (2, &stock), "{route}");
+    }
+}
+
 #[test]
 fn what_cannot_be_granted_fails_and_says_why() {
     let (program, cluster) = calls();
@@ -71,7 +82,7 @@ fn rewritten_loops_neither_touch_protected_pages_nor_go_round_them() {
     }
     let (cluster, folder) = (Cluster::start(3, "512MiB"), scratch());
     let stats = folder.path().join("stats.json");
-    for case in ["guards", "holes", "racing_guards", "barriers", "frozen"] {
+    for case in ["guards", "holes", "bare_holes", "racing_guards", "barriers", "frozen"] {
         let mut job = cluster.run(&["--local-memory", "64MiB", "--stats", stats.to_str().unwrap()], &tuned);
         assert_eq!(job.args(["128", case]).finish().success_within(64), program.stock_output(&["128", case]), "{case}");
     }

@@ -532,6 +532,18 @@ static void child(void) {
     SHOW(access_at(start) + sum(start + PAGE, MIB - PAGE));
 }
 
+// Leaves a child behind, which makes those calls once its parent's process has ended.
+static void leave_an_orphan(void) {
+    char parent[16];
+    sprintf(parent, "%d", getpid());
+    if (!fork()) execl("/proc/self/exe", "calls", "orphan", arguments[2], parent, NULL);
+}
+
+static void orphan(void) {
+    while (getppid() == atoi(arguments[3])) usleep(1000);
+    child();
+}
+
 // Runs the rest of the command line, which the test makes another job.
 static void parent_of(void) {
     if (!fork()) execvp(arguments[3], arguments + 3);
@@ -572,6 +584,6 @@ int main(int count, char **words) {
     CASE(advice_by_process) CASE(locking) CASE(files_at_fixed_addresses) CASE(shared_memory_segments) CASE(moving)
     CASE(placement_and_queries) CASE(protection_of_pinned_pages) CASE(children_stay_ordinary) CASE(child)
     CASE(attributes_in_a_forked_child) CASE(protection_under_stray_reads) CASE(file_mapped_while_others_read)
-    CASE(successor) CASE(parent_of) CASE(refused_calls)
+    CASE(successor) CASE(leave_an_orphan) CASE(orphan) CASE(parent_of) CASE(refused_calls)
     return 2;
 }

@@ -7,6 +7,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
 enum { PAGE = 4096, BATCH = PAGE / sizeof(uint32_t), BATCHES = 300 };
 #define RW (PROT_READ | PROT_WRITE)
@@ -17,6 +18,12 @@ static uint64_t *table;
 static size_t cells;
 static _Atomic long faults;
 static _Atomic int is_over;
+
+static int bare_munmap(void *start, size_t bytes) {
+    long result;
+    __asm__ volatile("syscall" : "=a"(result) : "a"(SYS_munmap), "D"(start), "S"(bytes) : "rcx", "r11", "memory");
+    return result;
+}
 
 static uint64_t next(uint64_t *state) { return (*state = *state * 6364136223846793005u + 1) >> 33; }
 
@@ -92,9 +99,9 @@ int main(int count, char **words) {
         batches(places[i], cells, 0);
         mprotect(places[i] + BATCH, PAGE, RW);
     }
-    for (int i = 0; i < 2 && !strcmp(name, "holes"); i++) {
+    for (int i = 0; i < 2 && strstr(name, "holes"); i++) {
         batches(places[i], cells, 0);
-        if (munmap(places[i] + BATCH, PAGE)) abort();
+        if ((strcmp(name, "bare_holes") ? munmap : bare_munmap)(places[i] + BATCH, PAGE)) abort();
         batches(places[i], cells, 0);
     }
     if (!strcmp(name, "racing_guards")) {
