@@ -69,9 +69,8 @@ ordinary traffic. Now one loss must first be repaired with no help, and the old 
 
 ## What is left
 
-- Four lenders can be full at 88% of what three hold twice, because a lender's fixed partner cannot stand by for it. Giving a crowded lender other partners raised an
-  object of the usual width from 132 to 146 units of 150, but narrow ones only to 132 and 136. Two jobs that wanted 168 MiB of 192 were refused in 1 of 30 runs, so the test of 3 asks for 152.
-  The first half of the budget's reproducer needs 90%, and is often refused.
+- Four lenders could be full at 88% of what three hold twice. That is [mended](store-room-for-repair.md#few-lenders) for a large object, but each object counts only its own slabs.
+  Two jobs that wanted 168 MiB of 192 were refused in 1 of 30 runs, so the test of 3 asks for 152.
 - A job moves and drops only its own copies, and gets the allowance only for a lender that it had spoken to.
 - While etcd is down, an allocation in a full cluster waits for a lender that vanished without a reset for the whole timeout. That is now once a loss, not once an allocation; it has no test.
 - A lender that moves no data is given new slabs again after its minute, and each time costs a stall of 30 s or more.

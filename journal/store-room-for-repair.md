@@ -39,6 +39,21 @@ All three core jobs then finish. At first it never took what was promised to ano
 - A drain's pulls, refused each time, took the source's only turn from a repair for good. Repairs now go first.
 - A lender that a repair had left overpromised still made new promises, which the job did not trust, so they moved back and forth without end.
 
+## Few lenders
+
+A lender's partner cannot stand by for it. With four lenders in fixed pairs, only two can take what one loses, so each keeps a third free and not a quarter:
+8/9 of the bound. A ring of four pairs is no better, since a slab has one standby for both of its copies. The bound is met only if all six pairs hold the same,
+a quarter of a lender each. Choosing other partners once a lender was crowded came too late for that. So among five lenders or fewer, an object gives up its
+fixed pairs when one of them would pass that share, and then takes the emptiest lender and its least used partner.
+
+| One object on four lenders, in the simulator; the bound is 150 | Usual width | One pair | Two pairs |
+|---|---|---|---|
+| Other partners for a crowded lender | 146 | 132 | 136 |
+| Now | 148 | 148 | 150 |
+
+The outside test of the budget has two halves, on four lenders of 3 GiB. The first needs 90% of the bound. The second asks for 5,000 MiB, of which three
+lenders cannot hold two copies, so it is rightly refused: it could not be repaired.
+
 ## Slow links
 
 With links of 10 Mbit/s one crash ended half the jobs with "no room", although there was room. There were several causes, found one behind the other.

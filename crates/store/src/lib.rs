@@ -125,6 +125,11 @@ impl Store {
         Placement::pairs_for(width, self.control.shared.lenders.load(Ordering::Relaxed))
     }
 
+    /// What all lenders together had left for copies, at the latest reservation. It is zero before the first.
+    pub fn room_bytes(&self) -> u64 {
+        self.control.shared.view.read().room_bytes
+    }
+
     /// Sets sockets aside, so that this many channels can go on even if the process has no descriptor left. Call it
     /// once the members are known.
     pub fn expect_channels(&self, channels: usize) -> Result<(), TooFewDescriptors> {

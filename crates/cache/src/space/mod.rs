@@ -31,6 +31,9 @@ use crate::table::{Place, Table};
 const SMALL_SLAB_LINES: usize = 4;
 /// But an extent is not cut into more slabs than this for it.
 const MAX_SMALL_SLABS: usize = 4096;
+/// An arena cannot give back part of an extent. So it reserves ahead at most one part in this many of the lenders' room, lest
+/// that be what another allocation lacks.
+const SPARE_DIVISOR: usize = 16;
 /// A planned stripe is wide enough for this many busy cores.
 const CORES_PER_STRIPE: usize = 4;
 /// Vacant lines in which stray reads may have zero pages mapped, each with a page table.
@@ -302,7 +305,9 @@ impl AddressSpace {
                 is_narrow: reservation.stripe_width != 0,
             };
             let reserved: usize = reservation.extents.values().map(|extent| extent.lines.len()).sum();
-            let generous = stripe.growth_lines(reserved).clamp(needed, room);
+            let spare = usize::try_from(self.store.room_bytes()).unwrap_or(usize::MAX) / LINE_BYTES / SPARE_DIVISOR;
+            let growth = stripe.growth_lines(reserved);
+            let generous = if reserved == 0 { growth } else { growth.min(spare) }.clamp(needed, room);
             let mut attempt = |lines: usize, slabs: usize| {
                 let slabs = self.store.reserve(&slab_sizes(lines, slabs), &mut reservation.placement)?;
                 Ok(Extent::new(next..next + lines, slabs, stripe.pairs))

@@ -94,6 +94,8 @@ pub(crate) struct Tables {
     pub patience: Duration,
     pub repaired_bytes: u64,
     pub peak_reserved_bytes: u64,
+    /// What all lenders together had left for copies, at the job's latest grant.
+    pub room_bytes: u64,
     /// As of the coordinator's last review.
     pub risks: Risks,
 }

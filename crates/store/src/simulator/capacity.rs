@@ -423,7 +423,7 @@ fn an_allocation_outwaits_the_first_seconds_of_a_full_lenders_silence() {
 
 #[test]
 fn an_object_on_fixed_pairs_of_lenders_gets_most_of_the_cluster() {
-    for (width, least_units) in [(0, 142), (1, 132), (2, 134)] {
+    for (width, least_units) in [(0, 146), (1, 146), (2, 146)] {
         let mut cluster = Cluster::new(1, &[(0, 100), (1, 100), (2, 100), (3, 100)], 1, 1);
         cluster.jobs[0].placement = Placement::new(width);
         while cluster.jobs[0].refusals == 0 {

@@ -329,9 +329,12 @@ impl Coordinator {
             }
             Progress::Granted => {
                 self.granted_bytes += reservation.bytes();
-                if self.granted_bytes > self.view.read().peak_reserved_bytes {
-                    self.view.change(|tables| tables.peak_reserved_bytes = self.granted_bytes);
-                }
+                let usable = self.peers.iter().filter(|(_, lender)| lender.takes_copies());
+                let room_bytes = usable.map(|(_, lender)| lender.room.bytes).sum();
+                self.view.change(|tables| {
+                    tables.peak_reserved_bytes = tables.peak_reserved_bytes.max(self.granted_bytes);
+                    tables.room_bytes = room_bytes;
+                });
                 let slabs = reservation.parts.iter().map(|part| Slab::of(part.id)).collect();
                 for part in reservation.parts {
                     let (slab, copies) = (Slab::of(part.id), part.holders.iter().map(|&(peer, _)| peer).collect());

@@ -18,6 +18,10 @@ const MAX_PAIRED_SLAB_BYTES: u64 = 128 << 20;
 /// that has less than one part in this many left, the second copy therefore goes to the one that it has shared least with.
 const CROWDED_DIVISOR: u64 = 4;
 
+/// Among so few lenders that is too late: four with fixed pairs are full at 8/9 of what three hold twice. To grant all of it,
+/// every two of `n` lenders must share as much as any others, which comes to one part in `n` of a lender. So an object gives
+/// up its pairs when one of them would pass that.
+const FEW_LENDERS: usize = 5;
 /// All that a lender loses of an object comes from its partners, which hardly serve the job meanwhile. So in a wide stripe the
 /// second copies move on by one pair in each round, and each lender has this many. More would make batches of writes smaller.
 const PARTNERS: usize = 3;
@@ -31,8 +35,8 @@ pub struct Placement {
     placed: usize,
     /// How many copies each lender was chosen for, outside the pairs.
     scattered: BTreeMap<Peer, usize>,
-    /// How many slabs each two lenders were chosen for together.
-    shared: BTreeMap<(Peer, Peer), usize>,
+    /// How many bytes each two lenders were chosen for together.
+    shared: BTreeMap<(Peer, Peer), u64>,
 }
 
 impl Placement {
@@ -93,18 +97,24 @@ impl Placement {
         let second = (pair + if self.width == 0 { round % PARTNERS } else { 0 }) % self.pairs.len();
         let side = usize::from(partner.is_some_and(|partner| self.pairs[second][1] != Some(partner)));
         let is_crowded = |peer: Peer| peers[peer].room.bytes < peers[peer].member.capacity_bytes / CROWDED_DIVISOR;
-        let is_crowded = partner.is_some_and(is_crowded);
+        let lenders = peers.iter().filter(|(_, lender)| lender.takes_copies()).count();
+        let is_full = |(&(one, other), &shared_bytes): (&(Peer, Peer), &u64)| {
+            let capacity_bytes = peers[one].member.capacity_bytes.min(peers[other].member.capacity_bytes);
+            shared_bytes + bytes > capacity_bytes / lenders as u64
+        };
+        let has_left_pairs = lenders <= FEW_LENDERS && self.shared.iter().any(is_full);
+        let is_crowded = has_left_pairs || partner.is_some_and(is_crowded);
         let is_scattered = is_crowded || (side == 1 && bytes > MAX_PAIRED_SLAB_BYTES);
         let couple = |peer: Peer| partner.map(|partner| (partner.min(peer), partner.max(peer)));
         let usual = self.pairs[[pair, second][side]][side].filter(|_| !is_scattered);
         let (chosen, _) = candidates.min_by_key(|&(peer, lender)| {
             let uses = self.pairs.as_flattened().iter().filter(|&&used| used == Some(peer)).count();
-            let uses = uses + self.scattered.get(&peer).unwrap_or(&0);
+            let uses = if has_left_pairs { 0 } else { uses + self.scattered.get(&peer).unwrap_or(&0) };
             let fits = room_bytes(lender) >= bytes;
             let shared = couple(peer).filter(|_| is_crowded).and_then(|couple| self.shared.get(&couple));
             (!fits, !is_roomy(lender), Some(peer) != usual, shared, uses, Reverse(emptiness(lender)), rng.u32(..))
         })?;
-        couple(chosen).into_iter().for_each(|couple| *self.shared.entry(couple).or_default() += 1);
+        couple(chosen).into_iter().for_each(|couple| *self.shared.entry(couple).or_default() += bytes);
         if is_scattered {
             *self.scattered.entry(chosen).or_default() += 1;
         } else if side == 0 || second == pair {
