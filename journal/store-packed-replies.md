@@ -52,5 +52,5 @@ their bits at 600 GB. Writes are not packed.
 ## Checks
 
 What lenders hold is unchanged, so the simulator, which has no bytes, has nothing new to model. The codecs have property tests and a part in the wire fuzzer. `faults/packing.rs` sends packed replies through a proxy that splits and damages them,
-with and without TLS, and kills a lender. The outside checker runs with packing on, but its cells are scrambled, so it hardly meets a block that has shrunk.
+with and without TLS, and kills a lender. The outside checker's usual cells are scrambled, and do not shrink. Its scenario `compressible-cells` has plain ones, sees on the wire that replies shrink, and then damages them in five ways and kills a lender.
 The flood and `bench/fleet/hot` use the store directly, with packing off, so that their links stay as full as they were.

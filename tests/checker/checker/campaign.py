@@ -27,6 +27,7 @@ SHORT = [
     ["apart", "apart-during-write-back", "kill-during-drain", "strangers"],
     ["tls-switched-on", "bit-flip"],
     ["kill-during-updates", "shared-sync-with-one-lender"],
+    ["compressible-cells"],
 ]
 SCENARIOS_A_CLUSTER = 20
 SCENARIOS_A_JOB = 10

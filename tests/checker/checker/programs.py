@@ -15,7 +15,10 @@ SWITCHES = ["prefetch", "hints", "fields", "sections", "credits", "pacing", "bal
 
 
 def build(tools, folder, seed):
-    """Leaves LANGUAGE.untuned, LANGUAGE.tuned and LANGUAGE.random (a random plan) in the folder."""
+    """Leaves LANGUAGE.untuned, LANGUAGE.tuned and LANGUAGE.random (a random plan) in the folder.
+
+    `plain` is built too, as if it were a language: it is the C client, with cells that are not scrambled.
+    """
     folder.mkdir(parents=True, exist_ok=True)
     environment = os.environ | {"PATH": f"{tools}{os.pathsep}{os.environ['PATH']}"}
     script = folder / "tuning.script"
@@ -28,8 +31,9 @@ def build(tools, folder, seed):
 
     def build_one(language):
         untuned = folder / f"{language}.untuned"
-        if language == "c":
-            run("farside-cc", "-O2", "-g", "-Wall", "-Wextra", "-pthread", SOURCES / "client.c", "-o", untuned)
+        if language != "rust":
+            cells = ["-DPLAIN_CELLS"] if language == "plain" else []
+            run("farside-cc", "-O2", "-g", "-Wall", "-Wextra", "-pthread", *cells, SOURCES / "client.c", "-o", untuned)
         else:
             cargo = folder / "cargo"
             shutil.rmtree(cargo, ignore_errors=True)  # Cargo does not notice a new linker.
@@ -40,11 +44,15 @@ def build(tools, folder, seed):
         run("farside", "tune", "--random-plan", seed, "-o", folder / f"{language}.random", "--", untuned)
 
     with ThreadPoolExecutor() as pool:
-        list(pool.map(build_one, LANGUAGES))
+        list(pool.map(build_one, [*LANGUAGES, "plain"]))
 
 
 def tuned(folder, index):
     return Variant(folder / f"{LANGUAGES[index % len(LANGUAGES)]}.tuned")
+
+
+def plain(folder):
+    return [Variant(folder / "plain.tuned"), Variant(folder / "plain.untuned")]
 
 
 def any_variant(folder, random):

@@ -10,13 +10,14 @@ import socket
 import subprocess
 import time
 from functools import partial
+from pathlib import Path
 
-from . import faults, operating
+from . import faults, operating, programs
 from .cluster import wait_until
 from .faults import ON_A_LENDER, is_lender
 from .job import Shape
 from .record import Broken
-from .workload import FIELDS, FIRST_SPARE_TABLE, SHARING, SYNC, Operation, sweep, together, with_indexes
+from .workload import BLOCK_BYTES, FIELDS, FIRST_SPARE_TABLE, SHARING, SYNC, Operation, sweep, together, with_indexes
 
 SILENCES = ["pause", "partition", "deaf", "mute", "hidden"]
 PASSING = [name for name in ON_A_LENDER if name != "kill"]
@@ -439,6 +440,30 @@ def repair_without_room(stage):
     stage.settle()
 
 
+def is_compressed(stage, job):
+    """Whether a read of the whole table brings fewer bytes from the lenders than cannot have been local."""
+    sizes = []
+    with stage.quiet():
+        untap = stage.network.tap(lambda chunk: chunk.receiver == "job" and sizes.append(len(chunk.data)))
+        job.run(job.sweep("read"))
+        untap()
+    return sum(sizes) < job.shape.blocks * BLOCK_BYTES - (job.shape.local_mib << 20)
+
+
+def compressible_cells(stage):
+    """Scrambled cells travel as they are. These jobs' cells are compressed on the way, while the way is damaged."""
+    stage.finish_jobs()
+    stage.start_jobs(variants=programs.plain(stage.program_folder)[: stage.cluster.layout.jobs])
+    stage.settle()
+    if "avx2" in Path("/proc/cpuinfo").read_text():
+        wait_until(lambda: is_compressed(stage, stage.jobs[0]), "coverage", lambda: "no reply has been compressed")
+    for name in ["bit-flip", "garbage", "half-written", "half-silent", "cut", "kill"]:
+        under_load(ON_A_LENDER[name], stage)
+        stage.settle()
+    stage.finish_jobs()
+    stage.start_jobs()
+
+
 def catalogue():
     """Every scenario by name, and the names of those that take half a minute or so."""
     scenarios = {name: partial(under_load, fault) for name, fault in ON_A_LENDER.items()}
@@ -472,5 +497,6 @@ def catalogue():
         "dead-lender-forgotten": operating.dead_lender_forgotten,
         "tls-switched-on": operating.tls_switched_on,
         "host-lost": operating.host_lost,
+        "compressible-cells": compressible_cells,
     }
     return scenarios | lengthy, list(lengthy)

@@ -21,10 +21,12 @@ class Stage:
         self.jobs_started = 0
         self.counting = True
 
-    def start_jobs(self, shape=Shape()):
+    def start_jobs(self, shape=Shape(), variants=None):
         """The jobs share the lenders: one as tuned, and the others built or run in some other way."""
-        variants = [programs.tuned(self.program_folder, self.random.randrange(2))]
-        variants += [programs.any_variant(self.program_folder, self.random) for _ in range(1, self.cluster.layout.jobs)]
+        if not variants:
+            variants = [programs.tuned(self.program_folder, self.random.randrange(2))]
+            others = range(1, self.cluster.layout.jobs)
+            variants += [programs.any_variant(self.program_folder, self.random) for _ in others]
         for variant in variants:
             self.jobs_started += 1
             name, seed, environment = f"job{self.jobs_started}", self.random.random(), self.cluster.job_environment

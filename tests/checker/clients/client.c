@@ -16,7 +16,13 @@ enum { THREADS = 4, TABLES = 256, FIELDS = 8, BLOCK_ROWS = 4096, PICK_SPACING = 
 enum { MAX_OPERATIONS = 256, TALLIES = 1 << 18, LOCK_BATCH = 256, PIECE_ROWS = 256 };
 enum { STRIPES = 64, GROUPS = 256, CURSORS = 512, BATCH = 256, TURN = 4 * BATCH, INDEX_ROWS = 16 * BLOCK_ROWS };
 
-static const uint64_t ODD = 0x9e3779b97f4a7c15, INVERSE = 0xf1de83e19937733d;
+static const uint64_t GOLDEN = 0x9e3779b97f4a7c15;
+// Cells are scrambled by the first of these, and unscrambled by the second. Plain cells are small numbers, which compress.
+#ifdef PLAIN_CELLS
+static const uint64_t ODD = 1, INVERSE = 1;
+#else
+static const uint64_t ODD = GOLDEN, INVERSE = 0xf1de83e19937733d;
+#endif
 
 typedef struct { uint64_t field[FIELDS]; } Row;
 typedef struct Node { struct Node *next; uint64_t word[3]; } Node;
@@ -50,8 +56,8 @@ static inline void see(Answer *answer, Span s, size_t row, size_t field, uint64_
 }
 
 static inline uint64_t mix(uint64_t x) {
-    x = (x ^ x >> 31) * ODD;
-    return (x ^ x >> 29) * ODD >> 32;
+    x = (x ^ x >> 31) * GOLDEN;
+    return (x ^ x >> 29) * GOLDEN >> 32;
 }
 
 static inline size_t picked_row(size_t group) { return group * PICK_SPACING + mix(group) % PICK_SPACING; }
