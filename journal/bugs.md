@@ -132,7 +132,8 @@ One line each: what, how it was found, and the subject of the commit that mended
 - `FUTEX_WAKE_OP` failed with `EFAULT`, a dead thread's id was not cleared, and the child of a raw `fork` had no heap. Found by [going through such calls](system-calls-that-keep-references.md), and mended likewise.
 - Syncs in a row starved the faults of a line that could not move; and a buffer or `realloc` would have waited for ever for such a line. Found and mended likewise.
 - A bare `set_robust_list` lost dead owners, the child of a bare `clone3` crashed, and `O_DIRECT` on a network file system went unseen by `openat2`, by `io_uring` and by inheritance. Found by reading. Each is now [refused](system-calls-by-bare-instructions.md).
-- **Open.** Still not seen: a descriptor with `O_DIRECT` that arrives over a socket, direct I/O that a FUSE server chooses, a bare fork in a forked child, and a race in `/proc/PID/mem`. See [what is left](system-calls-that-keep-references.md#what-is-left).
+- A descriptor with `O_DIRECT` on a network file system went unseen if it arrived over a socket. `recvmsg` and `recvmmsg` now end the job with status 78.
+- **Open.** Still not seen: such a descriptor that arrives by a raw call, by `io_uring` or by `pidfd_getfd`; direct I/O that a FUSE server chooses; a bare fork in a forked child; and a race in `/proc/PID/mem`. See [what is left](system-calls-that-keep-references.md#what-is-left).
 - `siglongjmp` out of a handler lost a loop's buffered stores, and `farside_sync` then returned 0. So did every other way out of a handler. Found by a test from outside; see [exits](exits-from-rewritten-code.md).
 - A deferred cancellation acted inside the runtime's own `connect`, `read` or `getrandom`, and left the program's mutex held. Found and mended likewise.
 - The runtime took 14 KB of the program's stack: a small thread crashed, and a fiber overwrote its neighbour. Found and mended likewise.
@@ -142,7 +143,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - A program with an older runtime hung in `malloc` under a newer `farside run`. They now compare versions first.
 - A lender that was out of descriptors left new connections unanswered. It now closes idle ones, and logs it. Lenders that joined while the program held every descriptor were never used. They are now tried again, and the job says so.
 - Look-ahead crashed on a hole that `munmap` had made in a global array; a thread read zeros while another mapped a file over far memory; the sampler could bring in pages beyond a stack. Found by reading, and the first two then by tests. "Keep look-ahead out of unmapped holes, readers from zeros under a new file, and the sampler off absent pages"
-- **Open.** Look-ahead does not hear of a hole that a bare `munmap` instruction makes in globals or a stack.
+- Look-ahead did not hear of a hole that the program's own `munmap` instruction made in globals or a stack. The gate now stops it (`bare_holes`). **Open:** a shared library's own instruction still passes, and the job may then die of `SIGSEGV`.
 - **Open.** When 16 of 50 lenders of 8 MiB came into use late, allocation was refused with 81% of the cluster in use (5 runs of 5), where 85% had been granted with all 50 from the start. The cause was not looked into.
 - **Open.** A thread that has called `setjmp`, in a program that handles `SIGSEGV`, makes its random stores by page faults. That is right, but costs about 100 µs a store. See [exits](exits-from-rewritten-code.md#faults).
 - **Open.** `lists.cpp` in 48 MiB sits at a cliff: with about a line less for data it falls back to page faults, and `trails.rs` (at most 187,500 waits) then fails. On a machine at a load of 100 it waited 3,400-13,000 times on e79b322 (6 runs), 3,400-41,000 times on b973115 (5 runs), and 4,100-288,000 times once [the footprint](cache-footprint.md) was counted too (12 runs, 3 over the limit). The rest of the process had grown from 8 MiB to 10-12. [Part of that is gone](cache-footprint.md#the-rest-of-the-process): twelve runs then waited 3,300-50,000 times, but about 1 MiB of growth remains.
@@ -176,8 +177,10 @@ One line each: what, how it was found, and the subject of the commit that mended
 | The sections' model test calls the shipped fast paths, not a copy in Rust | Stricter: the loads and assertions are the same. With one store taken out of `farside.field` it aborts, which the copy could not have noticed |
 | Two timed tests of tiles became replays through the governor | Weaker: no replay involves a tile, and no test followed a real section's costs to its mode. The tile that gives up is **put back** in `sections/tests/governed.rs`, with the same count and no race against the clock; it takes 2 s, and with the governor off had not ended after 15. The tile that goes on is not: that choice now rests on which mode is faster, so only `a_good_plan_loses_little_to_trials` holds it |
 | `children_stay_ordinary` starts its late child by `fork`, not by the job's own `exec` | As strict. What a job becomes by `exec` is now the job, so the old premise is gone. The late child makes the same four checks, after the job's first program has been replaced, and its status is now checked too. Neither form has a child that outlives the job's process |
-| `run.rs` refuses static and setuid programs, no longer stock ones | As strict: those are now the programs that would ignore the budget, and each is tried directly, behind `env` and as a script's interpreter. Running stock programs is a feature with tests of its own |
-| numpy's check calls `gc.freeze()` after collecting its tests | Its verdicts are as strict: the same tests, budget, sweeps and killed lender, frozen in both runs. Its load is **lighter**: collections no longer chase pointers through pytest's own objects in far memory. It came with a change for speed, and its times cannot be compared with earlier ones |
+| The same, read a second time | The four checks are the same, but no test made them in a child that outlives the job's process. `a_child_that_outlives_the_job_stays_ordinary` is **added** |
+| `tests/slurm/check` ends its daemons by `SIGKILL`, not `SIGTERM` | As strict. It happens after the last assertion, and no exit status was ever looked at. `playground.rs` tests both ways of ending a playground |
+| `run.rs` refuses static and setuid programs, no longer stock ones | As strict: those are now the programs that would ignore the budget, and each is tried directly, behind `env` and as a script's interpreter. Running stock programs is a feature with tests of its own. A second reader agrees |
+| numpy's check calls `gc.freeze()` after collecting its tests | Its verdicts are as strict: the same tests, budget, sweeps and killed lender, frozen in both runs. Its load is **lighter**: collections no longer chase pointers through pytest's own objects in far memory. It came with a change for speed, and its times cannot be compared with earlier ones. A second reader **took it out**: the check kills a lender, so its load may not be eased. It has not been run since |
 
 - A fork that raced with `mprotect` lost a line, and its child ended with status 78. Found by repeating `barrier_with_forks`. "Keep forks out while a change of protection has dirty pages unmapped"
 - A drain into a page that another thread had just protected killed the job, as it ran with `SIGSEGV` blocked. Found likewise. "Let a write barrier's handler run when a drain meets a protected page"
@@ -189,7 +192,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - `farside status` and `doctor` left out data that had lost both copies. Found and mended likewise.
 - Each restart of a lender cost every running job a socket for good. Found and mended likewise.
 - In a full cluster the allocator's bitmaps stayed local, and broke the budget. Found and mended likewise.
-- **Open.** Four lenders may be full at 88% of what three hold twice, so the outside test of the budget (4 GiB of small blocks on four lenders of 3 GiB) is often refused. Found [likewise](attack-on-the-cluster.md#what-is-left).
+- Four lenders could be full at 88% of what three hold twice, so the outside test of the budget (4 GiB of small blocks on four lenders of 3 GiB) was often refused. Found [likewise](attack-on-the-cluster.md#what-is-left). Only [fixed pairs](store-room-for-repair.md#few-lenders) needed that room; one object now gets 98%.
 - **Open.** Another job's extra or badly placed copies can still make an allocation fail, and a job that never spoke to a lost lender gets no allowance for it. With etcd down, an allocation in a full cluster waits once for the whole timeout for a lender that has vanished without a reset. See [what is left](attack-on-the-cluster.md#what-is-left).
 - A core dump showed zeros for far memory that was on the lenders, and old values for stores that a tuned loop had buffered. Found by a new user. See [core dumps](core-dumps.md).
 - **Open.** A debugger that has not loaded our gdb script shows old values while a live job is stopped inside a loop that buffers stores, and zeros in a core that no handler could prepare. See [the guide](../docs/debugging.md#the-gdb-script).
@@ -201,7 +204,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** numpy's `test_read_write_bool_array` failed in one of two runs of `tests/numpy/check`. Its workers come from a plain `fork`, and ended with status 78 by [the rule for such children](runtime-fork.md). So that part of the soak can fail until children get a lasting snapshot.
 - **Open.** Stock DuckDB and polars take 4.4-5.5x at 8 GiB, against an aim of 3x; and DuckDB thrashes at 3 GiB in 246 MiB. See [what is left](cache-engines-by-faults.md#what-is-left).
 - `farside drain` did not check for room if the lender held nothing and was only a standby, and then waited in vain. `a_drain_that_would_leave_no_room_for_repair_is_refused` failed in about one run of six, when placement made it so. Promised room now counts.
-
-Two new tests were corrected by their own author after they had failed, and await such a check. `sigsegv-jumps-late` set its handler while the loop ran; a loop that then
-re-entered its nest stopped buffering, and ended with the right answer and not with status 78. It is now `sigsegv-jumps-unseen`, which has no race.
-The test of lenders that join late asked for 170 MiB, which assumed a packing that is not promised. It asks for 140, which the first 34 lenders still cannot hold.
+- A twin took any library's `logf` for the maths library's, and called it: a program that counted its lines of log counted 262,311 for 131,072. Found by reading, and reproduced by `namesake.c`. The types must now fit too.
+- `farside tune` hung if a signal came while the program was in `fork`, which holds the allocator's locks: the handler's probe allocated. Found by `turmoil.cpp`, in its second run. Signals now wait during a profiling run's forks.
+- An arena reserved half as much again as it held, and could not give part of that back, so allocations that fitted were refused. Found by `files` and `libc_strings` in `make test`. It now reserves ahead at most a sixteenth of the lenders' room. The tests are unchanged.
+- The differential fuzzer failed any program whose tuning took ten seconds, as it took the lines of progress for warnings. Found on a busy machine. It now lets lines pass that begin `farside tune: [`; only those do.

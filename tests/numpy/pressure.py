@@ -1,6 +1,5 @@
 """A pytest plugin that records each test's outcome, and now and then pushes the whole heap out of local memory."""
 
-import gc
 import itertools
 import os
 
@@ -8,11 +7,6 @@ TESTS_BETWEEN_SWEEPS = 200
 
 finished = itertools.count()
 outcomes = open(os.environ["OUTCOMES"], "w", buffering=1)
-
-
-def pytest_collection_finish():
-    # Many tests call the garbage collector, which would visit every one of pytest's own objects each time.
-    gc.freeze()
 
 
 def pytest_runtest_logreport(report):

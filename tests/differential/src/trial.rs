@@ -14,8 +14,9 @@ use crate::generate::{self, Dialect, pick};
 /// Turns a hang into a failure. A bad plan may be slow, so it is generous.
 const PATIENCE_SECONDS: &str = "300";
 
-/// The one thing that may be said on standard error: it is true of any job under a bad enough plan.
-const THRASHING: &str = "farside: this job is thrashing";
+/// What may be said on standard error. The first is true of any job under a bad enough plan. The second begins the name of a
+/// step, which a tuning prints once it has taken ten seconds.
+const NO_WARNINGS: [&str; 2] = ["farside: this job is thrashing", "farside tune: ["];
 
 /// The file that `support.c` leaves when a run's OpenMP chunks were lengthened.
 const LENGTHENED: &str = "lengthened";
@@ -69,7 +70,7 @@ impl Bench {
         command.args(["--kill-after=5", PATIENCE_SECONDS, "sh", "-c", line]).current_dir(folder).env("PATH", path);
         let output = command.output().context("cannot start `timeout`")?;
         let complaint = String::from_utf8_lossy(&output.stderr);
-        let is_quiet = complaint.lines().all(|line| line.starts_with(THRASHING));
+        let is_quiet = complaint.lines().all(|line| NO_WARNINGS.iter().any(|start| line.starts_with(start)));
         ensure!(output.status.success() && is_quiet, "`{line}` ended with {}\n{complaint}", output.status);
         Ok(String::from_utf8_lossy(&output.stdout).into_owned())
     }
