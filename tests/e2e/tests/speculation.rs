@@ -72,7 +72,7 @@ fn general_code_survives_exceptions_jumps_handlers_forks_and_the_unloading_of_tw
     assert!(command("nm").arg(&library).success().contains("plugin.twin"));
 
     let (program, cluster) = (Program::compile("speculation/turmoil.cpp", &[]), Cluster::start(4, "256MiB"));
-    let mut job = cluster.run(&["--local-memory", "48MiB", "--governor", "general"], &program.tune(&["4"]));
+    let mut job = cluster.run(&["--local-memory", "48MiB", "--governor", "general"], program.tune(&["4"]));
     assert_eq!(job.arg("8").arg(&library).success(), program.stock_output(&["8"]));
 }
 
