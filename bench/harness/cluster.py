@@ -12,6 +12,9 @@ class Playground:
     `options` are those of `farside playground`. The lenders and etcd run on `cores`, or else anywhere.
     """
 
+    # What a job's command must begin with.
+    enter = []
+
     def __init__(self, lenders, capacity_mib, *options, cores=None):
         hold = ["sh", "-c", "env | grep ^FARSIDE_; echo ready; cat >/dev/null"]
         command = ["farside", "playground", "--lenders", lenders, "--capacity", f"{capacity_mib}MiB", *options, "--", *hold]
