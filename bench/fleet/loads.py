@@ -8,11 +8,11 @@ import resource
 import sys
 
 from harness.cluster import status
-from harness.commands import TOOLS, output, start
+from harness.commands import TOOLS, build_examples, start
 
 
 def build():
-    output("scripts/with-rust", "cargo", "build", "--release", "--target-dir", "target", "-p", "farside-e2e", "--examples")
+    build_examples()
     _, most_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_descriptors, most_descriptors))
 

@@ -45,6 +45,11 @@ def output(*command):
     return done.stdout
 
 
+def build_examples():
+    """The test loads and test lenders of tests/e2e/examples, which `make build` leaves out."""
+    output("scripts/with-rust", "cargo", "build", "--release", "--target-dir", "target", "-p", "farside-e2e", "--examples")
+
+
 def start(*command, stderr=None):
     """Starts a process to talk to, through its standard input and output."""
     return subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=stderr, text=True)

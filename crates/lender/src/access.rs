@@ -43,6 +43,8 @@ macro_rules! by_width {
 /// Some of a request's bytes, rows or elements, checked against a region.
 pub(crate) struct Access<'a> {
     slab: *mut u8,
+    #[cfg(feature = "regenerating")]
+    regenerated: Option<&'a crate::regenerating::Regenerated>,
     shape: &'a Shape,
     body: &'a Body<'a>,
     items: Range<usize>,
@@ -57,7 +59,14 @@ impl<'a> Access<'a> {
         } else {
             (shape.offset.into(), body.reach_bytes(shape))
         };
-        Some(Self { slab: region.open(start..reach)?, shape, body, items })
+        Some(Self {
+            slab: region.open(start..reach)?,
+            #[cfg(feature = "regenerating")]
+            regenerated: region.regenerated.as_ref(),
+            shape,
+            body,
+            items,
+        })
     }
 
     /// Copies the items out. For rows `out` is the whole reply, as every column gets a part; else it is just theirs.
@@ -65,6 +74,10 @@ impl<'a> Access<'a> {
         let Shape { pattern, offset, stride, count, width, .. } = *self.shape;
         let (width, items) = (width as usize, self.items.clone());
         assert_eq!(out.len(), width * if pattern == Pattern::Rows { count as usize } else { items.len() });
+        #[cfg(feature = "regenerating")]
+        if let Some(regenerated) = self.regenerated {
+            return regenerated.read(self.shape, self.body, items, out);
+        }
         let first = self.slab.wrapping_add(offset as usize);
         // SAFETY: `new` checked that the items lie in the region, and `out` has just been checked to have their size.
         unsafe {
@@ -86,6 +99,10 @@ impl<'a> Access<'a> {
         let (width, items) = (width as usize, self.items.clone());
         let Body { offsets, data, mask, .. } = *self.body;
         assert!(self.body.fields.is_none() && data.len() == self.shape.payload_bytes());
+        #[cfg(feature = "regenerating")]
+        if let Some(regenerated) = self.regenerated {
+            return regenerated.write(self.shape, self.body, items);
+        }
         let first = self.slab.wrapping_add(offset as usize);
         // SAFETY: `new` checked that the items lie in the region, and `data` has just been checked to hold them.
         unsafe {

@@ -261,7 +261,7 @@ impl Connection {
             )? > 0);
         };
         let state = turn.state;
-        let step = state.ledger.write().handle_command(job, session, command, |bytes| state.pool.allocate(bytes));
+        let step = state.ledger.write().handle_command(job, session, command, |bytes| state.allocate(bytes));
         match step {
             Step::Answer(answer) => self.answer(answer, state, turn.buffers),
             Step::Pull(order, copy) => {

@@ -26,6 +26,8 @@ mod outbox;
 mod packer;
 mod polling;
 mod pull;
+#[cfg(feature = "regenerating")]
+mod regenerating;
 mod relay;
 mod report;
 mod scheduler;
@@ -73,6 +75,8 @@ impl Config {
             bandwidth_bytes_per_s: None,
             job_bandwidth: None,
             workers: 1,
+            #[cfg(feature = "regenerating")]
+            regenerates: false,
         }
     }
 }

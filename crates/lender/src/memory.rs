@@ -20,6 +20,8 @@ use parking_lot::Mutex;
 use rustix::mm::{Advice, MapFlags, MremapFlags, ProtFlags, madvise, mmap_anonymous, mremap_fixed, munmap};
 
 use crate::bulk;
+#[cfg(feature = "regenerating")]
+use crate::regenerating::Regenerated;
 
 #[expect(clippy::cast_possible_truncation, reason = "2 MiB")]
 const UNIT_BYTES: usize = SLAB_UNIT_BYTES as usize;
@@ -191,7 +193,7 @@ impl Pool {
         };
         let is_contiguous = units[count - 1] - units[0] == count - 1;
         let start = self.mapping.unit(units[0]);
-        let mut region = Region { pool: Arc::clone(self), start, units, moved: None, is_clean: AtomicBool::new(false) };
+        let mut region = Region::new(self, start, units);
         if !is_contiguous {
             region.bring_together().ok()?;
         }
@@ -237,6 +239,9 @@ pub(crate) struct Region {
     moved: Option<(Mapping, usize)>,
     /// None of the units is dirty any more.
     is_clean: AtomicBool,
+    /// Stands in for the units, of which there are none then.
+    #[cfg(feature = "regenerating")]
+    pub regenerated: Option<Regenerated>,
 }
 
 // SAFETY: `start` points into mappings that the region keeps alive, and is only handed out raw.
@@ -245,9 +250,32 @@ unsafe impl Send for Region {}
 unsafe impl Sync for Region {}
 
 impl Region {
+    fn new(pool: &Arc<Pool>, start: *mut u8, units: Vec<usize>) -> Self {
+        Self {
+            pool: Arc::clone(pool),
+            start,
+            units,
+            moved: None,
+            is_clean: AtomicBool::new(false),
+            #[cfg(feature = "regenerating")]
+            regenerated: None,
+        }
+    }
+
+    #[cfg(feature = "regenerating")]
+    pub fn regenerating(pool: &Arc<Pool>, bytes: u64) -> Self {
+        let mut region = Self::new(pool, ptr::null_mut(), Vec::new());
+        region.regenerated = Some(Regenerated::new(bytes));
+        region
+    }
+
     /// The region's start, if `range` lies within it. No earlier owner's data is left in `range`.
     pub fn open(&self, range: Range<u64>) -> Option<*mut u8> {
         let (start, end) = (usize::try_from(range.start).ok()?, usize::try_from(range.end).ok()?);
+        #[cfg(feature = "regenerating")]
+        if let Some(regenerated) = &self.regenerated {
+            return (end <= regenerated.bytes()).then_some(self.start);
+        }
         if end > self.units.len() * UNIT_BYTES {
             return None;
         }

@@ -121,6 +121,10 @@ fn receive_pieces(
         let offset = piece * PIECE_BYTES;
         let start = copy.memory().open(offset.into()..(offset + PIECE_BYTES).into()).expect("within the slab");
         copy.fill().land(|run| {
+            #[cfg(feature = "regenerating")]
+            if let Some(regenerated) = &copy.memory().regenerated {
+                return regenerated.store(offset as usize + run.start, &data[run]);
+            }
             // SAFETY: the piece was opened, and writes to an incomplete copy hold the lock that is held here.
             unsafe {
                 start.add(offset as usize + run.start).copy_from_nonoverlapping(data[run.clone()].as_ptr(), run.len())

@@ -41,6 +41,9 @@ pub struct Config {
     pub job_bandwidth: Option<JobBandwidth>,
     /// Threads that serve requests. Each is quickest with a core to itself.
     pub workers: usize,
+    /// For tests only: commit no memory, and regenerate predictable bytes instead of keeping them.
+    #[cfg(feature = "regenerating")]
+    pub regenerates: bool,
 }
 
 pub(crate) struct State {
@@ -117,9 +120,12 @@ impl State {
             let message = "a lender needs at least 2 MiB, one worker and some bandwidth";
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
+        let pool_bytes = capacity_bytes;
+        #[cfg(feature = "regenerating")]
+        let pool_bytes = if config.regenerates { 0 } else { pool_bytes };
         Ok(Self {
             id: LenderId(u64::from_le_bytes(random_bytes()?)),
-            pool: Pool::commit(capacity_bytes)?,
+            pool: Pool::commit(pool_bytes)?,
             ledger: RwLock::new(Ledger::new(capacity_bytes)),
             target_bytes: AtomicU64::new(capacity_bytes),
             connected: Mutex::default(),
@@ -133,6 +139,15 @@ impl State {
             is_stopping: AtomicBool::new(false),
             config,
         })
+    }
+
+    /// The memory for a new copy.
+    pub fn allocate(&self, bytes: u64) -> Option<Region> {
+        #[cfg(feature = "regenerating")]
+        if self.config.regenerates {
+            return Some(Region::regenerating(&self.pool, bytes));
+        }
+        self.pool.allocate(bytes)
     }
 
     pub fn counters(&self) -> Counters {
