@@ -26,6 +26,7 @@ mod outbox;
 mod packer;
 mod polling;
 mod pull;
+mod pull_queue;
 #[cfg(feature = "regenerating")]
 mod regenerating;
 mod relay;

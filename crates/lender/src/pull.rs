@@ -1,7 +1,8 @@
 //! Filling a new copy from another lender's.
 //!
-//! Each pull has a thread and a connection of its own, and reads like any client of the job. Nobody can read the new
+//! A running pull has a thread and a connection of its own, and reads like any client of the job. Nobody can read the new
 //! copy until it is complete, but the job may write to it: [`Fill`](crate::fill::Fill) keeps those bytes.
+//! A job that writes all over its heap orders a pull for every lost slab at once. Those queue, and take writes meanwhile.
 //!
 //! A source that is silent may be cut off, or just serving many others over a slow link. A new handshake tells which, as
 //! handshakes are served first. If it succeeds, the pull goes on from the piece where it was, with twice the patience.
@@ -22,17 +23,16 @@ use crate::dial::{dial, receive};
 use crate::ledger::Replica;
 use crate::mailbox::{ConnectionId, Letter};
 use crate::memory::Region;
+use crate::pull_queue::Ordered;
 use crate::state::State;
 
-/// Jobs ask for a few pulls each. Beyond this many they are told to try again.
-const MAX_RUNNING: usize = 128;
 /// Divides every slab's size, and stays in the cache until it is summed.
 const PIECE_BYTES: u32 = 512 << 10;
 const PIECES_IN_FLIGHT: u32 = 8;
 /// A pull fails when its patience has been doubled so often, and has run out again.
 const MAX_DOUBLINGS: u32 = 5;
 
-/// Starts the pull. Its answer comes by post to the connection `asker` of `worker`.
+/// Starts the pull, or queues it. Its answer comes by post to the connection `asker` of `worker`.
 pub(crate) fn start(
     state: &Arc<State>,
     worker: usize,
@@ -41,29 +41,32 @@ pub(crate) fn start(
     order: Pull,
     copy: Arc<Replica<Region>>,
 ) {
-    let finish = move |state: &State, copy: Arc<Replica<Region>>, result: io::Result<()>| {
-        if let Err(error) = &result {
-            tracing::warn!(%job, source = %order.address, %error, "could not copy a slab");
+    let serve_queue = {
+        let state = Arc::clone(state);
+        move || {
+            while let Some(pull) = state.pulls.pop(job, order.source) {
+                if let Some(copy) = pull.copy.upgrade() {
+                    let result = fill(&state, pull.worker, job, &pull.order, &copy);
+                    finish(&state, job, &pull, copy, result);
+                }
+            }
         }
-        let answer = state.ledger.write().finish_pull(job, &order, &copy, result.is_ok());
-        // The room that the answer promises must really be free.
-        drop(copy);
-        state.running_pulls.fetch_sub(1, Ordering::Relaxed);
-        state.mailboxes[worker].post(Letter::Pulled(asker, answer));
     };
-    let started = if state.running_pulls.fetch_add(1, Ordering::Relaxed) < MAX_RUNNING {
-        let (state, copy) = (Arc::clone(state), Arc::clone(&copy));
-        let thread = std::thread::Builder::new().name("lender-pull".into()).spawn(move || {
-            let result = fill(&state, worker, job, &order, &copy);
-            finish(&state, copy, result);
-        });
-        thread.map(drop)
-    } else {
-        Err(io::Error::other("too many copies are under way"))
-    };
-    if started.is_err() {
-        finish(state, copy, started);
+    let spawn = || std::thread::Builder::new().name("lender-pull".into()).spawn(serve_queue).is_ok();
+    let pull = Ordered { worker, asker, order, copy: Arc::downgrade(&copy) };
+    if let Some(refused) = state.pulls.push(job, pull, spawn) {
+        finish(state, job, &refused, copy, Err(io::Error::other("too many copies are under way")));
     }
+}
+
+fn finish(state: &State, job: JobId, pull: &Ordered, copy: Arc<Replica<Region>>, result: io::Result<()>) {
+    let answer = state.ledger.write().finish_pull(job, &pull.order, &copy, result.is_ok());
+    if let Err(error) = result {
+        tracing::warn!(%job, source = %pull.order.address, %error, "could not copy a slab");
+    }
+    // The room that the answer promises must really be free.
+    drop(copy);
+    state.mailboxes[pull.worker].post(Letter::Pulled(pull.asker, answer));
 }
 
 fn fill(state: &State, worker: usize, job: JobId, order: &Pull, copy: &Replica<Region>) -> io::Result<()> {

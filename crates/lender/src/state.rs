@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use farside_wire::{JobId, LenderId, SLAB_UNIT_BYTES, Secret, random_bytes};
@@ -15,6 +15,7 @@ use crate::job_link::{JobBandwidth, JobLinks};
 use crate::ledger::Ledger;
 use crate::mailbox::Mailbox;
 use crate::memory::{Pool, Region};
+use crate::pull_queue::PullQueues;
 use crate::report::{CopyReport, Counters, Report};
 use crate::slowest::Slowest;
 use crate::throttle::Throttle;
@@ -63,7 +64,7 @@ pub(crate) struct State {
     pub mailboxes: Vec<Mailbox>,
     /// One for each worker.
     pub tallies: Vec<Tally>,
-    pub running_pulls: AtomicUsize,
+    pub pulls: PullQueues,
     pub is_stopping: AtomicBool,
 }
 
@@ -135,7 +136,7 @@ impl State {
             slowest: Slowest::new(Instant::now()),
             mailboxes: (0..config.workers).map(|_| Mailbox::new()).collect::<io::Result<_>>()?,
             tallies: (0..config.workers).map(|_| Tally::default()).collect(),
-            running_pulls: AtomicUsize::new(0),
+            pulls: PullQueues::default(),
             is_stopping: AtomicBool::new(false),
             config,
         })

@@ -22,8 +22,6 @@ use crate::protocol::view::{Copies, MAX_COPIES, Peer, Route, Slab, Writing};
 
 /// Few, so that each pull is soon done. A source keeps the last of them for a slab that writes are waiting for.
 const MAX_PULLS_PER_LENDER: usize = 2;
-/// The limit for a slab whose waiting writes will go on as soon as its pull has begun.
-const MAX_PULLS_THAT_FREE_WRITES: usize = 8;
 /// How long a lender that failed to pull is not asked again.
 const SHUN_FOR: Duration = Duration::from_millis(500);
 /// After so many failed pulls in a row, the time that further ones take counts towards the unreachable timeout.
@@ -436,8 +434,9 @@ impl Replicas {
         }
         let source =
             kept.iter().copied().min_by_key(|peer| (self.leaving.contains(peer), peers[*peer].pulls_out, rng.u32(..)));
+        // Waiting writes go on as soon as the target has made the empty copy. It then fills a few copies at a time.
         let frees_writes = purpose == Purpose::Repair && self.can_free_writes(kept, peers);
-        let max_pulls = if frees_writes { MAX_PULLS_THAT_FREE_WRITES } else { MAX_PULLS_PER_LENDER };
+        let max_pulls = if frees_writes { usize::MAX } else { MAX_PULLS_PER_LENDER };
         let Some(source) = source.filter(|&peer| peers[peer].pulls_out + usize::from(!self.is_urgent) < max_pulls)
         else {
             return Search::Busy;
