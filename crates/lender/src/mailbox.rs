@@ -12,8 +12,9 @@ use rustix::event::{EventfdFlags, eventfd};
 /// Names a connection within its worker, also after the connection's slot has been reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ConnectionId {
-    pub slot: usize,
+    /// First, so that older connections sort first.
     pub serial: u64,
+    pub slot: usize,
 }
 
 pub(crate) enum Letter {

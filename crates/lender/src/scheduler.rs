@@ -9,10 +9,13 @@
 //! A job's pulls are demand, since its writes may wait for them, and take turns as if they were another job. Among its own
 //! reads they would be slowest just when the lender is hot, and they are the cure. But a repair fills a slow link for
 //! minutes, and the writes and prefetches of healthy slabs must move meanwhile, or their jobs give their connections up.
+//!
+//! A pull is of no use until it is complete, so pulls that share equally all end late. Hence the oldest goes first: other
+//! jobs' pulls get only a read's short turn, which tells them that the source is alive, and each leaves a long one to the oldest.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use farside_wire::{Class, JobId};
 use rustc_hash::FxHashMap;
@@ -48,13 +51,24 @@ pub(crate) struct Scheduler<T> {
     demands: FxHashMap<JobId, u32>,
     /// The turns that it has had since there was none.
     gapless_turns: u32,
+    /// The pulls that are waiting, oldest first.
+    pulls: BTreeMap<T, JobId>,
+    /// The turns that younger pulls have left to the oldest.
+    ceded_turns: usize,
 }
 
-impl<T: Ord> Scheduler<T> {
+impl<T: Copy + Ord> Scheduler<T> {
     pub fn new() -> Self {
         let rounds =
             |_| Rounds { waiting: BinaryHeap::new(), round: 0, last_round: FxHashMap::default(), passed_over: 0 };
-        Self { queues: std::array::from_fn(rounds), arrivals: 0, demands: FxHashMap::default(), gapless_turns: 0 }
+        Self {
+            queues: std::array::from_fn(rounds),
+            arrivals: 0,
+            demands: FxHashMap::default(),
+            gapless_turns: 0,
+            pulls: BTreeMap::new(),
+            ceded_turns: 0,
+        }
     }
 
     pub fn push(&mut self, own: Queue, connection: T) {
@@ -75,10 +89,19 @@ impl<T: Ord> Scheduler<T> {
             Queue::Data(_, class) => 1 + class as usize,
             Queue::Pull(_) => 1 + Class::Demand as usize,
         }];
-        let last_round = rounds.last_round.entry(queue).or_default();
-        *last_round = rounds.round.max(*last_round + 1);
+        if let Queue::Pull(job) = own {
+            self.pulls.insert(connection, job);
+        }
+        let round = if self.ceded_turns > 0 && self.pulls.keys().next() == Some(&connection) {
+            self.ceded_turns -= 1;
+            rounds.round
+        } else {
+            let last_round = rounds.last_round.entry(queue).or_default();
+            *last_round = rounds.round.max(*last_round + 1);
+            *last_round
+        };
         self.arrivals += 1;
-        rounds.waiting.push(Reverse((*last_round, self.arrivals, connection, own)));
+        rounds.waiting.push(Reverse((round, self.arrivals, connection, own)));
     }
 
     /// The next connection, from the control queue or a class that `is_open`, and the queue whose turn it gets.
@@ -99,12 +122,18 @@ impl<T: Ord> Scheduler<T> {
         let rounds = &mut self.queues[index];
         let Reverse((round, _, connection, own)) = rounds.waiting.pop()?;
         (rounds.round, rounds.passed_over) = (round, 0);
-        if let Queue::Pull(_) = own {
+        if let Queue::Pull(job) = own {
+            let is_younger = self.pulls.values().next() != Some(&job);
+            self.pulls.remove(&connection);
+            self.ceded_turns = self.pulls.len().min(self.ceded_turns + usize::from(is_younger));
             for (class, passes) in PULL_PASSES {
                 let rounds = &mut self.queues[1 + class as usize];
                 if !rounds.waiting.is_empty() {
                     rounds.passed_over = rounds.passed_over.saturating_add(passes - 1);
                 }
+            }
+            if is_younger {
+                return Some((connection, Queue::Data(job, Class::Demand)));
             }
         }
         let Queue::Data(job, class) = own else { return Some((connection, own)) };
@@ -180,6 +209,12 @@ mod tests {
         let mut queues = vec![Queue::Data(JobId(1), Class::Demand); 16];
         queues[0] = Queue::Pull(JobId(1));
         assert!(turns(&queues)[0].abs_diff(800) <= 2);
+    }
+
+    #[test]
+    fn the_oldest_pull_gets_half_the_turns_and_none_starves() {
+        let turns = turns(&[1, 2, 3, 4, 5, 6, 7, 8].map(|job| Queue::Pull(JobId(job))));
+        assert!(turns[0] >= 800 && turns.iter().all(|&turns| turns >= 90), "{turns:?}");
     }
 
     #[test]

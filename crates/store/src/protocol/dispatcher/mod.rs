@@ -533,6 +533,14 @@ impl<P: Payload> Dispatcher<P> {
         }
     }
 
+    /// Whether the link's oldest request is a read of a copy that has left the route. A slab moves off a hot lender, and
+    /// the read would wait there for seconds, only to be refused.
+    fn waits_for_a_dropped_copy(&mut self, link: LinkId) -> bool {
+        let id = self.pending[self.lenders.queue(link).slot(0)].id;
+        link.class != Class::WriteBack
+            && self.route(Slab::of(id)).is_some_and(|route| route.id == id && !route.copies.contains(&link.peer))
+    }
+
     fn judge_silences(&mut self) {
         // Backwards, as losing a link takes it off the list.
         for index in (0..self.lenders.busy().len()).rev() {
@@ -540,6 +548,10 @@ impl<P: Payload> Dispatcher<P> {
             let slowest_request = link.peers().map(|peer| self.lenders.contact(peer).slowest_request).sum();
             match self.lenders.queue_mut(link).judge_silence(self.now, self.patience, slowest_request) {
                 Silence::Tolerable => {}
+                Silence::Probe if self.waits_for_a_dropped_copy(link) => {
+                    self.abandoned.push(link);
+                    self.clear(link);
+                }
                 Silence::Probe => self.doubt(link),
                 Silence::Abandon => {
                     self.abandoned.push(link);
