@@ -264,13 +264,22 @@ fn jobs_that_race_for_the_last_memory_are_each_granted_or_refused() {
 /// The repairs queue up, and together take longer than the timeout. That is no reason to give up.
 #[test]
 fn writes_complete_while_a_repair_stands_still_and_a_sync_only_after_it() {
-    let mut cluster = LocalCluster::start(3, 20 << 20);
+    write_while_the_repair_stands_still(1, 20 << 20);
+}
+
+#[test]
+fn writes_complete_to_slabs_whose_pulls_are_still_queued() {
+    write_while_the_repair_stands_still(12, 64 << 20);
+}
+
+fn write_while_the_repair_stands_still(slabs: usize, capacity_bytes: u64) {
+    let mut cluster = LocalCluster::start(3, capacity_bytes);
     let (store, mut members) = (Store::new(cluster.config()).unwrap(), cluster.members());
     // The first two lenders get the slab. The victim has no proxy, so that its port refuses connections once it is dead.
     let (address, source) = proxy::start(members[1].address, 0);
     members[1].address = address;
     store.set_members(members[..2].to_vec());
-    let mut heap = Heap::new(&store, 1);
+    let mut heap = Heap::new(&store, slabs);
     store.set_members(members);
     heap.write(|| ());
 
