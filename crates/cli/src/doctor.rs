@@ -78,7 +78,10 @@ pub fn run(options: &Options) -> Result<i32> {
         examination.note("LLVM", llvm()?)?;
         examination.note("rustc", rustc(output_of(Command::new("rustc").arg("-vV"))))?;
     } else {
-        examination.note("compiler", Skipped("not installed here; `make install` brings it".into()))?;
+        examination.note(
+            "compiler",
+            Skipped("not installed here; it comes with the package farside-compiler, or with `make install`".into()),
+        )?;
     }
     if options.cluster.is_given() {
         examine_cluster(&options.cluster, &mut examination)?;
@@ -119,7 +122,7 @@ fn runtime() -> Result<Finding> {
     let path = tools::beside_us(RUNTIME_LIBRARY)?;
     Ok(match path.exists() {
         true => Good(path.display().to_string()),
-        false => Failure(format!("{} is missing. Run `make install` again", path.display())),
+        false => Failure(format!("{} is missing. Install Farside again", path.display())),
     })
 }
 

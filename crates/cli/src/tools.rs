@@ -20,5 +20,8 @@ pub fn beside_us(name: &str) -> Result<PathBuf> {
 pub fn hand_to_tuner(arguments: impl Iterator<Item = OsString>) -> Result<Infallible> {
     let tuner = beside_us(TUNER)?;
     let error = Command::new(&tuner).args(arguments).exec();
-    anyhow::bail!("cannot start {}: {error}. Install the compiler's tools with `make install`", tuner.display())
+    anyhow::bail!(
+        "cannot start {}: {error}. Tuning needs the package farside-compiler, or `make install`; the wheel cannot tune",
+        tuner.display()
+    )
 }

@@ -21,7 +21,7 @@ pub fn find(name: &OsStr) -> Result<PathBuf> {
 /// The runtime that belongs to this `farside`. A program that was linked with one elsewhere gets this one instead.
 pub fn runtime() -> Result<OsString> {
     let path = crate::tools::beside_us(RUNTIME_LIBRARY)?;
-    ensure!(path.is_file(), "{} is missing. Install Farside again with `make install`", path.display());
+    ensure!(path.is_file(), "{} is missing. Install Farside again", path.display());
     ensure!(
         !path.as_os_str().as_encoded_bytes().iter().any(|byte| b" :".contains(byte)),
         "the dynamic linker cannot preload {}. Install Farside in a folder without a space or a colon in its path",
