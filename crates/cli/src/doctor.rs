@@ -214,7 +214,7 @@ fn lender(member: &Member, answer: &io::Result<(Report, Duration)>) -> Finding {
     }
 }
 
-/// Judges the lender with the lowest limit on open files, for jobs on machines with so many cores.
+/// Judges the lender with the lowest limit on open files, for jobs on machines with this many cores.
 fn lender_descriptors(address: SocketAddr, limit: u64, cores: usize) -> Finding {
     let per_job = farside_store::most_descriptors_at_a_lender(farside_cache::most_lanes(cores)) as u64;
     match limit / per_job {

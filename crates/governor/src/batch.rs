@@ -16,7 +16,7 @@ const MOST_ITERATIONS: usize = 32 << 10;
 /// A slice cannot see the stores of its own batch, so a loop that updates its data surprises it more in a longer one.
 /// Beyond this length, a batch saves less than a few such misses cost.
 const AMPLE_ITERATIONS: usize = 8 << 10;
-/// So many misses in a batch are chance. Misses that are so few iterations apart mean that the slice has lost the loop.
+/// This many misses in a batch are chance. Misses that are this few iterations apart mean that the slice has lost the loop.
 const FEW: usize = 3;
 /// Enough to hide a miss of the processor's cache, and to pay for starting a batch (journal/scale-sixteen-threads.md).
 const LOCAL_ITERATIONS: usize = 128;

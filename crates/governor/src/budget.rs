@@ -107,7 +107,7 @@ impl Budget {
     }
 
     /// Decides a bid for an object of `bytes`. Returns the indices of the pinned objects that must leave, if it wins.
-    /// `fetch_time` says how long it takes to fetch so many bytes.
+    /// `fetch_time` says how long it takes to fetch this many bytes.
     pub fn admit(
         self,
         pinned: &[Pinned],
@@ -168,9 +168,9 @@ pub enum Use {
     StreamBuffer,
     /// One gather buffer that is read in order, with the second set that its slice fills meanwhile.
     OrderedGather,
-    /// The same for one that is found by hashing.
+    /// One gather buffer whose records are found by hashing, with its second set.
     HashedGather,
-    /// The same while most of the budget is free.
+    /// A hashed gather buffer while most of the budget is free.
     AmpleHashedGather,
     /// The log of one write buffer.
     WriteLog,
@@ -178,13 +178,13 @@ pub enum Use {
     WriteCombining,
     /// The suspended iterations of one runahead slice, or the links that it has found ahead in a list.
     Runahead,
-    /// The lines that one section keeps mapped, and those that it fetches ahead.
+    /// The lines that one section keeps mapped.
     MappedLines,
-    /// See [`Self::MappedLines`].
+    /// The lines that one section fetches ahead.
     LinesAhead,
     /// All the buffers of a thread, before it empties those of its other loops.
     Buffers,
-    /// The same, before it may no longer draw on the reserve.
+    /// All the buffers of a thread, before it may no longer draw on the reserve.
     BuffersWithReserve,
     /// A loan so small that it may always draw on the reserve.
     Trifle,

@@ -21,7 +21,7 @@ pub(crate) struct Plot {
 }
 
 impl Plot {
-    /// Notes that the thread takes so much more. True if it has earned a plot.
+    /// Notes that the thread takes this much more. True if it has earned a plot.
     pub(crate) fn earn(&mut self, bytes: usize) -> bool {
         self.taken_bytes = self.taken_bytes.saturating_add(bytes);
         self.taken_bytes > LINE_BYTES

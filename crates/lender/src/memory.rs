@@ -126,7 +126,7 @@ impl Pool {
         (self.units.len() - self.released.lock().len()) as u64 * SLAB_UNIT_BYTES
     }
 
-    /// Whether a region has had to wait for memory to be committed within so much time.
+    /// Whether a region has had to wait for memory to be committed within this much time.
     pub fn ran_out_within(&self, time: Duration) -> bool {
         self.ran_out_at.lock().is_some_and(|then| then.elapsed() < time)
     }
@@ -166,7 +166,7 @@ impl Pool {
         outcome.is_ok()
     }
 
-    /// A region that reads as zeros, or `None` if so much is not free and cannot be committed.
+    /// A region that reads as zeros, or `None` if this much is not free and cannot be committed.
     pub fn allocate(self: &Arc<Self>, bytes: u64) -> Option<Region> {
         self.allocate_committed(bytes).or_else(|| {
             self.grow_to(self.committed_bytes() + bytes);

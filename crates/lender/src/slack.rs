@@ -32,7 +32,7 @@ impl Slack {
         self.0.iter().map(|(lender, bytes)| bytes.saturating_sub(spared(lender))).max().unwrap_or(0)
     }
 
-    /// Whether so much free memory is enough to keep one more promise, and all the others.
+    /// Whether this much free memory is enough to keep one more promise, and all the others.
     pub fn admits(&self, promise: &Promise, free_bytes: u64) -> bool {
         self.0.len() < MAX_LENDERS
             && self.bytes(None) <= free_bytes

@@ -109,7 +109,7 @@ unsafe extern "C" fn recvmmsg(
     timeout: *mut libc::timespec,
 ) -> c_int {
     type Real = unsafe extern "C" fn(c_int, *mut libc::mmsghdr, c_uint, c_int, *mut libc::timespec) -> c_int;
-    // SAFETY: the caller's contract is passed on, and so many messages have been filled.
+    // SAFETY: the caller's contract is passed on, and that many messages have been filled.
     unsafe {
         let count = next!(c"recvmmsg" as Real)(socket, messages, most, flags, timeout);
         (0..usize::try_from(count).unwrap_or(0)).for_each(|at| check_received(&raw const (*messages.add(at)).msg_hdr));

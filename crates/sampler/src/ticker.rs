@@ -14,9 +14,9 @@ use crate::stack;
 const TICK: Duration = Duration::from_millis(10);
 /// A longer gap between ticks means that the whole job was stopped.
 const LONGEST_TICK: Duration = Duration::from_millis(200);
-/// One thread's next events are sampled once in so many ticks.
+/// One thread's next events are sampled once in this many ticks.
 const TICKS_AN_ARMING: usize = 3;
-/// The slots of threads that have ended are freed once in so many ticks.
+/// The slots of threads that have ended are freed once in this many ticks.
 const TICKS_A_REAPING: usize = 10;
 /// Bounds on what waits for an agent that has stopped asking: about 1 MiB in all.
 const MOST_WAITING_WORDS: usize = 1 << 16;

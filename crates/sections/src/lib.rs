@@ -12,6 +12,7 @@
 //! | [`gather`] | Records at random addresses |
 //! | [`shared`] | Random accesses among locks, atomics and calls, through the shared cache |
 //! | [`runahead`] | The slices that compute addresses ahead of a loop |
+//! | [`general`] | Loops that fit no pattern, whose twins run ahead of them |
 //! | [`governing`] | The measurements by which the governor chooses among all these |
 //!
 //! # Why buffers never change an answer

@@ -20,16 +20,7 @@ const BUDGET_BYTES: usize = 64 << 20;
 #[test]
 fn a_gathered_atomic_load_sees_every_store_that_has_ended() {
     let cache = support::start(BUDGET_BYTES);
-    farside_sections::start(
-        cache,
-        farside_sections::Config {
-            prefetch: true,
-            fields: true,
-            governing: farside_launch::Governing::Off,
-            local_pool: 0..0,
-            block_around: |_, _| None,
-        },
-    );
+    compiled::start_sections(cache, farside_launch::Governing::Off);
     let in_place = |word: usize, value| unsafe { AtomicU64::from_ptr(word as *mut u64) }.store(value, SeqCst);
     let by_sector = |word: usize, value: u64| unsafe { cache.shared.store(word, &value.to_ne_bytes()) };
     let by_drain = |word: usize, value: u64| unsafe {

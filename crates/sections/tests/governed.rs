@@ -22,16 +22,7 @@ fn start() -> &'static Cache {
     let statm = std::fs::read_to_string("/proc/self/statm").unwrap();
     let resident_bytes = 4096 * statm.split(' ').nth(1).unwrap().parse::<usize>().unwrap();
     let cache = Cache::start(farside_cache::Config::new(resident_bytes + (128 << 20)), cluster.store()).unwrap();
-    farside_sections::start(
-        cache,
-        farside_sections::Config {
-            prefetch: true,
-            fields: true,
-            governing: farside_launch::Governing::Measured,
-            local_pool: 0..0,
-            block_around: |_, _| None,
-        },
-    );
+    compiled::start_sections(cache, farside_launch::Governing::Measured);
     // More than the budget, so that lines start as zeros on the lenders.
     allocate(cache, 160 << 20);
     cache

@@ -22,16 +22,7 @@ const SHARED_LINES: usize = 16;
 #[test]
 fn a_gather_sees_every_store_to_a_sector_and_leaves_its_line_shared() {
     let cache = support::start(BUDGET_BYTES);
-    farside_sections::start(
-        cache,
-        farside_sections::Config {
-            prefetch: true,
-            fields: true,
-            governing: farside_launch::Governing::Off,
-            local_pool: 0..0,
-            block_around: |_, _| None,
-        },
-    );
+    compiled::start_sections(cache, farside_launch::Governing::Off);
     let far = Far::new(cache, 3 * BUDGET_BYTES / LINE_BYTES);
     far.lines().for_each(|line| unsafe { (line as *mut u64).write_volatile(1) });
     cache.sync().unwrap();

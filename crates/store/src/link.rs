@@ -16,7 +16,7 @@ use crate::socket::Socket;
 use crate::transfer::Transfer;
 use crate::unpacker::Unpacker;
 
-/// The most that one system call moves. So much stays in the cache between its checksum and its copies.
+/// The most that one system call moves. This much stays in the cache between its checksum and its copies.
 const PIECE_BYTES: usize = 256 << 10;
 const SLICES_PER_SEND: usize = 256;
 const SLICES_PER_FRAME: usize = 5;

@@ -30,7 +30,7 @@ const SLACK_SOCKETS: usize = 32;
 /// How long the kernel is left alone after it has refused a socket.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
-/// The most descriptors that a job with so many channels takes up at one lender.
+/// The most descriptors that a job with this many channels takes up at one lender.
 pub const fn most_descriptors_at_a_lender(channels: usize) -> usize {
     const CONTROL_AND_PULLS: usize = 8;
     // A relay has a socket to the job and one to the other lender.
@@ -87,7 +87,7 @@ impl Pool {
         });
     }
 
-    /// Sets a socket aside for each of so many channels.
+    /// Sets a socket aside for each channel.
     pub fn expect_channels(&mut self, channels: usize) -> Result<(), TooFewDescriptors> {
         self.channels = channels;
         let sockets = self.lenders.len() + channels + SLACK_SOCKETS;

@@ -13,7 +13,7 @@ pub struct Request {
     pub class: Class,
     /// What to do.
     pub op: Op,
-    /// Comes back in the [`Completion`].
+    /// Comes back in the [`Completion`](crate::Completion).
     pub token: u64,
 }
 

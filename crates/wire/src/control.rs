@@ -60,7 +60,7 @@ pub enum Command {
         /// The slab.
         slab: SlabId,
     },
-    /// Keeps so much memory for this job alone, in place of what was kept before. Its copies and promises count towards it.
+    /// Keeps this much memory for this job alone, in place of what was kept before. Its copies and promises count towards it.
     Hold {
         /// How much; 0 ends the hold.
         bytes: u64,

@@ -249,7 +249,7 @@ impl Caller {
         &mut message[self.received_bytes..]
     }
 
-    /// So many bytes were put in [`Self::space`].
+    /// This many bytes were put in [`Self::space`].
     pub fn handle_received(&mut self, bytes: usize, secret: &Secret) -> io::Result<Next> {
         self.received_bytes += bytes;
         if !self.space().is_empty() {

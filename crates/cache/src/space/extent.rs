@@ -73,7 +73,7 @@ impl Stripe {
         lines.div_ceil(self.slab_lines(reserved_lines + lines)).next_multiple_of(self.pairs)
     }
 
-    /// The size of a full slab in an object of so many lines.
+    /// The size of a full slab in an object of this many lines.
     fn slab_lines(self, object_lines: usize) -> usize {
         (object_lines / MANY_SLABS).clamp(if self.is_narrow { NARROW_SLAB_LINES } else { SLAB_LINES }, MAX_SLAB_LINES)
     }

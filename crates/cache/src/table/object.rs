@@ -125,7 +125,7 @@ impl Object {
         self.entry.is_pinned.load(SeqCst)
     }
 
-    /// Notes that sweeps have moved so many of its bytes over the network. Returns the sum since it was last pinned.
+    /// Notes that sweeps have moved this many of its bytes over the network. Returns the sum since it was last pinned.
     pub fn count_swept(self, bytes: usize) -> usize {
         self.entry.swept_bytes.fetch_add(bytes, Relaxed) + bytes
     }

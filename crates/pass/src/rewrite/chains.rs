@@ -1,7 +1,7 @@
 //! Finds the loops that are one long chain of dependent loads, so that the user can be told.
 //!
 //! When each address comes from the last load, there is nothing to run ahead to. Short chains are followed side by side,
-//! and a linked list is served by [`list_ranking`](super::list_ranking). Any other costs a round trip for each load.
+//! and a linked list is served by [`list_ranking`]. Any other costs a round trip for each load.
 
 use super::advice::{Advice, PlannedAccess};
 use super::list_ranking;

@@ -8,8 +8,8 @@
 //! - Buffered stores move down to the last of them, past nothing that touches memory, and only if together they
 //!   cover one range exactly, because a store buffer remembers whole ranges.
 
-use super::partitions;
 use super::sections::{Member, Section};
+use super::write::partitions;
 use crate::analysis::access::{Access, Direction};
 use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::{address::split_offset, loops::Loop, loops::Loops};

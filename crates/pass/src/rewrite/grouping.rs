@@ -6,7 +6,8 @@
 
 use super::advice::Advice;
 use super::sections::{Member, Section, is_random, measure};
-use super::{fills, gather, list_ranking, shared};
+use super::write::fills;
+use super::{gather, list_ranking, shared};
 use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::waiting::may_be_delayed;
 use crate::analysis::{address::Linear, induction, loops::Loop, loops::Loops};

@@ -15,14 +15,13 @@ mod chunks;
 mod copies;
 mod descriptor;
 mod fast_paths;
-mod fills;
 mod gather;
 mod general;
 mod grouping;
 mod handover;
 mod list_ranking;
+mod mapped;
 mod nests;
-mod partitions;
 mod polls;
 mod protocol;
 mod remarks;
@@ -30,10 +29,10 @@ mod runahead;
 mod sections;
 mod shared;
 mod strip;
-mod sweeps;
 mod version;
+mod write;
 
-pub use sweeps::hint_sweeps;
+pub use mapped::hint_sweeps;
 
 use crate::analysis::effects::Defines;
 use crate::analysis::{loops::Loop, loops::Loops, numbering::Numbering};

@@ -66,7 +66,7 @@ struct Pager {
     userfault: RawFd,
     /// Absent if the job could not be told of this child.
     socket: Option<RawFd>,
-    /// The child has no cache to evict pages, so it may fetch only so much.
+    /// The child has no cache to evict pages, so it may fetch only this much.
     allowance_bytes: usize,
 }
 

@@ -119,7 +119,7 @@ unsafe extern "C" fn farside_compare(left: usize, right: usize, bytes: usize) ->
             unsafe { farside_load(start + done, length, both[side].as_mut_ptr()) };
             both[side].as_ptr().cast()
         });
-        // SAFETY: so many bytes can be read at both.
+        // SAFETY: that many bytes can be read at both.
         match unsafe { libc::memcmp(left, right, length) } {
             0 => done += length,
             order => return order,

@@ -10,7 +10,7 @@ use crate::governing::meter;
 use crate::governing::modes::{SHARING, VERSION};
 use crate::mapped::pinned::PINNED;
 
-/// A thread begins the original version only if so many chances to switch came within so many iterations. Should the
+/// A thread begins the original version only if this many chances to switch came within this many iterations. Should the
 /// original then fault at every access, it is stopped within about a tenth of a second.
 const CHANCES: u32 = 4;
 const MOST_WAITED_ITERATIONS: usize = 4096;

@@ -18,7 +18,7 @@ use crate::{nests, stack, thread};
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_register_twins(rows: *const TwinOf, count: usize) {
     if Job::current().is_some() {
-        // SAFETY: the pass emits so many rows.
+        // SAFETY: the pass emits that many rows.
         farside_critical::run(|| registry::add(unsafe { from_raw_parts(rows, count) }));
     }
 }
@@ -59,7 +59,7 @@ unsafe extern "C" fn farside_run_ahead(
     bytes: usize,
     stack_pointer: usize,
 ) {
-    // SAFETY: compiled code passes so many bytes on its stack.
+    // SAFETY: compiled code passes that many bytes on its stack.
     let launch = Launch { twin, entry, values: unsafe { from_raw_parts(values, bytes) }, stack_pointer };
     let has_run = Job::current().filter(|_| !stack::is_unfit()).and_then(|job| {
         farside_critical::run(|| {

@@ -11,10 +11,10 @@ pub(super) static ZEROS: [u8; SECTOR_BYTES] = [0; SECTOR_BYTES];
 
 /// Wants are sent in parts of this size, so that lenders work on one while the twin finds the next.
 const PART_SECTORS: usize = 1024;
-/// A pass touches one sector for each so many cycles that a miss takes. Its round trip is then a small part of its time, and
+/// A pass touches one sector for every this many cycles that a miss takes. Its round trip is then a small part of its time, and
 /// a longer one would only push its sectors out of the processor's cache.
 const MISS_CYCLES_PER_SECTOR: u64 = 64;
-/// So many sweeps are followed at once.
+/// This many sweeps are followed at once.
 const MOST_SWEEPS: usize = 8;
 const MAPPED_LINES: usize = 64;
 

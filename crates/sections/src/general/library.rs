@@ -5,7 +5,7 @@ use farside_abi::general::Library;
 
 use super::memory::Memory;
 
-/// Only so much of a range is looked at. A longer one is a sweep, which is cheap enough without help.
+/// Only this much of a range is looked at. A longer one is a sweep, which is cheap enough without help.
 const MOST_BYTES: usize = 2048;
 
 pub(super) fn imitate(memory: &mut Memory, function: Library, [a, b, c]: [usize; 3]) -> Option<usize> {

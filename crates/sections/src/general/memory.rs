@@ -53,7 +53,7 @@ pub(super) struct Memory {
     joined: Sector,
 }
 
-/// A bit for each of so many bytes, from 1 to 64.
+/// One bit for each byte of a length, from 1 to 64.
 #[inline]
 fn bits(bytes: usize) -> u64 {
     u64::MAX >> (SECTOR_BYTES - bytes)

@@ -3,9 +3,9 @@
 
 use farside_abi::{LINE_BYTES, SECTOR_BYTES};
 
-/// So many lines are watched at once. A random access to another line may take a sweep's place, but only a young one's.
+/// This many lines are watched at once. A random access to another line may take a sweep's place, but only a young one's.
 const WATCHED: usize = 256;
-/// A run is a sweep once its sectors have cost as much as the line would. It may skip so much at each step.
+/// A run is a sweep once its sectors have cost as much as the line would. It may skip this much at each step.
 const SWEEP_BYTES: usize = 256 << 10;
 const GAP_BYTES: usize = 4 * SECTOR_BYTES;
 

@@ -174,7 +174,7 @@ impl Shared {
             self.find_range(block);
         }
         let Some(header) = self.find_at_once(argument..argument + HEADER_BYTES) else { return };
-        // SAFETY: so many bytes can be read there.
+        // SAFETY: that many bytes can be read there.
         let header = unsafe { (header as *const [usize; HEADER_BYTES / size_of::<usize>()]).read_unaligned() };
         if let Some(block) = header.into_iter().find_map(|word| self.block_from(word, MOST_BLOCK_BYTES)) {
             self.find_range(block);

@@ -10,6 +10,13 @@ use farside_abi::{
     Start, Switching, Takeover,
 };
 
+/// Starts the job's sections with every mechanism on, and with no allocator.
+pub fn start_sections(cache: &'static farside_cache::Cache, governing: farside_launch::Governing) {
+    let block_around = |_, _| None;
+    let config = farside_sections::Config { prefetch: true, fields: true, governing, local_pool: 0..0, block_around };
+    farside_sections::start(cache, config);
+}
+
 /// LLVM's `i1` as a result, of which only the lowest bit is defined.
 #[repr(transparent)]
 struct Bit(u8);

@@ -200,16 +200,7 @@ fn sections_are_invisible() {
         std::fs::read_to_string("/proc/self/statm").unwrap().split(' ').nth(1).unwrap().parse().unwrap();
     // The cache's slack leaves at most 34 MiB of this, for 72 MiB of objects.
     let cache = support::start(resident_pages * 4096 + (44 << 20));
-    farside_sections::start(
-        cache,
-        farside_sections::Config {
-            prefetch: true,
-            fields: true,
-            governing: farside_launch::Governing::Restless,
-            local_pool: 0..0,
-            block_around: |_, _| None,
-        },
-    );
+    compiled::start_sections(cache, farside_launch::Governing::Restless);
     let spec = ObjectSpec {
         address_bytes: OBJECT_BYTES,
         align_bytes: LINE_BYTES,

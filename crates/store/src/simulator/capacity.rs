@@ -17,7 +17,7 @@ use crate::protocol::{Action, Config, Coordinator, Loss, Peer, Placement, Slab, 
 const STEP: Duration = Duration::from_millis(10);
 /// Far longer than any repair takes here.
 const MAX_STEPS: usize = 6000;
-/// A job stops allocating after so many refusals.
+/// A job stops allocating after this many refusals.
 const REFUSALS: u32 = 6;
 
 struct Lender {

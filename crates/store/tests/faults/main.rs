@@ -310,7 +310,7 @@ fn a_death_on_slow_links_costs_only_time() {
     std::thread::scope(|scope| heaps.iter_mut().for_each(|heap| _ = scope.spawn(|| heap.write(|| ()))));
 }
 
-/// Each of so many jobs writes a whole slab at once, every other one through a relay, to the same two slow lenders.
+/// Each of this many jobs writes a whole slab at once, every other one through a relay, to the same two slow lenders.
 fn crowd_slow_lenders(jobs: u8, bits_per_s: u64) {
     let secret = farside_wire::Secret::from_bytes(b"only for tests");
     let config = farside_lender::Config::new(2 * u64::from(jobs) * SLAB_UNIT_BYTES, secret);

@@ -11,9 +11,9 @@ use std::time::Duration;
 pub struct Mischief {
     /// Nothing passes, and nothing is lost.
     pub is_frozen: AtomicBool,
-    /// Unless zero, a connection is cut once it has carried so many bytes one way. Probes still get through.
+    /// Unless zero, a connection is cut once it has carried this many bytes one way. Probes still get through.
     pub cuts_after_bytes: AtomicU64,
-    /// Unless zero, nothing more passes from the lender on a connection that has carried so many bytes from it.
+    /// Unless zero, nothing more passes from the lender on a connection that has carried this many bytes from it.
     pub holds_replies_after_bytes: AtomicU64,
     /// Unless zero, about one byte in this many is flipped, or ends its connection.
     pub sound_bytes: AtomicU64,

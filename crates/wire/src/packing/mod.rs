@@ -33,7 +33,7 @@ pub fn is_supported() -> bool {
     is_x86_feature_detected!("avx2") && is_x86_feature_detected!("popcnt")
 }
 
-/// The room that [`pack`] needs for so much data.
+/// The room that [`pack`] needs for this much data.
 pub fn max_packed_bytes(data_bytes: usize) -> usize {
     data_bytes + data_bytes.div_ceil(PAGE_BYTES) * PREFIX_BYTES
 }

@@ -11,9 +11,9 @@ use crate::address::{LINE_PAGES, PageSet};
 
 /// The longest run of pages that is fetched without the rest of its line.
 pub(crate) const MAX_RUN_PAGES: usize = 64;
-/// The shortest run for a thread that mostly reads on from where it faults. So many pages cost about as much as a fault.
+/// The shortest run for a thread that mostly reads on from where it faults. This many pages cost about as much as a fault.
 const FIRST_RUN_PAGES: usize = 32;
-/// A fault next to so many mapped pages continues a stream. Fewer are often there by chance.
+/// A fault next to this many mapped pages continues a stream. Fewer are often there by chance.
 const STREAM_PAGES: usize = 4;
 /// A stream that has come this far without a gap gets its next line whole.
 const WHOLE_LINE_PAGES: usize = LINE_PAGES / 2;

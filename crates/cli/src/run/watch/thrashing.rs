@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use farside_launch::{Cost, Costs};
 
-/// The verdict is on the last so many seconds.
+/// The verdict is on the last this many seconds.
 const WINDOW_SECONDS: f64 = 5.0;
 /// How many seconds of each kind a job may spend for each second in its own code. It thrashes if together they take
 /// more than this allows. A tuned loop's cache misses move into its look-ahead, so a join that is as fast as in local

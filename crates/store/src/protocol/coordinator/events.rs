@@ -8,7 +8,7 @@ use farside_wire::Risks;
 use super::peers::Peers;
 use crate::protocol::view::Peer;
 
-/// A lesser risk is told of only if so many reviews in a row have found it. Most are gone within a round trip.
+/// A lesser risk is told of only if this many reviews in a row have found it. Most are gone within a round trip.
 const LASTING_REVIEWS: u32 = 3;
 /// A lender that keeps falling silent and coming back is told of only so often.
 const RETELL_AFTER: Duration = Duration::from_secs(60);
@@ -32,7 +32,7 @@ pub(super) struct Events {
 }
 
 impl Events {
-    /// A lender that held so many of the job's bytes is not up.
+    /// A lender that held this many of the job's bytes is not up.
     pub fn handle_loss(&mut self, peer: Peer, held_bytes: u64, peers: &Peers) {
         if held_bytes == 0 {
             return;
@@ -60,7 +60,7 @@ impl Events {
         self.repair.iter_mut().for_each(|repair| repair.copied_bytes += bytes);
     }
 
-    /// So many bytes have fewer than two copies in reach, and for some of them no room may have been found.
+    /// This many bytes have fewer than two copies in reach, and for some of them no room may have been found.
     pub fn handle_progress(&mut self, single_bytes: u64, lacks_room: bool, now: Duration) {
         let Some(repair) = &mut self.repair else { return };
         if single_bytes == 0 {

@@ -34,7 +34,7 @@ const WATCHFUL_TICK: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_millis(100);
 /// How often every slab is looked at, for room that has come free and for the count of risks.
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
-/// Lenders that declined to stand by, and show no new room, are asked again in one review of so many.
+/// Lenders that declined to stand by, and show no new room, are asked again once in this many reviews.
 const REVIEWS_PER_RETRY: u64 = 8;
 /// Copies are moved for one reservation at most so often. Other jobs may take the room each time.
 const MOST_ROUNDS_OF_MOVES: u32 = 8;

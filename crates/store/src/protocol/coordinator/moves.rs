@@ -14,7 +14,7 @@ use crate::protocol::view::Peer;
 /// The most copies that are moved at once.
 const MOST_MOVES: usize = 8;
 
-/// Starts to move about so many bytes off each lender that lacks them, and returns the slabs. Each keeps a standby throughout.
+/// Starts to move about this many bytes off each lender that lacks them, and returns the slabs. Each keeps a standby throughout.
 pub(super) fn relieve_full_lenders(
     bytes: u64,
     slabs: &mut [Option<Replicas>],
@@ -35,7 +35,7 @@ pub(super) fn relieve_full_lenders(
     moving
 }
 
-/// For a job that does without standbys since it has `lost` a lender. Starts to move about so many bytes to the lender
+/// For a job that does without standbys since it has `lost` a lender. Starts to move about this many bytes to the lender
 /// with the most free memory, and returns the slabs.
 pub(super) fn fill_emptiest_lender(
     bytes: u64,

@@ -46,7 +46,7 @@ impl Placement {
         Self { width, pairs: Vec::new(), placed: 0, scattered: BTreeMap::new(), shared: BTreeMap::new() }
     }
 
-    /// How many pairs a width stands for, among so many lenders.
+    /// How many pairs a width stands for, among this many lenders.
     pub(crate) fn pairs_for(width: usize, lenders: usize) -> usize {
         match width {
             // With an odd few, each lender is in two pairs, so that none is left out.

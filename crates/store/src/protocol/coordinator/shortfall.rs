@@ -43,7 +43,7 @@ impl Shortfall {
         self.lost.iter().rev().copied().find(|&peer| !peers[peer].is_up())
     }
 
-    /// Whether so many more bytes fit, and would have without the loss. The largest lender's worth was never to be had.
+    /// Whether this many more bytes fit, and would have without the loss. The largest lender's worth was never to be had.
     pub fn could_fit(&self, bytes: u64, peers: &Peers) -> bool {
         let usable = peers.iter().map(|(_, lender)| lender).filter(|lender| lender.takes_copies());
         let largest_bytes = usable.clone().map(|lender| lender.member.capacity_bytes).max().unwrap_or(0);

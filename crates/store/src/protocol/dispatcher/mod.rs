@@ -38,7 +38,7 @@ use super::view::{Contact, MAX_COPIES, Notice, Peer, Route, Slab, View, Writing}
 
 /// How often timers are looked at.
 const CHECK_PERIOD: Duration = Duration::from_millis(1);
-/// So many tries follow each other at once. Later ones wait, twice as long each time.
+/// This many tries follow each other at once. Later ones wait, twice as long each time.
 const PROMPT_TRIES: u32 = 3;
 /// The longest such wait is 2 to this power, in milliseconds.
 const MAX_BACKOFF_LOG_MS: u32 = 7;

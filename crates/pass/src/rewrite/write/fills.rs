@@ -7,11 +7,11 @@
 //! the runtime must not be called until the last store, and no access in between may need a guard. Such accesses are
 //! mostly reloads of captured variables, at fixed addresses. The nest runs untouched if one of those is far.
 
-use super::advice::Advice;
-use super::sections::Section;
 use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::{access::Access, address::split_offset, induction, loops::Loop, loops::Loops};
 use crate::ir::{Function, Value};
+use crate::rewrite::advice::Advice;
+use crate::rewrite::sections::Section;
 use farside_abi::{Kind, MAX_WIDTH};
 
 /// If a section's accesses write one whole record in each iteration: the pointers that must not be far.
