@@ -7,10 +7,11 @@ use crate::Call;
 use crate::filter::AUDIT_ARCH_X86_64;
 
 /// The action that a filter, given as the bytes of its classic BPF instructions, takes on `call`. `None` if the filter
-/// is invalid. It is told that the call comes from address 0.
+/// is invalid. It is told that the call comes from this code, as the runtime's own calls do.
 pub fn run_filter(instructions: &[u8], call: &Call) -> Option<u32> {
-    let header = [u32::try_from(call.number).ok()?, AUDIT_ARCH_X86_64, 0, 0];
-    let data = [header.as_bytes(), call.arguments.as_bytes()].concat();
+    let header = [u32::try_from(call.number).ok()?, AUDIT_ARCH_X86_64];
+    let caller = (run_filter as *const ()).addr();
+    let data = [header.as_bytes(), caller.as_bytes(), call.arguments.as_bytes()].concat();
     let (mut a, mut x, mut scratch, mut next) = (0_u32, 0_u32, [0_u32; 16], 0);
     // Jumps only go forwards, so this ends.
     loop {
