@@ -208,3 +208,5 @@ One line each: what, how it was found, and the subject of the commit that mended
 - `farside tune` hung if a signal came while the program was in `fork`, which holds the allocator's locks: the handler's probe allocated. Found by `turmoil.cpp`, in its second run. Signals now wait during a profiling run's forks.
 - An arena reserved half as much again as it held, and could not give part of that back, so allocations that fitted were refused. Found by `files` and `libc_strings` in `make test`. It now reserves ahead at most a sixteenth of the lenders' room. The tests are unchanged.
 - The differential fuzzer failed any program whose tuning took ten seconds, as it took the lines of progress for warnings. Found on a busy machine. It now lets lines pass that begin `farside tune: [`; only those do.
+- **Open.** A function with a general version has a larger frame: a recursive `find` took 64 bytes a call for 32. So a recursion that nearly fills its stack in the stock build dies of `SIGSEGV` once tuned. Found in review, by measuring frames.
+- **Open.** One long recursion, such as a depth-first search that is called once, gets no general version, as only loops are governed. It runs by page faults, and `explain` says so.
