@@ -210,3 +210,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - The differential fuzzer failed any program whose tuning took ten seconds, as it took the lines of progress for warnings. Found on a busy machine. It now lets lines pass that begin `farside tune: [`; only those do.
 - **Open.** A function with a general version has a larger frame: a recursive `find` took 64 bytes a call for 32. So a recursion that nearly fills its stack in the stock build dies of `SIGSEGV` once tuned. Found in review, by measuring frames.
 - **Open.** One long recursion, such as a depth-first search that is called once, gets no general version, as only loops are governed. It runs by page faults, and `explain` says so.
+- **Open.** Under a random plan, on a machine with more jobs than it had cores for, one generated program (seed 400218) reached 49 MiB in a budget of 48, with 8 MiB in socket buffers. It said so. Found by the differential fuzzer.

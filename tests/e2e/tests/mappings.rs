@@ -90,3 +90,12 @@ fn rewritten_loops_neither_touch_protected_pages_nor_go_round_them() {
     let stats: Stats = serde_json::from_slice(&std::fs::read(stats).unwrap()).unwrap();
     assert!(stats.faults < 30_000, "{} faults", stats.faults);
 }
+
+#[test]
+fn rewritten_loops_read_zeros_from_pages_that_were_purged_beside_other_threads() {
+    let (program, cluster) = (Program::compile("mappings/purges.c", &[]), Cluster::start(4, "256MiB"));
+    let (tuned, expected) = (program.tune(&["10"]), program.stock_output(&["10"]));
+    for governor in [&[][..], &["--governor", "general"]] {
+        assert_eq!(cluster.run(&[&OPTIONS, governor].concat(), &tuned).arg("10").success(), expected);
+    }
+}
