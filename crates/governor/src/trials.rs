@@ -61,6 +61,9 @@ const LEAST_MARGIN: f64 = 0.05;
 /// this share of the one before.
 const SLOW_START_PERIODS: f64 = 5.0;
 const FALLING: f64 = 0.85;
+/// A patient choice adds at least this much to an iteration, so less overhead is no reason to try it. That is judged by the
+/// usual cost: waits come in lumps, and any loop has a slow millisecond now and then.
+const PATIENT_COST: Duration = Duration::from_nanos(200);
 /// The weight that earlier periods keep in the usual cost, each time that a period ends.
 pub(crate) const MEMORY: f64 = 0.875;
 
@@ -284,6 +287,8 @@ impl Governor {
         let (usual, usual_cost) = (&self.usual, self.usual.cost());
         (self.age, self.pause) = (self.age + period.elapsed, self.pause - period.elapsed);
 
+        let suffers = usual.time - usual.own_time > PATIENT_COST.as_secs_f64() * usual.work;
+
         let mut due: Option<(usize, f64, f64)> = None;
         for (index, candidate) in self.candidates.iter_mut().enumerate() {
             let current = self.modes[candidate.choice];
@@ -293,6 +298,7 @@ impl Governor {
             let is_nearer = candidate.mode < current;
             let is_keen = self.choices[candidate.choice].curiosity == Curiosity::Keen;
             let curiosity = match self.choices[candidate.choice].curiosity {
+                Curiosity::Patient if !is_nearer && !suffers => continue,
                 Curiosity::Patient => overhead / period.time,
                 _ if is_nearer || is_keen => KEEN_RATE,
                 Curiosity::Idle if usual.own_time >= IDLE_OWN_SHARE * usual.time => IDLE_RATE,

@@ -5,6 +5,7 @@
 //! outside the nest, since a way of running the nest may well slow down the code around it.
 
 use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use farside_abi::UNTIMED_ALLOWANCE;
@@ -20,9 +21,8 @@ const FIRST_ALLOWANCE: usize = 8;
 /// A poll then costs under 1% of the quickest loops. More would delay the news that a loop has begun to fault.
 const MOST_ALLOWANCE: usize = UNTIMED_ALLOWANCE / 4;
 
-/// The general version adds at least this much to an iteration, so less overhead is no reason to try it. And it beats a
-/// plan only if misses take this fraction of the time, or the overhead is this many times the program's own time.
-const GENERAL_CYCLES: u64 = 600;
+/// The general version beats a plan only if misses take this fraction of the time, or the overhead is this many times the
+/// program's own time.
 const GENERAL_MISS_DIVISOR: u32 = 4;
 const GENERAL_OVERHEAD: u32 = 12;
 /// An unplanned loop with longer iterations only drives other loops, which have governors of their own. After one such
@@ -89,6 +89,32 @@ pub(crate) fn invest(work: impl FnOnce()) {
     let stopwatch = Stopwatch::start();
     work();
     THREAD.with(|thread| thread.invested_cycles.set(thread.invested_cycles.get() + stopwatch.cycles()));
+}
+
+/// How many threads are loading objects that are pinned, and the time stamp at which the last one finished.
+static LOADING_THREADS: AtomicUsize = AtomicUsize::new(0);
+static LOADED_AT: AtomicU64 = AtomicU64::new(0);
+
+/// While this lives, an [investment](invest) is filling the job's links. The other threads wait behind it, so their reports
+/// are left out too.
+pub(crate) struct Loading(());
+
+impl Loading {
+    pub fn begin() -> Self {
+        LOADING_THREADS.fetch_add(1, Relaxed);
+        Self(())
+    }
+}
+
+impl Drop for Loading {
+    fn drop(&mut self) {
+        LOADED_AT.store(time_stamp(), Relaxed);
+        LOADING_THREADS.fetch_sub(1, Relaxed);
+    }
+}
+
+fn was_loading_since(time_stamp: u64) -> bool {
+    LOADING_THREADS.load(Relaxed) > 0 || LOADED_AT.load(Relaxed) > time_stamp
 }
 
 struct Thread {
@@ -237,17 +263,15 @@ impl Meter {
             false => overhead,
         };
         let was_present = !self.has_left || time.saturating_sub(blamed) < blamed.max(2 * PERIOD);
-        if !std::mem::take(&mut self.is_first) && was_present {
+        if !std::mem::take(&mut self.is_first) && was_present && !was_loading_since(began.time_stamp) {
             cycles[SHARING] = Some(cycles[SHARING].unwrap_or(0) + sharing_cycles);
             let mut overheads: Vec<_> = cycles.into_iter().map(|cycles| cycles.map(to_time)).collect();
             overheads[VERSION] = Some(blamed);
             if self.modes.is_general() {
                 overheads.fill(None);
             }
-            let each = |total: Duration| total.div_f64(self.iterations.max(1) as f64);
             let misses = to_time(ended.miss_cycles - began.miss_cycles) + fault_time;
-            let may_gain = each(overhead) > to_time(GENERAL_CYCLES)
-                && (misses > time / GENERAL_MISS_DIVISOR || overhead > GENERAL_OVERHEAD * own_time)
+            let may_gain = (misses > time / GENERAL_MISS_DIVISOR || overhead > GENERAL_OVERHEAD * own_time)
                 && ended.now > self.drives_until;
             overheads[GENERAL] = (self.modes.is_general() || may_gain).then_some(overhead);
             let report = Report { now: ended.now, time, work: self.iterations as u64, own_time, overheads };
