@@ -23,5 +23,6 @@ the decision was made, so [ARCHITECTURE.md](../ARCHITECTURE.md) is the place for
 | how we know that it is right | `checker-*`, [attack-on-the-cluster](attack-on-the-cluster.md), [store-simulator](store-simulator.md), [differential-fuzzer](differential-fuzzer.md), [effects-of-speculation](effects-of-speculation.md) |
 | programs that were not written for us | [generality-table](generality-table.md) first; `generality-*`, [pass-corpus](pass-corpus.md) |
 | installing, and the report | [newcomer](newcomer.md), [packages-and-slurm](packages-and-slurm.md), [core-dumps](core-dumps.md), [runtime-sampler](runtime-sampler.md) |
+| how large the code is, and which rules we tried to delete | [size-of-the-code](size-of-the-code.md), [cache-structure](cache-structure.md) |
 | how a loss of speed is noticed | [regression-records](regression-records.md) |
 | many jobs at once | `fleet-*`, [scale-to-the-target](scale-to-the-target.md), [scale-sixteen-threads](scale-sixteen-threads.md) |

@@ -1,0 +1,51 @@
+# The size of the code, before and after the governor
+
+The aim of the second design was less code, three controllers, and under 150 tunables. **It met none of the three.** The policy is now mostly in
+one crate that can be replayed, but the general tier and the governor added as many numbers as the old controllers took with them.
+
+```sh
+scripts/census e79b322; scripts/census    # by crate, without tests; its header defines the columns
+```
+
+| | At e79b322 | At 7561b54 | Aim |
+|---|---|---|---|
+| Lines in the crates that decide speed, with the fast paths' IR | 29,173 | 38,598 | 23,800 |
+| Their named numbers | 425 | 434 | |
+| Of those, tunables | 378 | 378 | under 150 |
+| Controllers, counted by hand | about 20 | 15 | 3 |
+| Lines in all crates | 47,608 | 69,516 | |
+| Tunables in all crates | 620 | 751 | |
+
+A review of e79b322 counted 28,972 lines and about 350 tunables by hand. The script also takes a few offsets and sizes for tunables, in both columns.
+Neither counts numbers without a name. The last two rows leave out two crates of tests that have since moved to `tests/`.
+
+Most tunables have a unit in their name and a reason in their comment. **Few have a measurement of their own.**
+
+## The controllers
+
+A controller here is any rule that changes its behaviour from what it has observed during the run.
+
+| Where | Which |
+|---|---|
+| In `governor`, without a clock or I/O (6) | Trials of a nest's modes; a slice's batch length; the budget; how a line is served; the length of a run of misses; the time for packing |
+| Elsewhere (9) | Read-ahead after a fault; a stream's lead time; a tile's width; the size of a write-combining table; a slice that is lost or stands by; when to index a list; a twin's window and passes; a gather that alternates between objects; waiting for a mutex |
+
+## What was merged
+
+Twenty or so constants of the planner and the pass stood for nine ideas, with equal values. They are now in [`scales.rs`](../crates/plan/src/scales.rs).
+
+## What we tried to delete, and kept
+
+A temporary build reported each access whose plan a rule decides, for the core jobs and the corpus. We then timed some of the affected programs without the rule:
+4 GiB, 8% local, 4 threads, 4 lenders, on a quiet machine of 8 cores. These are single runs, which vary by a fifth.
+
+| Without | Programs affected | With the rule → without | So |
+|---|---|---|---|
+| `MODEST_SHARE`: a moving range above 6% of the heap is gathered, not mapped | 6 | `run_merge` 16 → 42 s; `url_counts` 21 → 32 s; `tag_index` 58 → 69 s | Kept. The governor cannot turn a tile into a gather, so the plan still has to guess what will fit. |
+| `MOST_THREADS`, by counting all the profile's threads | 8 of the first 40 or so, at 16 threads | Not timed | Kept, because the plan would depend more on the number of threads. |
+| `MOST_THREADS`, by judging every loop as if it had four | 7 | `bucket_join` 56 → 50 s; `filter_sort` 21 → 18 s, but twice the bytes; `top_items` 6.0 → 5.6 s; `tree_join` over 70 → 51 s | Promising. Not adopted, because it changes every single-threaded program, and we timed none. |
+| A slice's allowance for its own compare-and-swap | not counted | `brandes` 45-50 s → over 60 s and thrashing, two runs each | Kept. The general tier did not rescue it. |
+| Hints for the sweeps of untuned programs | all untuned | Untuned `rollup` and `pagerank` thrashed either way, at 1 GiB and 32% | No evidence for or against. Kept. |
+
+So the planner still has two shares of the heap built in, `MODEST_SHARE` and `TINY_SHARE`, and one number of threads. The runtime's assumption of at least four threads is
+now stated as what it does, a limit of a quarter of the budget for one thread; the number has not changed.
