@@ -8,6 +8,9 @@
 //! A lender that is far busier even than the others in use is a *hot spot*: many jobs are waiting for it. Its slabs get
 //! at once the copies that would even that out, and move off it, since every copy of a slab gets some of its reads.
 //! A slab that has all the copies that it may have stays put: it would only carry its own heat from lender to lender.
+//!
+//! A fleet all but stands still until that move, so it must begin soon. When one slab comes to take most of a job's reads,
+//! the job asks the lenders in every period for a while. On a hot spot that slab moves before it was read for its whole size.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -52,6 +55,9 @@ pub(super) struct Heat {
     served_bytes: BTreeMap<Peer, u64>,
     /// The lenders that seemed hot then. It takes twice in a row, as one late answer makes any lender seem so.
     seemed_hot: BTreeMap<Peer, usize>,
+    /// The last slab to take most of a period's reads, and for how many more periods that counts as news.
+    dominant: Option<SlabId>,
+    alert_periods: u32,
     is_asking: bool,
     /// Before they are asked again. At zero they just have been.
     periods_to_skip: u32,
@@ -81,6 +87,7 @@ impl Heat {
         }
         self.period_ends = peers.now + PERIOD;
         let hot = if self.periods_to_skip == 0 { self.hot_lenders(peers) } else { BTreeMap::new() };
+        let dominant = self.note_dominant();
         let (mut changed, mut eligible, mut busiest_bytes) = (Vec::new(), Vec::new(), 0);
         self.reads.retain(|&id, reads| {
             let Some(slab) = find(slabs, id) else { return false };
@@ -97,7 +104,9 @@ impl Heat {
             let is_on_hot_lender = slab.copies.iter().any(|peer| hot.contains_key(peer));
             let copy_bytes = reads.recent_bytes / slab.copies.len() as u64;
             busiest_bytes = busiest_bytes.max(copy_bytes);
-            if reads.idle_periods < LULL_PERIODS && reads.bytes >= slab.bytes {
+            let is_on_hot_spot = slab.copies.iter().any(|peer| hot.get(peer) >= Some(&HOT_SPOT_FACTOR));
+            let has_earned_copies = reads.bytes >= slab.bytes || (dominant == Some(id) && is_on_hot_spot);
+            if reads.idle_periods < LULL_PERIODS && has_earned_copies {
                 eligible.push((id, if is_on_hot_lender { copy_bytes } else { 0 }));
             }
             true
@@ -112,15 +121,28 @@ impl Heat {
             }
         }
 
-        self.is_asking = !eligible.is_empty();
-        let is_calm = self.seemed_hot.is_empty();
+        self.is_asking = !eligible.is_empty() || self.alert_periods > 0;
+        let is_calm = self.seemed_hot.is_empty() && self.alert_periods == 0;
         self.periods_to_skip =
-            self.periods_to_skip.checked_sub(1).unwrap_or(if is_calm { CALM_PERIODS - 1 } else { 0 });
+            if is_calm { self.periods_to_skip.checked_sub(1).unwrap_or(CALM_PERIODS - 1) } else { 0 };
         if self.is_asking && self.periods_to_skip == 0 {
             let listed: Vec<Peer> = peers.iter().filter(|(_, l)| l.takes_copies()).map(|(peer, _)| peer).collect();
             listed.into_iter().for_each(|peer| peers.probe(peer));
         }
         changed
+    }
+
+    /// The slab that has lately come to take most of the reads, if any has.
+    fn note_dominant(&mut self) -> Option<SlabId> {
+        let total_bytes: u64 = self.reads.values().map(|reads| reads.period_bytes).sum();
+        let dominant = self.reads.iter().find(|(_, reads)| !reads.was_written && reads.period_bytes > total_bytes / 2);
+        self.alert_periods = self.alert_periods.saturating_sub(1);
+        if let Some((&id, _)) = dominant
+            && self.dominant.replace(id) != Some(id)
+        {
+            self.alert_periods = LULL_PERIODS;
+        }
+        self.dominant.filter(|_| self.alert_periods > 0)
     }
 
     /// Each with how many times the mean it serves, among the lenders that serve anything.

@@ -276,6 +276,14 @@ impl Replicas {
             [_] => false,
             [first, second, ..] => self.standby.tend([first, second], &self.copies, peers, rng),
         };
+        // Reads that go to a hot lender hold their threads up. So its copy waits for the new standby, but for no further pull.
+        if staying.len() >= 2 && self.copies.iter().any(|peer| self.leaving.contains(peer)) {
+            if may_drop_copies {
+                return self.start(staying, None, peers);
+            } else if self.standby.is_asking() && !self.needs_fence && reachable == self.copies {
+                return;
+            }
+        }
         let purpose = if kept.len() < 2 {
             Some(Purpose::Repair)
         } else if kept.iter().filter(|&&peer| !peers[peer].member.draining).count() < 2 {
