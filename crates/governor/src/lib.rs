@@ -6,6 +6,7 @@
 //! |---|---|---|
 //! | [`trials`] | which version of a loop runs, and how each of its sections is served | measured time for each iteration |
 //! | [`traffic`] | whether a wait is the fault of a section, or of the link | bytes moved and bytes used |
+//! | [`congestion`] | whether a nest is left on its plan while lenders are crowded | long waits, and bytes for each wait |
 //! | [`batch`] | how many iterations a runahead slice covers at once | what became of its last batches |
 //! | [`budget`] | which objects are pinned, and how large buffers may grow | time saved for each byte |
 //! | [`line`](mod@line) | whether a line is served by pages, whole, or by sectors | its faults, and how soon such a choice was undone |
@@ -21,6 +22,7 @@ pub mod allowance;
 pub mod backoff;
 pub mod batch;
 pub mod budget;
+pub mod congestion;
 pub mod line;
 pub mod runs;
 pub mod traffic;

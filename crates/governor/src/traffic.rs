@@ -7,7 +7,7 @@
 use crate::trials::MEMORY;
 
 /// A loop is frugal if it moves at most this many bytes for each that it uses. A store goes to two lenders.
-const FRUGAL_RATIO: f64 = 3.0;
+pub(crate) const FRUGAL_RATIO: f64 = 3.0;
 /// The most processor cycles that a moved byte excuses: about 1 Gbit/s for each thread. Time beyond that has gone into
 /// round trips or computation.
 const MOST_CYCLES_PER_BYTE: f64 = 24.0;

@@ -8,6 +8,7 @@ use farside_cache::{Cache, Class, Home, Op, Slab, Ticket};
 
 use super::{copy, span, zero};
 use crate::counters::Counters;
+use crate::governing::meter::Stopwatch;
 
 /// Requests in flight. Dropping it waits for them, so it must be dropped before the memory that they use.
 pub(crate) struct Transfer {
@@ -170,9 +171,10 @@ impl Transfer {
     pub fn wait_timed(&mut self) -> Duration {
         let mut took = Duration::ZERO;
         if !self.is_done() {
-            let began = Instant::now();
+            let (began, stopwatch) = (Instant::now(), Stopwatch::start());
             self.tickets.iter().for_each(|ticket| ticket.wait());
             took = began.elapsed();
+            stopwatch.end_wait(took);
             self.counters.stalled(took);
         }
         self.tickets.clear();

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use farside_governor::congestion::Transfers;
 use farside_governor::trials::PERIOD;
 
 use super::Frame;
@@ -92,7 +93,8 @@ impl Frame {
         meter::add_overhead(entry_cycles);
         let section_cycles = self.sections.iter().map(|section| section.cycles).sum::<u64>();
         let used_bytes = self.meter.iterations * self.handles.iter().map(|handle| handle.width()).sum::<usize>();
-        let blame_percent = self.traffic.blame_percent(take_own_moved_bytes(), used_bytes as u64, section_cycles);
+        let (moved_bytes, used_bytes) = (take_own_moved_bytes(), used_bytes as u64);
+        let blame_percent = self.traffic.blame_percent(moved_bytes, used_bytes, section_cycles);
         let mut all_cycles = entry_cycles + section_cycles * blame_percent / 100;
         for (index, section) in self.sections.iter_mut().enumerate() {
             let own_cycles = std::mem::take(&mut section.cycles);
@@ -113,7 +115,7 @@ impl Frame {
             all_cycles += own_cycles;
         }
         (cycles[VERSION], cycles[SHARING]) = (Some(all_cycles), Some(sharing_cycles));
-        self.meter.report(cycles);
+        self.meter.report(cycles, Transfers { moved_bytes, used_bytes, waits: meter::take_waits() });
     }
 
     #[cold]

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use farside_abi::UNTIMED_ALLOWANCE;
+use farside_governor::congestion::{LASTS_FOR_WAITS, LONG_WAIT, Thrift, Transfers};
 use farside_governor::trials::{PERIOD, Report};
 
 use super::modes::{GENERAL, Governed, Modes, SHARING, VERSION};
@@ -54,12 +55,28 @@ impl Stopwatch {
         cycles
     }
 
+    /// Ends a wait for a buffer, which `took` so long.
+    pub fn end_wait(self, took: Duration) {
+        THREAD.with(|thread| thread.waits.set(thread.waits.get() + 1));
+        if took >= LONG_WAIT {
+            CONGESTED_UNTIL.fetch_max(time_stamp() + LASTS_FOR_WAITS * self.cycles(), Relaxed);
+        }
+    }
+
     /// Ends a call into the shared cache. Such calls belong to no frame.
     #[inline]
     pub fn charge_shared_cache(self) {
         let cycles = self.overhead_cycles();
         THREAD.with(|thread| thread.sharing_cycles.set(thread.sharing_cycles.get() + cycles));
     }
+}
+
+/// The time stamp until which the job is taken to suffer [congestion](farside_governor::congestion).
+static CONGESTED_UNTIL: AtomicU64 = AtomicU64::new(0);
+
+/// How often this thread has waited for a buffer since it last asked.
+pub(crate) fn take_waits() -> u64 {
+    THREAD.with(|thread| thread.waits.take())
 }
 
 /// The thread is waiting for something that nobody had asked for, until this is dropped.
@@ -124,13 +141,14 @@ struct Thread {
     sharing_cycles: Cell<u64>,
     /// The part that misses took, of either kind.
     miss_cycles: Cell<u64>,
+    waits: Cell<u64>,
     /// Until when it does without the shared cache. That lapses by itself, as nobody says when a nest is over for good.
     declines_sharing_until: Cell<Option<Duration>>,
 }
 
 thread_local! {
     static THREAD: Thread = const {
-        Thread { invested_cycles: Cell::new(0), overhead_cycles: Cell::new(0), sharing_cycles: Cell::new(0), miss_cycles: Cell::new(0), declines_sharing_until: Cell::new(None) }
+        Thread { invested_cycles: Cell::new(0), overhead_cycles: Cell::new(0), sharing_cycles: Cell::new(0), miss_cycles: Cell::new(0), waits: Cell::new(0), declines_sharing_until: Cell::new(None) }
     };
 }
 
@@ -190,6 +208,7 @@ pub(crate) struct Meter {
     is_first: bool,
     /// See [`LONGEST_GENERAL_ITERATION`].
     drives_until: Duration,
+    thrift: Thrift,
 }
 
 impl Meter {
@@ -207,6 +226,7 @@ impl Meter {
             has_left: false,
             is_first: true,
             drives_until: Duration::ZERO,
+            thrift: Thrift::default(),
         }
     }
 
@@ -244,7 +264,7 @@ impl Meter {
     }
 
     /// Reports, and starts on the next report. `cycles` has each choice's overhead, as far as the frame knows it.
-    pub fn report(&mut self, mut cycles: Vec<Option<u64>>) {
+    pub fn report(&mut self, mut cycles: Vec<Option<u64>>, transfers: Transfers) {
         let (began, ended) = (self.began, Totals::read(self.polled_at));
         let all_cycles = ended.time_stamp.saturating_sub(began.time_stamp).max(1);
         let to_time = |cycles: u64| (ended.now - began.now).mul_f64(cycles.min(all_cycles) as f64 / all_cycles as f64);
@@ -263,14 +283,18 @@ impl Meter {
             false => overhead,
         };
         let was_present = !self.has_left || time.saturating_sub(blamed) < blamed.max(2 * PERIOD);
-        if !std::mem::take(&mut self.is_first) && was_present && !was_loading_since(began.time_stamp) {
+        let misses = to_time(ended.miss_cycles - began.miss_cycles) + fault_time;
+        self.thrift.add(transfers, time, misses);
+        let is_excused = began.time_stamp < CONGESTED_UNTIL.load(Relaxed)
+            && self.thrift.is_thrifty()
+            && self.modes.follow_the_plan();
+        if !std::mem::take(&mut self.is_first) && !is_excused && was_present && !was_loading_since(began.time_stamp) {
             cycles[SHARING] = Some(cycles[SHARING].unwrap_or(0) + sharing_cycles);
             let mut overheads: Vec<_> = cycles.into_iter().map(|cycles| cycles.map(to_time)).collect();
             overheads[VERSION] = Some(blamed);
             if self.modes.is_general() {
                 overheads.fill(None);
             }
-            let misses = to_time(ended.miss_cycles - began.miss_cycles) + fault_time;
             let may_gain = (misses > time / GENERAL_MISS_DIVISOR || overhead > GENERAL_OVERHEAD * own_time)
                 && ended.now > self.drives_until;
             overheads[GENERAL] = (self.modes.is_general() || may_gain).then_some(overhead);
@@ -330,7 +354,7 @@ impl OriginalMeter {
     pub fn poll(&mut self) {
         self.meter.has_left = true;
         if self.meter.count(std::mem::take(&mut self.iterations)) {
-            self.meter.report(vec![None; self.meter.modes.choices()]);
+            self.meter.report(vec![None; self.meter.modes.choices()], Transfers::default());
         }
     }
 }

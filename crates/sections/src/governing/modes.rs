@@ -74,6 +74,11 @@ impl Modes {
         self.modes[VERSION] != 0 || self.is_general()
     }
 
+    /// Whether the version and every section are as the plan has them.
+    pub fn follow_the_plan(&self) -> bool {
+        self.modes[..self.choice_of_runahead(0)].iter().all(|&mode| mode == 0)
+    }
+
     pub fn is_general(&self) -> bool {
         self.modes[GENERAL] != 0
     }

@@ -1,0 +1,82 @@
+//! Keeps a nest on its plan while the lenders, or the job's processors, are crowded.
+//!
+//! A trial lasts a few [periods](PERIOD). When single waits are longer than that, only the threads that happen not to wait
+//! report during a trial, so any rival seems to win. Mapped lines then replace selected fields, and crowd the lenders further.
+//! So a *thrifty* nest is not judged at such times. It uses what it moves, waits for many bytes at once, and seldom misses,
+//! so no other mode could do with less of the link. Any other nest is judged as usual.
+
+use std::time::Duration;
+
+use crate::traffic::FRUGAL_RATIO;
+use crate::trials::PERIOD;
+
+/// A wait that is this long shows congestion, which is then taken to last for so many times the wait.
+pub const LONG_WAIT: Duration = PERIOD.saturating_mul(2);
+/// See [`LONG_WAIT`].
+pub const LASTS_FOR_WAITS: u64 = 32;
+/// A report's weight falls to a third in this time, which spans many long waits.
+const HORIZON: Duration = Duration::from_secs(2);
+/// Slack for a loop's start, when its buffers hold what it has not used yet, and its batches are still small.
+const SLACK_BYTES: f64 = 4_194_304.0;
+/// A page fault would bring this much for each wait.
+const PAGE_BYTES: f64 = 4096.0;
+
+/// What one thread's sections did in one nest since its last report.
+#[derive(Clone, Copy, Default)]
+pub struct Transfers {
+    /// Fetched or written.
+    pub moved_bytes: u64,
+    /// What the loop may have used.
+    pub used_bytes: u64,
+    /// How often it waited for a buffer.
+    pub waits: u64,
+}
+
+/// One thread's sums for one nest, with the older reports fading.
+#[derive(Default)]
+pub struct Thrift {
+    moved_bytes: f64,
+    used_bytes: f64,
+    waits: f64,
+    seconds: f64,
+    miss_seconds: f64,
+}
+
+impl Thrift {
+    /// Takes in a report that took `time`, of which `misses` went on data that nobody had asked for.
+    pub fn add(&mut self, transfers: Transfers, time: Duration, misses: Duration) {
+        let weight = (-time.div_duration_f64(HORIZON)).exp();
+        let fade = |sum: &mut f64, more: f64| *sum = weight * *sum + more;
+        fade(&mut self.moved_bytes, transfers.moved_bytes as f64);
+        fade(&mut self.used_bytes, transfers.used_bytes as f64);
+        fade(&mut self.waits, transfers.waits as f64);
+        fade(&mut self.seconds, time.as_secs_f64());
+        fade(&mut self.miss_seconds, misses.as_secs_f64());
+    }
+
+    /// Whether no other mode could spare the nest much of its waiting.
+    pub fn is_thrifty(&self) -> bool {
+        self.moved_bytes <= FRUGAL_RATIO * self.used_bytes + SLACK_BYTES
+            && self.moved_bytes + SLACK_BYTES >= PAGE_BYTES * self.waits
+            && self.miss_seconds <= self.seconds / 2.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_thrifty(used_bytes: u64, waits: u64, misses_ms: u64) -> bool {
+        let (mut thrift, transfers) = (Thrift::default(), Transfers { moved_bytes: 1 << 20, used_bytes, waits });
+        (0..20).for_each(|_| thrift.add(transfers, Duration::from_millis(100), Duration::from_millis(misses_ms)));
+        thrift.is_thrifty()
+    }
+
+    #[test]
+    fn only_a_nest_that_waits_for_many_useful_bytes_is_thrifty() {
+        assert!(is_thrifty(1 << 20, 4, 10));
+        assert!(!is_thrifty(1 << 10, 4, 10), "most of each chunk is wasted");
+        assert!(!is_thrifty(1 << 20, 1 << 16, 10), "each access takes a round trip");
+        assert!(!is_thrifty(1 << 20, 4, 90), "it mostly faults");
+    }
+}
