@@ -56,7 +56,9 @@ impl Run {
 
     /// Whether another chunk should be fetched ahead, for such a loop.
     pub fn wants_more(&self, lead_rows: usize) -> bool {
-        let surprise_rows = self.reached_rows.saturating_sub(self.expected_rows);
+        // Runs that are alike still differ a little, so one small chunk more than expected is no surprise.
+        let usual_rows = self.expected_rows + self.fewest_rows.min(self.expected_rows);
+        let surprise_rows = self.reached_rows.saturating_sub(usual_rows);
         self.planned_rows < self.expected_rows.max(self.reached_rows + 2 * surprise_rows)
             && self.planned_rows - self.reached_rows <= lead_rows
     }
@@ -87,5 +89,13 @@ mod tests {
         fetched(&mut run, 100);
         assert!(fetched(&mut run, 100) <= 128);
         assert!(fetched(&mut run, 100_000) <= 102_000);
+    }
+
+    #[test]
+    fn a_run_that_is_slightly_longer_than_expected_fetches_no_unused_chunk() {
+        let mut run = Run::new(16, 256);
+        (0..3).for_each(|_| _ = fetched(&mut run, 100));
+        let rows = fetched(&mut run, 100) + 1;
+        assert!(fetched(&mut run, rows) < rows + 16);
     }
 }
