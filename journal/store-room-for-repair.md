@@ -44,7 +44,8 @@ All three core jobs then finish. At first it never took what was promised to ano
 A lender's partner cannot stand by for it. With four lenders in fixed pairs, only two can take what one loses, so each keeps a third free and not a quarter:
 8/9 of the bound. A ring of four pairs is no better, since a slab has one standby for both of its copies. The bound is met only if all six pairs hold the same,
 a quarter of a lender each. Choosing other partners once a lender was crowded came too late for that. So among five lenders or fewer, an object gives up its
-fixed pairs when one of them would pass that share, and then takes the emptiest lender and its least used partner.
+fixed pairs when one of them would pass that share, and then takes the lender that holds least of it, and that lender's least used partner.
+At first it took the emptiest lenders. A standby looks as full as a holder, so two slabs then often left one of four lenders idle; a test of the guides noticed.
 
 | One object on four lenders, in the simulator; the bound is 150 | Usual width | One pair | Two pairs |
 |---|---|---|---|

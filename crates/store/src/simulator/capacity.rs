@@ -438,6 +438,18 @@ fn an_object_on_fixed_pairs_of_lenders_gets_most_of_the_cluster() {
 }
 
 #[test]
+fn two_large_slabs_use_all_four_lenders() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed, &[(0, 100), (1, 100), (2, 100), (3, 100)], 1, 1);
+        (0..100).for_each(|_| cluster.step());
+        cluster.jobs[0].coordinator.handle_reserve(0, &[40 * SLAB_UNIT_BYTES; 2], Placement::new(0));
+        cluster.jobs[0].is_reserving = true;
+        cluster.run_until("answered", |it| !it.jobs[0].is_reserving);
+        assert!(cluster.lenders.iter().flat_map(|lender| &lender.ledger).all(|ledger| ledger.used_bytes() > 0));
+    }
+}
+
+#[test]
 fn a_job_tells_of_a_loss_and_its_repair_in_a_line_each() {
     let mut cluster = Cluster::new(1, &[(0, 50), (1, 50), (2, 50)], 1, 1);
     cluster.fill(|_| ());

@@ -109,10 +109,11 @@ impl Placement {
         let usual = self.pairs[[pair, second][side]][side].filter(|_| !is_scattered);
         let (chosen, _) = candidates.min_by_key(|&(peer, lender)| {
             let uses = self.pairs.as_flattened().iter().filter(|&&used| used == Some(peer)).count();
-            let uses = if has_left_pairs { 0 } else { uses + self.scattered.get(&peer).unwrap_or(&0) };
+            let uses = uses + self.scattered.get(&peer).unwrap_or(&0);
+            let load = if has_left_pairs { self.bytes_on(peer) } else { uses as u64 };
             let fits = room_bytes(lender) >= bytes;
             let shared = couple(peer).filter(|_| is_crowded).and_then(|couple| self.shared.get(&couple));
-            (!fits, !is_roomy(lender), Some(peer) != usual, shared, uses, Reverse(emptiness(lender)), rng.u32(..))
+            (!fits, !is_roomy(lender), Some(peer) != usual, shared, load, Reverse(emptiness(lender)), rng.u32(..))
         })?;
         couple(chosen).into_iter().for_each(|couple| *self.shared.entry(couple).or_default() += bytes);
         if is_scattered {
@@ -121,6 +122,11 @@ impl Placement {
             self.pairs[pair][side] = Some(chosen);
         }
         Some(chosen)
+    }
+
+    /// How much of the object a lender was chosen for.
+    fn bytes_on(&self, peer: Peer) -> u64 {
+        self.shared.iter().filter(|&(&(one, other), _)| one == peer || other == peer).map(|(_, bytes)| bytes).sum()
     }
 }
 
