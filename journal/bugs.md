@@ -211,3 +211,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** A function with a general version has a larger frame: a recursive `find` took 64 bytes a call for 32. So a recursion that nearly fills its stack in the stock build dies of `SIGSEGV` once tuned. Found in review, by measuring frames.
 - **Open.** One long recursion, such as a depth-first search that is called once, gets no general version, as only loops are governed. It runs by page faults, and `explain` says so.
 - **Open.** Under a random plan, on a machine with more jobs than it had cores for, one generated program (seed 400218) reached 49 MiB in a budget of 48, with 8 MiB in socket buffers. It said so. Found by the differential fuzzer.
+- gdb's `gcore` wrote 10 GB for a job of 48 MiB, mostly the heap's empty table. Found when `make test` filled a disk. That table is now left out of cores.

@@ -85,6 +85,8 @@ impl Table {
         let words = MmapOptions::new().len(bytes).no_reserve_swap().map_anon()?;
         // Where huge pages are the default, each object's one word would cost 2 MiB. A kernel without them refuses.
         let _ = words.advise(memmap2::Advice::NoHugePage);
+        // It is gigabytes of untouched pages, all of which gdb's `gcore` would write.
+        words.advise(memmap2::Advice::DontDump)?;
         Ok(Self { start: addresses.start, words: words.into() })
     }
 

@@ -93,6 +93,8 @@ fn a_live_job_shows_what_is_local_and_fetches_the_rest_on_request() {
 
     attach().args(["-ex", "gcore core"]).success();
     check(gdb(&program).arg(folder.path().join("core")));
+    // Each thread's arena in the C library still takes 64 MiB of it, but the heap's table of 8 GiB is left out.
+    assert!(folder.path().join("core").metadata().unwrap().len() < 8 << 30);
 
     let said = attach().args(["-ex", "call (void)farside_fetch(&table[5])", "-ex", "p table[5]"]).success();
     assert!(said.contains("$1 = 22"), "{said}");
