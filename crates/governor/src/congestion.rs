@@ -1,6 +1,6 @@
 //! Keeps a nest on its plan while the lenders, or the job's processors, are crowded.
 //!
-//! A trial lasts a few [periods](PERIOD). When single waits are longer than that, only the threads that happen not to wait
+//! A trial lasts a few [periods](PERIOD). When the waits for one batch last a period, only the threads that happen not to wait
 //! report during a trial, so any rival seems to win. Mapped lines then replace selected fields, and crowd the lenders further.
 //! So a *thrifty* nest is not judged at such times. It uses what it moves, waits for many bytes at once, and seldom misses,
 //! so no other mode could do with less of the link. Any other nest is judged as usual.
@@ -10,8 +10,8 @@ use std::time::Duration;
 use crate::traffic::FRUGAL_RATIO;
 use crate::trials::PERIOD;
 
-/// A wait that is this long shows congestion, which is then taken to last for so many times the wait.
-pub const LONG_WAIT: Duration = PERIOD.saturating_mul(2);
+/// Waits that add up to this within one report show congestion, which is then taken to last for so many times as long.
+pub const LONG_WAIT: Duration = PERIOD;
 /// See [`LONG_WAIT`].
 pub const LASTS_FOR_WAITS: u64 = 32;
 /// A report's weight falls to a third in this time, which spans many long waits.

@@ -174,7 +174,7 @@ impl Transfer {
             let (began, stopwatch) = (Instant::now(), Stopwatch::start());
             self.tickets.iter().for_each(|ticket| ticket.wait());
             took = began.elapsed();
-            stopwatch.end_wait(took);
+            stopwatch.end_wait();
             self.counters.stalled(took);
         }
         self.tickets.clear();

@@ -55,12 +55,12 @@ impl Stopwatch {
         cycles
     }
 
-    /// Ends a wait for a buffer, which `took` so long.
-    pub fn end_wait(self, took: Duration) {
-        THREAD.with(|thread| thread.waits.set(thread.waits.get() + 1));
-        if took >= LONG_WAIT {
-            CONGESTED_UNTIL.fetch_max(time_stamp() + LASTS_FOR_WAITS * self.cycles(), Relaxed);
-        }
+    /// Ends a wait for a buffer.
+    pub fn end_wait(self) {
+        THREAD.with(|thread| {
+            thread.waits.set(thread.waits.get() + 1);
+            thread.wait_cycles.set(thread.wait_cycles.get() + self.cycles());
+        });
     }
 
     /// Ends a call into the shared cache. Such calls belong to no frame.
@@ -141,14 +141,16 @@ struct Thread {
     sharing_cycles: Cell<u64>,
     /// The part that misses took, of either kind.
     miss_cycles: Cell<u64>,
+    /// Its waits for buffers: how many since its last report, and all the time that they have taken.
     waits: Cell<u64>,
+    wait_cycles: Cell<u64>,
     /// Until when it does without the shared cache. That lapses by itself, as nobody says when a nest is over for good.
     declines_sharing_until: Cell<Option<Duration>>,
 }
 
 thread_local! {
     static THREAD: Thread = const {
-        Thread { invested_cycles: Cell::new(0), overhead_cycles: Cell::new(0), sharing_cycles: Cell::new(0), miss_cycles: Cell::new(0), waits: Cell::new(0), declines_sharing_until: Cell::new(None) }
+        Thread { invested_cycles: Cell::new(0), overhead_cycles: Cell::new(0), sharing_cycles: Cell::new(0), miss_cycles: Cell::new(0), waits: Cell::new(0), wait_cycles: Cell::new(0), declines_sharing_until: Cell::new(None) }
     };
 }
 
@@ -173,6 +175,7 @@ struct Totals {
     overhead_cycles: u64,
     sharing_cycles: u64,
     miss_cycles: u64,
+    wait_cycles: u64,
     fault_time: Duration,
 }
 
@@ -187,6 +190,7 @@ impl Totals {
             overhead_cycles,
             sharing_cycles,
             miss_cycles: THREAD.with(|thread| thread.miss_cycles.get()),
+            wait_cycles: THREAD.with(|thread| thread.wait_cycles.get()),
             fault_time: farside_sampler::own_fault_time(),
         }
     }
@@ -284,6 +288,11 @@ impl Meter {
         };
         let was_present = !self.has_left || time.saturating_sub(blamed) < blamed.max(2 * PERIOD);
         let misses = to_time(ended.miss_cycles - began.miss_cycles) + fault_time;
+        let wait_cycles = ended.wait_cycles - began.wait_cycles;
+        // A thread that has left may have added up many short waits in other nests.
+        if to_time(wait_cycles) >= LONG_WAIT && was_present {
+            CONGESTED_UNTIL.fetch_max(ended.time_stamp + LASTS_FOR_WAITS * wait_cycles, Relaxed);
+        }
         self.thrift.add(transfers, time, misses);
         let is_excused = began.time_stamp < CONGESTED_UNTIL.load(Relaxed)
             && self.thrift.is_thrifty()
