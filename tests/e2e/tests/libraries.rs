@@ -7,11 +7,13 @@ use farside_e2e::{Cluster, Run, command, root, scratch};
 const BIG_RUN: [&str; 4] = ["8000000", "chase", "lib/one.so", "lib/two.so"];
 
 /// A folder with `host`, and two libraries in `lib/` that differ in their code and their file's name but not their symbols.
+/// They are stripped, as an installer would leave them.
 fn built() -> tempfile::TempDir {
     let folder = scratch();
     let script = "mkdir lib; cp $0/table.cpp one.cpp; cp $0/table.cpp two.cpp; clang++-22 -O2 $0/host.cpp -o host
                   farside-c++ -O2 -fPIC -shared -DSTEP=1 one.cpp -o lib/one.so
-                  farside-c++ -O2 -fPIC -shared -DSTEP='1 + at % 2' two.cpp -o lib/two.so";
+                  farside-c++ -O2 -fPIC -shared -DSTEP='1 + at % 2' two.cpp -o lib/two.so
+                  strip lib/one.so; llvm-strip-22 lib/two.so";
     let sources = root().join("tests/programs/build/libraries");
     command("sh").args(["-ec", script]).arg(sources).current_dir(&folder).success();
     folder

@@ -77,7 +77,10 @@ impl Bundle {
     }
 
     /// The ELF section in which an executable or a shared library carries its bundle.
-    pub const SECTION: &str = ".farside.bundle";
+    ///
+    /// CMake installs what clang has built through `llvm-strip`, which drops every section that is not loaded unless its
+    /// name starts like this. Linkers give a meaning only to `.gnu.warning` itself, and to names that go on with a dot.
+    pub const SECTION: &str = ".gnu.warning_farside_bundle";
 
     /// Where each shared library was when the program was first linked.
     pub fn libraries(&self) -> HashMap<String, PathBuf> {
