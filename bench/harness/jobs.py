@@ -1,6 +1,7 @@
 """Building and tuning a program of bench/jobs or bench/corpus, with the commands that a user types."""
 
 import subprocess
+from pathlib import Path
 
 from .commands import run
 
@@ -28,3 +29,10 @@ def tune(executable, tuned, mb, threads):
     """Tunes for runs of `mb`: on a tenth of that size, and on a seed that no measured run has."""
     small = job_arguments(max(mb // 10, 16), threads, seed=0)
     run(["farside", "tune", "-o", tuned, "--", executable, *small], BUILD_TIMEOUT_SECONDS)
+
+
+def tpch_definitions():
+    """The reports and helpers of the job `tpch`, without running it."""
+    definitions = {}
+    exec((Path(__file__).parent.parent / "jobs/tpch/tpch.py").read_text().removesuffix("main()\n"), definitions)
+    return definitions
