@@ -101,6 +101,11 @@ impl PageSet {
         self.0[page / 64] >> (page % 64) & 1 == 1
     }
 
+    /// A bit for each page.
+    pub(crate) fn words(&self) -> &[u64] {
+        &self.0
+    }
+
     /// Adds some pages.
     pub fn insert(&mut self, pages: Range<usize>) {
         for page in pages {

@@ -313,6 +313,8 @@ impl LineGuard<'_> {
         }
         self.line = next;
         self.update_holes();
+        let is_split = matches!(next.state, State::CleanPages | State::DirtyPages);
+        lines.table.publish_split_pages(self.id, &if is_split { self.pages().mapped } else { PageSet::default() });
         true
     }
 

@@ -238,6 +238,7 @@ impl farside_shared_cache::Lines for &Sharing {
 
     #[inline]
     fn share(&self, address: usize) -> bool {
-        self.is_shared(address) || self.would_share(address) && self.share_anew(address)
+        self.is_shared(address)
+            || self.would_share(address) && !self.table.is_in_split_page(address) && self.share_anew(address)
     }
 }

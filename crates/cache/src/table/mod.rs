@@ -3,13 +3,13 @@
 pub mod object;
 
 use std::io;
-use std::sync::atomic::Ordering::{Acquire, SeqCst};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU8, AtomicU64};
 
 use farside_abi::{LINE_BYTES, Reach};
 use farside_store::{MAX_SLAB_BYTES, Slab};
 
-use crate::address::{FAR_LINES, LineId, narrow};
+use crate::address::{FAR_LINES, LINE_PAGES, LineId, PAGE_BYTES, PageSet, narrow};
 use crate::protocol::HomeKind;
 use crate::sys::{Zeroable, ZeroedArray};
 use crate::table::object::{MAX_OBJECTS, Object, Objects};
@@ -111,11 +111,19 @@ unsafe impl Zeroable for Entry {}
 // SAFETY: an integer.
 unsafe impl Zeroable for AtomicU8 {}
 
+/// The pages that are mapped in a line that is split.
+#[repr(align(64))]
+struct SplitPages([AtomicU64; LINE_PAGES / 64]);
+
+// SAFETY: integers.
+unsafe impl Zeroable for SplitPages {}
+
 /// Each line's entry, and its [`Reach`], which compiled code reads; and the objects. Copies share them.
 #[derive(Clone, Copy)]
 pub struct Table {
     entries: &'static [Entry; FAR_LINES],
     reaches: &'static [AtomicU8; FAR_LINES],
+    split_pages: &'static [SplitPages; FAR_LINES],
     objects: Objects,
 }
 
@@ -135,7 +143,8 @@ impl Homes<'_> {
 
 impl Table {
     pub(crate) fn new() -> io::Result<Self> {
-        Ok(Self { entries: ZeroedArray::new()?.leak(), reaches: ZeroedArray::new()?.leak(), objects: Objects::new()? })
+        let (entries, reaches) = (ZeroedArray::new()?.leak(), ZeroedArray::new()?.leak());
+        Ok(Self { entries, reaches, split_pages: ZeroedArray::new()?.leak(), objects: Objects::new()? })
     }
 
     /// The object that holds a committed address. Any address may be asked about, far or not.
@@ -167,6 +176,14 @@ impl Table {
     #[inline]
     pub fn version(&self, address: usize) -> u64 {
         LineId::of(address).map_or(0, |line| self.entries[line.index()].version.load(Acquire))
+    }
+
+    /// Whether an address's page is mapped although its line is not. It is only a hint, which may be out of date.
+    #[inline]
+    pub fn is_in_split_page(&self, address: usize) -> bool {
+        let page = address % LINE_BYTES / PAGE_BYTES;
+        let word = LineId::of(address).map_or(0, |line| self.split_pages[line.index()].0[page / 64].load(Relaxed));
+        word >> (page % 64) & 1 == 1
     }
 
     /// The address of an array that has a [`Reach`] for each far line.
@@ -203,6 +220,15 @@ impl Table {
         let reach = if summary.home(0) == Home::Mapped { Reach::Mapped } else { Reach::Elsewhere };
         self.reaches[line.index()].store(reach as u8, SeqCst);
         self.entries[line.index()].summary.store(summary.0, SeqCst);
+    }
+
+    /// It writes only what has changed, so lines that are never split take no memory here.
+    pub(crate) fn publish_split_pages(&self, line: LineId, mapped: &PageSet) {
+        for (word, &bits) in self.split_pages[line.index()].0.iter().zip(mapped.words()) {
+            if word.load(Relaxed) != bits {
+                word.store(bits, Relaxed);
+            }
+        }
     }
 
     pub(crate) fn bump(&self, line: LineId) {

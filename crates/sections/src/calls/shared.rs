@@ -36,6 +36,12 @@ pub(crate) fn cache() -> Option<&'static Cache> {
     Some(job.cache)
 }
 
+/// As [`cache`], unless the address is in a page that a fault has mapped. Finding that out under a lock takes a microsecond.
+#[inline]
+fn cache_for(address: usize) -> Option<&'static Cache> {
+    cache().filter(|cache| !cache.table.is_in_split_page(address))
+}
+
 /// Runs work that may make system calls. If it misses a sector, the loop is made to call its slice at the next
 /// iteration.
 #[inline(never)]
@@ -75,7 +81,7 @@ unsafe extern "C" fn farside_load(address: usize, bytes: usize, into: *mut u8) {
 unsafe fn load_in_pieces(address: usize, into: &mut [u8]) {
     // SAFETY: the caller's.
     unsafe {
-        let Some(cache) = cache() else {
+        let Some(cache) = cache_for(address) else {
             return into.copy_from_slice(from_raw_parts(address as *const u8, into.len()));
         };
         let (first, rest) = into.split_at_mut(first_bytes(address, into.len()));
@@ -143,7 +149,9 @@ unsafe extern "C" fn farside_store(address: usize, bytes: usize, from: *const u8
 unsafe fn store_in_pieces(address: usize, from: &[u8]) {
     // SAFETY: the caller's.
     unsafe {
-        let Some(cache) = cache() else { return from.as_ptr().copy_to_nonoverlapping(address as *mut u8, from.len()) };
+        let Some(cache) = cache_for(address) else {
+            return from.as_ptr().copy_to_nonoverlapping(address as *mut u8, from.len());
+        };
         let (first, rest) = from.split_at(first_bytes(address, from.len()));
         if rest.is_empty() || !cache.shared.try_store(address, first) {
             slowly(move || cache.shared.store(address, from));
@@ -155,7 +163,7 @@ unsafe fn store_in_pieces(address: usize, from: &[u8]) {
 
 #[unsafe(no_mangle)]
 extern "C" fn farside_load_atomic(address: usize, width: usize, [new, old]: &mut [[u8; 8]; 2]) -> c_int {
-    let Some(cache) = cache().filter(|_| first_bytes(address, width) == width) else { return 0 };
+    let Some(cache) = cache_for(address).filter(|_| first_bytes(address, width) == width) else { return 0 };
     let loaded = cache.shared.try_load(address, &mut old[..width])
         || slowly(|| cache.shared.load_sector(address, &mut old[..width]));
     *new = *old;
