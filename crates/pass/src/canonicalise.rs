@@ -22,6 +22,9 @@ const MAX_CALLEE_STACK_BYTES: u64 = 2048;
 /// Each round uncovers the calls that the last round's callees made.
 const MAX_ROUNDS: usize = 6;
 
+/// Marks the calls of idle functions, wherever those may be inlined.
+const IDLE_NOTE: &str = "farside-idle";
+
 /// Splits C++ coroutines into ordinary functions, which clang leaves to the link. The inliner comes with it, as it does in
 /// `-O3`, so that a coroutine that ends within its caller still has its frame on the stack.
 const LOWER_COROUTINES: &str = "coro-cond(coro-early,cgscc(devirt<4>(inline,function(sroa,early-cse,\
@@ -37,9 +40,13 @@ const FINISH: &str = "elim-avail-extern,globaldce,function(lower-constant-intrin
 
 /// Inlines what loops call, and leaves loops scalar, rolled, rotated, and in loop-simplify and LCSSA form.
 ///
-/// The result depends on the input alone, so an access has the same place in it every time.
-pub fn canonicalise(module: &Module) -> Result<(), LlvmError> {
+/// The result depends on the input alone, so an access has the same place in it every time. The calls of a function for whose
+/// name `is_idle` holds are left to LLVM.
+pub fn canonicalise(module: &Module, is_idle: impl Fn(&str) -> bool) -> Result<(), LlvmError> {
     allow_optimisation(module);
+    let idle = module.unit().definitions().into_iter().filter(|function| is_idle(&function.name()));
+    let calls = idle.flat_map(Function::instructions).filter(|call| call.callee().is_some_and(Function::is_defined));
+    calls.for_each(|call| call.set_call_note(IDLE_NOTE, ""));
     crate::library::stand_in(module.unit());
     // Its header does not say so, and a runahead slice can replay only a plain call.
     module.unit().function(HASH_BYTES).filter(|hash| !hash.is_defined()).inspect(|hash| hash.add_attribute("nounwind"));
@@ -101,6 +108,7 @@ fn may_inline(caller: Function, call: Value, callee: Function) -> bool {
     // A call that is still marked from an earlier round is one that LLVM declined.
     let is_ruled_out = ["cold", "noinline", "alwaysinline"].iter().any(|name| call.call_attribute(name).is_some());
     !is_ruled_out
+        && call.call_note(IDLE_NOTE).is_none()
         && callee != caller
         && callee.is_defined()
         && !callee.is_interposable()
@@ -131,7 +139,7 @@ mod tests {
              }}"
         );
         let module = Module::parse(text.as_bytes()).unwrap();
-        canonicalise(&module).unwrap();
+        canonicalise(&module, |_| false).unwrap();
         module.verify().unwrap();
         module.unit().function("caller").unwrap().instructions().into_iter().any(Value::is_call)
     }

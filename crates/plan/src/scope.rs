@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, HashMap};
 use std::hash::Hash;
 
+/// A function is idle if it has less than this fraction of all calls and iterations.
+const IDLE_DIVISOR: u64 = 1 << 18;
 /// What a hot function could have called is taken along up to this size, so that it can be inlined and followed.
 const MAX_CALLEE_INSTRUCTIONS: usize = 200;
 
@@ -23,7 +25,12 @@ pub struct Sketch {
 
 /// The functions that are profiled and may be rewritten. The others are compiled as they are.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Scope(BTreeSet<FunctionId>);
+pub struct Scope {
+    /// Those that matter for speed.
+    busy: BTreeSet<FunctionId>,
+    /// Those that only ran a little, such as an engine's parser. They are profiled because they allocate, and call the others.
+    idle: BTreeSet<FunctionId>,
+}
 
 impl Scope {
     /// All that ran; the small callees of what is hot; and whatever holds or calls a copy of a hot loop, since which copy
@@ -31,30 +38,39 @@ impl Scope {
     pub fn choose(coverage: &Profile, sketches: &[Sketch]) -> Self {
         let iterations = |id| coverage.functions.get(id).map_or(0, |ran| ran.counters.iter().sum::<u64>());
         let work = |id| iterations(id) + coverage.functions.get(id).map_or(0, |ran| ran.entries);
-        let least = coverage.functions.keys().map(work).sum::<u64>() / u64::from(NEGLIGIBLE_RATIO);
+        let all_work: u64 = coverage.functions.keys().map(work).sum();
+        let least = all_work / u64::from(NEGLIGIBLE_RATIO);
         let small: BTreeSet<_> =
             sketches.iter().filter(|one| one.instructions <= MAX_CALLEE_INSTRUCTIONS).map(|one| one.id).collect();
         let (callers, copies) = (holders(sketches, |one| &one.callees), holders(sketches, |one| &one.loops));
 
-        let mut chosen: BTreeSet<_> = coverage.functions.keys().copied().collect();
+        let (mut busy, mut idle) = (BTreeSet::new(), BTreeSet::new());
+        for id in coverage.functions.keys() {
+            if work(id) < all_work / IDLE_DIVISOR { &mut idle } else { &mut busy }.insert(*id);
+        }
         for hot in sketches.iter().filter(|one| work(&one.id) > least) {
-            chosen.extend(hot.callees.intersection(&small));
+            busy.extend(hot.callees.intersection(&small));
             if iterations(&hot.id) > least {
                 let groups = hot.loops.iter().map(|found| &copies[found]).chain(callers.get(&hot.id));
-                chosen.extend(groups.filter(|group| group.len() <= MOST_COPIES).flatten());
+                busy.extend(groups.filter(|group| group.len() <= MOST_COPIES).flatten());
             }
         }
-        Self(chosen)
+        Self { idle: &idle - &busy, busy }
     }
 
     /// Whether it has the function of this name.
     pub fn contains(&self, symbol: &str) -> bool {
-        self.0.contains(&FunctionId::stem(symbol))
+        self.busy.contains(&FunctionId::stem(symbol)) || self.is_idle(symbol)
+    }
+
+    /// Whether it has that function, which ran too little for its loops to matter.
+    pub fn is_idle(&self, symbol: &str) -> bool {
+        self.idle.contains(&FunctionId::stem(symbol))
     }
 
     /// How many functions it has.
     pub fn size(&self) -> usize {
-        self.0.len()
+        self.busy.len() + self.idle.len()
     }
 }
 
@@ -100,5 +116,6 @@ mod tests {
         let scope = Scope::choose(&coverage, &sketches);
         assert!(["probe.llvm.7", "parse", "collide", "stolen"].iter().all(|name| scope.contains(name)));
         assert_eq!(scope.size(), 4);
+        assert_eq!(["probe", "parse", "stolen"].map(|name| scope.is_idle(name)), [false, true, false]);
     }
 }

@@ -127,7 +127,7 @@ impl<'a> Image<'a> {
         if let Some(scope) = scope {
             self.cut(unit, scope, &module, 0, |name, _| scope.contains(name))?;
         }
-        farside_pass::canonicalise(&module)?;
+        farside_pass::canonicalise(&module, |name| scope.is_some_and(|scope| scope.is_idle(name)))?;
         Ok((module.to_bitcode(), module.code()))
     }
 

@@ -211,6 +211,12 @@ impl Value {
         }
     }
 
+    /// Makes a load or a store volatile.
+    pub fn make_volatile(self) {
+        assert!(matches!(self.opcode(), Some(Opcode::LLVMLoad | Opcode::LLVMStore)));
+        ffi!(LLVMSetVolatile(self.0, 1));
+    }
+
     /// Whether an instruction carries metadata of this kind, such as `nontemporal`.
     pub fn has_metadata(self, kind: &str) -> bool {
         self.is_instruction() && !ffi!(LLVMGetMetadata(self.0, self.metadata_kind(kind))).is_null()

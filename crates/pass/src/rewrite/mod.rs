@@ -121,6 +121,7 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, twins: &Twins, defi
             outcome,
         });
     }
+    let is_bulky = versions.is_bulky;
     let has_general_versions = versions.link(function, protocol::govern_unplanned);
     if shared::translate(function, defines)
         || has_general_versions
@@ -128,6 +129,9 @@ fn rewrite_function(function: Function, plan: &FunctionPlan, twins: &Twins, defi
         || remarks.iter().any(|remark| matches!(remark.outcome, Outcome::Rewritten(_)))
     {
         protocol::forget_promises(function);
+    }
+    if is_bulky {
+        general::keep_checks_out_of_line(function);
     }
     [remarks, chains].concat()
 }

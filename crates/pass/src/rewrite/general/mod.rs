@@ -10,6 +10,7 @@
 //! Versions are copied before any nest is rewritten, and nothing jumps to them until afterwards. So they hold the
 //! program's own code, and the analyses of planned nests do not see them.
 
+mod bulk;
 mod flow;
 mod guesses;
 mod instruction_set;
@@ -17,6 +18,7 @@ mod library;
 mod twin;
 mod version;
 
+pub use bulk::keep_checks_out_of_line;
 pub use version::Versions;
 
 use super::advice::Advice;
@@ -57,6 +59,8 @@ impl<'a> Twins<'a> {
             let twin = unit.add_function(&format!("{}.twin", real.name()), signature);
             twin.copy_target_from(real);
             twin.add_attribute("nounwind");
+            // This keeps the vectorisers out. They find nothing in a twin, but take minutes over its phis.
+            twin.add_attribute("noimplicitfloat");
             (real, twin)
         };
         let named = unit.definitions().into_iter().filter(is_named);
@@ -127,10 +131,18 @@ impl<'a> Twins<'a> {
             is_general && loops.headed_by(header).is_none_or(may_miss)
         });
         let long_loops = named(&loops, advice, &plan.long_loops).map(|found| found.header).collect();
-        twin::build(self, function, twin, &flow, &Guesses { loops: &flow.loops, long_loops }, plan.is_hot);
+        let is_general = |&block: &Block| is_called || loops.around(block).any(|one| governed.contains(&one.header));
+        let is_bulky = bulk::is_bulky(flow.blocks.iter().copied().filter(is_general), plan.is_hot);
+        let guesses = Guesses { loops: &flow.loops, long_loops };
+        twin::build(self, function, twin, &flow, &guesses, plan.is_hot && !is_bulky);
+        if is_bulky {
+            bulk::keep_slots(twin);
+        }
         twin.make_internal();
         let is_called = is_called && function.instructions().into_iter().any(|one| self.may_miss(one));
-        Versions::new(self, twin, &flow, &governed, is_called)
+        let mut versions = Versions::new(self, twin, &flow, &governed, is_called);
+        versions.is_bulky = is_bulky;
+        versions
     }
 
     /// Tells the runtime of the twins that calls through pointers, or from other modules, may need.

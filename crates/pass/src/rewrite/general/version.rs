@@ -20,6 +20,8 @@ pub struct Versions {
     /// Where the copy of the whole body starts.
     body: Option<Block>,
     is_used: bool,
+    /// There is so much of them that their checks are not to be inlined.
+    pub is_bulky: bool,
 }
 
 /// Adds the general tier's code to one copy.
@@ -74,7 +76,7 @@ impl Versions {
         };
         let loops = Loops::new(function);
         let loops = governed.iter().filter_map(|&header| loops.headed_by(header)).map(copy_loop).collect();
-        Self { loops, body, is_used: true }
+        Self { loops, body, is_used: true, is_bulky: false }
     }
 
     /// The general version of a planned nest, which is then the caller's to link.
