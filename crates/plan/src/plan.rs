@@ -27,7 +27,7 @@ pub struct GeneralPlan {
     pub governed_loops: BTreeSet<Ordinal>,
     /// Such a loop can call it, so all of it has a general version.
     pub is_called: bool,
-    /// It ran, and so is compiled for speed rather than size.
+    /// It did a real share of the work, and so is compiled for speed rather than size.
     pub is_hot: bool,
     /// The loops that ran long. A twin guesses its way on through them, rather than wait for what it lacks.
     pub long_loops: BTreeSet<Ordinal>,

@@ -70,6 +70,9 @@ pub struct AccessProfile {
     pub threads: u32,
     /// How many bytes it touched, if it is half of a memory intrinsic.
     pub bulk_bytes: u64,
+    /// How often it went to a page that was not in a simulated cache of under a hundredth of the heap, and that read-ahead
+    /// would not have brought. Each would have cost a round trip.
+    pub lone_misses: u64,
     /// How often it touched what each context had allocated.
     pub contexts: BTreeMap<ContextId, f64>,
     /// How its heap addresses moved.
@@ -174,6 +177,7 @@ impl Profile {
                 let sum = sum.accesses.entry(index).or_default();
                 sum.count += access.count;
                 sum.bulk_bytes += access.bulk_bytes;
+                sum.lone_misses += access.lone_misses;
                 sum.threads = sum.threads.max(access.threads);
                 access.contexts = renumbered(access.contexts, &new_ids);
                 sum.absorb(&access, 1.0);

@@ -10,6 +10,7 @@ use std::time::Instant;
 use farside_plan::{Context, ContextId, Profile, Snapshot};
 use parking_lot::{Mutex, RwLock};
 
+use crate::recency::RECENCY;
 use crate::shadow::{GRANULE_BYTES, OWNER_LIMIT, Owner, Shadow};
 use crate::timeline::Timeline;
 
@@ -156,6 +157,7 @@ impl Heap {
 
     fn snapshot(&self) {
         let context_count = self.contexts.lock().len();
+        RECENCY.note_peak(self.peak_bytes());
         let least_bytes = self.peak_bytes() / SNAPSHOT_RESOLUTION;
         let mut timeline = self.timeline.lock();
         let held =

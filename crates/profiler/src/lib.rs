@@ -4,13 +4,15 @@
 //! [`farside_abi::profile`]. The program runs locally, on the system's allocator.
 //!
 //! * `heap` knows what each calling context holds, and `shadow` who owns any address;
-//! * `thread` keeps each thread's counts, `probe` samples an access in bursts, and `burst` measures one.
+//! * `thread` keeps each thread's counts, `probe` samples an access in bursts, and `burst` measures one;
+//! * `recency` simulates a small local cache, for every access.
 //!
 //! **Invariant:** the profiler measures and never judges. Every threshold that decides a section is in the planner.
 
 mod burst;
 mod heap;
 mod probe;
+mod recency;
 mod recording;
 mod shadow;
 mod thread;

@@ -7,10 +7,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
+use farside_abi::PAGE_BYTES;
 use farside_plan::AccessProfile;
 
 use crate::burst::{self, Sample};
 use crate::heap::Heap;
+use crate::recency::RECENCY;
 
 /// Long enough to see several appends to each of a few thousand cursors.
 const BURST_LENGTH: u32 = 16_384;
@@ -34,6 +36,7 @@ pub fn bump(counter: &AtomicU64, amount: u64) -> u64 {
 pub struct Probe {
     pub count: AtomicU64,
     pub bulk_bytes: AtomicU64,
+    pub lone_misses: AtomicU64,
     /// Executions up to this count are not sampled.
     quiet_until: AtomicU64,
     last_address: AtomicUsize,
@@ -43,6 +46,10 @@ impl Probe {
     /// Counts an execution, and says whether to sample it.
     #[inline]
     pub fn hit(&self, address: usize) -> bool {
+        let (from, to) = (self.last_address.load(Relaxed) / PAGE_BYTES, address / PAGE_BYTES);
+        if from != to && RECENCY.is_lone_miss(to, from.abs_diff(to) == 1) {
+            bump(&self.lone_misses, 1);
+        }
         self.last_address.store(address, Relaxed);
         bump(&self.count, 1) > self.quiet_until.load(Relaxed)
     }

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 
 use crate::heap::{CallStack, Heap};
 use crate::probe::{Probe, Sampler, bump};
+use crate::recency::RECENCY;
 use crate::recording::{Inside, recording, unseen, with_heap};
 
 /// Tables of functions grow by this many at a time.
@@ -144,6 +145,7 @@ impl Record {
             access.threads += 1;
             access.count += probe.count.load(Relaxed);
             access.bulk_bytes += probe.bulk_bytes.load(Relaxed);
+            access.lone_misses += probe.lone_misses.load(Relaxed);
             access.absorb(sampler.profile(probe, heap), 1.0);
         }
     }
@@ -169,7 +171,7 @@ extern "C" fn farside_profile_enter(function: &Descriptor) -> &'static Record {
     record
 }
 
-/// Counts an access: two stores and a comparison, except in a burst.
+/// Counts an access: two stores and two comparisons, except in a burst or on a step to another page.
 #[unsafe(no_mangle)]
 extern "C" fn farside_profile_access(record: &Record, probe: u32, address: usize) {
     if record.probes[probe as usize].hit(address) {
@@ -183,5 +185,6 @@ extern "C" fn farside_profile_bulk(record: &Record, probe: u32, address: usize, 
     if bytes > 0 {
         bump(&record.probes[probe as usize].bulk_bytes, bytes as u64);
         farside_profile_access(record, probe, address);
+        RECENCY.sweep(address, bytes);
     }
 }

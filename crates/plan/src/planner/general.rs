@@ -3,8 +3,8 @@
 //! No pattern matters here, since a pattern may be what the profile got wrong. A loop is chosen if a real share of the
 //! accesses to far memory happen during it, in its own body or in any function that it calls.
 
+use super::batches::far_accesses;
 use super::program::{Function, Program};
-use super::shape::FarAccess;
 use super::sites::Sites;
 use crate::{FunctionId, FunctionOutline, GeneralPlan, Outline};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -20,6 +20,8 @@ const PHASE_ACCESSES: f64 = 32768.0;
 const TASK_ACCESSES: f64 = 4096.0;
 /// A function is a likely target of a call through a pointer if it ran at least this fraction as often as the call.
 const LIKELY_TARGET: f64 = 1.0 / 256.0;
+/// A function is hot if it does this fraction of the busiest one's work.
+const HOT_DIVISOR: u64 = 1 << 14;
 /// A loop is long from this many iterations for each entry. No binary search is.
 const LONG_TRIPS: u64 = 32;
 /// Tuning time grows with the accesses and calls of the functions that are copied. These are the most for those that ran,
@@ -40,6 +42,8 @@ pub fn plan(program: &Program, sites: &Sites, outlines: &[Outline]) -> BTreeMap<
     let mut plans = BTreeMap::<_, GeneralPlan>::new();
     let (mut hot_room, mut cold_room) = (MOST_HOT_SIZE, MOST_COLD_SIZE);
     let mut cold = VecDeque::new();
+    let least_work = program.functions().map(work).max().unwrap_or(0) / HOT_DIVISOR;
+    let hot_plan = |function| profiled_plan(function, least_work);
     for (function, (index, _)) in governed {
         if !plans.contains_key(&function.id) && !take(&mut hot_room, Some(function.outline)) {
             continue;
@@ -76,11 +80,16 @@ fn take(room: &mut usize, outline: Option<&FunctionOutline>) -> bool {
     room.checked_sub(size).map(|left| *room = left).is_some()
 }
 
-fn hot_plan(function: &Function) -> GeneralPlan {
+/// Its calls, or the iterations of its busiest loop.
+fn work(function: &Function) -> u64 {
+    (0..function.outline.loops.len()).map(|index| function.iterations(index)).fold(function.profile.entries, u64::max)
+}
+
+fn profiled_plan(function: &Function, least_work: u64) -> GeneralPlan {
     let is_long = |&index: &usize| function.iterations(index) / LONG_TRIPS >= function.entries(index).max(1);
     let long = (0..function.outline.loops.len()).filter(is_long);
     let long_loops = long.map(|index| function.outline.loops[index].ordinal).collect();
-    GeneralPlan { is_hot: true, long_loops, ..GeneralPlan::default() }
+    GeneralPlan { is_hot: work(function) >= least_work, long_loops, ..GeneralPlan::default() }
 }
 
 /// Counts accesses to far memory, including those of callees.
@@ -96,7 +105,8 @@ struct Traffic<'a> {
 impl<'a> Traffic<'a> {
     fn new(program: &'a Program<'a>, sites: &Sites) -> Self {
         let own = |function: &Function| {
-            FarAccess::all(function, sites).iter().map(|access| (access.outline.within, access.touches)).collect()
+            let accesses = far_accesses(function, sites).into_iter().filter(|access| !access.is_harmless);
+            accesses.map(|access| (access.outline.within, access.touches)).collect()
         };
         let mut entries: BTreeMap<_, _> = program.functions().map(|one| (one.id, one.profile.entries)).collect();
         for function in program.functions() {

@@ -3,7 +3,7 @@
 //! It asks four questions, each in a module that uses only the answers before it:
 //!
 //! 1. `sites`: which calls allocate a real share of the heap?
-//! 2. `shape`: how does each access to those sites move?
+//! 2. `shape`: how does each access to those sites move? In a query engine, `batches` sets aside those that page faults serve better.
 //! 3. `nests`: which accesses run together, on the same object?
 //! 4. `choice`: which section serves them all?
 //!
@@ -12,6 +12,7 @@
 //!
 //! The profiled input is small, so every test is of a ratio, or of a length that does not grow with the input.
 
+mod batches;
 mod choice;
 mod copies;
 mod general;
@@ -25,6 +26,7 @@ mod tests;
 
 use crate::scales::{BATCH_ITERATIONS, FEWEST_SAMPLES};
 use crate::{AccessKind, AccessPlan, CallPlan, FunctionPlan, LoopPlan, Outline, Pattern, Plan, Profile, SitePlan};
+use batches::far_accesses;
 use choice::Choice;
 use nests::Nests;
 use program::{Function, Program};
@@ -38,13 +40,15 @@ const CHAIN_STRIPE: u32 = 2;
 
 /// Plans the program that `outlines` describe. Whatever in `profile` does not match them is ignored.
 pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
-    let program = Program::new(profile, outlines);
+    let mut program = Program::new(profile, outlines);
+    let pipeline = batches::pipeline(&program);
+    program.set_pipeline(pipeline);
     let sites = Sites::new(profile, &program);
     let mut uses = vec![SiteUse::default(); sites.all().len()];
     let mut plan = Plan::default();
 
     for function in program.functions() {
-        let accesses = FarAccess::all(function, &sites);
+        let accesses = far_accesses(function, &sites);
         let nests = Nests::new(function, &accesses);
         let mut planned = counts(function, &nests, &sites);
         for (number, group) in (0..).zip(nests.groups(&accesses)) {
@@ -74,7 +78,10 @@ pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
             stripe_width: used.stripe_width(),
         })
         .collect();
-    sharing::share(&mut plan, &program, &sites);
+    // The next stage would fault on the lines that one stage has shared, and take them back.
+    if pipeline.is_none() {
+        sharing::share(&mut plan, &program, &sites);
+    }
     copies::adopt(&mut plan, profile, outlines);
     plan.general = general::plan(&program, &sites, outlines);
     program.functions().for_each(|function| note_general_accesses(&mut plan, function));

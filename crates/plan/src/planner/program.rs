@@ -7,6 +7,15 @@ pub struct Function<'a> {
     pub id: FunctionId,
     pub outline: &'a FunctionOutline,
     pub profile: &'a FunctionProfile,
+    /// Set if the program is a pipeline.
+    pub pipeline: Option<Pipeline>,
+}
+
+/// A program that passes each short batch of its data through many loops in turn, as a query engine does.
+#[derive(Clone, Copy)]
+pub struct Pipeline {
+    /// So few lone misses are nothing beside the whole program's.
+    pub negligible_misses: u64,
 }
 
 impl Function<'_> {
@@ -70,9 +79,13 @@ impl<'a> Program<'a> {
             let profile = profile.functions.get(&id)?;
             let fits = profile.counters.len() == outline.counter_count()
                 && profile.accesses.keys().all(|&index| index < outline.accesses.len());
-            fits.then_some((id, Function { id, outline, profile }))
+            fits.then_some((id, Function { id, outline, profile, pipeline: None }))
         });
         Self { functions: functions.collect() }
+    }
+
+    pub fn set_pipeline(&mut self, pipeline: Option<Pipeline>) {
+        self.functions.values_mut().for_each(|function| function.pipeline = pipeline);
     }
 
     pub fn functions(&self) -> impl Iterator<Item = &Function<'a>> {

@@ -32,7 +32,7 @@ const TILE_SITE_SHARE: f64 = 0.6;
 /// An access may count as following a sweep only if the sweep moves at least this many times as often.
 const LEADER_MOVES: f64 = 16.0;
 /// A fault costs about as much as this many moves of a sweep.
-const MOVES_PER_FAULT: f64 = 512.0;
+pub const MOVES_PER_FAULT: f64 = 512.0;
 /// The widest line that a gather fetches.
 pub const MAX_LINE_BYTES: u32 = 256;
 
@@ -64,6 +64,8 @@ pub struct FarAccess<'a> {
     /// The peak sizes of those that it touches more than by accident.
     pub site_bytes: f64,
     pub shape: Shape,
+    /// It is left to page faults, and has so few that it is no reason for a general version either.
+    pub is_harmless: bool,
 }
 
 impl<'a> FarAccess<'a> {
@@ -118,7 +120,8 @@ impl<'a> FarAccess<'a> {
         let touched = by_site.iter().filter(|&(_, &touches)| touches >= most / 100.0);
         let site_bytes = touched.map(|(site, _)| sites.all()[site.index()].peak_bytes).sum();
         let touches = by_site.values().sum();
-        let mut access = Self { index, outline, profile, site, touches, site_bytes, shape: Shape::Still };
+        let mut access =
+            Self { index, outline, profile, site, touches, site_bytes, shape: Shape::Still, is_harmless: false };
         access.shape = access.classify(sites.peak_bytes());
         Some(access)
     }

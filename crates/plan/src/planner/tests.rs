@@ -95,6 +95,7 @@ impl Case {
             count: COUNT,
             threads: 1,
             bulk_bytes: 0,
+            lone_misses: COUNT,
             contexts: [(object, motion.touches)].into(),
             motion,
             jumping: Motion::default(),
@@ -366,4 +367,26 @@ fn explain_counts_each_access_once_and_lists_those_of_rewritten_loops_that_nothi
     {
         assert!(text.contains(words), "no {words:?} in {text}");
     }
+}
+
+/// The patterns of a loop over batches of 2,048 rows, in a program that has so many such functions.
+fn in_pipeline(stages: usize, lone_misses: [u64; 2]) -> Vec<Pattern> {
+    let short_runs = Motion { forward: 0.999 * TOUCHES, ..sweep(8) };
+    let mut case = Case::new().word(Load, 0, short_runs).word(Load, 1, within(HEAP_BYTES / 50, 0.0));
+    let function = case.function();
+    function.counters[0] = COUNT / 2048;
+    function.accesses.values_mut().zip(lone_misses).for_each(|(access, misses)| access.lone_misses = misses);
+    let profile = function.clone();
+    let copy = |stage| FunctionOutline { symbol: format!("stage_{stage}"), ..case.outline.clone() };
+    let others: Vec<_> = (1..stages).map(copy).collect();
+    case.profile.functions.extend(others.iter().map(|other| (other.id(), profile.clone())));
+    case.plan_with(&others).functions[&case.outline.id()].accesses.values().map(|access| access.pattern).collect()
+}
+
+#[test]
+fn a_pipeline_gets_sections_only_where_it_would_fault_many_times_in_a_batch() {
+    let once_a_batch = COUNT / 2048;
+    assert_eq!(in_pipeline(100, [once_a_batch; 2]), []);
+    assert_eq!(in_pipeline(100, [once_a_batch, COUNT / 4]), [Pattern::Gather { writes: false, line_bytes: 8 }]);
+    assert!(matches!(in_pipeline(2, [once_a_batch; 2])[..], [STREAM, Pattern::Tile { .. }]));
 }
