@@ -7,7 +7,8 @@
 use std::arch::x86_64::*;
 use std::ptr::copy_nonoverlapping;
 
-const LINE_BYTES: usize = 64;
+/// A line of the processor's cache.
+pub(crate) const LINE_BYTES: usize = 64;
 /// Shorter copies are not worth a fence, or a run-up of prefetches.
 const LEAST_BYTES: usize = 2 << 10;
 /// The processor's own prefetcher stops at the end of each 4 KiB.

@@ -19,6 +19,7 @@ mod dial;
 pub mod fill;
 mod inbox;
 mod job_link;
+mod layout;
 pub mod ledger;
 mod mailbox;
 mod memory;

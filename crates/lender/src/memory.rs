@@ -20,11 +20,9 @@ use parking_lot::Mutex;
 use rustix::mm::{Advice, MapFlags, MremapFlags, ProtFlags, madvise, mmap_anonymous, mremap_fixed, munmap};
 
 use crate::bulk;
+use crate::layout::{Layouts, UNIT_BYTES};
 #[cfg(feature = "regenerating")]
 use crate::regenerating::Regenerated;
-
-#[expect(clippy::cast_possible_truncation, reason = "2 MiB")]
-const UNIT_BYTES: usize = SLAB_UNIT_BYTES as usize;
 
 /// Anonymous memory that starts on a huge page's boundary.
 #[derive(Debug)]
@@ -239,6 +237,7 @@ pub(crate) struct Region {
     moved: Option<(Mapping, usize)>,
     /// None of the units is dirty any more.
     is_clean: AtomicBool,
+    pub layouts: Layouts,
     /// Stands in for the units, of which there are none then.
     #[cfg(feature = "regenerating")]
     pub regenerated: Option<Regenerated>,
@@ -254,6 +253,7 @@ impl Region {
         Self {
             pool: Arc::clone(pool),
             start,
+            layouts: Layouts::new(units.len()),
             units,
             moved: None,
             is_clean: AtomicBool::new(false),

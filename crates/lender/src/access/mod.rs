@@ -10,9 +10,11 @@ use std::ptr::copy_nonoverlapping;
 
 use farside_wire::Field;
 use farside_wire::data::{Body, Pattern, Shape};
+use parking_lot::RwLockReadGuard;
 use zerocopy::little_endian::U32;
 
-use crate::bulk;
+use crate::bulk::{self, LINE_BYTES};
+use crate::layout::Units;
 use crate::memory::Region;
 
 /// How many elements ahead a gather or scatter prefetches.
@@ -21,7 +23,6 @@ const ELEMENTS_AHEAD: usize = 64;
 const BLOCK_ROWS: usize = 16;
 /// How many rows ahead a strided loop prefetches.
 const ROWS_AHEAD: usize = 128;
-const CACHE_LINE_BYTES: usize = 64;
 
 /// Calls an `#[inline(always)]` function with its first argument, a width, as a constant where that is common.
 macro_rules! by_width {
@@ -40,9 +41,16 @@ macro_rules! by_width {
     };
 }
 
+#[cfg(test)]
+mod tests;
+mod transposed;
+
 /// Some of a request's bytes, rows or elements, checked against a region.
 pub(crate) struct Access<'a> {
     slab: *mut u8,
+    units: RwLockReadGuard<'a, Units>,
+    /// None of the items lies in a transposed unit.
+    is_plain: bool,
     #[cfg(feature = "regenerating")]
     regenerated: Option<&'a crate::regenerating::Regenerated>,
     shape: &'a Shape,
@@ -59,8 +67,18 @@ impl<'a> Access<'a> {
         } else {
             (shape.offset.into(), body.reach_bytes(shape))
         };
+        let slab = region.open(start..reach)?;
+        let first = match shape.pattern {
+            Pattern::Range => shape.offset as usize + items.start,
+            Pattern::Rows => shape.offset as usize + items.start * shape.stride as usize,
+            Pattern::Elements => body.offsets[items.clone()].first().map_or(0, |offset| offset.get() as usize),
+        };
+        // SAFETY: the first item has just been opened. Besides accesses only a pull uses a region, and before any read.
+        let units = unsafe { region.layouts.hold(slab, shape, first, items.len()) };
         Some(Self {
-            slab: region.open(start..reach)?,
+            slab,
+            is_plain: units.are_plain(start.try_into().ok()?..reach.try_into().ok()?),
+            units,
             #[cfg(feature = "regenerating")]
             regenerated: region.regenerated.as_ref(),
             shape,
@@ -81,16 +99,19 @@ impl<'a> Access<'a> {
         let first = self.slab.wrapping_add(offset as usize);
         // SAFETY: `new` checked that the items lie in the region, and `out` has just been checked to have their size.
         unsafe {
-            match (pattern, &self.body.fields) {
-                (Pattern::Range, _) => bulk::load(first.wrapping_add(items.start), out),
-                (Pattern::Elements, _) => by_width!(gather(width, self.slab, &self.body.offsets[items], out)),
-                (Pattern::Rows, fields) => {
-                    let fields = fields.as_ref().filter(|fields| fields.row_bytes() == width);
-                    let fields = fields.expect("a parsed read of rows has fields of its width");
-                    pack(first, stride as usize, fields.as_slice(), items, count as usize, out);
-                }
+            match pattern {
+                _ if !self.is_plain => self.read_transposed(out),
+                Pattern::Range => bulk::load(first.wrapping_add(items.start), out),
+                Pattern::Elements => by_width!(gather(width, self.slab, &self.body.offsets[items], out)),
+                Pattern::Rows => pack(first, stride as usize, self.fields(), items, count as usize, out),
             }
         }
+    }
+
+    /// Of a read of rows.
+    fn fields(&self) -> &[Field] {
+        let fields = self.body.fields.as_ref().filter(|fields| fields.row_bytes() == self.shape.width as usize);
+        fields.expect("a parsed read of rows has fields of its width").as_slice()
     }
 
     /// Copies the items in, in order.
@@ -107,6 +128,7 @@ impl<'a> Access<'a> {
         // SAFETY: `new` checked that the items lie in the region, and `data` has just been checked to hold them.
         unsafe {
             match pattern {
+                _ if !self.is_plain => self.write_transposed(),
                 Pattern::Range => bulk::store(&data[items.clone()], first.wrapping_add(items.start)),
                 Pattern::Rows => by_width!(unpack(width, first, stride as usize, items, data, mask)),
                 Pattern::Elements => by_width!(scatter(width, self.slab, offsets, items, data, mask)),
@@ -132,7 +154,7 @@ fn prefetch_element(width: usize, slab: *const u8, offset: U32) {
     let element = slab.wrapping_add(offset.get() as usize);
     prefetch(element);
     if width > 8 {
-        prefetch(element.wrapping_add(width.min(2 * CACHE_LINE_BYTES) - 1));
+        prefetch(element.wrapping_add(width.min(2 * LINE_BYTES) - 1));
     }
 }
 
@@ -222,7 +244,7 @@ unsafe fn pack(
         for field in fields {
             let (offset, width) = (usize::from(field.offset), usize::from(field.width));
             let from = first.wrapping_add(block * stride + offset);
-            let line = Some(from.addr() / CACHE_LINE_BYTES);
+            let line = Some(from.addr() / LINE_BYTES);
             let is_new_line = std::mem::replace(&mut prefetched, line) != line;
             let to = &mut out[column + block * width..][..block_rows * width];
             // SAFETY: as the caller promises.

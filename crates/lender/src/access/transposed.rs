@@ -1,0 +1,162 @@
+//! The loops for a request that touches [transposed](crate::layout) units.
+//!
+//! Only within a word do bytes still lie side by side. Rows whose stride is the layout's own are copied a column at a time,
+//! which is what the layout is for. Everything else is copied a word at a time.
+
+use std::ops::Range;
+use std::ptr::copy_nonoverlapping;
+
+use farside_wire::data::{Pattern, Shape};
+
+use super::{Access, ELEMENTS_AHEAD, is_set, prefetch, store_masked};
+use crate::bulk::LINE_BYTES;
+use crate::layout::{Layout, UNIT_BYTES, WORD_BYTES};
+
+/// One word's part of a field, in some consecutive rows.
+struct Run {
+    /// Where it lies in the first of those rows, and how far on in each next one.
+    place: *mut u8,
+    pitch: usize,
+    rows: Range<usize>,
+    /// Which bytes of the field it is.
+    part: Range<usize>,
+}
+
+/// The parts, none of which crosses a word, of `bytes` from `offset`. They are counted from `offset`.
+#[inline(always)]
+fn parts(offset: usize, bytes: usize) -> impl Iterator<Item = Range<usize>> {
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        let end = bytes.min(start + WORD_BYTES - (offset + start) % WORD_BYTES);
+        (start < end).then(|| std::mem::replace(&mut start, end)..end)
+    })
+}
+
+impl Access<'_> {
+    /// # Safety
+    /// `out` has the size that [`Access::read`] asks for.
+    pub(super) unsafe fn read_transposed(&self, out: &mut [u8]) {
+        let Shape { pattern, offset, count, width, .. } = *self.shape;
+        let load = |offset: usize, into: &mut [u8]| {
+            for part in parts(offset, into.len()) {
+                // SAFETY: `new` checked that the items lie in the region, and no word leaves its unit.
+                unsafe { by_width!(copy(part.len(), self.place(offset + part.start), into[part].as_mut_ptr())) };
+            }
+        };
+        match pattern {
+            Pattern::Range => load(offset as usize + self.items.start, out),
+            Pattern::Elements => {
+                let elements = self.elements().zip(out.chunks_exact_mut(width as usize));
+                elements.for_each(|((_, offset), into)| load(offset, into));
+            }
+            Pattern::Rows => {
+                let mut columns = out;
+                for field in self.fields() {
+                    let width = usize::from(field.width);
+                    let column = columns.split_off_mut(..count as usize * width).expect("the reply has every column");
+                    self.for_each_run(field.offset.into(), width, |Run { place, pitch, rows, part }| {
+                        let into = column[rows.start * width..rows.end * width][part.start..].as_mut_ptr();
+                        // SAFETY: as above; and each of the rows has a whole field in the column.
+                        unsafe { by_width!(copy_strided(part.len(), (place, pitch), (into, width), rows.len())) };
+                    });
+                }
+            }
+        }
+    }
+
+    /// # Safety
+    /// The body's data has the size that [`Access::write`] asks for.
+    pub(super) unsafe fn write_transposed(&self) {
+        let (data, mask, width) = (self.body.data, self.body.mask, self.shape.width as usize);
+        let store = |offset: usize, bytes: Range<usize>, mask: Option<&[u8]>| {
+            for part in parts(offset, bytes.len()) {
+                let (place, first_bit) = (self.place(offset + part.start), bytes.start + part.start);
+                let from = &data[first_bit..][..part.len()];
+                // SAFETY: `new` checked that the items lie in the region, and no word leaves its unit.
+                unsafe {
+                    match mask {
+                        None => by_width!(copy(from.len(), from.as_ptr(), place)),
+                        Some(mask) => store_masked(from, place, mask, first_bit),
+                    }
+                }
+            }
+        };
+        match self.shape.pattern {
+            Pattern::Range => store(self.shape.offset as usize + self.items.start, self.items.clone(), None),
+            Pattern::Elements => {
+                self.elements().for_each(|(index, offset)| store(offset, index * width..(index + 1) * width, mask));
+            }
+            Pattern::Rows => self.for_each_run(0, width, |Run { place, pitch, rows, part }| {
+                for (index, row) in rows.enumerate().filter(|&(_, row)| mask.is_none_or(|mask| is_set(mask, row))) {
+                    let from = &data[row * width..][part.clone()];
+                    // SAFETY: as above.
+                    unsafe { by_width!(copy(from.len(), from.as_ptr(), place.add(index * pitch))) };
+                }
+            }),
+        }
+    }
+
+    #[inline(always)]
+    fn place(&self, offset: usize) -> *mut u8 {
+        self.slab.wrapping_add(self.units.layout_at(offset).place(offset))
+    }
+
+    /// The index and the offset of each element. It prefetches later ones.
+    #[inline(always)]
+    fn elements(&self) -> impl Iterator<Item = (usize, usize)> {
+        let offsets = &self.body.offsets[..self.items.end];
+        self.items.clone().map(|index| {
+            offsets.get(index + ELEMENTS_AHEAD).inspect(|ahead| prefetch(self.place(ahead.get() as usize)));
+            (index, offsets[index].get() as usize)
+        })
+    }
+
+    /// Visits every byte of one field of the rows. Where rows overlap, a later one comes later.
+    #[inline(always)]
+    fn for_each_run(&self, field_offset: usize, width: usize, mut visit: impl FnMut(Run)) {
+        let stride = self.shape.stride as usize;
+        let offset_of = |row: usize| self.shape.offset as usize + row * stride + field_offset;
+        let Some(last_row) = self.items.clone().last() else { return };
+        let (first, last) = (offset_of(self.items.start), offset_of(last_row) + width - 1);
+        let layout: Layout = self.units.layout_at(first);
+        if layout.record_bytes() != stride || width > stride || first / UNIT_BYTES != last / UNIT_BYTES {
+            for row in self.items.clone() {
+                for part in parts(offset_of(row), width) {
+                    visit(Run { place: self.place(offset_of(row) + part.start), pitch: 0, rows: row..row + 1, part });
+                }
+            }
+            return;
+        }
+        for part in parts(first, width) {
+            let mut row = self.items.start;
+            while row < self.items.end {
+                let (place, moved_rows) = layout.column(offset_of(row) + part.start);
+                let (place, pitch) = (self.slab.wrapping_add(place), moved_rows.map_or(stride, |_| WORD_BYTES));
+                let rows = row..moved_rows.map_or(self.items.end, |rows| self.items.end.min(row + rows));
+                // The processor cannot guess that the column goes on in the next block.
+                let next_block = place.wrapping_add(layout.block_bytes());
+                (0..rows.len() * WORD_BYTES).step_by(LINE_BYTES).for_each(|at| prefetch(next_block.wrapping_add(at)));
+                row = rows.end;
+                visit(Run { place, pitch, rows, part: part.clone() });
+            }
+        }
+    }
+}
+
+/// # Safety
+/// Both are valid for `width` bytes.
+#[inline(always)]
+unsafe fn copy(width: usize, from: *const u8, into: *mut u8) {
+    // SAFETY: as the caller promises.
+    unsafe { copy_nonoverlapping(from, into, width) };
+}
+
+/// # Safety
+/// Both are valid for `width` bytes at each of `count` steps.
+#[inline(always)]
+unsafe fn copy_strided(width: usize, from: (*mut u8, usize), into: (*mut u8, usize), count: usize) {
+    for index in 0..count {
+        // SAFETY: as the caller promises.
+        unsafe { copy_nonoverlapping(from.0.add(index * from.1), into.0.add(index * into.1), width) };
+    }
+}
