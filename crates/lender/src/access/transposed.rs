@@ -57,7 +57,13 @@ impl Access<'_> {
                     self.for_each_run(field.offset.into(), width, |Run { place, pitch, rows, part }| {
                         let into = column[rows.start * width..rows.end * width][part.start..].as_mut_ptr();
                         // SAFETY: as above; and each of the rows has a whole field in the column.
-                        unsafe { by_width!(copy_strided(part.len(), (place, pitch), (into, width), rows.len())) };
+                        unsafe {
+                            if (pitch, part.len()) == (WORD_BYTES, width) {
+                                by_width!(copy_column(width, place, into, rows.len()))
+                            } else {
+                                by_width!(copy_strided(part.len(), (place, pitch), (into, width), rows.len()))
+                            }
+                        };
                     });
                 }
             }
@@ -149,6 +155,16 @@ impl Access<'_> {
 unsafe fn copy(width: usize, from: *const u8, into: *mut u8) {
     // SAFETY: as the caller promises.
     unsafe { copy_nonoverlapping(from, into, width) };
+}
+
+/// The usual case of [`copy_strided`], whose constant steps let the compiler use vectors.
+///
+/// # Safety
+/// Likewise.
+#[inline(always)]
+unsafe fn copy_column(width: usize, from: *mut u8, into: *mut u8, count: usize) {
+    // SAFETY: as the caller promises.
+    unsafe { copy_strided(width, (from, WORD_BYTES), (into, width), count) };
 }
 
 /// # Safety
