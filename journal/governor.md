@@ -74,3 +74,16 @@ ten times the bytes and slow every other thread, and they sometimes won: it read
 - A nest's first report after a long absence included the time that the thread had waited in *other* nests. That raised its usual cost fivefold, so that any rival looked cheap.
 
 On two lender cores it now reads 14.2 GB, as it does with `--without governor`.
+
+## A cold start is no evidence
+
+With 16 threads, `join` took 13.5-15.5 s, against 11.2-12.1 s `--without governor` and 12.3-12.5 s at e79b322. Its recording showed trials of the general
+version in three healthy nests, each costing 0.1-0.3 s, and a rival that won against the nest's first 100 ms. There were two causes.
+
+- Whether the general version might gain was judged for each report of a millisecond. A report that held one stall and few iterations always said yes. It is now judged by the nest's usual cost.
+- While one thread loads a pinned object, the others wait behind it on the same links. Only the loader's own time had been left out. Now all reports of that time are.
+
+In two pairs of runs it then took 12.1 and 10.6 s, against 11.8 and 11.7 s without the governor.
+
+Three guesses about the store were tried at the same time, and none showed through the noise: that polling lenders slow the job's
+hyperthreads (a pause between polls; no polling), and that a round should ask fewer lenders (a far higher price for each further send).

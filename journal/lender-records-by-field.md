@@ -1,0 +1,35 @@
+# Lenders keep scanned records in columns
+
+**Problem.** A scan of two fields of 128-byte records sends 12 bytes a row, but the lender still pays a cache miss for each. `rollup` makes
+35 such scans, and they were the largest single cost of its lenders. That decides its time when lenders are short of processors.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep a second, columnar copy of the scanned fields | It takes memory that nobody has reserved, and every write must update both. |
+| The job names the record's size when it reserves a slab, from the plan | No conversion is ever paid for. But it changes the protocol and repair, and a wrong plan makes every gather a dozen cache misses for good. Not built. |
+| **Each lender transposes its own copy in place, once scans have paid for that** | Chosen. The protocol, the job, repair and the simulator do not change, and a wrong guess is undone by the same rule. |
+
+The [rule](../crates/lender/src/layout.rs) is the one for renting skis. A scan earns the memory traffic that columns would have saved, any other request
+spends what they would have cost, and the layout changes when the balance has moved by the size of the copy. For `rollup` that is after
+three scans of each copy. A request then converts the 2 MiB that it is about to use, so none waits for a whole slab.
+
+## Measured
+
+`rollup`, 8% local. Three alternating pairs in each row; seconds, before → after.
+
+| Machine | Pairs | Lenders' CPU, median |
+|---|---|---|
+| 4 GiB, 4 threads, 4 lenders on 2 cores | 8.0 → 6.8, 7.4 → 6.3, 8.9 → 8.4 | 14 → 12 s |
+| The same on 4 cores | 6.8 → 6.5, 4.0 → 3.6, 3.9 → 3.6 | 14 → 13 s |
+| 16 GiB, 16 threads, 16 lenders, with other work on the machine | 7.3 → 6.9, 7.5 → 7.4, 6.9 → 7.2 | 93 → 89 s |
+
+**It gains 5-15% with 4 threads, and nothing that shows with 16.** We had expected a quarter. On two cores the column reads still take a tenth of
+the lenders' time, waiting for memory, and the conversions a twentieth. Gathers, sockets and checksums, which it does not touch, are most of the rest.
+Other jobs pay two uncontended locks for each piece of a request.
+
+## Checks
+
+`access/tests.rs` runs random requests of every kind against a plain array while the layout keeps changing, from two threads that share a unit.
+A copy that is being repaired is never read, so it stays plain until it is complete.
