@@ -1,5 +1,6 @@
 //! The authority on where a job's slabs are. A heap has one writer, so no consensus is needed: just this.
 
+mod backlog;
 mod events;
 mod heat;
 mod moves;
@@ -14,6 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use backlog::Backlog;
 use events::Events;
 use farside_wire::control::{Answer, Outcome};
 use farside_wire::{Member, Risks, SlabId};
@@ -54,8 +56,9 @@ pub(crate) struct Coordinator {
     slabs: Vec<Option<Replicas>>,
     free_handles: Vec<Slab>,
     serial: u32,
-    /// The slabs that may not be settled.
+    /// The slabs that may not be settled are in one of these, or in both.
     unsettled: BTreeSet<Slab>,
+    backlog: Backlog,
     reservations: Vec<Reservation>,
     grants: Vec<(u64, Grant)>,
     heat: Heat,
@@ -79,6 +82,7 @@ impl Coordinator {
             free_handles: Vec::new(),
             serial: 0,
             unsettled: BTreeSet::new(),
+            backlog: Backlog::default(),
             reservations: Vec::new(),
             grants: Vec::new(),
             heat: Heat::default(),
@@ -118,6 +122,7 @@ impl Coordinator {
         if let Some(replicas) = self.slabs.get_mut(slab.index()).and_then(Option::take) {
             self.granted_bytes -= replicas.bytes;
             replicas.release(&mut self.peers);
+            self.backlog.remove(slab);
             self.publish(slab);
             self.free_handles.push(slab);
         }
@@ -136,6 +141,7 @@ impl Coordinator {
             Notice::Waiting(id) => {
                 if let Some(replicas) = find(&mut self.slabs, id) {
                     replicas.is_urgent = true;
+                    self.unsettled.insert(Slab::of(id));
                 }
             }
             Notice::Read(id, bytes) => self.heat.handle_read(id, bytes),
@@ -233,7 +239,7 @@ impl Coordinator {
 
     /// Whether no answer is awaited that anybody is in a hurry for.
     pub fn is_at_leisure(&self) -> bool {
-        self.reservations.is_empty() && self.unsettled.is_empty()
+        self.reservations.is_empty() && self.unsettled.is_empty() && self.backlog.is_empty()
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
@@ -397,15 +403,24 @@ impl Coordinator {
 
     /// Starts what changes it can, the most pressing first, and publishes how things stand.
     fn mend(&mut self) {
+        self.unsettled.extend(self.backlog.next_turn());
         let mut slabs: Vec<Slab> = self.unsettled.iter().copied().collect();
         slabs.sort_by_cached_key(|slab| {
             self.slabs[slab.index()].as_ref().map(|replicas| replicas.precedence(&self.peers))
         });
         let (mut risks, mut lacks_room) = (Risks::default(), false);
         for slab in slabs {
+            self.backlog.remove(slab);
             if let Some(replicas) = &mut self.slabs[slab.index()] {
                 replicas.plan(&mut self.peers, &mut self.rng);
-                replicas.count_risks(&mut risks, &self.peers);
+                if replicas.only_awaits_its_turn(&self.peers) {
+                    let mut own_risks = Risks::default();
+                    replicas.count_risks(&mut own_risks, &self.peers);
+                    self.backlog.insert(slab, own_risks.under_replicated_bytes);
+                    self.unsettled.remove(&slab);
+                } else {
+                    replicas.count_risks(&mut risks, &self.peers);
+                }
                 lacks_room |= replicas.awaits_room(&self.peers);
             }
             if self.slabs[slab.index()].as_ref().is_none_or(|replicas| replicas.is_settled(&self.peers)) {
@@ -413,7 +428,11 @@ impl Coordinator {
             }
             self.publish(slab);
         }
-        self.events.handle_progress(risks.under_replicated_bytes, lacks_room, self.peers.now);
+        self.events.handle_progress(
+            risks.under_replicated_bytes + self.backlog.under_replicated_bytes(),
+            lacks_room,
+            self.peers.now,
+        );
         self.peers.publish();
     }
 

@@ -162,6 +162,11 @@ impl Replicas {
         self.has_its_copies(peers) && !self.is_queued
     }
 
+    /// Whether it needs a pull for which its lenders are too busy, and no write is waiting for it.
+    pub fn only_awaits_its_turn(&self, peers: &Peers) -> bool {
+        self.is_queued && self.change.is_none() && !self.is_urgent && !self.is_hopeless(peers)
+    }
+
     /// Sorts first the slabs that writes are waiting for, and then those that have lost a copy.
     pub fn precedence(&self, peers: &Peers) -> impl Ord + use<> {
         (!self.is_urgent, self.reachable(peers).len() >= 2)
