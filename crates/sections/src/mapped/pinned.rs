@@ -14,6 +14,11 @@ use super::prefetch::prefetch;
 use crate::counters::Counters;
 use crate::governing::meter::Loading;
 
+/// Weighing a bid takes a time that grows with the number of pins, under a lock that all threads share. So beyond this many
+/// pins, other objects are refused for `REST_FACTOR` times as long as the last bid took.
+const MANY_PINS: usize = 256;
+const REST_FACTOR: u32 = 16;
+
 /// One pinned object.
 pub(crate) struct Pin {
     pub object: Object,
@@ -39,6 +44,11 @@ impl Pin {
         fits(cache, self.object, self.bid)
     }
 
+    /// False once the object has been freed, moved or unpinned.
+    fn is_there(&self) -> bool {
+        self.object.is_pinned() && self.object.range() == self.range
+    }
+
     fn describe(&self, now: Duration) -> Pinned {
         let idle = Duration::from_millis(millis(now).saturating_sub(self.used_ms.load(Relaxed)));
         Pinned { bytes: self.object.committed_bytes(), bid: self.bid, idle }
@@ -47,12 +57,14 @@ impl Pin {
 
 /// All that the job has pinned.
 pub(crate) static PINNED: PinnedObjects =
-    PinnedObjects { pins: Mutex::new(Vec::new()), line_fetch_ns: AtomicU64::new(0) };
+    PinnedObjects { pins: Mutex::new(Vec::new()), line_fetch_ns: AtomicU64::new(0), rests_until_ms: AtomicU64::new(0) };
 
 pub(crate) struct PinnedObjects {
     pins: Mutex<Vec<Arc<Pin>>>,
     /// How long the last object that had to be fetched took for each line.
     line_fetch_ns: AtomicU64,
+    /// See [`MANY_PINS`].
+    rests_until_ms: AtomicU64,
 }
 
 impl PinnedObjects {
@@ -63,11 +75,35 @@ impl PinnedObjects {
 
     /// The object's pin, if it has one or `bid` wins it one.
     pub fn admit(&self, cache: &Cache, object: Object, bid: Option<Bid>, now: Duration) -> Option<Arc<Pin>> {
-        if !object.is_pinned() && bid.is_none_or(|bid| !fits(cache, object, bid)) {
+        let is_refused = || !object.is_pinned() && millis(now) < self.rests_until_ms.load(Relaxed);
+        if is_refused() || !object.is_pinned() && bid.is_none_or(|bid| !fits(cache, object, bid)) {
             return None;
         }
         let mut pins = self.pins.lock();
-        prune(&mut pins, cache, now);
+        if pins.len() <= MANY_PINS {
+            return self.weigh(&mut pins, cache, (object, bid), now);
+        }
+        if let Some(pin) = pins.iter().find(|pin| pin.object == object && pin.is_there()) {
+            pin.renew(now);
+            return Some(Arc::clone(pin));
+        }
+        if is_refused() {
+            return None;
+        }
+        let began = Instant::now();
+        let pin = self.weigh(&mut pins, cache, (object, bid), now);
+        self.rests_until_ms.store(millis(now + REST_FACTOR * began.elapsed()) + 1, Relaxed);
+        pin
+    }
+
+    fn weigh(
+        &self,
+        pins: &mut Vec<Arc<Pin>>,
+        cache: &Cache,
+        (object, bid): (Object, Option<Bid>),
+        now: Duration,
+    ) -> Option<Arc<Pin>> {
+        prune(pins, cache, now);
         if let Some(pin) = pins.iter().find(|pin| pin.object == object) {
             pin.renew(now);
             return Some(Arc::clone(pin));
@@ -76,8 +112,8 @@ impl PinnedObjects {
         let bid = bid.unwrap_or(Bid { density: object.density(), fallback: Fallback::Buffers });
         let line_time = Duration::from_nanos(self.line_fetch_ns.load(Relaxed));
         let fetch_time = |bytes: usize| line_time.saturating_mul((bytes / LINE_BYTES).try_into().unwrap_or(u32::MAX));
-        let leaving = budget(cache).admit(&describe(&pins, now), (object.committed_bytes(), bid), fetch_time);
-        end(&mut pins, cache, leaving.as_deref().unwrap_or_default());
+        let leaving = budget(cache).admit(&describe(pins, now), (object.committed_bytes(), bid), fetch_time);
+        end(pins, cache, leaving.as_deref().unwrap_or_default());
         cache.pager.pin(object, leaving.is_some());
         // Without hints nothing can be kept, and a pin would load the whole object again at every miss.
         if !object.is_pinned() {
@@ -115,7 +151,7 @@ impl PinnedObjects {
 
 fn prune(pins: &mut Vec<Arc<Pin>>, cache: &Cache, now: Duration) {
     pins.retain(|pin| {
-        let is_there = pin.object.is_pinned() && pin.object.range() == pin.range;
+        let is_there = pin.is_there();
         pin.ended.store(!is_there, Relaxed);
         is_there
     });
