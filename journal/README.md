@@ -25,4 +25,4 @@ the decision was made, so [ARCHITECTURE.md](../ARCHITECTURE.md) is the place for
 | installing, and the report | [newcomer](newcomer.md), [packages-and-slurm](packages-and-slurm.md), [core-dumps](core-dumps.md), [runtime-sampler](runtime-sampler.md) |
 | how large the code is, and which rules we tried to delete | [size-of-the-code](size-of-the-code.md), [cache-structure](cache-structure.md) |
 | how a loss of speed is noticed | [regression-records](regression-records.md) |
-| many jobs at once | `fleet-*`, [scale-to-the-target](scale-to-the-target.md), [scale-sixteen-threads](scale-sixteen-threads.md) |
+| many jobs at once | `fleet-*`, [scale-to-the-target](scale-to-the-target.md), [scale-the-real-size](scale-the-real-size.md), [scale-sixteen-threads](scale-sixteen-threads.md) |

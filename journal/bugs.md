@@ -45,7 +45,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - More large writes at once than a lender's buffers hold displaced each other for ever. Found by reading, and reproduced by `writes_that_would_not_fit_a_lenders_buffers…`. The same commit.
 - A lender that fell silent during a reservation looked full of what it had just been asked for, so the allocation was refused instead of waiting for it. Found by `with_no_room_for_repair…` on crowded cores; the cause is inferred from the code. The test is unchanged. The same commit.
 - Streams fetched past the ends of short chunks, and the inlined copies of a loop threw away each other's look-ahead. Found by `bench/fleet/mixed`. "Stop a stream's look-ahead where another thread's chunk begins", and "Let the inlined copies of a loop share a frame, and with it their look-ahead"
-- **Open.** With 16 threads in 128 MiB the core jobs together drop under 1% of what they prefetch, but the join alone drops 2.5-3.6%, and pagerank about 1%. On a network of 4 ms they drop 12% and 2.3%: see [short chunks](sections-short-chunks.md).
+- **Open.** Among forty jobs of 16 threads in 128 MiB, the joins drop 3.6% of what they prefetch and the worst 5.1%, against a mark of 2% for each job. The other jobs meet it. See [the fleet](fleet-on-one-machine.md#with-the-governor), and for a network of 4 ms, [short chunks](sections-short-chunks.md).
 - While a hot slab gained copies, each fence failed the reads under way, until jobs on healthy lenders of 25 Mbit/s ended with `Unreachable`. Found by `bench/fleet/hot`. "Let reads that are under way survive a fence, and probe slow links less often"
 - A hot lender that was nearly full was never relieved. Found by `bench/fleet/hot` at its full load. "Cut prefetch turns to the size of demand reads, tell delays by class, and let a full lender's hot slabs leave"
 - Tuned `join` thrashed in its probe, at 1 GiB in 82 MiB and with 16 threads in 128 MiB; `bench/fleet/mixed` and the runs on [separate machines](checker-separate-machines.md) found it. One cause was faults that turned drains away. Another showed in 3 runs of 12, which took 85 s for 4: three threads had borrowed all that buffers may have, the budget then shrank, and the fourth thread's scout could not get 1,280 bytes for its records, so each probe waited for its own round trip. None of 16 runs did so afterwards. "Keep a reserve of buffers for threads that came late"
@@ -108,8 +108,9 @@ One line each: what, how it was found, and the subject of the commit that mended
 - The sliver model's return to any number of stays was read by someone who did not write it: it only adds states.
 - With `--without credits`, forty jobs that wrote their tables at once over links of 100 Mbit/s ended with `Unreachable`, although no lender had failed: a fence waited for writes on the full link, and so silenced its session. Found by `bench/fleet/flood`; see [the chain](store-slow-is-not-dead.md).
 - 256 threads on 24 lenders ran out of descriptors, and the job ended as if its lenders were unreachable. Found by a test from outside; see [the pool](store-pool-of-sockets.md).
-- **Open.** `bench/fleet/hot` had been made about three times easier, by faster links and a longer run. Its old settings are back as `slow-links`, and earlier figures suggest that they miss the mark on time. See [the verdict](fleet-on-one-machine.md#is-the-benchmark-as-strict-as-it-was).
-- **Open.** In the flood through the cache, depth 1 is 4-13% slower than no prefetching, and on a busy machine the load `quick-lines` missed the mark on throughput three times, and `lines` once. See [the fleet](fleet-on-one-machine.md).
+- `bench/fleet/hot` had been made about three times easier, by faster links and a longer run. Its old settings are back as `slow-links`, which has since met the marks. See [the verdict](fleet-on-one-machine.md#is-the-benchmark-as-strict-as-it-was).
+- **Open.** In a run of one minute, on full links, a hot lender costs 1.13x against a mark of 1.1x. See [the fleet](fleet-on-one-machine.md#runs-of-a-minute-on-a-steady-baseline).
+- **Open.** In the flood through the cache, depth 1 is 2-7% slower than no prefetching. At full size on quiet cores all three loads meet all marks; on a busy machine two had missed the one on throughput. See [the fleet](fleet-on-one-machine.md#all-three-loads-at-full-size).
 - One crash in a full cluster ended the job: no lender's tenth of slack held a whole slab. Found by a test from outside. "Set room aside for every slab's repair, and part copies that share a host"
 - One crash on slow links ended jobs with "no room", although there was room: pulls timed out, and a moment without a target ended writes that had waited long. Found and mended likewise.
 - Copies that a repair had put on one host stayed there, and `status` and `doctor` said that all was well. Found and mended likewise.
@@ -212,3 +213,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** One long recursion, such as a depth-first search that is called once, gets no general version, as only loops are governed. It runs by page faults, and `explain` says so.
 - **Open.** Under a random plan, on a machine with more jobs than it had cores for, one generated program (seed 400218) reached 49 MiB in a budget of 48, with 8 MiB in socket buffers. It said so. Found by the differential fuzzer.
 - gdb's `gcore` wrote 10 GB for a job of 48 MiB, mostly the heap's empty table. Found when `make test` filled a disk. That table is now left out of cores.
+- After a kill, writes to all but eight lost slabs waited for a pull to end: 2.6 s in a heap of 80 GB. Found by `bench/real-size/run`. "Let writes go on to every lost slab at once, and queue the pulls at their targets"
+- On crowded lenders the governor's trials won by chance, and jobs moved four times the bytes. Found by `bench/fleet/mixed`. "Leave a thrifty nest on its plan while single waits outlast a trial"
+- A scan over tens of thousands of objects spent its time on bids for pins. Found by `bench/real-size/run --block-kib 4096`. "Bound the time that bids take when hundreds of objects are pinned"
+- **Open.** Heaps of 600 GB in blocks of 4 MiB or 16 KiB did not end in 335 s, where one object took 208. Random probes over tens of thousands of objects are very slow. And the one object stalled for 324 ms on busy cores. See [the real size](scale-the-real-size.md).

@@ -40,18 +40,18 @@ Two wrong guesses:
 
 `bench/storm/run`: a section fills local memory, all dirty, and a scan needs its room. Without pacing, running out of
 clean lines writes back every dirty one at once. The program is untuned, so no hint helps it, and it times its own pauses.
-The section is 10 GiB; four threads and 12 lenders, one run each, on 144767f and a machine that ran nothing else.
+The section is 10 GiB; four threads and 12 lenders, one run each, just before 1362562, on a machine that ran nothing else.
 
 ![The next phase's speed](../docs/eviction-storm.svg)
 
 | The section is | Pacing | Longest pause | Worst second, of steady speed | Of the section, written |
 |---|---|---|---|---|
-| live | off | 165 ms | 22% | 100% |
-| live | on | 26 ms | 83% | 100% |
-| freed | off | 21 ms | 86% | 93% |
-| freed | on | 22 ms | 95% | 0% |
+| live | off | 619 ms | 25% | 100% |
+| live | on | 38 ms | 77% | 100% |
+| freed | off | 13 ms | 91% | 89% |
+| freed | on | 48 ms | 85% | 0% |
 
-All three marks are met. On earlier builds the pause without pacing was 731 ms, and 1,624 ms on a busy machine, where with pacing it was 40 ms, and the
+All three marks are met, the pause of 50 ms only just; on 144767f it was 22-26 ms, and the worst second 83-95%. On earlier builds the pause without pacing was 731 ms, and 1,624 ms on a busy machine, where with pacing it was 40 ms, and the
 worst second 74%. An earlier run of 5 GiB on a busy machine paused for 58 ms with pacing. Nothing was changed for that, so it was probably
 the machine: 4 GiB on another quiet one paused for 17 ms.
 

@@ -1,6 +1,6 @@
 # The fleet on one machine
 
-Every figure is from one run. Unless it says otherwise that was on 144767f, and on 32 cores that ran nothing else. Every answer is checked in every
+Every figure is from one run. Each part ends with its latest run. Unless it says otherwise the others were on 144767f, and on 32 cores that ran nothing else. Every answer is checked in every
 run. The cores are oversubscribed, so none is a measure of speed. [The storm](cache-budget-and-pacing.md) and
 [separate machines](fleet-on-separate-machines.md) have their own entries, and [what had to change](store-credits-and-balancing.md) too.
 
@@ -18,6 +18,28 @@ On an earlier build and a busy machine it was 0.84%, with the joins at 2.5%. It 
 
 **A wrong guess:** that 2.25 times the peaks is room enough. The jobs allocate up to 8% more than `--mb`, and started together they all
 peak together, so two were refused memory, and said so. The benchmark has 2.7 times.
+
+### With the governor
+
+The [governor](governor.md) at first made this load four times as heavy. These are nine jobs on 30 lenders and 8 cores, which are as crowded as the full load:
+
+| | Took | Served | Unused: join | rollup | pagerank |
+|---|---|---|---|---|---|
+| `--without governor` | 12-19 s | 18 GB | 4.7% | 0.05% | 1.0% |
+| with it | 23-81 s | 68 GB | 15% | 12% | 8.2% |
+| a nest that waits in bulk, for over 24 cycles a byte, blames no section (two runs) | 18-60 s in one | 51-62 GB | 14-19% | 9-10% | 6-7% |
+| a thrifty nest does not report for a while after any wait of 8 ms | 13-39 s | 30 GB | 8.7% | 0.05% | 1.1% |
+
+A trial lasts 4 ms, and a wait here 10 to 100. As we read the recordings, only threads that happen not to wait report during a trial, so rivals win by chance; streams then become mapped lines, and crowd everybody further.
+The first cure judged by the last eight reports, which are as noisy. The [second](../crates/governor/src/congestion.rs) judges by two seconds. The joins still went wrong when a batch had several shorter waits,
+so it now looks at all the waits of a report. Only that last form was run at full size, just before 0f85707:
+
+| Right | Took | Highest peak | Served | Busiest lender | Connections | Unused, in all | The worst rollup | pagerank | join |
+|---|---|---|---|---|---|---|---|---|---|
+| 40 | 17-41 s | 116 MiB | 81 GB | 1.63x | 38,000 | 0.97% | 0.04% | 1.46% | **5.07%** |
+
+**The joins miss the new mark of 2% for each job,** with 3.6% together. Each drops 10-20 MiB of the 450 that it prefetches. About half seems to be what its probe's streams hold when another thread steals
+the rest of their range, and the rest lines of 2 MiB. Streams also used to run past the ends of the staged bins; they now take one small chunk beyond the usual length for no surprise.
 
 ## The prefetch flood
 
@@ -94,6 +116,21 @@ One run on 82d5992, of 6 jobs on 18 lenders, while other work kept the 32 cores 
 | `lines` | 144, 164, 195, 166, 163, 186 | **missed** | met | met |
 | `records` | 4, 19, 21, 21, 22, 22 | met | met | met |
 
+### All three loads, at full size
+
+On 32 quiet cores, one run each: `quick-lines` and `lines` on 575330c, and `records` just before 1ffc479. **Every mark is met in every load.** No prefetched line went unused, and none in use was pushed out.
+
+| With credits | MB/s at depth 0, 1, 8, 64, 512 and 4,096 | A demand read's p99 in the queue is under, ms | The modest job's share |
+|---|---|---|---|
+| `quick-lines` | 2,299, 2,135, 2,251, 2,422, 2,238, 2,510 | 23, 10, 14, 14, 19, 16 | 88% |
+| `lines` | 1,148, 1,130, 1,174, 1,203, 1,239, 1,253 | 46, 23, 33, 39, 33, 39 | 119% |
+| `records` | 25, 121, 133, 139, 144, 146 | 2.4, 2.9, 2.9, 3.4, 2.9, 4.1 | 90% |
+
+![The load quick-lines](../docs/prefetch-flood-quick-lines.svg)
+
+`quick-lines` was lucky in its order: the mark looks only beyond the best depth, and depth 512 is 11% below the best, which came last. That load keeps the cores nearly full, and without credits it
+is no worse (2,410-2,518 MB/s). Depth 1 is still 2-7% slower than no prefetching. The other two loads were not run without credits again, so their plots above are the earlier ones.
+
 ## Hot lenders
 
 Both benchmarks ran on e3074e9, on an idle virtual machine of 8 cores, with 120 lenders of 200 Mbit/s. Without skew the cores are the limit, not the
@@ -142,7 +179,38 @@ from 3.18 to 2.82 million probes a second, and against the later figure all four
 - It may have changed the outcome. The table's 1.09x at 100 Mbit/s is a loss of 15 s in 180 s. In 120 s the same loss is **1.14x, a miss**.
 
 Cutting the run without balancing to 30 s does no harm, as no mark applies to it. The old settings are now the case `slow-links`, and the new ones `fast-links`. Both run by default, and both must meet the marks.
-`slow-links` has not been run at full size since.
+
+### Runs of a minute, on a steady baseline
+
+The case `one-minute` has the slow links, and must fill them to 90% without skew. On 32 cores it does, just: 1,350 MB/s of 1,500, both before and after. So at last the loss can be read off. The mark allows 5.5 s.
+
+![The busiest lender's share, and throughput, in a run of a minute](../docs/hot-lender-one-minute.svg)
+
+| Design | No skew, MB/s | Busiest lender | Key | Range | Mean MB/s with skew |
+|---|---|---|---|---|---|
+| As before, on 8 cores that could not fill the links | 842, 750 | 1.0% | 1.88x | 1.40x | |
+| **The four changes below** | 1,350, 1,350 | 0.9% | **1.13x** | **1.13x** | 1,195 |
+| Also avoid the few lenders that say they are slow, and ask every 100 ms. Not kept | 1,264, 1,285 | 1.0% | 1.08x | 1.07x | about 1,195 |
+
+**The mark on time is missed:** the skew costs 7 s, which would be 1.06x in two minutes. The last row only seems to meet it. Its baseline was lower, and failed the test of full links; its speed under skew was the same.
+
+The bytes allow little better than the mark. The 80 MiB of hot slabs need 3.4 s to leave two full links, and the 14 further copies of each take 0.9 s of all the links together.
+
+- **The oldest pull goes first.** Forty pulls that share a link equally all end late. In turn, the first jobs are free early and take up the idle links. This acts where a lender's own scheduler decides,
+  on its processor or a link that `--bandwidth` imitates; on a full real link TCP shares equally.
+- **A read does not wait for a copy that has been dropped.** Its connection is closed, and it goes to a new copy.
+- **A slab that suddenly takes most of a job's reads** makes the job ask its lenders at once, and may leave a hot spot before it was read for its whole size.
+- **The hot copies are dropped as soon as two others exist,** and not after a third.
+
+They were not measured apart at full size. A scale model (16 jobs, links of 40 Mbit/s) lost 11 s with the first two and 10 s with all four; its copies take 2.5 times as long, and their chain hides the rest.
+
+The earlier cases ran on 8 cores, where the cores are the limit and the speed wanders by a fifth, so they say less:
+
+| Case | No skew, MB/s | Busiest lender | Key | Range |
+|---|---|---|---|---|
+| `slow-links` | 672, 734 | 1.0% | 1.02x | 0.89x |
+
+`bench/fleet/skewed` was not run again.
 
 ## Admission, joins and drains
 

@@ -73,7 +73,7 @@ ten times the bytes and slow every other thread, and they sometimes won: it read
 - Time was the only evidence. Now a nest that moves at most three times the bytes that it uses, in bulk, [has no section to blame](../crates/governor/src/traffic.rs).
 - A nest's first report after a long absence included the time that the thread had waited in *other* nests. That raised its usual cost fivefold, so that any rival looked cheap.
 
-On two lender cores it now reads 14.2 GB, as it does with `--without governor`.
+On two lender cores it now reads 14.2 GB, as it does with `--without governor`. When waits outlast a trial that is not enough: see [forty jobs](fleet-on-one-machine.md#with-the-governor).
 
 ## A cold start is no evidence
 

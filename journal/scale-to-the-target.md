@@ -1,6 +1,6 @@
 # The design at the full target, and at ten times that
 
-The target is 40 jobs of 16 threads, each with a heap of 600 GB and 48 GB local, on 120 lenders. **Nothing of that size was run.**
+The target is 40 jobs of 16 threads, each with a heap of 600 GB and 48 GB local, on 120 lenders. **No fleet of that size was run;** [one such job](scale-the-real-size.md) was, against test lenders.
 This is arithmetic from the code's constants and from costs measured on one machine, over loopback; [the fleet](fleet-on-one-machine.md)
 had the target's numbers of processes and threads, and [on separate machines](fleet-on-separate-machines.md) a two-hundredth of its memory.
 
@@ -67,17 +67,17 @@ each source at a time, and a second for a slab that a write waits for. A dead le
 
 | The heaps are | The lender held | Two copies again after | A write to a lost slab waits |
 |---|---|---|---|
-| many objects, on many pairs | 10 GB of each job, shared with dozens of partners | seconds: 3.4 GB for each survivor to send and take | 45 ms for 64 MiB |
-| one object each, in slabs of 1 GiB | 370 slabs, each shared with [a partner of its own](store-fencing-and-repair.md) | the same, about 2.3 s | **0.7-2.3 s**, as a survivor takes its three slabs together or in turn |
+| many objects, on many pairs | 10 GB of each job, shared with dozens of partners | seconds: 3.4 GB for each survivor to send and take | no longer than to make an empty copy |
+| one object each, in slabs of 1 GiB | 370 slabs, each shared with [a partner of its own](store-fencing-and-repair.md) | the same, about 2.3 s | the same: 29 ms [at 300 GB](scale-the-real-size.md) |
 
-The second row **misses the mark of 250 ms for a stall, at the target itself**. With fixed pairs it was 25 s, and 50 s with one copy. What is left
-is the time to copy a slab, and only taking writes during a copy would cure that.
+That is after a crash, when [writes go on during the copy](store-writes-during-repair.md). A lender that is merely silent still holds a write for the copy of its whole slab, 0.7-2.3 s
+for 1 GiB, which **misses the mark of 250 ms for a stall**.
 
 ## At ten times the target
 
 With heaps of 6 TB, or with 400 jobs on 1,200 lenders, in the order in which things break:
 
-1. **Repair.** A lender then holds 4 TB, so each survivor takes 34 GB: 23 s with one copy, and a sweep that writes waits for much of that.
+1. **Repair.** A lender then holds 4 TB, so each survivor takes 34 GB: 23 s with one complete copy.
    An object of 6 TB also outgrows the eight lenders of its first copies, and moves on only as they fill, one lot after another.
 2. **Descriptors.** A job's 8,192 sockets would no longer reach all lenders at once, so it would reconnect often, and 400 jobs could need
    166,000 descriptors at a lender. A job's objects should be kept to a subset of the lenders.

@@ -26,6 +26,13 @@ that writes lines as fast as it can. A lender with two of the copies is killed. 
 
 The repair takes longer, as it now shares the links with the writes.
 
+## Every lost slab at once
+
+At first a lender gave or took at most eight such pulls for one job, and a write to a ninth slab waited. But a sweep over a large object writes to all its slabs in turn, so
+[a heap of 80 GB](scale-the-real-size.md) stalled for 2.6 s, and one of 20 GB for 1.1 s. An empty copy can take writes long before it is filled, and needs no notes until then.
+So the job now orders a pull for every slab that a write waits for, and the target [queues them](../crates/lender/src/pull_queue.rs), two at a time from each source.
+The stall fell to 41 ms, and was 29 ms with slabs of 1 GiB. That repair of 56 GB took 19 s in place of 12, as the job no longer stands still for it.
+
 ## What it does not change
 
 - **A silent lender still holds writes for a whole slab.** A write that goes on spoils the missing lender's copy, and a lender that is paused or cut off
@@ -35,7 +42,6 @@ The repair takes longer, as it now shares the links with the writes.
 - **`farside_sync` still waits for the repair of the slabs that were written.** Two lenders hold such a write, but the new copy cannot be read until it
   is complete, so the write would not outlive the source. Promise 1 says that it does.
 - **If a connection breaks during the pull,** that channel's writes to the slab wait for the pull's end, and then for a fence.
-- **A lender gives or takes at most eight such pulls at once** for one job, up from two. A write to a ninth slab waits for the first to end.
 
 A drain, or a further copy of a hot slab, lets writes go on in the same way whenever it keeps all the old copies until it is done.
 
