@@ -28,3 +28,9 @@ three of five programs to within 6% of their bytes, but not `rollup` or `brandes
 
 So the quick form sees a cliff, such as that of `top_items`, and does not see a loss of a third. That takes the full form, whose mark is a slowdown 1.25 times the
 recorded one. **No full record has been made yet**, so that mark is a guess.
+
+## The first record
+
+The quick form was recorded on 7561b54, in two shards of four cores each, and took 22 minutes. 76 of the 78 programs finish; `card_totals` and `components`
+thrash for more than the 120 s allowed. `merge_maps` did so too on 575330c, so it may come and go. `two_steps` was refused the memory for a vector that had doubled,
+so the form now has six lenders and not four. The record has not yet been compared with a second run.

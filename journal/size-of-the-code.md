@@ -1,7 +1,7 @@
 # The size of the code, before and after the governor
 
 The aim of the second design was less code, three controllers, and under 150 tunables. **It met none of the three.** The policy is now mostly in
-one crate that can be replayed, but the general tier and the governor added as many numbers as the old controllers took with them.
+one crate that can be replayed, but the new mechanisms have added as many numbers as the old controllers took with them.
 
 ```sh
 scripts/census e79b322; scripts/census    # by crate, without tests; its header defines the columns
