@@ -32,6 +32,10 @@ thread_local! {
     static MOVED_BYTES: Cell<u64> = const { Cell::new(0) };
 }
 
+/// A request costs about as much to make and to serve as moving this many bytes, so a shorter one counts as this long. A loop
+/// that writes a few words at a time is then not taken for one that waits for a busy link.
+const SHORTEST_REQUEST_BYTES: usize = 512;
+
 /// The bytes that this thread's sections have fetched or written since it last asked.
 pub(crate) fn take_own_moved_bytes() -> u64 {
     MOVED_BYTES.take()
@@ -69,12 +73,12 @@ impl Counters {
 
     pub fn fetched(&self, bytes: usize) {
         self.fetched_bytes.fetch_add(bytes as u64, Relaxed);
-        MOVED_BYTES.set(MOVED_BYTES.get() + bytes as u64);
+        MOVED_BYTES.set(MOVED_BYTES.get() + bytes.max(SHORTEST_REQUEST_BYTES) as u64);
     }
 
     pub fn wrote(&self, bytes: usize) {
         self.written_bytes.fetch_add(2 * bytes as u64, Relaxed);
-        MOVED_BYTES.set(MOVED_BYTES.get() + 2 * bytes as u64);
+        MOVED_BYTES.set(MOVED_BYTES.get() + 2 * bytes.max(SHORTEST_REQUEST_BYTES) as u64);
     }
 
     /// The bytes that have been fetched or written since any thread last asked.
