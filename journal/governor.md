@@ -87,3 +87,8 @@ In two pairs of runs it then took 12.1 and 10.6 s, against 11.8 and 11.7 s witho
 
 Three guesses about the store were tried at the same time, and none showed through the noise: that polling lenders slow the job's
 hyperthreads (a pause between polls; no polling), and that a round should ask fewer lenders (a far higher price for each further send).
+
+## Tiny requests are no bulk
+
+`wide_table` fills fifteen of every sixteen cells, so its write buffer sent about 120 bytes a request. It moved no byte in vain, and so was excused as waiting for a
+busy link: the loop took 6-14 s, where page faults take 2.3 s. A request now counts as at least 512 bytes, and the governor leaves that plan within a tenth of a second.
