@@ -109,7 +109,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - With `--without credits`, forty jobs that wrote their tables at once over links of 100 Mbit/s ended with `Unreachable`, although no lender had failed: a fence waited for writes on the full link, and so silenced its session. Found by `bench/fleet/flood`; see [the chain](store-slow-is-not-dead.md).
 - 256 threads on 24 lenders ran out of descriptors, and the job ended as if its lenders were unreachable. Found by a test from outside; see [the pool](store-pool-of-sockets.md).
 - `bench/fleet/hot` had been made about three times easier, by faster links and a longer run. Its old settings are back as `slow-links`, which has since met the marks. See [the verdict](fleet-on-one-machine.md#is-the-benchmark-as-strict-as-it-was).
-- **Open.** In a run of one minute, on full links, a hot lender costs 1.13x against a mark of 1.1x. See [the fleet](fleet-on-one-machine.md#runs-of-a-minute-on-a-steady-baseline).
+- **Open.** In a run of one minute, on full links, a hot lender costs 1.13x against a mark of 1.1x. On 8 cores the range of `fast-links` took 1.12x. See [the fleet](fleet-on-one-machine.md#runs-of-a-minute-on-a-steady-baseline).
 - **Open.** In the flood through the cache, depth 1 is 2-7% slower than no prefetching. At full size on quiet cores all three loads meet all marks; on a busy machine two had missed the one on throughput. See [the fleet](fleet-on-one-machine.md#all-three-loads-at-full-size).
 - One crash in a full cluster ended the job: no lender's tenth of slack held a whole slab. Found by a test from outside. "Set room aside for every slab's repair, and part copies that share a host"
 - One crash on slow links ended jobs with "no room", although there was room: pulls timed out, and a moment without a target ended writes that had waited long. Found and mended likewise.

@@ -209,8 +209,10 @@ The earlier cases ran on 8 cores, where the cores are the limit and the speed wa
 | Case | No skew, MB/s | Busiest lender | Key | Range |
 |---|---|---|---|---|
 | `slow-links` | 672, 734 | 1.0% | 1.02x | 0.89x |
+| `fast-links` | 743, 688 | 1.1% | 1.01x | **1.12x** |
 
-`bench/fleet/skewed` was not run again.
+The range of `fast-links` **missed the mark**: it lost 11 s in its first 25, and then ran at 96% of the better baseline, which the other fell short of by 7%. Only the runs with balancing
+were repeated, and `bench/fleet/skewed` was not run again.
 
 ## Admission, joins and drains
 
