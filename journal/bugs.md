@@ -217,3 +217,9 @@ One line each: what, how it was found, and the subject of the commit that mended
 - On crowded lenders the governor's trials won by chance, and jobs moved four times the bytes. Found by `bench/fleet/mixed`. "Leave a thrifty nest on its plan while single waits outlast a trial"
 - A scan over tens of thousands of objects spent its time on bids for pins. Found by `bench/real-size/run --block-kib 4096`. "Bound the time that bids take when hundreds of objects are pinned"
 - **Open.** Heaps of 600 GB in blocks of 4 MiB or 16 KiB did not end in 335 s, where one object took 208. Random probes over tens of thousands of objects are very slow. And the one object stalled for 324 ms on busy cores. See [the real size](scale-the-real-size.md).
+- A library that CMake installed could not be tuned, as `llvm-strip` had dropped its bundle. Found by building DuckDB with pip. The section now has a name that it keeps.
+- Tuning SQLite took over seven minutes, in LLVM's work on one twin; and a tuned DuckDB was ten times slower than an untuned one. See [engines](plan-engines.md).
+- An access through the shared cache to a page that a fault had mapped took a microsecond, in locks and signal masks, unless the whole line was mapped. Found by profiling DuckDB.
+- **Open.** A twin still takes such a page for one that has not arrived. Found by reading.
+- **Open.** When lenders refuse a mapping, jemalloc falls back on `sbrk`, which is local. The job says that it has exceeded its budget, and thrashes, where it should fail to allocate. Found with DuckDB's stock wheel.
+- **Open.** DuckDB that is built with jemalloc and tuned thrashes at 8 GiB in 655 MiB, and so is slower than the stock wheel. See [engines](plan-engines.md#where-the-time-goes).

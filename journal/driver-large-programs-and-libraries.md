@@ -79,7 +79,6 @@ or the link line. The first version of the test added a file that set a global, 
 
 ## Open
 
-- Objects from one allocation site are not told apart by their use, and an engine takes nearly all its memory from one site.
-- DuckDB's and polars' Python packages have not been built or tuned this way.
+- [Engines](plan-engines.md) has the later figures, for DuckDB, DataFusion and SQLite, and the marks that they miss.
 - The cold part is compiled again by every tuning. Keeping the first link's machine code in the bundle would spare that.
 - Every module imports callees of up to 1,000 instructions, though only hot parts use them.
