@@ -52,6 +52,8 @@ pub struct Pace {
     pub floor: usize,
     /// General code sets this before a call, and the callee then runs its general version too.
     pub is_general_call: bool,
+    /// The address from which general code last loaded the head of a list. An episode may start in the middle of its walk.
+    pub list: usize,
 }
 
 /// The part of a thread's speculative state that twins use inline.
@@ -118,4 +120,36 @@ pub enum Library {
     Hash,
     /// `pthread_mutex_lock`, which succeeds.
     Lock,
+    /// `strchr`.
+    FindCharacter,
+    /// A function that reads the strings at `a` and `b`, with an unknown result.
+    ReadStrings,
+    /// A function that reads `c` bytes at `b`, and returns `a`.
+    ReadBytes,
+    /// `strtol`.
+    ParseInteger,
+    /// `strtod`.
+    ParseFloat,
+    /// `fgets`.
+    ReadLine,
+    /// POSIX's `getline`.
+    ReadLineToBlock,
+    /// `std::getline`.
+    ExtractLine,
+    /// `>>` into a string.
+    ExtractWord,
+    /// `>>` into an integer of `c` bytes.
+    ExtractInteger,
+    /// `>>` into a floating-point number of `c` bytes.
+    ExtractFloat,
+    /// `std::istream::read`.
+    ExtractBytes,
+    /// `std::ios::init`.
+    AttachBuffer,
+    /// `std::stringbuf::_M_sync`.
+    OpenString,
+    /// No call, but the start of a walk along the list whose head is at `a`. It may be a hash table's.
+    WalkList,
+    /// Comes before libstdc++'s `_M_need_rehash`, for a table of `c` elements whose policy is at `a`.
+    MayRehash,
 }

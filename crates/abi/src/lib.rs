@@ -32,11 +32,12 @@
 //!
 //! | Call | What it does |
 //! |---|---|
-//! | `farside_load(address, bytes, scratch)`, `farside_store(address, bytes, scratch)` | A plain access. |
+//! | `farside_load(address, bytes, scratch)`, `farside_store(address, bytes, scratch)` | A plain access. With `_1`, `_4`, `_8` or `_16` after the name, one of that width. |
 //! | `farside_load_string(address, scratch) -> pointer` | Copies a string of up to [`MAX_WIDTH`] bytes, or declines. |
 //! | `farside_load_atomic(address, width, scratch) -> int` | Loads into two words of `scratch`, or declines with zero. |
 //! | `farside_exchange(address, width, scratch) -> int` | Stores the first word if memory still holds the second. |
 //! | `farside_compare(left, right, bytes) -> int` | `memcmp`. |
+//! | `farside_find(start, byte, bytes) -> pointer` | `memchr`. |
 //! | `farside_copy(to, from, bytes)`, `farside_fill(to, byte, bytes)` | `memmove` and `memset`. |
 //! | `farside_lock(mutex) -> int`, `farside_unlock(mutex) -> int` | `pthread_mutex_lock` and `pthread_mutex_unlock`. |
 

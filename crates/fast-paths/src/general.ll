@@ -1,6 +1,6 @@
 ; The inline halves of the general tier's calls. `farside_abi::general` describes the layouts and the slow halves.
 
-%farside.Pace = type { i64, i64, i8 }
+%farside.Pace = type { i64, i64, i8, ptr }
 %farside.View = type { i64, i64, i64, i64 }
 %farside.Episode = type { i64, i64, i64, [$VALUES_BYTES x i8], [$SECTOR_BYTES x i8], [$VIEWS x %farside.View], [$HISTORIES x i16] }
 
@@ -64,6 +64,13 @@ define linkonce_odr hidden void @farside.general.mark_call(i8 %is_general) alway
   %pace = call ptr @farside.general.pace()
   %field = getelementptr %farside.Pace, ptr %pace, i64 0, i32 2
   store volatile i8 %is_general, ptr %field
+  ret void
+}
+
+define linkonce_odr hidden void @farside.general.note_list(ptr %head) alwaysinline nounwind {
+  %pace = call ptr @farside.general.pace()
+  %field = getelementptr %farside.Pace, ptr %pace, i64 0, i32 3
+  store volatile ptr %head, ptr %field
   ret void
 }
 

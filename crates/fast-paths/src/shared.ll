@@ -8,11 +8,20 @@
 declare void @farside_load(ptr, i64, ptr) nounwind nonlazybind
 declare ptr @farside_load_string(ptr, ptr) nounwind nonlazybind
 declare void @farside_store(ptr, i64, ptr) nounwind nonlazybind
+declare void @farside_load_1(ptr, i64, ptr) nounwind nonlazybind
+declare void @farside_load_4(ptr, i64, ptr) nounwind nonlazybind
+declare void @farside_load_8(ptr, i64, ptr) nounwind nonlazybind
+declare void @farside_load_16(ptr, i64, ptr) nounwind nonlazybind
+declare void @farside_store_1(ptr, i64, ptr) nounwind nonlazybind
+declare void @farside_store_4(ptr, i64, ptr) nounwind nonlazybind
+declare void @farside_store_8(ptr, i64, ptr) nounwind nonlazybind
+declare void @farside_store_16(ptr, i64, ptr) nounwind nonlazybind
 declare i32 @farside_load_atomic(ptr, i64, ptr) nounwind nonlazybind
 declare i32 @farside_exchange(ptr, i64, ptr) nounwind nonlazybind
 declare void @farside_copy(ptr, ptr, i64) nounwind nonlazybind
 declare void @farside_fill(ptr, i32, i64) nounwind nonlazybind
 declare i32 @farside_compare(ptr, ptr, i64) nounwind nonlazybind
+declare ptr @farside_find(ptr, i32, i64) nounwind nonlazybind
 declare i32 @farside_lock(ptr) nounwind nonlazybind
 declare i32 @farside_unlock(ptr) nounwind nonlazybind
 
@@ -36,6 +45,23 @@ near:
   ret i1 false
 }
 
+; The function for accesses of so many bytes, if that is a constant that has one.
+define linkonce_odr hidden ptr @farside.by_width(i64 %bytes, ptr %any, ptr %one, ptr %four, ptr %eight, ptr %sixteen) alwaysinline nounwind {
+  %fixed = call i1 @llvm.is.constant.i64(i64 %bytes)
+  %width = select i1 %fixed, i64 %bytes, i64 0
+  switch i64 %width, label %other [ i64 1, label %is_one  i64 4, label %is_four  i64 8, label %is_eight  i64 16, label %is_sixteen ]
+is_one:
+  ret ptr %one
+is_four:
+  ret ptr %four
+is_eight:
+  ret ptr %eight
+is_sixteen:
+  ret ptr %sixteen
+other:
+  ret ptr %any
+}
+
 ; Where to use a record of at most 256 bytes, of which %bytes from %offset on are read.
 define linkonce_odr hidden ptr @farside.check_out(ptr %address, i64 %offset, i64 %bytes, ptr %scratch) alwaysinline nounwind {
   %away = call i1 @farside.is_away(ptr %address)
@@ -50,7 +76,8 @@ copy:
 load:
   %from = getelementptr i8, ptr %address, i64 %offset
   %into = getelementptr i8, ptr %scratch, i64 %offset
-  call void @farside_load(ptr %from, i64 %bytes, ptr %into)
+  %loader = call ptr @farside.by_width(i64 %bytes, ptr @farside_load, ptr @farside_load_1, ptr @farside_load_4, ptr @farside_load_8, ptr @farside_load_16)
+  call void %loader(ptr %from, i64 %bytes, ptr %into) nounwind
   br label %done
 done:
   ret ptr %scratch
@@ -74,7 +101,8 @@ define linkonce_odr hidden void @farside.check_in(ptr %address, i64 %offset, i64
 store:
   %to = getelementptr i8, ptr %address, i64 %offset
   %from = getelementptr i8, ptr %scratch, i64 %offset
-  call void @farside_store(ptr %to, i64 %bytes, ptr %from)
+  %storer = call ptr @farside.by_width(i64 %bytes, ptr @farside_store, ptr @farside_store_1, ptr @farside_store_4, ptr @farside_store_8, ptr @farside_store_16)
+  call void %storer(ptr %to, i64 %bytes, ptr %from) nounwind
   br label %done
 done:
   ret void
@@ -124,6 +152,46 @@ define linkonce_odr hidden ptr @farside.comparer(ptr %left, ptr %right, ptr %usu
   %away = or i1 %left.away, %right.away
   %chosen = select i1 %away, ptr @farside_compare, ptr %usual
   ret ptr %chosen
+}
+
+; The same for the function that is to find a byte.
+define linkonce_odr hidden ptr @farside.finder(ptr %start, ptr %usual) alwaysinline nounwind {
+  %away = call i1 @farside.is_away(ptr %start)
+  %chosen = select i1 %away, ptr @farside_find, ptr %usual
+  ret ptr %chosen
+}
+
+; The place in a string that corresponds to %found in its copy. Null stays null.
+define linkonce_odr hidden ptr @farside.move_back(ptr %found, ptr %copy, ptr %original) alwaysinline nounwind {
+  %from = ptrtoint ptr %copy to i64
+  %to = ptrtoint ptr %found to i64
+  %offset = sub i64 %to, %from
+  %moved = getelementptr i8, ptr %original, i64 %offset
+  %none = icmp eq ptr %found, null
+  %result = select i1 %none, ptr null, ptr %moved
+  ret ptr %result
+}
+
+; The same for the pointer that `strtol` has stored at %end, unless that is null. With a bad base it may store none.
+define linkonce_odr hidden void @farside.move_end_back(ptr %end, ptr %copy, ptr %original) alwaysinline nounwind {
+  %wanted = icmp ne ptr %end, null
+  %copied = icmp ne ptr %copy, %original
+  %both = and i1 %wanted, %copied
+  br i1 %both, label %look, label %done
+look:
+  %stored = load ptr, ptr %end, align 1
+  %found = freeze ptr %stored
+  %from = ptrtoint ptr %copy to i64
+  %to = ptrtoint ptr %found to i64
+  %offset = sub i64 %to, %from
+  %inside = icmp ult i64 %offset, $MAX_WIDTH
+  br i1 %inside, label %move, label %done
+move:
+  %moved = getelementptr i8, ptr %original, i64 %offset
+  store ptr %moved, ptr %end, align 1
+  br label %done
+done:
+  ret void
 }
 
 ; The function that is to lock a mutex: the runtime's, or else the C library's.

@@ -59,9 +59,51 @@ impl Runs {
     }
 }
 
+/// Learns whether a thread's misses come in clusters, as those of a search through a grid do. Fetching a miss's whole
+/// neighbourhood adds about an eighth to its cost, so each miss that this would have saved pays for trying that eight times.
+#[derive(Clone, Copy)]
+pub struct Clusters {
+    /// The low bits of the numbers of the neighbourhoods that have lately had a miss.
+    recent: [u16; NEIGHBOURHOODS],
+    credit: u16,
+}
+
+/// The size of a neighbourhood, how many are remembered, and what a second miss in one earns.
+pub const NEIGHBOURHOOD_BYTES: usize = 8 << 10;
+const NEIGHBOURHOODS: usize = 251;
+const EARNED: u16 = 8;
+const MOST_CREDIT: u16 = 256;
+
+impl Clusters {
+    /// No miss has been seen.
+    pub const NONE: Self = Self { recent: [0; NEIGHBOURHOODS], credit: 0 };
+
+    /// Notes a miss, and says whether to fetch its whole neighbourhood.
+    pub fn missed(&mut self, address: usize) -> bool {
+        let number = address / NEIGHBOURHOOD_BYTES;
+        let [low, high, ..] = (number / NEIGHBOURHOODS).to_le_bytes();
+        let (mark, recent) = (u16::from_le_bytes([low, high]) | 1 << 15, &mut self.recent[number % NEIGHBOURHOODS]);
+        if *recent == mark {
+            self.credit = (self.credit + EARNED).min(MOST_CREDIT);
+        }
+        let is_whole = self.credit > 0;
+        (*recent, self.credit) = (if is_whole { 0 } else { mark }, self.credit.saturating_sub(1));
+        is_whole
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_misses_that_cluster_fetch_their_neighbourhoods() {
+        let (mut clusters, place) = (Clusters::NONE, |turn: usize| turn * 100 * NEIGHBOURHOOD_BYTES);
+        assert!((0..1000).all(|turn| !clusters.missed(place(turn))));
+        let second_misses =
+            (1000..2000).filter(|&turn| !clusters.missed(place(turn)) && clusters.missed(place(turn) + 600));
+        assert_eq!(second_misses.count(), 1000 / usize::from(EARNED));
+    }
 
     #[test]
     fn runs_that_take_turns_each_grow() {

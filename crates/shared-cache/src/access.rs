@@ -10,6 +10,7 @@ use farside_abi::SECTOR_BYTES;
 use crate::SharedCache;
 use crate::misses::pieces;
 use crate::owner::{Lenders, Lines};
+use crate::primitives::Critical;
 use crate::ring::Way;
 use crate::sector::Sector;
 use crate::table::edit;
@@ -34,7 +35,8 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
         self.sectors.note_use();
         let predicted =
             is_in_one_sector(address, into.len()).then(|| table.predict(own_predictor(), address)).flatten();
-        predicted.is_some_and(|(way, _)| way.read(address, into))
+        let Some((way, _)) = predicted else { return false };
+        way.read(address, into)
     }
 
     /// The way of an address's sector if it has one, at a moment when that is not locked. This thread will predict it next time.
@@ -115,11 +117,14 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
         self.sectors.note_use();
         let predicted =
             is_in_one_sector(address, from.len()).then(|| table.predict(own_predictor(), address)).flatten();
-        predicted
-            .and_then(|(way, _)| {
-                edit(way, address, || self.is_shared(address), |sector| sector.write(address % SECTOR_BYTES, from))
-            })
-            .is_some()
+        // Without closures, so that a constant width reaches the write.
+        let (Some((way, _)), critical) = (predicted, Critical::begin()) else { return false };
+        let Some(mut sector) = way.lock_if(&critical, |tag| tag.is_for(address)) else { return false };
+        let is_shared = self.is_shared(address);
+        if is_shared {
+            sector.write(address % SECTOR_BYTES, from);
+        }
+        is_shared
     }
 
     /// Stores any bytes. Nothing is fetched for them.

@@ -2,13 +2,13 @@
 //!
 //! Such loads are mostly a callee's sweep through one heap block, as when a table is rehashed. So a miss fetches a little
 //! around itself, and a second miss near that one fetches the whole block. Where blocks are too small or too large for
-//! that, [`Runs`] grow instead.
+//! that, [`Runs`] grow instead. Misses that are near each other, but not in a row, are [`Clusters`].
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 
 use farside_abi::{LINE_BYTES, SECTOR_BYTES};
-use farside_governor::runs::Runs;
+use farside_governor::runs::{Clusters, NEIGHBOURHOOD_BYTES, Runs};
 
 use crate::SharedCache;
 use crate::owner::{Lenders, Lines};
@@ -28,6 +28,7 @@ const REQUEST_SECTORS: usize = 768;
 
 thread_local! {
     static RUNS: Cell<Runs> = const { Cell::new(Runs::NONE) };
+    static CLUSTERS: RefCell<Clusters> = const { RefCell::new(Clusters::NONE) };
     static MISSES: Cell<usize> = const { Cell::new(0) };
 }
 
@@ -68,7 +69,14 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
                 _ => Some(grown),
             }
         });
-        let run = continued.unwrap_or(address - FIRST_RUN_BYTES / 2..address + FIRST_RUN_BYTES / 2);
+        let run = continued.unwrap_or_else(|| {
+            let start = address - address % NEIGHBOURHOOD_BYTES;
+            match CLUSTERS.with(|clusters| clusters.try_borrow_mut().is_ok_and(|mut clusters| clusters.missed(address)))
+            {
+                true => start..start + NEIGHBOURHOOD_BYTES,
+                false => address - FIRST_RUN_BYTES / 2..address + FIRST_RUN_BYTES / 2,
+            }
+        });
         runs.fetched_instead(&run);
         RUNS.set(runs);
         let line = address - address % LINE_BYTES;

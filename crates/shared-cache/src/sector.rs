@@ -143,18 +143,20 @@ fn word_starts(bytes: usize) -> impl Iterator<Item = usize> {
 /// Copies at most a word, without a call of `memcpy`.
 #[inline(always)]
 fn copy_short(from: &[u8], to: &mut [u8]) {
-    let bytes = from.len();
-    let mut ends = |width: usize| {
-        to[..width].copy_from_slice(&from[..width]);
-        to[bytes - width..bytes].copy_from_slice(&from[bytes - width..]);
-    };
-    match bytes {
-        8.. => ends(8),
-        4.. => ends(4),
-        2.. => ends(2),
-        1 => ends(1),
+    match from.len() {
+        8.. => copy_ends::<8>(from, to),
+        4.. => copy_ends::<4>(from, to),
+        2.. => copy_ends::<2>(from, to),
+        1 => copy_ends::<1>(from, to),
         0 => {}
     }
+}
+
+#[inline(always)]
+fn copy_ends<const WIDTH: usize>(from: &[u8], to: &mut [u8]) {
+    let bytes = from.len();
+    to[..WIDTH].copy_from_slice(&from[..WIDTH]);
+    to[bytes - WIDTH..bytes].copy_from_slice(&from[bytes - WIDTH..]);
 }
 
 /// A sector in a locked way.

@@ -3,7 +3,8 @@
 
 use std::path::Path;
 
-use farside_e2e::{Cluster, Program, Run, command};
+use farside_e2e::{Cluster, Program, Run, command, scratch};
+use farside_launch::Stats;
 
 fn assert_far_run_agrees(program: &Program, tuned: &Path, arguments: &[&str]) {
     let cluster = Cluster::start(4, "256MiB");
@@ -86,6 +87,22 @@ fn stand_ins_for_libstdcxx_behave_as_the_library_does() {
         "{imports}"
     );
     assert_general_run_agrees(&program, &tuned);
+}
+
+#[test]
+fn general_code_is_foreseen_through_texts_files_tables_and_trees() {
+    const ROWS: u64 = 300_000;
+    let (program, folder) = (Program::compile("speculation/libraries.cpp", &["-std=c++17"]), scratch());
+    let (tuned, path) = (program.tune(&["all", "60000"]), folder.path().join("stats.json"));
+    let cluster = Cluster::start(4, "256MiB");
+    for kind in ["texts", "files", "tables", "tree"] {
+        let options = ["--local-memory", "48MiB", "--governor", "general", "--stats", path.to_str().unwrap()];
+        let arguments = [kind, &ROWS.to_string()];
+        assert_eq!(cluster.run(&options, &tuned).args(arguments).success(), program.stock_output(&arguments));
+        // Each of them has at least one random access for each row.
+        let stats: Stats = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+        assert!(stats.faults + stats.misses < ROWS / 4, "{kind}: {} faults, {} misses", stats.faults, stats.misses);
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //!
 //! The table only says what a symbol stands for. Whoever relies on that must still check the call's types, and that the
 //! program has not defined a function of its own under the same name. The stand-ins for libstdc++'s containers are not
-//! here: the pass knows nothing about those, and only [swaps their bodies in](crate::library).
+//! here, but for one: the pass only [swaps their bodies in](crate::library).
 
 use crate::ir::{Function, Value};
 
@@ -30,6 +30,40 @@ pub enum Known {
     CompareStrings,
     /// `(left, right, most_bytes)`.
     CompareStringsUpTo,
+    /// `(string, character)`. It returns a pointer into the string, or null.
+    FindCharacter,
+    /// `(string, other)`. Likewise.
+    FindString,
+    /// `(string, ..)`. It reads the string and nothing else of the program's, and keeps nothing of it.
+    ReadString,
+    /// `(left, right, ..)`. Likewise.
+    ReadStrings,
+    /// `(stream, text, bytes)`.
+    WriteToStream,
+    /// `(string)`, or `(string, end, base)`.
+    ParseInteger,
+    /// `(string)`, or `(string, end)`.
+    ParseFloat,
+    /// `(to, room, file)`.
+    ReadLine,
+    /// `(block, room, file)`, or `(block, room, delimiter, file)`.
+    ReadLineToBlock,
+    /// `(stream, string, delimiter)`.
+    ExtractLine,
+    /// `(stream, string)`.
+    ExtractWord,
+    /// `(stream, to)`, for an integer of so many bytes.
+    ExtractInteger(u8),
+    /// The same for a floating-point number.
+    ExtractFloat(u8),
+    /// `(stream, to, bytes)`.
+    ExtractBytes,
+    /// `(ios, buffer)`.
+    AttachBuffer,
+    /// `(buffer, start, ..)`.
+    OpenString,
+    /// `(policy, buckets, elements, more)`: the stand-in that says whether a hash table must grow.
+    NeedsRehash,
     /// Locks a pthread mutex.
     Lock,
     /// Unlocks a pthread mutex.
@@ -66,6 +100,29 @@ const TABLE: &[(Known, &[&str])] = &[
     (Known::StringLength, &["strlen"]),
     (Known::CompareStrings, &["strcmp"]),
     (Known::CompareStringsUpTo, &["strncmp"]),
+    (Known::FindCharacter, &["strchr", "strrchr", "strchrnul"]),
+    (Known::FindString, &["strstr", "strpbrk"]),
+    (Known::ReadString, &["strnlen", "strdup", "strndup"]),
+    (Known::ReadStrings, &["strcasecmp", "strncasecmp", "strspn", "strcspn", "strcoll"]),
+    (Known::ParseInteger, &["atoi", "atol", "atoll", "strtol", "strtoll", "strtoul", "strtoull"]),
+    (Known::ParseInteger, &["__isoc23_strtol", "__isoc23_strtoll", "__isoc23_strtoul", "__isoc23_strtoull"]),
+    (Known::ParseFloat, &["atof", "strtod", "strtof"]),
+    (Known::WriteToStream, &["_ZSt16__ostream_insertIcSt11char_traitsIcEE*"]),
+    (Known::ReadLine, &["fgets", "fgets_unlocked"]),
+    (Known::ReadLineToBlock, &["getline", "__getdelim"]),
+    // `std::getline`, `>>` and `read` on streams of `char`, and what the constructor of a string stream calls.
+    (Known::ExtractLine, &["_ZSt7getlineIcSt11char_traitsIcESaIcEERSt13basic_istreamIT_T0_ES7_RNSt7__cxx11*"]),
+    (Known::ExtractWord, &["_ZStrsIcSt11char_traitsIcESaIcEERSt13basic_istreamIT_T0_ES7_RNSt7__cxx11*"]),
+    (Known::ExtractInteger(2), &["_ZNSirsERs", "_ZNSi10_M_extractIt*"]),
+    (Known::ExtractInteger(4), &["_ZNSirsERi", "_ZNSi10_M_extractIj*"]),
+    (Known::ExtractInteger(8), &["_ZNSi10_M_extractIl*", "_ZNSi10_M_extractIm*"]),
+    (Known::ExtractInteger(8), &["_ZNSi10_M_extractIx*", "_ZNSi10_M_extractIy*"]),
+    (Known::ExtractFloat(4), &["_ZNSi10_M_extractIf*"]),
+    (Known::ExtractFloat(8), &["_ZNSi10_M_extractId*"]),
+    (Known::ExtractBytes, &["_ZNSi4readEPcl"]),
+    (Known::AttachBuffer, &["_ZNSt9basic_iosIcSt11char_traitsIcEE4initEPSt15basic_streambufIcS1_E"]),
+    (Known::OpenString, &["_ZNSt7__cxx1115basic_stringbufIcSt11char_traitsIcESaIcEE7_M_syncEPcmm"]),
+    (Known::NeedsRehash, &["stand_in._ZNKSt8__detail20_Prime_rehash_policy14_M_need_rehashEmmm*"]),
     (Known::Lock, &["pthread_mutex_lock"]),
     (Known::Unlock, &["pthread_mutex_unlock"]),
     (Known::Allocate, &["malloc", "aligned_alloc", "rust::alloc"]),

@@ -13,6 +13,8 @@ use farside_plan::scales::TINY_SHARE;
 
 /// Shorter lists are walked side by side, by the slice of a loop around them.
 pub const FEWEST_TRIPS: u64 = 48;
+/// Shorter ones may go to the general tier too, if that is quicker. They are mostly those of many small hash tables.
+const FEWEST_NEEDY_TRIPS: u64 = 1024;
 
 /// Has a group of accesses gathered, if it was planned as a wide tile and only reads a long list. Most of such a list's
 /// nodes are in the order of their allocation, but each of the others would be a fault.
@@ -37,10 +39,13 @@ pub fn sections(loops: &Loops, advice: &Advice, sections: &[Section]) -> Vec<Sec
 
 /// Whether any of these blocks walks a long list whose nodes lie at random.
 pub fn is_needed(loops: &Loops, advice: &Advice, blocks: &[Block]) -> bool {
-    advice
-        .planned_in(blocks)
-        .iter()
-        .any(|(access, planned)| is_random(planned.pattern) && offset(loops, advice, access).is_some())
+    let is_long = |access: &Access| {
+        let around = access.instruction.block().and_then(|block| loops.innermost(block));
+        offset(loops, advice, access)
+            .and(around)
+            .is_some_and(|around| advice.runs(around).trip_count() >= FEWEST_NEEDY_TRIPS)
+    };
+    advice.planned_in(blocks).iter().any(|(access, planned)| is_random(planned.pattern) && is_long(access))
 }
 
 /// If an access takes a long loop from one node to the next, where in the node it is.

@@ -113,7 +113,7 @@ switch:
   %22 = icmp uge i64 %20, %21
   br i1 %22, label %choose, label %plain2, !prof !0
 }
-define internal void @f.runahead(ptr %frame, ptr %0) #7 {
+define internal void @f.runahead(ptr %frame, ptr %0) #9 {
 entry:
   %runahead = getelementptr i8, ptr %frame, i64 512
   %1 = load ptr, ptr %0, align 8

@@ -183,14 +183,25 @@ impl<'a> Traffic<'a> {
         self.per_call.get(&id).copied().unwrap_or(0.0)
     }
 
+    /// How often a loop has called its own function. A walk through a tree enters such a loop at each node, but is one phase.
+    fn recursive_calls(function: &Function, within: usize) -> u64 {
+        let calls = Self::calls_in(function, Some(within)).into_iter();
+        calls
+            .filter(|&call| function.outline.calls[call].callee == Some(function.id))
+            .map(|call| function.calls(call))
+            .sum()
+    }
+
     /// The loops to govern, each with the accesses that happen during it.
     fn governed_loops(&mut self, function: &Function, least: f64) -> Vec<(usize, f64)> {
         let loops = &function.outline.loops;
         let during: Vec<_> = (0..loops.len()).map(|index| self.during(function, Some(index))).collect();
         let is_phase = |index: usize, times: u64| during[index] >= PHASE_ACCESSES * times as f64;
         // The pass lengthens the chunks of a dynamic schedule, so it is the loop over one chunk that runs long.
-        let entries =
-            |index: usize| function.entries(loops[index].parent.filter(|&at| loops[at].takes_chunks).unwrap_or(index));
+        let entries = |index: usize| {
+            let all = function.entries(loops[index].parent.filter(|&at| loops[at].takes_chunks).unwrap_or(index));
+            all.saturating_sub(Self::recursive_calls(function, index)).max(1)
+        };
         let is_fit = |index: usize| {
             during[index] > least
                 && during[index] >= LEAST_ACCESSES_PER_ENTRY * entries(index) as f64

@@ -69,6 +69,36 @@ fn first_bytes(address: usize, bytes: usize) -> usize {
 /// A look in the thread's memo and a copy. That takes no lock, so any stack will do.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_load(address: usize, bytes: usize, into: *mut u8) {
+    // SAFETY: the caller's.
+    unsafe { load(address, bytes, into) }
+}
+
+/// Defines the same calls for one width each, which take half as many instructions.
+macro_rules! fixed_widths {
+    ($($bytes:literal: $load:ident, $store:ident;)*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $load(address: usize, _: usize, into: *mut u8) {
+            // SAFETY: the caller's.
+            unsafe { load(address, $bytes, into) }
+        }
+
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $store(address: usize, _: usize, from: *const u8) {
+            // SAFETY: the caller's.
+            unsafe { store(address, $bytes, from) }
+        }
+    )*};
+}
+
+fixed_widths! {
+    1: farside_load_1, farside_store_1;
+    4: farside_load_4, farside_store_4;
+    8: farside_load_8, farside_store_8;
+    16: farside_load_16, farside_store_16;
+}
+
+#[inline(always)]
+unsafe fn load(address: usize, bytes: usize, into: *mut u8) {
     // SAFETY: the program reads these bytes, and compiled code has room for them on its stack.
     unsafe {
         if !Job::current().is_some_and(|job| job.cache.shared.try_load(address, from_raw_parts_mut(into, bytes))) {
@@ -99,7 +129,11 @@ unsafe extern "C" fn farside_load_string(address: usize, into: *mut u8) -> usize
     let mut length = 0;
     while length < MAX_WIDTH {
         let bytes = first_bytes(address + length, MAX_WIDTH - length);
-        // SAFETY: the string goes on into this sector, which lies in one page; and there is room for `MAX_WIDTH` bytes.
+        // The program may stop short of the string's end, as `strtol` does, so nothing is read that might be protected.
+        if !wants_sector(address + length) {
+            break;
+        }
+        // SAFETY: the sector can be read, and there is room for `MAX_WIDTH` bytes.
         unsafe {
             farside_load(address + length, bytes, into.add(length));
             if from_raw_parts(into.add(length), bytes).contains(&0) {
@@ -111,6 +145,29 @@ unsafe extern "C" fn farside_load_string(address: usize, into: *mut u8) -> usize
     address
 }
 
+#[inline]
+fn wants_sector(address: usize) -> bool {
+    Job::current().is_some_and(|job| job.cache.shared.wants_sector(address))
+}
+
+/// It loads no sector beyond the one that has the byte. A long search goes on in place, as a sweep.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farside_find(start: usize, byte: c_int, bytes: usize) -> usize {
+    const MOST_SECTOR_BYTES: usize = 64 << 10;
+    let (mut piece, mut done) = ([0; SECTOR_BYTES], 0);
+    while done < bytes.min(MOST_SECTOR_BYTES) && wants_sector(start + done) {
+        let piece = &mut piece[..first_bytes(start + done, bytes - done)];
+        // SAFETY: the program reads the first of these bytes, and they lie in one page.
+        unsafe { farside_load(start + done, piece.len(), piece.as_mut_ptr()) };
+        match piece.iter().position(|&one| one == byte.to_le_bytes()[0]) {
+            Some(offset) => return start + done + offset,
+            None => done += piece.len(),
+        }
+    }
+    // SAFETY: it is the rest of the program's own search.
+    unsafe { libc::memchr((start + done) as *const libc::c_void, byte, bytes - done) as usize }
+}
+
 /// It loads no sector beyond the first that differs.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_compare(left: usize, right: usize, bytes: usize) -> c_int {
@@ -118,7 +175,7 @@ unsafe extern "C" fn farside_compare(left: usize, right: usize, bytes: usize) ->
     while done < bytes {
         let length = first_bytes(right + done, first_bytes(left + done, bytes - done));
         let [left, right] = [(left, 0), (right, 1)].map(|(start, side)| {
-            if !Job::current().is_some_and(|job| job.cache.shared.wants_sector(start + done)) {
+            if !wants_sector(start + done) {
                 return (start + done) as *const libc::c_void;
             }
             // SAFETY: the program reads these bytes, and they fit.
@@ -137,6 +194,12 @@ unsafe extern "C" fn farside_compare(left: usize, right: usize, bytes: usize) ->
 /// A look in the thread's memo, and a copy under a lock that no other core is likely to have touched.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_store(address: usize, bytes: usize, from: *const u8) {
+    // SAFETY: the caller's.
+    unsafe { store(address, bytes, from) }
+}
+
+#[inline(always)]
+unsafe fn store(address: usize, bytes: usize, from: *const u8) {
     // SAFETY: the program writes these bytes, which are on its stack.
     unsafe {
         if !cache().is_some_and(|cache| cache.shared.try_store(address, from_raw_parts(from, bytes))) {

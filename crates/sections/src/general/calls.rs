@@ -34,7 +34,7 @@ unsafe extern "C" fn farside_forget_twins(rows: *const TwinOf, count: usize) {
 #[unsafe(no_mangle)]
 extern "C" fn farside_thread_pace() -> *mut Pace {
     thread_local! {
-        static PACE: UnsafeCell<Pace> = const { UnsafeCell::new(Pace { countdown: 0, floor: 0, is_general_call: false }) };
+        static PACE: UnsafeCell<Pace> = const { UnsafeCell::new(Pace { countdown: 0, floor: 0, is_general_call: false, list: 0 }) };
     }
     PACE.with(UnsafeCell::get)
 }
@@ -59,8 +59,9 @@ unsafe extern "C" fn farside_run_ahead(
     bytes: usize,
     stack_pointer: usize,
 ) {
-    // SAFETY: compiled code passes that many bytes on its stack.
-    let launch = Launch { twin, entry, values: unsafe { from_raw_parts(values, bytes) }, stack_pointer };
+    // SAFETY: compiled code passes that many bytes on its stack, and its own thread's pace.
+    let (values, list) = unsafe { (from_raw_parts(values, bytes), std::mem::take(&mut (*pace.as_ptr()).list)) };
+    let launch = Launch { twin, entry, values, stack_pointer, list };
     let has_run = Job::current().filter(|_| !stack::is_unfit()).and_then(|job| {
         farside_critical::run(|| {
             let _call = Call::new(Cost::LookAheadTime);

@@ -12,6 +12,7 @@ use std::ptr::NonNull;
 use farside_abi::general::{PATIENCE_STEPS, Pace, Twin};
 use farside_shelter::floats::QuietX87;
 
+use super::library::note_table;
 use super::memory::Memory;
 use super::registry::Recent;
 use crate::governing::meter::Stopwatch;
@@ -24,6 +25,8 @@ const FUEL_STEPS: i64 = 64;
 const FEWEST_STEPS: i64 = 256;
 const MOST_STEPS: i64 = 1 << 20;
 const MOST_PASSES: u32 = 32;
+/// A pass that has saved this many times its own cost is followed by another, even if that is expected to find nothing.
+const TRIFLING_PASS: u64 = 256;
 /// The countdown of a thread that waits for misses before it runs ahead again.
 const RESTING_STEPS: i64 = 1 << 40;
 /// Each episode that does not pay doubles the misses that the next one waits for, up to this many.
@@ -37,6 +40,8 @@ pub(super) struct Launch<'a> {
     pub entry: u32,
     pub values: &'a [u8],
     pub stack_pointer: usize,
+    /// See [`Pace::list`].
+    pub list: usize,
 }
 
 /// What a thread's misses do to its countdown. Accesses have no other way to find it.
@@ -82,6 +87,8 @@ enum End {
     Full,
     /// It has gone for as long as a few misses take, and has lacked nothing.
     Idle,
+    /// It has read all the input that is buffered.
+    Blocked,
 }
 
 /// The pass that is under way.
@@ -185,7 +192,7 @@ impl Speculation {
         self.memory.begin_episode();
         let (stopwatch, mut fetched, mut passes) = (Stopwatch::start(), 0, 0);
         let (mut window_steps, mut pass_cycles) = (self.window_steps, 0);
-        while passes < self.passes {
+        while passes < MOST_PASSES {
             let pass_stopwatch = Stopwatch::start();
             self.memory.far.begin_pass(miss_cycles);
             // Once a window is known to be worth it, later passes go through all of it.
@@ -194,14 +201,22 @@ impl Speculation {
             // SAFETY: passed on to the caller.
             unsafe { self.run_pass(launch, window_steps, idle_cycles) };
             pass_cycles = pass_stopwatch.cycles();
-            self.memory.far.send();
-            self.memory.far.receive();
-            (fetched, passes) = (fetched + self.memory.far.fetched as u64, passes + 1);
+            self.memory.far.end_pass(pass_cycles, miss_cycles);
+            self.memory.tables.fetch(&mut self.memory.far);
+            (fetched, passes) = (fetched + self.memory.far.saved_misses(), passes + 1);
             if self.pass.end.is_some() {
                 window_steps = self.pass.steps;
             }
-            if (self.memory.far.fetched as u64).saturating_mul(miss_cycles) < pass_stopwatch.cycles() {
+            let saved_cycles = self.memory.far.saved_misses().saturating_mul(miss_cycles);
+            // Only another pass can tell whether a walk's guesses were right.
+            if self.memory.far.pointers.has_walked() {
+                continue;
+            }
+            if saved_cycles < pass_stopwatch.cycles() {
                 self.passes = self.passes.min(passes.max(2) - 1).max(self.passes - 1);
+                break;
+            }
+            if passes >= self.passes && saved_cycles / TRIFLING_PASS < pass_cycles {
                 break;
             }
         }
@@ -210,11 +225,14 @@ impl Speculation {
                 self.window_steps = (window_steps + window_steps / 2).min(MOST_STEPS)
             }
             Some(End::Window | End::Full) => self.window_steps = window_steps.max(FEWEST_STEPS),
-            Some(End::Idle) | None => {}
+            Some(End::Idle | End::Blocked) | None => {}
         }
         self.has_paid = fetched.saturating_mul(miss_cycles) > stopwatch.cycles();
         let misses = i64::try_from(pass_cycles / miss_cycles.max(1) / 2).unwrap_or(1).clamp(1, MOST_WAITED_MISSES);
-        if self.has_paid || self.pass.end.is_none() {
+        if self.has_paid
+            || self.memory.far.pointers.is_walk_paying()
+            || matches!(self.pass.end, None | Some(End::Blocked))
+        {
             self.waited_misses = 1;
             return (self.pass.steps, misses);
         }
@@ -225,12 +243,15 @@ impl Speculation {
     unsafe fn run_pass(&mut self, launch: &Launch, window_steps: i64, idle_cycles: u64) {
         self.memory.begin_pass();
         self.pass = Pass { steps: 0, window_steps, end: None, progress: (Stopwatch::start(), 0), idle_cycles };
+        note_table(&mut self.memory, launch.list);
         self.memory.episode.fuel = 0;
         self.memory.episode.values[..launch.values.len()].copy_from_slice(launch.values);
         let _floats = QuietX87::begin();
         // SAFETY: a twin may be given any values. It reaches this speculation only through the pointer.
         unsafe { (launch.twin)(std::ptr::from_mut(self).cast(), 0, launch.entry) };
-        if self.pass.end.is_none() {
+        if self.pass.end.is_none() && self.memory.is_blocked {
+            self.pass.end = Some(End::Blocked);
+        } else if self.pass.end.is_none() {
             self.pass.steps -= self.memory.episode.fuel;
         }
     }
@@ -242,6 +263,7 @@ impl Speculation {
             pass.progress = (Stopwatch::start(), lacked);
         }
         pass.end = pass.end.or(match () {
+            _ if self.memory.is_blocked => Some(End::Blocked),
             _ if self.memory.is_full() => Some(End::Full),
             _ if pass.steps >= pass.window_steps => Some(End::Window),
             _ if pass.steps >= FEWEST_STEPS && pass.progress.0.cycles() > pass.idle_cycles => Some(End::Idle),

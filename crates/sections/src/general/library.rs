@@ -3,22 +3,32 @@
 use farside_abi::SECTOR_BYTES;
 use farside_abi::general::Library;
 
+use super::addresses::WORD;
+use super::input;
 use super::memory::Memory;
 
 /// Only this much of a range is looked at. A longer one is a sweep, which is cheap enough without help.
 const MOST_BYTES: usize = 2048;
 
+#[inline]
 pub(super) fn imitate(memory: &mut Memory, function: Library, [a, b, c]: [usize; 3]) -> Option<usize> {
+    // Most calls are moves of small values, and need none of the stack that the others do.
+    if function == Library::Copy {
+        copy(memory, a, b, c);
+        return Some(a);
+    }
+    imitate_any(memory, function, [a, b, c])
+}
+
+#[inline(never)]
+fn imitate_any(memory: &mut Memory, function: Library, [a, b, c]: [usize; 3]) -> Option<usize> {
     match function {
         Library::Allocate => {
             let block = memory.allocate();
             copy(memory, block, a, b);
             Some(block)
         }
-        Library::Copy => {
-            copy(memory, a, b, c);
-            Some(a)
-        }
+        Library::Copy => imitate(memory, function, [a, b, c]),
         Library::Fill => {
             for (offset, bytes) in pieces(a, c) {
                 memory.write(a.wrapping_add(offset), &[b.to_le_bytes()[0]; SECTOR_BYTES][..bytes], 0);
@@ -38,7 +48,47 @@ pub(super) fn imitate(memory: &mut Memory, function: Library, [a, b, c]: [usize;
             memory.load(a, size_of::<libc::pthread_mutex_t>() / 2);
             Some(0)
         }
+        Library::FindCharacter => {
+            let length = find(memory, a, 0, usize::MAX)??;
+            imitate(memory, Library::Find, [a, b, length + 1])
+        }
+        Library::ReadStrings => {
+            [a, b].into_iter().for_each(|string| _ = find(memory, string, 0, usize::MAX));
+            None
+        }
+        Library::ReadBytes => {
+            pieces(b, c).for_each(|(offset, _)| _ = memory.load(b.wrapping_add(offset), 1));
+            Some(a)
+        }
+        Library::ParseInteger => input::parse_integer(memory, a, b, c),
+        Library::ParseFloat => input::parse_float(memory, a, b),
+        Library::ReadLine => input::read_line(memory, a, b, c),
+        Library::ReadLineToBlock => input::read_line_to_block(memory, a, c),
+        Library::ExtractLine => input::extract_line(memory, a, b, c.to_le_bytes()[0]).map(|()| a),
+        Library::ExtractWord => input::extract_word(memory, a, b).map(|()| a),
+        Library::ExtractInteger => input::extract_number(memory, [a, b, c], false).map(|()| a),
+        Library::ExtractFloat => input::extract_number(memory, [a, b, c], true).map(|()| a),
+        Library::ExtractBytes => input::extract_bytes(memory, a, b, c).map(|()| a),
+        Library::AttachBuffer => {
+            input::attach_buffer(memory, a, b);
+            None
+        }
+        Library::OpenString => {
+            input::open_string(memory, a, b);
+            None
+        }
+        Library::WalkList => note_table(memory, a),
+        // The policy lies two words after the list's head, and its second word is the most elements that fit.
+        Library::MayRehash if c >= memory.word(a.wrapping_add(WORD))? => note_table(memory, a.wrapping_sub(2 * WORD)),
+        Library::MayRehash => None,
     }
+}
+
+pub(super) fn note_table(memory: &mut Memory, head: usize) -> Option<usize> {
+    let [buckets, count, nodes] =
+        [-2, -1, 1].map(|words| memory.word(head.wrapping_add_signed(words * WORD.cast_signed())));
+    memory.tables.note(&memory.far, buckets?, count?, nodes?);
+    None
 }
 
 /// The offset and the length of each part of a range that lies in one sector.
@@ -52,16 +102,25 @@ fn pieces(start: usize, bytes: usize) -> impl Iterator<Item = (usize, usize)> {
     })
 }
 
-fn copy(memory: &mut Memory, to: usize, from: usize, bytes: usize) {
-    let mut piece = [0; SECTOR_BYTES];
-    let mut copy_piece = |(offset, bytes): (usize, usize)| {
-        let unknown = memory.read(from.wrapping_add(offset), &mut piece[..bytes]);
-        memory.write(to.wrapping_add(offset), &piece[..bytes], unknown);
-    };
+#[inline]
+pub(super) fn copy(memory: &mut Memory, to: usize, from: usize, bytes: usize) {
     if to.wrapping_sub(from) < bytes {
-        pieces(to, bytes).collect::<Vec<_>>().into_iter().rev().for_each(copy_piece);
-    } else {
-        pieces(to, bytes).for_each(&mut copy_piece);
+        return copy_backwards(memory, to, from, bytes);
+    }
+    let (end, mut done) = (bytes.min(MOST_BYTES), 0);
+    while done < end {
+        done += memory.copy_piece(to.wrapping_add(done), from.wrapping_add(done), end - done);
+    }
+}
+
+#[inline(never)]
+fn copy_backwards(memory: &mut Memory, to: usize, from: usize, bytes: usize) {
+    let mut left = bytes.min(MOST_BYTES);
+    while left > 0 {
+        let in_sector = |start: usize| start.wrapping_add(left - 1) % SECTOR_BYTES + 1;
+        let piece = left.min(in_sector(to)).min(in_sector(from));
+        left -= piece;
+        memory.copy_piece(to.wrapping_add(left), from.wrapping_add(left), piece);
     }
 }
 

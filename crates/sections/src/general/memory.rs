@@ -10,6 +10,7 @@ use farside_abi::general::{Answer, Episode, HISTORIES, VALUES_BYTES, VIEWS, View
 use farside_abi::{FAR_RANGE, PAGE_BYTES, SECTOR_BYTES};
 
 use super::far::{Far, ZEROS};
+use super::tables::Tables;
 use crate::job::Job;
 use crate::readable::Snapshot;
 
@@ -40,6 +41,9 @@ pub(super) struct Memory {
     /// It comes first, as twins pass its address for the whole.
     pub episode: Episode,
     pub far: Far,
+    pub tables: Tables,
+    /// The twin has come to the end of the input that is buffered.
+    pub is_blocked: bool,
     job: &'static Job,
     copies: Vec<Private>,
     /// An open-addressed table of one more than each copy's position.
@@ -65,6 +69,35 @@ fn foreign(view: usize) -> usize {
     (view ^ 1) * SECTOR_BYTES
 }
 
+/// `memmove` for at most a sector, without a call.
+///
+/// # Safety
+/// Both ranges must be valid.
+#[inline(always)]
+unsafe fn move_bytes(from: *const u8, to: *mut u8, bytes: usize) {
+    #[inline(always)]
+    unsafe fn ends<const WIDTH: usize>(from: *const u8, to: *mut u8, bytes: usize) {
+        // SAFETY: the caller's, and no move is wider than the range.
+        unsafe {
+            let [first, last] = [0, bytes - WIDTH].map(|at| from.add(at).cast::<[u8; WIDTH]>().read());
+            to.cast::<[u8; WIDTH]>().write(first);
+            to.add(bytes - WIDTH).cast::<[u8; WIDTH]>().write(last);
+        }
+    }
+    // SAFETY: the caller's.
+    unsafe {
+        match bytes {
+            32.. => ends::<32>(from, to, bytes),
+            16.. => ends::<16>(from, to, bytes),
+            8.. => ends::<8>(from, to, bytes),
+            4.. => ends::<4>(from, to, bytes),
+            2.. => ends::<2>(from, to, bytes),
+            1 => ends::<1>(from, to, bytes),
+            0 => {}
+        }
+    }
+}
+
 impl Memory {
     pub fn new(job: &'static Job) -> Self {
         let episode = Episode {
@@ -81,6 +114,8 @@ impl Memory {
         Self {
             episode,
             far: Far::new(job),
+            tables: Tables::default(),
+            is_blocked: false,
             job,
             copies,
             index,
@@ -96,6 +131,7 @@ impl Memory {
     pub fn begin_episode(&mut self) {
         self.in_place.clear();
         self.pages.clear();
+        self.tables.begin_episode();
     }
 
     /// Forgets the last pass's stores, and all that it has seen.
@@ -107,12 +143,12 @@ impl Memory {
             self.copies.clear();
             self.index.fill(0);
         }
-        (self.episode.variables, self.next_block) = (PRIVATE.start, FIRST_BLOCK);
+        (self.episode.variables, self.next_block, self.is_blocked) = (PRIVATE.start, FIRST_BLOCK, false);
     }
 
     /// Whether the pass has used up the overlay, or its share of the shared cache.
     pub fn is_full(&self) -> bool {
-        self.copies.len() == COPIES || self.far.is_full()
+        self.copies.len() == COPIES || self.far.is_full() || self.tables.are_enough(&self.far)
     }
 
     /// The address of a new block of zeros.
@@ -149,9 +185,30 @@ impl Memory {
         let (first, rest) = into.split_at_mut(into.len().min(SECTOR_BYTES - within));
         let view = *self.readable_view(address);
         // SAFETY: a view's sector can be read, if not always with the same result.
-        unsafe { first.as_mut_ptr().copy_from(address.wrapping_add(view.shift) as *const u8, first.len()) };
+        unsafe { move_bytes(address.wrapping_add(view.shift) as *const u8, first.as_mut_ptr(), first.len()) };
         let later = if rest.is_empty() { 0 } else { self.read(address.wrapping_add(first.len()), rest) << first.len() };
         view.unknown >> within & bits(first.len()) | later
+    }
+
+    /// The word at an address, if it is known.
+    pub fn word(&mut self, address: usize) -> Option<usize> {
+        let mut bytes = [0; size_of::<usize>()];
+        (self.read(address, &mut bytes) == 0).then_some(usize::from_le_bytes(bytes))
+    }
+
+    /// Some bytes from an address on, and how many of the first are known. They end where the sector does.
+    pub fn bytes_at(&mut self, address: usize) -> (Sector, usize) {
+        let (mut bytes, count) = (ZEROS, SECTOR_BYTES - address % SECTOR_BYTES);
+        let unknown = self.read(address, &mut bytes[..count]);
+        (bytes, count.min(unknown.trailing_zeros() as usize))
+    }
+
+    /// Stores the low bytes of a word, of which there are from 1 to 8.
+    pub fn set_value(&mut self, address: usize, bytes: usize, value: Option<usize>) {
+        let word = value.unwrap_or(0).to_le_bytes();
+        let from = &word[..bytes.max(1)];
+        // SAFETY: so many bytes can be written at a store's place.
+        unsafe { from.as_ptr().copy_to(self.store(address, from.len(), value.is_none()) as *mut u8, from.len()) };
     }
 
     /// Where to write from 1 to 64 bytes. A store that straddles sectors only makes its bytes unknown.
@@ -170,12 +227,24 @@ impl Memory {
         assert!(address % SECTOR_BYTES + from.len() <= SECTOR_BYTES);
         if let Some(place) = self.place_of_store(address, from.len(), unknown) {
             // SAFETY: it lies in one of the overlay's copies.
-            unsafe { from.as_ptr().copy_to(place as *mut u8, from.len()) };
+            unsafe { move_bytes(from.as_ptr(), place as *mut u8, from.len()) };
         }
     }
 
+    /// Copies as many bytes, up to `most`, as lie in one sector on both sides. Returns how many that is.
+    #[inline(always)]
+    pub fn copy_piece(&mut self, to: usize, from: usize, most: usize) -> usize {
+        let bytes = most.min(SECTOR_BYTES - (to % SECTOR_BYTES).max(from % SECTOR_BYTES));
+        let View { shift, unknown, .. } = *self.readable_view(from);
+        if let Some(place) = self.place_of_store(to, bytes, unknown >> (from % SECTOR_BYTES)) {
+            // SAFETY: a view's sector can be read even after the view is replaced, and the place is in one of the overlay's copies.
+            unsafe { move_bytes(from.wrapping_add(shift) as *const u8, place as *mut u8, bytes) };
+        }
+        bytes
+    }
+
     /// `None` drops the store: its sector is missing, so all of that reads as unknown anyway.
-    #[inline]
+    #[inline(always)]
     fn place_of_store(&mut self, address: usize, bytes: usize, unknown: u64) -> Option<usize> {
         let (within, number) = (address % SECTOR_BYTES, address / SECTOR_BYTES % VIEWS);
         if self.episode.views[number].writable != address - within {
@@ -186,7 +255,7 @@ impl Memory {
         Some(address.wrapping_add(view.shift))
     }
 
-    #[inline]
+    #[inline(never)]
     fn open_for_stores(&mut self, sector: usize, number: usize) -> Option<()> {
         let view = self.episode.views[number];
         if view.readable == sector && view.unknown == u64::MAX {
@@ -217,7 +286,7 @@ impl Memory {
                 Ok(copy) => self.show_copy(copy, number),
                 Err(_) => {
                     let (place, unknown) =
-                        self.find(sector, true).map_or((ZEROS.as_ptr() as usize, u64::MAX), |at| (at, 0));
+                        self.find(address, true).map_or((ZEROS.as_ptr() as usize, u64::MAX), |at| (at, 0));
                     let shift = place.wrapping_sub(sector);
                     self.replace_view(number, View { readable: sector, writable: foreign(number), shift, unknown });
                 }
@@ -255,10 +324,13 @@ impl Memory {
         }
     }
 
-    /// Where the program's own bytes of a sector can be read. If they are far and missing, they are wanted.
+    /// Where the program's own bytes of an address's sector can be read. If they are far and missing, they are wanted.
     #[inline(always)]
-    fn find(&mut self, sector: usize, reads: bool) -> Option<usize> {
-        if FAR_RANGE.contains(&sector) { self.far.find(sector, reads) } else { self.find_local(sector) }
+    fn find(&mut self, address: usize, reads: bool) -> Option<usize> {
+        match FAR_RANGE.contains(&address) {
+            true => self.far.find(address, reads),
+            false => self.find_local(address - address % SECTOR_BYTES),
+        }
     }
 
     #[inline(never)]

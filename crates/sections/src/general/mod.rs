@@ -6,12 +6,16 @@
 //!
 //! **Invariant:** an episode writes only its own memory, and reads only what a runahead slice may read.
 
+mod addresses;
 mod calls;
 mod episode;
 mod far;
+mod input;
 mod library;
 mod memory;
+mod pointers;
 mod registry;
 mod sweeps;
+mod tables;
 
 pub(crate) use episode::note_miss;

@@ -1,7 +1,7 @@
 //! The calls to the C, C++ and Rust libraries that the runtime imitates for twins, and those that twins may make.
 
-use crate::analysis::{effects::Effect, known::Known};
-use crate::ir::{Function, Value};
+use crate::analysis::{address::Linear, effects::Effect, known::Known};
+use crate::ir::{Function, Type, Value};
 use farside_abi::general::Library;
 
 /// The imitation of a direct call to a function that the program does not define, and its three operands.
@@ -9,6 +9,7 @@ pub fn imitation(call: Value) -> Option<(Library, [Value; 3])> {
     let (callee, arguments) = (call.callee()?, call.arguments());
     let unit = callee.unit();
     let (zero, unlimited) = (unit.i64(0), unit.i64(u64::MAX));
+    let padded = [0, 1, 2].map(|index| arguments.get(index).copied().unwrap_or(zero));
     let (function, operands) = match (Known::called_by(call), &arguments[..]) {
         (Some(Known::Copy), &[to, from, bytes, ..]) => (Library::Copy, [to, from, bytes]),
         (Some(Known::Fill), &[to, byte, bytes, ..]) => (Library::Fill, [to, byte, bytes]),
@@ -19,12 +20,62 @@ pub fn imitation(call: Value) -> Option<(Library, [Value; 3])> {
         (Some(Known::StringLength), &[string]) => (Library::Length, [string, zero, zero]),
         (Some(Known::Hash), &[start, bytes, seed]) => (Library::Hash, [start, bytes, seed]),
         (Some(Known::Lock | Known::Unlock), &[mutex]) => (Library::Lock, [mutex, zero, zero]),
+        (Some(Known::FindCharacter), &[string, byte]) if callee.name() == "strchr" => {
+            (Library::FindCharacter, [string, byte, zero])
+        }
+        (Some(Known::FindCharacter | Known::ReadString), &[string, ..]) => (Library::ReadStrings, [string, zero, zero]),
+        (Some(Known::FindString | Known::ReadStrings), &[left, right, ..]) => {
+            (Library::ReadStrings, [left, right, zero])
+        }
+        (Some(Known::WriteToStream), &[stream, text, bytes]) => (Library::ReadBytes, [stream, text, bytes]),
+        (Some(Known::ParseInteger), _) => (Library::ParseInteger, padded),
+        (Some(Known::ParseFloat), _) => (Library::ParseFloat, padded),
+        (Some(Known::ReadLine), _) => (Library::ReadLine, padded),
+        (Some(Known::ReadLineToBlock), &[block, room, .., file]) => (Library::ReadLineToBlock, [block, room, file]),
+        (Some(Known::ExtractLine), &[stream, string, delimiter]) => (Library::ExtractLine, [stream, string, delimiter]),
+        (Some(Known::ExtractLine), &[stream, string]) => {
+            (Library::ExtractLine, [stream, string, unit.i64(b'\n'.into())])
+        }
+        (Some(Known::ExtractWord), _) => (Library::ExtractWord, padded),
+        (Some(Known::ExtractInteger(bytes)), &[stream, to]) => {
+            (Library::ExtractInteger, [stream, to, unit.i64(bytes.into())])
+        }
+        (Some(Known::ExtractFloat(bytes)), &[stream, to]) => {
+            (Library::ExtractFloat, [stream, to, unit.i64(bytes.into())])
+        }
+        (Some(Known::ExtractBytes), _) => (Library::ExtractBytes, padded),
+        (Some(Known::AttachBuffer), _) => (Library::AttachBuffer, padded),
+        (Some(Known::OpenString), _) => (Library::OpenString, padded),
         _ if !allocates(call) => return None,
         (_, &[block, .., bytes]) if block.ty().is_pointer() => (Library::Allocate, [block, bytes, zero]),
         _ => (Library::Allocate, [zero, zero, zero]),
     };
-    let is_word = |value: &Value| value.ty().is_pointer() || value.ty().int_bits().is_some_and(|bits| bits <= 64);
-    (operands.iter().all(is_word) && (call.ty().is_void() || is_word(&call))).then_some((function, operands))
+    operands.iter().all(|operand| is_word(operand.ty())).then_some((function, operands))
+}
+
+/// The operands of [`Library::MayRehash`], if it comes before this call. A twin cannot follow the library's choice to rehash.
+pub fn may_rehash(call: Value) -> Option<[Value; 3]> {
+    let operands = *call.arguments().first_chunk().filter(|_| Known::called_by(call) == Some(Known::NeedsRehash))?;
+    operands.iter().all(|operand: &Value| is_word(operand.ty())).then_some(operands)
+}
+
+/// Whether an imitation can take or give a value of this type.
+pub fn is_word(ty: Type) -> bool {
+    ty.is_pointer() || ty.int_bits().is_some_and(|bits| bits <= 64)
+}
+
+/// Whether a load gives some loop the first node of a list, as a hash table's own code does: the head lies a few words into
+/// the table, and each node starts with its link.
+pub fn starts_list(load: Value) -> bool {
+    const HEAD_OFFSET: i64 = 16;
+    let unit = load.block().expect("an instruction").function().unit();
+    let is_cursor =
+        |phi: &Value| phi.is_phi() && phi.incoming().iter().any(|(next, _)| next.is_load() && next.operand(0) == *phi);
+    load.is_load()
+        && load.ty().is_pointer()
+        && load.operand(0).ty().is_pointer()
+        && Linear::of(unit, load.operand(0)).constant >= HEAD_OFFSET
+        && load.users().iter().any(is_cursor)
 }
 
 /// Whether a call returns a new block. Rust's allocator is reached through several layers, of which only the first says so.

@@ -226,7 +226,12 @@ impl Twin<'_> {
                 self.variables.1 = used.wrapping_add(rounded(instruction.variable_bytes()?));
                 Some(Guess { value: self.builder.offset(start, self.unit.i64(used)), unknown: self.flag(false) })
             }
-            LLVMLoad => self.load(instruction.ty(), instruction.operand(0)),
+            LLVMLoad => {
+                if library::starts_list(instruction) {
+                    self.imitate(Library::WalkList, [instruction.operand(0), self.unit.i64(0), self.unit.i64(0)]);
+                }
+                self.load(instruction.ty(), instruction.operand(0))
+            }
             LLVMStore => {
                 let value = self.get(instruction.operand(0));
                 self.store(value, instruction.operand(1))
@@ -351,6 +356,9 @@ impl Twin<'_> {
     }
 
     fn call(&mut self, instruction: Value) -> Option<Guess> {
+        if let Some(operands) = library::may_rehash(instruction) {
+            self.imitate(Library::MayRehash, operands);
+        }
         let unknown = match self.twins.callee(instruction) {
             Callee::Twin(twin) if !instruction_set::may_call(self.function, twin) => return None,
             Callee::Twin(twin) => {
@@ -400,10 +408,7 @@ impl Twin<'_> {
         Some(copy)
     }
 
-    fn call_library(&mut self, instruction: Value) -> Option<Guess> {
-        let Some((function, operands)) = library::imitation(instruction) else {
-            return self.call_pure(instruction);
-        };
+    fn imitate(&mut self, function: Library, operands: [Value; 3]) -> Value {
         let (mut arguments, mut is_skipped) = (vec![self.unit.i32(function as u32)], self.flag(false));
         for operand in operands {
             let Guess { value, unknown } = self.get(operand);
@@ -412,8 +417,15 @@ impl Twin<'_> {
                 is_skipped = self.either(is_skipped, unknown);
             }
         }
-        let answer = self.helper("farside.twin.library", &[&arguments[..], &[is_skipped]].concat());
-        let (ty, word) = (Some(instruction.ty()).filter(|ty| !ty.is_void())?, self.builder.extract(answer, 0));
+        self.helper("farside.twin.library", &[&arguments[..], &[is_skipped]].concat())
+    }
+
+    fn call_library(&mut self, instruction: Value) -> Option<Guess> {
+        let Some((function, operands)) = library::imitation(instruction) else {
+            return self.call_pure(instruction);
+        };
+        let answer = self.imitate(function, operands);
+        let (ty, word) = (Some(instruction.ty()).filter(|&ty| library::is_word(ty))?, self.builder.extract(answer, 0));
         let value = match ty.is_pointer() {
             true => self.builder.cast(Opcode::LLVMIntToPtr, word, ty),
             false => self.builder.resize(word, ty, true),

@@ -4,8 +4,8 @@
 //! marked for the shared cache, it counts steps and sometimes lets the twin run ahead, and it asks its callees to run
 //! their general versions too.
 
-use super::Twins;
 use super::flow::{self, Flow};
+use super::{Twins, library};
 use crate::analysis::loops::{Loop, Loops};
 use crate::ir::{Block, Builder, Function, Value};
 use crate::rewrite::fast_paths::call;
@@ -58,7 +58,7 @@ impl Versions {
             let builder = Builder::at_end(start);
             call(&builder, "farside.general.mark_call", &[unit.int(8).zero()]);
             copy.step(builder.jump(copy.blocks[&flow.blocks[0]]), Some((0, &function.parameters())));
-            copy.complete(flow.loops.cfg.blocks());
+            copy.complete(flow.loops.cfg.blocks(), None);
             start_of(start)
         });
         let copy_loop = |found: &Loop| {
@@ -66,7 +66,7 @@ impl Versions {
             let copy = new_copy(&found.blocks, Some(preheader));
             Builder::at_end(copy.blocks[&preheader]).jump(copy.blocks[&found.header]);
             join_exits(found, &copy.blocks, &copy.values);
-            copy.complete(&found.blocks);
+            copy.complete(&found.blocks, Some(function));
             General {
                 preheader: copy.blocks[&preheader],
                 way_in: preheader.terminator(),
@@ -118,11 +118,17 @@ fn separate_variables(function: Function) {
 }
 
 impl Copy<'_> {
-    fn complete(&self, originals: &[Block]) {
+    /// Calls of `unmarked` are left to choose their own version. A governed loop that recurses thus counts all its iterations.
+    fn complete(&self, originals: &[Block], unmarked: Option<Function>) {
         let copies: Vec<_> = originals.iter().map(|block| self.blocks[block]).collect();
         shared::mark_all(&copies);
+        let loads = originals.iter().flat_map(|block| block.instructions());
+        for head in loads.filter(|&one| library::starts_list(one)).map(|one| self.values[&one]) {
+            call(&Builder::before(head), "farside.general.note_list", &[head.operand(0)]);
+        }
         let instructions = copies.iter().flat_map(|block| block.instructions());
-        for followed in instructions.filter(|&one| self.twins.follows(one)).collect::<Vec<_>>() {
+        let is_marked = |&one: &Value| self.twins.follows(one) && (unmarked.is_none() || one.callee() != unmarked);
+        for followed in instructions.filter(is_marked).collect::<Vec<_>>() {
             let byte = self.twin.unit().int(8);
             call(&Builder::before(followed), "farside.general.mark_call", &[byte.constant(1)]);
             // A callee that has no general version leaves the mark for whichever function is called next.

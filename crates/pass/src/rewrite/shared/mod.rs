@@ -9,6 +9,9 @@
 //!   the last. A compiler could have moved them so anyway.
 //! - An atomic works on such a copy too, and then exchanges it for the value that it started from, or starts again.
 //! - A pthread mutex is locked and unlocked by the runtime.
+//! - Library functions that only read a text are [given a copy](readers).
+
+mod readers;
 
 use super::advice::{Advice, PlannedAccess};
 use super::fast_paths::{call, shift};
@@ -20,6 +23,7 @@ use crate::analysis::{induction, loops::Loop};
 use crate::ir::{Block, Builder, Function, Opcode, Value};
 use farside_abi::{Kind, MAX_WIDTH, SECTOR_BYTES};
 use farside_plan::Pattern;
+use readers::Reader;
 use std::ops::Range;
 
 const MARK: &str = "farside.shared";
@@ -45,7 +49,7 @@ pub fn mark_all(blocks: &[Block]) {
 
 fn mark_where(blocks: &[Block], is_free: &dyn Fn(&Access) -> bool) {
     for instruction in blocks.iter().flat_map(|block| block.instructions()) {
-        let is_known_call = !strings_read(instruction).is_empty() || MutexCall::of(instruction).is_some();
+        let is_known_call = Reader::of(instruction).is_some() || MutexCall::of(instruction).is_some();
         if Access::of(instruction).iter().any(is_free) || is_known_call {
             instruction.add_flag(MARK);
         }
@@ -157,7 +161,7 @@ fn scratch_bytes(instruction: Value) -> u64 {
         _ if super::copies::is_plain_intrinsic(instruction) || is_long_comparison(instruction) => 0,
         _ => MAX_WIDTH as u64,
     };
-    let for_strings = if strings_read(instruction).is_empty() { 0 } else { MAX_WIDTH as u64 };
+    let for_strings = if Reader::of(instruction).is_none() { 0 } else { MAX_WIDTH as u64 };
     Access::of(instruction).iter().map(needed).fold(for_strings, u64::max)
 }
 
@@ -263,7 +267,7 @@ fn translate_atomic(access: &Access, scratch: Value) {
 /// A function that only reads gets copies of its operands. A copy or a fill is left to the runtime, unless it is short.
 fn translate_call(instruction: Value, scratch: [Value; 2], defines: Defines) {
     let (accesses, builder) = (Access::of(instruction), Builder::before(instruction));
-    let (unit, strings) = (builder.unit(), strings_read(instruction));
+    let unit = builder.unit();
     let callee = instruction.callee().expect("a known call");
     if !callee.is_intrinsic() && defines(&callee.name()) || instruction.is_must_tail() {
         return;
@@ -279,11 +283,10 @@ fn translate_call(instruction: Value, scratch: [Value; 2], defines: Defines) {
         ["memory", "nosync"].into_iter().for_each(|promise| instruction.remove_call_attribute(promise));
         return instruction.set_operand(instruction.operands().len() - 1, chosen);
     }
-    instruction.forget_tail();
-    for (&operand, scratch) in strings.iter().zip(scratch) {
-        let used = call(&builder, "farside.check_out_string", &[instruction.operand(operand), scratch]);
-        redirect(&Access { instruction, operand, length: unit.i64(0), direction: Direction::Read }, used);
+    if let Some(reader) = Reader::of(instruction) {
+        return reader.translate(scratch);
     }
+    instruction.forget_tail();
     let writes = accesses.iter().any(Access::writes);
     if writes && !super::copies::is_plain_intrinsic(instruction) {
         return;

@@ -125,11 +125,13 @@ impl ListRanking {
             (self.len, self.at) = (self.len - forgotten, self.at - forgotten);
         }
         let (last, before) = (self.order[self.at], self.len);
+        let stopwatch = meter::Stopwatch::start();
         let walked = self.index.clone().and_then(|index| self.walk_sublists(&index, last));
         let rounds = walked.unwrap_or_else(|| self.step(last));
         let wasted_rounds = rounds.saturating_sub((self.len - before) / FEWEST_ROUND_LINKS);
         if wasted_rounds > 0 {
             self.counters.missed();
+            drop(meter::MissWatch(stopwatch));
             self.wasted_rounds += wasted_rounds;
             self.consider_index();
         } else {
