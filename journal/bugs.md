@@ -100,11 +100,13 @@ One line each: what, how it was found, and the subject of the commit that mended
 - A scout that ran on from list to list was lost at every skipped vertex, early exit or separate block, at a round trip for each access. Found by `sparse_pull` and `communities`. "Scout from the outer loop where lists have gaps"
 - A table that was rounded up to a power of two fitted in the profile, and thrashed at full size. Found by `pair_list`; mended in the same commit.
 - Cursors and the copies of growing vectors took lines from each other for ever. Found by `top_items`. "Serve pushes onto many growing vectors by cursors"
-- **Open.** `arg_sort`, `volcano`, `dijkstra` and `hooking` wait a round trip for most of their random accesses, and did not end in seven times their all-local time: see [what is left](generality-sorts-lists-and-growth.md#what-is-left).
+- **Open.** In the general tier `arg_sort` and `hooking` take over 14x, `dijkstra` over 8x, and `volcano` 6-9x; GAP's `bc`, `sssp` and `tc` take over 11x. See [where the time goes](general-tier.md#where-the-time-goes).
 - **Open.** The join of `top_items` fetches 9.3 GB through its streams on 1778434, where it fetched 3.9 GB earlier. Its vectors now lie in lines of their own thread, and streams put runs on trial; neither has been ruled out. Found by timing the corpus again.
-- **Open.** Standard C++ hash tables that themselves lie in a large array thrash by faults: the library's own code touches each table when it may have to grow. Found by `neighbour_sets`; see [the misses](generality-small-shared-objects.md).
+- Standard C++ hash tables that themselves lie in a large array thrashed by faults: the library's own code touched each table when it might have to grow. Found by `neighbour_sets`, which takes 3.7x with the stand-ins for that code.
 - **Open.** With a hot lender, the real join of `bench/fleet/skewed` took 1.22x as long as the better of its runs without skew, against a mark of 1.1x. Those two differed by a fifth. On 144767f it took 1.14-1.20x, and `bench/fleet/hot` 1.14-1.24x, with a like drift. See [the fleet](fleet-on-one-machine.md).
-- **Open.** The held-out `csv_join` thrashes in its join, and six programs of the corpus do not end in 100 s for want of a scout or for a cause not known. Found by [running them all](generality-table.md).
+- The held-out `csv_join` thrashed in its join. Found by [running them all](generality-table.md); it takes 2-4x in the general tier.
+- General code faulted in `memchr`, and took a miss for each node of a tree or of a small hash table. Found by [ten new programs](general-tier.md#ten-programs-by-a-stranger); see `speculation/libraries.cpp`.
+- **Open.** A bounded search on a large grid takes over 11x, and the governor may keep a loop's general version although its plan is three times as quick once warm. Found likewise.
 - The sliver model's return to any number of stays was read by someone who did not write it: it only adds states.
 - With `--without credits`, forty jobs that wrote their tables at once over links of 100 Mbit/s ended with `Unreachable`, although no lender had failed: a fence waited for writes on the full link, and so silenced its session. Found by `bench/fleet/flood`; see [the chain](store-slow-is-not-dead.md).
 - 256 threads on 24 lenders ran out of descriptors, and the job ended as if its lenders were unreachable. Found by a test from outside; see [the pool](store-pool-of-sockets.md).

@@ -1,12 +1,42 @@
 # Every program, on one commit
 
+## With the general tier
+
+By the rules of `bench/slowdown` at 4 GiB, 8% local, 4 threads and 4 lenders, tuned at a tenth, on the code of 575330c: the [general tier](general-tier.md) before any of its
+mending. Each figure is **one** run, on virtual machines of 8 cores whose hosts were busy. They are noisy: run again on another machine, `group_by` took 3.65x
+instead of 7.72x, and `radix_join` 2.13x instead of 4.46x. Every run that ended gave the right output, and kept under the cap.
+
+**The mark is missed.** It asks that all 80 finish within 10x, and 68 within 3x. Here 74 are within 10x, and 42 within 3x; the median is 2.8x.
+
+| Slowdown | Programs |
+|---|---|
+| To 1.5x | `random_walks` 0.88, `multi_join` 0.90, `relabel` 1.02, `two_steps` 1.15, `bucket_join` 1.20, `map_join` 1.24, `mutual_friends` 1.29, `distinct_pairs` 1.30, `cores` 1.33, `filter_sort` 1.34, `forward_star` 1.36, `communities` 1.41, `rolling` 1.43 |
+| To 3x | `name_totals` 1.53, `triangles` 1.57, `neighbour_means` 1.61, `bitmap_bfs` 1.68, `run_merge` 2.00, `csv_frame` 2.03, `tag_index` 2.05, `list_join` 2.06, `held/components` 2.09, `push_rank` 2.09, `string_frame` 2.09, `star_join` 2.15, `kruskal` 2.23, `bfs` 2.29, `grown_rank` 2.36, `chained_join` 2.46, `held/radix_join` 2.47, `merge_join` 2.48, `pivot` 2.51, `pair_list` 2.54, `word_groups` 2.56, `hubs` 2.59, `url_counts` 2.59, `followers` 2.76, `multimap_join` 2.78, `record_sort` 2.80, `tree_join` 2.82, `late_orders` 2.85, `shard_join` 2.85 |
+| To 5x | `tag_groups` 3.01, `friend_lists` 3.03, `string_join` 3.12, `index_join` 3.22, `shard_totals` 3.22, `edge_list` 3.26, `ledger_chains` 3.26, `sparse_pull` 3.38, `robin_join` 3.43, `sort_groups` 3.44, `order_totals` 3.45, `spill_join` 3.45, `merge_maps` 3.49, `held/window_rank` 3.50, `neighbour_sets` 3.68, `shortest_paths` 3.69, `user_visits` 3.84, `brandes` 4.10, `held/csv_join` 4.13, `linear_join` 4.17, `top_items` 4.28, `chunked_frame` 4.29, `radix_join` 4.46, `held/unordered_join` 4.47, `batch_join` 4.73, `wide_table` 4.91 |
+| Above | `asof_join` 5.33, `union_find` 5.75, `volcano` 6.37, `locked_lists` 6.52, `group_by` 7.72, `tickets` 8.04, `edge_rank` 10.79 |
+| Stopped at 14x | `arg_sort`, `hooking` |
+| Stopped after 240 s | `dijkstra` (8x by then), `card_totals` (5x), `components` (4x; it was freeing its data) |
+
+GAP's kernels, unchanged, were to take 3x at most for a whole run. Only `pr` does.
+
+| Program | Whole run | Kernel alone | Note |
+|---|---|---|---|
+| `pr` | 1.6x | 1.5x | Its threads race by design, so its scores differ between any two runs: here by 8 parts in 100,000, within its own tolerance. |
+| `bfs` | 4.1x | 4.5x | |
+| `cc` | 5.5x | 2.2x | The rest is one thread, outside the kernel, that waits for faults. |
+| `bc` | stopped at 14x | | The arrays that it updates at random are as large as the budget. Two thirds of its time is in twins. |
+| `sssp` | stopped at 11x | | On a later commit. Its twin takes nine steps for each real one. |
+| `tc` | stopped at 14x | | It waits for lenders. Not looked into further. |
+
+## Before the general tier
+
 `bench/slowdown` at 4 GiB, 8% local and 4 threads, tuned at a tenth, on the code of 144767f. The machines were idle virtual ones of 8 cores (an EPYC), so there were
 **4 lenders, not 12.** Each figure is **one** pair of runs, and another pair may differ by a fifth or more: `asof_join` and `brandes` had taken 3.1x and 3.8x.
 A run had 100 s. Every run that ended gave the right output, and kept under the cap.
 
-## The held-out programs: their first and only result
+### The held-out programs: their first result
 
-Three of five are within the mark of 3x. Nothing has been changed since. They were a third of the first corpus, which has grown; and it had not met its mark when they were measured.
+Three of five are within the mark of 3x. They were a third of the first corpus, which has grown; and it had not met its mark when they were measured.
 
 | Program | All-local, far | Slowdown |
 |---|---|---|
@@ -23,14 +53,14 @@ Programs that were written later give the same picture or a worse one. At their 
 [of 11](generality-small-shared-objects.md), and at most 1 [of 5](generality-thrashers.md); most of the last two groups did not end. Those were written to find cliffs, and many of
 the cliffs are mended. **Still, expect about half of unseen programs to miss, and a fifth to a half to meet a cliff.**
 
-## The two libraries
+### The two libraries
 
 | Program | Slowdown | Mark |
 |---|---|---|
 | `graph_rank` | 1.79x (3.1, 5.6 s) | 2x |
 | `polars_join` | **2.45x** (1.9 to 2.9), [three pairs on f191b91](generality-thrashers.md#results); tuned in 329 s on 8 cores | 2x |
 
-## The corpus, which the pass was mended for
+### The corpus, which the pass was mended for
 
 52 of 75 are within 3x, and the median is 2.3x. Ratios under 1 are of programs that wait for memory one load at a time, which scouts overlap.
 
