@@ -5,8 +5,7 @@
 //! whose headers inline code that uses them.
 
 use super::addresses::WORD;
-use super::library::copy;
-use super::memory::Memory;
+use super::memory::{MOST_BYTES, Memory};
 
 /// In glibc's `FILE` and in `std::streambuf`: where the cursor is. The end of the buffered bytes comes next.
 const FILE_CURSOR: usize = 8;
@@ -24,8 +23,6 @@ const FAIL_BIT: usize = 4;
 const STRING_LENGTH: usize = 8;
 const STRING_CAPACITY: usize = 16;
 const SHORT_CAPACITY: usize = 15;
-/// Nothing longer is followed.
-const MOST_BYTES: usize = 2048;
 
 /// The first address from `start` on whose byte is not to be skipped, or else `end`.
 fn skip(memory: &mut Memory, start: usize, end: usize, is_skipped: impl Fn(u8) -> bool) -> Option<usize> {
@@ -130,7 +127,7 @@ pub(super) fn read_line_to_block(memory: &mut Memory, block: usize, file: usize)
 }
 
 fn put_text(memory: &mut Memory, to: usize, from: usize, bytes: usize) {
-    copy(memory, to, from, bytes);
+    memory.copy(to, from, bytes);
     memory.set_value(to.wrapping_add(bytes), 1, Some(0));
 }
 
@@ -179,7 +176,7 @@ pub(super) fn extract_number(memory: &mut Memory, [stream, to, bytes]: [usize; 3
 pub(super) fn extract_bytes(memory: &mut Memory, stream: usize, to: usize, bytes: usize) -> Option<()> {
     let unread = Unread::of_stream(memory, stream)?;
     unread.consume(memory, unread.start.saturating_add(bytes.saturating_sub(1)), 1)?;
-    copy(memory, to, unread.start, bytes);
+    memory.copy(to, unread.start, bytes);
     Some(())
 }
 

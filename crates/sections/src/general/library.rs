@@ -5,16 +5,13 @@ use farside_abi::general::Library;
 
 use super::addresses::WORD;
 use super::input;
-use super::memory::Memory;
-
-/// Only this much of a range is looked at. A longer one is a sweep, which is cheap enough without help.
-const MOST_BYTES: usize = 2048;
+use super::memory::{MOST_BYTES, Memory};
 
 #[inline]
 pub(super) fn imitate(memory: &mut Memory, function: Library, [a, b, c]: [usize; 3]) -> Option<usize> {
     // Most calls are moves of small values, and need none of the stack that the others do.
     if function == Library::Copy {
-        copy(memory, a, b, c);
+        memory.copy(a, b, c);
         return Some(a);
     }
     imitate_any(memory, function, [a, b, c])
@@ -25,7 +22,7 @@ fn imitate_any(memory: &mut Memory, function: Library, [a, b, c]: [usize; 3]) ->
     match function {
         Library::Allocate => {
             let block = memory.allocate();
-            copy(memory, block, a, b);
+            memory.copy(block, a, b);
             Some(block)
         }
         Library::Copy => imitate(memory, function, [a, b, c]),
@@ -100,28 +97,6 @@ fn pieces(start: usize, bytes: usize) -> impl Iterator<Item = (usize, usize)> {
         offset += bytes;
         (bytes > 0).then_some((offset - bytes, bytes))
     })
-}
-
-#[inline]
-pub(super) fn copy(memory: &mut Memory, to: usize, from: usize, bytes: usize) {
-    if to.wrapping_sub(from) < bytes {
-        return copy_backwards(memory, to, from, bytes);
-    }
-    let (end, mut done) = (bytes.min(MOST_BYTES), 0);
-    while done < end {
-        done += memory.copy_piece(to.wrapping_add(done), from.wrapping_add(done), end - done);
-    }
-}
-
-#[inline(never)]
-fn copy_backwards(memory: &mut Memory, to: usize, from: usize, bytes: usize) {
-    let mut left = bytes.min(MOST_BYTES);
-    while left > 0 {
-        let in_sector = |start: usize| start.wrapping_add(left - 1) % SECTOR_BYTES + 1;
-        let piece = left.min(in_sector(to)).min(in_sector(from));
-        left -= piece;
-        memory.copy_piece(to.wrapping_add(left), from.wrapping_add(left), piece);
-    }
 }
 
 fn compare(memory: &mut Memory, starts: [usize; 2], length: usize, ends_at_zero: bool) -> Option<usize> {

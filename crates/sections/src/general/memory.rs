@@ -16,6 +16,8 @@ use crate::readable::Snapshot;
 
 type Sector = [u8; SECTOR_BYTES];
 
+/// Only this much of a range is looked at. A longer one is a sweep, which is cheap enough without help.
+pub(super) const MOST_BYTES: usize = 2048;
 /// The sectors that one pass may store to. Their index has four times as many places.
 const COPIES: usize = 2048;
 const INDEX_BITS: u32 = (4 * COPIES).ilog2();
@@ -231,9 +233,32 @@ impl Memory {
         }
     }
 
+    /// `memmove`.
+    #[inline]
+    pub fn copy(&mut self, to: usize, from: usize, bytes: usize) {
+        if to.wrapping_sub(from) < bytes {
+            return self.copy_backwards(to, from, bytes);
+        }
+        let (end, mut done) = (bytes.min(MOST_BYTES), 0);
+        while done < end {
+            done += self.copy_piece(to.wrapping_add(done), from.wrapping_add(done), end - done);
+        }
+    }
+
+    #[inline(never)]
+    fn copy_backwards(&mut self, to: usize, from: usize, bytes: usize) {
+        let mut left = bytes.min(MOST_BYTES);
+        while left > 0 {
+            let in_sector = |start: usize| start.wrapping_add(left - 1) % SECTOR_BYTES + 1;
+            let piece = left.min(in_sector(to)).min(in_sector(from));
+            left -= piece;
+            self.copy_piece(to.wrapping_add(left), from.wrapping_add(left), piece);
+        }
+    }
+
     /// Copies as many bytes, up to `most`, as lie in one sector on both sides. Returns how many that is.
     #[inline(always)]
-    pub fn copy_piece(&mut self, to: usize, from: usize, most: usize) -> usize {
+    fn copy_piece(&mut self, to: usize, from: usize, most: usize) -> usize {
         let bytes = most.min(SECTOR_BYTES - (to % SECTOR_BYTES).max(from % SECTOR_BYTES));
         let View { shift, unknown, .. } = *self.readable_view(from);
         if let Some(place) = self.place_of_store(to, bytes, unknown >> (from % SECTOR_BYTES)) {
