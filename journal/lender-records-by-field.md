@@ -29,6 +29,10 @@ three scans of each copy. A request then converts the 2 MiB that it is about to 
 the lenders' time, waiting for memory, and the conversions a twentieth. Gathers, sockets and checksums, which it does not touch, are most of the rest.
 Other jobs pay two uncontended locks for each piece of a request.
 
+**What it costs elsewhere.** `wide_table` scans a table by field, and then moves its rows whole. That last phase went from 1.7 s to 3.0-3.5 s, because we had
+charged a range only its bytes, although it is copied out of columns a word at a time. Charged sixteen times as much, ranges turn the layout back sooner, and the phase takes 2.3 s.
+The rest is the price of converting twice, which this program's few scans do not earn back.
+
 ## Checks
 
 `access/tests.rs` runs random requests of every kind against a plain array while the layout keeps changing, from two threads that share a unit.

@@ -24,6 +24,8 @@ pub(crate) const WORD_BYTES: usize = size_of::<u64>();
 const BLOCK_RECORDS: usize = 256;
 /// Blocks of longer records would outgrow the second-level cache.
 const MOST_RECORD_BYTES: usize = 1 << 10;
+/// A range is copied out of columns a word at a time, which takes about so many times as long.
+const RANGE_SLOWDOWN: usize = 16;
 
 /// How the words of one unit lie. Those beyond its last whole block are never moved.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -122,7 +124,7 @@ impl Policy {
             self.candidate = suited.unwrap_or_default();
         }
         let (saved, lost) = match shape.pattern {
-            Pattern::Range => (0, 1),
+            Pattern::Range => (0, RANGE_SLOWDOWN),
             // Writes earn nothing, so a copy that is still being filled stays plain.
             Pattern::Rows if suited == Some(self.candidate) && shape.is_write => (0, 0),
             Pattern::Rows if suited == Some(self.candidate) => (LINE_BYTES, words * WORD_BYTES),
