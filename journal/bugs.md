@@ -108,7 +108,7 @@ One line each: what, how it was found, and the subject of the commit that mended
 - General code faulted in `memchr`, and took a miss for each node of a tree or of a small hash table. Found by [ten new programs](general-tier.md#ten-programs-by-a-stranger); see `speculation/libraries.cpp`.
 - **Open.** Two programs are slower than on e79b322, side by side on one machine, in their planned versions: `tickets` sorts in 22 s, not 11-14, and `bfs` takes 14 s, not 9. The first
   waits for the lines of its merge, and is slower still without the governor. Neither has been bisected.
-- **Open.** A bounded search on a large grid takes over 22x, and the governor may keep a loop's general version although its plan is three times as quick once warm. Found likewise.
+- **Open.** A bounded search on a large grid takes over 22x, and thousands of growing hash tables under locks about 13x; and the governor may keep a loop's general version although its plan is three times as quick once warm. Found likewise.
 - The sliver model's return to any number of stays was read by someone who did not write it: it only adds states.
 - With `--without credits`, forty jobs that wrote their tables at once over links of 100 Mbit/s ended with `Unreachable`, although no lender had failed: a fence waited for writes on the full link, and so silenced its session. Found by `bench/fleet/flood`; see [the chain](store-slow-is-not-dead.md).
 - 256 threads on 24 lenders ran out of descriptors, and the job ended as if its lenders were unreachable. Found by a test from outside; see [the pool](store-pool-of-sockets.md).

@@ -27,12 +27,12 @@ that of unseen programs; it spans the commits of that work. All are single runs 
 |---|---|---|---|---|
 | `order_margin` | a hash join in C | 4.4 s | 1.3x | 1.5x to 2.0x |
 | `seller_rank` | PageRank in C | 7.9 s | 2.6x | 3.0x |
-| `freight_audit` | CSV files joined to `IndexMap`s | 10.2 s | 3.0x | 3.3x to 3.9x |
-| `ad_attribution` | a parallel sort, then a join | 9.9 s | 3.4x | 4.2x (32 s against 34; the all-local run was quicker) |
+| `freight_audit` | CSV files joined to `IndexMap`s | 10.2 s | 3.0x | 3.3x to 3.7x |
+| `ad_attribution` | a parallel sort, then a join | 9.9 s | 3.4x | 3.3x |
 | `referral_rings` | vectors of vectors, triangles | 8.1 s | 3.9x | 2.7x to 3.1x |
 | `search_terms` | a `DashMap` of phrases | 16.4 s | 7.5x | 6.1x to 8.7x |
-| `click_sessions` | sorts rows with strings | 9.3 s | **11.1x** | 1.1x to 1.9x |
-| `basket_affinity` | a locked `unordered_map` for each product | 13.5 s | **stopped at 12x** | 9.1x to over 13x |
+| `click_sessions` | sorts rows with strings | 9.3 s | **11.1x** | 1.1x to 2.1x |
+| `basket_affinity` | a locked `unordered_map` for each product | 13.5 s | **stopped at 12x** | **stopped at 13x** (9x with hot lines mapped, below) |
 | `stock_ledger` | range scans of `std::map`s of lists | 16.7 s | **stopped at 12x** | 5.8x |
 | `depot_reach` | bounded Dijkstra searches on a grid | 5.6 s | **stopped at 12x** | **stopped at 22x** |
 
@@ -45,14 +45,14 @@ that of unseen programs; it spans the commits of that work. All are single runs 
 | A small hash table's list is a chain, and was walked by one miss for each node. | Walkers start from all of its buckets at once. | 2 million nodes are rehashed, iterated and freed with 14,000 misses. |
 | A tree's iterator is a chain too. | Content-directed prefetching from the node at which the twin is stuck. | Iterating over a million nodes: from 760,000 misses to 2,300. |
 | A recursive destructor had no loop to govern. | A loop's calls of its own function do not count as entries. | With the row above, freeing that tree takes 71,000 misses. |
-| General code used only the shared cache, 4% of the budget. | The hottest lines are mapped whole, by samples of the twins' accesses. | `basket_affinity` counted in 87-94 s with it, and 142-152 s without, but on different commits. |
 | Misses came in clusters, and each fetched 512 bytes. | A thread learns when to fetch 8 KiB, and twins count clustered sectors for less. | `depot_reach` spends 8% of its time in twins, not 60%; it still misses the mark. |
-| A load through a sector took about 100 instructions, and 45% of one twin's time went to imitating `memcpy`. | Calls for fixed widths, and copies from view to view. | `referral_rings` builds in 19 s, not 24; `search_terms` counts in 94 s, not 116. |
+| A load through a sector took about 100 instructions, and 45% of one twin's time went to imitating `memcpy`. | Calls for fixed widths, and copies from view to view. | `referral_rings` builds in 19 s, not 24, and `search_terms` counts in 94-109 s, not 116: both within the noise. |
 
 ## Wrong guesses
 
-- **Giving hot lines most of the budget.** `volcano` gained nothing, `edge_rank` lost a sixth, and `freight_audit`, whose working set moves and does not quite fit, took
-  from 26 s to over 100 s, against 31-33 s before. Renewing them without holds was worse: sweeps pushed them out, and `search_terms` wrote three times as much.
+- **Mapping the hottest lines whole,** by samples of the twins' accesses, since the shared cache is only 4% of the budget. It was built and taken out. With most of the budget,
+  `basket_affinity` counted in 87-120 s, not 142-152; but `volcano` gained nothing, and `freight_audit` took from 26 s to over 100 s, not 31-38. With half or three quarters,
+  `basket_affinity` wrote 170-300 GB, for a cause that we did not find. With a quarter, nothing gained. The idea is worth another try.
 - **Following only pointers to missing blocks.** A tree's upper nodes are mostly here, and each cut off its subtree. The walk has to go through them.
 - **Making it harder to return from the general version.** The governor spent a tenth to a third of three runs back in a failed plan. A stricter trial changed nothing that we could measure.
 - **Crediting a recursion's guesses by the real run's steps.** The same 71,000 misses.

@@ -34,16 +34,12 @@ const IDLE: Duration = Duration::from_millis(25);
 const GRACE_NS: u64 = 200_000;
 /// A line that others keep busy for this long is used in place.
 const MOST_WAIT_NS: u64 = 20_000_000;
-/// Holds that nobody renews end after this long, even if sectors are still in use.
-const KEPT_NS: u64 = 2_000_000_000;
 
 #[derive(Default)]
 struct Ledger {
     /// Every line that is shared or being recalled, and some that were.
     lines: BTreeSet<LineId>,
     has_index: bool,
-    /// See [`Sharing::keep`], and until when.
-    kept: Option<(Box<dyn Send>, u64)>,
 }
 
 /// Shares lines and recalls them.
@@ -94,14 +90,8 @@ impl Sharing {
                 if !self.sectors.take_was_used() {
                     self.recall_all();
                 }
-                self.ledger.lock().kept.take_if(|(_, until_ns)| sys::now_ns() > *until_ns);
             }
         })
-    }
-
-    /// Keeps the holds on the lines that are too hot for sectors: until the next call, or the end of the phase.
-    pub fn keep(&self, holds: impl Send + 'static) {
-        self.ledger.lock().kept = Some((Box::new(holds), sys::now_ns() + KEPT_NS));
     }
 
     /// Whether any line may be shared now.
@@ -219,7 +209,6 @@ impl Sharing {
         if !self.has_sectors() {
             return;
         }
-        ledger.kept = None;
         let lines = std::mem::take(&mut ledger.lines).into_iter();
         let recalls: Vec<_> = lines.filter_map(|id| Some((id, self.begin_recall(id)?))).collect();
         self.sectors.flush_all();

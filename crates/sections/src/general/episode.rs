@@ -189,7 +189,6 @@ impl Speculation {
                 None => self.twins = Recent::new(),
             }
         };
-        self.memory.far.map_hot_lines();
         self.memory.begin_episode();
         let (stopwatch, mut fetched, mut passes) = (Stopwatch::start(), 0, 0);
         let (mut window_steps, mut pass_cycles) = (self.window_steps, 0);

@@ -3,9 +3,7 @@
 use farside_abi::{INDEX_FACTOR, LINE_BYTES, SECTOR_BYTES};
 use farside_cache::{Cache, Home, Intent, PeekContext, Ticket, Want};
 
-use farside_governor::heat::{self, Heat, SAMPLED_TOUCHES};
 use farside_governor::runs::NEIGHBOURHOOD_BYTES;
-use parking_lot::Mutex;
 
 use super::pointers::{EARNED_CREDIT, Pointers};
 use super::sweeps::Sweeps;
@@ -18,7 +16,7 @@ pub(super) static ZEROS: [u8; SECTOR_BYTES] = [0; SECTOR_BYTES];
 const PART_SECTORS: usize = 1024;
 /// A pass touches one sector for every this many cycles that a miss takes. Its round trip is then a small part of its time, and
 /// a longer one would only push its sectors out of the processor's cache.
-const MISS_CYCLES_PER_SECTOR: u64 = 32;
+const MISS_CYCLES_PER_SECTOR: u64 = 64;
 /// A pass that takes as long as this many misses may guess one sector for every this many further cycles, a fifth of its time.
 const DEAR_PASS_MISSES: u64 = 2;
 const PASS_CYCLES_PER_GUESS: u64 = 2048;
@@ -28,10 +26,6 @@ const MOST_SWEEPS: usize = 8;
 const CLUSTERED_PER_MISS: usize = 16;
 const NEIGHBOURHOODS: usize = 512;
 const MAPPED_LINES: usize = 256;
-/// A thread hands in this many samples of heat at once.
-const REPORTED_SAMPLES: usize = 256;
-
-static HEAT: Mutex<Option<Heat>> = Mutex::new(None);
 
 pub(super) struct Far {
     job: &'static Job,
@@ -59,11 +53,6 @@ pub(super) struct Far {
     expected: Vec<usize>,
     /// Those that they came to last.
     swept: [usize; MOST_SWEEPS],
-    /// The lines of some random touches, and the touches until the next of those.
-    samples: Vec<usize>,
-    unsampled: usize,
-    /// How many of them are from earlier episodes. Passes repeat each other, so only an episode's last counts.
-    kept_samples: usize,
 }
 
 impl Far {
@@ -89,9 +78,6 @@ impl Far {
             pointers: Pointers::default(),
             expected,
             swept: [0; MOST_SWEEPS],
-            samples: Vec::new(),
-            unsampled: 0,
-            kept_samples: 0,
         }
     }
 
@@ -101,7 +87,6 @@ impl Far {
             self.uses_index = 2 * self.fetched < self.lacked + self.found_by_index;
         }
         self.pointers.begin_pass();
-        self.samples.truncate(self.kept_samples);
         (self.found_by_index, self.guessed, self.mapped) = (0, 0, [0; MAPPED_LINES]);
         (self.peek_context, self.lacked, self.fetched, self.clustered) = (self.cache.shared.peek_context(), 0, 0, 0);
         let enough = usize::try_from(miss_cycles / MISS_CYCLES_PER_SECTOR).unwrap_or(usize::MAX).max(PART_SECTORS);
@@ -125,26 +110,6 @@ impl Far {
         place.map(|place| unsafe { ((place + within) as *const usize).read_volatile() })
     }
 
-    /// Hands in this thread's samples, and maps the lines that have become hot.
-    pub fn map_hot_lines(&mut self) {
-        self.kept_samples = self.samples.len();
-        let Some(mut heat) = HEAT.try_lock().filter(|_| self.samples.len() >= REPORTED_SAMPLES) else {
-            return;
-        };
-        let room = heat::room_bytes(self.cache.budget_bytes(), self.cache.usage().pinned_bytes) / LINE_BYTES;
-        let hot = heat.get_or_insert_default().note(&self.samples, room);
-        drop(heat);
-        self.samples.clear();
-        self.kept_samples = 0;
-        let Some(hot) = hot else { return };
-        self.cache.sharing.keep(Vec::from_iter(hot.iter().map(|line| self.cache.pager.hold(line * LINE_BYTES))));
-        for line in hot.into_iter().map(|line| line * LINE_BYTES) {
-            if !matches!(self.cache.home(line), Home::Mapped | Home::Zero) {
-                self.map(line);
-            }
-        }
-    }
-
     /// How many misses the pass has saved the real run, if it has gone the right way.
     pub fn saved_misses(&self) -> u64 {
         let needless = self.clustered - self.clustered / CLUSTERED_PER_MISS;
@@ -162,7 +127,6 @@ impl Far {
         if reads && let Some(next) = self.sweeps.touch(sector) {
             self.follow_sweep(sector, next);
         }
-        self.unsampled = self.unsampled.checked_sub(1).unwrap_or_else(|| self.sample(sector));
         if self.mapped[sector / LINE_BYTES % MAPPED_LINES] == sector / LINE_BYTES {
             return Some(sector);
         }
@@ -189,14 +153,6 @@ impl Far {
             self.wants.push(if reads { Want::fetch(sector) } else { Want::room(sector) });
         }
         place.map(|bytes| std::ptr::from_ref(bytes) as usize)
-    }
-
-    #[inline(never)]
-    fn sample(&mut self, sector: usize) -> usize {
-        if !self.sweeps.is_in_run(sector) && self.cache.object_at(sector).is_some_and(|object| !object.is_pinned()) {
-            self.samples.push(sector / LINE_BYTES);
-        }
-        SAMPLED_TOUCHES - 1
     }
 
     /// For a line that is not shared yet.

@@ -1,7 +1,7 @@
 //! Notices when a twin sweeps through a line. A line that is fetched whole costs a fifth as much for each byte as its sectors
 //! do, and the real run then uses it in place.
 
-use farside_abi::{LINE_BYTES, PAGE_BYTES, SECTOR_BYTES};
+use farside_abi::{LINE_BYTES, SECTOR_BYTES};
 
 /// This many lines are watched at once. A random access to another line may take a sweep's place, but only a young one's.
 const WATCHED: usize = 256;
@@ -23,12 +23,6 @@ pub(super) struct Sweeps([Run; WATCHED]);
 impl Sweeps {
     pub fn new() -> Self {
         Self([Run::default(); WATCHED])
-    }
-
-    /// Whether a sector lies in a run that is longer than a record.
-    pub fn is_in_run(&self, sector: usize) -> bool {
-        let run = &self.0[sector / LINE_BYTES % WATCHED];
-        run.high - run.low > PAGE_BYTES && (run.low..=run.high).contains(&sector)
     }
 
     /// Notes a touch. If that makes a sweep, returns the address of the line that the sweep will come to next.
