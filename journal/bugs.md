@@ -186,6 +186,8 @@ One line each: what, how it was found, and the subject of the commit that mended
 | `tests/slurm/check` ends its daemons by `SIGKILL`, not `SIGTERM` | As strict. It happens after the last assertion, and no exit status was ever looked at. `playground.rs` tests both ways of ending a playground |
 | `run.rs` refuses static and setuid programs, no longer stock ones | As strict: those are now the programs that would ignore the budget, and each is tried directly, behind `env` and as a script's interpreter. Running stock programs is a feature with tests of its own. A second reader agrees |
 | numpy's check calls `gc.freeze()` after collecting its tests | Its verdicts are as strict: the same tests, budget, sweeps and killed lender, frozen in both runs. Its load is **lighter**: collections no longer chase pointers through pytest's own objects in far memory. It came with a change for speed, and its times cannot be compared with earlier ones. A second reader **took it out**: the check kills a lender, so its load may not be eased. It has not been run since |
+| The differential fuzzer lets a tuning's lines of progress pass | As strict. Only `progress.rs` prints that prefix, and only for the names of steps. Statuses, outputs, the time limit and every other line of standard error are judged as before. |
+| The gate's test of its own filter calls `mlock`, not `munmap` | As strict. `munmap` gained a rule that depends on the caller's address, so the old premise is gone. `mlock` has exactly the rule that `munmap` had, and the three assertions are the same. `mappings.rs` still holds `munmap`, from outside. |
 
 - A fork that raced with `mprotect` lost a line, and its child ended with status 78. Found by repeating `barrier_with_forks`. "Keep forks out while a change of protection has dirty pages unmapped"
 - A drain into a page that another thread had just protected killed the job, as it ran with `SIGSEGV` blocked. Found likewise. "Let a write barrier's handler run when a drain meets a protected page"

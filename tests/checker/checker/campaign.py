@@ -11,7 +11,7 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import record, scenarios
+from . import record, scenarios, tours
 from .cluster import Layout
 from .judge import Verdict, judge
 from .stage import Stage
@@ -50,6 +50,10 @@ class Run:
         return f"tests/checker/check only --seed {self.seed}{layout} {' '.join(self.names)}"
 
 
+def everything():
+    return scenarios.catalogue()[0] | tours.TOURS
+
+
 def long_series(seed):
     """Endless lists of scenarios, which go through the whole catalogue again and again, shuffled."""
     dice, (catalogue, lengthy), deck = random.Random(seed), scenarios.catalogue(), []
@@ -69,8 +73,9 @@ def stand_apart():
 
 def play(run):
     run.folder.mkdir(parents=True)
-    log, catalogue = record.Record(run.folder / "record.jsonl"), scenarios.catalogue()[0]
-    layout = run.layout or Layout.usual(scenarios.lenders_lost(run.names))
+    log, catalogue = record.Record(run.folder / "record.jsonl"), everything()
+    lenders_lost = scenarios.lenders_lost(run.names) if tours.TOURS.keys().isdisjoint(run.names) else 2
+    layout = run.layout or Layout.usual(lenders_lost)
     stage = Stage(run.tools / "farside", run.programs, run.folder, log, run.seed, layout)
     try:
         stage.cluster.start()

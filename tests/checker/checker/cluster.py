@@ -153,7 +153,10 @@ class Cluster:
             shutil.rmtree(self.folder / name, ignore_errors=True)
 
     def drain(self, lender, *options):
-        command = [self.farside, "drain", *options, self.address(lender)]
+        return self.operate("drain", lender, options)
+
+    def operate(self, verb, lender, options=(), after=()):
+        command = [self.farside, verb, *options, self.address(lender), *after]
         return spawn(command, env=self.operator_environment, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
 
     def status(self):

@@ -28,9 +28,13 @@ class Variant:
 
     program: Path
     without: str = ""
+    governor: str = ""
+
+    def options(self):
+        return [word for name in ("without", "governor") if (value := getattr(self, name)) for word in (f"--{name}", value)]
 
     def __str__(self):
-        return self.program.name + (f" --without {self.without}" if self.without else "")
+        return " ".join([self.program.name, *self.options()])
 
 
 @dataclass
@@ -60,7 +64,7 @@ class Job:
         self.ended = threading.Event()
         command = [farside, "run", "--local-memory", f"{shape.local_mib}MiB", "--stats", self.stats]
         command += ["--unreachable-timeout", f"{shape.unreachable_seconds}s"]
-        command += ["--without", variant.without] if variant.without else []
+        command += variant.options()
         command += ["--", variant.program, self.load.random.getrandbits(63)]
         record.write("start", job=name, variant=str(variant), local_bytes=shape.local_mib << 20)
         with open(self.errors, "w") as errors:
@@ -164,6 +168,9 @@ class Job:
             with open(self.errors.with_suffix(".stacks"), "w") as stacks:
                 command = ["gdb", "-p", str(self.pid), "-batch", "-ex", "thread apply all backtrace 30"]
                 subprocess.run(command, stdin=subprocess.DEVNULL, stdout=stacks, stderr=stacks)
+
+    def kinds_used(self):
+        return {section["kind"] for section in json.loads(self.stats.read_text())["sections"] if section["fetched_bytes"]}
 
     def last_errors(self):
         return self.errors.read_text(errors="replace")[-600:].strip()

@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -53,6 +54,24 @@ def tuned(folder, index):
 
 def plain(folder):
     return [Variant(folder / "plain.tuned"), Variant(folder / "plain.untuned")]
+
+
+def governed(folder, governor):
+    return [Variant(folder / f"{language}.tuned", governor=governor) for language in LANGUAGES]
+
+
+def install_python(folder):
+    """Leaves `python.untuned`, which starts the Python client in an environment with the stock numpy."""
+    interpreter, launcher = folder / "venv/bin/python3", folder / "python.untuned"
+    if not launcher.exists():
+        subprocess.run([sys.executable, "-m", "venv", folder / "venv"], check=True)
+        subprocess.run([interpreter, "-m", "pip", "install", "--quiet", "-r", SOURCES.parents[1] / "numpy/requirements.txt"], check=True)
+        launcher.write_text(f'#!/bin/sh\nOPENBLAS_NUM_THREADS=1 exec "{interpreter}" "{SOURCES}/client.py" "$@"\n')
+        launcher.chmod(0o755)
+
+
+def python(folder):
+    return Variant(folder / "python.untuned")
 
 
 def any_variant(folder, random):
