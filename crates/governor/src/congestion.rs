@@ -17,6 +17,7 @@ pub const LASTS_FOR_WAITS: u64 = 32;
 /// A report's weight falls to a third in this time, which spans many long waits.
 const HORIZON: Duration = Duration::from_secs(2);
 /// Slack for a loop's start, when its buffers hold what it has not used yet, and its batches are still small.
+/// It runs out while it is needed, or a loop that is too slow to move this much would pass for thrifty for ever.
 const SLACK_BYTES: f64 = 4_194_304.0;
 /// A page fault would bring this much for each wait.
 const PAGE_BYTES: f64 = 4096.0;
@@ -40,6 +41,8 @@ pub struct Thrift {
     waits: f64,
     seconds: f64,
     miss_seconds: f64,
+    /// For how long it has not been thrifty without slack.
+    slack_seconds: f64,
 }
 
 impl Thrift {
@@ -52,13 +55,18 @@ impl Thrift {
         fade(&mut self.waits, transfers.waits as f64);
         fade(&mut self.seconds, time.as_secs_f64());
         fade(&mut self.miss_seconds, misses.as_secs_f64());
+        self.slack_seconds = if self.moves_well(0.0) { 0.0 } else { self.slack_seconds + time.as_secs_f64() };
     }
 
     /// Whether no other mode could spare the nest much of its waiting.
     pub fn is_thrifty(&self) -> bool {
-        self.moved_bytes <= FRUGAL_RATIO * self.used_bytes + SLACK_BYTES
-            && self.moved_bytes + SLACK_BYTES >= PAGE_BYTES * self.waits
-            && self.miss_seconds <= self.seconds / 2.0
+        let slack_bytes = if self.slack_seconds < HORIZON.as_secs_f64() { SLACK_BYTES } else { 0.0 };
+        self.moves_well(slack_bytes) && self.miss_seconds <= self.seconds / 2.0
+    }
+
+    fn moves_well(&self, slack_bytes: f64) -> bool {
+        self.moved_bytes <= FRUGAL_RATIO * self.used_bytes + slack_bytes
+            && self.moved_bytes + slack_bytes >= PAGE_BYTES * self.waits
     }
 }
 
@@ -78,5 +86,16 @@ mod tests {
         assert!(!is_thrifty(1 << 10, 4, 10), "most of each chunk is wasted");
         assert!(!is_thrifty(1 << 20, 1 << 16, 10), "each access takes a round trip");
         assert!(!is_thrifty(1 << 20, 4, 90), "it mostly faults");
+    }
+
+    #[test]
+    fn a_nest_that_crawls_is_thrifty_only_at_its_start() {
+        let (mut thrift, transfers) = (Thrift::default(), Transfers { moved_bytes: 3000, used_bytes: 4, waits: 1 });
+        let mut is_thrifty_after = |waits| {
+            (0..waits).for_each(|_| thrift.add(transfers, LONG_WAIT, Duration::ZERO));
+            thrift.is_thrifty()
+        };
+        assert!(is_thrifty_after(100));
+        assert!(!is_thrifty_after(500));
     }
 }
