@@ -1,41 +1,63 @@
-# The long checks on 144767f
+# The long checks on 49eadfa and 52bc084
 
-Each was run once, with `make soak SOAK='--shard I/N PART'` on virtual machines of eight cores. No count was cut short.
-**All passed.**
+Someone who wrote none of the system listed what the documents promise, added the missing checks, and ran the long ones on virtual machines of eight cores.
 
-| Check | Done |
+**No read was wrong and no data was lost, but the checker's long form does not pass.** Under a random plan, a loop can crawl for longer than the two
+minutes that the checker takes for a hang. One cause is mended by 52bc084, which differs from 49eadfa in nothing else. The other is open.
+
+## What is promised, and what holds it from outside
+
+[docs/promises.md](../docs/promises.md) has each promise in full. *Judged* means that the checker records the clients' inputs and answers under faults and load.
+
+| Promise | Held by |
 |---|---|
-| The checker's long form, four shards | 1,513 faults, 382 jobs, 6.7e10 cells read, 17,508 syncs |
-| Its short form under TLS | 47 faults |
-| The scenarios of the cluster that hung last time, with its seed and random plan 5 | 21 faults |
-| The checker attached: 3 compute machines, 6 lenders, 3 etcd members. Partitions, pauses, packet loss, power loss of two lenders and of all etcd; two lenders and a member destroyed. | 12 faults, 9 jobs, 7.7e9 cells, 1,942 syncs |
-| The same on what was left, with overlapping failures | 4 faults, 6 jobs, 1.5e9 cells, 404 syncs |
-| Generated programs, forty shards | 5,000 agree with their stock builds |
-| The simulator | 100,000 seeds |
-| Fuzz targets | 10 million inputs to the wire's decoders, 2 million to each of three readers, 300,000 to the relay |
-| Planted bugs | 15 of 15 caught |
-| The slow tests, and polars untuned and tuned | |
+| 1. What a sync acknowledges survives one failure, and is repaired | Judged |
+| 2. Every read returns the latest write | Judged |
+| 3. Plans, prefetches and hints change no result | Judged; generated programs |
+| 4. Without a copy in reach, a read waits or the job ends with status 69 | Judged |
+| 5. A full cluster refuses | Judged |
+| The budget; jobs without etcd; paused jobs; reclaiming; draining; TLS; strangers | Judged |
+| All this for Python jobs, the general tier, packed replies, and records in columns | Judged, **new**: the [tours](../tests/checker/README.md#tours) |
+| Two copies throughout a resize, or a drain on SIGTERM | Judged, **new**: each tour kills a second lender |
+| A lender shrinks when its machine runs short | Only `giving_back.rs` |
+| Reservations, quotas, names and `farside cancel` | Only `scheduling.rs` and `operating.rs` |
+| Signals, forks, mappings, descriptors and core dumps behave as [the limits](../docs/limits.md) say | Only end-to-end tests of each subject |
 
-## What the checker gained before this run
+The last three rows are not judged under faults and load. Nor are tuned shared libraries, C++ clients, more than four threads, or etcd's TLS.
+The tour of columns uses 64-byte records with aligned fields; other shapes have only the lender's own random test. A reading of `layout.rs` and `transposed.rs` found no bug.
 
-| New promise | How it is checked |
-|---|---|
-| A pthread mutex may lie among far data | `bump_latched` locks a mutex in the cell's own row, then writes cells over it. |
-| A gather may read what another thread is writing | `follow`: one thread bumps cells and publishes its progress; three read close behind, plainly in C and atomically in Rust. |
-| Stores that change nothing need not be sent | `bump_field` stores to every row, and changes one in 64. |
-| Copies are on different hosts | `host-lost` kills each of three hosts of two lenders. With a host for each lender, as a control, its first read had not ended after about 90 s; the whole scenario otherwise takes under 20 s. |
+## What ran
 
-The three operations are in extra rounds with draws of their own, so a seed's other rounds are as they were. `host-lost` is
-a cluster more in the long form, which moves the later clusters' seeds up by one; hence the third row of results.
-The short form takes three minutes on two cores.
+Nothing that failed was run again on the same commit.
 
-**What it does not show.** It sees that every kind of section moved bytes, but not which loop used which. Trails moved only
-6 MB in all, so they rest on the generated programs. The long form tries one random plan for each shard, four here.
+| Check | 49eadfa | 52bc084 |
+|---|---|---|
+| The checker's long form | Seed 1: 464 faults, **one hang** | Seeds 1, 3 and 9, and most of 2: 1,578 faults, **three hangs and one refused drain** |
+| The five tours | 110 faults, 4.1e9 cells read: passed | 110 faults, 4.0e9 cells: passed |
+| The short form under TLS | 54 faults: passed, and without TLS too | 54 faults: passed |
+| Generated programs, of the soak's 5,000 | 200 agree | 40 more agree |
+| The simulator | 100,000 seeds: passed | |
+| Fuzz targets | All 16.3 million inputs: passed | |
+| Planted bugs | The 28 older ones were caught | One of the three for columns ended in time, and was caught. All three were caught just before 49eadfa. |
+| The slow tests | Passed | |
+| `cargo test --workspace` | 689 passed. The two of `report.rs` could not run: these machines had no browser. | The governor, the sections and five end-to-end files: passed |
+| numpy's own tests | | 12,027 ended as they do locally. The largest part, `_core`, did not end in time. |
+| The 17 reproducers of the attack on e79b322 | None shows its old failure; but see below | |
 
-## The run before, on 2bb1ea9
+Not run: polars, Slurm, and the checker attached to separate machines. That last passed on 144767f, with 16 faults.
 
-It found no wrong read and no loss in 1,803 faults, but three other things. Each has its cure in [bugs.md](bugs.md).
+In the reproducer of two copies on one host, the copies do move apart. When a host of two lenders then dies, too few lenders or too little room is left to write
+twice, and the job ends with status 69, as documented. The budget's reproducer needs lenders of 4 GiB, not 3, for its 5,000 MiB, and then keeps its budget.
+On the slow links all six jobs were alive, and no pull had failed, when the script ended.
 
-- One hang, in cluster 5014 of `check long --seed 5`: under a random plan, `deal` (512 cursors over 16 MiB) thrashed for over two minutes.
-- Two of 5,000 generated programs, seeds 1448 and 1466, differed from their stock builds. The generator had given them a data race.
-- With the plant `recall-drops-a-dirty-sliver`, one test never ended.
+## What failed
+
+Each is in [bugs.md](bugs.md).
+
+| Where | What happened | State |
+|---|---|---|
+| Cluster 9016, on an earlier commit, and 1011 | A loop with a wrong plan waited milliseconds for each access, and the governor excused it as congestion for ever. | Mended; both clusters pass on 52bc084. In 1011 a second slow loop, `deal`, met the limit, and we only infer that its cause was the same. |
+| Clusters 3000, 3013 and 2001 | `read_tile` had a wrong plan, which also took its inner loop for short. That loop had no poll, so the governor could not act. We confirmed this for the first two; 2001 has the same loop and symptoms. | **Open** |
+| Cluster 1021 | `farside drain` refused a lender whose partition had just healed, as it counted copies that had already been replaced. | **Open** |
+| Generated programs 500014 and 500021, on an earlier commit | They exceeded the limit of 300 s under a random plan and `--governor general`. On 49eadfa both give the right output: in 474 and 509 s so, and in 39 and 13 s under the real governor. | **Open** |
+| The random plan of seed 2 | Building the Rust client with it took seven minutes. With the other seeds all clients took under three. | **Open**; not examined |
