@@ -61,3 +61,8 @@ Each is in [bugs.md](bugs.md).
 | Cluster 1021 | `farside drain` refused a lender whose partition had just healed, as it counted copies that had already been replaced. | **Open** |
 | Generated programs 500014 and 500021, on an earlier commit | They exceeded the limit of 300 s under a random plan and `--governor general`. On 49eadfa both give the right output: in 474 and 509 s so, and in 39 and 13 s under the real governor. | **Open** |
 | The random plan of seed 2 | Building the Rust client with it took seven minutes. With the other seeds all clients took under three. | **Open**; not examined |
+
+## Earlier runs
+
+On 144767f every long check passed: 1,513 faults, 5,000 generated programs and 100,000 simulator seeds. The run on 2bb1ea9 found no wrong read in
+1,803 faults, but one hang under a random plan, a data race in two generated programs, and a planted bug whose test never ended. All three were mended.
