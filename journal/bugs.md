@@ -235,3 +235,13 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** `farside tune --random-plan 2` took seven minutes for the checker's Rust client. It has not been examined.
 - **Open.** An inner loop that the plan takes for short has no poll (`rewrite/polls.rs`), so the governor cannot act until it ends. If it is long, and its section is wrong too, each of its accesses waits for the network meanwhile. Under the random plan of seed 3, the checker's `read_tile` (32,768 iterations, as a stream) exceeded the limit of two minutes in two clusters: `check long --seed 3`, clusters 3000 and 3013. Cluster 2001 of seed 2 looks the same. It needs no fault, only 500 µs of latency. No answer was wrong. A poll in every such loop should mend it, at a cost to short loops that has not been measured.
 - **Open.** Just after a partition has healed, `farside drain` counts the lender's abandoned copies, which are about to be freed, as data to move. In a tight cluster it then refuses, and says to add a lender. Found by the checker, once: `check long --seed 1`, cluster 1021.
+- **Open.** With the tests' `--governor general`, a loop that has no general version keeps to its plan. Under a random plan two generated programs (seeds 500014 and 500021) then mapped a line for each random access, and passed the fuzzer's limit of 300 s.
+
+## From the last measurements, on 49eadfa
+
+- With 16 threads, trials at a loop's cold start cost `join` 10-30%; and a loop of tiny writes was excused as waiting for its link. See [the governor](governor.md#a-cold-start-is-no-evidence).
+- **Open.** Growing buffers can expel a pinned object for good: `join` at 4% local takes 5x, where e79b322 took 1.7x. See [the laws](governor.md#the-laws-measured).
+- **Open.** Tuned, SQLite takes up to 51% longer than untuned, and `union_find` at 32% local nearly four times as long.
+- **Open.** `locked_lists`, `shortest_paths` and `linear_join` take 1.5 to 2.6 times as long as on e79b322, and `star_join` now and then takes 6-12x in place of 2x. See [the table](generality-table.md#on-49eadfa).
+- **Open.** Four of ten new programs take over 10x.
+- **Open.** A loop's original version may run for seconds in an inner loop that never reports to the governor, and so stays in use after it has begun to fault. Suspected from one recording of GAP's `cc -a`.

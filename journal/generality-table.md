@@ -1,5 +1,64 @@
 # Every program, on one commit
 
+## On 49eadfa
+
+By `bench/slowdown` at 4 GiB, 8% local, 4 threads and 4 lenders. Each figure is **one** pair of runs, on virtual machines of 8 cores whose hosts were busy.
+Every run that ended gave the right output, and kept under the cap.
+
+### Ten new programs, at their first run
+
+**The mark is missed.** It asks for none over 10x, and a median within 3x. Four of [these](../bench/unseen/README.md) are over 10x, and the median is 6.8x.
+Nothing has been mended for them, and we have not looked at where their time goes.
+
+| Program | All-local, far | Slowdown |
+|---|---|---|
+| `mule_rank` | 10.5, 13 s | 1.2x |
+| `roaming_settlement` | 6.9, 21 s | 3.0x |
+| `cdr_rating` | 1.6, 6 s | 3.8x |
+| `card_velocity` | 19.6, 86 s | 4.4x |
+| `referral_network` | 11.7, 67 s | 5.8x |
+| `care_pathways` | 17.9, 139 s | 7.8x |
+| `ledger_reconcile` | 12.9, 173 s | 13.4x |
+| `watch_sessions` | 4.6, 71 s | 15.5x |
+| `title_similarity` | 9.5, 150 s | 15.8x |
+| `claims_adjudication` | 8.7 s | stopped at 20x |
+
+[An earlier ten](general-tier.md#ten-programs-by-a-stranger) had a median of 5.7x at their first run, and four over 10x. Another ten had been used to find faults before those; that batch and its figures were lost.
+
+### The corpus and the held-out programs
+
+**The mark is missed.** 47 of 80 are within 3x, where it asks for 68, and 73 within 10x, where it asks for all. The median is 2.6x.
+Before the general tier, on quieter machines, 55 were within 3x and 9 did not finish. So the worst cases have improved, and the usual one has not.
+
+| Slowdown | Programs |
+|---|---|
+| To 1.5x | `neighbour_means` 0.72, `random_walks` 0.76, `relabel` 0.84, `filter_sort` 0.94, `multi_join` 0.97, `two_steps` 1.06, `map_join` 1.26, `forward_star` 1.26, `bucket_join` 1.26, `run_merge` 1.27, `csv_frame` 1.30, `mutual_friends` 1.30, `communities` 1.32, `push_rank` 1.37, `distinct_pairs` 1.43, `triangles` 1.45, `name_totals` 1.49 |
+| To 3x | `bitmap_bfs` 1.51, `cores` 1.53, `pair_list` 1.68, `bfs` 1.71, `tag_index` 1.72, `rolling` 1.73, `held/csv_join` 1.78, `list_join` 1.83, `string_join` 1.87, `radix_join` 1.89, `sort_groups` 1.90, `string_frame` 1.97, `shard_join` 2.01, `chained_join` 2.08, `late_orders` 2.18, `kruskal` 2.18, `hubs` 2.29, `multimap_join` 2.31, `shard_totals` 2.36, `user_visits` 2.44, `pivot` 2.51, `merge_join` 2.59, `top_items` 2.59, `word_groups` 2.61, `ledger_chains` 2.71, `sparse_pull` 2.77, `index_join` 2.88, `tree_join` 2.93, `grown_rank` 2.94, `url_counts` 2.99 |
+| To 5x | `followers` 3.02, `edge_list` 3.02, `friend_lists` 3.10, `held/radix_join` 3.12, `held/window_rank` 3.15, `neighbour_sets` 3.31, `held/components` 3.32, `robin_join` 3.46, `wide_table` 3.49, `components` 3.77, `tag_groups` 3.88, `batch_join` 3.92, `group_by` 4.14, `linear_join` 4.28, `chunked_frame` 4.36, `order_totals` 4.42, `record_sort` 4.42, `merge_maps` 4.80, `brandes` 4.94 |
+| To 10x | `spill_join` 5.36, `held/unordered_join` 5.63, `asof_join` 5.64, `union_find` 5.78, `shortest_paths` 7.12, `edge_rank` 8.43, `volcano` 9.36 |
+| Above | `tickets` 11.08, `star_join` 11.57, `locked_lists` 11.89 |
+| Stopped at 12x | `arg_sort`, `dijkstra`, `hooking` |
+| Stopped after 420 s | `card_totals` (9x by then) |
+
+`star_join` has two speeds: in six other runs at this size it took 1.6-2.2x five times, and 6.3x once.
+
+To tell noise from regression, we ran nine of the slower programs beside e79b322, once each on one machine. **Four are clearly slower than they were,** and we have not found out why.
+
+| | Seconds, e79b322 → 49eadfa |
+|---|---|
+| Slower | `locked_lists` 50 → 128, `shortest_paths` 15 → 29, `tickets` 16 → 29, `linear_join` 9.5 → 15 |
+| Much the same | `order_totals` 18 → 20, `robin_join` 19 → 18, `spill_join` 13 → 11 |
+| Quicker | `chunked_frame` 17 → 9, `record_sort` 16 → 8 |
+
+### GAP
+
+The mark is 3x for a whole run, and two of six meet it. These runs print nothing to compare but for `pr`, whose scores differ between any two runs; the next section's runs compared answers.
+
+| | `pr` | `bfs` | `cc` | `sssp` | `bc` | `tc` |
+|---|---|---|---|---|---|---|
+| Whole run | 1.7x | 4.5x | 2.1x | 4.1x | 19x | stopped at 30x |
+| Kernel alone | 1.6x | 5.2x | 1.9x | 4.2x | 20x | |
+
 ## With the general tier
 
 By the rules of `bench/slowdown` at 4 GiB, 8% local, 4 threads and 4 lenders, tuned at a tenth, on the code of 575330c: the [general tier](general-tier.md) before any of its
@@ -17,7 +76,7 @@ instead of 7.72x, and `radix_join` 2.13x instead of 4.46x. Every run that ended 
 | Stopped at 14x | `arg_sort`, `hooking` |
 | Stopped after 240 s | `dijkstra` (8x by then), `card_totals` (5x), `components` (4x; it was freeing its data) |
 
-GAP's kernels, unchanged, were to take 3x at most for a whole run. Only `pr` does.
+GAP's kernels, unchanged, were to take 3x at most for a whole run. Only `pr` does. These runs had `-a`, so that their answers could be compared, and the whole run includes that analysis.
 
 | Program | Whole run | Kernel alone | Note |
 |---|---|---|---|

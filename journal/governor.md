@@ -92,3 +92,32 @@ hyperthreads (a pause between polls; no polling), and that a round should ask fe
 
 `wide_table` fills fifteen of every sixteen cells, so its write buffer sent about 120 bytes a request. It moved no byte in vain, and so was excused as waiting for a
 busy link: the loop took 6-14 s, where page faults take 2.3 s. A request now counts as at least 512 bytes, and the governor leaves that plan within a tenth of a second.
+
+## The laws, measured
+
+On 49eadfa, at 4 GiB with 4 threads and 4 lenders; SQLite has its own input. The six corpus programs were named before the first of these runs. Figures are slowdowns, and medians of three,
+but for single untuned runs of all except SQLite. The left half and the right half of a row come from different machines. "Stopped" is at 4x for the core jobs, and at 6x for the others.
+
+| | 4% | 8% | 32% | 140% | Tuned at a tenth | At a fiftieth, on one thread | Untuned, 8% | Untuned, 32% |
+|---|---|---|---|---|---|---|---|---|
+| `join` | 5.18 | 1.26 | 1.16 | 0.86 | 1.28 | 1.52 | stopped | 1.95 |
+| `rollup` | 1.11 | 1.02 | **1.34** | 0.95 | 1.17 | 1.19 | stopped | stopped |
+| `pagerank` | 1.38 | 1.53 | 1.54 | 0.95 | 1.80 | 1.91 | stopped | stopped |
+| SQLite | 4.05 | 2.98 | 2.49 | **1.25** | 3.33 | 3.05 | **2.40** | **1.65** |
+| `bfs` | 1.40 | 1.74 | 1.01 | 0.91 | 1.93 | 2.13 | stopped | 1.39 |
+| `group_by` | 3.26 | 3.61 | 4.09 | 0.45 | 2.56 | 3.17 | stopped | stopped |
+| `merge_join` | 3.05 | 2.30 | 2.01 | 0.88 | 2.36 | 2.40 | 2.99 | 2.61 |
+| `star_join` | 1.53 | **1.94** | 1.33 | 0.90 | 2.18 | 2.28 | stopped | stopped |
+| `string_join` | 2.09 | 1.69 | 0.84 | 0.69 | 1.83 | 1.65 | stopped | 1.09 |
+| `union_find` | 6.13 | 5.55 | 4.43 | 1.01 | 5.44 | 5.20 | stopped | **1.18** |
+
+| Law | Verdict |
+|---|---|
+| Tuning costs at most 25% | **Missed** by SQLite (39% at 8% local, 51% at 32%), and by `union_find` at 32%, which takes nearly four times as long as untuned. |
+| A step up in memory costs at most 25%; 1.1x at 140% | **Missed** narrowly by `star_join` (27%) and by `rollup` (31% in ratio, 7% in seconds), and by SQLite at 140%. |
+| Within 4x at 8 GiB and 2% local | Met: `join` 3.41, `rollup` 1.10, `pagerank` 2.50. At e79b322 `join` did not finish. |
+| A fiftieth costs at most 30% more than a tenth | Met by all ten. |
+
+**A new cliff.** At 4% local, `join` takes 5x in most runs and 1.5x in some; e79b322 took 1.7x. Its counters, 65 MB, are pinned in a budget of 145 MB. Buffers then grow to their limit of half the budget,
+which expels the counters, and never shrink, so every later bid is refused. The budget is a little smaller than it was, now that the job's own footprint counts. Buffers should not grow at the expense of
+a pinned object that is worth more. That is not mended, because a refused buffer can be a cliff too.

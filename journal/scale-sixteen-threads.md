@@ -88,3 +88,26 @@ do not overlap, which is 1.6x. In the run of `join` on 120 lenders, 11% of the b
 `farside playground --job-bandwidth` is one link for each job. The lenders are separate processes, so they keep the time at which each link is next free in a file that all of them map.
 A reply leaves when it would have crossed, and a write is acknowledged no sooner. A relayed connection says so in its handshake, and is not counted.
 Throttling in the job would have been simpler, but the job reads its sockets only when it needs to, whereas a link carries bytes all the time.
+
+## On 49eadfa
+
+This is with [columns on the lenders](lender-records-by-field.md), [packed replies](store-packed-replies.md), and [no trials at a cold start](governor.md#a-cold-start-is-no-evidence).
+16 GiB and 16 threads; medians, with the best and the worst run.
+
+| Machine of 32 cores | Lenders | Commit | Pairs | `join` | `rollup` | `pagerank` |
+|---|---|---|---|---|---|---|
+| Zen 3, commits in turn | 16 | e79b322 | 3 | 1.48x (1.48-1.52) | 2.06x (1.93-2.18) | 1.96x (1.89-2.10) |
+| | 16 | 49eadfa | 3 | 1.76x (1.48-2.28) | 1.69x (1.54-1.87) | 1.91x (1.89-1.97) |
+| Zen 5 | 16 | 49eadfa | 5 | 1.04x (0.94-1.51) | 1.26x (1.19-1.39) | 1.54x (1.45-1.92) |
+| | 120 on 16 cores | 49eadfa | 3 | 1.62x (1.49-1.81) | 1.41x (1.39-1.55) | 1.84x (1.74-2.04) |
+| The same, on another occasion | 16 | e79b322 | 1 | 1.22x | 1.27x | 1.21x |
+
+**The worst job misses 1.5x on both machines, and is no faster than at e79b322.** On the Zen 3, `rollup` has gained a fifth, and lenders use 40% less processor time for it and for `pagerank`.
+`join` may have lost: it took 26, 31 and 37 s against 25, 26 and 28, though the machine's host was crowded during the worst of those runs.
+
+The Zen 5's ratios move with its all-local times, which were 9.6, 5.1 and 8.8 s for the last row and 13.1, 5.4 and 7.3 s for the third. Compare seconds instead:
+11.6, 6.5 and 10.7 s on e79b322, and 14.7, 6.6 and 11.5 s on 49eadfa, though a commit just before it had run `join` in 10.6-12.1 s. So meeting the mark for 120 lenders there
+says more of the machine than of this work: the earlier section's machine took 2.3-2.8x.
+
+**What the bytes allow.** At 16 GiB the job receives 40, 57 and 88 GB and sends 17, 19 and 32. At the 0.14 s/GB to receive and 0.25 to send that TCP costs here, that is 0.6, 0.8 and 1.3 s for each of 16 threads.
+Added to the all-local times, it allows 1.1-1.2x. The rest is look-ahead and waiting. `pagerank`'s build takes 5.3 s against 1.6: it sends both partitions in writes of 16 KiB, which keep lenders 75% busy, mostly in the kernel.

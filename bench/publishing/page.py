@@ -141,7 +141,7 @@ def write(figures, folder):
         ("latency", "Latency", sweep("latency", LATENCY, "Added latency")),
         ("link", "A limited link", sweep("link", LINK, "The job's link")),
         ("techniques", "What each technique is worth", lambda cases: [TECHNIQUES, plot("techniques", plots.bars), gains(cases)]),
-        ("baseline", "Against the Baseline commit", lambda cases: [BASELINE, gains(cases)]),
+        ("baseline", "Against earlier versions", lambda cases: [BASELINE, gains(cases)]),
         ("duckdb", "Beside DuckDB", lambda cases: [DUCKDB, engines(cases)]),
     ]
     blocks = [OPENING]
