@@ -245,3 +245,4 @@ One line each: what, how it was found, and the subject of the commit that mended
 - **Open.** `locked_lists`, `shortest_paths` and `linear_join` take 1.5 to 2.6 times as long as on e79b322, and `star_join` now and then takes 6-12x in place of 2x. See [the table](generality-table.md#on-49eadfa).
 - **Open.** Four of ten new programs take over 10x.
 - **Open.** A loop's original version may run for seconds in an inner loop that never reports to the governor, and so stays in use after it has begun to fault. Suspected from one recording of GAP's `cc -a`.
+- **Open.** With 16 threads `join` is probably 20-40% slower than on e79b322, and varies more. See [sixteen threads](scale-sixteen-threads.md#once-more-on-52bc084).

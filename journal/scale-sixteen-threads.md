@@ -111,3 +111,14 @@ says more of the machine than of this work: the earlier section's machine took 2
 
 **What the bytes allow.** At 16 GiB the job receives 40, 57 and 88 GB and sends 17, 19 and 32. At the 0.14 s/GB to receive and 0.25 to send that TCP costs here, that is 0.6, 0.8 and 1.3 s for each of 16 threads.
 Added to the all-local times, it allows 1.1-1.2x. The rest is look-ahead and waiting. `pagerank`'s build takes 5.3 s against 1.6: it sends both partitions in writes of 16 KiB, which keep lenders 75% busy, mostly in the kernel.
+
+### Once more, on 52bc084
+
+That commit mends one fault of the governor. On the Zen 5, three pairs each:
+
+| Case | `join` | `rollup` | `pagerank` |
+|---|---|---|---|
+| 16 threads, 16 lenders | 1.67x (1.31-1.76), 9.6 → 16.9 s | 1.31x (1.20-1.31), 5.4 → 7.1 s | Not reached: we stopped the series for lack of time |
+| The defaults: 4 threads, 12 lenders | 1.13x (1.07-1.25) | 0.86x (0.79-1.07) | 1.35x (1.07-1.37) |
+
+So on both machines `join` with 16 threads has been slower, and less steady, than on e79b322. We take that for a regression. Its cause is not known; the governor's trials were the cause of the last one.
