@@ -31,10 +31,9 @@ is compared with the stock build. "As stock" means that they agree.
 | `TCP_ZEROCOPY_RECEIVE` | a mapping of the socket, which is local | As stock | `zero_copy_receive` |
 | `O_DIRECT` on ext4, XFS, Btrfs, F2FS, tmpfs, block devices | a pin | As stock (run on ext4) | `direct_io` |
 | `O_DIRECT` elsewhere | perhaps only a counted reference, through which it *writes* | As stock, with a message: each page is tested as it leaves. **Not run with NFS:** a pipe holds the reference | `direct_io_elsewhere` |
-| The same by a descriptor that is inherited, or that `recvmsg` or `recvmmsg` brings | | The same | `direct_io_by_any_route` |
-| Any descriptor from a raw `recvmsg` or `recvmmsg`, from `pidfd_getfd` or from a ring; `O_DIRECT` on an overlay | | The same, if the kernel has such a file system | the same |
-| Direct I/O that a FUSE server chooses | a pin from Linux 6.9 on, and before that a counted reference | As stock. Before 6.9, pages are tested once FUSE is mounted | `direct_io_that_a_fuse_server_chooses` |
-| Any of those that needs the test, where `mbind` is forbidden | | `open`, `openat2` and `fcntl` fail with `EINVAL` and a message. The others end the job with status 78 | `direct_io_elsewhere_without_mbind`, `direct_io_by_any_route` |
+| The same by a descriptor that comes in any other way, or on which another process sets the flag | | The same, if the kernel has such a file system | `direct_io_by_any_route` |
+| Direct I/O that a FUSE server chooses | a pin from Linux 6.9 on, and before that a counted reference | As stock. Before 6.9, pages are tested once FUSE is mounted anywhere | `direct_io_that_a_fuse_server_chooses` |
+| Any of those that needs the test, where `mbind` is forbidden | | `open`, `openat2` and `fcntl` fail with `EINVAL` and a message. Any other such descriptor, or a ring, ends the job with status 78 at the next eviction | `direct_io_elsewhere_without_mbind`, `direct_io_by_any_route` |
 | Linux AIO | a pin | As stock | `linux_aio` |
 | `io_uring` reads, also by its workers | an address | As stock | `io_uring_reads` |
 | Its registered buffers | a lasting pin | As stock, across `fork` too | `io_uring_registered_buffers` |
@@ -95,9 +94,9 @@ arrive by ever more routes, some of which cannot be seen or refused. So we looke
 | **`mbind` with `MPOL_LOCAL` and `MPOL_MF_MOVE`** | Chosen. That policy names no node, so the kernel migrates every page, even to the node that it is on. It fails with `EIO` if one is referred to. It keeps the bytes and the huge page, and needs no privilege. |
 
 Only the last was run; the others were rejected on paper. A test takes 445 µs for a huge page and 356 µs for 16 small ones. Four threads that scan 512 MiB
-four times in 48 MiB take 1.37 s with it and 0.93 s without (medians of five). So it is no default. [`direct_io.rs`](../crates/runtime/src/direct_io.rs) turns it on when a job may have such a descriptor, and errs on that side.
-A referenced line is then stuck, like a pinned one. A route that cannot be seen costs nothing on a kernel that has no such file system. The
-cache asks about that *after* each move, so a module that is loaded or a FUSE mount that appears later is never noticed too late.
+four times in 48 MiB take 1.37 s with it and 0.93 s without (medians of five). [`direct_io.rs`](../crates/runtime/src/direct_io.rs) turns it on whenever the kernel has a file system that is not known to pin.
+Watching for the descriptors instead [missed routes](bugs/direct-io-by-unseen-routes.md). A referenced line is then stuck, like a pinned one. The
+cache asks *after* each move, so a module that is loaded or a FUSE mount that appears later is never noticed too late.
 
 Two of the three open cases turned out to need no such test.
 
@@ -137,8 +136,6 @@ Two other designs lost on paper:
 
 These are also in [the list of bugs](bugs-before-7f4d0a7.md).
 
-- `O_DIRECT` belongs to the open file, not to the descriptor. Another process that shares a network file with the job can set it later, unseen.
-  Testing pages whenever the job has such a file would slow every job whose output goes to NFS.
-- A descriptor that a shared library receives by its own `syscall` instruction is not seen. Stopping those calls would stop the runtime's own too.
+- Where `mbind` is forbidden, a direct read goes unseen if its descriptor came by another route than `open`, and is closed or loses its flag while the read is under way.
 - The wait for remote copies rests on `mmap_lock`. A kernel that took only the lock of one mapping for them would need another wait.
 - Where `kcmp` is forbidden, or the job has made itself undumpable and the gatekeeper is not root's, a bare call by a child in the job's own memory passes unseen.

@@ -1,13 +1,18 @@
 # Direct I/O on a network file system could land in an evicted page
 
-**Status:** mended, but for [two rarer routes](../system-calls-that-keep-references.md#what-is-left).
+**Status:** mended where `mbind` is allowed. Elsewhere one narrow case is open.
 
-- **How it showed:** by reading. We have no such file system; in the tests a pipe holds the reference.
-- **Cause:** such descriptors were refused where they were seen, but not those from a raw `recvmsg`, `pidfd_getfd` or a ring, nor direct I/O that a FUSE server chose.
-  The rule: no page leaves while the kernel may still write to it.
-- **Fix:** once a job may have such a descriptor, [each page is tested for references](../system-calls-that-keep-references.md#references-that-write) as it leaves.
-  `O_DIRECT` there now works. Carried over from f562073.
-- **Test:** `direct_io_by_any_route`, `direct_io_elsewhere` and `direct_io_that_a_fuse_server_chooses` in `tests/e2e/tests/references.rs`; seen to fail without the fix.
-  They replace the tests of the refusals, which are now made only where `mbind` is forbidden.
-- **Cost:** in such a job, scans took 1.37 s for 0.93 s on f562073. An executable's own `recvmsg` instruction now goes by the gate, in a job's children too.
-- **Attempts to break it:** none yet by anyone but its author.
+- **How it showed:** by reading. No file system of the test machine's kernel writes through a counted reference (its FUSE pins), so in the tests
+  a pipe holds the reference, and `/proc/filesystems` is made to list NFS.
+- **Cause:** pages were tested only after the runtime had seen such a descriptor arrive. It cannot see a library's bare `recvmsg`, nor another
+  process that sets `O_DIRECT` on a shared file. The rule: no page leaves while the kernel may still write to it.
+- **Fix:** no route matters any more. [Each page is tested](../system-calls-that-keep-references.md#references-that-write) as it leaves whenever the kernel has
+  such a file system. Where `mbind` is forbidden, each eviction looks at the job's descriptors instead, and one that is open for such I/O ends
+  the job with status 78. The stand-ins and the gate's rules for `recvmsg`, `recvmmsg` and `pidfd_getfd` are gone.
+- **What is left:** without `mbind`, a read that is under way when its descriptor is closed or loses `O_DIRECT`, if no eviction has seen the flag. Docker
+  allows no other call that [tests a page](../system-calls-that-keep-references.md#references-that-write), and refusing every container on a host with NFS would be worse.
+- **Test:** `direct_io_by_any_route` in `tests/e2e/tests/references.rs`; seen to fail without the fix, at its route `library`.
+- **Cost:** **every job on a machine with NFS or the like pays.** Three untuned scans of 768 MiB in 96 MiB took 4.9 s and 7.3 s with the test, and 1.8 s and
+  5.8 s without, on a busy machine; on a quiet one, other scans took 1.37 s for 0.93 s. 100,000 random writes took 23 s either way. Tuned jobs evict
+  far fewer lines, and were not timed. Other machines pay one read of `/proc/filesystems` for each eviction.
+- **Attempts to break it:** a second engineer broke the first fix by those two routes, and wrote this one. None yet on this one.

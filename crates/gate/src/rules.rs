@@ -99,10 +99,6 @@ pub const RULES: &[(c_long, When)] = &[
         libc::SYS_fcntl,
         When::All(&[When::Is { argument: 1, value: libc::F_SETFL }, When::Has { argument: 2, bits: libc::O_DIRECT }]),
     ),
-    // These may bring a descriptor that is open for direct I/O. The C library's `recvmsg` and `recvmmsg` have stand-ins.
-    (libc::SYS_pidfd_getfd, When::Always),
-    (libc::SYS_recvmsg, When::InExecutable),
-    (libc::SYS_recvmmsg, When::InExecutable),
     (libc::SYS_rseq, far_pointer(0)),
     (libc::SYS_set_tid_address, far_pointer(0)),
     (libc::SYS_set_robust_list, When::Bare),

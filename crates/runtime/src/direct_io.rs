@@ -1,17 +1,17 @@
-//! Finds out when a job may do direct I/O on a file system that does not pin the pages that it uses.
+//! Decides whether pages must be tested for direct I/O as they leave.
 //!
-//! The block layer pins them, so they stay. A network file system may only count a reference, and the reply to a read
-//! would then land in a page that had been evicted. The cache can test each page that leaves for such references, but that
-//! is slow. So it does so only from the moment that one of these is true:
+//! The block layer pins the pages that it uses, so they stay. A network file system may only count a reference, and the reply
+//! to a read would then land in a page that had been evicted. The cache can test each page that leaves for such references.
 //!
-//! - The job has such a descriptor with `O_DIRECT`.
-//! - It has made a call that can bring it descriptors unseen, and the kernel has such a file system.
-//! - FUSE is mounted, whose servers may choose direct I/O for any file, and this kernel's FUSE does not pin.
+//! Nothing tells a process reliably that it does such I/O: descriptors arrive by many routes, and any process that shares one
+//! can set `O_DIRECT` on it. So **pages are tested whenever the kernel has such a file system,** though that is slow.
 //!
-//! Where the kernel does not allow the test, the call is refused or the job ends.
+//! The test needs `mbind`. Where that is forbidden, the job looks at its descriptors at each eviction instead, and ends if one is
+//! open for such I/O.
 
-use std::ffi::{CStr, c_int, c_uint};
+use std::ffi::{CStr, c_int};
 use std::fs::File;
+use std::mem::MaybeUninit;
 use std::os::fd::BorrowedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
@@ -19,18 +19,13 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{LazyLock, Mutex, OnceLock, PoisonError};
 
-use farside_cache::SignalMask;
 use farside_gate::{Call, Verdict};
 use farside_launch::EXIT_REFUSED;
 use farside_shelter::shelter;
-use rustix::event::{PollFd, PollFlags, Timespec};
-use rustix::fs::{FsWord, OFlags};
-use rustix::net::AddressFamily;
+use rustix::fs::{FsWord, OFlags, RawDir, SeekFrom};
 
-use crate::glibc::{exit_now, next, read_memory, say};
+use crate::glibc::{exit_now, read_memory, say};
 use crate::job::JOB;
-use crate::mode::Mode;
-use crate::thread::Thread;
 
 const PIPEFS_MAGIC: FsWord = 0x5049_5045;
 const PINNING: [FsWord; 6] = [
@@ -55,102 +50,92 @@ static FUSE_PINS: LazyLock<bool> = LazyLock::new(|| {
     release.split(['.', '-']).map_while(|number| number.parse::<u32>().ok()).ge([6, 9])
 });
 static IS_TESTING: AtomicBool = AtomicBool::new(false);
-/// The first call whose descriptors could not be seen.
-static UNSEEN: OnceLock<&str> = OnceLock::new();
+static IS_TEST_FORBIDDEN: AtomicBool = AtomicBool::new(false);
+/// A ring can open and use files that are in no table of descriptors.
+static HAS_RING: AtomicBool = AtomicBool::new(false);
 /// The kernel's list of the file systems that it has.
-static KINDS: OnceLock<Option<File>> = OnceLock::new();
-/// The job's list of mounts, if FUSE does not pin.
-static MOUNTS: Mutex<Option<File>> = Mutex::new(None);
+static KINDS: OnceLock<File> = OnceLock::new();
+/// The folder that lists the whole machine's FUSE mounts, if FUSE does not pin.
+static FUSE_CONNECTIONS: OnceLock<File> = OnceLock::new();
+/// The folder that lists the job's descriptors.
+static DESCRIPTORS: OnceLock<Mutex<File>> = OnceLock::new();
 
-/// Call it once the job has started, and before the program runs.
-pub(crate) fn start() {
-    let Some(job) = JOB.get() else { return };
-    KINDS.get_or_init(|| File::open("/proc/filesystems").ok().map(shelter));
-    // The C library's `opendir` would call the program's allocator.
-    let folder = rustix::fs::open("/proc/self/fd", OFlags::DIRECTORY | OFlags::CLOEXEC, rustix::fs::Mode::empty());
-    let entries = folder.and_then(rustix::fs::Dir::new).into_iter().flatten().flatten();
-    for number in entries.filter_map(|entry| entry.file_name().to_str().ok()?.parse().ok()) {
-        note_descriptor(number, "a descriptor that the job inherited");
+/// Call it before the program runs, on a thread that lasts as long as the job. The main thread may not.
+pub(crate) fn prepare() {
+    const FUSE_CTL_SUPER_MAGIC: FsWord = 0x6573_5543;
+    let open = |path| File::open(path).ok().map(shelter);
+    let _ = open("/proc/filesystems").map(|list| KINDS.set(list));
+    let _ = open("/proc/thread-self/fd").map(|folder| DESCRIPTORS.set(Mutex::new(folder)));
+    let connections = "/sys/fs/fuse/connections";
+    if !*FUSE_PINS && rustix::fs::statfs(connections).is_ok_and(|status| status.f_type == FUSE_CTL_SUPER_MAGIC) {
+        let _ = open(connections).map(|folder| FUSE_CONNECTIONS.set(folder));
     }
-    if !*FUSE_PINS {
-        let mounts = File::open("/proc/self/mounts").ok().map(shelter);
-        look_for_fuse(mounts.as_ref());
-        *MOUNTS.lock().unwrap_or_else(PoisonError::into_inner) = mounts;
-    }
-    job.cache.lines.test_references_if(needs_test);
+}
+
+/// The job is under a seccomp filter that forbids `mbind`, or is about to be.
+pub(crate) fn stop_testing() {
+    IS_TEST_FORBIDDEN.store(true, SeqCst);
+}
+
+/// The job is about to set up an `io_uring`.
+pub(crate) fn expect_ring() {
+    HAS_RING.store(true, SeqCst);
 }
 
 /// The cache asks this after it has moved pages out. Whatever can hold them then was there before, so no answer is late.
-fn needs_test() -> bool {
-    if !IS_TESTING.load(SeqCst)
-        && let Some(cause) = UNSEEN.get()
-        && KINDS.get().and_then(Option::as_ref).and_then(text_of).is_none_or(|list| list.lines().any(may_not_pin))
-    {
-        test_or_end(cause);
-    }
-    if !IS_TESTING.load(SeqCst) && !*FUSE_PINS {
-        let mounts = MOUNTS.lock().unwrap_or_else(PoisonError::into_inner);
-        let has_changed =
-            |file| rustix::event::poll(&mut [PollFd::new(file, PollFlags::PRI)], Some(&Timespec::default())) != Ok(0);
-        if mounts.as_ref().is_some_and(has_changed) {
-            look_for_fuse(mounts.as_ref());
-        }
-    }
-    IS_TESTING.load(SeqCst)
-}
-
-/// Judges a line of `/proc/filesystems`.
-fn may_not_pin(entry: &str) -> bool {
-    let (flag, kind) = entry.split_once('\t').unwrap_or_default();
-    if FUSE.contains(&kind) { !*FUSE_PINS } else { flag == "nodev" && !HARMLESS.split(' ').any(|known| known == kind) }
-}
-
-fn look_for_fuse(mounts: Option<&File>) {
-    let is_fuse = |mount: &str| {
-        mount.split(' ').nth(2).and_then(|kind| kind.split('.').next()).is_some_and(|kind| FUSE.contains(&kind))
-    };
-    if mounts.and_then(text_of).is_none_or(|mounts| mounts.lines().any(is_fuse)) {
-        test_or_end("a FUSE mount, before Linux 6.9,");
-    }
-}
-
-fn text_of(file: &File) -> Option<String> {
-    let (mut text, mut piece) = (Vec::new(), [0; 1024]);
-    loop {
-        match file.read_at(&mut piece, text.len() as u64).ok()? {
-            0 => return Some(String::from_utf8_lossy(&text).into_owned()),
-            bytes => text.extend(&piece[..bytes]),
-        }
-    }
-}
-
-/// Has the cache test pages from now on, if the kernel allows that. Says what it does, either way.
-fn try_to_test(cause: &str) -> bool {
-    let Some(job) = JOB.get().filter(|_| !IS_TESTING.load(SeqCst)) else { return true };
-    let danger =
-        format!("{cause} may bring direct I/O on a file system that is not known to pin the pages that it uses");
-    if let Err(error) = job.cache.lines.check_reference_test() {
-        say(format_args!(
-            "{danger}. That is refused, as far memory can then be evicted only with the help of `mbind`: {error}. Allow \
-             `mbind`, or do without direct I/O"
-        ));
+pub(crate) fn needs_test() -> bool {
+    if !IS_TESTING.load(SeqCst) && !may_kernel_not_pin() {
         return false;
     }
-    if !IS_TESTING.swap(true, SeqCst) {
-        say(format_args!("{danger}. Each page is now tested before it is evicted, which is slower"));
+    if try_to_test("any descriptor") {
+        return true;
     }
-    true
-}
-
-fn test_or_end(cause: &str) {
-    if !try_to_test(cause) {
+    if HAS_RING.load(SeqCst) || has_suspect_descriptor() {
+        refuse(if HAS_RING.load(SeqCst) { "`io_uring`" } else { "one of the job's descriptors" });
         exit_now(EXIT_REFUSED);
     }
+    false
 }
 
-/// The job is about to make a call whose descriptors the runtime will not see.
-pub(crate) fn expect_unseen_descriptors(cause: &'static str) {
-    UNSEEN.get_or_init(|| cause);
+/// Whether the kernel has a file system that is not known to pin. It may load one at any time.
+fn may_kernel_not_pin() -> bool {
+    let may_not_pin = |entry: &str| {
+        let (flag, kind) = entry.split_once('\t').unwrap_or_default();
+        if FUSE.contains(&kind) {
+            let is_empty = |folder| rustix::fs::fstat(folder).is_ok_and(|status| status.st_nlink == 2);
+            return !*FUSE_PINS && !FUSE_CONNECTIONS.get().is_some_and(is_empty);
+        }
+        flag == "nodev" && !HARMLESS.split(' ').any(|known| known == kind)
+    };
+    let mut text = [0; 2048];
+    let length = KINDS.get().and_then(|list| list.read_at(&mut text, 0).ok()).filter(|&length| length < text.len());
+    length.and_then(|length| str::from_utf8(&text[..length]).ok()).is_none_or(|list| list.lines().any(may_not_pin))
+}
+
+fn danger(cause: &str) -> String {
+    format!(
+        "{cause} may bring direct I/O on a file system that is not known to pin the pages that it uses, such as NFS"
+    )
+}
+
+/// Has the cache test pages from now on, if the kernel allows that.
+fn try_to_test(cause: &str) -> bool {
+    if !IS_TEST_FORBIDDEN.load(SeqCst) && !IS_TESTING.load(SeqCst) {
+        if JOB.get().is_some_and(|job| job.cache.lines.check_reference_test().is_err()) {
+            stop_testing();
+        } else if !IS_TESTING.swap(true, SeqCst) {
+            say(format_args!("{}. Each page is now tested before it is evicted, which is slower", danger(cause)));
+        }
+    }
+    !IS_TEST_FORBIDDEN.load(SeqCst)
+}
+
+fn refuse(cause: &str) {
+    say(format_args!(
+        "{}. That is refused, as far memory can then be evicted only with the help of `mbind`, which is forbidden here. Allow \
+         `mbind`, or do without direct I/O",
+        danger(cause)
+    ));
 }
 
 /// Whether direct I/O on this kind of file system needs the test.
@@ -158,21 +143,34 @@ fn is_suspect(kind: FsWord) -> bool {
     match kind {
         libc::FUSE_SUPER_MAGIC => !*FUSE_PINS,
         // The file is really on another one.
-        libc::OVERLAYFS_SUPER_MAGIC => {
-            expect_unseen_descriptors("`O_DIRECT` on an overlay");
-            false
-        }
+        libc::OVERLAYFS_SUPER_MAGIC => may_kernel_not_pin(),
         _ => !PINNING.contains(&kind),
     }
 }
 
-/// Notes a `recvmsg` or `recvmmsg` that has not come by the C library's function of that name.
-pub(crate) fn note_bare_receive(call: &Call) {
-    // SAFETY: the kernel checks its number, and the call changes nothing.
-    let domain = |socket| rustix::net::sockopt::socket_domain(unsafe { BorrowedFd::borrow_raw(socket) });
-    if UNSEEN.get().is_none() && call.int(0) >= 0 && domain(call.int(0)) == Ok(AddressFamily::UNIX) {
-        expect_unseen_descriptors("a raw `recvmsg` or `recvmmsg`");
+/// Whether one of the job's descriptors is open for direct I/O that needs the test. True also if they cannot be listed.
+fn has_suspect_descriptor() -> bool {
+    let is_suspect = |descriptor: c_int| {
+        // SAFETY: the kernel checks its number, and neither call changes anything.
+        let file = unsafe { BorrowedFd::borrow_raw(descriptor) };
+        let is_direct = rustix::fs::fcntl_getfl(file).is_ok_and(|flags| flags.contains(OFlags::DIRECT));
+        // A FUSE server may choose direct I/O for any file.
+        (is_direct || !*FUSE_PINS)
+            && rustix::fs::fstatfs(file)
+                .is_ok_and(|status| (is_direct || status.f_type == libc::FUSE_SUPER_MAGIC) && is_suspect(status.f_type))
+    };
+    let Some(folder) = DESCRIPTORS.get() else { return true };
+    let (folder, mut buffer) = (folder.lock().unwrap_or_else(PoisonError::into_inner), [MaybeUninit::uninit(); 2048]);
+    let _ = rustix::fs::seek(&*folder, SeekFrom::Start(0));
+    let mut entries = RawDir::new(&*folder, &mut buffer);
+    while let Some(entry) = entries.next() {
+        let Ok(entry) = entry else { return true };
+        let number = entry.file_name().to_str().ok().and_then(|name| name.parse().ok());
+        if number.is_some_and(|number| !farside_shelter::holds(number) && is_suspect(number)) {
+            return true;
+        }
     }
+    false
 }
 
 /// Decides an `open`, `openat` or `fcntl` that asks for `O_DIRECT`, or any `openat2`.
@@ -190,70 +188,10 @@ pub(crate) fn serve(call: &Call) -> Verdict {
         _ => file_system_of(call.int(0), second),
     };
     if file_system.is_some_and(is_suspect) && !try_to_test("`O_DIRECT`") {
+        refuse("`O_DIRECT`");
         return Verdict::Return(Err(libc::EINVAL));
     }
     Verdict::Proceed
-}
-
-/// Looks at a descriptor that the job has already, so that there is no call left to refuse.
-fn note_descriptor(descriptor: c_int, cause: &str) {
-    // SAFETY: the kernel checks its number, and neither call changes anything.
-    let file = unsafe { BorrowedFd::borrow_raw(descriptor) };
-    let is_direct = rustix::fs::fcntl_getfl(file).is_ok_and(|flags| flags.contains(OFlags::DIRECT));
-    if (is_direct || !*FUSE_PINS)
-        && let Ok(status) = rustix::fs::fstatfs(file)
-        && (is_direct || status.f_type == libc::FUSE_SUPER_MAGIC)
-        && is_suspect(status.f_type)
-    {
-        test_or_end(cause);
-    }
-}
-
-/// Looks at the descriptors that a message has brought.
-unsafe fn check_received(message: *const libc::msghdr) {
-    // SAFETY: the kernel has just filled the message, and says how long each of its parts is.
-    unsafe {
-        let first = libc::CMSG_FIRSTHDR(message).as_ref();
-        let parts = std::iter::successors(first, |&part| libc::CMSG_NXTHDR(message, part).as_ref());
-        for part in parts.filter(|part| (part.cmsg_level, part.cmsg_type) == (libc::SOL_SOCKET, libc::SCM_RIGHTS)) {
-            let count = (part.cmsg_len - size_of::<libc::cmsghdr>()) / size_of::<c_int>();
-            let descriptors = std::slice::from_raw_parts(libc::CMSG_DATA(part).cast::<c_int>(), count);
-            for &descriptor in descriptors.iter().filter(|_| Mode::get() == Mode::Far) {
-                let _signals = SignalMask::block();
-                Thread::current().inside(|| note_descriptor(descriptor, "a descriptor from `recvmsg`"));
-            }
-        }
-    }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn recvmsg(socket: c_int, message: *mut libc::msghdr, flags: c_int) -> isize {
-    // SAFETY: the caller's contract is passed on.
-    unsafe {
-        let real = next!(c"recvmsg" as unsafe extern "C" fn(c_int, *mut libc::msghdr, c_int) -> isize);
-        let bytes = real(socket, message, flags);
-        if bytes >= 0 {
-            check_received(message);
-        }
-        bytes
-    }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn recvmmsg(
-    socket: c_int,
-    messages: *mut libc::mmsghdr,
-    most: c_uint,
-    flags: c_int,
-    timeout: *mut libc::timespec,
-) -> c_int {
-    type Real = unsafe extern "C" fn(c_int, *mut libc::mmsghdr, c_uint, c_int, *mut libc::timespec) -> c_int;
-    // SAFETY: the caller's contract is passed on, and that many messages have been filled.
-    unsafe {
-        let count = next!(c"recvmmsg" as Real)(socket, messages, most, flags, timeout);
-        (0..usize::try_from(count).unwrap_or(0)).for_each(|at| check_received(&raw const (*messages.add(at)).msg_hdr));
-        count
-    }
 }
 
 /// The kind of file system that holds a file, or would if it were created. An empty path means the descriptor itself.

@@ -85,7 +85,7 @@ fn start_job(handover: Handover) -> Result<(), Box<dyn Error>> {
     })?;
     // If its last descriptor were closed behind our back, the kernel would fill far memory with zeros.
     job::JOB.get().map(|job| gate.keep_open(job.cache.userfault())).transpose()?;
-    crate::direct_io::start();
+    job::JOB.get().inspect(|job| job.cache.lines.test_references_if(crate::direct_io::needs_test));
     fork::start_server()?;
     signals::stand_in_for_core_dumps();
     crate::core_dump::allow_for_a_debugger();

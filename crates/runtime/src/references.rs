@@ -33,15 +33,13 @@ pub(crate) fn serve(call: &Call) -> Option<Verdict> {
         }
         // What is submitted to a ring cannot be seen, and may be a zero-copy send, or may open or receive a file.
         libc::SYS_io_uring_setup => {
-            direct_io::expect_unseen_descriptors("`io_uring`");
+            direct_io::expect_ring();
             cache.lines.expect_references();
             return None;
         }
         libc::SYS_ioctl if farside_gate::DEVICE_MAPPINGS.contains(&call.int(1)) => cache.lines.expect_devices(),
 
         libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 | libc::SYS_fcntl => return Some(direct_io::serve(call)),
-        libc::SYS_pidfd_getfd => direct_io::expect_unseen_descriptors("`pidfd_getfd`"),
-        libc::SYS_recvmsg | libc::SYS_recvmmsg => direct_io::note_bare_receive(call),
 
         libc::SYS_rseq if call.int(2) & RSEQ_FLAG_UNREGISTER != 0 => {
             wires::clear(thread(), Purpose::RestartableSequences)

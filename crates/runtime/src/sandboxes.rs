@@ -51,6 +51,10 @@ const NEEDED: &[(&str, c_long, &[c_int])] = &[
     ("sched_yield", libc::SYS_sched_yield, &[]),
 ];
 
+/// The calls that filters often forbid, and how the runtime does without each.
+const DISPENSABLE: [(c_long, fn()); 2] =
+    [(libc::SYS_process_vm_readv, farside_shelter::stop_peeking), (libc::SYS_mbind, crate::direct_io::stop_testing)];
+
 /// Decides a `seccomp`, `prctl`, `setrlimit`, `prlimit64` or `unshare` that has matched a rule.
 pub(crate) fn serve(call: &Call) -> Verdict {
     // A child has rights of its own to give up.
@@ -81,28 +85,30 @@ pub(crate) fn serve(call: &Call) -> Verdict {
     })
 }
 
-/// A filter that the job has inherited cannot be read. So a child tries the one call that such filters often forbid, and that the
-/// runtime can do without. Call it before any thread starts.
+/// A filter that the job has inherited cannot be read. So children try the [`DISPENSABLE`] calls, in case it kills whoever makes
+/// one. Call it before any thread starts.
 pub(crate) fn try_inherited_filters() {
     let status = std::fs::read("/proc/self/status").unwrap_or_default();
     // One is the gate's.
     if String::from_utf8_lossy(&status).lines().any(|line| line == "Seccomp_filters:\t1") {
         return;
     }
-    let mut status: c_int = 0;
-    // SAFETY: with no flags this is a `fork` whose child sends no signal. That only makes a call which copies nothing.
-    let has_survived = unsafe {
-        let Ok(child) = bypass(&Call::new(libc::SYS_clone, &[])) else { return };
-        if child == 0 {
-            libc::prctl(libc::PR_SET_DUMPABLE, 0);
-            farside_shelter::peek(0..0, &mut []);
-            exit_now(0);
+    for (number, do_without) in DISPENSABLE {
+        let mut status: c_int = 0;
+        // SAFETY: with no flags this is a `fork` whose child sends no signal. That only makes a call on no bytes.
+        let has_survived = unsafe {
+            let Ok(child) = bypass(&Call::new(libc::SYS_clone, &[])) else { return };
+            if child == 0 {
+                libc::prctl(libc::PR_SET_DUMPABLE, 0);
+                let _ = bypass(&Call::new(number, &[]));
+                exit_now(0);
+            }
+            let waiting = [child, (&raw mut status).expose_provenance(), libc::__WALL as usize];
+            bypass(&Call::new(libc::SYS_wait4, &waiting)).is_ok() && status == 0
+        };
+        if !has_survived {
+            do_without();
         }
-        let waiting = [child, (&raw mut status).expose_provenance(), libc::__WALL as usize];
-        bypass(&Call::new(libc::SYS_wait4, &waiting)).is_ok() && status == 0
-    };
-    if !has_survived {
-        farside_shelter::stop_peeking();
     }
 }
 
@@ -116,9 +122,7 @@ fn object_to_filter(address: usize) -> Option<String> {
         run_filter(&bytes, &Call::new(*number, &arguments))
             .is_some_and(|action| !matches!(action, SECCOMP_RET_ALLOW | SECCOMP_RET_LOG))
     };
-    if is_stopped(&&("process_vm_readv", libc::SYS_process_vm_readv, &[])) {
-        farside_shelter::stop_peeking();
-    }
+    DISPENSABLE.iter().filter(|(number, _)| is_stopped(&&("", *number, &[]))).for_each(|(_, do_without)| do_without());
     let mut stopped: Vec<_> = NEEDED.iter().filter(is_stopped).map(|(name, ..)| *name).collect();
     stopped.dedup();
     (!stopped.is_empty())

@@ -5,7 +5,7 @@
 
 use std::ffi::{c_int, c_long};
 use std::io;
-use std::sync::OnceLock;
+use std::sync::{Once, OnceLock};
 
 use farside_cache::SignalMask;
 use farside_gate::{CLibrary, Call, Gate, Verdict, bypass};
@@ -15,7 +15,7 @@ use crate::caller::Caller;
 use crate::glibc::{self, exit_now, say};
 use crate::mode::Mode;
 use crate::thread::Thread;
-use crate::{descriptors, exec, mappings, references, sandboxes, signals};
+use crate::{descriptors, direct_io, exec, mappings, references, sandboxes, signals};
 
 /// One may be waiting for the lenders. They are not started on demand, as starting a thread calls the program's allocator.
 const GATE_THREADS: usize = 2;
@@ -39,10 +39,12 @@ fn serve(call: &Call) -> Verdict {
 /// Joins the gate. Call it on the main thread, before the far range is mapped.
 pub(crate) fn start() -> Result<&'static Gate, String> {
     static GATE: OnceLock<Gate> = OnceLock::new();
+    static PREPARED: Once = Once::new();
     C_LIBRARY.get_or_init(CLibrary::locate);
     let (witnessed, witnesses) = std::sync::mpsc::channel();
     let serve_gate = move || {
         let gate = GATE.wait();
+        PREPARED.call_once(direct_io::prepare);
         let _ = witnessed.send(gate.witness());
         gate.serve(|call, from| if is_ours_to_serve(call, Caller(from)) { serve(call) } else { Verdict::Proceed });
         say("the job's gatekeeper process was killed, and its system calls on far memory cannot be served without it");

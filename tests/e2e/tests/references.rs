@@ -91,12 +91,18 @@ fn direct_io_by_any_route() {
         run_with_mounts("descriptor_by_a_route", &prelude, &[("ROUTE", route), ("KINDS", kinds), (switch, "1")])
     };
     let (local, remote) = ("nodev\tproc\n\text4\n", "nodev\tproc\n\text4\nnodev\tnfs\n");
-    for route in ["inherited", "recvmsg", "syscall", "instruction", "recvmmsg", "pidfd_getfd", "io_uring"] {
+    let routes =
+        "inherited recvmsg syscall instruction library recvmmsg pidfd_getfd io_uring another_process".split(' ');
+    for route in routes.clone() {
         let Some(job) = run(route, remote, "EXPECT_TESTS") else { continue };
         assert!(job.status == 0 && job.stderr.contains(IS_TESTING), "{route}: {}", job.stderr);
     }
-    if let Some(job) = run("pidfd_getfd", remote, "WITHOUT_MBIND") {
-        job.failure(78, &["`pidfd_getfd`", "`mbind`"]);
+    for job in routes.filter_map(|route| run(route, remote, "WITHOUT_MBIND")) {
+        job.failure(78, &["direct I/O", "`mbind`"]);
+    }
+    // The descriptor stays in its socket.
+    if let Some(job) = run("none", remote, "WITHOUT_MBIND") {
+        assert_eq!((job.status, job.stderr.as_str()), (0, ""));
     }
     if let Some(job) = run("io_uring", local, "UNUSED") {
         assert!(job.status == 0 && !job.stderr.contains(IS_TESTING), "{}", job.stderr);
@@ -107,7 +113,9 @@ fn direct_io_by_any_route() {
 /// for 6.8, where it does not.
 #[test]
 fn direct_io_that_a_fuse_server_chooses() {
-    for prelude in ["", "setarch --uname-2.6"] {
+    let old = "setarch --uname-2.6";
+    let with_list = format!("mount -t fusectl none /sys/fs/fuse/connections; {old}");
+    for prelude in ["", old, &with_list] {
         let Some(job) = run_with_mounts("fuse_direct_io", prelude, &[]) else { return };
         assert!(job.status == 0 && (prelude.is_empty() || job.stderr.contains(IS_TESTING)), "{}", job.stderr);
     }

@@ -319,8 +319,26 @@ CASE(descriptor_by_a_route) {
     if (!strcmp(route, "recvmsg")) CHECK(recvmsg(9, &message.msg_hdr, 0) == 1);
     if (!strcmp(route, "syscall")) CHECK(syscall(SYS_recvmsg, 9, &message, 0) == 1);
     if (!strcmp(route, "instruction")) CHECK(bare_syscall(SYS_recvmsg, 9, (long)&message, 0, 0) == 1);
+    if (!strcmp(route, "library")) {
+        // The same instruction, from where the kernel maps libraries.
+        static const uint8_t CODE[] = {0xb8, SYS_recvmsg, 0, 0, 0, 0x0f, 0x05, 0xc3};
+        void *code = mmap(NULL, PAGE, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+        CHECK(((long (*)(long, void *, long))memcpy(code, CODE, sizeof CODE))(9, &message, 0) == 1);
+    }
+    if (!strcmp(route, "another_process")) {
+        char path[PATH_MAX];
+        sprintf(path, "%s/p", getenv("FOLDER"));
+        CHECK(dup2(open(path, O_RDWR), 9) == 9 && !system("python3 -c 'import fcntl, os; fcntl.fcntl(9, fcntl.F_SETFL, os.O_DIRECT)'"));
+    }
     if (!strcmp(route, "recvmmsg")) CHECK(bare_syscall(SYS_recvmmsg, 9, (long)&message, 1, 0) == 1);
-    if (!strcmp(route, "pidfd_getfd")) require(syscall(SYS_pidfd_getfd, syscall(SYS_pidfd_open, getpid(), 0), 9, 0) >= 0);
+    if (!strcmp(route, "pidfd_getfd")) {
+        pid_t child = fork();
+        if (!child) recvmsg(9, &message.msg_hdr, 0), dup2(*(int *)CMSG_DATA((struct cmsghdr *)control), 9), raise(SIGSTOP), _exit(0);
+        CHECK(waitpid(child, NULL, WUNTRACED) == child);
+        long taken = syscall(SYS_pidfd_getfd, syscall(SYS_pidfd_open, child, 0), 9, 0);
+        CHECK(!kill(child, SIGKILL) && wait(NULL) == child);
+        require(taken >= 0);
+    }
     if (!strcmp(route, "io_uring")) {
         open_ring();
         submit((struct io_uring_sqe){IORING_OP_RECVMSG, .fd = 9, .addr = (uintptr_t)&message});
