@@ -122,6 +122,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A bare `madvise` by the child of a `vfork` left old data, and a bare fork there crashed](bugs/child-in-the-same-memory-goes-round-the-gate.md) \*
 - [A forked child that ended a few threads crashed under jemalloc or tcmalloc](bugs/child-with-threads-crashes-under-jemalloc.md)
 - [The child of `daemon` died without a word, and the job ended with status 0](bugs/daemon-loses-its-child.md)
+- [A handler that was set through a second C library, or a private name, had no stand-in](bugs/second-c-library-ends-a-tuned-job.md)
 - [Direct I/O on a network file system could land in an evicted page](bugs/direct-io-by-unseen-routes.md) \*
 - [A prefetch that failed ended a job that might never have read that line](bugs/failed-prefetch-ends-job.md) \*
 - [A file with `target_clones` lost its place and its archive in the second link](bugs/file-with-clones-loses-its-place.md)

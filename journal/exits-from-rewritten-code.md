@@ -55,7 +55,8 @@ stock build. Unless the row says otherwise, the job's statistics must show that 
 | Fibers are preempted by a handler, and move between threads | Each is outside its nest when it is suspended | `handler-swapcontext`, `handler-switches-by-hand` |
 | A handler is set by `signal`, `sigset`, `sysv_signal`, `syscall` or the executable's own instruction | It gets the stand-in, and reads back as the program's | `handler-by-*` |
 | A handler is set by a shared library's own instruction | [The same](system-calls-by-bare-instructions.md) | `handler-by-library` |
-| A handler is set by a private name of glibc's | A look at all handlers, each second and at exit, ends a tuned job with **status 78** | `handler-by-private-name` |
+| A handler is set by a private name of glibc's, or by a second copy of it | [Each copy is diverted](bugs/second-c-library-ends-a-tuned-job.md), so it gets a stand-in | `handler-by-private-name`, `handler-by-old-name`, `handler-by-second-library` |
+| A handler is set by an instruction that the gate takes for glibc's | A look at all handlers, each second and at exit, ends a tuned job with **status 78** | `handler-by-a-double` |
 | A signal has to wait, and the user's queue is full | **Status 78**, and a message | `signals-overflow` |
 | A signal finds the thread in glibc's allocator | It waits. After a thread's last destructor it goes to another thread; that has no test | `signals-meet-the-allocator` |
 | A C++ new-handler calls `longjmp` | The jump leaves the nest first | [`new_handler.cpp`](../tests/programs/exits/new_handler.cpp) |

@@ -34,6 +34,18 @@ impl CLibrary {
         self.0.iter().any(|code| code.contains(&address))
     }
 
+    /// The pages of the C library's file that hold its code, as offsets.
+    pub(crate) fn code_in_file(&self) -> Range<usize> {
+        let code = &self.0[0];
+        // SAFETY: the description is plain pointers, which the call fills. The library's addresses are its offsets in the file.
+        let base = unsafe {
+            let mut library: libc::Dl_info = std::mem::zeroed();
+            libc::dladdr(std::ptr::without_provenance(code.start), &raw mut library);
+            library.dli_fbase.addr()
+        };
+        code.start - code.start % PAGE_BYTES - base..code.end.next_multiple_of(PAGE_BYTES) - base
+    }
+
     /// The offsets in their pages of the addresses that their calls with this number return to. If one is missed, its
     /// calls are merely stopped for nothing.
     pub(crate) fn page_offsets(&self, number: c_long) -> Vec<usize> {

@@ -3,6 +3,7 @@
 //! It looks at the call's number first, so the kernel can tell in advance that most numbers are always allowed, and
 //! does not run it for those.
 
+use std::ffi::c_long;
 use std::io;
 use std::mem::offset_of;
 use std::os::fd::{FromRawFd, OwnedFd, RawFd};
@@ -83,7 +84,7 @@ pub(crate) fn compile() -> Vec<sock_filter> {
         append(&mut program, &allow, libc::SECCOMP_RET_ALLOW);
         for &unwrapped in if when.is_unwrapped() { &[When::Bare, When::InExecutable][..] } else { &[When::Always] } {
             let mut stop = is_this_call();
-            stop.extend([when, unwrapped].into_iter().flat_map(|when| steps(when, &|| c_library.page_offsets(number))));
+            stop.extend([when, unwrapped].into_iter().flat_map(|when| steps(when, number, &c_library)));
             append(&mut program, &stop, libc::SECCOMP_RET_USER_NOTIF);
         }
     }
@@ -91,7 +92,7 @@ pub(crate) fn compile() -> Vec<sock_filter> {
     program
 }
 
-fn steps(when: When, c_library_offsets: &dyn Fn() -> Vec<usize>) -> Vec<Step> {
+fn steps(when: When, number: c_long, c_library: &CLibrary) -> Vec<Step> {
     let low_half = |argument| load_word(offset_of!(seccomp_data, args) + 8 * argument);
     let high_half = |argument| load_word(offset_of!(seccomp_data, args) + 8 * argument + 4);
     match when {
@@ -115,10 +116,16 @@ fn steps(when: When, c_library_offsets: &dyn Fn() -> Vec<usize>) -> Vec<Step> {
         ],
         When::Bare => {
             let caller = load_word(offset_of!(seccomp_data, instruction_pointer));
-            let differs = c_library_offsets().into_iter().map(|offset| Step::Require(BPF_JEQ, low(offset), false));
+            let differs =
+                c_library.page_offsets(number).into_iter().map(|offset| Step::Require(BPF_JEQ, low(offset), false));
             [caller, Step::Do(BPF_ALU | BPF_AND | BPF_K, low(PAGE_BYTES - 1))].into_iter().chain(differs).collect()
         }
-        When::All(conditions) => conditions.iter().flat_map(|&when| steps(when, c_library_offsets)).collect(),
+        When::MapsCLibrary => {
+            let is = |argument, value| [low_half(argument), Step::Require(BPF_JEQ, low(value), true)];
+            let pages = c_library.code_in_file();
+            [is(1, pages.len()), is(5, pages.start)].into_iter().flatten().collect()
+        }
+        When::All(conditions) => conditions.iter().flat_map(|&when| steps(when, number, c_library)).collect(),
         When::Far { address, bytes } => {
             let mut steps = vec![high_half(address), Step::Require(BPF_JGE, high(FAR_RANGE.end), false)];
             if let Some(bytes) = bytes {

@@ -31,6 +31,8 @@ pub enum When {
     /// Like `Bare`, for a call whose wrappers in the C library have stand-ins. The library's other uses of it do not matter.
     /// It also holds for an executable's instruction that happens to lie where one of the library's does.
     Unwrapped,
+    /// An `mmap` has the length and the offset of the C library's code.
+    MapsCLibrary,
     /// All of these hold.
     All(&'static [When]),
 }
@@ -114,6 +116,8 @@ pub const RULES: &[(c_long, When)] = &[
     // The handler that this sets must get a stand-in.
     (libc::SYS_rt_sigaction, When::Bare),
     (libc::SYS_rt_sigaction, When::InExecutable),
+    // Another copy of the C library would set handlers unseen. This also stops each new program once, before it has any.
+    (libc::SYS_mmap, When::All(&[When::Has { argument: 3, bits: libc::MAP_DENYWRITE }, FIXED, When::MapsCLibrary])),
     // These could take away the runtime's descriptors. The C library's wrappers have stand-ins.
     (libc::SYS_close, When::All(&[When::InExecutable, When::ReachesShelter { argument: 0 }])),
     (libc::SYS_close_range, When::All(&[When::InExecutable, When::ReachesShelter { argument: 1 }])),
@@ -157,7 +161,7 @@ impl When {
 
     fn holds(self, call: &Call, is_bare: bool) -> bool {
         match self {
-            Self::Always | Self::InExecutable | Self::Unwrapped => true,
+            Self::Always | Self::InExecutable | Self::Unwrapped | Self::MapsCLibrary => true,
             Self::Bare => is_bare,
             Self::Far { address, bytes } => {
                 let (start, bytes) = (call.arguments[address], bytes.map_or(0, |bytes| call.arguments[bytes]));
@@ -175,7 +179,7 @@ impl When {
 }
 
 impl Call {
-    /// Whether a rule holds for it. Unlike the filter, this is exact. `is_bare` is false for the C library's own calls.
+    /// Whether a rule holds for it. Unlike the filter, this is exact about addresses. `is_bare` is false for the C library's own calls.
     pub fn matches_a_rule(&self, is_bare: bool) -> bool {
         RULES.iter().chain(WRAPPER_RULES).any(|(number, when)| *number == self.number && when.holds(self, is_bare))
     }

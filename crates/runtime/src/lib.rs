@@ -19,6 +19,7 @@ mod core_dump;
 mod descriptors;
 mod destructors;
 mod direct_io;
+mod diversion;
 mod environment;
 mod exec;
 mod fork;

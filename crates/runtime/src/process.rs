@@ -88,6 +88,7 @@ fn start_job(handover: Handover) -> Result<(), Box<dyn Error>> {
     job::JOB.get().inspect(|job| job.cache.lines.test_references_if(crate::direct_io::needs_test));
     fork::start_server()?;
     signals::stand_in_for_core_dumps();
+    signals::divert_glibc();
     crate::core_dump::allow_for_a_debugger();
     farside_critical::shield_thread_ends();
     pthread::end_with_the_last_thread()?;

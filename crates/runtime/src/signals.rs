@@ -18,11 +18,11 @@ use farside_critical::FAULTS;
 use farside_gate::{Call, Verdict};
 use libc::{sighandler_t, siginfo_t};
 
-use crate::core_dump;
 use crate::glibc::{self, next};
 use crate::job::{JOB, Job};
 use crate::mode::Mode;
 use crate::thread::Thread;
+use crate::{core_dump, diversion};
 
 /// On x86-64 every handler is given all three arguments, though `info` is filled only if it was asked for. It may unwind;
 /// but under `panic = "abort"`, saying so here would make the compiler stop it.
@@ -32,6 +32,8 @@ type Handler = unsafe extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
 const FIRST_HANDLER: sighandler_t = 3;
 /// The signal by which glibc cancels a thread.
 const SIGCANCEL: c_int = 32;
+/// The signal by which glibc has every thread take part in `setuid`. It must never wait.
+const SIGSETXID: c_int = 33;
 /// From this one on, the kernel queues signals of one number instead of merging them.
 const FIRST_QUEUED_SIGNAL: c_int = 34;
 /// In `si_errno`: this is the queued signal that was sent again.
@@ -39,6 +41,8 @@ const SENT_AGAIN: c_int = c_int::MIN;
 
 /// By signal: the handler that the program set last.
 static HANDLERS: [AtomicUsize; 65] = [const { AtomicUsize::new(0) }; 65];
+/// What glibc has each handler return to, once it has been [diverted](divert_glibc). Otherwise 0.
+static GLIBC_RESTORER: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
     /// The information that is due to the next handler of its signal, while one that was sent again is queued.
@@ -232,7 +236,7 @@ fn is_left_to_rust(signal: c_int) -> bool {
 fn swap(signal: c_int, handler: sighandler_t, set: impl FnOnce(sighandler_t) -> sighandler_t) -> sighandler_t {
     let ours = stand_in as Handler as usize;
     let Some(slot) = usize::try_from(signal).ok().and_then(|signal| HANDLERS.get(signal)) else { return set(handler) };
-    let is_handler = (FIRST_HANDLER..libc::SIG_ERR).contains(&handler) && handler != ours;
+    let is_handler = (FIRST_HANDLER..libc::SIG_ERR).contains(&handler) && handler != ours && signal != SIGSETXID;
     // The child of a `vfork` has handlers of its own, but shares the table above with the job.
     let is_job = || JOB.get().is_none_or(Job::is_this_process);
     let (before, old) = if is_handler && matches!(Mode::get(), Mode::Far | Mode::Profiling) && is_job() {
@@ -252,12 +256,66 @@ fn swap(signal: c_int, handler: sighandler_t, set: impl FnOnce(sighandler_t) -> 
     }
 }
 
+/// Like [`swap`], for a `set` that calls glibc. If that has been [diverted](divert_glibc), the swap is made there.
+fn swap_around_glibc(
+    signal: c_int,
+    handler: sighandler_t,
+    set: impl FnOnce(sighandler_t) -> sighandler_t,
+) -> sighandler_t {
+    if GLIBC_RESTORER.load(SeqCst) == 0 { swap(signal, handler, set) } else { set(handler) }
+}
+
+/// Has every copy of glibc set its actions through us, and gives a stand-in to each handler that was set before the job started.
+pub(crate) fn divert_glibc() {
+    let mut action = Action::default();
+    // SAFETY: the actions are ours, and zeros are one. Setting the same action again only adds glibc's restorer.
+    unsafe {
+        let mut same = zeroed::<libc::sigaction>();
+        real_sigaction(libc::SIGSEGV, ptr::null(), &raw mut same);
+        real_sigaction(libc::SIGSEGV, &raw const same, ptr::null_mut());
+        kernel_sigaction(libc::SIGSEGV, ptr::null(), &raw mut action);
+    }
+    if diversion::start(diverted_sigaction) {
+        GLIBC_RESTORER.store(action.restorer, SeqCst);
+    }
+    unseen_handlers().for_each(|(signal, action)| _ = replace_action(signal, Some(action)));
+}
+
+unsafe extern "C" fn diverted_sigaction(
+    signal: c_int,
+    new: *const libc::sigaction,
+    old: *mut libc::sigaction,
+    errno_location: extern "C" fn() -> *mut c_int,
+) -> c_int {
+    const SA_RESTORER: c_int = 0x0400_0000;
+    // SAFETY: the caller's pointers are null or valid. The kernel's mask is the first word of glibc's.
+    unsafe {
+        let new = new.as_ref().map(|new| Action {
+            handler: new.sa_sigaction,
+            flags: new.sa_flags | SA_RESTORER,
+            high_flags: 0,
+            restorer: GLIBC_RESTORER.load(SeqCst),
+            mask: (&raw const new.sa_mask).cast::<u64>().read(),
+        });
+        match replace_action(signal, new) {
+            Ok(found) if !old.is_null() => {
+                ((*old).sa_sigaction, (*old).sa_flags) = (found.handler, found.flags);
+                (&raw mut (*old).sa_mask).cast::<u64>().write(found.mask);
+                (&raw mut (*old).sa_restorer).cast::<usize>().write(found.restorer);
+            }
+            Ok(_) => {}
+            Err(error) => return (errno_location().write(error), -1).1,
+        }
+    }
+    0
+}
+
 #[unsafe(no_mangle)]
 unsafe extern "C" fn sigaction(signal: c_int, new: *const libc::sigaction, old: *mut libc::sigaction) -> c_int {
     // SAFETY: the caller's pointers are null or valid, and zeros are an action.
     unsafe {
         let (mut new, mut found, mut result) = (new.as_ref().copied(), zeroed::<libc::sigaction>(), 0);
-        let handler = swap(signal, new.map_or(libc::SIG_DFL, |new| new.sa_sigaction), |handler| {
+        let handler = swap_around_glibc(signal, new.map_or(libc::SIG_DFL, |new| new.sa_sigaction), |handler| {
             new.iter_mut().for_each(|new| new.sa_sigaction = handler);
             result = real_sigaction(signal, new.as_ref().map_or(ptr::null(), ptr::from_ref), &raw mut found);
             found.sa_sigaction
@@ -275,7 +333,7 @@ macro_rules! handler_setters {
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $name(signal: c_int, handler: sighandler_t) -> sighandler_t {
             // SAFETY: that is its signature.
-            swap(signal, handler, |handler| unsafe {
+            swap_around_glibc(signal, handler, |handler| unsafe {
                 next!($symbol as unsafe extern "C" fn(c_int, sighandler_t) -> sighandler_t)(signal, handler)
             })
         }
@@ -316,20 +374,23 @@ pub(crate) fn serve(call: &Call) -> Verdict {
     }
 }
 
-/// Ends a job that has run rewritten loops while a handler had no stand-in, for that may have left one half way. The gate
-/// sees every route but one: a call to glibc's own function that goes round ours, as by a private name.
-pub(crate) fn refuse_unseen_handlers() {
-    let is_unseen = |&signal: &c_int| {
+/// The signals whose handler has no stand-in.
+fn unseen_handlers() -> impl Iterator<Item = (c_int, Action)> {
+    // glibc keeps two signals for itself.
+    (1..SIGCANCEL).chain(FIRST_QUEUED_SIGNAL..=libc::SIGRTMAX()).filter_map(|signal| {
         let mut action = Action::default();
         // SAFETY: the action is ours.
         let is_known = unsafe { kernel_sigaction(signal, ptr::null(), &raw mut action) };
         let is_ours = [stand_in as Handler as usize, dump_core as Handler as usize].contains(&action.handler);
-        is_known && action.handler >= FIRST_HANDLER && !is_ours
-    };
-    // glibc keeps two signals for itself.
-    let mut signals = (1..SIGCANCEL).chain(FIRST_QUEUED_SIGNAL..=libc::SIGRTMAX());
+        (is_known && action.handler >= FIRST_HANDLER && !is_ours).then_some((signal, action))
+    })
+}
+
+/// Ends a job that has run rewritten loops while a handler had no stand-in, for that may have left one half way. That takes a
+/// glibc that could not be [diverted](divert_glibc), or a library's own instruction that the gate mistakes for glibc's.
+pub(crate) fn refuse_unseen_handlers() {
     if farside_sections::has_entered_a_nest()
-        && let Some(signal) = signals.find(is_unseen)
+        && let Some((signal, _)) = unseen_handlers().next()
     {
         glibc::say(format_args!(
             "a library has set a handler for signal {signal} by a raw `rt_sigaction`, which tuned loops cannot allow \

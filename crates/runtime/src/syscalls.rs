@@ -15,7 +15,7 @@ use crate::caller::Caller;
 use crate::glibc::{self, exit_now, say};
 use crate::mode::Mode;
 use crate::thread::Thread;
-use crate::{descriptors, direct_io, exec, mappings, references, sandboxes, signals};
+use crate::{descriptors, direct_io, diversion, exec, mappings, references, sandboxes, signals};
 
 /// One may be waiting for the lenders. They are not started on demand, as starting a thread calls the program's allocator.
 const GATE_THREADS: usize = 2;
@@ -32,7 +32,7 @@ fn serve(call: &Call) -> Verdict {
         libc::SYS_seccomp | libc::SYS_prctl | libc::SYS_setrlimit | libc::SYS_prlimit64 | libc::SYS_unshare => {
             sandboxes::serve(call)
         }
-        _ => references::serve(call).unwrap_or_else(|| mappings::serve(call)),
+        _ => diversion::serve(call).or_else(|| references::serve(call)).unwrap_or_else(|| mappings::serve(call)),
     }
 }
 

@@ -73,7 +73,12 @@ fn a_handler_may_end_its_thread_or_the_process() {
 #[test]
 fn a_handler_may_be_set_by_any_route() {
     work_with_buffers(&["handler-by-sigset", "handler-by-sysv_signal", "handler-by-syscall", "handler-by-instruction"]);
-    work_with_buffers(&["handler-by-library"]);
+    work_with_buffers(&[
+        "handler-by-library",
+        "handler-by-private-name",
+        "handler-by-old-name",
+        "handler-by-second-library",
+    ]);
 }
 
 #[test]
@@ -127,7 +132,7 @@ fn a_new_handler_may_jump_out_of_a_loop() {
 
 #[test]
 fn a_handler_that_was_set_unseen_is_refused() {
-    let (_, outcome, _) = Exits::new().run("handler-by-private-name", 0);
+    let (_, outcome, _) = Exits::new().run("handler-by-a-double", 0);
     assert!(outcome.status == EXIT_REFUSED && outcome.stderr.contains("rt_sigaction"), "{}", outcome.stderr);
 }
 

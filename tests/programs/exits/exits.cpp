@@ -2,6 +2,7 @@
 // The second argument is the loop's pattern. A loop runs until it is stopped, so no signal can come too late.
 
 #include <dlfcn.h>
+#include <dlfcn.h>
 #include <malloc.h>
 #include <pthread.h>
 #include <setjmp.h>
@@ -303,8 +304,33 @@ static const std::map<std::string, void (*)()> WAYS = {
          });
      }},
     {"handler-by-private-name", [] {
-         struct sigaction action = {};
-         action.sa_handler = jump_out, __sigaction(SIGUSR1, &action, nullptr), run_briefly();
+         struct sigaction action = {}, found = {};
+         action.sa_handler = jump_out;
+         REQUIRE(__sigaction(SIGUSR1, &action, nullptr) == 0 && __sigaction(SIGUSR1, nullptr, &found) == 0);
+         REQUIRE(found.sa_handler == jump_out), jump_out_of([] { signal_soon(), loop->run(); });
+     }},
+    {"handler-by-old-name", [] {
+         // This calls `sigaction` inside the library.
+         struct { Handler handler; int mask, flags; } action = {jump_out};
+         REQUIRE(reinterpret_cast<int (*)(int, void *, void *)>(dlvsym(RTLD_DEFAULT, "sigvec", "GLIBC_2.2.5"))(SIGUSR1, &action, nullptr) == 0);
+         jump_out_of([] { signal_soon(), loop->run(); });
+     }},
+    {"handler-by-second-library", [] {
+         void *library = dlmopen(LM_ID_NEWLM, "libc.so.6", RTLD_NOW);
+         auto set = reinterpret_cast<Handler (*)(int, Handler)>(dlsym(library, "signal"));
+         int *error = reinterpret_cast<int *(*)()>(dlsym(library, "__errno_location"))();
+         REQUIRE(set(SIGKILL, jump_out) == SIG_ERR && *error == EINVAL);
+         REQUIRE(set(SIGUSR1, jump_out) == SIG_DFL && set(SIGUSR1, jump_out) == jump_out && signal(SIGUSR1, SIG_DFL) == jump_out);
+         set(SIGUSR1, jump_out), jump_out_of([] { signal_soon(), loop->run(); });
+     }},
+    {"handler-by-a-double", [] {
+         // The instruction lies at the same place in its page as the C library's.
+         static const uint8_t CALL[] = {0xb8, SYS_rt_sigaction, 0, 0, 0, 0x0f, 0x05}, CODE[] = {0x49, 0x89, 0xca, 0xb8, SYS_rt_sigaction, 0, 0, 0, 0x0f, 0x05, 0xc3};
+         auto original = reinterpret_cast<uintptr_t>(memmem(dlsym(RTLD_DEFAULT, "__libc_sigaction"), 1024, CALL, sizeof CALL));
+         char *pages = static_cast<char *>(mmap(nullptr, 3 * 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+         void *code = memcpy(pages + 4096 + original % 4096 - 3, CODE, sizeof CODE);
+         KernelAction action{jump_out};
+         REQUIRE(original && reinterpret_cast<long (*)(long, void *, void *, long)>(code)(SIGUSR1, &action, nullptr, 8) == 0), run_briefly();
      }},
     {"handler-jumps-often", jump_often},
     {"handler-swapcontext", preempt_fibers},

@@ -86,7 +86,7 @@ fn plain_protection(list: &str, range: &Range<usize>) -> Option<c_int> {
 }
 
 /// `None` unless the line begins a mapping's entry.
-fn addresses_of(line: &str) -> Option<Range<usize>> {
+pub(crate) fn addresses_of(line: &str) -> Option<Range<usize>> {
     let (start, end) = line.split_once(' ')?.0.split_once('-')?;
     Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
 }

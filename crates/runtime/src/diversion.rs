@@ -1,0 +1,106 @@
+//! Makes every copy of the C library in a job call us to set a signal's action.
+//!
+//! Our symbols miss callers that use a private name, the library's calls to itself, and a second copy, as from `dlmopen`. The gate
+//! misses them too: it cannot tell them from the calls of every descendant, which it must not stop. But they all end in one function,
+//! `__libc_sigaction`. So its first bytes become a jump, in the job's own memory. The gate does stop the dynamic linker as it maps
+//! another copy, so that is changed before any of its code can run.
+
+use std::ffi::c_int;
+use std::ptr;
+use std::sync::OnceLock;
+
+use farside_abi::PAGE_BYTES;
+use farside_gate::{Call, Verdict, bypass};
+use libc::{PROT_EXEC, PROT_READ, PROT_WRITE};
+
+use crate::backing::is_far;
+use crate::glibc::read_memory;
+use crate::symbols::{self, Library};
+
+/// Takes the place of `__libc_sigaction`. The last argument is the `__errno_location` of the copy that was called.
+pub(crate) type Target =
+    unsafe extern "C" fn(c_int, *const libc::sigaction, *mut libc::sigaction, extern "C" fn() -> *mut c_int) -> c_int;
+
+const JUMP_BYTES: usize = 22;
+
+/// Where a function lies in the library's code, and how it begins.
+struct Function {
+    offset: usize,
+    first_bytes: [u8; JUMP_BYTES],
+}
+
+struct Diversion {
+    code_bytes: usize,
+    sigaction: Function,
+    errno_location: Function,
+    target: Target,
+}
+
+static DIVERSION: OnceLock<Diversion> = OnceLock::new();
+
+fn first_bytes(address: usize) -> Option<[u8; JUMP_BYTES]> {
+    let mut bytes = [0; JUMP_BYTES];
+    (read_memory(address, &mut bytes)? == JUMP_BYTES).then_some(bytes)
+}
+
+/// Diverts the copies that are loaded, such as an auditing library's. Call it before the program runs.
+///
+/// Returns false if the program's own copy is as it was: it is older than glibc 2.34, or the kernel lets no code be changed.
+pub(crate) fn start(target: Target) -> bool {
+    let entry = symbols::in_glibc(c"__libc_sigaction");
+    let Some((code, _)) = Library::around(entry).segment_around(entry) else { return false };
+    let start = code.start - code.start % PAGE_BYTES;
+    let function = |address: usize| Some(Function { offset: address - start, first_bytes: first_bytes(address)? });
+    let (Some(sigaction), Some(errno_location)) = (function(entry), function(symbols::in_glibc(c"__errno_location")))
+    else {
+        return false;
+    };
+    let code_bytes = code.end.next_multiple_of(PAGE_BYTES) - start;
+    let diversion = DIVERSION.get_or_init(|| Diversion { code_bytes, sigaction, errno_location, target });
+    if !diversion.apply(start) {
+        return false;
+    }
+    let mappings = std::fs::read("/proc/self/maps").unwrap_or_default();
+    let mappings = String::from_utf8_lossy(&mappings);
+    let code = mappings.lines().filter(|line| line.contains(" r-xp ")).filter_map(crate::mappings::addresses_of);
+    code.filter(|code| code.len() == code_bytes).for_each(|code| _ = diversion.apply(code.start));
+    true
+}
+
+/// Serves the dynamic linker's `mmap` of what may be another copy's code. `None` for any other call.
+pub(crate) fn serve(call: &Call) -> Option<Verdict> {
+    let [address, bytes, ..] = call.arguments;
+    let is_code = call.number == libc::SYS_mmap && call.int(2) == PROT_READ | PROT_EXEC && !is_far(address);
+    let is_code = is_code && call.int(3) & libc::MAP_TYPE == libc::MAP_PRIVATE;
+    let diversion = DIVERSION.get().filter(|diversion| is_code && bytes == diversion.code_bytes)?;
+    // SAFETY: the program has asked for it, and all of its threads have one table of descriptors.
+    Some(Verdict::Return(unsafe { bypass(call) }.inspect(|&start| _ = diversion.apply(start))))
+}
+
+impl Diversion {
+    /// Changes the code at `start` if that is the library's. No thread may be in that function.
+    fn apply(&self, start: usize) -> bool {
+        const MOVE_TO_RCX: &[u8] = &[0x48, 0xb9];
+        const MOVE_TO_RAX: &[u8] = &[0x48, 0xb8];
+        const JUMP_TO_RAX: &[u8] = &[0xff, 0xe0];
+        let [errno_location, target] =
+            [start + self.errno_location.offset, self.target as usize].map(usize::to_ne_bytes);
+        let jump = [MOVE_TO_RCX, &errno_location, MOVE_TO_RAX, &target, JUMP_TO_RAX].concat();
+        let is_there = |function: &Function| first_bytes(start + function.offset) == Some(function.first_bytes);
+        let protect = |protection: c_int| {
+            let call = Call::new(libc::SYS_mprotect, &[start, self.code_bytes, protection.cast_unsigned() as usize]);
+            // SAFETY: the pages keep every right that they had.
+            unsafe { bypass(&call) }.is_ok()
+        };
+        if !(is_there(&self.sigaction) && is_there(&self.errno_location) && protect(PROT_READ | PROT_WRITE | PROT_EXEC))
+        {
+            return false;
+        }
+        // SAFETY: the mapping is private and writable, and the function is longer than the jump.
+        unsafe {
+            ptr::with_exposed_provenance_mut::<u8>(start + self.sigaction.offset).copy_from(jump.as_ptr(), JUMP_BYTES)
+        };
+        protect(PROT_READ | PROT_EXEC);
+        true
+    }
+}
