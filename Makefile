@@ -41,12 +41,14 @@ lint: prerequisites
 	$(WITH_RUST) cargo clippy --workspace --all-targets -- -D warnings
 
 test: build lint userfaultfd browser
+	@: > target/skipped
 	$(WITH_RUST) cargo test --workspace --no-fail-fast
 	python3 tests/checker/test_judge.py
 	python3 bench/harness/test_records.py
 	$(WITH_RUST) tests/checker/check short
 	$(WITH_RUST) tests/fuzz/run short
 	$(WITH_RUST) tests/bugs/check short
+	@cat target/skipped; echo "$$(wc -l < target/skipped) checks were skipped, as this machine cannot run them"
 
 soak: build userfaultfd
 	$(WITH_RUST) tests/soak $(SOAK)

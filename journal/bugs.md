@@ -2,7 +2,7 @@
 
 A test from outside reproduced 97 bugs at 7f4d0a7. Each has a page in [bugs/](bugs): how it showed, its cause, its fix, its test, its cost, and who has tried to break it.
 A star marks one that is mended only in part. See also [what is open](../tests/bugs/README.md), [what the fixes cost](cost-of-the-fixes.md),
-[the tests that were changed](changed-tests.md), and [earlier bugs](bugs-before-7f4d0a7.md).
+[the tests that were changed](changed-tests.md) or [eased](eased-tests.md), and [earlier bugs](bugs-before-7f4d0a7.md).
 
 The work that followed 7f4d0a7 and failed its checks is in the history as f562073, without effect. Pages name it where they took a fix from it.
 
@@ -132,6 +132,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [After a `siglongjmp` out of `fopen`, all of that thread's allocations stayed local](bugs/jump-out-of-fopen-keeps-heap-local.md)
 - [After `chroot` and `pthread_exit` on the main thread, a job never ended](bugs/last-thread-after-chroot.md)
 - [A lender accepted a capacity that left no room for its buffers](bugs/lender-buffers-exceed-its-limit.md)
+- [A job that had used up its mappings ended with status 78](bugs/full-map-count-ends-job.md)
+- [A job that the cache could not keep going ended with status 71](bugs/broken-job-ends-with-71.md)
 - [A request to a hot slab was given up after one lost connection to each of many lenders](bugs/losses-on-many-lenders-end-a-request.md)
 - [One connection that reached the wrong lender made a job give up a living one for good](bugs/misrouted-connection-loses-living-lender.md)
 - [A moving `realloc` could run out of frames](bugs/moving-realloc-runs-out-of-frames.md)

@@ -12,7 +12,8 @@ use farside_heap::MIN_ALIGN_BYTES;
 use crate::glibc::{self};
 use crate::local_heap;
 
-/// A block of this size has a mapping of its own, so that it is given back at once.
+/// A block of this size has a mapping of its own, so that it is given back at once; unless the program has taken all the mappings
+/// that the kernel allows.
 const LARGE_BYTES: usize = 128 << 10;
 
 /// Rust's default allocator would call `malloc`.
@@ -23,6 +24,10 @@ static LOCAL: Local = Local;
 
 fn is_large(layout: Layout) -> bool {
     layout.size() >= LARGE_BYTES && layout.align() <= PAGE_BYTES
+}
+
+fn has_own_mapping(block: *mut u8, layout: Layout) -> bool {
+    is_large(layout) && !local_heap::contains(block.addr())
 }
 
 /// The runtime cannot go on without its own memory. Left to itself, Rust would abort and name no cause.
@@ -42,7 +47,8 @@ fn granted(block: *mut u8) -> *mut u8 {
 unsafe impl GlobalAlloc for Local {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         granted(if is_large(layout) {
-            local_heap::map_block(layout.size())
+            let block = local_heap::map_block(layout.size());
+            if block.is_null() && local_heap::is_started() { local_heap::allocate(layout) } else { block }
         } else if local_heap::is_started() {
             local_heap::allocate(layout)
         } else {
@@ -54,7 +60,7 @@ unsafe impl GlobalAlloc for Local {
         // SAFETY: the caller's, and the block is that long.
         unsafe {
             let block = self.alloc(layout);
-            if !is_large(layout) {
+            if !has_own_mapping(block, layout) {
                 block.write_bytes(0, layout.size());
             }
             block
@@ -65,8 +71,11 @@ unsafe impl GlobalAlloc for Local {
         // SAFETY: the caller's.
         unsafe {
             let new_layout = Layout::from_size_align_unchecked(bytes, layout.align());
-            if is_large(layout) && is_large(new_layout) {
-                return granted(local_heap::remap_block(block, layout.size(), bytes));
+            if has_own_mapping(block, layout) && is_large(new_layout) {
+                let moved = local_heap::remap_block(block, layout.size(), bytes);
+                if !moved.is_null() {
+                    return moved;
+                }
             }
             let moved = self.alloc(new_layout);
             moved.copy_from_nonoverlapping(block, bytes.min(layout.size()));
@@ -78,7 +87,7 @@ unsafe impl GlobalAlloc for Local {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         // SAFETY: the caller's.
         unsafe {
-            if is_large(layout) {
+            if has_own_mapping(block, layout) {
                 local_heap::unmap_block(block, layout.size());
             } else if local_heap::contains(block.addr()) {
                 local_heap::free(block, layout.size());

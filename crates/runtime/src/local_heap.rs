@@ -215,7 +215,11 @@ unsafe impl dlmalloc::Allocator for Pages {
     fn alloc(&self, bytes: usize) -> (*mut u8, usize, u32) {
         let end = &SHARDS[self.0].end;
         let start = self.start() + end.load(Relaxed);
-        if bytes > SHARD_BYTES - end.load(Relaxed) || system(libc::SYS_mprotect, &[start, bytes, READ_WRITE]).is_err() {
+        // With a page that is open but left out of cores, each of the two calls only moves a border between mappings. So a
+        // shard can grow although the program has all the mappings that the kernel allows.
+        let opened = bytes.saturating_add(PAGE_BYTES);
+        if opened > SHARD_BYTES - end.load(Relaxed) || system(libc::SYS_mprotect, &[start, opened, READ_WRITE]).is_err()
+        {
             return (ptr::null_mut(), 0, 0);
         }
         let _ = system(libc::SYS_madvise, &[start, bytes, libc::MADV_DODUMP as usize]);

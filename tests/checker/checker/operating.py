@@ -20,8 +20,10 @@ def used_bytes(status, lender):
     return next((listed["used_bytes"] for listed in status["lenders"] if listed["pid"] == lender.process.pid), None)
 
 
-def drain_until_empty(stage, lender):
+def drain_while_writing(stage, lender):
+    asked = stage.ask_all(lambda job: job.sweep("write_field"))
     drain(stage, lender)
+    stage.wait(asked)
     stage.cluster.wait_for_status(lambda status: used_bytes(status, lender) == 0, "drain", f"{lender.name} is not empty")
 
 
@@ -43,9 +45,7 @@ def restart_each(stage, change=lambda _: None):
 def drain_taken_back(stage):
     """A drained lender is empty; after `--cancel` it is given data again."""
     lender, job = stage.victim(), stage.random.choice(stage.jobs)
-    asked = stage.ask_all(lambda job: job.sweep("write_field"))
-    drain_until_empty(stage, lender)
-    stage.wait(asked)
+    drain_while_writing(stage, lender)
     drain(stage, lender, "--cancel")
 
     def is_used_again():
@@ -120,7 +120,7 @@ def tls_switched_on(stage):
     if in_the_clear and not is_overheard(stage):
         raise Broken("coverage", "the eavesdropper hears nothing even without TLS")
     for lender in in_the_clear:
-        drain_until_empty(stage, lender)
+        drain_while_writing(stage, lender)
         lender.kill()
         lender.environment["FARSIDE_TLS"] = "true"
         lender.start()

@@ -26,8 +26,7 @@ PASSING = [name for name in ON_A_LENDER if name != "kill"]
 
 def lenders_lost(names):
     """The most lenders that these scenarios do without at once, while allowing no refusal."""
-    two = {"second-fault-after-repair", "kill-after-drain", "kill-during-drain", "host-lost"}
-    two |= {"holder-killed-after-sync", "each-holder-killed-after-sync"}
+    two = {"host-lost", "holder-killed-after-sync", "each-holder-killed-after-sync"}
     return 1 if two.isdisjoint(names) else 2
 
 
@@ -85,7 +84,7 @@ def after_sync(fault, stage):
 
 def during_updates(fault, stage):
     """The fault meets small shared lines, appends and batches: fetched, dirty, or on their way out in a sync."""
-    lender, field, blocks = stage.victim(), stage.random.randrange(FIELDS), 48
+    lender, field, blocks = stage.victim(), stage.random.randrange(FIELDS), 64
     span = stage.random.randint(0, Shape.blocks - blocks), blocks
     rounds = [together(name, *span, field) for name in SHARING] + [with_indexes(together("select", *span, field))]
     rounds = [sweep("deal", Shape.blocks), *stage.random.sample(rounds, len(rounds)), SYNC]

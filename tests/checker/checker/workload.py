@@ -95,7 +95,7 @@ class Load:
             return self.interlude()
         shapes = [self.own_blocks] * 3 + [self.own_fields] * 3 + [self.readers, self.counters, self.allocations]
         self.rounds += 1
-        if self.rounds % 6 == 0:
+        if self.rounds % 4 == 0:
             shapes = [self.sharers] * 3 + [self.selections, self.dealers]
         operations = self.random.choice(shapes)()
         if self.random.random() < 0.3:
@@ -150,7 +150,7 @@ class Load:
         return operations
 
     def selections(self):
-        blocks = self.random.choice([20, 36])  # Two turns, or three.
+        blocks = self.random.choice([24, 64])
         first = self.random.randint(0, self.blocks - blocks)
         operations = together("select", first, blocks, self.random.randrange(FIELDS))
         return with_indexes(operations) if self.random.random() < 0.5 else operations

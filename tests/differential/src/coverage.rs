@@ -10,6 +10,9 @@ use object::{Object, ObjectSection};
 
 /// The kinds of section that move data, and the one rewrite that makes no section. A guard only checks.
 const KINDS: [&str; 8] = ["tile", "stream", "fields", "combining", "gather", "scatter", "shared", CHUNKS];
+/// Ranking runs in about one program of five, if the governor's timed trials favour it. So only a long campaign must have it.
+const RARE_KINDS: [&str; 1] = ["ranking"];
+const PROGRAMS_FOR_RARE_KINDS: u64 = 200;
 const CHUNKS: &str = "chunks";
 /// A generated program imports this only if the pass has lengthened its OpenMP chunks.
 const CHUNKS_IMPORT: &[u8] = b"__kmpc_bound_num_threads";
@@ -67,9 +70,10 @@ impl Coverage {
         self
     }
 
-    /// The kinds that never ran.
-    pub fn gaps(&self) -> Vec<&'static str> {
-        KINDS.into_iter().filter(|&kind| self.0.get(kind).is_none_or(|counts| counts.ran == 0)).collect()
+    /// The kinds that never ran, of those that so many programs should use.
+    pub fn gaps(&self, programs: u64) -> Vec<&'static str> {
+        let rare = RARE_KINDS.into_iter().filter(|_| programs >= PROGRAMS_FOR_RARE_KINDS);
+        KINDS.into_iter().chain(rare).filter(|&kind| self.0.get(kind).is_none_or(|counts| counts.ran == 0)).collect()
     }
 }
 

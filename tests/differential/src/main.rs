@@ -76,7 +76,7 @@ fn main() -> Result<ExitCode> {
     let (tried, failures) = (tried.into_inner(), failures.into_inner());
     println!("{coverage}\n{tried} programs, {failures} failures");
     let must_cover = options.family == Family::Loops && tried >= PROGRAMS_FOR_COVERAGE;
-    let gaps = if must_cover { coverage.gaps() } else { Vec::new() };
+    let gaps = if must_cover { coverage.gaps(tried) } else { Vec::new() };
     gaps.iter().for_each(|kind| println!("the rewrite `{kind}` never ran"));
     Ok(if failures == 0 && gaps.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -20,6 +20,8 @@ mod process;
 mod program;
 mod proxy;
 
+use std::fs::File;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -66,6 +68,17 @@ pub fn command(program: impl AsRef<std::ffi::OsStr>) -> Command {
 /// A folder that is removed when the value is dropped.
 pub fn scratch() -> tempfile::TempDir {
     tempfile::TempDir::with_prefix("farside-test-").expect("a temporary folder")
+}
+
+/// Says that this test cannot check something on this machine, where cargo would show only that it passed.
+///
+/// `make test` counts these lines at its end.
+pub fn skip(why: &str) {
+    let line = format!("skipped: {}: {why}\n", std::thread::current().name().unwrap_or("a test"));
+    // Cargo captures only the printing macros.
+    std::io::stderr().write_all(line.as_bytes()).expect("standard error is open");
+    let list = File::options().create(true).append(true).open(root().join("target/skipped"));
+    list.and_then(|mut list| list.write_all(line.as_bytes())).expect("`make build` has made the folder");
 }
 
 /// Polls until `probe` gives a value.

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use farside_e2e::{Cluster, Program, Run, command, processes_with, root, scratch, tools, wait_until};
+use farside_e2e::{Cluster, Program, Run, command, processes_with, root, scratch, skip, tools, wait_until};
 use libc::{Elf64_Ehdr, Elf64_Phdr};
 
 /// 96 MiB, which is twice the budget.
@@ -42,7 +42,7 @@ fn crash(flags: &[&str], how: &str, signal: i32, folder: &Path) -> Option<[PathB
     if pattern.contains(['|', '@', '/'])
         || !command("sh").args(["-c", "ulimit -c unlimited"]).status().unwrap().success()
     {
-        eprintln!("not checked: cores are forbidden here, or go elsewhere ({})", pattern.trim());
+        skip(&format!("cores are forbidden here, or go elsewhere ({})", pattern.trim()));
         return None;
     }
     let (cluster, program) = (Cluster::start(2, "256MiB"), tuned(flags));

@@ -21,26 +21,26 @@ fn run(case: &str, amount: u64, budget_mib: u64, capacity: &str) -> Stats {
     serde_json::from_slice(&std::fs::read(stats).unwrap()).unwrap()
 }
 
-/// The same for a heap of up to 2 GiB in the least budget. One at a time, for the lenders take 6 GiB.
-fn run_large(case: &str, amount: u64) -> Stats {
+/// The same for a heap of up to 2 GiB in the least budget. One at a time, for the lenders take up to 6 GiB.
+fn run_large(case: &str, amount: u64, capacity: &str) -> Stats {
     static TURN: Mutex<()> = Mutex::new(());
     let _turn = TURN.lock();
-    run(case, amount, 48, "1600MiB")
+    run(case, amount, 48, capacity)
 }
 
 #[test]
 fn a_hundred_million_small_blocks_stay_under_the_cap() {
-    run_large("small_blocks", 100_000_000);
+    run_large("small_blocks", 100_000_000, "1200MiB");
 }
 
 #[test]
 fn the_bitmaps_of_scattered_frees_stay_under_the_cap() {
-    run_large("scattered_frees", 2048);
+    run_large("scattered_frees", 2048, "1600MiB");
 }
 
 #[test]
 fn the_page_tables_of_scattered_faults_stay_under_the_cap() {
-    let stats = run_large("scattered_pages", 2048);
+    let stats = run_large("scattered_pages", 2048, "1600MiB");
     // A table for each line would be 4 MiB.
     assert!((MIB..7 * MIB / 2).contains(&stats.peak_page_table_bytes) && stats.peak_socket_bytes > 0, "{stats:?}");
 }

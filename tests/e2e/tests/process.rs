@@ -63,19 +63,17 @@ fn changing_pages_next_to_a_held_mutex() {
 }
 
 #[test]
-fn a_job_that_runs_out_of_mappings_goes_on_or_says_why_not() {
-    let ((program, tuned, cluster), case) = (prepare(), "running_out_of_mappings");
-    let outcome = cluster.run(&OPTIONS, &tuned).arg(case).finish();
-    if outcome.stdout != program.stock_output(&[case]) {
-        outcome.failure(78, &["vm.max_map_count"]);
-    }
+fn a_job_that_runs_out_of_mappings_goes_on() {
+    run("running_out_of_mappings");
 }
 
 #[test]
-fn a_job_whose_descriptors_are_closed_unseen_may_end_but_reads_no_zeros() {
+fn a_job_whose_descriptors_are_closed_unseen_says_so_and_reads_no_zeros() {
     let ((program, tuned, cluster), case) = (prepare(), "closing_all_from_generated_code");
     let outcome = cluster.run(&OPTIONS, &tuned).arg(case).finish();
-    assert!(program.stock_output(&[case]).starts_with(&outcome.stdout), "{outcome:#?}");
+    // The first line is printed before the descriptors are closed.
+    assert!(!outcome.stdout.is_empty() && program.stock_output(&[case]).starts_with(&outcome.stdout), "{outcome:#?}");
+    outcome.failure(78, &["Bad file descriptor"]);
 }
 
 /// The first process of a container adopts orphans in the same way.

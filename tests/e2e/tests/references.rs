@@ -2,7 +2,7 @@
 //!
 //! There is a case for each row of `journal/system-calls-that-keep-references.md`, in `tests/programs/torture`.
 
-use farside_e2e::{Cluster, Outcome, Program, Run, command, root};
+use farside_e2e::{Cluster, Outcome, Program, Run, command, root, skip};
 
 const BUDGET_MIB: u64 = 48;
 
@@ -13,12 +13,18 @@ fn compile(allocator: &[&str]) -> Program {
     Program::compile("torture/main.c", &[&parts, allocator].concat())
 }
 
+/// What a case prints if the machine forbids its system call.
+const UNAVAILABLE: &str = "unavailable\n";
+
 /// What the stock build prints, and how the job ends.
 fn run(case: &str, allocator: &[&str]) -> (String, Outcome) {
     let program = compile(allocator);
     // Direct I/O needs a folder on a disk.
     let (arguments, folder) = ([case, "4", &BUDGET_MIB.to_string()], program.far.parent().unwrap());
     let stock = command(&program.stock).args(arguments).current_dir(folder).success();
+    if stock == UNAVAILABLE {
+        skip("this machine forbids its system call");
+    }
     let cluster = Cluster::start(3, "256MiB");
     let mut job = cluster.run(&["--local-memory", &format!("{BUDGET_MIB}MiB")], &program.far);
     (stock, job.args(arguments).current_dir(folder).finish())
@@ -31,7 +37,7 @@ fn is_as_stock(case: &str) {
 
 fn is_refused(case: &str, message: &str) {
     let (stock, job) = run(case, &[]);
-    if stock != "unavailable\n" {
+    if stock != UNAVAILABLE {
         assert!(job.status == 78 && job.stderr.contains(message), "status {}: {}", job.status, job.stderr);
     }
 }
@@ -52,7 +58,7 @@ fn orphans() {
 #[ignore = "it shows something only on a machine that swaps, best to zram, and a test may not switch that on"]
 fn swap_changes_no_result() {
     if std::fs::read_to_string("/proc/swaps").unwrap().lines().count() < 2 {
-        return eprintln!("not run: this machine has no swap");
+        return skip("this machine has no swap");
     }
     ["swapped_while_the_heap_fits", "swapped_while_clean", "swapped_while_protected", "swapped_at_a_fork"]
         .into_iter()
@@ -71,7 +77,12 @@ fn run_with_mounts(case: &str, prelude: &str, variables: &[(&str, &str)]) -> Opt
     let mut shell = cluster.command("unshare");
     shell.args(["-m", "sh", "-c", &format!("{prelude} \"$@\""), "sh", "farside", "run", "--local-memory=48MiB", "--"]);
     shell.arg(&program.far).args([case, "4", "48"]).env("FOLDER", folder.path()).envs(variables.iter().copied());
-    Some(shell.finish()).filter(|job| !job.stderr.starts_with("unshare") && job.stdout != "unavailable\n")
+    let job = shell.finish();
+    if job.stderr.starts_with("unshare") || job.stdout == UNAVAILABLE {
+        skip(&format!("this machine forbids `unshare -m`, or a system call of {case} with {variables:?}"));
+        return None;
+    }
+    Some(job)
 }
 
 const IS_TESTING: &str = "Each page is now tested";

@@ -91,17 +91,26 @@ fn stand_ins_for_libstdcxx_behave_as_the_library_does() {
 
 #[test]
 fn general_code_is_foreseen_through_texts_files_tables_and_trees() {
-    const ROWS: u64 = 300_000;
+    assert_libraries_are_foreseen(300_000);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn general_code_is_foreseen_through_a_million_rows_of_each() {
+    assert_libraries_are_foreseen(1_000_000);
+}
+
+fn assert_libraries_are_foreseen(rows: u64) {
     let (program, folder) = (Program::compile("speculation/libraries.cpp", &["-std=c++17"]), scratch());
     let (tuned, path) = (program.tune(&["all", "60000"]), folder.path().join("stats.json"));
     let cluster = Cluster::start(4, "256MiB");
     for kind in ["texts", "files", "tables", "tree"] {
         let options = ["--local-memory", "48MiB", "--governor", "general", "--stats", path.to_str().unwrap()];
-        let arguments = [kind, &ROWS.to_string()];
+        let arguments = [kind, &rows.to_string()];
         assert_eq!(cluster.run(&options, &tuned).args(arguments).success(), program.stock_output(&arguments));
         // Each of them has at least one random access for each row.
         let stats: Stats = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-        assert!(stats.faults + stats.misses < ROWS / 4, "{kind}: {} faults, {} misses", stats.faults, stats.misses);
+        assert!(stats.faults + stats.misses < rows / 4, "{kind}: {} faults, {} misses", stats.faults, stats.misses);
     }
 }
 

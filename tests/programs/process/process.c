@@ -123,6 +123,7 @@ static void replace_each(long (*call)(long, long, long, long)) {
 static void closing_all_from_generated_code(void) {
   void *code = mmap(NULL, PAGE, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   memcpy(code, "\x89\xc8\x0f\x05\xc3", 5);  // mov eax, ecx; syscall; ret
+  verify();
   CHECK(((long (*)(long, long, long, long))code)(3, ~0u, 0, SYS_close_range) == 0);
   CHECK(words[1] == 1 + generation);
   go_on();
@@ -383,7 +384,7 @@ static void changing_pages_next_to_a_held_mutex(void) {
   char *read_only = space + 200 * PAGE, *locked = space + 300 * PAGE;
   CHECK(mprotect(read_only, 2 * PAGE, PROT_READ) == 0 && read_only[0] == 1);
   CHECK(madvise(read_only, 2 * PAGE, MADV_DONTNEED) == 0 && read_only[0] == 0 && read_only[PAGE] == 0);
-  CHECK((mlock(locked, PAGE) == 0 || errno == ENOMEM) && locked[0] == 1 && munlock(locked, PAGE) == 0);
+  CHECK(mlock(locked, PAGE) == 0 && locked[0] == 1 && munlock(locked, PAGE) == 0);
   CHECK(pthread_mutex_unlock(mutex) == 0);
   go_on();
   CHECK(read_only[-1] == 1 && read_only[0] == 0 && read_only[PAGE] == 0 && read_only[2 * PAGE] == 1);
@@ -399,7 +400,6 @@ static void huge_reservations(void) {
   fork_and_exec();
 }
 
-// The job may have to end, but must say why.
 static void running_out_of_mappings(void) {
   size_t bytes = 16ul << 30;
   char *space = mmap(NULL, bytes, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);

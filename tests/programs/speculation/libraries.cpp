@@ -74,7 +74,7 @@ static void tables(size_t rows) {
 
 // One large tree, which is walked in order.
 static void tree(size_t rows) {
-    auto &all = *new std::map<uint64_t, Wide>;
+    std::map<uint64_t, Wide> all;
     for (size_t row = 0; row < rows; row++) all[random_bits()].words[0] = row;
     for (const auto &[key, wide] : all) add(key + wide.words[0]);
 }

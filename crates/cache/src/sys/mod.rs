@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::LazyLock;
 use std::time::Instant;
 
-use farside_abi::{FAR_RANGE, LINE_BYTES};
+use farside_abi::{EXIT_REFUSED, FAR_RANGE, LINE_BYTES};
 
 pub(crate) use memory::{PageMap, Region, SetOnce, Zeroable, ZeroedArray, drop_pages, populate, visit_present};
 pub(crate) use memory::{await_remote_copies, is_referenced};
@@ -21,9 +21,6 @@ pub use signals::SignalMask;
 pub(crate) use signals::{Guard, Lock, SharedGuard, SharedLock, is_own_thread, spawn};
 pub(crate) use size::{ProcessSize, StatusFile, socket_bytes};
 pub use userfault::{Fault, FaultListener, Userfault};
-
-/// The status of a job that the cache could not keep going (`EX_OSERR`).
-const BROKEN_STATUS: i32 = 71;
 
 /// Nanoseconds since the first call, on the monotonic clock.
 pub(crate) fn now_ns() -> u64 {
@@ -48,7 +45,7 @@ pub(crate) fn broken(doing: &str, error: &io::Error) -> ! {
     // A job that is dumping core has unmapped far memory itself, and must end by its signal.
     core_dump::unless_dying(|| ());
     say(format_args!("cannot {doing}: {error}; the job ends here rather than read wrong data"));
-    exit(BROKEN_STATUS)
+    exit(EXIT_REFUSED)
 }
 
 /// Stops paging, and unmaps every far page that is not local, so that a core dump cannot show it as zeros; and each line
