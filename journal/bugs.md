@@ -121,6 +121,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A forked child hung for ever when the gatekeeper had run out of descriptors](bugs/child-hangs-when-gatekeeper-lacks-descriptors.md)
 - [A bare `madvise` by the child of a `vfork` left old data, and a bare fork there crashed](bugs/child-in-the-same-memory-goes-round-the-gate.md) \*
 - [A forked child that ended a few threads crashed under jemalloc or tcmalloc](bugs/child-with-threads-crashes-under-jemalloc.md)
+- [A drain counted as a loss, so the first crash could end a job](bugs/drain-counts-as-a-loss.md)
 - [The child of `daemon` died without a word, and the job ended with status 0](bugs/daemon-loses-its-child.md)
 - [A handler that was set through a second C library, or a private name, had no stand-in](bugs/second-c-library-ends-a-tuned-job.md)
 - [Direct I/O on a network file system could land in an evicted page](bugs/direct-io-by-unseen-routes.md) \*

@@ -75,8 +75,13 @@ pub fn run(options: &Options) -> Result<()> {
             std::thread::sleep(POLL_INTERVAL);
         }
         directory.set_draining(member.id, true)?;
-        wait_until_empty(member, &secret, options.patience)?;
+        let has_promises = !wait_until_empty(member, &secret, options.patience)?.promises.is_empty();
         eprintln!("{address} is empty, and may be stopped.");
+        if has_promises {
+            eprintln!(
+                "While it runs, it is still the room for some repairs. See `farside status` once it has stopped."
+            );
+        }
     }
     Ok(())
 }
@@ -125,7 +130,7 @@ fn has_room(directory: &Directory, member: &Member, secret: &Secret, may_wait: b
     )
 }
 
-fn wait_until_empty(member: &Member, secret: &Secret, patience: Duration) -> Result<()> {
+fn wait_until_empty(member: &Member, secret: &Secret, patience: Duration) -> Result<Report> {
     let (mut last_bytes, mut changed, mut told) = (u64::MAX, Instant::now(), None::<Instant>);
     loop {
         let report = ask(member, secret)?;
@@ -135,7 +140,7 @@ fn wait_until_empty(member: &Member, secret: &Secret, patience: Duration) -> Res
             (last_bytes, changed) = (bytes, Instant::now());
         }
         if bytes == 0 && changed.elapsed() >= SETTLING_TIME {
-            return Ok(());
+            return Ok(report);
         }
         if bytes > 0 && changed.elapsed() >= patience {
             let jobs = report.copies.iter().map(|copy| copy.job).chain(report.standbys.iter().map(|&(job, _)| job));

@@ -123,11 +123,18 @@ struct Account<M> {
     appeal: Option<Help>,
     commands: u64,
     has_said_goodbye: bool,
+    /// See [`Command::LetGo`].
+    has_let_go: bool,
 }
 
 impl<M> Account<M> {
     fn has_slabs(&self) -> bool {
         !(self.copies.is_empty() && self.promises.is_empty())
+    }
+
+    /// The promises that count towards the slack.
+    fn open_promises(&self) -> impl Iterator<Item = &Promise> {
+        self.promises.iter().filter(|(slab, _)| !self.copies.contains_key(slab)).map(|(_, promise)| promise)
     }
 }
 
@@ -135,6 +142,8 @@ impl<M> Account<M> {
 #[derive(Debug)]
 pub struct Ledger<M> {
     capacity_bytes: u64,
+    /// The capacity that it should have.
+    target_bytes: u64,
     used_bytes: u64,
     /// The sums over all accounts.
     unfilled_bytes: u64,
@@ -154,6 +163,7 @@ impl<M> Ledger<M> {
         let (slack, served_bytes, accounts, reclaimed, reclaimed_in_order) = Default::default();
         Self {
             capacity_bytes,
+            target_bytes: capacity_bytes,
             used_bytes: 0,
             unfilled_bytes: 0,
             covered: Slack::default(),
@@ -173,12 +183,26 @@ impl<M> Ledger<M> {
 
     /// Raises the capacity to `target_bytes`, or lowers it as far towards that as the copies and promises allow.
     pub fn resize(&mut self, target_bytes: u64) {
-        self.capacity_bytes = self.needed_bytes().max(target_bytes);
+        (self.capacity_bytes, self.target_bytes) = (self.needed_bytes().max(target_bytes), target_bytes);
     }
 
-    /// The part of the capacity that copies use, or that has been promised for repairs.
+    /// The part of the capacity that is beyond the latest target.
+    pub fn excess_bytes(&self) -> u64 {
+        self.capacity_bytes - self.target_bytes
+    }
+
+    /// The part of the capacity that copies use, or that has been promised for repairs to jobs which have not let it go.
     pub fn needed_bytes(&self) -> u64 {
-        self.capacity_bytes.min(self.used_bytes + self.slack_bytes())
+        self.capacity_bytes.min(self.used_bytes + self.needed_slack_bytes())
+    }
+
+    /// The slack for the jobs which have not let it go.
+    pub fn needed_slack_bytes(&self) -> u64 {
+        let mut slack = self.slack.clone();
+        for account in self.accounts.values().filter(|account| account.has_let_go) {
+            account.open_promises().for_each(|promise| slack.remove(promise));
+        }
+        slack.bytes()
     }
 
     /// What only repair may use: the most that has been promised against the loss of any one lender.
@@ -268,8 +292,10 @@ impl<M> Ledger<M> {
             appeal,
             commands,
             has_said_goodbye,
+            has_let_go: false,
         };
         let account = self.accounts.entry(job).or_insert(new);
+        account.has_let_go &= session <= account.session;
         account.session = account.session.max(session);
         true
     }
@@ -297,6 +323,10 @@ impl<M> Ledger<M> {
             Command::Probe(padding) => return Step::Answer(self.answer(job, Outcome::Probed(padding))),
             Command::Goodbye => {
                 account.has_said_goodbye = true;
+                Outcome::Pong
+            }
+            Command::LetGo(has_let_go) => {
+                account.has_let_go = has_let_go;
                 Outcome::Pong
             }
             Command::Reclaim => {
@@ -477,8 +507,7 @@ impl<M> Ledger<M> {
         let (mut unfilled_bytes, mut promised) = (0, Slack::default());
         if account.held_bytes > 0 {
             unfilled_bytes = account.held_bytes.saturating_sub(account.copies.values().map(|copy| copy.bytes).sum());
-            let open = account.promises.iter().filter(|(slab, _)| !account.copies.contains_key(slab));
-            open.for_each(|(_, promise)| promised.add(promise));
+            account.open_promises().for_each(|promise| promised.add(promise));
         }
         self.unfilled_bytes = self.unfilled_bytes - account.unfilled_bytes + unfilled_bytes;
         let covered = promised.capped(unfilled_bytes);
@@ -495,6 +524,7 @@ impl<M> Ledger<M> {
             used_bytes: self.used_bytes,
             free_bytes,
             is_overpromised: self.slack_bytes() > free_bytes,
+            is_shrinking: self.excess_bytes() > 0 || self.target_bytes == 0,
             appeal,
         }
     }

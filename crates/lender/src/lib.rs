@@ -160,7 +160,6 @@ impl Lender {
         }
         let mut ledger = ledger.write();
         ledger.resize(target_bytes);
-        self.state.target_bytes.store(target_bytes, Ordering::Relaxed);
         let capacity_bytes = ledger.capacity_bytes();
         let kept_bytes = if is_draining { ledger.needed_bytes() } else { capacity_bytes };
         drop(ledger);

@@ -25,7 +25,7 @@ pub struct Counters {
     pub committed_bytes: u64,
     /// The part of the capacity that it would give back, but keeps for data that has not moved yet.
     pub excess_bytes: u64,
-    /// The part of the capacity that only repair may use.
+    /// The part of the capacity that only repair may use. Promises that would not keep it from stopping are left out.
     pub slack_bytes: u64,
     /// Free memory that is kept for jobs which have reserved it.
     pub held_bytes: u64,

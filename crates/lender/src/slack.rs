@@ -18,7 +18,7 @@ pub(crate) struct Promise {
 }
 
 /// For each other lender, the bytes that were promised against its loss.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Slack(BTreeMap<LenderId, u64>);
 
 impl Slack {

@@ -54,8 +54,6 @@ pub(crate) struct State {
     pub config: Config,
     pub pool: Arc<Pool>,
     pub ledger: RwLock<Ledger<Region>>,
-    /// The capacity that it should have.
-    pub target_bytes: AtomicU64,
     /// How many connections each job has open.
     pub connected: Mutex<FxHashMap<JobId, usize>>,
     pub inbound: Throttle,
@@ -130,7 +128,6 @@ impl State {
             id: LenderId(u64::from_le_bytes(random_bytes()?)),
             pool: Pool::commit(pool_bytes)?,
             ledger: RwLock::new(Ledger::new(capacity_bytes)),
-            target_bytes: AtomicU64::new(capacity_bytes),
             connected: Mutex::default(),
             inbound: Throttle::new(config.bandwidth_bytes_per_s),
             outbound: Throttle::new(config.bandwidth_bytes_per_s),
@@ -159,8 +156,8 @@ impl State {
         Counters {
             capacity_bytes: ledger.capacity_bytes(),
             committed_bytes: self.pool.committed_bytes(),
-            excess_bytes: ledger.capacity_bytes().saturating_sub(self.target_bytes.load(Ordering::Relaxed)),
-            slack_bytes: ledger.slack_bytes(),
+            excess_bytes: ledger.excess_bytes(),
+            slack_bytes: ledger.needed_slack_bytes(),
             held_bytes: ledger.held_bytes(),
             used_bytes: ledger.used_bytes(),
             served_bytes: ledger.served_bytes(),

@@ -83,6 +83,9 @@ pub enum Command {
         /// The slab.
         slab: SlabId,
     },
+    /// Whether, for the rest of this session, the job's promises are no reason for the lender to stay or to keep its memory.
+    /// They still hold for as long as it does. The answer is [`Outcome::Pong`].
+    LetGo(bool),
     /// Keeps this much memory for this job alone, in place of what was kept before. Its copies and promises count towards it.
     Hold {
         /// How much; 0 ends the hold.
@@ -112,6 +115,8 @@ pub enum Help {
     DropSpares,
     /// That, and to move copies and promises until each lender has the room that is wanted of it.
     Rearrange {
+        /// Whether promises may move to lenders that are draining.
+        uses_draining_lenders: bool,
         /// The room that is wanted of this one.
         bytes: u64,
     },
@@ -189,6 +194,8 @@ pub struct Room {
     pub free_bytes: u64,
     /// A repair has taken so much that not all promises could be kept, if one more lender were lost.
     pub is_overpromised: bool,
+    /// It must give memory back to its machine that is still in use, or has none left to offer.
+    pub is_shrinking: bool,
     /// Another job needs room, and this one has not yet said that it has helped.
     pub appeal: Option<Help>,
 }

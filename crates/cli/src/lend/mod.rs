@@ -28,7 +28,7 @@ use crate::metrics::{self, LenderMetrics};
 use crate::values::{self, show_size};
 use crate::{health, host, variables};
 use reclaim::{Reason, Reclaimer, Signs};
-use sizing::{Limits, Sizing, Warnings};
+use sizing::{Limits, Sizing, Stage, Warnings};
 
 /// The longest time between two looks at the jobs, the signals and the machine's memory.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(200);
@@ -228,7 +228,14 @@ fn serve(lender: &Lender, mut sizing: Sizing, directory: &Directory, mut signals
             }
         }
         lender.set_members(members.current().unwrap_or_default().to_vec());
-        let is_empty = sizing.adjust(lender, deadline.is_some()).capacity_bytes == 0;
+        let counters = lender.counters();
+        let stage = match deadline {
+            None => Stage::Lending,
+            Some(deadline) if Instant::now() + options.stop_timeout / 2 >= deadline => Stage::Leaving,
+            Some(_) if counters.used_bytes + counters.slack_bytes == 0 => Stage::Leaving,
+            Some(_) => Stage::Draining,
+        };
+        let is_empty = sizing.adjust(lender, stage).capacity_bytes == 0;
         if deadline.is_some_and(|deadline| is_empty || Instant::now() >= deadline) {
             return;
         }

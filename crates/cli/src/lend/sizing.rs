@@ -29,6 +29,16 @@ pub struct Limits {
     pub meminfo: PathBuf,
 }
 
+/// How far a lender has got with stopping.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    Lending,
+    /// It drains. Meanwhile it is still there for the repairs of another lender's crash.
+    Draining,
+    /// It is empty, or time is running out. It offers nothing, so that jobs go on as after its crash.
+    Leaving,
+}
+
 pub struct Sizing {
     limits: Limits,
     pressure: Pressure,
@@ -55,23 +65,25 @@ impl Sizing {
         Self { limits, pressure, watch, orders, registration, record, progress: None, was_stuck: false, warnings }
     }
 
-    /// Resizes the lender, to nothing if it `is_stopping`, and returns its counters after that.
-    pub fn adjust(&mut self, lender: &Lender, is_stopping: bool) -> Counters {
+    /// Resizes the lender, and returns its counters after that.
+    pub fn adjust(&mut self, lender: &Lender, stage: Stage) -> Counters {
         let (heard, now) = (self.watch.orders(), Instant::now());
         self.orders = heard.unwrap_or(self.orders);
         let ordered_bytes = self.orders.capacity_bytes.unwrap_or(u64::MAX).min(self.limits.capacity_bytes);
-        let wanted_bytes = if is_stopping { 0 } else { ordered_bytes };
+        let wanted_bytes = if stage == Stage::Leaving { 0 } else { ordered_bytes };
         let (committed_bytes, spare_bytes) = (
             lender.counters().committed_bytes,
             (self.limits.keep_free_bytes > 0).then(|| host::spare_bytes(&self.limits.meminfo)).flatten(),
         );
         let affordable_bytes = self.pressure.affordable_bytes(committed_bytes, spare_bytes, now);
-        lender.resize(wanted_bytes.min(affordable_bytes), self.orders.is_draining);
+        lender.resize(wanted_bytes.min(affordable_bytes), self.orders.is_draining || stage != Stage::Lending);
 
         let counters = lender.counters();
         // An entry that is about to be deleted must not be written again behind the deletion.
-        if !(is_stopping && counters.capacity_bytes == 0) {
-            self.list(&counters, wanted_bytes <= affordable_bytes);
+        if stage == Stage::Lending {
+            self.list(counters.capacity_bytes - counters.excess_bytes, &counters, wanted_bytes <= affordable_bytes);
+        } else if counters.used_bytes + counters.slack_bytes > 0 {
+            self.list(0, &counters, true);
         }
         let warnings = [
             self.alert(&counters, now),
@@ -81,8 +93,8 @@ impl Sizing {
         counters
     }
 
-    fn list(&mut self, counters: &Counters, is_as_wanted: bool) {
-        let (member, capacity_bytes) = (&mut self.record.member, counters.capacity_bytes - counters.excess_bytes);
+    fn list(&mut self, capacity_bytes: u64, counters: &Counters, is_as_wanted: bool) {
+        let member = &mut self.record.member;
         let draining = counters.excess_bytes > 0 || capacity_bytes == 0;
         let least_change_bytes = if is_as_wanted { 0 } else { self.limits.capacity_bytes / LISTED_STEP_DIVISOR };
         if draining != member.draining || capacity_bytes.abs_diff(member.capacity_bytes) > least_change_bytes {

@@ -113,12 +113,6 @@ mod open_bugs {
     use super::capacity;
 
     #[test]
-    #[should_panic(expected = "never repaired")]
-    fn a_crash_is_repaired_in_a_cluster_that_was_filled_during_a_drain() {
-        (0..1000).for_each(capacity::run_with_crashes_beside_drains);
-    }
-
-    #[test]
     #[should_panic(expected = "never safe again")]
     fn the_room_for_repair_returns_in_every_layout() {
         [2571, 2635, 10547].into_iter().for_each(capacity::run_sized);

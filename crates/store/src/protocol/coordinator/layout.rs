@@ -62,6 +62,7 @@ struct Shelf {
     peer: Peer,
     host: usize,
     takes_copies: bool,
+    takes_promises: bool,
     free_bytes: i64,
     /// By shelf, what is kept against its loss.
     kept_bytes: Vec<i64>,
@@ -84,6 +85,8 @@ pub(super) struct Layout {
     shelves: Vec<Shelf>,
     needs_standbys: bool,
     has_hosts: bool,
+    /// A lender has left, or is leaving, and its host may have nobody else with room.
+    may_share_hosts: bool,
     largest_bytes: i64,
     scale_bytes: f64,
 }
@@ -109,6 +112,7 @@ impl Layout {
             peer: Peer(u32::MAX),
             host: usize::MAX,
             takes_copies: false,
+            takes_promises: false,
             free_bytes: 0,
             kept_bytes: vec![0; books.len() + 1],
             most_kept_bytes: 0,
@@ -120,6 +124,7 @@ impl Layout {
                 peer,
                 host: hosts[&peers[peer].member.host],
                 takes_copies: peers[peer].takes_copies() && !is_barred(peer),
+                takes_promises: peers[peer].takes_promises() && !is_barred(peer),
                 free_bytes: signed(own.free_bytes),
                 ..empty.clone()
             };
@@ -139,7 +144,9 @@ impl Layout {
         let mut hosts = shelves.iter().filter(|shelf| shelf.takes_copies).map(|shelf| shelf.host);
         let has_hosts = hosts.next().is_some_and(|first| hosts.any(|host| host != first));
         let largest_bytes = books.values().map(|it| signed(it.used_bytes) + signed(it.free_bytes)).max().unwrap_or(0);
-        Self { shelves, needs_standbys: rule == Rule::Standbys, has_hosts, largest_bytes, scale_bytes: 1.0 }
+        let needs_standbys = rule == Rule::Standbys;
+        let may_share_hosts = !needs_standbys || peers.iter().any(|(_, lender)| lender.is_last_standby());
+        Self { shelves, needs_standbys, has_hosts, may_share_hosts, largest_bytes, scale_bytes: 1.0 }
     }
 
     /// Spots for new slabs of these sizes, if they all fit as things are.
@@ -190,7 +197,7 @@ impl Layout {
         let wanted =
             |(now, then): (&Shelf, &Shelf)| (now.peer, (now.room_bytes() - then.room_bytes()).max(0).unsigned_abs());
         let wanted_bytes = before.shelves.iter().zip(&wished.shelves).map(wanted).collect();
-        for shelf in wished.shelves.iter_mut().filter(|shelf| shelf.takes_copies) {
+        for shelf in wished.shelves.iter_mut().filter(|shelf| shelf.takes_promises) {
             shelf.free_bytes -= signed(others_bytes(shelf.peer));
             shelf.weigh(wished.scale_bytes);
         }
@@ -235,7 +242,7 @@ impl Layout {
     }
 
     fn overflow_bytes(&self) -> u64 {
-        let usable = self.shelves.iter().filter(|shelf| shelf.takes_copies);
+        let usable = self.shelves.iter().filter(|shelf| shelf.takes_promises);
         usable.map(|shelf| shelf.room_bytes().min(0).unsigned_abs()).sum()
     }
 
@@ -245,17 +252,17 @@ impl Layout {
 
     fn is_sound_pair(&self, [one, other]: [usize; 2]) -> bool {
         let are_usable = one != other && self.shelves[one].takes_copies && self.shelves[other].takes_copies;
-        are_usable && !(self.needs_standbys && self.share_a_host(one, other))
+        are_usable && (self.may_share_hosts || !self.share_a_host(one, other))
     }
 
     /// Whether its standby could not keep all promises against the loss of one of its copies.
     fn is_overpromised(&self, spot: Spot<usize>) -> bool {
-        let standby = spot.standby.map(|standby| &self.shelves[standby]).filter(|shelf| shelf.takes_copies);
+        let standby = spot.standby.map(|standby| &self.shelves[standby]).filter(|shelf| shelf.takes_promises);
         standby.is_some_and(|shelf| spot.copies.iter().any(|&copy| shelf.kept_bytes[copy] > shelf.free_bytes))
     }
 
     fn is_sound(&self, spot: Spot<usize>) -> bool {
-        let has_standby = spot.standby.is_some_and(|standby| self.shelves[standby].takes_copies);
+        let has_standby = spot.standby.is_some_and(|standby| self.shelves[standby].takes_promises);
         self.is_sound_pair(spot.copies) && !self.is_overpromised(spot) && (has_standby || !self.needs_standbys)
     }
 
@@ -292,7 +299,7 @@ impl Layout {
 
     /// The pair with each standby that it could have.
     fn spots(&self, copies: [usize; 2]) -> impl Iterator<Item = Spot<usize>> {
-        let is_third = move |&lender: &usize| self.shelves[lender].takes_copies && !copies.contains(&lender);
+        let is_third = move |&lender: &usize| self.shelves[lender].takes_promises && !copies.contains(&lender);
         let standbys = (0..if self.needs_standbys { self.shelves.len() } else { 0 }).filter(is_third).map(Some);
         standbys.chain((!self.needs_standbys).then_some(None)).map(move |standby| Spot { copies, standby })
     }

@@ -399,9 +399,7 @@ impl Coordinator {
         match reservation.advance(&self.shortfall, &mut self.peers, &mut self.rng) {
             Progress::Waiting => self.reservations.push(reservation),
             // After a loss the first try cannot succeed, or not for long.
-            Progress::NoRoom if reservation.is_spare && !self.shortfall.applies(&self.peers) => {
-                self.refuse(&reservation)
-            }
+            Progress::NoRoom if reservation.is_spare && !self.is_a_lender_missed() => self.refuse(&reservation),
             Progress::NoRoom => {
                 reservation.is_waiting_for_room = true;
                 self.reservations.push(reservation);
@@ -425,6 +423,10 @@ impl Coordinator {
                 self.grants.push((reservation.ticket, Ok((slabs, reservation.placement))));
             }
         }
+    }
+
+    fn is_a_lender_missed(&self) -> bool {
+        self.shortfall.applies(&self.peers) || self.peers.iter().any(|(_, lender)| lender.lingers())
     }
 
     /// The reservation has nothing.

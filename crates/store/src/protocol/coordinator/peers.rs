@@ -69,8 +69,12 @@ enum Health {
 pub(super) struct Lender {
     pub member: Member,
     pub is_listed: bool,
-    /// It is draining, and no room was found for all that the job has there. So it is left as if it had crashed.
+    /// It is draining, and the others were found to lack room for all that the job needs. So the job's promises there do not hold it up.
     pub is_given_up: bool,
+    /// Whether it has been told so in this session.
+    was_let_go: bool,
+    /// When it last took copies, or had fewer than before.
+    pub emptied_at: Duration,
     health: Health,
     /// As it last said, less what it has been asked for since.
     pub room: Room,
@@ -115,6 +119,25 @@ impl Lender {
 
     pub fn takes_copies(&self) -> bool {
         self.is_up() && !self.member.draining
+    }
+
+    /// Whether it is draining, but keeps its memory for as long as it runs. It is not lost yet.
+    pub fn lingers(&self) -> bool {
+        self.is_up() && self.member.draining && !self.room.is_shrinking
+    }
+
+    /// Whether it stands by for the slabs that nobody else has room for, until it stops.
+    pub fn is_last_standby(&self) -> bool {
+        self.is_given_up && self.lingers()
+    }
+
+    pub fn takes_promises(&self) -> bool {
+        self.takes_copies() || self.is_last_standby()
+    }
+
+    /// Whether it is left as if it had crashed.
+    pub fn is_abandoned(&self) -> bool {
+        self.is_given_up && !self.lingers()
     }
 
     /// Whether it might take copies if only it could be reached.
@@ -233,6 +256,10 @@ impl Peers {
 
     pub fn set_members(&mut self, members: Vec<Member>) {
         let were_listed: Vec<bool> = self.lenders.iter_mut().map(|l| std::mem::take(&mut l.is_listed)).collect();
+        if members.iter().any(|member| self.lenders.iter().all(|lender| lender.member.id != member.id)) {
+            // The newcomer may have the room.
+            self.lenders.iter_mut().for_each(|lender| lender.is_given_up = false);
+        }
         for member in members {
             match self.lenders.iter_mut().find(|lender| lender.member.id == member.id) {
                 Some(lender) => {
@@ -244,6 +271,8 @@ impl Peers {
                     member,
                     is_listed: true,
                     is_given_up: false,
+                    was_let_go: false,
+                    emptied_at: self.now,
                     health: Health::Up,
                     served_bytes: None,
                     slowest_request: Duration::ZERO,
@@ -416,6 +445,10 @@ impl Peers {
         if lender.owes_probe && !lender.is_up() {
             return false;
         }
+        lender.is_given_up &= answer.room.is_shrinking == lender.room.is_shrinking;
+        if !lender.member.draining || answer.room.used_bytes < lender.room.used_bytes {
+            lender.emptied_at = self.now;
+        }
         (lender.room, lender.quiet_since, lender.strikes, lender.was_refused) = (answer.room, self.now, 0, false);
         lender.served_bytes = Some(answer.served_bytes);
         let was_suspect = std::mem::replace(&mut lender.health, Health::Up) == Health::Suspect;
@@ -431,6 +464,7 @@ impl Peers {
         let lender = &mut self.lenders[peer.index()];
         let was_up = lender.is_up();
         (lender.has_session, lender.was_refused) = (false, matches!(loss, Loss::Refused | Loss::Displaced));
+        lender.was_let_go = false;
         lender.awaited.clear();
         lender.strikes = lender.strikes.saturating_add(1);
         if loss == Loss::Gone || (loss == Loss::Displaced && !lender.is_listed && lender.copies == 0) {
@@ -474,6 +508,11 @@ impl Peers {
 
         let mut silent = Vec::new();
         for peer in (0..).map(Peer).take(self.lenders.len()) {
+            let lender = &mut self[peer];
+            if lender.has_session && lender.was_let_go != lender.is_given_up {
+                lender.was_let_go = lender.is_given_up;
+                self.send(peer, Command::LetGo(self[peer].is_given_up));
+            }
             let lender = &self[peer];
             let quiet = now - lender.quiet_since;
             let is_wanted = lender.is_listed || lender.copies > 0 || !lender.frees.is_empty();

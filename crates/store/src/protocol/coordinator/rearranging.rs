@@ -6,8 +6,9 @@
 //! steps of its own, and says so. The effort ends when the room is there, when the sum of the heaps shows that no layout would
 //! do, or when rounds bring nothing more.
 //!
-//! Then an allocation may still do [without standbys](super::shortfall). And a drain goes on as the lender's crash would: into
-//! the room that was promised for that, and without new standbys.
+//! Then the job *gives up* on the lenders that are draining. One that keeps its memory may stand by from then on, and may stop all the same.
+//! One that must give its memory back is left as its crash would be: into the room that was promised for that, and without new standbys.
+//! Last, after a loss, an allocation may do [without standbys](super::shortfall).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use farside_wire::{JobId, most_heap_bytes};
 
 use super::Coordinator;
 use super::layout::{Layout, Round, Rule};
+use super::peers::Lender;
 use super::replicas::Replicas;
 use super::reservation::Reservation;
 use super::shortfall::Shortfall;
@@ -37,6 +39,8 @@ const HELPER_SILENCE: Duration = Duration::from_secs(3);
 /// After an appeal, a job listens for the next one for this long, and makes no extra copies.
 const ATTENTION: Duration = Duration::from_secs(10);
 const ATTENTION_PERIOD: Duration = Duration::from_millis(50);
+/// An allocation that might leave a drain no room to move in waits for it, unless that has stood still for this long.
+const DRAIN_STANDSTILL: Duration = Duration::from_secs(10);
 /// For this long, what an effort has found holds for the next. Refusals come in bursts too.
 const MEMORY: Duration = Duration::from_secs(5);
 /// After an effort for slabs has failed, the next waits for a second, and twice as long each time, up to 2 to this power.
@@ -184,6 +188,9 @@ impl Coordinator {
         let Some(help) = lenders.iter().filter_map(|&peer| self.peers[peer].room.appeal).max() else { return };
         self.rearranging.attention = Some((lenders[0], self.peers.now));
         self.rearranging.owes_word = true;
+        if matches!(help, Help::Rearrange { uses_draining_lenders: true, .. }) {
+            self.give_up_on(|lender, _| lender.lingers());
+        }
         let has_dropped = self.drop_extra_copies();
         if !(was_moving || self.is_moving()) {
             self.rearranging.round_ends = self.peers.now + LONGEST_ROUND;
@@ -209,16 +216,27 @@ impl Coordinator {
         let heap_bytes = survey.heap_bytes(peers) + bytes;
         let request = Request { rule, heap_bytes, slab_bytes: sizes.iter().copied().max().unwrap_or(0) };
         let is_held = 2 * bytes <= survey.usable(peers).map(|(_, books)| books.own_held_bytes).sum();
-        let may_waive = self.shortfall.applies(peers) && (is_held || heap_bytes <= self.shortfall.whole_bytes());
+        let is_due = is_held || heap_bytes <= self.shortfall.whole_bytes();
+        let may_waive = is_due && self.shortfall.applies(peers);
         let is_waived = peers.are_standbys_waived;
-        let is_repairable = is_held || Shortfall::is_repairable(heap_bytes, peers);
-        let has_two_lenders = survey.usable(peers).count() <= 2;
+        let has_last_standby = peers.iter().any(|(_, lender)| lender.is_last_standby());
+        let is_repairable = is_held
+            || Shortfall::is_repairable(heap_bytes, peers)
+            || (is_due && has_last_standby && heap_bytes <= survey.most_heap_bytes(peers));
+        let has_two_lenders = survey.books.keys().filter(|&&peer| peers[peer].takes_promises()).count() <= 2;
+        let moving = peers.iter().filter(|(_, it)| it.is_last_standby() && now < it.emptied_at + DRAIN_STANDSTILL);
+        let moving_bytes: u64 = moving.map(|(_, lender)| lender.room.used_bytes).sum();
+        let awaits_drain = moving_bytes > 0 && heap_bytes + moving_bytes / 2 > self.shortfall.whole_bytes();
+        if awaits_drain && is_repairable && !reservation.is_overdue(now) {
+            self.rearranging.survey_at = now + SLOW_PERIOD;
+            return !reservation.is_spare;
+        }
         let has_memory = 2 * bytes <= survey.usable(peers).map(|(_, books)| books.free_bytes).sum();
         let could_fit = has_memory
             && match rule {
                 _ if is_waived => may_waive,
                 Rule::Standbys if has_two_lenders => false,
-                _ => is_held || heap_bytes <= survey.most_heap_bytes(peers),
+                _ => is_held || (is_repairable && heap_bytes <= survey.most_heap_bytes(peers)),
             };
         self.rearranging.survey_at += BRISK_PERIOD * u32::try_from(sizes.len() / SLABS_PER_PERIOD).unwrap_or(u32::MAX);
         if is_waived && may_waive {
@@ -241,7 +259,11 @@ impl Coordinator {
             (now < at + MEMORY || at >= reservation.began) && failed.rule == rule && is_as_hard
         });
         let may_move = could_fit && !has_failed;
-        if may_waive && !is_waived && !may_move && (has_two_lenders || !reservation.is_spare) {
+        let is_last_chance = !is_waived && !may_move && (has_two_lenders || !reservation.is_spare);
+        if is_last_chance && is_due && self.give_up_on(|lender, _| lender.lingers()) {
+            self.rearranging.begin(now);
+            return true;
+        } else if is_last_chance && may_waive {
             self.shortfall.waive(&mut self.peers);
             self.slabs.iter_mut().flatten().for_each(|replicas| replicas.waive_standby(&mut self.peers));
             self.rearranging.effort = None;
@@ -294,17 +316,21 @@ impl Coordinator {
         let members = survey.books.keys().map(|&peer| &self.peers[peer].member);
         let sizes: Vec<_> = members.map(|member| ("", member.capacity_bytes)).collect();
         let could_fit = survey.heap_bytes(&self.peers) <= most_heap_bytes(&sizes);
-        let mut is_news = false;
-        for &peer in survey.books.keys() {
-            let is_shrinking = self.shortfall.has_shrunk(peer, &self.peers);
-            let lender = &mut self.peers[peer];
-            if lender.member.draining && (could_fit || !is_shrinking) {
-                is_news |= !std::mem::replace(&mut lender.is_given_up, true);
-            }
-        }
-        if is_news {
+        self.give_up_on(|lender, has_shrunk| lender.member.draining && (could_fit || lender.lingers() || !has_shrunk));
+    }
+
+    /// `is_meant` is also told whether the lender has shrunk. False if the job had given up on them all before.
+    fn give_up_on(&mut self, is_meant: impl Fn(&Lender, bool) -> bool) -> bool {
+        let is_new = |&(peer, lender): &(Peer, &Lender)| {
+            lender.is_up() && !lender.is_given_up && is_meant(lender, self.shortfall.has_shrunk(peer, &self.peers))
+        };
+        let lenders: Vec<Peer> = self.peers.iter().filter(is_new).map(|(peer, _)| peer).collect();
+        lenders.iter().for_each(|&peer| self.peers[peer].is_given_up = true);
+        if !lenders.is_empty() {
+            self.rearranging.start_afresh();
             self.unsettle(|_| true);
         }
+        !lenders.is_empty()
     }
 
     /// Begins the next round of an effort, in which copies move only if that `may_help`. False if the effort is over.
@@ -328,7 +354,8 @@ impl Coordinator {
         }
         let Round { trouble_bytes, overflow_bytes, wanted_bytes, .. } = self.take_round(survey, rule, sizes);
         if overflow_bytes > 0 {
-            self.appeal(|peer| Help::Rearrange { bytes: wanted_bytes[&peer] }, survey);
+            let uses_draining_lenders = self.peers.iter().any(|(_, lender)| lender.is_last_standby());
+            self.appeal(|peer| Help::Rearrange { uses_draining_lenders, bytes: wanted_bytes[&peer] }, survey);
         }
         effort.fruitless_rounds =
             if trouble_bytes < effort.least_trouble_bytes { 0 } else { effort.fruitless_rounds + 1 };
@@ -348,7 +375,7 @@ impl Coordinator {
         let (handles, slabs): (Vec<_>, Vec<_>) = movable.unzip();
         let layout = Layout::new(&survey.books, rule, |_| false, &self.peers);
         let others_bytes = |peer: Peer| match self.peers[peer].room.appeal {
-            Some(Help::Rearrange { bytes }) => bytes,
+            Some(Help::Rearrange { bytes, .. }) => bytes,
             Some(Help::DropSpares) | None => 0,
         };
         let round = layout.round(&slabs, sizes, others_bytes, &mut self.rng);

@@ -209,7 +209,7 @@ impl Replicas {
 
     /// Whether it has found no room for a copy that it must have, not even in the slack.
     pub fn needs_room_for_a_copy(&self, peers: &Peers) -> bool {
-        self.awaits_room(peers) || (self.lacks_room && self.copies.iter().any(|&peer| peers[peer].is_given_up))
+        self.awaits_room(peers) || (self.lacks_room && self.copies.iter().any(|&peer| peers[peer].is_abandoned()))
     }
 
     /// Whether it has found no room for something: a copy, a copy on another host, or a standby that lasts.
@@ -295,7 +295,7 @@ impl Replicas {
             (self.is_rearranging, self.leaving, self.standby.planned) = Default::default();
         }
         let (reachable, staying) = (self.reachable(peers), self.staying(peers));
-        let given_up = reachable.iter().copied().find(|&peer| peers[peer].is_given_up);
+        let abandoned = reachable.iter().copied().find(|&peer| peers[peer].is_abandoned());
         let kept = if staying.len() >= 2 { &staying } else { &reachable };
         self.standby.planned.take_if(|_| kept.len() < 2);
         let may_drop_copies = match kept[..] {
@@ -303,7 +303,7 @@ impl Replicas {
             [_] => false,
             [first, second, ..] => {
                 // The lender that a step leaves can stand by, unless it has promised too much. Then the step is what mends that.
-                let may_do_without = self.is_rearranging || given_up.is_some();
+                let may_do_without = self.is_rearranging || abandoned.is_some();
                 self.standby.tend([first, second], &self.copies, peers, rng)
                     || (may_do_without && !self.standby.is_asking())
             }
@@ -319,7 +319,7 @@ impl Replicas {
         let purpose = if kept.len() < 2 {
             Some(Purpose::Repair)
         } else if kept.iter().filter(|&&peer| !peers[peer].member.draining).count() < 2 {
-            Some(given_up.map_or(Purpose::Drain, Purpose::LastDrain))
+            Some(abandoned.map_or(Purpose::Drain, Purpose::LastDrain))
         } else if staying.len() < self.wanted {
             Some(Purpose::Speed)
         } else {

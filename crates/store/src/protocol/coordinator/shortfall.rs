@@ -6,8 +6,11 @@
 //! what other jobs have set aside against a second loss, but never what their repairs of this one need, nor what is held for their
 //! reservations. And it may put both copies on one host, as a repair may.
 //!
-//! It makes no difference how the lender left: dead, silent or draining. One that has only shrunk has not left. The job gets no more than the whole cluster
+//! It makes no difference how the lender left: it died, fell silent, stopped, or gave all its memory back. The job gets no more than the whole cluster
 //! could have repaired. So all jobs end up as they would have, had the allocation come just before the loss.
+//!
+//! One that has only shrunk has not left. Nor has one that is draining, and still has its memory: another lender's crash would be the first.
+//! The job gets as much then, but with that lender as a standby.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -50,13 +53,14 @@ impl Shortfall {
                 (offer.most_bytes, offer.last_bytes) = (offer.most_bytes.max(bytes), bytes);
             }
             // A lender drains while it shrinks.
-            let stays = lender.takes_copies() || (lender.is_up() && (1..offer.most_bytes).contains(&bytes));
+            let stays =
+                lender.takes_copies() || lender.lingers() || (lender.is_up() && (1..offer.most_bytes).contains(&bytes));
             offer.left_at = (!stays).then(|| offer.left_at.unwrap_or(peers.now));
         }
         if !peers.iter().any(|(_, lender)| lender.takes_copies() && lender.served_bytes.is_none()) {
-            self.whole_bytes = self.whole_bytes.max(repairable_bytes(peers, Lender::takes_copies));
+            self.whole_bytes = self.whole_bytes.max(self.repairable_bytes(peers, Lender::takes_copies));
             if self.whole_bytes == 0 {
-                self.whole_bytes = repairable_bytes(peers, |it| it.is_listed && it.member.capacity_bytes > 0);
+                self.whole_bytes = self.repairable_bytes(peers, |it| it.is_listed && it.member.capacity_bytes > 0);
             }
         }
     }
@@ -89,8 +93,9 @@ impl Shortfall {
 
     /// Whether the job may do without standbys.
     pub fn applies(&self, peers: &Peers) -> bool {
-        let is_there = |lender: &Lender| lender.takes_copies() || has_just_fallen_silent(lender, peers);
-        self.lost(peers).is_some() && repairable_bytes(peers, is_there) < self.whole_bytes
+        let is_there =
+            |lender: &Lender| lender.takes_copies() || lender.lingers() || has_just_fallen_silent(lender, peers);
+        self.lost(peers).is_some() && self.repairable_bytes(peers, is_there) < self.whole_bytes
     }
 
     /// Whether it does so now.
@@ -107,15 +112,16 @@ impl Shortfall {
     pub fn waive(&mut self, peers: &mut Peers) {
         (self.waived_until, peers.are_standbys_waived) = (peers.now + WAIVER, true);
     }
+
+    /// The most heap that the lenders which count could hold, with room for repair.
+    fn repairable_bytes(&self, peers: &Peers, counts: impl Fn(&Lender) -> bool) -> u64 {
+        let bytes = |peer| self.offers.get(&peer).map_or(0, |offer| offer.last_bytes);
+        let counted = peers.iter().filter(|(_, lender)| counts(lender));
+        let lenders: Vec<_> = counted.map(|(peer, lender)| (lender.member.host.as_str(), bytes(peer))).collect();
+        if lenders.len() > 2 { most_heap_bytes(&lenders) } else { 0 }
+    }
 }
 
 fn has_just_fallen_silent(lender: &Lender, peers: &Peers) -> bool {
     lender.may_return() && !lender.seems_dead() && peers.now < lender.suspected_at + SILENCE
-}
-
-/// The most heap that the lenders which count could hold, with room for repair.
-fn repairable_bytes(peers: &Peers, counts: impl Fn(&Lender) -> bool) -> u64 {
-    let members = peers.iter().filter(|(_, lender)| counts(lender)).map(|(_, lender)| &lender.member);
-    let lenders: Vec<_> = members.map(|member| (member.host.as_str(), member.capacity_bytes)).collect();
-    if lenders.len() > 2 { most_heap_bytes(&lenders) } else { 0 }
 }

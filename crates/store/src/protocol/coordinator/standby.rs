@@ -9,7 +9,7 @@
 //!    add up to what it has promised against X, and by 2 that is free. Nobody else is given that memory meanwhile.
 //! 4. A copy is moved by adding a third and then dropping one. The drop waits for a standby of the two that remain.
 //!    If nobody else has room, that is the lender which drops its copy; so a drain goes on until that promise has moved too,
-//!    or until [making room](super::rearranging) for it has failed.
+//!    or until [making room](super::rearranging) for it has failed. Then the lender may stop, but stands by until it does.
 //!
 //! A repair uses up promises, and may leave a lender unable to keep those against a second loss. The lender says so, and
 //! the slabs look for other standbys. An old promise is given back only when a new one has been made.
@@ -67,7 +67,8 @@ impl Standby {
 
     /// Whether the cluster has a third lender at all, and the job has not waived its standbys.
     pub fn is_possible(pair: [Peer; 2], peers: &Peers) -> bool {
-        !peers.are_standbys_waived && peers.iter().any(|(peer, lender)| lender.takes_copies() && !pair.contains(&peer))
+        let is_third = |(peer, it): (Peer, &Lender)| (it.takes_copies() || it.lingers()) && !pair.contains(&peer);
+        !peers.are_standbys_waived && peers.iter().any(is_third)
     }
 
     /// Asks for a new slab's standby. What lenders have said of their room is only a hint, so it is false only when
@@ -86,32 +87,33 @@ impl Standby {
         self.asked = Some(self.ask(lender, pair, peers));
     }
 
-    /// Whether it is sound, and on a lender that stays.
+    /// Whether it is sound, and on a lender that stays or is the last resort.
     pub fn is_lasting(&self, peers: &Peers) -> bool {
-        self.is_sound(peers) && self.lender().is_some_and(|peer| !peers[peer].member.draining)
+        self.is_sound(peers) && self.lender().is_some_and(|peer| peers[peer].takes_promises())
     }
 
     /// Keeps a standby for the `pair` of a slab's `copies` that are to last. True if the others may be dropped.
     pub fn tend(&mut self, pair: [Peer; 2], copies: &[Peer], peers: &mut Peers, rng: &mut fastrand::Rng) -> bool {
         let is_outdated = |promise: &Promise| !pair.iter().all(|peer| promise.pair.contains(peer));
         let is_possible = Self::is_possible(pair, peers);
-        let is_left = |lender: &Lender| lender.is_given_up || (lender.member.draining && !is_possible);
+        let is_left =
+            |lender: &Lender| lender.is_abandoned() || (lender.member.draining && !lender.lingers() && !is_possible);
         let holds_up_drain = self.lender().is_some_and(|peer| is_left(&peers[peer]));
         if holds_up_drain || self.made.iter().chain(&self.asked).any(is_outdated) {
             self.release(peers);
         }
-        let planned = self.planned.take().filter(|&peer| peers[peer].takes_copies() && !pair.contains(&peer));
+        let planned = self.planned.take().filter(|&peer| peers[peer].takes_promises() && !pair.contains(&peer));
         if self.asked.is_none() && is_possible {
             let is_needed = !self.is_sound(peers);
             let may_have_room = |peer: Peer, lender: &Lender| {
                 let is_untried = !self.declined.contains(&peer);
-                if lender.room.is_overpromised || lender.is_given_up {
+                if lender.room.is_overpromised || lender.is_abandoned() {
                     false
                 } else if is_needed && lender.is_up() && copies.contains(&peer) {
                     // A lender that is about to drop its copy can always promise that copy's room.
                     is_untried
                 } else {
-                    lender.takes_copies()
+                    (lender.takes_promises() || (is_needed && lender.lingers()))
                         && (lender.room.bytes >= self.bytes || (self.may_fit(pair, lender) && is_untried))
                 }
             };

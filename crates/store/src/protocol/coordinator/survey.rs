@@ -55,11 +55,14 @@ impl Survey {
         lost.map(|(_, bytes)| bytes).sum()
     }
 
-    /// The most heap that any layout could give the lenders that take copies, beside what they hold for other jobs.
+    /// The most heap that any layout could give the lenders that take promises, beside what they hold for other jobs.
     pub fn most_heap_bytes(&self, peers: &Peers) -> u64 {
-        let size =
-            |(peer, books): (Peer, &Books)| (peers[peer].member.host.as_str(), books.used_bytes + books.free_bytes);
-        most_heap_bytes(&self.usable(peers).map(size).collect::<Vec<_>>())
+        let has_hosts = !peers.iter().any(|(_, lender)| lender.is_last_standby());
+        let size = |(&peer, books): (&Peer, &Books)| {
+            (if has_hosts { peers[peer].member.host.as_str() } else { "" }, books.used_bytes + books.free_bytes)
+        };
+        let lenders = self.books.iter().filter(|&(&peer, _)| peers[peer].takes_promises());
+        most_heap_bytes(&lenders.map(size).collect::<Vec<_>>())
     }
 
     /// The lenders that take copies.

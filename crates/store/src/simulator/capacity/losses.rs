@@ -6,17 +6,8 @@ use farside_wire::{JobId, SLAB_UNIT_BYTES};
 use super::Cluster;
 use crate::protocol::{Placement, Writing};
 
-/// One seed's story. The invariant holds throughout, except between a loss or a drain and the arrival of a replacement.
+/// One seed's story. The invariant holds throughout, except between a loss and the arrival of a replacement.
 pub fn run(seed: u64) {
-    play(seed, false);
-}
-
-/// The same, but any lender may crash while the jobs fill the cluster during a drain.
-pub fn run_with_crashes_beside_drains(seed: u64) {
-    play(seed, true);
-}
-
-fn play(seed: u64, crashes_beside_drains: bool) {
     let mut rng = fastrand::Rng::with_seed(!seed);
     let (count, spread) = (rng.usize(3..10), rng.choice([0, 8, 60]).unwrap());
     let hosts = rng.choice([1, 2, 3, count]).unwrap();
@@ -37,15 +28,10 @@ fn play(seed: u64, crashes_beside_drains: bool) {
             cluster.lenders[drained].member.draining = true;
             cluster.announce();
         }
-        let is_filled_again = rng.bool();
-        let mut lost = *rng.choice(&living).unwrap();
-        if is_filled_again && cluster.lenders[drained].member.draining {
-            // To the jobs that is a loss, so they may take the room for a second one. The lender's own must be kept.
-            lost = if crashes_beside_drains { lost } else { drained };
-            cluster.fill(|it| assert!(it.has_room_for_loss_of(|index| index == drained), "a drain took its own room"));
-        } else if is_filled_again {
+        if rng.bool() {
             cluster.fill(check);
         }
+        let lost = *rng.choice(&living).unwrap();
         cluster.lose(lost);
 
         cluster.lenders[drained].member.draining = false;
@@ -285,6 +271,37 @@ fn however_a_lender_leaves_the_job_gets_what_it_would_have_after_a_crash() {
         }
         while cluster.take(0, &[4]) {}
         assert_eq!(cluster.granted_units(), 144, "{way}");
+    }
+}
+
+#[test]
+fn jobs_that_fill_the_cluster_during_a_drain_let_it_end_and_survive_the_first_crash() {
+    for seed in 0..24 {
+        let hosts = [[0, 1, 2, 3], [0, 0, 1, 2], [0, 1, 0, 1]][seed % 3];
+        let mut cluster = Cluster::new(seed as u64, &hosts.map(|host| (host, 96)), 2, 1);
+        assert!(cluster.take(0, &[2; 20]) && cluster.take(1, &[2; 20]));
+        cluster.lenders[0].member.draining = true;
+        cluster.announce();
+        while cluster.take(0, &[2; 2]) {}
+        assert!(cluster.granted_units() >= 136 && cluster.has_room_for_any_loss(), "{seed}: {:?}", cluster.books());
+        cluster.drain(0);
+        assert!(cluster.has_room_for_any_loss(), "seed {seed}: {:?}", cluster.books());
+        cluster.lose(seed % 4);
+    }
+}
+
+/// Such a lender can stand by for nothing, so it is as good as lost.
+#[test]
+fn a_lender_gives_all_its_memory_back_however_full_the_cluster() {
+    for (seed, is_full_before) in [(1, true), (2, true), (3, false), (4, false)] {
+        let mut cluster = Cluster::new(seed, &[(0, 96), (1, 96), (2, 96), (3, 96)], 1, 1);
+        assert!(cluster.take(0, &[4; 12]));
+        while is_full_before && cluster.take(0, &[4]) {}
+        cluster.lenders[0].ledger.as_mut().unwrap().resize(0);
+        cluster.lenders[0].member.capacity_bytes = 0;
+        cluster.drain(0);
+        while cluster.take(0, &[4]) {}
+        assert_eq!(cluster.granted_units(), 144, "seed {seed}");
     }
 }
 

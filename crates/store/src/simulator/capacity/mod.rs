@@ -17,7 +17,7 @@ use farside_wire::{JobId, LenderId, Member, SLAB_UNIT_BYTES, Secret, SlabId};
 use super::network::address_of;
 use crate::protocol::{Action, Config, Coordinator, Loss, Peer, Placement, Slab, View};
 
-pub use losses::{run, run_with_crashes_beside_drains};
+pub use losses::run;
 pub use sizing::{run as run_sized, run_on_two_hosts};
 
 const STEP: Duration = Duration::from_millis(10);
@@ -228,7 +228,7 @@ impl Cluster {
         self.jobs[job].refusals == 0
     }
 
-    /// Returns when the lender has neither copies nor promises.
+    /// Returns when the lender has no copies, and no promises that would keep it from stopping.
     fn drain(&mut self, index: usize) {
         self.lenders[index].member.draining = true;
         self.announce();
