@@ -5,47 +5,54 @@
 
 use std::env;
 use std::ffi::OsString;
-use std::io::Write;
+use std::io::{IsTerminal, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::Result;
 
-use crate::link::USER_LTO_VARIABLE;
+use crate::link::{INTEL_FLAG, USER_LTO_VARIABLE, response};
 use crate::toolchain;
 
 const BITCODE_FLAGS: &[&str] = &["-flto=thin", "-ffat-lto-objects"];
 
-/// Becomes clang.
+/// How clang names the place of an error in assembly.
+const IN_ASSEMBLY: &[u8] = b"<inline asm>";
+
+/// Runs clang.
 pub fn main() -> Result<ExitCode> {
     let mut arguments = env::args_os();
     let is_cxx = arguments.next().is_some_and(|name| name.as_bytes().ends_with(b"++"));
     let arguments: Vec<_> = arguments.collect();
+    let expanded = response::expand(arguments.clone())?;
+    let has = |flag: &str| expanded.iter().any(|argument| argument == flag);
 
     let (include_folder, linker) = (toolchain::include_folder()?, toolchain::home()?.join("farside-ld"));
-    let clang = |bitcode_flags| {
+    let clang = |first_flags: &[&str], bitcode_flags: &[&str]| {
         let mut clang = toolchain::llvm_tool(if is_cxx { "clang++" } else { "clang" });
-        if arguments.iter().any(|argument| argument.as_bytes().starts_with(b"-flto")) {
+        if expanded.iter().any(|argument| argument.as_bytes().starts_with(b"-flto")) {
             clang.env(USER_LTO_VARIABLE, "1");
         }
-        clang.args(clang_arguments(&arguments, bitcode_flags, &include_folder, &linker));
+        clang.args(first_flags).args(clang_arguments(&arguments, bitcode_flags, &include_folder, &linker));
         clang
     };
-    if !arguments.contains(&"-masm=intel".into()) {
-        return Err(toolchain::become_tool(&mut clang(BITCODE_FLAGS)));
+    let is_intel = has(INTEL_FLAG);
+    // Standard input cannot be read twice.
+    if has("-") {
+        return Err(toolchain::become_tool(&mut clang(&[], if is_intel { &[] } else { BITCODE_FLAGS })));
     }
-    // In bitcode, LLVM takes the assembly outside functions for AT&T's. A file for which that fails gets only machine code,
-    // and so does standard input, which cannot be read twice.
-    if !arguments.contains(&"-".into())
-        && let Ok(output) = clang(BITCODE_FLAGS).output()
-        && output.status.success()
-    {
-        std::io::stderr().write_all(&output.stderr)?;
-        std::io::stdout().write_all(&output.stdout)?;
-        return Ok(ExitCode::SUCCESS);
+    let record: &[&str] = if is_intel { &["-Xclang", "-record-command-line", "-Xclang", INTEL_FLAG] } else { &[] };
+    let has_colours = std::io::stderr().is_terminal() && env::var_os("TERM").is_some_and(|name| name != "dumb");
+    let colours = (has_colours && env::var_os("NO_COLOR").is_none()).then_some("-fcolor-diagnostics");
+    let output = toolchain::run_in_our_place(&mut clang(colours.as_slice(), &[BITCODE_FLAGS, record].concat()))?;
+    // For bitcode, LLVM reads the assembly outside functions as AT&T's, and without the include path. A file for which that fails gets
+    // only machine code.
+    if !output.status.success() && memchr::memmem::find(&output.stderr, IN_ASSEMBLY).is_some() {
+        return Err(toolchain::become_tool(&mut clang(&[], &[])));
     }
-    Err(toolchain::become_tool(&mut clang(&[])))
+    std::io::stderr().write_all(&output.stderr)?;
+    Ok(toolchain::exit_code(output.status))
 }
 
 /// The last of two rival flags wins, so defaults go before the user's flags and requirements after them.

@@ -3,7 +3,7 @@
 use std::ffi::c_int;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
-use std::process::{Command, ExitCode, ExitStatus};
+use std::process::{Command, ExitCode, ExitStatus, Output, Stdio};
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
@@ -39,6 +39,18 @@ pub fn include_folder() -> Result<PathBuf> {
 pub fn become_tool(command: &mut Command) -> anyhow::Error {
     let error = command.exec();
     anyhow::Error::new(error).context(cannot_start(command))
+}
+
+/// Runs `command` with our input and output, and gathers its standard error. Whatever ends us ends it too.
+pub fn run_in_our_place(command: &mut Command) -> Result<Output> {
+    // SAFETY: the call takes no pointer and no lock.
+    unsafe {
+        command.pre_exec(|| {
+            libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGTERM);
+            Ok(())
+        })
+    };
+    command.stdin(Stdio::inherit()).stdout(Stdio::inherit()).output().with_context(|| cannot_start(command))
 }
 
 /// Runs `command` to its end.

@@ -62,6 +62,16 @@ impl Module {
         unsafe { take_message(LLVMPrintModuleToString(self.raw)) }
     }
 
+    /// Whether its assembly outside functions does no more than name symbols.
+    pub fn assembly_only_declares(&self) -> bool {
+        self.unit().assembly_only_declares()
+    }
+
+    /// Whether any of its assembly has the assembler read a file.
+    pub fn assembly_reads_files(&self) -> bool {
+        self.unit().assembly_reads_files()
+    }
+
     /// Checks that the module is well formed.
     pub fn verify(&self) -> Result<(), LlvmError> {
         let mut message = null_mut();

@@ -120,7 +120,6 @@ struct Assignment {
 /// Assembly may define symbols, and may name local ones that are marked as used. An indirect function must stay with its
 /// resolver.
 fn can_be_cut(unit: Unit) -> bool {
-    let only_declares = unit.assembly().lines().all(|line| line.trim_start().starts_with(".globl"));
     let is_list = |symbol: Symbol| matches!(&*symbol.name(), "llvm.used" | "llvm.compiler.used");
     let marks_locals =
         || unit.symbols().into_iter().any(|one| one.is_local() && one.referrers().into_iter().any(is_list));
@@ -128,7 +127,7 @@ fn can_be_cut(unit: Unit) -> bool {
         let mut instructions = unit.definitions().into_iter().flat_map(Function::instructions);
         instructions.any(|call| call.is_call() && call.called_value().is_inline_assembly())
     };
-    only_declares && unit.resolvers().is_empty() && !(has_assembly() && marks_locals())
+    unit.assembly_only_declares() && unit.resolvers().is_empty() && !(has_assembly() && marks_locals())
 }
 
 /// Whether it takes the addresses of its own blocks, as for a computed `goto`. Their table is a variable.

@@ -106,6 +106,11 @@ pub enum Obstacle {
         /// The name of its file.
         object: String,
     },
+    /// A whole object keeps its machine code, as its assembly could come out otherwise.
+    Assembly {
+        /// The name of its file.
+        object: String,
+    },
     /// The whole function is left as it was, as its rewrite was not valid code.
     InvalidRewrite {
         /// Its symbol.

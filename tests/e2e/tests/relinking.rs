@@ -108,6 +108,27 @@ fn assembly_in_intels_syntax() {
     );
 }
 
+/// AT&T's syntax reads these lines too, but takes their operands for addresses.
+#[test]
+fn assembly_that_both_syntaxes_read() {
+    same_as_stock(
+        "echo -masm=intel > flags; echo '__asm__(\".globl five; five: push 5; pop rax; ret\");' > five.c
+         $CC -O2 @flags -c five.c intel.c sum.c; $CC -O2 -DFIRST=five main.c five.o sum.o weight.c -o job; tune ./job; ./job",
+    );
+}
+
+#[test]
+fn assembly_keeps_the_files_that_it_read_when_it_was_built() {
+    same_as_stock(
+        "mkdir data; printf a > data/byte
+         $CC -O2 -Idata -DFIRST=embedded main.c embeds.c sum.c weight.c -o job; tune ./job; ./job
+         for flags in -O2 '-O2 -DINSIDE' '-O2 -flto=thin' '-O2 -flto=thin -DINSIDE'; do
+           printf a > byte; $CC $flags -DFIRST=embedded main.c embeds.c sum.c weight.c -o job
+           printf b > byte; tune ./job; ./job
+         done",
+    );
+}
+
 #[test]
 fn a_pointer_to_a_function_with_clones() {
     same_as_stock("$CC -O2 -DFIRST=through_table main.c clones.c sum.c weight.c -o job; tune ./job; ./job");

@@ -144,9 +144,10 @@ impl Collector {
             return None;
         }
         let name = |path: &Path| Some(path.file_name()?.to_string_lossy().into_owned());
+        let contents = self.prefers_bitcode.then(|| member::bitcode(contents)).flatten().unwrap_or(contents);
         Some(Part::Object {
             name: name(path)?,
-            contents: self.prefers_bitcode.then(|| member::bitcode(contents)).flatten().unwrap_or(contents).to_vec(),
+            contents: member::with_files_read(contents).unwrap_or_else(|| contents.to_vec()),
             archive: archive.and_then(name),
             is_lazy: if archive.is_some() { !self.mode.is_whole_archive } else { self.mode.is_lazy },
         })

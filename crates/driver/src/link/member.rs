@@ -1,5 +1,6 @@
 //! One object of a link: its machine code, its bitcode, and which of the two a second link may use.
 
+use farside_pass::Module;
 use object::read::elf::{ElfFile64, ElfSymbol64, SectionHeader};
 use object::{LittleEndian, Object, ObjectSymbol, elf};
 
@@ -13,6 +14,10 @@ const FAT_SECTION: &str = ".llvm.lto";
 
 /// The vector function ABI starts the names of a library's vector functions so.
 const VECTOR_FUNCTION_PREFIX: &[u8] = b"_ZGV";
+
+/// Bitcode does not say that its assembly is in this syntax, so `farside-cc` records the flag in [`FLAGS_SECTION`].
+pub const INTEL_FLAG: &str = "-masm=intel";
+const FLAGS_SECTION: &str = ".GCC.command.line";
 
 /// Whether `contents` is a bitcode file.
 pub fn is_bitcode(contents: &[u8]) -> bool {
@@ -55,6 +60,23 @@ pub fn copies(contents: &[u8]) -> Vec<String> {
 pub fn calls_vector_library(contents: &[u8]) -> bool {
     let Ok(file) = ElfFile64::<LittleEndian>::parse(contents) else { return false };
     file.symbols().any(|symbol| symbol.is_undefined() && symbol.name_bytes().is_ok_and(is_vector_function))
+}
+
+/// Whether an object's bitcode has assembly that could come out otherwise in another compilation: it reads files, or it stands
+/// outside any function and is in Intel's syntax.
+pub fn has_fragile_assembly(contents: &[u8]) -> bool {
+    let Some(module) = bitcode(contents).and_then(|bitcode| Module::parse(bitcode).ok()) else { return false };
+    let flags = section::find(contents, FLAGS_SECTION).unwrap_or_default();
+    let is_intel = memchr::memmem::find(flags, INTEL_FLAG.as_bytes()).is_some();
+    module.assembly_reads_files() || (is_intel && !module.assembly_only_declares())
+}
+
+/// Machine code for bitcode whose assembly reads files, which may be others by the time that it is tuned.
+pub fn with_files_read(contents: &[u8]) -> Option<Vec<u8>> {
+    let module = Module::parse(is_bitcode(contents).then_some(contents)?).ok()?;
+    module.assembly_reads_files().then_some(())?;
+    module.optimise().ok()?;
+    module.into_object().ok()
 }
 
 /// Whether a symbol names a vector form of a function.

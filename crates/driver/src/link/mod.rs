@@ -6,7 +6,7 @@ mod interface;
 mod line;
 mod member;
 mod relink;
-mod response;
+pub(crate) mod response;
 mod unit;
 mod untuned;
 
@@ -20,6 +20,7 @@ use anyhow::Result;
 pub use bundle::{Bundle, Part};
 pub use interface::Interface;
 use line::{Product, Word};
+pub(crate) use member::INTEL_FLAG;
 pub use relink::Relink;
 pub use unit::{Unit, in_parallel};
 pub use untuned::ORDINARY_IMPORT_INSTRUCTIONS;

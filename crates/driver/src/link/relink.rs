@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use farside_abi::RUNTIME_LIBRARY;
 use farside_pass::Module;
+use farside_plan::Obstacle;
 use object::read::archive::ArchiveFile;
 use tempfile::TempDir;
 
@@ -52,8 +53,8 @@ struct Input {
 
 /// A bundle, unpacked into a temporary folder.
 pub struct Relink {
-    /// The objects that keep their machine code although they have bitcode, as they call a vector library.
-    pub kept_as_built: Vec<String>,
+    /// The objects that keep their machine code although they have bitcode, and why.
+    pub kept_as_built: Vec<(String, Obstacle)>,
     work: TempDir,
     first: Interface,
     /// The [copies](member::copies) in the first link's objects.
@@ -137,7 +138,11 @@ impl Relink {
                     None => None,
                     Some(_) if was_bitcode => Some(path.clone()),
                     Some(_) if member::calls_vector_library(&contents) => {
-                        self.kept_as_built.push(given);
+                        self.kept_as_built.push((given.clone(), Obstacle::VectorLibrary { object: given }));
+                        None
+                    }
+                    Some(_) if member::has_fragile_assembly(&contents) => {
+                        self.kept_as_built.push((given.clone(), Obstacle::Assembly { object: given }));
                         None
                     }
                     Some(bitcode) => Some(self.write(&format!("{name}.thin"), bitcode)?),

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use farside_pass::{Module, Partition};
-use farside_plan::{Code, FunctionId, Location, Obstacle, Outcome, Remark, Scope, Sketch};
+use farside_plan::{Code, FunctionId, Location, Outcome, Remark, Scope, Sketch};
 use rayon::prelude::*;
 
 use super::net::Again;
@@ -278,14 +278,11 @@ impl<'a> Image<'a> {
 
     /// A remark for each object that keeps its machine code.
     pub fn remarks(&self) -> impl Iterator<Item = Remark> {
-        self.relink.kept_as_built.iter().map(|name| Remark {
+        self.relink.kept_as_built.iter().map(|(name, obstacle)| Remark {
             function: FunctionId::new(name),
             nest: None,
             location: Location::default(),
-            outcome: Outcome::LeftAlone {
-                accesses: Vec::new(),
-                obstacle: Obstacle::VectorLibrary { object: name.clone() },
-            },
+            outcome: Outcome::LeftAlone { accesses: Vec::new(), obstacle: obstacle.clone() },
         })
     }
 

@@ -21,6 +21,18 @@ impl Unit {
         let mut length = 0;
         text(ffi!(LLVMGetModuleInlineAsm(self.0, &mut length)), length)
     }
+
+    /// Whether that assembly does no more than name symbols, as the C++ library's does.
+    pub fn assembly_only_declares(self) -> bool {
+        self.assembly().lines().all(|line| line.trim_start().starts_with(".globl") && !line.contains(';'))
+    }
+
+    /// Whether any of its assembly, in a function or outside, has the assembler read a file.
+    pub fn assembly_reads_files(self) -> bool {
+        let inline = self.definitions().into_iter().flat_map(Function::instructions).filter_map(|call| call.assembly());
+        let mut texts = inline.chain([self.assembly()]).map(|text| text.to_lowercase());
+        texts.any(|text| text.contains(".incbin") || text.contains(".include"))
+    }
 }
 
 impl Function {

@@ -35,7 +35,7 @@ fn left_as_built(report: &Report) -> String {
     let paragraph = |remark: &Remark| {
         let Outcome::LeftAlone { obstacle, .. } = &remark.outcome else { return None };
         let what = match obstacle {
-            Obstacle::VectorLibrary { object } => object.clone(),
+            Obstacle::VectorLibrary { object } | Obstacle::Assembly { object } => object.clone(),
             Obstacle::InvalidRewrite { function } | Obstacle::TooMuchWork { function } => {
                 format!("`{}` at {}", demangle(function), remark.location)
             }
@@ -277,6 +277,10 @@ fn describe(obstacle: &Obstacle) -> (String, &'static str) {
         Obstacle::VectorLibrary { .. } => (
             "it calls a library of vector functions, and compiling it again could change how they round",
             "Move those calls to a file of their own, or build this one without -fveclib.",
+        ),
+        Obstacle::Assembly { .. } => (
+            "its assembly reads files or is in Intel's syntax, and compiling it again could change it",
+            "Move that assembly to a file of its own.",
         ),
         Obstacle::InvalidRewrite { .. } => (
             "Farside could not rewrite it correctly",
