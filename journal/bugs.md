@@ -125,6 +125,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [The child of `daemon` died without a word, and the job ended with status 0](bugs/daemon-loses-its-child.md)
 - [A handler that was set through a second C library, or a private name, had no stand-in](bugs/second-c-library-ends-a-tuned-job.md)
 - [Direct I/O on a network file system could land in an evicted page](bugs/direct-io-by-unseen-routes.md) \*
+- [A job that kept or dropped capabilities, and then changed its user, was aborted](bugs/dropping-privileges-with-capabilities-aborts.md)
 - [A prefetch that failed ended a job that might never have read that line](bugs/failed-prefetch-ends-job.md) \*
 - [A file with `target_clones` lost its place and its archive in the second link](bugs/file-with-clones-loses-its-place.md)
 - [A write that kept a line's CRC was lost](bugs/fingerprint-is-a-crc.md)

@@ -24,6 +24,7 @@ mod environment;
 mod exec;
 mod fork;
 mod glibc;
+mod ids;
 mod imitated;
 mod job;
 mod jumps;

@@ -36,6 +36,13 @@ static SLOTS_OFFSET: OnceLock<usize> = OnceLock::new();
 /// The runtime's threads that are running their routine.
 static OWN_THREADS: AtomicUsize = AtomicUsize::new(0);
 
+thread_local!(static IS_OWN: Cell<bool> = const { Cell::new(false) });
+
+/// Whether the runtime started this thread.
+pub(crate) fn is_own_thread() -> bool {
+    IS_OWN.get()
+}
+
 /// A thread that runs the runtime's code is inside the runtime all its life, and takes none of the program's signals.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pthread_create(
@@ -96,6 +103,7 @@ unsafe extern "C" fn run_own(start: *mut c_void) -> *mut c_void {
     farside_critical::stay_on_this_stack();
     Thread::current().leave_heap(true);
     farside_sampler::mark_own_thread();
+    IS_OWN.set(true);
     // SAFETY: `pthread_create` boxed it for this thread alone.
     let (routine, argument, must_stay) = *unsafe { Box::from_raw(start.cast::<(Routine, *mut c_void, bool)>()) };
     OWN_THREADS.fetch_add(1, SeqCst);

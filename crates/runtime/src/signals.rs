@@ -26,7 +26,7 @@ use crate::{core_dump, diversion};
 
 /// On x86-64 every handler is given all three arguments, though `info` is filled only if it was asked for. It may unwind;
 /// but under `panic = "abort"`, saying so here would make the compiler stop it.
-type Handler = unsafe extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
+pub(crate) type Handler = unsafe extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
 
 /// `SIG_DFL`, `SIG_IGN` and `SIG_HOLD` are below this.
 const FIRST_HANDLER: sighandler_t = 3;
@@ -355,6 +355,17 @@ fn replace_action(signal: c_int, mut new: Option<Action>) -> Result<Action, c_in
         old.handler
     });
     if is_set { Ok(Action { handler, ..old }) } else { Err(glibc::errno()) }
+}
+
+/// Puts `wrapper` in the place of glibc's handler for `setuid`, which goes to `wrapped`. glibc sets that with the second thread.
+pub(crate) fn wrap_id_handler(wrapper: Handler, wrapped: &AtomicUsize) {
+    if let Ok(action) = replace_action(SIGSETXID, None)
+        && action.handler >= FIRST_HANDLER
+        && action.handler != wrapper as usize
+    {
+        wrapped.store(action.handler, SeqCst);
+        let _ = replace_action(SIGSETXID, Some(Action { handler: wrapper as usize, ..action }));
+    }
 }
 
 /// Serves an `rt_sigaction` that has not come by the C library.

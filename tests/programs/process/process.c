@@ -9,6 +9,8 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <grp.h>
+#include <linux/capability.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <malloc.h>
@@ -162,6 +164,32 @@ static void changing_user(void) {
   CHECK(mprotect(words, count * 8, PROT_NONE) == 0 && mprotect(words, count * 8, PROT_READ | PROT_WRITE) == 0);
   go_on();
   if (may_fork) fork_and_exec();
+}
+
+// A capability belongs to one thread, while an id belongs to all. Without root each call just fails.
+static void set_capabilities(uint32_t effective, uint32_t permitted) {
+  struct __user_cap_header_struct header = {_LINUX_CAPABILITY_VERSION_3};
+  struct __user_cap_data_struct sets[2] = {{effective, permitted}};
+  printf("%ld\n", syscall(SYS_capset, &header, sets));
+}
+
+// In the order of `setpriv`.
+static void changing_user_with_capabilities(void) {
+  printf("%d\n", prctl(PR_SET_KEEPCAPS, 1));
+  printf("%d\n", setresuid(NOBODY, NOBODY, NOBODY));
+  set_capabilities(1 << CAP_SETGID, 1 << CAP_SETGID);
+  printf("%d\n", setresgid(NOBODY, NOBODY, NOBODY));
+  printf("%d\n", setgroups(0, NULL));
+  go_on();
+}
+
+static void changing_user_without_capabilities(void) {
+  set_capabilities(0, 1 << CAP_SETUID);
+  printf("%d\n", setuid(NOBODY));
+  set_capabilities(1 << CAP_SETUID, 1 << CAP_SETUID);
+  printf("%d\n", setgid(NOBODY));
+  printf("%d\n", setuid(NOBODY));
+  go_on();
 }
 
 static void changing_root(void) {
@@ -533,6 +561,8 @@ static const struct {
     CASE(forbidding_new_files),
     CASE(leaving_the_file_table),
     CASE(changing_user),
+    CASE(changing_user_with_capabilities),
+    CASE(changing_user_without_capabilities),
     CASE(changing_root),
     CASE(changing_root_and_ending_by_threads),
     CASE(filter_against_exec),

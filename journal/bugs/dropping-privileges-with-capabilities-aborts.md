@@ -1,0 +1,11 @@
+# A job that kept or dropped capabilities, and then changed its user, was aborted
+
+**Status:** mended.
+
+- **How it showed:** `farside run -- setpriv --reuid U --regid G --clear-groups PROGRAM` ended by `SIGABRT`, with no message.
+- **Cause:** glibc repeats `setresgid` in every thread, and aborts if the results differ. The runtime's threads did not have the caller's capabilities.
+  The rule: our threads change nothing that a program with one thread can see.
+- **Fix:** before it repeats such a call, a thread of ours takes the caller's capabilities and secure bits (`crates/runtime/src/ids.rs`).
+- **Test:** `changing_user_with_capabilities` and `changing_user_without_capabilities` in `tests/e2e/tests/process.rs`; seen to fail without the fix, as root.
+- **Cost:** a few more system calls for each change of an id.
+- **Attempts to break it:** none yet by anyone but its author.
