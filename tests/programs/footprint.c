@@ -1,5 +1,6 @@
 // Programs whose traffic and resident size can be foretold. usage: footprint CASE AMOUNT
 #include <errno.h>
+#include <errno.h>
 #include <pthread.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -133,6 +134,23 @@ static uint64_t synced_small_blocks(size_t mib) {
     return farside_sync() || farside_sync();
 }
 
+static uint64_t synced_tiny_blocks(size_t kib) {
+    for (size_t i = 0; i < kib; i++) checked(memset(checked(malloc(1024)), 1, 1024));
+    return farside_sync();
+}
+
+// Takes all that it is given, in ever smaller blocks, of which some come from the pool. Then it syncs, and prints how many MiB it has.
+static uint64_t synced_when_full(size_t largest_mib) {
+    size_t total = 0;
+    for (size_t bytes = largest_mib * MIB; bytes >= 1024; bytes /= 4)
+        for (void *block; (block = malloc(bytes)); total += bytes) checked(memset(block, 1, bytes));
+    if (farside_sync()) abort();
+    return total / MIB;
+}
+
+// Its whole heap is in the pool. Prints the error of its sync.
+static uint64_t synced_without_room(size_t mib) { return synced_tiny_blocks(mib << 10) ? errno : 0; }
+
 // A locked page keeps its 2 MiB local.
 static uint64_t synced_with_locked_pages(size_t mib) {
     char *block = checked(malloc(mib * MIB));
@@ -184,7 +202,8 @@ int main(int argc, char **argv) {
     } cases[] = {CASE(small_blocks), CASE(never_written), CASE(short_lived),  CASE(growing),
                  CASE(synced),       CASE(giving_back),   CASE(reading_later),
                  CASE(scattered_frees), CASE(scattered_pages), CASE(large_globals), CASE(refused),
-                 CASE(scanning), CASE(synced_small_blocks), CASE(synced_with_locked_pages)};
+                 CASE(scanning), CASE(synced_small_blocks), CASE(synced_with_locked_pages),
+                 CASE(synced_tiny_blocks), CASE(synced_when_full), CASE(synced_without_room)};
     for (size_t i = 0; argc == 3 && i < sizeof cases / sizeof *cases; i++)
         if (!strcmp(argv[1], cases[i].name)) return printf("%lu\n", cases[i].run(strtoul(argv[2], NULL, 10))) < 0;
     return 2;

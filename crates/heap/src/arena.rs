@@ -20,6 +20,9 @@ use crate::table::{ArenaId, Entry, Table, invalid_block};
 const FAR_SPAN_BYTES: usize = 64 << 10;
 /// One run may take at most this fraction of what the pool has left.
 const POOL_RUN_DIVISOR: usize = 16;
+/// When the lenders are full, heavy users of the pool stop this far before the end of its copy's room. That leaves some for the
+/// few blocks with which a program reports the refusal.
+const POOL_MARGIN_BYTES: usize = 512 << 10;
 
 /// What an arena works on.
 pub(crate) struct Ground<B> {
@@ -32,7 +35,7 @@ pub(crate) struct Ground<B> {
 
 pub(crate) struct Arena {
     id: ArenaId,
-    bytes: usize,
+    range: Range<usize>,
     classes: Box<[Mutex<Spans>]>,
     pages: Mutex<Pages>,
     plots: AtomicUsize,
@@ -45,7 +48,7 @@ impl Arena {
         let classes = Class::all().map(spans).collect();
         Self {
             id,
-            bytes: range.len(),
+            range: range.clone(),
             classes,
             pages: Mutex::new(Pages::new(range, memory)),
             plots: AtomicUsize::new(0),
@@ -112,7 +115,8 @@ impl Arena {
             .filter(|rest| !rest.is_empty())
             .into_iter()
             .for_each(|rest| pages.release(&ground.backing, rest));
-        let line = pages.is_dense().then(|| pages.allocate(&ground.backing, LINE_BYTES, LINE_BYTES).ok()?).flatten();
+        let line = pages.find(LINE_BYTES, LINE_BYTES).filter(|_| pages.is_dense());
+        let line = line.and_then(|line| pages.take(&ground.backing, line).ok());
         plot.rest = Some(line.map_or(0..0, |line| line.range));
         plot.cut(class, bytes)
     }
@@ -150,7 +154,10 @@ impl Arena {
     /// Lengthens a run where it is, if the pages after it are free.
     pub(crate) fn extend_run(&self, ground: &Ground<impl Backing>, run: Range<usize>, bytes: usize) -> bool {
         let mut pages = self.pages.lock();
-        self.admits(&pages, bytes * POOL_RUN_DIVISOR) && pages.claim(&ground.backing, run.end..run.start + bytes)
+        let more = run.end..run.start + bytes;
+        pages.is_free(&more)
+            && self.admits(ground, &pages, &more, bytes * POOL_RUN_DIVISOR)
+            && pages.take(&ground.backing, more).is_ok()
     }
 
     /// Takes back a run, or any pages of one.
@@ -172,12 +179,14 @@ impl Arena {
         weight: usize,
     ) -> Result<Option<Run>, Exhausted> {
         let mut pages = self.pages.lock();
-        if self.admits(&pages, weight) { pages.allocate(&ground.backing, bytes, align_bytes) } else { Ok(None) }
+        let gap = pages.find(bytes, align_bytes).filter(|gap| self.admits(ground, &pages, gap, weight));
+        gap.map(|gap| pages.take(&ground.backing, gap)).transpose()
     }
 
     /// The pool gives nobody more than it still has free. So a class with millions of blocks stops at half of it, and
     /// leaves room for the few blocks of other sizes that come later.
-    fn admits(&self, pages: &Pages, weight: usize) -> bool {
-        self.id != ArenaId::POOL || weight <= self.bytes - pages.live_bytes()
+    fn admits(&self, ground: &Ground<impl Backing>, pages: &Pages, gap: &Range<usize>, weight: usize) -> bool {
+        let front = self.range.start..self.range.end.min(gap.end + weight.min(POOL_MARGIN_BYTES));
+        self.id != ArenaId::POOL || weight <= self.range.len() - pages.live_bytes() && ground.backing.cover_pool(front)
     }
 }

@@ -63,6 +63,11 @@ pub trait Backing {
     /// Takes the memory from the lines wholly inside `range`.
     fn decommit(&self, object: usize, range: Range<usize>);
 
+    /// Asks to use `front`, which begins where the pool does. False if there is no room for the copy that a sync makes of it.
+    fn cover_pool(&self, _front: Range<usize>) -> bool {
+        true
+    }
+
     /// The program has given up these whole pages. Whatever it did to them, such as `mprotect`, must not outlast that.
     fn release(&self, _range: Range<usize>) {}
 

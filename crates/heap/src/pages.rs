@@ -68,19 +68,13 @@ impl Pages {
         self.live_lines * LINE_BYTES - self.live_bytes <= 2 * LINE_BYTES + self.live_bytes / 16
     }
 
-    /// `None` if the arena has no such gap.
-    pub(crate) fn allocate(
-        &mut self,
-        backing: &impl Backing,
-        bytes: usize,
-        align_bytes: usize,
-    ) -> Result<Option<Run>, Exhausted> {
-        self.free.find(bytes, align_bytes).map(|range| self.take(backing, range)).transpose()
+    /// The gap where `bytes` would fit best.
+    pub(crate) fn find(&self, bytes: usize, align_bytes: usize) -> Option<Range<usize>> {
+        self.free.find(bytes, align_bytes)
     }
 
-    /// Takes exactly `range`, if it can be had: a run grows in place.
-    pub(crate) fn claim(&mut self, backing: &impl Backing, range: Range<usize>) -> bool {
-        self.free.is_free(&range) && self.take(backing, range).is_ok()
+    pub(crate) fn is_free(&self, range: &Range<usize>) -> bool {
+        self.free.is_free(range)
     }
 
     pub(crate) fn release(&mut self, backing: &impl Backing, range: Range<usize>) {
@@ -110,7 +104,8 @@ impl Pages {
         }
     }
 
-    fn take(&mut self, backing: &impl Backing, range: Range<usize>) -> Result<Run, Exhausted> {
+    /// Takes a range that is free.
+    pub(crate) fn take(&mut self, backing: &impl Backing, range: Range<usize>) -> Result<Run, Exhausted> {
         self.commit(backing, &range)?;
         self.free.take(range.clone());
         self.live_bytes += range.len();

@@ -7,8 +7,7 @@ extern "C" {
 #endif
 
 /* Returns 0 once every heap write that happened before the call is on two lenders; else -1, with errno.
- * Blocks that Farside keeps local for good do not depend on any lender. They are sent too, unless they are at most 2 MiB
- * in all, or the lenders have no room for them.
+ * That is EIO if two lenders were not in reach, or ENOMEM if the job had no far memory yet and the lenders are full.
  * Outside `farside run` there is no far memory, and it returns 0 at once. */
 int farside_sync(void);
 

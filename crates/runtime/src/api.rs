@@ -2,6 +2,7 @@
 
 use std::ffi::{CStr, c_char, c_int};
 
+use farside_cache::SyncError;
 use farside_heap::{Site, Tag};
 
 use crate::glibc::{say, set_errno};
@@ -13,15 +14,12 @@ use crate::thread::Thread;
 #[unsafe(no_mangle)]
 extern "C" fn farside_sync() -> c_int {
     let Some(job) = JOB.get().filter(|_| Mode::get() == Mode::Far) else { return 0 };
-    let synced = Thread::current().inside(|| {
-        crate::pool_copy::update(job.cache, &job.pool);
-        job.cache.sync().map_err(|why| say(format_args!("cannot sync: {why}")))
+    let errno = Thread::current().inside(|| {
+        let why = job.cache.sync().err()?;
+        say(format_args!("cannot sync: {why}"));
+        Some(if matches!(why, SyncError::Refused(_)) { libc::ENOMEM } else { libc::EIO })
     });
-    if synced.is_err() {
-        set_errno(libc::EIO);
-        return -1;
-    }
-    0
+    errno.map(set_errno).map_or(0, |()| -1)
 }
 
 /// Tags what this thread allocates from now on, and returns the tag that it had.

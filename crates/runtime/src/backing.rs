@@ -134,6 +134,10 @@ impl Backing for FarMemory {
         self.cache.space.decommit(object, range);
     }
 
+    fn cover_pool(&self, front: Range<usize>) -> bool {
+        self.cache.space.pool_room.cover(front)
+    }
+
     fn release(&self, range: Range<usize>) {
         crate::pool::reset(&range);
         self.cache.protection.free_attributes(range);

@@ -36,7 +36,6 @@ mod mmap;
 mod mode;
 mod mutexes;
 mod pool;
-mod pool_copy;
 mod process;
 mod program_break;
 mod pthread;

@@ -3,6 +3,7 @@
 use farside_critical::{Critical, SpinWait};
 
 use crate::ring::{AHEAD_SECTORS, Ring, SectorRef};
+use crate::sector::Sector;
 
 /// Which lines are shared. Any address may be asked about, far or not.
 pub trait Lines {
@@ -29,7 +30,8 @@ pub trait Lenders: Copy {
     /// called before the ticket is done.
     fn fetch(self, transfers: Vec<Transfer>, tickets: &mut Vec<Self::Ticket>);
 
-    /// Starts to scatter a masked part to each offset. [`Transfer::written`] is to be called once both copies have them.
+    /// Starts to scatter a masked part to each offset. [`Transfer::written`] is to be called once both copies have them,
+    /// or else [`Transfer::not_written`].
     fn write_back(self, transfers: Vec<Transfer>);
 
     /// Waits for a request.
@@ -75,10 +77,19 @@ impl Transfer {
 
     /// Lets the sectors be written back again, or replaced.
     pub fn written(self) {
+        self.end_write(|sector| sector.end_write_back());
+    }
+
+    /// Makes the sectors dirty again, as their write-back has failed.
+    pub fn not_written(self) {
+        self.end_write(|sector| sector.fail_write_back());
+    }
+
+    fn end_write(self, end: impl Fn(&mut Sector)) {
         let critical = Critical::begin();
         for sector in self.prefetched_sectors() {
             let locked = self.ring.way(sector.way).lock_if(&critical, |tag| tag.id() == sector.id);
-            locked.expect("a sector keeps its way while it is being written back").end_write_back();
+            end(&mut locked.expect("a sector keeps its way while it is being written back"));
         }
     }
 

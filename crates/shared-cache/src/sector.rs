@@ -235,6 +235,13 @@ impl Sector<'_> {
         self.tag.0 &= !Tag::WRITING;
     }
 
+    /// The write-back has failed, so every part that has a valid byte is to be sent again.
+    pub fn fail_write_back(&mut self) {
+        let parts = (0..PARTS).filter(|part| self.valid & Self::bits(part * PART_BYTES, PART_BYTES) != 0);
+        self.tag.0 |= parts.map(|part| 1 << (Tag::DIRTY_SHIFT + part)).sum::<u64>();
+        self.end_write_back();
+    }
+
     /// Leaves the way if the sector is idle, and says whether it was.
     #[inline]
     pub fn vacate(&mut self) -> bool {

@@ -121,21 +121,22 @@ impl<B: Lenders> Sectors<B> {
         self.flush(self.table.index.ways_of_line(line.start), |address| line.contains(&address), is_due);
     }
 
-    /// Removes all sectors, when no line is shared.
-    pub fn flush_all(&self) {
+    /// Removes all sectors, when no line is shared. False if it has given up, as that `is_due` no longer.
+    pub fn flush_all(&self, is_due: impl Fn() -> bool) -> bool {
         self.table.index.0.iter().for_each(Set::wait_unlocked);
-        self.flush((0..).take(self.table.ring.len()).collect(), |_| true, || true);
+        self.flush((0..).take(self.table.ring.len()).collect(), |_| true, is_due)
     }
 
-    fn flush(&self, mut ways: Vec<u32>, is_meant: impl Fn(usize) -> bool, is_due: impl Fn() -> bool) {
+    fn flush(&self, mut ways: Vec<u32>, is_meant: impl Fn(usize) -> bool, is_due: impl Fn() -> bool) -> bool {
         let mut wait = SpinWait::default();
         loop {
             let before = ways.len();
             ways.retain(|&way| !self.table.try_to_vacate(way, &is_meant));
             if ways.is_empty() || !is_due() {
-                return;
+                return ways.is_empty();
             }
-            ways.chunks(self.batch_blocks() * BLOCK_WAYS).for_each(|batch| self.write_back(batch.iter().copied()));
+            let batches = ways.chunks(self.batch_blocks() * BLOCK_WAYS).take_while(|_| is_due());
+            batches.for_each(|batch| self.write_back(batch.iter().copied()));
             self.lenders.finish_own_writes();
             if ways.len() == before {
                 self.lenders.help_writes(&mut wait);

@@ -130,6 +130,30 @@ fn sync_sends_the_local_pool_once() {
 }
 
 #[test]
+fn sync_sends_a_small_pool_too() {
+    assert!(run("synced_tiny_blocks", 512, 64, "64MiB").written_bytes >= MIB);
+}
+
+#[test]
+fn sync_sends_the_pool_when_the_job_has_filled_the_lenders() {
+    let (program, cluster, folder) = (Program::compile("footprint.c", &[]), Cluster::start(3, "48MiB"), scratch());
+    let stats = folder.path().join("stats.json");
+    let options = ["--local-memory", "512MiB", "--stats", stats.to_str().unwrap()];
+    let heap_mib: u64 =
+        cluster.run(&options, &program.far).args(["synced_when_full", "16"]).success().trim().parse().unwrap();
+    let stats: Stats = serde_json::from_slice(&std::fs::read(stats).unwrap()).unwrap();
+    assert!(heap_mib >= 40 && stats.written_bytes >= 2 * heap_mib * MIB, "{heap_mib} MiB: {stats:?}");
+}
+
+#[test]
+fn a_first_sync_fails_if_the_lenders_have_no_room_for_the_pool() {
+    let (program, cluster) = (Program::compile("footprint.c", &[]), Cluster::start(3, "16MiB"));
+    let outcome = cluster.run(&["--local-memory", "2GiB"], &program.far).args(["synced_without_room", "24"]).finish();
+    assert!(outcome.stderr.contains("cannot sync"), "{outcome:?}");
+    assert_eq!(outcome.success(), "12\n", "ENOMEM");
+}
+
+#[test]
 fn sync_sends_lines_that_must_stay_local() {
     assert_eq!(run("synced_with_locked_pages", 16, 128, "64MiB").written_bytes, 2 * 16 * MIB);
 }

@@ -27,8 +27,12 @@ impl Failures {
         self.0.lock().running += 1;
     }
 
+    pub fn since(&self, since_ns: u64) -> Option<Unreachable> {
+        self.0.lock().failure_since(since_ns)
+    }
+
     pub fn any_since(&self, since_ns: u64) -> bool {
-        self.0.lock().failure_since(since_ns).is_some()
+        self.since(since_ns).is_some()
     }
 
     /// The result of a sync that began at `since_ns`.

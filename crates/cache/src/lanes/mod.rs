@@ -85,9 +85,13 @@ impl Purpose {
         Self { is_write: true, ..Self::read(|_| then()) }
     }
 
+    pub fn fallible_write(then: impl FnOnce(Result<(), Unreachable>) + Send + 'static) -> Self {
+        Self { is_write: true, ..Self::fallible_read(|_, result| then(result)) }
+    }
+
     /// Part of an evicted line, which is not empty.
     pub fn write_back(bytes: usize, then: impl FnOnce(Result<(), Unreachable>) + Send + 'static) -> Self {
-        Self { is_write: true, write_back_bytes: bytes, ..Self::fallible_read(|_, result| then(result)) }
+        Self { write_back_bytes: bytes, ..Self::fallible_write(then) }
     }
 }
 

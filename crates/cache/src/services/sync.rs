@@ -1,7 +1,8 @@
 //! Sync points: getting every earlier write onto two lenders.
 //!
 //! A write that happened before the call is in a line that is dirty or fails its audit, or in a write-back or a drain in flight, or is saved
-//! already, or is in a sector. So it is enough to recall all sectors, to send each line that is dirty now, once, and then to wait for all that is in flight.
+//! already, or is in a sector, or in the local pool. So it is enough to recall all sectors, to send each line that is dirty now, once, to copy the pool, and
+//! then to wait for all that is in flight.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -9,7 +10,7 @@ use std::ptr;
 
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
-use farside_store::{Class, Op, Unreachable};
+use farside_store::{Class, Op, Refused, Unreachable};
 
 use crate::address::{LineId, PageSet, narrow, page_range};
 use crate::budget::queue::Need;
@@ -19,9 +20,22 @@ use crate::lanes::{LaneGuard, Lanes, Purpose, Ticket};
 use crate::lines::{LineGuard, Lines};
 use crate::pager::Pager;
 use crate::protocol::{Event, State};
+use crate::services::pool_copy::PoolCopy;
 use crate::sharing::Sharing;
+use crate::space::pool_room::PoolRoom;
 use crate::stats::Counters;
 use crate::sys;
+
+/// Why a sync could not save the heap.
+#[derive(Debug, thiserror::Error)]
+pub enum SyncError {
+    /// Fewer than two lenders were in reach for the whole timeout.
+    #[error(transparent)]
+    Unreachable(#[from] Unreachable),
+    /// The job had no far memory before, and so no room for the copy of its local pool.
+    #[error(transparent)]
+    Refused(#[from] Refused),
+}
 
 fn is_dirty(line: &LineGuard) -> bool {
     matches!(line.state(), State::Dirty | State::DirtyPages)
@@ -40,23 +54,27 @@ pub(crate) struct Saver {
     lines: &'static Lines,
     evictor: &'static Evictor,
     sharing: &'static Sharing,
+    pool_room: &'static PoolRoom,
+    pool_copy: PoolCopy,
 }
 
 impl Saver {
-    pub(crate) fn new(pager: &'static Pager) -> Self {
+    pub(crate) fn new(pager: &'static Pager, pool_room: &'static PoolRoom) -> Self {
         let &Pager { counters, budget, lanes, lines, evictor, sharing, .. } = pager;
-        Self { counters, budget, lanes, lines, evictor, sharing }
+        Self { counters, budget, lanes, lines, evictor, sharing, pool_room, pool_copy: PoolCopy::new(evictor) }
     }
 
-    pub fn sync(&self) -> Result<(), Unreachable> {
+    pub fn sync(&self) -> Result<(), SyncError> {
         let _stall = self.counters.stall();
+        let pool = self.pool_room.keep()?;
         let since_ns = sys::now_ns();
-        self.sharing.recall_all();
         self.evictor.failures.begin_sync();
+        self.sharing.try_recall_all(since_ns);
         self.send_dirty_lines(since_ns);
+        self.pool_copy.update(&pool, &self.pool_room.slabs(), since_ns);
         let writes: Vec<_> = self.lanes.iter().flat_map(|lane| lane.lock().writes().collect::<Vec<_>>()).collect();
         writes.into_iter().for_each(Ticket::finish);
-        self.evictor.failures.end_sync(since_ns)
+        Ok(self.evictor.failures.end_sync(since_ns)?)
     }
 
     /// Gives up at the first failure since `since_ns`.

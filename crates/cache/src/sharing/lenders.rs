@@ -9,6 +9,7 @@ use farside_shared_cache::{Lenders, PART_BYTES, Transfer};
 use farside_store::{Class, Op, Slab};
 
 use crate::address::narrow;
+use crate::eviction::Evictor;
 use crate::lanes::{Lanes, Purpose, Ticket};
 use crate::stats::{Counter, Counters};
 use crate::sys::{self, SignalMask};
@@ -19,6 +20,7 @@ use crate::table::Table;
 pub struct SectorLanes {
     pub(super) table: Table,
     pub(super) lanes: &'static Lanes,
+    pub(super) evictor: &'static Evictor,
     pub(super) counters: &'static Counters,
 }
 
@@ -55,8 +57,14 @@ impl Lenders for SectorLanes {
             let is_partial = transfer.masks.iter().any(|&mask| mask != u16::MAX);
             let mask = is_partial.then(|| slice_from_raw_parts(transfer.masks.as_ptr().cast(), from.len() / 8));
             let op = Op::Scatter { width: narrow(PART_BYTES), offsets: &raw const transfer.offsets[..], from, mask };
+            let (evictor, sent_ns) = (self.evictor, sys::now_ns());
+            let purpose = Purpose::fallible_write(move |result| match result {
+                Ok(()) => transfer.written(),
+                Err(error) if evictor.failures.report(&error, sent_ns) => transfer.not_written(),
+                Err(error) => evictor.config.end_job(&error),
+            });
             // SAFETY: the request owns the transfer, whose vectors' elements stay where they are.
-            unsafe { lane.submit(slab, Class::WriteBack, op, Purpose::write(|| transfer.written())) };
+            unsafe { lane.submit(slab, Class::WriteBack, op, purpose) };
         }
         lane.flush();
     }

@@ -50,6 +50,8 @@ pub struct Sharing {
     data: Range<usize>,
     /// The ways have their memory. It changes only under the lock below.
     is_open: AtomicBool,
+    /// A sync has told the program that it could not save the sectors. They stay until they are needed, or another sync.
+    is_unsaved: AtomicBool,
     /// Lines are shared only under this lock.
     ledger: Box<Lock<Ledger>>,
     table: Table,
@@ -65,7 +67,7 @@ impl Sharing {
         let layout = Layout::new(bytes / BUDGET_DIVISOR, cores);
         let reserve = |bytes| Region::aligned(bytes).and_then(Region::for_frames).map(Region::leak);
         let (index, data) = (reserve(layout.index_bytes())?, reserve(layout.data_bytes())?);
-        let lenders = SectorLanes { table, lanes, counters: evictor.counters };
+        let lenders = SectorLanes { table, lanes, evictor, counters: evictor.counters };
         // SAFETY: both regions are fresh, as large as the layout says, and never unmapped.
         let sectors = unsafe { Sectors::new(layout, index.start, data.start, lenders) };
         Ok(Self {
@@ -73,6 +75,7 @@ impl Sharing {
             index,
             data,
             is_open: AtomicBool::new(false),
+            is_unsaved: AtomicBool::new(false),
             ledger: Box::default(),
             table,
             budget,
@@ -87,8 +90,8 @@ impl Sharing {
         sys::spawn("farside-sectors", move || {
             loop {
                 std::thread::sleep(IDLE);
-                if !self.sectors.take_was_used() {
-                    self.recall_all();
+                if !self.sectors.take_was_used() && !self.is_unsaved.load(Relaxed) {
+                    self.try_recall_all(sys::now_ns());
                 }
             }
         })
@@ -177,7 +180,11 @@ impl Sharing {
     /// If a line is shared, returns when its bytes have all been on the lenders for a moment. Any number may help.
     pub(crate) fn recall(&self, id: LineId) {
         let Some(epoch) = self.begin_recall(id) else { return };
-        let is_due = || self.lines.line(id).machine().on(Event::Recalled(epoch)).is_some();
+        let since_ns = sys::now_ns();
+        let is_due = || {
+            self.end_if_failed(since_ns);
+            self.lines.line(id).machine().on(Event::Recalled(epoch)).is_some()
+        };
         self.sectors.flush_line(id.range(), is_due);
         self.lines.line(id).fire(Event::Recalled(epoch));
     }
@@ -202,22 +209,41 @@ impl Sharing {
 
     /// Recalls every line in one sweep, and gives the ways' memory back.
     pub fn recall_all(&self) {
+        let since_ns = sys::now_ns();
+        if !self.try_recall_all(since_ns) {
+            self.end_if_failed(since_ns);
+        }
+    }
+
+    /// For a caller that cannot go on without its recall. A sync that would report the failure may be waiting for that caller.
+    fn end_if_failed(&self, since_ns: u64) {
+        self.evictor.failures.since(since_ns).inspect(|error| self.evictor.config.end_job(error));
+    }
+
+    /// Gives up, and returns false, if a sync is told of a failure after `since_ns`. Whoever next wants one of the lines then ends its recall.
+    pub(crate) fn try_recall_all(&self, since_ns: u64) -> bool {
         if !self.has_sectors() {
-            return;
+            return true;
         }
         let mut ledger = self.ledger.lock();
         if !self.has_sectors() {
-            return;
+            return true;
         }
         let lines = std::mem::take(&mut ledger.lines).into_iter();
         let recalls: Vec<_> = lines.filter_map(|id| Some((id, self.begin_recall(id)?))).collect();
-        self.sectors.flush_all();
+        let is_flushed = self.sectors.flush_all(|| !self.evictor.failures.any_since(since_ns));
+        self.is_unsaved.store(!is_flushed, Relaxed);
+        if !is_flushed {
+            ledger.lines.extend(recalls.into_iter().map(|(id, _)| id));
+            return false;
+        }
         recalls.into_iter().for_each(|(id, epoch)| _ = self.lines.line(id).fire(Event::Recalled(epoch)));
         self.is_open.store(false, Relaxed);
         // SAFETY: every way is vacant, and stays so until a line is shared.
         unsafe { sys::drop_pages(&self.data) };
         self.budget.refund(self.data.len());
         self.budget.end_loan(self.data.len());
+        true
     }
 }
 

@@ -1,6 +1,7 @@
 //! Creating, committing, resizing and freeing objects: what the heap asks of the cache.
 
 mod extent;
+pub mod pool_room;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Range;
@@ -26,6 +27,7 @@ use crate::lines::{Layout, LineGuard, Lines};
 use crate::protocol::{Backing, Event, State};
 use crate::sharing::Sharing;
 use crate::space::extent::{Extent, Gaps, Stripe, slab_sizes};
+use crate::space::pool_room::PoolRoom;
 use crate::stats::Counters;
 use crate::sys::{self, Guard, Lock};
 use crate::table::object::{MAX_OBJECTS, Object, ObjectSpec};
@@ -107,6 +109,8 @@ fn lines_of(object: Object) -> Range<usize> {
 
 /// The objects, with their addresses and their slabs.
 pub struct AddressSpace {
+    /// The room for a copy of the local pool.
+    pub pool_room: PoolRoom,
     space: Lock<Space>,
     /// The vacant lines in which stray reads have been given zeros, oldest first. Its lock keeps them vacant.
     strays: Lock<VecDeque<LineId>>,
@@ -130,6 +134,7 @@ impl AddressSpace {
     pub(crate) fn new(store: Arc<Store>, cores: usize, evictor: &'static Evictor, sharing: &'static Sharing) -> Self {
         let &Evictor { config, counters, table, budget, lanes, lines, .. } = evictor;
         Self {
+            pool_room: PoolRoom::new(Arc::clone(&store)),
             space: Lock::new(Space::new()),
             strays: Lock::default(),
             waited_in_vain: AtomicU64::new(0),
@@ -326,6 +331,8 @@ impl AddressSpace {
                 next = extent.lines.end;
                 continue;
             }
+            // The job must not itself take the room that its sync will need.
+            self.pool_room.keep().inspect_err(|_| self.release_unused(reservation))?;
             let room = reservation.extents.range(next..).next().map_or(limit, |(&start, _)| start) - next;
             let needed = room.min(lines.end - next);
             let stripe = Stripe {

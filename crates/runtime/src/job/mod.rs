@@ -46,7 +46,6 @@ const REFUSAL_QUIET_SECONDS: u64 = 10;
 pub(crate) struct Job {
     pub(crate) cache: &'static Cache,
     pub(crate) budget_bytes: usize,
-    pub(crate) pool: Range<usize>,
     store: Arc<Store>,
     /// It has given its far memory back, so what is read from now on means nothing.
     pub(crate) has_left: AtomicBool,
@@ -119,7 +118,7 @@ pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn(), before_exit: fn(
     };
     farside_sections::start(cache, config);
     let config = farside_heap::Config {
-        pool: pool.clone(),
+        pool,
         far: FAR_RANGE,
         idle_bytes: budget_bytes / IDLE_DIVISOR,
         plot_bytes: budget_bytes / PLOT_DIVISOR,
@@ -139,7 +138,6 @@ pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn(), before_exit: fn(
     let job = JOB.get_or_init(|| Job {
         cache,
         budget_bytes,
-        pool,
         store,
         has_left: AtomicBool::new(false),
         process_id: std::process::id(),

@@ -40,11 +40,19 @@ enum Action {
     Add,
     Store(usize),
     Fetch,
-    Serve { fetch: usize, copy: usize },
+    Serve {
+        fetch: usize,
+        copy: usize,
+    },
     Fetched(usize),
     Send,
-    Apply { write: usize, copy: usize },
+    Apply {
+        write: usize,
+        copy: usize,
+    },
     Sent(usize),
+    /// A write fails, whichever copies it has reached.
+    Fail(usize),
     Vacate,
 }
 
@@ -58,7 +66,11 @@ enum Mistake {
     Forgetful,
 }
 
-struct Protocol(Option<Mistake>);
+struct Protocol {
+    mistake: Option<Mistake>,
+    /// That makes many more states, so the program then makes half as many stores.
+    writes_fail: bool,
+}
 
 fn lay_out(values: Values) -> [u8; SECTOR_BYTES] {
     std::array::from_fn(|place| PLACES.iter().position(|&own| own == place).map_or(0, |byte| values[byte]))
@@ -94,7 +106,8 @@ impl Model for Protocol {
         if world.tag == Tag::default() {
             actions.push(Action::Add);
         } else {
-            actions.extend((0..BYTES).filter(|_| world.stores < STORES).map(Action::Store));
+            actions
+                .extend((0..BYTES).filter(|_| world.stores < STORES >> u8::from(self.writes_fail)).map(Action::Store));
             actions.extend([Action::Send, Action::Vacate]);
             actions.extend((world.fetches.len() < 2).then_some(Action::Fetch));
         }
@@ -105,12 +118,13 @@ impl Model for Protocol {
         for (write, Write { applied, .. }) in world.writes.iter().enumerate() {
             actions.extend((0..2).filter(|&copy| !applied[copy]).map(|copy| Action::Apply { write, copy }));
             actions.extend((*applied == [true; 2]).then_some(Action::Sent(write)));
+            actions.extend(self.writes_fail.then_some(Action::Fail(write)));
         }
     }
 
     fn next_state(&self, world: &World, action: Action) -> Option<World> {
         let mut world = world.clone();
-        let hidden = match self.0 {
+        let hidden = match self.mistake {
             Some(Mistake::Blind(blind, flag)) if blind == action => flag,
             _ => 0,
         };
@@ -119,7 +133,7 @@ impl Model for Protocol {
                 // An id matters only while a fetch bears it, so a few serve for any number of laps.
                 let is_new = |tag: &Tag| world.fetches.iter().all(|&(name, _)| name != tag.id());
                 let mut tags = (0..).map(|lap| Tag::new(FAR_BASE, lap));
-                world.tag = tags.find(|tag| self.0 == Some(Mistake::SameId) || is_new(tag))?;
+                world.tag = tags.find(|tag| self.mistake == Some(Mistake::SameId) || is_new(tag))?;
             }
             Action::Store(byte) => {
                 world.stores += 1;
@@ -132,7 +146,7 @@ impl Model for Protocol {
             Action::Fetched(fetch) => {
                 let (name, values) = world.fetches.remove(fetch);
                 let reply = lay_out(values?);
-                if self.0 == Some(Mistake::Forgetful) {
+                if self.mistake == Some(Mistake::Forgetful) {
                     world.valid = 0;
                 }
                 world.edit(hidden, |sector| sector.fill(name, &reply));
@@ -153,6 +167,10 @@ impl Model for Protocol {
             Action::Sent(write) => {
                 world.writes.remove(write);
                 world.edit(hidden, |sector| sector.end_write_back());
+            }
+            Action::Fail(write) => {
+                world.writes.remove(write);
+                world.edit(hidden, |sector| sector.fail_write_back());
             }
             Action::Vacate => world.edit(hidden, |sector| sector.vacate()).then_some(())?,
         }
@@ -183,7 +201,9 @@ impl Model for Protocol {
 
 #[test]
 fn a_sector_always_has_the_latest_write() {
-    Protocol(None).checker().spawn_bfs().join().assert_properties();
+    for writes_fail in [false, true] {
+        Protocol { mistake: None, writes_fail }.checker().spawn_bfs().join().assert_properties();
+    }
 }
 
 #[test]
@@ -191,7 +211,9 @@ fn the_check_finds_each_mistake() {
     let blind = [(Action::Vacate, Tag::DIRTY), (Action::Vacate, Tag::WRITING), (Action::Send, Tag::WRITING)];
     let blind = blind.map(|(action, flag)| Mistake::Blind(action, flag));
     for mistake in blind.into_iter().chain([Mistake::SameId, Mistake::Forgetful]) {
-        let checker = Protocol(Some(mistake)).checker().finish_when(stateright::HasDiscoveries::AnyFailures);
+        let checker = Protocol { mistake: Some(mistake), writes_fail: false }
+            .checker()
+            .finish_when(stateright::HasDiscoveries::AnyFailures);
         let checker = checker.spawn_bfs().join();
         let mut found = checker.discoveries().into_keys();
         assert!(
