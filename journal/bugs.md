@@ -111,7 +111,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A cluster with several lenders on each host refused arrays that fitted](bugs/racks-refuse-arrays-that-fit.md)
 - [168 MiB of 192 were refused if the larger job asked first](bugs/allocation-refused-by-order-of-requests.md)
 - [Lenders that joined a full cluster could not be used up](bugs/allocation-refused-after-lenders-join.md)
-- [Once tuned, a program of 23 MiB reserved 768 MiB](bugs/tuned-small-program-fills-the-cluster.md) \*
+- [Once tuned, a program of 23 MiB reserved 768 MiB](bugs/tuned-small-program-fills-the-cluster.md)
+- [A tuned program reserved 420 MiB for a heap of 2 MiB](bugs/tuned-small-heap-reserves-too-much.md)
 - [One job's extra copies made another job's allocation fail](bugs/allocation-refused-for-another-jobs-extra-copies.md)
 - [A drain was refused for copies that had been abandoned](bugs/drain-refused-after-healed-partition.md)
 - [After a loss, a job took memory that was held for another's reservation](bugs/allocation-takes-reserved-room-after-loss.md)

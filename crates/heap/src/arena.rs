@@ -12,6 +12,7 @@ use crate::backing::{Backing, Exhausted};
 use crate::bitmaps::Bitmaps;
 use crate::class::Class;
 use crate::pages::{Memory, Pages, Run};
+use crate::permits::Permits;
 use crate::plot::Plot;
 use crate::spans::Spans;
 use crate::table::{ArenaId, Entry, Table, invalid_block};
@@ -31,6 +32,8 @@ pub(crate) struct Ground<B> {
     pub(crate) bitmaps: Bitmaps,
     /// How many threads may have plots in one arena.
     pub(crate) most_plots: usize,
+    /// For the plots of all arenas.
+    pub(crate) plot_permits: Permits,
 }
 
 pub(crate) struct Arena {
@@ -105,8 +108,7 @@ impl Arena {
         if let Some(span) = plot.cut(class, bytes) {
             return Some(span);
         }
-        let admit = |plots: usize| (plots < ground.most_plots).then_some(plots + 1);
-        if plot.rest.is_none() && !(plot.earn(bytes) && self.plots.fetch_update(Relaxed, Relaxed, admit).is_ok()) {
+        if plot.rest.is_none() && !(plot.earn(bytes) && self.begin_plot(ground)) {
             return None;
         }
         let mut pages = self.pages.lock();
@@ -121,9 +123,16 @@ impl Arena {
         plot.cut(class, bytes)
     }
 
+    fn begin_plot(&self, ground: &Ground<impl Backing>) -> bool {
+        let admit = |plots: usize| (plots < ground.most_plots).then_some(plots + 1);
+        ground.plot_permits.take(&ground.backing)
+            && self.plots.fetch_update(Relaxed, Relaxed, admit).inspect_err(|_| ground.plot_permits.give_back()).is_ok()
+    }
+
     /// Takes back what is left of a plot's line.
     pub(crate) fn end_plot(&self, ground: &Ground<impl Backing>, rest: Range<usize>) {
         self.plots.fetch_sub(1, Relaxed);
+        ground.plot_permits.give_back();
         if !rest.is_empty() {
             self.give_run(ground, rest);
         }

@@ -63,6 +63,9 @@ pub trait Backing {
     /// Takes the memory from the lines wholly inside `range`.
     fn decommit(&self, object: usize, range: Range<usize>);
 
+    /// The size of all committed lines.
+    fn committed_bytes(&self) -> usize;
+
     /// Asks to use `front`, which begins where the pool does. False if there is no room for the copy that a sync makes of it.
     fn cover_pool(&self, _front: Range<usize>) -> bool {
         true

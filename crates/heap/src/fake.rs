@@ -127,6 +127,10 @@ impl Backing for Fake {
         state.decommit(range);
     }
 
+    fn committed_bytes(&self) -> usize {
+        self.0.lock().committed.len() * LINE_BYTES
+    }
+
     fn discard(&self, range: Range<usize>) {
         self.0.lock().discard(&range);
     }

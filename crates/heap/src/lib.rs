@@ -8,7 +8,8 @@
 //!
 //! There is one arena for each planned allocation site and a general one; each is a single far object. Before the
 //! general arena comes the *pool*, a little ordinary memory, so that locks, queues and short-lived temporaries are
-//! never evicted. A thread that allocates a lot at one site gets lines of its own there, its *plots*.
+//! never evicted. A thread that allocates a lot at one site gets lines of its own there, its *plots*. A small heap has
+//! only a few of either: see `permits`.
 //!
 //! **Invariant:** no metadata lives in the memory that is handed out, and this crate never dereferences it. So an
 //! evicted block costs nothing to free. Zeroing and copying are the [`Backing`]'s, and are asked for with no lock held.
@@ -26,6 +27,7 @@ mod extents;
 mod fake;
 mod heap;
 mod pages;
+mod permits;
 mod plot;
 mod spans;
 mod table;

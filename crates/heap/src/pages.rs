@@ -1,6 +1,6 @@
 //! The pages of one arena, and the life of its lines.
 //!
-//! A line is committed when a run first needs it, along with some after it, so that lenders are asked seldom. When its
+//! A line is committed when a run first needs it, in a large arena along with some after it, so that lenders are asked seldom. When its
 //! last page is freed it is *idle*: a few idle lines are kept as they are, since a program that frees tends to allocate
 //! again. Older ones are discarded, so that their dead bytes are never written back, and become *spare*. When spare
 //! lines are many they are decommitted, and the lenders have their memory back.
@@ -13,9 +13,11 @@ use farside_abi::LINE_BYTES;
 use crate::backing::{Backing, Exhausted};
 use crate::extents::Extents;
 
-/// An arena commits a sixteenth of what it uses at a time, within these bounds.
-const MIN_COMMIT_LINES: usize = 4;
+/// An arena commits this fraction of what it uses at a time, from one line up to the limit.
+const COMMIT_DIVISOR: usize = 64;
 const MAX_COMMIT_LINES: usize = 256;
+/// So few spare lines wait for the next trim.
+const FEW_SPARE_LINES: usize = 8;
 
 #[derive(Clone, Copy, Default)]
 struct Line {
@@ -90,7 +92,7 @@ impl Pages {
         self.free.give(range);
         if let Memory::Far { max_idle_lines } = self.memory {
             self.discard_idle(backing, max_idle_lines);
-            if self.spare.len() > 2 * self.commit_lines() {
+            if self.spare.len() > FEW_SPARE_LINES.max(2 * self.commit_lines()) {
                 self.decommit_spare(backing);
             }
         }
@@ -135,7 +137,7 @@ impl Pages {
         }
         let ample = needed.start..needed.end + self.commit_lines() - 1;
         let has_room = self.free.is_free(&(range.end..self.addresses(&ample).end));
-        let lines = if has_room && backing.commit(self.start, self.addresses(&ample)).is_ok() {
+        let lines = if ample != needed && has_room && backing.commit(self.start, self.addresses(&ample)).is_ok() {
             ample
         } else {
             backing.commit(self.start, self.addresses(&needed))?;
@@ -157,7 +159,7 @@ impl Pages {
     }
 
     fn commit_lines(&self) -> usize {
-        (self.live_bytes / LINE_BYTES / 16).clamp(MIN_COMMIT_LINES, MAX_COMMIT_LINES)
+        (self.live_bytes / LINE_BYTES / COMMIT_DIVISOR).clamp(1, MAX_COMMIT_LINES)
     }
 
     fn discard_idle(&mut self, backing: &impl Backing, keep_lines: usize) {

@@ -134,6 +134,10 @@ impl Backing for FarMemory {
         self.cache.space.decommit(object, range);
     }
 
+    fn committed_bytes(&self) -> usize {
+        self.cache.space.committed_bytes()
+    }
+
     fn cover_pool(&self, front: Range<usize>) -> bool {
         self.cache.space.pool_room.cover(front)
     }

@@ -65,10 +65,11 @@ impl Stripe {
     }
 
     /// How many slabs `lines` should be laid over, in an object that has `reserved_lines` besides: few, and if there are
-    /// many, the same number on every pair.
+    /// many, the same number on every pair. A small step of a large arena is not cut up: the next goes to the next pair.
     pub fn slab_count(self, lines: usize, reserved_lines: usize) -> usize {
         if lines <= NARROW_SLAB_LINES * self.pairs {
-            return lines.div_ceil(if self.is_narrow { SLAB_LINES } else { 2 }).min(self.pairs);
+            let least_lines = if self.is_narrow { SLAB_LINES } else { (reserved_lines / 8).clamp(2, SLAB_LINES) };
+            return lines.div_ceil(least_lines).min(self.pairs);
         }
         lines.div_ceil(self.slab_lines(reserved_lines + lines)).next_multiple_of(self.pairs)
     }

@@ -38,8 +38,8 @@ const MAX_SMALL_SLABS: usize = 4096;
 /// An arena cannot give back part of an extent. So all that a job reserves ahead is at most one part in this many of the
 /// lenders' room, lest that be what another allocation lacks.
 const SPARE_DIVISOR: usize = 64;
-/// And it is at most half of the job's heap, or this much (48 MiB) if that is more.
-const LEAST_SPARE_LINES: usize = 24;
+/// It is also at most that part of the job's heap, which docs/sizing.md allows for, or this much (24 MiB) if that is more.
+const LEAST_SPARE_LINES: usize = 12;
 /// A planned stripe is wide enough for this many busy cores.
 const CORES_PER_STRIPE: usize = 4;
 /// Vacant lines in which stray reads may have zero pages mapped, each with a page table.
@@ -276,6 +276,11 @@ impl AddressSpace {
         Ok(())
     }
 
+    /// The size of all committed lines.
+    pub fn committed_bytes(&self) -> usize {
+        self.budget.committed_bytes()
+    }
+
     /// Evicts lines for `bytes` of ordinary memory that the caller is about to take for the heap's metadata, so that it need
     /// not wait for the next measure to be counted.
     pub fn expect_metadata(&self, bytes: usize) {
@@ -365,7 +370,7 @@ impl AddressSpace {
         let committed = self.budget.committed_bytes() / LINE_BYTES;
         let room = usize::try_from(self.store.room_bytes()).unwrap_or(usize::MAX) / LINE_BYTES;
         let spare = self.reserved_lines.load(Relaxed).saturating_sub(committed);
-        (committed / 2).max(LEAST_SPARE_LINES).min(room / SPARE_DIVISOR).saturating_sub(spare)
+        (committed / SPARE_DIVISOR).max(LEAST_SPARE_LINES).min(room / SPARE_DIVISOR).saturating_sub(spare)
     }
 
     /// Refuses `count` more lines if their metadata would not fit.

@@ -14,6 +14,7 @@ use crate::backing::{Backing, Exhausted, ObjectRequest, Purpose, Site};
 use crate::bitmaps::Bitmaps;
 use crate::class::{Class, MAX_SLOT_BYTES, MIN_ALIGN_BYTES};
 use crate::pages::{Memory, Run};
+use crate::permits::Permits;
 use crate::table::{ArenaId, Entry, Table, invalid_block};
 use crate::thread_cache::ThreadCache;
 use crate::{GRANULE_BYTES, PAGE_BYTES, Tag};
@@ -29,6 +30,9 @@ const GENERAL_ARENA_DIVISOR: usize = 8;
 const SITE_ARENA_DIVISOR: usize = 128;
 /// Sites after these have objects of their own, but share the general arena. The plan lists the costliest first.
 const MAX_SITE_ARENAS: usize = 48;
+/// How many sites have arenas, and how many threads have plots, however small the heap is.
+const FEWEST_SITE_ARENAS: usize = 8;
+const FEWEST_PLOTS: usize = 4;
 /// Sites after these, of all the plans in the process, count as unplanned.
 const MAX_SITES: usize = 1024;
 
@@ -69,7 +73,7 @@ impl Request {
 
 struct PlannedSite {
     site: Site,
-    /// Made at the site's first small allocation. `None` if that failed.
+    /// Made at the site's first small allocation for which there is a permit. `None` if that failed.
     arena: OnceLock<Option<Arena>>,
 }
 
@@ -80,6 +84,7 @@ pub struct Heap<B> {
     far_bytes: usize,
     pool: Arena,
     general: Arena,
+    arena_permits: Permits,
     /// Filled from the front, a plan at a time.
     sites: Box<[OnceLock<Box<PlannedSite>>]>,
     /// The sites of each plan, after the tag from which they are counted.
@@ -100,11 +105,13 @@ impl<B: Backing> Heap<B> {
                 table: Table::new(config.pool.start..config.far.end)?,
                 bitmaps: Bitmaps::new(config.far, config.bitmap_bytes),
                 most_plots: config.plot_bytes / LINE_BYTES,
+                plot_permits: Permits::new(FEWEST_PLOTS),
             },
             mappings: Mutex::default(),
             far_bytes,
             pool: Arena::new(ArenaId::POOL, config.pool, Memory::Local),
             general: Arena::new(ArenaId::GENERAL, general, Memory::Far { max_idle_lines }),
+            arena_permits: Permits::new(FEWEST_SITE_ARENAS),
             sites: (0..MAX_SITES).map(|_| OnceLock::new()).collect(),
             plans: Mutex::default(),
         })
@@ -394,11 +401,17 @@ impl<B: Backing> Heap<B> {
 
     fn site_arena(&self, tag: Tag) -> Option<&Arena> {
         let planned = self.planned(tag).filter(|_| tag as usize <= MAX_SITE_ARENAS)?;
+        if let Some(arena) = planned.arena.get() {
+            return arena.as_ref();
+        }
         let create = || {
             let range = reserve(&self.ground.backing, self.far_bytes / SITE_ARENA_DIVISOR, planned.site).ok()?;
             Some(Arena::new(ArenaId(u16::try_from(tag + 1).ok()?), range, Memory::Far { max_idle_lines: 1 }))
         };
-        planned.arena.get_or_init(create).as_ref()
+        // Threads that come to a site together must not take a permit each.
+        let _creating = self.plans.lock();
+        let is_permitted = planned.arena.get().is_some() || self.arena_permits.take(&self.ground.backing);
+        is_permitted.then(|| planned.arena.get_or_init(create))?.as_ref()
     }
 
     fn arena(&self, id: ArenaId) -> &Arena {

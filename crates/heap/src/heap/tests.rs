@@ -58,6 +58,43 @@ fn threads_that_allocate_a_lot_get_lines_of_their_own_and_give_them_back() {
     assert!(state(&heap).committed.is_empty());
 }
 
+/// Allocates as much at each of 48 sites on each thread, and returns how much more than that is committed.
+fn excess_bytes(threads: usize, bytes_each: usize) -> usize {
+    let (heap, mut caches) = (fake::heap(1 << 40), Vec::from_iter((0..threads).map(|_| ThreadCache::default())));
+    heap.add_sites([SITE; MAX_SITE_ARENAS]);
+    for tag in (1..).take(MAX_SITE_ARENAS) {
+        caches
+            .iter_mut()
+            .for_each(|cache| _ = allocate_many(&heap, cache, Request::new(tag, 16 << 10), bytes_each >> 14));
+    }
+    heap.backing().committed_bytes().saturating_sub(MAX_SITE_ARENAS * threads * bytes_each)
+}
+
+#[test]
+fn many_sites_and_threads_commit_little_more_than_they_use() {
+    for (threads, bytes_each) in [(1, 48 << 10), (1, 2 * MIB + (64 << 10)), (2, 4 * MIB), (16, 64 << 10), (3, 9 * MIB)]
+    {
+        let (used_bytes, excess_bytes) = (MAX_SITE_ARENAS * threads * bytes_each, excess_bytes(threads, bytes_each));
+        // Each thread may also have begun a span at each site.
+        let span_bytes = MAX_SITE_ARENAS * threads * (64 << 10);
+        assert!(
+            excess_bytes <= 26 * MIB + used_bytes / 32 + span_bytes.min(used_bytes / 64),
+            "{excess_bytes} bytes beyond {used_bytes}"
+        );
+    }
+}
+
+#[test]
+fn a_site_that_had_to_share_gets_its_arena_as_the_heap_grows() {
+    let (heap, cache) = (fake::heap(1 << 40), &mut ThreadCache::default());
+    heap.add_sites([SITE; FEWEST_SITE_ARENAS + 1]);
+    let tags = (1..).take(FEWEST_SITE_ARENAS + 1);
+    let last = tags.inspect(|&tag| _ = heap.allocate(cache, Request::new(tag, 64))).last().unwrap();
+    let blocks = allocate_many(&heap, cache, Request::new(last, MIB), 200);
+    let site_of = |block| state(&heap).objects.range(..=block).next_back().unwrap().1.site;
+    assert_eq!([blocks[0], blocks[199]].map(site_of), [Site::UNPLANNED, SITE]);
+}
+
 #[test]
 fn fresh_zeroed_memory_is_not_touched() {
     let (heap, cache) = (fake::heap(1024 * MIB), &mut ThreadCache::default());
