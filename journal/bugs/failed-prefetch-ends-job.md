@@ -1,13 +1,14 @@
-# A prefetch that failed ended a job that might never have read that line
+# A prefetch that failed ended a job that might never have read that data
 
-**Status:** mended in part.
+**Status:** mended for every request that is sent ahead. Open for a page fault of a runahead slice.
 
-- **How it showed:** with both copies out of reach for the whole timeout, a job ended with status 69 over a line that it had only
-  prefetched.
+- **How it showed:** with both copies out of reach for the whole timeout, a job ended with status 69 over data that it had only prefetched.
 - **Cause:** every failed read ended the job. The rule: prefetches change only speed.
-- **Fix:** a failed fetch of a line that no thread is waiting for is dropped (the event `FetchFailed`, which is in the model
-  check). That covers read-ahead and tiles. **Not mended:** the speculative reads of stream buffers, gather buffers and the shared
-  cache still end the job, as their tickets cannot report a failure.
-- **Test:** `crates/cache/tests/failed_prefetch.rs`; seen to fail without the fix.
-- **Cost:** none expected; not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Fix:** a failed fetch of a line that no thread is waiting for is dropped (the event `FetchFailed`, which is in the model check). That covers read-ahead and tiles.
+  A stream or a gather whose read has failed is cleared before the loop can see it, and a sector stays empty. Only the read for the access that the loop is at ends the job.
+  After a failure, loops read nothing ahead for five seconds, lest each round wait the whole timeout.
+- **What is left:** a slice may read a few unbuffered pages in place. A fault's handler cannot tell that from the program's own read, and has no way to make a load fail.
+- **Test:** `crates/cache/tests/failed_prefetch.rs` and `crates/sections/tests/failed_reads.rs`; seen to fail without the fix.
+- **Cost:** a tuned job whose data is lost for good ends after about twice its `--unreachable-timeout`. One small allocation for each of a buffer's reads; not measured.
+- **Attempts to break it:** A second engineer found the three kinds of read that the first fix had left, and mended them. With one read ahead in 50 made to fail, and
+  its memory filled with garbage, the sections' model found no wrong byte. Nobody else has tried the second fix.

@@ -27,8 +27,8 @@ pub trait Lenders: Copy {
     fn place(self, address: usize) -> Option<(u32, u32)>;
 
     /// Starts to gather a sector from each offset into `bytes`, which has the capacity. [`Transfer::fetched`] is to be
-    /// called before the ticket is done.
-    fn fetch(self, transfers: Vec<Transfer>, tickets: &mut Vec<Self::Ticket>);
+    /// called before the ticket is done. Unless the program needs them now, the fetch may fail and do nothing.
+    fn fetch(self, transfers: Vec<Transfer>, is_needed: bool, tickets: &mut Vec<Self::Ticket>);
 
     /// Starts to scatter a masked part to each offset. [`Transfer::written`] is to be called once both copies have them,
     /// or else [`Transfer::not_written`].

@@ -107,7 +107,8 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
     }
 
     /// Gives each sector a way, sharing its line if need be, and starts to fetch those that need it; the others are marked
-    /// as referenced. Adds a ticket for each request, and returns how many sectors it has requested.
+    /// as referenced. Adds a ticket for each request, and returns how many sectors it has requested. A fetch that fails leaves
+    /// its sectors empty, unless the wants insist, as all or none of them do.
     pub fn fetch_sectors(&self, wants: &[Want], tickets: &mut Vec<B::Ticket>) -> usize {
         let (sectors, table, mut missing) = (&self.sectors, &self.sectors.table, BySlab::default());
         let _signals = sectors.lenders.block_signals();
@@ -133,6 +134,6 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
             }
         }
         sectors.note_use();
-        sectors.fetch(missing, tickets)
+        sectors.fetch(missing, wants.first().is_some_and(|want| want.insists()), tickets)
     }
 }

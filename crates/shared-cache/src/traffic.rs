@@ -204,13 +204,13 @@ impl<B: Lenders> Sectors<B> {
     }
 
     /// Starts to fetch sectors, and returns how many they are.
-    pub(crate) fn fetch(&self, mut missing: BySlab, tickets: &mut Vec<B::Ticket>) -> usize {
+    pub(crate) fn fetch(&self, mut missing: BySlab, is_needed: bool, tickets: &mut Vec<B::Ticket>) -> usize {
         let mut count = 0;
         for transfer in &mut missing.transfers {
             transfer.bytes.reserve_exact(transfer.sectors.len() * SECTOR_BYTES);
             count += transfer.sectors.len();
         }
-        self.lenders.fetch(missing.transfers, tickets);
+        self.lenders.fetch(missing.transfers, is_needed, tickets);
         count
     }
 

@@ -38,6 +38,10 @@ const BUDGET_BYTES_A_REQUEST: usize = 16 << 10;
 const FEWEST_REQUESTS: usize = 256;
 const MOST_REQUESTS: usize = 8192;
 
+/// After a read ahead has failed, further ones fail at once for this long. A loop would otherwise wait the whole unreachable
+/// timeout in each round of its look-ahead, before it came to the read that ends the job.
+const NO_READS_AHEAD_NS: u64 = 5_000_000_000;
+
 /// The most threads that serve faults.
 pub(crate) const MAX_HANDLERS: usize = 24;
 /// The threads that read snapshots for forked children.
@@ -227,6 +231,20 @@ impl Lane {
         unsafe { self.lock().read(slab, class, op) }
     }
 
+    /// Like [`Self::read`], for bytes that the program may never need. If it fails, it sets `has_failed` and the job goes on.
+    ///
+    /// # Safety
+    /// As for `read`.
+    pub unsafe fn read_ahead(&'static self, slab: Slab, class: Class, op: Op, has_failed: &Arc<AtomicBool>) -> Ticket {
+        let has_failed = Arc::clone(has_failed);
+        self.wait_for_room();
+        // SAFETY: passed on to the caller.
+        unsafe {
+            self.lock()
+                .read_ahead(slab, class, op, move |has_come| _ = (!has_come).then(|| has_failed.store(true, Relaxed)))
+        }
+    }
+
     /// Sends what is queued.
     pub fn flush(&'static self) {
         self.lock().flush();
@@ -301,6 +319,32 @@ impl LaneGuard {
     pub unsafe fn read(&mut self, slab: Slab, class: Class, op: Op) -> Ticket {
         // SAFETY: passed on to the caller.
         unsafe { self.submit(slab, class, op, Purpose::default()) }
+    }
+
+    /// Queues a read that may fail. `then` is told whether the bytes have come.
+    ///
+    /// # Safety
+    /// As for `read`.
+    pub(crate) unsafe fn read_ahead(
+        &mut self,
+        slab: Slab,
+        class: Class,
+        op: Op,
+        then: impl FnOnce(bool) + Send + 'static,
+    ) -> Ticket {
+        let until_ns = &self.lane.lanes.no_reads_ahead_until_ns;
+        if until_ns.load(Relaxed) != 0 && sys::now_ns() < until_ns.load(Relaxed) {
+            then(false);
+            return Ticket::DONE;
+        }
+        let purpose = Purpose::fallible_read(move |_, result| {
+            if result.is_err() {
+                until_ns.store(sys::now_ns() + NO_READS_AHEAD_NS, Relaxed);
+            }
+            then(result.is_ok());
+        });
+        // SAFETY: passed on to the caller.
+        unsafe { self.submit(slab, class, op, purpose) }
     }
 
     /// Sends what is queued.
@@ -432,6 +476,7 @@ pub(crate) struct Lanes {
     /// Frees a lane when its thread ends. A Rust thread-local's destructor would call the far allocator.
     exit_key: libc::pthread_key_t,
     prefetch_window: PrefetchWindow,
+    no_reads_ahead_until_ns: AtomicU64,
     store: Arc<Store>,
     cores: usize,
     config: &'static Config,
@@ -460,6 +505,7 @@ impl Lanes {
                 choosing: Lock::new(()),
                 exit_key,
                 prefetch_window,
+                no_reads_ahead_until_ns: AtomicU64::new(0),
                 store,
                 cores,
                 config,

@@ -32,20 +32,27 @@ impl Lenders for SectorLanes {
         self.table.place(address).map(|(slab, offset)| (slab.0, offset))
     }
 
-    fn fetch(self, transfers: Vec<Transfer>, tickets: &mut Vec<Ticket>) {
+    fn fetch(self, transfers: Vec<Transfer>, is_needed: bool, tickets: &mut Vec<Ticket>) {
         let mut lane = self.lanes.own().lock();
         for mut transfer in transfers {
             let (slab, bytes) = (Slab(transfer.slab), transfer.offsets.len() * SECTOR_BYTES);
             let into =
                 slice_from_raw_parts_mut(transfer.bytes.spare_capacity_mut()[..bytes].as_mut_ptr().cast(), bytes);
             let op = Op::Gather { width: narrow(SECTOR_BYTES), offsets: &raw const transfer.offsets[..], into };
-            let purpose = Purpose::read(move |_| {
-                // SAFETY: the reply has filled that much of the vector's capacity.
-                unsafe { transfer.bytes.set_len(bytes) };
-                transfer.fetched();
-            });
+            let fill = move |has_come: bool| {
+                if has_come {
+                    // SAFETY: the reply has filled that much of the vector's capacity.
+                    unsafe { transfer.bytes.set_len(bytes) };
+                    transfer.fetched();
+                }
+            };
             // SAFETY: the request owns the transfer, whose vectors' elements stay where they are.
-            tickets.push(unsafe { lane.submit(slab, Class::Demand, op, purpose) });
+            tickets.push(unsafe {
+                match is_needed {
+                    true => lane.submit(slab, Class::Demand, op, Purpose::read(|_| fill(true))),
+                    false => lane.read_ahead(slab, Class::Demand, op, fill),
+                }
+            });
         }
         lane.flush();
     }

@@ -74,7 +74,7 @@ pub(crate) trait Batched {
     /// Whether all that `send` requested is there.
     fn has_arrived(&self) -> bool;
 
-    /// Waits for all that `send` requested.
+    /// Waits for all that `send` requested. If it has not arrived even then, a read has failed, and the buffer must be cleared.
     fn receive(&mut self);
 
     /// The last round is over and all has arrived, so the loop may use the batch.

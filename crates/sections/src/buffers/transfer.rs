@@ -1,6 +1,9 @@
 //! Bytes on their way between a buffer and their home.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use farside_abi::LINE_BYTES;
@@ -11,10 +14,16 @@ use crate::counters::Counters;
 use crate::governing::meter::Stopwatch;
 
 /// Requests in flight. Dropping it waits for them, so it must be dropped before the memory that they use.
+///
+/// Its reads are for bytes that the program may never need, so they may fail. **Whoever has waited for one must ask
+/// [`Self::has_failed`] before the loop may see the bytes.**
 pub(crate) struct Transfer {
     pub cache: &'static Cache,
     counters: &'static Counters,
     tickets: Vec<Ticket>,
+    /// It is set before the ticket is done.
+    has_failed: Arc<AtomicBool>,
+    needed: Option<Slab>,
 }
 
 /// A line's home, once it has stopped moving.
@@ -60,7 +69,21 @@ fn by_line(range: Range<usize>) -> impl Iterator<Item = Range<usize>> {
 
 impl Transfer {
     pub fn new(cache: &'static Cache, counters: &'static Counters) -> Self {
-        Self { cache, counters, tickets: Vec::new() }
+        Self { cache, counters, tickets: Vec::new(), has_failed: Arc::default(), needed: None }
+    }
+
+    /// The loop is at an access to `address`. So until the next wait, a failed read from its slab ends the job.
+    pub fn need(&mut self, address: usize) {
+        self.needed = self.cache.place(address).map(|(slab, _)| slab);
+    }
+
+    /// Whether a read has left garbage in its memory, since the last call of `forget_failure`.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed.load(Relaxed)
+    }
+
+    pub fn forget_failure(&mut self) {
+        self.has_failed.store(false, Relaxed);
     }
 
     /// Queues a read of `bytes`.
@@ -70,8 +93,15 @@ impl Transfer {
     /// The memory of `op` must be left alone until `wait`.
     pub unsafe fn read(&mut self, slab: Slab, class: Class, op: Op, bytes: usize) {
         self.counters.fetched(bytes);
+        let lane = self.cache.lane();
         // SAFETY: the caller's.
-        self.tickets.push(unsafe { self.cache.lane().read(slab, class, op) });
+        self.tickets.push(unsafe {
+            if self.needed == Some(slab) {
+                lane.read(slab, class, op)
+            } else {
+                lane.read_ahead(slab, class, op, &self.has_failed)
+            }
+        });
     }
 
     /// Queues a write of `bytes` to `lines`. False if one of them is no longer at home on the lenders.
@@ -178,6 +208,7 @@ impl Transfer {
             self.counters.stalled(took);
         }
         self.tickets.clear();
+        self.needed = None;
         took
     }
 }

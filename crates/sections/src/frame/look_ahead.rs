@@ -121,8 +121,9 @@ impl RunningFrame<'_> {
                     self.frame().runaheads.slices[other].has_moved |= self.step_ahead(other, STEP_ITERATIONS);
                 }
                 self.frame().fed_by(runahead).for_each(|buffers| buffers.receive());
+                self.frame().drop_failed_reads(runahead);
             }
-            if phase == Phase::Done {
+            if phase == Phase::Done || self.frame().runaheads.slices[runahead].rounds.phase == Phase::Done {
                 return self.frame().fed_by(runahead).for_each(|buffers| buffers.seal());
             }
             self.frame().runaheads.slices[runahead].rounds.next_round();
@@ -181,6 +182,16 @@ impl RunningFrame<'_> {
 impl Frame {
     fn fed_by(&mut self, runahead: usize) -> impl Iterator<Item = &mut dyn Batched> {
         self.sections.iter_mut().filter_map(move |section| section.fed_by(runahead))
+    }
+
+    /// Clears the buffers in which a read has failed, and ends their slice's rounds. The loop's misses will fetch what it needs.
+    fn drop_failed_reads(&mut self, runahead: usize) {
+        for index in 0..self.sections.len() {
+            if self.sections[index].fed_by(runahead).is_some_and(|buffers| !buffers.has_arrived()) {
+                self.clear(index);
+                self.runaheads.slices[runahead].rounds.phase = Phase::Done;
+            }
+        }
     }
 
     /// The batch that a slice is to run next, or `None` if it is not worth running.

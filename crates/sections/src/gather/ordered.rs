@@ -82,7 +82,12 @@ impl OrderedGather {
         }
         let most_bytes = (self.batch.fetch_room() - 1) * self.record_bytes;
         let wished = self.runs.missed(&(record..record + self.record_bytes), object, most_bytes);
+        self.batch.records.need(record);
         self.batch.fetch(wished.clone().step_by(self.record_bytes).take(wished.len() / self.record_bytes));
+        if self.batch.records.has_failed() {
+            let capacity = self.batch.capacity;
+            self.batch.empty(capacity);
+        }
     }
 }
 

@@ -205,8 +205,18 @@ impl Records {
         }
     }
 
+    /// See [`Transfer::need`].
+    pub fn need(&mut self, address: usize) {
+        self.transfer.need(address);
+    }
+
+    /// Whether some records hold garbage. The loop must not see any until they are cleared.
+    pub fn has_failed(&self) -> bool {
+        self.transfer.has_failed()
+    }
+
     pub fn has_arrived(&self) -> bool {
-        self.transfer.is_done()
+        self.transfer.is_done() && !self.has_failed()
     }
 
     /// Waits for what was requested.
@@ -230,6 +240,7 @@ impl Records {
     /// Forgets every record. They have been drained.
     pub fn clear(&mut self) {
         self.wait();
+        self.transfer.forget_failure();
         (self.used, self.unversioned) = (0, false);
     }
 }

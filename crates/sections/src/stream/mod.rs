@@ -254,10 +254,13 @@ impl Stream {
         }
     }
 
-    /// Points a view at a chunk, and returns the place of `address` in it.
-    fn open(&mut self, position: usize, handle: AccessHandle, side: Side, address: usize) -> usize {
+    /// Points a view at a chunk, and returns the place of `address` in it. `None` if its bytes could not be fetched.
+    fn open(&mut self, position: usize, handle: AccessHandle, side: Side, address: usize) -> Option<usize> {
         let chunk = &mut self.chunks[position];
         self.lead_time.waited(chunk.transfer.wait_timed());
+        if chunk.transfer.has_failed() {
+            return None;
+        }
         if side == Side::Loop && !std::mem::replace(&mut chunk.used, true) {
             // SAFETY: it has arrived, and the loop has had no view of it.
             unsafe { self.shape.keep_originals(&chunk.rows) };
@@ -265,7 +268,7 @@ impl Stream {
         let (view, marks) = self.shape.view(&chunk.rows, handle);
         handle.set_view(side, view);
         if self.shape.is_whole() {
-            return address.wrapping_add(view.base);
+            return Some(address.wrapping_add(view.base));
         }
         let row = (address - view.low) / self.shape.stride;
         if handle.stores() && side == Side::Loop {
@@ -273,7 +276,7 @@ impl Stream {
             // SAFETY: the column has a mark for each row.
             unsafe { ((marks + row) as *mut u8).write(u8::MAX) };
         }
-        view.base + row * view.pitch
+        Some(view.base + row * view.pitch)
     }
 
     /// Serves an access from the chunks that `locate` finds, piece by piece if it straddles two.
@@ -288,7 +291,7 @@ impl Stream {
         let mut copied = 0;
         while copied < handle.width() {
             let position = locate(self, self.shape.row_of(handle, address + copied))?;
-            let bytes = self.open(position, handle, side, address + copied);
+            let bytes = self.open(position, handle, side, address + copied)?;
             let Rows { first, count, .. } = self.chunks[position].rows;
             let here = (first + count).saturating_sub(address + copied).min(handle.width() - copied);
             if !self.shape.is_whole() || here == handle.width() {
@@ -304,8 +307,11 @@ impl Stream {
 
 impl Buffer for Stream {
     fn access(&mut self, &Miss { handle, address, ref object, .. }: &Miss) -> Served {
-        self.serve(handle, Side::Loop, address, |stream, row| stream.move_to(row, object))
-            .map_or(Served::Refused, Served::At)
+        let served = self.serve(handle, Side::Loop, address, |stream, row| stream.move_to(row, object));
+        if served.is_none() && self.chunks.iter().any(|chunk| chunk.transfer.has_failed()) {
+            self.clear();
+        }
+        served.map_or(Served::Refused, Served::At)
     }
 
     fn access_ahead(&mut self, &Miss { handle, address, ref object, .. }: &Miss, now: bool) -> Ahead {

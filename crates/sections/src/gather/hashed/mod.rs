@@ -141,8 +141,18 @@ impl HashedGather {
         for record in missed.clone().step_by(self.record_bytes).chain(wished.clone().step_by(self.record_bytes)) {
             self.set.note(record, object, 0);
         }
+        self.set.records.need(missed.start);
         self.set.request();
         self.set.records.wait();
+        if self.set.records.has_failed() {
+            self.drain_and_empty();
+        }
+    }
+
+    fn drain_and_empty(&mut self) {
+        self.set.drain();
+        self.set.empty();
+        self.open_slots();
     }
 
     /// The parts of `bytes` that lie in each record, with that record.
@@ -248,9 +258,7 @@ impl Batched for HashedGather {
         self.commit();
         let last = std::mem::replace(&mut self.demand, Demand { iterations, ..Demand::default() });
         if self.set.has_lost_a_record(self.job.cache) {
-            self.set.drain();
-            self.set.empty();
-            self.open_slots();
+            self.drain_and_empty();
         }
         let expected = last.records * iterations / last.iterations.max(1);
         self.make_room(if last.overflowed { self.set.capacity + 1 } else { expected * 3 / 2 + 2 * SPARE_RECORDS });

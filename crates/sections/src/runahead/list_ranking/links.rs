@@ -95,5 +95,9 @@ impl Links {
         }
         drop(signals);
         self.transfer.wait();
+        if self.transfer.has_failed() {
+            self.transfer.forget_failure();
+            self.replies.fill(0);
+        }
     }
 }
