@@ -16,6 +16,6 @@ fn many_arenas_together_reserve_little_ahead() {
             cache.space.commit(arena, line..line + LINE_BYTES).unwrap();
         }
     }
-    let spare_bytes = cache.stats().peak_reserved_bytes - cache.space.committed_bytes() as u64;
+    let spare_bytes = cache.space.spare_bytes();
     assert!(spare_bytes <= 24 << 20, "{spare_bytes}");
 }

@@ -281,6 +281,11 @@ impl AddressSpace {
         self.budget.committed_bytes()
     }
 
+    /// What is reserved on the lenders for lines that are not committed.
+    pub fn spare_bytes(&self) -> usize {
+        (self.reserved_lines.load(Relaxed) * LINE_BYTES).saturating_sub(self.committed_bytes())
+    }
+
     /// Evicts lines for `bytes` of ordinary memory that the caller is about to take for the heap's metadata, so that it need
     /// not wait for the next measure to be counted.
     pub fn expect_metadata(&self, bytes: usize) {
@@ -369,7 +374,7 @@ impl AddressSpace {
     fn spare_lines_left(&self) -> usize {
         let committed = self.budget.committed_bytes() / LINE_BYTES;
         let room = usize::try_from(self.store.room_bytes()).unwrap_or(usize::MAX) / LINE_BYTES;
-        let spare = self.reserved_lines.load(Relaxed).saturating_sub(committed);
+        let spare = self.spare_bytes() / LINE_BYTES;
         (committed / SPARE_DIVISOR).max(LEAST_SPARE_LINES).min(room / SPARE_DIVISOR).saturating_sub(spare)
     }
 
