@@ -18,7 +18,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Someone who could only write to etcd read and changed a job's heap](bugs/etcd-writer-reads-and-changes-heap.md)
 - [Farside ended forked workers, and the job went on to a wrong total](bugs/forked-worker-ended-job-exits-0-with-wrong-total.md)
 - [`multiprocessing.Pool.map` never returned](bugs/python-pool-hangs-for-ever.md)
-- [`farside rehearse` passed a run whose workers Farside had ended](bugs/rehearse-passes-a-failed-run.md) \*
+- [`farside rehearse` passed a run whose workers Farside had ended](bugs/rehearse-passes-a-failed-run.md)
+- [A job ended with status 0, and its forked child was killed afterwards](bugs/rehearse-passes-a-killed-child.md) \*
 - [Tuning miscompiled a function that dispatches by computed `goto`](bugs/computed-goto-tuned-wrong-answer.md)
 - [A tuned loop read a field before the call that updates it](bugs/load-moved-above-call-that-writes-it.md)
 - [A tuned loop's stores outlived the `free` of a block that began with a locked page](bugs/stores-outlive-free-of-locked-block.md)
@@ -122,7 +123,10 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 - [Cancelling a thread that waited for a mutex aborted the process](bugs/cancelling-a-mutex-wait-aborts.md)
 - [A forked child hung for ever when the gatekeeper had run out of descriptors](bugs/child-hangs-when-gatekeeper-lacks-descriptors.md)
-- [A bare `madvise` by the child of a `vfork` left old data, and a bare fork there crashed](bugs/child-in-the-same-memory-goes-round-the-gate.md) \*
+- [A bare `madvise` by the child of a `vfork` left old data, and a bare fork there crashed](bugs/child-in-the-same-memory-goes-round-the-gate.md)
+- [A few hundred forked children, or a full table of descriptors, ended the job](bugs/many-children-exhaust-descriptors.md)
+- [Descendants of another user could end the job by using up the gatekeeper's descriptors](bugs/unprivileged-child-ends-job.md)
+- [`mremap` of far memory failed in a forked child](bugs/mremap-fails-in-forked-child.md) \*
 - [A forked child that ended a few threads crashed under jemalloc or tcmalloc](bugs/child-with-threads-crashes-under-jemalloc.md)
 - [A drain counted as a loss, so the first crash could end a job](bugs/drain-counts-as-a-loss.md)
 - [The child of `daemon` died without a word, and the job ended with status 0](bugs/daemon-loses-its-child.md)

@@ -43,9 +43,9 @@ process's anonymous pages: `process_madvise` and `UFFDIO_MOVE` both refuse. So w
 [maps a file in memory](../crates/runtime/src/fork/child.rs) privately, its *window*. The server writes pages into the file, maps them by `UFFDIO_CONTINUE`, and cuts the oldest
 out again. What the child writes becomes its own by the kernel's copy-on-write. A grandchild shares its parent's snapshot and window.
 
-**The end.** A userfaultfd that is closed gives zeros, and the job may be killed. So [the gatekeeper](../crates/gate/src/children.rs) keeps a copy, and kills a child that
-faults after the job has gone. A job that exits first [waits for children that are at work](../crates/runtime/src/fork/server/parting.rs), and copies the rest of their
-snapshots into those that stay, if the machine has room. If a child cannot be served, the job ends with
+**The end.** A userfaultfd that is closed gives zeros, and the job may be killed. So [the gatekeeper](../crates/gate/src/children.rs) keeps a copy, and kills all of a
+job's children if one faults after the job has gone. A job that exits first [waits for children that are at work](../crates/runtime/src/fork/server/parting.rs), and copies the rest of their
+snapshots into those that stay. If the machine has no room for that, it ends with status 78. If a child cannot be served, the job ends with
 status 78, and only then are its children killed, so the program never sees a worker vanish.
 
 ## What we had not foreseen

@@ -102,7 +102,7 @@ instruction), and must print what its stock build prints. "Says why" means a lin
 | `prctl`: `PR_SET_VMA`, `PR_SET_THP_DISABLE` | The kernel's own. Eviction copes with a mapping that they have split | `placement_and_queries` (our kernel has no `PR_SET_VMA`) |
 | `brk` | Local, as ever | `placement_and_queries` |
 | The program's own userfaultfd | `EBUSY` to register, `EINVAL` to unregister | `refused_calls` |
-| In the child of a `fork` | It inherits protections and files. If the job serves it, `mremap`, `MADV_WIPEONFORK` and guard advice fail | `attributes_in_a_forked_child` |
+| In the child of a `fork` | It inherits protections and files. `mremap` copies what it moves to local memory. If the job serves it, `MADV_WIPEONFORK` and guard advice fail, as do a bare `MADV_FREE` and a bare `mremap` that grows | `attributes_in_a_forked_child`, `forked_descendants_*` |
 | In a program that the job starts, or becomes | The kernel's own, even at far addresses; or that job's, if it is one | `children_stay_ordinary`, `a_job_may_start_another` |
 
 The loops' test has teeth. Without the wait for look-ahead, its `guards` case crashed, and so did one of three runs of `racing_guards`.

@@ -58,7 +58,7 @@ is compared with the stock build. "As stock" means that they agree.
 | `vfork`, `posix_spawn`, `system`, `popen` | the job's own memory | As stock | `every_way_to_fork` |
 | `fork`, `_Fork`, `clone`; `fork`, `clone` and `clone3` by `syscall()` | a copy of the mapped pages | [A true snapshot](runtime-fork.md) | `every_way_to_fork`, `snapshot_*`, `late_*`, `orphans` |
 | `fork`, `clone` or `clone3` by a bare instruction | | `ENOSYS`, and in the job itself a message | `fork_by_a_bare_instruction`, `clone3_by_a_bare_instruction`, `bare_fork_in_a_child` |
-| The same, or a bare `madvise` or other change of a mapping, in a child that shares the job's memory (`vfork`, `CLONE_VM`) | | As for the job's own: the gatekeeper knows such a child by `kcmp` | `bare_fork_after_a_vfork`, `child_in_the_same_memory_discards_it` |
+| The same, or a bare `madvise` or other change of a mapping, in a child that shares the job's memory (`vfork`, `CLONE_VM`) | | As for the job's own: the gatekeeper knows such a child by `kcmp`, or else by the job's mark in `/proc`. If it may use neither, a change fails with `EPERM` | `bare_fork_after_a_vfork`, `child_in_the_same_memory_discards_it` |
 
 ## Counted references
 
@@ -138,4 +138,3 @@ These are also in [the list of bugs](bugs-before-7f4d0a7.md).
 
 - Where `mbind` is forbidden, a direct read goes unseen if its descriptor came by another route than `open`, and is closed or loses its flag while the read is under way.
 - The wait for remote copies rests on `mmap_lock`. A kernel that took only the lock of one mapping for them would need another wait.
-- Where `kcmp` is forbidden, or the job has made itself undumpable and the gatekeeper is not root's, a bare call by a child in the job's own memory passes unseen.

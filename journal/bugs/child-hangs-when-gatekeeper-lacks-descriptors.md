@@ -6,7 +6,7 @@
 - **Cause:** the kernel drops a descriptor that its receiver has no room for, and the child did not hear of that. The rule: a child runs
   only once the gatekeeper has both of its files.
 - **Fix:** [the gatekeeper](../../crates/gate/src/children.rs) confirms that. Otherwise the whole job ends with status 78.
-- **Test:** `forks.rs`: `no_child_is_left_waiting_when_descriptors_run_out`; seen to hang without the fix.
+- **Test:** `forks.rs`: `forks_need_no_descriptors_of_the_programs`. It replaces a test that expected status 78, and was seen to hang without
+  the fix: such a program [now runs](many-children-exhaust-descriptors.md).
 - **Cost:** a fork waits for one more message; not measured.
-- **What is left:** each living child takes three descriptors there and three in the job, so that program is refused. It ran at 7f4d0a7.
 - **Attempts to break it:** none yet by anyone but its author.

@@ -8,6 +8,5 @@
 - **Fix:** `daemon` has [a stand-in](../../crates/runtime/src/process.rs).
 - **Test:** `forks.rs`: `a_child_that_outlives_the_job_keeps_its_snapshot`, case `child_of_daemon`; seen to fail without the fix.
 - **Cost:** the parent waits for the child as at any exit; not measured.
-- **What is left:** a raw `exit_group`, also by `syscall`, does not wait for children.
 - **Attempts to break it:** a second engineer tried ten chains of `daemon`, forks whose parent exits, writes and sleeps; found
   nothing. `farside playground` ends a daemon when its command ends, also a stock one.

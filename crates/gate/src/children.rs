@@ -1,43 +1,72 @@
 //! The forked children of jobs, which the gatekeeper looks after because it outlives both.
 //!
 //! A job serves such a child's page faults. If the child's userfaultfd were closed with the job, the child would read zeros. So
-//! each child entrusts the gatekeeper with a copy, and with a *lifeline* whose other end only the job has. When that closes,
-//! the child is killed: at once if the job has written to it, and otherwise if it ever needs a page.
+//! each child entrusts the gatekeeper with a copy, and with a *lifeline* whose other end only the job has. The children with
+//! one lifeline are a *family*. When it closes, they are killed together: at once if the job has written to it, and otherwise
+//! if any of them needs a page. So none goes on without another's work.
 //!
-//! A process can do this only to itself, so it gains no power over others.
+//! A process can do this only to itself and to a family that it was born into, so it gains no power over strangers.
 
+use std::collections::btree_map::{BTreeMap, Entry};
+use std::ffi::c_int;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
-use farside_abi::{FAR_BASE, PAGE_BYTES};
+use farside_abi::{FAR_BASE, FAR_RANGE, PAGE_BYTES};
+use farside_shelter::{Kept, Poller};
+use rustix::event::epoll::EventFlags;
 use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal};
 
 use crate::Call;
 use crate::messages::Message;
+use crate::rules::MADV_GUARD_INSTALL;
+use crate::sources::Source;
+
+/// This advice empties pages without an event on the userfaultfd, so a child's job would fill them again. Or it undoes such advice.
+pub const UNSEEN_ADVICE: [c_int; 3] = [MADV_GUARD_INSTALL, MADV_GUARD_INSTALL + 1, libc::MADV_WIPEONFORK];
 
 const UFFDIO_WRITEPROTECT: libc::Ioctl = 0xc018_aa06;
 /// A `uffd_msg` has this size, and begins with the kind of its event.
 const EVENT_BYTES: usize = 32;
 const EVENT_PAGEFAULT: u8 = 0x12;
 
-pub(crate) struct Child {
-    pub process: i32,
-    handle: OwnedFd,
+#[derive(Default)]
+pub(crate) struct Children {
+    /// By a number that rises, so parents come before their children.
+    all: BTreeMap<u64, Child>,
+    next_number: u64,
+    /// By the cookie of the lifeline, which the kernel gives to no other socket.
+    families: BTreeMap<u64, Family>,
+}
+
+struct Child {
+    process: i32,
+    handle: Kept,
     /// On which its two files come.
-    socket: Option<OwnedFd>,
-    userfault: Option<OwnedFd>,
-    /// `None` again once the job has gone.
-    lifeline: Option<OwnedFd>,
+    socket: Option<Kept>,
+    userfault: Option<Kept>,
+    family: Option<u64>,
+}
+
+enum Family {
+    /// The job lives, and this is the lifeline.
+    Served(Kept),
+    Orphaned,
+    Condemned,
 }
 
 /// Whether the process that made a userfaultfd has neither ended nor called `exec`. Nothing of its may be write-protected.
-pub fn has_memory(userfault: impl AsFd) -> bool {
-    let mut unprotect = [FAR_BASE, PAGE_BYTES, 0];
-    // SAFETY: that is a `uffdio_writeprotect`.
-    let returned = unsafe { libc::ioctl(userfault.as_fd().as_raw_fd(), UFFDIO_WRITEPROTECT, &raw mut unprotect) };
-    returned == 0 || matches!(io::Error::last_os_error().raw_os_error(), Some(libc::ENOENT | libc::EAGAIN))
+pub fn has_memory(userfault: &Kept) -> bool {
+    let ask = |userfault: BorrowedFd| {
+        let mut unprotect = [FAR_BASE, PAGE_BYTES, 0];
+        // SAFETY: that is a `uffdio_writeprotect`.
+        let returned = unsafe { libc::ioctl(userfault.as_raw_fd(), UFFDIO_WRITEPROTECT, &raw mut unprotect) };
+        returned == 0 || matches!(io::Error::last_os_error().raw_os_error(), Some(libc::ENOENT | libc::EAGAIN))
+    };
+    userfault.with(ask).unwrap_or(true)
 }
 
 /// Whether a stopped call may be a fork. The runtime's own are not stopped, so the new process would have no far memory.
@@ -47,77 +76,139 @@ pub(crate) fn is_fork(call: &Call) -> bool {
         || call.number == libc::SYS_clone && call.int(0) & libc::CLONE_VM == 0
 }
 
+impl Children {
+    /// Takes on a process that has the other end of `socket`.
+    pub fn admit(&mut self, poller: &Poller, process: i32, socket: OwnedFd) -> io::Result<()> {
+        let earlier = self.all.iter().find(|(_, child)| child.process == process).map(|(&number, _)| number);
+        earlier.into_iter().for_each(|number| self.remove(poller, number));
+        let handle = rustix::process::pidfd_open(Pid::from_raw(process).ok_or(Errno::SRCH)?, PidfdFlags::empty())?;
+        let (handle, socket, number) = (Kept::new(handle)?, Kept::new(socket)?, self.next_number);
+        poller.add(&handle, Source::ChildsEnd(number).key(), EventFlags::IN)?;
+        poller.add(&socket, Source::ChildsSocket(number).key(), EventFlags::IN)?;
+        self.all.insert(number, Child { process, handle, socket: Some(socket), userfault: None, family: None });
+        self.next_number += 1;
+        Ok(())
+    }
+
+    /// Why a stopped call must fail, if it is a served child's and its job could not follow it.
+    pub fn objection(&self, call: &Call, is_callers: impl Fn(i32) -> bool) -> Option<Errno> {
+        let [address, bytes, new_bytes, ..] = call.arguments;
+        let error = match call.number {
+            libc::SYS_mremap if FAR_RANGE.contains(&address) && new_bytes > bytes => Errno::NOMEM,
+            libc::SYS_madvise if FAR_RANGE.contains(&address) && UNSEEN_ADVICE.contains(&call.int(2)) => Errno::INVAL,
+            libc::SYS_process_madvise if UNSEEN_ADVICE.contains(&call.int(3)) => Errno::INVAL,
+            _ if is_fork(call) => Errno::NOSYS,
+            _ => return None,
+        };
+        self.all.values().any(|child| is_callers(child.process) && child.is_forked()).then_some(error)
+    }
+
+    pub fn hear_socket(&mut self, poller: &Poller, number: u64) {
+        let Some(child) = self.all.get_mut(&number) else { return };
+        let is_understood = match child.socket.as_ref().map_or(Ok(None), Message::receive) {
+            Ok(None) => true,
+            Ok(Some(Message::Keep(file))) => (child.userfault = file, true).1,
+            Ok(Some(Message::Parcel(Some(lifeline)))) if child.userfault.is_some() => {
+                self.join_family(poller, number, lifeline).is_ok()
+            }
+            _ => false,
+        };
+        if !is_understood {
+            self.remove(poller, number);
+        }
+    }
+
+    fn join_family(&mut self, poller: &Poller, number: u64, lifeline: Kept) -> io::Result<()> {
+        let cookie = lifeline.with(|lifeline| rustix::net::sockopt::socket_cookie(lifeline))??;
+        if let Entry::Vacant(family) = self.families.entry(cookie) {
+            poller.add(&lifeline, Source::Lifeline(cookie).key(), EventFlags::RDHUP)?;
+            family.insert(Family::Served(lifeline));
+        }
+        let child = self.all.get_mut(&number).ok_or(Errno::SRCH)?;
+        child.family = Some(cookie);
+        child.follow(poller, number, &self.families[&cookie]);
+        let socket = child.socket.take().ok_or(Errno::SRCH)?;
+        // The child waits for this byte. If anything has failed, its socket is closed instead.
+        let _ = socket.with(|socket| rustix::net::send(socket, &[0], SendFlags::NOSIGNAL | SendFlags::DONTWAIT));
+        Ok(())
+    }
+
+    /// A family's job has gone.
+    pub fn hear_lifeline(&mut self, poller: &Poller, cookie: u64) {
+        let Some(Family::Served(lifeline)) = self.families.get(&cookie) else { return };
+        poller.remove(lifeline);
+        let peek = |lifeline: BorrowedFd| rustix::net::recv(lifeline, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT);
+        let is_condemned = matches!(lifeline.with(peek), Ok(Ok((1.., _))));
+        self.set_fate(poller, cookie, if is_condemned { Family::Condemned } else { Family::Orphaned });
+    }
+
+    pub fn hear_userfault(&mut self, poller: &Poller, number: u64) {
+        let Some(child @ Child { userfault: Some(userfault), family: Some(cookie), .. }) = self.all.get(&number) else {
+            return;
+        };
+        if !child.is_forked() {
+            return self.remove(poller, number);
+        }
+        let is_fault = |userfault: BorrowedFd| {
+            let mut event = [0; EVENT_BYTES];
+            // The child could have made the descriptor wait.
+            let _ = rustix::io::ioctl_fionbio(userfault, true);
+            rustix::io::read(userfault, &mut event).is_ok() && event[0] == EVENT_PAGEFAULT
+        };
+        if userfault.with(is_fault).unwrap_or(false) && matches!(self.families[cookie], Family::Orphaned) {
+            child.explain();
+            self.set_fate(poller, *cookie, Family::Condemned);
+        }
+    }
+
+    fn set_fate(&mut self, poller: &Poller, cookie: u64, fate: Family) {
+        let members = self.all.iter().filter(|(_, child)| child.family == Some(cookie));
+        members.for_each(|(&number, child)| child.follow(poller, number, &fate));
+        self.families.insert(cookie, fate);
+    }
+
+    /// Forgets a child. Call it only when that has ended, or does not depend on a job.
+    pub fn remove(&mut self, poller: &Poller, number: u64) {
+        let Some(child) = self.all.remove(&number) else { return };
+        child.userfault.iter().for_each(|userfault| poller.remove(userfault));
+        if let Some(cookie) = child.family
+            && self.all.values().all(|other| other.family != child.family)
+            && let Some(Family::Served(lifeline)) = self.families.remove(&cookie)
+        {
+            poller.remove(&lifeline);
+        }
+    }
+}
+
 impl Child {
-    pub fn new(process: i32, socket: OwnedFd) -> io::Result<Self> {
-        let handle =
-            rustix::process::pidfd_open(Pid::from_raw(process).ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?;
-        Ok(Self { process, handle, socket: Some(socket), userfault: None, lifeline: None })
-    }
-
     /// Whether it is still the process that came, and not another program.
-    pub fn is_alive(&self) -> bool {
-        self.socket.is_some() || self.userfault.as_ref().is_some_and(has_memory)
+    fn is_forked(&self) -> bool {
+        self.userfault.as_ref().is_some_and(has_memory)
     }
 
-    /// What to wait for. When that comes, call [`Self::hear`].
-    pub fn polled(&self) -> PollFd<'_> {
-        match (&self.socket, &self.lifeline, &self.userfault) {
-            (Some(socket), ..) => PollFd::new(socket, PollFlags::IN),
-            (_, Some(lifeline), _) => PollFd::new(lifeline, PollFlags::RDHUP),
-            (.., userfault) => PollFd::new(userfault.as_ref().unwrap_or(&self.handle), PollFlags::IN),
+    /// Does to it what has become of its family.
+    fn follow(&self, poller: &Poller, number: u64, family: &Family) {
+        let watch = |userfault| poller.add(userfault, Source::ChildsFault(number).key(), EventFlags::IN).is_ok();
+        let may_live = match family {
+            Family::Served(_) => true,
+            Family::Orphaned => self.userfault.as_ref().is_some_and(watch),
+            Family::Condemned => false,
+        };
+        if !may_live && self.is_forked() {
+            // Its userfaultfd stays open until it has gone. Without the right to kill it, it waits for ever instead.
+            let _ = self.handle.with(|handle| rustix::process::pidfd_send_signal(handle, Signal::KILL));
         }
-    }
-
-    /// Returns false if there is no more to do for it.
-    pub fn hear(&mut self) -> bool {
-        if let Some(socket) = &self.socket {
-            match Message::receive(socket) {
-                Ok(None) => {}
-                Ok(Some(Message::Keep(file))) => self.userfault = file,
-                // The child waits for this byte. If there was no room for either file, its socket is closed instead.
-                Ok(Some(Message::Parcel(Some(file)))) if self.userfault.is_some() => {
-                    let _ = rustix::net::send(socket, &[0], SendFlags::NOSIGNAL | SendFlags::DONTWAIT);
-                    (self.socket, self.lifeline) = (None, Some(file));
-                }
-                _ => return false,
-            }
-            return true;
-        }
-        let Some(userfault) = self.userfault.as_ref().filter(|userfault| has_memory(userfault)) else { return false };
-        if let Some(lifeline) = self.lifeline.take() {
-            let is_condemned = rustix::net::recv(lifeline, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT)
-                .is_ok_and(|(bytes, _)| bytes > 0);
-            if is_condemned {
-                self.kill();
-            }
-            return true;
-        }
-        let mut event = [0; EVENT_BYTES];
-        // The child could have made the descriptor wait.
-        let _ = rustix::io::ioctl_fionbio(userfault, true);
-        if rustix::io::read(userfault, &mut event).is_ok() && event[0] == EVENT_PAGEFAULT {
-            self.explain();
-            self.kill();
-        }
-        true
-    }
-
-    /// Its userfaultfd must stay open until it has gone.
-    fn kill(&self) {
-        // Without the right to, it waits for ever instead.
-        let _ = rustix::process::pidfd_send_signal(&self.handle, Signal::KILL);
     }
 
     /// Writes to the child's own standard error, if it may and can do so at once.
     fn explain(&self) {
-        const WHY: &[u8] =
-            b"farside: the child of a `fork` has touched far memory after the job had ended, and is killed \
-            rather than read wrong data. Have the job wait for its children\n";
-        let Ok(stderr) = rustix::process::pidfd_getfd(&self.handle, libc::STDERR_FILENO, PidfdGetfdFlags::empty())
-        else {
-            return;
-        };
-        if is_writable(stderr.as_fd()) {
+        const WHY: &[u8] = b"farside: the child of a `fork` has touched far memory after the job had crashed or been \
+            killed. It is killed too, with the job's other forked children, rather than read wrong data\n";
+        let borrow_stderr =
+            |handle: BorrowedFd| rustix::process::pidfd_getfd(handle, libc::STDERR_FILENO, PidfdGetfdFlags::empty());
+        if let Ok(Ok(stderr)) = self.handle.with(borrow_stderr)
+            && is_writable(stderr.as_fd())
+        {
             let _ = rustix::io::write(stderr, WHY);
         }
     }

@@ -6,25 +6,31 @@
 //! - The listener never leaves this process. A job sees only calls that are made in its own memory, and only its verdicts on those count.
 //! - A process is a job only while its *witness* lives: one of its threads, other than the main one. So the privilege
 //!   ends at an `exec`, which may be of a set-user-id program, and does not pass to whoever gets the process id next.
-//! - The gatekeeper never waits for a job's socket, and keeps a bounded number of its files.
+//! - The gatekeeper never waits for a job's socket, and keeps a bounded number of its files. Those of all jobs and children
+//!   together [may exceed](Kept) its limit on open files.
 
 use std::collections::VecDeque;
 use std::ffi::c_long;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
-use farside_shelter::passing;
-use rustix::event::{PollFd, PollFlags};
+use farside_abi::FAR_RANGE;
+use farside_shelter::{Kept, Poller, passing};
+use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType};
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit};
 use zerocopy::IntoBytes;
 
-use crate::Verdict;
-use crate::children::{Child, is_fork};
+use crate::children::{Children, is_fork};
 use crate::listener::{Listener, Stopped};
 use crate::messages::{Message, Request};
+use crate::same_memory::{self, Sameness};
+use crate::sources::Source;
+use crate::{Call, Verdict};
 
+/// So many sources are heard in one round.
+const MOST_EVENTS: usize = 64;
 /// A job is given this many calls at a time, which always fit in its socket.
 const MOST_GIVEN: usize = 8;
 /// A job's messages are read this many at a time: its verdicts, and its two files.
@@ -41,21 +47,30 @@ const MAPPING_CALLS: [c_long; 6] = [
 
 /// A process that has asked for its calls.
 struct Job {
+    number: u64,
     process: i32,
     witness: Option<Witness>,
     /// `None` once the job has closed its end, or has said what no job says.
-    socket: Option<OwnedFd>,
+    socket: Option<Kept>,
     /// The ids of the calls that it is deciding, and the calls that it has yet to be given.
     given: Vec<u64>,
     waiting: VecDeque<Stopped>,
-    kept: Option<OwnedFd>,
-    parcel: Option<OwnedFd>,
+    kept: Option<Kept>,
+    parcel: Option<Kept>,
+}
+
+struct Gatekeeper {
+    listener: Listener,
+    poller: Poller,
+    jobs: Vec<Job>,
+    next_number: u64,
+    children: Children,
 }
 
 struct Witness {
     thread: i32,
     /// Tells it from a later thread with the same id. On Linux 6.8 it tells only the process from a later one.
-    handle: Option<OwnedFd>,
+    handle: Option<Kept>,
 }
 
 /// Sends the listener from [`install`](crate::install) to the gatekeeper at the other end of `socket`.
@@ -69,77 +84,105 @@ pub fn serve(socket: impl AsFd) -> io::Result<()> {
     // Each job takes a few descriptors.
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    let (mut jobs, mut children) = (Vec::<Job>::new(), Vec::<Child>::new());
-    loop {
-        let sockets = [&listener.0].into_iter().chain(jobs.iter().filter_map(|job| job.socket.as_ref()));
-        let mut polled: Vec<_> = sockets.map(|socket| PollFd::new(socket, PollFlags::IN)).collect();
-        polled.extend(children.iter().map(Child::polled));
-        rustix::io::retry_on_intr(|| rustix::event::poll(&mut polled, None))?;
-        let events: Vec<_> = polled.iter().map(PollFd::revents).collect();
-        if events[0].contains(PollFlags::HUP) {
-            return Ok(());
+    let (poller, (jobs, next_number, children)) = (Poller::new()?, Default::default());
+    epoll::add(&poller, &listener.0, EventData::new_u64(Source::Listener.key()), EventFlags::IN)?;
+    Gatekeeper { listener, poller, jobs, next_number, children }.run()
+}
+
+impl Gatekeeper {
+    fn run(&mut self) -> io::Result<()> {
+        let mut events = Vec::with_capacity(MOST_EVENTS);
+        loop {
+            let _ = epoll::wait(&self.poller, rustix::buffer::spare_capacity(&mut events), None);
+            for epoll::Event { flags, data, .. } in events.drain(..) {
+                match Source::with_key(data.u64()) {
+                    Source::Listener if flags.contains(EventFlags::HUP) => return Ok(()),
+                    Source::Listener => self.listener.take().into_iter().for_each(|stopped| self.route(stopped)),
+                    Source::JobsSocket(number) => {
+                        self.jobs
+                            .iter_mut()
+                            .filter(|job| job.number == number)
+                            .for_each(|job| job.hear(&self.listener));
+                    }
+                    Source::ChildsSocket(number) => self.children.hear_socket(&self.poller, number),
+                    Source::ChildsEnd(number) => self.children.remove(&self.poller, number),
+                    Source::ChildsFault(number) => self.children.hear_userfault(&self.poller, number),
+                    Source::Lifeline(cookie) => self.children.hear_lifeline(&self.poller, cookie),
+                }
+            }
         }
-        let connected = jobs.iter_mut().filter(|job| job.socket.is_some());
-        connected.zip(&events[1..]).filter(|(_, events)| !events.is_empty()).for_each(|(job, _)| job.hear(&listener));
-        let mut childrens_events = events[events.len() - children.len()..].iter();
-        children.retain_mut(|child| childrens_events.next().is_none_or(PollFlags::is_empty) || child.hear());
-        if events[0].contains(PollFlags::IN)
-            && let Ok(stopped) = listener.take()
-        {
-            route(&listener, stopped, &mut jobs, &mut children);
-        }
+    }
+
+    fn route(&mut self, stopped: Stopped) {
+        let Self { listener, poller, jobs, next_number, children } = self;
+        let (call, mut may_be_in_a_job) = (stopped.call(), false);
+        let job = jobs.iter().position(|job| job.has_thread(stopped.thread) && job.is_alive()).or_else(|| {
+            jobs.iter().position(|job| {
+                let sameness = job.compare_memory(&stopped);
+                may_be_in_a_job |= sameness == Sameness::Likely && job.is_alive();
+                sameness == Sameness::Same && job.is_alive()
+            })
+        });
+        let result = match (Request::of(&call), job.map(|index| &mut jobs[index])) {
+            (None, Some(job)) if job.witness.is_some() => {
+                job.waiting.push_back(stopped);
+                return job.give_calls(listener);
+            }
+            // To give a job a stranger's call would let the stranger change its memory.
+            (None, _) if may_be_in_a_job && changes_far_memory(&call) => Err(Errno::PERM.into()),
+            (None, _) => match children.objection(&call, |process| has_thread(process, stopped.thread)) {
+                Some(error) => Err(error.into()),
+                None => return listener.answer(stopped.id, Verdict::Proceed),
+            },
+            (Some(Request::Join), _) => {
+                jobs.retain_mut(|job| {
+                    let stays = job.process != stopped.thread && job.is_alive();
+                    if !stays {
+                        job.disconnect(listener);
+                    }
+                    stays
+                });
+                *next_number += 1;
+                give_socket(listener, &stopped, |socket| {
+                    Job::new(poller, *next_number, stopped.thread, socket).map(|job| jobs.push(job))
+                })
+            }
+            (Some(Request::Entrust), _) => {
+                give_socket(listener, &stopped, |socket| children.admit(poller, stopped.thread, socket))
+            }
+            (Some(Request::Witness), Some(job)) if stopped.thread != job.process => {
+                job.witness = Some(Witness::new(job.process, stopped.thread));
+                Ok(0)
+            }
+            (Some(Request::Deliver(number)), Some(job)) => {
+                job.hear(listener);
+                let parcel = job.parcel.take().ok_or(Errno::MFILE.into());
+                parcel.and_then(|parcel| parcel.with(|parcel| listener.give(&stopped, parcel, Some(number)))?)
+            }
+            (Some(_), _) => Err(Errno::INVAL.into()),
+        };
+        let result = result.map_err(|error| error.raw_os_error().unwrap_or(libc::EIO));
+        listener.answer(stopped.id, Verdict::Return(result));
     }
 }
 
-fn route(listener: &Listener, stopped: Stopped, jobs: &mut Vec<Job>, children: &mut Vec<Child>) {
-    let is_of = |job: &Job| job.has_thread(stopped.thread) || job.has_its_memory_changed_by(&stopped);
-    let job = jobs.iter_mut().find(|job| is_of(job) && job.is_alive());
-    let result = match (Request::of(&stopped.call()), job) {
-        (None, Some(job)) if job.witness.is_some() => {
-            job.waiting.push_back(stopped);
-            return job.give_calls(listener);
-        }
-        (None, _)
-            if is_fork(&stopped.call())
-                && children.iter().any(|child| has_thread(child.process, stopped.thread) && child.is_alive()) =>
-        {
-            Err(Errno::NOSYS.into())
-        }
-        (None, _) => return listener.answer(stopped.id, Verdict::Proceed),
-        (Some(Request::Join), _) => {
-            jobs.retain_mut(|job| {
-                let stays = job.process != stopped.thread && job.is_alive();
-                if !stays {
-                    job.disconnect(listener);
-                }
-                stays
-            });
-            Job::admit(listener, &stopped).map(|(job, number)| (jobs.push(job), number).1)
-        }
-        (Some(Request::Entrust), _) => {
-            children.retain(|child| child.process != stopped.thread && child.is_alive());
-            let admitted = give_socket(listener, &stopped);
-            admitted.and_then(|(socket, number)| Ok((children.push(Child::new(stopped.thread, socket)?), number).1))
-        }
-        (Some(Request::Witness), Some(job)) if stopped.thread != job.process => {
-            job.witness = Some(Witness::new(job.process, stopped.thread));
-            Ok(0)
-        }
-        (Some(Request::Deliver(number)), Some(job)) => {
-            job.hear(listener);
-            let parcel = job.parcel.take().ok_or(Errno::MFILE.into());
-            parcel.and_then(|parcel| listener.give(&stopped, parcel.as_fd(), Some(number)))
-        }
-        (Some(_), _) => Err(Errno::INVAL.into()),
-    };
-    listener.answer(stopped.id, Verdict::Return(result.map_err(|error| error.raw_os_error().unwrap_or(libc::EIO))));
+fn changes_far_memory(call: &Call) -> bool {
+    let touches = |address: usize, bytes| address < FAR_RANGE.end && address.saturating_add(bytes) > FAR_RANGE.start;
+    let [address, bytes, new_bytes, _, target, _] = call.arguments;
+    let has_target = call.number == libc::SYS_mremap && call.int(3) & libc::MREMAP_FIXED != 0;
+    MAPPING_CALLS.contains(&call.number) && (touches(address, bytes) || has_target && touches(target, new_bytes))
 }
 
-/// Gives the thread of a stopped call one end of a new socket. Returns the other end, and the number that the thread has got.
-fn give_socket(listener: &Listener, stopped: &Stopped) -> io::Result<(OwnedFd, usize)> {
+/// Gives the thread of a stopped call one end of a new socket, and `take` the other. Returns the number that the thread has got.
+fn give_socket(
+    listener: &Listener,
+    stopped: &Stopped,
+    take: impl FnOnce(OwnedFd) -> io::Result<()>,
+) -> io::Result<usize> {
     let (ours, theirs) =
         rustix::net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
-    Ok((ours, listener.give(stopped, theirs.as_fd(), None)?))
+    take(ours)?;
+    listener.give(stopped, theirs.as_fd(), None)
 }
 
 fn has_thread(process: i32, thread: i32) -> bool {
@@ -149,39 +192,33 @@ fn has_thread(process: i32, thread: i32) -> bool {
 }
 
 impl Job {
-    /// Gives a job's main thread a socket for its calls. Returns the socket's number there.
-    fn admit(listener: &Listener, stopped: &Stopped) -> io::Result<(Self, usize)> {
-        let (ours, number) = give_socket(listener, stopped)?;
+    fn new(poller: &Poller, number: u64, process: i32, socket: OwnedFd) -> io::Result<Self> {
+        let socket = Kept::new(socket)?;
+        poller.add(&socket, Source::JobsSocket(number).key(), EventFlags::IN)?;
         let (witness, given, waiting, kept, parcel) = Default::default();
-        Ok((Self { process: stopped.thread, socket: Some(ours), witness, given, waiting, kept, parcel }, number))
+        Ok(Self { number, process, socket: Some(socket), witness, given, waiting, kept, parcel })
     }
 
     fn has_thread(&self, thread: i32) -> bool {
         has_thread(self.process, thread)
     }
 
-    /// Whether a call changes or copies this job's memory, as one by the child of a `vfork` does. False also if the kernel
-    /// will not say.
-    fn has_its_memory_changed_by(&self, stopped: &Stopped) -> bool {
-        const KCMP_VM: usize = 1;
+    /// Whether a call changes or copies this job's memory, as one by the child of a `vfork` does.
+    fn compare_memory(&self, stopped: &Stopped) -> Sameness {
         let call = stopped.call();
-        // SAFETY: the call only compares.
-        let is_shared = |witness: &Witness| unsafe {
-            libc::syscall(libc::SYS_kcmp, witness.thread, stopped.thread, KCMP_VM, 0_usize, 0_usize) == 0
-        };
-        (MAPPING_CALLS.contains(&call.number) || is_fork(&call))
-            && Request::of(&call).is_none()
-            && self.witness.as_ref().is_some_and(is_shared)
+        let concerns_memory = (MAPPING_CALLS.contains(&call.number) || is_fork(&call)) && Request::of(&call).is_none();
+        let witness = self.witness.as_ref().filter(|_| concerns_memory);
+        witness.map_or(Sameness::Different, |witness| same_memory::compare(witness.thread, stopped.thread))
     }
 
     fn is_alive(&self) -> bool {
         let Some(Witness { thread, handle }) = &self.witness else { return self.has_thread(self.process) };
-        let has_gone = |handle: &OwnedFd| {
+        let has_gone = |handle: BorrowedFd| {
             // SAFETY: as in `has_thread`.
             let found = unsafe { libc::syscall(libc::SYS_pidfd_send_signal, handle.as_raw_fd(), 0, 0_usize, 0) } == 0;
             !found && io::Error::last_os_error().raw_os_error() == Some(libc::ESRCH)
         };
-        self.has_thread(*thread) && !handle.as_ref().is_some_and(has_gone)
+        self.has_thread(*thread) && !handle.as_ref().is_some_and(|handle| handle.with(has_gone).unwrap_or(false))
     }
 
     /// Acts on the messages that have come.
@@ -205,9 +242,10 @@ impl Job {
             && let Some(stopped) = self.waiting.pop_front()
         {
             self.given.push(stopped.id);
-            let send =
-                |socket| rustix::net::send(socket, stopped.as_bytes(), SendFlags::NOSIGNAL | SendFlags::DONTWAIT);
-            if self.socket.as_ref().is_none_or(|socket| send(socket).is_err()) {
+            let send = |socket: BorrowedFd| {
+                rustix::net::send(socket, stopped.as_bytes(), SendFlags::NOSIGNAL | SendFlags::DONTWAIT)
+            };
+            if !self.socket.as_ref().is_some_and(|socket| matches!(socket.with(send), Ok(Ok(_)))) {
                 self.disconnect(listener);
             }
         }
@@ -224,7 +262,7 @@ impl Job {
 impl Witness {
     fn new(process: i32, thread: i32) -> Self {
         const PIDFD_THREAD: PidfdFlags = PidfdFlags::from_bits_retain(libc::O_EXCL.cast_unsigned());
-        let open = |id, flags| rustix::process::pidfd_open(Pid::from_raw(id)?, flags).ok();
+        let open = |id, flags| Kept::new(rustix::process::pidfd_open(Pid::from_raw(id)?, flags).ok()?).ok();
         Self { thread, handle: open(thread, PIDFD_THREAD).or_else(|| open(process, PidfdFlags::empty())) }
     }
 }

@@ -9,7 +9,7 @@ use zerocopy::{FromZeros, IntoBytes};
 
 use crate::listener::Stopped;
 use crate::messages::{Message, Request};
-use crate::{Call, Verdict, bypass};
+use crate::{Call, Verdict, bypass, same_memory};
 
 /// Where a job receives its stopped calls.
 pub struct Gate {
@@ -23,6 +23,7 @@ impl Gate {
         // SAFETY: the gatekeeper has made the descriptor for us.
         let socket = shelter(unsafe { OwnedFd::from_raw_fd(number) });
         bypass::map()?;
+        same_memory::mark()?;
         Ok(Self { socket })
     }
 

@@ -21,11 +21,13 @@ mod job;
 mod listener;
 mod messages;
 mod rules;
+mod same_memory;
+mod sources;
 mod trial;
 
 pub use bypass::bypass;
 pub use c_library::CLibrary;
-pub use children::has_memory;
+pub use children::{UNSEEN_ADVICE, has_memory};
 pub use filter::install;
 pub use job::{Gate, entrust_child};
 pub use rules::{DEVICE_MAPPINGS, MADV_GUARD_INSTALL, REQUEST_ADVICE, RULES, When, is_gated};

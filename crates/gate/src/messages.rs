@@ -3,8 +3,9 @@
 use std::ffi::c_int;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, BorrowedFd, RawFd};
 
+use farside_shelter::Kept;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
 };
@@ -81,9 +82,13 @@ impl Message<BorrowedFd<'_>> {
     }
 }
 
-impl Message<Option<OwnedFd>> {
-    /// It never waits. A file is missing if the receiver has no room for it. Fails at the end, and at nonsense.
-    pub fn receive(socket: impl AsFd) -> io::Result<Option<Self>> {
+impl Message<Option<Kept>> {
+    /// It never waits. A file is missing if it cannot be kept. Fails at the end, and at nonsense.
+    pub fn receive(socket: &Kept) -> io::Result<Option<Self>> {
+        socket.with(Self::receive_from)?
+    }
+
+    fn receive_from(socket: BorrowedFd) -> io::Result<Option<Self>> {
         let (mut words, mut space) = ([0_u64; 3], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
         let (mut rights, flags) = (RecvAncillaryBuffer::new(&mut space), RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC);
         let bytes = match rustix::net::recvmsg(socket, &mut [IoSliceMut::new(words.as_mut_bytes())], &mut rights, flags)
@@ -92,7 +97,7 @@ impl Message<Option<OwnedFd>> {
             received => received?.bytes,
         };
         let file = rights.drain().find_map(|rights| match rights {
-            RecvAncillaryMessage::ScmRights(mut files) => files.next(),
+            RecvAncillaryMessage::ScmRights(mut files) => Kept::new(files.next()?).ok(),
             _ => None,
         });
         let message = match words {

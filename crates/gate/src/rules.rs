@@ -113,6 +113,8 @@ pub const RULES: &[(c_long, When)] = &[
     // The new program would leave far memory without a word.
     (libc::SYS_execve, When::Bare),
     (libc::SYS_execveat, When::Bare),
+    // The job's forked children would lose their snapshots.
+    (libc::SYS_exit_group, When::Unwrapped),
     // The handler that this sets must get a stand-in.
     (libc::SYS_rt_sigaction, When::Bare),
     (libc::SYS_rt_sigaction, When::InExecutable),

@@ -11,11 +11,11 @@ use std::sync::OnceLock;
 use std::{io, ptr};
 
 use farside_gate::Verdict;
-use farside_launch::{EXIT_REFUSED, HANDOVER_VARIABLE, Handover, PRELOAD_VARIABLE};
+use farside_launch::{HANDOVER_VARIABLE, Handover, PRELOAD_VARIABLE};
 
 use crate::environment::{self, Strings};
 use crate::fork;
-use crate::glibc::{errno, exit_now, next, say, set_errno};
+use crate::glibc::{errno, next, say, set_errno};
 use crate::job::{JOB, Job};
 use crate::thread::Thread;
 
@@ -46,21 +46,21 @@ unsafe fn replace(
     // SAFETY: the caller gave a list of C strings, or null.
     let (program, given) = (program(), unsafe { environment::entries(environment) }.map(CStr::to_owned).collect());
     let thread = Thread::current();
-    let entries = thread.inside(|| {
+    let (entries, parted) = thread.inside(|| {
         let prepared = farside_shelter::privately(|| farside_launch::check_program(&program)).and_then(|()| {
             with_handover(given, handover).map_err(|error| format!("cannot hand the job over: {error}"))
         });
-        fork::await_children();
-        prepared.unwrap_or_else(|why| {
+        let entries = prepared.unwrap_or_else(|why| {
             say(format_args!("refused an `exec`. {why}"));
-            exit_now(EXIT_REFUSED)
-        })
+            fork::end_job()
+        });
+        (entries, fork::part_from_children(|| false))
     });
     let pointers: Vec<Name> = entries.iter().map(|entry| entry.as_ptr()).chain([ptr::null()]).collect();
     let (failure, error) = (exec(pointers.as_ptr()), errno());
     // It cannot fail, as it has just succeeded.
     let _ = handover.set_inherited(false);
-    drop((pointers, entries));
+    drop((pointers, entries, parted));
     set_errno(error);
     failure
 }

@@ -3,6 +3,7 @@
 use std::error::Error;
 use std::ffi::{c_int, c_void};
 use std::os::fd::AsRawFd;
+use std::sync::atomic::Ordering::SeqCst;
 
 use farside_launch::{EXIT_REFUSED, Handover};
 use rustix::fs::{FileType, OFlags, makedev};
@@ -72,12 +73,16 @@ fn start_job(handover: Handover) -> Result<(), Box<dyn Error>> {
     settings.without.sections |= allocators::is_in_another_library();
     children::prepare();
     pthread::locate_slots();
-    let gate = syscalls::start()?;
+    let gate = syscalls::start(leave)?;
     let tidy = || {
         children::mention();
         crate::wires::sweep();
         local_heap::trim();
         signals::refuse_unseen_handlers();
+        if let Some(status) = pthread::status_after_bare_exits() {
+            leave();
+            exit_now(status);
+        }
     };
     job::start(settings, feed, tidy, || {
         fork::condemn_children();
@@ -98,7 +103,7 @@ fn start_job(handover: Handover) -> Result<(), Box<dyn Error>> {
 
 extern "C" fn exit() {
     destructors::run();
-    finish();
+    finish_profile();
 }
 
 /// This was registered before the program's handlers and before the loader's, so it runs after them all.
@@ -106,34 +111,38 @@ extern "C" fn after_destructors(_: c_int, _: *mut c_void) {
     if Mode::get() == Mode::Far {
         // glibc's `exit` does just this next. It may read far memory, and may block, so it must come before the goodbye.
         fcloseall();
-        say_goodbye();
+        leave();
     }
 }
 
 extern "C" fn finish_and_leave() {
-    finish();
-    say_goodbye();
+    finish_profile();
+    leave();
 }
 
-fn say_goodbye() {
-    if Mode::get() == Mode::Far {
-        Thread::current().inside(job::say_goodbye);
+fn finish_profile() {
+    if Mode::get() == Mode::Profiling {
+        Thread::current().inside(farside_profiler::finish);
     }
 }
 
-fn finish() {
-    match Mode::get() {
-        // The child of a `vfork` shares the job's memory, but its end is not the job's.
-        Mode::Far if job::JOB.get().is_some_and(|job| !job.is_this_process()) => {}
-        Mode::Far => Thread::current().inside(|| {
-            signals::refuse_unseen_handlers();
-            children::mention();
-            fork::await_children();
-            job::finish();
-        }),
-        Mode::Profiling => Thread::current().inside(farside_profiler::finish),
-        Mode::Plain | Mode::Forked => {}
+/// The last that a job does, however it exits.
+fn leave() {
+    // The child of a `vfork` shares the job's memory, but its end is not the job's.
+    if Mode::get() != Mode::Far
+        || !job::JOB.get().is_some_and(|job| job.is_this_process() && !job.has_left.load(SeqCst))
+    {
+        return;
     }
+    Thread::current().inside(|| {
+        signals::refuse_unseen_handlers();
+        children::mention();
+        // A child may be waiting for the end of a pipe. No other thread must miss the descriptor.
+        let close_files = || pthread::is_alone() && descriptors::close_all_but_standard();
+        std::mem::forget(fork::part_from_children(close_files));
+        job::finish();
+        job::say_goodbye();
+    });
 }
 
 #[unsafe(no_mangle)]

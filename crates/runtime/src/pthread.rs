@@ -6,8 +6,9 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::ptr::NonNull;
+use std::str::FromStr;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use farside_abi::PAGE_BYTES;
@@ -35,6 +36,10 @@ static SLOTS_OFFSET: OnceLock<usize> = OnceLock::new();
 
 /// The runtime's threads that are running their routine.
 static OWN_THREADS: AtomicUsize = AtomicUsize::new(0);
+/// It is opened at the start, as the program may call `chroot`.
+static STAT: OnceLock<File> = OnceLock::new();
+/// By `pthread_exit`.
+static HAS_MAIN_THREAD_LEFT: AtomicBool = AtomicBool::new(false);
 
 thread_local!(static IS_OWN: Cell<bool> = const { Cell::new(false) });
 
@@ -180,29 +185,41 @@ pub(crate) fn locate_slots() {
     field.map(|field| SLOTS_OFFSET.get_or_init(|| field[2] as usize));
 }
 
+/// One of the numbers of `/proc/self/stat`, counted from the state, which follows the name.
+fn stat_field<T: FromStr>(index: usize) -> Option<T> {
+    let mut text = [0; 1024];
+    let length = STAT.get()?.read_at(&mut text, 0).ok()?;
+    let after_name = text[..length].rsplit(|&byte| byte == b')').next()?;
+    str::from_utf8(after_name).ok()?.split_whitespace().nth(index)?.parse().ok()
+}
+
+/// Whether the program has only its main thread. That counts until the process ends.
+pub(crate) fn is_alone() -> bool {
+    const THREADS: usize = 17;
+    let own = OWN_THREADS.load(SeqCst);
+    stat_field(THREADS) == Some(own + 1) && OWN_THREADS.load(SeqCst) == own
+}
+
+/// The job's status, if the system call `exit` has ended its main thread, and the others have ended too.
+pub(crate) fn status_after_bare_exits() -> Option<c_int> {
+    const STATE: usize = 0;
+    const EXIT_CODE: usize = 49;
+    let has_ended = stat_field(STATE) == Some('Z') && !HAS_MAIN_THREAD_LEFT.load(SeqCst) && is_alone();
+    has_ended.then(|| stat_field(EXIT_CODE).map_or(0, |code| libc::WEXITSTATUS(code)))
+}
+
 /// After `pthread_exit` on the main thread, a process ends with its last thread. Ours must not count.
 ///
 /// Call this on the main thread.
 pub(crate) fn end_with_the_last_thread() -> io::Result<()> {
-    /// It is opened at the start, as the program may call `chroot`.
-    static STAT: OnceLock<File> = OnceLock::new();
-
-    /// The main thread counts until the process ends.
-    fn count_threads() -> Option<usize> {
-        const THREADS_FIELD: usize = 17;
-        let mut text = [0; 1024];
-        let length = STAT.get()?.read_at(&mut text, 0).ok()?;
-        let after_name = text[..length].rsplit(|&byte| byte == b')').next()?;
-        str::from_utf8(after_name).ok()?.split_whitespace().nth(THREADS_FIELD)?.parse().ok()
-    }
-
     unsafe extern "C" fn main_thread_ended(_: *mut c_void) {
         if Mode::get() != Mode::Far {
             return;
         }
+        HAS_MAIN_THREAD_LEFT.store(true, SeqCst);
         Thread::current().inside(|| {
             std::thread::spawn(|| {
-                while Some(OWN_THREADS.load(SeqCst) + 1) != count_threads() {
+                while !is_alone() {
                     std::thread::sleep(LAST_THREAD_POLL);
                 }
                 // The program's exit handlers are about to run.

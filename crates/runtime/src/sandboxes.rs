@@ -57,12 +57,26 @@ const DISPENSABLE: [(c_long, fn()); 2] =
 
 /// Decides a `seccomp`, `prctl`, `setrlimit`, `prlimit64` or `unshare` that has matched a rule.
 pub(crate) fn serve(call: &Call) -> Verdict {
-    // A child has rights of its own to give up.
-    if !JOB.get().is_some_and(Job::is_this_process) {
-        return Verdict::Proceed;
-    }
     let [_, second, third, ..] = call.arguments;
     let is_this_process = |id: c_int| id == 0 || id.cast_unsigned() == std::process::id();
+    let new_limit = match call.number {
+        libc::SYS_setrlimit => Some((call.int(0), second)),
+        libc::SYS_prlimit64 if is_this_process(call.int(0)) => Some((call.int(1), third)),
+        _ => None,
+    };
+    let proceed = || {
+        if let Some((resource, address)) = new_limit
+            && resource.cast_unsigned() == libc::RLIMIT_NOFILE
+            && let Some([_, hard_limit]) = read_words(address)
+        {
+            crate::fork::expect_file_limit(hard_limit as u64);
+        }
+        Verdict::Proceed
+    };
+    // A child has rights of its own to give up.
+    if !JOB.get().is_some_and(Job::is_this_process) {
+        return proceed();
+    }
     let objection = match (call.number, call.int(0).cast_unsigned(), call.int(1).cast_unsigned()) {
         // The kernel refuses a second listener by itself. That is how a nested `farside run` learns of the gate.
         (libc::SYS_seccomp, _, flags) if u64::from(flags) & libc::SECCOMP_FILTER_FLAG_NEW_LISTENER != 0 => None,
@@ -72,14 +86,12 @@ pub(crate) fn serve(call: &Call) -> Verdict {
         (libc::SYS_seccomp, libc::SECCOMP_SET_MODE_STRICT, 0) | (libc::SYS_prctl, _, libc::SECCOMP_MODE_STRICT) => {
             Some("seccomp's strict mode: far memory needs other system calls".into())
         }
-        (libc::SYS_setrlimit, ..) => object_to_limit(call.int(0), second),
-        (libc::SYS_prlimit64, ..) if is_this_process(call.int(0)) => object_to_limit(call.int(1), third),
         (libc::SYS_unshare, ..) => {
             Some("`unshare` with CLONE_FILES: all of a job's threads use the same connections to lenders".into())
         }
-        _ => None,
+        _ => new_limit.and_then(|(resource, address)| object_to_limit(resource, address)),
     };
-    objection.map_or(Verdict::Proceed, |objection| {
+    objection.map_or_else(proceed, |objection| {
         say(format_args!("refused {objection}"));
         Verdict::Return(Err(libc::EPERM))
     })

@@ -21,12 +21,17 @@ use crate::{descriptors, direct_io, diversion, exec, mappings, references, sandb
 const GATE_THREADS: usize = 2;
 
 static C_LIBRARY: OnceLock<CLibrary> = OnceLock::new();
+static BEFORE_EXIT: OnceLock<fn()> = OnceLock::new();
 
 /// Decides one of the program's calls. It runs inside the runtime with signals blocked, maybe on another thread than the
 /// caller, and must not wait for anything that the program has yet to do.
 fn serve(call: &Call) -> Verdict {
     match call.number {
         libc::SYS_execve | libc::SYS_execveat => exec::refuse_bare(),
+        libc::SYS_exit_group => {
+            BEFORE_EXIT.wait()();
+            Verdict::Proceed
+        }
         libc::SYS_rt_sigaction => signals::serve(call),
         libc::SYS_close | libc::SYS_close_range | libc::SYS_dup2 | libc::SYS_dup3 => descriptors::serve(call),
         libc::SYS_seccomp | libc::SYS_prctl | libc::SYS_setrlimit | libc::SYS_prlimit64 | libc::SYS_unshare => {
@@ -36,10 +41,11 @@ fn serve(call: &Call) -> Verdict {
     }
 }
 
-/// Joins the gate. Call it on the main thread, before the far range is mapped.
-pub(crate) fn start() -> Result<&'static Gate, String> {
+/// Joins the gate. Call it on the main thread, before the far range is mapped. `before_exit` precedes a raw `exit_group`.
+pub(crate) fn start(before_exit: fn()) -> Result<&'static Gate, String> {
     static GATE: OnceLock<Gate> = OnceLock::new();
     static PREPARED: Once = Once::new();
+    BEFORE_EXIT.get_or_init(|| before_exit);
     C_LIBRARY.get_or_init(CLibrary::locate);
     let (witnessed, witnesses) = std::sync::mpsc::channel();
     let serve_gate = move || {

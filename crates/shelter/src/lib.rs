@@ -5,6 +5,7 @@
 //! long-lived descriptor is moved to a high number and recorded here, and the runtime's `close` and its kin skip it.
 //! Once the program runs, new descriptors come only from [`make`] and [`privately`], which take no low number.
 
+mod annexes;
 mod clerk;
 pub mod floats;
 mod notices;
@@ -15,6 +16,7 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::SeqCst};
 
+pub use annexes::{Kept, Poller};
 pub use clerk::{Courier, appoint_clerk, make, make_pair, privately, share_with_clerk, use_private_descriptors};
 pub use notices::{keep_standard_error, say};
 pub use peeking::{peek, stop_peeking};
@@ -57,8 +59,8 @@ fn try_shelter(file: OwnedFd) -> io::Result<OwnedFd> {
     Ok(sheltered_copy(&file)?.unwrap_or(file))
 }
 
-/// `None` while there is no shelter.
-fn sheltered_copy(file: &impl AsFd) -> io::Result<Option<OwnedFd>> {
+/// A copy of `file` in the shelter, or `None` while there is no shelter.
+pub fn sheltered_copy(file: &impl AsFd) -> io::Result<Option<OwnedFd>> {
     let floor = FLOOR.load(SeqCst);
     if floor == 0 {
         return Ok(None);

@@ -4,9 +4,13 @@
 
 use std::process::Command;
 
-use farside_e2e::{Cluster, Outcome, Program, Run, command, processes_with, root, scratch, wait_until};
+use farside_e2e::{Cluster, Outcome, Program, Run, command, processes_with, root, scratch, skip, wait_until};
 
 const PYTHON: &str = "/usr/bin/python3";
+
+fn is_root() -> bool {
+    rustix::process::geteuid().is_root()
+}
 
 fn compile() -> Program {
     Program::compile("torture/main.c", &[root().join("tests/programs/torture/snapshots.c").to_str().unwrap()])
@@ -56,6 +60,8 @@ as_on_local_memory! {
     child_under_a_limit_on_file_sizes 256
     bare_fork_in_a_child 256
     fork_on_a_far_stack 256
+    child_resizes_its_mappings 256
+    child_empties_pages_by_bare_advice 256
 }
 
 #[test]
@@ -72,15 +78,19 @@ fn a_child_that_cannot_be_served_ends_the_whole_job_with_one_message() {
     }
 }
 
-/// Each child takes three of the gatekeeper's descriptors, so each of these limits has it lack another.
 #[test]
-fn no_child_is_left_waiting_when_descriptors_run_out() {
+fn forks_need_no_descriptors_of_the_programs() {
     let (cluster, folder) = (Cluster::start(3, "256MiB"), scratch());
-    for limit in 512..515 {
+    for case in ["more_children_than_descriptors", "fork_with_no_descriptor_to_spare"] {
         let mut job = cluster.command("prlimit");
-        job.arg(format!("--nofile={limit}")).args(["farside", "run", "--local-memory", "48MiB", "--"]);
-        job.arg(compile().far).args(["more_children_than_descriptors", "4", "48"]).env("MARK", folder.path());
-        job.finish().failure(78, &["Too many open files"]);
+        job.arg("--nofile=512");
+        // Without these rights, the limit also bounds the files that wait in sockets.
+        if is_root() {
+            job.args(["setpriv", "--bounding-set=-sys_resource,-sys_admin"]);
+        }
+        job.args(["farside", "run", "--local-memory", "48MiB", "--"]);
+        job.arg(compile().far).args([case, "4", "48"]).env("MARK", folder.path());
+        assert_eq!(job.success(), "ok\n", "{case}");
         wait_until("the job's processes to go", || processes_with(folder.path().to_str().unwrap()).is_empty());
     }
 }
@@ -94,9 +104,17 @@ fn a_rehearsal_fails_if_a_child_is_ended() {
 
 #[test]
 fn a_child_that_outlives_the_job_keeps_its_snapshot() {
-    for case in
-        ["worker_outlasts_main", "child_outlives_an_exit", "child_outlives_an_exit_without_proc", "child_of_daemon"]
-    {
+    for case in [
+        "worker_outlasts_main",
+        "child_outlives_an_exit",
+        "child_outlives_an_exit_without_proc",
+        "child_of_daemon",
+        "child_outlives_a_raw_exit",
+        "child_outlives_a_bare_exit",
+        "child_outlives_a_bare_exit_of_the_last_thread",
+        "child_outlives_a_quick_exit",
+        "child_outlives_the_last_thread",
+    ] {
         assert_eq!(run(case, 256).success(), "ok\n", "{case}");
     }
 }
@@ -105,6 +123,30 @@ fn a_child_that_outlives_the_job_keeps_its_snapshot() {
 fn a_child_that_outlives_a_killed_job_reads_no_zeros() {
     let outcome = run("child_outlives_a_kill", 256);
     assert!(outcome.stdout == "outlived\n" && !outcome.stderr.contains("does not hold"), "{outcome:#?}");
+}
+
+#[test]
+fn the_children_of_a_killed_job_end_together_with_one_message() {
+    let outcome = run("family_outlives_a_kill", 256);
+    assert!(outcome.stdout.is_empty() && outcome.stderr.matches("`fork`").count() == 1, "{outcome:#?}");
+}
+
+#[test]
+fn a_child_that_is_too_large_to_leave_ends_the_job_with_one_message() {
+    if !is_root() {
+        return skip("only root can call `chroot`");
+    }
+    let outcome = run("child_too_large_to_leave", 256);
+    outcome.failure(78, &["would outlive the job"]);
+    assert_eq!(outcome.stderr.matches("`fork`").count(), 1, "{outcome:#?}");
+}
+
+#[test]
+fn a_child_that_is_too_large_to_leave_may_wait_for_the_end_of_a_pipe() {
+    if !is_root() {
+        return skip("only root can call `chroot`");
+    }
+    assert_eq!(run("child_too_large_to_leave_waits_for_a_pipe", 256).success(), "ok\n");
 }
 
 #[test]

@@ -13,6 +13,24 @@ fn a_process_that_asks_to_be_a_job_gains_no_power_over_others() {
     }
 }
 
+#[test]
+fn no_crowd_of_descendants_uses_up_the_gatekeepers_descriptors() {
+    let (program, cluster) = (Program::compile("process/intruder.c", &[]), Cluster::start(3, "128MiB"));
+    let mut job = cluster.command("prlimit");
+    job.args(["--nofile=512", "farside", "run"]).args(OPTIONS).arg(&program.stock).arg("hoard");
+    assert_eq!(job.success(), "status 0, 0 failures\n");
+}
+
+#[test]
+fn a_child_in_the_jobs_memory_is_known_without_kcmp() {
+    let (program, cluster) = (Program::compile("process/sharer.c", &[]), Cluster::start(3, "128MiB"));
+    for (secrecy, discarding) in [("open", "done"), ("secret", "refused")] {
+        let mut job = cluster.command(&program.stock);
+        job.args(["confine", "farside", "run"]).args(OPTIONS).arg(&program.stock).arg(secrecy);
+        assert_eq!(job.success(), format!("fork: done\nclone: {discarding}\nvfork: {discarding}\n"));
+    }
+}
+
 fn interrupted() -> Program {
     Program::compile("process/interrupted.c", &[])
 }

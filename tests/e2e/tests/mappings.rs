@@ -35,6 +35,18 @@ as_in_the_stock_build! {
     large_writable_code opened_later grown_from_a_small_mapping
 }
 
+#[test]
+fn forked_descendants_change_their_mappings_as_in_the_stock_build() {
+    let (program, cluster) = calls();
+    for case in ["moving", "every_advice", "locking", "protection_outlasts_eviction", "files_at_fixed_addresses"] {
+        for (route, generations) in [("wrapper", "1"), ("syscall", "2")] {
+            let [stock, far] = [command(&program.stock), cluster.run(&OPTIONS, &program.far)]
+                .map(|mut run| run.args([case, route]).env("GENERATIONS", generations).success());
+            assert_eq!(far, stock, "{case} by {route}");
+        }
+    }
+}
+
 /// This reads until the last writer has gone.
 #[test]
 fn a_child_that_outlives_the_job_stays_ordinary() {

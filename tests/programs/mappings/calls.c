@@ -3,6 +3,7 @@
 // Each case prints what it sees, and the test compares that with the stock build. ROUTE says how the calls are made:
 // by the C library's `wrapper`, by its `syscall`, or by an `inline` instruction. Only `refused_calls`
 // differs from the stock build: it checks the errors of calls that a job cannot grant, and that its data is intact.
+// With GENERATIONS in its environment, a case goes on in a forked descendant once it has filled its first mapping.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -88,7 +89,18 @@ static uint64_t sum(const char *start, long bytes) {
     return total;
 }
 
-static char *filled(long bytes) { return fill(map(bytes, RW), bytes); }
+static void evict(void);
+
+static char *filled(long bytes) {
+    static int has_forked;
+    char *start = fill(map(bytes, RW), bytes);
+    if (!getenv("GENERATIONS") || has_forked++) return start;
+    // Some of its lines are inherited, and the others are not.
+    evict(), fill(start, bytes / 8), fflush(stdout);
+    for (int generation = atoi(getenv("GENERATIONS")), status; generation > 0; generation--)
+        if (fork()) _exit(wait(&status) < 0 || status);
+    return start;
+}
 
 // Pushes everything else out of local memory.
 static void evict(void) {

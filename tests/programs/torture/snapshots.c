@@ -10,6 +10,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
+#include <sys/sysinfo.h>
 #include <sys/wait.h>
 #include <ucontext.h>
 
@@ -277,7 +278,7 @@ CASE(no_room_for_old_bytes) {
 CASE(workers_that_cannot_be_served) {
     uint8_t *data = evicted(1);
     for (int worker = 0; worker < 3; worker++)
-        if (!fork()) bare_syscall(SYS_mremap, (long)data, PAGE, 2 * PAGE, MREMAP_MAYMOVE), sleep(600), _exit(0);
+        if (!fork()) bare_syscall(SYS_mremap, (long)data, PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_DONTUNMAP), sleep(600), _exit(0);
     while (wait(NULL) > 0) {}
 }
 
@@ -436,16 +437,142 @@ CASE(child_of_daemon) {
     CHECK(is_filled(data, BYTES, 1));
 }
 
-// Run it under a low limit on open files. The children read far memory once the job has gone.
+static void leave_a_child(void) {
+    uint8_t *data = evicted(1);
+    pid_t job = getpid();
+    if (fork()) return;
+    while (getppid() == job) usleep(100000);
+    CHECK(is_filled(data, BYTES, 1));
+    puts("ok"), exit(0);
+}
+
+CASE(child_outlives_a_raw_exit) { leave_a_child(), syscall(SYS_exit_group, 0); }
+CASE(child_outlives_a_bare_exit) { leave_a_child(), bare_syscall(SYS_exit_group, 0, 0, 0, 0); }
+CASE(child_outlives_a_bare_exit_of_the_last_thread) { leave_a_child(), bare_syscall(SYS_exit, 0, 0, 0, 0); }
+CASE(child_outlives_a_quick_exit) { leave_a_child(), quick_exit(0); }
+CASE(child_outlives_the_last_thread) { leave_a_child(), pthread_exit(NULL); }
+
+static int is_machine_full;
+
+// The job asks this how much memory is to spare once it has lost `/proc`.
+int sysinfo(struct sysinfo *machine) {
+    int result = syscall(SYS_sysinfo, machine);
+    if (is_machine_full) machine->freeram = 0;
+    return result;
+}
+
+static void lose_all_spare_memory(void) { is_machine_full = 1, CHECK(!chroot("/usr/share") && !chdir("/")); }
+
+CASE(child_too_large_to_leave) { lose_all_spare_memory(), leave_a_child(); }
+
+CASE(child_too_large_to_leave_waits_for_a_pipe) {
+    uint8_t *data = evicted(1);
+    int ends[2];
+    CHECK(!pipe(ends));
+    lose_all_spare_memory();
+    if (fork()) exit(0);
+    CHECK(!close(ends[1]) && !read(ends[0], &(char){0}, 1) && is_filled(data, BYTES, 1));
+}
+
+// They all live at once, and then read far memory.
+static void fork_many(uint8_t *data, int count) {
+    int go[2], status;
+    CHECK(!pipe(go));
+    for (int index = 0; index < count; index++) {
+        pid_t child = fork();
+        if (!child) _exit(close(go[1]) || read(go[0], &(char){0}, 1) || !is_filled(data, 4 * PAGE, 1));
+        CHECK(child > 0);
+    }
+    close(go[0]), close(go[1]);
+    while (count--) CHECK(wait(&status) > 0 && status == 0);
+}
+
+// Run it under a low limit on open files.
 CASE(more_children_than_descriptors) {
     uint8_t *data = evicted(1);
+    fork_many(data, 600);
+    pid_t child = fork();
+    if (!child) fork_many(data, 200), _exit(0);
+    await(child);
+}
+
+static void fork_without_descriptors(uint8_t *data, int generations) {
+    struct rlimit before, after;
+    while (dup(0) >= 0) {}
+    CHECK(errno == EMFILE && !getrlimit(RLIMIT_NOFILE, &before));
+    for (int round = 0; round < 3; round++) {
+        pid_t child = fork();
+        CHECK(!getrlimit(RLIMIT_NOFILE, &after) && !memcmp(&before, &after, sizeof after));
+        if (!child && generations) fork_without_descriptors(data, generations - 1);
+        if (!child) _exit(!is_filled(data, MIB, 1));
+        await(child);
+        while (dup(0) >= 0) {}
+    }
+}
+
+// Likewise.
+CASE(fork_with_no_descriptor_to_spare) {
+    uint8_t *data = evicted(1);
+    struct rlimit limits;
+    CHECK(!getrlimit(RLIMIT_NOFILE, &limits));
+    fork_without_descriptors(data, 2);
+    CHECK(!setrlimit(RLIMIT_NOFILE, &(struct rlimit){300, limits.rlim_max}));
+    fork_without_descriptors(data, 2);
+    closefrom(3);
+    CHECK(!setrlimit(RLIMIT_NOFILE, &(struct rlimit){240, 240}));
+    fork_without_descriptors(data, 2);
+    closefrom(3);
+    fork_many(data, 100);
+}
+
+// One worker needs far memory, and its parent must not go on without it.
+CASE(family_outlives_a_kill) {
+    uint8_t *data = evicted(1);
+    pid_t job = getpid();
     int go[2], ready[2];
     CHECK(!pipe(go) && !pipe(ready));
-    for (int count = 0; count < 1000; count++) {
-        pid_t child = fork();
-        if (!child) _exit(close(go[1]) || write(ready[1], "", 1) != 1 || read(go[0], &(char){0}, 1) || !is_filled(data, PAGE, 1));
-        CHECK(child > 0 && read(ready[0], &(char){0}, 1) == 1);
+    if (fork()) pause();
+    for (int worker = 0; worker < 3; worker++) {
+        if (!fork()) _exit(close(go[1]) || write(ready[1], "", 1) != 1 || read(go[0], &(char){0}, 1) || !is_filled(data, BYTES, 1));
+        CHECK(read(ready[0], &(char){0}, 1) == 1);
     }
+    for (kill(job, SIGKILL); getppid() == job;) usleep(1000);
+    close(go[1]);
+    while (wait(NULL) > 0) {}
+    _exit(write(1, "went on\n", 8) < 0);
+}
+
+// Each may be refused, but must not bring back the bytes that it has discarded.
+CASE(child_empties_pages_by_bare_advice) {
+    enum { GUARD_INSTALL = 102, GUARD_REMOVE };
+    uint8_t *data = evicted(1);
+    pid_t child = fork();
+    if (child) return await(child);
+    if (bare_syscall(SYS_madvise, (long)data, MIB, GUARD_INSTALL, 0)) _exit(!is_filled(data, MIB, 1));
+    _exit(bare_syscall(SYS_madvise, (long)data, MIB, GUARD_REMOVE, 0) || !is_zero(data, MIB));
+}
+
+CASE(child_resizes_its_mappings) {
+    uint8_t *data = filled(LARGE, 1), *other = filled(BYTES, 2), *block = allocate(BYTES);
+    fill(block, BYTES, 3), evict_all(), fill(data, BYTES, 1);
+    for (int generation = 0; generation < 2; generation++) {
+        pid_t child = fork();
+        if (child) {
+            await(child);
+            if (generation) _exit(0);
+            return CHECK(is_filled(data, LARGE, 1) && is_filled(other, BYTES, 2));
+        }
+        size_t bytes = LARGE << generation;
+        CHECK((data = mremap(data, bytes, 2 * bytes, MREMAP_MAYMOVE)) != MAP_FAILED);
+        CHECK(is_filled(data, LARGE, 1) && is_zero(data + LARGE, 2 * bytes - LARGE));
+        CHECK(mremap(other, BYTES, MIB, 0) == other && mremap(other, MIB, BYTES, 0) == other);
+        CHECK(is_zero(other + MIB, BYTES - MIB) && is_filled(block = realloc(block, bytes), BYTES, 3));
+        // This may be refused, but must neither hang nor show other bytes.
+        CHECK(!munmap(other + MIB, BYTES - MIB));
+        if (bare_syscall(SYS_mremap, (long)other, MIB, BYTES, 0) == -ENOMEM) CHECK(mremap(other, MIB, BYTES, 0) == other);
+        CHECK(is_zero(other + MIB, BYTES - MIB));
+    }
+    _exit(!is_filled(other, MIB, 2) || madvise(data, MIB, MADV_DONTNEED) || !is_zero(data, MIB));
 }
 
 CASE(child_outlives_a_kill) {

@@ -6,7 +6,7 @@
 //!
 //! After `_Fork` the C library's locks may be held by threads that no longer exist, and so may the cache's. Nothing here takes one.
 
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -19,6 +19,8 @@ use rustix::fs::MemfdFlags;
 use rustix::process::Resource;
 
 use super::messages::{Mapping, Message};
+
+pub(crate) const WINDOW_NAME: &CStr = c"farside-window";
 
 /// Each piece of the window costs the child two of the 65,530 mappings that Linux allows by default.
 const MOST_PIECES: usize = 16 << 10;
@@ -33,8 +35,12 @@ pub(super) fn connect(cache: &Cache, socket: BorrowedFd, is_jobs_child: bool) ->
     let userfault = Userfault::open_with(events, borrow_device)?;
     Message::Userfault.send(socket, Some(userfault.as_fd()))?;
     Message::Ready(cache.forks.time(), rustix::process::getpid().as_raw_pid()).send(socket, None)?;
-    let lifeline = Message::receive(socket)?.1.ok_or(rustix::io::Errno::MFILE)?;
-    farside_gate::entrust_child(userfault.as_fd(), lifeline.as_fd())
+    let (answer, lifeline) = Message::receive(socket)?;
+    farside_gate::entrust_child(userfault.as_fd(), lifeline.ok_or(rustix::io::Errno::MFILE)?.as_fd())?;
+    if matches!(answer, Message::KeepUserfault) {
+        std::mem::forget(userfault);
+    }
+    Ok(())
 }
 
 fn describe_memory(cache: &Cache, socket: BorrowedFd) -> io::Result<()> {
@@ -75,7 +81,7 @@ fn new_window() -> Option<OwnedFd> {
     // Going past this limit would raise a signal.
     let limit_bytes = rustix::process::getrlimit(Resource::Fsize).current;
     let bytes = Some(FAR_RANGE.len() as u64).filter(|&bytes| limit_bytes.is_none_or(|limit| bytes <= limit))?;
-    let file = rustix::fs::memfd_create(c"farside-window", MemfdFlags::CLOEXEC).ok()?;
+    let file = rustix::fs::memfd_create(WINDOW_NAME, MemfdFlags::CLOEXEC).ok()?;
     rustix::fs::ftruncate(&file, bytes).ok().map(|()| file)
 }
 

@@ -45,6 +45,8 @@ pub(super) enum Message {
     Failed(c_int),
     /// The server's answer. To `DeviceWanted` it comes with the device, and to `Ready` with the lifeline.
     Done,
+    /// The same answer to `Ready`, if the child must keep its userfaultfd open itself.
+    KeepUserfault,
 }
 
 /// Why a child wants the whole job to end. It says so by touching a far page that is never allocated, which takes neither a
@@ -82,6 +84,7 @@ impl Message {
             Self::Ready(time, process_id) => [7, time, process_id.unsigned_abs().into()],
             Self::Failed(error) => [8, error.unsigned_abs().into(), 0],
             Self::Done => [9, 0, 0],
+            Self::KeepUserfault => [10, 0, 0],
         };
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut rights = SendAncillaryBuffer::new(&mut space);
@@ -119,6 +122,7 @@ impl Message {
             7 => Self::Ready(first, second.try_into().unwrap_or(0)),
             8 => Self::Failed(first.try_into().unwrap_or(libc::EINVAL)),
             9 => Self::Done,
+            10 => Self::KeepUserfault,
             _ => return Err(Errno::PIPE),
         };
         Ok((message, file))

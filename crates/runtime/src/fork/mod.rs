@@ -9,6 +9,7 @@
 mod child;
 mod messages;
 mod server;
+mod spares;
 mod streams;
 
 use std::cell::Cell;
@@ -16,7 +17,7 @@ use std::ffi::{c_int, c_void};
 use std::io;
 use std::mem::ManuallyDrop;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd};
-use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI32, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use farside_abi::{EXIT_REFUSED, PAGE_BYTES};
@@ -31,12 +32,17 @@ use crate::job::{JOB, Job};
 use crate::mode::Mode;
 use crate::thread::Thread;
 use crate::wires::keep_writable;
+pub(crate) use child::WINDOW_NAME;
 use messages::{Alarm, Message};
+use server::Parting;
+use spares::Room;
 
 static SERVER: OnceLock<server::Handle> = OnceLock::new();
 /// In a descendant that the job serves: its connection, and the inode by which to tell that it has not been replaced.
 static CONNECTION: AtomicI32 = AtomicI32::new(-1);
 static CONNECTION_INODE: AtomicU64 = AtomicU64::new(0);
+/// That descendant's process id.
+static CONNECTION_OWNER: AtomicU32 = AtomicU32::new(0);
 /// Held during a fork.
 static TURN: Mutex<()> = Mutex::new(());
 
@@ -44,6 +50,8 @@ static TURN: Mutex<()> = Mutex::new(());
 struct Forking {
     /// The child's end of its connection to the server.
     socket: io::Result<OwnedFd>,
+    /// If the connection needed it.
+    room: Option<Room>,
     /// The stack may be far, as a fiber's is, and the child uses it before it is served.
     stack: [Option<Wire>; 3],
     _turn: MutexGuard<'static, ()>,
@@ -100,19 +108,52 @@ fn register(before: Handler, in_parent: Handler, in_child: Handler) -> io::Resul
 /// Call it once the job has started.
 pub(crate) fn start_server() -> io::Result<()> {
     let server = server::Handle::start(JOB.get().expect("the job has started"))?;
-    SERVER.get_or_init(|| server);
+    Room::make().give_back(SERVER.get_or_init(|| server).births.as_fd());
     Ok(())
+}
+
+/// Call it before this process sets its hard limit on open files.
+pub(crate) fn expect_file_limit(hard_limit: u64) {
+    if let Some(socket) = socket_to_server().filter(|_| !spares::are_under(hard_limit)) {
+        between_forks(|| Room::make().give_back_under(hard_limit, socket));
+    }
+}
+
+/// Where this process announces its forks. The child of a `vfork` has none, nor has one that has closed it.
+fn socket_to_server() -> Option<BorrowedFd<'static>> {
+    let connection = CONNECTION.load(Relaxed);
+    let is_connected = || {
+        CONNECTION_OWNER.load(Relaxed) == std::process::id()
+            && spares::is_socket(connection, CONNECTION_INODE.load(Relaxed))
+    };
+    // SAFETY: it is open, and the runtime never closes it.
+    server()
+        .map(|server| server.births.as_fd())
+        .or_else(|| is_connected().then(|| unsafe { BorrowedFd::borrow_raw(connection) }))
 }
 
 fn server() -> Option<&'static server::Handle> {
     SERVER.get().filter(|_| JOB.get().is_some_and(Job::is_this_process))
 }
 
-/// Call it before the job exits or becomes another program, which ends its snapshots.
-pub(crate) fn await_children() {
-    if let Some(server) = server().filter(|_| JOB.get().is_some_and(|job| !job.cache.forks.is_wholly_inherited())) {
-        server.await_descendants();
+/// Call it just before the job exits or becomes another program, which ends its snapshots. No child is served until the
+/// result is dropped. If a child can neither be awaited nor left, the job ends with status 78.
+///
+/// `wake` tries to wake children that wait for the job's end, and says whether it has done anything.
+#[must_use]
+pub(crate) fn part_from_children(wake: impl FnOnce() -> bool) -> impl Sized {
+    let (server, job) = server().zip(JOB.get()).filter(|(_, job)| !job.cache.forks.is_wholly_inherited())?;
+    let mut parting = server.await_descendants();
+    if matches!(parting, Parting::NoRoom) && wake() {
+        parting = server.await_descendants();
     }
+    if matches!(parting, Parting::NoRoom) {
+        job.cache.forks.end_job(Some(
+            "the child of a `fork` would outlive the job, and this machine has no room for its far memory. The whole job \
+             ends here rather than lose the child's work. Have the program wait for its children, or end them",
+        ));
+    }
+    Some(parting)
 }
 
 /// Has the descendants that the job serves killed as it ends.
@@ -144,7 +185,8 @@ pub(crate) fn is_served() -> bool {
 
 /// Runs a call that unmaps or discards far memory in a descendant. The server must know which side of a fork it is on.
 pub(crate) fn between_forks<T>(call: impl FnOnce() -> T) -> T {
-    let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+    // The other forks do not take turns, so their children could inherit the lock.
+    let _turn = (is_served() || server().is_some()).then(|| TURN.lock().unwrap_or_else(PoisonError::into_inner));
     call()
 }
 
@@ -159,18 +201,20 @@ fn prepare() {
     Thread::current().inside(|| {
         let stack = [here - PAGE_BYTES, here, here + PAGE_BYTES].map(keep_writable);
         let turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut room = None;
+        let pair = messages::pair().or_else(|_| (room = Some(Room::make()), messages::pair()).1);
         let socket = if is_job {
-            let (pair, fork) = (messages::pair(), job.cache.forks.begin_fork());
+            let fork = job.cache.forks.begin_fork();
             pair.and_then(|pair| announce(fork, pair, server.births.as_fd()))
                 .inspect_err(|_| job.cache.forks.release(fork))
         } else {
-            let announced = announce_grandchild().inspect_err(|_| raise(Alarm::CannotFork));
+            let announced = pair.and_then(announce_grandchild).inspect_err(|_| raise(Alarm::CannotFork));
             farside_cache::set_inherited(true);
             // The job has left, and has given this process all of its snapshot. From now on its forks are ordinary ones.
             let Ok(socket) = announced else { return CONNECTION.store(-1, Relaxed) };
             Ok(socket)
         };
-        FORKING.set(Some(ManuallyDrop::new(Forking { socket, stack, _turn: turn, _signals: signals })));
+        FORKING.set(Some(ManuallyDrop::new(Forking { socket, room, stack, _turn: turn, _signals: signals })));
     });
 }
 
@@ -180,13 +224,13 @@ fn announce(fork: Fork, (childs_end, servers_end): (OwnedFd, OwnedFd), to: Borro
 }
 
 /// Returns once the server has noted how this process's memory is mapped.
-fn announce_grandchild() -> io::Result<OwnedFd> {
-    // SAFETY: whatever has that number is used only if it is the connection.
-    let connection = unsafe { BorrowedFd::borrow_raw(CONNECTION.load(Relaxed)) };
-    if rustix::fs::fstat(connection)?.st_ino != CONNECTION_INODE.load(Relaxed) {
+fn announce_grandchild(pair: (OwnedFd, OwnedFd)) -> io::Result<OwnedFd> {
+    let connection = CONNECTION.load(Relaxed);
+    if !spares::is_socket(connection, CONNECTION_INODE.load(Relaxed)) {
         return Err(io::ErrorKind::NotConnected.into());
     }
-    let socket = announce(Fork(0), messages::pair()?, connection)?;
+    // SAFETY: it is open.
+    let socket = announce(Fork(0), pair, unsafe { BorrowedFd::borrow_raw(connection) })?;
     Message::receive(&socket)?;
     Ok(socket)
 }
@@ -198,12 +242,19 @@ fn take_forking() -> Option<Forking> {
 fn in_parent() {
     Thread::current().inside(|| {
         let (Some(forking), Some(job)) = (take_forking(), JOB.get()) else { return };
-        if Mode::get() != Mode::Far {
-            return farside_cache::set_inherited(false);
+        if Mode::get() == Mode::Far {
+            job.cache.forks.end_fork();
+            if let (Err(error), false) = (&forking.socket, job.cache.forks.is_wholly_inherited()) {
+                job.cache.forks.end_job(Some(&format!("cannot give the child of a `fork` its far memory: {error}")));
+            }
+        } else {
+            farside_cache::set_inherited(false);
         }
-        job.cache.forks.end_fork();
-        if let (Err(error), false) = (&forking.socket, job.cache.forks.is_wholly_inherited()) {
-            job.cache.forks.end_job(Some(&format!("cannot give the child of a `fork` its far memory: {error}")));
+        drop(forking.socket);
+        if let Some(room) = forking.room
+            && let Some(socket) = socket_to_server()
+        {
+            room.give_back(socket);
         }
     });
 }
@@ -212,25 +263,33 @@ fn in_parent() {
 extern "C" fn in_child() {
     // Little of the program's own stack can be relied on yet.
     farside_critical::run(|| {
-        let (Some(Forking { socket, stack, _turn, _signals }), Some(job)) = (take_forking(), JOB.get()) else { return };
+        let (Some(Forking { socket, room, stack, _turn, _signals }), Some(job)) = (take_forking(), JOB.get()) else {
+            return;
+        };
         // The wires are the parent's.
         std::mem::forget(stack);
         let (errno, is_jobs_child) = (glibc::errno(), Mode::get() == Mode::Far);
         Mode::Forked.set();
         farside_sections::note_forked();
         Thread::current().leave_heap(false);
+        let room = room.unwrap_or_else(Room::make);
+        spares::close_if(CONNECTION.load(Relaxed), CONNECTION_INODE.load(Relaxed));
         descriptors::close_sheltered(&[socket.as_ref().map_or(-1, AsRawFd::as_raw_fd)]);
         if !job.cache.forks.is_wholly_inherited() {
             // Without a connection the parent ends the job.
             connect(job, socket.unwrap_or_else(|_| exit_now(EXIT_REFUSED)), is_jobs_child);
+            if let Some(socket) = socket_to_server() {
+                room.give_back(socket);
+            }
         } else {
-            drop(socket);
+            drop((socket, room));
         }
         glibc::set_errno(errno);
     });
 }
 
 fn connect(job: &Job, socket: OwnedFd, is_jobs_child: bool) {
+    let socket = if farside_shelter::holds(socket.as_raw_fd()) { socket } else { farside_shelter::shelter(socket) };
     let connected =
         child::connect(job.cache, socket.as_fd(), is_jobs_child).and_then(|()| Ok(rustix::fs::fstat(&socket)?));
     let status = connected.unwrap_or_else(|error| {
@@ -241,6 +300,7 @@ fn connect(job: &Job, socket: OwnedFd, is_jobs_child: bool) {
         exit_now(EXIT_REFUSED)
     });
     farside_cache::set_inherited(false);
+    CONNECTION_OWNER.store(std::process::id(), Relaxed);
     CONNECTION_INODE.store(status.st_ino, Relaxed);
     CONNECTION.store(socket.into_raw_fd(), Relaxed);
 }

@@ -10,7 +10,7 @@ use farside_heap::Backing;
 
 use super::far::{cache, change, heap, holds, pages, read, refuse};
 
-pub(super) const MADV_GUARD_REMOVE: c_int = 103;
+const MADV_GUARD_REMOVE: c_int = 103;
 
 pub(super) fn advise(address: usize, bytes: usize, advice: c_int) -> Result<(), c_int> {
     let range = pages(address, bytes)?;

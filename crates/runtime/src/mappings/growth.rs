@@ -44,15 +44,8 @@ pub(crate) unsafe fn grow_into_far_memory(
             if protection & PROT_READ == 0 {
                 on_old(libc::SYS_mprotect, PROT_READ)?;
             }
-            for offset in (0..old.len()).step_by(PAGE_BYTES) {
-                // SAFETY: the old page is readable, and the new one is ours.
-                unsafe {
-                    let page = std::slice::from_raw_parts((address + offset) as *const u8, PAGE_BYTES);
-                    if page != [0; PAGE_BYTES] {
-                        page.as_ptr().copy_to_nonoverlapping((start + offset) as *mut u8, PAGE_BYTES);
-                    }
-                }
-            }
+            // SAFETY: the old pages are readable, and the new ones are ours.
+            unsafe { copy_pages(&old, start) };
             change(new.clone(), Change::Protect(protection, None))?;
             farside_sections::avoid_hole(old.clone());
             on_old(libc::SYS_munmap, 0).map(|_| start)
@@ -79,10 +72,29 @@ fn plain_protection(list: &str, range: &Range<usize>) -> Option<c_int> {
         && rights.ends_with('p')
         && name.first().is_none_or(|name| name.starts_with("[anon:"))
         && !lines.take_while(|line| addresses_of(line).is_none()).any(is_unusual);
-    let allowed = [('r', PROT_READ), ('w', PROT_WRITE), ('x', PROT_EXEC)]
-        .into_iter()
-        .filter(|(letter, _)| rights.contains(*letter));
-    is_plain.then(|| allowed.map(|(_, bit)| bit).sum())
+    is_plain.then(|| protection_of(rights))
+}
+
+/// Of rights as the kernel lists them, such as `rw-p`.
+pub(super) fn protection_of(rights: &str) -> c_int {
+    let all = [('r', PROT_READ), ('w', PROT_WRITE), ('x', PROT_EXEC)];
+    all.into_iter().filter(|(letter, _)| rights.contains(*letter)).map(|(_, bit)| bit).sum()
+}
+
+/// Copies the pages that are not all zeros.
+///
+/// # Safety
+/// `from` is readable, and there are as many writable zeros at `to`.
+pub(super) unsafe fn copy_pages(from: &Range<usize>, to: usize) {
+    for offset in (0..from.len()).step_by(PAGE_BYTES) {
+        // SAFETY: passed on to the caller.
+        unsafe {
+            let page = std::slice::from_raw_parts((from.start + offset) as *const u8, PAGE_BYTES);
+            if page != [0; PAGE_BYTES] {
+                page.as_ptr().copy_to_nonoverlapping((to + offset) as *mut u8, PAGE_BYTES);
+            }
+        }
+    }
 }
 
 /// `None` unless the line begins a mapping's entry.

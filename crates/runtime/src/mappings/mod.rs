@@ -8,6 +8,7 @@
 
 mod advice;
 mod far;
+mod forked;
 mod growth;
 mod hints;
 mod io_uring;
@@ -17,7 +18,7 @@ use std::ffi::c_int;
 
 use farside_abi::FAR_RANGE;
 use farside_cache::Change;
-use farside_gate::{Call, MADV_GUARD_INSTALL, Verdict, bypass};
+use farside_gate::{Call, MADV_GUARD_INSTALL, Verdict};
 use farside_heap::PAGE_BYTES;
 use libc::PROT_READ;
 
@@ -26,7 +27,6 @@ pub(crate) use self::growth::{addresses_of, grow_into_far_memory};
 pub(crate) use self::hints::map_with_hint;
 pub(crate) use self::placement::{map, may_be_far};
 use crate::backing::is_far;
-use crate::fork;
 use crate::mode::Mode;
 
 pub(crate) fn serve(call: &Call) -> Verdict {
@@ -39,7 +39,7 @@ pub(crate) fn serve(call: &Call) -> Verdict {
         // These flags name neither the present pages nor the future ones, or are unknown.
         libc::SYS_mlockall if !matches!(call.int(0), 1..=3 | 5..=7) => done(Err(libc::EINVAL)),
         libc::SYS_mlockall => done(Err(refuse("mlockall", "a job cannot keep all of its memory local", libc::ENOMEM))),
-        _ if Mode::get() == Mode::Forked => in_forked_child(call),
+        _ if Mode::get() == Mode::Forked => forked::serve(call),
         libc::SYS_io_uring_setup => io_uring::set_up(call),
         libc::SYS_process_madvise => advice::advise_process(call),
         libc::SYS_mremap => {
@@ -68,30 +68,6 @@ pub(crate) fn serve(call: &Call) -> Verdict {
         // Which node a page is on changes no result, and the cache's frames serve many addresses in turn.
         libc::SYS_mbind => done(pages(address, bytes).map(drop)),
         libc::SYS_mseal => done(Err(refuse("mseal", "the cache must be able to unmap far memory", libc::EPERM))),
-        _ => Verdict::Proceed,
-    }
-}
-
-/// A forked child has no cache. The kernel does what it asks, unless the job's server could not follow that.
-fn in_forked_child(call: &Call) -> Verdict {
-    // SAFETY: the program has asked for it, or for something that allows it.
-    let make = |call: &Call| Verdict::Return(fork::between_forks(|| unsafe { bypass(call) }));
-    let [address, bytes, _, _, target, _] = call.arguments;
-    match (call.number, call.int(2)) {
-        _ if !fork::is_served() => Verdict::Proceed,
-        (libc::SYS_mremap, _) if is_far(address) || call.int(3) & libc::MREMAP_FIXED != 0 && is_far(target) => {
-            Verdict::Return(Err(libc::ENOMEM))
-        }
-        _ if !is_far(address) => Verdict::Proceed,
-        (libc::SYS_madvise, MADV_GUARD_INSTALL | advice::MADV_GUARD_REMOVE | libc::MADV_WIPEONFORK) => {
-            Verdict::Return(Err(libc::EINVAL))
-        }
-        // Most of its far memory is a file's, which cannot be freed lazily.
-        (libc::SYS_madvise, libc::MADV_FREE) => {
-            make(&Call::new(libc::SYS_madvise, &[address, bytes, libc::MADV_DONTNEED as usize]))
-        }
-        (libc::SYS_madvise, libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED)
-        | (libc::SYS_mmap | libc::SYS_munmap, _) => make(call),
         _ => Verdict::Proceed,
     }
 }

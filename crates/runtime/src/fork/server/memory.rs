@@ -29,6 +29,12 @@ impl Ending {
     }
 }
 
+impl From<io::Error> for Ending {
+    fn from(error: io::Error) -> Self {
+        Self::unserved(error.raw_os_error().unwrap_or(libc::EIO))
+    }
+}
+
 /// A child of this process starts with a copy.
 #[derive(Clone, Default)]
 pub(super) struct Memory {
@@ -62,7 +68,7 @@ impl Memory {
         let mut ranges = inherited.chain(self.windowed.iter().map(|range| (range, true)));
         match ranges.try_for_each(|(range, is_file)| userfault.watch(range, is_file)) {
             // The process may have been killed.
-            Err(error) if farside_gate::has_memory(userfault) => Err(Ending::unserved(error)),
+            Err(error) if userfault.has_memory() => Err(Ending::unserved(error)),
             _ => Ok(()),
         }
     }

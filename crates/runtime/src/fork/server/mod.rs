@@ -5,7 +5,6 @@
 
 mod memory;
 mod parting;
-mod private;
 mod snapshot;
 mod userfault;
 
@@ -13,21 +12,22 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::rc::Rc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Instant;
 
-use farside_shelter::shelter;
+use farside_shelter::{Kept, Poller, shelter};
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec};
 use rustix::io::Errno;
+use rustix::process::Resource;
 
 use self::memory::{Ending, Memory};
+pub(super) use self::parting::Parting;
 use self::parting::{Grace, TICK};
-use self::private::Private;
 use self::snapshot::Snapshot;
 use self::userfault::{Event, Userfault};
 use super::messages::{self, Message};
@@ -37,6 +37,8 @@ use crate::job::Job;
 const LEAST_WINDOW_BYTES: usize = 24 << 20;
 /// One descendant has this many of its messages or events heard at a time.
 const TURN: usize = 64;
+/// A user can have only as many files waiting in sockets as the limit on open files. Ours stay within this fraction of that.
+const PARKED_DIVISOR: u64 = 16;
 /// The keys of what is polled. Those of a descendant's connection and userfaultfd are its number, and that plus one.
 const BELL: u64 = 0;
 const BIRTHS: u64 = 1;
@@ -62,8 +64,8 @@ enum Notice {
         range: Range<usize>,
         bytes: Vec<u8>,
     },
-    /// The job wants to end. It waits until the sender is dropped.
-    Leaving(Sender<()>),
+    /// The job wants to end, and waits for the answer.
+    Leaving(Sender<Parting>),
 }
 
 /// What the readers do for the server. They have the job's descriptors.
@@ -74,7 +76,7 @@ enum Errand {
 
 struct Descendant {
     /// `None` once it has closed its end, as `exec` and `exit` do.
-    socket: Option<Private>,
+    socket: Option<Kept>,
     userfault: Option<Userfault>,
     is_served: bool,
     /// As it has said. Only its [`Grace`] depends on this.
@@ -90,20 +92,20 @@ struct Descendant {
 
 impl Descendant {
     /// Others have its userfaultfd open too, so closing that would not do.
-    fn stop_polling(self, poller: &OwnedFd) {
-        let _ = self.userfault.map(|userfault| epoll::delete(poller, userfault));
+    fn stop_polling(self, poller: &Poller) {
+        self.userfault.into_iter().for_each(|userfault| poller.remove(&userfault.0));
     }
 }
 
 struct Server {
     job: &'static Job,
-    poller: OwnedFd,
+    poller: Poller,
     device: Option<OwnedFd>,
     lifeline: OwnedFd,
     errands: Sender<Errand>,
     descendants: HashMap<u64, Descendant>,
     next_number: u64,
-    leaving: Vec<Sender<()>>,
+    leaving: Vec<Sender<Parting>>,
     parting_since: Option<Instant>,
     is_ending: bool,
 }
@@ -139,11 +141,11 @@ impl Handle {
         Ok(Self { births, lifeline, inbox })
     }
 
-    /// Returns when the job has [parted](parting) from its descendants.
-    pub fn await_descendants(&self) {
-        let (sender, released) = mpsc::channel();
-        self.inbox.post(Notice::Leaving(sender));
-        let _ = released.recv();
+    /// Returns when the job has [parted](parting) from its descendants, or has given up.
+    pub fn await_descendants(&self) -> Parting {
+        let (asker, answer) = mpsc::channel();
+        self.inbox.post(Notice::Leaving(asker));
+        answer.recv().expect("the server lasts as long as the process")
     }
 }
 
@@ -163,6 +165,19 @@ fn run_errands(job: &Job, to_do: &Mutex<Receiver<Errand>>, inbox: &Inbox) {
     }
 }
 
+/// A file is missing if there was no room to receive it.
+fn keep(file: Option<OwnedFd>) -> Result<Kept, Ending> {
+    Ok(Kept::new(file.ok_or_else(|| Ending::unserved(libc::EMFILE))?)?)
+}
+
+fn answer(socket: &Kept, message: &Message, file: Option<BorrowedFd>) -> Result<(), Ending> {
+    match socket.with(|socket| message.send(socket, file))? {
+        Err(error) if error.raw_os_error() == Some(libc::ETOOMANYREFS) => Err(error.into()),
+        // Otherwise the process has gone, or does not listen.
+        _ => Ok(()),
+    }
+}
+
 impl Server {
     fn new(
         job: &'static Job,
@@ -172,7 +187,7 @@ impl Server {
     ) -> io::Result<Self> {
         // SAFETY: this thread uses no other descriptor of the job's.
         unsafe { farside_shelter::use_private_descriptors(&[births, bell, &lifeline].map(AsRawFd::as_raw_fd)) }?;
-        let poller = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        let poller = Poller::new()?;
         rustix::io::ioctl_fionbio(births, true)?;
         epoll::add(&poller, births, EventData::new_u64(BIRTHS), EventFlags::IN)?;
         epoll::add(&poller, bell, EventData::new_u64(BELL), EventFlags::IN)?;
@@ -224,15 +239,15 @@ impl Server {
     fn tick(&mut self) {
         let unconnected = self.descendants.iter().filter(|(_, one)| one.socket.is_none()).map(|(&number, _)| number);
         unconnected.collect::<Vec<_>>().into_iter().for_each(|number| self.remove_if_gone(number));
-        if !self.leaving.is_empty() && !self.is_ending && self.part() {
-            self.leaving.clear();
+        if !self.leaving.is_empty() && !self.is_ending {
+            self.part();
         }
     }
 
     /// A process may close its connection and go on, so only its userfaultfd can tell. Its reads still need its snapshot.
     fn remove_if_gone(&mut self, number: u64) {
         let Some(one) = self.descendants.get(&number).filter(|one| one.reads == 0) else { return };
-        if !one.is_served || !one.userfault.as_ref().is_some_and(farside_gate::has_memory) {
+        if !one.is_served || !one.userfault.as_ref().is_some_and(Userfault::has_memory) {
             self.descendants.remove(&number).into_iter().for_each(|one| one.stop_polling(&self.poller));
         }
     }
@@ -250,7 +265,7 @@ impl Server {
                 let (Some(userfault), Some(time)) = (&one.userfault, snapshot.time()) else { return Ok(()) };
                 let is_complete =
                     one.memory.deliver((range.clone(), &bytes), userfault, &mut snapshot, window_bytes)?;
-                if one.is_endowed && !is_complete && farside_gate::has_memory(userfault) {
+                if one.is_endowed && !is_complete && userfault.has_memory() {
                     let _ = self.errands.send(Errand::Read { number, time, range });
                 } else {
                     one.reads -= 1;
@@ -274,10 +289,9 @@ impl Server {
         memory: Memory,
         snapshot: Rc<RefCell<Snapshot>>,
     ) -> Result<u64, Ending> {
-        let (socket, number) = (Private::from(socket.ok_or_else(|| Ending::unserved(libc::EMFILE))?), self.next_number);
-        rustix::io::ioctl_fionbio(&socket, true)
-            .and_then(|()| epoll::add(&self.poller, &socket, EventData::new_u64(number), EventFlags::IN))
-            .map_err(|error| Ending::unserved(error.raw_os_error()))?;
+        let (socket, number) =
+            (keep(socket.filter(|socket| rustix::io::ioctl_fionbio(socket, true).is_ok()))?, self.next_number);
+        self.poller.add(&socket, number, EventFlags::IN)?;
         let (userfault, is_served, process_id, reads, grace, is_endowed) = Default::default();
         let socket = Some(socket);
         self.descendants.insert(
@@ -289,39 +303,49 @@ impl Server {
     }
 
     fn hear_messages(&mut self, number: u64) -> Result<(), Ending> {
+        let limit = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let may_park = self.descendants.len() as u64 <= limit / PARKED_DIVISOR;
         for _ in 0..TURN {
             let Some(one) = self.descendants.get_mut(&number) else { break };
             let Some(socket) = &one.socket else { break };
             let is_first = one.snapshot.borrow().time().is_none();
-            // An answer that cannot be sent is for a process that has gone.
-            match Message::receive(socket) {
+            match socket.with(|socket| Message::receive(socket))? {
                 Err(Errno::AGAIN) => break,
                 Err(_) => {
-                    let _ = epoll::delete(&self.poller, socket);
+                    self.poller.remove(socket);
                     one.socket = None;
                     self.remove_if_gone(number);
                 }
                 Ok((Message::Birth(_), socket)) if one.is_served => {
                     let (memory, snapshot) = (one.memory.clone(), Rc::clone(&one.snapshot));
                     let child = self.admit(socket, memory, snapshot)?;
-                    let _ = self.descendants[&child].socket.as_ref().map(|socket| Message::Done.send(socket, None));
+                    self.descendants[&child]
+                        .socket
+                        .iter()
+                        .try_for_each(|socket| answer(socket, &Message::Done, None))?;
                 }
                 Ok((Message::Failed(error), _)) => return Err(Ending::unserved(error)),
                 Ok(_) if one.is_served => {}
-                Ok((Message::DeviceWanted, _)) => _ = Message::Done.send(socket, self.device.as_ref().map(AsFd::as_fd)),
-                Ok((Message::Userfault, file)) => one.userfault = file.map(|file| Userfault(file.into())),
-                Ok((Message::Window, file)) if is_first => one.snapshot.borrow_mut().window = file.map(Private::from),
+                Ok((Message::DeviceWanted, _)) => {
+                    answer(socket, &Message::Done, self.device.as_ref().map(AsFd::as_fd))?
+                }
+                Ok((Message::Userfault, file)) => one.userfault = Some(Userfault(keep(file)?)),
+                Ok((Message::Window, file)) if is_first => one.snapshot.borrow_mut().window = keep(file).ok(),
                 Ok((Message::Mapped(mapping, range), _)) if is_first => one.memory.describe(mapping, range),
                 Ok((Message::Ready(time, process_id), _)) => {
                     let userfault = one.userfault.as_ref().ok_or_else(|| Ending::unserved(libc::EMFILE))?;
                     one.snapshot.borrow_mut().set_time(time);
                     one.memory.watch(userfault)?;
-                    epoll::add(&self.poller, userfault, EventData::new_u64(number + 1), EventFlags::IN)
-                        .map_err(|error| Ending::unserved(error.raw_os_error()))?;
+                    self.poller.add(&userfault.0, number + 1, EventFlags::IN)?;
                     (one.is_served, one.process_id) = (true, Some(process_id));
-                    let _ = Message::Done.send(socket, Some(self.lifeline.as_fd()));
-                    // This is never read. It keeps the child from reading zeros if the job and the gatekeeper are both killed.
-                    let _ = Message::Userfault.send(socket, Some(userfault.as_fd()));
+                    let lifeline = Some(self.lifeline.as_fd());
+                    if may_park {
+                        answer(socket, &Message::Done, lifeline)?;
+                        // This is never read. It keeps the child from reading zeros if the job and the gatekeeper are both killed.
+                        userfault.0.with(|userfault| answer(socket, &Message::Userfault, Some(userfault)))??;
+                    } else {
+                        answer(socket, &Message::KeepUserfault, lifeline)?;
+                    }
                 }
                 Ok(_) => {}
             }

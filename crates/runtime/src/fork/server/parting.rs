@@ -3,10 +3,11 @@
 //! A child on its way to `exec`, or still at work on far memory, is waited for. But a child may itself be waiting for the
 //! job's end. So its *grace* is over once it has slept for a quarter of a second since its last fault, or has taken no fault
 //! for ten seconds. It is then given the rest of its snapshot as local memory, and needs the job no more; and so is one that
-//! is still at work after ten seconds. If the machine has no room for that, the job waits until the grace is over, and then
-//! leaves the child to the gatekeeper.
+//! is still at work after ten seconds. If the machine has no room for that, the job waits until the child has taken no fault
+//! for ten seconds, and then gives up. It never leaves a child that depends on it, as its status could not show the child's fate.
 
 use std::path::Path;
+use std::sync::mpsc::{self, Sender};
 use std::time::{Duration, Instant};
 
 use farside_abi::LINE_BYTES;
@@ -29,44 +30,64 @@ pub(super) struct Grace {
 
 impl Grace {
     fn is_over_after_tick(&mut self, process_id: Option<i32>) -> bool {
-        let since = *self.since.get_or_insert_with(Instant::now);
-        let is_over = self.sleeping_ticks >= SLEEPING_TICKS || since.elapsed() >= LONGEST_GRACE;
+        self.since.get_or_insert_with(Instant::now);
+        let is_over = self.sleeping_ticks >= SLEEPING_TICKS || self.has_lasted_longest();
         if let Some(process_id) = process_id.filter(|_| !is_over) {
             self.sleeping_ticks += u32::from(farside_shelter::privately(|| is_asleep(process_id)) != Some(false));
         }
         is_over
     }
+
+    fn has_lasted_longest(&self) -> bool {
+        self.since.is_some_and(|since| since.elapsed() >= LONGEST_GRACE)
+    }
+}
+
+/// How the job's wish to leave has ended.
+pub(in crate::fork) enum Parting {
+    /// No descendant needs it. The server admits no other until this is dropped.
+    Done(#[expect(dead_code, reason = "it is only dropped")] Sender<()>),
+    /// There is no room for the snapshot of one that is idle.
+    NoRoom,
 }
 
 impl Server {
-    /// Call it once in each [`TICK`] while the job wants to leave. Returns whether it may.
-    pub(super) fn part(&mut self) -> bool {
+    /// Call it once in each [`TICK`] while the job wants to leave.
+    pub(super) fn part(&mut self) {
         for (_, one) in self.descendants.extract_if(|_, one| one.is_endowed && one.reads == 0) {
             if let Some(userfault) = &one.userfault {
                 one.memory.unwatch(userfault);
             }
             one.stop_polling(&self.poller);
         }
+        if self.descendants.is_empty() {
+            let (pause, resumed) = mpsc::channel();
+            self.answer(|| Parting::Done(pause.clone()));
+            drop(pause);
+            // Only an `exec` that fails comes back. Otherwise another thread's `fork` never returns in its child.
+            let _ = resumed.recv();
+            return;
+        }
         let is_awaited = |one: &mut Descendant| one.reads > 0 || !one.grace.is_over_after_tick(one.process_id);
         let is_any_awaited = self.descendants.values_mut().map(is_awaited).fold(false, |any, one| any | one);
         let is_overdue = self.parting_since.get_or_insert_with(Instant::now).elapsed() >= LONGEST_GRACE;
         if is_any_awaited && !is_overdue {
-            return false;
+            return;
         }
         self.parting_since = None;
-        if self.endow() || is_any_awaited {
-            return false;
+        if !self.endow() && self.descendants.values().all(|one| one.reads == 0 && one.grace.has_lasted_longest()) {
+            self.descendants.values_mut().for_each(|one| one.grace = Grace::default());
+            self.answer(|| Parting::NoRoom);
         }
-        // The job's `exec` may fail.
-        self.descendants.values_mut().for_each(|one| one.grace = Grace::default());
-        true
+    }
+
+    fn answer(&mut self, parting: impl Fn() -> Parting) {
+        self.parting_since = None;
+        self.leaving.drain(..).for_each(|asker| _ = asker.send(parting()));
     }
 
     /// Starts to deliver all of their snapshots to those descendants for which there is room. Says whether there are any.
     fn endow(&mut self) -> bool {
-        if self.descendants.is_empty() {
-            return false;
-        }
         let mut room_bytes =
             farside_shelter::privately(|| spare_bytes(Path::new(MEMINFO))).unwrap_or_else(free_bytes) / SPARE_DIVISOR;
         for (&number, one) in

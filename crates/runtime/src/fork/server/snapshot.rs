@@ -5,17 +5,16 @@ use std::ops::Range;
 
 use farside_abi::{FAR_BASE, FAR_RANGE};
 use farside_cache::{Cache, Fork};
+use farside_shelter::Kept;
 use rangemap::RangeSet;
 use rustix::fs::FallocateFlags;
-
-use super::private::Private;
 
 pub(super) struct Snapshot {
     cache: &'static Cache,
     fork: Fork,
     /// Unknown until the child is ready.
     time: Option<u64>,
-    pub window: Option<Private>,
+    pub window: Option<Kept>,
     /// The addresses whose bytes are in the window, and the same in the order in which they came.
     present: RangeSet<usize>,
     arrivals: VecDeque<Range<usize>>,
@@ -63,7 +62,8 @@ impl Snapshot {
         }
         for gap in self.present.gaps(range).collect::<Vec<_>>() {
             let part = &bytes[gap.start - range.start..gap.end - range.start];
-            if rustix::io::pwrite(window, part, (gap.start - FAR_BASE) as u64) != Ok(part.len()) {
+            let written = window.with(|window| rustix::io::pwrite(window, part, (gap.start - FAR_BASE) as u64));
+            if written.ok() != Some(Ok(part.len())) {
                 return false;
             }
             self.present_bytes += gap.len();
@@ -74,9 +74,10 @@ impl Snapshot {
     }
 }
 
-fn cut_out(window: &Private, range: &Range<usize>) -> bool {
+fn cut_out(window: &Kept, range: &Range<usize>) -> bool {
     let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-    rustix::fs::fallocate(window, flags, (range.start - FAR_BASE) as u64, range.len() as u64).is_ok()
+    let (offset, bytes) = ((range.start - FAR_BASE) as u64, range.len() as u64);
+    matches!(window.with(|window| rustix::fs::fallocate(window, flags, offset, bytes)), Ok(Ok(())))
 }
 
 impl Drop for Snapshot {

@@ -2,10 +2,11 @@
 
 use std::ffi::c_int;
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsRawFd, BorrowedFd};
 
 use farside_abi::PAGE_BYTES;
 use farside_gate::{Call, bypass};
+use farside_shelter::Kept;
 use linux_raw_sys::general::{
     UFFD_EVENT_PAGEFAULT, UFFD_EVENT_REMOVE, UFFD_EVENT_UNMAP, UFFDIO_REGISTER_MODE_MINOR,
     UFFDIO_REGISTER_MODE_MISSING, uffd_msg,
@@ -14,12 +15,10 @@ use linux_raw_sys::ioctl::{
     UFFDIO_CONTINUE, UFFDIO_COPY, UFFDIO_REGISTER, UFFDIO_UNREGISTER, UFFDIO_WAKE, UFFDIO_ZEROPAGE,
 };
 
-use super::private::Private;
-
 /// The same bit for every way to fill a page.
 const DONT_WAKE: usize = 1;
 
-pub(super) struct Userfault(pub Private);
+pub(super) struct Userfault(pub Kept);
 
 pub(super) enum Event {
     /// A thread is waiting for this page.
@@ -41,22 +40,24 @@ pub(super) enum Filling<'a> {
     File,
 }
 
-impl AsFd for Userfault {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
-    }
-}
-
 impl Userfault {
+    /// Whether its process has neither ended nor called `exec`.
+    pub fn has_memory(&self) -> bool {
+        farside_gate::has_memory(&self.0)
+    }
+
     /// Every request's argument is a row of words. The error is an `errno`.
     ///
     /// # Safety
     /// The words are the request's argument.
     unsafe fn request(&self, request: u32, words: &mut [usize]) -> Result<(), c_int> {
-        let number = self.as_fd().as_raw_fd().cast_unsigned() as usize;
-        let call = Call::new(libc::SYS_ioctl, &[number, request as usize, words.as_mut_ptr().expose_provenance()]);
-        // SAFETY: passed on to the caller.
-        unsafe { bypass(&call) }.map(drop)
+        let make = |userfault: BorrowedFd| {
+            let number = userfault.as_raw_fd().cast_unsigned() as usize;
+            let call = Call::new(libc::SYS_ioctl, &[number, request as usize, words.as_mut_ptr().expose_provenance()]);
+            // SAFETY: passed on to the caller.
+            unsafe { bypass(&call) }.map(drop)
+        };
+        self.0.with(make).unwrap_or(Err(libc::EMFILE))
     }
 
     /// Takes the faults on pages that are not mapped. In a file, that includes those which the file has.
@@ -112,7 +113,11 @@ impl Userfault {
     #[expect(clippy::cast_possible_truncation, reason = "addresses are 64 bits wide")]
     pub fn next_event(&self) -> Option<Event> {
         let mut bytes = [0_u8; size_of::<uffd_msg>()];
-        rustix::io::read(self, &mut bytes).ok().filter(|&read_bytes| read_bytes == bytes.len())?;
+        self.0
+            .with(|userfault| rustix::io::read(userfault, &mut bytes))
+            .ok()?
+            .ok()
+            .filter(|&read_bytes| read_bytes == bytes.len())?;
         // SAFETY: a message is plain integers, and its event says which member of the union is meant.
         unsafe {
             let message: uffd_msg = std::mem::transmute(bytes);

@@ -1,0 +1,111 @@
+//! The calls that change a mapping, in a forked child. It has no cache, so the kernel does what it asks.
+//!
+//! But its far memory is a patchwork of anonymous mappings and of its window's file, whose missing pages the job serves by
+//! their addresses. Calls that need one anonymous mapping get a local copy first.
+
+use std::ffi::c_int;
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::ops::Range;
+
+use farside_gate::{Call, UNSEEN_ADVICE, Verdict, bypass};
+use libc::{MREMAP_DONTUNMAP, MREMAP_FIXED, MREMAP_MAYMOVE, PROT_READ, PROT_WRITE};
+
+use super::far::pages;
+use super::growth::{addresses_of, copy_pages, protection_of};
+use crate::backing::is_far;
+use crate::fork;
+
+const ANONYMOUS: usize = (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS) as usize;
+
+pub(super) fn serve(call: &Call) -> Verdict {
+    let [address, bytes, _, _, target, _] = call.arguments;
+    let in_turn = |work: &dyn Fn() -> Result<usize, c_int>| Verdict::Return(fork::between_forks(work));
+    let advise =
+        |advice: c_int| in_turn(&|| kernel(libc::SYS_madvise, &[address, bytes, advice.cast_unsigned() as usize]));
+    let as_it_is = || in_turn(&|| kernel(call.number, &call.arguments));
+    let is_unseen = |advice| fork::is_served() && UNSEEN_ADVICE.contains(&advice);
+    match (call.number, call.int(2)) {
+        (libc::SYS_mremap, _) if is_far(address) => in_turn(&|| remap(call)),
+        (libc::SYS_mremap, _) if call.int(3) & MREMAP_FIXED != 0 && is_far(target) => as_it_is(),
+        (libc::SYS_process_madvise, _) if is_unseen(call.int(3)) => Verdict::Return(Err(libc::EINVAL)),
+        _ if !is_far(address) => Verdict::Proceed,
+        (libc::SYS_mmap | libc::SYS_munmap, _) => as_it_is(),
+        // A file's pages cannot be freed lazily.
+        (libc::SYS_madvise, libc::MADV_FREE) => advise(libc::MADV_DONTNEED),
+        (libc::SYS_madvise, libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED) => as_it_is(),
+        (libc::SYS_madvise, advice) if is_unseen(advice) => Verdict::Return(Err(libc::EINVAL)),
+        _ => Verdict::Proceed,
+    }
+}
+
+fn remap(call: &Call) -> Result<usize, c_int> {
+    let ([address, bytes, new_bytes, ..], flags) = (call.arguments, call.int(3));
+    let (old, new) = (pages(address, bytes)?, pages(address, new_bytes).map_err(|_| libc::EINVAL)?);
+    let must_move = flags & (MREMAP_FIXED | MREMAP_DONTUNMAP) != 0;
+    let is_valid =
+        flags & !(MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP) == 0 && !old.is_empty() && !new.is_empty();
+    let staying = address..old.end.min(new.end);
+    // The kernel can shrink any mapping. It also deals with the program's own files, and with all errors.
+    if is_valid
+        && (must_move || new.end > old.end)
+        && let Some(protection) = uniform_protection(&staying)?
+    {
+        let growth =
+            [old.end, new.len().saturating_sub(old.len()), protection, ANONYMOUS | libc::MAP_FIXED_NOREPLACE as usize];
+        if !must_move && kernel(libc::SYS_mmap, &growth).is_ok() {
+            return Ok(address);
+        }
+        if flags & MREMAP_MAYMOVE == 0 {
+            return Err(if must_move { libc::EINVAL } else { libc::ENOMEM });
+        }
+        replace_by_copy(&staying, protection)?;
+    }
+    kernel(call.number, &call.arguments)
+}
+
+/// The protection of `range`, if the program would see it as one private anonymous mapping.
+fn uniform_protection(range: &Range<usize>) -> Result<Option<usize>, c_int> {
+    let list = BufReader::new(File::open("/proc/thread-self/maps").map_err(|_| libc::ENOMEM)?);
+    let (mut covered_end, mut protection) = (range.start, None);
+    for line in list.split(b'\n').map_while(Result::ok) {
+        let line = String::from_utf8_lossy(&line);
+        let Some(mapping) = addresses_of(&line).filter(|mapping| mapping.end > covered_end) else { continue };
+        let [_, rights, _, _, inode, ref name @ ..] = line.split_whitespace().collect::<Vec<_>>()[..] else { break };
+        let is_window = name.first().is_some_and(|name| name.ends_with(&*fork::WINDOW_NAME.to_string_lossy()));
+        let is_anonymous = rights.ends_with('p') && (inode == "0" || is_window);
+        let own = protection_of(rights).cast_unsigned() as usize;
+        if mapping.start > covered_end || !is_anonymous || *protection.get_or_insert(own) != own {
+            break;
+        }
+        covered_end = mapping.end;
+        if covered_end >= range.end {
+            return Ok(protection);
+        }
+    }
+    Ok(None)
+}
+
+/// Makes `range` one mapping that is all local, and which the job does not serve.
+fn replace_by_copy(range: &Range<usize>, protection: usize) -> Result<(), c_int> {
+    let protect = |start, protection| kernel(libc::SYS_mprotect, &[start, range.len(), protection]);
+    let copy = kernel(libc::SYS_mmap, &[0, range.len(), (PROT_READ | PROT_WRITE) as usize, ANONYMOUS])?;
+    let replace = || {
+        protect(range.start, protection | PROT_READ as usize)?;
+        // SAFETY: the range is readable, and the copy is ours.
+        unsafe { copy_pages(range, copy) };
+        protect(copy, protection)?;
+        kernel(
+            libc::SYS_mremap,
+            &[copy, range.len(), range.len(), (MREMAP_MAYMOVE | MREMAP_FIXED) as usize, range.start],
+        )
+    };
+    replace()
+        .map(drop)
+        .inspect_err(|_| _ = (protect(range.start, protection), kernel(libc::SYS_munmap, &[copy, range.len()])))
+}
+
+fn kernel(number: libc::c_long, arguments: &[usize]) -> Result<usize, c_int> {
+    // SAFETY: the program has asked for each call, or for something that allows it.
+    unsafe { bypass(&Call::new(number, arguments)) }
+}
