@@ -140,6 +140,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [`-masm=intel` with assembly outside a function did not build](bugs/intel-assembly-does-not-build.md)
 - [Assembly in Intel's syntax was tuned as AT&T's](bugs/intel-assembly-that-also-parses-as-att.md)
 - [Tuning read an `.incbin` file again, and so could change what a program embeds](bugs/included-binary-file-is-read-again.md)
+- [What `objcopy` had done to an object was lost, tuned or not](bugs/object-edited-by-objcopy-is-built-from-stale-bitcode.md)
+- [A library that called `farside_sync` did not load outside a job](bugs/library-that-syncs-cannot-load-outside-a-job.md)
 - [After a `siglongjmp` out of `fopen`, all of that thread's allocations stayed local](bugs/jump-out-of-fopen-keeps-heap-local.md)
 - [After `chroot` and `pthread_exit` on the main thread, a job never ended](bugs/last-thread-after-chroot.md)
 - [A lender accepted a capacity that left no room for its buffers](bugs/lender-buffers-exceed-its-limit.md)

@@ -4,16 +4,16 @@
 //! other linkers see what they expect, and `farside tune` still finds loops that are scalar and rolled.
 
 use std::env;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::io::{IsTerminal, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
 
 use crate::link::{INTEL_FLAG, USER_LTO_VARIABLE, response};
-use crate::toolchain;
+use crate::{seal, toolchain};
 
 const BITCODE_FLAGS: &[&str] = &["-flto=thin", "-ffat-lto-objects"];
 
@@ -42,17 +42,34 @@ pub fn main() -> Result<ExitCode> {
     if has("-") {
         return Err(toolchain::become_tool(&mut clang(&[], if is_intel { &[] } else { BITCODE_FLAGS })));
     }
-    let record: &[&str] = if is_intel { &["-Xclang", "-record-command-line", "-Xclang", INTEL_FLAG] } else { &[] };
+    let line = format!("{} {}", seal::OPEN, if is_intel { INTEL_FLAG } else { "" });
+    let is_recorded = has("-frecord-command-line") || has("-frecord-gcc-switches");
+    let line = if is_recorded { format!("{} {line}", expanded.join(" ".as_ref()).display()) } else { line };
+    let record = ["-Xclang", "-record-command-line", "-Xclang", &line];
     let has_colours = std::io::stderr().is_terminal() && env::var_os("TERM").is_some_and(|name| name != "dumb");
     let colours = (has_colours && env::var_os("NO_COLOR").is_none()).then_some("-fcolor-diagnostics");
-    let output = toolchain::run_in_our_place(&mut clang(colours.as_slice(), &[BITCODE_FLAGS, record].concat()))?;
+    let output = toolchain::run_in_our_place(&mut clang(colours.as_slice(), &[BITCODE_FLAGS, &record].concat()))?;
     // For bitcode, LLVM reads the assembly outside functions as AT&T's, and without the include path. A file for which that fails gets
     // only machine code.
     if !output.status.success() && memchr::memmem::find(&output.stderr, IN_ASSEMBLY).is_some() {
         return Err(toolchain::become_tool(&mut clang(&[], &[])));
     }
     std::io::stderr().write_all(&output.stderr)?;
+    if output.status.success() && (has("-c") || has("--compile")) {
+        objects(&expanded).iter().try_for_each(|object| seal::close(object, seal::IN_OBJECT))?;
+    }
     Ok(toolchain::exit_code(output.status))
+}
+
+/// The files that a compilation may have written: those that are named as its output, or else are named after an input.
+fn objects(arguments: &[OsString]) -> Vec<PathBuf> {
+    let apart = arguments.windows(2).filter(|pair| pair[0] == "-o" || pair[0] == "--output").map(|pair| &*pair[1]);
+    let joined = arguments.iter().map(|argument| argument.as_bytes());
+    let joined = joined.filter_map(|bytes| bytes.strip_prefix(b"--output=").or(bytes.strip_prefix(b"-o")));
+    let named: Vec<_> = apart.chain(joined.map(OsStr::from_bytes)).map(PathBuf::from).collect();
+    let inputs = arguments.iter().map(Path::new).filter(|path| path.is_file());
+    let default = inputs.filter_map(|path| Some(Path::new(path.file_name()?).with_extension("o")));
+    if named.is_empty() { default.collect() } else { named }
 }
 
 /// The last of two rival flags wins, so defaults go before the user's flags and requirements after them.

@@ -15,6 +15,7 @@ pub mod cargo;
 pub mod compiler;
 pub mod link;
 mod scratch;
+mod seal;
 mod section;
 mod toolchain;
 pub mod tune;

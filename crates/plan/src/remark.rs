@@ -111,6 +111,11 @@ pub enum Obstacle {
         /// The name of its file.
         object: String,
     },
+    /// A whole object keeps its machine code, as a tool such as `objcopy` has changed that.
+    Edited {
+        /// The name of its file.
+        object: String,
+    },
     /// The whole function is left as it was, as its rewrite was not valid code.
     InvalidRewrite {
         /// Its symbol.

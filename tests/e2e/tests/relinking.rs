@@ -130,6 +130,35 @@ fn assembly_keeps_the_files_that_it_read_when_it_was_built() {
 }
 
 #[test]
+fn what_objcopy_has_done_to_an_object_stays() {
+    same_as_stock(
+        "echo 'int real(void) { return 1; } int mock(void) { return 2; }' > real.c; echo 'int real(void) { return 3; }' > other.c
+         echo 'const volatile char stamp __attribute__((section(\"stamps\"))) = 4; int get(void) { return stamp; }' > stamp.c
+         printf 5 > new
+         try() { $CC -O2 -c -DFIRST=$1 main.c sum.c weight.c real.c other.c; $CC -O2 -c stamp.c -ostamp.o; $2
+                 $CC -O2 main.o sum.o weight.o real.o stamp.o $3 -o job; ./job; tune ./job; ./job; }
+         try real 'objcopy --redefine-sym real=mock main.o'
+         try real 'objcopy --weaken-symbol real real.o' other.o
+         try get 'objcopy --update-section stamps=new stamp.o'",
+    );
+}
+
+#[test]
+fn a_program_may_be_stripped_before_it_is_tuned_but_not_edited() {
+    let script =
+        "cp $0/* .; echo 'const char stamp __attribute__((section(\"stamps\"), retain)) = 4;' > stamp.c; printf 5 > new
+                  farside-cc -O2 -g -c main.c sum.c weight.c stamp.c; strip -g *.o; farside-cc -O2 *.o -o job; strip job
+                  farside tune -- ./job 2>&1; farside explain job.tuned
+                  objcopy --update-section stamps=new job; farside tune -- ./job";
+    let folder = scratch();
+    let mut shell = command("sh");
+    let outcome =
+        shell.args(["-ec", script]).arg(root().join("tests/programs/build/links")).current_dir(&folder).finish();
+    assert!(outcome.stdout.contains("sum.c") && !outcome.stdout.contains("edited"), "{outcome:#?}");
+    assert!(outcome.status != 0 && outcome.stderr.contains("has been edited since it was linked"), "{outcome:#?}");
+}
+
+#[test]
 fn a_pointer_to_a_function_with_clones() {
     same_as_stock("$CC -O2 -DFIRST=through_table main.c clones.c sum.c weight.c -o job; tune ./job; ./job");
 }

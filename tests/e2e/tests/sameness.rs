@@ -131,6 +131,20 @@ fn a_program_runs_although_only_its_library_needs_the_runtime() {
     with_a_library("int farside_sync(void); int keep(void) { return farside_sync(); }", "");
 }
 
+/// The heap fits the budget, so only a sync writes anything.
+#[test]
+fn a_library_that_syncs_does_so_in_a_job_and_needs_no_runtime_elsewhere() {
+    with_a_library(
+        "int farside_sync(void); __attribute__((destructor)) static void save(void) { if (farside_sync()) __builtin_trap(); }",
+        "check() {
+           ./job | cmp - expected; if readelf -d libsum.so | grep libfarside; then exit 1; fi
+           farside playground --capacity 64MiB -- farside run --local-memory 128MiB --stats stats.json -- ./job
+           python3 -c 'import json; assert json.load(open(\"stats.json\"))[\"written_bytes\"] > 0'
+         }
+         check; farside tune -l libsum.so -- ./job on a larger array; check",
+    );
+}
+
 #[test]
 fn a_tuned_library_brings_no_runtime_and_no_static_thread_locals() {
     with_a_library(

@@ -82,6 +82,11 @@ pub fn values<'a>(words: &'a [Word], names: &'a [&str]) -> impl Iterator<Item = 
     })
 }
 
+/// The file that a link writes.
+pub fn output(words: &[Word]) -> &std::path::Path {
+    values(words, &["o", "output"]).last().unwrap_or("a.out").as_ref()
+}
+
 /// What `words` ask for.
 pub fn product(words: &[Word]) -> Product {
     let has = |names| values(words, names).next().is_some();

@@ -4,7 +4,7 @@ use farside_pass::Module;
 use object::read::elf::{ElfFile64, ElfSymbol64, SectionHeader};
 use object::{LittleEndian, Object, ObjectSymbol, elf};
 
-use crate::section;
+use crate::{seal, section};
 
 /// How every bitcode file starts: its magic number, then the block that names its producer.
 const BITCODE_START: &[u8] = b"BC\xc0\xde\x35\x14\0\0";
@@ -15,9 +15,8 @@ const FAT_SECTION: &str = ".llvm.lto";
 /// The vector function ABI starts the names of a library's vector functions so.
 const VECTOR_FUNCTION_PREFIX: &[u8] = b"_ZGV";
 
-/// Bitcode does not say that its assembly is in this syntax, so `farside-cc` records the flag in [`FLAGS_SECTION`].
+/// Bitcode does not say that its assembly is in this syntax, so `farside-cc` records the flag beside the object's seal.
 pub const INTEL_FLAG: &str = "-masm=intel";
-const FLAGS_SECTION: &str = ".GCC.command.line";
 
 /// Whether `contents` is a bitcode file.
 pub fn is_bitcode(contents: &[u8]) -> bool {
@@ -66,7 +65,7 @@ pub fn calls_vector_library(contents: &[u8]) -> bool {
 /// outside any function and is in Intel's syntax.
 pub fn has_fragile_assembly(contents: &[u8]) -> bool {
     let Some(module) = bitcode(contents).and_then(|bitcode| Module::parse(bitcode).ok()) else { return false };
-    let flags = section::find(contents, FLAGS_SECTION).unwrap_or_default();
+    let flags = section::find(contents, seal::IN_OBJECT).unwrap_or_default();
     let is_intel = memchr::memmem::find(flags, INTEL_FLAG.as_bytes()).is_some();
     module.assembly_reads_files() || (is_intel && !module.assembly_only_declares())
 }

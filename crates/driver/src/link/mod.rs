@@ -16,6 +16,7 @@ use std::path::Path;
 use std::process::{Command, ExitCode, ExitStatus};
 
 use anyhow::Result;
+use farside_pass::Module;
 
 pub use bundle::{Bundle, Part};
 pub use interface::Interface;
@@ -25,7 +26,7 @@ pub use relink::Relink;
 pub use unit::{Unit, in_parallel};
 pub use untuned::ORDINARY_IMPORT_INSTRUCTIONS;
 
-use crate::{section, toolchain};
+use crate::{seal, section, toolchain};
 
 /// Set by the compiler wrapper if the user asked for LTO. Otherwise lld is left to link the machine code in fat
 /// objects, which is quick, and is exactly what the stock compiler would have made.
@@ -34,6 +35,12 @@ pub(crate) const USER_LTO_VARIABLE: &str = "FARSIDE_USER_LTO";
 /// Where root's `make install` and the Debian package put the runtime. A program that was built on another machine looks
 /// there too.
 const USUAL_HOMES: &str = "/usr/local/lib/farside:/usr/lib/farside";
+
+/// The section with a program's seal, as it is linked.
+const SEAL: (&str, &[u8]) = (seal::IN_PROGRAM, seal::OPEN.as_bytes());
+
+/// What a shared library gets if it calls `farside_sync`: the runtime's, in a process that has one.
+const LIBRARY_SYNC: &str = include_str!("library_sync.ll");
 
 /// Links, and returns lld's status.
 pub fn main() -> Result<ExitCode> {
@@ -45,14 +52,19 @@ pub fn main() -> Result<ExitCode> {
     let work = crate::scratch::folder()?;
     let status = match line::product(&words) {
         Product::Executable => link_executable(users, &words, work.path())?,
-        // Until it is tuned, a library needs the runtime only for `farside_sync`. Its heap is the process's concern.
+        // A library does not bring the runtime in. Its heap is the process's concern.
         Product::SharedLibrary => {
-            users.push(carrier(&input::collect(&words).to_bytes()?, work.path())?);
-            users.extend(runtime_library("--as-needed", &toolchain::runtime_folder()?));
+            let sync = work.path().join("farside_sync.o");
+            std::fs::write(&sync, Module::parse(LIBRARY_SYNC.as_bytes())?.into_object()?)?;
+            users.extend(["--start-lib".into(), sync.into(), "--end-lib".into()]);
+            users.push(carrier(&input::collect(&line::parse(&users)).to_bytes()?, work.path())?);
             toolchain::run(&mut lld(&users, work.path())?)?
         }
         Product::Other => toolchain::run(&mut lld(&users, work.path())?)?,
     };
+    if status.success() {
+        seal::close(line::output(&words), seal::IN_PROGRAM)?;
+    }
     Ok(toolchain::exit_code(status))
 }
 
@@ -79,28 +91,24 @@ pub fn replace(path: &Path, new: &Path) -> std::io::Result<()> {
     Ok(copy.into_temp_path().persist(path)?)
 }
 
-/// The path of a new object that holds only a stored bundle.
+/// The path of a new object that holds only a stored bundle, and an open seal.
 fn carrier(stored: &[u8], work: &Path) -> Result<OsString> {
     let path = work.join("bundle.o");
-    std::fs::write(&path, section::object_with(&[(Bundle::SECTION, stored)])?)?;
+    std::fs::write(&path, section::object_with(&[(Bundle::SECTION, stored), SEAL])?)?;
     Ok(path.into())
 }
 
 /// What links the runtime into an executable. It goes first, so that its `malloc` is the one that the loader finds.
 fn runtime_arguments() -> Result<Vec<OsString>> {
     let folder = toolchain::runtime_folder()?;
-    Ok([
-        &runtime_library("--no-as-needed", &folder)[..],
-        &["-rpath".into(), folder.into(), "-rpath".into(), USUAL_HOMES.into()],
-    ]
-    .concat())
+    Ok([&runtime_library(&folder)[..], &["-rpath".into(), folder.into(), "-rpath".into(), USUAL_HOMES.into()]].concat())
 }
 
-fn runtime_library(need: &str, folder: &Path) -> [OsString; 5] {
+fn runtime_library(folder: &Path) -> [OsString; 5] {
     [
         "--push-state".into(),
         "-Bdynamic".into(),
-        need.into(),
+        "--no-as-needed".into(),
         folder.join(farside_abi::RUNTIME_LIBRARY).into(),
         "--pop-state".into(),
     ]

@@ -23,8 +23,8 @@ use super::bundle::{Bundle, Part};
 use super::interface::Interface;
 use super::line::{self, Word};
 use super::unit::{Unit, in_parallel};
-use super::{USUAL_HOMES, lld, member, runtime_library};
-use crate::{section, toolchain};
+use super::{SEAL, USUAL_HOMES, lld, member, runtime_library};
+use crate::{seal, section, toolchain};
 
 /// The name of the one module into which lld merges all bitcode that was not made for ThinLTO.
 const MERGED: &str = "0-merged";
@@ -139,6 +139,10 @@ impl Relink {
                     Some(_) if was_bitcode => Some(path.clone()),
                     Some(_) if member::calls_vector_library(&contents) => {
                         self.kept_as_built.push((given.clone(), Obstacle::VectorLibrary { object: given }));
+                        None
+                    }
+                    Some(_) if seal::is_broken(&contents, seal::IN_OBJECT) => {
+                        self.kept_as_built.push((given.clone(), Obstacle::Edited { object: given }));
                         None
                     }
                     Some(_) if member::has_fragile_assembly(&contents) => {
@@ -307,13 +311,14 @@ impl Relink {
         })?;
         if needs_runtime {
             // It goes first, as it stands in for parts of the C library.
-            arguments.splice(..0, runtime_library("--no-as-needed", &toolchain::runtime_folder()?));
+            arguments.splice(..0, runtime_library(&toolchain::runtime_folder()?));
         }
-        arguments.push(self.write("sections.o", &section::object_with(sections)?)?.into());
+        arguments.push(self.write("sections.o", &section::object_with(&[sections, &[SEAL]].concat())?)?.into());
         arguments.extend((!library_path.is_empty()).then(|| format!("--rpath={}", library_path.join(":")).into()));
         let output = self.folder().join(name);
         arguments.extend(["-o".into(), output.clone().into()]);
         toolchain::capture(&mut lld(&arguments, self.folder())?)?;
+        seal::close(&output, seal::IN_PROGRAM)?;
         Ok(output)
     }
 

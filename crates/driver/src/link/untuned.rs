@@ -1,7 +1,5 @@
 //! What analysis alone can do for a program that is never tuned: a hint before each loop that sweeps an array.
 
-use std::path::Path;
-
 use anyhow::{Result, ensure};
 use farside_pass::Module;
 
@@ -20,7 +18,7 @@ pub fn add_hints(bundle: Bundle, stored: &[u8], words: &[Word]) -> Result<()> {
     if is_for_debugging || line::values(words, REPORTS).next().is_some() || bundle.is_large() {
         return Ok(());
     }
-    let output = Path::new(line::values(words, &["o", "output"]).last().unwrap_or("a.out"));
+    let output = line::output(words);
     let libraries = bundle.libraries();
     let relink = Relink::unpack(bundle, Interface::of(&std::fs::read(output)?)?, &libraries)?;
     let (units, hinted) = in_parallel(&relink.resolve(ORDINARY_IMPORT_INSTRUCTIONS)?, |unit| {

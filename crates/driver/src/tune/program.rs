@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use walkdir::WalkDir;
 
 use crate::link::{Bundle, Interface};
-use crate::{section, toolchain};
+use crate::{seal, section, toolchain};
 
 /// The x86-64 ABI fixes this path.
 const LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
@@ -47,7 +47,7 @@ impl Program {
                     let real = entry.path().canonicalize()?;
                     restore(&real);
                     let library = Self { is_library: true, ..Self::open(real.as_os_str())? };
-                    if !is_folder || library.bundle().is_ok() {
+                    if !is_folder || library.section(Bundle::SECTION).is_some() {
                         has_any = true;
                         found.insert(real, library);
                     }
@@ -74,6 +74,11 @@ impl Program {
 
     /// Its bundle, as it is stored.
     pub fn bundle(&self) -> Result<&[u8]> {
+        ensure!(
+            !seal::is_broken(&self.contents, seal::IN_PROGRAM),
+            "the code or data of {} has been edited since it was linked, and tuning would undo that; tune it first, and then edit it",
+            self.path.display()
+        );
         self.section(Bundle::SECTION).with_context(|| {
             format!(
                 "{} was not built with Farside, or its {} section has been stripped; \

@@ -35,7 +35,9 @@ fn left_as_built(report: &Report) -> String {
     let paragraph = |remark: &Remark| {
         let Outcome::LeftAlone { obstacle, .. } = &remark.outcome else { return None };
         let what = match obstacle {
-            Obstacle::VectorLibrary { object } | Obstacle::Assembly { object } => object.clone(),
+            Obstacle::VectorLibrary { object } | Obstacle::Assembly { object } | Obstacle::Edited { object } => {
+                object.clone()
+            }
             Obstacle::InvalidRewrite { function } | Obstacle::TooMuchWork { function } => {
                 format!("`{}` at {}", demangle(function), remark.location)
             }
@@ -281,6 +283,10 @@ fn describe(obstacle: &Obstacle) -> (String, &'static str) {
         Obstacle::Assembly { .. } => (
             "its assembly reads files or is in Intel's syntax, and compiling it again could change it",
             "Move that assembly to a file of its own.",
+        ),
+        Obstacle::Edited { .. } => (
+            "it was edited after it was compiled, and compiling it again would undo that",
+            "Move its loops to a file that is linked as it was compiled.",
         ),
         Obstacle::InvalidRewrite { .. } => (
             "Farside could not rewrite it correctly",

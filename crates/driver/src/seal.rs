@@ -1,0 +1,55 @@
+//! Shows whether a file has been edited since we made it, as by `objcopy`. Its bitcode then no longer describes it.
+//!
+//! A file is made with [`OPEN`] in a section, and the digest of its code and data is then written over the zeros.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use object::read::elf::{ElfFile64, SectionHeader};
+use object::{LittleEndian, Object, ObjectKind, ObjectSection, ObjectSymbol, elf};
+use twox_hash::XxHash3_64;
+
+/// A seal that says nothing, like those of the objects that clang links at once.
+pub const OPEN: &str = "farside-seal=0000000000000000";
+const PREFIX: &str = "farside-seal=";
+
+/// Where an object has its seal. clang writes there whatever it is given as its command line.
+pub const IN_OBJECT: &str = ".GCC.command.line";
+/// Where an executable or a shared library has its own.
+pub const IN_PROGRAM: &str = ".farside.seal";
+
+/// Closes the seal in `section`, if `path` is a file that has an open one.
+pub fn close(path: &Path, section: &str) -> std::io::Result<()> {
+    let Some(contents) = path.is_file().then(|| std::fs::read(path).ok()).flatten() else { return Ok(()) };
+    let Ok(file) = ElfFile64::parse(&*contents) else { return Ok(()) };
+    let place = file.section_by_name(section).and_then(|section| {
+        Some(section.file_range()?.0 + memchr::memmem::find(section.data().ok()?, OPEN.as_bytes())? as u64)
+    });
+    place.map_or(Ok(()), |place| File::options().write(true).open(path)?.write_all_at(closed(&file).as_bytes(), place))
+}
+
+/// Whether `section` has a closed seal that does not fit the file.
+pub fn is_broken(contents: &[u8], section: &str) -> bool {
+    let Ok(file) = ElfFile64::parse(contents) else { return false };
+    let text = file.section_by_name(section).and_then(|section| section.data().ok()).unwrap_or_default();
+    let mut seals = memchr::memmem::find_iter(text, PREFIX).filter_map(|start| text.get(start..start + OPEN.len()));
+    seals.any(|seal| seal != OPEN.as_bytes() && seal != closed(&file).as_bytes())
+}
+
+/// It leaves out order, debug information and what tells the loader where to look, which `strip` and installers change.
+fn closed(file: &ElfFile64<LittleEndian>) -> String {
+    let hash = |name: &[u8], rest: &[u8]| XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot(name), rest);
+    let sections = file.sections().filter_map(|section| {
+        let (header, name) = (section.elf_section_header(), section.name_bytes().ok()?);
+        let is_loaded = header.sh_flags(LittleEndian) & u64::from(elf::SHF_ALLOC) != 0;
+        let is_the_programs = header.sh_type(LittleEndian) == elf::SHT_PROGBITS && name != b".interp";
+        (is_loaded && is_the_programs).then(|| hash(name, section.data().unwrap_or_default()))
+    });
+    let symbols =
+        file.symbols().filter(|symbol| file.kind() == ObjectKind::Relocatable && symbol.is_global()).map(|symbol| {
+            let kind = [symbol.elf_symbol().st_info, symbol.elf_symbol().st_other, symbol.is_undefined().into()];
+            hash(symbol.name_bytes().unwrap_or_default(), &kind)
+        });
+    format!("{PREFIX}{:016x}", sections.chain(symbols).fold(0, u64::wrapping_add))
+}

@@ -1,0 +1,11 @@
+# What `objcopy` had done to an object was lost, tuned or not
+
+**Status:** mended.
+
+- **How it showed:** after `--redefine-sym` or `--update-section`, the program called the old function or held the old bytes, without a word. After `--weaken-symbol`, tuning failed.
+- **Cause:** such tools edit the machine code and leave the bitcode. The rule: bitcode may be used only while it describes the machine code.
+- **Fix:** `farside-cc` seals each object with a digest of its code, data and global symbols (`crates/driver/src/seal.rs`). One whose seal is broken keeps its machine code.
+  Programs and libraries are sealed too, and `farside tune` refuses one that was edited after its link, as it has no way to make that edit again.
+- **Test:** `what_objcopy_has_done_to_an_object_stays` and `a_program_may_be_stripped_before_it_is_tuned_but_not_edited` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Cost:** about 30 bytes in a program for each object. An edited object's loops are served by page faults. Objects that were built before have no seal, and are trusted.
+- **Attempts to break it:** none yet by anyone but its author.
