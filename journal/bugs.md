@@ -134,6 +134,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Direct I/O on a network file system could land in an evicted page](bugs/direct-io-by-unseen-routes.md) \*
 - [A job that kept or dropped capabilities, and then changed its user, was aborted](bugs/dropping-privileges-with-capabilities-aborts.md)
 - [A prefetch that failed ended a job that might never have read that line](bugs/failed-prefetch-ends-job.md) \*
+- [A tuned loop kept values that a fault's handler had changed](bugs/fault-handler-changes-loaded-values.md)
 - [A file with `target_clones` lost its place and its archive in the second link](bugs/file-with-clones-loses-its-place.md)
 - [A write that kept a line's CRC was lost](bugs/fingerprint-is-a-crc.md)
 - [A large, fragmented lender could use up its process's mappings](bugs/fragmented-lender-runs-out-of-mappings.md)

@@ -74,9 +74,10 @@ stock build. Unless the row says otherwise, the job's statistics must show that 
 ## Faults
 
 A signal that the loop's own instruction raises cannot wait for a poll, and finds the buffers half written. Nothing at run time can tell how far a stretch
-had got: that is in registers that the optimiser chose. So a program that recovers from faults must not have had stores in buffers.
+had got: that is in registers that the optimiser chose. So a program that recovers from faults must not have had stores in buffers,
+nor [loads](bugs/fault-handler-changes-loaded-values.md).
 
-| Which programs run without store buffers | |
+| Which programs run without buffers | |
 |---|---|
 | **All that have such a handler, other than that of Rust's standard library** | Chosen. Crash reporters pay too: unbuffered, 20,480 random stores and a sweep took 9 s, against 0.2 s for 16,384 buffered. |
 | Those whose loops touch memory that might fault | It would spare few: that is any mapped input file, and any division. |
@@ -96,7 +97,6 @@ counterpart. The machine was overloaded, and single runs were up to 30% from the
 ## What is left
 
 - A handler that is set through glibc's own function but round ours, and taken away again within a second, may go unnoticed.
-- If a fault's handler returns, the loop keeps what it had loaded into buffers, even if the handler has stored there.
 - A handler's `ucontext` shows the poll, so a profiler that samples by `SIGPROF` charges a nest's time to `farside_leave`.
 - A signal waits for the end of one call of the C library on a string, however long that is. [All else is bounded](bugs/inner-loop-never-hears-signal.md).
 - A fault inside the runtime's own copying has no test.

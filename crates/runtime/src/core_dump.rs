@@ -56,7 +56,7 @@ pub(crate) fn allow_for_a_debugger() {
     };
     // Other tracers, such as strace, show no variables, and must not change the job's speed.
     if tracer().is_some_and(|name| name.contains("gdb") || name.contains("lldb")) {
-        farside_sections::stop_buffering_stores();
+        farside_sections::stop_buffering();
     }
 }
 

@@ -241,7 +241,7 @@ fn swap(signal: c_int, handler: sighandler_t, set: impl FnOnce(sighandler_t) -> 
     let is_job = || JOB.get().is_none_or(Job::is_this_process);
     let (before, old) = if is_handler && matches!(Mode::get(), Mode::Far | Mode::Profiling) && is_job() {
         if FAULTS.contains(&signal) && !is_left_to_rust(signal) {
-            Thread::current().inside(farside_sections::stop_buffering_stores);
+            Thread::current().inside(farside_sections::stop_buffering);
         }
         (slot.swap(handler, SeqCst), set(ours))
     } else if handler == libc::SIG_DFL && core_dump::applies_to(signal) {

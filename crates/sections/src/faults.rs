@@ -4,8 +4,8 @@
 //! So it is set aside as it is, and the handler runs without sections. If the handler returns, the nest goes on. If it
 //! leaves another way, the thread's next call finds itself outside the handler's stack, and gives the nest up.
 //!
-//! That loses nothing, and the handler sees every store, since a program that has such a handler
-//! [buffers none](crate::store_policy).
+//! That loses nothing, the handler sees the loop's stores, and the loop sees the handler's, since a program that has such a
+//! handler [buffers nothing](crate::buffer_policy).
 
 use std::cell::Cell;
 use std::ops::Range;

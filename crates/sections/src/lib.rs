@@ -34,6 +34,7 @@
 //! This crate knows nothing of profiles or plans, and nothing of how lines are mapped.
 
 mod boundaries;
+mod buffer_policy;
 mod buffers;
 mod calls;
 mod claims;
@@ -55,11 +56,11 @@ mod runahead;
 mod section;
 mod shared;
 mod stack;
-mod store_policy;
 mod stream;
 mod thread;
 mod write;
 
+pub use buffer_policy::stop_buffering;
 pub use calls::expect;
 pub use calls::shared::IMITATED;
 pub use counters::{prefetch_stats, stats};
@@ -67,7 +68,6 @@ pub use faults::{end_fault_handler, leave_by_jump, run_fault_handler};
 pub use job::{Config, note_forked};
 pub use nests::has_entered_a_nest;
 pub use restrictions::{avoid, avoid_hole, quiesce};
-pub use store_policy::stop_buffering_stores;
 pub use thread::{empty_buffers, is_any_thread_in_a_nest};
 
 /// Makes rewritten loops run. Until it is called, they all run their original code. Call it on the main thread.

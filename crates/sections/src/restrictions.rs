@@ -9,7 +9,8 @@
 //!
 //! A drain goes round the kernel's checks, so [`quiesce`] also waits for each frame that may hold stores. Such a frame checks
 //! the epoch at every poll, and drains as it forgets its ranges. It runs none of the program's code that could wait for the
-//! caller: it is left before calls and signals, emptied before a new-handler, and holds no stores if faults have a handler.
+//! caller: it is left before calls and signals, emptied before a new-handler, and has no buffers if faults have a handler.
+//! So does a frame that holds only loads, but just the [setting of such a handler](crate::buffer_policy) waits for that.
 
 use std::ops::Range;
 use std::ptr::NonNull;
@@ -37,9 +38,16 @@ static ANNOUNCEMENTS: Mutex<Vec<Weak<Announcement>>> = Mutex::new(Vec::new());
 struct Announcement {
     /// The epoch that the call under way knows of, or [`IDLE`].
     epoch: AtomicU64,
-    /// The epoch that the frame knows of while it may hold stores, or [`IDLE`].
-    stores_epoch: AtomicU64,
+    /// For each [`Holding`]: the epoch that the frame knows of while its loop runs with such buffers, or [`IDLE`].
+    holding_epochs: [AtomicU64; 2],
     thread: libc::pid_t,
+}
+
+/// What a frame may have in its private buffers. One that holds stores counts as holding loads too.
+#[derive(Clone, Copy)]
+pub(crate) enum Holding {
+    Loads,
+    Stores,
 }
 
 /// One frame's watch for new restrictions.
@@ -55,8 +63,8 @@ impl EpochWatch {
     pub fn new() -> Self {
         // SAFETY: the call has no preconditions.
         let thread = unsafe { libc::gettid() };
-        let announcement =
-            Arc::new(Announcement { epoch: AtomicU64::new(IDLE), stores_epoch: AtomicU64::new(IDLE), thread });
+        let holding_epochs = [IDLE; 2].map(AtomicU64::new);
+        let announcement = Arc::new(Announcement { epoch: AtomicU64::new(IDLE), holding_epochs, thread });
         let mut all = ANNOUNCEMENTS.lock();
         all.retain(|other| other.strong_count() > 0);
         all.push(Arc::downgrade(&announcement));
@@ -73,16 +81,15 @@ impl EpochWatch {
         (std::mem::replace(&mut self.epoch, epoch) == epoch).then_some(reading)
     }
 
-    /// The frame may hold stores from now on. Call it during a [`Reading`].
+    /// Says what the frame may hold from now on. Call it during a [`Reading`], unless that is nothing.
     #[inline]
-    pub fn hold_stores(&self) {
-        self.announcement.stores_epoch.store(self.epoch, Relaxed);
-    }
-
-    /// All of its stores have drained.
-    #[inline]
-    pub fn release_stores(&self) {
-        self.announcement.stores_epoch.store(IDLE, Release);
+    pub fn hold(&self, holding: Option<Holding>) {
+        let epochs = match holding {
+            None => [IDLE; 2],
+            Some(Holding::Loads) => [self.epoch, IDLE],
+            Some(Holding::Stores) => [self.epoch; 2],
+        };
+        self.announcement.holding_epochs.iter().zip(epochs).for_each(|(known, epoch)| known.store(epoch, Release));
     }
 }
 
@@ -96,6 +103,11 @@ impl Drop for Reading {
 
 /// Returns when no other thread will read ahead in memory that has been restricted before this call, or holds a store to it.
 pub fn quiesce() {
+    wait_for_frames(Holding::Stores);
+}
+
+/// Returns when every other thread's frame has ended its call, and has forgotten its buffers if it is `holding` such.
+pub(crate) fn wait_for_frames(holding: Holding) {
     // A forked child has none of the threads that it may have heard of.
     if Job::current().is_none() {
         return;
@@ -108,8 +120,11 @@ pub fn quiesce() {
     if others().next().is_some() {
         barrier_on_every_thread();
     }
-    // In this order, as a frame begins to hold stores during a call.
-    while others().any(|other| other.epoch.load(Acquire) < epoch || other.stores_epoch.load(Acquire) < epoch) {
+    // In this order, as a frame begins to hold buffers during a call.
+    let is_behind = |other: &Announcement| {
+        other.epoch.load(Acquire) < epoch || other.holding_epochs[holding as usize].load(Acquire) < epoch
+    };
+    while others().any(|other| is_behind(other)) {
         std::thread::sleep(POLL);
     }
 }

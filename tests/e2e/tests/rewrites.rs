@@ -46,6 +46,15 @@ fn a_protection_waits_for_the_stores_that_other_threads_have_buffered() {
 }
 
 #[test]
+fn a_loop_sees_what_the_handler_of_its_fault_has_changed() {
+    let program = Program::compile("rewrites/changing_handler.c", &[]);
+    let tuned = program.tune(&["32"]);
+    run(&program, &tuned, &["--without", "governor"], &["96", "early"]);
+    let stats = run(&program, &tuned, &["--without", "governor"], &["96", "late"]);
+    assert!(stats.sections.iter().any(|section| section.kind == "gather" && section.fetched_bytes > 0));
+}
+
+#[test]
 fn a_strip_reads_no_key_from_a_guard_page() {
     let program = Program::compile("rewrites/guarded_keys.c", &[]);
     let stats = run(&program, &program.tune(&["12"]), &["--without", "governor"], &["96"]);

@@ -141,7 +141,7 @@ fn culprits(unit: Unit, rewritten: Vec<Function>) -> Vec<Function> {
     if rewritten.iter().any(is_culprit) { rewritten.into_iter().filter(is_culprit).collect() } else { rewritten }
 }
 
-/// A program that handles faults buffers no stores, but the runtime excuses the handler of Rust's standard library.
+/// A program that handles faults buffers nothing, but the runtime excuses the handler of Rust's standard library.
 fn announce_start_of_rust(unit: Unit) {
     let starts = unit.functions().into_iter().filter(|one| Known::named(&one.name()) == Some(Known::StartRust));
     for start in starts.flat_map(|start| start.as_value().users()) {

@@ -30,9 +30,9 @@ use crate::governing::meter::{Meter, Stopwatch};
 use crate::handle::{AccessHandle, Side};
 use crate::job::Job;
 use crate::mapped::expect::start_sweep;
-use crate::restrictions::{EpochWatch, Reading};
+use crate::restrictions::{EpochWatch, Holding, Reading};
 use crate::section::Section;
-use crate::{nests, store_policy};
+use crate::{buffer_policy, nests};
 
 pub(crate) struct Frame {
     job: &'static Job,
@@ -130,7 +130,7 @@ impl Frame {
     pub fn enter(&mut self) {
         self.entries += 1;
         self.acquire();
-        if self.may_hold_stores() {
+        if self.holding().is_some() {
             self.heed_restrictions();
         }
         self.runaheads.entered();
@@ -141,7 +141,7 @@ impl Frame {
     #[inline]
     fn heed_restrictions(&mut self) {
         let _reading = self.begin_reading();
-        if self.may_hold_stores() { self.watch.hold_stores() } else { self.watch.release_stores() }
+        self.watch.hold(self.holding());
     }
 
     /// Has misses in the shared cache reported to the slice that requests its sectors.
@@ -190,7 +190,7 @@ impl Frame {
     #[inline]
     pub fn leave(&mut self) {
         self.release();
-        self.watch.release_stores();
+        self.watch.hold(None);
         if self.sharing.is_some() {
             crate::shared::alarm::set(None);
         }
@@ -214,6 +214,11 @@ impl Frame {
         self.claims.iter().any(|claim| claim.writes)
     }
 
+    #[inline]
+    fn holding(&self) -> Option<Holding> {
+        self.claims.iter().next().map(|_| if self.may_hold_stores() { Holding::Stores } else { Holding::Loads })
+    }
+
     /// Gives back all memory. The frame is as good as new.
     pub fn rest(&mut self) {
         for section in 0..self.sections.len() {
@@ -222,7 +227,7 @@ impl Frame {
         }
         self.runaheads.slices.iter_mut().for_each(SliceState::rest);
         self.is_sharing = false;
-        self.watch.release_stores();
+        self.watch.hold(None);
     }
 
     /// Begins a call that may read what the loop itself has not asked for.
@@ -240,7 +245,7 @@ impl Frame {
     fn forget_ranges(&mut self) {
         (0..self.sections.len()).for_each(|section| self.clear(section));
         self.runaheads.forget_pinned_objects();
-        self.watch.release_stores();
+        self.watch.hold(None);
     }
 
     /// Serves an access of a buffering section that has missed its slot.
@@ -371,7 +376,8 @@ impl Frame {
     #[cold]
     fn claim_anew(&mut self, index: usize, address: usize) -> Option<Range<usize>> {
         let section = &mut self.sections[index];
-        if section.writes && section.spec.kind != Kind::Shared && section.may_buffer() && !store_policy::may_buffer() {
+        let is_private = !matches!(section.spec.kind, Kind::Shared | Kind::ListRanking);
+        if is_private && section.may_buffer() && !buffer_policy::may_buffer() {
             self.clear(index);
             self.sections[index].do_without_buffers();
             return None;
@@ -405,9 +411,9 @@ impl Frame {
             .filter(|range| !range.is_empty())?;
         if writes {
             object.add_store_buffer();
-            self.watch.hold_stores();
         }
         self.claims.add(Claim { object, range: range.clone(), version, section: index, writes });
+        self.watch.hold(self.holding());
         Some(range)
     }
 
