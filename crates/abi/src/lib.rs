@@ -41,6 +41,13 @@
 //! | `farside_find(start, byte, bytes) -> pointer` | `memchr`. |
 //! | `farside_copy(to, from, bytes)`, `farside_fill(to, byte, bytes)` | `memmove` and `memset`. |
 //! | `farside_lock(mutex) -> int`, `farside_unlock(mutex) -> int` | `pthread_mutex_lock` and `pthread_mutex_unlock`. |
+//!
+//! # Calls of a function that may recurse
+//!
+//! | Call | What it does |
+//! |---|---|
+//! | `farside_begin_frame() -> ticket` | Says whether the stack has room for its tuned frame: [`FRAME_IS_REFUSED`], [`FRAME_IS_FREE`], or a ticket. |
+//! | `farside_end_frame(ticket)` | The frame that had that ticket has returned. |
 
 mod buffers;
 mod frame;
@@ -53,6 +60,11 @@ use std::sync::atomic::{AtomicPtr, AtomicUsize};
 pub use self::buffers::*;
 pub use self::frame::*;
 pub use self::nest::*;
+
+/// The function must run its plain copy. It is zero, which is what a library takes for the answer if there is no runtime.
+pub const FRAME_IS_REFUSED: usize = 0;
+/// It may run its tuned body, and need not say when that ends.
+pub const FRAME_IS_FREE: usize = 1;
 
 /// The file name and soname of the library that every program built with Farside's compilers depends on.
 pub const RUNTIME_LIBRARY: &str = "libfarside_runtime.so";

@@ -14,7 +14,7 @@ mod partition;
 mod rewrite;
 
 pub use canonicalise::{MAX_CALLEE_INSTRUCTIONS, canonicalise};
-pub use frames::limit_frames;
+pub use frames::{keep_frames, limit_frames, plain::add_choices};
 pub use instrument::{cover, instrument, mark_sites, tag_sites};
 pub use module::{LlvmError, Module};
 pub use partition::Partition;

@@ -21,10 +21,10 @@ use crate::backing::is_far;
 use crate::caller::Caller;
 use crate::glibc::next;
 use crate::mode::Mode;
+use crate::stacks::Routine;
 use crate::thread::{ExitKey, Thread};
 use crate::wires::{self, Purpose};
 
-type Routine = unsafe extern "C" fn(*mut c_void) -> *mut c_void;
 type Create = unsafe extern "C" fn(*mut pthread_t, *const pthread_attr_t, Routine, *mut c_void) -> c_int;
 
 const LAST_THREAD_POLL: Duration = Duration::from_millis(20);
@@ -63,7 +63,9 @@ unsafe extern "C" fn pthread_create(
         return unsafe {
             let copy = without_far_stack(attributes);
             let attributes = copy.as_ref().map_or(attributes, std::ptr::from_ref);
-            crate::stacks::create_thread(attributes, |attributes| create(thread, attributes, routine, argument))
+            crate::stacks::create_thread(attributes, routine, argument, |attributes, routine, argument| {
+                create(thread, attributes, routine, argument)
+            })
         };
     }
     let _inherited = SignalMask::block();

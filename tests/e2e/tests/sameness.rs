@@ -67,7 +67,7 @@ fn recursive_frames_stay_small_and_jumps_stay_jumps() {
     let numbers = |text: &str| text.lines().map(|line| line.parse().unwrap()).collect::<Vec<u64>>();
     let stock = numbers(&program.stock_output(&["8000", "1000"]));
     assert_eq!(stock[2], 0);
-    for output in outputs(&program.tune(&["1000000", "125000"]), &["1200000", "3000"]) {
+    for output in outputs(&program.tune(&["1000000", "125000"]), &["1200000", "150000"]) {
         let tuned = numbers(&output);
         assert!(tuned[0] <= stock[0] + 256 && tuned[1] <= stock[1] + 256 && tuned[2] == 0, "{tuned:?} for {stock:?}");
     }
@@ -96,6 +96,16 @@ fn a_recursion_that_nearly_fills_its_stack_in_the_stock_build_still_fits_once_tu
         assert_eq!(run("", &tuned), expected);
         assert_eq!(run("farside run --local-memory 64MiB --governor general --", &tuned), expected);
     }
+}
+
+/// These stacks cannot be made larger.
+#[test]
+fn a_recursion_goes_as_deep_on_a_stack_of_the_programs_own() {
+    let program = Program::compile("same/own_stacks.c", &["-Wl,-z,now"]);
+    let frames = program.stock_output(&["20000"]);
+    let arguments: Vec<_> = ["20000"].into_iter().chain(frames.split_whitespace()).collect();
+    assert!(!program.stock_output(&arguments).contains("overflows"));
+    assert_same_as_stock(&program, &["300000"], &arguments);
 }
 
 #[test]

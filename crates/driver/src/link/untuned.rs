@@ -34,7 +34,7 @@ pub fn add_hints(bundle: Bundle, stored: &[u8], words: &[Word]) -> Result<()> {
     }
     let (objects, _) = in_parallel(&units, |unit| {
         let module = Module::parse(&unit.contents)?;
-        farside_pass::limit_frames(&module);
+        farside_pass::keep_frames(&module);
         module.optimise()?;
         Ok((module.into_object()?, ()))
     })?;

@@ -148,6 +148,7 @@ impl<'a> Image<'a> {
         let module = Module::parse(&unit.contents)?;
         self.snapshot(unit, "0-input", &module)?;
         if let Some(scope) = scope {
+            farside_pass::limit_frames(&module);
             self.cut(unit, scope, &module, 0, |name, _| scope.contains(name))?;
         }
         farside_pass::canonicalise(&module, |name| scope.is_some_and(|scope| scope.is_idle(name)))?;
@@ -159,12 +160,12 @@ impl<'a> Image<'a> {
         let Some(scope) = scope else { return Ok(Vec::new()) };
         let compile = |part| {
             let module = Module::parse(&unit.contents)?;
+            farside_pass::keep_frames(&module);
             if !self.cut(unit, scope, &module, part, |_, size| size <= ORDINARY_IMPORT_INSTRUCTIONS)? {
                 return Ok(None);
             }
             let names = module.function_names();
             module.verify()?;
-            farside_pass::limit_frames(&module);
             module.optimise()?;
             Ok(Some((module.into_object()?, names)))
         };

@@ -324,6 +324,7 @@ fn rewrite(module: &Module, plan: &Plan, all: &Contents, net: &Net, is_library: 
     farside_pass::mark_sites(module, plan);
     let remarks = net.rewrite(module, plan, &|name| all.defined.contains(name))?;
     farside_pass::tag_sites(module, plan);
+    farside_pass::add_choices(module);
     if is_library {
         farside_pass::fit_for_library(module);
     }

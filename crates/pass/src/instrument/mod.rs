@@ -10,6 +10,7 @@ mod survey;
 pub use coverage::cover;
 pub use sites::{mark_sites, tag_sites};
 
+use crate::frames::plain;
 use crate::ir::{Function, Value};
 use crate::module::Module;
 use farside_plan::Outline;
@@ -20,6 +21,7 @@ use survey::Survey;
 ///
 /// The module must go straight to code generation: its functions' attributes no longer tell the truth about memory.
 pub fn instrument(module: &Module) -> Outline {
+    plain::unpin(module.unit());
     let mut outline = Outline::default();
     let mut files = survey::Files::default();
     for function in reporters(module) {
@@ -35,7 +37,9 @@ pub fn instrument(module: &Module) -> Outline {
 /// The functions that can call the profiler.
 fn reporters(module: &Module) -> Vec<Function> {
     let too_early = run_by_the_loader(module);
-    let can_report = |function: &Function| function.attribute("naked").is_none() && !too_early.contains(function);
+    let can_report = |function: &Function| {
+        function.attribute("naked").is_none() && !too_early.contains(function) && !plain::is_copy(*function)
+    };
     module.unit().definitions().into_iter().filter(can_report).collect()
 }
 

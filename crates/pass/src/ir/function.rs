@@ -77,6 +77,23 @@ impl Function {
         Builder::before(self.entry().first_insertion_point()).alloca(ty)
     }
 
+    /// Gives the local variables a first block of their own, which only jumps on.
+    pub fn separate_variables(self) {
+        let old = self.entry();
+        let builder = Builder::at_end(Block::split_before(old.first_insertion_point(), "variables"));
+        old.instructions().into_iter().filter(|one| one.variable_bytes().is_some()).for_each(|one| builder.adopt(one));
+        builder.jump(old);
+    }
+
+    /// Drops what its attributes promised about its body. What its callers were promised about its effect
+    /// still holds, because it drains its buffers before it returns; so it must not be inlined into them.
+    pub fn forget_promises(self) {
+        let about_body = ["memory", "nosync", "nofree", "willreturn", "speculatable", "alwaysinline"];
+        let about_arguments = ["captures", "readonly", "readnone", "writeonly", "initializes"];
+        about_body.into_iter().chain(about_arguments).for_each(|name| self.remove_attribute(name));
+        self.add_attribute("noinline");
+    }
+
     /// The value of a function attribute; zero for one that is only a flag.
     pub fn attribute(self, name: &str) -> Option<u64> {
         let attribute = ffi!(LLVMGetEnumAttributeAtIndex(self.0, FUNCTION, attribute_kind(name)));

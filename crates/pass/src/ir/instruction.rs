@@ -149,6 +149,12 @@ impl Value {
         Value(ffi!(LLVMGetCalledValue(self.0)))
     }
 
+    /// The signature by which a call calls.
+    pub fn call_type(self) -> super::Type {
+        assert!(self.is_call());
+        super::Type(ffi!(LLVMGetCalledFunctionType(self.0)))
+    }
+
     /// The function that this value calls, if it is a direct call.
     pub fn callee(self) -> Option<Function> {
         self.is_call().then(|| self.called_value().as_function()).flatten()

@@ -21,9 +21,14 @@ impl Function {
 
     /// Whether anything but a direct call in this module may reach the function.
     pub fn may_escape(self) -> bool {
+        !self.is_local() || self.has_its_address_taken()
+    }
+
+    /// Whether this module does anything with the function but call it.
+    pub fn has_its_address_taken(self) -> bool {
         let only_calls =
             |user: &super::Value| user.callee() == Some(self) && !user.arguments().contains(&self.as_value());
-        !self.is_local() || !self.as_value().users().iter().all(only_calls)
+        !self.as_value().users().iter().all(only_calls)
     }
 
     /// Whether a definition is well formed.

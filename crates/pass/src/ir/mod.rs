@@ -19,6 +19,7 @@ mod function;
 mod instruction;
 mod linkage;
 mod location;
+mod moving;
 mod symbol;
 mod types;
 mod unit;

@@ -146,9 +146,15 @@ impl Symbol {
         other.rename(&name);
     }
 
+    /// Removes a variable that nothing refers to.
+    pub fn erase_variable(self) {
+        assert!(self.as_value().is(LLVMIsAGlobalVariable) && self.as_value().users().is_empty());
+        ffi!(LLVMDeleteGlobal(self.0));
+    }
+
     /// Removes one of LLVM's own lists, such as that of constructors. Nothing refers to those.
     pub fn erase_list(self) {
         assert!(self.linkage() == Linkage::LLVMAppendingLinkage);
-        ffi!(LLVMDeleteGlobal(self.0));
+        self.erase_variable();
     }
 }

@@ -47,6 +47,7 @@ pub use standalone::fit_for_library;
 use crate::analysis::effects::Defines;
 use crate::analysis::{known::Known, loops::Loop, loops::Loops, numbering::Numbering};
 use crate::effort;
+use crate::frames::{self, plain};
 use crate::ir::{Block, Builder, Function, Unit};
 use crate::module::{LlvmError, Module};
 use advice::Advice;
@@ -76,20 +77,26 @@ pub fn rewrite(module: &Module, plan: &Plan, defines: Defines) -> Result<Vec<Rem
 
 fn rewrite_within(budget_steps: u64, module: &Module, plan: &Plan, defines: Defines) -> Result<Vec<Remark>, Spoilt> {
     let unit = module.unit();
+    plain::unpin(unit);
     announce_start_of_rust(unit);
     let (no_plan, id) = (FunctionPlan::default(), |function: Function| FunctionId::new(&function.name()));
     let planned = |function| {
         let unplanned = || plan.general.contains_key(&id(function)).then_some(&no_plan);
         Some((function, plan.functions.get(&id(function)).or_else(unplanned)?))
     };
-    let functions: Vec<_> = unit.definitions().into_iter().filter_map(planned).collect();
+    // A frame that is multiplied by a recursion may grow only if there is a plain copy to fall back on.
+    let may_grow = |&(function, _): &(Function, _)| {
+        !frames::is_in_cycle(function) || function.is_imported() || plain::can_have_copy(function)
+    };
+    let (functions, kept): (Vec<_>, Vec<_>) = unit.definitions().into_iter().filter_map(planned).partition(may_grow);
+    let mut remarks: Vec<_> = kept.into_iter().map(|(function, plan)| remarks::kept_small(function, plan)).collect();
     if functions.is_empty() {
-        return Ok(Vec::new());
+        return Ok(remarks);
     }
     let is_loose = rounding::is_loose(unit);
     fast_paths::link(unit);
     let twins = Twins::new(unit, plan, defines);
-    let (mut remarks, mut spoilt) = (Vec::new(), Spoilt::default());
+    let mut spoilt = Spoilt::default();
     let places: HashMap<_, _> = functions.iter().map(|&(function, _)| (function, remarks::start(function))).collect();
     let left_out = |function: Function, obstacle| Remark {
         function: id(function),
@@ -165,6 +172,8 @@ fn rewrite_function(
 ) -> Vec<Remark> {
     let numbering = Numbering::new(function);
     let mut advice = Advice::new(plan, &numbering, &Loops::new(function));
+    let plain_copy = (frames::may_recurse(function) && !plain::has_copy(function) && plain::can_have_copy(function))
+        .then(|| function.copy("plain"));
     copies::lower(function, &mut advice);
 
     if plan.shares {
@@ -199,6 +208,11 @@ fn rewrite_function(
     let obstacles: Vec<_> =
         headers.iter().map(|&header| nests::obstacle(&loops, loops.headed_by(header)?, &advice)).collect();
     rounding::fix(&copied, is_loose);
+    // A sum that still has its one version keeps it, unless the function is seen to recurse.
+    let may_be_paired = frames::is_in_cycle(function) || !rounding::has_licence(&function.blocks());
+    if let Some(copy) = plain_copy.filter(|_| may_be_paired) {
+        [function, copy].into_iter().for_each(|one| rounding::fix(&one.blocks(), is_loose));
+    }
     lengthen_chunks(&loops, &[&headers[..], &governed].concat(), &advice, defines);
     let mut versions = twins.prepare(function, &advice, &governed);
 
@@ -220,12 +234,19 @@ fn rewrite_function(
     }
     let is_bulky = versions.is_bulky;
     let has_general_versions = versions.link(function, protocol::govern_unplanned);
-    if shared::translate(function, defines)
+    let has_changed = shared::translate(function, defines)
         || has_general_versions
         || !ranges.is_empty()
-        || remarks.iter().any(|remark| matches!(remark.outcome, Outcome::Rewritten(_)))
-    {
-        protocol::forget_promises(function);
+        || remarks.iter().any(|remark| matches!(remark.outcome, Outcome::Rewritten(_)));
+    if has_changed {
+        function.forget_promises();
+    }
+    let tags_a_call = plan.calls.values().any(|call| call.site.is_some() || call.temporary);
+    match plain_copy {
+        Some(copy) if may_be_paired && (has_changed || tags_a_call && frames::is_in_cycle(function)) => {
+            plain::pair(function, copy)
+        }
+        unused => unused.into_iter().for_each(Function::erase),
     }
     if is_bulky {
         general::keep_checks_out_of_line(function);

@@ -277,12 +277,3 @@ pub fn barriers(nest: &Loop, layout: &Layout, defines: Defines) -> Vec<Value> {
     };
     nest.instructions().into_iter().filter(is_barrier).collect()
 }
-
-/// Drops what a function's attributes promised about its body. What its callers were promised about its effect
-/// still holds, because it drains its buffers before it returns; so it must not be inlined into them.
-pub fn forget_promises(function: Function) {
-    let about_body = ["memory", "nosync", "nofree", "willreturn", "speculatable", "alwaysinline"];
-    let about_arguments = ["captures", "readonly", "readnone", "writeonly", "initializes"];
-    about_body.into_iter().chain(about_arguments).for_each(|name| function.remove_attribute(name));
-    function.add_attribute("noinline");
-}

@@ -5,7 +5,7 @@ use super::sections::{Member, Section};
 use crate::analysis::{access::Access, loops::Loop, numbering::location};
 use crate::ir::{Block, Function};
 use farside_abi::Kind;
-use farside_plan::{FunctionId, Location, Obstacle, Outcome, Remark, SectionKind, SectionRemark};
+use farside_plan::{FunctionId, FunctionPlan, Location, Obstacle, Outcome, Remark, SectionKind, SectionRemark};
 
 /// Where the user would look for a nest. A loop's own branches often come from an iterator's library, and then its
 /// hottest access says more.
@@ -24,6 +24,20 @@ pub fn start(function: Function) -> Location {
     let mut places = function.blocks().into_iter().flat_map(Block::instructions).map(location);
     let first = places.find_map(|place| place.0.last().filter(|outermost| outermost.line != 0).cloned());
     Location(first.into_iter().collect())
+}
+
+/// The remark for a recursive function that is left as it was, as it can have no plain copy.
+pub fn kept_small(function: Function, plan: &FunctionPlan) -> Remark {
+    let what = "a computed jump, labelled assembly or variable arguments, in a function that recurses".into();
+    Remark {
+        function: FunctionId::new(&function.name()),
+        nest: None,
+        location: start(function),
+        outcome: Outcome::LeftAlone {
+            accesses: plan.accesses.keys().copied().collect(),
+            obstacle: Obstacle::Unsupported { what },
+        },
+    }
 }
 
 /// The remark for a function's planned accesses that no nest holds, if there are any.

@@ -14,7 +14,8 @@ pub fn is_loose(unit: Unit) -> bool {
     unit.definitions().into_iter().any(|function| has_licence(&function.blocks()))
 }
 
-fn has_licence(blocks: &[Block]) -> bool {
+/// The same for some blocks.
+pub fn has_licence(blocks: &[Block]) -> bool {
     let instructions = || blocks.iter().flat_map(|block| block.instructions());
     let is_float = |value: Value| value.ty().element().unwrap_or(value.ty()).is_float();
     // A request to vectorise a loop lets LLVM reorder its sums.

@@ -52,7 +52,7 @@ impl Versions {
         };
 
         let body = is_called.then(|| {
-            separate_variables(function);
+            function.separate_variables();
             let copy = new_copy(flow.loops.cfg.blocks(), None);
             let start = function.add_block("general");
             let builder = Builder::at_end(start);
@@ -107,14 +107,6 @@ impl Versions {
 /// The first of the blocks into which a block that nothing jumps to has been split.
 fn start_of(block: Block) -> Block {
     block.predecessors().first().map_or(block, |&earlier| start_of(earlier))
-}
-
-/// Gives the local variables a first block of their own, which all versions share.
-fn separate_variables(function: Function) {
-    let old = function.entry();
-    let builder = Builder::at_end(Block::split_before(old.first_insertion_point(), "variables"));
-    old.instructions().into_iter().filter(|one| one.variable_bytes().is_some()).for_each(|one| builder.adopt(one));
-    builder.jump(old);
 }
 
 impl Copy<'_> {

@@ -2,9 +2,12 @@
 //!
 //! A tuned function's frame also holds what its planned and general versions need. So a recursion that fits its stack in
 //! the stock build could overflow it once tuned. Addresses are free, and only the pages that are touched take memory, so a
-//! process that has loaded tuned code gets stacks [`GROWTH`] times the size that it asked for.
+//! process that has loaded tuned code gets stacks [`GROWTH`] times the size that it asked for. What is added is the [`room`]
+//! for tuned frames.
 
-use std::ffi::{CStr, c_int};
+mod room;
+
+use std::ffi::{CStr, c_int, c_void};
 use std::ptr;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -14,6 +17,7 @@ use libc::{pthread_attr_t, pthread_t};
 use rustix::process::{Resource, getrlimit};
 
 use crate::glibc::next;
+pub(crate) use room::Routine;
 
 /// The pass adds a few hundred bytes at most to the smallest frames that may recurse, which have 16 or 32.
 const GROWTH: usize = 32;
@@ -21,6 +25,8 @@ const GROWTH: usize = 32;
 const GUARD_BYTES: usize = 1 << 20;
 /// Addresses are not free under `ulimit -v` or `-d`. All that is ever added to stacks may take this fraction of such a limit.
 const LIMIT_DIVISOR: u64 = 16;
+/// The room for tuned frames on a main stack that has no limit.
+const UNLIMITED_ROOM_BYTES: usize = 256 << 20;
 
 static IS_TUNED: AtomicBool = AtomicBool::new(false);
 static ADDED_BYTES: AtomicUsize = AtomicUsize::new(0);
@@ -36,7 +42,12 @@ unsafe extern "C" {
 extern "C" fn farside_grow_stacks() {
     IS_TUNED.store(true, Relaxed);
     let errno = crate::glibc::errno();
-    EXTENSION.get_or_init(extend_main_stack);
+    let added_bytes = match EXTENSION.get_or_init(extend_main_stack) {
+        Some(extension) => extension.len(),
+        None if getrlimit(Resource::Stack).current.is_none() => UNLIMITED_ROOM_BYTES,
+        None => 0,
+    };
+    top_of_main_stack().into_iter().for_each(|top| room::prepare(top.saturating_sub(added_bytes)..top));
     crate::glibc::set_errno(errno);
 }
 
@@ -88,8 +99,11 @@ fn top_of_main_stack() -> Option<usize> {
 /// `attributes` is null or initialised.
 pub(crate) unsafe fn create_thread(
     attributes: *const pthread_attr_t,
-    create: impl Fn(*const pthread_attr_t) -> c_int,
+    routine: Routine,
+    argument: *mut c_void,
+    create_with: impl Fn(*const pthread_attr_t, Routine, *mut c_void) -> c_int,
 ) -> c_int {
+    let create = |attributes| create_with(attributes, routine, argument);
     if !IS_TUNED.load(Relaxed) {
         return create(attributes);
     }
@@ -104,9 +118,11 @@ pub(crate) unsafe fn create_thread(
         // glibc keeps a stack's top, which is null until the program sets one.
         let is_given = low.addr().wrapping_add(bytes) != 0;
         libc::pthread_attr_getstacksize(&raw const larger, &raw mut bytes);
-        let results = larger_sizes(bytes).filter(|_| !is_given).map(|bytes| {
-            libc::pthread_attr_setstacksize(&raw mut larger, bytes);
-            create(&raw const larger)
+        let results = larger_sizes(bytes).filter(|_| !is_given).map(|larger_bytes| {
+            libc::pthread_attr_setstacksize(&raw mut larger, larger_bytes);
+            room::start_thread(larger_bytes - bytes, routine, argument, |routine, argument| {
+                create_with(&raw const larger, routine, argument)
+            })
         });
         let result = results.into_iter().find(|&error| error != libc::EAGAIN);
         if attributes.is_null() {

@@ -1,0 +1,139 @@
+//! Plain copies: what a recursion runs where its stack has no room for tuned frames.
+//!
+//! A function that may recurse, and that tuning changes, ends up as three. Its symbol only chooses, and jumps:
+//!
+//! ```text
+//! f ──► f.tuned    while the stack has as much left as the program asked for in all, or for a thread's first few such frames
+//!   └─► f.plain    otherwise: the program's own code, whose frame is like the stock build's
+//! ```
+//!
+//! If its cycle of calls can be seen, the copy is made [before anything is inlined](copy_early). Otherwise it is made just
+//! before the function is rewritten.
+
+use std::collections::HashMap;
+
+use super::{is_in_cycle, is_stock_inlined, stop_inlining};
+use crate::ir::{Block, Builder, Function, Linkage, Opcode, Predicate, Unit, Value};
+use crate::module::Module;
+use farside_abi::{FRAME_IS_FREE, FRAME_IS_REFUSED};
+
+/// A function and its copy have the same value for these attributes, whatever they are renamed to.
+const HAS_COPY: &str = "farside-has-copy";
+const IS_COPY: &str = "farside-is-copy";
+/// A variable that has the addresses of the early copies and their functions, so that LLVM neither drops them nor changes
+/// their signatures.
+const PINS: &str = "farside.pins";
+
+/// Whether a function can have a plain copy.
+pub fn can_have_copy(function: Function) -> bool {
+    let is_fit = |one: Value| match one.opcode() {
+        Some(Opcode::LLVMIndirectBr | Opcode::LLVMCallBr) => false,
+        _ => !one.is_call() || one.call_attribute("noduplicate").is_none(),
+    };
+    !function.is_imported()
+        && !function.is_variadic()
+        && ["naked", "presplitcoroutine"].iter().all(|name| function.attribute(name).is_none())
+        && function.blocks().into_iter().all(|block| block.address().is_none())
+        && function.instructions().into_iter().all(is_fit)
+}
+
+/// Whether a function has been given one.
+pub fn has_copy(function: Function) -> bool {
+    !function.string_attribute(HAS_COPY).is_empty()
+}
+
+/// Whether a function is one.
+pub fn is_copy(function: Function) -> bool {
+    !function.string_attribute(IS_COPY).is_empty()
+}
+
+/// Has [`add_choices`] choose between a function and this copy of it.
+pub fn pair(function: Function, copy: Function) {
+    function.set_string_attribute(HAS_COPY, &copy.name());
+    copy.set_string_attribute(IS_COPY, &copy.name());
+}
+
+/// Copies each function of a visible cycle that inlining might enlarge, as the stock compiler left it. If it cannot be copied,
+/// or the module [may round otherwise](crate::may_round_otherwise) in each copy, nothing is inlined into it instead.
+pub fn copy_early(unit: Unit, is_loose: bool) {
+    let may_grow = |&function: &Function| {
+        let may_be_inlined = |call: Value| {
+            call.callee().is_some_and(|callee| callee.is_defined() && callee != function)
+                && call.call_attribute("noinline").is_none()
+        };
+        is_in_cycle(function) && is_stock_inlined(function) && function.instructions().into_iter().any(may_be_inlined)
+    };
+    let mut pins = Vec::new();
+    for function in unit.definitions().into_iter().filter(may_grow).filter(|function| !function.is_imported()) {
+        if is_loose || !can_have_copy(function) {
+            stop_inlining(function);
+            continue;
+        }
+        let copy = function.copy("plain");
+        stop_inlining(copy);
+        pair(function, copy);
+        pretend_to_call(function, copy);
+        pins.extend([function.as_value(), copy.as_value()]);
+    }
+    if !pins.is_empty() {
+        unit.add_variable(PINS, unit.pointer().constant_array(&pins));
+        unit.symbols().into_iter().filter(|one| one.name() == PINS).for_each(|pins| {
+            pins.set_linkage(Linkage::LLVMWeakAnyLinkage);
+            pins.hide();
+        });
+    }
+}
+
+/// What LLVM concludes about a function must hold for its copy too: say, that an argument is not used. So the function calls
+/// its copy on a condition that stays unknown until the canonical form is finished, and then proves false.
+fn pretend_to_call(function: Function, copy: Function) {
+    let unit = function.unit();
+    let rest = function.entry();
+    function.separate_variables();
+    let jump = function.entry().terminator();
+    let (builder, detour) = (Builder::before(jump), function.entry().add_after("plain"));
+    let is_constant = unit.declare("llvm.is.constant.p0", unit.int(1).function(&[unit.pointer()]));
+    builder.branch(builder.call(is_constant, &[copy.as_value()]), detour, rest);
+    jump.erase();
+    builder.move_to_end(detour);
+    // A call in a function with debug information must have a line.
+    let located = function.instructions().into_iter().find(|one| !one.source_frames().is_empty());
+    located.into_iter().for_each(|one| builder.locate_at(one));
+    builder.return_result(builder.pass_on(copy));
+}
+
+/// Lets go of the early copies and their functions. No pass may run before [`add_choices`], unless the copies are not wanted.
+pub fn unpin(unit: Unit) {
+    unit.symbols().into_iter().filter(|one| one.name() == PINS).for_each(|pins| pins.erase_variable());
+}
+
+/// Makes each function that has a plain copy choose between that and its own body. Call it after every other change to them.
+pub fn add_choices(module: &Module) {
+    let functions = module.unit().definitions();
+    let copies: HashMap<_, _> = functions.iter().map(|&copy| (copy.string_attribute(IS_COPY), copy)).collect();
+    for function in functions.into_iter().filter(|&function| has_copy(function)) {
+        add_choice(function, copies[&function.string_attribute(HAS_COPY)]);
+    }
+}
+
+fn add_choice(function: Function, plain: Function) {
+    let (unit, tuned) = (function.unit(), function.move_body("tuned"));
+    function.forget_promises();
+    function.remove_attribute("norecurse");
+    function.remove_string_attribute("disable-tail-calls");
+    let [entry, counted] = ["entry", "counted"].map(|name| function.add_block(name));
+    let builder = Builder::at_end(entry);
+    let ticket = builder.call(unit.declare("farside_begin_frame", unit.int(64).function(&[])), &[]);
+    let jump_if = |answer: usize, callee: Function, otherwise: Block| {
+        let jumping = builder.block().add_after("jump");
+        builder.branch(builder.compare(Predicate::LLVMIntEQ, ticket, unit.i64(answer as u64)), jumping, otherwise);
+        builder.move_to_end(jumping);
+        builder.jump_on(callee);
+        builder.move_to_end(otherwise);
+    };
+    jump_if(FRAME_IS_FREE, tuned, entry.add_after("short"));
+    jump_if(FRAME_IS_REFUSED, plain, counted);
+    let call = builder.pass_on(tuned);
+    builder.call(unit.declare("farside_end_frame", unit.void().function(&[unit.int(64)])), &[ticket]);
+    builder.return_result(call);
+}

@@ -1,0 +1,174 @@
+//! Tells a function that may recurse whether its stack has room for its tuned frame. If not, it runs its plain copy.
+//!
+//! A stack that we have enlarged has room at its top, for as much as we have added. Below that, the program still has all that it
+//! asked for. Of any other stack we know nothing, so a thread may have only [`MOST_COUNTED`] tuned frames on such stacks.
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+use std::ops::Range;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicPtr, AtomicUsize};
+
+use farside_abi::{FRAME_IS_FREE, FRAME_IS_REFUSED};
+
+use crate::glibc::next;
+
+/// What a thread runs.
+pub(crate) type Routine = unsafe extern "C" fn(*mut c_void) -> *mut c_void;
+
+/// Enough for the loops of a fiber, of its callee, and of that one's.
+const MOST_COUNTED: usize = 3;
+
+static MAIN_ROOM: OnceLock<Range<usize>> = OnceLock::new();
+/// For threads that have been created and have not started. A thread that finds none free has no room.
+static STARTS: [Start; 1024] = [const { Start::new() }; _];
+
+thread_local! {
+    /// Where this thread's room begins and ends, once that is known.
+    static ROOM: Cell<Option<[usize; 2]>> = const { Cell::new(None) };
+    /// The places of its tuned frames elsewhere, or zeros. One that is left by a jump or an exception keeps its entry, which then
+    /// serves only a frame at the same place.
+    static COUNTED: [Cell<usize>; MOST_COUNTED] = const { [const { Cell::new(0) }; _] };
+}
+
+/// What a new thread is told. It is not on the heap, as a thread that frees anything makes glibc reserve an arena.
+struct Start {
+    /// Zero while it is free.
+    room_bytes: AtomicUsize,
+    routine: AtomicUsize,
+    argument: AtomicPtr<c_void>,
+}
+
+/// It is returned in two registers.
+#[repr(C)]
+struct Call(usize, *mut c_void);
+
+impl Start {
+    const fn new() -> Self {
+        Self {
+            room_bytes: AtomicUsize::new(0),
+            routine: AtomicUsize::new(0),
+            argument: AtomicPtr::new(std::ptr::null_mut()),
+        }
+    }
+}
+
+/// Call it once tuned code has been loaded, on any thread.
+pub(super) fn prepare(main_room: Range<usize>) {
+    MAIN_ROOM.get_or_init(|| main_room);
+}
+
+#[inline(always)]
+fn stack_pointer() -> usize {
+    let pointer;
+    // SAFETY: it reads a register.
+    unsafe { std::arch::asm!("mov {}, rsp", out(reg) pointer, options(nomem, nostack, preserves_flags)) };
+    pointer
+}
+
+#[inline]
+fn room() -> Range<usize> {
+    #[cold]
+    fn find() -> [usize; 2] {
+        // SAFETY: these have no preconditions.
+        let is_main = unsafe { libc::gettid() == libc::getpid() };
+        let room = if is_main { MAIN_ROOM.get().map(|room| [room.start, room.end]) } else { Some([0; 2]) };
+        ROOM.set(room);
+        room.unwrap_or_default()
+    }
+    let [start, end] = ROOM.get().unwrap_or_else(find);
+    start..end
+}
+
+/// Any answer but the two that have names is a ticket for [`farside_end_frame`].
+#[unsafe(no_mangle)]
+extern "C" fn farside_begin_frame() -> usize {
+    let here = stack_pointer();
+    if room().contains(&here) {
+        return FRAME_IS_FREE;
+    }
+    COUNTED.with(|counted| {
+        let with = |place| counted.iter().find(|entry| entry.get() == place);
+        with(here).or_else(|| with(0)).inspect(|entry| entry.set(here)).map_or(FRAME_IS_REFUSED, |_| here)
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn farside_end_frame(ticket: usize) {
+    COUNTED.with(|counted| counted.iter().filter(|entry| entry.get() == ticket).for_each(|entry| entry.set(0)));
+}
+
+/// Calls `create` with what makes a thread note its room, and then run `routine`. Both return an `errno`.
+pub(super) fn start_thread(
+    room_bytes: usize,
+    routine: Routine,
+    argument: *mut c_void,
+    create: impl FnOnce(Routine, *mut c_void) -> c_int,
+) -> c_int {
+    let take = |start: &&Start| start.room_bytes.compare_exchange(0, room_bytes, Acquire, Relaxed).is_ok();
+    let Some(start) = STARTS.iter().find(take) else { return create(routine, argument) };
+    start.routine.store(routine as usize, Relaxed);
+    start.argument.store(argument, Relaxed);
+    let error = create(run_thread, std::ptr::from_ref(start).cast_mut().cast());
+    if error != 0 {
+        start.room_bytes.store(0, Release);
+    }
+    error
+}
+
+/// It leaves no frame behind, which a cancelled thread would have to unwind.
+#[unsafe(naked)]
+unsafe extern "C" fn run_thread(start: *mut c_void) -> *mut c_void {
+    extern "C" fn note_room(start: &Start) -> Call {
+        let (call, top) = (Call(start.routine.load(Relaxed), start.argument.load(Relaxed)), stack_pointer());
+        ROOM.set(Some([top - start.room_bytes.swap(0, Release), top]));
+        call
+    }
+    std::arch::naked_asm!(
+        ".cfi_startproc",
+        "push rax", ".cfi_adjust_cfa_offset 8",
+        "call {note_room}",
+        "pop rdi", ".cfi_adjust_cfa_offset -8",
+        "mov rdi, rdx", "jmp rax",
+        ".cfi_endproc",
+        note_room = sym note_room,
+    )
+}
+
+/// A stack that the program provides may be one of its local variables. The room then ends below that.
+fn avoid(stack: &libc::stack_t) {
+    if room().contains(&stack.ss_sp.addr()) {
+        ROOM.set(Some([room().start, stack.ss_sp.addr()]));
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sigaltstack(new: *const libc::stack_t, old: *mut libc::stack_t) -> c_int {
+    // SAFETY: the caller's contract is passed on. If the kernel could read the new stack, so can we.
+    unsafe {
+        let result = libc::syscall(libc::SYS_sigaltstack, new, old);
+        new.as_ref().filter(|_| result == 0).into_iter().for_each(avoid);
+        if result == 0 { 0 } else { -1 }
+    }
+}
+
+/// Its arguments vary, so it keeps their registers and jumps to glibc's.
+#[unsafe(no_mangle)]
+#[unsafe(naked)]
+unsafe extern "C" fn makecontext() {
+    extern "C" fn note_stack(context: &libc::ucontext_t) -> usize {
+        avoid(&context.uc_stack);
+        // SAFETY: only its address is used.
+        unsafe { next!(c"makecontext" as unsafe extern "C" fn()) as usize }
+    }
+    std::arch::naked_asm!(
+        ".cfi_startproc",
+        "push rdi", "push rsi", "push rdx", "push rcx", "push r8", "push r9", "push rax", ".cfi_adjust_cfa_offset 56",
+        "call {note_stack}", "mov r11, rax",
+        "pop rax", "pop r9", "pop r8", "pop rcx", "pop rdx", "pop rsi", "pop rdi", ".cfi_adjust_cfa_offset -56",
+        "jmp r11",
+        ".cfi_endproc",
+        note_stack = sym note_stack,
+    )
+}
