@@ -6,10 +6,11 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Context, Result, bail};
 use farside_abi::RUNTIME_LIBRARY;
-use object::read::elf::{Dyn, ElfFile64, ElfSymbol64, SectionHeader};
+use object::read::elf::{Dyn, ElfFile64, ElfSymbol64};
 use object::{LittleEndian, Object, ObjectSection, ObjectSymbol, ObjectSymbolTable, RelocationFlags, elf};
 
 use super::member::is_vector_function;
+use super::structors::Structors;
 
 type File<'a> = ElfFile64<'a, LittleEndian>;
 
@@ -29,14 +30,14 @@ pub struct Interface {
     /// Its own definitions that it reaches through the loader, so that another file can replace them. Weak ones are left
     /// out: either the compiler knows that they may be replaced, or C++ says that all copies are alike.
     pub replaceable: HashSet<String>,
+    /// Its constructors and destructors.
+    pub(super) structors: Structors,
     /// It was linked with `-Bsymbolic`.
     binds_to_itself: bool,
     /// It calls vector forms of `exp` and its like, which round otherwise than the plain ones.
     calls_vector_library: bool,
     /// Each in words, with its version, kind and visibility; and its bare name.
     exports: BTreeMap<String, String>,
-    /// The names in each list of constructors or destructors; none in a stripped file.
-    structors: [Vec<String>; 3],
 }
 
 impl Interface {
@@ -96,20 +97,7 @@ impl Interface {
             self.exports.insert(format!("the {old}{protected}symbol {name}{version}"), name);
         }
 
-        // Functions that were folded into one have no one name.
-        let mut names = HashMap::new();
-        for symbol in file.symbols().filter(|symbol| symbol.kind() == object::SymbolKind::Text) {
-            let name = original_name(&text(symbol.name_bytes()?)).to_owned();
-            names.entry(symbol.address()).and_modify(|name| *name = None).or_insert(Some(name));
-        }
-        self.structors = [elf::SHT_PREINIT_ARRAY, elf::SHT_INIT_ARRAY, elf::SHT_FINI_ARRAY].map(|kind| {
-            let lists = file.sections().filter(|section| section.elf_section_header().sh_type(LittleEndian) == kind);
-            let slots =
-                lists.flat_map(|list| (list.address()..).step_by(8).zip(list.data().unwrap_or_default().as_chunks().0));
-            let targets =
-                slots.map(|(place, bytes)| pointers.get(&place).copied().unwrap_or(u64::from_le_bytes(*bytes)));
-            targets.filter_map(|target| names.get(&target).cloned().flatten()).collect()
-        });
+        self.structors = Structors::of(file, &pointers);
         Ok(())
     }
 
@@ -153,12 +141,7 @@ impl Interface {
         if let Some(export) = second.exports.keys().find(|&export| !self.exports.contains_key(export)) {
             bail!("it would export {export}");
         }
-        for (old, new) in self.structors.iter().zip(&second.structors) {
-            if let Some((old, new)) = in_both(old, new).zip(in_both(new, old)).find(|(old, new)| old != new) {
-                bail!("it would run {new} in the turn of {old}");
-            }
-        }
-        Ok(())
+        self.structors.check(&second.structors)
     }
 }
 
@@ -168,24 +151,6 @@ fn is_export(symbol: &ElfSymbol64<LittleEndian>) -> bool {
     let name = symbol.name_bytes().unwrap_or_default();
     let is_copy = symbol.is_weak() && (name.starts_with(b"_Z") || name.starts_with(b"farside"));
     !symbol.is_undefined() && !symbol.is_local() && !is_copy
-}
-
-/// The names of `list` that `other` has as often. An optimiser may do a constructor's work at compile time, and drop it.
-fn in_both<'a>(list: &'a [String], other: &'a [String]) -> impl Iterator<Item = &'a String> {
-    let mut surplus = HashMap::<_, isize>::new();
-    list.iter().for_each(|name| *surplus.entry(name).or_default() += 1);
-    other.iter().for_each(|name| *surplus.entry(name).or_default() -= 1);
-    list.iter().filter(move |name| surplus[name] == 0)
-}
-
-/// Without the numbers that make a local symbol's name unique.
-fn original_name(mut name: &str) -> &str {
-    while let Some((stem, end)) = name.rsplit_once('.')
-        && (end == "llvm" || end.bytes().all(|byte| byte.is_ascii_digit()))
-    {
-        name = stem;
-    }
-    name
 }
 
 fn text(bytes: &[u8]) -> String {

@@ -7,6 +7,7 @@ mod line;
 mod member;
 mod relink;
 pub(crate) mod response;
+mod structors;
 mod unit;
 mod untuned;
 

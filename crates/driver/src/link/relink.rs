@@ -22,6 +22,7 @@ use tempfile::TempDir;
 use super::bundle::{Bundle, Part};
 use super::interface::Interface;
 use super::line::{self, Word};
+use super::structors::Structors;
 use super::unit::{Unit, in_parallel};
 use super::{SEAL, USUAL_HOMES, lld, member, runtime_library};
 use crate::{seal, section, toolchain};
@@ -62,6 +63,8 @@ pub struct Relink {
     is_library: bool,
     /// Those that the first link used, in its order; then the lazy ones that it did not.
     inputs: Vec<Input>,
+    /// The arguments that make the first link again.
+    first_line: Vec<OsString>,
     /// The options and the shared libraries.
     rest: Vec<OsString>,
 }
@@ -71,19 +74,21 @@ impl Relink {
     /// libraries that the file loads.
     pub fn unpack(bundle: Bundle, first: Interface, libraries: &HashMap<String, PathBuf>) -> Result<Self> {
         let work = crate::scratch::folder()?;
-        let (kept_as_built, copies, inputs, rest) = Default::default();
-        let mut relink = Self { kept_as_built, work, first, copies, is_library: bundle.is_library(), inputs, rest };
-        let runtime = toolchain::runtime_folder()?.join(RUNTIME_LIBRARY);
-        let mut whole_line = Vec::from_iter((!relink.is_library).then(|| runtime.clone().into()));
+        let (kept_as_built, copies, inputs, first_line, rest) = Default::default();
+        let is_library = bundle.is_library();
+        let mut relink = Self { kept_as_built, work, first, copies, is_library, inputs, first_line, rest };
+        let runtime = || toolchain::runtime_folder().map(|folder| folder.join(RUNTIME_LIBRARY));
+        let mut whole_line = if is_library { Vec::new() } else { vec![runtime()?.into()] };
         for (index, part) in bundle.parts.into_iter().enumerate() {
             whole_line.extend(relink.unpack_part(index + 1, part, bundle.opens_rust_library, libraries)?);
         }
-        relink.put_in_order(whole_line)?;
+        relink.put_in_order(whole_line.clone())?;
+        relink.first_line = whole_line;
 
         let mut rest = vec!["-Bdynamic".into()];
         for name in &relink.first.needed {
-            let path = if name == RUNTIME_LIBRARY { Some(&runtime) } else { libraries.get(name) };
-            rest.extend(relink.shared_library(name, path)?);
+            let path = if name == RUNTIME_LIBRARY { Some(runtime()?) } else { libraries.get(name).cloned() };
+            rest.extend(relink.shared_library(name, path.as_ref())?);
         }
         rest.push("--as-needed".into());
         for word in line::parse(&relink.rest) {
@@ -261,15 +266,43 @@ impl Relink {
     /// Returns the path of a file that is the same to other files as the first link's, and fails if it is not.
     pub fn link<'a>(&self, objects: impl IntoIterator<Item = &'a Unit>, sections: &[(&str, &[u8])]) -> Result<PathBuf> {
         let mut path = self.first.library_path.clone();
-        let runtime = toolchain::runtime_folder()?.display().to_string();
-        let homes = [runtime.as_str()].into_iter().chain(USUAL_HOMES.split(':')).map(str::to_owned);
         // A tuned library does without the runtime.
-        path.extend(homes.filter(|home| !self.is_library && !self.first.library_path.contains(home)));
+        if !self.is_library {
+            let runtime = toolchain::runtime_folder()?.display().to_string();
+            let homes = [runtime.as_str()].into_iter().chain(USUAL_HOMES.split(':')).map(str::to_owned);
+            path.extend(homes.filter(|home| !self.first.library_path.contains(home)));
+        }
         let mut copies = self.copies.clone();
         let objects = objects.into_iter().inspect(|object| copies.extend(member::copies(&object.contents)));
-        let output = self.link_as("linked", objects, sections, &path, !self.is_library)?;
+        let line = self.second_line(objects, sections, &path, !self.is_library)?;
+        let output = self.link_as("linked", &line)?;
         self.first.clone().without(&copies).check(&Interface::of(&fs::read(&output)?)?.without(&copies))?;
+        if !self.first.structors.are_distinct() {
+            self.structors_of(&self.first_line)?.check(&self.structors_of(&line)?)?;
+        }
         Ok(output)
+    }
+
+    /// Makes a link with all its symbols, to see which constructors it has from which object.
+    fn structors_of(&self, line: &[OsString]) -> Result<Structors> {
+        let (mut unstripped, map) = (Vec::<OsString>::new(), self.folder().join("map"));
+        for word in line::parse(line) {
+            match word {
+                Word::Input(path) => unstripped.push(path.into()),
+                Word::Option { name, .. } if name == "retain-symbols-file" => {}
+                Word::Option { spelling, .. } => unstripped.extend(spelling.into_iter().map(OsString::from)),
+            }
+        }
+        // The last word on stripping counts.
+        unstripped.extend(["--strip-debug".into(), "--discard-none".into(), "--Map".into(), map.clone().into()]);
+        let structors = Interface::of(&fs::read(self.link_as("mapped", &unstripped)?)?)?.structors;
+        // Whatever is made of an object has its name, which starts with its place in the link.
+        let names: HashMap<_, _> = self.inputs.iter().map(|input| (place_in(&input.name), &*input.name)).collect();
+        let folder = format!("{}/", self.folder().display());
+        Ok(structors.with_objects(&String::from_utf8_lossy(&fs::read(map)?), |path| {
+            let file = path.split_once(&folder)?.1;
+            names.get(&Some(place_in(file.trim_start_matches("mapped.lto."))?)).copied()
+        }))
     }
 
     /// The second half, for a file that is only run here and now. It also looks for libraries in `folders`.
@@ -279,17 +312,24 @@ impl Relink {
         folders: &[String],
     ) -> Result<PathBuf> {
         let runtime = toolchain::runtime_folder()?.display().to_string();
-        self.link_as("instrumented", objects, &[], &[&[runtime], &self.first.library_path[..], folders].concat(), true)
+        let library_path = [&[runtime], &self.first.library_path[..], folders].concat();
+        self.link_as("instrumented", &self.second_line(objects, &[], &library_path, true)?)
     }
 
-    fn link_as<'a>(
+    fn link_as(&self, name: &str, line: &[OsString]) -> Result<PathBuf> {
+        let output = self.folder().join(name);
+        toolchain::capture(&mut lld(&[line, &["-o".into(), output.clone().into()]].concat(), self.folder())?)?;
+        seal::close(&output, seal::IN_PROGRAM)?;
+        Ok(output)
+    }
+
+    fn second_line<'a>(
         &self,
-        name: &str,
         objects: impl IntoIterator<Item = &'a Unit>,
         sections: &[(&str, &[u8])],
         library_path: &[String],
         needs_runtime: bool,
-    ) -> Result<PathBuf> {
+    ) -> Result<Vec<OsString>> {
         let mut paths = HashMap::<_, Vec<PathBuf>>::new();
         for object in objects {
             let siblings = paths.entry(&*object.name).or_default();
@@ -315,11 +355,7 @@ impl Relink {
         }
         arguments.push(self.write("sections.o", &section::object_with(&[sections, &[SEAL]].concat())?)?.into());
         arguments.extend((!library_path.is_empty()).then(|| format!("--rpath={}", library_path.join(":")).into()));
-        let output = self.folder().join(name);
-        arguments.extend(["-o".into(), output.clone().into()]);
-        toolchain::capture(&mut lld(&arguments, self.folder())?)?;
-        seal::close(&output, seal::IN_PROGRAM)?;
-        Ok(output)
+        Ok(arguments)
     }
 
     /// The lazy inputs go last, where they cannot take the place of a definition that the first link chose.
@@ -340,6 +376,10 @@ impl Relink {
         fs::write(&path, contents).with_context(|| format!("cannot write {}", path.display()))?;
         Ok(path)
     }
+}
+
+fn place_in(name: &str) -> Option<usize> {
+    name.split_once('-')?.0.parse().ok()
 }
 
 /// The contents of the member `name`, unless the archive has several of that name. Those are left for lld to extract.
@@ -363,4 +403,46 @@ fn member_arguments(object: PathBuf, archive: &str, is_lazy: bool) -> Result<Vec
     } else {
         vec!["--whole-archive".into(), path.into(), "--no-whole-archive".into()]
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::link::input;
+
+    /// Links a library of two objects, and then links it again in the same order, and in the opposite one.
+    fn assert_exchange_is_refused(flags: &str, option: &str) {
+        let folder = tempfile::tempdir().unwrap();
+        let path = |name: &str| folder.path().join(name).display().to_string();
+        for name in ["one", "two"] {
+            let source = format!(
+                "int puts(const char *); __attribute__((constructor)) static void start_{name}(void) {{ puts(\"{name}\"); }}"
+            );
+            fs::write(path("part.c"), source).unwrap();
+            let mut clang = toolchain::llvm_tool("clang");
+            clang.args(["-c", "-O1", "-fPIC", "-flto=thin", &path("part.c"), "-o", &path(name)]).args(flags.split(' '));
+            toolchain::capture(&mut clang).unwrap();
+        }
+        let line = ["-shared", option, &path("one"), &path("two"), "-o", &path("first")].map(OsString::from);
+        toolchain::capture(&mut lld(&line, folder.path()).unwrap()).unwrap();
+        let first = Interface::of(&fs::read(path("first")).unwrap()).unwrap();
+        let mut relink = Relink::unpack(input::collect(&line::parse(&line)), first, &HashMap::new()).unwrap();
+
+        let mut objects = relink.resolve(0).unwrap();
+        for object in &mut objects {
+            object.contents = Module::parse(&object.contents).unwrap().into_object().unwrap();
+        }
+        relink.link(&objects, &[]).unwrap();
+        relink.inputs.reverse();
+        let error = relink.link(&objects, &[]).unwrap_err().to_string();
+        assert!(error.contains("in the turn of"), "{flags} {option}: {error}");
+    }
+
+    #[test]
+    fn constructors_are_compared_although_their_names_do_not_tell_them_apart() {
+        assert_exchange_is_refused("-ffat-lto-objects", "--strip-all");
+        assert_exchange_is_refused("-ffat-lto-objects", "--discard-all");
+        assert_exchange_is_refused("-ffat-lto-objects -Dstart_one=start -Dstart_two=start", "--discard-none");
+        assert_exchange_is_refused("-Dstart_one=start -Dstart_two=start", "--strip-all");
+    }
 }
