@@ -5,6 +5,7 @@
 - **How it showed:** seed 20 of the differential fuzzer's `shapes` family, with a random plan, printed "loop not vectorized".
 - **Cause:** a loop with a pragma had been changed by tuning, and LLVM's default handler prints every warning.
 - **Fix:** the pass reports only errors.
-- **Test:** that seed's tuning, run by hand before and after the fix. It has no test of its own.
+- **Test:** `tuning_says_nothing_of_loops_that_it_could_not_vectorise` in `tests/e2e/tests/builds.rs`; its commands were seen to warn
+  with the tools of 7f4d0a7. The fuzzer no longer lets that warning pass.
 - **Cost:** none.
 - **Attempts to break it:** none yet by anyone but its author.

@@ -8,7 +8,8 @@
 - **Fix:** at most 32 values are tried one by one, the analysis is kept between sections, and a function with very many phis is
   not vectorised. Each function also has a budget of steps (`crates/pass/src/effort.rs`); one that spends it is left as it was,
   and `tune` and `explain` say so. LLVM's own time is only estimated, from the number of blocks.
-- **Test:** `only_a_function_that_exceeds_the_budget_is_left_out` in `crates/pass/src/rewrite/mod.rs` tests the budget. No test
-  measures time; the reproducer was run again, and its tuning takes 24 s of processor time.
+- **Test:** in `crates/pass/src/rewrite/net.rs`, `twice_the_branches_and_carried_values_take_about_four_times_the_work` counts
+  steps, and was seen to fail without the limit of 32; `only_a_function_that_exceeds_the_budget_is_left_out` tests the budget. The
+  reproducer was run again, and its tuning takes 24 s of processor time.
 - **Cost:** a loop with over 32 values that wait for a gather may look ahead less well. Not measured.
 - **Attempts to break it:** none yet by anyone but its author.

@@ -32,5 +32,10 @@ pub fn spend_on_compiling(blocks: usize) {
 
 /// Whether the function's budget has been spent.
 pub fn is_spent() -> bool {
-    STEPS_LEFT.get() == 0
+    steps_left() == 0
+}
+
+/// What remains of it.
+pub fn steps_left() -> u64 {
+    STEPS_LEFT.get()
 }

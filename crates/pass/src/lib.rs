@@ -12,6 +12,7 @@ mod library;
 mod module;
 mod partition;
 mod rewrite;
+mod shield;
 
 pub use canonicalise::{MAX_CALLEE_INSTRUCTIONS, canonicalise};
 pub use frames::{keep_frames, limit_frames, plain::add_choices};

@@ -1,5 +1,6 @@
 //! An LLVM module that owns its context, so that modules can be worked on in parallel.
 
+use std::collections::HashSet;
 use std::ffi::{CStr, c_char, c_void};
 use std::ptr::null_mut;
 
@@ -9,7 +10,7 @@ use llvm_sys::core::*;
 use llvm_sys::ir_reader::LLVMParseIRInContext2;
 use llvm_sys::prelude::*;
 
-use farside_plan::Code;
+use farside_plan::{Code, FunctionId};
 
 use crate::analysis::fingerprint::fingerprint;
 use crate::ir::{Function, Unit};
@@ -92,6 +93,11 @@ impl Module {
     /// The symbols of the functions that the module defines, apart from those that it has imported.
     pub fn function_names(&self) -> Vec<String> {
         self.unit().definitions().into_iter().filter(|one| !one.is_imported()).map(Function::name).collect()
+    }
+
+    /// The names in plans of all functions whose bodies it holds, imported or not.
+    pub fn function_ids(&self) -> HashSet<FunctionId> {
+        self.unit().definitions().into_iter().map(|function| FunctionId::new(&function.name())).collect()
     }
 
     /// The symbol and the fingerprint of each function that the module defines, and whether it is local.

@@ -88,7 +88,7 @@ fn transform(input: &str) -> String {
         farside_pass::hint_sweeps(&module);
     } else {
         let defines = |name: &str| directives(input, "defines").any(|defined| defined == name);
-        for remark in farside_pass::rewrite(&module, &plan(input), &defines).unwrap() {
+        for remark in farside_pass::rewrite(&module, &plan(input), &defines, || ()).unwrap() {
             match remark.outcome {
                 Outcome::LeftAlone { accesses, obstacle } => {
                     writeln!(output, "; left alone: {accesses:?} {obstacle:?}").unwrap()

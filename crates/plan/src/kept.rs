@@ -4,7 +4,7 @@
 //! right answers, but the program would be as slow as an untuned one, or slower, and nobody would know why.
 
 use crate::document::Document;
-use crate::{FunctionId, GeneralPlan, Plan, Scope, demangle};
+use crate::{CallOutline, FunctionId, GeneralPlan, Outline, Plan, Scope, demangle};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
@@ -92,6 +92,28 @@ impl KeptPlan {
         plan.general = renamed(plan.general, &new_ids);
         Ok(plan)
     }
+}
+
+/// Gives a plan that [fits](KeptPlan::fit) the lines at which its accesses and sites are now.
+pub fn with_new_lines(mut plan: Plan, outlines: &[Outline]) -> Plan {
+    let (mut has_moved, mut allocations) = (false, Vec::new());
+    for outline in outlines.iter().flat_map(|outline| &outline.functions) {
+        let Some(function) = plan.functions.get_mut(&outline.id()) else { continue };
+        for now in &outline.accesses {
+            let Some(access) = function.accesses.get_mut(&now.ordinal) else { continue };
+            has_moved |= std::mem::replace(&mut access.location, now.location.clone()) != now.location;
+        }
+        let site_of = |call: &CallOutline| function.calls.get(&call.ordinal)?.site;
+        allocations.extend(outline.calls.iter().filter_map(|call| Some((site_of(call)?, &call.location))));
+    }
+    for (site, location) in allocations {
+        // A call in a library's code is labelled with its caller's line too, which only a profile can find again.
+        let (label, is_whole) = (&mut plan.sites[site.index()].label, location.users_lines().next().is_some());
+        if is_whole || has_moved {
+            *label = location.label(location.users_lines());
+        }
+    }
+    plan
 }
 
 /// A function that is only to be copied for the general tier may change freely.

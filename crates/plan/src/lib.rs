@@ -27,7 +27,7 @@ mod scope;
 pub use document::{Document, FormatError};
 pub use explain::{demangle, explain, summary, warnings};
 pub use id::{FunctionId, InstructionId, Ordinal, SiteId};
-pub use kept::{Code, KeptPlan, Misfit};
+pub use kept::{Code, KeptPlan, Misfit, with_new_lines};
 pub use location::{Location, SourceLine};
 pub use outline::{AccessKind, AccessOutline, CallOutline, FunctionOutline, LoopOutline, Outline};
 pub use plan::{AccessPlan, CallPlan, FunctionPlan, GeneralPlan, LoopPlan, Pattern, Plan, SitePlan};

@@ -53,6 +53,15 @@ impl Location {
         self.0.iter().filter(|line| line.line != 0 && line.is_users())
     }
 
+    /// How an allocation site here is shown: by its line, and the first other one of `callers`.
+    pub(crate) fn label<'a>(&self, callers: impl Iterator<Item = &'a SourceLine>) -> String {
+        let own = self.to_string();
+        match callers.map(ToString::to_string).find(|line| *line != own) {
+            Some(caller) => format!("{own} from {caller}"),
+            None => own,
+        }
+    }
+
     /// The innermost line in the user's own code, or else in a package, or else the outermost line of all.
     pub fn best_line(&self) -> Option<&SourceLine> {
         let in_package = || self.0.iter().find(|line| line.line != 0 && !line.is_toolchains());

@@ -18,9 +18,6 @@ const PATIENCE_SECONDS: &str = "300";
 /// step, which a tuning prints once it has taken ten seconds.
 const NO_WARNINGS: [&str; 2] = ["farside: this job is thrashing", "farside tune: ["];
 
-/// What the stock compiler too says of an `omp simd` loop whose addresses defeat it.
-const UNVECTORISED: &str = "loop not vectorized";
-
 /// The file that `support.c` leaves when a run's OpenMP chunks were lengthened.
 const LENGTHENED: &str = "lengthened";
 
@@ -88,10 +85,7 @@ impl Bench {
         command.env("STRICT_FARSIDE_REWRITES", "1");
         let output = command.output().context("cannot start `timeout`")?;
         let complaint = String::from_utf8_lossy(&output.stderr);
-        let is_expected = |line: &str| {
-            NO_WARNINGS.iter().any(|start| line.starts_with(start))
-                || self.family == Family::Shapes && line.contains(UNVECTORISED)
-        };
+        let is_expected = |line: &str| NO_WARNINGS.iter().any(|start| line.starts_with(start));
         let is_quiet = complaint.lines().all(is_expected);
         ensure!(output.status.success() && is_quiet, "`{line}` ended with {}\n{complaint}", output.status);
         Ok(String::from_utf8_lossy(&output.stdout).into_owned())

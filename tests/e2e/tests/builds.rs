@@ -205,6 +205,16 @@ fn mistakes_are_named_with_their_cures() {
 }
 
 #[test]
+fn tuning_says_nothing_of_loops_that_it_could_not_vectorise() {
+    let folder = Folder::with("project");
+    let edit = "sed -i 's/^    for /_Pragma(\"omp simd\") &/' tally.c";
+    folder.build(FAR, &format!("{edit}; $CC -O2 -w -fopenmp-simd main.c tally.c scramble.c -o ../out/job"));
+    let outcome = folder.shell("out", "farside tune ./job").finish();
+    assert!(!outcome.stderr.contains("vectorized"), "{}", outcome.stderr);
+    outcome.success();
+}
+
+#[test]
 fn a_kept_plan_gives_the_same_program_again() {
     let folder = Folder::with("project");
     folder.build(FAR, "$CC -O2 main.c tally.c scramble.c -o ../out/job");
@@ -226,6 +236,10 @@ fn a_kept_plan_survives_edits_elsewhere_and_no_others() {
         "first=new.c; echo 'int other(void) { return 1; }' > new.c; echo 'int added(int x) { return 3 * x; }' >> tally.c; sed -i 's/%d plugins/%d parts/' main.c",
     );
     assert!(follow().success().contains("tally.c:7"));
+    build("sed -i '1i\\\\' tally.c main.c");
+    let moved = follow().success();
+    assert!(moved.contains("tally.c:8") && moved.contains("main.c:19"), "{moved}");
+    assert!(!moved.contains("tally.c:7") && !moved.contains("main.c:18"), "{moved}");
     build("sed -i 's/at++/at += 2/' tally.c");
     follow().failure(1, &["tally has changed", "without --plan"]);
     folder.build(FAR, "echo 'int main(void) { return 0; }' | $CC -x c - -o ../out/job");

@@ -26,7 +26,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use farside_pass::Module;
-use farside_plan::{Document, KeptPlan, Outline, Plan, Profile, Remark, Report, Scope};
+use farside_plan::{Document, KeptPlan, Outline, Plan, Profile, Report, Scope};
 
 use crate::link::{Bundle, replace};
 use image::{Contents, Image, Stage};
@@ -139,14 +139,13 @@ impl Tune {
             image.canonicalise(scope.as_ref(), &mut contents, &progress)?;
         }
 
+        let outlines = || images.iter().map(|image| image.inspect(instrument)).collect::<Result<Vec<_>>>();
         let plan = match (kept.zip(self.plan.as_ref()), self.random_plan) {
             (Some((kept, path)), _) => {
-                kept.fit(&contents.code).with_context(|| format!("cannot follow {}", path.display()))?
+                let plan = kept.fit(&contents.code).with_context(|| format!("cannot follow {}", path.display()))?;
+                farside_plan::with_new_lines(plan, &outlines()?.concat())
             }
-            (None, Some(seed)) => {
-                let outlines = images.iter().map(|image| image.inspect(instrument)).collect::<Result<Vec<_>>>()?;
-                farside_plan::random_plan(&outlines.concat(), seed)
-            }
+            (None, Some(seed)) => farside_plan::random_plan(&outlines()?.concat(), seed),
             (None, None) => self.profile_and_plan(&images, &workload, coverage.as_ref(), &progress)?,
         };
         self.keep("plan.json", || KeptPlan::new(plan.clone(), scope, &contents.code).to_bytes())?;
@@ -256,7 +255,7 @@ impl Tune {
             progress.step(&format!("rewriting the loops of {}", image.program.name()));
             let net = Net::new();
             let (more, remarks) = image.compile(Stage::Rewritten, progress, |module| {
-                rewrite(module, &report.plan, all, &net, image.program.is_library)
+                net.rewrite(module, &report.plan, &|name| all.defined.contains(name), image.program.is_library)
             })?;
             objects.push(more);
             report.remarks.extend(remarks.concat().into_iter().chain(image.remarks()).chain(net.remarks()));
@@ -318,15 +317,4 @@ fn choose_scope(images: &[Image], workload: &Workload, progress: &Progress) -> R
 
 fn instrument(module: &Module) -> Result<Outline> {
     Ok(farside_pass::instrument(module))
-}
-
-fn rewrite(module: &Module, plan: &Plan, all: &Contents, net: &Net, is_library: bool) -> Result<Vec<Remark>> {
-    farside_pass::mark_sites(module, plan);
-    let remarks = net.rewrite(module, plan, &|name| all.defined.contains(name))?;
-    farside_pass::tag_sites(module, plan);
-    farside_pass::add_choices(module);
-    if is_library {
-        farside_pass::fit_for_library(module);
-    }
-    Ok(remarks)
 }

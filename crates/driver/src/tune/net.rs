@@ -5,9 +5,9 @@ use std::sync::Mutex;
 
 use anyhow::{Result, anyhow};
 use farside_pass::Module;
-use farside_plan::{Plan, Remark};
+use farside_plan::{Obstacle, Outcome, Plan, Remark};
 
-/// If this is set, a rewrite that does not verify is an error. The tests set it, so that the net hides no bug.
+/// If this is set, a rewrite that panics or does not verify is an error. The tests set it, so that the net hides no bug.
 const STRICT_VARIABLE: &str = "STRICT_FARSIDE_REWRITES";
 
 /// The module is spoilt, and the work must be repeated on a fresh copy.
@@ -27,18 +27,33 @@ impl Net {
         Self { is_strict: std::env::var_os(STRICT_VARIABLE).is_some(), ..Self::default() }
     }
 
-    /// Rewrites a module, but for the functions that have been caught. Each [`Again`] adds at least one to those.
-    pub fn rewrite(&self, module: &Module, plan: &Plan, defines: &dyn Fn(&str) -> bool) -> Result<Vec<Remark>> {
+    /// Makes every change to a tuned module, but for the functions that have been caught. Each [`Again`] adds at least one to those.
+    pub fn rewrite(
+        &self,
+        module: &Module,
+        plan: &Plan,
+        defines: &dyn Fn(&str) -> bool,
+        is_library: bool,
+    ) -> Result<Vec<Remark>> {
         // Only the module's own count, so that the outcome does not depend on which thread came first.
-        let (mut plan, names) = (Cow::Borrowed(plan), module.function_names());
-        for remark in self.remarks() {
-            if names.iter().any(|name| farside_plan::FunctionId::new(name) == remark.function) {
-                plan.to_mut().functions.remove(&remark.function);
-                plan.to_mut().general.remove(&remark.function);
+        let (own, mut loops, mut sites) = (module.function_ids(), Cow::Borrowed(plan), Cow::Borrowed(plan));
+        for Remark { function, outcome, .. } in self.remarks().into_iter().filter(|it| own.contains(&it.function)) {
+            loops.to_mut().functions.remove(&function);
+            loops.to_mut().general.remove(&function);
+            if !matches!(outcome, Outcome::LeftAlone { obstacle: Obstacle::TooMuchWork { .. }, .. }) {
+                sites.to_mut().functions.remove(&function);
             }
         }
-        farside_pass::rewrite(module, &plan, defines).map_err(|spoilt| match spoilt.complaint {
-            Some(complaint) if self.is_strict => anyhow!(complaint),
+        farside_pass::mark_sites(module, &sites);
+        let finish = || {
+            farside_pass::tag_sites(module, &sites);
+            farside_pass::add_choices(module);
+            if is_library {
+                farside_pass::fit_for_library(module);
+            }
+        };
+        farside_pass::rewrite(module, &loops, defines, finish).map_err(|spoilt| match spoilt.complaint {
+            Some(complaint) if self.is_strict || spoilt.functions.is_empty() => anyhow!(complaint),
             _ => {
                 self.caught.lock().expect("nothing panics").extend(spoilt.functions);
                 anyhow!(Again)
@@ -70,7 +85,12 @@ mod tests {
 
     fn rewrite(net: &Net, program: &str) -> Result<Vec<Remark>> {
         let functions = ["good", "bad"].map(|name| (FunctionId::new(name), FunctionPlan::default())).into();
-        net.rewrite(&Module::parse(program.as_bytes()).unwrap(), &Plan { functions, ..Plan::default() }, &|_| false)
+        net.rewrite(
+            &Module::parse(program.as_bytes()).unwrap(),
+            &Plan { functions, ..Plan::default() },
+            &|_| false,
+            true,
+        )
     }
 
     #[test]

@@ -29,6 +29,7 @@ mod handover;
 mod list_ranking;
 mod mapped;
 mod nests;
+mod net;
 mod polls;
 mod protocol;
 mod remarks;
@@ -42,111 +43,23 @@ mod version;
 mod write;
 
 pub use mapped::hint_sweeps;
+pub use net::{Spoilt, rewrite};
 pub use standalone::fit_for_library;
 
 use crate::analysis::effects::Defines;
 use crate::analysis::{known::Known, loops::Loop, loops::Loops, numbering::Numbering};
-use crate::effort;
 use crate::frames::{self, plain};
 use crate::ir::{Block, Builder, Function, Unit};
-use crate::module::{LlvmError, Module};
+use crate::module::Module;
 use advice::Advice;
 use checks::Layout;
 use farside_abi::Switching;
-use farside_plan::{FunctionId, FunctionPlan, Obstacle, Outcome, Plan, Remark};
+use farside_plan::{FunctionId, FunctionPlan, Obstacle, Outcome, Remark};
 use general::Twins;
 use polls::Polls;
 use protocol::Frame;
 use std::collections::HashMap;
 use version::General;
-
-/// A module that must be thrown away. A fresh copy can be rewritten by a plan that leaves these functions out.
-#[derive(Debug, Default)]
-pub struct Spoilt {
-    /// At least one, each with the reason.
-    pub functions: Vec<Remark>,
-    /// What is wrong with the code, if it is not valid. That is a bug of the pass.
-    pub complaint: Option<LlvmError>,
-}
-
-/// Rewrites a canonical module as the plan asks, and says what became of each nest. The module still has to be
-/// optimised. `defines` tells which symbols the program defines itself, so that its own `malloc` is not trusted.
-pub fn rewrite(module: &Module, plan: &Plan, defines: Defines) -> Result<Vec<Remark>, Spoilt> {
-    rewrite_within(effort::BUDGET_STEPS, module, plan, defines)
-}
-
-fn rewrite_within(budget_steps: u64, module: &Module, plan: &Plan, defines: Defines) -> Result<Vec<Remark>, Spoilt> {
-    let unit = module.unit();
-    plain::unpin(unit);
-    announce_start_of_rust(unit);
-    let (no_plan, id) = (FunctionPlan::default(), |function: Function| FunctionId::new(&function.name()));
-    let planned = |function| {
-        let unplanned = || plan.general.contains_key(&id(function)).then_some(&no_plan);
-        Some((function, plan.functions.get(&id(function)).or_else(unplanned)?))
-    };
-    // A frame that is multiplied by a recursion may grow only if there is a plain copy to fall back on.
-    let may_grow = |&(function, _): &(Function, _)| {
-        !frames::is_in_cycle(function) || function.is_imported() || plain::can_have_copy(function)
-    };
-    let (functions, kept): (Vec<_>, Vec<_>) = unit.definitions().into_iter().filter_map(planned).partition(may_grow);
-    let mut remarks: Vec<_> = kept.into_iter().map(|(function, plan)| remarks::kept_small(function, plan)).collect();
-    if functions.is_empty() {
-        return Ok(remarks);
-    }
-    let is_loose = rounding::is_loose(unit);
-    fast_paths::link(unit);
-    let twins = Twins::new(unit, plan, defines);
-    let mut spoilt = Spoilt::default();
-    let places: HashMap<_, _> = functions.iter().map(|&(function, _)| (function, remarks::start(function))).collect();
-    let left_out = |function: Function, obstacle| Remark {
-        function: id(function),
-        nest: None,
-        location: places[&function].clone(),
-        outcome: Outcome::LeftAlone { accesses: Vec::new(), obstacle },
-    };
-    let mut invalid = Vec::new();
-    for &(function, plan) in &functions {
-        let targets = function.computed_targets();
-        match effort::within(budget_steps, || {
-            let remarks = rewrite_function(function, plan, &twins, defines, is_loose);
-            let made = [function].into_iter().chain(twins.twin(function));
-            made.for_each(|one| effort::spend_on_compiling(one.blocks().len()));
-            remarks
-        }) {
-            None => spoilt.functions.push(left_out(function, Obstacle::TooMuchWork { function: function.name() })),
-            // LLVM's verifier does not notice if a label's address and the jump to it have come apart.
-            Some(_) if function.computed_targets() != targets => {
-                let message = format!("a computed jump of `{}` has lost a target", function.name());
-                spoilt.complaint = Some(LlvmError { action: "verify a module", message });
-                invalid.push(function);
-            }
-            Some(more) => remarks.extend(more),
-        }
-    }
-    twins.register(unit);
-    if spoilt.functions.is_empty()
-        && spoilt.complaint.is_none()
-        && let Err(complaint) = module.verify()
-    {
-        spoilt.complaint = Some(complaint);
-        invalid = culprits(unit, functions.iter().map(|&(function, _)| function).collect());
-    }
-    let remark = |function: Function| left_out(function, Obstacle::InvalidRewrite { function: function.name() });
-    spoilt.functions.extend(invalid.into_iter().map(remark));
-    if spoilt.functions.is_empty() { Ok(remarks) } else { Err(spoilt) }
-}
-
-/// The rewritten functions that are not valid, or for which something invalid was made. All of them, if that is none.
-fn culprits(unit: Unit, rewritten: Vec<Function>) -> Vec<Function> {
-    let invalid: Vec<_> = unit.definitions().into_iter().filter(|one| !one.is_valid()).map(Function::name).collect();
-    let is_culprit = |function: &Function| {
-        let name = function.name();
-        invalid
-            .iter()
-            .any(|other| other.strip_prefix(&name).is_some_and(|rest| rest.is_empty() || rest.starts_with('.')))
-    };
-    if rewritten.iter().any(is_culprit) { rewritten.into_iter().filter(is_culprit).collect() } else { rewritten }
-}
 
 /// A program that handles faults buffers nothing, but the runtime excuses the handler of Rust's standard library.
 fn announce_start_of_rust(unit: Unit) {
@@ -347,22 +260,4 @@ fn rewrite_nest(
     polls.leave_when_long(&frame);
     frame.bracket(&layout, &barriers, &exits);
     Outcome::Rewritten(layout.sections.iter().filter_map(remarks::section).collect())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_function_that_exceeds_the_budget_is_left_out() {
-        let stores: String = (0..2000).map(|step| format!("store volatile i64 {step}, ptr %to\n")).collect();
-        let text = format!("define void @short() {{ ret void }}\n define void @long(ptr %to) {{\n{stores} ret void }}");
-        let functions = ["short", "long"].map(|name| (FunctionId::new(name), FunctionPlan::default())).into();
-        let plan = Plan { functions, ..Plan::default() };
-        let within = |steps| rewrite_within(steps, &Module::parse(text.as_bytes()).unwrap(), &plan, &|_| false);
-        within(effort::BUDGET_STEPS).unwrap();
-        let [remark] = &within(10_000).unwrap_err().functions[..] else { panic!("not one function") };
-        let obstacle = Obstacle::TooMuchWork { function: "long".into() };
-        assert_eq!(remark.outcome, Outcome::LeftAlone { accesses: Vec::new(), obstacle });
-    }
 }

@@ -213,11 +213,7 @@ fn users_depth(stack: &[Call]) -> Option<usize> {
 
 /// The line of the call at the top of `stack`, and the next line of the user's that leads there.
 fn label(stack: &[Call]) -> String {
-    let own = stack[0].outline().location.to_string();
-    let frames = if stack[0].outline().location.users_lines().next().is_some() { &stack[..1] } else { stack };
-    let users = frames.iter().flat_map(|call| call.outline().location.users_lines());
-    match users.map(ToString::to_string).find(|line| *line != own) {
-        Some(caller) => format!("{own} from {caller}"),
-        None => own,
-    }
+    let own = &stack[0].outline().location;
+    let frames = if own.users_lines().next().is_some() { &stack[..1] } else { stack };
+    own.label(frames.iter().flat_map(|call| call.outline().location.users_lines()))
 }
