@@ -164,6 +164,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [The second link's constructors were not compared in a stripped file](bugs/stripped-constructors-not-compared.md)
 - [A panic in the pass failed the whole tuning](bugs/panic-in-the-pass-fails-the-tuning.md)
 - [`explain` showed old lines for a plan that was kept across edits](bugs/kept-plan-shows-old-lines.md)
+- [A tuned recursion overflowed a stack that the program provides](bugs/tuned-recursion-overflows-a-fiber.md)
 - [A tuned library crashed in a process that had no runtime](bugs/tuned-library-crashes-outside-a-job.md)
 - [`-fveclib=libmvec` was lost at the second link](bugs/vector-library-dropped-at-second-link.md)
 - [A write during a repair left the job with one copy that could be read](bugs/write-during-repair-has-one-copy.md)

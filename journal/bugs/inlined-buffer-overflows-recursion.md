@@ -5,7 +5,7 @@
 - **How it showed:** a recursion 5,000 deep overflowed 8 MiB, where the stock build needs under 512 KiB.
 - **Cause:** each callee in a loop could add 2 KiB, and nothing asked whether the caller recurses. The rule: what tuning adds to
   such a frame is bounded.
-- **Fix:** a function that may recurse gets a limit of four times its own variables and 256 bytes (`crates/pass/src/frames.rs`).
+- **Fix:** a function that may recurse gets a limit of four times its own variables and 256 bytes (`crates/pass/src/frames`).
   Our inlining keeps the sum within it, and LLVM's keeps each callee within it.
   An untuned program that is compiled again for its hints gets the same limits (`no_buffer_of_another_file_joins_a_recursive_frame`).
 - **Test:** `tests/e2e/tests/sameness.rs`, `recursive_frames_stay_small_and_jumps_stay_jumps`; seen to fail without the fix.

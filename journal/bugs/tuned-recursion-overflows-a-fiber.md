@@ -1,0 +1,18 @@
+# A tuned recursion overflowed a stack that the program provides
+
+**Status:** mended.
+
+- **How it showed:** a search that fits a fiber's stack in the stock build died of `SIGSEGV` once tuned. So would one on a signal
+  stack, on a stack given to `pthread_attr_setstack`, or in a thread of `thrd_create`.
+- **Cause:** tuned frames are larger, and [the first fix](tuned-recursion-overflows-stack.md) enlarged the stacks that it could.
+  The rule: a program that fits its stack in the stock build fits it when tuned, on every thread.
+- **Fix:** a function that may recurse, and that tuning changes, has a [plain copy](../../crates/pass/src/frames/plain.rs). It runs
+  its tuned body only in the part of a stack that Farside has added, or for a thread's first three such frames elsewhere. So nothing
+  rests on the factor of 32 any more. In C and C++ the copy of a function in a visible cycle is made before any inlining. One that
+  cannot be copied is left as it was. Outlining loops would not have done, as the recursive call is usually inside the loop.
+  [What is left](../../docs/limits.md#what-goes-far) is a constant, and inlining where no cycle can be seen.
+- **Test:** `a_recursion_goes_as_deep_on_a_stack_of_the_programs_own` in `tests/e2e/tests/sameness.rs` fills six such stacks to
+  within 4 KiB, with six recursions. Its program overflowed without the fix.
+- **Cost:** a call into the runtime at each entry of such a function; and deep levels on such stacks get their data by page faults,
+  and have no source lines. COST
+- **Attempts to break it:** none yet by anyone but its author.
