@@ -145,8 +145,10 @@ fn a_program_runs_although_only_its_library_needs_the_runtime() {
 #[test]
 fn a_library_that_syncs_does_so_in_a_job_and_needs_no_runtime_elsewhere() {
     with_a_library(
-        "int farside_sync(void); __attribute__((destructor)) static void save(void) { if (farside_sync()) __builtin_trap(); }",
-        "check() {
+        "int farside_sync(void); int save(void) { return farside_sync(); }",
+        "echo 'int work(int, char **), save(void); int main(int count, char **words) { work(count, words); return save(); }' > job.c
+         clang-22 job.c -L. -lsum -Wl,-rpath,. -o job
+         check() {
            ./job | cmp - expected; if readelf -d libsum.so | grep libfarside; then exit 1; fi
            farside playground --capacity 64MiB -- farside run --local-memory 128MiB --stats stats.json -- ./job
            python3 -c 'import json; assert json.load(open(\"stats.json\"))[\"written_bytes\"] > 0'
