@@ -12,12 +12,12 @@ use farside_abi::{FAR_RANGE, PAGE_BYTES};
 use libc::{
     BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_MISC, BPF_RET, BPF_TAX,
 };
-use libc::{BPF_K, BPF_W, BPF_X, seccomp_data, sock_filter};
+use libc::{BPF_K, BPF_OR, BPF_RSH, BPF_W, BPF_X, seccomp_data, sock_filter};
 use rustix::process::{Resource, getrlimit};
 
 use crate::bypass::RETURN_ADDRESS;
 use crate::c_library::CLibrary;
-use crate::rules::{RULES, When};
+use crate::rules::{MIN_FAR_BYTES, RULES, When};
 
 pub(crate) const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
 /// Where the kernel may put a position-independent executable. Libraries lie above, or below if the stack has no limit.
@@ -103,6 +103,14 @@ fn steps(when: When, number: c_long, c_library: &CLibrary) -> Vec<Step> {
         When::Lacks { argument, bits } => {
             vec![low_half(argument), Step::Require(BPF_JSET, bits.cast_unsigned(), false)]
         }
+        When::IsLarge { argument } => vec![
+            low_half(argument),
+            Step::Do(BPF_ALU | BPF_RSH | BPF_K, MIN_FAR_BYTES.ilog2()),
+            Step::Do(BPF_MISC | BPF_TAX, 0),
+            high_half(argument),
+            Step::Do(BPF_ALU | BPF_OR | BPF_X, 0),
+            Step::Require(BPF_JEQ, 0, false),
+        ],
         When::ReachesShelter { argument } => {
             let floor = farside_shelter::floor_under(getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX));
             vec![low_half(argument), Step::Require(BPF_JGE, floor.cast_unsigned(), true)]

@@ -20,6 +20,8 @@ pub enum When {
     Has { argument: usize, bits: i32 },
     /// It has none of them.
     Lacks { argument: usize, bits: i32 },
+    /// The whole of `argument` is at least [`MIN_FAR_BYTES`].
+    IsLarge { argument: usize },
     /// The low half of `argument` is no lower than the runtime's own descriptors.
     ReachesShelter { argument: usize },
     /// It may come from an executable's own `syscall` instruction. The filter lets pass those of shared libraries, the C
@@ -40,12 +42,20 @@ pub enum When {
 /// A job makes its requests to the gatekeeper with this advice to `madvise`, which no kernel knows.
 pub const REQUEST_ADVICE: i32 = 0x4641_5253;
 
+/// Smaller mappings are mostly guard pages, signal stacks and the like, and stay local.
+pub const MIN_FAR_BYTES: usize = 256 << 10;
+
 /// Advice to `madvise`, since Linux 6.13.
 pub const MADV_GUARD_INSTALL: i32 = 102;
 const UFFDIO_UNREGISTER: i32 = 0x8010_aa01_u32.cast_signed();
 
 const FAR: When = When::Far { address: 0, bytes: Some(1) };
 const FIXED: When = When::Has { argument: 3, bits: libc::MAP_FIXED };
+/// The kind of mapping that allocators make.
+const ANONYMOUS: When = When::All(&[
+    When::Has { argument: 3, bits: libc::MAP_ANONYMOUS },
+    When::Lacks { argument: 3, bits: libc::MAP_SHARED | libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE | libc::MAP_STACK },
+]);
 /// Look-ahead must keep out of such pages wherever they are.
 const UNREADABLE: When = When::Lacks { argument: 2, bits: libc::PROT_READ };
 /// `getrlimit` is a `prlimit64` whose new limit is a null pointer.
@@ -56,6 +66,7 @@ pub const RULES: &[(c_long, When)] = &[
     (libc::SYS_madvise, When::Is { argument: 2, value: REQUEST_ADVICE }),
     (libc::SYS_mmap, When::All(&[FIXED, FAR])),
     (libc::SYS_mmap, When::All(&[FIXED, UNREADABLE, When::Unwrapped])),
+    (libc::SYS_mmap, When::All(&[ANONYMOUS, When::IsLarge { argument: 1 }, When::Unwrapped])),
     (libc::SYS_munmap, FAR),
     (libc::SYS_mremap, FAR),
     // These may make a hole in memory that look-ahead reads.
@@ -172,6 +183,7 @@ impl When {
             Self::Is { argument, value } => call.int(argument) == value,
             Self::Has { argument, bits } => call.int(argument) & bits != 0,
             Self::Lacks { argument, bits } => call.int(argument) & bits == 0,
+            Self::IsLarge { argument } => call.arguments[argument] >= MIN_FAR_BYTES,
             Self::ReachesShelter { argument } => {
                 call.int(argument).cast_unsigned() >= farside_shelter::floor().cast_unsigned()
             }

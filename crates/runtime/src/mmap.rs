@@ -8,23 +8,18 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use farside_abi::PAGE_BYTES;
 use farside_cache::SignalMask;
-use farside_gate::Call;
+use farside_gate::{Call, MIN_FAR_BYTES, Verdict};
 
 use crate::backing::is_far;
 use crate::caller::{Caller, export_with_caller};
-use crate::mappings;
+use crate::mappings::{self, MAX_CHUNK_BYTES};
 use crate::mode::Mode;
 use crate::syscalls::{make, returned};
 use crate::thread::{Thread, profile};
 
-/// Smaller mappings are mostly guard pages, signal stacks and the like, and stay local.
-const MIN_FAR_BYTES: usize = 256 << 10;
-
 /// An allocator that has been refused a mapping asks for smaller ones. Those must not come out of the budget, so from then on
 /// they are far too.
 static HAS_REFUSED: AtomicBool = AtomicBool::new(false);
-/// The refusal of more than this does not show that the lenders are full: programs probe for how much they can have.
-const MAX_CHUNK_BYTES: usize = 1 << 30;
 
 /// `mmap` uses all six argument registers, so its [`Caller`] goes on the stack, as the seventh.
 macro_rules! export_mmap {
@@ -60,6 +55,44 @@ fn word(value: c_int) -> usize {
     (value as isize).cast_unsigned()
 }
 
+/// Whether an `mmap` asks for memory that is far in a job.
+fn maps_heap(call: &Call) -> bool {
+    let ([_, bytes, _, _, _, offset], protection) = (call.arguments, call.int(2));
+    let is_large = bytes >= MIN_FAR_BYTES || bytes > 0 && protection != libc::PROT_NONE && HAS_REFUSED.load(Relaxed);
+    mappings::may_be_far(protection, call.int(3)) && is_large && offset.is_multiple_of(PAGE_BYTES)
+}
+
+/// Serves such a call. `None` if it is left to the kernel after all.
+fn map_far(call: &Call) -> Option<Result<usize, c_int>> {
+    let ([address, bytes, ..], protection) = (call.arguments, call.int(2));
+    let map = || {
+        mappings::map(Thread::current().tag.get(), bytes, protection)
+            .inspect_err(|_| _ = HAS_REFUSED.fetch_or(bytes <= MAX_CHUNK_BYTES, Relaxed))
+    };
+    let result = mappings::map_with_hint(address, bytes, protection, call.int(3), map);
+    (result.is_ok() || !mappings::may_be_a_reservation(bytes, protection)).then_some(result)
+}
+
+/// Whether an `mremap` may make a local mapping large enough to be far.
+fn grows_heap(address: usize, new_bytes: usize, flags: c_int) -> bool {
+    flags == libc::MREMAP_MAYMOVE && new_bytes >= MIN_FAR_BYTES && !is_far(address)
+}
+
+/// Serves an `mmap` or `mremap` that the gate has stopped, if its result is to be far.
+pub(crate) fn serve_stopped(call: &Call) -> Option<Verdict> {
+    let [address, bytes, new_bytes, ..] = call.arguments;
+    let result = match call.number {
+        _ if Mode::get() != Mode::Far => None,
+        libc::SYS_mmap if maps_heap(call) => map_far(call),
+        // SAFETY: the program has asked for it.
+        libc::SYS_mremap if grows_heap(address, new_bytes, call.int(3)) => unsafe {
+            mappings::grow_into_far_memory(Thread::current().tag.get(), address, bytes, new_bytes)
+        },
+        _ => None,
+    };
+    result.map(Verdict::Return)
+}
+
 pub(crate) unsafe extern "C" fn mmap_for(
     address: usize,
     bytes: usize,
@@ -69,22 +102,15 @@ pub(crate) unsafe extern "C" fn mmap_for(
     offset: usize,
     caller: Caller,
 ) -> c_long {
-    let is_large = bytes >= MIN_FAR_BYTES || bytes > 0 && protection != libc::PROT_NONE && HAS_REFUSED.load(Relaxed);
-    let is_heap =
-        mappings::may_be_far(protection, flags) && is_large && offset.is_multiple_of(PAGE_BYTES) && caller.is_program();
-    if is_heap && Mode::get() == Mode::Far && !Thread::current().is_inside() {
-        let thread = Thread::current();
-        let map_far = || {
-            mappings::map(thread.tag.get(), bytes, protection)
-                .inspect_err(|_| _ = HAS_REFUSED.fetch_or(bytes <= MAX_CHUNK_BYTES, Relaxed))
-        };
-        let result = thread.inside(|| mappings::map_with_hint(address, bytes, protection, flags, map_far));
-        // A vast range of zeros that can only be read takes no memory from the kernel, and may be a mere reservation.
-        if result.is_ok() || protection != libc::PROT_READ || bytes <= MAX_CHUNK_BYTES {
-            return returned(result);
-        }
-    }
     let call = Call::new(libc::SYS_mmap, &[address, bytes, word(protection), word(flags), word(descriptor), offset]);
+    let (is_heap, thread) = (maps_heap(&call) && caller.is_program(), Thread::current());
+    if is_heap
+        && Mode::get() == Mode::Far
+        && !thread.is_inside()
+        && let Some(result) = thread.inside(|| map_far(&call))
+    {
+        return returned(result);
+    }
     // SAFETY: the caller's contract is passed on.
     let result = unsafe { make(&call, caller) };
     if let (Ok(start), true) = (result, is_heap) {
@@ -109,8 +135,8 @@ pub(crate) unsafe extern "C" fn mremap_for(
     target: usize,
     caller: Caller,
 ) -> c_long {
-    let is_heap = flags == libc::MREMAP_MAYMOVE && new_bytes >= MIN_FAR_BYTES && caller.is_program();
-    if is_heap && !is_far(address) && Mode::get() == Mode::Far && !Thread::current().is_inside() {
+    let is_heap = grows_heap(address, new_bytes, flags) && caller.is_program();
+    if is_heap && Mode::get() == Mode::Far && !Thread::current().is_inside() {
         let (thread, _signals) = (Thread::current(), SignalMask::block());
         // SAFETY: the caller's contract is passed on.
         let grow = || unsafe { mappings::grow_into_far_memory(thread.tag.get(), address, bytes, new_bytes) };

@@ -73,7 +73,7 @@ fn start_job(handover: Handover) -> Result<(), Box<dyn Error>> {
     settings.without.sections |= allocators::is_in_another_library();
     children::prepare();
     pthread::locate_slots();
-    let gate = syscalls::start(leave)?;
+    let gate = syscalls::start(leave, crate::mmap::serve_stopped)?;
     let tidy = || {
         children::mention();
         crate::wires::sweep();

@@ -42,7 +42,9 @@ fn serve(call: &Call) -> Verdict {
 }
 
 /// Joins the gate. Call it on the main thread, before the far range is mapped. `before_exit` precedes a raw `exit_group`.
-pub(crate) fn start(before_exit: fn()) -> Result<&'static Gate, String> {
+///
+/// `place` is asked first about each stopped call. It does what the stand-ins for `mmap` and `mremap` do before they [`make`] theirs.
+pub(crate) fn start(before_exit: fn(), place: fn(&Call) -> Option<Verdict>) -> Result<&'static Gate, String> {
     static GATE: OnceLock<Gate> = OnceLock::new();
     static PREPARED: Once = Once::new();
     BEFORE_EXIT.get_or_init(|| before_exit);
@@ -52,7 +54,12 @@ pub(crate) fn start(before_exit: fn()) -> Result<&'static Gate, String> {
         let gate = GATE.wait();
         PREPARED.call_once(direct_io::prepare);
         let _ = witnessed.send(gate.witness());
-        gate.serve(|call, from| if is_ours_to_serve(call, Caller(from)) { serve(call) } else { Verdict::Proceed });
+        gate.serve(|call, from| {
+            if !is_ours_to_serve(call, Caller(from)) {
+                return Verdict::Proceed;
+            }
+            Caller(from).is_program().then(|| place(call)).flatten().unwrap_or_else(|| serve(call))
+        });
         say("the job's gatekeeper process was killed, and its system calls on far memory cannot be served without it");
         exit_now(EXIT_REFUSED)
     };

@@ -47,6 +47,33 @@ fn forked_descendants_change_their_mappings_as_in_the_stock_build() {
     }
 }
 
+#[test]
+fn vast_reservations_are_granted_without_a_word() {
+    let (program, cluster) = calls();
+    for arguments in ROUTES.map(|route| ["mapped_in_whole_gigabytes", route]) {
+        let job = cluster.run(&OPTIONS, &program.far).args(arguments).finish();
+        assert_eq!(job.stderr, "");
+        assert_eq!(job.success_within(BUDGET_MIB), program.stock_output(&arguments));
+    }
+}
+
+/// With `proc_mem.force_override=never`, `/proc/self/mem` does not give protected pages. Here it gives none.
+#[test]
+fn protected_pages_are_evicted_without_the_help_of_proc() {
+    let (program, cluster) = calls();
+    if !command("unshare").args(["-m", "true"]).output().unwrap().status.success() {
+        return farside_e2e::skip("it needs a mount namespace");
+    }
+    for case in
+        ["protection_outlasts_eviction", "protection_of_pinned_pages", "guards_of_fiber_stacks", "generated_code"]
+    {
+        let (mut shell, arguments) = (cluster.command("unshare"), [case, "wrapper"]);
+        shell.args(["-m", "sh", "-c", "mount --bind /dev/null /proc/$$/mem && exec farside run \"$@\"", "sh"]);
+        let job = shell.args(OPTIONS).arg(&program.far).args(arguments).finish();
+        assert_eq!(job.success_within(BUDGET_MIB), program.stock_output(&arguments));
+    }
+}
+
 /// This reads until the last writer has gone.
 #[test]
 fn a_child_that_outlives_the_job_stays_ordinary() {

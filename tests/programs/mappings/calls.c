@@ -73,8 +73,8 @@ static long call6(long number, long a, long b, long c, long d, long e, long f) {
 #define CALL(name, ...) CALL6(SYS_##name, __VA_ARGS__, 0, 0, 0, 0, 0, 0)
 
 static char *map(long bytes, int protection) {
-    char *start = mmap(0, bytes, protection, ANONYMOUS, -1, 0);
-    CHECK(start != MAP_FAILED);
+    char *start = (char *)CALL(mmap, 0, bytes, protection, ANONYMOUS, -1);
+    CHECK((long)start > 0);
     return start;
 }
 
@@ -588,8 +588,6 @@ static void opened_later(void) {
 }
 
 static void grown_from_a_small_mapping(void) {
-    // A bare instruction neither makes far memory, nor moves a mapping there.
-    if (route == 'i') return;
     for (int protection = PROT_NONE; protection <= RW; protection = 2 * protection + 1) {
         char *start = filled(16 * PAGE);
         SHOW(CALL(mprotect, start, 16 * PAGE, protection));
@@ -608,6 +606,14 @@ static void grown_from_a_small_mapping(void) {
     if (!fork()) *shared = 1 + *wiped, _exit(0);
     wait(0);
     SHOW(*shared);
+}
+
+// The filter sees a length in two halves.
+static void mapped_in_whole_gigabytes(void) {
+    char *start = map(8L << 30, PROT_NONE);
+    SHOW(CALL(mprotect, start, BIG, RW));
+    SHOW(sum(fill(start, BIG), BIG));
+    SHOW(sum(map(16L << 30, PROT_READ) + (9L << 30), MIB));
 }
 
 static void parent_of(void) {
@@ -649,6 +655,6 @@ int main(int count, char **words) {
     CASE(placement_and_queries) CASE(protection_of_pinned_pages) CASE(children_stay_ordinary) CASE(child)
     CASE(attributes_in_a_forked_child) CASE(protection_under_stray_reads) CASE(file_mapped_while_others_read)
     CASE(successor) CASE(leave_an_orphan) CASE(orphan) CASE(parent_of) CASE(refused_calls)
-    CASE(large_writable_code) CASE(opened_later) CASE(grown_from_a_small_mapping)
+    CASE(large_writable_code) CASE(opened_later) CASE(mapped_in_whole_gigabytes) CASE(grown_from_a_small_mapping)
     return 2;
 }

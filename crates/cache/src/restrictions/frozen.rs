@@ -34,18 +34,22 @@ pub(crate) struct Frozen<'a> {
     _ranges: Option<SharedGuard<'a, Ranges>>,
 }
 
+fn read_through(memory: &File, address: usize, into: &mut [u8]) {
+    let read = |address: usize, into: &mut [u8]| memory.read_exact_at(into, address as u64).is_ok();
+    if !read(address, into) {
+        for (address, page) in (address..).step_by(PAGE_BYTES).zip(into.chunks_mut(PAGE_BYTES)) {
+            if !read(address, page) {
+                page.fill(0);
+            }
+        }
+    }
+}
+
 impl Restrictions {
     /// Copies whole pages of ordinary local memory, whatever their protection or key. Those that the kernel will not give
     /// read as zeros.
     pub fn read_local(&self, address: usize, into: &mut [u8]) {
-        let read = |address: usize, into: &mut [u8]| self.memory.read_exact_at(into, address as u64).is_ok();
-        if !read(address, into) {
-            for (address, page) in (address..).step_by(PAGE_BYTES).zip(into.chunks_mut(PAGE_BYTES)) {
-                if !read(address, page) {
-                    page.fill(0);
-                }
-            }
-        }
+        read_through(&self.memory, address, into);
     }
 
     /// The caller has locked the line. A change that begins later waits for that lock.
@@ -111,7 +115,12 @@ impl Frozen<'_> {
             let mut bounce = vec![0; BOUNCE_PAGES * PAGE_BYTES];
             for run in pages.without(&pages.without(&self.hidden)).runs() {
                 for run in run.clone().step_by(BOUNCE_PAGES).map(|first| first..run.end.min(first + BOUNCE_PAGES)) {
-                    self.read(&run, &mut bounce[..run.len() * PAGE_BYTES]);
+                    let (from, into) = (page_range(start, &run).start, &mut bounce[..run.len() * PAGE_BYTES]);
+                    // A kernel with `proc_mem.force_override=never` refuses.
+                    if self.memory.read_exact_at(into, from as u64).is_err() {
+                        let pages = (from..).step_by(PAGE_BYTES).zip(into.chunks_mut(PAGE_BYTES));
+                        pages.for_each(|(page, into)| sys::take_page(page, into));
+                    }
                     copy(bounce.as_ptr().expose_provenance(), page_range(to, &run));
                 }
             }
@@ -119,15 +128,15 @@ impl Frozen<'_> {
         }
     }
 
-    /// Copies some of the line's pages, whatever their protection.
+    /// Copies some of the pages of a line that stays dirty, whatever their protection. Those that the kernel will not give read
+    /// as zeros.
     ///
     /// # Safety
     /// They are mapped, without holes.
     pub unsafe fn read(&self, pages: &Range<usize>, into: &mut [u8]) {
         let from = page_range(self.id.start(), pages).start;
         if pages.clone().any(|page| self.hidden.contains(page)) {
-            let read = self.memory.read_exact_at(into, from as u64);
-            read.unwrap_or_else(|error| sys::broken("read memory under mprotect through /proc/self/mem", &error));
+            read_through(self.memory, from, into);
         } else {
             // SAFETY: passed on to the caller.
             unsafe { libc::memcpy(into.as_mut_ptr().cast(), from as *const _, into.len()) };

@@ -100,6 +100,24 @@ pub(crate) unsafe fn drop_pages(range: &Range<usize>) {
     unsafe { advise(range, libc::MADV_DONTNEED_LOCKED) }.unwrap_or_else(|error| broken("unmap a line", &error));
 }
 
+/// Copies a page that cannot be read where it is, and unmaps it. It is opened only once it lies where the program cannot find it.
+///
+/// # Safety
+/// The page is the cache's, and is mapped.
+pub(crate) unsafe fn take_page(page: usize, into: &mut [u8]) {
+    let flags = libc::MREMAP_MAYMOVE | libc::MREMAP_DONTUNMAP;
+    // SAFETY: passed on to the caller. The new mapping is ours alone.
+    let take = || unsafe {
+        let moved = checked(libc::syscall(libc::SYS_mremap, page, PAGE_BYTES, PAGE_BYTES, flags, 0_usize))?;
+        let start = usize::try_from(moved).map_err(io::Error::other)?;
+        let moved = Region(start..start + PAGE_BYTES);
+        protect(&moved.0, libc::PROT_READ, None).map_err(io::Error::from_raw_os_error)?;
+        into.copy_from_slice(std::slice::from_raw_parts(start as *const u8, PAGE_BYTES));
+        Ok(())
+    };
+    unless_dying(take).unwrap_or_else(|error: io::Error| broken("evict memory under mprotect", &error));
+}
+
 /// Says whether forked children get `range`.
 pub(crate) fn set_inherited(range: &Range<usize>, is_inherited: bool) {
     // SAFETY: the advice changes no byte.

@@ -25,7 +25,7 @@ use libc::PROT_READ;
 use self::far::{change, holds, pages, refuse};
 pub(crate) use self::growth::{addresses_of, grow_into_far_memory};
 pub(crate) use self::hints::map_with_hint;
-pub(crate) use self::placement::{map, may_be_far};
+pub(crate) use self::placement::{MAX_CHUNK_BYTES, map, may_be_a_reservation, may_be_far};
 use crate::backing::is_far;
 use crate::mode::Mode;
 
@@ -39,6 +39,8 @@ pub(crate) fn serve(call: &Call) -> Verdict {
         // These flags name neither the present pages nor the future ones, or are unknown.
         libc::SYS_mlockall if !matches!(call.int(0), 1..=3 | 5..=7) => done(Err(libc::EINVAL)),
         libc::SYS_mlockall => done(Err(refuse("mlockall", "a job cannot keep all of its memory local", libc::ENOMEM))),
+        // Its address is only a suggestion.
+        libc::SYS_mmap if call.int(3) & libc::MAP_FIXED == 0 => Verdict::Proceed,
         _ if Mode::get() == Mode::Forked => forked::serve(call),
         libc::SYS_io_uring_setup => io_uring::set_up(call),
         libc::SYS_process_madvise => advice::advise_process(call),

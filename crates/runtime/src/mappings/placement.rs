@@ -15,6 +15,8 @@ use crate::thread::Thread;
 
 /// Flags that say nothing of what a mapping means.
 const INDIFFERENT_FLAGS: c_int = libc::MAP_NORESERVE | libc::MAP_POPULATE | libc::MAP_NONBLOCK;
+/// The refusal of more than this does not show that the lenders are full: programs probe for how much they can have.
+pub(crate) const MAX_CHUNK_BYTES: usize = 1 << 30;
 const READ_WRITE: c_int = PROT_READ | PROT_WRITE;
 
 fn is_anonymous(flags: c_int) -> bool {
@@ -26,11 +28,17 @@ pub(crate) fn may_be_far(protection: c_int, flags: c_int) -> bool {
     is_anonymous(flags) && protection & !(READ_WRITE | PROT_EXEC) == 0
 }
 
+/// A vast range of zeros that can only be read takes no memory from the kernel. It stays local if the lenders have no room.
+pub(crate) fn may_be_a_reservation(bytes: usize, protection: c_int) -> bool {
+    protection == PROT_READ && bytes > MAX_CHUNK_BYTES
+}
+
 /// Makes a new far mapping.
 pub(crate) fn map(tag: Tag, bytes: usize, protection: c_int) -> Result<usize, c_int> {
     let bytes = bytes.checked_next_multiple_of(PAGE_BYTES).ok_or(libc::ENOMEM)?;
     let access = if protection == PROT_NONE { Access::Reserved } else { Access::Open };
-    let start = heap().map(tag, bytes, access).map_err(|why| errno_of(why.into(), bytes))?;
+    let refuse = |why| if may_be_a_reservation(bytes, protection) { libc::ENOMEM } else { errno_of(why, bytes) };
+    let start = heap().map(tag, bytes, access).map_err(|why| refuse(why.into()))?;
     if protection != READ_WRITE {
         change(start..start + bytes, Change::Protect(protection, None))
             .inspect_err(|_| heap().unmap(start..start + bytes))?;
