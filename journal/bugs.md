@@ -131,6 +131,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A drain counted as a loss, so the first crash could end a job](bugs/drain-counts-as-a-loss.md)
 - [The child of `daemon` died without a word, and the job ended with status 0](bugs/daemon-loses-its-child.md)
 - [A handler that was set through a second C library, or a private name, had no stand-in](bugs/second-c-library-ends-a-tuned-job.md)
+- [Several stand-ins treated bad arguments otherwise than the C library](bugs/stand-ins-differ-from-glibc.md)
+- [Evicting an inaccessible page ended the job under `proc_mem.force_override=never`](bugs/protected-pages-need-proc-mem.md)
 - [Direct I/O on a network file system could land in an evicted page](bugs/direct-io-by-unseen-routes.md) \*
 - [A job that kept or dropped capabilities, and then changed its user, was aborted](bugs/dropping-privileges-with-capabilities-aborts.md)
 - [A prefetch that failed ended a job that might never have read that line](bugs/failed-prefetch-ends-job.md) \*

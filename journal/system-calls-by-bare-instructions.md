@@ -22,6 +22,17 @@ from any other offset. The job then judges by the whole address, so a program wi
 
 ## What it costs
 
-A bare instruction that happens to share an offset with one of glibc's passes unseen: a chance of a few in 4,096 for each. So the rule on the
-executable's addresses stays for `rt_sigaction`, and so does the look at all handlers each second.
+A bare instruction that happens to share an offset with one of glibc's passes unseen: a chance of one or a few in 4,096 for each, and the same in every run of
+that build. So the executable's own addresses are stopped whatever the offset. That leaves shared libraries and generated code. Calls on far addresses are stopped whoever makes them.
+
+| A call that passes for glibc's | What happens |
+|---|---|
+| `rt_sigaction` | A tuned job ends with status 78, unless the handler is gone within a second. Then it **may have read old values** |
+| `set_robust_list` | It is not refused, and a dead owner of a far lock may go unreported |
+| `clone`, `clone3` as a fork | The child has no far memory, and crashes when it touches any |
+| `execve`, `execveat`; a large `mmap` or `mremap` | The memory is local, beyond the budget |
+| `munmap` or `mprotect` of globals or a stack | Look-ahead may crash there |
+| `close_range`, `prlimit64`, `mlockall` | It is not refused, and the job may end |
+
+No filter can do better without stopping glibc's calls in every descendant. `bare-sigaction-passes-for-glibcs` in `tests/bugs` stands for them all.
 A descendant that does not use glibc, such as a Go program, now has these calls stopped and let through.

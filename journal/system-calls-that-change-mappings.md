@@ -84,7 +84,7 @@ instruction), and must print what its stock build prints. "Says why" means a lin
 | `mmap` with `MAP_FIXED_NOREPLACE` | `EEXIST` | `placement_and_queries` |
 | `munmap` | Frees the range, with all its attributes | `reserve_then_commit`, `generated_code` |
 | `mremap`, with any flags, from far to local or back | Works, and keeps the protection. To move ceded or guard pages is `ENOMEM`, and says why | `moving` |
-| `mremap` that may move a plain local mapping, and makes it 256 KiB or more | The mapping becomes far, except by a bare instruction | `grown_from_a_small_mapping` |
+| `mremap` that may move a plain local mapping, and makes it 256 KiB or more | The mapping becomes far | `grown_from_a_small_mapping` |
 | `MADV_DONTNEED`, `MADV_DONTNEED_LOCKED`, `MADV_FREE` | Zeros, whatever the protection, which stays; `MADV_FREE` may keep mapped pages. Pages on the lenders become [holes](cache-engines-by-faults.md) | `every_advice`, `purging_parts_of_lines` |
 | `MADV_GUARD_INSTALL`, `MADV_GUARD_REMOVE` | Work, by way of `mprotect` | `guard_advice` |
 | Advice on speed, dumps or `DONTFORK`; `MADV_POPULATE_*` | Checked, and ignored | `every_advice` |

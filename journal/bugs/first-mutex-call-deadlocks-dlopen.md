@@ -9,4 +9,6 @@
   makes them. A new stand-in cannot be forgotten.
 - **Test:** `stand_ins.rs`: `first_calls_keep_dlerror`; seen to fail without the fix.
 - **Cost:** about sixty calls of `dlsym` at the start; not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** A second engineer checked a pending `dlerror` across [every stand-in](stand-ins-differ-from-glibc.md), in constructors and handlers too; it is kept.
+  But where the runtime came after the C library, its constructor's `dlsym`s failed, and called the program's `malloc` 162 times, which could recurse. Now `dlsym` is asked only
+  for what is there: `looking_functions_up_does_not_call_the_programs_allocator`, seen to fail without that.

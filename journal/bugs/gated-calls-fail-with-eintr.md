@@ -1,6 +1,6 @@
 # `dlopen` and `mlock` failed at random under a timer, in a job and in its children
 
-**Status:** mended for the C library's calls on memory and limits; open for the rest.
+**Status:** mended for the C library's functions in a job, and for those on memory and limits in its children; open for the rest.
 
 - **How it showed:** from 3 to 27 calls in a thousand failed with `EINTR`.
 - **Cause:** a signal interrupts a stopped call until the gatekeeper has taken it. The rule: the gate stops none of the C
@@ -8,10 +8,12 @@
 - **Fix:** the `mlock` family, `pkey_mprotect`, `shmat` and the setters of limits have
   [stand-ins](../../crates/runtime/src/wrappers.rs). The filter lets the C library's and the dynamic linker's own protections of
   local memory pass, and those calls too.
-- **Test:** `gate.rs`: `no_timer_makes_the_c_librarys_calls_fail`; seen to fail without the fix.
+  Rarer calls, such as `vmsplice`, `prctl` or opening with `O_DIRECT`, are still stopped, and a handler's stand-in [winds them back](../../crates/runtime/src/interruptions.rs).
+- **Test:** `gate.rs`: `no_timer_makes_the_c_librarys_calls_fail` and `no_timer_makes_the_c_librarys_rarer_calls_fail_in_a_job`; seen to fail without the fix.
 - **Cost:** none expected; not measured.
-- **What is left:** a bare instruction can still fail so, as can a child's `syscall`, and these rarer calls: opening with
-  `O_DIRECT`, `vmsplice`, zero-copy sends, `process_madvise`, `unshare`, installing a filter by `prctl`, and the `ioctl`s that map
-  memory for a device. The kernel offers no way to make the first wait of a stopped call uninterruptible.
+- **What is left:** a bare instruction; a child's `syscall` and rarer calls; and `open` and the sends from glibc 2.41 on, where they share one instruction.
+  The kernel has no way to make the first wait of a stopped call uninterruptible, and the handler finds `-EINTR` in place of the call's number. Forcing `SA_RESTART`
+  would keep the number, but an interrupted call would then look like one that is about to be made, and `read` must still fail where it should.
+  `SECCOMP_RET_TRAP` would kill children, which inherit the filter but not a handler.
 - **Attempts to break it:** A second engineer ran `fork`, `system`, `setrlimit` and `dlopen` under a timer of 300 µs, and forks in
   children under one of 100 µs, without `SA_RESTART`. No call failed.

@@ -8,4 +8,5 @@
 - **Fix:** the mark ends when a handler begins.
 - **Test:** `stand_ins.rs`: `the_heap_is_far_after_a_jump_out_of_fopen`; seen to fail without the fix.
 - **Cost:** none expected; not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** A second engineer cancelled a thread in `fopen`, and found that what its cleanup handlers allocated stayed local. Unwinding now ends
+  the mark too; `every_stand_in_gives_the_c_librarys_results` shows it.

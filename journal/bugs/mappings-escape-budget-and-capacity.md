@@ -7,12 +7,14 @@
   and executable. The rule: large private anonymous memory is far, however it came to be.
 - **Fix:** `mmap` takes any protection. `mremap` moves a plain local mapping to far memory when it reaches 256 KiB (`mappings/growth.rs`). Writable code
   is evicted like other memory: the kernel moves pages between equal protections, so the frame is made executable for the moment.
-- **Still local:** mappings that a bare instruction makes or grows; growth in place or to a fixed address; a read-only mapping of over 1 GiB that the
-  lenders cannot hold, even if it is opened later; and unwritten lines under a protection key or next to a file's, which are counted only once written.
-- **Test:** `large_writable_code`, `opened_later` and `grown_from_a_small_mapping` in `tests/e2e/tests/mappings.rs`; seen to fail without the fix.
-  `refused_calls` no longer expects a large `mprotect` to writable code to be refused.
-- **Cost:** not measured. A read-only mapping now takes lenders' memory. Writable code comes back by a copy, and a JIT's code may have to be fetched.
-  Growing a large local mapping reads `/proc/self/maps`.
+  The gate brings large `mmap`s and `mremap`s by a bare instruction to the same code. A read-only mapping of over 1 GiB that the lenders cannot hold stays
+  local, without a message, and little of it can be made writable (`mappings/reservations.rs`).
+- **Still local:** a mapping at a dictated address, or grown in place; ZGC's heap, which is also shared; a second C library's heap; and unwritten lines under a
+  protection key or next to a file's. Far memory is one range of addresses, on which tuned code relies, and refusing these would stop programs that run today.
+- **Test:** `large_writable_code`, `opened_later`, `grown_from_a_small_mapping`, `vast_reservations_are_granted_without_a_word` and
+  `little_of_a_vast_local_reservation_can_be_made_writable` in `tests/e2e/tests/mappings.rs`; seen to fail without the fix.
+- **Cost:** not measured. A read-only mapping now takes lenders' memory. Writable code comes back by a copy. Growing a large local mapping reads `/proc/self/maps`.
+  A large `mmap` by a bare instruction waits for the gatekeeper, in a job's children too, and so [can be interrupted](gated-calls-fail-with-eintr.md).
 - **Attempts to break it:** a second engineer grew writable code from one page to over 160 MiB, rewrote and ran 128 MiB of code (in
   a forked child too), opened a read-only mapping and made half of it execute-only, and grew an inaccessible mapping and one in a
   child. The results were right in 64 MiB and in 4 GiB. The peak size was not measured.

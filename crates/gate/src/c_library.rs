@@ -35,6 +35,19 @@ impl CLibrary {
         self.0.iter().any(|code| code.contains(&address))
     }
 
+    /// The number of the call that returns to `address`, if it is theirs and their code loads it as a constant.
+    pub fn number_of_call_before(&self, address: usize) -> Option<c_long> {
+        let segment = self.0.iter().find(|code| code.contains(&address))?;
+        let start = (address - REACH_BYTES).max(segment.start);
+        // SAFETY: the segment is readable, and is never unloaded.
+        let code = unsafe { std::slice::from_raw_parts(start as *const u8, address - start) }.strip_suffix(&SYSCALL)?;
+        let since_last_call = code.windows(SYSCALL.len()).rposition(|it| it == SYSCALL).unwrap_or(0);
+        code[since_last_call..].windows(5).rev().find_map(|it| match *it {
+            [MOVE_TO_EAX, low, high @ 0..=1, 0, 0] => Some(u16::from_le_bytes([low, high]).into()),
+            _ => None,
+        })
+    }
+
     /// The pages of the C library's file that hold its code, as offsets.
     pub(crate) fn code_in_file(&self) -> Range<usize> {
         let code = &self.0[0];

@@ -3,7 +3,6 @@
 //! It looks at the call's number first, so the kernel can tell in advance that most numbers are always allowed, and
 //! does not run it for those.
 
-use std::ffi::c_long;
 use std::io;
 use std::mem::offset_of;
 use std::os::fd::{FromRawFd, OwnedFd, RawFd};
@@ -82,9 +81,14 @@ pub(crate) fn compile() -> Vec<sock_filter> {
         allow.extend([load_word(instruction_pointer), Step::Require(BPF_JEQ, low(RETURN_ADDRESS), true)]);
         allow.extend([load_word(instruction_pointer + 4), Step::Require(BPF_JEQ, high(RETURN_ADDRESS), true)]);
         append(&mut program, &allow, libc::SECCOMP_RET_ALLOW);
-        for &unwrapped in if when.is_unwrapped() { &[When::Bare, When::InExecutable][..] } else { &[When::Always] } {
+        let callers = if when.spares_the_c_library() {
+            vec![from_elsewhere(&c_library.page_offsets(number)), steps(When::InExecutable, &c_library)]
+        } else {
+            vec![Vec::new()]
+        };
+        for caller in callers {
             let mut stop = is_this_call();
-            stop.extend([when, unwrapped].into_iter().flat_map(|when| steps(when, number, &c_library)));
+            stop.extend(steps(when, &c_library).into_iter().chain(caller));
             append(&mut program, &stop, libc::SECCOMP_RET_USER_NOTIF);
         }
     }
@@ -92,12 +96,19 @@ pub(crate) fn compile() -> Vec<sock_filter> {
     program
 }
 
-fn steps(when: When, number: c_long, c_library: &CLibrary) -> Vec<Step> {
+/// Requires that the call returns to none of these offsets in its page.
+fn from_elsewhere(offsets: &[usize]) -> Vec<Step> {
+    let caller = load_word(offset_of!(seccomp_data, instruction_pointer));
+    let differs = offsets.iter().map(|&offset| Step::Require(BPF_JEQ, low(offset), false));
+    [caller, Step::Do(BPF_ALU | BPF_AND | BPF_K, low(PAGE_BYTES - 1))].into_iter().chain(differs).collect()
+}
+
+fn steps(when: When, c_library: &CLibrary) -> Vec<Step> {
     let low_half = |argument| load_word(offset_of!(seccomp_data, args) + 8 * argument);
     let high_half = |argument| load_word(offset_of!(seccomp_data, args) + 8 * argument + 4);
     match when {
-        // `compile` makes two rules of the second.
-        When::Always | When::Unwrapped => Vec::new(),
+        // `compile` makes two rules of the last two.
+        When::Always | When::Bare | When::Unwrapped => Vec::new(),
         When::Is { argument, value } => vec![low_half(argument), Step::Require(BPF_JEQ, value.cast_unsigned(), true)],
         When::Has { argument, bits } => vec![low_half(argument), Step::Require(BPF_JSET, bits.cast_unsigned(), true)],
         When::Lacks { argument, bits } => {
@@ -122,18 +133,12 @@ fn steps(when: When, number: c_long, c_library: &CLibrary) -> Vec<Step> {
             Step::Do(BPF_ALU | BPF_ADD | BPF_K, u32::MAX),
             Step::Require(BPF_JGE, high(EXECUTABLES.start) - 1, true),
         ],
-        When::Bare => {
-            let caller = load_word(offset_of!(seccomp_data, instruction_pointer));
-            let differs =
-                c_library.page_offsets(number).into_iter().map(|offset| Step::Require(BPF_JEQ, low(offset), false));
-            [caller, Step::Do(BPF_ALU | BPF_AND | BPF_K, low(PAGE_BYTES - 1))].into_iter().chain(differs).collect()
-        }
         When::MapsCLibrary => {
             let is = |argument, value| [low_half(argument), Step::Require(BPF_JEQ, low(value), true)];
             let pages = c_library.code_in_file();
             [is(1, pages.len()), is(5, pages.start)].into_iter().flatten().collect()
         }
-        When::All(conditions) => conditions.iter().flat_map(|&when| steps(when, number, c_library)).collect(),
+        When::All(conditions) => conditions.iter().flat_map(|&when| steps(when, c_library)).collect(),
         When::Far { address, bytes } => {
             let mut steps = vec![high_half(address), Step::Require(BPF_JGE, high(FAR_RANGE.end), false)];
             if let Some(bytes) = bytes {

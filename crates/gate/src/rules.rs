@@ -28,10 +28,10 @@ pub enum When {
     /// library's among them, which it tells by where the kernel maps them.
     InExecutable,
     /// It is not one of the [C library's](crate::CLibrary) own. Those must not be stopped: they are frequent, and a signal
-    /// would make a stopped one fail with `EINTR`.
+    /// would make a stopped one fail with `EINTR`. It also holds for an executable's instruction that happens to lie where one
+    /// of the library's does.
     Bare,
     /// Like `Bare`, for a call whose wrappers in the C library have stand-ins. The library's other uses of it do not matter.
-    /// It also holds for an executable's instruction that happens to lie where one of the library's does.
     Unwrapped,
     /// An `mmap` has the length and the offset of the C library's code.
     MapsCLibrary,
@@ -128,12 +128,11 @@ pub const RULES: &[(c_long, When)] = &[
     (libc::SYS_exit_group, When::Unwrapped),
     // The handler that this sets must get a stand-in.
     (libc::SYS_rt_sigaction, When::Bare),
-    (libc::SYS_rt_sigaction, When::InExecutable),
     // Another copy of the C library would set handlers unseen. This also stops each new program once, before it has any.
     (libc::SYS_mmap, When::All(&[When::Has { argument: 3, bits: libc::MAP_DENYWRITE }, FIXED, When::MapsCLibrary])),
     // These could take away the runtime's descriptors. The C library's wrappers have stand-ins.
     (libc::SYS_close, When::All(&[When::InExecutable, When::ReachesShelter { argument: 0 }])),
-    (libc::SYS_close_range, When::All(&[When::InExecutable, When::ReachesShelter { argument: 1 }])),
+    (libc::SYS_close_range, When::All(&[When::Unwrapped, When::ReachesShelter { argument: 1 }])),
     (libc::SYS_dup2, When::All(&[When::InExecutable, When::ReachesShelter { argument: 1 }])),
     (libc::SYS_dup3, When::All(&[When::InExecutable, When::ReachesShelter { argument: 1 }])),
     (libc::SYS_unshare, When::Has { argument: 0, bits: libc::CLONE_FILES }),
@@ -165,10 +164,10 @@ const fn far_pointer(address: usize) -> When {
 }
 
 impl When {
-    pub(crate) fn is_unwrapped(self) -> bool {
+    pub(crate) fn spares_the_c_library(self) -> bool {
         match self {
-            Self::All(conditions) => conditions.iter().any(|condition| condition.is_unwrapped()),
-            _ => matches!(self, Self::Unwrapped),
+            Self::All(conditions) => conditions.iter().any(|condition| condition.spares_the_c_library()),
+            _ => matches!(self, Self::Bare | Self::Unwrapped),
         }
     }
 

@@ -4,7 +4,10 @@
 //! linker, which allocates the tables through which every thread, ours too, finds its thread-local variables. Telling them
 //! by the return address leaves `dlopen`, which looks at its own caller, alone.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use farside_gate::CLibrary;
 
 use crate::symbols::{self, Library};
 
@@ -18,6 +21,8 @@ struct Code {
     bytes: AtomicUsize,
 }
 
+/// It is set in a job.
+pub(crate) static C_LIBRARY: OnceLock<CLibrary> = OnceLock::new();
 static RUNTIME: Code = Code::unknown();
 static DYNAMIC_LINKER: Code = Code::unknown();
 

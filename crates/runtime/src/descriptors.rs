@@ -97,13 +97,20 @@ unsafe extern "C" fn close_for(descriptor: c_int, caller: Caller) -> c_int {
 #[unsafe(no_mangle)]
 unsafe extern "C" fn dup2(from: c_int, onto: c_int) -> c_int {
     // SAFETY: the caller's contract is passed on.
-    if farside_shelter::holds(onto) { fail(libc::EBUSY) } else { unsafe { __dup2(from, onto) } }
+    objection_to_copy(from, onto).map_or_else(|| unsafe { __dup2(from, onto) }, fail)
+}
+
+/// An `errno`, if either descriptor is the runtime's.
+fn objection_to_copy(from: c_int, onto: c_int) -> Option<c_int> {
+    [(from, libc::EBADF), (onto, libc::EBUSY)]
+        .into_iter()
+        .find_map(|(it, error)| farside_shelter::holds(it).then_some(error))
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn dup3(from: c_int, onto: c_int, flags: c_int) -> c_int {
-    if farside_shelter::holds(onto) {
-        return fail(libc::EBUSY);
+    if let Some(error) = objection_to_copy(from, onto) {
+        return fail(error);
     }
     // SAFETY: the caller's contract is passed on.
     let returned =

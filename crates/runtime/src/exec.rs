@@ -15,7 +15,7 @@ use farside_launch::{HANDOVER_VARIABLE, Handover, PRELOAD_VARIABLE};
 
 use crate::environment::{self, Strings};
 use crate::fork;
-use crate::glibc::{errno, next, say, set_errno};
+use crate::glibc::{errno, next, read_memory, say, set_errno};
 use crate::job::{JOB, Job};
 use crate::thread::Thread;
 
@@ -34,13 +34,39 @@ fn searching_exec() -> Exec {
     unsafe { next!(c"execvpe" as Exec) }
 }
 
-/// Calls `exec` with `environment`, to which a job adds its handover. `program` finds the file that is to run.
+/// Whether all of a C string can be read.
+fn is_readable(text: Name) -> bool {
+    let (mut address, mut piece) = (text.addr(), [0; 256]);
+    while let Some(bytes) = read_memory(address, &mut piece) {
+        if piece[..bytes].contains(&0) {
+            return true;
+        }
+        address += bytes;
+    }
+    false
+}
+
+/// Whether a list of C strings is null, or can be read.
+fn are_readable(list: Strings) -> bool {
+    let entry = |index: usize| {
+        let mut word = [0; size_of::<Name>()];
+        read_memory(list.wrapping_add(index).addr(), &mut word).filter(|&bytes| bytes == word.len())?;
+        Some(ptr::with_exposed_provenance::<c_char>(usize::from_ne_bytes(word)))
+    };
+    list.is_null()
+        || (0..).map(entry).take_while(|&entry| entry != Some(ptr::null())).all(|entry| entry.is_some_and(is_readable))
+}
+
+/// Calls `exec` with `environment`, to which a job adds its handover. `program` finds the file that is to run, by `name`.
 unsafe fn replace(
+    name: Name,
     environment: Strings,
     program: impl FnOnce() -> PathBuf,
     exec: impl FnOnce(Strings) -> c_int,
 ) -> c_int {
-    let Some(handover) = HANDOVER.get().filter(|_| JOB.get().is_some_and(Job::is_this_process)) else {
+    let is_job = JOB.get().is_some_and(Job::is_this_process);
+    // The kernel refuses what cannot be read.
+    let Some(handover) = HANDOVER.get().filter(|_| is_job && is_readable(name) && are_readable(environment)) else {
         return exec(environment);
     };
     // SAFETY: the caller gave a list of C strings, or null.
@@ -92,7 +118,7 @@ fn with_handover(mut entries: Vec<CString>, handover: &Handover) -> io::Result<V
 
 unsafe fn path<'a>(name: Name) -> &'a Path {
     // SAFETY: the caller gave a C string.
-    Path::new(OsStr::from_bytes(if name.is_null() { b"" } else { unsafe { CStr::from_ptr(name) }.to_bytes() }))
+    Path::new(OsStr::from_bytes(unsafe { CStr::from_ptr(name) }.to_bytes()))
 }
 
 /// The file that `execvp` would choose.
@@ -114,7 +140,7 @@ unsafe extern "C" fn execveat(folder: c_int, name: Name, arguments: Strings, giv
             (_, path) if path.as_os_str().is_empty() => format!("/proc/self/fd/{folder}").into(),
             (_, path) => Path::new(&format!("/proc/self/fd/{folder}")).join(path),
         };
-        replace(given, program, |environment| {
+        replace(name, given, program, |environment| {
             libc::syscall(libc::SYS_execveat, folder, name, arguments, environment, flags);
             -1
         })
@@ -124,13 +150,13 @@ unsafe extern "C" fn execveat(folder: c_int, name: Name, arguments: Strings, giv
 #[unsafe(no_mangle)]
 unsafe extern "C" fn execve(name: Name, arguments: Strings, given: Strings) -> c_int {
     // SAFETY: the caller's contract is passed on.
-    unsafe { replace(given, || path(name).into(), |environment| plain_exec()(name, arguments, environment)) }
+    unsafe { replace(name, given, || path(name).into(), |environment| plain_exec()(name, arguments, environment)) }
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn execvpe(name: Name, arguments: Strings, given: Strings) -> c_int {
     // SAFETY: the caller's contract is passed on.
-    unsafe { replace(given, || search(path(name)), |environment| searching_exec()(name, arguments, environment)) }
+    unsafe { replace(name, given, || search(path(name)), |environment| searching_exec()(name, arguments, environment)) }
 }
 
 #[unsafe(no_mangle)]

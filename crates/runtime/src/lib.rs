@@ -26,6 +26,7 @@ mod fork;
 mod glibc;
 mod ids;
 mod imitated;
+mod interruptions;
 mod job;
 mod jumps;
 mod local;

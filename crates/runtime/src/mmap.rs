@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use farside_abi::PAGE_BYTES;
 use farside_cache::SignalMask;
-use farside_gate::{Call, MIN_FAR_BYTES, Verdict};
+use farside_gate::{Call, MIN_FAR_BYTES, Verdict, bypass};
 
 use crate::backing::is_far;
 use crate::caller::{Caller, export_with_caller};
@@ -16,6 +16,9 @@ use crate::mappings::{self, MAX_CHUNK_BYTES};
 use crate::mode::Mode;
 use crate::syscalls::{make, returned};
 use crate::thread::{Thread, profile};
+
+/// The kernel says what is wrong with a mapping that is larger.
+const ALL_ADDRESSES_BYTES: usize = 1 << 47;
 
 /// An allocator that has been refused a mapping asks for smaller ones. Those must not come out of the budget, so from then on
 /// they are far too.
@@ -62,20 +65,25 @@ fn maps_heap(call: &Call) -> bool {
     mappings::may_be_far(protection, call.int(3)) && is_large && offset.is_multiple_of(PAGE_BYTES)
 }
 
-/// Serves such a call. `None` if it is left to the kernel after all.
-fn map_far(call: &Call) -> Option<Result<usize, c_int>> {
+/// Serves such a call.
+fn map_far(call: &Call) -> Result<usize, c_int> {
     let ([address, bytes, ..], protection) = (call.arguments, call.int(2));
     let map = || {
         mappings::map(Thread::current().tag.get(), bytes, protection)
             .inspect_err(|_| _ = HAS_REFUSED.fetch_or(bytes <= MAX_CHUNK_BYTES, Relaxed))
     };
-    let result = mappings::map_with_hint(address, bytes, protection, call.int(3), map);
-    (result.is_ok() || !mappings::may_be_a_reservation(bytes, protection)).then_some(result)
+    match mappings::map_with_hint(address, bytes, protection, call.int(3), map) {
+        Err(_) if mappings::may_be_a_reservation(bytes, protection) => {
+            // SAFETY: the mapping replaces nothing.
+            unsafe { bypass(call) }.inspect(|&start| mappings::reservations::add(start, bytes))
+        }
+        result => result,
+    }
 }
 
 /// Whether an `mremap` may make a local mapping large enough to be far.
 fn grows_heap(address: usize, new_bytes: usize, flags: c_int) -> bool {
-    flags == libc::MREMAP_MAYMOVE && new_bytes >= MIN_FAR_BYTES && !is_far(address)
+    flags == libc::MREMAP_MAYMOVE && (MIN_FAR_BYTES..ALL_ADDRESSES_BYTES).contains(&new_bytes) && !is_far(address)
 }
 
 /// Serves an `mmap` or `mremap` that the gate has stopped, if its result is to be far.
@@ -83,7 +91,7 @@ pub(crate) fn serve_stopped(call: &Call) -> Option<Verdict> {
     let [address, bytes, new_bytes, ..] = call.arguments;
     let result = match call.number {
         _ if Mode::get() != Mode::Far => None,
-        libc::SYS_mmap if maps_heap(call) => map_far(call),
+        libc::SYS_mmap if maps_heap(call) => Some(map_far(call)),
         // SAFETY: the program has asked for it.
         libc::SYS_mremap if grows_heap(address, new_bytes, call.int(3)) => unsafe {
             mappings::grow_into_far_memory(Thread::current().tag.get(), address, bytes, new_bytes)
@@ -104,12 +112,8 @@ pub(crate) unsafe extern "C" fn mmap_for(
 ) -> c_long {
     let call = Call::new(libc::SYS_mmap, &[address, bytes, word(protection), word(flags), word(descriptor), offset]);
     let (is_heap, thread) = (maps_heap(&call) && caller.is_program(), Thread::current());
-    if is_heap
-        && Mode::get() == Mode::Far
-        && !thread.is_inside()
-        && let Some(result) = thread.inside(|| map_far(&call))
-    {
-        return returned(result);
+    if is_heap && Mode::get() == Mode::Far && !thread.is_inside() {
+        return returned(thread.inside(|| map_far(&call)));
     }
     // SAFETY: the caller's contract is passed on.
     let result = unsafe { make(&call, caller) };

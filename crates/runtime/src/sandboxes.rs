@@ -141,9 +141,9 @@ fn object_to_filter(address: usize) -> Option<String> {
         .then(|| format!("a seccomp filter that forbids what far memory needs. Let it allow {}", stopped.join(", ")))
 }
 
-/// `address` is that of an `rlimit`.
+/// `address` is that of an `rlimit`. The kernel says what is wrong with one that is unreadable or invalid.
 fn object_to_limit(resource: c_int, address: usize) -> Option<String> {
-    let [limit, _] = read_words(address)?;
+    let [limit, _] = read_words(address).filter(|[soft, hard]| soft <= hard)?;
     if resource.cast_unsigned() == libc::RLIMIT_NOFILE {
         // The kernel will not `poll` more descriptors than the limit, even if they are open.
         let needed = farside_shelter::all().count();

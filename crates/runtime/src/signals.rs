@@ -22,7 +22,7 @@ use crate::glibc::{self, next};
 use crate::job::{JOB, Job};
 use crate::mode::Mode;
 use crate::thread::Thread;
-use crate::{core_dump, diversion};
+use crate::{core_dump, diversion, interruptions};
 
 /// On x86-64 every handler is given all three arguments, though `info` is filled only if it was asked for. It may unwind;
 /// but under `panic = "abort"`, saying so here would make the compiler stop it.
@@ -90,6 +90,7 @@ unsafe extern "C" fn stand_in(signal: c_int, info: *mut siginfo_t, context: *mut
 unsafe extern "C" fn choose(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> Handler {
     // SAFETY: the kernel has called the stand-in with these arguments.
     unsafe {
+        interruptions::undo(&mut (*context.cast::<libc::ucontext_t>()).uc_mcontext);
         if FAULTS.contains(&signal) {
             return if farside_critical::is_critical() { handle_fault } else { handler_of(signal) };
         }
@@ -267,13 +268,14 @@ fn swap_around_glibc(
 
 /// Has every copy of glibc set its actions through us, and gives a stand-in to each handler that was set before the job started.
 pub(crate) fn divert_glibc() {
-    let mut action = Action::default();
+    let [mut before, mut action] = [Action::default(); 2];
     // SAFETY: the actions are ours, and zeros are one. Setting the same action again only adds glibc's restorer.
     unsafe {
         let mut same = zeroed::<libc::sigaction>();
+        kernel_sigaction(libc::SIGSEGV, ptr::null(), &raw mut before);
         real_sigaction(libc::SIGSEGV, ptr::null(), &raw mut same);
         real_sigaction(libc::SIGSEGV, &raw const same, ptr::null_mut());
-        kernel_sigaction(libc::SIGSEGV, ptr::null(), &raw mut action);
+        kernel_sigaction(libc::SIGSEGV, &raw const before, &raw mut action);
     }
     if diversion::start(diverted_sigaction) {
         GLIBC_RESTORER.store(action.restorer, SeqCst);
@@ -412,7 +414,8 @@ pub(crate) fn refuse_unseen_handlers() {
 }
 
 /// An asynchronous cancellation is a signal, whose handler glibc sets by itself in the first `pthread_cancel`. So before
-/// any thread can be cancelled that way, we make such a call, and put the stand-in in front of that handler too.
+/// any thread can be cancelled that way, we make such a call, and put the stand-in in front of that handler too. A glibc that
+/// has been diverted needs none of this.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pthread_setcanceltype(kind: c_int, old_kind: *mut c_int) -> c_int {
     const DEFERRED: c_int = 0;
@@ -433,7 +436,12 @@ unsafe extern "C" fn pthread_setcanceltype(kind: c_int, old_kind: *mut c_int) ->
         let _ = replace_action(SIGCANCEL, None).and_then(|action| replace_action(SIGCANCEL, Some(action)));
     }
 
-    if kind != DEFERRED && matches!(Mode::get(), Mode::Far | Mode::Profiling) && !STOOD_IN.is_completed() {
+    let is_diverted = GLIBC_RESTORER.load(SeqCst) != 0;
+    if kind != DEFERRED
+        && !is_diverted
+        && matches!(Mode::get(), Mode::Far | Mode::Profiling)
+        && !STOOD_IN.is_completed()
+    {
         Thread::current().inside(|| STOOD_IN.call_once(stand_in_for_glibc));
     }
     // SAFETY: the caller's contract is passed on.

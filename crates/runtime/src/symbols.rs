@@ -66,12 +66,21 @@ pub(crate) fn prepare() {
 }
 
 /// The next definition after ours: a later library's, or else the C library's.
+///
+/// A `dlsym` that fails allocates its message. That would wake the program's allocator, which may well call the very function that
+/// is being looked up. So it is asked only for what is there.
 pub(crate) fn next(name: &CStr) -> usize {
-    // SAFETY: the name is a C string. The second call takes back the error of a first that has failed.
+    let (mut is_later, mut is_there) = (false, false);
+    Library::visit_all(&mut |library| {
+        is_there |= is_later && library.find_table(DT_GNU_HASH).is_some() && library.definitions(name).next().is_some();
+        is_later |= library.contains((next as *const ()).addr());
+    });
+    // SAFETY: the name is a C string. It can fail only if we were loaded by `dlopen`, and the second call then takes the error back.
     unsafe {
-        match libc::dlsym(libc::RTLD_NEXT, name.as_ptr()).addr() {
-            0 => (libc::dlerror(), in_glibc(name)).1,
-            address => address,
+        match is_there.then(|| libc::dlsym(libc::RTLD_NEXT, name.as_ptr()).addr()) {
+            None => in_glibc(name),
+            Some(0) => (libc::dlerror(), in_glibc(name)).1,
+            Some(address) => address,
         }
     }
 }
@@ -159,22 +168,24 @@ pub(crate) struct Library {
 
 #[expect(clippy::cast_possible_truncation, reason = "addresses are 64 bits wide")]
 impl Library {
-    pub(crate) fn around(address: usize) -> Self {
-        unsafe extern "C" fn visit(info: *mut libc::dl_phdr_info, _: usize, search: *mut c_void) -> c_int {
-            // SAFETY: `dl_iterate_phdr` describes a loaded library, which has that many headers, and passes the search on.
-            let (library, (address, found)) = unsafe {
+    /// In the order in which they were loaded. None is unloaded meanwhile.
+    fn visit_all(mut visit: &mut dyn FnMut(Self)) {
+        unsafe extern "C" fn call(info: *mut libc::dl_phdr_info, _: usize, visit: *mut c_void) -> c_int {
+            // SAFETY: `dl_iterate_phdr` describes a loaded library, which has that many headers, and passes the visitor on.
+            unsafe {
                 let headers = std::slice::from_raw_parts((*info).dlpi_phdr, (*info).dlpi_phnum.into());
-                (Library { base: (*info).dlpi_addr as usize, headers }, &mut *search.cast::<(usize, Library)>())
-            };
-            if library.contains(*address) {
-                *found = library;
+                (*visit.cast::<&mut dyn FnMut(Library)>())(Library { base: (*info).dlpi_addr as usize, headers });
             }
             0
         }
-        let mut search = (address, Self { base: 0, headers: &[] });
-        // SAFETY: `visit` is given what it expects.
-        unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut search).cast()) };
-        search.1
+        // SAFETY: `call` is given what it expects.
+        unsafe { libc::dl_iterate_phdr(Some(call), (&raw mut visit).cast()) };
+    }
+
+    pub(crate) fn around(address: usize) -> Self {
+        let mut found = Self { base: 0, headers: &[] };
+        Self::visit_all(&mut |library| found = if library.contains(address) { library } else { found });
+        found
     }
 
     fn glibc() -> Self {
@@ -205,15 +216,19 @@ impl Library {
         start..start + header.p_memsz as usize
     }
 
-    /// The address that its dynamic section gives for `tag`.
     fn table(self, tag: usize) -> usize {
+        self.find_table(tag).expect("the library has a table of symbols")
+    }
+
+    /// The address that its dynamic section gives for `tag`.
+    fn find_table(self, tag: usize) -> Option<usize> {
         let dynamic = self.headers.iter().filter(|header| header.p_type == libc::PT_DYNAMIC);
         let entries = dynamic.flat_map(|header| self.range_of(header).step_by(size_of::<[usize; 2]>()));
         // SAFETY: the section is loaded, and is made of such pairs.
         let mut entries = entries.map(|entry| unsafe { ptr::with_exposed_provenance::<[usize; 2]>(entry).read() });
-        let [_, address] = entries.find(|entry| entry[0] == tag).expect("the library has a table of symbols");
+        let [_, address] = entries.find(|entry| entry[0] == tag)?;
         // The dynamic linker has added the base, unless the section is read-only.
-        if address < self.base { self.base + address } else { address }
+        Some(if address < self.base { self.base + address } else { address })
     }
 
     /// The symbols in those buckets of its hash table that `choose` picks, given their number.

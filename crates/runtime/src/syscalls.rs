@@ -11,7 +11,7 @@ use farside_cache::SignalMask;
 use farside_gate::{CLibrary, Call, Gate, Verdict, bypass};
 use farside_launch::EXIT_REFUSED;
 
-use crate::caller::Caller;
+use crate::caller::{C_LIBRARY, Caller};
 use crate::glibc::{self, exit_now, say};
 use crate::mode::Mode;
 use crate::thread::Thread;
@@ -20,7 +20,6 @@ use crate::{descriptors, direct_io, diversion, exec, mappings, references, sandb
 /// One may be waiting for the lenders. They are not started on demand, as starting a thread calls the program's allocator.
 const GATE_THREADS: usize = 2;
 
-static C_LIBRARY: OnceLock<CLibrary> = OnceLock::new();
 static BEFORE_EXIT: OnceLock<fn()> = OnceLock::new();
 
 /// Decides one of the program's calls. It runs inside the runtime with signals blocked, maybe on another thread than the
@@ -84,7 +83,9 @@ fn is_ours_to_serve(call: &Call, caller: Caller) -> bool {
     let is_bare = || !C_LIBRARY.get().is_some_and(|library| library.contains(caller.0));
     matches!(Mode::get(), Mode::Far | Mode::Forked)
         && !caller.is_runtime()
-        && (call.matches_a_rule(is_bare()) || crate::pool::is_changed_by(call))
+        && (call.matches_a_rule(is_bare())
+            || crate::pool::is_changed_by(call)
+            || mappings::reservations::may_be_opened_by(call))
 }
 
 /// Makes a call for `caller`, on this thread. The error is an `errno`.

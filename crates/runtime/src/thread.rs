@@ -3,9 +3,9 @@
 //! `thread_local!` in a shared library makes a call on every access. For `malloc`'s sake the state
 //! is an initial-exec variable, which stable Rust can declare only in assembly. It is two instructions away.
 
-use std::arch::{asm, global_asm};
+use std::arch::{asm, global_asm, naked_asm};
 use std::cell::Cell;
-use std::ffi::c_void;
+use std::ffi::{c_int, c_void};
 use std::ptr::NonNull;
 use std::sync::OnceLock;
 
@@ -90,7 +90,8 @@ impl Thread {
         quick(unsafe { self.cache.get()?.as_mut() })
     }
 
-    /// Runs one of the C library's functions such that what it allocates is local, until a signal's handler interrupts it.
+    /// Runs one of the C library's functions such that what it allocates is local, until a signal's handler interrupts it
+    /// or the thread is cancelled.
     pub(crate) fn locally<T>(&self, work: impl FnOnce() -> T) -> T {
         if self.is_inside() {
             return work();
@@ -101,10 +102,11 @@ impl Thread {
             self.is_inside.set(true);
             self.is_only_local.set(true);
         }
-        let result = work();
+        let (mut work, mut result) = (Some(work), None);
+        call_locally(&mut Work(&mut || result = work.take().map(|work| work())));
         let _section = Critical::begin();
         self.end_locally();
-        result
+        result.expect("the work has run")
     }
 
     /// Undoes [`locally`](Self::locally), if that is in force.
@@ -150,6 +152,33 @@ impl Thread {
         self.cache.set(Some(cache));
         result
     }
+}
+
+struct Work<'a>(&'a mut dyn FnMut());
+
+/// Does the work in a frame whose unwinding ends [`Thread::locally`]. Under `panic = "abort"` no destructor would.
+#[unsafe(naked)]
+extern "C" fn call_locally(work: &mut Work) {
+    extern "C" fn call(work: &mut Work) {
+        work.0();
+    }
+    extern "C" fn personality() -> c_int {
+        const CONTINUE_UNWIND: c_int = 8;
+        Thread::current().end_locally();
+        CONTINUE_UNWIND
+    }
+    naked_asm!(
+        ".cfi_startproc",
+        // Its address is given in four bytes, relative to their own.
+        ".cfi_personality 0x1b, {personality}",
+        "push rax", ".cfi_adjust_cfa_offset 8",
+        "call {call}",
+        "pop rax", ".cfi_adjust_cfa_offset -8",
+        "ret",
+        ".cfi_endproc",
+        personality = sym personality,
+        call = sym call,
+    )
 }
 
 /// Tells the profiler something, if the program is being profiled and this is the program's doing.

@@ -48,6 +48,13 @@ fn no_timer_makes_the_c_librarys_calls_fail() {
 }
 
 #[test]
+fn no_timer_makes_the_c_librarys_rarer_calls_fail_in_a_job() {
+    let (program, cluster) = (interrupted(), Cluster::start(3, "64MiB"));
+    assert_eq!(program.stock_output(&["rarer"]), "0 failures\n");
+    assert_eq!(cluster.run(&OPTIONS, &program.stock).arg("rarer").success(), "0 failures\n");
+}
+
+#[test]
 fn a_job_stops_in_the_middle_of_the_c_librarys_calls() {
     let cluster = Cluster::start(3, "64MiB");
     let job = cluster.run(&OPTIONS, interrupted().stock).arg("locking").start();

@@ -57,6 +57,14 @@ fn vast_reservations_are_granted_without_a_word() {
     }
 }
 
+#[test]
+fn little_of_a_vast_local_reservation_can_be_made_writable() {
+    let (program, cluster) = calls();
+    let job = cluster.run(&OPTIONS, &program.far).args(["opening_a_vast_reservation", "wrapper"]).finish();
+    assert!(job.stderr.contains("Reserve addresses with PROT_NONE"), "{job:#?}");
+    assert_eq!(job.success_within(BUDGET_MIB), "done\n");
+}
+
 /// With `proc_mem.force_override=never`, `/proc/self/mem` does not give protected pages. Here it gives none.
 #[test]
 fn protected_pages_are_evicted_without_the_help_of_proc() {

@@ -30,6 +30,25 @@ fn first_calls_keep_dlerror() {
 }
 
 #[test]
+fn every_stand_in_gives_the_c_librarys_results() {
+    let (program, cluster) = (Program::compile("process/comparison.c", &["-fno-builtin"]), cluster());
+    let expected = program.stock_output(&[]);
+    let job = cluster.run(&["--local-memory", "64MiB"], &program.stock).finish().success_within(64);
+    for output in [command(&program.far).success(), job] {
+        output.lines().zip(expected.lines()).for_each(|(line, expected)| assert_eq!(line, expected));
+        assert_eq!(output.len(), expected.len());
+    }
+}
+
+/// After the C library in the order of symbols, the runtime has no next definition to find.
+#[test]
+fn looking_functions_up_does_not_call_the_programs_allocator() {
+    let runtime = farside_e2e::tools().join("libfarside_runtime.so");
+    let program = Program::compile("process/early_malloc.c", &["-rdynamic"]).stock;
+    assert_eq!(command(program).env("LD_PRELOAD", format!("libc.so.6:{}", runtime.display())).success(), "0 calls\n");
+}
+
+#[test]
 fn threads_with_stacks_from_the_heap_have_one_each() {
     run("64MiB", "stacks_from_the_heap");
 }

@@ -616,6 +616,15 @@ static void mapped_in_whole_gigabytes(void) {
     SHOW(sum(map(16L << 30, PROT_READ) + (9L << 30), MIB));
 }
 
+// The stock build would grant it all.
+static void opening_a_vast_reservation(void) {
+    for (int round = 0; round < 2; round++) {
+        char *start = map(16L << 30, PROT_READ), *end = start;
+        while (end < start + BIG && !(round ? mmap(end, MIB, RW, ANONYMOUS | MAP_FIXED, -1, 0) != end : mprotect(end, MIB, RW))) end = fill(end, MIB) + MIB;
+        CHECK(end > start && end < start + BIG && errno == ENOMEM && !mprotect(start, MIB, RW) && !CALL(munmap, start, 16L << 30));
+    }
+}
+
 static void parent_of(void) {
     if (!fork()) execvp(arguments[3], arguments + 3);
     int status;
@@ -655,6 +664,6 @@ int main(int count, char **words) {
     CASE(placement_and_queries) CASE(protection_of_pinned_pages) CASE(children_stay_ordinary) CASE(child)
     CASE(attributes_in_a_forked_child) CASE(protection_under_stray_reads) CASE(file_mapped_while_others_read)
     CASE(successor) CASE(leave_an_orphan) CASE(orphan) CASE(parent_of) CASE(refused_calls)
-    CASE(large_writable_code) CASE(opened_later) CASE(mapped_in_whole_gigabytes) CASE(grown_from_a_small_mapping)
+    CASE(large_writable_code) CASE(opened_later) CASE(opening_a_vast_reservation) CASE(mapped_in_whole_gigabytes) CASE(grown_from_a_small_mapping)
     return 2;
 }

@@ -1,16 +1,23 @@
 // Calls that the gate has rules for, among signals.
 //
 //   interrupted timer LIBRARY   counts those that fail under a timer whose handler lacks SA_RESTART
+//   interrupted rarer           the same for rarer calls, which are mended only in a job; and counts those that should fail and do not
 //   interrupted locking         makes them on a second thread, until its standard input ends
 //   interrupted warned          handles every signal, and makes one when its standard input ends
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <netinet/in.h>
 #include <pthread.h>
+#include <sched.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/ioctl.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
@@ -27,6 +34,24 @@ static int count_failures(void) {
          !!setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+#define IS_INTERRUPTED(call) ((call) < 0 && errno == EINTR && puts(#call))
+
+static long count_rarer_failures(void) {
+  int ends[2], unconnected = socket(AF_INET, SOCK_STREAM, 0);
+  struct iovec piece = {block, 1};
+  struct mmsghdr message = {{.msg_iov = &piece, 1}};
+  long failures = pipe(ends), flags = MSG_ZEROCOPY | MSG_NOSIGNAL;
+  for (int i = 0; i < 1000; i++) {
+    failures += IS_INTERRUPTED(open("/no/such/file", O_DIRECT)) + IS_INTERRUPTED(openat(-1, "file", O_DIRECT)) +
+                IS_INTERRUPTED(fcntl(-1, F_SETFL, O_DIRECT)) + IS_INTERRUPTED(ioctl(-1, 0x3b71, 0)) + IS_INTERRUPTED(prctl(PR_SET_SECCOMP, 9)) +
+                IS_INTERRUPTED(process_madvise(-1, &piece, 1, MADV_COLD, 0)) + IS_INTERRUPTED(send(unconnected, block, 1, flags)) +
+                IS_INTERRUPTED(sendmsg(unconnected, &message.msg_hdr, flags)) + IS_INTERRUPTED(sendmmsg(unconnected, &message, 1, flags));
+    failures += vmsplice(ends[1], &piece, 1, 0) != 1 || read(ends[0], &(char){0}, 1) != 1;
+  }
+  // This one would wait for ever.
+  return failures + (vmsplice(ends[0], &piece, 1, 0) >= 0 || errno != EINTR);
+}
+
 static void *keep_calling(void *unused) {
   for (;;) count_failures();
 }
@@ -34,10 +59,12 @@ static void *keep_calling(void *unused) {
 int main(int argc, char **argv) {
   block = malloc(16 << 20), page = mmap(NULL, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   long failures = 0;
-  if (strcmp(argv[1], "timer") == 0) {
+  int is_rarer = strcmp(argv[1], "rarer") == 0;
+  if (is_rarer || strcmp(argv[1], "timer") == 0) {
     sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore}, NULL);
     setitimer(ITIMER_REAL, &(struct itimerval){{0, 500}, {0, 500}}, NULL);
-    for (int i = 0; i < 2000; i++) {
+    if (is_rarer) failures = count_rarer_failures();
+    else for (int i = 0; i < 2000; i++) {
       void *library = dlopen(argv[2], RTLD_NOW);
       failures += count_failures() + (!library || dlclose(library));
     }

@@ -328,7 +328,7 @@ unsafe extern "C" fn _Fork() -> pid_t {
 /// The last three arguments are optional, and are not looked at unless `flags` say so.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn clone(
-    start: Start,
+    start: Option<Start>,
     stack: *mut c_void,
     flags: c_int,
     argument: *mut c_void,
@@ -336,6 +336,7 @@ unsafe extern "C" fn clone(
     storage: *mut c_void,
     child_id: *mut pid_t,
 ) -> c_int {
+    let Some(start) = start else { return (glibc::set_errno(libc::EINVAL), -1).1 };
     if flags & libc::CLONE_VM != 0 || stack.is_null() || !matches!(Mode::get(), Mode::Far | Mode::Forked) {
         // SAFETY: the caller's contract is passed on.
         return unsafe { __clone(start, stack, flags, argument, parent_id, storage, child_id) };

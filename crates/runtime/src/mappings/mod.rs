@@ -13,6 +13,7 @@ mod growth;
 mod hints;
 mod io_uring;
 mod placement;
+pub(crate) mod reservations;
 
 use std::ffi::c_int;
 
@@ -57,12 +58,15 @@ pub(crate) fn serve(call: &Call) -> Verdict {
         _ if !touches_far => {
             crate::pool::note(call);
             note_local(call);
-            Verdict::Proceed
+            reservations::admit(call).map_or_else(|error| done(Err(error)), |()| Verdict::Proceed)
         }
         libc::SYS_mmap => Verdict::Return(placement::map_fixed(call).map(|()| address)),
-        libc::SYS_munmap => done(pages(address, bytes).inspect(hints::note_unmapping).and_then(placement::unmap)),
+        libc::SYS_munmap => {
+            done(pages(address, bytes).or(Err(libc::EINVAL)).inspect(hints::note_unmapping).and_then(placement::unmap))
+        }
         libc::SYS_mprotect => done(protect(call, None)),
         libc::SYS_pkey_mprotect => done(protect(call, Some(call.int(3)).filter(|&key| key != -1))),
+        libc::SYS_madvise if address.checked_add(bytes).is_none() => done(Err(libc::EINVAL)),
         libc::SYS_madvise => done(advice::advise(address, bytes, call.int(2))),
         libc::SYS_mlock => done(around().and_then(|range| far::open_and_change(range, Change::Lock(0)))),
         libc::SYS_mlock2 => done(around().and_then(|range| far::open_and_change(range, Change::Lock(call.int(2))))),
@@ -75,7 +79,9 @@ pub(crate) fn serve(call: &Call) -> Verdict {
 }
 
 fn protect(call: &Call, key: Option<c_int>) -> Result<(), c_int> {
-    let (range, protection) = (pages(call.arguments[0], call.arguments[1])?, call.int(2));
+    // The kernel accepts it, and does nothing.
+    const PROT_SEM: c_int = 8;
+    let (range, protection) = (pages(call.arguments[0], call.arguments[1])?, call.int(2) & !PROT_SEM);
     if protection & !(PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC) != 0 {
         return Err(libc::EINVAL);
     }

@@ -50,7 +50,7 @@ pub(crate) fn map(tag: Tag, bytes: usize, protection: c_int) -> Result<usize, c_
 pub(super) fn map_fixed(call: &Call) -> Result<(), c_int> {
     let [address, bytes, protection, flags, descriptor, offset] = call.arguments;
     let range = pages(address, bytes)?;
-    if range.is_empty() {
+    if range.is_empty() || !offset.is_multiple_of(PAGE_BYTES) {
         return Err(libc::EINVAL);
     }
     if call.int(3) & libc::MAP_FIXED_NOREPLACE != 0 {
