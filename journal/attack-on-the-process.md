@@ -65,8 +65,8 @@ Each was compared with its stock build, in 48 or 64 MiB.
 - A large mapping that is made writable and executable before it has been written is granted, as compilers of code at run time need,
   and is local as it fills. 100 MiB of it took a job in 48 MiB to 110 MiB. The job says that it is over its budget.
 - The filter's trial uses typical arguments, and leaves out calls that the runtime makes only around a `fork` or to write its statistics.
-  A filter that tells the runtime's calls apart by other arguments can still end or hang the job. One that a job inherits is tried [only for `process_vm_readv`](bugs/sandbox-without-debug-calls-kills-job.md).
-- A shared library's own `syscall` instruction can still close the runtime's descriptors. The job then ends, with a poor message,
-  but reads no zeros (`closing_all_from_generated_code`).
+  A filter that tells the runtime's calls apart by other arguments can still end or hang the job. One that a job inherits is tried [only for `process_vm_readv` and `mbind`](bugs/sandbox-without-debug-calls-kills-job.md).
+- A shared library's own `syscall` instruction can still close the runtime's descriptors one by one. The job then ends, with a poor message,
+  but reads no zeros (`closing_each_from_generated_code`).
   A write barrier that does not first synchronise with the storing threads can therefore miss it.
-- From reading: a collector that finds written pages by the kernel's soft-dirty bits may be misled by eviction. Our kernel lacks those bits.
+- From reading: a collector that finds written pages by the kernel's soft-dirty bits would be misled by eviction, so [such a job is ended](bugs/soft-dirty-bits-are-lost.md).

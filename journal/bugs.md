@@ -133,6 +133,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A handler that was set through a second C library, or a private name, had no stand-in](bugs/second-c-library-ends-a-tuned-job.md)
 - [Several stand-ins treated bad arguments otherwise than the C library](bugs/stand-ins-differ-from-glibc.md)
 - [Evicting an inaccessible page ended the job under `proc_mem.force_override=never`](bugs/protected-pages-need-proc-mem.md)
+- [Eviction hid writes from a collector that uses soft-dirty bits](bugs/soft-dirty-bits-are-lost.md) \*
 - [Direct I/O on a network file system could land in an evicted page](bugs/direct-io-by-unseen-routes.md) \*
 - [A job that kept or dropped capabilities, and then changed its user, was aborted](bugs/dropping-privileges-with-capabilities-aborts.md)
 - [A prefetch that failed ended a job that might never have read that line](bugs/failed-prefetch-ends-job.md) \*

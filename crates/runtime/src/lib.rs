@@ -43,6 +43,7 @@ mod pthread;
 mod references;
 mod sandboxes;
 mod signals;
+mod soft_dirty;
 mod stacks;
 mod symbols;
 mod syscall_function;

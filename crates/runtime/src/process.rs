@@ -90,7 +90,12 @@ fn start_job(handover: Handover) -> Result<(), Box<dyn Error>> {
     })?;
     // If its last descriptor were closed behind our back, the kernel would fill far memory with zeros.
     job::JOB.get().map(|job| gate.keep_open(job.cache.userfault())).transpose()?;
-    job::JOB.get().inspect(|job| job.cache.lines.test_references_if(crate::direct_io::needs_test));
+    crate::soft_dirty::prepare();
+    let after_each_move = || {
+        crate::soft_dirty::refuse_if_tracked();
+        crate::direct_io::needs_test()
+    };
+    job::JOB.get().inspect(|job| job.cache.lines.test_references_if(after_each_move));
     fork::start_server()?;
     signals::stand_in_for_core_dumps();
     signals::divert_glibc();

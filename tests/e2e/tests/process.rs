@@ -40,7 +40,7 @@ as_in_the_stock_build! {
     children_that_allocate protecting_while_a_child_lives barrier_with_forks neighbours_and_forks huge_reservations
     forks_in_a_handler setting_ids_meanwhile forking_during_zero_copy daemonising exec_among_busy_threads
     exit_among_busy_threads changing_root_and_ending_by_threads filter_against_debugging
-    changing_user_with_capabilities changing_user_without_capabilities
+    changing_user_with_capabilities changing_user_without_capabilities closing_all_from_generated_code
 }
 
 #[test]
@@ -70,7 +70,7 @@ fn a_job_that_runs_out_of_mappings_goes_on() {
 
 #[test]
 fn a_job_whose_descriptors_are_closed_unseen_says_so_and_reads_no_zeros() {
-    let ((program, tuned, cluster), case) = (prepare(), "closing_all_from_generated_code");
+    let ((program, tuned, cluster), case) = (prepare(), "closing_each_from_generated_code");
     let outcome = cluster.run(&OPTIONS, &tuned).arg(case).finish();
     // The first line is printed before the descriptors are closed.
     assert!(!outcome.stdout.is_empty() && program.stock_output(&[case]).starts_with(&outcome.stdout), "{outcome:#?}");

@@ -121,12 +121,19 @@ static void replace_each(long (*call)(long, long, long, long)) {
   go_on();
 }
 
-// The filter cannot tell this instruction from the C library's.
-static void closing_all_from_generated_code(void) {
-  void *code = mmap(NULL, PAGE, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  memcpy(code, "\x89\xc8\x0f\x05\xc3", 5);  // mov eax, ecx; syscall; ret
+static long generated(long number, long first, long second, long third) {
+  static long (*code)(long, long, long, long);
+  if (!code) code = memcpy(mmap(NULL, PAGE, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0),
+                           "\x89\xc8\x0f\x05\xc3", 5);  // mov eax, ecx; syscall; ret
+  return code(first, second, third, number);
+}
+
+static void closing_all_from_generated_code(void) { close_all(generated); }
+
+// The filter cannot tell this `close` from the C library's.
+static void closing_each_from_generated_code(void) {
   verify();
-  CHECK(((long (*)(long, long, long, long))code)(3, ~0u, 0, SYS_close_range) == 0);
+  for (int descriptor = 3; descriptor < 4500; descriptor++) generated(SYS_close, descriptor, 0, 0);
   CHECK(words[1] == 1 + generation);
   go_on();
 }
@@ -553,6 +560,7 @@ static const struct {
     CASE(closing_all_by_syscall),
     CASE(closing_all_inline),
     CASE(closing_all_from_generated_code),
+    CASE(closing_each_from_generated_code),
     CASE(closing_each_by_syscall),
     CASE(closing_each_inline),
     CASE(replacing_each_by_syscall),
