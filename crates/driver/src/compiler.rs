@@ -38,9 +38,10 @@ pub fn main() -> Result<ExitCode> {
         clang
     };
     let is_intel = has(INTEL_FLAG);
-    // Standard input cannot be read twice.
-    if has("-") {
-        return Err(toolchain::become_tool(&mut clang(&[], if is_intel { &[] } else { BITCODE_FLAGS })));
+    let can_repeat = !has("-");
+    // Assembly text is made to be read or edited, and bitcode in it would outlive the edits.
+    if has("-S") || has("--assemble") || (is_intel && !can_repeat) {
+        return Err(toolchain::become_tool(&mut clang(&[], &[])));
     }
     let line = format!("{} {}", seal::OPEN, if is_intel { INTEL_FLAG } else { "" });
     let is_recorded = has("-frecord-command-line") || has("-frecord-gcc-switches");
@@ -51,7 +52,7 @@ pub fn main() -> Result<ExitCode> {
     let output = toolchain::run_in_our_place(&mut clang(colours.as_slice(), &[BITCODE_FLAGS, &record].concat()))?;
     // For bitcode, LLVM reads the assembly outside functions as AT&T's, and without the include path. A file for which that fails gets
     // only machine code.
-    if !output.status.success() && memchr::memmem::find(&output.stderr, IN_ASSEMBLY).is_some() {
+    if can_repeat && !output.status.success() && memchr::memmem::find(&output.stderr, IN_ASSEMBLY).is_some() {
         return Err(toolchain::become_tool(&mut clang(&[], &[])));
     }
     std::io::stderr().write_all(&output.stderr)?;
@@ -67,7 +68,7 @@ fn objects(arguments: &[OsString]) -> Vec<PathBuf> {
     let joined = arguments.iter().map(|argument| argument.as_bytes());
     let joined = joined.filter_map(|bytes| bytes.strip_prefix(b"--output=").or(bytes.strip_prefix(b"-o")));
     let named: Vec<_> = apart.chain(joined.map(OsStr::from_bytes)).map(PathBuf::from).collect();
-    let inputs = arguments.iter().map(Path::new).filter(|path| path.is_file());
+    let inputs = arguments.iter().map(Path::new).filter(|path| path.is_file() || path.as_os_str() == "-");
     let default = inputs.filter_map(|path| Some(Path::new(path.file_name()?).with_extension("o")));
     if named.is_empty() { default.collect() } else { named }
 }

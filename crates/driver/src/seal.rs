@@ -49,7 +49,9 @@ fn closed(file: &ElfFile64<LittleEndian>) -> String {
     let symbols =
         file.symbols().filter(|symbol| file.kind() == ObjectKind::Relocatable && symbol.is_global()).map(|symbol| {
             let kind = [symbol.elf_symbol().st_info, symbol.elf_symbol().st_other, symbol.is_undefined().into()];
-            hash(symbol.name_bytes().unwrap_or_default(), &kind)
+            let section = symbol.section_index().and_then(|index| file.section_by_index(index).ok()?.name_bytes().ok());
+            let place = [&kind, section.unwrap_or_default(), &symbol.address().to_le_bytes()].concat();
+            hash(symbol.name_bytes().unwrap_or_default(), &place)
         });
     format!("{PREFIX}{:016x}", sections.chain(symbols).fold(0, u64::wrapping_add))
 }

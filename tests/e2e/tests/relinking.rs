@@ -131,7 +131,7 @@ fn assembly_keeps_the_files_that_it_read_when_it_was_built() {
 
 #[test]
 fn what_objcopy_has_done_to_an_object_stays() {
-    same_as_stock(
+    let printed = same_as_stock(
         "echo 'int real(void) { return 1; } int mock(void) { return 2; }' > real.c; echo 'int real(void) { return 3; }' > other.c
          echo 'const volatile char stamp __attribute__((section(\"stamps\"))) = 4; int get(void) { return stamp; }' > stamp.c
          printf 5 > new
@@ -139,8 +139,12 @@ fn what_objcopy_has_done_to_an_object_stays() {
                  $CC -O2 main.o sum.o weight.o real.o stamp.o $3 -o job; ./job; tune ./job; ./job; }
          try real 'objcopy --redefine-sym real=mock main.o'
          try real 'objcopy --weaken-symbol real real.o' other.o
-         try get 'objcopy --update-section stamps=new stamp.o'",
+         try get 'objcopy --update-section stamps=new stamp.o'
+         try real 'objcopy --redefine-sym real=mock --redefine-sym mock=real real.o'
+         from_input() { $CC -O2 -xc -c - -o stamp.o < stamp.c; objcopy --update-section stamps=new stamp.o; }; try get from_input
+         by_text() { $CC -O2 -S stamp.c; sed -i 's/byte\\s*4 .*0x4$/byte 6/' stamp.s; $CC -c stamp.s; }; try get by_text",
     );
+    assert!(printed.ends_with("\n6\n"), "{printed}");
 }
 
 #[test]
