@@ -1,13 +1,15 @@
 //! The memory that is lent: committed at start, in huge pages, and zeroed between owners.
 //!
 //! A region is contiguous, so that an offset needs no translation. Where the pool is too fragmented for that, the
-//! kernel moves free units side by side, and back afterwards. Each run of them costs one of the process's mappings,
-//! so a region is refused before those run out: a lender that could map nothing more would end.
+//! kernel moves free units side by side, and back afterwards. Each run of them costs one of the process's mappings, and
+//! a lender that could map nothing more would end. So when those are scarce, the units' memory goes back to the machine
+//! instead, and as much is committed in the [`Annex`], which needs few mappings.
 //!
 //! Freed units are zeroed by idle workers, but can be granted at once. A request that reaches one first zeroes it.
 //!
 //! Free units can be released to the machine. They keep their addresses, and are committed again before they are granted.
 
+use std::collections::HashMap;
 use std::ffi::c_void;
 use std::io;
 use std::ops::Range;
@@ -16,7 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use farside_wire::SLAB_UNIT_BYTES;
+use farside_wire::{MAX_SLAB_BYTES, SLAB_UNIT_BYTES};
 use parking_lot::Mutex;
 use rustix::mm::{Advice, MapFlags, MremapFlags, ProtFlags, madvise, mmap_anonymous, mremap_fixed, munmap};
 
@@ -28,10 +30,13 @@ use crate::regenerating::Regenerated;
 /// The kernel's default for `vm.max_map_count`.
 const USUAL_MAPPINGS: usize = 65_530;
 
-/// How many mappings regions may take. An eighth is left for threads and buffers.
+/// The size of each of the annex's mappings: that of the largest slab.
+const ANNEX_UNITS: usize = (MAX_SLAB_BYTES / SLAB_UNIT_BYTES) as usize;
+
+/// How many mappings moved units may take. The rest are left for the annex, threads and buffers.
 fn mapping_allowance() -> usize {
     let limit = std::fs::read_to_string("/proc/sys/vm/max_map_count").ok().and_then(|text| text.trim().parse().ok());
-    limit.unwrap_or(USUAL_MAPPINGS) / 8 * 7
+    limit.unwrap_or(USUAL_MAPPINGS) / 2
 }
 
 /// Anonymous memory that starts on a huge page's boundary.
@@ -47,12 +52,26 @@ unsafe impl Send for Mapping {}
 unsafe impl Sync for Mapping {}
 
 impl Mapping {
-    fn new(units: usize) -> io::Result<Self> {
+    fn new(units: usize, flags: MapFlags) -> io::Result<Self> {
         let bytes = (units + 1) * UNIT_BYTES;
         let access = ProtFlags::READ | ProtFlags::WRITE;
         // SAFETY: the kernel picks the address, so nothing is replaced.
-        let start = unsafe { mmap_anonymous(ptr::null_mut(), bytes, access, MapFlags::PRIVATE)? };
+        let start = unsafe { mmap_anonymous(ptr::null_mut(), bytes, access, MapFlags::PRIVATE | flags)? };
         Ok(Self { start: NonNull::new(start).expect("mmap succeeded"), bytes })
+    }
+
+    /// For memory that is lent. None of it is committed yet.
+    fn for_lending(units: usize, flags: MapFlags) -> io::Result<Self> {
+        let mapping = Self::new(units, flags)?;
+        let (start, bytes) = (mapping.start.as_ptr(), mapping.bytes);
+        // SAFETY: the range is the new mapping, and none of this advice changes its contents.
+        unsafe {
+            // A kernel without huge pages serves too, only slower.
+            let _ = madvise(start, bytes, Advice::LinuxHugepage);
+            madvise(start, bytes, Advice::LinuxDontDump)?;
+            madvise(start, bytes, Advice::LinuxDontFork)?;
+        }
+        Ok(mapping)
     }
 
     fn unit(&self, index: usize) -> *mut u8 {
@@ -78,6 +97,33 @@ unsafe fn move_unit(from: *mut u8, to: *mut u8) -> rustix::io::Result<()> {
     unsafe { mremap_fixed(from.cast(), UNIT_BYTES, UNIT_BYTES, flags, to.cast()) }.map(drop)
 }
 
+/// Further addresses, which have memory only while a region is there. Its mappings are never split.
+///
+/// Each mapping is cut into places of one size, a power of two. So it has at most twenty mappings for each GiB that is lent.
+#[derive(Debug, Default)]
+struct Annex {
+    mappings: Vec<Mapping>,
+    /// By their size in units: each one's mapping, and its first unit there.
+    free_places: HashMap<usize, Vec<(usize, usize)>>,
+}
+
+impl Annex {
+    fn take(&mut self, units: usize) -> io::Result<(usize, usize)> {
+        let size = units.next_power_of_two();
+        let places = self.free_places.entry(size).or_default();
+        if places.is_empty() {
+            let units = ANNEX_UNITS.max(size);
+            self.mappings.push(Mapping::for_lending(units, MapFlags::NORESERVE)?);
+            places.extend((0..units).step_by(size).map(|first| (self.mappings.len() - 1, first)));
+        }
+        Ok(places.pop().expect("a mapping has a place"))
+    }
+
+    fn give_back(&mut self, units: usize, place: (usize, usize)) {
+        self.free_places.entry(units.next_power_of_two()).or_default().push(place);
+    }
+}
+
 #[derive(Debug, Default)]
 struct Unit {
     /// It still holds an earlier owner's data.
@@ -99,27 +145,19 @@ pub(crate) struct Pool {
     ran_out_at: Mutex<Option<Instant>>,
     /// What is left of the [`mapping_allowance`].
     spare_mappings: AtomicUsize,
-    /// Whether it has logged that this was too little.
-    has_warned: AtomicBool,
+    annex: Mutex<Annex>,
 }
 
 impl Pool {
     /// Takes real memory from the machine, so that no grant can fail later.
     pub fn commit(bytes: u64) -> io::Result<Arc<Self>> {
         let units = usize::try_from(bytes / SLAB_UNIT_BYTES).map_err(io::Error::other)?;
-        let mapping = Mapping::new(units)?;
-        let (start, bytes) = (mapping.unit(0).cast(), units * UNIT_BYTES);
-        // SAFETY: the range lies in the new mapping, and none of this advice changes its contents.
-        unsafe {
-            // A kernel without huge pages serves too, only slower.
-            let _ = madvise(start, bytes, Advice::LinuxHugepage);
-            madvise(start, bytes, Advice::LinuxDontDump)?;
-            madvise(start, bytes, Advice::LinuxDontFork)?;
-            // Populating holds the lock of the whole address space, and a virtual machine may take seconds to find its
-            // pages. In one call that would stop every thread of the process that maps memory, another lender's too.
-            for unit in 0..units {
-                madvise(mapping.unit(unit).cast(), UNIT_BYTES, Advice::LinuxPopulateWrite)?;
-            }
+        let mapping = Mapping::for_lending(units, MapFlags::empty())?;
+        // Populating holds the lock of the whole address space, and a virtual machine may take seconds to find its
+        // pages. In one call that would stop every thread of the process that maps memory, another lender's too.
+        for unit in 0..units {
+            // SAFETY: the unit lies in the new mapping, and this advice changes no contents.
+            unsafe { madvise(mapping.unit(unit).cast(), UNIT_BYTES, Advice::LinuxPopulateWrite)? };
         }
         let is_free = Mutex::new(vec![true; units]);
         let units = (0..units).map(|_| Unit::default()).collect();
@@ -131,7 +169,7 @@ impl Pool {
             released: Mutex::default(),
             ran_out_at: Mutex::default(),
             spare_mappings: AtomicUsize::new(mapping_allowance()),
-            has_warned: AtomicBool::new(false),
+            annex: Mutex::default(),
         }))
     }
 
@@ -253,6 +291,8 @@ pub(crate) struct Region {
     moved: Option<(Mapping, usize)>,
     /// What it has taken of the pool's spare mappings.
     mappings: usize,
+    /// Its place in the annex, if it is there. Its units then have no memory.
+    annexed: Option<(usize, usize)>,
     /// None of the units is dirty any more.
     is_clean: AtomicBool,
     pub layouts: Layouts,
@@ -275,6 +315,7 @@ impl Region {
             units,
             moved: None,
             mappings: 0,
+            annexed: None,
             is_clean: AtomicBool::new(false),
             #[cfg(feature = "regenerating")]
             regenerated: None,
@@ -313,13 +354,10 @@ impl Region {
         let wanted = self.units.chunk_by(|unit, next| unit + 1 == *next).count() + 2;
         let take = |spare: usize| spare.checked_sub(wanted);
         if self.pool.spare_mappings.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take).is_err() {
-            if !self.pool.has_warned.swap(true, Ordering::Relaxed) {
-                tracing::warn!("free memory is too scattered to be lent. Raise vm.max_map_count before the next start");
-            }
-            return Err(io::ErrorKind::OutOfMemory.into());
+            return self.move_to_annex();
         }
         self.mappings = wanted;
-        let (mapping, moved) = self.moved.insert((Mapping::new(self.units.len())?, 0));
+        let (mapping, moved) = self.moved.insert((Mapping::new(self.units.len(), MapFlags::empty())?, 0));
         self.start = mapping.unit(0);
         for &unit in &self.units {
             self.pool.scrub(unit);
@@ -329,10 +367,36 @@ impl Region {
         }
         Ok(())
     }
+
+    /// Exchanges one unit at a time, so that the lender never has more of its machine's memory than before.
+    fn move_to_annex(&mut self) -> io::Result<()> {
+        let mut annex = self.pool.annex.lock();
+        let (mapping, first) = *self.annexed.insert(annex.take(self.units.len())?);
+        self.start = annex.mappings[mapping].unit(first);
+        drop(annex);
+        for (index, &unit) in self.units.iter().enumerate() {
+            let _scrubbing = self.pool.units[unit].scrubbing.lock();
+            // SAFETY: the unit and the place are this region's, and the lock keeps scrubbers out.
+            unsafe {
+                madvise(self.pool.mapping.unit(unit).cast(), UNIT_BYTES, Advice::LinuxDontNeed)?;
+                self.pool.units[unit].is_dirty.store(false, Ordering::Release);
+                madvise(self.start.add(index * UNIT_BYTES).cast(), UNIT_BYTES, Advice::LinuxPopulateWrite)?;
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Drop for Region {
     fn drop(&mut self) {
+        if let Some(place) = self.annexed {
+            // SAFETY: the place is still this region's. Zeroing commits its units anew.
+            let emptied = unsafe { madvise(self.start.cast(), self.units.len() * UNIT_BYTES, Advice::LinuxDontNeed) };
+            // Otherwise its next owner would read this one's data.
+            if emptied.is_ok() {
+                self.pool.annex.lock().give_back(self.units.len(), place);
+            }
+        }
         if let Some((mapping, moved)) = &self.moved {
             for (index, &unit) in self.units[..*moved].iter().enumerate() {
                 // SAFETY: both places are still this region's. If the move fails, zeroing commits the unit anew.
@@ -378,17 +442,22 @@ mod tests {
     }
 
     #[test]
-    fn scattered_regions_are_refused_before_the_mappings_run_out() {
-        let pool = Pool::commit(8 * SLAB_UNIT_BYTES).unwrap();
+    fn scattered_regions_are_granted_without_further_mappings_when_those_run_out() {
+        let pool = Pool::commit(24 * SLAB_UNIT_BYTES).unwrap();
         pool.spare_mappings.store(7, Ordering::Relaxed);
-        let mut regions: Vec<_> = (0..8).map(|_| pool.allocate(SLAB_UNIT_BYTES)).collect();
+        let mut regions: Vec<_> = (0..24).map(|_| pool.allocate(SLAB_UNIT_BYTES)).collect();
+        regions.iter().flatten().for_each(use_up);
         regions.iter_mut().step_by(2).for_each(|region| *region = None);
 
-        let scattered = pool.allocate(2 * SLAB_UNIT_BYTES).unwrap();
-        assert!(pool.allocate(2 * SLAB_UNIT_BYTES).is_none());
-        use_up(&pool.allocate(SLAB_UNIT_BYTES).unwrap());
-        drop(scattered);
-        use_up(&pool.allocate(4 * SLAB_UNIT_BYTES).unwrap());
+        for _ in 0..2 {
+            let scattered: Vec<_> = (0..6).map(|_| pool.allocate(2 * SLAB_UNIT_BYTES).unwrap()).collect();
+            assert!(pool.allocate(SLAB_UNIT_BYTES).is_none());
+            scattered.iter().for_each(use_up);
+            assert_eq!(scattered.iter().filter(|region| region.moved.is_some()).count(), 1);
+            assert_eq!(pool.annex.lock().mappings.len(), 1);
+        }
+        drop(regions);
+        use_up(&pool.allocate(24 * SLAB_UNIT_BYTES).unwrap());
     }
 
     #[test]

@@ -107,7 +107,7 @@ pub struct Options {
 pub fn run(options: &Options) -> Result<()> {
     let (directory, secret) = (options.cluster.directory()?, cluster::secret()?);
     check_capacity(options.capacity, 1)?;
-    let (asked, limit_bytes) = (options.threads.map(NonZeroUsize::get), host::memory_limit_bytes().unwrap_or(u64::MAX));
+    let (asked, limit_bytes) = (options.threads.map(NonZeroUsize::get), workers::limit_bytes(&options.meminfo));
     let workers = workers::fit(options.capacity, limit_bytes, asked, farside_lender::default_workers())?;
     let listen = options.listen;
     ensure!(
