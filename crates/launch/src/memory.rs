@@ -30,7 +30,7 @@ pub fn spare_bytes(meminfo: &Path) -> Option<u64> {
 fn cgroup_spare_bytes(limit_file: &Path) -> Option<u64> {
     let read = |name: &str| std::fs::read_to_string(limit_file.with_file_name(name)).ok();
     let limit_bytes: u64 = std::fs::read_to_string(limit_file).ok()?.trim().parse().ok()?;
-    let is_v2 = limit_file.ends_with("memory.max");
+    let is_v2 = !limit_file.ends_with("memory.limit_in_bytes");
     let (usage, prefix) = if is_v2 { ("memory.current", "") } else { ("memory.usage_in_bytes", "total_") };
     let (used_bytes, stat) = (read(usage)?.trim().parse::<u64>().ok()?, read("memory.stat")?);
     let fields = stat.lines().filter_map(|line| line.strip_prefix(prefix)?.split_once(' '));
@@ -57,12 +57,16 @@ fn read_meminfo(file: &Path, key: &str) -> Option<u64> {
 /// The files that may limit the memory of a process with this `/proc/PID/cgroup`: its group's and each ancestor's.
 fn limit_files(cgroups: &str) -> impl Iterator<Item = PathBuf> {
     let memory_groups = cgroups.lines().filter_map(|line| match line.split_once(':')?.1.split_once(":/")? {
-        ("", group) => Some(("/sys/fs/cgroup", group, "memory.max")),
-        ("memory", group) => Some(("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes")),
+        // Above `memory.high` the kernel kills nobody, but slows the group down until it nearly stands still.
+        ("", group) => Some(("/sys/fs/cgroup", group, &["memory.max", "memory.high"][..])),
+        (controllers, group) if controllers.split(',').any(|name| name == "memory") => {
+            Some(("/sys/fs/cgroup/memory", group, &["memory.limit_in_bytes"][..]))
+        }
         _ => None,
     });
-    memory_groups.flat_map(|(root, group, name)| {
-        Path::new(group).ancestors().map(move |group| Path::new(root).join(group).join(name))
+    memory_groups.flat_map(|(root, group, names)| {
+        let files = move |group| names.iter().map(move |name| Path::new(root).join(group).join(name));
+        Path::new(group).ancestors().flat_map(files)
     })
 }
 
@@ -83,7 +87,9 @@ mod tests {
     #[test]
     fn limits_are_looked_for_in_both_versions_of_cgroups_and_in_ancestors() {
         let files: Vec<_> = limit_files("5:pids:/other\n4:memory:/\n0::/batch\n").collect();
-        let expected = ["memory/memory.limit_in_bytes", "batch/memory.max", "memory.max"];
+        let expected =
+            ["memory/memory.limit_in_bytes", "batch/memory.max", "batch/memory.high", "memory.max", "memory.high"];
         assert_eq!(files, expected.map(|file| Path::new("/sys/fs/cgroup").join(file)));
+        assert_eq!(Vec::from_iter(limit_files("4:cpu,memory:/\n")), files[..1]);
     }
 }
