@@ -52,7 +52,8 @@ The janitor sums `SO_MEMINFO` over our sockets, 128 of them a tick on average. T
 
 - **Replies.** The prefetches in flight share one window, two thirds of the slack. The rest wait in their lanes, and whoever needs one sends it at once.
   We did not charge bytes in flight to the budget, since most are not in a socket: the median held was 0.3-4 MiB.
-- **Writes.** A send buffer has a 256th of the budget. We did not give writes a window for the whole job, as those to one silent lender would fill it and stop all others.
+- **Writes.** A send buffer has a 256th of the budget. At first writes had no window for the whole job, as those to one silent lender would fill it and stop all others.
+  [Now they have one](bugs/budget-exceeded-by-socket-buffers.md), with a little for each lane beyond it, and smaller buffers.
 
 This is not a proof: each waiting thread may have a line beyond the window, and every send buffer may be full at once. What is measured beyond the
 sockets' share is taken from the cache for a second or two, and a job that is ever measured over its budget says so.

@@ -11,4 +11,6 @@
 - **Test:** `a_core_that_no_handler_could_prepare_is_mended_for_any_debugger` and `a_job_that_starts_under_gdb_…` in `tests/e2e/tests/debugging.rs`; seen to fail without the fix
   (the second because gdb could read no page; the reproducer shows the false values). The others there now use the embedded script.
 - **Cost:** the agent wakes once a second, and lists the job's working directory at its end. Under gdb, random stores mostly fault. Not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** A second engineer attached gdb to a waiting job and let it run into a tuned loop, which shows old values:
+  [the expected failure](../../tests/bugs/late-debugger-shows-old-values/run). Three cures were weighed, and none built. Polling for a tracer misses the stop of the attachment itself.
+  A watcher that gdb does not stop races with gdb's reads. Storing in place to mapped lines misses a line that another thread maps while a store waits.

@@ -10,4 +10,5 @@
   other callers that do not heed the window.
 - **Test:** `crates/cache/tests/paused.rs`; seen to fail without the fix.
 - **Cost:** none expected; not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** A second engineer read the callers that evict without the window (`relocate`, `punch`, sharing, a drain's zeros), and found
+  nothing. That was reading only.

@@ -186,13 +186,20 @@ static void *scan_for_ever(void *part) {
     for (;;) sum(part, PART_BYTES);
 }
 
-// A thread for each 64 MiB reads until the end of its input.
-static uint64_t scanning(size_t mib) {
+static void *write_for_ever(void *part) {
+    for (int value = 2;; value++) checked(memset(part, value | 1, PART_BYTES));
+}
+
+// A thread for each 64 MiB works until the end of its input.
+static uint64_t sweeping(size_t mib, void *(*work)(void *)) {
     char *data = checked(memset(checked(malloc(mib * MIB)), 1, mib * MIB));
-    for (size_t i = 0; i < mib * MIB / PART_BYTES; i++) pthread_create(&(pthread_t){0}, NULL, scan_for_ever, data + i * PART_BYTES);
+    for (size_t i = 0; i < mib * MIB / PART_BYTES; i++) pthread_create(&(pthread_t){0}, NULL, work, data + i * PART_BYTES);
     fputs("scanning\n", stderr);
     return getchar() == EOF;
 }
+
+static uint64_t scanning(size_t mib) { return sweeping(mib, scan_for_ever); }
+static uint64_t writing(size_t mib) { return sweeping(mib, write_for_ever); }
 
 int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
@@ -202,7 +209,7 @@ int main(int argc, char **argv) {
     } cases[] = {CASE(small_blocks), CASE(never_written), CASE(short_lived),  CASE(growing),
                  CASE(synced),       CASE(giving_back),   CASE(reading_later),
                  CASE(scattered_frees), CASE(scattered_pages), CASE(large_globals), CASE(refused),
-                 CASE(scanning), CASE(synced_small_blocks), CASE(synced_with_locked_pages),
+                 CASE(scanning), CASE(writing), CASE(synced_small_blocks), CASE(synced_with_locked_pages),
                  CASE(synced_tiny_blocks), CASE(synced_when_full), CASE(synced_without_room)};
     for (size_t i = 0; argc == 3 && i < sizeof cases / sizeof *cases; i++)
         if (!strcmp(argv[1], cases[i].name)) return printf("%lu\n", cases[i].run(strtoul(argv[2], NULL, 10))) < 0;

@@ -57,7 +57,7 @@ pub use farside_shared_cache::{BlockAround, PeekContext, SectorBytes, Want, own_
 pub use farside_store::{Class, Op, Refused, Slab, Store, Unreachable};
 
 pub use address::{PAGE_BYTES, PageSet};
-pub use budget::footprint::receive_buffer_bytes;
+pub use budget::footprint::{receive_buffer_bytes, send_buffer_bytes};
 pub use config::{Config, MIN_BUDGET_BYTES, StartError, check};
 pub use lanes::{Lane, LaneGuard, Ticket, most_lanes};
 pub use lines::Lines;

@@ -231,7 +231,8 @@ impl Cluster {
         self.proxy(lender).set_cut(false);
     }
 
-    fn proxy(&self, lender: usize) -> &Proxy {
+    /// The proxy in front of a lender.
+    pub fn proxy(&self, lender: usize) -> &Proxy {
         self.lenders[lender].proxy.as_ref().expect("partitions need `Cluster::proxied`")
     }
 }

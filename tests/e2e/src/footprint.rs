@@ -6,6 +6,17 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 
 /// A live process's peak resident size so far, plus its page tables and socket buffers now. `None` once it has ended.
 pub(crate) fn footprint_bytes(pid: u32) -> Option<u64> {
+    let socket_bytes = socket_bytes(pid)?;
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let kib = |key| {
+        let value = status.lines().find_map(|line| line.strip_prefix(key))?;
+        value.trim_end_matches("kB").trim().parse::<u64>().ok()
+    };
+    Some(((kib("VmHWM:")? + kib("VmPTE:")?) << 10) + socket_bytes)
+}
+
+/// What is queued in all of its sockets.
+pub(crate) fn socket_bytes(pid: u32) -> Option<u64> {
     let process = pidfd_open(Pid::from_raw(pid.cast_signed())?, PidfdFlags::empty()).ok()?;
     let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten();
     let socket_bytes: u64 = descriptors
@@ -13,12 +24,7 @@ pub(crate) fn footprint_bytes(pid: u32) -> Option<u64> {
         .filter_map(|number| pidfd_getfd(&process, number, PidfdGetfdFlags::empty()).ok())
         .map(|copy| buffer_bytes(&copy))
         .sum();
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    let kib = |key| {
-        let value = status.lines().find_map(|line| line.strip_prefix(key))?;
-        value.trim_end_matches("kB").trim().parse::<u64>().ok()
-    };
-    Some(((kib("VmHWM:")? + kib("VmPTE:")?) << 10) + socket_bytes)
+    Some(socket_bytes)
 }
 
 /// What is queued in a socket, each way, as the kernel counts it. 0 for any other descriptor.

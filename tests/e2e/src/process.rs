@@ -130,6 +130,11 @@ impl Running {
         footprint_bytes(self.pid()).expect("it is running")
     }
 
+    /// The part of that which is in its sockets.
+    pub fn socket_bytes(&self) -> u64 {
+        crate::footprint::socket_bytes(self.pid()).expect("it is running")
+    }
+
     /// Like `finish`, but the outcome's peak includes page tables and socket buffers, which are sampled meanwhile.
     #[track_caller]
     pub fn finish_measured(mut self) -> Outcome {

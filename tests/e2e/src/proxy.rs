@@ -38,6 +38,7 @@ impl Gate {
 /// which is the harsher kind of partition.
 pub struct Proxy {
     address: SocketAddr,
+    listener: TcpListener,
     gate: Arc<Gate>,
 }
 
@@ -48,7 +49,8 @@ impl Proxy {
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let proxy = Self { address: listener.local_addr().unwrap(), gate: Arc::default() };
+        let address = listener.local_addr().unwrap();
+        let proxy = Self { address, listener: listener.try_clone().unwrap(), gate: Arc::default() };
         let gate = Arc::clone(&proxy.gate);
         thread::spawn(move || {
             for client in listener.incoming().flatten() {
@@ -72,6 +74,12 @@ impl Proxy {
     /// Sends new connections to `target`.
     pub fn point_at(&self, target: SocketAddr) {
         self.gate.set(|state| state.target = Some(target));
+    }
+
+    /// Makes its later connections take little from their senders during a partition, as a real one would. Otherwise
+    /// each takes megabytes.
+    pub fn absorb_little(&self) {
+        rustix::net::sockopt::set_socket_recv_buffer_size(&self.listener, 128 << 10).unwrap();
     }
 
     /// Starts or ends the partition.

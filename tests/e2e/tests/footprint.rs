@@ -46,7 +46,7 @@ fn the_page_tables_of_scattered_faults_stay_under_the_cap() {
 }
 
 /// On a busy machine a thread may get no core for long after it has asked for a line. Stopping the job does that to all.
-fn stop_while_scanning(heap_mib: u64, budget_mib: u64) {
+fn stop_while_scanning(heap_mib: u64, budget_mib: u64, most_socket_mib: u64) {
     let (program, cluster) = (Program::compile("footprint.c", &[]), Cluster::start(4, "768MiB"));
     let mut job = cluster.run(&["--local-memory", &format!("{budget_mib}MiB")], &program.far);
     let job = job.args(["scanning", &heap_mib.to_string()]).start();
@@ -55,23 +55,47 @@ fn stop_while_scanning(heap_mib: u64, budget_mib: u64) {
         sleep(Duration::from_millis(30));
         job.signal(Signal::STOP);
         sleep(Duration::from_millis(30));
-        let bytes = job.footprint_bytes();
+        let bytes = (job.footprint_bytes(), job.socket_bytes());
         job.signal(Signal::CONT);
         bytes
     };
-    let peak_bytes = (0..50).map(measure).max().unwrap();
+    let (totals, in_sockets): (Vec<_>, Vec<_>) = (0..50).map(measure).unzip();
+    let [peak_bytes, socket_bytes] = [totals, in_sockets].map(|bytes| bytes.into_iter().max().unwrap());
+    // The total may fit by luck, as when few threads are waiting.
+    assert!(socket_bytes <= most_socket_mib * MIB, "{} KiB in sockets", socket_bytes >> 10);
     assert!(peak_bytes <= budget_mib * MIB, "{} KiB", peak_bytes >> 10);
     job.finish().success_within(budget_mib);
 }
 
 #[test]
 fn replies_that_four_threads_do_not_take_stay_under_the_least_cap() {
-    stop_while_scanning(256, 48);
+    stop_while_scanning(256, 48, 3);
 }
 
 #[test]
 fn replies_that_sixteen_threads_do_not_take_stay_under_the_cap() {
-    stop_while_scanning(1024, 160);
+    stop_while_scanning(1024, 160, 12);
+}
+
+#[test]
+fn writes_that_sixteen_threads_cannot_send_stay_under_the_cap() {
+    const BUDGET_MIB: u64 = 512;
+    let (program, cluster) = (Program::compile("footprint.c", &[]), Cluster::proxied(4, "768MiB"));
+    (0..4).for_each(|lender| cluster.proxy(lender).absorb_little());
+    let mut job = cluster.run(&["--local-memory", &format!("{BUDGET_MIB}MiB")], &program.far);
+    let job = job.args(["writing", "1024"]).start();
+    job.wait_for_output("scanning");
+    let measure = |_| {
+        sleep(Duration::from_millis(100));
+        (0..4).for_each(|lender| cluster.partition(lender));
+        sleep(Duration::from_millis(100));
+        let bytes = job.footprint_bytes();
+        (0..4).for_each(|lender| cluster.heal(lender));
+        bytes
+    };
+    let peak_bytes = (0..20).map(measure).max().unwrap();
+    assert!(peak_bytes <= BUDGET_MIB * MIB, "{} KiB", peak_bytes >> 10);
+    job.finish().success_within(BUDGET_MIB);
 }
 
 #[test]

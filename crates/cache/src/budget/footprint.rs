@@ -10,7 +10,7 @@
 //! | the heap's bitmaps | scattered frees | announced; past an allowance they are kept in far memory |
 //! | page tables | lines that are mapped in part | the number of such lines is bounded |
 //! | replies in sockets | reads in flight | [counted](Replies) before they are asked for; prefetches have a window, which is part of the slack |
-//! | writes in sockets | threads that evict | each socket's send buffer is a small share of the budget; measured |
+//! | writes in sockets | threads that evict | each socket's send buffer is a small share of the budget; beyond a job-wide window, a lane has one in flight |
 //! | the program's stacks and globals | the program | measured; the job says so if they do not fit |
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -33,17 +33,31 @@ fn slack_bytes(budget_bytes: usize) -> usize {
     ((4 << 20) + budget_bytes / 20).min((64 << 20) + budget_bytes / 200)
 }
 
-/// The part of the slack that is for socket buffers. It is also the most that prefetches may have in flight.
+/// The part of the slack that is for socket buffers.
 pub(crate) fn socket_share_bytes(budget_bytes: usize) -> usize {
     slack_bytes(budget_bytes) / 3 * 2
 }
 
+/// The most that prefetches may have in flight. A small budget can give them more, as only a part of each line fits a socket there.
+pub(crate) fn prefetch_window_bytes(budget_bytes: usize) -> usize {
+    let share_bytes = socket_share_bytes(budget_bytes);
+    (share_bytes / 4 * 3).max(share_bytes.min(6 * LINE_BYTES))
+}
+
 /// The size that the job must give its sockets' receive buffers, if any. A small budget cannot spare a line for each thread's
 /// reply, so most of that waits at its lender. The budget bounds the *peak* resident size plus the sockets, so evicting for
-/// replies afterwards is not enough: those of all threads must fit the sockets' share.
+/// replies afterwards is not enough: those of sixteen threads take two thirds of the sockets' share, and with the
+/// prefetches' they must fit the slack. The least budget is for four threads.
 pub fn receive_buffer_bytes(budget_bytes: usize) -> Option<usize> {
-    const THREADS: usize = 16;
-    Some(socket_share_bytes(budget_bytes) / THREADS).filter(|&bytes| bytes < LINE_BYTES)
+    const LEAST_BYTES: usize = 256 << 10;
+    Some((socket_share_bytes(budget_bytes) / 24).max(LEAST_BYTES)).filter(|&bytes| bytes < LINE_BYTES)
+}
+
+/// The size that the job must give its sockets' send buffers. Each of sixteen threads may fill two, one for each copy, and those
+/// must fit the sockets' share. The least budget is for four threads, and smaller buffers would hold only a packet or two.
+pub fn send_buffer_bytes(budget_bytes: usize) -> usize {
+    const LEAST_BYTES: usize = 192 << 10;
+    (socket_share_bytes(budget_bytes) / 32).max(LEAST_BYTES)
 }
 
 /// How many lines may be mapped in part, each with a page table of its own. At 8% local, all of them may.
@@ -172,6 +186,18 @@ impl Footprint {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_lines_that_all_threads_and_prefetches_wait_for_fit_the_slack() {
+        /// The kernel lets one more packet into a buffer that is not quite full.
+        const PACKET_BYTES: usize = 64 << 10;
+        for budget_bytes in (48..16 << 10).map(|mib| mib << 20) {
+            let threads = if budget_bytes < 128 << 20 { 4 } else { 16 };
+            let each_bytes = receive_buffer_bytes(budget_bytes).map_or(LINE_BYTES, |bytes| bytes + PACKET_BYTES);
+            let bytes = (threads + prefetch_window_bytes(budget_bytes) / LINE_BYTES) * each_bytes;
+            assert!(bytes + LINE_BYTES / 2 <= slack_bytes(budget_bytes), "in {} MiB", budget_bytes >> 20);
+        }
+    }
 
     #[test]
     fn replies_beyond_the_allowance_take_room_once() {

@@ -217,7 +217,11 @@ impl Evictor {
         let window_bytes = (self.budget.capacity_bytes() / 16).clamp(LINE_BYTES, MAX_WINDOW_BYTES);
         // A split line's write-back needs a page table too, in its slot.
         let most_split_writes = (most_split_lines(self.config.budget_bytes) / 4).min(SPARSE_SLOTS / 2);
-        let is_full = || lane.write_back_bytes() >= window_bytes || self.budget.split_writes() >= most_split_writes;
+        let is_full = || {
+            lane.write_back_bytes() >= window_bytes
+                || lane.has_sent_enough()
+                || self.budget.split_writes() >= most_split_writes
+        };
         is_full() && {
             lane.poll();
             is_full()

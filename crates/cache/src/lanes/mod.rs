@@ -9,6 +9,7 @@
 //! the program's requests.
 
 pub mod prefetch_window;
+mod send_window;
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -24,9 +25,10 @@ use farside_critical::SpinWait;
 use farside_store::{Channel, Class, Completion, Op, Request, Slab, Store, Unreachable};
 
 use crate::budget::Budget;
-use crate::budget::footprint::{receive_buffer_bytes, socket_share_bytes};
+use crate::budget::footprint::{prefetch_window_bytes, receive_buffer_bytes};
 use crate::config::Config;
 use crate::lanes::prefetch_window::{PrefetchWindow, window_bytes};
+use crate::lanes::send_window::SendWindow;
 use crate::stats::Counters;
 use crate::sys::{self, Guard, Lock};
 
@@ -183,6 +185,8 @@ struct Token {
     window_bytes: usize,
     /// What its reply may take in a socket.
     reply_bytes: usize,
+    /// What it takes of the window of writes.
+    unsent_bytes: usize,
 }
 
 struct Inner {
@@ -207,6 +211,8 @@ pub struct Lane {
     most_requests: usize,
     writes: AtomicUsize,
     write_back_bytes: AtomicUsize,
+    /// Its part of the window of writes.
+    unsent_bytes: AtomicUsize,
     /// How many lines its threads have reserved.
     pub(crate) reservations: AtomicUsize,
     /// Set by every poll, and cleared by the janitor to find lanes that nobody tends.
@@ -258,7 +264,7 @@ impl Lane {
     }
 
     /// A drain of scattered stores is a request for each, and nothing else bounds their number.
-    pub(crate) fn wait_for_room(&'static self) {
+    fn wait_for_room(&'static self) {
         let mut stall = None;
         while self.requests.load(Relaxed) >= self.most_requests {
             stall.get_or_insert_with(|| self.lanes.counters.stall());
@@ -269,6 +275,22 @@ impl Lane {
             }
             guard.wait();
         }
+    }
+
+    /// Whether it has as many writes in flight as the job's sockets may hold for it.
+    pub(crate) fn has_sent_enough(&self) -> bool {
+        self.lanes.send_window.is_full(&self.unsent_bytes)
+    }
+
+    /// Like `wait_for_room`, for a write.
+    pub(crate) fn wait_to_write(&'static self) {
+        let mut stall = None;
+        while self.has_sent_enough() {
+            stall.get_or_insert_with(|| self.lanes.counters.stall());
+            self.lock().wait();
+        }
+        drop(stall);
+        self.wait_for_room();
     }
 
     fn is_own(&self) -> bool {
@@ -376,7 +398,7 @@ impl LaneGuard {
         let index = inner.free_tokens.pop().unwrap_or_else(|| {
             let slot =
                 Box::leak(Box::new(Slot { completed: AtomicU64::new(0), token: inner.tokens.len() as u64, lane }));
-            inner.tokens.push(Token { slot, purpose: None, window_bytes: 0, reply_bytes: 0 });
+            inner.tokens.push(Token { slot, purpose: None, window_bytes: 0, reply_bytes: 0, unsent_bytes: 0 });
             inner.tokens.len() - 1
         });
         lane.requests.fetch_add(1, Relaxed);
@@ -392,6 +414,7 @@ impl LaneGuard {
         inner.tokens[index].purpose = Some(purpose);
         inner.tokens[index].window_bytes = window_bytes(&request);
         inner.tokens[index].reply_bytes = lane.lanes.reply_bytes(&request);
+        inner.tokens[index].unsent_bytes = lane.lanes.send_window.take(op, &lane.unsent_bytes);
         if self.lane.lanes.prefetch_window.admit(&request) {
             // SAFETY: passed on to the caller.
             unsafe { lane.lanes.send(&mut inner.channel, request) };
@@ -449,6 +472,7 @@ impl LaneGuard {
             lane.writes.fetch_sub(1, Relaxed);
         }
         lane.lanes.prefetch_window.release(token.window_bytes);
+        lane.lanes.send_window.release(token.unsent_bytes, &lane.unsent_bytes);
         lane.lanes.budget.replies().remove(token.reply_bytes);
         if let Some(callback) = purpose.callback {
             callback(token.ticket(), result);
@@ -476,6 +500,7 @@ pub(crate) struct Lanes {
     /// Frees a lane when its thread ends. A Rust thread-local's destructor would call the far allocator.
     exit_key: libc::pthread_key_t,
     prefetch_window: PrefetchWindow,
+    send_window: SendWindow,
     no_reads_ahead_until_ns: AtomicU64,
     store: Arc<Store>,
     cores: usize,
@@ -497,7 +522,7 @@ impl Lanes {
                 lane.threads.fetch_sub(1, Relaxed);
             }
         }
-        let (mut exit_key, prefetch_window) = (0, PrefetchWindow::new(socket_share_bytes(config.budget_bytes)));
+        let (mut exit_key, prefetch_window) = (0, PrefetchWindow::new(prefetch_window_bytes(config.budget_bytes)));
         // SAFETY: `exit_key` outlives the call.
         match unsafe { libc::pthread_key_create(&mut exit_key, Some(at_thread_exit)) } {
             0 => Ok(Self {
@@ -505,6 +530,7 @@ impl Lanes {
                 choosing: Lock::new(()),
                 exit_key,
                 prefetch_window,
+                send_window: SendWindow::new(config.budget_bytes),
                 no_reads_ahead_until_ns: AtomicU64::new(0),
                 store,
                 cores,
@@ -589,6 +615,7 @@ impl Lanes {
             requests: AtomicUsize::new(0),
             writes: AtomicUsize::new(0),
             write_back_bytes: AtomicUsize::new(0),
+            unsent_bytes: AtomicUsize::new(0),
             reservations: AtomicUsize::new(0),
             was_polled: AtomicBool::new(false),
             next: OnceLock::new(),

@@ -16,7 +16,7 @@ impl Pager {
     /// As for [`Lane::read`](crate::Lane::read); and the operation writes only to those lines.
     pub unsafe fn drain(&self, slab: Slab, lines: &[usize], op: Op) -> Option<Ticket> {
         let (lane, records) = (self.lanes.own(), self.lines);
-        lane.wait_for_room();
+        lane.wait_to_write();
         'again: loop {
             let mut guard = lane.lock();
             let mut begun = Vec::with_capacity(lines.len());

@@ -36,8 +36,6 @@ const IDLE_DIVISOR: usize = 32;
 const PLOT_DIVISOR: usize = 16;
 /// The heap's bitmaps may take this fraction of the budget. At 8% local, that is all that they can ever need.
 const BITMAP_DIVISOR: usize = 8;
-/// A socket's send buffer has this fraction, so that a dozen that are full fit in what the cache leaves free.
-const SEND_BUFFER_DIVISOR: usize = 256;
 /// The heap gives idle lines back, this often: lenders reclaim whole slabs, so one idle line may hold many.
 const TRIM_PERIOD: Duration = Duration::from_secs(1);
 /// Refusals that come closer together than this are reported as one.
@@ -83,7 +81,7 @@ pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn(), before_exit: fn(
     farside_cache::check(budget_bytes)?;
     crate::local_heap::fit_to(budget_bytes);
 
-    farside_transport::tcp::limit_send_buffers(budget_bytes / SEND_BUFFER_DIVISOR);
+    farside_transport::tcp::limit_send_buffers(farside_cache::send_buffer_bytes(budget_bytes));
     if let Some(bytes) = farside_cache::receive_buffer_bytes(budget_bytes) {
         farside_transport::tcp::limit_receive_buffers(bytes);
     }

@@ -1,0 +1,54 @@
+//! The bound on a job's writes that wait in its sockets.
+//!
+//! When lenders are cut off, every write in flight may fill a socket's send buffer, which is a second copy of bytes that the
+//! budget has counted once. So all lanes share one window. When that is full a lane may still have a little in flight, or
+//! writes to one silent lender would stop all others.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use farside_store::Op;
+
+use crate::budget::footprint::{send_buffer_bytes, socket_share_bytes};
+
+/// The window has this fraction of the sockets' share, and a lane's own little this fraction of a send buffer.
+const DIVISOR: usize = 4;
+
+/// What the writes in flight of all lanes would take in sockets, if none could be sent.
+pub(crate) struct SendWindow {
+    limit_bytes: usize,
+    buffer_bytes: usize,
+    used_bytes: AtomicUsize,
+}
+
+impl SendWindow {
+    pub fn new(budget_bytes: usize) -> Self {
+        let (limit_bytes, buffer_bytes) = (socket_share_bytes(budget_bytes) / DIVISOR, send_buffer_bytes(budget_bytes));
+        Self { limit_bytes, buffer_bytes, used_bytes: AtomicUsize::new(0) }
+    }
+
+    /// Counts a request, here and in its lane's `own_bytes`. Returns what to [`release`](Self::release) when it has completed.
+    pub fn take(&self, op: Op, own_bytes: &AtomicUsize) -> usize {
+        let bytes = match op {
+            Op::Write { from, .. } | Op::WriteField { from, .. } => from.len(),
+            Op::Scatter { from, offsets, .. } => from.len() + offsets.len() * size_of::<u32>(),
+            _ => return 0,
+        };
+        let bytes = bytes.min(self.buffer_bytes);
+        self.used_bytes.fetch_add(bytes, Relaxed);
+        own_bytes.fetch_add(bytes, Relaxed);
+        bytes
+    }
+
+    pub fn release(&self, bytes: usize, own_bytes: &AtomicUsize) {
+        if bytes > 0 {
+            self.used_bytes.fetch_sub(bytes, Relaxed);
+            own_bytes.fetch_sub(bytes, Relaxed);
+        }
+    }
+
+    /// Whether a lane should begin no further write.
+    pub fn is_full(&self, own_bytes: &AtomicUsize) -> bool {
+        own_bytes.load(Relaxed) >= self.buffer_bytes / DIVISOR && self.used_bytes.load(Relaxed) >= self.limit_bytes
+    }
+}
