@@ -18,6 +18,9 @@ use crate::module::{LlvmError, Module};
 pub const MAX_CALLEE_INSTRUCTIONS: usize = 1000;
 /// Callers stop growing here, as the time that LLVM takes grows faster than they do.
 const MAX_CALLER_INSTRUCTIONS: usize = 8000;
+/// A whole module stops at this many times its size, and [`SPARE_INSTRUCTIONS`].
+const MAX_MODULE_GROWTH: usize = 2;
+const SPARE_INSTRUCTIONS: usize = 8000;
 /// An inlined callee's variables stay on the stack for all of its caller's life. A caller that may recurse has [a lower limit](frames).
 const MAX_CALLEE_STACK_BYTES: u64 = 2048;
 /// Each round uncovers the calls that the last round's callees made.
@@ -59,7 +62,8 @@ pub fn canonicalise(module: &Module, is_idle: impl Fn(&str) -> bool) -> Result<(
     module.run_passes(LOWER_COROUTINES)?;
     module.run_passes(SIMPLIFY)?;
     let mut rounds = 0;
-    while rounds < MAX_ROUNDS && mark_calls_in_loops(module) {
+    let largest = own_size(module) * MAX_MODULE_GROWTH + SPARE_INSTRUCTIONS;
+    while rounds < MAX_ROUNDS && mark_calls_in_loops(module, largest.saturating_sub(own_size(module))) {
         module.run_passes(INLINE)?;
         rounds += 1;
     }
@@ -95,26 +99,60 @@ fn defines_a_label(call: Value) -> bool {
     call.assembly().is_some_and(|text| text.split(['\n', ';']).any(is_label))
 }
 
-/// Returns whether any call was marked.
-fn mark_calls_in_loops(module: &Module) -> bool {
+/// The instructions of the functions that a module does not only import.
+fn own_size(module: &Module) -> usize {
+    let own = module.unit().definitions().into_iter().filter(|function| !function.is_imported());
+    own.map(|function| function.instructions().len()).sum()
+}
+
+/// Marks calls so that the module grows by at most `room` instructions, giving up the largest callees first. Returns whether any
+/// call was marked.
+fn mark_calls_in_loops(module: &Module, room: usize) -> bool {
     let functions = module.unit().definitions();
     let sizes: HashMap<_, _> = functions.iter().map(|&function| (function, function.instructions().len())).collect();
-    let mut marked = false;
-    for &caller in functions.iter().filter(|function| !function.is_imported()) {
-        let (mut size, mut room_bytes) = (sizes[&caller], frames::room_bytes(caller));
-        for (call, callee) in candidates(caller) {
-            if sizes[&callee] <= MAX_CALLEE_INSTRUCTIONS
-                && size + sizes[&callee] <= MAX_CALLER_INSTRUCTIONS
+    let callers: Vec<_> = functions.into_iter().filter(|function| !function.is_imported()).collect();
+    let candidates = callers.iter().map(|&caller| (caller, candidates(caller))).collect();
+    let rounds = (0..=MAX_CALLEE_INSTRUCTIONS.ilog2()).map(|halvings| {
+        let (grown, calls, largest_callee) = (HashMap::new(), Vec::new(), MAX_CALLEE_INSTRUCTIONS >> halvings);
+        let mut round = Round { sizes: &sizes, candidates: &candidates, largest_callee, grown, calls };
+        let growth: usize = callers.iter().map(|&caller| round.grow(caller).unwrap_or(0) - sizes[&caller]).sum();
+        (growth, round.calls)
+    });
+    let calls = rounds.into_iter().find(|&(growth, _)| growth <= room).map(|(_, calls)| calls).unwrap_or_default();
+    calls.iter().for_each(|call| call.add_call_attribute("alwaysinline"));
+    !calls.is_empty()
+}
+
+/// A choice of calls to inline. A callee brings along all that the same round inlines into it.
+struct Round<'a> {
+    sizes: &'a HashMap<Function, usize>,
+    candidates: &'a HashMap<Function, Vec<(Value, Function)>>,
+    largest_callee: usize,
+    /// The size that each function will have; none while its calls are being chosen.
+    grown: HashMap<Function, Option<usize>>,
+    calls: Vec<Value>,
+}
+
+impl Round<'_> {
+    /// Chooses among a function's calls, and returns the size that it will have. None if that depends on its caller's.
+    fn grow(&mut self, caller: Function) -> Option<usize> {
+        if let Some(&size) = self.grown.get(&caller) {
+            return size;
+        }
+        self.grown.insert(caller, None);
+        let (mut size, mut room_bytes) = (self.sizes[&caller], frames::room_bytes(caller));
+        for &(call, callee) in self.candidates.get(&caller).into_iter().flatten() {
+            if self.sizes[&callee] <= self.largest_callee
+                && let Some(added) = self.grow(callee).filter(|added| size + added <= MAX_CALLER_INSTRUCTIONS)
                 && let Some(left_bytes) = room_bytes.checked_sub(callee.stack_bytes())
             {
-                room_bytes = left_bytes;
-                call.add_call_attribute("alwaysinline");
-                size += sizes[&callee];
-                marked = true;
+                (size, room_bytes) = (size + added, left_bytes);
+                self.calls.push(call);
             }
         }
+        self.grown.insert(caller, Some(size));
+        Some(size)
     }
-    marked
 }
 
 /// The calls in `caller`'s loops that may be inlined, the most deeply nested first.
@@ -169,6 +207,53 @@ mod tests {
         canonicalise(&module, |_| false).unwrap();
         module.verify().unwrap();
         module.unit().function("caller").unwrap().instructions().into_iter().any(Value::is_call)
+    }
+
+    /// A function with a body of so many stores, and a loop that calls each of `callees`.
+    fn looping(name: &str, stores: usize, callees: &[String]) -> String {
+        let stores: String = (0..stores).map(|step| format!("store volatile i64 {step}, ptr %to\n")).collect();
+        let calls: String = callees.iter().map(|callee| format!("call void @{callee}(ptr %to)\n")).collect();
+        format!(
+            "define void @{name}(ptr %to) \"stack-protector-buffer-size\"=\"8\" {{
+             entry:
+               br label %loop
+             loop:
+               {stores} {calls}
+               %more = load volatile i1, ptr %to
+               br i1 %more, label %loop, label %done
+             done:
+               ret void
+             }}\n"
+        )
+    }
+
+    /// The sizes of the largest function and of the module, in canonical form.
+    fn sizes(functions: impl Iterator<Item = String>) -> (usize, usize) {
+        let module = Module::parse(functions.collect::<String>().as_bytes()).unwrap();
+        canonicalise(&module, |_| false).unwrap();
+        let sizes = module.unit().definitions().into_iter().map(|function| function.instructions().len());
+        (sizes.max().unwrap(), own_size(&module))
+    }
+
+    #[test]
+    fn a_caller_is_charged_for_what_is_inlined_into_its_callees() {
+        let level = |depth: usize| {
+            looping(&format!("f{depth}"), 200, &vec![format!("f{}", depth + 1); 4 * usize::from(depth < 3)])
+        };
+        assert!(sizes((0..=3).map(level)).0 <= MAX_CALLER_INSTRUCTIONS);
+    }
+
+    #[test]
+    fn many_callers_together_stop_at_the_modules_limit() {
+        let callers = (0..40).map(|number| looping(&format!("f{number}"), 1, &["large".into()]));
+        assert!(sizes(callers.chain([looping("large", 900, &[])])).1 <= 1200 * MAX_MODULE_GROWTH + SPARE_INSTRUCTIONS);
+    }
+
+    #[test]
+    fn llvm_does_not_take_a_function_with_a_plain_copy_for_a_small_one() {
+        let cycle = [looping("ping", 1100, &["pong".into()]), looping("pong", 1100, &["ping".into()])];
+        let caller = looping("caller", 0, &vec!["ping".into(); 3]);
+        assert!(sizes(cycle.into_iter().chain([caller])).0 < 1200);
     }
 
     #[test]

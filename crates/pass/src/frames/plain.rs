@@ -13,7 +13,7 @@
 use std::collections::HashMap;
 
 use super::{is_in_cycle, is_stock_inlined, stop_inlining};
-use crate::ir::{Block, Builder, Function, Linkage, Opcode, Predicate, Unit, Value};
+use crate::ir::{Block, Builder, Function, Opcode, Predicate, Unit, Value};
 use crate::module::Module;
 use farside_abi::{FRAME_IS_FREE, FRAME_IS_REFUSED};
 
@@ -23,6 +23,7 @@ const IS_COPY: &str = "farside-is-copy";
 /// A variable that has the addresses of the early copies and their functions, so that LLVM neither drops them nor changes
 /// their signatures.
 const PINS: &str = "farside.pins";
+const UNKNOWN: &str = "farside.unknown";
 
 /// Whether a function can have a plain copy.
 pub fn can_have_copy(function: Function) -> bool {
@@ -63,7 +64,7 @@ pub fn copy_early(unit: Unit, is_loose: bool) {
         };
         is_in_cycle(function) && is_stock_inlined(function) && function.instructions().into_iter().any(may_be_inlined)
     };
-    let mut pins = Vec::new();
+    let (mut pins, mut unknown) = (Vec::new(), None);
     for function in unit.definitions().into_iter().filter(may_grow).filter(|function| !function.is_imported()) {
         if is_loose || !can_have_copy(function) {
             stop_inlining(function);
@@ -72,28 +73,25 @@ pub fn copy_early(unit: Unit, is_loose: bool) {
         let copy = function.copy("plain");
         stop_inlining(copy);
         pair(function, copy);
-        pretend_to_call(function, copy);
+        pretend_to_call(function, copy, *unknown.get_or_insert_with(|| unit.add_opaque_variable(UNKNOWN, unit.i32(0))));
         pins.extend([function.as_value(), copy.as_value()]);
     }
     if !pins.is_empty() {
-        unit.add_variable(PINS, unit.pointer().constant_array(&pins));
-        unit.symbols().into_iter().filter(|one| one.name() == PINS).for_each(|pins| {
-            pins.set_linkage(Linkage::LLVMWeakAnyLinkage);
-            pins.hide();
-        });
+        unit.add_opaque_variable(PINS, unit.pointer().constant_array(&pins));
     }
 }
 
 /// What LLVM concludes about a function must hold for its copy too: say, that an argument is not used. So the function calls
-/// its copy on a condition that stays unknown until the canonical form is finished, and then proves false.
-fn pretend_to_call(function: Function, copy: Function) {
+/// its copy on a condition that stays unknown until the canonical form is finished, and then proves false: that the
+/// `unknown` variable holds a constant. The inliner expects it to be false, and so weighs the function by its own body.
+fn pretend_to_call(function: Function, copy: Function, unknown: Value) {
     let unit = function.unit();
     let rest = function.entry();
     function.separate_variables();
     let jump = function.entry().terminator();
     let (builder, detour) = (Builder::before(jump), function.entry().add_after("plain"));
-    let is_constant = unit.declare("llvm.is.constant.p0", unit.int(1).function(&[unit.pointer()]));
-    builder.branch(builder.call(is_constant, &[copy.as_value()]), detour, rest);
+    let is_constant = unit.declare("llvm.is.constant.i32", unit.int(1).function(&[unit.int(32)]));
+    builder.branch(builder.call(is_constant, &[builder.load(unit.int(32), unknown)]), detour, rest);
     jump.erase();
     builder.move_to_end(detour);
     // A call in a function with debug information must have a line.

@@ -93,22 +93,24 @@ impl Unit {
         global
     }
 
+    /// Adds a variable that the optimiser keeps although nothing refers to it, and about whose value it assumes nothing.
+    pub fn add_opaque_variable(self, name: &str, initial: Value) -> Value {
+        let global = self.add_variable(name, initial);
+        ffi!(LLVMSetLinkage(global.0, LLVMLinkage::LLVMWeakAnyLinkage));
+        ffi!(LLVMSetVisibility(global.0, llvm_sys::LLVMVisibility::LLVMHiddenVisibility));
+        global
+    }
+
     /// Has a function run before `main`, and before the program's own constructors.
     pub fn run_at_start(self, function: Function) {
-        let slot = self.add_variable("farside.constructor", function.as_value());
-        // Weak, for nothing refers to it, and the optimiser would drop an internal one.
-        ffi!(LLVMSetLinkage(slot.0, LLVMLinkage::LLVMWeakAnyLinkage));
-        ffi!(LLVMSetVisibility(slot.0, llvm_sys::LLVMVisibility::LLVMHiddenVisibility));
+        let slot = self.add_opaque_variable("farside.constructor", function.as_value());
         ffi!(LLVMSetSection(slot.0, c".init_array.100".as_ptr()));
     }
 
     /// Has one function run when the module is loaded, and another when it is unloaded or the program ends.
     pub fn run_at_load_and_unload(self, load: Function, unload: Function) {
         for (function, section) in [(load, c".init_array.100"), (unload, c".fini_array.100")] {
-            let slot = self.add_variable(&format!("{}.hook", function.name()), function.as_value()).aligned(8);
-            // Weak, for the same reason as above.
-            ffi!(LLVMSetLinkage(slot.0, LLVMLinkage::LLVMWeakAnyLinkage));
-            ffi!(LLVMSetVisibility(slot.0, llvm_sys::LLVMVisibility::LLVMHiddenVisibility));
+            let slot = self.add_opaque_variable(&format!("{}.hook", function.name()), function.as_value()).aligned(8);
             ffi!(LLVMSetSection(slot.0, section.as_ptr()));
         }
     }
