@@ -176,8 +176,13 @@ def only_jobs_lack_etcd(stage):
 
 def sync_after_unnoticed_loss(stage):
     """Idle jobs sync at the very moment of a loss. When that has succeeded, any other lender may die."""
+    lost = None
     for way in "kill", "empty restart", "pause", "hidden", "mute", "killed while leaving":
-        lost, holder = stage.random.sample(stage.cluster.holders()[:4], 2)
+        holders = stage.cluster.holders()
+        if way == "killed while leaving":
+            # The lender that has just returned may still show its old copies. It has none to hand over.
+            holders = [lender for lender in holders if lender is not lost]
+        lost, holder = stage.random.sample(holders[:4], 2)
         with stage.quiet(), stage.record.condition("troubled"):
             stage.sweep("write")
             stage.sync()
