@@ -7,4 +7,4 @@
 - **Fix:** `farside-cc` reads response files, and records the flag in the object. Such an object keeps its machine code if it has assembly outside a function.
 - **Test:** `assembly_that_both_syntaxes_read` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** such a file's loops are served by page faults.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a second engineer ran both cases again, and they were right. No other variant was tried.

@@ -8,4 +8,5 @@
 - **Fix:** the phi goes before those records. The pass's other phis go before a phi, or into a new block.
 - **Test:** `a_debug_record_may_follow_a_call_of_the_runtime` in `crates/pass/src/rewrite/standalone.rs`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** A second engineer tuned jq's library at `-O0 -g3`, a C++ one with `-g`, `-g3`, `-gsplit-dwarf` and `-flto`,
+  also by random plans, and a Rust `cdylib` in the `dev` profile. Every tuning succeeded.

@@ -8,4 +8,5 @@
 - **Test:** `tests/e2e/tests/sameness.rs`, `a_tuned_library_brings_no_runtime_and_no_static_thread_locals`; seen to fail without
   the fix.
 - **Cost:** none expected; not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** A second engineer opened tuned libraries from Python before and after libgomp, also ones that use libomp. All loaded,
+  except [one that calls `farside_sync`](library-that-syncs-cannot-load-outside-a-job.md).

@@ -10,4 +10,5 @@
 - **Test:** `what_is_stored_in_the_pace_does_not_show_in_the_runtimes_variables` in `crates/pass/src/rewrite/standalone.rs`; seen
   to fail without the fix. The new answer has no test of its own, as either version is now right.
 - **Cost:** none expected; not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** A second engineer ran muparser's and jq's tests on their tuned libraries outside a job, and called a library with OpenMP,
+  exceptions and long loops from stock Python, under true and random plans. All were right.

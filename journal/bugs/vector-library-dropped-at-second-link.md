@@ -8,4 +8,5 @@
   With the user's own `-flto` there is no such code: the program goes without hints, and tuning refuses it.
 - **Test:** `tests/e2e/tests/relinking.rs`, `calls_to_a_vector_library_stay`; seen to fail without the fix.
 - **Cost:** the loops of such a file are served by page faults.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** A second engineer put such an object in a program, an archive and a shared library. Each tuned build gave the stock
+  build's bits. With `-flto`, tuning refused it as described.
