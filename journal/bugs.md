@@ -170,4 +170,5 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A tuned recursion overflowed a stack that the program provides](bugs/tuned-recursion-overflows-a-fiber.md)
 - [A tuned library crashed in a process that had no runtime](bugs/tuned-library-crashes-outside-a-job.md)
 - [`-fveclib=libmvec` was lost at the second link](bugs/vector-library-dropped-at-second-link.md)
+- [`farside-cc` refuses a few options that clang accepts](bugs/some-compiler-options-are-refused.md) \*
 - [A write during a repair left the job with one copy that could be read](bugs/write-during-repair-has-one-copy.md)

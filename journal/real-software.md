@@ -35,9 +35,9 @@ One small program was also built with 43 sets of options, from `-mcmodel=large` 
 At a95ba7f, eleven modules on processes, signals, threads and mappings ran again beside the sweeping thread, with `multiprocessing`'s `fork` among them. All passed.
 
 **Interpreters, databases and tools** gave their local output in 48 to 256 MiB: Perl, Ruby, PHP, Node, Lua, Tcl, R, Java with four collectors, SQLite, Redis with `BGSAVE` and a rewrite of its log,
-PostgreSQL, sort, xz, zstd, gawk, git, bash, make, gcc's `cc1`, clang and gdb. The first loads for SQLite and Redis thrashed until they were stopped, and were replaced by ones with fewer random accesses.
+PostgreSQL, sort, xz, zstd, gawk, git, bash, make, gcc's `cc1`, clang and gdb (apart from its addresses and process ids). The first loads for SQLite and Redis thrashed until they were stopped, and were replaced by ones with fewer random accesses.
 
-**Wrappers and jails:** of 40 ways to confine or start a program, such as `chroot`, Landlock and `daemon`, none gave a wrong answer. `setns` into a mount namespace fails with `EINVAL`, as in any
+**Wrappers and jails:** of about forty ways to confine or start a program, such as `chroot`, Landlock and `daemon`, none gave a wrong answer. `setns` into a mount namespace fails with `EINVAL`, as in any
 program with threads. `unshare -n` cuts the job off from its lenders. A limit of 64 files, a user without userfaultfd, and starting through `ld.so` are refused with a message.
 
 ## Bugs found
