@@ -6,11 +6,12 @@
 - **Cause:** the rule: a job's status is final, so it must part from its children first. Raw exits did not; nor did a job whose child's
   snapshot was too large; and a fork by another thread could follow the parting. The gatekeeper also killed only the child that had faulted.
 - **Fix:** every exit ends in [one function](../../crates/runtime/src/process.rs), to which the gate brings a raw `exit_group`. A job whose threads have all ended
-  by the system call `exit`, which used to hang, is noticed within a second. If a child can be neither awaited nor left, the job ends with status 78.
+  by the system call `exit`, which used to hang, is noticed within a second. If a child is too large to leave, the job
+  [feigns its end](../../crates/runtime/src/fork/feint.rs), for which the child may be waiting; if that does not help, it ends with status 78.
   After a crash, [all the children](../../crates/gate/src/children.rs) are killed together, with one message.
 - **Test:** `forks.rs`: `a_child_that_outlives_the_job_keeps_its_snapshot`, `a_child_that_is_too_large_to_leave_*` and
   `the_children_of_a_killed_job_end_together_with_one_message`; seen to fail without the fix.
-- **Cost:** a job whose idle child is too large to leave waits 10 or 20 s and fails, even if that child would have touched nothing more. The gate
+- **Cost:** a job whose idle child is too large to leave waits 10 s and fails, even if that child would have touched nothing more. The gate
   stops the `exit_group` of descendants that do not use the C library, once each.
 - **What is left:** the job alone knows where a snapshot is, and repairs it. To serve children after a crash, another process would need
   that knowledge at every instant, and pages in flight would still be lost. That was not built.

@@ -149,7 +149,12 @@ pub const RULES: &[(c_long, When)] = &[
 
 /// These hold only for calls made through the C library's `syscall`. The filter cannot tell them from glibc's own, which
 /// must not be stopped: they are frequent, and a signal would make a stopped one fail with `EINTR`.
-const WRAPPER_RULES: &[(c_long, When)] = &[(libc::SYS_futex, far_pointer(0)), (libc::SYS_futex, far_pointer(4))];
+const WRAPPER_RULES: &[(c_long, When)] = &[
+    (libc::SYS_futex, far_pointer(0)),
+    (libc::SYS_futex, far_pointer(4)),
+    // A forked child tells its job of this.
+    (libc::SYS_prctl, When::Is { argument: 0, value: libc::PR_SET_PDEATHSIG }),
+];
 
 /// The requests that give memory to a device: `RDMA_VERBS_IOCTL`, `VFIO_IOMMU_MAP_DMA`, `IOMMU_IOAS_MAP` and
 /// `VHOST_SET_OWNER`.

@@ -34,12 +34,6 @@ pub(crate) fn close_sheltered(except: &[RawFd]) {
     }
 }
 
-/// Closes the program's descriptors, as its exit is about to. Says whether that worked.
-pub(crate) fn close_all_but_standard() -> bool {
-    // SAFETY: the program runs no more.
-    unsafe { close_unsheltered(libc::STDERR_FILENO.cast_unsigned() + 1, c_uint::MAX, 0) }.is_ok()
-}
-
 /// Decides a `close`, `close_range`, `dup2` or `dup3` that has not come by the C library's wrapper.
 pub(crate) fn serve(call: &Call) -> Verdict {
     match call.number {

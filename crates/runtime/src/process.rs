@@ -142,9 +142,7 @@ fn leave() {
     Thread::current().inside(|| {
         signals::refuse_unseen_handlers();
         children::mention();
-        // A child may be waiting for the end of a pipe. No other thread must miss the descriptor.
-        let close_files = || pthread::is_alone() && descriptors::close_all_but_standard();
-        std::mem::forget(fork::part_from_children(close_files));
+        std::mem::forget(fork::part_from_children(true));
         job::finish();
         job::say_goodbye();
     });

@@ -196,7 +196,7 @@ fn stat_field<T: FromStr>(index: usize) -> Option<T> {
 }
 
 /// Whether the program has only its main thread. That counts until the process ends.
-pub(crate) fn is_alone() -> bool {
+fn is_alone() -> bool {
     const THREADS: usize = 17;
     let own = OWN_THREADS.load(SeqCst);
     stat_field(THREADS) == Some(own + 1) && OWN_THREADS.load(SeqCst) == own

@@ -57,6 +57,10 @@ const DISPENSABLE: [(c_long, fn()); 2] =
 
 /// Decides a `seccomp`, `prctl`, `setrlimit`, `prlimit64` or `unshare` that has matched a rule.
 pub(crate) fn serve(call: &Call) -> Verdict {
+    if call.number == libc::SYS_prctl && call.int(0) == libc::PR_SET_PDEATHSIG {
+        crate::fork::expect_death_signal(call.int(1));
+        return Verdict::Proceed;
+    }
     let [_, second, third, ..] = call.arguments;
     let is_this_process = |id: c_int| id == 0 || id.cast_unsigned() == std::process::id();
     let new_limit = match call.number {

@@ -142,11 +142,11 @@ fn a_child_that_is_too_large_to_leave_ends_the_job_with_one_message() {
 }
 
 #[test]
-fn a_child_that_is_too_large_to_leave_may_wait_for_the_end_of_a_pipe() {
+fn a_child_that_is_too_large_to_leave_may_wait_for_the_jobs_end() {
     if !is_root() {
         return skip("only root can call `chroot`");
     }
-    assert_eq!(run("child_too_large_to_leave_waits_for_a_pipe", 256).success(), "ok\n");
+    assert_eq!(run("children_too_large_to_leave_wait_for_the_job", 256).success(), "ok\n");
 }
 
 #[test]

@@ -465,11 +465,16 @@ static void lose_all_spare_memory(void) { is_machine_full = 1, CHECK(!chroot("/u
 
 CASE(child_too_large_to_leave) { lose_all_spare_memory(), leave_a_child(); }
 
-CASE(child_too_large_to_leave_waits_for_a_pipe) {
+static void *sleep_for_ever(void *unused) { return pause(), unused; }
+
+// One child waits for the end of a pipe, and the other and its own child are to die with their parents.
+CASE(children_too_large_to_leave_wait_for_the_job) {
     uint8_t *data = evicted(1);
-    int ends[2];
-    CHECK(!pipe(ends));
+    int ends[2], ready[2];
+    CHECK(!pipe(ready) && !pthread_create(&(pthread_t){0}, NULL, sleep_for_ever, NULL));
     lose_all_spare_memory();
+    if (!fork()) fork(), prctl(PR_SET_PDEATHSIG, SIGTERM), _exit(write(ready[1], "", 1) + pause());
+    CHECK(read(ready[0], &(char){0}, 1) == 1 && read(ready[0], &(char){0}, 1) == 1 && !pipe(ends));
     if (fork()) exit(0);
     CHECK(!close(ends[1]) && !read(ends[0], &(char){0}, 1) && is_filled(data, BYTES, 1));
 }

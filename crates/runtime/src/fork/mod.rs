@@ -7,6 +7,7 @@
 //! `vfork`, `posix_spawn`, `system` and `popen` need none of this: their children share the job's memory until `exec`.
 
 mod child;
+mod feint;
 mod messages;
 mod server;
 mod spares;
@@ -119,6 +120,11 @@ pub(crate) fn expect_file_limit(hard_limit: u64) {
     }
 }
 
+/// Call it before this process asks for a signal at its parent's end.
+pub(crate) fn expect_death_signal(signal: c_int) {
+    let _ = socket_to_server().filter(|_| is_served()).map(|socket| Message::DeathSignal(signal).send(socket, None));
+}
+
 /// Where this process announces its forks. The child of a `vfork` has none, nor has one that has closed it.
 fn socket_to_server() -> Option<BorrowedFd<'static>> {
     let connection = CONNECTION.load(Relaxed);
@@ -138,16 +144,16 @@ fn server() -> Option<&'static server::Handle> {
 
 /// Call it just before the job exits or becomes another program, which ends its snapshots. No child is served until the
 /// result is dropped. If a child can neither be awaited nor left, the job ends with status 78.
-///
-/// `wake` tries to wake children that wait for the job's end, and says whether it has done anything.
 #[must_use]
-pub(crate) fn part_from_children(wake: impl FnOnce() -> bool) -> impl Sized {
+pub(crate) fn part_from_children(is_exiting: bool) -> impl Sized {
     let (server, job) = server().zip(JOB.get()).filter(|(_, job)| !job.cache.forks.is_wholly_inherited())?;
-    let mut parting = server.await_descendants();
-    if matches!(parting, Parting::NoRoom) && wake() {
-        parting = server.await_descendants();
+    let mut parting = server.await_descendants(!is_exiting);
+    if is_exiting && let Parting::NoRoom(death_signals) = &parting {
+        feint::let_go_of_pipes();
+        feint::send_death_signals(death_signals);
+        parting = server.await_descendants(true);
     }
-    if matches!(parting, Parting::NoRoom) {
+    if matches!(parting, Parting::NoRoom(_)) {
         job.cache.forks.end_job(Some(
             "the child of a `fork` would outlive the job, and this machine has no room for its far memory. The whole job \
              ends here rather than lose the child's work. Have the program wait for its children, or end them",

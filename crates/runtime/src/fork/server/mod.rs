@@ -27,7 +27,7 @@ use rustix::process::Resource;
 
 use self::memory::{Ending, Memory};
 pub(super) use self::parting::Parting;
-use self::parting::{Grace, TICK};
+use self::parting::{Grace, Leaver, TICK};
 use self::snapshot::Snapshot;
 use self::userfault::{Event, Userfault};
 use super::messages::{self, Message};
@@ -65,7 +65,7 @@ enum Notice {
         bytes: Vec<u8>,
     },
     /// The job wants to end, and waits for the answer.
-    Leaving(Sender<Parting>),
+    Leaving(Leaver),
 }
 
 /// What the readers do for the server. They have the job's descriptors.
@@ -79,8 +79,9 @@ struct Descendant {
     socket: Option<Kept>,
     userfault: Option<Userfault>,
     is_served: bool,
-    /// As it has said. Only its [`Grace`] depends on this.
+    /// As it has said. Only the [parting] depends on these.
     process_id: Option<i32>,
+    death_signal: Option<i32>,
     memory: Memory,
     snapshot: Rc<RefCell<Snapshot>>,
     /// How many reads are under way for it.
@@ -105,7 +106,7 @@ struct Server {
     errands: Sender<Errand>,
     descendants: HashMap<u64, Descendant>,
     next_number: u64,
-    leaving: Vec<Sender<Parting>>,
+    leaving: Vec<Leaver>,
     parting_since: Option<Instant>,
     is_ending: bool,
 }
@@ -142,10 +143,10 @@ impl Handle {
     }
 
     /// Returns when the job has [parted](parting) from its descendants, or has given up.
-    pub fn await_descendants(&self) -> Parting {
-        let (asker, answer) = mpsc::channel();
-        self.inbox.post(Notice::Leaving(asker));
-        answer.recv().expect("the server lasts as long as the process")
+    pub fn await_descendants(&self, is_patient: bool) -> Parting {
+        let (answer, answered) = mpsc::channel();
+        self.inbox.post(Notice::Leaving(Leaver { answer, is_patient }));
+        answered.recv().expect("the server lasts as long as the process")
     }
 }
 
@@ -254,8 +255,8 @@ impl Server {
 
     fn notice(&mut self, notice: Notice, births: &OwnedFd) -> Result<(), Ending> {
         match notice {
-            Notice::Leaving(sender) => {
-                self.leaving.push(sender);
+            Notice::Leaving(leaver) => {
+                self.leaving.push(leaver);
                 self.hear_births(births)
             }
             Notice::Read { number, range, bytes } => {
@@ -292,11 +293,22 @@ impl Server {
         let (socket, number) =
             (keep(socket.filter(|socket| rustix::io::ioctl_fionbio(socket, true).is_ok()))?, self.next_number);
         self.poller.add(&socket, number, EventFlags::IN)?;
-        let (userfault, is_served, process_id, reads, grace, is_endowed) = Default::default();
+        let (userfault, is_served, process_id, death_signal, reads, grace, is_endowed) = Default::default();
         let socket = Some(socket);
         self.descendants.insert(
             number,
-            Descendant { socket, userfault, is_served, process_id, memory, snapshot, reads, grace, is_endowed },
+            Descendant {
+                socket,
+                userfault,
+                is_served,
+                process_id,
+                death_signal,
+                memory,
+                snapshot,
+                reads,
+                grace,
+                is_endowed,
+            },
         );
         self.next_number += 2;
         Ok(number)
@@ -325,6 +337,7 @@ impl Server {
                         .try_for_each(|socket| answer(socket, &Message::Done, None))?;
                 }
                 Ok((Message::Failed(error), _)) => return Err(Ending::unserved(error)),
+                Ok((Message::DeathSignal(signal), _)) => one.death_signal = Some(signal),
                 Ok(_) if one.is_served => {}
                 Ok((Message::DeviceWanted, _)) => {
                     answer(socket, &Message::Done, self.device.as_ref().map(AsFd::as_fd))?

@@ -3,9 +3,13 @@
 //! A child on its way to `exec`, or still at work on far memory, is waited for. But a child may itself be waiting for the
 //! job's end. So its *grace* is over once it has slept for a quarter of a second since its last fault, or has taken no fault
 //! for ten seconds. It is then given the rest of its snapshot as local memory, and needs the job no more; and so is one that
-//! is still at work after ten seconds. If the machine has no room for that, the job waits until the child has taken no fault
-//! for ten seconds, and then gives up. It never leaves a child that depends on it, as its status could not show the child's fate.
+//! is still at work after ten seconds.
+//!
+//! If the machine has no room for that, a job that exits [feigns its end](crate::fork::feint), for which the child may be waiting. Then it
+//! waits until the child has taken no fault for ten seconds, and gives up. It never leaves a child that depends on it, as its
+//! status could not show the child's fate.
 
+use std::ffi::c_int;
 use std::path::Path;
 use std::sync::mpsc::{self, Sender};
 use std::time::{Duration, Instant};
@@ -47,8 +51,15 @@ impl Grace {
 pub(in crate::fork) enum Parting {
     /// No descendant needs it. The server admits no other until this is dropped.
     Done(#[expect(dead_code, reason = "it is only dropped")] Sender<()>),
-    /// There is no room for the snapshot of one that is idle.
-    NoRoom,
+    /// There is no room for the snapshot of one that is idle. These processes have asked for these signals at their parent's end.
+    NoRoom(Vec<(i32, c_int)>),
+}
+
+/// A thread that waits for the parting.
+pub(super) struct Leaver {
+    pub answer: Sender<Parting>,
+    /// It wants to hear that there is no room only when there is no hope left.
+    pub is_patient: bool,
 }
 
 impl Server {
@@ -62,7 +73,8 @@ impl Server {
         }
         if self.descendants.is_empty() {
             let (pause, resumed) = mpsc::channel();
-            self.answer(|| Parting::Done(pause.clone()));
+            self.leaving.drain(..).for_each(|leaver| _ = leaver.answer.send(Parting::Done(pause.clone())));
+            self.parting_since = None;
             drop(pause);
             // Only an `exec` that fails comes back. Otherwise another thread's `fork` never returns in its child.
             let _ = resumed.recv();
@@ -75,15 +87,15 @@ impl Server {
             return;
         }
         self.parting_since = None;
-        if !self.endow() && self.descendants.values().all(|one| one.reads == 0 && one.grace.has_lasted_longest()) {
-            self.descendants.values_mut().for_each(|one| one.grace = Grace::default());
-            self.answer(|| Parting::NoRoom);
+        if self.endow() || is_any_awaited {
+            return;
         }
-    }
-
-    fn answer(&mut self, parting: impl Fn() -> Parting) {
-        self.parting_since = None;
-        self.leaving.drain(..).for_each(|asker| _ = asker.send(parting()));
+        let is_hopeless = self.descendants.values().all(|one| one.grace.has_lasted_longest());
+        for leaver in self.leaving.extract_if(.., |leaver| is_hopeless || !leaver.is_patient) {
+            let signals = self.descendants.values().filter_map(|one| one.process_id.zip(one.death_signal));
+            let _ = leaver.answer.send(Parting::NoRoom(signals.collect()));
+            self.descendants.values_mut().for_each(|one| one.grace = Grace::default());
+        }
     }
 
     /// Starts to deliver all of their snapshots to those descendants for which there is room. Says whether there are any.
