@@ -28,6 +28,7 @@ use crate::sources::Source;
 /// This advice empties pages without an event on the userfaultfd, so a child's job would fill them again. Or it undoes such advice.
 pub const UNSEEN_ADVICE: [c_int; 3] = [MADV_GUARD_INSTALL, MADV_GUARD_INSTALL + 1, libc::MADV_WIPEONFORK];
 
+const UFFDIO_WAKE: libc::Ioctl = 0x8010_aa02;
 const UFFDIO_WRITEPROTECT: libc::Ioctl = 0xc018_aa06;
 /// A `uffd_msg` has this size, and begins with the kind of its event.
 const EVENT_BYTES: usize = 32;
@@ -188,7 +189,12 @@ impl Child {
 
     /// Does to it what has become of its family.
     fn follow(&self, poller: &Poller, number: u64, family: &Family) {
-        let watch = |userfault| poller.add(userfault, Source::ChildsFault(number).key(), EventFlags::IN).is_ok();
+        let watch = |userfault: &Kept| {
+            poller
+                .add(userfault, Source::ChildsFault(number).key(), EventFlags::IN)
+                .and_then(|()| userfault.with(wake))
+                .is_ok()
+        };
         let may_live = match family {
             Family::Served(_) => true,
             Family::Orphaned => self.userfault.as_ref().is_some_and(watch),
@@ -212,6 +218,12 @@ impl Child {
             let _ = rustix::io::write(stderr, WHY);
         }
     }
+}
+
+/// The job may have read of a fault and not answered it. A thread that is woken faults anew.
+fn wake(userfault: BorrowedFd) {
+    // SAFETY: that is a `uffdio_range`.
+    unsafe { libc::ioctl(userfault.as_raw_fd(), UFFDIO_WAKE, &[FAR_BASE, FAR_RANGE.len()]) };
 }
 
 fn is_writable(file: BorrowedFd) -> bool {

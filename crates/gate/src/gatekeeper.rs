@@ -130,7 +130,9 @@ impl Gatekeeper {
             }
             // To give a job a stranger's call would let the stranger change its memory.
             (None, _) if may_be_in_a_job && changes_far_memory(&call) => Err(Errno::PERM.into()),
-            (None, _) => match children.objection(&call, |process| has_thread(process, stopped.thread)) {
+            (None, _) => match children.objection(&call, |process| {
+                has_thread(process, stopped.thread) || same_memory::by_kernel(process, stopped.thread) == Some(true)
+            }) {
                 Some(error) => Err(error.into()),
                 None => return listener.answer(stopped.id, Verdict::Proceed),
             },

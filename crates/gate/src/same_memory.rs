@@ -32,18 +32,20 @@ pub(crate) fn mark() -> io::Result<()> {
 
 /// Compares the memory of a job's thread with that of another thread.
 pub(crate) fn compare(job: i32, other: i32) -> Sameness {
-    const KCMP_VM: usize = 1;
     let by_marks = || mark_of(other)?.map_or(Ok(false), |mark| Ok::<_, io::Error>(mark_of(job)? == Some(mark)));
-    // SAFETY: the call only compares.
-    let is_same = match unsafe { libc::syscall(libc::SYS_kcmp, job, other, KCMP_VM, 0_usize, 0_usize) } {
-        -1 => by_marks(),
-        order => Ok(order == 0),
-    };
-    match is_same {
+    match by_kernel(job, other).map_or_else(by_marks, Ok) {
         Ok(true) => Sameness::Same,
         Err(_) if have_one_peak(job, other) => Sameness::Likely,
         _ => Sameness::Different,
     }
+}
+
+/// Whether two threads have one memory, if `kcmp` says.
+pub(crate) fn by_kernel(one: i32, other: i32) -> Option<bool> {
+    const KCMP_VM: usize = 1;
+    // SAFETY: the call only compares.
+    let order = unsafe { libc::syscall(libc::SYS_kcmp, one, other, KCMP_VM, 0_usize, 0_usize) };
+    (order >= 0).then_some(order == 0)
 }
 
 /// The device and inode of a thread's mark, if it has one.

@@ -12,6 +12,7 @@ use libc::{SECCOMP_RET_ALLOW, SECCOMP_RET_LOG, sock_filter};
 
 use crate::glibc::{exit_now, read_memory, say};
 use crate::job::{JOB, Job};
+use crate::mode::Mode;
 
 const READ_WRITE: c_int = libc::PROT_READ | libc::PROT_WRITE;
 const UFFDIO_MOVE: c_int = 0xc028_aa05_u32.cast_signed();
@@ -33,6 +34,8 @@ const NEEDED: &[(&str, c_long, &[c_int])] = &[
     ("connect", libc::SYS_connect, &[farside_shelter::USUAL_FLOOR]),
     ("sendmsg", libc::SYS_sendmsg, &[farside_shelter::USUAL_FLOOR, 0, libc::MSG_NOSIGNAL]),
     ("recvmsg", libc::SYS_recvmsg, &[farside_shelter::USUAL_FLOOR]),
+    ("sendto", libc::SYS_sendto, &[farside_shelter::USUAL_FLOOR, 0, 0, libc::MSG_NOSIGNAL]),
+    ("recvfrom", libc::SYS_recvfrom, &[farside_shelter::USUAL_FLOOR]),
     ("read", libc::SYS_read, &[farside_shelter::USUAL_FLOOR]),
     ("pread64", libc::SYS_pread64, &[farside_shelter::USUAL_FLOOR]),
     ("write", libc::SYS_write, &[farside_shelter::USUAL_FLOOR]),
@@ -49,6 +52,17 @@ const NEEDED: &[(&str, c_long, &[c_int])] = &[
     ("gettid", libc::SYS_gettid, &[]),
     ("tgkill", libc::SYS_tgkill, &[]),
     ("sched_yield", libc::SYS_sched_yield, &[]),
+];
+
+/// The calls that may fail, but must not kill their caller.
+const MAY_FAIL: &[(&str, c_long, &[c_int])] = &[
+    ("open", libc::SYS_open, &[0, libc::O_RDONLY | libc::O_CLOEXEC]),
+    ("lseek", libc::SYS_lseek, &[]),
+    ("newfstatat", libc::SYS_newfstatat, &[]),
+    ("statx", libc::SYS_statx, &[]),
+    ("getrusage", libc::SYS_getrusage, &[libc::RUSAGE_CHILDREN]),
+    ("waitid", libc::SYS_waitid, &[]),
+    ("prlimit64", libc::SYS_prlimit64, &[0, libc::RLIMIT_NOFILE.cast_signed()]),
 ];
 
 /// The calls that filters often forbid, and how the runtime does without each.
@@ -68,7 +82,21 @@ pub(crate) fn serve(call: &Call) -> Verdict {
         libc::SYS_prlimit64 if is_this_process(call.int(0)) => Some((call.int(1), third)),
         _ => None,
     };
+    let new_filter = match (call.number, call.int(0).cast_unsigned(), call.int(1).cast_unsigned()) {
+        // The kernel refuses a second listener by itself. That is how a nested `farside run` learns of the gate.
+        (libc::SYS_seccomp, _, flags) if u64::from(flags) & libc::SECCOMP_FILTER_FLAG_NEW_LISTENER != 0 => None,
+        (libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, _) | (libc::SYS_prctl, _, libc::SECCOMP_MODE_FILTER) => {
+            read_filter(third)
+        }
+        _ => None,
+    };
     let proceed = || {
+        // The child of a `vfork` would note its filter in the job's memory.
+        if let Some(filter) =
+            new_filter.as_ref().filter(|_| Mode::get() == Mode::Forked || JOB.get().is_some_and(Job::is_this_process))
+        {
+            crate::fork::expect_filter(|number| kills(filter, number, &[]));
+        }
         if let Some((resource, address)) = new_limit
             && resource.cast_unsigned() == libc::RLIMIT_NOFILE
             && let Some([_, hard_limit]) = read_words(address)
@@ -82,11 +110,7 @@ pub(crate) fn serve(call: &Call) -> Verdict {
         return proceed();
     }
     let objection = match (call.number, call.int(0).cast_unsigned(), call.int(1).cast_unsigned()) {
-        // The kernel refuses a second listener by itself. That is how a nested `farside run` learns of the gate.
-        (libc::SYS_seccomp, _, flags) if u64::from(flags) & libc::SECCOMP_FILTER_FLAG_NEW_LISTENER != 0 => None,
-        (libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, _) | (libc::SYS_prctl, _, libc::SECCOMP_MODE_FILTER) => {
-            object_to_filter(third)
-        }
+        _ if let Some(filter) = &new_filter => object_to_filter(filter),
         (libc::SYS_seccomp, libc::SECCOMP_SET_MODE_STRICT, 0) | (libc::SYS_prctl, _, libc::SECCOMP_MODE_STRICT) => {
             Some("seccomp's strict mode: far memory needs other system calls".into())
         }
@@ -129,17 +153,34 @@ pub(crate) fn try_inherited_filters() {
 }
 
 /// `address` is that of a `sock_fprog`. The kernel says what is wrong with one that is unreadable or invalid.
-fn object_to_filter(address: usize) -> Option<String> {
+fn read_filter(address: usize) -> Option<Vec<u8>> {
     let [length, instructions] = read_words(address)?;
     let mut bytes = vec![0; (length & usize::from(u16::MAX)) * size_of::<sock_filter>()];
     read_memory(instructions, &mut bytes).filter(|&read_bytes| read_bytes == bytes.len())?;
-    let is_stopped = |(_, number, arguments): &&(_, c_long, &[c_int])| {
-        let arguments: Vec<_> = arguments.iter().map(|&argument| (argument as isize).cast_unsigned()).collect();
-        run_filter(&bytes, &Call::new(*number, &arguments))
-            .is_some_and(|action| !matches!(action, SECCOMP_RET_ALLOW | SECCOMP_RET_LOG))
-    };
-    DISPENSABLE.iter().filter(|(number, _)| is_stopped(&&("", *number, &[]))).for_each(|(_, do_without)| do_without());
-    let mut stopped: Vec<_> = NEEDED.iter().filter(is_stopped).map(|(name, ..)| *name).collect();
+    Some(bytes)
+}
+
+/// What a filter does to a call, unless it lets that pass.
+fn hindrance(filter: &[u8], number: c_long, arguments: &[c_int]) -> Option<u32> {
+    let arguments: Vec<_> = arguments.iter().map(|&argument| (argument as isize).cast_unsigned()).collect();
+    run_filter(filter, &Call::new(number, &arguments))
+        .filter(|&action| !matches!(action, SECCOMP_RET_ALLOW | SECCOMP_RET_LOG))
+}
+
+/// A trap kills too, as the runtime blocks signals.
+fn kills(filter: &[u8], number: c_long, arguments: &[c_int]) -> bool {
+    matches!(
+        hindrance(filter, number, arguments),
+        Some(libc::SECCOMP_RET_KILL_PROCESS | libc::SECCOMP_RET_KILL_THREAD | libc::SECCOMP_RET_TRAP)
+    )
+}
+
+fn object_to_filter(filter: &[u8]) -> Option<String> {
+    let forbidden = DISPENSABLE.iter().filter(|(number, _)| hindrance(filter, *number, &[]).is_some());
+    forbidden.for_each(|(_, do_without)| do_without());
+    let failing = NEEDED.iter().filter(|(_, number, arguments)| hindrance(filter, *number, arguments).is_some());
+    let killing = MAY_FAIL.iter().filter(|(_, number, arguments)| kills(filter, *number, arguments));
+    let mut stopped: Vec<_> = failing.chain(killing).map(|(name, ..)| *name).collect();
     stopped.dedup();
     (!stopped.is_empty())
         .then(|| format!("a seccomp filter that forbids what far memory needs. Let it allow {}", stopped.join(", ")))

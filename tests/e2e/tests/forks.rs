@@ -61,6 +61,7 @@ as_on_local_memory! {
     bare_fork_in_a_child 256
     fork_on_a_far_stack 256
     child_resizes_its_mappings 256
+    fork_under_filters_that_kill 256
     child_empties_pages_by_bare_advice 256
 }
 
@@ -70,6 +71,7 @@ fn a_child_that_cannot_be_served_ends_the_whole_job_with_one_message() {
         ("no_room_for_old_bytes", "no room to keep the old bytes"),
         ("workers_that_cannot_be_served", "`mremap`"),
         ("worker_that_cannot_fork", "cannot fork"),
+        ("fork_under_a_filter_against_its_needs", "forbids `socketpair`"),
     ] {
         let outcome = run(case, 256);
         outcome.failure(78, &[words]);
@@ -123,6 +125,11 @@ fn a_child_that_outlives_the_job_keeps_its_snapshot() {
 fn a_child_that_outlives_a_killed_job_reads_no_zeros() {
     let outcome = run("child_outlives_a_kill", 256);
     assert!(outcome.stdout == "outlived\n" && !outcome.stderr.contains("does not hold"), "{outcome:#?}");
+}
+
+#[test]
+fn a_child_does_not_wait_for_ever_for_a_page_from_a_killed_job() {
+    assert_eq!(run("child_reads_while_its_job_is_killed", 256).stderr.matches("`fork`").count(), 1);
 }
 
 #[test]

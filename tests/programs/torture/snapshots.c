@@ -5,6 +5,8 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <grp.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <signal.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -353,17 +355,24 @@ CASE(child_under_a_limit_on_file_sizes) {
     await(child);
 }
 
-// It may be refused, but it must not make a process that has no heap.
-CASE(bare_fork_in_a_child) {
-    uint8_t *data = evicted(1);
-    pid_t child = fork();
-    if (child) return await(child);
+static int fork_barely(void *data) {
     long calls[][3] = {{SYS_fork}, {SYS_clone, SIGCHLD}, {SYS_clone3, (long)(uint64_t[8]){[4] = SIGCHLD}, 64}};
     for (int i = 0; i < 3; i++) {
         long grandchild = bare_syscall(calls[i][0], calls[i][1], calls[i][2], 0, 0);
         if (!grandchild) _exit(!is_filled(data, BYTES, 1));
         if (grandchild != -ENOSYS) await(grandchild);
     }
+    return 0;
+}
+
+// It may be refused, but it must not make a process that has no heap. Nor must another process in the child's memory.
+CASE(bare_fork_in_a_child) {
+    static char stack[64 * KIB] __attribute__((aligned(16)));
+    uint8_t *data = evicted(1);
+    pid_t child = fork();
+    if (child) return await(child);
+    fork_barely(data);
+    if (!syscall(SYS_kcmp, getpid(), getpid(), 1, 0, 0)) await(clone(fork_barely, stack + sizeof stack, CLONE_VM | SIGCHLD, data));
     _exit(0);
 }
 
@@ -528,6 +537,42 @@ CASE(fork_with_no_descriptor_to_spare) {
     fork_without_descriptors(data, 2);
     closefrom(3);
     fork_many(data, 100);
+}
+
+// The job is nearly always in the middle of serving the child.
+CASE(child_reads_while_its_job_is_killed) {
+    uint8_t *data = filled(2 * LARGE, 1);
+    if (fork()) usleep(200000), raise(SIGKILL);
+    for (uint64_t state = 0;;) *(volatile uint8_t *)(data + next_random(&state) % (2 * LARGE));
+}
+
+static void kill_at(int number) {
+    struct sock_filter filter[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ, number, 0, 1),
+        BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS),
+        BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
+    };
+    CHECK(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
+    CHECK(!syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &(struct sock_fprog){4, filter}) || errno == EPERM);
+}
+
+// The program makes none of these calls. A filter may be refused.
+CASE(fork_under_filters_that_kill) {
+    int numbers[] = {SYS_memfd_create, SYS_ftruncate, SYS_fallocate, SYS_pwrite64, SYS_getrusage, SYS_waitid, SYS_lseek,
+                     SYS_open,         SYS_statx,     SYS_prlimit64, SYS_recvfrom, SYS_sendto};
+    uint8_t *data = evicted(1);
+    for (size_t i = 0; i < sizeof numbers / sizeof *numbers; i++) kill_at(numbers[i]);
+    if (!access("/dev/userfaultfd", R_OK | W_OK)) kill_at(SYS_userfaultfd);
+    pid_t child = fork();
+    if (!child) _exit(!is_filled(data, BYTES, 1));
+    await(child);
+}
+
+CASE(fork_under_a_filter_against_its_needs) {
+    evicted(1), kill_at(SYS_socketpair);
+    if (!fork()) _exit(0);
+    wait(NULL);
 }
 
 // One worker needs far memory, and its parent must not go on without it.

@@ -58,7 +58,7 @@ impl AsFd for Userfault {
 impl Userfault {
     /// Opens one that also takes the kernel's faults. Fails with `Unsupported` if the kernel cannot move pages.
     pub fn open() -> io::Result<Self> {
-        Self::open_with(0, Self::device)
+        Self::open_with(0, true, Self::device)
     }
 
     /// The kernel's other way to grant the right is access to this device.
@@ -67,11 +67,12 @@ impl Userfault {
     }
 
     /// Like [`Self::open`], with more features and another way to the device. Whoever asks for events must read the
-    /// descriptor itself.
-    pub fn open_with(features: u32, device: impl FnOnce() -> Option<OwnedFd>) -> io::Result<Self> {
+    /// descriptor itself. The system call is tried first, if one `may_call` it.
+    pub fn open_with(features: u32, may_call: bool, device: impl FnOnce() -> Option<OwnedFd>) -> io::Result<Self> {
         let flags = libc::O_CLOEXEC | libc::O_NONBLOCK;
         // SAFETY: the call takes no pointer.
-        let by_call = checked(unsafe { libc::syscall(libc::SYS_userfaultfd, flags) });
+        let call = || checked(unsafe { libc::syscall(libc::SYS_userfaultfd, flags) });
+        let by_call = if may_call { call() } else { Err(io::Error::from_raw_os_error(libc::EPERM)) };
         let descriptor =
             by_call.and_then(|number| i32::try_from(number).map_err(io::Error::other)).or_else(|error| {
                 let device = device().ok_or(error)?;

@@ -10,6 +10,7 @@ use std::ffi::{CStr, c_int};
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::Ordering::Relaxed;
 
 use farside_abi::{FAR_BASE, FAR_RANGE};
 use farside_cache::{Cache, Userfault};
@@ -18,6 +19,7 @@ use linux_raw_sys::general::{UFFD_FEATURE_EVENT_REMAP, UFFD_FEATURE_EVENT_REMOVE
 use rustix::fs::MemfdFlags;
 use rustix::process::Resource;
 
+use super::filters::{FORBIDS_USERFAULTFD, FORBIDS_WINDOW};
 use super::messages::{Mapping, Message};
 
 pub(crate) const WINDOW_NAME: &CStr = c"farside-window";
@@ -32,7 +34,7 @@ pub(super) fn connect(cache: &Cache, socket: BorrowedFd, is_jobs_child: bool) ->
     }
     let borrow_device = || Message::DeviceWanted.send(socket, None).ok().and(Message::receive(socket).ok())?.1;
     let events = UFFD_FEATURE_EVENT_REMOVE | UFFD_FEATURE_EVENT_REMAP | UFFD_FEATURE_EVENT_UNMAP;
-    let userfault = Userfault::open_with(events, borrow_device)?;
+    let userfault = Userfault::open_with(events, !FORBIDS_USERFAULTFD.load(Relaxed), borrow_device)?;
     Message::Userfault.send(socket, Some(userfault.as_fd()))?;
     Message::Ready(cache.forks.time(), rustix::process::getpid().as_raw_pid()).send(socket, None)?;
     let (answer, lifeline) = Message::receive(socket)?;
@@ -54,7 +56,7 @@ fn describe_memory(cache: &Cache, socket: BorrowedFd) -> io::Result<()> {
     cache.restrictions.unceded_ranges().for_each(|range| say(Mapping::Inherited, range));
     cache.forks.unmap_premature_pages(|pages| say(Mapping::Premature, pages));
     // Without a window the child is right all the same, and only keeps what it reads.
-    let Some(window) = new_window() else { return result };
+    let Some(window) = (!FORBIDS_WINDOW.load(Relaxed)).then(new_window).flatten() else { return result };
     let (mut pieces, mut failure) = (0, None);
     cache.forks.visit_saved_lines(|range| {
         if pieces < MOST_PIECES && map(window.as_fd(), &range).is_ok() {

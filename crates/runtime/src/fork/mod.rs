@@ -8,6 +8,7 @@
 
 mod child;
 mod feint;
+mod filters;
 mod messages;
 mod server;
 mod spares;
@@ -34,6 +35,7 @@ use crate::mode::Mode;
 use crate::thread::Thread;
 use crate::wires::keep_writable;
 pub(crate) use child::WINDOW_NAME;
+pub(crate) use filters::expect_filter;
 use messages::{Alarm, Message};
 use server::Parting;
 use spares::Room;
@@ -208,7 +210,8 @@ fn prepare() {
         let stack = [here - PAGE_BYTES, here, here + PAGE_BYTES].map(keep_writable);
         let turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
         let mut room = None;
-        let pair = messages::pair().or_else(|_| (room = Some(Room::make()), messages::pair()).1);
+        let pair = filters::check()
+            .and_then(|()| messages::pair().or_else(|_| (room = Some(Room::make()), messages::pair()).1));
         let socket = if is_job {
             let fork = job.cache.forks.begin_fork();
             pair.and_then(|pair| announce(fork, pair, server.births.as_fd()))

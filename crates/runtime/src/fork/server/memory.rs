@@ -114,7 +114,9 @@ impl Memory {
         match Alarm::ALL.into_iter().find(|alarm| alarm.page() == page) {
             Some(Alarm::Ended) => return Err(Ending(None)),
             Some(Alarm::CannotFork) => {
-                return Err(Ending::because("cannot fork: it has no descriptor to spare, or has closed the runtime's"));
+                return Err(Ending::because(
+                    "cannot fork: it has closed the runtime's descriptors, or has set a seccomp filter that forbids what a fork needs",
+                ));
             }
             None => {}
         }

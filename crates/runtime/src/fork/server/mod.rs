@@ -12,7 +12,7 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::rc::Rc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
@@ -128,9 +128,9 @@ impl Handle {
         let readers_inbox = inbox.clone();
         job.cache.forks.start_readers(move || run_errands(job, &to_do, &readers_inbox))?;
 
-        let (started, has_started) = mpsc::channel();
+        let ((started, has_started), jobs_lifeline) = (mpsc::channel(), lifeline.as_raw_fd());
         std::thread::Builder::new().name("farside-forks".into()).spawn(move || {
-            match Server::new(job, [&servers_births, &bell], childrens_lifeline, errands) {
+            match Server::new(job, [&servers_births, &bell], jobs_lifeline, childrens_lifeline, errands) {
                 Ok(server) => {
                     let _ = started.send(Ok(()));
                     server.run(&servers_births, &bell, &to_notice)
@@ -183,11 +183,14 @@ impl Server {
     fn new(
         job: &'static Job,
         [births, bell]: [&OwnedFd; 2],
+        jobs_lifeline: RawFd,
         lifeline: OwnedFd,
         errands: Sender<Errand>,
     ) -> io::Result<Self> {
+        // The lifeline must not close, and the gatekeeper take over, while this thread can still take a fault from it.
+        let kept = [births.as_raw_fd(), bell.as_raw_fd(), lifeline.as_raw_fd(), jobs_lifeline];
         // SAFETY: this thread uses no other descriptor of the job's.
-        unsafe { farside_shelter::use_private_descriptors(&[births, bell, &lifeline].map(AsRawFd::as_raw_fd)) }?;
+        unsafe { farside_shelter::use_private_descriptors(&kept) }?;
         let poller = Poller::new()?;
         rustix::io::ioctl_fionbio(births, true)?;
         epoll::add(&poller, births, EventData::new_u64(BIRTHS), EventFlags::IN)?;
