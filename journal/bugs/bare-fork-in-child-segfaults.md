@@ -9,4 +9,5 @@
   `CLONE_VM`, and `clone3` with `ENOSYS`, as in the job itself. They are refused, not made to work.
 - **Test:** `bare_fork_in_a_child` in `tests/programs/torture/snapshots.c`; seen to fail without the fix.
 - **Cost:** one more round trip to the gatekeeper for each fork.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a second engineer had a `CLONE_VM` child of the forked child make the calls. **Found, and mended** where `kcmp` is allowed:
+  its child crashed in the same way. The test has that case now.

@@ -9,4 +9,5 @@
 - **Test:** `forks.rs`: `forks_need_no_descriptors_of_the_programs`. It replaces a test that expected status 78, and was seen to hang without
   the fix: such a program [now runs](many-children-exhaust-descriptors.md).
 - **Cost:** a fork waits for one more message; not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a second engineer looked for other ways to leave a child waiting, and
+  [found one](child-hangs-when-job-is-killed.md), which is mended.

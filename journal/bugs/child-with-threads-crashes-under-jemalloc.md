@@ -9,4 +9,5 @@
 - **Fix:** those threads [are given their stacks](../../crates/runtime/src/pthread.rs), and glibc forgets such threads at a fork.
 - **Test:** `allocators.rs`: `a_child_gives_no_block_of_our_threads_to_the_programs_allocator`; its program was seen to fail without the fix.
 - **Cost:** none expected; not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a second engineer ran 300 living children under jemalloc, tcmalloc, mimalloc and TBB's proxy, with a limit of 512 open files so that
+  the runtime started threads late. Six children and their own children each started and joined 120 threads. Found nothing.

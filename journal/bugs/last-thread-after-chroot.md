@@ -7,4 +7,6 @@
 - **Fix:** `/proc/self/stat` is opened at the start and kept. It is no folder, so it is no way out of the new root.
 - **Test:** `process.rs`: `changing_root_and_ending_by_threads`, which needs root to show it; seen to fail without the fix.
 - **Cost:** one descriptor.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a second engineer added `setuid`, `closefrom`, a lower limit on open files, a hostile thread name, a `fork` by the last thread,
+  and bare exits. **Found, and mended:** the kernel's thread for an io_uring counted as the program's, so the job never ended. The C library's count
+  is now asked too (`ending_by_threads_beside_a_ring`). A main thread that ended by the system call `exit` [went unnoticed](rehearse-passes-a-killed-child.md).

@@ -7,4 +7,5 @@
 - **Fix:** it is sized by the peak of the run's private writable mappings, sampled every 5 ms, within half of the machine's free memory.
 - **Test:** `rehearse.rs`, `its_cluster_has_room_for_what_the_job_maps…`; seen to fail without the fix.
 - **Cost:** a rehearsal of such a job takes more of the machine's memory.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a second engineer tried large arrays that live for less than 5 ms. **Found, and mended:** they were missed. What a process has given
+  back since its peak now counts too (the same test). **Still missed:** a read-only mapping, and one made in the run's last 5 ms. The rehearsal then fails, and says to raise `--capacity`.

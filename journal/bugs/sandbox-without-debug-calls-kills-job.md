@@ -13,4 +13,5 @@
 - **Cost:** in such a sandbox, statistics name no source lines and look-ahead sees less. A job under an inherited filter forks
   once as it starts.
 - **What is left:** the list of calls is still kept by hand, and an inherited filter is tried for this call only.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a second engineer traced a job that forks, and set a killing filter against each of 36 calls in turn.
+  [Found, and mended](filter-kills-forked-child.md): 18 of them killed the job or its child.

@@ -39,9 +39,12 @@ fn cgroup_spare_bytes(limit_file: &Path) -> Option<u64> {
     Some(limit_bytes.saturating_sub(used_bytes.saturating_sub(cached_bytes)))
 }
 
-/// The size of a process's private writable mappings, touched or not.
+/// The size of a process's private writable mappings, touched or not, and of all that it has given back since it was largest.
 pub fn mapped_bytes(pid: u32) -> Option<u64> {
-    read_meminfo(Path::new(&format!("/proc/{pid}/status")), "VmData:")
+    let status = std::fs::read(format!("/proc/{pid}/status")).ok()?;
+    let [data, peak, size] =
+        ["VmData:", "VmPeak:", "VmSize:"].map(|key| find_bytes(&String::from_utf8_lossy(&status), key));
+    Some(data? + peak?.saturating_sub(size?))
 }
 
 fn meminfo_bytes(key: &str) -> Option<u64> {
@@ -49,8 +52,11 @@ fn meminfo_bytes(key: &str) -> Option<u64> {
 }
 
 fn read_meminfo(file: &Path, key: &str) -> Option<u64> {
-    let meminfo = std::fs::read_to_string(file).ok()?;
-    let line = meminfo.lines().find_map(|line| line.strip_prefix(key))?;
+    find_bytes(&std::fs::read_to_string(file).ok()?, key)
+}
+
+fn find_bytes(text: &str, key: &str) -> Option<u64> {
+    let line = text.lines().find_map(|line| line.strip_prefix(key))?;
     Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
 }
 

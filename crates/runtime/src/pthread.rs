@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::ptr::NonNull;
 use std::str::FromStr;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use farside_abi::PAGE_BYTES;
@@ -38,6 +38,8 @@ static SLOTS_OFFSET: OnceLock<usize> = OnceLock::new();
 static OWN_THREADS: AtomicUsize = AtomicUsize::new(0);
 /// It is opened at the start, as the program may call `chroot`.
 static STAT: OnceLock<File> = OnceLock::new();
+/// The C library's count of living threads.
+static C_LIBRARYS_COUNT: OnceLock<&AtomicU32> = OnceLock::new();
 /// By `pthread_exit`.
 static HAS_MAIN_THREAD_LEFT: AtomicBool = AtomicBool::new(false);
 
@@ -195,18 +197,20 @@ fn stat_field<T: FromStr>(index: usize) -> Option<T> {
     str::from_utf8(after_name).ok()?.split_whitespace().nth(index)?.parse().ok()
 }
 
-/// Whether the program has only its main thread. That counts until the process ends.
-fn is_alone() -> bool {
+/// Whether the program has no thread left, once its main thread has ended. The kernel counts that one until the process ends.
+fn have_all_ended() -> bool {
     const THREADS: usize = 17;
     let own = OWN_THREADS.load(SeqCst);
-    stat_field(THREADS) == Some(own + 1) && OWN_THREADS.load(SeqCst) == own
+    // The kernel also counts the threads of io_uring, and the C library those that have ended by a bare system call.
+    let by_c_library = C_LIBRARYS_COUNT.get().is_some_and(|count| count.load(SeqCst) as usize == own);
+    (by_c_library || stat_field(THREADS) == Some(own + 1)) && OWN_THREADS.load(SeqCst) == own
 }
 
 /// The job's status, if the system call `exit` has ended its main thread, and the others have ended too.
 pub(crate) fn status_after_bare_exits() -> Option<c_int> {
     const STATE: usize = 0;
     const EXIT_CODE: usize = 49;
-    let has_ended = stat_field(STATE) == Some('Z') && !HAS_MAIN_THREAD_LEFT.load(SeqCst) && is_alone();
+    let has_ended = stat_field(STATE) == Some('Z') && !HAS_MAIN_THREAD_LEFT.load(SeqCst) && have_all_ended();
     has_ended.then(|| stat_field(EXIT_CODE).map_or(0, |code| libc::WEXITSTATUS(code)))
 }
 
@@ -221,7 +225,7 @@ pub(crate) fn end_with_the_last_thread() -> io::Result<()> {
         HAS_MAIN_THREAD_LEFT.store(true, SeqCst);
         Thread::current().inside(|| {
             std::thread::spawn(|| {
-                while !is_alone() {
+                while !have_all_ended() {
                     std::thread::sleep(LAST_THREAD_POLL);
                 }
                 // The program's exit handlers are about to run.
@@ -232,6 +236,9 @@ pub(crate) fn end_with_the_last_thread() -> io::Result<()> {
     }
     let stat = farside_shelter::shelter(File::open("/proc/self/stat")?);
     STAT.get_or_init(|| stat);
+    // SAFETY: glibc shows it to debuggers, and changes it atomically.
+    let count = unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"__nptl_nthreads".as_ptr()).cast::<AtomicU32>().as_ref() };
+    count.map(|count| C_LIBRARYS_COUNT.set(count));
     ExitKey::new(main_thread_ended).arm(NonNull::dangling());
     Ok(())
 }

@@ -39,7 +39,8 @@ as_in_the_stock_build! {
     replacing_each_inline lowering_the_file_limit changing_user changing_root filter_against_exec handler_set_after_vfork
     children_that_allocate protecting_while_a_child_lives barrier_with_forks neighbours_and_forks huge_reservations
     forks_in_a_handler setting_ids_meanwhile forking_during_zero_copy daemonising exec_among_busy_threads
-    exit_among_busy_threads changing_root_and_ending_by_threads filter_against_debugging
+    exit_among_busy_threads changing_root_and_ending_by_threads
+    ending_by_threads_beside_a_ring filter_against_debugging
     changing_user_with_capabilities changing_user_without_capabilities closing_all_from_generated_code
 }
 

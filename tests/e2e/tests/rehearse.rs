@@ -25,7 +25,10 @@ fn it_prints_the_slowdown_and_a_remedy_for_the_costliest_line() {
 #[test]
 fn its_cluster_has_room_for_what_the_job_maps_and_never_touches() {
     let job = "import mmap, time; kept = mmap.mmap(-1, 400 << 20, flags=mmap.MAP_PRIVATE); time.sleep(3)";
-    assert!(rehearse(&["/usr/bin/python3", "-c", job]).success().contains("outputs are the same"));
+    let brief = "import mmap, time; mmap.mmap(-1, 400 << 20, flags=mmap.MAP_PRIVATE).close(); time.sleep(3)";
+    for job in [job, brief] {
+        assert!(rehearse(&["/usr/bin/python3", "-c", job]).success().contains("outputs are the same"));
+    }
 }
 
 #[test]

@@ -12,6 +12,7 @@
 #include <grp.h>
 #include <linux/capability.h>
 #include <linux/filter.h>
+#include <linux/io_uring.h>
 #include <linux/seccomp.h>
 #include <malloc.h>
 #include <pthread.h>
@@ -220,6 +221,12 @@ static void changing_root_and_ending_by_threads(void) {
   if (getuid() == 0) CHECK(chroot("/usr/share") == 0 && chdir("/") == 0);
   CHECK(pthread_create(&thread, NULL, outlive, (void *)pthread_self()) == 0);
   pthread_exit(NULL);
+}
+
+// The kernel's thread for the ring is in this process too.
+static void ending_by_threads_beside_a_ring(void) {
+  syscall(SYS_io_uring_setup, 1, &(struct io_uring_params){.flags = IORING_SETUP_SQPOLL});
+  changing_root_and_ending_by_threads();
 }
 
 static void install_filter(int first, int second, unsigned action) {
@@ -573,6 +580,7 @@ static const struct {
     CASE(changing_user_without_capabilities),
     CASE(changing_root),
     CASE(changing_root_and_ending_by_threads),
+    CASE(ending_by_threads_beside_a_ring),
     CASE(filter_against_exec),
     CASE(filter_against_debugging),
     CASE(filter_against_sockets),

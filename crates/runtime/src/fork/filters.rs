@@ -8,7 +8,8 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 const FOR_WINDOW: [c_long; 4] = [libc::SYS_memfd_create, libc::SYS_ftruncate, libc::SYS_fallocate, libc::SYS_pwrite64];
-const NEEDED: [(&str, c_long); 6] = [
+const NEEDED: [(&str, c_long); 7] = [
+    ("prlimit64", libc::SYS_prlimit64),
     ("socketpair", libc::SYS_socketpair),
     ("dup2", libc::SYS_dup2),
     ("epoll_ctl", libc::SYS_epoll_ctl),
