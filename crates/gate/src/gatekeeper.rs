@@ -9,10 +9,10 @@
 //! - The gatekeeper never waits for a job's socket, and keeps a bounded number of its files. Those of all jobs and children
 //!   together [may exceed](Kept) its limit on open files.
 
-use std::collections::VecDeque;
 use std::ffi::c_long;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::time::{Duration, Instant};
 
 use farside_abi::FAR_RANGE;
 use farside_shelter::{Kept, Poller, passing};
@@ -22,6 +22,7 @@ use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType};
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit};
 use zerocopy::IntoBytes;
 
+use crate::calls::{Calls, MOST_GIVEN};
 use crate::children::{Children, is_fork};
 use crate::listener::{Listener, Stopped};
 use crate::messages::{Message, Request};
@@ -31,8 +32,8 @@ use crate::{Call, Verdict};
 
 /// So many sources are heard in one round.
 const MOST_EVENTS: usize = 64;
-/// A job is given this many calls at a time, which always fit in its socket.
-const MOST_GIVEN: usize = 8;
+/// While a job has calls to decide, the gatekeeper looks this often whether it has been stopped.
+const STOP_POLL: Duration = Duration::from_millis(20);
 /// A job's messages are read this many at a time: its verdicts, and its two files.
 const MOST_MESSAGES: usize = MOST_GIVEN + 2;
 /// These are a job's to decide, whoever makes them in its memory.
@@ -52,9 +53,7 @@ struct Job {
     witness: Option<Witness>,
     /// `None` once the job has closed its end, or has said what no job says.
     socket: Option<Kept>,
-    /// The ids of the calls that it is deciding, and the calls that it has yet to be given.
-    given: Vec<u64>,
-    waiting: VecDeque<Stopped>,
+    calls: Calls,
     kept: Option<Kept>,
     parcel: Option<Kept>,
 }
@@ -92,8 +91,14 @@ pub fn serve(socket: impl AsFd) -> io::Result<()> {
 impl Gatekeeper {
     fn run(&mut self) -> io::Result<()> {
         let mut events = Vec::with_capacity(MOST_EVENTS);
+        let mut last_look = Instant::now();
         loop {
-            let _ = epoll::wait(&self.poller, rustix::buffer::spare_capacity(&mut events), None);
+            if last_look.elapsed() >= STOP_POLL {
+                self.jobs.iter_mut().for_each(|job| job.withdraw_calls_if_stopped(&self.listener));
+                last_look = Instant::now();
+            }
+            let timeout = STOP_POLL.try_into().ok().filter(|_| self.jobs.iter().any(|job| job.calls.has_callers()));
+            let _ = epoll::wait(&self.poller, rustix::buffer::spare_capacity(&mut events), timeout.as_ref());
             for epoll::Event { flags, data, .. } in events.drain(..) {
                 match Source::with_key(data.u64()) {
                     Source::Listener if flags.contains(EventFlags::HUP) => return Ok(()),
@@ -125,7 +130,7 @@ impl Gatekeeper {
         });
         let result = match (Request::of(&call), job.map(|index| &mut jobs[index])) {
             (None, Some(job)) if job.witness.is_some() => {
-                job.waiting.push_back(stopped);
+                job.calls.add(stopped);
                 return job.give_calls(listener);
             }
             // To give a job a stranger's call would let the stranger change its memory.
@@ -197,8 +202,8 @@ impl Job {
     fn new(poller: &Poller, number: u64, process: i32, socket: OwnedFd) -> io::Result<Self> {
         let socket = Kept::new(socket)?;
         poller.add(&socket, Source::JobsSocket(number).key(), EventFlags::IN)?;
-        let (witness, given, waiting, kept, parcel) = Default::default();
-        Ok(Self { number, process, socket: Some(socket), witness, given, waiting, kept, parcel })
+        let (witness, calls, kept, parcel) = Default::default();
+        Ok(Self { number, process, socket: Some(socket), witness, calls, kept, parcel })
     }
 
     fn has_thread(&self, thread: i32) -> bool {
@@ -230,9 +235,7 @@ impl Job {
                 Ok(None) => break,
                 Ok(Some(Message::Keep(file))) => self.kept = file,
                 Ok(Some(Message::Parcel(file))) => self.parcel = file,
-                Ok(Some(Message::Verdict(id, verdict))) => {
-                    self.given.extract_if(.., |given| *given == id).for_each(|id| listener.answer(id, verdict));
-                }
+                Ok(Some(Message::Verdict(id, verdict))) => self.calls.decide(listener, id, verdict),
                 Err(_) => self.disconnect(listener),
             }
         }
@@ -240,10 +243,7 @@ impl Job {
     }
 
     fn give_calls(&mut self, listener: &Listener) {
-        while self.given.len() < MOST_GIVEN
-            && let Some(stopped) = self.waiting.pop_front()
-        {
-            self.given.push(stopped.id);
+        while let Some(stopped) = self.calls.give(listener) {
             let send = |socket: BorrowedFd| {
                 rustix::net::send(socket, stopped.as_bytes(), SendFlags::NOSIGNAL | SendFlags::DONTWAIT)
             };
@@ -253,11 +253,25 @@ impl Job {
         }
     }
 
+    /// One thread stops only after all the others have been told to. A debugger stops them one by one, and that shows as another state.
+    fn withdraw_calls_if_stopped(&mut self, listener: &Listener) {
+        let (process, Some(witness)) = (self.process, self.witness.as_ref().filter(|_| self.calls.has_callers()))
+        else {
+            return;
+        };
+        // Another namespace's /proc would speak of other processes.
+        let is_ours =
+            std::fs::read_link("/proc/self").is_ok_and(|id| id.as_os_str() == &*std::process::id().to_string());
+        let state = std::fs::read(format!("/proc/{process}/task/{}/stat", witness.thread)).unwrap_or_default();
+        if is_ours && state.rsplit(|&byte| byte == b')').next().is_some_and(|fields| fields.starts_with(b" T")) {
+            self.calls.withdraw(listener, |thread| has_thread(process, thread));
+        }
+    }
+
     /// From now on its calls proceed, like those of any other process.
     fn disconnect(&mut self, listener: &Listener) {
         (self.socket, self.parcel) = (None, None);
-        let calls = self.given.drain(..).chain(self.waiting.drain(..).map(|stopped| stopped.id));
-        calls.for_each(|id| listener.answer(id, Verdict::Proceed));
+        self.calls.release(listener);
     }
 }
 

@@ -14,6 +14,7 @@
 
 mod bypass;
 mod c_library;
+mod calls;
 mod children;
 mod filter;
 pub mod gatekeeper;

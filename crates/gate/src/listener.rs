@@ -21,6 +21,12 @@ pub(crate) struct Stopped {
 }
 
 impl Stopped {
+    /// Whether both are the same instruction of the same thread, with the same registers.
+    pub fn is_like(&self, other: &Self) -> bool {
+        let traits = |it: &Self| (it.thread, it.number, it.return_address, it.arguments);
+        traits(self) == traits(other)
+    }
+
     pub fn call(&self) -> Call {
         Call { number: self.number.into(), arguments: self.arguments, thread: Some(self.thread) }
     }

@@ -56,8 +56,17 @@ fn no_timer_makes_the_c_librarys_rarer_calls_fail_in_a_job() {
 
 #[test]
 fn a_job_stops_in_the_middle_of_the_c_librarys_calls() {
+    stop_often("locking");
+}
+
+#[test]
+fn a_job_stops_in_the_middle_of_bare_calls() {
+    stop_often("bare");
+}
+
+fn stop_often(case: &str) {
     let cluster = Cluster::start(3, "64MiB");
-    let job = cluster.run(&OPTIONS, interrupted().stock).arg("locking").start();
+    let job = cluster.run(&OPTIONS, interrupted().stock).arg(case).start();
     job.wait_for_output("ready");
     let states = || {
         let threads = std::fs::read_dir(format!("/proc/{}/task", job.pid())).unwrap().flatten();

@@ -3,6 +3,7 @@
 //   interrupted timer LIBRARY   counts those that fail under a timer whose handler lacks SA_RESTART
 //   interrupted rarer           the same for rarer calls, which are mended only in a job; and counts those that should fail and do not
 //   interrupted locking         makes them on a second thread, until its standard input ends
+//   interrupted bare            the same with bare instructions on two threads, and with a handler for SIGCONT
 //   interrupted warned          handles every signal, and makes one when its standard input ends
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -56,6 +57,22 @@ static void *keep_calling(void *unused) {
   for (;;) count_failures();
 }
 
+static long bare(long number, void *address, long bytes, long third, long flags) {
+  register long r10 __asm__("r10") = flags, r8 __asm__("r8") = -1, r9 __asm__("r9") = 0;
+  __asm__ volatile("syscall" : "+a"(number) : "D"(address), "S"(bytes), "d"(third), "r"(r10), "r"(r8), "r"(r9) : "rcx", "r11", "memory");
+  return number;
+}
+
+// A call that took effect twice would fail, or would take away the other thread's mapping.
+static void *keep_mapping(void *unused) {
+  for (const long bytes = 1 << 20;;) {
+    volatile char *start = (char *)bare(SYS_mmap, 0, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
+    if ((*start)++ || bare(SYS_madvise, (char *)start, 1, MADV_DONTNEED, 0) || (*start)++) abort();
+    start = (char *)bare(SYS_mremap, (char *)start, bytes, 4 * bytes, MREMAP_MAYMOVE);
+    if (*start != 1 || bare(SYS_munmap, (char *)start, 4 * bytes, 0, 0)) abort();
+  }
+}
+
 int main(int argc, char **argv) {
   block = malloc(16 << 20), page = mmap(NULL, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   long failures = 0;
@@ -70,7 +87,10 @@ int main(int argc, char **argv) {
     }
   } else {
     if (strcmp(argv[1], "locking") == 0) pthread_create(&(pthread_t){0}, NULL, keep_calling, NULL);
-    else for (int number = 1; number <= SIGRTMAX; number++) signal(number, ignore);
+    else if (strcmp(argv[1], "bare") == 0) {
+      signal(SIGCONT, ignore);
+      for (int i = 0; i < 2; i++) pthread_create(&(pthread_t){0}, NULL, keep_mapping, NULL);
+    } else for (int number = 1; number <= SIGRTMAX; number++) signal(number, ignore);
     puts("ready"), fflush(stdout), getchar();
     failures = SYS_mprotect;
     __asm__ volatile("syscall" : "+a"(failures) : "D"(page), "S"(1L), "d"((long)PROT_NONE) : "rcx", "r11", "memory");
