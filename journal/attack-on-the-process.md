@@ -59,9 +59,6 @@ Each was compared with its stock build, in 48 or 64 MiB.
 
 ## What is left
 
-- A job that is stopped while one of its calls is at the gate does not stop wholly: the calling thread sleeps uninterruptibly until
-  `SIGCONT`, since the threads that would answer it have stopped. We saw 42 such threads in 30 stops of a job whose two threads did nothing else. No result changed. A
-  shell or a debugger that waits for all threads to stop would wait too. The C library's usual calls [no longer go by the gate](bugs/sigstop-leaves-job-unstopped.md).
 - A large mapping that is made writable and executable before it has been written is granted, as compilers of code at run time need,
   and is local as it fills. 100 MiB of it took a job in 48 MiB to 110 MiB. The job says that it is over its budget.
 - The filter's trial uses typical arguments, and leaves out calls that the runtime makes only around a `fork` or to write its statistics.

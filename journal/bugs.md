@@ -82,7 +82,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [SIGUSR1 to all of a job's processes killed the gatekeeper, and so the job](bugs/signal-to-all-processes-ends-job.md)
 - [`dlopen` and `mlock` failed at random under a timer, in a job and in its children](bugs/gated-calls-fail-with-eintr.md) \*
 - [A seccomp filter against `process_vm_readv` was accepted, and then killed the job](bugs/sandbox-without-debug-calls-kills-job.md)
-- [SIGSTOP did not stop a job that had a thread at the gate](bugs/sigstop-leaves-job-unstopped.md) \*
+- [SIGSTOP did not stop a job that had a thread at the gate](bugs/sigstop-leaves-job-unstopped.md)
 - [A sync returned 0 for heap that no lender held](bugs/sync-skips-part-of-the-heap.md)
 - [A sync skipped a small pool, or one for which there was no room](bugs/sync-skips-a-small-pool.md)
 - [A sync that could not save sectors ended the job](bugs/sync-of-sectors-ends-job.md)

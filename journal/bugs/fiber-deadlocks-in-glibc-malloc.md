@@ -10,4 +10,5 @@
 - **Test:** `allocators.rs`: `a_job_leaves_the_allocator_of_glibc_alone`, which checks the rule, as the hang depends on timing;
   seen to fail without the fix.
 - **Cost:** see [mimalloc](mimalloc-program-deadlocks.md).
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** A second engineer ran four threads of fibers on far stacks, under eviction and `MALLOC_ARENA_MAX=1`, which called `malloc`, `fopen`,
+  `dlopen`, `pthread_create` and `asprintf`. Found nothing.

@@ -8,4 +8,5 @@
   far too.
 - **Test:** `allocators.rs`: the case `allocate_until_refused`, under five allocators; seen to fail without the fix.
 - **Cost:** none expected; not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** A second engineer went on after a refusal with `sbrk`, `malloc` and small mappings; all were refused. A raw `brk`, and small
+  inaccessible mappings that are opened afterwards, still gave 100 MiB of local memory, with a warning. Those [stay open](mappings-escape-budget-and-capacity.md).

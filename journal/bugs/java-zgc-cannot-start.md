@@ -12,4 +12,5 @@
 - **Cost:** none expected; not measured.
 - **What is left:** a program that asks once, or for only a few addresses, and then gives up, still fails. ZGC's heap is a shared
   mapping, and so local.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** A second engineer made an ordinary mapping between a program's tries, and it never got its address. Such mappings no longer
+  count, and the test has that case.

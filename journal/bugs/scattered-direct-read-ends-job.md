@@ -12,4 +12,5 @@
 - **Test:** `direct_io_into_scattered_pages` in `tests/programs/torture/references.c`; seen to fail without the fix.
 - **Cost:** such a call stalls for over half a second, and with many hundreds of pages may take the job over its budget, which it
   then reports. Several such calls at once can still end the job.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** A second engineer ran such reads in 64 MiB over 200 lines: on 4 and 8 threads at once with up to 1,000 pages each, and with
+  1,024 pieces that straddle pages. All were right, and within the budget.

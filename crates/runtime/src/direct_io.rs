@@ -87,7 +87,7 @@ pub(crate) fn needs_test() -> bool {
     if !IS_TESTING.load(SeqCst) && !may_kernel_not_pin() {
         return false;
     }
-    if try_to_test("any descriptor") {
+    if try_to_test("on this machine any descriptor") {
         return true;
     }
     if HAS_RING.load(SeqCst) || has_suspect_descriptor() {

@@ -102,6 +102,8 @@ static void insisting_on_addresses(void) {
   CHECK(maps_at(hint, PROT_READ | PROT_WRITE) || maps_at(hint, PROT_READ | PROT_WRITE));
   int tries = 0;
   while (!maps_at(hint += 1 << 30, PROT_NONE)) CHECK(++tries < 1000);
+  // Another mapping comes before each try.
+  for (hint += 1 << 30; munmap(mmap(NULL, MIB, PROT_NONE, ANONYMOUS, -1, 0), MIB) || !maps_at(hint, PROT_NONE);) CHECK(++tries < 1000);
 }
 
 // It would exceed its budget if these were local.

@@ -40,7 +40,11 @@ pub(crate) fn map_with_hint(
     map_far: impl FnOnce() -> Result<usize, c_int>,
 ) -> Result<usize, c_int> {
     static SAID: Once = Once::new();
-    let failed = TRIES.lock().take().filter(|tries| hint != 0 && tries.is_given_back);
+    // Such a mapping may come between two tries.
+    if hint == 0 {
+        return map_far();
+    }
+    let failed = TRIES.lock().take().filter(|tries| tries.is_given_back);
     let insists = |tries: &Tries| {
         tries.in_a_row >= MOST_TRIES || tries.hint == hint && tries.given.len() == bytes.next_multiple_of(PAGE_BYTES)
     };
@@ -58,7 +62,7 @@ pub(crate) fn map_with_hint(
     let start = map_far()?;
     let (given, in_a_row) =
         (start..start + bytes.next_multiple_of(PAGE_BYTES), failed.map_or(0, |tries| tries.in_a_row) + 1);
-    *TRIES.lock() = (hint != 0).then_some(Tries { hint, given, is_given_back: false, in_a_row });
+    *TRIES.lock() = Some(Tries { hint, given, is_given_back: false, in_a_row });
     Ok(start)
 }
 
