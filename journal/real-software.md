@@ -16,7 +16,7 @@ Each ran its own tests. Far runs had 48 or 64 MiB, the restless governor, and a 
 | crossbeam-deque, `injector` | Release | Passed | Passed |
 | indexmap, `quick` | Release | Passed | Passed in 160 MiB, without the sweeping. It thrashed in 48, of which 36 could not be evicted |
 | petgraph 0.6, `graph` | The `test` profile | Passed | Passed |
-| Lua 5.4 | `-O2 -g` | Tuning was stopped after 16 minutes of CPU time | Not run |
+| Lua 5.4 | `-O2 -g` | Tuning was stopped after 16 minutes of CPU time; and at acd1e91, which bounds inlining, after 15, with about half of its modules done | Not run |
 | PCRE2 10.42 | A shared library; `-O2 -g` | Not run | Tuning took 12 minutes. Its tests were not run |
 
 zstd was built and not tuned. SQLite, re2 and LevelDB were not reached.
