@@ -25,9 +25,10 @@ pub fn spend(steps: usize) {
     STEPS_LEFT.set(STEPS_LEFT.get().saturating_sub(steps as u64));
 }
 
-/// Counts what LLVM will take to compile a function of so many blocks. Several of its passes take the square of that.
+/// Counts what LLVM will take to compile a function of so many blocks. Several of its passes take the square of that,
+/// or more: 16,000 blocks took it ten seconds, and 48,000 did not end in minutes.
 pub fn spend_on_compiling(blocks: usize) {
-    spend(blocks * blocks / 4);
+    spend(3 * blocks * blocks);
 }
 
 /// Whether the function's budget has been spent.

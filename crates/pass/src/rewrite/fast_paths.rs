@@ -1,7 +1,7 @@
 //! Calls to the inline halves of the runtime's calls, which `farside-fast-paths` defines.
 
 use super::checks::{Check, Layout};
-use crate::ir::{Builder, Unit, Value};
+use crate::ir::{Builder, Function, Unit, Value};
 use farside_abi::{Kind, SLOT_BYTES};
 
 /// Adds the fast paths to a module. LLVM's optimiser inlines those that are used, and drops them all.
@@ -12,6 +12,16 @@ pub fn link(unit: Unit) {
 /// Calls a function that `farside-fast-paths` defines.
 pub fn call(builder: &Builder, name: &str, arguments: &[Value]) -> Value {
     builder.call(builder.unit().function(name).expect("the fast paths are linked in"), arguments)
+}
+
+/// About how many blocks a function will have once its fast paths have been inlined.
+pub fn blocks_when_inlined(function: Function) -> usize {
+    const BLOCKS_PER_CALL: usize = 3;
+    let is_inlined = |call: &Value| {
+        call.callee().is_some_and(|callee| callee.name().starts_with("farside."))
+            && call.call_attribute("noinline").is_none()
+    };
+    function.blocks().len() + BLOCKS_PER_CALL * function.instructions().into_iter().filter(is_inlined).count()
 }
 
 /// The address of one of a frame's slots.

@@ -95,7 +95,7 @@ fn rewrite_each(
         let work = || {
             let remarks = rewrite_function(function, plan, &twins, defines, is_loose);
             let made = [function].into_iter().chain(twins.twin(function));
-            made.for_each(|one| effort::spend_on_compiling(one.blocks().len()));
+            made.for_each(|one| effort::spend_on_compiling(fast_paths::blocks_when_inlined(one)));
             remarks
         };
         match shield::run(|| effort::within(budget_steps, work)).map_err(|panic| Spoilt::by([one], panic))? {
@@ -153,6 +153,15 @@ mod tests {
         let within = |steps| rewrite_within(steps, &Module::parse(text.as_bytes()).unwrap(), &plan, &|_| false, || ());
         within(effort::BUDGET_STEPS).unwrap();
         assert_eq!(left_out(within(10_000)), [Obstacle::TooMuchWork { function: "long".into() }]);
+    }
+
+    #[test]
+    fn the_blocks_that_checks_will_add_count_against_it() {
+        let access = |step| format!("store volatile i64 {step}, ptr %to\n store i64 {step}, ptr %to\n");
+        let text = format!("define void @long(ptr %to) {{\n{} ret void }}", (0..4000).map(access).collect::<String>());
+        let plan = plan_for(&["long"], &FunctionPlan { shares: true, ..FunctionPlan::default() });
+        let outcome = rewrite(&Module::parse(text.as_bytes()).unwrap(), &plan, &|_| false, || ());
+        assert_eq!(left_out(outcome), [Obstacle::TooMuchWork { function: "long".into() }]);
     }
 
     #[test]
