@@ -170,6 +170,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A panic in the pass failed the whole tuning](bugs/panic-in-the-pass-fails-the-tuning.md)
 - [`explain` showed old lines for a plan that was kept across edits](bugs/kept-plan-shows-old-lines.md)
 - [A tuned recursion overflowed a stack that the program provides](bugs/tuned-recursion-overflows-a-fiber.md)
+- [A recursion between two files had larger frames, even untuned](bugs/recursion-between-files-grows.md)
+- [A recursion whose cycle cannot be seen can overflow a fiber's stack](bugs/unseen-recursion-overflows-a-fiber.md) \*
+- [Tuning Lua did not end](bugs/tuning-an-interpreter-does-not-end.md)
 - [A tuned library crashed in a process that had no runtime](bugs/tuned-library-crashes-outside-a-job.md)
 - [`-fveclib=libmvec` was lost at the second link](bugs/vector-library-dropped-at-second-link.md)
 - [`farside-cc` refuses a few options that clang accepts](bugs/some-compiler-options-are-refused.md) \*

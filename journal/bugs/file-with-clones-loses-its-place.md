@@ -10,4 +10,6 @@
 - **Test:** `a_file_with_clones_keeps_its_place_and_its_archive` in `tests/e2e/tests/relinking.rs`; seen to be refused without
   the fix.
 - **Cost:** nothing is inlined between such a file and others. Not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a second engineer tried two C++ members of an archive, each with constructors, an inline variable and a
+  recursive cloned function whose address is taken; also stripped, and with `--icf` and `--gc-sections`. Found nothing. With
+  `-flto=thin` lld crashes on them in the stock build too.

@@ -9,4 +9,5 @@
 - **Test:** `a_loop_that_is_not_general_is_governed_as_usual` in `crates/sections/src/governing/modes.rs`; seen to fail without
   the fix. Both programs now pass.
 - **Cost:** none expected; not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a second engineer ran four wrong plans and five tangled loops under `--governor general`, and some hundreds of new
+  generated programs, a sixth of whose runs use it. Found no loop that kept its plan. The two programs were not run again.

@@ -11,4 +11,6 @@
 - **Test:** `tests/e2e/tests/sameness.rs`, `recursive_frames_stay_small_and_jumps_stay_jumps`; seen to fail without the fix.
 - **Cost:** some callees with variables stay calls. At 256 MB in 64 MiB, `join` fetched 2.4% of its bytes by faults,
   and `rollup` and `pagerank` under 0.1% (one run each).
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a second engineer compared the frames of seven C++ recursions in two files, from `-O0` to `-O3`: mutual, virtual,
+  through `std::function`, with exceptions, a variable-length array and a computed `goto`.
+  [One between two files](recursion-between-files-grows.md) grew fivefold, even untuned; that is mended.

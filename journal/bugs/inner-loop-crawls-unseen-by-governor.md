@@ -16,4 +16,6 @@
 - **Cost:** with 2 GiB at 8% and two threads, on a busy machine, before and after this round's changes to polls, handovers and
   prefetches: `join` 11.1 and 9.3 s, `rollup` 3.5 and 3.5 s (three runs each), `pagerank` 8.1 and 10.1 s (one run each), and with
   one thread 14.3 and 13.5 s (three runs each). All three fetch under 1% of their bytes by faults.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a second engineer gave wrong plans to the leaf loop of a recursion and to an inner loop of updates; both
+  made 600,000 picks in about a thousand rounds. A function that calls `setjmp` has no general version, and had not ended in 25 s
+  on a busy machine; nor had a loop whose next index depends on what it has loaded.

@@ -10,4 +10,5 @@
 - **Test:** the way `tangled` of `a_handler_runs_during_an_endless_inner_loop_or_call` in `tests/e2e/tests/rewrites.rs`; its
   program was seen to hang without the fix.
 - **Cost:** such a loop checks each access. Not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a second engineer tried Duff's device, a cycle with three ways in, one inside an inner loop, one in a `const`
+  callee, and a recursion that never ends, in the planned and the general version; the handler ran each time.

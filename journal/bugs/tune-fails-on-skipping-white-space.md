@@ -6,8 +6,8 @@
 - **Cause:** a value that was moved to a stack slot got a load for each edge. The rule: a phi has one value for each block.
   `spill_escaping_values` had the same flaw, for which no program was found.
 - **Fix:** all three places use `Value::load_in_uses`. As a net, a function whose rewrite does not verify is left as it was, and
-  `tune` and `explain` say so. The tests set `STRICT_FARSIDE_REWRITES`, which makes that an error. A panic in the pass is not
-  caught.
+  `tune` and `explain` say so. The tests set `STRICT_FARSIDE_REWRITES`, which makes that an error. So is
+  [a panic](panic-in-the-pass-fails-the-tuning.md).
 - **Test:** `tests/e2e/tests/sameness.rs`, `a_switch_whose_cases_share_a_target`; seen to fail without the fix. The net has tests
   in `crates/driver/src/tune/net.rs`.
 - **Cost:** none expected; not measured.

@@ -8,4 +8,4 @@
 - **Test:** `tuning_says_nothing_of_loops_that_it_could_not_vectorise` in `tests/e2e/tests/builds.rs`; its commands were seen to warn
   with the tools of 7f4d0a7. The fuzzer no longer lets that warning pass.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a second engineer ran some hundreds of new generated programs, with any warning a failure; found nothing.

@@ -12,4 +12,4 @@
   steps, and was seen to fail without the limit of 32; `only_a_function_that_exceeds_the_budget_is_left_out` tests the budget. The
   reproducer was run again, and its tuning takes 24 s of processor time.
 - **Cost:** a loop with over 32 values that wait for a gather may look ahead less well. Not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** others tuned Lua and PCRE2, and found that [LLVM's own time was not bounded](tuning-an-interpreter-does-not-end.md).

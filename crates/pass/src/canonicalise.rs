@@ -9,7 +9,9 @@
 
 use std::collections::HashMap;
 
-use crate::analysis::{known::HASH_BYTES, loops::Loops};
+use farside_plan::SourceLine;
+
+use crate::analysis::{known::HASH_BYTES, loops::Loops, numbering::location};
 use crate::frames;
 use crate::ir::{Function, Value};
 use crate::module::{LlvmError, Module};
@@ -82,11 +84,18 @@ fn allow_optimisation(module: &Module) {
         labelled.iter().for_each(|call| call.add_call_attribute("noduplicate"));
         if function.attribute("optnone").is_some() && function.attribute("naked").is_none() {
             function.remove_attribute("optnone");
-            if STANDARD_LIBRARY_PREFIXES.iter().any(|prefix| function.name().starts_with(prefix)) {
+            if is_the_librarys(function) {
                 function.remove_attribute("noinline");
             }
         }
     }
+}
+
+/// A program may define functions in `std` too, such as its own `std::hash`.
+fn is_the_librarys(function: Function) -> bool {
+    let is_users = |one: Value| location(one).0.last().is_some_and(SourceLine::is_users);
+    STANDARD_LIBRARY_PREFIXES.iter().any(|prefix| function.name().starts_with(prefix))
+        && !function.instructions().into_iter().any(is_users)
 }
 
 /// Whether a call runs assembly with a label of a fixed name, which a copy would define again.
@@ -268,6 +277,26 @@ mod tests {
         assert!(call_survives("", "noinline", 400));
         assert!(call_survives("", "noinline optnone", 400));
         assert!(call_survives("", "", MAX_CALLEE_INSTRUCTIONS + 1));
+    }
+
+    #[test]
+    fn only_the_cxx_librarys_own_functions_lose_noinline() {
+        let keeps_it = |file: &str| {
+            let text = format!(
+                r#"define void @_ZNKSt4hashI3KeyEclES0_() noinline optnone !dbg !3 {{ ret void, !dbg !4 }}
+                   !llvm.dbg.cu = !{{!0}}
+                   !llvm.module.flags = !{{!2}}
+                   !0 = distinct !DICompileUnit(language: DW_LANG_C_plus_plus, file: !1, emissionKind: LineTablesOnly)
+                   !1 = !DIFile(filename: "{file}", directory: "")
+                   !2 = !{{i32 2, !"Debug Info Version", i32 3}}
+                   !3 = distinct !DISubprogram(name: "hash", file: !1, spFlags: DISPFlagDefinition, unit: !0)
+                   !4 = !DILocation(line: 1, scope: !3)"#
+            );
+            let module = Module::parse(text.as_bytes()).unwrap();
+            allow_optimisation(&module);
+            module.unit().definitions()[0].attribute("noinline").is_some()
+        };
+        assert!(keeps_it("/home/ann/key.cpp") && !keeps_it("/usr/include/c++/12/bits/functional_hash.h"));
     }
 
     #[test]

@@ -15,7 +15,7 @@ mod rewrite;
 mod shield;
 
 pub use canonicalise::{MAX_CALLEE_INSTRUCTIONS, canonicalise};
-pub use frames::{keep_frames, limit_frames, plain::add_choices};
+pub use frames::{Cycles, keep_frames, limit_frames, plain::add_choices};
 pub use instrument::{cover, instrument, mark_sites, tag_sites};
 pub use module::{LlvmError, Module};
 pub use partition::Partition;

@@ -109,6 +109,15 @@ fn a_recursion_goes_as_deep_on_a_stack_of_the_programs_own() {
 }
 
 #[test]
+fn a_recursion_between_two_files_keeps_its_frames() {
+    let other = root().join("tests/programs/same/across_other.c");
+    let program = Program::compile("same/across.c", &[other.to_str().unwrap()]);
+    let level_bytes = |program: &Path| command(program).arg("2000").success().trim().parse::<u64>().unwrap();
+    let [stock, untuned, tuned] = [&program.stock, &program.far, &program.tune(&["300000"])].map(|it| level_bytes(it));
+    assert!(untuned <= stock && tuned <= stock, "{untuned} and {tuned} for {stock}");
+}
+
+#[test]
 fn larger_stacks_leave_room_for_all_threads_under_a_limit_on_memory() {
     let program = Program::compile("speculation/recursion.c", &[]);
     let tuned = program.tune(&["1000000", "main"]);

@@ -19,6 +19,7 @@ pub fn add_hints(bundle: Bundle, stored: &[u8], words: &[Word]) -> Result<()> {
         return Ok(());
     }
     let output = line::output(words);
+    let is_lto = line::values(words, &["fat-lto-objects"]).next().is_some();
     let libraries = bundle.libraries();
     let relink = Relink::unpack(bundle, Interface::of(&std::fs::read(output)?)?, &libraries)?;
     let (units, hinted) = in_parallel(&relink.resolve(ORDINARY_IMPORT_INSTRUCTIONS)?, |unit| {
@@ -34,7 +35,12 @@ pub fn add_hints(bundle: Bundle, stored: &[u8], words: &[Word]) -> Result<()> {
     }
     let (objects, _) = in_parallel(&units, |unit| {
         let module = Module::parse(&unit.contents)?;
-        farside_pass::keep_frames(&module);
+        // With LTO the stock build too inlines between files.
+        if is_lto {
+            farside_pass::limit_frames(&module)
+        } else {
+            farside_pass::keep_frames(&module)
+        }
         module.optimise()?;
         Ok((module.into_object()?, ()))
     })?;

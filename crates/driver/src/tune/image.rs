@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use farside_pass::{Module, Partition};
+use farside_pass::{Cycles, Module, Partition};
 use farside_plan::{Code, FunctionId, Location, Outcome, Remark, Scope, Sketch};
 use rayon::prelude::*;
 
@@ -102,8 +102,10 @@ impl<'a> Image<'a> {
     /// Canonicalises the functions in `scope`, compiles the others, and adds both to the `contents` of the earlier images.
     pub fn canonicalise(&mut self, scope: Option<&Scope>, contents: &mut Contents, progress: &Progress) -> Result<()> {
         let scope = scope.filter(|_| self.is_large);
+        let calls_of = |unit: &Unit| Ok((Vec::new(), Cycles::calls_of(&Module::parse(&unit.contents)?)));
+        let cycles = Cycles::new(&in_parallel(&self.units, calls_of)?.1);
         let (units, results): (_, Vec<_>) = in_parallel(&self.units, |unit| {
-            let (hot, cold) = rayon::join(|| self.hot_part(unit, scope), || self.cold_parts(unit, scope));
+            let (hot, cold) = rayon::join(|| self.hot_part(unit, scope, &cycles), || self.cold_parts(unit, scope));
             let (bitcode, code) = hot?;
             progress.advance(self.units.len());
             Ok((bitcode, (code, cold?)))
@@ -144,11 +146,11 @@ impl<'a> Image<'a> {
         Ok(module.into_object()?)
     }
 
-    fn hot_part(&self, unit: &Unit, scope: Option<&Scope>) -> Result<(Vec<u8>, Functions)> {
+    fn hot_part(&self, unit: &Unit, scope: Option<&Scope>, cycles: &Cycles) -> Result<(Vec<u8>, Functions)> {
         let module = Module::parse(&unit.contents)?;
         self.snapshot(unit, "0-input", &module)?;
+        cycles.limit_frames(&module);
         if let Some(scope) = scope {
-            farside_pass::limit_frames(&module);
             self.cut(unit, scope, &module, 0, |name, _| scope.contains(name))?;
         }
         farside_pass::canonicalise(&module, |name| scope.is_some_and(|scope| scope.is_idle(name)))?;

@@ -10,7 +10,7 @@ pub mod plain;
 use std::collections::{HashMap, HashSet};
 
 use petgraph::algo::kosaraju_scc;
-use petgraph::graph::DiGraph;
+use petgraph::{graph::DiGraph, graphmap::DiGraphMap};
 
 use crate::analysis::known::Known;
 use crate::ir::{Function, Unit, Value};
@@ -34,11 +34,46 @@ pub fn limit_frames(module: &Module) {
     }
 }
 
-/// The same for code that is only compiled again, and so has no plain copies. The frames of its cycles do not grow at all.
+/// The same for code that is only compiled again, and so has no plain copies. Nothing more is inlined into its C and C++ functions
+/// that may recurse.
 pub fn keep_frames(module: &Module) {
     limit_frames(module);
-    let is_kept = |&function: &Function| is_in_cycle(function) && is_stock_inlined(function);
+    let is_kept = |&function: &Function| may_recurse(function) && is_stock_inlined(function);
     module.unit().definitions().into_iter().filter(is_kept).for_each(stop_inlining);
+}
+
+/// The functions of a whole program's C and C++ that are in a cycle of direct calls. Local functions of one name count as one.
+pub struct Cycles(HashSet<String>);
+
+impl Cycles {
+    /// The direct calls of one module, by the symbols of their two ends.
+    pub fn calls_of(module: &Module) -> HashSet<(String, String)> {
+        let callers =
+            module.unit().definitions().into_iter().filter(|&one| is_stock_inlined(one) && !one.is_imported());
+        let calls_of = |caller: Function| {
+            caller.instructions().into_iter().filter_map(move |call| Some((caller.name(), call.callee()?.name())))
+        };
+        callers.flat_map(calls_of).collect()
+    }
+
+    /// Finds the cycles among the calls of all modules.
+    pub fn new(calls: &[HashSet<(String, String)>]) -> Self {
+        let edges = calls.iter().flatten().map(|(caller, callee)| (caller.as_str(), callee.as_str()));
+        let groups = kosaraju_scc(&DiGraphMap::<_, ()>::from_edges(edges));
+        Self(groups.into_iter().filter(|group| group.len() > 1).flatten().map(str::to_owned).collect())
+    }
+
+    /// Does what [`limit_frames`] does, and knows the cycles that pass through other modules too.
+    pub fn limit_frames(&self, module: &Module) {
+        limit_frames(module);
+        let is_in_one = |&function: &Function| may_recurse(function) && self.0.contains(&function.name());
+        module
+            .unit()
+            .definitions()
+            .into_iter()
+            .filter(is_in_one)
+            .for_each(|one| one.set_string_attribute(IN_CYCLE, "true"));
+    }
 }
 
 /// Whether [`limit_frames`] has seen the cycle of calls by which a function may recurse.

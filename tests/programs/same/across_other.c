@@ -1,0 +1,3 @@
+// The second file of `across.c`.
+#define OTHER
+#include "across.c"
