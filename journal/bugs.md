@@ -175,5 +175,5 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Tuning Lua did not end](bugs/tuning-an-interpreter-does-not-end.md)
 - [A tuned library crashed in a process that had no runtime](bugs/tuned-library-crashes-outside-a-job.md)
 - [`-fveclib=libmvec` was lost at the second link](bugs/vector-library-dropped-at-second-link.md)
-- [`farside-cc` refuses a few options that clang accepts](bugs/some-compiler-options-are-refused.md) \*
+- [`farside-cc` refused some options that clang takes](bugs/some-compiler-options-are-refused.md) \*
 - [A write during a repair left the job with one copy that could be read](bugs/write-during-repair-has-one-copy.md)

@@ -1,9 +1,10 @@
-# `farside-cc` refuses a few options that clang accepts
+# `farside-cc` refused some options that clang takes
 
-**Status:** open.
+**Status:** mended in part: both build and run, but a link by GNU ld [cannot be tuned](../../tests/bugs/README.md).
 
-- **How it showed:** a small program was built with 43 sets of options. `-fembed-bitcode` fails with "Can only embed the module once",
-  and `-Wl,--copy-dt-needed-entries` with "unknown argument".
-- **Cause:** every object already has embedded bitcode; and every link is lld's, which lacks a few of GNU ld's options.
-- **Fix:** none tried. Both fail at once, with a message, and nothing is built.
-- **Test:** `tests/bugs/some-compiler-options-are-refused`, an expected failure.
+- **How it showed:** `-fembed-bitcode` failed with "Can only embed the module once", and `-Wl,--copy-dt-needed-entries` with "unknown argument".
+- **Cause:** `farside-cc` always embedded bitcode, and always linked with lld. The rule: what the stock compiler builds, ours builds.
+- **Fix:** a file that embeds its own bitcode gets none of ours. If lld does not know an option, the system's linker makes the link.
+- **Test:** `options_that_do_not_go_with_bitcode_or_with_lld` in `tests/e2e/tests/relinking.rs`; the old code fails both of its builds.
+- **Cost:** such a file is not tuned, and such a program cannot be. They are served by page faults.
+- **Attempts to break it:** none yet by anyone but its author.

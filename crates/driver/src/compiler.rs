@@ -39,8 +39,15 @@ pub fn main() -> Result<ExitCode> {
     };
     let is_intel = has(INTEL_FLAG);
     let can_repeat = !has("-");
-    // Assembly text is made to be read or edited, and bitcode in it would outlive the edits.
-    if has("-S") || has("--assemble") || (is_intel && !can_repeat) {
+    let embeds = [
+        "-fembed-bitcode",
+        "-fembed-bitcode-marker",
+        "-fembed-bitcode=all",
+        "-fembed-bitcode=bitcode",
+        "-fembed-bitcode=marker",
+    ];
+    // Assembly text is made to be read or edited, and bitcode in it would outlive the edits. And clang embeds bitcode only once.
+    if embeds.into_iter().any(has) || has("-S") || has("--assemble") || (is_intel && !can_repeat) {
         return Err(toolchain::become_tool(&mut clang(&[], &[])));
     }
     let line = format!("{} {}", seal::OPEN, if is_intel { INTEL_FLAG } else { "" });

@@ -163,6 +163,16 @@ fn a_program_may_be_stripped_before_it_is_tuned_but_not_edited() {
 }
 
 #[test]
+fn options_that_do_not_go_with_bitcode_or_with_lld() {
+    same_as_stock(
+        "$CC -O2 -fembed-bitcode -c weight.c; $CC -O2 main.c sum.c weight.o -o job; tune ./job; ./job
+         CC=${CC% -fuse-ld=lld}; GNU=-Wl,-rpath,.,--copy-dt-needed-entries
+         $CC -O2 -fPIC -shared $GNU sum.c weight.c -o libsum.so; $CC -shared $GNU -xc /dev/null -Wl,--no-as-needed -L. -lsum -o libnone.so
+         $CC -O2 main.c $GNU -L. -lnone -o job; ./job",
+    );
+}
+
+#[test]
 fn a_pointer_to_a_function_with_clones() {
     same_as_stock("$CC -O2 -DFIRST=through_table main.c clones.c sum.c weight.c -o job; tune ./job; ./job");
 }

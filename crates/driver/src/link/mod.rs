@@ -13,6 +13,7 @@ mod untuned;
 
 use std::env;
 use std::ffi::OsString;
+use std::io::Write;
 use std::path::Path;
 use std::process::{Command, ExitCode, ExitStatus};
 
@@ -59,9 +60,9 @@ pub fn main() -> Result<ExitCode> {
             std::fs::write(&sync, Module::parse(LIBRARY_SYNC.as_bytes())?.into_object()?)?;
             users.extend(["--start-lib".into(), sync.into(), "--end-lib".into()]);
             users.push(carrier(&input::collect(&line::parse(&users)).to_bytes()?, work.path())?);
-            toolchain::run(&mut lld(&users, work.path())?)?
+            link_first(&users, work.path())?
         }
-        Product::Other => toolchain::run(&mut lld(&users, work.path())?)?,
+        Product::Other => link_first(&users, work.path())?,
     };
     if status.success() {
         seal::close(line::output(&words), seal::IN_PROGRAM)?;
@@ -72,13 +73,28 @@ pub fn main() -> Result<ExitCode> {
 fn link_executable(users: Vec<OsString>, words: &[Word], work: &Path) -> Result<ExitStatus> {
     let bundle = input::collect(words);
     let stored = bundle.to_bytes()?;
-    let status =
-        toolchain::run(&mut lld(&[runtime_arguments()?, users, vec![carrier(&stored, work)?]].concat(), work)?)?;
+    let status = link_first(&[runtime_arguments()?, users, vec![carrier(&stored, work)?]].concat(), work)?;
     if status.success() {
         // Whatever stops a link with hints, the program is there without them.
         let _ = untuned::add_hints(bundle, &stored, words);
     }
     Ok(status)
+}
+
+/// Links with lld; or, if that does not know an option, with the linker that the stock compiler would have used. What the
+/// latter links cannot be tuned.
+fn link_first(arguments: &[OsString], work: &Path) -> Result<ExitStatus> {
+    let output = toolchain::run_in_our_place(&mut lld(arguments, work)?)?;
+    if output.status.success() || memchr::memmem::find(&output.stderr, b"error: unknown argument").is_none() {
+        std::io::stderr().write_all(&output.stderr)?;
+        return Ok(output.status);
+    }
+    let is_for_lld = |argument: &OsString| {
+        let starts = |name: &&str| argument.as_encoded_bytes().starts_with(name.as_bytes());
+        ["-plugin-opt=", "--fat-lto-objects", "--start-lib", "--end-lib"].iter().any(starts)
+    };
+    let arguments: Vec<_> = arguments.iter().filter(|argument| !is_for_lld(argument)).cloned().collect();
+    toolchain::run(Command::new("ld").arg(response::write(&work.join("link.rsp"), &arguments)?))
 }
 
 /// Puts a copy of `new` at `path` in one step. Processes that have the old file mapped keep it.
