@@ -84,7 +84,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A seccomp filter against `process_vm_readv` was accepted, and then killed the job](bugs/sandbox-without-debug-calls-kills-job.md)
 - [SIGSTOP did not stop a job that had a thread at the gate](bugs/sigstop-leaves-job-unstopped.md)
 - [A sync returned 0 for heap that no lender held](bugs/sync-skips-part-of-the-heap.md)
-- [A sync skipped a small pool, or one for which there was no room](bugs/sync-skips-a-small-pool.md)
+- [A sync skipped a small pool, or one for which there was no room](bugs/sync-skips-a-small-pool.md) \*
 - [A sync that could not save sectors ended the job](bugs/sync-of-sectors-ends-job.md)
 - [Grown, read-only and executable mappings stayed local, beyond the budget](bugs/mappings-escape-budget-and-capacity.md) \*
 - [A budget larger than the machine was followed](bugs/budget-beyond-the-machine.md)

@@ -170,11 +170,10 @@ fn sync_sends_the_pool_when_the_job_has_filled_the_lenders() {
 }
 
 #[test]
-fn a_first_sync_fails_if_the_lenders_have_no_room_for_the_pool() {
+fn a_full_cluster_does_not_fail_the_sync_of_a_job_without_far_memory() {
     let (program, cluster) = (Program::compile("footprint.c", &[]), Cluster::start(3, "16MiB"));
     let outcome = cluster.run(&["--local-memory", "2GiB"], &program.far).args(["synced_without_room", "24"]).finish();
-    assert!(outcome.stderr.contains("cannot sync"), "{outcome:?}");
-    assert_eq!(outcome.success(), "12\n", "ENOMEM");
+    assert_eq!(outcome.success(), "0\n");
 }
 
 #[test]

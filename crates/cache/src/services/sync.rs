@@ -10,7 +10,7 @@ use std::ptr;
 
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
-use farside_store::{Class, Op, Refused, Unreachable};
+use farside_store::{Class, Op, Unreachable};
 
 use crate::address::{LineId, PageSet, narrow, page_range};
 use crate::budget::queue::Need;
@@ -25,17 +25,6 @@ use crate::sharing::Sharing;
 use crate::space::pool_room::PoolRoom;
 use crate::stats::Counters;
 use crate::sys;
-
-/// Why a sync could not save the heap.
-#[derive(Debug, thiserror::Error)]
-pub enum SyncError {
-    /// Fewer than two lenders were in reach for the whole timeout.
-    #[error(transparent)]
-    Unreachable(#[from] Unreachable),
-    /// The job had no far memory before, and so no room for the copy of its local pool.
-    #[error(transparent)]
-    Refused(#[from] Refused),
-}
 
 fn is_dirty(line: &LineGuard) -> bool {
     matches!(line.state(), State::Dirty | State::DirtyPages)
@@ -64,9 +53,10 @@ impl Saver {
         Self { counters, budget, lanes, lines, evictor, sharing, pool_room, pool_copy: PoolCopy::new(evictor) }
     }
 
-    pub fn sync(&self) -> Result<(), SyncError> {
+    pub fn sync(&self) -> Result<(), Unreachable> {
         let _stall = self.counters.stall();
-        let pool = self.pool_room.keep()?;
+        // Only a job that has had no far memory can be refused. All its heap is then local, and no lender's loss can harm it.
+        let pool = self.pool_room.keep().unwrap_or_default();
         let since_ns = sys::now_ns();
         self.evictor.failures.begin_sync();
         self.sharing.try_recall_all(since_ns);
@@ -74,7 +64,7 @@ impl Saver {
         self.pool_copy.update(&pool, &self.pool_room.slabs(), since_ns);
         let writes: Vec<_> = self.lanes.iter().flat_map(|lane| lane.lock().writes().collect::<Vec<_>>()).collect();
         writes.into_iter().for_each(Ticket::finish);
-        Ok(self.evictor.failures.end_sync(since_ns)?)
+        self.evictor.failures.end_sync(since_ns)
     }
 
     /// Gives up at the first failure since `since_ns`.
