@@ -126,7 +126,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A bare `madvise` by the child of a `vfork` left old data, and a bare fork there crashed](bugs/child-in-the-same-memory-goes-round-the-gate.md)
 - [A forked child waited for ever for a page from a job that had been killed](bugs/child-hangs-when-job-is-killed.md)
 - [A seccomp filter was accepted, and then killed the job or its forked child](bugs/filter-kills-forked-child.md)
-- [A few hundred forked children, or a full table of descriptors, ended the job](bugs/many-children-exhaust-descriptors.md)
+- [A few hundred forked children, or a full table of descriptors, ended the job](bugs/many-children-exhaust-descriptors.md) \*
 - [Descendants of another user could end the job by using up the gatekeeper's descriptors](bugs/unprivileged-child-ends-job.md)
 - [`mremap` of far memory failed in a forked child](bugs/mremap-fails-in-forked-child.md) \*
 - [A forked child that ended a few threads crashed under jemalloc or tcmalloc](bugs/child-with-threads-crashes-under-jemalloc.md)

@@ -63,9 +63,15 @@ status 78, and only then are its children killed, so the program never sees a wo
 
 ## Other people's tests
 
-CPython 3.11's `test_multiprocessing_fork` ran once in 64 MiB, with the heap pushed out before each test and a lender killed. Of its 375 tests,
-37 were skipped, and only `test_flags` failed, as it did locally, where our copy of the suite was not on its child's path. numpy's
-`test_read_write_bool_array` passed three runs of three in 96 MiB, likewise with a lender killed.
+Each of these ran once or twice on the same machine as its lenders, with a heap larger than its budget, and gave its local results.
+
+| Program | Budget | Meanwhile |
+|---|---|---|
+| CPython 3.11's `test_multiprocessing_fork`, `test_fork1`, `test_wait3`, `test_wait4` and `test_resource`: 395 tests, of which 37 skip themselves | 64 MiB | The heap was pushed out before each test, and a lender was killed |
+| numpy's `test_read_write_bool_array` | 96 MiB | A thread of the parent kept writing, and a lender was killed |
+| Redis's `BGSAVE` and the rewrite of its log, judged by their digests | 96 MiB | 50,000 writes during the save, and a lender was killed |
+| nginx with three workers, as a daemon and not | 48 MiB | It reloaded its configuration |
+| PostgreSQL under `pgbench`, with a new connection for each transaction | 48 MiB | It reloaded its configuration |
 
 ## What it costs
 

@@ -121,7 +121,7 @@ mode, and then started Node.js and a JVM, printed what its stock build did.
   The wrappers of `mmap`, `munmap`, `mremap`, `mprotect` and `madvise`, and `syscall()`, are never stopped in a job.
 - **Without `CAP_SYS_ADMIN`, a filter needs `no_new_privs`.** Set-user-id programs that the job starts gain no privileges.
 - **One listener.** Under a sandbox that has its own, a job ends at the start with status 78. A job's own gets `EBUSY`.
-- **If the gatekeeper is killed,** the job ends with status 78, and its children's stopped calls fail with `ENOSYS`.
+- **If the gatekeeper is killed,** the job ends with status 78 and kills its forked children. Its other descendants' stopped calls fail with `ENOSYS`.
 
 ## What still differs
 

@@ -3,9 +3,13 @@
 **Status:** mended.
 
 - **How it showed:** a child that was reading far memory when its job died stayed in its page fault, in three runs of three, and kept its pipes open.
+  So did every child that needed a page after the gatekeeper had been killed.
 - **Cause:** the job had read the fault from the userfaultfd, so the gatekeeper never saw it. The rule: whoever takes over a userfaultfd must find
   every thread that waits on it.
 - **Fix:** [the gatekeeper](../../crates/gate/src/children.rs) wakes them all, and they fault anew. It takes over only once the server's thread has gone.
-- **Test:** `forks.rs`: `a_child_does_not_wait_for_ever_for_a_page_from_a_killed_job`; its program was seen to hang without the fix.
+  A job that has lost its gatekeeper kills its children itself, by the ids that the kernel reports on their connections, and says why once.
+- **Test:** `forks.rs`: `a_child_does_not_wait_for_ever_for_a_page_from_a_killed_job` and `a_job_whose_gatekeeper_is_killed_ends_*`;
+  their programs were seen to hang without the fix.
 - **Cost:** none expected; not measured.
+- **What is left:** if the job and its gatekeeper are both killed, and the children are not, those wait at their next missing page until somebody kills them.
 - **Attempts to break it:** none yet by anyone but its author.

@@ -1,6 +1,6 @@
 # A few hundred forked children, or a full table of descriptors, ended the job
 
-**Status:** mended.
+**Status:** mended, but for [a race with another thread](../../tests/bugs/README.md).
 
 - **How it showed:** status 78 with 400 living children under a hard limit of 1,024 open files, or at a `fork` with no descriptor to spare.
 - **Cause:** each child took three descriptors in the job's server and three in the gatekeeper, and left one file waiting in a socket, which counts
@@ -11,4 +11,5 @@
 - **Test:** `forks.rs`: `forks_need_no_descriptors_of_the_programs`; seen to fail without the fix.
 - **Cost:** five descriptors in each process, and a thread for every few hundred children under such a limit. Each use of a file in an annex is a round trip to that thread.
 - **What is left:** a thread that opens files while another forks can take the freed numbers, and the job then ends as before.
+  The gatekeeper could put the socket at a spare number without freeing that, though only in the job itself. That was not built.
 - **Attempts to break it:** none yet by anyone but its author.

@@ -46,6 +46,7 @@ fn serve(call: &Call) -> Verdict {
 pub(crate) fn start(before_exit: fn(), place: fn(&Call) -> Option<Verdict>) -> Result<&'static Gate, String> {
     static GATE: OnceLock<Gate> = OnceLock::new();
     static PREPARED: Once = Once::new();
+    static FORSAKEN: Once = Once::new();
     BEFORE_EXIT.get_or_init(|| before_exit);
     C_LIBRARY.get_or_init(CLibrary::locate);
     let (witnessed, witnesses) = std::sync::mpsc::channel();
@@ -59,7 +60,10 @@ pub(crate) fn start(before_exit: fn(), place: fn(&Call) -> Option<Verdict>) -> R
             }
             Caller(from).is_program().then(|| place(call)).flatten().unwrap_or_else(|| serve(call))
         });
+        FORSAKEN.call_once(|| {
         say("the job's gatekeeper process was killed, and its system calls on far memory cannot be served without it");
+        crate::fork::kill_children();
+        });
         exit_now(EXIT_REFUSED)
     };
     // The threads come first. If the program has another C library than `farside run`, starting one is a stopped call.

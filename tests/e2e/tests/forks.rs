@@ -4,7 +4,9 @@
 
 use std::process::Command;
 
-use farside_e2e::{Cluster, Outcome, Program, Run, command, processes_with, root, scratch, skip, wait_until};
+use farside_e2e::{
+    Cluster, Outcome, Program, Run, Signal, command, processes_with, root, scratch, signal, skip, wait_until,
+};
 
 const PYTHON: &str = "/usr/bin/python3";
 
@@ -130,6 +132,21 @@ fn a_child_that_outlives_a_killed_job_reads_no_zeros() {
 #[test]
 fn a_child_does_not_wait_for_ever_for_a_page_from_a_killed_job() {
     assert_eq!(run("child_reads_while_its_job_is_killed", 256).stderr.matches("`fork`").count(), 1);
+}
+
+#[test]
+fn a_job_whose_gatekeeper_is_killed_ends_with_its_children_and_one_message() {
+    let (cluster, folder) = (Cluster::start(3, "256MiB"), scratch());
+    let running = job(&cluster, "child_reads_for_ever").env("MARK", folder.path()).start();
+    running.wait_for_output("ready");
+    let processes = || processes_with(folder.path().to_str().unwrap());
+    let is_gatekeeper =
+        |id: &u32| std::fs::read(format!("/proc/{id}/cmdline")).is_ok_and(|it| it.ends_with(b"gatekeeper\0"));
+    signal(processes().into_iter().find(is_gatekeeper).unwrap(), Signal::KILL);
+    wait_until("the job's processes to go", || !running.is_running() && processes().is_empty());
+    let outcome = running.finish();
+    outcome.failure(78, &[]);
+    assert_eq!(outcome.stderr.matches("gatekeeper").count(), 1, "{outcome:#?}");
 }
 
 #[test]

@@ -539,6 +539,13 @@ CASE(fork_with_no_descriptor_to_spare) {
     fork_many(data, 100);
 }
 
+// The test kills the gatekeeper.
+CASE(child_reads_for_ever) {
+    uint8_t *data = filled(2 * LARGE, 1);
+    if (fork()) pause();
+    for (dprintf(1, "ready\n");;) CHECK(is_filled(data, 2 * LARGE, 1));
+}
+
 // The job is nearly always in the middle of serving the child.
 CASE(child_reads_while_its_job_is_killed) {
     uint8_t *data = filled(2 * LARGE, 1);

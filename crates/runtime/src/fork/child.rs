@@ -36,7 +36,7 @@ pub(super) fn connect(cache: &Cache, socket: BorrowedFd, is_jobs_child: bool) ->
     let events = UFFD_FEATURE_EVENT_REMOVE | UFFD_FEATURE_EVENT_REMAP | UFFD_FEATURE_EVENT_UNMAP;
     let userfault = Userfault::open_with(events, !FORBIDS_USERFAULTFD.load(Relaxed), borrow_device)?;
     Message::Userfault.send(socket, Some(userfault.as_fd()))?;
-    Message::Ready(cache.forks.time(), rustix::process::getpid().as_raw_pid()).send(socket, None)?;
+    Message::Ready(cache.forks.time(), None).send(socket, None)?;
     let (answer, lifeline) = Message::receive(socket)?;
     farside_gate::entrust_child(userfault.as_fd(), lifeline.ok_or(rustix::io::Errno::MFILE)?.as_fd())?;
     if matches!(answer, Message::KeepUserfault) {

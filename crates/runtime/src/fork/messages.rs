@@ -18,6 +18,7 @@ use rustix::net::{
     AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
     SendFlags, SocketFlags, SocketType,
 };
+use rustix::process::Pid;
 
 /// How some of a child's far addresses get their pages.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,8 +41,8 @@ pub(super) enum Message {
     /// With the file of a window.
     Window,
     Mapped(Mapping, Range<usize>),
-    /// The child has said all, and gives the time of its fork and its process id.
-    Ready(u64, i32),
+    /// The child has said all, and gives the time of its fork. The kernel adds its process id.
+    Ready(u64, Option<Pid>),
     /// The child cannot be served, because of this `errno`.
     Failed(c_int),
     /// The child has asked for this signal at its parent's end. Zero is none.
@@ -69,9 +70,14 @@ impl Alarm {
     }
 }
 
-/// In the shelter, the children of other forks close them.
+/// The second is the server's end. In the shelter, the children of other forks close them.
 pub(super) fn pair() -> io::Result<(OwnedFd, OwnedFd)> {
-    let open = || Ok(rustix::net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?);
+    let open = || {
+        let pair = rustix::net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+        // Only a job whose gatekeeper is killed needs this for more than speed.
+        let _ = rustix::net::sockopt::set_socket_passcred(&pair.1, true);
+        Ok(pair)
+    };
     // A program that has lowered its limit on open files may have left no room in the shelter.
     farside_shelter::make_pair(open).or_else(|_| open())
 }
@@ -84,7 +90,7 @@ impl Message {
             Self::DeviceWanted => [4, 0, 0],
             Self::Userfault => [5, 0, 0],
             Self::Window => [6, 0, 0],
-            Self::Ready(time, process_id) => [7, time, process_id.unsigned_abs().into()],
+            Self::Ready(time, _) => [7, time, 0],
             Self::Failed(error) => [8, error.unsigned_abs().into(), 0],
             Self::Done => [9, 0, 0],
             Self::KeepUserfault => [10, 0, 0],
@@ -103,16 +109,19 @@ impl Message {
 
     /// Fails with `EPIPE` at the end, and at nonsense. A file is missing if the receiver has no room for it.
     pub fn receive(socket: impl AsFd) -> Result<(Self, Option<OwnedFd>), Errno> {
-        let (mut bytes, mut space) = ([[0; 8]; 3], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
+        let (mut bytes, mut space) =
+            ([[0; 8]; 3], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1), ScmCredentials(1))]);
         let mut rights = RecvAncillaryBuffer::new(&mut space);
         let parts = &mut [IoSliceMut::new(bytes.as_flattened_mut())];
         let received =
             rustix::io::retry_on_intr(|| rustix::net::recvmsg(&socket, parts, &mut rights, RecvFlags::CMSG_CLOEXEC))?;
-        let file = rights.drain().find_map(|rights| match rights {
-            RecvAncillaryMessage::ScmRights(mut files) => files.next(),
-            _ => None,
+        let (mut file, mut sender) = (None, None);
+        rights.drain().for_each(|extra| match extra {
+            RecvAncillaryMessage::ScmRights(mut files) => file = files.next(),
+            RecvAncillaryMessage::ScmCredentials(credentials) => sender = Some(credentials.pid),
+            _ => {}
         });
-        let [kind, first, second] = bytes.map(u64::from_ne_bytes);
+        let [kind, first, _] = bytes.map(u64::from_ne_bytes);
         let [_, start, end] = bytes.map(usize::from_ne_bytes);
         let message = match kind {
             _ if received.bytes != size_of_val(&bytes) => return Err(Errno::PIPE),
@@ -123,7 +132,7 @@ impl Message {
             4 => Self::DeviceWanted,
             5 => Self::Userfault,
             6 => Self::Window,
-            7 => Self::Ready(first, second.try_into().unwrap_or(0)),
+            7 => Self::Ready(first, sender),
             8 => Self::Failed(first.try_into().unwrap_or(libc::EINVAL)),
             9 => Self::Done,
             10 => Self::KeepUserfault,

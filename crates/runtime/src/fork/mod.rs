@@ -171,6 +171,11 @@ pub(crate) fn condemn_children() {
     }
 }
 
+/// Does what the gatekeeper would do as the job ends.
+pub(crate) fn kill_children() {
+    server().into_iter().for_each(server::Handle::kill_descendants);
+}
+
 /// Ends the whole job with status 78, from whichever of its processes. The caller has said why.
 pub(crate) fn end_job() -> ! {
     condemn_children();

@@ -23,7 +23,7 @@ use farside_shelter::{Kept, Poller, shelter};
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec};
 use rustix::io::Errno;
-use rustix::process::Resource;
+use rustix::process::{Pid, Resource, Signal};
 
 use self::memory::{Ending, Memory};
 pub(super) use self::parting::Parting;
@@ -66,6 +66,8 @@ enum Notice {
     },
     /// The job wants to end, and waits for the answer.
     Leaving(Leaver),
+    /// The job is about to end, and no gatekeeper will kill its descendants. It waits until the sender is dropped.
+    Forsaken(Sender<()>),
 }
 
 /// What the readers do for the server. They have the job's descriptors.
@@ -79,7 +81,6 @@ struct Descendant {
     socket: Option<Kept>,
     userfault: Option<Userfault>,
     is_served: bool,
-    /// As it has said. Only the [parting] depends on these.
     process_id: Option<i32>,
     death_signal: Option<i32>,
     memory: Memory,
@@ -140,6 +141,13 @@ impl Handle {
         })?;
         has_started.recv().map_err(io::Error::other)??;
         Ok(Self { births, lifeline, inbox })
+    }
+
+    /// Kills the descendants that depend on the job, which must end next.
+    pub fn kill_descendants(&self) {
+        let (sender, killed) = mpsc::channel();
+        self.inbox.post(Notice::Forsaken(sender));
+        let _ = killed.recv();
     }
 
     /// Returns when the job has [parted](parting) from its descendants, or has given up.
@@ -262,6 +270,15 @@ impl Server {
                 self.leaving.push(leaver);
                 self.hear_births(births)
             }
+            Notice::Forsaken(_sender) => {
+                self.is_ending = true;
+                let living =
+                    self.descendants.values().filter(|one| one.userfault.as_ref().is_some_and(Userfault::has_memory));
+                living
+                    .filter_map(|one| Pid::from_raw(one.process_id?))
+                    .for_each(|id| _ = rustix::process::kill_process(id, Signal::KILL));
+                Ok(())
+            }
             Notice::Read { number, range, bytes } => {
                 let window_bytes = (self.job.budget_bytes / self.descendants.len().max(2)).max(LEAST_WINDOW_BYTES);
                 let Some(one) = self.descendants.get_mut(&number) else { return Ok(()) };
@@ -353,7 +370,7 @@ impl Server {
                     one.snapshot.borrow_mut().set_time(time);
                     one.memory.watch(userfault)?;
                     self.poller.add(&userfault.0, number + 1, EventFlags::IN)?;
-                    (one.is_served, one.process_id) = (true, Some(process_id));
+                    (one.is_served, one.process_id) = (true, process_id.map(Pid::as_raw_pid));
                     let lifeline = Some(self.lifeline.as_fd());
                     if may_park {
                         answer(socket, &Message::Done, lifeline)?;

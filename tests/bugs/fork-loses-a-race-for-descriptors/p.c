@@ -1,0 +1,23 @@
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+static void *take_descriptors(void *unused) {
+  for (;;) dup(0);
+}
+
+int main(void) {
+  size_t bytes = 128 << 20;
+  volatile char *data = memset(malloc(bytes), 4, bytes);
+  int status, good = 0;
+  while (dup(0) >= 0) {}
+  pthread_create(&(pthread_t){0}, NULL, take_descriptors, NULL);
+  for (int count = 0; count < 20; count++) {
+    if (!fork()) _exit(data[5000] != 4);
+    good += wait(&status) > 0 && !status;
+  }
+  printf("%d\n", good);
+}
