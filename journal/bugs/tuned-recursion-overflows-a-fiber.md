@@ -17,4 +17,5 @@
   and have no source lines. With 256 MB in 64 MiB, `join` fetched 1.8% of its bytes by faults, `rollup` 1.6%, and `pagerank`
   under 0.1% (one run each).
 - **Attempts to break it:** none yet by anyone but its author, who found that LLVM's inliner took each function with an early
-  copy for a tiny one, and [made Lua's far larger](tuning-an-interpreter-does-not-end.md).
+  copy for a tiny one, and [made Lua's far larger](tuning-an-interpreter-does-not-end.md); and that a variadic function
+  which was left as it was still had a twin declared, which failed the link. Both are mended, with tests.

@@ -38,7 +38,12 @@ pub fn can_have_copy(function: Function) -> bool {
         && function.instructions().into_iter().all(is_fit)
 }
 
-/// Whether a function has been given one.
+/// Whether a function may be rewritten. A frame that a recursion multiplies may grow only if there is a plain copy to fall back on.
+pub fn may_grow(function: Function) -> bool {
+    !is_in_cycle(function) || function.is_imported() || can_have_copy(function)
+}
+
+/// Whether a function has been given a copy.
 pub fn has_copy(function: Function) -> bool {
     !function.string_attribute(HAS_COPY).is_empty()
 }
@@ -57,7 +62,7 @@ pub fn pair(function: Function, copy: Function) {
 /// Copies each function of a visible cycle that inlining might enlarge, as the stock compiler left it. If it cannot be copied,
 /// or the module [may round otherwise](crate::may_round_otherwise) in each copy, nothing is inlined into it instead.
 pub fn copy_early(unit: Unit, is_loose: bool) {
-    let may_grow = |&function: &Function| {
+    let is_at_risk = |&function: &Function| {
         let may_be_inlined = |call: Value| {
             call.callee().is_some_and(|callee| callee.is_defined() && callee != function)
                 && call.call_attribute("noinline").is_none()
@@ -65,7 +70,7 @@ pub fn copy_early(unit: Unit, is_loose: bool) {
         is_in_cycle(function) && is_stock_inlined(function) && function.instructions().into_iter().any(may_be_inlined)
     };
     let (mut pins, mut unknown) = (Vec::new(), None);
-    for function in unit.definitions().into_iter().filter(may_grow).filter(|function| !function.is_imported()) {
+    for function in unit.definitions().into_iter().filter(is_at_risk).filter(|function| !function.is_imported()) {
         if is_loose || !can_have_copy(function) {
             stop_inlining(function);
             continue;

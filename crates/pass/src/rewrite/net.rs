@@ -4,7 +4,7 @@
 use super::general::Twins;
 use super::{announce_start_of_rust, fast_paths, remarks, rewrite_function, rounding};
 use crate::analysis::effects::Defines;
-use crate::frames::{self, plain};
+use crate::frames::plain;
 use crate::ir::{Function, Unit};
 use crate::module::Module;
 use crate::{effort, shield};
@@ -63,11 +63,8 @@ fn rewrite_within(
         let plan = plan.functions.get(&id).or_else(|| plan.general.contains_key(&id).then_some(&no_plan))?;
         Some(Planned { function, plan, name: function.name(), start: remarks::start(function) })
     };
-    // A frame that is multiplied by a recursion may grow only if there is a plain copy to fall back on.
-    let may_grow = |&Planned { function, .. }: &Planned| {
-        !frames::is_in_cycle(function) || function.is_imported() || plain::can_have_copy(function)
-    };
-    let (planned, kept): (Vec<_>, Vec<_>) = unit.definitions().into_iter().filter_map(planned).partition(may_grow);
+    let (planned, kept): (Vec<_>, Vec<_>) =
+        unit.definitions().into_iter().filter_map(planned).partition(|one| plain::may_grow(one.function));
     let mut remarks: Vec<_> = kept.iter().map(|one| remarks::kept_small(one.function, one.plan)).collect();
     let rewritten = shield::run(|| {
         if !planned.is_empty() {
@@ -128,7 +125,7 @@ fn culprits<'a>(unit: Unit, planned: &'a [Planned<'a>]) -> Vec<&'a Planned<'a>> 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use farside_plan::{AccessPlan, LoopPlan, Pattern, SiteId};
+    use farside_plan::{AccessPlan, GeneralPlan, LoopPlan, Pattern, SiteId};
 
     fn left_out(outcome: Result<Vec<Remark>, Spoilt>) -> Vec<Obstacle> {
         let obstacle = |remark: Remark| match remark.outcome {
@@ -162,6 +159,22 @@ mod tests {
         let plan = plan_for(&["long"], &FunctionPlan { shares: true, ..FunctionPlan::default() });
         let outcome = rewrite(&Module::parse(text.as_bytes()).unwrap(), &plan, &|_| false, || ());
         assert_eq!(left_out(outcome), [Obstacle::TooMuchWork { function: "long".into() }]);
+    }
+
+    #[test]
+    fn a_recursion_that_can_have_no_plain_copy_is_promised_no_twin() {
+        let text = "
+            define void @other() { ret void }
+            define void @format(ptr %text, ...) {
+              call void (ptr, ...) @format(ptr %text)
+              ret void
+            }";
+        let module = Module::parse(text.as_bytes()).unwrap();
+        crate::limit_frames(&module);
+        let called = |name| (FunctionId::new(name), GeneralPlan { is_called: true, ..GeneralPlan::default() });
+        let plan = Plan { general: ["other", "format"].map(called).into(), ..Plan::default() };
+        rewrite(&module, &plan, &|_| false, || ()).unwrap();
+        assert!(module.to_text().contains("@other.twin") && !module.to_text().contains("@format.twin"));
     }
 
     #[test]

@@ -25,6 +25,7 @@ use super::advice::Advice;
 use super::version::spill_escaping_values;
 use super::{list_ranking, nests, polls, rounding};
 use crate::analysis::{access::Access, effects::Defines, loops::Loop, loops::Loops};
+use crate::frames::plain;
 use crate::ir::{Block, Builder, Function, Unit, Value};
 use farside_plan::{FunctionId, GeneralPlan, Ordinal, Plan};
 use flow::Flow;
@@ -64,7 +65,8 @@ impl<'a> Twins<'a> {
             (real, twin)
         };
         let named = unit.definitions().into_iter().filter(is_named);
-        let pairs: Vec<_> = named.filter(|&function| flow::can_be_copied(function)).map(declare).collect();
+        let pairs: Vec<_> =
+            named.filter(|&function| flow::can_be_copied(function) && plain::may_grow(function)).map(declare).collect();
         Self { plan, defines, of: pairs.iter().copied().collect(), pairs }
     }
 
