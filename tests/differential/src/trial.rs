@@ -134,6 +134,10 @@ impl Trial<'_> {
         for (name, _) in tunings {
             self.run_far(name, &expected)?;
         }
+        // Outside a job a tuned library has no runtime, and runs its plain copies.
+        if is_library {
+            ensure!(self.shell("./random")? == expected, "the random build is WRONG outside a job");
+        }
         if self.rng.u8(..4) == 0 {
             self.run_far("untuned", &expected)?;
         }
