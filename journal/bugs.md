@@ -131,6 +131,8 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [`mremap` of far memory failed in a forked child](bugs/mremap-fails-in-forked-child.md) \*
 - [A forked child that ended a few threads crashed under jemalloc or tcmalloc](bugs/child-with-threads-crashes-under-jemalloc.md)
 - [A drain counted as a loss, so the first crash could end a job](bugs/drain-counts-as-a-loss.md)
+- [Two hosts needed more memory than the rule of sizing says](bugs/two-hosts-need-more-memory.md)
+- [Some full clusters never regained their room for repair](bugs/room-for-repair-does-not-return.md)
 - [The child of `daemon` died without a word, and the job ended with status 0](bugs/daemon-loses-its-child.md)
 - [A handler that was set through a second C library, or a private name, had no stand-in](bugs/second-c-library-ends-a-tuned-job.md)
 - [Several stand-ins treated bad arguments otherwise than the C library](bugs/stand-ins-differ-from-glibc.md)

@@ -34,7 +34,7 @@
 | A budget of 15 TiB must fail with status 78, not run with a warning (2b9ced3) | As strict: the same message and an exact status, which is now the specified one |
 | `late_child_reads_what_has_changed`, `late_child_is_never_misled` and `late_keys_on_the_heap` no longer accept status 78 (7c18d9c) | Stricter: the child must give its local result. `forks.rs` now holds the ending with status 78. No test was removed |
 | The simulator's `whatever_is_granted…` (87befde) | Its replacements are small again, which is stricter. But it is **weaker** where jobs fill the cluster during a drain: only the draining lender is then lost, where any could be. The rule changed with it. The first form is back since [that was mended](bugs/drain-counts-as-a-loss.md) |
-| The other tests of capacity moved to `capacity/`; 64 + 104 MiB in both orders; 170 MiB (87befde) | As strict: the moved tests have the same loads and bounds, and the two others are back in their first form. The new test of sizing allows two hosts 2.3 times the heaps, which is **less** than the rule promised at 7f4d0a7 |
+| The other tests of capacity moved to `capacity/`; 64 + 104 MiB in both orders; 170 MiB (87befde) | As strict: the moved tests have the same loads and bounds, and the two others are back in their first form. The new test of sizing allows two hosts 2.3 times the heaps, which is **less** than the rule promised at 7f4d0a7. It is [2.1 again](bugs/two-hosts-need-more-memory.md) |
 | `writes_complete_while_a_repair_stands_still…` and `…pulls_are_still_queued` are gone; `operations.rs` drains instead of killing (701d2fe) | Promise 13 went with them, and `writes-during-a-repair` shows it. For safety their successors are stricter: a write or a sync must wait, and then outlive the source. Writes of every kind still meet a pull, and both old copies then die |
 | The simulator's routes need two copies; the checker's judge allows no sync in isolation (701d2fe) | Stricter, both. `may_crash` is off for the congested runs, which never had a crash |
 | The simulator's wrong lender is `Displaced`, and opens no session (6fb714e, 63ea5e0) | As strict: both follow the real handshake, and no assertion about data changed |

@@ -14,11 +14,8 @@ still check each command against their own books, so a wrong plan costs only tim
 | They are told how much room is wanted of each lender | 33 failed |
 | And slabs take at most a thirty-second of a lender | 12 failed, four by drains that a bug then stalled |
 
-**Two hosts.** Nearly all that still failed were two hosts of three or four lenders, filled to the rule: 17 layouts of 4,000, of which one refused an allocation, and the others did not regain all their room.
-A slab has one standby for both copies, and with two hosts that shares a host with one of them. So with *m* lenders on each, the slack is at least the heap divided by *m* - 1. For
-*m* = 3 no layout holds more than 2.4 lenders' worth, and the rule allows 2.38. A standby for each copy would lift that; it was not built. [Sizing](../docs/sizing.md) now asks for 2.3 times there.
-
-With that allowance, 3 layouts of 12,000 still did not regain all their room within a minute: the search ends where only a swap of two slabs would help. That is open.
+Nearly all that still failed were two hosts of three or four lenders, filled to the rule. [A standby for each copy](bugs/two-hosts-need-more-memory.md) mended those,
+and [a margin](bugs/room-for-repair-does-not-return.md) the clusters that are filled until they refuse.
 
 **What it costs.** A refusal may take a few seconds: other jobs hear of an appeal with their next heartbeat, and a stopped one is waited for 3 s. For 10 s after an appeal no job makes extra copies of hot
 slabs. On lenders of under 4 GiB slabs are smaller than before, and arenas grow in smaller steps, so a gather makes more requests. Every job keeps a session with every lender. None of this was timed.

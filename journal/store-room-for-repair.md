@@ -77,6 +77,6 @@ moves as in a drain. Standbys move off a crowded lender too, as they would other
 
 ## Not done
 
-How copies and standbys are moved has [changed since](store-making-room.md).
+How copies and standbys are moved has [changed since](store-making-room.md), and each copy now has [a standby of its own](bugs/two-hosts-need-more-memory.md).
 
 A write still waits for the whole of its slab's repair. Promises are made against the loss of one lender, not of a host with several.

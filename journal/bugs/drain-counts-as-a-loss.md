@@ -7,7 +7,7 @@
   standbys too. The rule: while a lender runs and has its memory, it is not lost, and the room for repair must be there.
 - **Fix:** such a lender is the standby of whatever the others have no room for. The job gets as much as after a crash, and tells the lender that these promises need not keep it from
   stopping. So the drain ends, and once the lender has stopped, all is as after its crash and repair. A lender that got SIGTERM now keeps its memory on the books, as a drained one did.
-- **What cannot hold:** four lenders of 96 grant 144. After one has *stopped*, a job must still get 144, which fills the other three; two of them hold only 96 twice. So the next crash,
+- **What cannot hold:** four lenders of 96 grant about 140. After one has *stopped*, a job must still get those, which all but fill the other three; two of them hold only 96 twice. So the next crash,
   the second lender to go, ends that job, or else the stop would have. The same holds for a lender whose machine takes all its memory back.
 - **Test:** `whatever_is_granted_leaves_room…` is in its first form again: room for any loss at every step of a drain, and then any lender crashes. `jobs_that_fill_the_cluster_during_a_drain…`
   adds that the drain ends. Both are in the store's simulator; seen to fail without the fix.

@@ -143,7 +143,7 @@ fn wait_until_empty(member: &Member, secret: &Secret, patience: Duration) -> Res
             return Ok(report);
         }
         if bytes > 0 && changed.elapsed() >= patience {
-            let jobs = report.copies.iter().map(|copy| copy.job).chain(report.standbys.iter().map(|&(job, _)| job));
+            let jobs = report.copies.iter().map(|copy| copy.job).chain(report.standbys.iter().map(|&(job, ..)| job));
             let jobs: BTreeSet<_> = jobs.map(|job| job.to_string()).collect();
             bail!(
                 "{} still holds, or keeps free for repair, {} of the jobs {}. They are paused or dead, or find no room; see `farside status`",

@@ -112,7 +112,7 @@ struct Account<M> {
     session: u64,
     copies: FxHashMap<SlabId, Arc<Replica<M>>>,
     /// One counts towards the slack unless its slab has a copy here. So a pull that fails leaves the promise as it was.
-    promises: FxHashMap<SlabId, Promise>,
+    promises: BTreeMap<(SlabId, LenderId), Promise>,
     /// The memory that is kept for this job alone.
     held_bytes: u64,
     /// The part of that which its copies have not taken yet. Other jobs leave it all alone, whatever this one's promises are
@@ -134,7 +134,12 @@ impl<M> Account<M> {
 
     /// The promises that count towards the slack.
     fn open_promises(&self) -> impl Iterator<Item = &Promise> {
-        self.promises.iter().filter(|(slab, _)| !self.copies.contains_key(slab)).map(|(_, promise)| promise)
+        self.promises.iter().filter(|((slab, _), _)| !self.copies.contains_key(slab)).map(|(_, promise)| promise)
+    }
+
+    /// At most one for each of its two copies.
+    fn promises_for(&self, slab: SlabId) -> impl Iterator<Item = &Promise> {
+        self.promises.range((slab, LenderId(0))..=(slab, LenderId(u64::MAX))).map(|(_, promise)| promise)
     }
 }
 
@@ -257,22 +262,16 @@ impl<M> Ledger<M> {
         self.accounts.get(&job).is_some_and(|account| account.copies.contains_key(&slab))
     }
 
-    /// Every slab that it stands by for, with its size and the lenders of its copies.
-    pub fn promises(&self) -> impl Iterator<Item = (JobId, SlabId, u64, [LenderId; 2])> {
+    /// Every copy that it stands by for.
+    pub fn promises(&self) -> impl Iterator<Item = (JobId, SlabId, Promise)> {
         let accounts = self.accounts.iter();
-        accounts.flat_map(|(&job, it)| it.promises.iter().map(move |(&slab, it)| (job, slab, it.bytes, it.copies)))
+        accounts.flat_map(|(&job, it)| it.promises.iter().map(move |(&(slab, _), &promise)| (job, slab, promise)))
     }
 
-    /// The slabs for whose repair there is room here, whichever of the two lenders named with each is lost.
-    pub fn sound_promises(&self) -> impl Iterator<Item = (JobId, SlabId, [LenderId; 2])> {
-        let is_sound = |promise: &Promise| promise.copies.iter().all(|&it| self.slack.against(it) <= self.free_bytes());
-        self.accounts.iter().flat_map(move |(&job, account)| {
-            account
-                .promises
-                .iter()
-                .filter(move |(_, promise)| is_sound(promise))
-                .map(move |(&slab, it)| (job, slab, it.copies))
-        })
+    /// The slabs for whose repair there is room here, each with the lender whose loss that is for.
+    pub fn sound_promises(&self) -> impl Iterator<Item = (JobId, SlabId, LenderId)> {
+        let promises = self.promises().map(|(job, slab, promise)| (job, slab, promise.against));
+        promises.filter(|&(_, _, against)| self.slack.against(against) <= self.free_bytes())
     }
 
     /// Fences the job's earlier sessions. False if the job was reclaimed.
@@ -369,15 +368,15 @@ impl<M> Ledger<M> {
                 self.discard(job, slab);
                 Outcome::Freed(slab)
             }
-            Command::StandBy { slab, bytes, copies, ticket } => {
-                match self.promise(job, slab, Promise { bytes, copies }) {
+            Command::StandBy { slab, bytes, against, partner, ticket } => {
+                match self.promise(job, slab, Promise { bytes, against, partner }) {
                     Some(()) => Outcome::Promised(slab, ticket),
                     None => Outcome::Declined(slab, ticket),
                 }
             }
-            Command::StandDown { slab } => {
-                self.end_promise(job, slab);
-                Outcome::StoodDown(slab)
+            Command::StandDown { slab, against } => {
+                self.end_promise(job, slab, against);
+                Outcome::StoodDown(slab, against)
             }
             Command::Hold { bytes, inherits_from } => match self.hold(job, bytes, inherits_from) {
                 true => Outcome::Held,
@@ -433,7 +432,7 @@ impl<M> Ledger<M> {
         self.set_hold(job, 0);
         let is_barred = self.accounts.get(&job).is_some_and(Account::has_slabs);
         let promised = self.accounts.get(&job).into_iter().flat_map(|account| account.promises.keys().copied());
-        promised.collect::<Vec<_>>().into_iter().for_each(|slab| self.end_promise(job, slab));
+        promised.collect::<Vec<_>>().into_iter().for_each(|(slab, against)| self.end_promise(job, slab, against));
         let mut bytes = 0;
         for copy in self.accounts.remove(&job).into_iter().flat_map(|account| account.copies.into_values()) {
             copy.is_discarded.store(true, Ordering::Relaxed);
@@ -531,8 +530,7 @@ impl<M> Ledger<M> {
 
     /// The slab's own promise is about to be fulfilled, and so is not in the way.
     fn room_for_copy(&self, job: JobId, slab: SlabId, claim: Claim) -> u64 {
-        let own = self.accounts[&job].promises.get(&slab);
-        let own_bytes = |lost| own.filter(|promise| promise.copies.contains(&lost)).map_or(0, |promise| promise.bytes);
+        let own_bytes = |lost| self.accounts[&job].promises.get(&(slab, lost)).map_or(0, |promise| promise.bytes);
         let kept =
             self.kept_for(job).filter(|&(lost, _)| claim == Claim::Unpromised || claim == Claim::Shortfall(lost));
         let kept_bytes = kept.map(|(lost, bytes)| bytes.saturating_sub(own_bytes(lost))).max().unwrap_or(0);
@@ -545,24 +543,28 @@ impl<M> Ledger<M> {
 
     fn promise(&mut self, job: JobId, slab: SlabId, promise: Promise) -> Option<()> {
         let free_bytes = self.free_bytes_for(job);
-        let added_bytes = |lost| if promise.copies.contains(&lost) { promise.bytes } else { 0 };
+        let added_bytes = |lost| if lost == promise.against { promise.bytes } else { 0 };
         let fits = is_slab_size(promise.bytes)
             && promise.bytes <= free_bytes
             && self.kept_for(job).all(|(lost, bytes)| bytes + added_bytes(lost) <= free_bytes);
         let account = self.accounts.get_mut(&job)?;
-        if !is_slab_size(promise.bytes) || account.promises.contains_key(&slab) {
+        let key = (slab, promise.against);
+        if !is_slab_size(promise.bytes)
+            || account.promises.contains_key(&key)
+            || account.promises_for(slab).count() == 2
+        {
             return None;
         }
         if !account.copies.contains_key(&slab) {
             (fits && !self.slack.is_full()).then(|| self.slack.add(&promise))?;
         }
-        account.promises.insert(slab, promise);
+        account.promises.insert(key, promise);
         Some(())
     }
 
-    fn end_promise(&mut self, job: JobId, slab: SlabId) {
+    fn end_promise(&mut self, job: JobId, slab: SlabId, against: LenderId) {
         if let Some(account) = self.accounts.get_mut(&job)
-            && let Some(promise) = account.promises.remove(&slab)
+            && let Some(promise) = account.promises.remove(&(slab, against))
             && !account.copies.contains_key(&slab)
         {
             self.slack.remove(&promise);
@@ -601,7 +603,7 @@ impl<M> Ledger<M> {
             fill,
         });
         account.copies.insert(slab, Arc::clone(&copy));
-        account.promises.get(&slab).inspect(|promise| self.slack.remove(promise));
+        account.promises_for(slab).for_each(|promise| self.slack.remove(promise));
         self.used_bytes += bytes;
         Some(copy)
     }
@@ -609,7 +611,7 @@ impl<M> Ledger<M> {
     fn discard(&mut self, job: JobId, slab: SlabId) {
         if let Some(copy) = self.accounts.get_mut(&job).and_then(|account| account.copies.remove(&slab)) {
             copy.is_discarded.store(true, Ordering::Relaxed);
-            self.accounts[&job].promises.get(&slab).inspect(|promise| self.slack.add(promise));
+            self.accounts[&job].promises_for(slab).for_each(|promise| self.slack.add(promise));
             self.used_bytes -= copy.bytes;
         }
     }
@@ -639,9 +641,13 @@ mod tests {
         ledger
     }
 
+    /// For both copies.
     fn stands_by(ledger: &mut Ledger<()>, slab: u64, copies: [u64; 2]) -> bool {
-        let (slab, bytes, copies) = (SlabId(slab), SLAB_UNIT_BYTES, copies.map(LenderId));
-        run(ledger, Command::StandBy { slab, bytes, copies, ticket: 0 }) == Some(Outcome::Promised(slab, 0))
+        let (slab, bytes, [one, other]) = (SlabId(slab), SLAB_UNIT_BYTES, copies.map(LenderId));
+        [(one, other), (other, one)].into_iter().all(|(against, partner)| {
+            run(ledger, Command::StandBy { slab, bytes, against, partner, ticket: 0 })
+                == Some(Outcome::Promised(slab, 0))
+        })
     }
 
     fn starts_pull(ledger: &mut Ledger<()>, slab: u64, replaces: Option<u64>) -> bool {

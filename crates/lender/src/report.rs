@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::dial::dial;
+use crate::slack::Promise;
 
 /// Room for the copies of a lender of several terabytes.
 const MAX_REPORT_BYTES: usize = 64 << 20;
@@ -67,11 +68,10 @@ pub struct Report {
     pub holders: Vec<JobId>,
     /// Its copies.
     pub copies: Vec<CopyReport>,
-    /// The slabs for whose repair it keeps room.
-    pub standbys: Vec<(JobId, SlabId)>,
-    /// All that it was to keep room for, each with its size and the lenders of its copies. If both of those are out of
-    /// reach, this is the only sign of the slab.
-    pub promises: Vec<(JobId, SlabId, u64, [LenderId; 2])>,
+    /// The slabs for whose repair it keeps room, each with the lender whose loss that is for.
+    pub standbys: Vec<(JobId, SlabId, LenderId)>,
+    /// All that it was to keep room for. If both copies of a slab are out of reach, this is the only sign of it.
+    pub promises: Vec<(JobId, SlabId, Promise)>,
 }
 
 /// One complete copy of a slab.
@@ -140,28 +140,29 @@ fn receive<T: DeserializeOwned>(stream: &mut impl Read) -> io::Result<T> {
 impl Report {
     /// Judges the slabs by their current copies on the lenders that answered, each of which comes with its host.
     pub fn risks<'a>(reports: impl IntoIterator<Item = (&'a str, &'a Self)>) -> Risks {
-        let mut newest: HashMap<(JobId, SlabId), (&CopyReport, Vec<&str>)> = HashMap::new();
-        let mut standbys = HashSet::<&(JobId, SlabId)>::new();
+        let mut newest: HashMap<(JobId, SlabId), (&CopyReport, Vec<(&str, LenderId)>)> = HashMap::new();
+        let mut standbys = HashSet::<&(JobId, SlabId, LenderId)>::new();
         let (mut promised, mut in_reach) = (HashMap::new(), HashSet::new());
         for (host, report) in reports {
             in_reach.insert(report.id);
-            promised.extend(report.promises.iter().map(|&(job, slab, bytes, pair)| ((job, slab), (bytes, pair))));
+            promised.extend(report.promises.iter().map(|&(job, slab, promise)| ((job, slab), promise)));
             standbys.extend(&report.standbys);
             for copy in &report.copies {
-                let (known, hosts) = newest.entry((copy.job, copy.slab)).or_insert((copy, Vec::new()));
+                let (known, holders) = newest.entry((copy.job, copy.slab)).or_insert((copy, Vec::new()));
                 if copy.epoch > known.epoch {
-                    (*known, *hosts) = (copy, Vec::new());
+                    (*known, *holders) = (copy, Vec::new());
                 }
-                hosts.extend((copy.epoch == known.epoch).then_some(host));
+                holders.extend((copy.epoch == known.epoch).then_some((host, report.id)));
             }
         }
         let mut risks = Risks::default();
-        for (slab, (copy, hosts)) in &newest {
-            risks.count(copy.bytes, hosts, standbys.contains(slab));
+        for (&(job, slab), (copy, holders)) in &newest {
+            let hosts: Vec<&str> = holders.iter().map(|&(host, _)| host).collect();
+            risks.count(copy.bytes, &hosts, holders.iter().all(|&(_, lender)| standbys.contains(&(job, slab, lender))));
         }
-        for (slab, (bytes, pair)) in promised {
+        for (slab, Promise { bytes, against, partner }) in promised {
             // While a lender of the pair answers, the slab may just be on its way in or out.
-            if !newest.contains_key(&slab) && !pair.iter().any(|lender| in_reach.contains(lender)) {
+            if !newest.contains_key(&slab) && !in_reach.contains(&against) && !in_reach.contains(&partner) {
                 risks.count(bytes, &[], true);
             }
         }

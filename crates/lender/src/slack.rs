@@ -6,15 +6,20 @@
 use std::collections::BTreeMap;
 
 use farside_wire::LenderId;
+use serde::{Deserialize, Serialize};
 
 /// No real cluster has more lenders. It bounds the books, whatever a client makes up.
 const MAX_LENDERS: usize = 1 << 12;
 
-/// A promise of room for one slab, should either of its copies be lost.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Promise {
+/// A promise of room for one copy of a slab.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Promise {
+    /// The slab's size.
     pub bytes: u64,
-    pub copies: [LenderId; 2],
+    /// The lender whose copy would be replaced.
+    pub against: LenderId,
+    /// The lender of the other copy.
+    pub partner: LenderId,
 }
 
 /// For each other lender, the bytes that were promised against its loss.
@@ -51,11 +56,11 @@ impl Slack {
     }
 
     pub fn add(&mut self, promise: &Promise) {
-        promise.copies.iter().for_each(|&lender| *self.0.entry(lender).or_default() += promise.bytes);
+        *self.0.entry(promise.against).or_default() += promise.bytes;
     }
 
     pub fn remove(&mut self, promise: &Promise) {
-        promise.copies.iter().for_each(|&lender| self.subtract(lender, promise.bytes));
+        self.subtract(promise.against, promise.bytes);
     }
 
     fn subtract(&mut self, lender: LenderId, bytes: u64) {

@@ -179,7 +179,7 @@ impl State {
         let copies = ledger.complete_copies();
         let copies = copies.map(|(job, slab, copy)| CopyReport { job, slab, epoch: copy.epoch(), bytes: copy.bytes() });
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let standbys = ledger.sound_promises().map(|(job, slab, _)| (job, slab)).collect();
+        let standbys = ledger.sound_promises().collect();
         let (holders, copies, promises) = (ledger.holders().collect(), copies.collect(), ledger.promises().collect());
         Report { id: self.id, tls: self.config.tls, descriptor_limit, counters, holders, copies, standbys, promises }
     }

@@ -67,14 +67,16 @@ pub enum Command {
         /// The slab.
         slab: SlabId,
     },
-    /// Asks for a promise of room for a copy, should either of two other lenders be lost.
+    /// Asks for a promise of room for a copy, should another lender be lost.
     StandBy {
         /// The slab.
         slab: SlabId,
         /// Its size.
         bytes: u64,
-        /// The lenders that have its copies.
-        copies: [LenderId; 2],
+        /// The lender whose copy would be replaced.
+        against: LenderId,
+        /// The lender of the other copy.
+        partner: LenderId,
         /// Comes back in the answer.
         ticket: u64,
     },
@@ -82,6 +84,8 @@ pub enum Command {
     StandDown {
         /// The slab.
         slab: SlabId,
+        /// The lender whose copy would have been replaced.
+        against: LenderId,
     },
     /// Whether, for the rest of this session, the job's promises are no reason for the lender to stay or to keep its memory.
     /// They still hold for as long as it does. The answer is [`Outcome::Pong`].
@@ -229,8 +233,8 @@ pub enum Outcome {
     Promised(SlabId, u64),
     /// There is no room for the promise with this ticket.
     Declined(SlabId, u64),
-    /// There is no promise any more.
-    StoodDown(SlabId),
+    /// There is no promise against this lender's loss any more.
+    StoodDown(SlabId, LenderId),
     /// The memory is held for the job.
     Held,
     /// There is no room for that, and the earlier hold stands.

@@ -20,7 +20,7 @@ mod world;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::panic::catch_unwind;
+use std::panic::{RefUnwindSafe, catch_unwind};
 
 use world::World;
 
@@ -35,21 +35,14 @@ fn run_with_slow_pulls(seeds: Range<u64>) -> Tally {
     run_each(seeds, |seed| World::new(seed).run_with_slow_pulls(seed))
 }
 
-fn run_in_full_clusters(seeds: Range<u64>) {
+fn run_in_clusters(seeds: Range<u64>, play: fn(u64)) {
     run_each(seeds, |seed| {
-        capacity::run(seed);
+        play(seed);
         Tally::new()
     });
 }
 
-fn run_in_sized_clusters(seeds: Range<u64>) {
-    run_each(seeds, |seed| {
-        capacity::run_sized(seed);
-        Tally::new()
-    });
-}
-
-fn run_each(seeds: Range<u64>, play: fn(u64) -> Tally) -> Tally {
+fn run_each(seeds: Range<u64>, play: impl Fn(u64) -> Tally + Sync + RefUnwindSafe) -> Tally {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let share = |thread| {
         let mut tally = Tally::new();
@@ -100,29 +93,27 @@ fn writes_go_on_during_slow_pulls_and_none_is_undone() {
 
 #[test]
 fn whatever_is_granted_leaves_room_for_its_repair() {
-    run_in_full_clusters(0..200);
+    run_in_clusters(0..200, capacity::run);
 }
 
 #[test]
 fn a_cluster_that_is_sized_by_the_rule_grants_all_ends_every_drain_and_regains_its_room() {
-    run_in_sized_clusters(0..200);
+    run_in_clusters(0..200, capacity::run_sized);
 }
 
-/// The open bugs of placement, which tests/bugs/README.md describes. Each test is expected to fail.
-mod open_bugs {
-    use super::capacity;
+#[test]
+fn the_room_for_repair_returns_where_it_once_did_not() {
+    [2111, 2571, 2635, 4464, 9766, 10547].into_iter().for_each(capacity::run_sized);
+}
 
-    #[test]
-    #[should_panic(expected = "never safe again")]
-    fn the_room_for_repair_returns_in_every_layout() {
-        [2571, 2635, 10547].into_iter().for_each(capacity::run_sized);
-    }
+#[test]
+fn the_room_for_repair_returns_however_full_the_cluster() {
+    run_in_clusters(0..200, capacity::run_brim_full);
+}
 
-    #[test]
-    #[should_panic]
-    fn two_hosts_need_no_more_memory_than_three() {
-        (0..200).for_each(capacity::run_on_two_hosts);
-    }
+#[test]
+fn two_hosts_need_no_more_memory_than_three() {
+    run_in_clusters(0..200, capacity::run_on_two_hosts);
 }
 
 #[test]
@@ -147,6 +138,7 @@ fn many_seeds_lose_nothing() {
     println!("{:#?}", run(seeds.clone()));
     println!("{:#?}", run_with_slow_pulls(seeds.clone()));
     println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_congested(seed)));
-    run_in_full_clusters(seeds.clone());
-    run_in_sized_clusters(seeds);
+    for play in [capacity::run, capacity::run_sized, capacity::run_brim_full] {
+        run_in_clusters(seeds.clone(), play);
+    }
 }

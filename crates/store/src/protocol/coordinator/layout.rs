@@ -2,7 +2,7 @@
 //!
 //! A lender has one constraint for each other lender: its free memory must cover what it has promised against that one's loss.
 //! Each constraint has a *weight*, which grows exponentially as it gets tighter. A copy adds to all constraints of its lender,
-//! and a promise to two. So a slab's pair and standby are chosen together, as the three that add the least weight. That is the
+//! and a promise to one. So a slab's pair and standbys are chosen together, as those that add the least weight. That is the
 //! multiplicative-weights method of packing. All jobs lower the same sum, so they need agree on nothing.
 //!
 //! What does not fit yet is a *wish*. It is put where it overflows least, which makes those lenders heavy, so that the job's
@@ -31,19 +31,29 @@ const COPIES_PER_ROUND: usize = 16;
 const LEAST_GAIN_DIVISOR: f64 = 16.0;
 /// No copy moves for a gain that is so many times smaller than the round's best.
 const NEGLIGIBLE_FACTOR: f64 = 1000.0;
-/// A repair on a standby that shares a host with a copy may have to move again.
+/// A repair on a standby that shares a host with the other copy may have to move again.
 const SHARED_HOST_FACTOR: f64 = 1.25;
 
 /// The lenders of one slab.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Spot<L = Peer> {
     pub copies: [L; 2],
-    pub standby: Option<L>,
+    /// For each of those.
+    pub standbys: [Option<L>; 2],
 }
 
-impl<L> Spot<L> {
+impl<L: Copy + PartialEq> Spot<L> {
+    pub fn standby_for(self, copy: L) -> Option<L> {
+        self.promises().find(|&(_, against)| against == copy).map(|(standby, _)| standby)
+    }
+
+    /// Each standby, with the lender whose copy it would replace.
+    fn promises(self) -> impl Iterator<Item = (L, L)> {
+        self.standbys.into_iter().zip(self.copies).filter_map(|(standby, copy)| Some((standby?, copy)))
+    }
+
     fn map<M>(self, convert: impl Fn(L) -> M) -> Spot<M> {
-        Spot { copies: self.copies.map(&convert), standby: self.standby.map(convert) }
+        Spot { copies: self.copies.map(&convert), standbys: self.standbys.map(|standby| standby.map(&convert)) }
     }
 }
 
@@ -154,7 +164,8 @@ impl Layout {
         STEEPNESSES.into_iter().find_map(|steepness| {
             let mut wished = self.weighed(steepness);
             let spots = wished.wish(sizes, rng)?;
-            let mut lenders = spots.iter().flat_map(|spot| spot.copies.into_iter().chain(spot.standby));
+            let mut lenders =
+                spots.iter().flat_map(|spot| spot.copies.into_iter().chain(spot.standbys.into_iter().flatten()));
             let fits = lenders.all(|lender| wished.shelves[lender].room_bytes() >= 0);
             fits.then(|| spots.into_iter().map(|spot| self.peers_of(spot)).collect())
         })
@@ -172,7 +183,7 @@ impl Layout {
         let mut real = self.weighed(rng.choice(STEEPNESSES).expect("there are some"));
         let (before, mut wished) = (real.clone(), real.clone());
         let item = |(index, &(bytes, at)): (usize, &(u64, Spot))| {
-            let at = Spot { standby: at.standby.filter(|_| self.needs_standbys), ..at };
+            let at = Spot { standbys: at.standbys.map(|it| it.filter(|_| self.needs_standbys)), ..at };
             Item { index, bytes: signed(bytes), at: at.map(|peer| self.shelf_of(peer)) }
         };
         let mut items: Vec<Item> = slabs.iter().enumerate().map(item).collect();
@@ -187,10 +198,9 @@ impl Layout {
             if goal != item.at && copies <= copies_left && real.take_step(item, goal) {
                 copies_left -= copies;
                 steps.push((item.index, goal));
-            } else if real.is_overpromised(item.at) && real.is_sound_pair(item.at.copies) {
-                // A lender that has promised too much can promise nothing else, and none of its promises is relied on.
-                real.add_promise(item.at, -item.bytes);
-                steps.push((item.index, Spot { standby: None, ..item.at }));
+            } else if real.is_sound_pair(item.at.copies) {
+                let goal = real.mend_promises(item, goal);
+                steps.extend((goal != item.at).then_some((item.index, goal)));
             }
         }
         wished.wish(sizes, rng);
@@ -255,15 +265,15 @@ impl Layout {
         are_usable && (self.may_share_hosts || !self.share_a_host(one, other))
     }
 
-    /// Whether its standby could not keep all promises against the loss of one of its copies.
-    fn is_overpromised(&self, spot: Spot<usize>) -> bool {
-        let standby = spot.standby.map(|standby| &self.shelves[standby]).filter(|shelf| shelf.takes_promises);
-        standby.is_some_and(|shelf| spot.copies.iter().any(|&copy| shelf.kept_bytes[copy] > shelf.free_bytes))
+    /// Whether the standby could not keep all its promises against that loss.
+    fn is_overpromised(&self, (standby, against): (usize, usize)) -> bool {
+        let shelf = &self.shelves[standby];
+        shelf.takes_promises && shelf.kept_bytes[against] > shelf.free_bytes
     }
 
     fn is_sound(&self, spot: Spot<usize>) -> bool {
-        let has_standby = spot.standby.is_some_and(|standby| self.shelves[standby].takes_promises);
-        self.is_sound_pair(spot.copies) && !self.is_overpromised(spot) && (has_standby || !self.needs_standbys)
+        let sound = spot.promises().filter(|&it| self.shelves[it.0].takes_promises && !self.is_overpromised(it));
+        self.is_sound_pair(spot.copies) && (sound.count() == 2 || !self.needs_standbys)
     }
 
     /// Negative `bytes` take a slab away.
@@ -276,8 +286,8 @@ impl Layout {
     }
 
     fn add_promise(&mut self, spot: Spot<usize>, bytes: i64) {
-        if let Some(standby) = spot.standby {
-            spot.copies.into_iter().for_each(|copy| self.shelves[standby].kept_bytes[copy] += bytes);
+        for (standby, against) in spot.promises() {
+            self.shelves[standby].kept_bytes[against] += bytes;
             self.shelves[standby].weigh(self.scale_bytes);
         }
     }
@@ -297,32 +307,40 @@ impl Layout {
         usable
     }
 
-    /// The pair with each standby that it could have.
-    fn spots(&self, copies: [usize; 2]) -> impl Iterator<Item = Spot<usize>> {
-        let is_third = move |&lender: &usize| self.shelves[lender].takes_promises && !copies.contains(&lender);
-        let standbys = (0..if self.needs_standbys { self.shelves.len() } else { 0 }).filter(is_third).map(Some);
-        standbys.chain((!self.needs_standbys).then_some(None)).map(move |standby| Spot { copies, standby })
+    /// The pair with its cheapest standbys, among those that `is_welcome` with their copy if there are any. `None` if there are too few lenders.
+    fn spot(&self, copies: [usize; 2], is_welcome: impl Fn(usize, usize) -> bool) -> Option<Spot<usize>> {
+        let [one, other] = copies;
+        let standby = |[against, partner]: [usize; 2]| {
+            let thirds = (0..self.shelves.len()).filter(|it| self.shelves[*it].takes_promises && !copies.contains(it));
+            thirds.min_by_key(|&it| (!is_welcome(it, against), self.promise_cost(it, against, partner).to_bits()))
+        };
+        let standbys =
+            if self.needs_standbys { [Some(standby(copies)?), Some(standby([other, one])?)] } else { [None; 2] };
+        Some(Spot { copies, standbys })
+    }
+
+    fn promise_cost(&self, standby: usize, against: usize, partner: usize) -> f64 {
+        self.shelves[standby].weights[against]
+            * if self.share_a_host(standby, partner) { SHARED_HOST_FACTOR } else { 1.0 }
     }
 
     /// The weight that a slab would add, but for a factor that depends on its size alone. Its copies on `kept` are left out.
     fn cost(&self, spot: Spot<usize>, kept: &[usize]) -> f64 {
-        let promise = |standby: usize| {
-            let shares_host = spot.copies.iter().any(|&copy| self.share_a_host(copy, standby));
-            let weight: f64 = spot.copies.iter().map(|&copy| self.shelves[standby].weights[copy]).sum();
-            if shares_host { weight * SHARED_HOST_FACTOR } else { weight }
-        };
+        let partner = |copy| spot.copies[usize::from(spot.copies[0] == copy)];
+        let promises = spot.promises().map(|(standby, against)| self.promise_cost(standby, against, partner(against)));
         let copies = spot.copies.iter().filter(|copy| !kept.contains(copy));
-        copies.map(|&copy| self.shelves[copy].weight).sum::<f64>() + spot.standby.map_or(0.0, promise)
+        copies.map(|&copy| self.shelves[copy].weight).chain(promises).sum()
     }
 
     fn fits(&self, spot: Spot<usize>, bytes: i64) -> bool {
         spot.copies.iter().all(|&copy| self.shelves[copy].room_bytes() >= bytes)
-            && spot.standby.is_none_or(|standby| self.shelves[standby].can_promise(spot.copies, bytes))
+            && spot.promises().all(|(standby, against)| self.shelves[standby].can_promise(against, bytes))
     }
 
     /// The best spot on any of the `pairs`: one that fits if possible, and then one on the `usual` pair.
     fn cheapest(&self, pairs: &[[usize; 2]], bytes: i64, usual: Option<[usize; 2]>) -> Option<Spot<usize>> {
-        pairs.iter().flat_map(|&pair| self.spots(pair)).min_by_key(|&spot| {
+        let spot = |&pair| self.spot(pair, |standby, against| self.shelves[standby].can_promise(against, bytes));
+        pairs.iter().filter_map(spot).min_by_key(|&spot| {
             let (fits, [one, other]) = (self.fits(spot, bytes), spot.copies);
             (!fits, fits && Some(spot.copies) != usual, self.share_a_host(one, other), self.cost(spot, &[]).to_bits())
         })
@@ -365,6 +383,27 @@ impl Layout {
         goal
     }
 
+    /// Books what can be done for each promise by itself, while the slab's copies stay. Returns where that leaves it.
+    fn mend_promises(&mut self, item: Item, goal: Spot<usize>) -> Spot<usize> {
+        let mut spot = item.at;
+        for (side, against) in item.at.copies.into_iter().enumerate() {
+            let only = |standby| Spot { copies: [against; 2], standbys: [standby, None] };
+            let (old, new) = (spot.standbys[side], goal.standby_for(against).filter(|it| !item.at.copies.contains(it)));
+            if goal.copies == item.at.copies
+                && new != old
+                && new.is_some_and(|it| self.shelves[it].can_promise(against, item.bytes))
+            {
+                self.add_promise(only(new), item.bytes);
+                spot.standbys[side] = new;
+            } else if old.is_some_and(|old| self.is_overpromised((old, against))) {
+                // A lender that has promised too much can promise nothing else, and none of its promises is relied on.
+                self.add_promise(only(old), -item.bytes);
+                spot.standbys[side] = None;
+            }
+        }
+        spot
+    }
+
     /// The step that keeps so many of a slab's copies, sheds the most weight here, and fits in `real`; with what it sheds.
     fn best_step(
         &mut self,
@@ -383,18 +422,22 @@ impl Layout {
             let is_worthwhile = before - after > before / LEAST_GAIN_DIVISOR && !joins_hosts;
             (is_worthwhile && real.allows(item, goal)).then_some((before - after, goal))
         };
-        let best = pairs.iter().flat_map(|&pair| self.spots(pair)).filter_map(gain).max_by(|a, b| a.0.total_cmp(&b.0));
+        let spot = |&pair| self.spot(pair, |standby, against| real.allows_promise(item, standby, against));
+        let best = pairs.iter().filter_map(spot).filter_map(gain).max_by(|a, b| a.0.total_cmp(&b.0));
         real.add_promise(item.at, item.bytes);
         self.add(item.at, item.bytes);
         best.map(|(gain, goal)| (gain * (item.bytes as f64 / self.scale_bytes).min(MAX_EXPONENT).exp_m1(), goal))
     }
 
-    /// Whether the lenders would grant a step. The slab's present promise must have been taken out.
+    /// Whether the lenders would grant a step. The slab's present promises must have been taken out.
     fn allows(&self, item: Item, goal: Spot<usize>) -> bool {
+        goal.copies.iter().all(|copy| item.at.copies.contains(copy) || self.shelves[*copy].room_bytes() >= item.bytes)
+            && goal.promises().all(|(standby, against)| self.allows_promise(item, standby, against))
+    }
+
+    fn allows_promise(&self, item: Item, standby: usize, against: usize) -> bool {
         // A lender that drops its copy can always promise that copy's room.
-        let is_old = |lender: usize| item.at.copies.contains(&lender);
-        goal.copies.iter().all(|&copy| is_old(copy) || self.shelves[copy].room_bytes() >= item.bytes)
-            && goal.standby.is_none_or(|it| is_old(it) || self.shelves[it].can_promise(goal.copies, item.bytes))
+        item.at.copies.contains(&standby) || self.shelves[standby].can_promise(against, item.bytes)
     }
 
     /// Books a step, if it fits. What it gives up stays booked, since the steps of a round are taken in no order.
@@ -405,7 +448,11 @@ impl Layout {
         if is_allowed {
             let kept = goal.copies.into_iter().filter(|copy| item.at.copies.contains(copy));
             kept.for_each(|copy| self.shelves[copy].free_bytes += item.bytes);
-            self.add(Spot { standby: goal.standby.filter(|it| !item.at.copies.contains(it)), ..goal }, item.bytes);
+            let is_new = |standby: &usize, copy| {
+                !item.at.copies.contains(standby) && item.at.standby_for(copy) != Some(*standby)
+            };
+            let standbys = goal.copies.map(|copy| goal.standby_for(copy).filter(|standby| is_new(standby, copy)));
+            self.add(Spot { standbys, ..goal }, item.bytes);
         }
         is_allowed
     }
@@ -417,8 +464,8 @@ impl Shelf {
         self.free_bytes - self.most_kept_bytes
     }
 
-    fn can_promise(&self, copies: [usize; 2], bytes: i64) -> bool {
-        self.room_bytes() >= 0 && copies.iter().all(|&copy| self.kept_bytes[copy] + bytes <= self.free_bytes)
+    fn can_promise(&self, against: usize, bytes: i64) -> bool {
+        self.room_bytes() >= 0 && self.kept_bytes[against] + bytes <= self.free_bytes
     }
 
     fn weigh(&mut self, scale_bytes: f64) {

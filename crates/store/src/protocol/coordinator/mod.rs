@@ -225,7 +225,7 @@ impl Coordinator {
             Outcome::Pong
             | Outcome::Probed(_)
             | Outcome::Freed(_)
-            | Outcome::StoodDown(_)
+            | Outcome::StoodDown(..)
             | Outcome::Held
             | Outcome::NotHeld => None,
             Outcome::Reserved(id) | Outcome::Refused(id) => {
@@ -244,10 +244,10 @@ impl Coordinator {
             Outcome::Promised(id, ticket) | Outcome::Declined(id, ticket) => {
                 let is_promised = matches!(answer.outcome, Outcome::Promised(..));
                 if let Some(replicas) = find(slabs, id) {
-                    replicas.standby.handle_answer(ticket, is_promised, peers);
+                    replicas.standbys.handle_answer(ticket, is_promised, peers);
                     self.unsettled.insert(Slab::of(id));
-                } else if let Some(standby) = self.reservations.iter_mut().find_map(|r| r.standby(id)) {
-                    standby.handle_answer(ticket, is_promised, peers);
+                } else if let Some(standbys) = self.reservations.iter_mut().find_map(|r| r.standbys(id)) {
+                    standbys.handle_answer(ticket, is_promised, peers);
                 }
                 None
             }
@@ -268,7 +268,7 @@ impl Coordinator {
         for reservation in &mut self.reservations {
             reservation.withdraw_from(|holder| holder == peer, &mut self.peers);
         }
-        self.unsettle(|replicas| replicas.copies.contains(&peer) || replicas.standby.involves(|it| it == peer));
+        self.unsettle(|replicas| replicas.copies.contains(&peer) || replicas.standbys.involves(|it| it == peer));
         for replicas in self.slabs.iter_mut().flatten() {
             replicas.handle_loss(peer, &mut self.peers);
         }
@@ -368,7 +368,7 @@ impl Coordinator {
         for replicas in self.slabs.iter_mut().flatten() {
             replicas.count_risks(&mut risks, &self.peers);
             if self.reviews.is_multiple_of(REVIEWS_PER_RETRY) {
-                replicas.standby.forget_declines();
+                replicas.standbys.forget_declines();
             }
             are_slabs_waiting |= replicas.needs_room(&self.peers) && !replicas.is_busy();
             if replicas.review(&self.peers) {
@@ -416,7 +416,7 @@ impl Coordinator {
                 let slabs = reservation.parts.iter().map(|part| Slab::of(part.id)).collect();
                 for part in reservation.parts {
                     let (slab, copies) = (Slab::of(part.id), part.holders.iter().map(|&(peer, _)| peer).collect());
-                    self.slabs[slab.index()] = Some(Replicas::new(part.id, part.bytes, copies, part.standby));
+                    self.slabs[slab.index()] = Some(Replicas::new(part.id, part.bytes, copies, part.standbys));
                     self.unsettled.insert(slab);
                     self.publish(slab);
                 }

@@ -433,7 +433,7 @@ impl Peers {
         }
         lender.frees.pop_front_if(|oldest| match answer.outcome {
             Outcome::Freed(slab) => *oldest == Command::Free { slab },
-            Outcome::StoodDown(slab) => *oldest == Command::StandDown { slab },
+            Outcome::StoodDown(slab, against) => *oldest == Command::StandDown { slab, against },
             _ => false,
         });
         lender.owes_probe &= !matches!(answer.outcome, Outcome::Probed(_));

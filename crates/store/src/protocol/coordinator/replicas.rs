@@ -18,7 +18,7 @@ use farside_wire::{Epoch, Risks, SlabId};
 
 use super::layout::Spot;
 use super::peers::{Lender, Peers};
-use super::standby::Standby;
+use super::standby::Standbys;
 use crate::protocol::view::{Copies, MAX_COPIES, Peer, Route, Slab, Writing};
 
 /// Few, so that each pull is soon done. A source keeps the last of them for a slab that writes are waiting for.
@@ -101,7 +101,7 @@ pub(super) struct Replicas {
     pub is_urgent: bool,
     /// A change has failed to bring its copies into `epoch`, or a write of `epoch` may be astray.
     needs_fence: bool,
-    pub standby: Standby,
+    pub standbys: Standbys,
     /// The latest search for a target found none with room, or found all of them busy.
     lacks_room: bool,
     is_queued: bool,
@@ -116,7 +116,7 @@ pub(super) struct Replicas {
 }
 
 impl Replicas {
-    pub fn new(id: SlabId, bytes: u64, copies: Copies, standby: Standby) -> Self {
+    pub fn new(id: SlabId, bytes: u64, copies: Copies, standbys: Standbys) -> Self {
         Self {
             id,
             bytes,
@@ -127,7 +127,7 @@ impl Replicas {
             is_rearranging: false,
             is_urgent: false,
             needs_fence: false,
-            standby,
+            standbys,
             lacks_room: false,
             is_queued: false,
             refusals: Vec::new(),
@@ -188,14 +188,14 @@ impl Replicas {
 
     pub fn count_risks(&self, risks: &mut Risks, peers: &Peers) {
         let hosts = self.reachable(peers).into_iter().map(|peer| peers[peer].member.host.as_str());
-        risks.count(self.bytes, &hosts.collect::<ArrayVec<_, MAX_COPIES>>(), self.standby.is_sound(peers));
+        risks.count(self.bytes, &hosts.collect::<ArrayVec<_, MAX_COPIES>>(), self.standbys.are_sound(peers));
     }
 
     /// Gives up its standby, unless it is about to need it, or that would free nothing.
     pub fn waive_standby(&mut self, peers: &mut Peers) {
         let is_safe = self.copies.iter().filter(|&&peer| peers[peer].takes_copies()).count() >= 2;
-        if is_safe && self.standby.involves(|peer| peers[peer].takes_copies()) {
-            self.standby.release(peers);
+        if is_safe && self.standbys.involves(|peer| peers[peer].takes_copies()) {
+            self.standbys.release(peers);
         }
     }
 
@@ -216,17 +216,18 @@ impl Replicas {
     /// Without a standby it keeps a copy that it should drop.
     pub fn needs_room(&self, peers: &Peers) -> bool {
         let Some(&pair) = self.copies.first_chunk() else { return false };
-        let lacks_standby = Standby::is_possible(pair, peers) && !self.standby.is_lasting(peers);
+        let lacks_standby = Standbys::are_possible(pair, peers) && !self.standbys.are_lasting(peers);
         let is_away = self.lost(peers).is_some() && !self.awaits_room(peers);
         !is_away && (self.lacks_room || lacks_standby || self.copies.len() > self.wanted)
     }
 
     /// Where it is, if a rearrangement may move it now.
     pub fn spot(&self, peers: &Peers) -> Option<Spot> {
-        let copies = self.copies[..].try_into().ok()?;
+        let copies: [Peer; 2] = self.copies[..].try_into().ok()?;
         let is_still = !self.is_busy() && !self.is_queued && self.wanted == 2 && self.leaving.is_empty();
         let is_movable = is_still && (self.lost(peers).is_none() || self.awaits_room(peers));
-        is_movable.then(|| Spot { copies, standby: self.standby.lender().filter(|&peer| peers[peer].is_up()) })
+        let standby = |copy| self.standbys.lender_for(copy).filter(|&peer| peers[peer].is_up());
+        is_movable.then(|| Spot { copies, standbys: copies.map(standby) })
     }
 
     /// Starts a step of a rearrangement: from its [`Self::spot`], to one that has at least one of the same copies.
@@ -236,27 +237,27 @@ impl Replicas {
             // A repair finds the room by itself.
             return;
         }
-        self.standby.planned = goal.standby;
+        self.standbys.planned = Some(goal);
         if let Some(&target) = goal.copies.iter().find(|peer| !self.copies.contains(peer)) {
             self.leaving = self.copies.iter().copied().filter(|peer| !goal.copies.contains(peer)).collect();
             self.is_rearranging = true;
             let source = self.copies.iter().copied().min_by_key(|&peer| peers[peer].pulls_out).expect("it has two");
             let new = NewCopy { source, target, claim, began: peers.now, stage: Stage::Ordered };
             self.start(self.copies.clone(), Some(new), peers);
-        } else if goal.standby.is_none() && !self.standby.is_sound(peers) {
-            self.standby.release(peers);
+        } else {
+            self.standbys.release_unsound(goal, peers);
         }
     }
 
     /// Whether its lenders' books are about to change.
     pub fn is_busy(&self) -> bool {
-        self.change.is_some() || self.standby.is_asking() || self.standby.planned.is_some()
+        self.change.is_some() || self.standbys.is_asking() || self.standbys.planned.is_some()
     }
 
     /// Forgets who had no room. True if that may let it be made safer.
     pub fn review(&mut self, peers: &Peers) -> bool {
         self.refusals.clear();
-        !self.standby.is_lasting(peers) || needs_other_host(&self.copies, peers)
+        !self.standbys.are_lasting(peers) || needs_other_host(&self.copies, peers)
     }
 
     pub fn request_fence(&mut self, failed_in: Epoch) {
@@ -292,27 +293,30 @@ impl Replicas {
     fn plan_change(&mut self, peers: &mut Peers, rng: &mut fastrand::Rng) {
         if self.is_rearranging && (self.copies.len() <= 2 || self.staying(peers).len() < 2) {
             // The step has been taken, or has failed.
-            (self.is_rearranging, self.leaving, self.standby.planned) = Default::default();
+            (self.is_rearranging, self.leaving, self.standbys.planned) = Default::default();
         }
         let (reachable, staying) = (self.reachable(peers), self.staying(peers));
         let abandoned = reachable.iter().copied().find(|&peer| peers[peer].is_abandoned());
         let kept = if staying.len() >= 2 { &staying } else { &reachable };
-        self.standby.planned.take_if(|_| kept.len() < 2);
+        self.standbys.planned.take_if(|_| kept.len() < 2);
         let may_drop_copies = match kept[..] {
             [] => return,
             [_] => false,
             [first, second, ..] => {
-                // The lender that a step leaves can stand by, unless it has promised too much. Then the step is what mends that.
-                let may_do_without = self.is_rearranging || abandoned.is_some();
-                self.standby.tend([first, second], &self.copies, peers, rng)
-                    || (may_do_without && !self.standby.is_asking())
+                // The lender that is left can stand by, unless it has promised too much. Then the drop is what mends that.
+                let is_overpromised =
+                    |&peer: &Peer| peer != first && peer != second && peers[peer].room.is_overpromised;
+                let may_do_without =
+                    self.is_rearranging || abandoned.is_some() || reachable.iter().any(is_overpromised);
+                self.standbys.tend([first, second], &self.copies, peers, rng)
+                    || (may_do_without && !self.standbys.is_asking())
             }
         };
         // Reads that go to a hot lender hold their threads up. So its copy waits for the new standby, but for no further pull.
         if staying.len() >= 2 && self.copies.iter().any(|peer| self.leaving.contains(peer)) {
             if may_drop_copies {
                 return self.start(staying, None, peers);
-            } else if self.standby.is_asking() && !self.needs_fence && reachable == self.copies {
+            } else if self.standbys.is_asking() && !self.needs_fence && reachable == self.copies {
                 return;
             }
         }
@@ -395,7 +399,7 @@ impl Replicas {
 
     /// The session with a lender has ended, so what it was asked will not be answered.
     pub fn handle_loss(&mut self, peer: Peer, peers: &mut Peers) {
-        self.standby.handle_loss(peer, peers);
+        self.standbys.handle_loss(peer, peers);
         let takes_part = |change: &Change| change.kept.contains(&peer) || change.new.is_some_and(|n| n.target == peer);
         if self.change.as_ref().is_some_and(takes_part) {
             self.abort(peers);
@@ -404,7 +408,7 @@ impl Replicas {
 
     pub fn release(mut self, peers: &mut Peers) {
         self.abort(peers);
-        self.standby.release(peers);
+        self.standbys.release(peers);
         self.copies.iter().for_each(|&peer| peers.free(peer, self.id));
     }
 
@@ -449,7 +453,14 @@ impl Replicas {
 
     /// The memory that a lender seems to have for a new copy.
     fn memory_on(&self, peer: Peer, purpose: Purpose, peers: &Peers) -> Option<Memory> {
-        let (lender, is_standby) = (&peers[peer], self.standby.lender() == Some(peer));
+        let is_replaced = |copy: Peer| match purpose {
+            Purpose::Repair => !peers[copy].is_up(),
+            Purpose::Drain | Purpose::LastDrain(_) => peers[copy].member.draining,
+            Purpose::OtherHost | Purpose::Speed => true,
+        };
+        let is_standby =
+            self.copies.iter().any(|&copy| is_replaced(copy) && self.standbys.lender_for(copy) == Some(peer));
+        let lender = &peers[peer];
         let may_take_slack = matches!(purpose, Purpose::Repair | Purpose::LastDrain(_));
         // A copy on a draining lender must move again, but is better than none.
         if !(lender.takes_copies()
@@ -465,7 +476,7 @@ impl Replicas {
             Some(Memory::Unpromised)
         } else if self.refusals.contains(&peer) {
             None
-        } else if is_standby && (may_take_slack || self.standby.is_sound(peers)) {
+        } else if is_standby && (may_take_slack || !lender.room.is_overpromised) {
             Some(Memory::PromisedToThisSlab)
         } else {
             (may_take_slack && lender.room.free_bytes >= self.bytes).then_some(Memory::PromisedToOthers)

@@ -1,4 +1,4 @@
-//! Getting two copies and a standby for each of some slabs, or nothing.
+//! Getting two copies and their standbys for each of some slabs, or nothing.
 //!
 //! All lenders are asked at once. Each is the authority on its own room, and answers at once, so jobs that compete for
 //! the last of it are each granted or refused, and none waits for another.
@@ -17,7 +17,7 @@ use super::layout::Spot;
 use super::peers::{Lender, Peers};
 use super::placement::Placement;
 use super::shortfall::Shortfall;
-use super::standby::Standby;
+use super::standby::Standbys;
 use crate::protocol::view::Peer;
 
 /// A lender whose books show room may be short of something else. After so many refusals it is not asked again.
@@ -35,7 +35,7 @@ pub(super) struct Part {
     number: usize,
     /// The lenders that were asked, and whether each has granted its copy.
     pub holders: ArrayVec<(Peer, bool), 2>,
-    pub standby: Standby,
+    pub standbys: Standbys,
 }
 
 pub(super) enum Progress {
@@ -76,7 +76,7 @@ impl Reservation {
             bytes,
             number: placement.next_slab(peers),
             holders: ArrayVec::new(),
-            standby: Standby::new(id, bytes),
+            standbys: Standbys::new(id, bytes),
         };
         Self {
             ticket,
@@ -99,7 +99,7 @@ impl Reservation {
             part.holders[place].1 = true;
         } else {
             part.holders.remove(place);
-            part.standby.release(peers);
+            part.standbys.release(peers);
             peers.forget(peer);
             let smallest = self.refusals.entry(peer).or_insert(part.bytes);
             *smallest = part.bytes.min(*smallest);
@@ -139,27 +139,27 @@ impl Reservation {
         let replaces = lost.map(|lost| peers[lost].member.id);
         for (part, spot) in self.parts.iter_mut().zip(spots) {
             spot.copies.into_iter().for_each(|peer| part.ask(peer, replaces, peers));
-            spot.standby.into_iter().for_each(|peer| part.standby.ask_of(peer, spot.copies, peers));
+            part.standbys.ask_at(*spot, peers);
         }
-        (self.planned, self.is_waiting_for_room) = (Some(spots.iter().any(|spot| spot.standby.is_some())), false);
+        (self.planned, self.is_waiting_for_room) = (Some(spots.iter().any(|spot| spot.standbys[0].is_some())), false);
         self.refusals.clear();
     }
 
-    pub fn standby(&mut self, id: SlabId) -> Option<&mut Standby> {
-        self.parts.iter_mut().find(|part| part.id == id).map(|part| &mut part.standby)
+    pub fn standbys(&mut self, id: SlabId) -> Option<&mut Standbys> {
+        self.parts.iter_mut().find(|part| part.id == id).map(|part| &mut part.standbys)
     }
 
     /// Gives back what the lender has or may have granted. Nothing has been written yet, so nothing is lost.
     pub fn withdraw_from(&mut self, is_left: impl Fn(Peer) -> bool, peers: &mut Peers) {
-        for Part { id, bytes, holders, standby, .. } in &mut self.parts {
+        for Part { id, bytes, holders, standbys, .. } in &mut self.parts {
             for &(peer, _) in holders.iter().filter(|(peer, _)| is_left(*peer)) {
                 peers.free(peer, *id);
                 // A silent lender must not look full, and so not worth waiting for, of what we asked of it ourselves.
                 peers[peer].room.bytes = peers[peer].room.bytes.saturating_add(*bytes);
             }
             holders.retain(|(peer, _)| !is_left(*peer));
-            if !holders.is_full() || standby.involves(&is_left) {
-                standby.release(peers);
+            if !holders.is_full() || standbys.involves(&is_left) {
+                standbys.release(peers);
             }
         }
     }
@@ -176,7 +176,7 @@ impl Reservation {
             None => self.follow_stripe(shortfall.expects_standbys(peers), peers, rng),
         };
         let is_granted =
-            |part: &Part| !part.standby.is_asking() && part.holders.iter().all(|&(_, has_granted)| has_granted);
+            |part: &Part| !part.standbys.is_asking() && part.holders.iter().all(|&(_, has_granted)| has_granted);
         match progress {
             Some(Progress::NoRoom) => {
                 self.withdraw_from(|_| true, peers);
@@ -193,11 +193,11 @@ impl Reservation {
 
     /// `None` if nothing has been refused.
     fn follow_plan(&mut self, has_standbys: bool) -> Option<Progress> {
-        let is_asked = |part: &Part| part.holders.is_full() && (!has_standbys || part.standby.involves(|_| true));
+        let is_asked = |part: &Part| part.holders.is_full() && (!has_standbys || part.standbys.are_asked_for());
         if self.parts.iter().all(is_asked) {
             return None;
         }
-        let declines = self.parts.iter().flat_map(|part| part.standby.declined());
+        let declines = self.parts.iter().flat_map(|part| part.standbys.declined());
         for peer in self.refusals.keys().chain(declines).collect::<BTreeSet<_>>() {
             *self.surprises.entry(*peer).or_default() += 1;
         }
@@ -219,7 +219,7 @@ impl Reservation {
                 };
                 part.ask(peer, None, peers);
             }
-            if !part.standby.ask_anyone([part.holders[0].0, part.holders[1].0], peers, rng) && needs_standbys {
+            if !part.standbys.ask_anyone([part.holders[0].0, part.holders[1].0], peers, rng) && needs_standbys {
                 return Some(Progress::NoRoom);
             }
         }

@@ -15,7 +15,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use farside_wire::most_heap_bytes;
+use farside_wire::{SLAB_UNIT_BYTES, most_heap_bytes};
 
 use super::peers::{Lender, Peers};
 use crate::protocol::view::Peer;
@@ -24,6 +24,10 @@ use crate::protocol::view::Peer;
 const SILENCE: Duration = Duration::from_secs(3);
 /// Allocations come in bursts, so standbys that were given up are not sought again for this long.
 const WAIVER: Duration = Duration::from_secs(2);
+
+/// One part in this many of a cluster is not granted. After a loss, slabs that had filled it exactly would have no room to move in,
+/// and would seldom fit so well again. Three lenders need no margin, as each of them has a part in every slab.
+const MARGIN_DIVISOR: u64 = 40;
 
 /// What one lender has lent.
 #[derive(Default)]
@@ -82,8 +86,9 @@ impl Shortfall {
 
     /// Whether all heaps together could be repaired. Standbys for a new slab do not prove that, while older slabs have none.
     pub fn is_repairable(heap_bytes: u64, peers: &Peers) -> bool {
-        let usable = peers.iter().filter(|(_, lender)| lender.takes_copies());
-        heap_bytes <= most_heap_bytes(&usable.map(|(_, lender)| ("", lender.member.capacity_bytes)).collect::<Vec<_>>())
+        let members = peers.iter().filter(|(_, lender)| lender.takes_copies()).map(|(_, lender)| &lender.member);
+        let lenders: Vec<_> = members.map(|member| (member.host.as_str(), member.capacity_bytes)).collect();
+        heap_bytes <= grantable_bytes(&lenders)
     }
 
     /// Whether it offers less than it did, but still something.
@@ -118,8 +123,15 @@ impl Shortfall {
         let bytes = |peer| self.offers.get(&peer).map_or(0, |offer| offer.last_bytes);
         let counted = peers.iter().filter(|(_, lender)| counts(lender));
         let lenders: Vec<_> = counted.map(|(peer, lender)| (lender.member.host.as_str(), bytes(peer))).collect();
-        if lenders.len() > 2 { most_heap_bytes(&lenders) } else { 0 }
+        if lenders.len() > 2 { grantable_bytes(&lenders) } else { 0 }
     }
+}
+
+/// The most heap that these lenders, each a host and a size, are to be given.
+fn grantable_bytes(lenders: &[(&str, u64)]) -> u64 {
+    let most_bytes = most_heap_bytes(lenders);
+    let margin_units = if lenders.len() > 3 { most_bytes / SLAB_UNIT_BYTES / MARGIN_DIVISOR } else { 0 };
+    most_bytes - margin_units * SLAB_UNIT_BYTES
 }
 
 fn has_just_fallen_silent(lender: &Lender, peers: &Peers) -> bool {

@@ -260,17 +260,18 @@ fn a_third_lender_that_is_away_lets_no_job_take_more_than_the_three_could_repair
 
 #[test]
 fn however_a_lender_leaves_the_job_gets_what_it_would_have_after_a_crash() {
-    for way in ["crash", "drain", "drain and stop"] {
+    // Of the 144 that four lenders could repair, the margin takes one slab.
+    for way in ["not at all", "crash", "drain", "drain and stop"] {
         let mut cluster = Cluster::new(1, &[(0, 96), (1, 96), (2, 96), (3, 96)], 1, 1);
         assert!(cluster.take(0, &[4; 12]));
-        if way != "crash" {
+        if way.contains("drain") {
             cluster.drain(0);
         }
-        if way != "drain" {
+        if way == "crash" || way == "drain and stop" {
             cluster.lose(0);
         }
         while cluster.take(0, &[4]) {}
-        assert_eq!(cluster.granted_units(), 144, "{way}");
+        assert_eq!(cluster.granted_units(), 140, "{way}");
     }
 }
 
@@ -301,7 +302,7 @@ fn a_lender_gives_all_its_memory_back_however_full_the_cluster() {
         cluster.lenders[0].member.capacity_bytes = 0;
         cluster.drain(0);
         while cluster.take(0, &[4]) {}
-        assert_eq!(cluster.granted_units(), 144, "seed {seed}");
+        assert_eq!(cluster.granted_units(), 140, "seed {seed}");
     }
 }
 

@@ -18,7 +18,7 @@ use super::network::address_of;
 use crate::protocol::{Action, Config, Coordinator, Loss, Peer, Placement, Slab, View};
 
 pub use losses::run;
-pub use sizing::{run as run_sized, run_on_two_hosts};
+pub use sizing::{run as run_sized, run_brim_full, run_on_two_hosts};
 
 const STEP: Duration = Duration::from_millis(10);
 /// Far longer than any repair takes here.
@@ -172,31 +172,29 @@ impl Cluster {
 
     /// The invariant: whichever lender is lost, each slab that is left with one copy has a place, and they all fit at once.
     fn has_room_for_any_loss(&self) -> bool {
-        let sound: BTreeSet<_> = self.living().flat_map(|(_, it)| it.sound_promises()).map(|it| (it.0, it.1)).collect();
-        self.slabs().iter().all(|slab| slab.holders.len() > 2 || sound.contains(&(slab.job, slab.id)))
-            && self.has_room_for_loss_of(|_| true)
+        let sound: BTreeSet<_> = self.living().flat_map(|(_, it)| it.sound_promises()).collect();
+        let is_sound = |slab: &Placed| {
+            slab.holders.iter().all(|&it| sound.contains(&(slab.job, slab.id, self.lenders[it].member.id)))
+        };
+        self.slabs().iter().all(|slab| slab.holders.len() > 2 || is_sound(slab)) && self.has_room_for_loss_of(|_| true)
     }
 
     fn has_room_for_loss_of(&self, may_be_lost: impl Fn(usize) -> bool) -> bool {
         let mut standbys = BTreeMap::new();
         for (index, ledger) in self.living() {
-            let key = |(job, slab, _, copies)| ((job, slab, BTreeSet::from(copies)), index);
-            standbys.extend(ledger.promises().map(key));
+            standbys.extend(ledger.promises().map(|(job, slab, it)| ((job, slab, [it.against, it.partner]), index)));
         }
         let mut coming_bytes = BTreeMap::<(usize, usize), u64>::new();
-        for slab in
-            self.slabs().iter().filter(|slab| slab.holders.len() == 2 && slab.holders.iter().any(|&it| may_be_lost(it)))
-        {
-            let copies = slab.holders.iter().map(|&holder| self.lenders[holder].member.id).collect();
-            let Some(&standby) = standbys.get(&(slab.job, slab.id, copies)) else { return false };
-            assert!(!slab.holders.contains(&standby));
-            // A copy that is being made there, or was just given up, is in the lender's used bytes already.
-            let ledger = self.lenders[standby].ledger.as_ref().unwrap();
-            if !ledger.holds(slab.job, slab.id) {
-                slab.holders
-                    .iter()
-                    .filter(|&&it| may_be_lost(it))
-                    .for_each(|&lost| *coming_bytes.entry((standby, lost)).or_default() += slab.bytes);
+        for slab in self.slabs() {
+            let [one, other] = slab.holders[..] else { continue };
+            for pair @ [lost, _] in [[one, other], [other, one]].into_iter().filter(|&[lost, _]| may_be_lost(lost)) {
+                let pair = pair.map(|holder| self.lenders[holder].member.id);
+                let Some(&standby) = standbys.get(&(slab.job, slab.id, pair)) else { return false };
+                assert!(!slab.holders.contains(&standby));
+                // A copy that is being made there, or was just given up, is in the lender's used bytes already.
+                if !self.lenders[standby].ledger.as_ref().unwrap().holds(slab.job, slab.id) {
+                    *coming_bytes.entry((standby, lost)).or_default() += slab.bytes;
+                }
             }
         }
         coming_bytes.into_iter().all(|((standby, _), bytes)| {

@@ -1,7 +1,5 @@
 //! Clusters that are as large as docs/sizing.md asks, and no larger. They grant all, end every drain, and regain their room for repair.
 
-use std::collections::BTreeSet;
-
 use farside_wire::{SLAB_UNIT_BYTES, most_heap_bytes};
 
 use super::Cluster;
@@ -13,8 +11,7 @@ impl Cluster {
         let members = self.living().map(|(index, _)| &self.lenders[index].member).filter(|member| !member.draining);
         let lenders: Vec<_> = members.map(|it| (it.host.as_str(), it.capacity_bytes / SLAB_UNIT_BYTES)).collect();
         let (total, largest) = lenders.iter().fold((0, 0), |(sum, most), &(_, units)| (sum + units, units.max(most)));
-        let hosts: BTreeSet<_> = lenders.iter().map(|&(host, _)| host).collect();
-        let tenths = if lenders.len() == 4 || (hosts.len() == 2) { 23 } else { 21 };
+        let tenths = if lenders.len() == 4 { 23 } else { 21 };
         // One host or two lenders may have more than the others can match.
         ((total - largest) * 10 / tenths).min(most_heap_bytes(&lenders) * 20 / tenths)
     }
@@ -78,6 +75,29 @@ pub fn run(seed: u64) {
         if rng.bool() {
             cluster.drain(index);
         }
+        cluster.replace(index);
+    }
+}
+
+/// Unequal lenders are filled until they refuse slabs of any size, also after each loss.
+pub fn run_brim_full(seed: u64) {
+    let mut rng = fastrand::Rng::with_seed(!seed);
+    let count = rng.usize(4..8);
+    let hosts = rng.choice([1, 2, count, count]).unwrap();
+    let lenders: Vec<_> = (0..count).map(|index| (index % hosts, rng.choice([64, 64, 96, 160]).unwrap())).collect();
+    let mut cluster = Cluster::new(seed, &lenders, rng.u64(1..3), 1);
+    for units in [32, 8, 2] {
+        let job = rng.usize(..cluster.jobs.len());
+        while cluster.take_array(job, units) {}
+        let index = cluster.living().nth(rng.usize(..count)).unwrap().0;
+        if rng.u32(..3) == 0 {
+            cluster.lose(index);
+            [8, 2].into_iter().for_each(|units| while cluster.take_array(job, units) {});
+            cluster.replace(index);
+        }
+    }
+    for _ in 0..3 {
+        let index = cluster.living().nth(rng.usize(..count)).unwrap().0;
         cluster.replace(index);
     }
 }
