@@ -11,4 +11,4 @@
 - **Cost:** with one of three lenders silent, the first allocation waits up to 3 s. A job that has seen three stays within their bound, even if the smallest is retired.
 - **Attempts to break it:** A second engineer let two jobs take all that they could while a lender was away, and killed the largest after its return, in eight runs. No job ended. But a job
   that starts while the small one of 200, 200 and 64 MiB is away is held to what the three could repair, and the saved checker takes that for a false refusal
-  (promise 22).
+  (promise 22). That [is mended](absent-third-lender-refuses-early.md).

@@ -198,8 +198,8 @@ pub struct Room {
     pub free_bytes: u64,
     /// A repair has taken so much that not all promises could be kept, if one more lender were lost.
     pub is_overpromised: bool,
-    /// It must give memory back to its machine that is still in use, or has none left to offer.
-    pub is_shrinking: bool,
+    /// The capacity that it should have, if that is none, or less than is still in use.
+    pub shrinks_to_bytes: Option<u64>,
     /// Another job needs room, and this one has not yet said that it has helped.
     pub appeal: Option<Help>,
 }

@@ -112,6 +112,11 @@ fn the_room_for_repair_returns_however_full_the_cluster() {
 }
 
 #[test]
+fn nothing_is_refused_while_lenders_restart() {
+    run_in_clusters(0..200, capacity::run_with_restarts);
+}
+
+#[test]
 fn two_hosts_need_no_more_memory_than_three() {
     run_in_clusters(0..200, capacity::run_on_two_hosts);
 }
@@ -138,7 +143,7 @@ fn many_seeds_lose_nothing() {
     println!("{:#?}", run(seeds.clone()));
     println!("{:#?}", run_with_slow_pulls(seeds.clone()));
     println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_congested(seed)));
-    for play in [capacity::run, capacity::run_sized, capacity::run_brim_full] {
+    for play in [capacity::run, capacity::run_sized, capacity::run_brim_full, capacity::run_with_restarts] {
         run_in_clusters(seeds.clone(), play);
     }
 }

@@ -209,7 +209,7 @@ impl Coordinator {
         if self.peers.handle_answer(peer, answer) {
             self.events.handle_return(peer, &self.peers);
             self.rearranging.start_afresh();
-            self.unsettle(|replicas| replicas.copies.contains(&peer));
+            self.unsettle(|replicas| replicas.copies.contains(&peer) || replicas.standbys.involves(|it| it == peer));
         }
         let (slabs, peers) = (&mut self.slabs, &mut self.peers);
         let copied_bytes = match answer.outcome {

@@ -67,7 +67,10 @@ enum Health {
 
 #[derive(Debug)]
 pub(super) struct Lender {
+    /// As it is listed, unless it says that it is shrinking. The list may be late, or the directory away.
     pub member: Member,
+    listed_capacity_bytes: u64,
+    is_listed_as_draining: bool,
     pub is_listed: bool,
     /// It is draining, and the others were found to lack room for all that the job needs. So the job's promises there do not hold it up.
     pub is_given_up: bool,
@@ -123,7 +126,7 @@ impl Lender {
 
     /// Whether it is draining, but keeps its memory for as long as it runs. It is not lost yet.
     pub fn lingers(&self) -> bool {
-        self.is_up() && self.member.draining && !self.room.is_shrinking
+        self.is_up() && self.member.draining && self.room.shrinks_to_bytes.is_none()
     }
 
     /// Whether it stands by for the slabs that nobody else has room for, until it stops.
@@ -156,6 +159,14 @@ impl Lender {
     /// The part of its memory that is free for new slabs, out of 2^16.
     pub fn emptiness(&self) -> u64 {
         (self.room.bytes << 16) / self.member.capacity_bytes.max(1)
+    }
+
+    /// True if it has begun or ceased to drain.
+    fn update_member(&mut self) -> bool {
+        let is_draining = self.is_listed_as_draining || self.room.shrinks_to_bytes.is_some();
+        self.member.capacity_bytes = self.listed_capacity_bytes.min(self.room.shrinks_to_bytes.unwrap_or(u64::MAX));
+        self.is_given_up &= is_draining;
+        std::mem::replace(&mut self.member.draining, is_draining) != is_draining
     }
 
     fn contact(&self) -> Contact {
@@ -263,11 +274,15 @@ impl Peers {
         for member in members {
             match self.lenders.iter_mut().find(|lender| lender.member.id == member.id) {
                 Some(lender) => {
-                    lender.is_given_up &= member.draining;
+                    (lender.listed_capacity_bytes, lender.is_listed_as_draining) =
+                        (member.capacity_bytes, member.draining);
                     (lender.member, lender.is_listed) = (member, true);
+                    lender.update_member();
                 }
                 None => self.lenders.push(Lender {
                     room: Room { bytes: member.capacity_bytes, free_bytes: member.capacity_bytes, ..Room::default() },
+                    listed_capacity_bytes: member.capacity_bytes,
+                    is_listed_as_draining: member.draining,
                     member,
                     is_listed: true,
                     is_given_up: false,
@@ -424,7 +439,7 @@ impl Peers {
         self[peer].quiet_since = self.now;
     }
 
-    /// True if the lender was a suspect until now.
+    /// True if the lender was a suspect until now, or has begun or ceased to drain.
     pub fn handle_answer(&mut self, peer: Peer, answer: &Answer) -> bool {
         let lender = &mut self.lenders[peer.index()];
         if !answer.outcome.answers_pull() {
@@ -445,18 +460,19 @@ impl Peers {
         if lender.owes_probe && !lender.is_up() {
             return false;
         }
-        lender.is_given_up &= answer.room.is_shrinking == lender.room.is_shrinking;
+        lender.is_given_up &= answer.room.shrinks_to_bytes.is_some() == lender.room.shrinks_to_bytes.is_some();
         if !lender.member.draining || answer.room.used_bytes < lender.room.used_bytes {
             lender.emptied_at = self.now;
         }
         (lender.room, lender.quiet_since, lender.strikes, lender.was_refused) = (answer.room, self.now, 0, false);
         lender.served_bytes = Some(answer.served_bytes);
         let was_suspect = std::mem::replace(&mut lender.health, Health::Up) == Health::Suspect;
+        let has_changed = lender.update_member();
         let slowest_request = round_up(answer.slowest_request);
         if std::mem::replace(&mut lender.slowest_request, slowest_request) != slowest_request || was_suspect {
             self.publish();
         }
-        was_suspect
+        was_suspect || has_changed
     }
 
     /// Ends the session. No command that is unanswered now will be answered.

@@ -73,6 +73,8 @@ pub(super) struct Rearranging {
     helpers: BTreeMap<(Peer, JobId), (u64, Duration)>,
     /// The latest request for which rounds did not make room, and when that was.
     failure: Option<(Request, Duration)>,
+    /// All heaps, when a request was last about to be refused.
+    seen_heap_bytes: u64,
     /// The latest review found slabs that need room, and their effort has not ended since.
     are_slabs_waiting: bool,
     failures_for_slabs: u32,
@@ -281,9 +283,13 @@ impl Coordinator {
                 return true;
             }
         }
-        let may_wait = reservation.may_wait(&self.peers);
+        // A slab that another job is moving counts for half as much again, so only books that stand still are believed.
+        let has_changed =
+            std::mem::replace(&mut self.rearranging.seen_heap_bytes, heap_bytes - bytes) != heap_bytes - bytes;
+        let is_close = heap_bytes <= self.shortfall.whole_bytes() / 8 * 9;
+        let is_unsure = has_changed && is_close && now < reservation.began + LONGEST_ROUND;
         self.rearranging.survey_at = now + SLOW_PERIOD;
-        may_wait
+        reservation.may_wait(&self.peers) || (has_memory && (is_unsure || self.shortfall.is_provisional(&self.peers)))
     }
 
     fn make_room_for_slabs(&mut self, survey: &Survey) {

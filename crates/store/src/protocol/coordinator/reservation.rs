@@ -16,14 +16,13 @@ use farside_wire::{LenderId, SlabId};
 use super::layout::Spot;
 use super::peers::{Lender, Peers};
 use super::placement::Placement;
-use super::shortfall::Shortfall;
+use super::shortfall::{LONGEST_ABSENCE, Shortfall};
 use super::standby::Standbys;
 use crate::protocol::view::Peer;
 
 /// A lender whose books show room may be short of something else. After so many refusals it is not asked again.
-const MOST_SURPRISES: u32 = 4;
-/// A silent lender without copies is waited for as long as the directory would go on listing it, which may itself be away.
-const LONGEST_ABSENCE: Duration = Duration::from_secs(20);
+/// A few prove nothing, since jobs that race for the last room read the same books.
+const MOST_SURPRISES: u32 = 32;
 /// Room is made for at least this long, however short the unreachable timeout.
 const LEAST_EFFORT: Duration = Duration::from_secs(60);
 

@@ -22,6 +22,8 @@ use crate::protocol::view::Peer;
 
 /// A lender that is only silent counts as lost after this long.
 const SILENCE: Duration = Duration::from_secs(3);
+/// A silent lender without copies is waited for as long as the directory would go on listing it, which may itself be away.
+pub(super) const LONGEST_ABSENCE: Duration = Duration::from_secs(20);
 /// Allocations come in bursts, so standbys that were given up are not sought again for this long.
 const WAIVER: Duration = Duration::from_secs(2);
 
@@ -42,6 +44,9 @@ struct Offer {
 pub(super) struct Shortfall {
     /// The most heap that the cluster could ever hold with room for repair, less what has shrunk since. Zero if it never had three lenders.
     whole_bytes: u64,
+    /// Until it has: what it could hold with a third lender that is listed, and has never answered. If that one is
+    /// unlisted first, the job is as one that started a moment later, on two lenders.
+    supposed_bytes: u64,
     offers: BTreeMap<Peer, Offer>,
     waived_until: Duration,
 }
@@ -63,19 +68,29 @@ impl Shortfall {
         }
         if !peers.iter().any(|(_, lender)| lender.takes_copies() && lender.served_bytes.is_none()) {
             self.whole_bytes = self.whole_bytes.max(self.repairable_bytes(peers, Lender::takes_copies));
+            self.supposed_bytes = 0;
             if self.whole_bytes == 0 {
-                self.whole_bytes = self.repairable_bytes(peers, |it| it.is_listed && it.member.capacity_bytes > 0);
+                let is_listed = |lender: &Lender| lender.is_listed && lender.member.capacity_bytes > 0;
+                self.whole_bytes = self.repairable_bytes(peers, |it| is_listed(it) && it.served_bytes.is_some());
+                self.supposed_bytes = if self.whole_bytes == 0 { self.repairable_bytes(peers, is_listed) } else { 0 };
             }
         }
     }
 
     pub fn whole_bytes(&self) -> u64 {
-        self.whole_bytes
+        self.whole_bytes.max(self.supposed_bytes)
+    }
+
+    /// Whether that counts on a lender which will soon either answer or be unlisted.
+    pub fn is_provisional(&self, peers: &Peers) -> bool {
+        let is_awaited =
+            |it: &Lender| it.is_listed && it.served_bytes.is_none() && peers.now < it.suspected_at + LONGEST_ABSENCE;
+        self.supposed_bytes > 0 && peers.iter().any(|(_, lender)| is_awaited(lender))
     }
 
     /// Whether new slabs need standbys, unless those are waived. A third lender counts even while it is away.
     pub fn expects_standbys(&self, peers: &Peers) -> bool {
-        self.whole_bytes > 0 || peers.iter().filter(|(_, it)| it.takes_copies() || it.may_return()).count() > 2
+        self.whole_bytes() > 0 || peers.iter().filter(|(_, it)| it.takes_copies() || it.may_return()).count() > 2
     }
 
     /// The lender whose memory the job is short of: the latest to leave.
@@ -100,7 +115,7 @@ impl Shortfall {
     pub fn applies(&self, peers: &Peers) -> bool {
         let is_there =
             |lender: &Lender| lender.takes_copies() || lender.lingers() || has_just_fallen_silent(lender, peers);
-        self.lost(peers).is_some() && self.repairable_bytes(peers, is_there) < self.whole_bytes
+        self.lost(peers).is_some() && self.repairable_bytes(peers, is_there) < self.whole_bytes()
     }
 
     /// Whether it does so now.

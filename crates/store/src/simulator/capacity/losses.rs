@@ -259,6 +259,23 @@ fn a_third_lender_that_is_away_lets_no_job_take_more_than_the_three_could_repair
 }
 
 #[test]
+fn a_job_that_never_reached_the_third_lender_has_the_other_two_once_that_is_unlisted() {
+    for is_dead in [true, false] {
+        let mut cluster = Cluster::new(1, &[(0, 100), (1, 100), (2, 32)], 1, 1);
+        cluster.lenders[2].is_silent = true;
+        cluster.lenders[2].ledger.take_if(|_| is_dead);
+        assert!(cluster.take(0, &[2; 10]));
+        cluster.jobs[0].coordinator.handle_reserve(0, &[2 * SLAB_UNIT_BYTES; 35], Placement::new(0));
+        cluster.jobs[0].is_reserving = true;
+        (0..1000).for_each(|_| cluster.step());
+        cluster.lenders[2].is_listed = false;
+        cluster.announce();
+        cluster.run_until("answered", |it| !it.jobs[0].is_reserving);
+        assert_eq!(cluster.granted_units(), 90);
+    }
+}
+
+#[test]
 fn however_a_lender_leaves_the_job_gets_what_it_would_have_after_a_crash() {
     // Of the 144 that four lenders could repair, the margin takes one slab.
     for way in ["not at all", "crash", "drain", "drain and stop"] {

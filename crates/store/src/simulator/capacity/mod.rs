@@ -4,6 +4,7 @@
 //! clusters. At every step it checks, from the jobs' routes and the lenders' books alone, that the room is there.
 
 mod losses;
+mod restarts;
 mod sizing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -18,6 +19,7 @@ use super::network::address_of;
 use crate::protocol::{Action, Config, Coordinator, Loss, Peer, Placement, Slab, View};
 
 pub use losses::run;
+pub use restarts::run as run_with_restarts;
 pub use sizing::{run as run_sized, run_brim_full, run_on_two_hosts};
 
 const STEP: Duration = Duration::from_millis(10);
@@ -31,6 +33,7 @@ struct Lender {
     /// `None` once it has died.
     ledger: Option<Ledger<()>>,
     is_silent: bool,
+    is_listed: bool,
 }
 
 #[derive(Default)]
@@ -94,13 +97,19 @@ impl Cluster {
         let (index, capacity_bytes) = (self.lenders.len(), units * SLAB_UNIT_BYTES);
         let (id, address) = (LenderId(index as u64), address_of(index));
         let member = Member { id, address, host, capacity_bytes, draining: false };
-        self.lenders.push(Lender { member, ledger: Some(Ledger::new(capacity_bytes)), is_silent: false });
+        self.lenders.push(Lender {
+            member,
+            ledger: Some(Ledger::new(capacity_bytes)),
+            is_silent: false,
+            is_listed: true,
+        });
         self.announce();
     }
 
     fn announce(&mut self) {
         for job in &mut self.jobs {
-            job.coordinator.handle_members(self.lenders.iter().map(|lender| lender.member.clone()).collect());
+            let listed = self.lenders.iter().filter(|lender| lender.is_listed);
+            job.coordinator.handle_members(listed.map(|lender| lender.member.clone()).collect());
         }
     }
 

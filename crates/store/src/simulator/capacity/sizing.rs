@@ -7,7 +7,7 @@ use crate::protocol::slab_limits;
 
 impl Cluster {
     /// The heap that the rule of docs/sizing.md allows on the lenders that take copies, in units.
-    fn sized_units(&self) -> u64 {
+    pub(super) fn sized_units(&self) -> u64 {
         let members = self.living().map(|(index, _)| &self.lenders[index].member).filter(|member| !member.draining);
         let lenders: Vec<_> = members.map(|it| (it.host.as_str(), it.capacity_bytes / SLAB_UNIT_BYTES)).collect();
         let (total, largest) = lenders.iter().fold((0, 0), |(sum, most), &(_, units)| (sum + units, units.max(most)));
