@@ -9,7 +9,7 @@ which costs every job a repair and leaves data with one copy meanwhile.
 |---|---|
 | The lender drops copies, and jobs repair them | Quickest, but data has one copy for a while, and two lenders that run short together lose it. |
 | The lender's answers say how much it is over, and each job moves its share | Exact, and works without etcd. But it is a second way of leaving a lender, beside the drain, and needs its own rules for standbys. |
-| **The lender lists itself as draining until it fits** | Chosen. The store is unchanged, so the simulator's and the checker's drains cover it. Jobs may move more than was needed, and nothing moves while etcd is down. |
+| **The lender lists itself as draining until it fits** | Chosen. The store is unchanged, so the simulator's and the checker's drains cover it. Jobs may move more than was needed, and nothing moved while etcd was down, until [its answers said so too](bugs/allocation-refused-during-a-restart.md). |
 
 The ledger needs one rule: the capacity never falls below what copies use and repairs were promised. So a lender that is over its target has no room for anything new,
 and shrinks as each copy leaves. The pool releases free units with `MADV_DONTNEED`, and keeps their addresses.

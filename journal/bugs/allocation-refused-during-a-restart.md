@@ -8,6 +8,6 @@
   Two jobs that read the same books asked for the same room, and after four such refusals the loser took the lender for faulty. And slabs that another job was moving counted with three copies,
   so the cluster seemed full. The rule: nothing is refused on evidence that is about to change.
 - **Fix:** a lender's answers say that it is shrinking, and the job believes them over its list, also without etcd. A lender is passed over only after 32 refusals. A close refusal needs two looks at the books that agree.
-- **Test:** `nothing_is_refused_while_lenders_restart` in the store's simulator; seen to fail without each of the three. The soak runs the story too.
+- **Test:** `nothing_is_refused_while_lenders_restart` in the store's simulator; seen to fail without the fix. The last two races show in about one seed of 1,000, so only in the soak.
 - **Cost:** a close refusal takes a quarter of a second longer, and up to 10 s while other jobs keep allocating.
 - **Attempts to break it:** none yet by anyone but its author.

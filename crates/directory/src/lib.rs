@@ -195,7 +195,7 @@ impl Directory {
     /// Follows the jobs' leases and exits.
     pub fn watch_jobs(&self) -> JobWatch {
         let mirror = mirror::start(self.runtime.handle(), self.connection.clone(), records::JOBS);
-        JobWatch::new(self.runtime.handle().clone(), mirror)
+        JobWatch::new(self.runtime.handle().clone(), self.connection.clone(), mirror)
     }
 
     fn lenders(&self) -> Result<Lenders, Error> {

@@ -1,13 +1,14 @@
 //! A local copy of all signed keys under a prefix, kept current by a watch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
-use etcd_client::{Event, GetOptions, WatchOptions};
+use etcd_client::{Compare, CompareOp, Event, GetOptions, Txn, TxnOp, WatchOptions};
 use farside_wire::{JobId, LenderId};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::connection::{Connection, Error, RETRY_PAUSE, root_cause};
@@ -115,12 +116,32 @@ pub enum JobState {
 /// The state of all jobs, kept current. It must not outlive its directory.
 pub struct JobWatch {
     runtime: Handle,
+    connection: Connection,
     mirror: Mirror,
+    /// The last entry that was seen of each job that is to stay listed.
+    entries: BTreeMap<JobId, Vec<u8>>,
+    relisting: Option<JoinHandle<()>>,
 }
 
 impl JobWatch {
-    pub(crate) fn new(runtime: Handle, mirror: Mirror) -> Self {
-        Self { runtime, mirror }
+    pub(crate) fn new(runtime: Handle, connection: Connection, mirror: Mirror) -> Self {
+        Self { runtime, connection, mirror, entries: BTreeMap::new(), relisting: None }
+    }
+
+    /// Remembers the entries of these jobs, and writes back those that etcd has lost. A job that is silent cannot do so itself.
+    pub fn keep_listed(&mut self, jobs: &BTreeSet<JobId>) {
+        self.entries.retain(|job, _| jobs.contains(job));
+        let Some(entries) = &*self.mirror.borrow() else { return };
+        let mut lost = Vec::new();
+        for &job in jobs.iter().filter(|&&job| !entries.contains_key(&records::exit_key(job))) {
+            match entries.get(&records::started_key(job)) {
+                Some(entry) => _ = self.entries.insert(job, entry.clone()),
+                None => lost.extend(self.entries.get(&job).map(|entry| (job, entry.clone()))),
+            }
+        }
+        if !lost.is_empty() && self.relisting.as_ref().is_none_or(JoinHandle::is_finished) {
+            self.relisting = Some(self.runtime.spawn(relist(self.connection.clone(), lost)));
+        }
     }
 
     /// Waits until something changes, or for `patience`.
@@ -144,4 +165,17 @@ impl JobWatch {
         };
         jobs.into_iter().map(|job| (job, state(job))).collect()
     }
+}
+
+/// Writes the entry of each job that still has none, and has not exited. What fails is tried again by the next call.
+async fn relist(connection: Connection, jobs: Vec<(JobId, Vec<u8>)>) {
+    for (job, entry) in jobs {
+        let key = records::started_key(job);
+        let are_absent = [&key, &records::exit_key(job)].map(|key| Compare::version(key.as_str(), CompareOp::Equal, 0));
+        let put = TxnOp::put(key.as_str(), signed::sign(&connection.secret, &key, &entry), None);
+        if let Ok(mut client) = connection.client().await {
+            let _ = connection.bounded(client.txn(Txn::new().when(are_absent).and_then([put]))).await;
+        }
+    }
+    sleep(RETRY_PAUSE).await;
 }

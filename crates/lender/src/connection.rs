@@ -17,11 +17,11 @@ use crate::job_link::{Direction, JobLink};
 use crate::ledger::Step;
 use crate::mailbox::{ConnectionId, Letter};
 use crate::outbox::Outbox;
-use crate::pull;
 use crate::relay::Relay;
 use crate::scheduler::Queue;
 use crate::service::{Service, Turn};
 use crate::state::State;
+use crate::{pull, reach};
 
 /// How long a connection that belongs to no job may stay.
 const VISIT_LIMIT: Duration = Duration::from_secs(30);
@@ -268,7 +268,12 @@ impl Connection {
         let state = turn.state;
         let step = state.ledger.write().handle_command(job, session, command, |bytes| state.allocate(bytes));
         match step {
-            Step::Answer(answer) => self.answer(answer, state, turn.buffers),
+            Step::Answer(answer) => {
+                self.answer(answer, state, turn.buffers);
+                if let Command::Reach(lender, address) = command {
+                    reach::start(state, turn.worker, self.id, job, lender, address);
+                }
+            }
             Step::Pull(order, copy) => {
                 let answer = state.ledger.read().announce_pull(job, &order);
                 self.answer(answer, state, turn.buffers);

@@ -307,12 +307,16 @@ impl<M> Ledger<M> {
         command: Command,
         allocate: impl FnOnce(u64) -> Option<M>,
     ) -> Step<M> {
-        let is_heard = |account: &&mut Account<M>| account.session == session || command == Command::Reclaim;
+        let is_heard = |account: &&mut Account<M>| {
+            account.session == session || matches!(command, Command::Reclaim | Command::Probe(_))
+        };
         let Some(account) = self.accounts.get_mut(&job).filter(is_heard) else { return Step::Close };
         account.commands += 1;
         account.appeal.take_if(|_| command == Command::Helped);
         let outcome = match command {
-            Command::Ping | Command::Helped => return Step::Answer(self.answer(job, Outcome::Pong)),
+            Command::Ping | Command::Helped | Command::Reach(..) => {
+                return Step::Answer(self.answer(job, Outcome::Pong));
+            }
             Command::Survey => return Step::Answer(self.answer(job, Outcome::Books(self.books(job)))),
             Command::Appeal(help) => {
                 let others = self.accounts.iter_mut().filter(|(other, it)| **other != job && it.has_slabs());
@@ -450,7 +454,8 @@ impl<M> Ledger<M> {
         bytes
     }
 
-    fn answer(&self, job: JobId, outcome: Outcome) -> Answer {
+    /// An answer with the room as it is now.
+    pub fn answer(&self, job: JobId, outcome: Outcome) -> Answer {
         Answer { outcome, room: self.room(job), served_bytes: self.served_bytes(), slowest_request: Duration::ZERO }
     }
 

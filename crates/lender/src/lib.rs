@@ -28,6 +28,7 @@ mod packer;
 mod polling;
 mod pull;
 mod pull_queue;
+mod reach;
 #[cfg(feature = "regenerating")]
 mod regenerating;
 mod relay;
@@ -41,6 +42,7 @@ mod tempo;
 mod throttle;
 mod worker;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
@@ -176,6 +178,11 @@ impl Lender {
     /// The jobs that hold slabs here, or did, and have not been reclaimed.
     pub fn jobs(&self) -> Vec<JobId> {
         self.state.ledger.read().jobs().collect()
+    }
+
+    /// The jobs for which it keeps anything.
+    pub fn holders(&self) -> BTreeSet<JobId> {
+        self.state.ledger.read().holders().collect()
     }
 
     /// Whether the job has a connection open. One to a machine that has vanished closes within three minutes.

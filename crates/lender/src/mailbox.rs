@@ -20,8 +20,8 @@ pub(crate) struct ConnectionId {
 pub(crate) enum Letter {
     /// A connection for this worker to serve.
     Accepted(TcpStream),
-    /// The answer to a pull that this connection asked for.
-    Pulled(ConnectionId, Answer),
+    /// The answer to a pull or a probe that this connection asked for.
+    Answer(ConnectionId, Answer),
     /// A fence is waiting for this job's half-applied writes.
     Fencing(JobId),
     /// The process has no descriptor left for a new connection.

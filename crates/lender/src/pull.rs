@@ -64,7 +64,7 @@ fn finish(state: &State, job: JobId, pull: &Ordered, copy: Arc<Replica<Region>>,
     }
     // The room that the answer promises must really be free.
     drop(copy);
-    state.mailboxes[pull.worker].post(Letter::Pulled(pull.asker, answer));
+    state.mailboxes[pull.worker].post(Letter::Answer(pull.asker, answer));
 }
 
 fn fill(state: &State, worker: usize, job: JobId, order: &Pull, copy: &Replica<Region>) -> io::Result<()> {

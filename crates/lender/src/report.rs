@@ -105,17 +105,24 @@ pub fn hold(
     inherits_from: Option<JobId>,
     timeout: Duration,
 ) -> io::Result<bool> {
-    Ok(tell(lender, secret, job, Command::Hold { bytes, inherits_from }, timeout)? == Outcome::Held)
+    Ok(tell(lender.id, lender.address, secret, job, Command::Hold { bytes, inherits_from }, timeout)? == Outcome::Held)
 }
 
 /// Tells a lender that a heap has ended. See [`Command::Reclaim`].
 pub fn reclaim(lender: &Member, secret: &Secret, job: JobId, timeout: Duration) -> io::Result<()> {
-    tell(lender, secret, job, Command::Reclaim, timeout).map(drop)
+    tell(lender.id, lender.address, secret, job, Command::Reclaim, timeout).map(drop)
 }
 
-fn tell(lender: &Member, secret: &Secret, job: JobId, command: Command, timeout: Duration) -> io::Result<Outcome> {
+pub(crate) fn tell(
+    lender: LenderId,
+    address: SocketAddr,
+    secret: &Secret,
+    job: JobId,
+    command: Command,
+    timeout: Duration,
+) -> io::Result<Outcome> {
     // The job's own sessions are numbered from 1.
-    let mut stream = dial(lender.id, lender.address, secret, Role::Control(job, 0), timeout)?;
+    let mut stream = dial(lender, address, secret, Role::Control(job, 0), timeout)?;
     stream.write_all(&control::encode(&command))?;
     stream.flush()?;
     Ok(receive::<Answer>(&mut stream)?.outcome)
@@ -140,7 +147,7 @@ fn receive<T: DeserializeOwned>(stream: &mut impl Read) -> io::Result<T> {
 impl Report {
     /// Judges the slabs by their current copies on the lenders that answered, each of which comes with its host.
     pub fn risks<'a>(reports: impl IntoIterator<Item = (&'a str, &'a Self)>) -> Risks {
-        let mut newest: HashMap<(JobId, SlabId), (&CopyReport, Vec<(&str, LenderId)>)> = HashMap::new();
+        let mut newest = HashMap::<_, (&CopyReport, Vec<(&str, LenderId)>)>::new();
         let mut standbys = HashSet::<&(JobId, SlabId, LenderId)>::new();
         let (mut promised, mut in_reach) = (HashMap::new(), HashSet::new());
         for (host, report) in reports {

@@ -65,6 +65,8 @@ pub(crate) struct State {
     /// One for each worker.
     pub tallies: Vec<Tally>,
     pub pulls: PullQueues,
+    /// How many threads are probing other lenders.
+    pub probes: AtomicU64,
     pub is_stopping: AtomicBool,
 }
 
@@ -136,6 +138,7 @@ impl State {
             mailboxes: (0..config.workers).map(|_| Mailbox::new()).collect::<io::Result<_>>()?,
             tallies: (0..config.workers).map(|_| Tally::default()).collect(),
             pulls: PullQueues::default(),
+            probes: AtomicU64::new(0),
             is_stopping: AtomicBool::new(false),
             config,
         })

@@ -246,7 +246,7 @@ impl Worker {
                 let of_job = self.connections.iter_mut().filter(|(_, connection)| connection.job() == Some(job));
                 of_job.for_each(|(_, connection)| connection.finish_write());
             }
-            Letter::Pulled(id, answer) => {
+            Letter::Answer(id, answer) => {
                 if let Some(connection) = find(&mut self.connections, id) {
                     connection.answer(answer, &self.state, &self.buffers);
                     self.schedule_output(id);

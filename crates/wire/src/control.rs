@@ -1,7 +1,7 @@
 //! The commands by which a job creates, fences, copies and frees its slabs, and their framing.
 //!
 //! A lender carries out a session's commands in order, and answers each once. Only a [`Command::Pull`] that
-//! has begun gets a second answer, when it ends.
+//! has begun gets a second answer, when it ends; and a [`Command::Reach`] that succeeds.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -44,6 +44,8 @@ pub enum Command {
     Ping,
     /// Asks for one that takes packets of the largest size, both ways. A path may lose only those.
     Probe(Padding),
+    /// Has the lender send such a probe to another. The answer is [`Outcome::Pong`], and [`Outcome::Reached`] follows if it passes.
+    Reach(LenderId, SocketAddr),
     /// Creates a copy that reads as zeros, in the first epoch.
     Reserve {
         /// Its id.
@@ -211,6 +213,8 @@ pub enum Outcome {
     Pong,
     /// And large packets reach it.
     Probed(Padding),
+    /// And large packets pass between it and this lender.
+    Reached(LenderId),
     /// The copy exists.
     Reserved(SlabId),
     /// There is no room for the copy.
@@ -246,9 +250,12 @@ pub enum Outcome {
 }
 
 impl Outcome {
-    /// Whether it answers a [`Command::Pull`], which may take any time.
-    pub fn answers_pull(&self) -> bool {
-        matches!(self, Self::Pulling(..) | Self::Pulled(..) | Self::NoRoomToPull(..) | Self::NotPulled(..))
+    /// Whether it tells of work between lenders, which may take any time.
+    pub fn may_come_late(&self) -> bool {
+        matches!(
+            self,
+            Self::Reached(_) | Self::Pulling(..) | Self::Pulled(..) | Self::NoRoomToPull(..) | Self::NotPulled(..)
+        )
     }
 }
 

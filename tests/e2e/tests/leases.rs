@@ -124,6 +124,23 @@ fn a_job_without_a_lease_is_not_taken_for_cancelled() {
     wait_until_empty(&cluster);
 }
 
+#[test]
+fn a_silent_job_is_listed_again_after_etcd_has_lost_its_data() {
+    let mut cluster = Cluster::start(2, "128MiB");
+    let mut ledger = Ledger::filled(&cluster, &["--name=quiet"]);
+    signal(agents(&cluster)[0], Signal::KILL);
+    wait_until_silent(&cluster);
+    cluster.etcd.kill();
+    std::fs::remove_dir_all(cluster.secret_file().with_file_name("etcd")).unwrap();
+    cluster.etcd.restart().unwrap();
+    wait_until("it to be listed", || matches!(&cluster.status().jobs[..], [job] if job.state == "silent"));
+    ledger.run(&["check"]);
+    drop(ledger);
+    cluster.farside(&["cancel", "--forget", "quiet"]).success();
+    wait_until_empty(&cluster);
+    assert!(cluster.status().jobs.is_empty());
+}
+
 /// The cluster has no room for both heaps.
 #[test]
 fn an_exec_needs_no_etcd_and_the_job_is_listed_again_afterwards() {

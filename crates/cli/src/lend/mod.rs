@@ -227,6 +227,7 @@ fn serve(lender: &Lender, mut sizing: Sizing, directory: &Directory, mut signals
                 directory.announce_exit_later(job);
             }
         }
+        watch.keep_listed(&lender.holders());
         lender.set_members(members.current().unwrap_or_default().to_vec());
         let counters = lender.counters();
         let stage = match deadline {

@@ -110,8 +110,8 @@ impl Sizing {
         self.progress = (counters.excess_bytes > 0).then(|| unchanged.unwrap_or((counters.capacity_bytes, now)));
         let alert = self.progress.filter(|&(_, since)| now - since >= ALERT_AFTER).map(|_| {
             format!(
-                "cannot give {} back, and keeps the data in it: no other lender has room, or its job is paused, or etcd is \
-                 down. Add a lender or end a job",
+                "cannot give {} back, and keeps the data in it: no other lender has room, or its job is paused. \
+                 Add a lender or end a job",
                 show_size(counters.excess_bytes)
             )
         });

@@ -176,6 +176,32 @@ fn a_reader_gives_up_a_lender_that_loses_large_packets_and_sends_it_no_copy_unti
 }
 
 #[test]
+fn a_relay_that_has_stalled_is_tried_again_only_by_probes() {
+    let cluster = LocalCluster::start(2, 4 << 20);
+    let least_patience = Duration::from_secs(1);
+    let (store, mischief) = proxied(&cluster, Config { least_patience, ..cluster.config() });
+    let set_cut_off = |is_so| mischief.iter().for_each(|it| it.is_cut_off_from_lenders.store(is_so, Ordering::Relaxed));
+    let relays = || mischief.iter().map(|proxy| proxy.relays.load(Ordering::Relaxed)).sum::<u64>();
+    let mut heap = Heap::new(&store, 1);
+    set_cut_off(true);
+    eventually(|| {
+        heap.write(|| ());
+        mischief.iter().all(|proxy| proxy.probes.load(Ordering::Relaxed) > 0)
+    });
+    // A new channel has no memories of its own.
+    let relays_before = relays();
+    heap.channel = store.channel();
+    heap.write(|| ());
+    assert_eq!(relays(), relays_before);
+    set_cut_off(false);
+    eventually(|| {
+        heap.write(|| ());
+        relays() > relays_before
+    });
+    heap.check();
+}
+
+#[test]
 fn a_lender_whose_address_led_to_another_for_a_while_is_used_again() {
     let cluster = LocalCluster::start(2, 4 << 20);
     let (store, mischief) = proxied(&cluster, patient(&cluster));

@@ -17,6 +17,10 @@ pub struct Mischief {
     pub holds_replies_after_bytes: AtomicU64,
     /// A connection falls silent at its first piece of over 4,000 bytes, as on a path with the wrong MTU.
     pub loses_large_packets: AtomicBool,
+    /// Nothing passes on the connections of other lenders that relay or probe. They are known by their handshakes.
+    pub is_cut_off_from_lenders: AtomicBool,
+    pub relays: AtomicU64,
+    pub probes: AtomicU64,
     /// Unless zero, about one byte in this many is flipped, or ends its connection.
     pub sound_bytes: AtomicU64,
     /// While it is set, the connections to the lender are cut, and new ones go here.
@@ -56,10 +60,17 @@ fn forward(
 ) {
     let _ = to.set_nodelay(true);
     let (mut buffer, mut carried_bytes) = (vec![0; 64 << 10], 0);
+    let mut hello = [0; 24];
+    while !is_reply && from.peek(&mut hello).is_ok_and(|bytes| (1..hello.len()).contains(&bytes)) {}
+    let (is_relay, is_probe) = (hello[0] == 6, hello[0] == 2 && hello[16..] == [0; 8]);
+    mischief.relays.fetch_add(is_relay.into(), Ordering::Relaxed);
+    mischief.probes.fetch_add(is_probe.into(), Ordering::Relaxed);
     // Pieces of odd sizes, so that frames are split everywhere.
     while let Ok(bytes @ 1..) = from.read(&mut buffer[..1 << rng.u32(2..=16)]) {
         let waiting_bytes = rustix::io::ioctl_fionread(&from).unwrap_or(0);
-        if mischief.loses_large_packets.load(Ordering::Relaxed) && bytes as u64 + waiting_bytes > 4000 {
+        if (mischief.loses_large_packets.load(Ordering::Relaxed) && bytes as u64 + waiting_bytes > 4000)
+            || (mischief.is_cut_off_from_lenders.load(Ordering::Relaxed) && (is_relay || is_probe))
+        {
             let _ = std::io::copy(&mut from, &mut std::io::sink());
             break;
         }

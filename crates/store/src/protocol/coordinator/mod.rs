@@ -7,6 +7,7 @@ mod layout;
 mod peers;
 mod placement;
 mod rearranging;
+mod relays;
 mod replicas;
 mod reservation;
 mod shortfall;
@@ -28,6 +29,7 @@ pub(crate) use peers::{Action, Loss};
 pub use placement::Placement;
 pub(crate) use placement::slab_limits;
 use rearranging::Rearranging;
+use relays::Relays;
 use replicas::{Replicas, find};
 use reservation::{Progress, Reservation};
 use shortfall::Shortfall;
@@ -68,6 +70,7 @@ pub(crate) struct Coordinator {
     grants: Vec<(u64, Grant)>,
     syncs: Syncs,
     heat: Heat,
+    relays: Relays,
     events: Events,
     shortfall: Shortfall,
     rearranging: Rearranging,
@@ -97,6 +100,7 @@ impl Coordinator {
             grants: Vec::new(),
             syncs: Syncs::default(),
             heat: Heat::default(),
+            relays: Relays::default(),
             events: Events::default(),
             shortfall: Shortfall::default(),
             rearranging: Rearranging::default(),
@@ -174,7 +178,7 @@ impl Coordinator {
             Notice::Stalled(peer) if self.can_do_without(peer) => self.peers.demand_probe(peer),
             Notice::Stalled(_) => {}
             Notice::RelayStalled(pair) => {
-                if self.peers.rest_from_relays(pair) {
+                if self.relays.handle_stall(pair, &mut self.peers) {
                     self.events.handle_stalled_relay(pair, &self.peers);
                 }
             }
@@ -220,6 +224,10 @@ impl Coordinator {
             }
             Outcome::Books(ref books) => {
                 self.rearranging.survey.iter_mut().for_each(|survey| survey.handle_books(peer, books));
+                None
+            }
+            Outcome::Reached(lender) => {
+                self.relays.handle_reached(peer, lender, peers);
                 None
             }
             Outcome::Pong
@@ -287,6 +295,9 @@ impl Coordinator {
     pub fn advance(&mut self) -> Duration {
         for peer in self.peers.watch() {
             self.handle_loss(peer, Loss::Silent);
+        }
+        for pair in self.relays.advance(&mut self.peers) {
+            self.events.handle_stalled_relay(pair, &self.peers);
         }
         self.shortfall.observe(&self.peers);
         self.peers.are_standbys_waived = self.shortfall.is_waived(&self.peers);

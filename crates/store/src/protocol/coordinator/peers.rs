@@ -29,9 +29,6 @@ const RETRY_HOLDER: Duration = Duration::from_millis(100);
 const RETRY_OTHER: Duration = Duration::from_secs(1);
 /// Two copies on one host are at risk, and must be moved again. So the last lenders on other hosts may be suspects for this long first.
 const OTHER_HOST_GRACE: Duration = Duration::from_secs(3);
-/// After a relay has stalled, its lenders are written to directly for this long, and so many times longer after each further stall.
-const RELAY_REST: Duration = Duration::from_secs(60);
-const RELAY_REST_FACTOR: u32 = 4;
 
 /// What the coordinator wants done with its connections.
 #[derive(Debug)]
@@ -98,9 +95,8 @@ pub(super) struct Lender {
     pub has_session: bool,
     /// Data has stalled on the way to it or from it, and it has not answered a [`Command::Probe`] since.
     owes_probe: bool,
-    /// How often a relay has stalled that it was part of, and until when it is in none.
-    stalled_relays: u32,
-    rests_from_relays_until: Option<Duration>,
+    /// Writes may be relayed from it and to it.
+    pub relays: bool,
     /// Sessions lost since its last answer.
     strikes: u32,
     was_refused: bool,
@@ -175,7 +171,7 @@ impl Lender {
             address: self.member.address,
             is_up: self.is_up(),
             is_copying: self.pulls_in + self.pulls_out > 0,
-            relays: self.rests_from_relays_until.is_none(),
+            relays: self.relays,
             slowest_request: self.slowest_request,
         }
     }
@@ -299,8 +295,7 @@ impl Peers {
                     frees: VecDeque::new(),
                     has_session: false,
                     owes_probe: false,
-                    stalled_relays: 0,
-                    rests_from_relays_until: None,
+                    relays: true,
                     strikes: 0,
                     was_refused: false,
                     suspected_at: Duration::ZERO,
@@ -351,19 +346,9 @@ impl Peers {
         }
     }
 
-    /// Keeps both lenders out of all relays for a while, as either may be at fault. True if one has stalled before.
-    pub fn rest_from_relays(&mut self, pair: [Peer; 2]) -> bool {
-        // Every channel reports the same trouble.
-        if pair.iter().any(|&peer| self[peer].rests_from_relays_until.is_some()) {
-            return false;
-        }
-        for peer in pair {
-            let rest = RELAY_REST.saturating_mul(RELAY_REST_FACTOR.saturating_pow(self[peer].stalled_relays));
-            self[peer].rests_from_relays_until = Some(self.now + rest);
-            self[peer].stalled_relays += 1;
-        }
+    pub fn set_relays(&mut self, pair: [Peer; 2], relays: bool) {
+        pair.into_iter().for_each(|peer| self[peer].relays = relays);
         self.publish();
-        pair.iter().any(|&peer| self[peer].stalled_relays > 1)
     }
 
     /// Only answers to commands that are sent from now on count for the roll call with this number.
@@ -442,7 +427,7 @@ impl Peers {
     /// True if the lender was a suspect until now, or has begun or ceased to drain.
     pub fn handle_answer(&mut self, peer: Peer, answer: &Answer) -> bool {
         let lender = &mut self.lenders[peer.index()];
-        if !answer.outcome.answers_pull() {
+        if !answer.outcome.may_come_late() {
             lender.answered_roll_call = lender.awaited.pop_front().unwrap_or(lender.answered_roll_call);
             self.slowest_answer = self.slowest_answer.max(self.now - lender.quiet_since);
         }
@@ -512,10 +497,6 @@ impl Peers {
         if is_beat {
             self.beat_at = now + HEARTBEAT_PERIOD;
             self.slowest_answer -= self.slowest_answer / 8;
-            self.lenders
-                .iter_mut()
-                .for_each(|lender| _ = lender.rests_from_relays_until.take_if(|until| *until <= now));
-            self.publish();
         }
         let patience = (self.slowest_answer * PATIENCE_FACTOR).min(MAX_PATIENCE).max(self.least_patience);
         if std::mem::replace(&mut self.patience, patience) != patience {
@@ -570,30 +551,4 @@ impl Peers {
 fn round_up(time: Duration) -> Duration {
     let seconds = time.min(MAX_SLOWEST_REQUEST).as_secs() + 1;
     if time < LEAST_PATIENCE { Duration::ZERO } else { Duration::from_secs(seconds.next_power_of_two()) }
-}
-
-#[cfg(test)]
-mod tests {
-    use farside_wire::{JobId, LenderId, Secret};
-
-    use super::*;
-
-    #[test]
-    fn a_lender_whose_relays_stall_is_kept_out_of_all_relays_for_longer_each_time() {
-        let view = Arc::<View>::default();
-        let mut peers = Peers::new(Arc::clone(&view), &Config::new(JobId(1), Secret::from_bytes(b"")));
-        let address = ([127, 0, 0, 1], 1).into();
-        let member = |id| Member { id: LenderId(id), address, host: String::new(), capacity_bytes: 0, draining: false };
-        peers.set_members((0..100).map(member).collect());
-        let mut tried_at = Vec::new();
-        for second in 0..3600 {
-            peers.now = Duration::from_secs(second.into());
-            peers.watch();
-            if view.read().contacts[0].relays {
-                tried_at.push(second);
-                peers.rest_from_relays([Peer(0), Peer(1 + second % 99)]);
-            }
-        }
-        assert_eq!(tried_at, [0, 60, 300, 1260]);
-    }
 }
