@@ -108,7 +108,14 @@ fn the_room_for_repair_returns_where_it_once_did_not() {
 
 #[test]
 fn the_room_for_repair_returns_however_full_the_cluster() {
-    run_in_clusters(0..200, capacity::run_brim_full);
+    run_in_clusters(0..200, |seed| capacity::run_brim_full(seed, true));
+}
+
+/// An open bug, which tests/bugs/README.md describes.
+#[test]
+#[should_panic(expected = "never safe again")]
+fn all_copies_part_again_on_two_hosts_that_are_full_to_the_brim() {
+    capacity::run_brim_full(5358, true);
 }
 
 #[test]
@@ -143,7 +150,9 @@ fn many_seeds_lose_nothing() {
     println!("{:#?}", run(seeds.clone()));
     println!("{:#?}", run_with_slow_pulls(seeds.clone()));
     println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_congested(seed)));
-    for play in [capacity::run, capacity::run_sized, capacity::run_brim_full, capacity::run_with_restarts] {
+    for play in
+        [capacity::run, capacity::run_sized, |seed| capacity::run_brim_full(seed, false), capacity::run_with_restarts]
+    {
         run_in_clusters(seeds.clone(), play);
     }
 }

@@ -192,7 +192,13 @@ impl Layout {
         let misplaced_bytes: u64 = misplaced.iter().map(|item| item.bytes.unsigned_abs()).sum();
         let mut steps = Vec::new();
         let mut copies_left = COPIES_PER_ROUND;
+        // Two wishes may fit only in each other's places. So some rounds stop at the first that does not fit, and the other slabs make way.
+        let has_one_wish = rng.bool();
         for item in misplaced.into_iter().take(SLABS_PER_ROUND) {
+            if has_one_wish && wished.overflow_bytes() > 0 {
+                sound.push(item);
+                continue;
+            }
             let Some(goal) = wished.mend(item, rng) else { continue };
             let copies = usize::from(goal.copies != item.at.copies);
             if goal != item.at && copies <= copies_left && real.take_step(item, goal) {

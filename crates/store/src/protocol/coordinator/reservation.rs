@@ -23,6 +23,8 @@ use crate::protocol::view::Peer;
 /// A lender whose books show room may be short of something else. After so many refusals it is not asked again.
 /// A few prove nothing, since jobs that race for the last room read the same books.
 const MOST_SURPRISES: u32 = 32;
+/// A lender with less than one part in this many left is a sign that the cluster may be full.
+const CROWDED_DIVISOR: u64 = 16;
 /// Room is made for at least this long, however short the unreachable timeout.
 const LEAST_EFFORT: Duration = Duration::from_secs(60);
 
@@ -176,12 +178,22 @@ impl Reservation {
         };
         let is_granted =
             |part: &Part| !part.standbys.is_asking() && part.holders.iter().all(|&(_, has_granted)| has_granted);
+        // The heaps were judged by hints, which may be a heartbeat old. So the last room is granted only after a survey.
+        let is_crowded =
+            |&(peer, _): &(Peer, bool)| peers[peer].room.bytes < peers[peer].member.capacity_bytes / CROWDED_DIVISOR;
+        let is_doubtful = || {
+            let mut holders = self.parts.iter().flat_map(|part| &part.holders);
+            holders.any(is_crowded) || !Shortfall::is_repairable(peers.heap_bytes(), peers)
+        };
+        let is_complete = progress.is_none() && self.parts.iter().all(is_granted);
+        let progress =
+            if is_complete && self.planned.is_none() && is_doubtful() { Some(Progress::NoRoom) } else { progress };
         match progress {
             Some(Progress::NoRoom) => {
                 self.withdraw_from(|_| true, peers);
                 Progress::NoRoom
             }
-            None if self.parts.iter().all(is_granted) => Progress::Granted,
+            None if is_complete => Progress::Granted,
             _ => Progress::Waiting,
         }
     }
