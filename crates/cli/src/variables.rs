@@ -5,6 +5,9 @@ pub const CLUSTER: &str = "FARSIDE_CLUSTER";
 /// The file that holds the cluster's secret.
 pub const SECRET_FILE: &str = "FARSIDE_SECRET_FILE";
 /// The authority that signed etcd's certificates. Setting it turns TLS to etcd on.
+// With the two files below, it keeps strangers from reading or writing the directory; neither gain nor cost was
+// measured. Off by default because etcd needs certificates first, which deploy/make-config issues. Turn it on wherever
+// others can reach etcd. See SECURITY.md and journal/bugs/etcd-writer-reads-and-changes-heap.md.
 pub const ETCD_CA_FILE: &str = "FARSIDE_ETCD_CA_FILE";
 /// The certificate to show to etcd.
 pub const ETCD_CERT_FILE: &str = "FARSIDE_ETCD_CERT_FILE";

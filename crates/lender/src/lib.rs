@@ -76,6 +76,8 @@ impl Config {
             listen,
             capacity_bytes,
             secret,
+            // TLS, the delay and the limits are off, as in `farside lend`, whose options say what each gains and when
+            // to turn it on. See journal/transport-tls.md and journal/scale-sixteen-threads.md.
             tls: false,
             latency: Duration::ZERO,
             bandwidth_bytes_per_s: None,

@@ -45,6 +45,8 @@ pub struct Config {
     /// The most that each worker's buffers take, on top of the capacity.
     pub buffer_bytes: usize,
     /// For tests only: commit no memory, and regenerate predictable bytes instead of keeping them.
+    // It let a heap of 600 GB run on one machine. Off by default because such a lender commits no memory, and has room
+    // only for predictable data. Turn it on only in bench/real-size. See journal/scale-the-real-size.md.
     #[cfg(feature = "regenerating")]
     pub regenerates: bool,
 }

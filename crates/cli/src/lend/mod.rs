@@ -70,6 +70,9 @@ pub struct Options {
     #[command(flatten)]
     cluster: ClusterOptions,
     /// Encrypt every connection to this lender. Callers follow by themselves, and the secret serves as the certificate
+    // It keeps the heap secret and whole on the network; that gain has no figure. Off by default because `join`,
+    // `rollup` and `pagerank` took 10%, 46% and 31% longer with it, and its tunnels take 3 to 5 MiB of a job's budget.
+    // Turn it on, for every lender, if others can read or change the traffic. See journal/transport-tls.md.
     #[arg(long, env = variables::TLS, value_parser = BoolishValueParser::new())]
     tls: bool,
     /// What fails together, such as a machine or a rack; a slab's copies avoid sharing it [default: the host's name]
@@ -82,24 +85,36 @@ pub struct Options {
     #[arg(long, value_name = "TIME", default_value = "1h", value_parser = values::time)]
     job_grace: Duration,
     /// Add this to each round trip, to stand in for a network
+    // With it, times taken on one machine include a network's round trip; how much truer that makes them was not
+    // measured. Off by default because a real network has a delay of its own. Turn it on only for trials over loopback,
+    // as the playground does with 20 µs. See journal/store-data-path.md.
     #[arg(long, value_name = "TIME", default_value = "0", value_parser = values::time)]
     latency: Duration,
     /// Limit the traffic each way, to stand in for a link: 10Gbit/s, 500MiB/s
+    // It shows on one machine how jobs share a full link; that gain was not measured. Off by default because it only
+    // slows a lender. Turn it on to try a slow or crowded link. See journal/store-credits-and-balancing.md.
     #[arg(long, value_name = "RATE", value_parser = values::rate)]
     bandwidth: Option<u64>,
     /// The playground's --job-bandwidth
+    // Off by default, and only for the playground to turn on: its option says what this gains. See
+    // journal/scale-sixteen-threads.md.
     #[arg(long, hide = true, value_parser = values::rate, requires = "job_links")]
     job_bandwidth: Option<u64>,
     /// The file through which the playground's lenders share that limit
     #[arg(long, hide = true)]
     job_links: Option<PathBuf>,
     /// Serve Prometheus metrics at http://ADDRESS/metrics, and a health check at /health
+    // It lets Prometheus and the rules of deploy/alerts.yml watch a lender; neither gain nor cost was measured. Off by
+    // default because the port answers anyone, without the secret. Turn it on where the cluster is monitored, at an
+    // address that strangers cannot reach. See journal/bugs/metrics-request-kills-lender.md.
     #[arg(long, value_name = "ADDRESS", value_parser = values::address)]
     metrics: Option<SocketAddr>,
     /// How much to log: off, error, warn, info, debug or trace
     #[arg(long, value_name = "LEVEL", default_value = "info", env = variables::LOG)]
     log: LevelFilter,
     /// Log one JSON object a line
+    // Programs can read such a log; nothing was measured, and the journal has no entry on it. Off by default because
+    // people read plain lines more easily. Turn it on if the log goes to a collector.
     #[arg(long)]
     log_json: bool,
 }

@@ -53,12 +53,20 @@ pub struct Options {
     #[arg(long, value_name = "TIME", default_value = "20us", value_parser = values::time)]
     latency: Duration,
     /// Limit each lender's traffic each way: 10Gbit/s, 500MiB/s
+    // It shows how jobs share a lender's full link; that gain was not measured. Off by default because it only slows
+    // the lenders. Turn it on to try a slow or crowded link. See journal/store-credits-and-balancing.md.
     #[arg(long, value_name = "RATE", value_parser = values::rate)]
     bandwidth: Option<u64>,
     /// Limit each job's traffic with all the lenders together, each way. Their traffic with each other is not counted
+    // It shows whether a job's own link would set its pace: at 25 Gbit/s `rollup` took 5.1 s, against 4.5 s with no
+    // limit. Off by default because it only slows the job, and no rate suits every site. Turn it on, with the real
+    // link's rate, to foresee a job's time. See journal/scale-sixteen-threads.md and journal/store-packed-replies.md.
     #[arg(long, value_name = "RATE", value_parser = values::rate)]
     job_bandwidth: Option<u64>,
     /// Encrypt the connections to the lenders
+    // It shows what encryption would cost a job: the three main jobs took 10% to 46% longer. Off by default for that
+    // cost, and because a playground's traffic never leaves its machine. Turn it on to try a job that will run on
+    // lenders with `--tls`. See journal/transport-tls.md.
     #[arg(long)]
     tls: bool,
     /// Be the keeper, and use this folder

@@ -54,6 +54,9 @@ pub struct Options {
     #[arg(long, value_name = "TIME", default_value = "20us", value_parser = values::time)]
     latency: Duration,
     /// Limit the job's link to the lenders, each way: 10Gbit/s, 500MiB/s
+    // It shows whether a job's own link would set its pace: at 25 Gbit/s `rollup` took 5.1 s, against 4.5 s with no
+    // limit. Off by default because it only slows the job, and no rate suits every site. Turn it on, with the real
+    // link's rate, to foresee a job's time. See journal/scale-sixteen-threads.md and journal/store-packed-replies.md.
     #[arg(long, value_name = "RATE", value_parser = values::rate)]
     job_bandwidth: Option<u64>,
     /// The program and its arguments

@@ -42,6 +42,10 @@ pub struct Options {
     #[arg(long, value_name = "SIZE", value_parser = values::size)]
     local_memory: u64,
     /// Wait until this much far memory is free, and keep it for this job. Give the job's peak; copies and repair are added
+    // It keeps later jobs from taking the memory that this one will need: in all 25 cases tried, jobs got their
+    // reservations after another had filled the cluster. No gain in time was measured. Off by default because only the
+    // user knows the peak, and what is held is lost to others. Turn it on for long jobs in a shared cluster; under a
+    // quota it is required. See journal/cluster-reservations.md.
     #[arg(long, value_name = "SIZE", value_parser = values::size)]
     reserve: Option<u64>,
     /// What `farside status` and `farside cancel` call the job [default: the program's name]
@@ -56,15 +60,28 @@ pub struct Options {
     #[arg(long, value_name = "TIME", default_value = "2min", value_parser = values::time)]
     unreachable_timeout: Duration,
     /// Switch mechanisms off, to measure what they are worth
+    // It shows what a mechanism is worth: without `fields`, `rollup` fetched 31.4 GB in place of 3.47. Empty by default
+    // because jobs are then slower, some by many times. Use it to measure, or to find which mechanism a fault lies in.
+    // See journal/what-each-technique-is-worth.md.
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     without: Vec<Mechanism>,
     /// For tests: `restless` changes how each loop runs at random, `general` runs general versions, and a file's name records the governor's reports
+    // It reaches modes and changes of mode that a timed run seldom does, and records runs for tests to replay; the
+    // replays found two flaws that no timed run had shown. No gain in speed was measured. Off by default because
+    // `restless` and `general` ignore what is fastest, and a recording grows with the run. Turn it on to test or study
+    // the governor. See journal/governor.md.
     #[arg(long, hide = true, env = crate::variables::GOVERNOR)]
     governor: Option<PathBuf>,
     /// Write the run's figures to this file as JSON: every second, and at exit
+    // It gives `farside report` the lines at which a job waits, and the peak to `--reserve`; neither gain nor cost was
+    // measured. Off by default because it needs a file to write. Turn it on to size a job, or to learn why it is slow.
+    // See journal/runtime-sampler.md.
     #[arg(long, value_name = "FILE")]
     stats: Option<PathBuf>,
     /// Serve Prometheus metrics at http://ADDRESS/metrics, and a health check at /health, while the job runs
+    // It lets Prometheus watch a running job; neither gain nor cost was measured. Off by default because a job
+    // otherwise listens on no port, and this one answers anyone. Turn it on for long jobs that are monitored. See
+    // journal/bugs/metrics-request-kills-lender.md.
     #[arg(long, value_name = "ADDRESS", value_parser = values::address)]
     metrics: Option<SocketAddr>,
     /// The program and its arguments: any dynamically linked program, or a script

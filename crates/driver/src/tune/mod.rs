@@ -65,12 +65,20 @@ struct Tune {
     #[arg(long, value_enum, default_value = "auto")]
     scope: Extent,
     /// Keep the profile, the plan and each module's IR at each stage in this folder
+    // It shows what each stage did, and keeps a plan for `--plan`; nothing was measured. Off by default because it
+    // leaves files that a user has no need of. Turn it on to look into a tuning. See journal/driver-link-pipeline.md.
     #[arg(long, value_name = "FOLDER", help_heading = DEVELOPERS)]
     keep: Option<PathBuf>,
     /// Follow this kept plan, without running the program; refused if the code that it names has changed
+    // It repeats a tuning without the profiling run; the time saved was not measured. Off by default because a fresh
+    // profile fits the program as it now is. Turn it on to reproduce a tuning, or to try an edited plan. See
+    // journal/bugs/kept-plan-shows-old-lines.md.
     #[arg(long, value_name = "FILE", help_heading = DEVELOPERS)]
     plan: Option<PathBuf>,
     /// Follow a random plan, without running the program: it must still be right
+    // It tests that no plan changes a result, with rewrites that a profile would seldom choose; it gains no speed, and
+    // what it finds was not measured. Off by default because such a plan can make a job many times slower. Turn it on
+    // only in tests. See journal/differential-fuzzer.md.
     #[arg(long, value_name = "SEED", conflicts_with = "plan", help_heading = DEVELOPERS)]
     random_plan: Option<u64>,
     /// A program built with farside-cc, farside-c++ or `cargo farside`; with --library, any program

@@ -8,6 +8,8 @@ use farside_pass::Module;
 use farside_plan::{Obstacle, Outcome, Plan, Remark};
 
 /// If this is set, a rewrite that panics or does not verify is an error. The tests set it, so that the net hides no bug.
+// That gain has no figure. Off by default because a user is better served by one function left untuned than by no tuned
+// program. Turn it on in tests, and when working on the pass. See journal/bugs/tune-fails-on-skipping-white-space.md.
 const STRICT_VARIABLE: &str = "STRICT_FARSIDE_REWRITES";
 
 /// The module is spoilt, and the work must be repeated on a fresh copy.

@@ -50,6 +50,9 @@ impl Config {
             credits: true,
             balancing: true,
             relays: true,
+            // Packing took `rollup` from 6.6 s to 5.1 s on a link of 25 Gbit/s, and gained no time on an unlimited one.
+            // It is off here so that the loads which use the store directly keep their links full. Turn it on for real
+            // data, as every job does. See journal/store-packed-replies.md.
             packing: false,
             log: |_| (),
         }
