@@ -21,6 +21,12 @@ extern "C" fn farside_sync() -> c_int {
     0
 }
 
+/// A shared library has a `farside_sync` of its own, which calls this if it is there.
+#[unsafe(no_mangle)]
+extern "C" fn farside_sync_for_library() -> c_int {
+    farside_sync()
+}
+
 /// Tags what this thread allocates from now on, and returns the tag that it had.
 #[unsafe(no_mangle)]
 extern "C" fn farside_site_swap(tag: Tag) -> Tag {
