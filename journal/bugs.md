@@ -18,6 +18,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Someone who could only write to etcd read and changed a job's heap](bugs/etcd-writer-reads-and-changes-heap.md)
 - [Farside ended forked workers, and the job went on to a wrong total](bugs/forked-worker-ended-job-exits-0-with-wrong-total.md)
 - [`multiprocessing.Pool.map` never returned](bugs/python-pool-hangs-for-ever.md)
+- [Inlining between files changed how plain arithmetic rounds](bugs/inlining-across-files-fuses-multiply-add.md)
 - [`farside rehearse` passed a run whose workers Farside had ended](bugs/rehearse-passes-a-failed-run.md)
 - [A job ended with status 0, and its forked child was killed afterwards](bugs/rehearse-passes-a-killed-child.md) \*
 - [Tuning miscompiled a function that dispatches by computed `goto`](bugs/computed-goto-tuned-wrong-answer.md)

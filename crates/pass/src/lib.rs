@@ -1,6 +1,7 @@
 //! The compiler pass: analyses and rewrites the loops of unchanged programs, on LLVM IR.
 
 pub mod analysis;
+mod arithmetic;
 mod binding;
 mod canonicalise;
 mod codegen;
@@ -14,6 +15,7 @@ mod partition;
 mod rewrite;
 mod shield;
 
+pub use arithmetic::settle_arithmetic;
 pub use canonicalise::{MAX_CALLEE_INSTRUCTIONS, canonicalise};
 pub use frames::{Cycles, keep_frames, limit_frames, plain::add_choices};
 pub use instrument::{cover, instrument, mark_sites, tag_sites};

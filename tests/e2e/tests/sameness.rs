@@ -28,6 +28,17 @@ fn sums_that_may_be_reordered_are_the_same_in_every_version() {
     }
 }
 
+#[test]
+fn arithmetic_rounds_as_in_its_own_file_wherever_it_is_inlined() {
+    let other = root().join("tests/programs/same/rounding_other.c");
+    let has_fma = is_x86_feature_detected!("fma");
+    for flag in ["-fmath-errno", "-fno-math-errno"].into_iter().chain(has_fma.then_some("-mfma")) {
+        let program = Program::compile("same/rounding.c", &[other.to_str().unwrap(), flag, "-lm"]);
+        assert_eq!(command(&program.far).arg("4000000").success(), program.stock_output(&["4000000"]), "{flag}");
+        assert_same_as_stock(&program, &["1000000"], &["4000000"]);
+    }
+}
+
 const AUDITED: [[&str; 2]; 2] = [["200000", "500000"], ["600000", "3000"]];
 
 #[test]

@@ -251,12 +251,16 @@ impl Relink {
             module.keep_copies();
             units.push(Unit { name: input.name.clone(), contents: module.to_bitcode() });
         }
-        if self.first.replaceable.is_empty() {
-            return Ok(units);
-        }
+        // What the first link compiled, it has also inlined between files.
+        let had_code: HashSet<_> = self.inputs.iter().filter(|it| !it.was_bitcode).map(|it| &it.name).collect();
         let guard = |unit: &Unit| {
             let module = Module::parse(&unit.contents)?;
-            module.keep_replaceable(|name| self.first.replaceable.contains(name))?;
+            let has_arithmetic = had_code.contains(&unit.name) && farside_pass::settle_arithmetic(&module);
+            if !self.first.replaceable.is_empty() {
+                module.keep_replaceable(|name| self.first.replaceable.contains(name))?;
+            } else if !has_arithmetic {
+                return Ok((unit.contents.clone(), ()));
+            }
             Ok((module.to_bitcode(), ()))
         };
         Ok(in_parallel(&units, guard)?.0)

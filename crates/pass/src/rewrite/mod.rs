@@ -44,6 +44,7 @@ mod write;
 
 pub use mapped::hint_sweeps;
 pub use net::{Spoilt, rewrite};
+pub use rounding::has_licence;
 pub use standalone::fit_for_library;
 
 use crate::analysis::effects::Defines;
