@@ -19,6 +19,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Farside ended forked workers, and the job went on to a wrong total](bugs/forked-worker-ended-job-exits-0-with-wrong-total.md)
 - [`multiprocessing.Pool.map` never returned](bugs/python-pool-hangs-for-ever.md)
 - [Inlining between files changed how plain arithmetic rounds](bugs/inlining-across-files-fuses-multiply-add.md)
+- [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
+- [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
+- [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)
 - [`farside rehearse` passed a run whose workers Farside had ended](bugs/rehearse-passes-a-failed-run.md)
 - [A job ended with status 0, and its forked child was killed afterwards](bugs/rehearse-passes-a-killed-child.md) \*
 - [Tuning miscompiled a function that dispatches by computed `goto`](bugs/computed-goto-tuned-wrong-answer.md)

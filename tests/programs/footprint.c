@@ -151,6 +151,13 @@ static uint64_t synced_when_full(size_t largest_mib) {
 // Its whole heap is in the pool. Prints the error of its sync.
 static uint64_t synced_without_room(size_t mib) { return synced_tiny_blocks(mib << 10) ? errno : 0; }
 
+// The same, after the end of its input.
+static uint64_t synced_later(size_t mib) {
+    puts("started"), fflush(stdout);
+    while (getchar() != EOF) {}
+    return synced_without_room(mib);
+}
+
 // A locked page keeps its 2 MiB local.
 static uint64_t synced_with_locked_pages(size_t mib) {
     char *block = checked(malloc(mib * MIB));
@@ -210,7 +217,7 @@ int main(int argc, char **argv) {
                  CASE(synced),       CASE(giving_back),   CASE(reading_later),
                  CASE(scattered_frees), CASE(scattered_pages), CASE(large_globals), CASE(refused),
                  CASE(scanning), CASE(writing), CASE(synced_small_blocks), CASE(synced_with_locked_pages),
-                 CASE(synced_tiny_blocks), CASE(synced_when_full), CASE(synced_without_room)};
+                 CASE(synced_tiny_blocks), CASE(synced_when_full), CASE(synced_without_room), CASE(synced_later)};
     for (size_t i = 0; argc == 3 && i < sizeof cases / sizeof *cases; i++)
         if (!strcmp(argv[1], cases[i].name)) return printf("%lu\n", cases[i].run(strtoul(argv[2], NULL, 10))) < 0;
     return 2;

@@ -70,6 +70,7 @@ pub use restrictions::{Attributes, Restrictions};
 pub use services::buffers::{Buffer, Buffers};
 pub use services::forks::{Forks, set_inherited};
 pub use services::protection::{Change, Protection};
+pub use services::sync::SyncError;
 pub use sharing::Sharing;
 pub use space::pool_room::PoolRoom;
 pub use space::{AddressSpace, AllocError};
@@ -223,10 +224,10 @@ impl Cache {
 
     /// Returns once every write that happened before the call is on two lenders. If it fails, the lines and sectors that it
     /// could not save are dirty again, and the job may go on until it needs their room.
-    pub fn sync(&self) -> Result<(), Unreachable> {
+    pub fn sync(&self) -> Result<(), SyncError> {
         self.saver.sync()?;
         let _stall = self.counters.stall();
-        self.store.sync()
+        Ok(self.store.sync()?)
     }
 
     /// The descriptor by which faults arrive. Far memory reads as zeros once no copy of it is open.

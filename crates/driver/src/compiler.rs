@@ -7,6 +7,7 @@ use std::env;
 use std::ffi::{OsStr, OsString};
 use std::io::{IsTerminal, Write};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -25,7 +26,8 @@ pub fn main() -> Result<ExitCode> {
     let mut arguments = env::args_os();
     let is_cxx = arguments.next().is_some_and(|name| name.as_bytes().ends_with(b"++"));
     let arguments: Vec<_> = arguments.collect();
-    let expanded = response::expand(arguments.clone())?;
+    let (expanded, has_drained) = response::expand_and_tell(arguments.clone())?;
+    let arguments = if has_drained { expanded.clone() } else { arguments };
     let has = |flag: &str| expanded.iter().any(|argument| argument == flag);
 
     let (include_folder, linker) = (toolchain::include_folder()?, toolchain::home()?.join("farside-ld"));
@@ -38,7 +40,9 @@ pub fn main() -> Result<ExitCode> {
         clang
     };
     let is_intel = has(INTEL_FLAG);
-    let can_repeat = !has("-");
+    let can_repeat = !expanded.iter().any(is_stream);
+    let compiles = has("-c") || has("--compile");
+    let cannot_seal = compiles && objects(&expanded).iter().any(is_stream);
     let embeds = [
         "-fembed-bitcode",
         "-fembed-bitcode-marker",
@@ -47,7 +51,7 @@ pub fn main() -> Result<ExitCode> {
         "-fembed-bitcode=marker",
     ];
     // Assembly text is made to be read or edited, and bitcode in it would outlive the edits. And clang embeds bitcode only once.
-    if embeds.into_iter().any(has) || has("-S") || has("--assemble") || (is_intel && !can_repeat) {
+    if embeds.into_iter().any(has) || has("-S") || has("--assemble") || cannot_seal || (is_intel && !can_repeat) {
         return Err(toolchain::become_tool(&mut clang(&[], &[])));
     }
     let line = format!("{} {}", seal::OPEN, if is_intel { INTEL_FLAG } else { "" });
@@ -63,10 +67,16 @@ pub fn main() -> Result<ExitCode> {
         return Err(toolchain::become_tool(&mut clang(&[], &[])));
     }
     std::io::stderr().write_all(&output.stderr)?;
-    if output.status.success() && (has("-c") || has("--compile")) {
+    if output.status.success() && compiles {
         objects(&expanded).iter().try_for_each(|object| seal::close(object, seal::IN_OBJECT))?;
     }
     Ok(toolchain::exit_code(output.status))
+}
+
+/// Whether an argument names what can be read or written only once.
+fn is_stream(argument: &impl AsRef<Path>) -> bool {
+    let is_piped = |kind: std::fs::FileType| kind.is_fifo() || kind.is_socket();
+    argument.as_ref() == "-" || argument.as_ref().metadata().is_ok_and(|file| is_piped(file.file_type()))
 }
 
 /// The files that a compilation may have written: those that are named as its output, or else are named after an input.

@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use object::read::elf::{ElfFile64, SectionHeader};
-use object::{LittleEndian, Object, ObjectKind, ObjectSection, ObjectSymbol, elf};
+use object::{LittleEndian, Object, ObjectKind, ObjectSection, ObjectSymbol, RelocationTarget, elf};
 use twox_hash::XxHash3_64;
 
 /// A seal that says nothing, like those of the objects that clang links at once.
@@ -18,6 +18,10 @@ const PREFIX: &str = "farside-seal=";
 pub const IN_OBJECT: &str = ".GCC.command.line";
 /// Where an executable or a shared library has its own.
 pub const IN_PROGRAM: &str = ".farside.seal";
+
+/// The kinds of section that hold code or data.
+const CONTENTS: [u32; 5] =
+    [elf::SHT_PROGBITS, elf::SHT_NOBITS, elf::SHT_INIT_ARRAY, elf::SHT_FINI_ARRAY, elf::SHT_PREINIT_ARRAY];
 
 /// Closes the seal in `section`, if `path` is a file that has an open one.
 pub fn close(path: &Path, section: &str) -> std::io::Result<()> {
@@ -40,18 +44,24 @@ pub fn is_broken(contents: &[u8], section: &str) -> bool {
 /// It leaves out order, debug information and what tells the loader where to look, which `strip` and installers change.
 fn closed(file: &ElfFile64<LittleEndian>) -> String {
     let hash = |name: &[u8], rest: &[u8]| XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot(name), rest);
+    let is_object = file.kind() == ObjectKind::Relocatable;
     let sections = file.sections().filter_map(|section| {
         let (header, name) = (section.elf_section_header(), section.name_bytes().ok()?);
         let is_loaded = header.sh_flags(LittleEndian) & u64::from(elf::SHF_ALLOC) != 0;
-        let is_the_programs = header.sh_type(LittleEndian) == elf::SHT_PROGBITS && name != b".interp";
-        (is_loaded && is_the_programs).then(|| hash(name, section.data().unwrap_or_default()))
-    });
-    let symbols =
-        file.symbols().filter(|symbol| file.kind() == ObjectKind::Relocatable && symbol.is_global()).map(|symbol| {
-            let kind = [symbol.elf_symbol().st_info, symbol.elf_symbol().st_other, symbol.is_undefined().into()];
-            let section = symbol.section_index().and_then(|index| file.section_by_index(index).ok()?.name_bytes().ok());
-            let place = [&kind, section.unwrap_or_default(), &symbol.address().to_le_bytes()].concat();
-            hash(symbol.name_bytes().unwrap_or_default(), &place)
+        let is_the_programs = CONTENTS.contains(&header.sh_type(LittleEndian)) && name != b".interp";
+        let references = section.relocations().filter_map(|(offset, relocation)| {
+            let RelocationTarget::Symbol(index) = relocation.target() else { return None };
+            let symbol = file.symbol_by_index(index).ok().filter(ObjectSymbol::is_global)?;
+            Some(hash(symbol.name_bytes().ok()?, &[name, &offset.to_le_bytes()].concat()))
         });
+        let contents = hash(name, section.data().unwrap_or_default());
+        (is_loaded && is_the_programs).then(|| references.filter(|_| is_object).fold(contents, u64::wrapping_add))
+    });
+    let symbols = file.symbols().filter(|symbol| is_object && symbol.is_global()).map(|symbol| {
+        let kind = [symbol.elf_symbol().st_info, symbol.elf_symbol().st_other, symbol.is_undefined().into()];
+        let section = symbol.section_index().and_then(|index| file.section_by_index(index).ok()?.name_bytes().ok());
+        let place = [&kind, section.unwrap_or_default(), &symbol.address().to_le_bytes()].concat();
+        hash(symbol.name_bytes().unwrap_or_default(), &place)
+    });
     format!("{PREFIX}{:016x}", sections.chain(symbols).fold(0, u64::wrapping_add))
 }

@@ -78,27 +78,6 @@ fn replies_that_sixteen_threads_do_not_take_stay_under_the_cap() {
 }
 
 #[test]
-fn writes_that_sixteen_threads_cannot_send_stay_under_the_cap() {
-    const BUDGET_MIB: u64 = 512;
-    let (program, cluster) = (Program::compile("footprint.c", &[]), Cluster::proxied(4, "768MiB"));
-    (0..4).for_each(|lender| cluster.proxy(lender).absorb_little());
-    let mut job = cluster.run(&["--local-memory", &format!("{BUDGET_MIB}MiB")], &program.far);
-    let job = job.args(["writing", "1024"]).start();
-    job.wait_for_output("scanning");
-    let measure = |_| {
-        sleep(Duration::from_millis(100));
-        (0..4).for_each(|lender| cluster.partition(lender));
-        sleep(Duration::from_millis(100));
-        let bytes = job.footprint_bytes();
-        (0..4).for_each(|lender| cluster.heal(lender));
-        bytes
-    };
-    let peak_bytes = (0..20).map(measure).max().unwrap();
-    assert!(peak_bytes <= BUDGET_MIB * MIB, "{} KiB", peak_bytes >> 10);
-    job.finish().success_within(BUDGET_MIB);
-}
-
-#[test]
 fn a_job_whose_globals_do_not_fit_says_so_once() {
     let (program, cluster) = (Program::compile("footprint.c", &[]), Cluster::start(2, "64MiB"));
     let job = cluster.run(&["--local-memory", "48MiB"], &program.far).args(["large_globals", "64"]).start();
@@ -174,6 +153,17 @@ fn a_full_cluster_does_not_fail_the_sync_of_a_job_without_far_memory() {
     let (program, cluster) = (Program::compile("footprint.c", &[]), Cluster::start(3, "16MiB"));
     let outcome = cluster.run(&["--local-memory", "2GiB"], &program.far).args(["synced_without_room", "24"]).finish();
     assert_eq!(outcome.success(), "0\n");
+}
+
+#[test]
+fn a_first_sync_fails_with_one_lender_although_the_heap_is_all_local() {
+    let (program, cluster) = (Program::compile("footprint.c", &[]), Cluster::start(3, "64MiB"));
+    let options = ["--local-memory", "2GiB", "--unreachable-timeout", "2s"];
+    let job = cluster.run(&options, &program.far).args(["synced_later", "8"]).start();
+    job.wait_for_output("started");
+    cluster.kill(0);
+    cluster.kill(1);
+    assert_eq!(job.finish().success(), format!("started\n{}\n", libc::EIO));
 }
 
 #[test]

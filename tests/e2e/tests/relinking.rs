@@ -148,6 +148,31 @@ fn what_objcopy_has_done_to_an_object_stays() {
 }
 
 #[test]
+fn so_do_swapped_references_a_dropped_constructor_and_edits_of_a_piped_object() {
+    let printed = same_as_stock(
+        "echo 'int real(void), mock(void); int both(void) { return 10 * real() + mock(); }' > both.c
+         echo 'volatile int late; int real(void) { return 1 + late; } int mock(void) { return 2; }
+               __attribute__((constructor)) static void start(void) { late = 4; }' > real.c
+         swap() { objcopy --redefine-sym real=mock --redefine-sym mock=real $1; }
+         try() { $CC -O2 -c -DFIRST=both main.c sum.c weight.c both.c real.c; $1
+                 $CC -O2 main.o sum.o weight.o both.o real.o -o job; ./job; tune ./job; ./job; }
+         try 'swap both.o'
+         try 'objcopy -R .init_array -R .rela.init_array real.o'
+         piped() { $CC -O2 -c real.c -o - | cat > real.o; swap real.o; }; try piped",
+    );
+    assert!(printed.contains("\n12\n") && printed.ends_with("\n25\n"), "{printed}");
+}
+
+#[test]
+fn flags_and_sources_that_come_through_pipes() {
+    let printed = same_as_stock(
+        "cat intel.c | $CC -O2 -masm=intel -xc -c /dev/stdin -o intel.o
+         echo -DFIRST=seven | $CC -O2 @/dev/stdin main.c intel.o sum.c weight.c -o job; tune ./job; ./job",
+    );
+    assert!(printed.ends_with("\n7\n"), "{printed}");
+}
+
+#[test]
 fn a_program_may_be_stripped_before_it_is_tuned_but_not_edited() {
     let script =
         "cp $0/* .; echo 'const char stamp __attribute__((section(\"stamps\"), retain)) = 4;' > stamp.c; printf 5 > new

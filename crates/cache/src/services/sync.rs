@@ -26,6 +26,17 @@ use crate::space::pool_room::PoolRoom;
 use crate::stats::Counters;
 use crate::sys;
 
+/// Why a sync could not save the heap.
+#[derive(Debug, thiserror::Error)]
+pub enum SyncError {
+    /// A write could not be made twice.
+    #[error(transparent)]
+    Unreachable(#[from] Unreachable),
+    /// The job has had no far memory yet, and so no room for the copy of its local pool.
+    #[error("fewer than two lenders answer")]
+    TooFewLenders,
+}
+
 fn is_dirty(line: &LineGuard) -> bool {
     matches!(line.state(), State::Dirty | State::DirtyPages)
 }
@@ -53,10 +64,13 @@ impl Saver {
         Self { counters, budget, lanes, lines, evictor, sharing, pool_room, pool_copy: PoolCopy::new(evictor) }
     }
 
-    pub fn sync(&self) -> Result<(), Unreachable> {
+    pub fn sync(&self) -> Result<(), SyncError> {
         let _stall = self.counters.stall();
         // Only a job that has had no far memory can be refused. All its heap is then local, and no lender's loss can harm it.
-        let pool = self.pool_room.keep().unwrap_or_default();
+        let pool = match self.pool_room.keep() {
+            Err(refused) if refused.answering_lenders < 2 => return Err(SyncError::TooFewLenders),
+            pool => pool.unwrap_or_default(),
+        };
         let since_ns = sys::now_ns();
         self.evictor.failures.begin_sync();
         self.sharing.try_recall_all(since_ns);
@@ -64,7 +78,7 @@ impl Saver {
         self.pool_copy.update(&pool, &self.pool_room.slabs(), since_ns);
         let writes: Vec<_> = self.lanes.iter().flat_map(|lane| lane.lock().writes().collect::<Vec<_>>()).collect();
         writes.into_iter().for_each(Ticket::finish);
-        self.evictor.failures.end_sync(since_ns)
+        Ok(self.evictor.failures.end_sync(since_ns)?)
     }
 
     /// Gives up at the first failure since `since_ns`.

@@ -11,19 +11,25 @@ const MAX_DEPTH: usize = 32;
 
 /// Replaces each response file by its contents. One that cannot be read is left for lld to complain of.
 pub fn expand(arguments: impl IntoIterator<Item = OsString>) -> Result<Vec<OsString>> {
-    let mut expanded = Vec::new();
+    Ok(expand_and_tell(arguments)?.0)
+}
+
+/// The same; and whether one of them was a pipe, which nobody can read again.
+pub fn expand_and_tell(arguments: impl IntoIterator<Item = OsString>) -> Result<(Vec<OsString>, bool)> {
+    let (mut expanded, mut has_drained) = (Vec::new(), false);
     let mut pending: Vec<_> = arguments.into_iter().map(|argument| (argument, 0)).collect();
     pending.reverse();
     while let Some((argument, depth)) = pending.pop() {
         match argument.as_bytes().strip_prefix(b"@").and_then(|path| std::fs::read(OsStr::from_bytes(path)).ok()) {
             Some(contents) => {
                 ensure!(depth < MAX_DEPTH, "the response file {} includes itself", argument.display());
+                has_drained |= !Path::new(OsStr::from_bytes(&argument.as_bytes()[1..])).is_file();
                 pending.extend(split(&contents).into_iter().rev().map(|inner| (inner, depth + 1)));
             }
             None => expanded.push(argument),
         }
     }
-    Ok(expanded)
+    Ok((expanded, has_drained))
 }
 
 /// Writes `arguments` to `path`, and returns the one argument that stands for them.

@@ -370,7 +370,8 @@ impl Coordinator {
 
     fn refusal(&self, bytes: u64) -> Refused {
         let silent_lenders = self.peers.iter().filter(|(_, lender)| lender.may_return()).count();
-        Refused { bytes, silent_lenders, limit_bytes: None }
+        let answering_lenders = self.peers.iter().filter(|(_, lender)| lender.is_up()).count();
+        Refused { bytes, silent_lenders, answering_lenders, limit_bytes: None }
     }
 
     fn review(&mut self) {

@@ -1,0 +1,11 @@
+# A first sync returned 0 with no two lenders in reach
+
+**Status:** mended.
+
+- **Found by:** a tester of [the fix for small pools](sync-skips-a-small-pool.md).
+- **How it showed:** a job whose heap was all in its local pool synced while the lenders were paused or dead. It returned 0, and nothing was sent.
+- **Cause:** every refusal of room for the pool's copy was taken to mean a full cluster. The rule: no sync succeeds with fewer than two lenders.
+- **Fix:** a refusal says how many lenders answer, and the sync fails with `EIO` if that is under two.
+- **Test:** `a_first_sync_fails_with_one_lender_although_the_heap_is_all_local` in `tests/e2e/tests/footprint.rs`; seen to fail without the fix.
+- **Cost:** none.
+- **Attempts to break it:** none yet by anyone but its author.

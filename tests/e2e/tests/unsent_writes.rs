@@ -1,0 +1,31 @@
+//! What a job's sockets hold while its lenders take nothing.
+//!
+//! This is apart from `footprint.rs`, because the proxies grow the test's own process, and a child's peak starts at its parent's.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use farside_e2e::{Cluster, Program, Run};
+
+const MIB: u64 = 1 << 20;
+
+#[test]
+fn writes_that_sixteen_threads_cannot_send_stay_under_the_cap() {
+    const BUDGET_MIB: u64 = 512;
+    let (program, cluster) = (Program::compile("footprint.c", &[]), Cluster::proxied(4, "768MiB"));
+    (0..4).for_each(|lender| cluster.proxy(lender).absorb_little());
+    let mut job = cluster.run(&["--local-memory", &format!("{BUDGET_MIB}MiB")], &program.far);
+    let job = job.args(["writing", "1024"]).start();
+    job.wait_for_output("scanning");
+    let measure = |_| {
+        sleep(Duration::from_millis(100));
+        (0..4).for_each(|lender| cluster.partition(lender));
+        sleep(Duration::from_millis(100));
+        let bytes = job.footprint_bytes();
+        (0..4).for_each(|lender| cluster.heal(lender));
+        bytes
+    };
+    let peak_bytes = (0..20).map(measure).max().unwrap();
+    assert!(peak_bytes <= BUDGET_MIB * MIB, "{} KiB", peak_bytes >> 10);
+    job.finish().success_within(BUDGET_MIB);
+}
