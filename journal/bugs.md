@@ -19,6 +19,16 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Farside ended forked workers, and the job went on to a wrong total](bugs/forked-worker-ended-job-exits-0-with-wrong-total.md)
 - [`multiprocessing.Pool.map` never returned](bugs/python-pool-hangs-for-ever.md)
 - [Inlining between files changed how plain arithmetic rounds](bugs/inlining-across-files-fuses-multiply-add.md)
+- [A program that was tuned before an upgrade answered wrongly](bugs/program-tuned-before-an-upgrade-answers-wrongly.md)
+- [A test for NaN was folded away by its caller's `-ffast-math`](bugs/nan-test-in-strict-file-is-optimised-away.md)
+- [Arithmetic in another file ignored the rounding mode](bugs/rounding-mode-and-flags-lost-across-files.md)
+- [An inlined wrapper of `malloc` hid a refusal](bugs/refusal-hidden-by-inlined-malloc-wrapper.md)
+- [lld linked another program than the stock linker](bugs/lld-links-another-program-than-gnu-ld.md)
+- [Constructors in `.ctors` did not run](bugs/ctors-sections-do-not-run.md)
+- [What GNU ld linked had an executable stack](bugs/gnu-ld-link-gets-an-executable-stack.md)
+- [A prebuilt `operator new` ran behind a loop's buffers](bugs/prebuilt-operator-new-runs-behind-buffers.md)
+- [A prebuilt allocator with a lock hung a tuned program](bugs/prebuilt-allocator-with-a-lock-deadlocks.md)
+- [An exception that passed through a file of C ended the program](bugs/exception-through-a-c-file-aborts.md)
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)

@@ -33,8 +33,8 @@ program that can be run can find them, so `tune` asks the loader where they are.
 ## Untuned programs
 
 The first version let lld link the machine code, so an untuned program was exactly the stock one. That left no place
-for what analysis alone can tell. Now the link goes through the pass, with ThinLTO's usual import limit and no forced
-inlining, unless the build is for debugging (`-O0`, `-O1`, `-Og`), asks lld for a report such as a map, or has no loop
+for what analysis alone can tell. Now the link goes through the pass, with no inlining between files that the
+first link did not do, unless the build is for debugging (`-O0`, `-O1`, `-Og`), asks lld for a report such as a map, or has no loop
 to hint at, as with a configure script's probe. If that route fails for any reason lld links the user's own line, so
 every error that a user sees is lld's own, and names the user's files.
 

@@ -7,11 +7,17 @@
 //! Nothing in a [`Nest`] can make a program wrong, as long as each [`Access`] tells the truth about its width and its
 //! [`Effect`], and obeys the rules of its section's [`Kind`].
 //!
+//! # Versions
+//!
+//! A tuned program has all of this compiled in, and meets whichever runtime its machine has. So the number in the name of
+//! `farside_enter_2` moves on whenever an address, a layout or a call's meaning changes. The runtime keeps each earlier name, and
+//! refuses those who call it.
+//!
 //! # Calls of a nest
 //!
 //! | Call | When |
 //! |---|---|
-//! | `farside_enter(*Nest) -> Entry` | Before a nest. The [`Entry`] says which version to run. It is an acquire. |
+//! | `farside_enter_2(*Nest) -> Entry` | Before a nest. The [`Entry`] says which version to run. It is an acquire. |
 //! | `farside_ran(*Nest, iterations)` | The original version has stopped, and its entry asked for it to be timed. |
 //! | `farside_leave(frame)` | On every exit, and before every call or atomic that may synchronise. It is a release. |
 //! | `farside_resume(*Nest) -> frame` | After such a call, on its unwind edge too. Never null, but maybe another frame. |
@@ -114,4 +120,20 @@ pub struct Reaches {
     pub lines: AtomicUsize,
     /// A [`Reach`] for each.
     pub table: AtomicPtr<u8>,
+}
+
+#[cfg(test)]
+mod versions {
+    use super::*;
+
+    #[test]
+    fn what_is_compiled_in_changes_only_with_the_name_of_the_entry() {
+        let descriptors = [size_of::<Nest>(), size_of::<Section>(), size_of::<Access>(), size_of::<SliceDescriptor>()];
+        let frames = [size_of::<Header>(), size_of::<AccessSlot>(), size_of::<Runahead>(), size_of::<Reaches>()];
+        assert_eq!(
+            (FAR_BASE, FAR_BITS, descriptors, frames),
+            (4 << 44, 44, [40, 40, 28, 32], [64, 128, 128, 16]),
+            "these are version 2's"
+        );
+    }
 }

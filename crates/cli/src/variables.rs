@@ -22,8 +22,13 @@ pub const LOG: &str = "FARSIDE_LOG";
 pub const GOVERNOR: &str = "FARSIDE_GOVERNOR";
 
 /// Set by Farside's own tools, for the processes that they start.
-const INTERNAL: &[&str] =
-    &[farside_launch::HANDOVER_VARIABLE, "FARSIDE_PROFILE", "FARSIDE_INNER_RUSTC_WRAPPER", "FARSIDE_USER_LTO"];
+const INTERNAL: &[&str] = &[
+    farside_launch::HANDOVER_VARIABLE,
+    "FARSIDE_PROFILE",
+    "FARSIDE_INNER_RUSTC_WRAPPER",
+    "FARSIDE_USER_LLD",
+    "FARSIDE_USER_LTO",
+];
 
 const KNOWN: &[&str] = &[CLUSTER, SECRET_FILE, ETCD_CA_FILE, ETCD_CERT_FILE, ETCD_KEY_FILE, TLS, LOG, GOVERNOR];
 

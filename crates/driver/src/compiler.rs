@@ -13,7 +13,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 
-use crate::link::{INTEL_FLAG, USER_LTO_VARIABLE, response};
+use crate::link::{INTEL_FLAG, USER_LLD_VARIABLE, USER_LTO_VARIABLE, response};
 use crate::{seal, toolchain};
 
 const BITCODE_FLAGS: &[&str] = &["-flto=thin", "-ffat-lto-objects"];
@@ -35,6 +35,9 @@ pub fn main() -> Result<ExitCode> {
         let mut clang = toolchain::llvm_tool(if is_cxx { "clang++" } else { "clang" });
         if expanded.iter().any(|argument| argument.as_bytes().starts_with(b"-flto")) {
             clang.env(USER_LTO_VARIABLE, "1");
+        }
+        if expanded.iter().any(|argument| chooses_lld(argument.as_bytes())) {
+            clang.env(USER_LLD_VARIABLE, "1");
         }
         clang.args(first_flags).args(clang_arguments(&arguments, bitcode_flags, &include_folder, &linker));
         clang
@@ -71,6 +74,11 @@ pub fn main() -> Result<ExitCode> {
         objects(&expanded).iter().try_for_each(|object| seal::close(object, seal::IN_OBJECT))?;
     }
     Ok(toolchain::exit_code(output.status))
+}
+
+fn chooses_lld(argument: &[u8]) -> bool {
+    let linker = argument.strip_prefix(b"-fuse-ld=").or(argument.strip_prefix(b"--ld-path="));
+    linker.is_some_and(|linker| memchr::memmem::find(linker, b"lld").is_some())
 }
 
 /// Whether an argument names what can be read or written only once.

@@ -7,6 +7,8 @@ use object::{Architecture, BinaryFormat, Endianness, Object, ObjectSection, Sect
 /// An object file that adds `sections`, each a name and its contents, to whatever it is linked into.
 pub fn object_with(sections: &[(&str, &[u8])]) -> Result<Vec<u8>> {
     let mut object = write::Object::new(BinaryFormat::Elf, Architecture::X86_64, Endianness::Little);
+    // Without it GNU ld makes the stack executable.
+    object.add_section(Vec::new(), ".note.GNU-stack".into(), SectionKind::Other);
     for &(name, contents) in sections {
         let section = object.add_section(Vec::new(), name.into(), SectionKind::Other);
         object.set_section_data(section, contents, 1);

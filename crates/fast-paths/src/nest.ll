@@ -5,7 +5,7 @@
 ;
 ; The runtime's functions are bound at the start: the first call may come from a signal handler, on a small stack.
 
-declare { ptr, i64 } @farside_enter(ptr) nounwind nonlazybind
+declare { ptr, i64 } @farside_enter_2(ptr) nounwind nonlazybind
 declare void @farside_ran(ptr, i64) nounwind nonlazybind
 declare ptr @farside_resume(ptr) nounwind nonlazybind
 declare void @farside_leave(ptr) nounwind nonlazybind
@@ -106,7 +106,7 @@ define linkonce_odr hidden i1 @farside.enter(ptr %holder, ptr %countdown, ptr %d
 decline:
   ret i1 true
 ask:
-  %entry = call { ptr, i64 } @farside_enter(ptr %nest)
+  %entry = call { ptr, i64 } @farside_enter_2(ptr %nest)
   %frame = extractvalue { ptr, i64 } %entry, 0
   store ptr %frame, ptr %holder
   %plain = icmp eq ptr %frame, null

@@ -1,7 +1,6 @@
 //! The compiler pass: analyses and rewrites the loops of unchanged programs, on LLVM IR.
 
 pub mod analysis;
-mod arithmetic;
 mod binding;
 mod canonicalise;
 mod codegen;
@@ -13,12 +12,13 @@ mod library;
 mod module;
 mod partition;
 mod rewrite;
+mod settle;
 mod shield;
 
-pub use arithmetic::settle_arithmetic;
 pub use canonicalise::{MAX_CALLEE_INSTRUCTIONS, canonicalise};
 pub use frames::{Cycles, keep_frames, limit_frames, plain::add_choices};
 pub use instrument::{cover, instrument, mark_sites, tag_sites};
 pub use module::{LlvmError, Module};
 pub use partition::Partition;
 pub use rewrite::{Spoilt, fit_for_library, hint_sweeps, may_round_otherwise, rewrite};
+pub use settle::{assumes_ordinary_numbers, settle};

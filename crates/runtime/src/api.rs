@@ -55,3 +55,10 @@ unsafe extern "C" fn farside_sites(table: *const SiteRow, count: u32) -> Tag {
     });
     Thread::current().inside(|| heap.add_sites(sites))
 }
+
+/// What loops call that were tuned for an earlier [layout](farside_abi#versions).
+#[unsafe(no_mangle)]
+extern "C" fn farside_enter() -> ! {
+    say("this program, or a library of it, was tuned by an earlier release of Farside. Build and tune it again");
+    crate::fork::end_job()
+}

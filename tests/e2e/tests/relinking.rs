@@ -198,6 +198,83 @@ fn options_that_do_not_go_with_bitcode_or_with_lld() {
 }
 
 #[test]
+fn what_lld_would_link_otherwise_than_gnu_ld() {
+    let printed = same_as_stock(
+        "CC=${CC% -fuse-ld=lld}; REST='-O2 main.c sum.c weight.c'
+         echo '__attribute__((used, section(\"rules\"))) static int one = 1, two = 2; extern int __start_rules[], __stop_rules[];
+               int how_many(void) { return __stop_rules - __start_rules; }' > rules.c
+         echo '{ global: main; missing; };' > versions
+         $CC $REST -DFIRST=how_many rules.c -Wl,--gc-sections,--version-script=versions -o job; ./job; tune ./job; ./job
+         part() { echo \"$2\" > $1.c; $CC -O2 -c $1.c; ar rcs $1.a $1.o; }
+         part usual 'int rate(void) { return 100; }'; part ours 'int rate(void) { return 200; }'
+         part bill 'int rate(void); int bill(void) { return rate(); }'
+         $CC $REST -DFIRST=bill bill.a usual.a bill.a ours.a -o job; ./job
+         $CC $REST -DFIRST=rate usual.a bill.a ours.a -o job; tune ./job; ./job
+         $CC $REST -DFIRST=bill usual.a bill.a ours.a -Wl,--fatal-warnings -o job; ./job; readelf -lW job | grep -o 'GNU_STACK.* RW '
+         echo 'volatile int is; __attribute__((constructor)) static void start(void) { is = 7; } int started(void) { return is; }' > old.c
+         $CC $REST -DFIRST=started -fno-use-init-array old.c -o job; ./job",
+    );
+    assert!(printed.contains("\n200\n") && printed.ends_with("\n7\n"), "{printed}");
+}
+
+#[test]
+fn a_test_for_nan_in_a_strict_file_survives_a_caller_that_assumes_none() {
+    let printed = same_as_stock(
+        "echo 'int is_missing(double x) { return x != x; }' > strict.c; $CC -O2 -c strict.c
+         echo 'int is_missing(double); volatile double price = 0. / 0., rate = 2; int ask(void) { return is_missing(price * rate); }' > ask.c
+         $CC -O2 -ffinite-math-only -Wno-everything -c ask.c
+         $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.o strict.o -o job; ./job; tune ./job; ./job",
+    );
+    assert!(printed.ends_with("\n1\n"), "{printed}");
+}
+
+#[test]
+fn arithmetic_in_another_file_follows_the_rounding_mode() {
+    let printed = same_as_stock(
+        "echo '#include <fenv.h>
+               void down(void) { fesetround(FE_DOWNWARD); } void up(void) { fesetround(FE_UPWARD); }' > modes.c
+         echo 'double ratio(double a, double b) { return a / b; }' > ratio.c
+         echo 'void down(void), up(void); double ratio(double, double); volatile double one = 1;
+               int ask(void) { double x = one; down(); double low = ratio(x, 3); up(); return low < ratio(x, 3); }' > ask.c
+         $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c modes.c ratio.c -lm -o job; ./job; tune ./job; ./job",
+    );
+    assert!(printed.ends_with("\n1\n"), "{printed}");
+}
+
+#[test]
+fn a_refusal_shows_through_a_wrapper_of_malloc() {
+    let printed = same_as_stock(
+        "echo '#include <stdlib.h>
+               void *get(size_t bytes) { return malloc(bytes); } void put(void *block) { free(block); }' > wrap.c
+         echo '#include <errno.h>
+               void *get(unsigned long), put(void *); volatile unsigned long vast = 1UL << 60;
+               int ask(void) { errno = 0; void *trial = get(vast); int why = errno, had = !!trial; put(trial); return 100 * had + why; }' > ask.c
+         $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c wrap.c -o job; ./job; tune ./job; ./job",
+    );
+    assert!(printed.ends_with("\n12\n"), "{printed}");
+}
+
+#[test]
+fn an_exception_passes_through_a_function_of_c() {
+    let printed = same_as_stock(
+        "echo 'void each(int count, void (*visit)(int)) { for (int i = 0; i < count; i++) visit(i); }' > each.c
+         echo 'extern \"C\" void each(int, void (*)(int)); volatile int most = 9; void (*volatile visit)(int) = [](int i) { if (i == 5) throw i; };
+               extern \"C\" int ask() { try { each(most, visit); } catch (int i) { return i; } return 0; }' > ask.cpp
+         $CC -O2 -c -DFIRST=ask main.c sum.c weight.c each.c
+         $CXX -O2 main.o sum.o weight.o each.o ask.cpp -o job; ./job; tune ./job; ./job",
+    );
+    assert!(printed.ends_with("\n5\n"), "{printed}");
+}
+
+#[test]
+fn a_program_that_an_earlier_release_tuned_is_refused() {
+    let script = "echo 'void farside_enter(void *); int main(void) { farside_enter(0); }' | farside-cc -xc - -o job
+                  farside playground --capacity 32MiB -- farside run --local-memory 48MiB -- ./job";
+    let folder = scratch();
+    command("sh").args(["-ec", script]).current_dir(&folder).finish().failure(78, &["tune it again"]);
+}
+
+#[test]
 fn a_pointer_to_a_function_with_clones() {
     same_as_stock("$CC -O2 -DFIRST=through_table main.c clones.c sum.c weight.c -o job; tune ./job; ./job");
 }

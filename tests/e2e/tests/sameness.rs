@@ -56,6 +56,15 @@ fn a_librarys_wrappers_see_every_call() {
 }
 
 #[test]
+fn an_operator_new_without_bitcode_sees_the_loops_stores() {
+    for kind in [&["-c"][..], &["-shared"]] {
+        let allocator = Program::compile("same/quota.cpp", &[&["-DALLOCATOR", "-fPIC"], kind].concat()).stock;
+        let program = Program::compile("same/quota.cpp", &[allocator.to_str().unwrap()]);
+        assert_same_as_stock(&program, &["4000000"], &["12000000"]);
+    }
+}
+
+#[test]
 fn a_switch_whose_cases_share_a_target() {
     assert_same_as_stock(&Program::compile("same/awkward.cpp", &["-DSWITCH"]), &["500000"], &["2000000"]);
 }
@@ -181,7 +190,7 @@ fn a_library_that_syncs_does_so_in_a_job_and_needs_no_runtime_elsewhere() {
 fn a_tuned_library_brings_no_runtime_and_no_static_thread_locals() {
     with_a_library(
         "",
-        "farside tune -l libsum.so -- ./job on a larger array; nm -D libsum.so | grep farside_enter
+        "farside tune -l libsum.so -- ./job on a larger array; nm -D libsum.so | grep farside_enter_2
          if readelf -d libsum.so | grep 'libfarside\\|STATIC_TLS'; then exit 1; fi
          python3 -c 'import ctypes; ctypes.CDLL(\"./libsum.so\").work(1, None)'",
     );

@@ -70,6 +70,9 @@ impl Bundle {
     /// name starts like this. Linkers give a meaning only to `.gnu.warning` itself, and to names that go on with a dot.
     pub const SECTION: &str = ".gnu.warning_farside_bundle";
 
+    /// What stands in a bundle's place in a file that lld did not link.
+    pub const BY_GNU_LD: &[u8] = b"linked by GNU ld\n";
+
     /// Where each shared library was when the program was first linked.
     pub fn libraries(&self) -> HashMap<String, PathBuf> {
         let library = |part: &Part| match part {
@@ -110,6 +113,11 @@ impl Bundle {
 
     /// Reads the stored form.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        ensure!(
+            bytes != Self::BY_GNU_LD,
+            "it was linked by GNU ld, as lld refuses its line or would have made another program of it, and tuning needs lld. \
+             Link with -fuse-ld=lld to see lld's objection, or to accept its choices"
+        );
         ensure!(bytes.starts_with(MAGIC), "it was built by another release of Farside; build it again");
         let damaged = "its bitcode is damaged; build it again";
         postcard::from_bytes(&zstd::decode_all(&bytes[MAGIC.len()..]).context(damaged)?).context(damaged)

@@ -1,6 +1,7 @@
 //! `farside-ld`: lld, with a [`Bundle`] added to each executable and shared library, and the runtime to each executable.
 
 mod bundle;
+mod gnu;
 mod input;
 mod interface;
 mod line;
@@ -22,7 +23,7 @@ use farside_pass::Module;
 
 pub use bundle::{Bundle, Part};
 pub use interface::Interface;
-use line::{Product, Word};
+use line::Product;
 pub(crate) use member::INTEL_FLAG;
 pub use relink::Relink;
 pub use unit::{Unit, in_parallel};
@@ -33,6 +34,9 @@ use crate::{seal, section, toolchain};
 /// Set by the compiler wrapper if the user asked for LTO. Otherwise lld is left to link the machine code in fat
 /// objects, which is quick, and is exactly what the stock compiler would have made.
 pub(crate) const USER_LTO_VARIABLE: &str = "FARSIDE_USER_LTO";
+
+/// Set by the compiler wrapper if the user asked for lld. Otherwise the program is to be what GNU ld would have made.
+pub(crate) const USER_LLD_VARIABLE: &str = "FARSIDE_USER_LLD";
 
 /// Where root's `make install` and the Debian package put the runtime. A program that was built on another machine looks
 /// there too.
@@ -50,19 +54,33 @@ pub fn main() -> Result<ExitCode> {
     if env::var_os(USER_LTO_VARIABLE).is_none() || input::collect(&line::parse(&users)).has_unreadable_bitcode() {
         users.retain(|argument| argument != "--fat-lto-objects");
     }
+    let is_like_gnu = env::var_os(USER_LLD_VARIABLE).is_none();
+    if is_like_gnu {
+        users.splice(..0, gnu::DEFAULTS.map(OsString::from));
+    }
     let words = line::parse(&users);
     let work = crate::scratch::folder()?;
+    let first = FirstLink { is_like_gnu, work: work.path() };
     let status = match line::product(&words) {
-        Product::Executable => link_executable(users, &words, work.path())?,
+        Product::Executable => {
+            let bundle = input::collect(&words);
+            let stored = bundle.to_bytes()?;
+            let (status, is_by_lld) = first.run(&[runtime_arguments()?, users].concat(), Some((&bundle, &stored)))?;
+            if status.success() && is_by_lld {
+                // Whatever stops a link with hints, the program is there without them.
+                let _ = untuned::add_hints(bundle, &stored, &words);
+            }
+            status
+        }
         // A library does not bring the runtime in. Its heap is the process's concern.
         Product::SharedLibrary => {
             let sync = work.path().join("farside_sync.o");
             std::fs::write(&sync, Module::parse(LIBRARY_SYNC.as_bytes())?.into_object()?)?;
             users.extend(["--start-lib".into(), sync.into(), "--end-lib".into()]);
-            users.push(carrier(&input::collect(&line::parse(&users)).to_bytes()?, work.path())?);
-            link_first(&users, work.path())?
+            let bundle = input::collect(&line::parse(&users));
+            first.run(&users, Some((&bundle, &bundle.to_bytes()?)))?.0
         }
-        Product::Other => link_first(&users, work.path())?,
+        Product::Other => first.run(&users, None)?.0,
     };
     if status.success() {
         seal::close(line::output(&words), seal::IN_PROGRAM)?;
@@ -70,31 +88,40 @@ pub fn main() -> Result<ExitCode> {
     Ok(toolchain::exit_code(status))
 }
 
-fn link_executable(users: Vec<OsString>, words: &[Word], work: &Path) -> Result<ExitStatus> {
-    let bundle = input::collect(words);
-    let stored = bundle.to_bytes()?;
-    let status = link_first(&[runtime_arguments()?, users, vec![carrier(&stored, work)?]].concat(), work)?;
-    if status.success() {
-        // Whatever stops a link with hints, the program is there without them.
-        let _ = untuned::add_hints(bundle, &stored, words);
-    }
-    Ok(status)
+/// The link that the user asked for.
+struct FirstLink<'a> {
+    /// The stock compiler would have used GNU ld.
+    is_like_gnu: bool,
+    work: &'a Path,
 }
 
-/// Links with lld; or, if that does not know an option, with the linker that the stock compiler would have used. What the
-/// latter links cannot be tuned.
-fn link_first(arguments: &[OsString], work: &Path) -> Result<ExitStatus> {
-    let output = toolchain::run_in_our_place(&mut lld(arguments, work)?)?;
-    if output.status.success() || memchr::memmem::find(&output.stderr, b"error: unknown argument").is_none() {
+impl FirstLink<'_> {
+    /// Links with lld, and adds a bundle in its stored form. If lld fails or would make another program, GNU ld links, and what that
+    /// makes cannot be tuned. Returns the status, and whether it is lld's.
+    fn run(&self, arguments: &[OsString], bundle: Option<(&Bundle, &[u8])>) -> Result<(ExitStatus, bool)> {
+        let by_lld = || {
+            let carrier = bundle.map(|(_, stored)| carrier(stored, self.work)).transpose()?;
+            toolchain::run_in_our_place(&mut lld(&[arguments, carrier.as_slice()].concat(), self.work)?)
+        };
+        let by_gnu = || {
+            let mut arguments: Vec<_> = arguments.iter().filter(|it| !gnu::is_for_lld(it)).cloned().collect();
+            arguments.extend(bundle.map(|_| carrier(Bundle::BY_GNU_LD, self.work)).transpose()?);
+            let line = response::write(&self.work.join("link.rsp"), &arguments)?;
+            toolchain::run_in_our_place(Command::new("ld").arg(line))
+        };
+        let (output, is_by_lld) = match bundle {
+            Some((bundle, _)) if self.is_like_gnu && gnu::links_otherwise(bundle) => (by_gnu()?, false),
+            _ => {
+                let output = by_lld()?;
+                let lacks_option = memchr::memmem::find(&output.stderr, b"error: unknown argument").is_some();
+                let other = (self.is_like_gnu && !output.status.success()).then(by_gnu).and_then(Result::ok);
+                let other = other.filter(|other| other.status.success() || lacks_option);
+                other.map_or((output, true), |other| (other, false))
+            }
+        };
         std::io::stderr().write_all(&output.stderr)?;
-        return Ok(output.status);
+        Ok((output.status, is_by_lld))
     }
-    let is_for_lld = |argument: &OsString| {
-        let starts = |name: &&str| argument.as_encoded_bytes().starts_with(name.as_bytes());
-        ["-plugin-opt=", "--fat-lto-objects", "--start-lib", "--end-lib"].iter().any(starts)
-    };
-    let arguments: Vec<_> = arguments.iter().filter(|argument| !is_for_lld(argument)).cloned().collect();
-    toolchain::run(Command::new("ld").arg(response::write(&work.join("link.rsp"), &arguments)?))
 }
 
 /// Puts a copy of `new` at `path` in one step. Processes that have the old file mapped keep it.

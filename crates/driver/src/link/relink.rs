@@ -17,6 +17,7 @@ use farside_abi::RUNTIME_LIBRARY;
 use farside_pass::Module;
 use farside_plan::Obstacle;
 use object::read::archive::ArchiveFile;
+use rayon::prelude::*;
 use tempfile::TempDir;
 
 use super::bundle::{Bundle, Part};
@@ -83,6 +84,7 @@ impl Relink {
             whole_line.extend(relink.unpack_part(index + 1, part, bundle.opens_rust_library, libraries)?);
         }
         relink.put_in_order(whole_line.clone())?;
+        relink.keep_arithmetic_apart()?;
         relink.first_line = whole_line;
 
         let mut rest = vec!["-Bdynamic".into()];
@@ -117,6 +119,12 @@ impl Relink {
             .filter_map(|value| value.split('=').next())
             .map(str::to_owned)
             .collect()
+    }
+
+    /// The objects that the first link used: the name of the archive or the file that each came from, and its path now.
+    pub fn objects(&self) -> impl Iterator<Item = (PathBuf, PathBuf)> {
+        let used = self.inputs.iter().filter(|input| !input.is_lazy);
+        used.map(|input| (input.archive.as_ref().unwrap_or(&input.name).into(), self.folder().join(&input.name)))
     }
 
     /// A folder that lasts as long as `self`.
@@ -219,6 +227,31 @@ impl Relink {
         Ok(())
     }
 
+    /// Lets those objects stand alone whose arithmetic is right only while the compiler sees no further than their file.
+    fn keep_arithmetic_apart(&mut self) -> Result<()> {
+        let look = |input: &Input| {
+            if input.is_lazy {
+                return Ok((false, None));
+            }
+            let contents = fs::read(self.folder().join(&input.name))?;
+            let is_compiled_again = input.bitcode.is_some() && !input.was_bitcode;
+            let assumes = is_compiled_again.then(|| member::assumes_ordinary_numbers(&contents));
+            Ok((member::uses_float_environment(&contents), assumes))
+        };
+        let found: Vec<_> = self.inputs.par_iter().map(look).collect::<Result<_>>()?;
+        let uses_environment = found.iter().any(|&(uses, _)| uses);
+        let has_strict_file = found.iter().any(|&(_, assumes)| assumes == Some(false));
+        for (input, (_, assumes)) in self.inputs.iter_mut().zip(found) {
+            input.stands_alone |= assumes.is_some_and(|assumes| uses_environment || (assumes && has_strict_file));
+        }
+        Ok(())
+    }
+
+    /// Whether the first link compiled any object, and so inlined between files.
+    pub fn compiled_bitcode(&self) -> bool {
+        self.inputs.iter().any(|input| input.was_bitcode)
+    }
+
     /// The first half: the program's live modules, each with a copy of its callees of up to `import_instructions`.
     pub fn resolve(&self, import_instructions: usize) -> Result<Vec<Unit>> {
         let path = |input: &Input| {
@@ -255,10 +288,10 @@ impl Relink {
         let had_code: HashSet<_> = self.inputs.iter().filter(|it| !it.was_bitcode).map(|it| &it.name).collect();
         let guard = |unit: &Unit| {
             let module = Module::parse(&unit.contents)?;
-            let has_arithmetic = had_code.contains(&unit.name) && farside_pass::settle_arithmetic(&module);
+            let is_settled = had_code.contains(&unit.name) && farside_pass::settle(&module);
             if !self.first.replaceable.is_empty() {
                 module.keep_replaceable(|name| self.first.replaceable.contains(name))?;
-            } else if !has_arithmetic {
+            } else if !is_settled {
                 return Ok((unit.contents.clone(), ()));
             }
             Ok((module.to_bitcode(), ()))

@@ -22,7 +22,9 @@ pub fn add_hints(bundle: Bundle, stored: &[u8], words: &[Word]) -> Result<()> {
     let is_lto = line::values(words, &["fat-lto-objects"]).next().is_some();
     let libraries = bundle.libraries();
     let relink = Relink::unpack(bundle, Interface::of(&std::fs::read(output)?)?, &libraries)?;
-    let (units, hinted) = in_parallel(&relink.resolve(ORDINARY_IMPORT_INSTRUCTIONS)?, |unit| {
+    // An untuned program sees no further between files than its stock build.
+    let import_instructions = if relink.compiled_bitcode() { ORDINARY_IMPORT_INSTRUCTIONS } else { 0 };
+    let (units, hinted) = in_parallel(&relink.resolve(import_instructions)?, |unit| {
         let module = Module::parse(&unit.contents)?;
         ensure!(!farside_pass::may_round_otherwise(&module), "its sums might not be those of the stock build");
         module.run_passes("function(loop-simplify)")?;

@@ -44,6 +44,8 @@ pub struct Image<'a> {
     relink: Relink,
     /// Where its own shared libraries are.
     search_path: Vec<String>,
+    /// The allocator's functions that any of its objects or shared libraries defines, with or without bitcode.
+    allocators: Vec<String>,
     /// As they were linked, and after [`Self::canonicalise`] their hot parts in canonical form.
     units: Vec<Unit>,
     cold_objects: Vec<Unit>,
@@ -81,8 +83,13 @@ impl<'a> Image<'a> {
         // An instrumented program runs from a temporary folder, where `$ORIGIN` would not find its libraries.
         let folders = libraries.values().filter_map(|path| path.parent());
         let search_path = folders.map(|folder| folder.display().to_string()).collect();
+        let libraries = libraries.values().map(|path| (path.clone(), path.clone()));
+        let mut allocators = Vec::new();
+        for (origin, path) in relink.objects().chain(libraries) {
+            allocators.extend(super::allocators::defined_in(&origin, &std::fs::read(path)?));
+        }
         let (cold_objects, clashes, taken) = Default::default();
-        Ok(Self { program, is_large, relink, search_path, units, cold_objects, clashes, taken, keep })
+        Ok(Self { program, is_large, relink, search_path, allocators, units, cold_objects, clashes, taken, keep })
     }
 
     /// Builds the image that only counts calls and iterations. Returns its path, and what its functions are like.
@@ -111,7 +118,7 @@ impl<'a> Image<'a> {
             Ok((bitcode, (code, cold?)))
         })?;
         self.units = units;
-        contents.defined.extend(self.relink.redefined());
+        contents.defined.extend(self.relink.redefined().into_iter().chain(self.allocators.clone()));
         // Any module's place will do, as this constructor has a priority.
         if let Some(unit) = self.units.first() {
             self.cold_objects.push(Unit { name: unit.name.clone(), contents: self.stack_grower()? });

@@ -10,6 +10,7 @@
 //! The program and the libraries that are named are each an [`Image`]. They are profiled together and share one plan, since
 //! one may read what another allocates.
 
+mod allocators;
 mod image;
 mod net;
 mod program;
@@ -142,6 +143,8 @@ impl Tune {
             None => choose_scope(&images, &workload, &progress)?.unzip(),
         };
         let mut contents = Contents::default();
+        // A library's host may not have been built with Farside.
+        contents.defined.extend(program.allocators());
         for image in &mut images {
             progress.step(&format!("preparing {}", image.program.name()));
             image.canonicalise(scope.as_ref(), &mut contents, &progress)?;
@@ -258,12 +261,13 @@ impl Tune {
         output: &Path,
         progress: &Progress,
     ) -> Result<Report> {
+        let defines = allocators::reaches(&all.defined);
         let (mut report, mut objects) = (Report { plan, remarks: Vec::new() }, Vec::new());
         for image in images {
             progress.step(&format!("rewriting the loops of {}", image.program.name()));
             let net = Net::new();
             let (more, remarks) = image.compile(Stage::Rewritten, progress, |module| {
-                net.rewrite(module, &report.plan, &|name| all.defined.contains(name), image.program.is_library)
+                net.rewrite(module, &report.plan, &defines, image.program.is_library)
             })?;
             objects.push(more);
             report.remarks.extend(remarks.concat().into_iter().chain(image.remarks()).chain(net.remarks()));

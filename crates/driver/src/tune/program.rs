@@ -89,6 +89,11 @@ impl Program {
         })
     }
 
+    /// The allocator's functions that it offers to other files.
+    pub fn allocators(&self) -> Vec<String> {
+        super::allocators::defined_in(&self.path, &self.contents)
+    }
+
     /// What other files see of it.
     pub fn interface(&self) -> Result<Interface> {
         Interface::of(&self.contents).with_context(|| format!("cannot read {}", self.path.display()))
@@ -108,6 +113,10 @@ impl Program {
                 None => bail!("{} needs {name}, which cannot be found; set LD_LIBRARY_PATH", self.path.display()),
             }
         }
+        // One that is needed by its path is listed without a name.
+        let paths = listing.lines().filter_map(|line| Some(line.trim().rsplit_once(" (0x")?.0));
+        let paths = paths.filter(|path| path.contains('/') && !path.contains(" => ") && *path != LOADER);
+        libraries.extend(paths.map(|path| (path.to_owned(), path.into())));
         Ok(libraries)
     }
 }

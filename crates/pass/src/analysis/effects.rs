@@ -9,7 +9,8 @@ use crate::ir::{Function, Opcode, Ordering, Value};
 
 /// Bits of the `memory` attribute: a read bit and a write bit for each kind of location.
 const ARGUMENT_MEMORY: u64 = 0b11;
-const INACCESSIBLE_MEMORY: u64 = 0b11 << 2;
+/// In LLVM's `memory` attribute: what only the callee can reach, such as an allocator's state.
+pub const INACCESSIBLE_MEMORY: u64 = 0b11 << 2;
 const ERRNO_MEMORY: u64 = 0b11 << 4;
 const WRITE_BITS: u64 = 0xaaaa_aaaa;
 

@@ -56,7 +56,7 @@ pub fn fit_for_library(module: &Module) {
 /// What stands for a call's result, unless that is zero.
 fn answer(unit: Unit, callee: Function, pace: Value) -> Option<Value> {
     match &*callee.name() {
-        "farside_enter" => Some(unit.constant_struct(&[unit.pointer().zero(), unit.i64(UNTIMED_ALLOWANCE as u64)])),
+        "farside_enter_2" => Some(unit.constant_struct(&[unit.pointer().zero(), unit.i64(UNTIMED_ALLOWANCE as u64)])),
         "farside_overstayed" => Some(unit.i64(UNTIMED_ALLOWANCE as u64)),
         "farside_thread_pace" => Some(pace),
         _ => None,

@@ -1,6 +1,6 @@
 //! The calls that compiled loops make; `farside-abi` says when. Each is the slow half of an inline fast path.
 //!
-//! A nest that runs to its end makes `farside_enter`, then a `farside_miss` or `farside_reach` for each access that
+//! A nest that runs to its end makes `farside_enter_2`, then a `farside_miss` or `farside_reach` for each access that
 //! misses its slot, a `farside_look_ahead` for each batch, and `farside_leave`. If its body calls `printf`, it leaves
 //! before that and makes `farside_resume` afterwards.
 //!
@@ -98,7 +98,7 @@ fn original_allowance(job: &'static Job, known: &'static nests::NestState) -> us
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn farside_enter(nest: &'static Nest) -> Entry {
+extern "C" fn farside_enter_2(nest: &'static Nest) -> Entry {
     let original = |allowance| Entry { frame: std::ptr::null_mut(), allowance };
     let Some(job) = job_short_of_memory() else { return original(UNTIMED_ALLOWANCE) };
     let unplanned = || (nest.switching == Switching::OnlyToGeneral).then(|| outside_nest(|| nests::get(nest)));

@@ -1,0 +1,11 @@
+# Arithmetic in another file ignored the rounding mode
+
+**Status:** mended for the calls of `fenv.h`. A mode that is set by assembly or an intrinsic is not noticed.
+
+- **Found by:** a tester of users' programs.
+- **How it showed:** intervals that were computed around `fesetround` had no width, and `fetestexcept` missed a division by zero.
+- **Cause:** once inlined, two divisions were merged and an unused one dropped. C allows that without `FENV_ACCESS`, but the stock build cannot do it.
+- **Fix:** in a program that sets the mode or reads the flags, nothing is inlined between files.
+- **Test:** `arithmetic_in_another_file_follows_the_rounding_mode` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Cost:** such a program's loops are tuned file by file. Not measured.
+- **Attempts to break it:** none yet by anyone but its author.
