@@ -27,8 +27,12 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Constructors in `.ctors` did not run](bugs/ctors-sections-do-not-run.md)
 - [What GNU ld linked had an executable stack](bugs/gnu-ld-link-gets-an-executable-stack.md)
 - [A prebuilt `operator new` ran behind a loop's buffers](bugs/prebuilt-operator-new-runs-behind-buffers.md)
+- [A chain of tail calls that pass a record overflowed once tuned](bugs/jumps-with-a-record-overflow-the-stack.md)
+- [A plain copy repeated its assembly, and hid the caller](bugs/plain-copy-repeats-assembly-and-hides-the-caller.md)
+- [A program that raised its own stack limit overflowed once tuned](bugs/raised-stack-limit-overflows-when-tuned.md)
 - [A prebuilt allocator with a lock hung a tuned program](bugs/prebuilt-allocator-with-a-lock-deadlocks.md)
 - [An exception that passed through a file of C ended the program](bugs/exception-through-a-c-file-aborts.md)
+- [A library's sync returned 0 without saving](bugs/library-sync-confirms-without-saving.md)
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)

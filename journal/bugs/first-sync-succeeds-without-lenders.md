@@ -2,7 +2,7 @@
 
 **Status:** mended.
 
-- **Found by:** a tester of [the fix for small pools](sync-skips-a-small-pool.md).
+- **Found by:** a tester of [the fix for small pools](sync-skips-a-small-pool.md), and one of the core.
 - **How it showed:** a job whose heap was all in its local pool synced while the lenders were paused or dead. It returned 0, and nothing was sent.
 - **Cause:** every refusal of room for the pool's copy was taken to mean a full cluster. The rule: no sync succeeds with fewer than two lenders.
 - **Fix:** a refusal says how many lenders answer, and the sync fails with `EIO` if that is under two.

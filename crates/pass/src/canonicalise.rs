@@ -98,14 +98,18 @@ fn is_the_librarys(function: Function) -> bool {
         && !function.instructions().into_iter().any(is_users)
 }
 
-/// Whether a call runs assembly with a label of a fixed name, which a copy would define again.
+/// Whether a call runs assembly with a label, a macro or a constant of a fixed name, which a copy would define again.
 fn defines_a_label(call: Value) -> bool {
     let is_name = |text: &str| {
         text.starts_with(|first: char| !first.is_ascii_digit())
             && text.chars().all(|it| it.is_alphanumeric() || "_.".contains(it))
     };
-    let is_label = |statement: &str| statement.trim().split_once(':').is_some_and(|(before, _)| is_name(before));
-    call.assembly().is_some_and(|text| text.split(['\n', ';']).any(is_label))
+    let is_label = |statement: &str| {
+        let before_colons = statement.rsplit_once(':').into_iter().flat_map(|(labels, _)| labels.split(':'));
+        before_colons.map(str::trim).take_while(|it| !it.contains([' ', '\t', '$', '%'])).any(is_name)
+    };
+    let defines = |statement: &str| is_label(statement) || [".macro", ".equiv"].iter().any(|it| statement.contains(it));
+    call.assembly().is_some_and(|text| text.replace("*/", "\n").split(['\n', ';']).any(defines))
 }
 
 /// The instructions of the functions that a module does not only import.

@@ -128,6 +128,39 @@ fn a_recursion_goes_as_deep_on_a_stack_of_the_programs_own() {
     assert_same_as_stock(&program, &["300000"], &arguments);
 }
 
+/// What the stock build and the tuned one print locally, with a stack of 8 MiB.
+fn assert_same_locally(program: &Program, small: &[&str], large: &[&str]) {
+    let run = |file: &Path| command("sh").args(["-c", "ulimit -Ss 8192; exec $0 $@"]).arg(file).args(large).success();
+    assert_eq!(run(&program.tune(small)), run(&program.stock));
+}
+
+#[test]
+fn jumps_that_pass_a_record_stay_jumps() {
+    for variant in ["-DRESULT=0", "-DALIGNMENT=32"] {
+        assert_same_locally(&Program::compile("same/jumps.c", &[variant]), &["10", "100000"], &["20000000", "1"]);
+    }
+}
+
+#[test]
+fn a_function_knows_its_caller_and_defines_its_names_once() {
+    for variant in [
+        "-DCALLER",
+        r#"-DASSEMBLY=".equiv FIVE, 5\n mov $FIVE, %%eax""#,
+        r#"-DASSEMBLY="/**/ 1: here : mov $5, %%eax""#,
+    ] {
+        assert_same_locally(&Program::compile("same/caller.c", &[variant]), &[], &[]);
+    }
+}
+
+#[test]
+fn a_recursion_fits_the_limit_that_its_program_has_raised() {
+    assert_same_locally(
+        &Program::compile("same/raised_limit.c", &[]),
+        &["10", "100000", "8"],
+        &["2200000", "1", "128"],
+    );
+}
+
 #[test]
 fn a_recursion_between_two_files_keeps_its_frames() {
     let other = root().join("tests/programs/same/across_other.c");
@@ -184,6 +217,16 @@ fn a_library_that_syncs_does_so_in_a_job_and_needs_no_runtime_elsewhere() {
          }
          check; farside tune -l libsum.so -- ./job on a larger array; check",
     );
+}
+
+#[test]
+fn a_library_that_cannot_see_the_runtime_does_not_confirm_a_sync() {
+    let script = "echo 'int farside_sync(void); int save(void) { return farside_sync(); }' > save.c
+                  farside-cc -fPIC -shared -Wl,-z,nodynamic-undefined-weak save.c -o libsave.so
+                  echo 'int save(void); int main(void) { return -save(); }' | clang-22 -xc - -L. -lsave -Wl,-rpath,. -o job
+                  ./job; farside playground --capacity 32MiB -- farside run --local-memory 48MiB -- ./job || echo $?";
+    let folder = scratch();
+    assert_eq!(command("sh").args(["-ec", script]).current_dir(&folder).success(), "1\n");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 target triple = "x86_64-pc-linux-gnu"
 
+declare ptr @__errno_location() nounwind
 declare extern_weak i32 @farside_sync_for_library() nonlazybind
 
 define hidden i32 @farside_sync() nounwind uwtable {
@@ -9,6 +10,15 @@ far:
   %result = tail call i32 @farside_sync_for_library()
   ret i32 %result
 local:
+  ; The runtime may only be out of sight, as after `dlmopen`. An `msync` tells whether there is far memory.
+  %error = call i64 asm sideeffect "syscall", "={rax},{rax},{rdi},{rsi},{rdx},~{rcx},~{r11},~{memory}"(i64 26, i64 FAR_BASE, i64 1, i64 1)
+  %is_job = icmp eq i64 %error, 0
+  br i1 %is_job, label %unseen, label %done
+unseen:
+  %errno = call ptr @__errno_location()
+  store i32 38, ptr %errno ; ENOSYS
+  ret i32 -1
+done:
   ret i32 0
 }
 

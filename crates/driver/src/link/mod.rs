@@ -75,7 +75,8 @@ pub fn main() -> Result<ExitCode> {
         // A library does not bring the runtime in. Its heap is the process's concern.
         Product::SharedLibrary => {
             let sync = work.path().join("farside_sync.o");
-            std::fs::write(&sync, Module::parse(LIBRARY_SYNC.as_bytes())?.into_object()?)?;
+            let text = LIBRARY_SYNC.replace("FAR_BASE", &farside_abi::FAR_BASE.to_string());
+            std::fs::write(&sync, Module::parse(text.as_bytes())?.into_object()?)?;
             users.extend(["--start-lib".into(), sync.into(), "--end-lib".into()]);
             let bundle = input::collect(&line::parse(&users));
             first.run(&users, Some((&bundle, &bundle.to_bytes()?)))?.0

@@ -24,15 +24,23 @@ const IS_COPY: &str = "farside-is-copy";
 /// their signatures.
 const PINS: &str = "farside.pins";
 const UNKNOWN: &str = "farside.unknown";
+/// These would find the function that chooses, where that calls.
+const ASK_FOR_CALLER: &[&str] = &["llvm.returnaddress", "llvm.addressofreturnaddress"];
 
 /// Whether a function can have a plain copy.
+///
+/// A jump that passes a record on has been a source of LLVM's bugs, and a call would leave a frame behind.
 pub fn can_have_copy(function: Function) -> bool {
+    let asks_for_caller = |callee: Function| ASK_FOR_CALLER.iter().any(|name| callee.name().starts_with(name));
     let is_fit = |one: Value| match one.opcode() {
         Some(Opcode::LLVMIndirectBr | Opcode::LLVMCallBr) => false,
-        _ => !one.is_call() || one.call_attribute("noduplicate").is_none(),
+        _ => {
+            !one.is_call() || one.call_attribute("noduplicate").is_none() && !one.callee().is_some_and(asks_for_caller)
+        }
     };
     !function.is_imported()
         && !function.is_variadic()
+        && !function.takes_a_record()
         && ["naked", "presplitcoroutine"].iter().all(|name| function.attribute(name).is_none())
         && function.blocks().into_iter().all(|block| block.address().is_none())
         && function.instructions().into_iter().all(is_fit)

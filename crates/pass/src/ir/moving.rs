@@ -118,12 +118,7 @@ impl Builder {
     /// Ends the block by [passing the arguments on](Self::pass_on) in a jump, which leaves no frame behind.
     pub fn jump_on(&self, callee: Function) {
         let call = self.pass_on(callee);
-        // A record stays where it lies, so LLVM makes that jump by itself. Forcing one has been a source of its bugs.
-        let kind = match callee.takes_a_record() {
-            true => LLVMTailCallKind::LLVMTailCallKindTail,
-            false => LLVMTailCallKind::LLVMTailCallKindMustTail,
-        };
-        ffi!(LLVMSetTailCallKind(call.0, kind));
+        ffi!(LLVMSetTailCallKind(call.0, LLVMTailCallKind::LLVMTailCallKindMustTail));
         self.return_result(call);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A tuned function's frame also holds what its planned and general versions need. So a recursion that fits its stack in
 //! the stock build could overflow it once tuned. Addresses are free, and only the pages that are touched take memory, so a
-//! process that has loaded tuned code gets stacks [`GROWTH`] times the size that it asked for. What is added is the [`room`]
+//! process that has loaded tuned code gets stacks [`GROWTH`] times the size that it asked for. What is added leaves [`room`]
 //! for tuned frames.
 
 mod room;
@@ -42,12 +42,15 @@ unsafe extern "C" {
 extern "C" fn farside_grow_stacks() {
     IS_TUNED.store(true, Relaxed);
     let errno = crate::glibc::errno();
-    let added_bytes = match EXTENSION.get_or_init(extend_main_stack) {
-        Some(extension) => extension.len(),
-        None if getrlimit(Resource::Stack).current.is_none() => UNLIMITED_ROOM_BYTES,
-        None => 0,
-    };
-    top_of_main_stack().into_iter().for_each(|top| room::prepare(top.saturating_sub(added_bytes)..top));
+    if let Some(top) = top_of_main_stack() {
+        // The room ends where the extension begins. That is as large as the limit, and grows with it if the program raises it.
+        let start = match EXTENSION.get_or_init(extend_main_stack) {
+            Some(extension) => extension.end,
+            None if getrlimit(Resource::Stack).current.is_none() => top.saturating_sub(UNLIMITED_ROOM_BYTES),
+            None => top,
+        };
+        room::prepare(start..top);
+    }
     crate::glibc::set_errno(errno);
 }
 

@@ -1,6 +1,6 @@
 //! Tells a function that may recurse whether its stack has room for its tuned frame. If not, it runs its plain copy.
 //!
-//! A stack that we have enlarged has room at its top, for as much as we have added. Below that, the program still has all that it
+//! A stack that we have enlarged has room at its top, for at most as much as we have added. Below that, the program still has all that it
 //! asked for. Of any other stack we know nothing, so a thread may have only [`MOST_COUNTED`] tuned frames on such stacks.
 
 use std::cell::Cell;

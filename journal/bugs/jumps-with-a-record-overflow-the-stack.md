@@ -1,0 +1,11 @@
+# A chain of tail calls that pass a record overflowed once tuned
+
+**Status:** mended.
+
+- **Found by:** a tester of [the fix for recursion on fibers](tuned-recursion-overflows-a-fiber.md), which had caused it.
+- **How it showed:** two functions that `musttail` to each other with a record by value left a frame at every step.
+- **Cause:** the function that chooses a body trusted LLVM to turn its call into a jump.
+- **Fix:** that jump is always forced, and a function that takes a record gets no plain copy.
+- **Test:** `jumps_that_pass_a_record_stay_jumps` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
+- **Cost:** such a function is not tuned if it is seen to recurse.
+- **Attempts to break it:** none yet by anyone but its author.

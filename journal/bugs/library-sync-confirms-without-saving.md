@@ -1,0 +1,11 @@
+# A library's sync returned 0 without saving
+
+**Status:** mended; but where the runtime is out of sight, the sync fails.
+
+- **Found by:** the project's own test, and a tester of [the fix](library-that-syncs-cannot-load-outside-a-job.md) that had caused it.
+- **How it showed:** in a job, `farside_sync` from a shared library sent nothing. So it was for every library while a bad merge had dropped the runtime's entry; and after that under `dlmopen` or `-z nodynamic-undefined-weak`.
+- **Cause:** not finding the runtime was taken to mean that there is no job.
+- **Fix:** the entry is back. A library that cannot find it asks the kernel whether there is far memory, and if so fails with `ENOSYS`.
+- **Test:** `a_library_that_syncs_does_so_in_a_job…` and `a_library_that_cannot_see_the_runtime_does_not_confirm_a_sync` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
+- **Cost:** none.
+- **Attempts to break it:** none yet by anyone but its author.
