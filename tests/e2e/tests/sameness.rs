@@ -142,6 +142,11 @@ fn jumps_that_pass_a_record_stay_jumps() {
 }
 
 #[test]
+fn a_chunk_of_a_dynamic_loop_may_wait_for_the_next() {
+    assert_same_locally(&Program::compile("same/pairs.c", &["-fopenmp"]), &["400"], &["2000"]);
+}
+
+#[test]
 fn a_function_knows_its_caller_and_defines_its_names_once() {
     for variant in [
         "-DCALLER",

@@ -2,12 +2,14 @@
 //!
 //! A thread cannot know its next chunk, so each costs it a round trip for every dependent gather, and another to drain
 //! its stores. Any thread may get any chunk, so one that gets several neighbours at once follows a schedule that the
-//! program has allowed. A team's threads must agree on the length, which therefore depends only on what they all pass in;
+//! program has allowed, unless a chunk may wait for the next, which an idle thread must then be free to take.
+//! A team's threads must agree on the length, which therefore depends only on what they all pass in;
 //! and they must all run the same copy of the loop.
 
+use crate::analysis::effects::{Defines, Effect};
 use crate::analysis::known::{Known, TEAM_SIZE};
-use crate::analysis::{effects::Defines, loops::Loop, loops::Loops};
-use crate::ir::{Builder, Function, Opcode, Predicate, Value};
+use crate::analysis::{loops::Loop, loops::Loops};
+use crate::ir::{Builder, Function, Opcode, Ordering, Predicate, Value};
 use crate::rewrite::advice::Advice;
 use crate::rewrite::fast_paths::call;
 
@@ -35,12 +37,25 @@ pub fn find(loops: &Loops, nest: &Loop, advice: &Advice, defines: Defines) -> Op
     if defines(&begin.callee()?.name()) || !is_only_copy(begin, nest.header.function()) {
         return None;
     }
+    if chunks.instructions().into_iter().any(|one| may_wait(one, defines)) {
+        return None;
+    }
     let number = |operand: usize| begin.arguments().get(operand).and_then(|value| value.as_int());
     let is_plain = number(SCHEDULE)? & !MODIFIERS == DYNAMIC && number(FIRST)? == 0 && number(STEP)? == 1;
     let iterations = advice.work_per_entry(loops, chunks) / advice.runs(chunks).trip_count().max(1);
     // A fixed number of chunks, such as a table's partitions, grow with the input by themselves.
     (is_plain && begin.arguments().len() > CHUNK && number(LAST).is_none())
         .then_some((begin, ENOUGH_ITERATIONS / iterations.max(1)))
+}
+
+/// Whether an instruction could be part of a wait for another thread.
+fn may_wait(one: Value, defines: Defines) -> bool {
+    if one.is_call() {
+        return Known::called_by(one) != Some(Known::NextChunk) && Effect::of(one, defines) == Effect::Opaque;
+    }
+    let reads = one.is_load() || matches!(one.opcode(), Some(Opcode::LLVMAtomicRMW | Opcode::LLVMAtomicCmpXchg));
+    let sees_others = || one.is_volatile() || one.ordering() != Ordering::LLVMAtomicOrderingNotAtomic;
+    reads && !one.users().is_empty() && sees_others()
 }
 
 fn is_begin(call: &Value) -> bool {
