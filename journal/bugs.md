@@ -31,6 +31,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A plain copy repeated its assembly, and hid the caller](bugs/plain-copy-repeats-assembly-and-hides-the-caller.md)
 - [A program that raised its own stack limit overflowed once tuned](bugs/raised-stack-limit-overflows-when-tuned.md)
 - [Longer OpenMP chunks hung a loop whose iterations wait for each other](bugs/longer-openmp-chunks-deadlock.md)
+- [`bad_alloc` through a loop built with `-fno-exceptions` left signals waiting](bugs/bad-alloc-leaves-signals-waiting.md)
 - [A prebuilt allocator with a lock hung a tuned program](bugs/prebuilt-allocator-with-a-lock-deadlocks.md)
 - [An exception that passed through a file of C ended the program](bugs/exception-through-a-c-file-aborts.md)
 - [A library's sync returned 0 without saving](bugs/library-sync-confirms-without-saving.md)

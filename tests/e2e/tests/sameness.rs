@@ -65,6 +65,13 @@ fn an_operator_new_without_bitcode_sees_the_loops_stores() {
 }
 
 #[test]
+fn signals_arrive_after_new_has_thrown_through_a_loop_without_exceptions() {
+    let object = Program::compile("same/no_exceptions.cpp", &["-DLOOP", "-fno-exceptions", "-c"]).far;
+    let program = Program::compile("same/no_exceptions.cpp", &[object.to_str().unwrap()]);
+    assert_same_as_stock(&program, &["2000000"], &["8000000"]);
+}
+
+#[test]
 fn a_switch_whose_cases_share_a_target() {
     assert_same_as_stock(&Program::compile("same/awkward.cpp", &["-DSWITCH"]), &["500000"], &["2000000"]);
 }

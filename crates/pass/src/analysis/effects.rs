@@ -121,7 +121,9 @@ impl Effect {
             _ => return None,
         };
         // An exception must find a landing pad, where the frame is left; and a result is guarded straight after its call.
-        let unwinds = call.call_attribute("nounwind").is_none();
+        // `new` throws even where its caller was built with `-fno-exceptions`.
+        let is_new = call.callee().is_some_and(|callee| callee.name().starts_with("_Zn"));
+        let unwinds = is_new || call.call_attribute("nounwind").is_none();
         let fits = if call.is_terminator() { !fills } else { !unwinds };
         let typed = (!frees || call.arguments().first().is_some_and(|block| block.ty().is_pointer()))
             && (!fills || call.ty().is_pointer());
