@@ -39,6 +39,13 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
         way.read(address, into)
     }
 
+    /// Likewise, but only if the line is shared. The sectors of a line whose recall was given up can still be loaded, and not changed: a
+    /// caller who loads for an [exchange](Self::exchange) would try for ever.
+    #[inline(always)]
+    pub fn try_load_shared(&self, address: usize, into: &mut [u8]) -> bool {
+        self.is_shared(address) && self.try_load(address, into)
+    }
+
     /// The way of an address's sector if it has one, at a moment when that is not locked. This thread will predict it next time.
     #[inline]
     fn find_way(&self, address: usize) -> Option<&Way> {
@@ -53,7 +60,7 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
     pub fn load_sector(&self, address: usize, into: &mut [u8]) -> bool {
         assert!(is_in_one_sector(address, into.len()));
         let mut run = None;
-        while !self.try_load(address, into) {
+        while !self.try_load_shared(address, into) {
             if !self.lines.share(address) {
                 return false;
             }

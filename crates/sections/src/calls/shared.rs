@@ -231,7 +231,7 @@ unsafe fn store_in_pieces(address: usize, from: &[u8]) {
 #[unsafe(no_mangle)]
 extern "C" fn farside_load_atomic(address: usize, width: usize, [new, old]: &mut [[u8; 8]; 2]) -> c_int {
     let Some(cache) = cache_for(address).filter(|_| first_bytes(address, width) == width) else { return 0 };
-    let loaded = cache.shared.try_load(address, &mut old[..width])
+    let loaded = cache.shared.try_load_shared(address, &mut old[..width])
         || slowly(|| cache.shared.load_sector(address, &mut old[..width]));
     *new = *old;
     loaded.into()
