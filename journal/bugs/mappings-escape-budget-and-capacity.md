@@ -9,7 +9,7 @@
   is evicted like other memory: the kernel moves pages between equal protections, so the frame is made executable for the moment.
   The gate brings large `mmap`s and `mremap`s by a bare instruction to the same code. A read-only mapping of over 1 GiB that the lenders cannot hold stays
   local, without a message, and little of it can be made writable (`mappings/reservations.rs`).
-- **Still local:** a mapping at a dictated address, or grown in place; ZGC's heap, which is also shared; a second C library's heap; a raw `brk`; mappings of under 256 KiB; and unwritten lines under a
+- **Still local:** a mapping at a dictated address, or grown in place; ZGC's heap, which is also shared; a second C library's heap; a raw `brk`; [some bare instructions](static-child-hangs-at-exit.md); mappings of under 256 KiB; and unwritten lines under a
   protection key or next to a file's. Far memory is one range of addresses, on which tuned code relies, and refusing these would stop programs that run today.
 - **Test:** `large_writable_code`, `opened_later`, `grown_from_a_small_mapping`, `vast_reservations_are_granted_without_a_word` and
   `little_of_a_vast_local_reservation_can_be_made_writable` in `tests/e2e/tests/mappings.rs`; seen to fail without the fix.

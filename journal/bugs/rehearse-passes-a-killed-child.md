@@ -12,7 +12,7 @@
 - **Test:** `forks.rs`: `a_child_that_outlives_the_job_keeps_its_snapshot`, `a_child_that_is_too_large_to_leave_*` and
   `the_children_of_a_killed_job_end_together_with_one_message`; seen to fail without the fix.
 - **Cost:** a job whose idle child is too large to leave waits 10 s and fails, even if that child would have touched nothing more. The gate
-  stops the `exit_group` of descendants that do not use the C library, once each.
+  stops a descendant's `exit_group` by its own instruction, [unless it may be a static program](static-child-hangs-at-exit.md).
 - **What is left:** the job alone knows where a snapshot is, and repairs it. To serve children after a crash, another process would need
   that knowledge at every instant, and pages in flight would still be lost. That was not built.
 - **Attempts to break it:** none yet by anyone but its author.

@@ -1,6 +1,6 @@
 # SIGSTOP did not stop a job that had a thread at the gate
 
-**Status:** mended.
+**Status:** mended, but for [a bare `mremap`](handler-takes-a-withdrawn-verdict.md).
 
 - **How it showed:** whoever waited for the stop waited until SIGCONT.
 - **Cause:** the caller sleeps until it is answered, and the threads that would answer had stopped.

@@ -12,7 +12,6 @@ const MOVE_TO_EAX: u8 = 0xb8;
 const SYSCALL: [u8; 2] = [0x0f, 0x05];
 /// A call's number is loaded at most this far ahead of its instruction.
 const REACH_BYTES: usize = 256;
-const EXIT_BYTES: usize = 64;
 
 /// The code of the C library and of its dynamic linker, in this process.
 pub struct CLibrary([Range<usize>; 2]);
@@ -63,9 +62,6 @@ impl CLibrary {
     /// The offsets in their pages of the addresses that their calls with this number return to. If one is missed, its
     /// calls are merely stopped for nothing.
     pub(crate) fn page_offsets(&self, number: c_long) -> Vec<usize> {
-        if number == libc::SYS_exit_group {
-            return exit_offsets();
-        }
         let load = [&[MOVE_TO_EAX], &number.to_le_bytes()[..4]].concat();
         let mut offsets = Vec::new();
         for segment in self.0.iter().filter(|segment| !segment.is_empty()) {
@@ -80,14 +76,6 @@ impl CLibrary {
         }
         offsets
     }
-}
-
-/// `_exit` keeps its call's number in another register, for its loop. So these are of all the instructions near its start.
-fn exit_offsets() -> Vec<usize> {
-    // SAFETY: the name is a C string, and the library's code goes on after that function.
-    let code = unsafe { libc::dlsym(libc::RTLD_NEXT, c"_exit".as_ptr()).cast::<[u8; EXIT_BYTES]>().as_ref() };
-    let instructions = code.into_iter().flat_map(|code| code.windows(SYSCALL.len())).filter(|it| *it == SYSCALL);
-    instructions.map(|instruction| instruction.as_ptr_range().end.addr() % PAGE_BYTES).collect()
 }
 
 /// Widens a range to the segment of `library` that holds its start, if there is one.
@@ -113,9 +101,7 @@ mod tests {
     /// Without them every program behind the gate would pay for each thread and each handler.
     #[test]
     fn the_c_librarys_calls_are_found() {
-        for number in
-            [libc::SYS_rt_sigaction, libc::SYS_set_robust_list, libc::SYS_clone, libc::SYS_clone3, libc::SYS_exit_group]
-        {
+        for number in [libc::SYS_rt_sigaction, libc::SYS_set_robust_list, libc::SYS_clone, libc::SYS_clone3] {
             let offsets = CLibrary::locate().page_offsets(number);
             assert!((1..=8).contains(&offsets.len()), "call {number}: {offsets:x?}");
         }

@@ -4,6 +4,9 @@
 //! Such a call is *withdrawn*: its thread is told to start it again, and stops first. The job finishes the old call when it goes
 //! on, and the new one waits for that. Then the new one is decided afresh, or, if it must not take effect twice, gets the old verdict.
 //! It is not always given that, because a signal's handler may jump away, and a later call may look the same.
+//!
+//! An `mremap` that the job has been given is not withdrawn. A handler that runs before the new start may be given the old addresses,
+//! and make the very same call. The old verdict would then hand it the other mapping's bytes.
 
 use std::collections::VecDeque;
 
@@ -33,7 +36,7 @@ fn is_repeatable(stopped: &Stopped) -> bool {
     let call = stopped.call();
     match call.number {
         libc::SYS_mmap => call.int(3) & libc::MAP_FIXED != 0,
-        libc::SYS_munmap | libc::SYS_mremap | libc::SYS_rt_sigaction | libc::SYS_io_uring_setup => false,
+        libc::SYS_munmap | libc::SYS_rt_sigaction | libc::SYS_io_uring_setup => false,
         _ => true,
     }
 }
@@ -78,7 +81,8 @@ impl Calls {
     /// Withdraws the calls of the threads that `is_stopping` names. Each must have been told to stop while it was waiting.
     pub fn withdraw(&mut self, listener: &Listener, is_stopping: impl Fn(i32) -> bool) {
         self.waiting.retain(|stopped| !is_stopping(stopped.thread) || (listener.answer(stopped.id, RESTART), false).1);
-        for given in self.given.iter_mut().filter(|given| !given.is_withdrawn && is_stopping(given.stopped.thread)) {
+        let may_withdraw = |given: &Given| !given.is_withdrawn && given.stopped.call().number != libc::SYS_mremap;
+        for given in self.given.iter_mut().filter(|given| may_withdraw(given) && is_stopping(given.stopped.thread)) {
             given.is_withdrawn = true;
             listener.answer(given.stopped.id, RESTART);
         }

@@ -19,7 +19,8 @@ use crate::c_library::CLibrary;
 use crate::rules::{MIN_FAR_BYTES, RULES, When};
 
 pub(crate) const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
-/// Where the kernel may put a position-independent executable. Libraries lie above, or below if the stack has no limit.
+/// Where the kernel may put a position-independent executable that is dynamically linked. Libraries and the static ones lie above,
+/// or below if the stack has no limit.
 const EXECUTABLES: std::ops::Range<usize> = 0x5555 << 32..0x6557 << 32;
 
 /// Puts the calling thread and all its descendants behind the gate, and returns the listener for the gatekeeper.
@@ -132,6 +133,11 @@ fn steps(when: When, c_library: &CLibrary) -> Vec<Step> {
             // One that is not position-independent lies in the first 4 GiB, whose high half now wraps around.
             Step::Do(BPF_ALU | BPF_ADD | BPF_K, u32::MAX),
             Step::Require(BPF_JGE, high(EXECUTABLES.start) - 1, true),
+        ],
+        When::InDynamicExecutable => vec![
+            load_word(offset_of!(seccomp_data, instruction_pointer) + 4),
+            Step::Require(BPF_JGE, high(EXECUTABLES.end), false),
+            Step::Require(BPF_JGE, high(EXECUTABLES.start), true),
         ],
         When::MapsCLibrary => {
             let is = |argument, value| [low_half(argument), Step::Require(BPF_JEQ, low(value), true)];

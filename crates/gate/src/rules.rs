@@ -27,6 +27,9 @@ pub enum When {
     /// It may come from an executable's own `syscall` instruction. The filter lets pass those of shared libraries, the C
     /// library's among them, which it tells by where the kernel maps them.
     InExecutable,
+    /// Like `InExecutable`, but only for one that is position-independent and dynamically linked. This spares static programs, which
+    /// are never jobs, and all of whose calls are bare. It is for calls that no program expects to fail with `EINTR`.
+    InDynamicExecutable,
     /// It is not one of the [C library's](crate::CLibrary) own. Those must not be stopped: they are frequent, and a signal
     /// would make a stopped one fail with `EINTR`. It also holds for an executable's instruction that happens to lie where one
     /// of the library's does.
@@ -66,7 +69,7 @@ pub const RULES: &[(c_long, When)] = &[
     (libc::SYS_madvise, When::Is { argument: 2, value: REQUEST_ADVICE }),
     (libc::SYS_mmap, When::All(&[FIXED, FAR])),
     (libc::SYS_mmap, When::All(&[FIXED, UNREADABLE, When::Unwrapped])),
-    (libc::SYS_mmap, When::All(&[ANONYMOUS, When::IsLarge { argument: 1 }, When::Unwrapped])),
+    (libc::SYS_mmap, When::All(&[ANONYMOUS, When::IsLarge { argument: 1 }, When::InDynamicExecutable])),
     (libc::SYS_munmap, FAR),
     (libc::SYS_mremap, FAR),
     // These may make a hole in memory that look-ahead reads.
@@ -125,7 +128,7 @@ pub const RULES: &[(c_long, When)] = &[
     (libc::SYS_execve, When::Bare),
     (libc::SYS_execveat, When::Bare),
     // The job's forked children would lose their snapshots.
-    (libc::SYS_exit_group, When::Unwrapped),
+    (libc::SYS_exit_group, When::InDynamicExecutable),
     // The handler that this sets must get a stand-in.
     (libc::SYS_rt_sigaction, When::Bare),
     // Another copy of the C library would set handlers unseen. This also stops each new program once, before it has any.
@@ -178,7 +181,9 @@ impl When {
 
     fn holds(self, call: &Call, is_bare: bool) -> bool {
         match self {
-            Self::Always | Self::InExecutable | Self::Unwrapped | Self::MapsCLibrary => true,
+            Self::Always | Self::InExecutable | Self::InDynamicExecutable | Self::Unwrapped | Self::MapsCLibrary => {
+                true
+            }
             Self::Bare => is_bare,
             Self::Far { address, bytes } => {
                 let (start, bytes) = (call.arguments[address], bytes.map_or(0, |bytes| call.arguments[bytes]));

@@ -114,8 +114,7 @@ pub(crate) fn say(message: impl Display) {
 
 /// Ends the process at once.
 pub(crate) fn exit_now(status: c_int) -> ! {
-    // Outside a job the gate may stop the call, which a signal can then interrupt.
     // SAFETY: it takes no pointer.
-    while unsafe { libc::syscall(libc::SYS_exit_group, status) } != 0 && errno() == libc::EINTR {}
+    unsafe { libc::syscall(libc::SYS_exit_group, status) };
     std::process::abort()
 }

@@ -1,6 +1,10 @@
 //! The gate and its gatekeeper: what they must not let others do to a job, and what they must not do to it themselves.
 
-use farside_e2e::{Cluster, Program, Run, Signal, is_alive, processes_with, scratch, signal, wait_until};
+use std::time::Duration;
+
+use farside_e2e::{
+    Cluster, Program, Run, Signal, command, is_alive, processes_with, root, scratch, signal, wait_until,
+};
 
 const OPTIONS: [&str; 2] = ["--local-memory", "48MiB"];
 
@@ -55,6 +59,17 @@ fn no_timer_makes_the_c_librarys_rarer_calls_fail_in_a_job() {
 }
 
 #[test]
+fn no_timer_makes_a_static_childs_mappings_or_its_exit_fail() {
+    let (cluster, folder) = (Cluster::start(3, "64MiB"), scratch());
+    let (source, program) = (root().join("tests/programs/process/interrupted.c"), folder.path().join("static"));
+    for kind in ["-static", "-static-pie"] {
+        command("clang-22").args(["-O2", "-w", "-fPIE", kind, "-o"]).args([&program, &source]).success();
+        let mut job = cluster.run(&OPTIONS, "sh");
+        assert_eq!(job.args(["-c", "\"$0\" static; exit"]).arg(&program).success(), "0 failures\n", "{kind}");
+    }
+}
+
+#[test]
 fn a_job_stops_in_the_middle_of_the_c_librarys_calls() {
     stop_often("locking");
 }
@@ -62,6 +77,21 @@ fn a_job_stops_in_the_middle_of_the_c_librarys_calls() {
 #[test]
 fn a_job_stops_in_the_middle_of_bare_calls() {
     stop_often("bare");
+}
+
+#[test]
+fn after_a_stop_a_handler_does_not_get_the_result_of_the_call_that_it_interrupted() {
+    let cluster = Cluster::start(3, "64MiB");
+    let job = cluster.run(&OPTIONS, interrupted().stock).arg("remapping").start();
+    job.wait_for_output("ready");
+    for _ in 0..100 {
+        // The gatekeeper must have time to notice the stop.
+        for (which, wait_ms) in [(Signal::STOP, 30), (Signal::CONT, 5)] {
+            job.signal(which);
+            std::thread::sleep(Duration::from_millis(wait_ms));
+        }
+    }
+    assert_eq!(job.finish().success(), "ready\n0 failures\n");
 }
 
 fn stop_often(case: &str) {

@@ -2,8 +2,10 @@
 //
 //   interrupted timer LIBRARY   counts those that fail under a timer whose handler lacks SA_RESTART
 //   interrupted rarer           the same for rarer calls, which are mended only in a job; and counts those that should fail and do not
+//   interrupted static          the same for large mappings and for exits, which a static build makes by its own instructions
 //   interrupted locking         makes them on a second thread, until its standard input ends
 //   interrupted bare            the same with bare instructions on two threads, and with a handler for SIGCONT
+//   interrupted remapping       the same with `mremap` too, which the handler also makes
 //   interrupted warned          handles every signal, and makes one when its standard input ends
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -22,6 +24,7 @@
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 static char *block, *page;
@@ -63,33 +66,70 @@ static long bare(long number, void *address, long bytes, long third, long flags)
   return number;
 }
 
-// A call that took effect twice would fail, or would take away the other thread's mapping.
-static void *keep_mapping(void *unused) {
-  for (const long bytes = 1 << 20;;) {
-    volatile char *start = (char *)bare(SYS_mmap, 0, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
-    if ((*start)++ || bare(SYS_madvise, (char *)start, 1, MADV_DONTNEED, 0) || (*start)++) abort();
-    start = (char *)bare(SYS_mremap, (char *)start, bytes, 4 * bytes, MREMAP_MAYMOVE);
-    if (*start != 1 || bare(SYS_munmap, (char *)start, 4 * bytes, 0, 0)) abort();
+// An `exit_group` that has failed leaves this thread to say so.
+static void *outlive(void *main_thread) {
+  pthread_join((pthread_t)main_thread, NULL);
+  _exit(1);
+}
+
+static long count_static_failures(void) {
+  long failures = 0;
+  for (int i = 0; i < 10000; i++) {
+    void *start = mmap(NULL, 1 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (start == MAP_FAILED) failures++;
+    else munmap(start, 1 << 20);
   }
+  setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL);
+  for (int i = 0, status; i < 200; i++) {
+    if (!fork()) {
+      pthread_create(&(pthread_t){0}, NULL, outlive, (void *)pthread_self());
+      setitimer(ITIMER_REAL, &(struct itimerval){{0, 50}, {0, 1 + i % 50}}, NULL);
+      _exit(0);
+    }
+    failures += wait(&status) < 0 || status != 0;
+  }
+  return failures;
+}
+
+static int remaps;
+
+// A call that took effect twice would fail, or would take away another thread's mapping.
+static void map_once(char mark) {
+  long bytes = 1 << 20;
+  volatile char *start = (char *)bare(SYS_mmap, 0, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
+  if ((*start)++ || bare(SYS_madvise, (char *)start, 1, MADV_DONTNEED, 0) || *start) abort();
+  *start = mark;
+  if (remaps) start = (char *)bare(SYS_mremap, (char *)start, bytes, 4 * bytes, MREMAP_MAYMOVE), bytes *= 4;
+  if ((long)start < 0 || *start != mark || bare(SYS_munmap, (char *)start, bytes, 0, 0)) abort();
+}
+
+static void map_in_handler(int signal) { map_once(2); }
+
+static void *keep_mapping(void *unused) {
+  for (;;) map_once(1);
 }
 
 int main(int argc, char **argv) {
   block = malloc(16 << 20), page = mmap(NULL, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   long failures = 0;
   int is_rarer = strcmp(argv[1], "rarer") == 0;
-  if (is_rarer || strcmp(argv[1], "timer") == 0) {
+  int is_static = strcmp(argv[1], "static") == 0;
+  if (is_rarer || is_static || strcmp(argv[1], "timer") == 0) {
     sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore}, NULL);
     setitimer(ITIMER_REAL, &(struct itimerval){{0, 500}, {0, 500}}, NULL);
     if (is_rarer) failures = count_rarer_failures();
+    else if (is_static) failures = count_static_failures();
     else for (int i = 0; i < 2000; i++) {
       void *library = dlopen(argv[2], RTLD_NOW);
       failures += count_failures() + (!library || dlclose(library));
     }
   } else {
     if (strcmp(argv[1], "locking") == 0) pthread_create(&(pthread_t){0}, NULL, keep_calling, NULL);
-    else if (strcmp(argv[1], "bare") == 0) {
-      signal(SIGCONT, ignore);
+    else if ((remaps = strcmp(argv[1], "remapping") == 0) || strcmp(argv[1], "bare") == 0) {
+      signal(SIGCONT, remaps ? map_in_handler : ignore);
       for (int i = 0; i < 2; i++) pthread_create(&(pthread_t){0}, NULL, keep_mapping, NULL);
+      sigset_t all;
+      if (remaps) sigfillset(&all), pthread_sigmask(SIG_BLOCK, &all, NULL);
     } else for (int number = 1; number <= SIGRTMAX; number++) signal(number, ignore);
     puts("ready"), fflush(stdout), getchar();
     failures = SYS_mprotect;
