@@ -25,7 +25,7 @@ SHORT = [
     ["hidden", "half-silent", "pause-during-repair", "job-cut-off", "kill-while-etcd-is-away"],
     ["lenders-full-during-repair", "etcd-empty-disk", "both-copies-lost"],
     ["apart", "apart-during-write-back", "kill-during-drain", "strangers"],
-    ["tls-switched-on", "bit-flip-during-updates"],
+    ["tls-switched-on", "bit-flip", "bit-flip-during-updates"],
     ["kill-during-updates", "shared-sync-with-one-lender", "drain-taken-back"],
     ["compressible-cells"],
     ["idle-sync-with-one-lender", "holder-killed-after-sync"],

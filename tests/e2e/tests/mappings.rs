@@ -52,7 +52,8 @@ fn vast_reservations_are_granted_without_a_word() {
     let (program, cluster) = calls();
     for arguments in ROUTES.map(|route| ["mapped_in_whole_gigabytes", route]) {
         let job = cluster.run(&OPTIONS, &program.far).args(arguments).finish();
-        assert!(!job.stderr.contains("refused"), "{}", job.stderr);
+        // That notice depends on how busy the machine is.
+        assert!(job.stderr.lines().all(|line| line.starts_with("farside: this job is thrashing")), "{}", job.stderr);
         assert_eq!(job.success_within(BUDGET_MIB), program.stock_output(&arguments));
     }
 }
