@@ -102,7 +102,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [SIGUSR1 to all of a job's processes killed the gatekeeper, and so the job](bugs/signal-to-all-processes-ends-job.md)
 - [`dlopen` and `mlock` failed at random under a timer, in a job and in its children](bugs/gated-calls-fail-with-eintr.md) \*
 - [A seccomp filter against `process_vm_readv` was accepted, and then killed the job](bugs/sandbox-without-debug-calls-kills-job.md)
-- [SIGSTOP did not stop a job that had a thread at the gate](bugs/sigstop-leaves-job-unstopped.md)
+- [SIGSTOP did not stop a job that had a thread at the gate](bugs/sigstop-leaves-job-unstopped.md) \*
 - [A sync returned 0 for heap that no lender held](bugs/sync-skips-part-of-the-heap.md)
 - [A sync skipped a small pool, or one for which there was no room](bugs/sync-skips-a-small-pool.md) \*
 - [A sync that could not save sectors ended the job](bugs/sync-of-sectors-ends-job.md)
@@ -149,6 +149,13 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A few hundred forked children, or a full table of descriptors, ended the job](bugs/many-children-exhaust-descriptors.md) \*
 - [Descendants of another user could end the job by using up the gatekeeper's descriptors](bugs/unprivileged-child-ends-job.md)
 - [`mremap` of far memory failed in a forked child](bugs/mremap-fails-in-forked-child.md) \*
+- [After one thread had exited, the others ran on, and could change the job's status](bugs/threads-run-on-after-exit.md)
+- [A static program that a job had started could hang in `exit`, and its large `mmap`s failed](bugs/static-child-hangs-at-exit.md)
+- [Changing ids in two threads, or under a seccomp filter, ended a job](bugs/changing-ids-in-threads-aborts.md)
+- [After a stop, a handler's bare `mremap` returned the mapping of the call that it had interrupted](bugs/handler-takes-a-withdrawn-verdict.md)
+- [A job that waited for its lenders in a sync or in `malloc` ignored `SIGTERM`](bugs/waiting-sync-or-malloc-ignores-sigterm.md)
+- [After a failed sync, an atomic update in a tuned job spun for ever](bugs/atomics-spin-after-a-failed-sync.md)
+- [A job ended with status 78 if a large forked child waited for the end of its output](bugs/forked-logger-waits-for-the-jobs-output.md)
 - [A forked child that ended a few threads crashed under jemalloc or tcmalloc](bugs/child-with-threads-crashes-under-jemalloc.md)
 - [A drain counted as a loss, so the first crash could end a job](bugs/drain-counts-as-a-loss.md)
 - [Two hosts needed more memory than the rule of sizing says](bugs/two-hosts-need-more-memory.md)

@@ -14,8 +14,9 @@ mod stack;
 mod state;
 
 pub use section::{Critical, FAULTS, Suspension, forget_suspension, is_critical, is_suspended, postpone_signal};
+pub use section::{harmless_signals, note_handled, note_unhandled};
 pub use spin_wait::SpinWait;
-pub use stack::{on_own_stack, own_stack, shield_thread_ends, stay_on_this_stack, way_back};
+pub use stack::{is_thread_ending, on_own_stack, own_stack, shield_thread_ends, stay_on_this_stack, way_back};
 
 /// Runs `work` in a critical section, on the runtime's stack. A signal that came meanwhile is handled just before this
 /// returns, on the caller's stack.

@@ -9,12 +9,31 @@ use std::ffi::c_int;
 use std::marker::PhantomData;
 use std::ptr;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, compiler_fence};
+use std::sync::atomic::{AtomicBool, AtomicU64, compiler_fence};
 
 use crate::state::State;
 
 /// The signals that an instruction raises. They cannot wait: the kernel ends a process that has blocked one.
 pub const FAULTS: [c_int; 6] = [libc::SIGSEGV, libc::SIGBUS, libc::SIGFPE, libc::SIGILL, libc::SIGTRAP, libc::SIGSYS];
+
+/// Signals that have never had a handler, a bit for each as in the kernel's sets.
+static UNHANDLED: AtomicU64 = AtomicU64::new(0);
+
+/// Says that a signal has its default action. It then need not wait for the end of a section, which may be waiting for minutes itself.
+pub fn note_unhandled(signal: c_int) {
+    UNHANDLED.fetch_or(1 << (signal - 1), SeqCst);
+}
+
+/// Call it before a signal, from 1 to 64, is given a handler.
+pub fn note_handled(signal: c_int) {
+    UNHANDLED.fetch_and(!(1 << (signal - 1)), SeqCst);
+}
+
+/// The signals that this thread need not block. If one gets a handler meanwhile, the section postpones that; so outside one there are none.
+#[inline]
+pub fn harmless_signals() -> u64 {
+    if State::is_deep() { UNHANDLED.load(SeqCst) } else { 0 }
+}
 
 /// No signal handler of the program runs on this thread while it lives, except one for [`FAULTS`]. They nest.
 pub struct Critical(PhantomData<*const ()>);
@@ -66,7 +85,7 @@ impl Drop for Critical {
     }
 }
 
-/// All signals but faults are blocked until the system call, so no handler can come between these steps.
+/// All signals with a handler but faults are blocked until the system call, so no handler can come between these steps.
 #[cold]
 fn let_signals_in() {
     if !State::is_deep() {
@@ -118,7 +137,7 @@ pub unsafe fn postpone_signal(context: *mut libc::ucontext_t) -> bool {
     if !State::is_deep() {
         return false;
     }
-    let (state, signals) = (State::current(), all_but_faults());
+    let (state, signals) = (State::current(), all_but_faults() & !harmless_signals());
     change_mask(libc::SIG_BLOCK, signals);
     // SAFETY: the kernel's mask is the first word of this field, and it restores it when the handler returns.
     let mask = unsafe { &mut *(&raw mut (*context).uc_sigmask).cast::<u64>() };

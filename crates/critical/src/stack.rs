@@ -30,6 +30,11 @@ pub fn shield_thread_ends() {
     SHIELDS_THREAD_ENDS.store(true, Relaxed);
 }
 
+/// Whether this thread has had that round.
+pub fn is_thread_ending() -> bool {
+    State::current().ending_rounds.get() >= DESTRUCTOR_ROUNDS
+}
+
 /// Runs `work` on the runtime's stack, or where it is if that is in use: the caller is then on it already. It takes about
 /// a hundred bytes of the caller's stack. A panic in `work` aborts.
 ///

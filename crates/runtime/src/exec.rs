@@ -72,7 +72,8 @@ unsafe fn replace(
     // SAFETY: the caller gave a list of C strings, or null.
     let (program, given) = (program(), unsafe { environment::entries(environment) }.map(CStr::to_owned).collect());
     let thread = Thread::current();
-    let (entries, parted) = thread.inside(|| {
+    let (entries, parted, turn) = thread.inside(|| {
+        let turn = crate::halting::take_turn_to_end();
         let prepared = farside_shelter::privately(|| farside_launch::check_program(&program)).and_then(|()| {
             with_handover(given, handover).map_err(|error| format!("cannot hand the job over: {error}"))
         });
@@ -80,13 +81,13 @@ unsafe fn replace(
             say(format_args!("refused an `exec`. {why}"));
             fork::end_job()
         });
-        (entries, fork::part_from_children(false))
+        (entries, fork::part_from_children(false), turn)
     });
     let pointers: Vec<Name> = entries.iter().map(|entry| entry.as_ptr()).chain([ptr::null()]).collect();
     let (failure, error) = (exec(pointers.as_ptr()), errno());
     // It cannot fail, as it has just succeeded.
     let _ = handover.set_inherited(false);
-    drop((pointers, entries, parted));
+    drop((pointers, entries, parted, turn));
     set_errno(error);
     failure
 }

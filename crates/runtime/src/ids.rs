@@ -5,39 +5,77 @@
 
 use std::ffi::{c_char, c_int, c_void};
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::{Mutex, PoisonError};
 
+use farside_cache::SignalMask;
 use libc::{gid_t, siginfo_t, uid_t};
 use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets};
 
-use crate::glibc::next;
+use crate::glibc::{errno, next};
+use crate::halting;
 use crate::mode::Mode;
-use crate::pthread::is_own_thread;
+use crate::pthread::{is_only_thread, is_own_thread};
 use crate::signals::{Handler, wrap_id_handler};
 
-/// The latest caller's.
+/// The kernel's `NGROUPS_MAX`.
+const MOST_GROUPS: c_int = 65536;
+
+/// The process that has our threads, or 0 if they cannot follow a caller.
+static PROCESS: AtomicU32 = AtomicU32::new(0);
+/// Held for a whole call, as each changes the capabilities of the next caller.
+static TURN: Mutex<()> = Mutex::new(());
+/// The present caller's.
 static EFFECTIVE: AtomicU64 = AtomicU64::new(0);
+/// All, unless the caller is alone. They cannot be had back, and another of the program's threads may have kept more.
 static PERMITTED: AtomicU64 = AtomicU64::new(0);
 static SECURE_BITS: AtomicU32 = AtomicU32::new(0);
+static IS_ANNOUNCED: AtomicBool = AtomicBool::new(false);
 
 static GLIBC_HANDLER: AtomicUsize = AtomicUsize::new(0);
 
-fn announce() {
-    if matches!(Mode::get(), Mode::Far | Mode::Profiling)
-        && let (Ok(sets), Ok(bits)) = (thread::capabilities(None), thread::capabilities_secure_bits())
-    {
-        EFFECTIVE.store(sets.effective.bits(), SeqCst);
-        PERMITTED.store(sets.permitted.bits(), SeqCst);
-        SECURE_BITS.store(bits.bits(), SeqCst);
-        wrap_id_handler(take_turn, &GLIBC_HANDLER);
+pub(crate) fn prepare() {
+    PROCESS.store(std::process::id(), SeqCst);
+}
+
+/// For a process whose seccomp filter forbids the calls that this takes.
+pub(crate) fn stop_following() {
+    PROCESS.store(0, SeqCst);
+}
+
+fn has_followers() -> bool {
+    matches!(Mode::get(), Mode::Far | Mode::Profiling) && PROCESS.load(SeqCst) == std::process::id()
+}
+
+/// Says whether the signal of these calls now comes to us.
+pub(crate) fn wrap_handler() -> bool {
+    wrap_id_handler(take_turn, &GLIBC_HANDLER)
+}
+
+fn announced(call: impl FnOnce() -> c_int) -> c_int {
+    if !has_followers() {
+        return call();
     }
+    // A handler may make such a call too.
+    let _signals = SignalMask::block();
+    let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+    if let (Ok(sets), Ok(bits)) = (thread::capabilities(None), thread::capabilities_secure_bits()) {
+        EFFECTIVE.store(sets.effective.bits(), SeqCst);
+        PERMITTED.store(if is_only_thread() { sets.permitted.bits() } else { u64::MAX }, SeqCst);
+        SECURE_BITS.store(bits.bits(), SeqCst);
+        IS_ANNOUNCED.store(wrap_handler(), SeqCst);
+    }
+    let result = call();
+    IS_ANNOUNCED.store(false, SeqCst);
+    result
 }
 
 /// No call here changes `errno`.
 fn follow_caller() -> rustix::io::Result<()> {
     let own = thread::capabilities(None)?;
     let bits = CapabilitiesSecureBits::from_bits_retain(SECURE_BITS.load(SeqCst));
-    if bits != thread::capabilities_secure_bits()? {
+    let has_other_bits = bits != thread::capabilities_secure_bits()?;
+    if has_other_bits {
         // All the bits but this one take a capability to set.
         let _ = thread::set_keep_capabilities(bits.contains(CapabilitiesSecureBits::KEEP_CAPS));
         let _ = thread::set_capabilities(None, CapabilitySets { effective: own.permitted, ..own });
@@ -45,24 +83,49 @@ fn follow_caller() -> rustix::io::Result<()> {
     }
     let [effective, permitted] =
         [&EFFECTIVE, &PERMITTED].map(|set| CapabilitySet::from_bits_retain(set.load(SeqCst)) & own.permitted);
-    thread::set_capabilities(None, CapabilitySets { effective, permitted, ..own })
+    let wanted = CapabilitySets { effective, permitted, ..own };
+    if has_other_bits || wanted != own { thread::set_capabilities(None, wanted) } else { Ok(()) }
 }
 
 unsafe extern "C" fn take_turn(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
-    if is_own_thread() {
-        let _ = follow_caller();
+    // SAFETY: the kernel has called this as a handler, and glibc's was set for this signal.
+    unsafe {
+        if (*info).si_code != libc::SI_TKILL {
+            return halting::on_signal(context.cast());
+        }
+        if is_own_thread() && IS_ANNOUNCED.load(SeqCst) {
+            let _ = follow_caller();
+        }
+        std::mem::transmute::<usize, Handler>(GLIBC_HANDLER.load(SeqCst))(signal, info, context);
     }
-    // SAFETY: that handler was set for this signal.
-    unsafe { std::mem::transmute::<usize, Handler>(GLIBC_HANDLER.load(SeqCst))(signal, info, context) }
+}
+
+/// glibc's would call its own `setgroups`. The lookup before that runs the code of others, so it must not be part of a turn.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn initgroups(user: *const c_char, group: gid_t) -> c_int {
+    // SAFETY: that is its signature, the caller's contract is passed on, and the list is as long as each call is told.
+    unsafe {
+        if !has_followers() {
+            return next!(c"initgroups" as unsafe extern "C" fn(*const c_char, gid_t) -> c_int)(user, group);
+        }
+        let (mut groups, mut count) = (vec![0; MOST_GROUPS as usize], MOST_GROUPS);
+        libc::getgrouplist(user, group, groups.as_mut_ptr(), &raw mut count);
+        // As glibc does, it drops groups from the end until the kernel takes the list.
+        let counts = (1..=count.min(MOST_GROUPS).unsigned_abs() as usize).rev();
+        let mut results = counts.map(|count| setgroups(count, groups.as_ptr()));
+        results.find(|&result| result == 0 || errno() != libc::EINVAL).unwrap_or(-1)
+    }
 }
 
 macro_rules! announced {
     ($($name:ident $symbol:literal ($($argument:ident: $type:ty),*))*) => {$(
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $name($($argument: $type),*) -> c_int {
-            announce();
             // SAFETY: that is its signature, and the caller's contract is passed on.
-            unsafe { next!($symbol as unsafe extern "C" fn($($type),*) -> c_int)($($argument),*) }
+            unsafe {
+                let real = next!($symbol as unsafe extern "C" fn($($type),*) -> c_int);
+                announced(|| real($($argument),*))
+            }
         }
     )*};
 }
@@ -77,5 +140,4 @@ announced! {
     setresuid c"setresuid" (real: uid_t, effective: uid_t, saved: uid_t)
     setresgid c"setresgid" (real: gid_t, effective: gid_t, saved: gid_t)
     setgroups c"setgroups" (count: usize, groups: *const gid_t)
-    initgroups c"initgroups" (user: *const c_char, group: gid_t)
 }

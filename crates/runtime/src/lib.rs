@@ -24,6 +24,7 @@ mod environment;
 mod exec;
 mod fork;
 mod glibc;
+mod halting;
 mod ids;
 mod imitated;
 mod interruptions;

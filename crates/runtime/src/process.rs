@@ -3,7 +3,6 @@
 use std::error::Error;
 use std::ffi::{c_int, c_void};
 use std::os::fd::AsRawFd;
-use std::sync::atomic::Ordering::SeqCst;
 
 use farside_launch::{EXIT_REFUSED, Handover};
 use rustix::fs::{FileType, OFlags, makedev};
@@ -13,12 +12,13 @@ use crate::glibc::{exit_now, next, say, set_errno};
 use crate::mode::Mode;
 use crate::thread::Thread;
 use crate::{
-    allocators, caller, children, descriptors, destructors, exec, fork, job, jumps, local_heap, pthread, signals,
-    symbols, syscalls,
+    allocators, caller, children, descriptors, destructors, exec, fork, halting, ids, job, jumps, local_heap, pthread,
+    signals, symbols, syscalls,
 };
 
 unsafe extern "C" {
-    safe fn at_quick_exit(function: extern "C" fn()) -> c_int;
+    /// glibc calls the function as it does those of `__cxa_atexit`, with an argument and the status.
+    safe fn at_quick_exit(function: extern "C" fn(*mut c_void, c_int)) -> c_int;
     safe fn on_exit(function: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
     safe fn fcloseall() -> c_int;
 }
@@ -38,6 +38,7 @@ extern "C" fn start(_: c_int, _: Strings, environment: Strings) {
     allocators::prepare();
     caller::locate();
     destructors::prepare();
+    ids::prepare();
     jumps::prepare();
     Thread::current().inside(|| {
         if let Err(error) = choose_mode() {
@@ -60,7 +61,7 @@ fn choose_mode() -> Result<(), Box<dyn Error>> {
         fork::watch_while_profiling()?;
         Mode::Profiling.set();
     }
-    at_quick_exit(finish_and_leave);
+    at_quick_exit(after_quick_handlers);
     Ok(())
 }
 
@@ -80,8 +81,7 @@ fn start_job(handover: Handover) -> Result<(), Box<dyn Error>> {
         local_heap::trim();
         signals::refuse_unseen_handlers();
         if let Some(status) = pthread::status_after_bare_exits() {
-            leave();
-            exit_now(status);
+            leave(status);
         }
     };
     job::start(settings, feed, tidy, || {
@@ -99,6 +99,7 @@ fn start_job(handover: Handover) -> Result<(), Box<dyn Error>> {
     fork::start_server()?;
     signals::stand_in_for_core_dumps();
     signals::divert_glibc();
+    signals::let_default_actions_through();
     crate::core_dump::allow_for_a_debugger();
     farside_critical::shield_thread_ends();
     pthread::end_with_the_last_thread()?;
@@ -112,17 +113,21 @@ extern "C" fn exit() {
 }
 
 /// This was registered before the program's handlers and before the loader's, so it runs after them all.
-extern "C" fn after_destructors(_: c_int, _: *mut c_void) {
+extern "C" fn after_destructors(status: c_int, _: *mut c_void) {
     if Mode::get() == Mode::Far {
         // glibc's `exit` does just this next. It may read far memory, and may block, so it must come before the goodbye.
         fcloseall();
-        leave();
+        leave(status);
     }
 }
 
-extern "C" fn finish_and_leave() {
+extern "C" fn after_quick_handlers(_: *mut c_void, status: c_int) {
+    finish_and_leave(status);
+}
+
+fn finish_and_leave(status: c_int) {
     finish_profile();
-    leave();
+    leave(status);
 }
 
 fn finish_profile() {
@@ -131,28 +136,29 @@ fn finish_profile() {
     }
 }
 
-/// The last that a job does, however it exits.
-fn leave() {
+/// The last that a job does, however it exits. It returns only in other processes: a halted thread may hold any of the C library's locks.
+fn leave(status: c_int) {
     // The child of a `vfork` shares the job's memory, but its end is not the job's.
-    if Mode::get() != Mode::Far
-        || !job::JOB.get().is_some_and(|job| job.is_this_process() && !job.has_left.load(SeqCst))
-    {
+    if Mode::get() != Mode::Far || !job::JOB.get().is_some_and(job::Job::is_this_process) {
         return;
     }
     Thread::current().inside(|| {
+        let _turn = halting::take_turn_to_end();
         signals::refuse_unseen_handlers();
+        halting::halt_other_threads(ids::wrap_handler);
         children::mention();
-        std::mem::forget(fork::part_from_children(true));
+        let _parted = fork::part_from_children(true);
         job::finish();
         job::say_goodbye();
-    });
+        exit_now(status)
+    })
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn _exit(status: c_int) -> ! {
     // The handler of a fault in the runtime may call this, and must not wait for a lock that it holds itself.
     if !Thread::current().is_inside() {
-        finish_and_leave();
+        finish_and_leave(status);
     }
     exit_now(status)
 }

@@ -70,7 +70,7 @@ unsafe extern "C" fn pthread_create(
             })
         };
     }
-    let _inherited = SignalMask::block();
+    let _inherited = SignalMask::block_for_new_thread();
     let must_stay = allocators::must_thread_stay();
     // SAFETY: Rust's standard library gives each thread initialised attributes.
     let copy = match must_stay.then(|| unsafe { with_lasting_stack(*attributes) }).transpose() {
@@ -204,6 +204,13 @@ fn have_all_ended() -> bool {
     // The kernel also counts the threads of io_uring, and the C library those that have ended by a bare system call.
     let by_c_library = C_LIBRARYS_COUNT.get().is_some_and(|count| count.load(SeqCst) as usize == own);
     (by_c_library || stat_field(THREADS) == Some(own + 1)) && OWN_THREADS.load(SeqCst) == own
+}
+
+/// Whether the caller, one of the program's threads, is known to be the only one.
+pub(crate) fn is_only_thread() -> bool {
+    let own = OWN_THREADS.load(SeqCst);
+    C_LIBRARYS_COUNT.get().is_some_and(|count| count.load(SeqCst) as usize == own + 1)
+        && OWN_THREADS.load(SeqCst) == own
 }
 
 /// The job's status, if the system call `exit` has ended its main thread, and the others have ended too.

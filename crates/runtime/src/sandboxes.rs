@@ -66,8 +66,15 @@ const MAY_FAIL: &[(&str, c_long, &[c_int])] = &[
 ];
 
 /// The calls that filters often forbid, and how the runtime does without each.
-const DISPENSABLE: [(c_long, fn()); 2] =
-    [(libc::SYS_process_vm_readv, farside_shelter::stop_peeking), (libc::SYS_mbind, crate::direct_io::stop_testing)];
+const DISPENSABLE: [(c_long, fn()); 7] = [
+    (libc::SYS_process_vm_readv, farside_shelter::stop_peeking),
+    (libc::SYS_mbind, crate::direct_io::stop_testing),
+    (libc::SYS_kill, crate::halting::do_without),
+    (libc::SYS_rt_sigaction, || _ = (crate::halting::do_without(), crate::ids::stop_following())),
+    (libc::SYS_capget, crate::ids::stop_following),
+    (libc::SYS_capset, crate::ids::stop_following),
+    (libc::SYS_prctl, crate::ids::stop_following),
+];
 
 /// Decides a `seccomp`, `prctl`, `setrlimit`, `prlimit64` or `unshare` that has matched a rule.
 pub(crate) fn serve(call: &Call) -> Verdict {

@@ -33,7 +33,7 @@ const FIRST_HANDLER: sighandler_t = 3;
 /// The signal by which glibc cancels a thread.
 const SIGCANCEL: c_int = 32;
 /// The signal by which glibc has every thread take part in `setuid`. It must never wait.
-const SIGSETXID: c_int = 33;
+pub(crate) const SIGSETXID: c_int = 33;
 /// From this one on, the kernel queues signals of one number instead of merging them.
 const FIRST_QUEUED_SIGNAL: c_int = 34;
 /// In `si_errno`: this is the queued signal that was sent again.
@@ -209,6 +209,16 @@ pub(crate) fn stand_in_for_core_dumps() {
     }
 }
 
+/// Call it once all handlers have their stand-ins. These are the usual ways to end or stop a program, and write no core.
+pub(crate) fn let_default_actions_through() {
+    use libc::{SIGALRM, SIGHUP, SIGINT, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2};
+    for signal in [SIGHUP, SIGINT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM, SIGTSTP] {
+        if replace_action(signal, None).is_ok_and(|action| action.handler == libc::SIG_DFL) {
+            farside_critical::note_unhandled(signal);
+        }
+    }
+}
+
 /// A signal that is sent again joins the back of its queue. Each of those that it finds there takes the information of the
 /// one before, and it takes the last one's.
 #[inline(never)]
@@ -238,6 +248,9 @@ fn swap(signal: c_int, handler: sighandler_t, set: impl FnOnce(sighandler_t) -> 
     let ours = stand_in as Handler as usize;
     let Some(slot) = usize::try_from(signal).ok().and_then(|signal| HANDLERS.get(signal)) else { return set(handler) };
     let is_handler = (FIRST_HANDLER..libc::SIG_ERR).contains(&handler) && handler != ours && signal != SIGSETXID;
+    if is_handler && signal > 0 {
+        farside_critical::note_handled(signal);
+    }
     // The child of a `vfork` has handlers of its own, but shares the table above with the job.
     let is_job = || JOB.get().is_none_or(Job::is_this_process);
     let (before, old) = if is_handler && matches!(Mode::get(), Mode::Far | Mode::Profiling) && is_job() {
@@ -360,14 +373,15 @@ fn replace_action(signal: c_int, mut new: Option<Action>) -> Result<Action, c_in
 }
 
 /// Puts `wrapper` in the place of glibc's handler for `setuid`, which goes to `wrapped`. glibc sets that with the second thread.
-pub(crate) fn wrap_id_handler(wrapper: Handler, wrapped: &AtomicUsize) {
-    if let Ok(action) = replace_action(SIGSETXID, None)
-        && action.handler >= FIRST_HANDLER
-        && action.handler != wrapper as usize
-    {
-        wrapped.store(action.handler, SeqCst);
-        let _ = replace_action(SIGSETXID, Some(Action { handler: wrapper as usize, ..action }));
-    }
+/// Says whether the wrapper is in place.
+pub(crate) fn wrap_id_handler(wrapper: Handler, wrapped: &AtomicUsize) -> bool {
+    replace_action(SIGSETXID, None).is_ok_and(|action| {
+        action.handler == wrapper as usize
+            || action.handler >= FIRST_HANDLER && {
+                wrapped.store(action.handler, SeqCst);
+                replace_action(SIGSETXID, Some(Action { handler: wrapper as usize, ..action })).is_ok()
+            }
+    })
 }
 
 /// Serves an `rt_sigaction` that has not come by the C library.

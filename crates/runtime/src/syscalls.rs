@@ -8,6 +8,7 @@ use std::io;
 use std::sync::{Once, OnceLock};
 
 use farside_cache::SignalMask;
+use farside_critical::Critical;
 use farside_gate::{CLibrary, Call, Gate, Verdict, bypass};
 use farside_launch::EXIT_REFUSED;
 
@@ -20,7 +21,7 @@ use crate::{descriptors, direct_io, diversion, exec, mappings, references, sandb
 /// One may be waiting for the lenders. They are not started on demand, as starting a thread calls the program's allocator.
 const GATE_THREADS: usize = 2;
 
-static BEFORE_EXIT: OnceLock<fn()> = OnceLock::new();
+static BEFORE_EXIT: OnceLock<fn(c_int)> = OnceLock::new();
 
 /// Decides one of the program's calls. It runs inside the runtime with signals blocked, maybe on another thread than the
 /// caller, and must not wait for anything that the program has yet to do.
@@ -28,7 +29,7 @@ fn serve(call: &Call) -> Verdict {
     match call.number {
         libc::SYS_execve | libc::SYS_execveat => exec::refuse_bare(),
         libc::SYS_exit_group => {
-            BEFORE_EXIT.wait()();
+            BEFORE_EXIT.wait()(call.int(0));
             Verdict::Proceed
         }
         libc::SYS_rt_sigaction => signals::serve(call),
@@ -43,7 +44,7 @@ fn serve(call: &Call) -> Verdict {
 /// Joins the gate. Call it on the main thread, before the far range is mapped. `before_exit` precedes a raw `exit_group`.
 ///
 /// `place` is asked first about each stopped call. It does what the stand-ins for `mmap` and `mremap` do before they [`make`] theirs.
-pub(crate) fn start(before_exit: fn(), place: fn(&Call) -> Option<Verdict>) -> Result<&'static Gate, String> {
+pub(crate) fn start(before_exit: fn(c_int), place: fn(&Call) -> Option<Verdict>) -> Result<&'static Gate, String> {
     static GATE: OnceLock<Gate> = OnceLock::new();
     static PREPARED: Once = Once::new();
     static FORSAKEN: Once = Once::new();
@@ -99,6 +100,7 @@ fn is_ours_to_serve(call: &Call, caller: Caller) -> bool {
 pub(crate) unsafe fn make(call: &Call, caller: Caller) -> Result<usize, c_int> {
     // A handler may make such a call too, and must not find this thread holding a lock.
     let decide = || {
+        let _section = Critical::begin();
         let _signals = SignalMask::block();
         Thread::current().inside(|| serve(call))
     };

@@ -2,6 +2,7 @@
 //!
 //! Most cases are in `tests/programs/torture/snapshots.c`, and check themselves.
 
+use std::path::Path;
 use std::process::Command;
 
 use farside_e2e::{
@@ -63,6 +64,7 @@ as_on_local_memory! {
     bare_fork_in_a_child 256
     fork_on_a_far_stack 256
     child_resizes_its_mappings 256
+    child_resizes_a_mapping_with_no_descriptor_to_spare 256
     fork_under_filters_that_kill 256
     child_empties_pages_by_bare_advice 256
 }
@@ -99,6 +101,41 @@ fn forks_need_no_descriptors_of_the_programs() {
     }
 }
 
+/// Each child takes several of the job's descriptors, so each of these limits has it lack another.
+#[test]
+fn no_child_is_left_waiting_when_the_job_cannot_keep_its_files() {
+    let (cluster, folder) = (Cluster::start(3, "256MiB"), scratch());
+    for limit in 512..515 {
+        let mut job = cluster.command("prlimit");
+        job.arg(format!("--nofile={limit}")).args(["farside", "run", "--local-memory", "48MiB", "--"]);
+        job.arg(compile().far).args(["more_children_than_descriptors_without_threads", "4", "48"]);
+        job.env("MARK", folder.path()).finish().failure(78, &["cannot reach its parent's far memory"]);
+        wait_until("the job's processes to go", || processes_with(folder.path().to_str().unwrap()).is_empty());
+    }
+}
+
+/// Likewise. Below a limit of 16 it keeps no file in its own table.
+#[test]
+fn no_child_is_left_waiting_when_the_gatekeeper_cannot_keep_its_files() {
+    let (cluster, folder) = (Cluster::start(3, "256MiB"), scratch());
+    for spare in 0..4 {
+        let running = job(&cluster, "children_when_the_input_ends").env("MARK", folder.path()).start();
+        running.wait_for_output("ready");
+        let gatekeeper = gatekeeper(folder.path());
+        let is_free = |number: &u32| std::fs::read_link(format!("/proc/{gatekeeper}/fd/{number}")).is_err();
+        let limit = (0..).filter(is_free).nth(spare).unwrap();
+        command("prlimit").args([format!("--pid={gatekeeper}"), format!("--nofile={limit}")]).success();
+        running.finish().failure(78, &["Too many open files"]);
+        wait_until("the job's processes to go", || processes_with(folder.path().to_str().unwrap()).is_empty());
+    }
+}
+
+fn gatekeeper(mark: &Path) -> u32 {
+    let is_gatekeeper =
+        |id: &u32| std::fs::read(format!("/proc/{id}/cmdline")).is_ok_and(|it| it.ends_with(b"gatekeeper\0"));
+    processes_with(mark.to_str().unwrap()).into_iter().find(is_gatekeeper).unwrap()
+}
+
 #[test]
 fn a_rehearsal_fails_if_a_child_is_ended() {
     let mut rehearsal = command("farside");
@@ -124,6 +161,19 @@ fn a_child_that_outlives_the_job_keeps_its_snapshot() {
 }
 
 #[test]
+fn no_thread_runs_on_while_an_exit_waits_for_a_child() {
+    std::thread::scope(|scope| {
+        for case in ["watchdog_exits", "watchdog_exits_at_once", "watchdog_exits_quickly", "watchdog_exits_by_syscall"]
+        {
+            scope.spawn(move || {
+                let outcome = run(case, 256);
+                assert!(outcome.status == 3 && outcome.stdout.is_empty(), "{outcome:#?}");
+            });
+        }
+    });
+}
+
+#[test]
 fn a_child_that_outlives_a_killed_job_reads_no_zeros() {
     let outcome = run("child_outlives_a_kill", 256);
     assert!(outcome.stdout == "outlived\n" && !outcome.stderr.contains("does not hold"), "{outcome:#?}");
@@ -140,9 +190,7 @@ fn a_job_whose_gatekeeper_is_killed_ends_with_its_children_and_one_message() {
     let running = job(&cluster, "child_reads_for_ever").env("MARK", folder.path()).start();
     running.wait_for_output("ready");
     let processes = || processes_with(folder.path().to_str().unwrap());
-    let is_gatekeeper =
-        |id: &u32| std::fs::read(format!("/proc/{id}/cmdline")).is_ok_and(|it| it.ends_with(b"gatekeeper\0"));
-    signal(processes().into_iter().find(is_gatekeeper).unwrap(), Signal::KILL);
+    signal(gatekeeper(folder.path()), Signal::KILL);
     wait_until("the job's processes to go", || !running.is_running() && processes().is_empty());
     let outcome = running.finish();
     outcome.failure(78, &[]);
@@ -171,6 +219,7 @@ fn a_child_that_is_too_large_to_leave_may_wait_for_the_jobs_end() {
         return skip("only root can call `chroot`");
     }
     assert_eq!(run("children_too_large_to_leave_wait_for_the_job", 256).success(), "ok\n");
+    assert_eq!(run("logger_too_large_to_leave_waits_for_the_jobs_output", 256).success(), "ok\n");
 }
 
 #[test]

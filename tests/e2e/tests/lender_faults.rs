@@ -190,3 +190,18 @@ fn a_drain_that_would_leave_one_copy_is_refused() {
     assert!(!cluster.status().lenders[0].draining);
     cluster.farside(&["drain", "127.0.0.1:1"]).finish().failure(1, &["no lender at"]);
 }
+
+#[test]
+fn a_signal_without_a_handler_ends_a_job_that_waits_for_its_lenders() {
+    for command in ["write", "allocate 200"] {
+        let cluster = Cluster::start(2, "256MiB");
+        let mut ledger = Ledger::start(&cluster, &["--unreachable-timeout", "1h"]);
+        ledger.run(&["allocate 4", "write"]);
+        (0..2).for_each(|lender| cluster.pause(lender));
+        ledger.begin(command);
+        std::thread::sleep(Duration::from_secs(1));
+        ledger.process.signal(Signal::TERM);
+        let outcome = ledger.finish();
+        assert!(outcome.status == 143 && !outcome.stdout.contains("#3"), "{outcome:#?}");
+    }
+}

@@ -42,6 +42,7 @@ as_in_the_stock_build! {
     exit_among_busy_threads changing_root_and_ending_by_threads
     ending_by_threads_beside_a_ring filter_against_debugging
     changing_user_with_capabilities changing_user_without_capabilities closing_all_from_generated_code
+    changing_ids_in_two_threads changing_user_after_a_thread_without_capabilities changing_user_under_a_filter
 }
 
 #[test]

@@ -200,6 +200,35 @@ static void changing_user_without_capabilities(void) {
   go_on();
 }
 
+static void *toggle_user(void *unused) {
+  for (int i = 0; i < 300; i++) seteuid(NOBODY), seteuid(0);
+  return unused;
+}
+
+static void changing_ids_in_two_threads(void) {
+  pthread_t thread;
+  CHECK(pthread_create(&thread, NULL, toggle_user, NULL) == 0);
+  for (int i = 0; i < 300; i++) setegid(i % 2 ? 0 : NOBODY), i % 8 || initgroups("root", NOBODY);
+  CHECK(pthread_join(thread, NULL) == 0);
+  gid_t groups[64];
+  printf("%d\n", initgroups("root", NOBODY));
+  for (int i = getgroups(64, groups); i-- > 0;) printf("%d\n", groups[i]);
+  go_on();
+}
+
+static void *drop_capabilities(void *unused) {
+  set_capabilities(0, 0);
+  printf("%d\n", setgid(getgid()));
+  return unused;
+}
+
+static void changing_user_after_a_thread_without_capabilities(void) {
+  pthread_t thread;
+  CHECK(pthread_create(&thread, NULL, drop_capabilities, NULL) == 0 && pthread_join(thread, NULL) == 0);
+  printf("%d\n", setuid(NOBODY));
+  go_on();
+}
+
 static void changing_root(void) {
   if (getuid() == 0) CHECK(chroot("/usr/share") == 0 && chdir("/") == 0);
   go_on();
@@ -242,6 +271,15 @@ static void install_filter(int first, int second, unsigned action) {
 }
 
 static void forbid(int first, int second, unsigned action) { install_filter(first, second, action), go_on(); }
+
+static void changing_user_under_a_filter(void) {
+  install_filter(SYS_capget, SYS_capset, SECCOMP_RET_KILL_PROCESS);
+  install_filter(SYS_prctl, SYS_kill, SECCOMP_RET_KILL_PROCESS);
+  printf("%d\n", setgid(NOBODY) || setuid(NOBODY));
+  go_on();
+  // The exit would halt it by a signal.
+  CHECK(pthread_create(&(pthread_t){0}, NULL, (void *(*)(void *))pause, NULL) == 0);
+}
 
 static void filter_against_exec(void) { forbid(SYS_execve, SYS_ptrace, SECCOMP_RET_KILL_PROCESS); }
 
@@ -578,6 +616,9 @@ static const struct {
     CASE(changing_user),
     CASE(changing_user_with_capabilities),
     CASE(changing_user_without_capabilities),
+    CASE(changing_ids_in_two_threads),
+    CASE(changing_user_after_a_thread_without_capabilities),
+    CASE(changing_user_under_a_filter),
     CASE(changing_root),
     CASE(changing_root_and_ending_by_threads),
     CASE(ending_by_threads_beside_a_ring),

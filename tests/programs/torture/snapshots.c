@@ -7,13 +7,16 @@
 #include <grp.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <sched.h>
 #include <signal.h>
+#include <stddef.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/sysinfo.h>
 #include <sys/wait.h>
+#include <time.h>
 #include <ucontext.h>
 
 #define BYTES (8 * MIB)
@@ -461,6 +464,38 @@ CASE(child_outlives_a_bare_exit_of_the_last_thread) { leave_a_child(), bare_sysc
 CASE(child_outlives_a_quick_exit) { leave_a_child(), quick_exit(0); }
 CASE(child_outlives_the_last_thread) { leave_a_child(), pthread_exit(NULL); }
 
+static void (*end_job)(int);
+static volatile int is_ending;
+
+static void exit_by_syscall(int status) { syscall(SYS_exit_group, status); }
+
+static void *watch(void *unused) { return is_ending = 1, end_job(3), unused; }
+
+static void *commit_late(void *is_busy) {
+    while (!is_ending) usleep(1000);
+    if (!is_busy) sleep(2);
+    else for (time_t start = time(NULL); time(NULL) < start + 3;) fill(shared_data, LARGE, 2);
+    dprintf(1, "committed\n");
+    exit(0);
+}
+
+// One thread ends the job with status 3. The others would go on seconds later, while the exit waits for a busy child.
+static void end_by_a_watchdog(void (*end)(int)) {
+    shared_data = filled(LARGE, 1), end_job = end;
+    if (!fork()) {
+        for (time_t start = time(NULL); time(NULL) < start + 5;) CHECK(is_filled(shared_data, LARGE, 1));
+        _exit(0);
+    }
+    CHECK(!pthread_create(&(pthread_t){0}, NULL, commit_late, "") && !pthread_create(&(pthread_t){0}, NULL, commit_late, NULL));
+    CHECK(!pthread_create(&(pthread_t){0}, NULL, watch, NULL));
+    commit_late(NULL);
+}
+
+CASE(watchdog_exits) { end_by_a_watchdog(exit); }
+CASE(watchdog_exits_at_once) { end_by_a_watchdog(_exit); }
+CASE(watchdog_exits_quickly) { end_by_a_watchdog(quick_exit); }
+CASE(watchdog_exits_by_syscall) { end_by_a_watchdog(exit_by_syscall); }
+
 static int is_machine_full;
 
 // The job asks this how much memory is to spare once it has lost `/proc`.
@@ -488,6 +523,16 @@ CASE(children_too_large_to_leave_wait_for_the_job) {
     CHECK(!close(ends[1]) && !read(ends[0], &(char){0}, 1) && is_filled(data, BYTES, 1));
 }
 
+// The job's standard output leads to this child, which has its last line to write when that ends.
+CASE(logger_too_large_to_leave_waits_for_the_jobs_output) {
+    uint8_t *data = evicted(1);
+    int ends[2];
+    lose_all_spare_memory();
+    CHECK(!pipe(ends));
+    if (fork()) exit(dup2(ends[1], 1) != 1 || dup2(ends[1], 2) != 2);
+    CHECK(!close(ends[1]) && !read(ends[0], &(char){0}, 1) && is_filled(data, BYTES, 1));
+}
+
 // They all live at once, and then read far memory.
 static void fork_many(uint8_t *data, int count) {
     int go[2], status;
@@ -508,6 +553,30 @@ CASE(more_children_than_descriptors) {
     pid_t child = fork();
     if (!child) fork_many(data, 200), _exit(0);
     await(child);
+}
+
+// Likewise. The job can start no thread to hold the files for which it has no room.
+CASE(more_children_than_descriptors_without_threads) {
+    struct sock_filter filter[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_clone3, 3, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_clone, 0, 3),
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, args)),
+        BPF_JUMP(BPF_JMP | BPF_JSET, CLONE_THREAD, 0, 1),
+        BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | EAGAIN),
+        BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
+    };
+    uint8_t *data = evicted(1);
+    CHECK(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
+    CHECK(!syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &(struct sock_fprog){7, filter}));
+    fork_many(data, 600);
+}
+
+// The test first takes descriptors from the gatekeeper.
+CASE(children_when_the_input_ends) {
+    uint8_t *data = evicted(1);
+    dprintf(2, "ready\n"), getchar();
+    fork_many(data, 20);
 }
 
 static void fork_without_descriptors(uint8_t *data, int generations) {
@@ -630,6 +699,18 @@ CASE(child_resizes_its_mappings) {
         CHECK(is_zero(other + MIB, BYTES - MIB));
     }
     _exit(!is_filled(other, MIB, 2) || madvise(data, MIB, MADV_DONTNEED) || !is_zero(data, MIB));
+}
+
+CASE(child_resizes_a_mapping_with_no_descriptor_to_spare) {
+    uint8_t *data = evicted(1);
+    pid_t child = fork();
+    if (child) return await(child);
+    CHECK(!setrlimit(RLIMIT_NOFILE, &(struct rlimit){64, 64}));
+    for (size_t bytes = BYTES; bytes <= 2 * BYTES; bytes *= 2) {
+        while (dup(0) >= 0) {}
+        CHECK((data = mremap(data, bytes, 2 * bytes, MREMAP_MAYMOVE)) != MAP_FAILED && is_filled(data, BYTES, 1));
+    }
+    _exit(0);
 }
 
 CASE(child_outlives_a_kill) {

@@ -10,6 +10,8 @@ use std::ops::{Deref, DerefMut};
 use std::sync::{Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 const THREAD_STACK_BYTES: usize = 512 << 10;
+/// The C library's own two signals (cancellation and `setuid`) stay open, as with `pthread_sigmask`.
+const ALL: u64 = !(0b11 << 31 | 1 << (libc::SIGSEGV - 1));
 
 thread_local! {
     /// How many masks this thread holds, and the signals that were blocked before the first.
@@ -23,15 +25,27 @@ pub struct SignalMask(PhantomData<*const ()>);
 impl SignalMask {
     /// Blocks all signals but `SIGSEGV`. A buffered store may drain into a page that another thread has protected since,
     /// and the program's write barrier must then open it; if the signal were blocked, the kernel would end the process.
+    ///
+    /// In a critical section it leaves alone those that have no handler, so that `SIGTERM` ends a job that waits for its lenders.
     #[inline]
     pub fn block() -> Self {
-        // The C library's own two signals (cancellation and `setuid`) stay open, as with `pthread_sigmask`.
-        const ALL: u64 = !(0b11 << 31 | 1 << (libc::SIGSEGV - 1));
         match MASKS.get() {
-            (0, _) => MASKS.set((1, set_mask(ALL))),
+            (0, _) => MASKS.set((1, block_all_but(farside_critical::harmless_signals()))),
             (depth, before) => MASKS.set((depth + 1, before)),
         }
         Self(PhantomData)
+    }
+
+    /// Blocks those too, for a new thread to inherit.
+    pub fn block_for_new_thread() -> Self {
+        let mask = Self::block();
+        change_mask(libc::SIG_BLOCK, ALL);
+        mask
+    }
+
+    /// Whether this thread has one.
+    pub fn is_held() -> bool {
+        MASKS.get().0 > 0
     }
 }
 
@@ -41,15 +55,27 @@ impl Drop for SignalMask {
         let (depth, before) = MASKS.get();
         MASKS.set((depth - 1, before));
         if depth == 1 {
-            set_mask(before);
+            change_mask(libc::SIG_SETMASK, before);
         }
     }
 }
 
-fn set_mask(mask: u64) -> u64 {
+/// Returns the mask that there was. The `spared` signals stay as they are.
+fn block_all_but(spared: u64) -> u64 {
+    if spared == 0 {
+        return change_mask(libc::SIG_SETMASK, ALL);
+    }
+    let before = change_mask(libc::SIG_BLOCK, ALL & !spared);
+    if before & !ALL != 0 {
+        change_mask(libc::SIG_UNBLOCK, !ALL);
+    }
+    before
+}
+
+fn change_mask(how: libc::c_int, mask: u64) -> u64 {
     let mut before = 0_u64;
     // SAFETY: both pointers are to the eight bytes of a kernel signal set.
-    unsafe { libc::syscall(libc::SYS_rt_sigprocmask, libc::SIG_SETMASK, &raw const mask, &raw mut before, 8_usize) };
+    unsafe { libc::syscall(libc::SYS_rt_sigprocmask, how, &raw const mask, &raw mut before, 8_usize) };
     before
 }
 
@@ -138,7 +164,7 @@ impl<G: DerefMut> DerefMut for Masked<G> {
 
 /// Starts a detached thread that never takes a signal.
 pub(crate) fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<()> {
-    let _inherited = SignalMask::block();
+    let _inherited = SignalMask::block_for_new_thread();
     let thread = std::thread::Builder::new().name(name.into()).stack_size(THREAD_STACK_BYTES);
     thread
         .spawn(|| {

@@ -4,6 +4,7 @@
 
 use std::ffi::c_int;
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::sync::OnceLock;
 
 use farside_gate::{Call, bypass};
 use rustix::process::{Pid, WaitId, WaitIdOptions};
@@ -11,21 +12,33 @@ use rustix::process::{Pid, WaitId, WaitIdOptions};
 use super::messages;
 use super::spares::Room;
 
-/// Closes the program's pipes and sockets, but for the standard descriptors, which the job's statistics may still need.
+/// The files that the job was started with as its standard descriptors. Its statistics may still need them.
+static STANDARD: OnceLock<[Option<(u64, u64)>; 3]> = OnceLock::new();
+
+pub(super) fn prepare() {
+    STANDARD.get_or_init(|| [0, 1, 2].map(pipe_or_socket));
+}
+
+/// Its device and inode, if a descriptor is one of those.
+fn pipe_or_socket(number: RawFd) -> Option<(u64, u64)> {
+    // SAFETY: the kernel checks the number.
+    let status = rustix::fs::fstat(unsafe { BorrowedFd::borrow_raw(number) }).ok()?;
+    matches!(status.st_mode & libc::S_IFMT, libc::S_IFIFO | libc::S_IFSOCK).then_some((status.st_dev, status.st_ino))
+}
+
+/// Closes the program's pipes and sockets, but for those [standard](STANDARD) ones.
 ///
-/// Its other threads may still use them. So each is replaced by a socket that is never read or written at its other end.
+/// A thread that has not halted may still use them. So each is replaced by a socket that is never read or written at its other end.
 pub(super) fn let_go_of_pipes() {
     let _room = super::between_forks(Room::make);
     let Ok(pair) = messages::pair() else { return };
     let ours = [pair.0.as_raw_fd(), pair.1.as_raw_fd()];
     let is_programs = |number: &RawFd| !farside_shelter::holds(*number) && !ours.contains(number);
-    for number in (libc::STDERR_FILENO + 1..farside_shelter::LIMIT).filter(is_programs) {
-        // SAFETY: the kernel checks the number, and the program is exiting.
-        unsafe {
-            let kind = rustix::fs::fstat(BorrowedFd::borrow_raw(number)).map(|status| status.st_mode & libc::S_IFMT);
-            if matches!(kind, Ok(libc::S_IFIFO | libc::S_IFSOCK)) {
-                let _ = bypass(&Call::new(libc::SYS_dup2, &[ours[0], number].map(|it| it.cast_unsigned() as usize)));
-            }
+    for (index, number) in (0..farside_shelter::LIMIT).enumerate().filter(|(_, number)| is_programs(number)) {
+        let standard = STANDARD.get().and_then(|files| *files.get(index)?);
+        if pipe_or_socket(number).is_some_and(|file| Some(file) != standard) {
+            // SAFETY: the program is exiting.
+            let _ = unsafe { bypass(&Call::new(libc::SYS_dup2, &[ours[0].cast_unsigned() as usize, index])) };
         }
     }
     std::mem::forget(pair);

@@ -110,6 +110,7 @@ fn register(before: Handler, in_parent: Handler, in_child: Handler) -> io::Resul
 
 /// Call it once the job has started.
 pub(crate) fn start_server() -> io::Result<()> {
+    feint::prepare();
     let server = server::Handle::start(JOB.get().expect("the job has started"))?;
     Room::make().give_back(SERVER.get_or_init(|| server).births.as_fd());
     Ok(())
@@ -120,6 +121,15 @@ pub(crate) fn expect_file_limit(hard_limit: u64) {
     if let Some(socket) = socket_to_server().filter(|_| !spares::are_under(hard_limit)) {
         between_forks(|| Room::make().give_back_under(hard_limit, socket));
     }
+}
+
+/// Runs `work`, which closes what it opens, with the spare descriptors free. Call it [`between_forks`].
+pub(crate) fn with_spare_descriptors<T>(work: impl FnOnce() -> T) -> T {
+    let Some(socket) = socket_to_server() else { return work() };
+    let room = Room::make();
+    let result = work();
+    room.give_back(socket);
+    result
 }
 
 /// Call it before this process asks for a signal at its parent's end.

@@ -49,7 +49,8 @@ fn remap(call: &Call) -> Result<usize, c_int> {
     // The kernel can shrink any mapping. It also deals with the program's own files, and with all errors.
     if is_valid
         && (must_move || new.end > old.end)
-        && let Some(protection) = uniform_protection(&staying)?
+        && let Some(protection) =
+            uniform_protection(&staying).or_else(|_| fork::with_spare_descriptors(|| uniform_protection(&staying)))?
     {
         let growth =
             [old.end, new.len().saturating_sub(old.len()), protection, ANONYMOUS | libc::MAP_FIXED_NOREPLACE as usize];

@@ -27,7 +27,7 @@ static WATCHER: OnceLock<Option<Thread>> = OnceLock::new();
 
 /// Starts the thread, which sleeps for as long as there is nothing to watch.
 pub(crate) fn start() {
-    let _inherited = SignalMask::block();
+    let _inherited = SignalMask::block_for_new_thread();
     let builder = std::thread::Builder::new().name("farside-overdue".into()).stack_size(STACK_BYTES);
     WATCHER.get_or_init(|| Some(builder.spawn(run).ok()?.thread().clone()));
 }

@@ -1,0 +1,13 @@
+# After one thread had exited, the others ran on, and could change the job's status
+
+**Status:** mended.
+
+- **How it showed:** a watchdog called `_exit(3)` while a forked child lived. The main thread went on to commit its result, and the job could end with 0.
+- **Found by:** an attack on [an earlier fix](rehearse-passes-a-killed-child.md).
+- **Cause:** an exit waits for children, statistics and lenders, and nothing stopped the other threads. The rule: the first exit is the end of the program.
+- **Fix:** the first thread to exit or to call `exec` takes a lock. An exit then [halts the others](../../crates/runtime/src/halting.rs) in a handler of glibc's signal for `setuid`,
+  each once it is outside the runtime, and ends the process itself.
+- **Test:** `forks.rs`: `no_thread_runs_on_while_an_exit_waits_for_a_child`; seen to fail without the fix.
+- **Cost:** each thread takes a signal at the exit, and needs room for it on its stack.
+- **What is left:** threads run on while an `exec` waits for children, since it may fail; to them it is merely slow. So is an exit under a seccomp filter that forbids `kill`.
+- **Attempts to break it:** none yet by anyone but its author.
