@@ -211,3 +211,18 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [`-fveclib=libmvec` was lost at the second link](bugs/vector-library-dropped-at-second-link.md)
 - [`farside-cc` refused some options that clang takes](bugs/some-compiler-options-are-refused.md) \*
 - [A write during a repair left the job with one copy that could be read](bugs/write-during-repair-has-one-copy.md)
+- [`farside cancel` also ended another owner's job](bugs/cancel-kills-another-containers-job.md)
+- [`farside cancel` could not end a container's first process](bugs/cancel-cannot-end-a-containers-first-process.md)
+- [Lenders grew back into the same spare memory, and the kernel killed the machine's own work](bugs/lenders-grow-back-together-and-kill-the-machines-work.md)
+- [A paused member of etcd removed a restarted lender from the roster](bugs/paused-etcd-member-unlists-restarted-lender.md)
+- [After 27,000 exits in an hour, nobody could read the directory](bugs/an-hour-of-short-jobs-breaks-the-directory.md)
+- [A job was refused because the last one's agent still had the metrics port](bugs/next-job-refused-for-the-metrics-port.md)
+- [Installing Farside again ended the jobs that were waiting](bugs/reinstalling-ends-waiting-jobs.md)
+- [A resize and a drain were undone when etcd lost its data](bugs/resize-is-undone-when-etcd-loses-its-data.md)
+- [A waiting job started under the quota of the time of its submission](bugs/waiting-job-keeps-an-old-quota.md)
+- [A job did not say that some lenders had another version](bugs/job-does-not-name-a-version-mismatch.md)
+- [A pause of etcd shuffled the queue](bugs/queue-is-shuffled-by-a-pause-of-etcd.md)
+- [A reservation that no longer fitted the cluster held up the queue for ever](bugs/impossible-reservation-blocks-the-queue.md)
+- [`farside doctor` passed lenders that were cut off from etcd](bugs/doctor-passes-lenders-without-leases.md)
+- [A drain that stood still raised no alert](bugs/stalled-drain-raises-no-alert.md)
+- [`farside rehearse` gave a piped input only to the first run](bugs/rehearse-drains-a-piped-input.md)

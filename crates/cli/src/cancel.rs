@@ -1,16 +1,20 @@
 //! `farside cancel`: ends a job from any machine. This only posts the order in the directory; the job's agent sends the signals.
 //!
-//! Only the notice of the job's exit counts as its end. A job that has merely lost its lease may still be running.
+//! A job that has merely lost its lease may still be running, so the notice of its exit is awaited. But in a container the agent
+//! dies with the job, and posts none. So it confirms the order first, and then the end of the grace is the end of the job.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use farside_directory::{Cancellation, JobRecord, LEASE_TIME, printable};
+use farside_directory::{Cancellation, Directory, Error, JobRecord, LEASE_TIME, printable};
 
 use crate::cluster::{self, ClusterOptions};
 use crate::{host, jobs, values};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Beyond the grace, for the agent's own delays.
+const KILLING_TIME: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  farside cancel nightly-join\n  farside cancel --grace 0 5f1c03a97be24d10")]
@@ -31,8 +35,11 @@ pub fn run(options: &Options) -> Result<()> {
     let (directory, wanted) = (options.cluster.directory()?, printable(&options.job));
     let listed = jobs::list(&directory, &cluster::secret()?).map_err(cluster::with_cure)?;
     let silent: Vec<_> = listed.lapsed.iter().map(|job| job.id).collect();
-    let mut jobs = jobs::all(listed);
-    jobs.retain(|job| job.name == wanted || job.id.to_string() == wanted);
+    let (mut jobs, mut found) = (jobs::all(listed), BTreeSet::new());
+    // During an `exec` a job has two entries.
+    let is_wanted =
+        |job: &JobRecord| job.name == wanted || [job.id, job.first_id()].iter().any(|id| id.to_string() == wanted);
+    jobs.retain(|job| is_wanted(job) && found.insert(job.first_id()));
     let job = match &jobs[..] {
         [] => bail!("no job is called {wanted}. `farside status` lists the jobs"),
         [job] => job,
@@ -49,31 +56,43 @@ pub fn run(options: &Options) -> Result<()> {
     }
 
     let order = Cancellation { by: format!("{}@{}", host::user(), host::name()), grace: options.grace };
-    let (deadline, mut ordered) = (Instant::now() + options.grace + 3 * LEASE_TIME, Vec::new());
-    // An `exec` gives the job a new id, whose entry is there before the notice of the old one's end.
-    let is_same = |it: &JobRecord| (&it.host, it.pid, it.submitted_at) == (&job.host, job.pid, job.submitted_at);
-    let mut current = vec![job.id];
+    let deadline = Instant::now() + options.grace + 3 * LEASE_TIME;
+    directory.cancel_job(job.first_id(), &order).map_err(cluster::with_cure)?;
+    ensure!(
+        ends_by(deadline, job, &directory).map_err(cluster::with_cure)?,
+        "{wanted} is not known to have ended; the order stands for an hour. Look at process {} on {}. If that is dead, \
+         `farside cancel --forget` frees its memory",
+        job.pid,
+        job.host
+    );
+    eprintln!("{wanted} has left the cluster.");
+    Ok(())
+}
+
+/// Waits until each of the job's heaps has ended.
+fn ends_by(deadline: Instant, job: &JobRecord, directory: &Directory) -> Result<bool, Error> {
+    let (mut heaps, mut killed_at) = (BTreeSet::from([job.id]), None::<Instant>);
+    let is_same = |it: &&JobRecord| it.first_id() == job.first_id();
     loop {
-        for &id in &current {
-            if !ordered.contains(&id) {
-                directory.cancel_job(id, &order).map_err(cluster::with_cure)?;
-                ordered.push(id);
+        for heap in heaps.clone() {
+            if directory.has_exited(heap)? {
+                heaps.remove(&heap);
             }
         }
-        let has_exited = ordered.iter().try_fold(true, |all, &id| Ok(all && directory.has_exited(id)?));
-        let listed = jobs::all(directory.jobs().map_err(cluster::with_cure)?);
-        current = listed.into_iter().filter(is_same).map(|it| it.id).collect();
-        if has_exited.map_err(cluster::with_cure)? && current.is_empty() {
-            eprintln!("{wanted} has left the cluster.");
-            return Ok(());
+        // An `exec` gives the job a new id, whose entry is there before the notice of the old one's end.
+        let listed = directory.jobs()?;
+        heaps.extend(listed.leased.iter().chain(&listed.lapsed).filter(is_same).map(|it| it.id));
+        if heaps.is_empty() {
+            return Ok(true);
         }
-        ensure!(
-            Instant::now() < deadline,
-            "{wanted} is not known to have ended; the order stands for an hour. Look at process {} on {}. If that is dead, \
-             `farside cancel --forget` frees its memory",
-            job.pid,
-            job.host
-        );
+        let confirmed = directory.confirmed_cancellation(job.first_id())?;
+        killed_at =
+            killed_at.into_iter().chain(confirmed.map(|order| Instant::now() + order.grace + KILLING_TIME)).min();
+        if killed_at.is_some_and(|at| Instant::now() >= at) && listed.leased.iter().find(is_same).is_none() {
+            return heaps.into_iter().try_for_each(|heap| directory.announce_exit(heap)).map(|()| true);
+        } else if Instant::now() >= deadline {
+            return Ok(false);
+        }
         std::thread::sleep(POLL_INTERVAL);
     }
 }

@@ -1,6 +1,7 @@
 //! Finding the cluster, and asking its lenders how they are.
 
 use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -126,4 +127,9 @@ pub fn rejection(member: &Member, error: &io::Error) -> Option<String> {
         ErrorKind::Unsupported => Some(format!("lender {address}: {error}. Install the same Farside on every machine")),
         _ => None,
     }
+}
+
+/// The message for a lender that answers, but holds no lease.
+pub fn without_lease(address: SocketAddr) -> String {
+    format!("lender {address} answers, but has no lease, so new jobs do not use it. Check that it reaches etcd")
 }

@@ -165,8 +165,8 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
         Ok(secret) => secret,
         Err(error) => return examination.note("secret", Failure(format!("{error:#}"))),
     };
-    let list = |directory: Directory| directory.roster().and_then(|roster| Ok((roster, directory.strangers()?)));
-    let (roster, strangers) =
+    let list = |directory: Directory| Ok((directory.roster()?, directory.members()?, directory.strangers()?));
+    let (roster, members, strangers) =
         match options.directory().and_then(|directory| list(directory).map_err(cluster::with_cure)) {
             Ok(lists) => lists,
             Err(error) => return examination.note("etcd", Failure(format!("{error:#}"))),
@@ -186,10 +186,11 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
     });
     let (mut hosts, mut in_the_clear, mut reports) = (Vec::new(), Vec::new(), Vec::new());
     for (LenderRecord { member, .. }, answer) in roster.iter().zip(&answers) {
-        examination.note("lender", lender(member, answer))?;
+        let has_lease = members.iter().any(|it| it.id == member.id);
+        examination.note("lender", lender(member, has_lease, answer))?;
         let Ok((report, _)) = answer else { continue };
         reports.push((member.host.as_str(), report));
-        hosts.extend((!member.draining).then_some(member.host.as_str()));
+        hosts.extend((has_lease && !member.draining).then_some(member.host.as_str()));
         in_the_clear.extend((!report.tls).then_some(member.address));
     }
     let limits = roster.iter().zip(&answers).filter_map(|(record, answer)| {
@@ -204,9 +205,10 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
     data_at_risk(Report::risks(reports)).into_iter().try_for_each(|finding| examination.note("data", finding))
 }
 
-fn lender(member: &Member, answer: &io::Result<(Report, Duration)>) -> Finding {
+fn lender(member: &Member, has_lease: bool, answer: &io::Result<(Report, Duration)>) -> Finding {
     let address = member.address;
     match answer {
+        Ok(_) if !has_lease => Failure(cluster::without_lease(address)),
         Ok((report, took)) => {
             let counters = &report.counters;
             let free_bytes = (counters.capacity_bytes - counters.slack_bytes).saturating_sub(counters.used_bytes);

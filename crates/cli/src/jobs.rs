@@ -25,7 +25,7 @@ pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
 }
 
 /// The leased jobs in the order of their arrival, and then the others.
-pub fn all(Jobs { mut leased, lapsed }: Jobs) -> Vec<JobRecord> {
+pub fn all(Jobs { mut leased, lapsed, .. }: Jobs) -> Vec<JobRecord> {
     leased.extend(lapsed);
     leased
 }

@@ -21,7 +21,7 @@ pub fn serve<C: Collector>(
     address: SocketAddr,
     mut sample: impl FnMut() -> Option<C> + Send + 'static,
     check: impl Fn() -> Health + Send + 'static,
-) -> Result<SocketAddr> {
+) -> Result<http::Server> {
     let page = move |path: &[u8]| match path {
         b"/metrics" => match sample() {
             Some(collector) => Response { status: 200, content_type: CONTENT_TYPE, body: render(collector) },

@@ -77,6 +77,9 @@ struct LenderStatus {
     /// Why it is not up.
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
+    /// Why jobs cannot use it, although it runs.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    warning: Option<String>,
     #[serde(flatten)]
     counters: Counters,
 }
@@ -106,7 +109,8 @@ struct JobStatus {
 impl Status {
     fn gather(directory: &Directory, secret: &Secret) -> Result<Self> {
         let roster = directory.roster().map_err(cluster::with_cure)?;
-        let Jobs { leased, lapsed } = jobs::list(directory, secret).map_err(cluster::with_cure)?;
+        let members = directory.members().map_err(cluster::with_cure)?;
+        let Jobs { leased, lapsed, .. } = jobs::list(directory, secret).map_err(cluster::with_cure)?;
         let answers = cluster::query_all(roster.iter().map(|record| &record.member), secret);
         if answers.iter().all(Result::is_err) {
             let mut errors =
@@ -117,8 +121,11 @@ impl Status {
         }
         let hosts = roster.iter().map(|record| record.member.host.as_str());
         let risks = Report::risks(hosts.zip(&answers).filter_map(|(host, answer)| Some((host, answer.as_ref().ok()?))));
-        let lenders =
-            roster.into_iter().zip(&answers).map(|(record, answer)| LenderStatus::new(record, answer)).collect();
+        let lenders = roster
+            .into_iter()
+            .zip(&answers)
+            .map(|(record, answer)| LenderStatus::new(record, &members, answer))
+            .collect();
         let reports: Vec<_> = answers.into_iter().flatten().collect();
         let silent = lapsed.into_iter().map(|job| JobStatus { state: "silent", ..JobStatus::new(job, &reports) });
         let jobs = leased.into_iter().map(|job| JobStatus::new(job, &reports)).chain(silent).collect();
@@ -127,14 +134,22 @@ impl Status {
 }
 
 impl LenderStatus {
-    fn new(LenderRecord { member, pid, .. }: LenderRecord, answer: &std::io::Result<Report>) -> Self {
+    fn new(
+        LenderRecord { member, pid, .. }: LenderRecord,
+        members: &[Member],
+        answer: &std::io::Result<Report>,
+    ) -> Self {
         let counters = match answer {
             Ok(report) => report.counters.clone(),
             Err(_) => Counters { capacity_bytes: member.capacity_bytes, ..Counters::default() },
         };
         let (id, up, error) = (member.id.to_string(), answer.is_ok(), answer.as_ref().err().map(ToString::to_string));
+        let warning = match answer {
+            Ok(_) => members.iter().all(|it| it.id != member.id).then(|| cluster::without_lease(member.address)),
+            Err(error) => cluster::rejection(&member, error),
+        };
         let (Member { address, host, draining, .. }, tls) = (member, answer.as_ref().is_ok_and(|report| report.tls));
-        Self { address, id, host, pid, up, draining, tls, error, counters }
+        Self { address, id, host, pid, up, draining, tls, error, warning, counters }
     }
 
     fn row(&self) -> [String; 8] {
@@ -220,6 +235,9 @@ impl fmt::Display for Status {
         match self.risks.under_replicated_bytes {
             0 => writeln!(f, "Nothing awaits repair.")?,
             bytes => writeln!(f, "{} has only one copy in reach, or none.", show_size(bytes))?,
+        }
+        for warning in self.lenders.iter().flat_map(|lender| &lender.warning) {
+            writeln!(f, "Warning: {warning}.")?;
         }
         for lender in self.lenders.iter().filter(|lender| lender.counters.excess_bytes > 0) {
             let excess = show_size(lender.counters.excess_bytes);

@@ -16,6 +16,13 @@ pub fn beside_us(name: &str) -> Result<PathBuf> {
     Ok(std::env::current_exe().context("cannot find this program's own file")?.with_file_name(name))
 }
 
+/// A command that runs this program again, even if an installation has replaced its file since it started.
+pub fn ourselves() -> Command {
+    let path = std::env::current_exe().ok().filter(|path| path.exists());
+    // The link is the second choice, because the process would be listed by the name `exe`.
+    Command::new(path.unwrap_or_else(|| "/proc/self/exe".into()))
+}
+
 /// Becomes the tuner.
 pub fn hand_to_tuner(arguments: impl Iterator<Item = OsString>) -> Result<Infallible> {
     let tuner = beside_us(TUNER)?;

@@ -76,9 +76,14 @@ impl Connection {
 
     /// Makes an idempotent call, and once more on a new connection if it fails.
     pub async fn call<T>(&self, call: impl AsyncFn(&mut Client) -> Result<T, etcd_client::Error>) -> Result<T, Error> {
-        match self.bounded(call(&mut self.client().await?)).await {
+        self.attempt(async |client| self.bounded(call(client)).await).await
+    }
+
+    /// The same for several steps, each of which is [bounded](Self::bounded).
+    pub async fn attempt<T>(&self, steps: impl AsyncFn(&mut Client) -> Result<T, Error>) -> Result<T, Error> {
+        match steps(&mut self.client().await?).await {
             Ok(answer) => Ok(answer),
-            Err(_) => self.bounded(call(&mut self.client().await?)).await,
+            Err(_) => steps(&mut self.client().await?).await,
         }
     }
 

@@ -2,20 +2,22 @@
 
 use std::time::Duration;
 
-use etcd_client::{Client, PutOptions, Txn, TxnOp};
+use etcd_client::{Client, PutOptions, TxnOp};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::connection::{Connection, Error, RETRY_PAUSE};
-use crate::signed;
+use crate::{access, signed};
 
 /// How long a lease outlasts its last renewal.
 pub const LEASE_TIME: Duration = Duration::from_secs(10);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+/// When etcd is back after an outage, everyone who lives registers again within this time.
+const SETTLING_TIME: Duration = Duration::from_secs(3);
 
-/// A key, its value, and whether it ends with the lease.
+/// A key, its value, and whether it ends with the lease. A record's first entry guards the others against late writes.
 pub(crate) type Entry = (String, Vec<u8>, bool);
 
 /// A lease that is renewed in the background, and taken out anew if it was lost. Dropping it lets the lease lapse.
@@ -23,15 +25,16 @@ pub(crate) type Entry = (String, Vec<u8>, bool);
 pub struct Registration<R> {
     task: JoinHandle<()>,
     record: watch::Sender<R>,
+    settles_at: watch::Receiver<Option<Instant>>,
 }
 
 impl<R: PartialEq + Send + Sync + 'static> Registration<R> {
     /// Writes the `entries` of `record`, and again whenever the record has changed or the lease is new.
     pub(crate) async fn start(connection: Connection, record: R, entries: fn(&R) -> Vec<Entry>) -> Result<Self, Error> {
         let (sender, record) = watch::channel(record);
-        let mut holder = Holder { connection, record, entries };
-        let lease = holder.grant().await?;
-        Ok(Self { task: tokio::spawn(holder.hold(lease)), record: sender })
+        let mut holder = Holder { connection, record, entries, settles_at: watch::Sender::new(Some(Instant::now())) };
+        let (lease, settles_at) = (holder.grant().await?, holder.settles_at.subscribe());
+        Ok(Self { task: tokio::spawn(holder.hold(lease)), record: sender, settles_at })
     }
 
     /// The same without waiting: the first lease is taken out as soon as etcd can be reached.
@@ -42,12 +45,13 @@ impl<R: PartialEq + Send + Sync + 'static> Registration<R> {
         entries: fn(&R) -> Vec<Entry>,
     ) -> Self {
         let (sender, record) = watch::channel(record);
-        let mut holder = Holder { connection, record, entries };
+        let mut holder = Holder { connection, record, entries, settles_at: watch::Sender::new(Some(Instant::now())) };
+        let settles_at = holder.settles_at.subscribe();
         let task = runtime.spawn(async move {
             let lease = holder.await_grant().await;
             holder.hold(lease).await;
         });
-        Self { task, record: sender }
+        Self { task, record: sender, settles_at }
     }
 
     /// The record as it is now.
@@ -65,6 +69,11 @@ impl<R: PartialEq + Send + Sync + 'static> Registration<R> {
 }
 
 impl<R> Registration<R> {
+    /// False from a failed renewal until shortly after the next lease. Others' entries may be missing meanwhile, too.
+    pub fn is_settled(&self) -> bool {
+        self.settles_at.borrow().is_some_and(|at| Instant::now() >= at)
+    }
+
     /// Lets the lease lapse, as dropping this does.
     pub fn end(&self) {
         self.task.abort();
@@ -81,6 +90,7 @@ struct Holder<R> {
     connection: Connection,
     record: watch::Receiver<R>,
     entries: fn(&R) -> Vec<Entry>,
+    settles_at: watch::Sender<Option<Instant>>,
 }
 
 impl<R> Holder<R> {
@@ -105,8 +115,9 @@ impl<R> Holder<R> {
             let value = signed::sign(&self.connection.secret, &key, &value);
             TxnOp::put(key, value, is_leased.then(|| PutOptions::new().with_lease(lease)))
         };
-        let puts: Vec<_> = (self.entries)(&self.record.borrow_and_update()).into_iter().map(put).collect();
-        self.connection.bounded(client.txn(Txn::new().and_then(puts))).await.map(drop)
+        let entries = (self.entries)(&self.record.borrow_and_update());
+        let write = access::change(client, &entries[0].0, |_| entries.iter().cloned().map(put).collect());
+        self.connection.bounded(write).await
     }
 
     async fn hold(mut self, mut lease: i64) {
@@ -114,7 +125,9 @@ impl<R> Holder<R> {
             let Err(error) = self.renew(lease).await;
             tracing::warn!(%error, "the lease could not be renewed; carrying on, and trying again");
             // A new lease takes the key over from the old one, whether or not that one has lapsed.
+            self.settles_at.send_replace(None);
             lease = self.await_grant().await;
+            self.settles_at.send_replace(Some(Instant::now() + SETTLING_TIME));
             tracing::info!("registered with the directory again");
             sleep(RETRY_PAUSE).await;
         }

@@ -7,11 +7,13 @@
 //!
 //! **Invariant:** no lender, job or order is believed without the signature of the cluster's secret.
 
+mod access;
 mod connection;
 mod lease;
 mod local;
 mod members;
 mod mirror;
+mod orders;
 mod records;
 mod signed;
 mod text;
@@ -20,7 +22,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use etcd_client::{Client, Compare, CompareOp, GetOptions, GetResponse, PutOptions, Txn, TxnOp};
+use etcd_client::{Client, Compare, CompareOp, KeyValue, PutOptions, Txn, TxnOp};
 use farside_wire::{JobId, LenderId, Member, Secret};
 use tokio::runtime::Runtime;
 
@@ -29,9 +31,10 @@ pub use connection::{Cluster, Error, Tls};
 pub use lease::{LEASE_TIME, Registration};
 pub use local::LocalEtcd;
 pub use members::MemberWatch;
-pub use mirror::{JobState, JobWatch, OrderWatch, Orders};
+pub use mirror::{JobState, JobWatch};
+pub use orders::{OrderWatch, Orders};
 pub use records::{Activity, Cancellation, JobRecord, Jobs, LenderRecord};
-use records::{Lenders, MARK};
+use records::{Entries, Lenders, MARK};
 pub use text::printable;
 
 /// How long the notice of a job's exit stays, for lenders that were cut off when it was posted.
@@ -64,23 +67,33 @@ impl Directory {
 
     /// The addresses of lenders that were listed without the cluster's secret. They are no part of the roster.
     pub fn strangers(&self) -> Result<Vec<SocketAddr>, Error> {
-        Ok(records::parse_strangers(&self.connection.secret, self.get(records::LENDERS)?.kvs()))
+        Ok(records::parse_strangers(&self.connection.secret, &self.get(records::LENDERS)?))
     }
 
     /// Removes the entry of one of [`Self::strangers`].
     pub fn forget_stranger(&self, address: SocketAddr) -> Result<(), Error> {
         let key = records::roster_key(address);
-        self.runtime.block_on(self.connection.call(async |client| client.delete(key.as_str(), None).await.map(drop)))
+        self.change(&key, |pair| {
+            let is_strange = pair.is_some_and(|pair| signed::open(&self.connection.secret, pair).is_none());
+            Vec::from_iter(is_strange.then(|| TxnOp::delete(key.as_str(), None)))
+        })
     }
 
     /// The jobs that are not known to have exited.
     pub fn jobs(&self) -> Result<Jobs, Error> {
-        Ok(records::parse_jobs(&self.connection.secret, self.get(records::JOBS)?.kvs()))
+        // There may be far more notices of exits than jobs.
+        let read = async |client: &mut Client| {
+            let (range, mut pairs) = ((records::FIRST_JOB_ENTRY, access::end_of(records::JOBS)), Vec::new());
+            let revision = access::read_range(&self.connection, client, range, |page| pairs.extend(page)).await?;
+            pairs.extend(access::read_keys(&self.connection, client, &records::exit_keys(&pairs), revision).await?);
+            Ok(pairs)
+        };
+        Ok(records::parse_jobs(&self.connection.secret, &self.runtime.block_on(self.connection.attempt(read))?))
     }
 
     /// Whether there is a notice of the job's exit.
     pub fn has_exited(&self, job: JobId) -> Result<bool, Error> {
-        Ok(!records::entries(&self.connection.secret, self.get(&records::exit_key(job))?.kvs()).is_empty())
+        Ok(!records::entries(&self.connection.secret, &self.get(&records::exit_key(job))?).is_empty())
     }
 
     /// Removes a job's entry, unless it has its lease again. If the job lives, its next lease brings the entry back.
@@ -94,69 +107,69 @@ impl Directory {
 
     /// For each owner who has a quota, the most that their jobs may reserve together.
     pub fn quotas(&self) -> Result<BTreeMap<String, u64>, Error> {
-        Ok(records::parse_quotas(self.get(records::QUOTAS)?.kvs()))
+        Ok(records::parse_quotas(&self.get(records::QUOTAS)?))
     }
 
     /// Sets an owner's quota, or removes it.
     pub fn set_quota(&self, owner: &str, bytes: Option<u64>) -> Result<(), Error> {
         let key = format!("{}{}", records::QUOTAS, printable(owner));
-        self.runtime.block_on(self.connection.call(async |client| match bytes {
-            Some(bytes) => client.put(key.as_str(), records::encode(&bytes), None).await.map(drop),
-            None => client.delete(key.as_str(), None).await.map(drop),
-        }))
+        self.change(&key, |_| match bytes {
+            Some(bytes) => vec![TxnOp::put(key.as_str(), records::encode(&bytes), None)],
+            None => vec![TxnOp::delete(key.as_str(), None)],
+        })
     }
 
-    /// Asks a job's agent to end it.
+    /// Asks the agent of the job with this [first id](JobRecord::first_id) to end it.
     pub fn cancel_job(&self, job: JobId, order: &Cancellation) -> Result<(), Error> {
-        self.runtime.block_on(self.connection.call(async |client| {
-            let lease = client.lease_grant(EXIT_NOTICE_TIME.as_secs().cast_signed(), None).await?.id();
-            self.put(client, &records::cancel_key(job), &records::encode(order), Some(lease)).await
-        }))
+        self.put(&records::cancel_key(job), &records::encode(order), Some(EXIT_NOTICE_TIME))
+    }
+
+    /// The agent's answer: it will have killed the job when the order's grace is over.
+    pub fn confirm_cancellation(&self, job: JobId, order: &Cancellation) -> Result<(), Error> {
+        self.put(&records::obeyed_key(job), &records::encode(order), Some(EXIT_NOTICE_TIME))
+    }
+
+    /// The order that the job's agent has confirmed last.
+    pub fn confirmed_cancellation(&self, job: JobId) -> Result<Option<Cancellation>, Error> {
+        let key = records::obeyed_key(job);
+        Ok(records::decode(&records::entries(&self.connection.secret, &self.get(&key)?), &key))
     }
 
     /// Lists a lender, in place of any earlier one at its address, for as long as the result lives.
     pub fn register_lender(&self, record: &LenderRecord) -> Result<Registration<LenderRecord>, Error> {
         let entries = |record: &LenderRecord| {
             let (alive, roster) = (records::alive_key(record.member.id), records::roster_key(record.member.address));
-            vec![(alive, MARK.to_vec(), true), (roster, records::encode(record), false)]
+            vec![(roster, records::encode(record), false), (alive, MARK.to_vec(), true)]
         };
         self.runtime.block_on(Registration::start(self.connection.clone(), record.clone(), entries))
     }
 
-    /// Removes every trace of a lender that has stopped for good.
+    /// Removes every trace of a lender that has stopped for good. Another that has taken its address stays.
     pub fn forget_lender(&self, member: &Member) -> Result<(), Error> {
-        let keys = [
-            records::roster_key(member.address),
-            records::alive_key(member.id),
-            records::drain_key(member.id),
-            records::capacity_key(member.id),
-        ];
-        self.runtime.block_on(self.connection.call(async |client| {
-            for key in &keys {
-                client.delete(key.as_str(), None).await?;
-            }
-            Ok(())
-        }))
+        let roster_key = records::roster_key(member.address);
+        self.change(&roster_key, |pair| {
+            let entries = Entries::from_iter(pair.and_then(|pair| signed::open(&self.connection.secret, pair)));
+            let is_listed =
+                records::decode(&entries, &roster_key).is_some_and(|it: LenderRecord| it.member.id == member.id);
+            let keys = [records::alive_key, records::drain_key, records::capacity_key].map(|key| key(member.id));
+            keys.into_iter().chain(is_listed.then(|| roster_key.clone())).map(|key| TxnOp::delete(key, None)).collect()
+        })
     }
 
     /// Asks all jobs to move their copies off a lender, or takes that back.
     pub fn set_draining(&self, lender: LenderId, draining: bool) -> Result<(), Error> {
-        let key = records::drain_key(lender);
-        self.runtime.block_on(self.connection.call(async |client| match draining {
-            true => self.put(client, &key, MARK, None).await,
-            false => client.delete(key.as_str(), None).await.map(drop),
-        }))
+        self.put(&records::drain_key(lender), &records::encode(&draining), None)
     }
 
     /// Asks a lender to lend no more than `bytes`.
     pub fn set_capacity(&self, lender: LenderId, bytes: u64) -> Result<(), Error> {
-        let (key, value) = (records::capacity_key(lender), records::encode(&bytes));
-        self.runtime.block_on(self.connection.call(async |client| self.put(client, &key, &value, None).await))
+        self.put(&records::capacity_key(lender), &records::encode(&bytes), None)
     }
 
     /// Follows what operators ask of a lender.
     pub fn watch_orders(&self, lender: LenderId) -> OrderWatch {
-        OrderWatch::new(mirror::start(self.runtime.handle(), self.connection.clone(), records::LENDERS), lender)
+        let mirror = mirror::start(self.runtime.handle(), self.connection.clone(), records::LENDERS);
+        OrderWatch::new(self.runtime.handle(), self.connection.clone(), mirror, lender)
     }
 
     /// Holds a job's lease for as long as the result lives.
@@ -181,8 +194,7 @@ impl Directory {
 
     /// The same for a heap that an `exec` has ended. The job's `present` entry is written first, so it is never unlisted.
     pub fn announce_exec(&self, ended: JobId, present: &JobRecord) -> Result<(), Error> {
-        let (key, value) = (records::started_key(present.id), records::encode(present));
-        self.runtime.block_on(self.connection.call(async |client| self.put(client, &key, &value, None).await))?;
+        self.put(&records::started_key(present.id), &records::encode(present), None)?;
         self.announce_exit(ended)
     }
 
@@ -198,28 +210,40 @@ impl Directory {
         JobWatch::new(self.runtime.handle().clone(), self.connection.clone(), mirror)
     }
 
+    /// Follows only the [cancellation](JobWatch::cancellation) of the job with this first id.
+    pub fn watch_cancellation(&self, job: JobId) -> JobWatch {
+        let mirror = mirror::start(self.runtime.handle(), self.connection.clone(), &records::cancel_key(job));
+        JobWatch::new(self.runtime.handle().clone(), self.connection.clone(), mirror)
+    }
+
     fn lenders(&self) -> Result<Lenders, Error> {
         let (secret, listing) = (&self.connection.secret, self.get(records::LENDERS)?);
-        let lenders = Lenders::parse(&records::entries(secret, listing.kvs()));
-        let stranger = lenders.roster.is_empty().then(|| records::parse_strangers(secret, listing.kvs()).pop());
+        let lenders = Lenders::parse(&records::entries(secret, &listing));
+        let stranger = lenders.roster.is_empty().then(|| records::parse_strangers(secret, &listing).pop());
         stranger.flatten().map_or(Ok(lenders), |address| Err(Error::WrongSecret(address)))
     }
 
-    /// Stores a value with its signature.
-    async fn put(
-        &self,
-        client: &mut Client,
-        key: &str,
-        value: &[u8],
-        lease: Option<i64>,
-    ) -> Result<(), etcd_client::Error> {
-        let options = lease.map(|lease| PutOptions::new().with_lease(lease));
-        client.put(key, signed::sign(&self.connection.secret, key, value), options).await.map(drop)
+    /// Stores a value with its signature, for a `time` or for good.
+    fn put(&self, key: &str, value: &[u8], time: Option<Duration>) -> Result<(), Error> {
+        let value = signed::sign(&self.connection.secret, key, value);
+        self.runtime.block_on(self.connection.call(async |client| {
+            let mut options = PutOptions::new();
+            if let Some(time) = time {
+                options = options.with_lease(client.lease_grant(time.as_secs().cast_signed(), None).await?.id());
+            }
+            access::change(client, key, |_| vec![TxnOp::put(key, value.clone(), Some(options.clone()))]).await
+        }))
     }
 
-    fn get(&self, prefix: &str) -> Result<GetResponse, Error> {
-        let get = async |client: &mut Client| client.get(prefix, Some(GetOptions::new().with_prefix())).await;
-        self.runtime.block_on(self.connection.call(get))
+    fn change(&self, key: &str, changes: impl Fn(Option<&KeyValue>) -> Vec<TxnOp>) -> Result<(), Error> {
+        self.runtime.block_on(self.connection.call(async |client| access::change(client, key, &changes).await))
+    }
+
+    fn get(&self, prefix: &str) -> Result<Vec<KeyValue>, Error> {
+        self.runtime.block_on(self.connection.attempt(async |client| {
+            let (range, mut pairs) = ((prefix, access::end_of(prefix)), Vec::new());
+            access::read_range(&self.connection, client, range, |page| pairs.extend(page)).await.map(|_| pairs)
+        }))
     }
 }
 

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
-use etcd_client::{Compare, CompareOp, Event, GetOptions, Txn, TxnOp, WatchOptions};
-use farside_wire::{JobId, LenderId};
+use etcd_client::{Compare, CompareOp, Event, Txn, TxnOp, WatchOptions};
+use farside_wire::JobId;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -13,19 +13,19 @@ use tokio::time::{sleep, timeout};
 
 use crate::connection::{Connection, Error, RETRY_PAUSE, root_cause};
 use crate::records::{self, Cancellation, Entries};
-use crate::signed;
+use crate::{access, signed};
 
 /// The copy; `None` while etcd is out of reach, for then nothing is known.
 pub(crate) type Mirror = watch::Receiver<Option<Entries>>;
 
 /// Mirrors `prefix` until the result is dropped.
-pub(crate) fn start(runtime: &Handle, connection: Connection, prefix: &'static str) -> Mirror {
-    let (sender, receiver) = watch::channel(None);
+pub(crate) fn start(runtime: &Handle, connection: Connection, prefix: &str) -> Mirror {
+    let ((sender, receiver), prefix) = (watch::channel(None), prefix.to_owned());
     runtime.spawn(async move {
         loop {
             tokio::select! {
                 () = sender.closed() => return,
-                Err(error) = follow(&connection, prefix, &sender) => tracing::debug!(%error, prefix, "a watch broke"),
+                Err(error) = follow(&connection, &prefix, &sender) => tracing::debug!(%error, prefix, "a watch broke"),
             }
             sender.send_replace(None);
             sleep(RETRY_PAUSE).await;
@@ -40,11 +40,12 @@ async fn follow(
     copy: &watch::Sender<Option<Entries>>,
 ) -> Result<Infallible, Error> {
     let mut client = connection.client().await?;
-    let listing = connection.bounded(client.get(prefix, Some(GetOptions::new().with_prefix()))).await?;
-    let revision = listing.header().map_or(0, |header| header.revision());
+    let mut listing = Entries::new();
+    let take = |page: Vec<_>| listing.extend(records::entries(&connection.secret, &page));
+    let revision = access::read_range(connection, &mut client, (prefix, access::end_of(prefix)), take).await?;
     let options = WatchOptions::new().with_prefix().with_start_revision(revision.saturating_add(1));
     let mut changes = connection.bounded(client.watch(prefix, Some(options))).await?;
-    copy.send_replace(Some(records::entries(&connection.secret, listing.kvs())));
+    copy.send_replace(Some(listing));
     loop {
         let batch = match changes.message().await {
             Ok(Some(batch)) if !batch.canceled() => batch,
@@ -69,35 +70,6 @@ pub(crate) fn wait(runtime: &Handle, mirror: &mut Mirror, patience: Duration) {
     runtime.block_on(async {
         let _ = timeout(patience, mirror.changed()).await;
     });
-}
-
-/// What operators have asked of a lender.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Orders {
-    /// It is to be emptied.
-    pub is_draining: bool,
-    /// It is to lend no more than this.
-    pub capacity_bytes: Option<u64>,
-}
-
-/// A lender's [`Orders`], kept current.
-pub struct OrderWatch {
-    mirror: Mirror,
-    lender: LenderId,
-}
-
-impl OrderWatch {
-    pub(crate) fn new(mirror: Mirror, lender: LenderId) -> Self {
-        Self { mirror, lender }
-    }
-
-    /// `None` while etcd is out of reach.
-    pub fn orders(&self) -> Option<Orders> {
-        self.mirror.borrow().as_ref().map(|entries| Orders {
-            is_draining: entries.contains_key(&records::drain_key(self.lender)),
-            capacity_bytes: records::decode(entries, &records::capacity_key(self.lender)),
-        })
-    }
 }
 
 /// What the directory says of a job.
@@ -149,7 +121,7 @@ impl JobWatch {
         wait(&self.runtime, &mut self.mirror, patience);
     }
 
-    /// The order to end a job, if there is one.
+    /// The order to end the job with this [first id](crate::JobRecord::first_id), if there is one.
     pub fn cancellation(&self, job: JobId) -> Option<Cancellation> {
         records::decode(self.mirror.borrow().as_ref()?, &records::cancel_key(job))
     }

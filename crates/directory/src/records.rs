@@ -4,12 +4,13 @@
 //! |---|---|---|
 //! | `lenders/roster/ADDRESS` | [`LenderRecord`] | until the lender leaves in good order, or another takes its address |
 //! | `lenders/alive/ID` | [`MARK`] | as long as the lender's lease |
-//! | `lenders/drain/ID` | [`MARK`] | until cancelled, or the lender leaves |
+//! | `lenders/draining/ID` | whether it is to be emptied | until the lender leaves |
 //! | `lenders/capacity/ID` | the most that it should lend, in bytes | until the lender leaves |
 //! | `jobs/running/ID` | [`JobRecord`] | as long as the job's lease |
 //! | `jobs/started/ID` | [`JobRecord`], once it has left the queue | until its exit, or until it has no lease and holds nothing |
 //! | `jobs/exited/ID` | [`MARK`] | an hour |
-//! | `jobs/cancel/ID` | [`Cancellation`] | an hour |
+//! | `jobs/cancel/FIRST-ID` | [`Cancellation`] | an hour |
+//! | `jobs/obeyed/FIRST-ID` | the [`Cancellation`] that its agent is carrying out | an hour |
 //! | `quotas/OWNER` | the most that the owner's jobs may reserve together, in bytes | until removed |
 //!
 //! All values but quotas are [signed](crate::signed). A quota guards only against mistakes, and outlasts a change of the secret.
@@ -28,6 +29,8 @@ use crate::text::{self, printable};
 
 pub(crate) const LENDERS: &str = "/farside/1/lenders/";
 pub(crate) const JOBS: &str = "/farside/1/jobs/";
+/// The entries of jobs are the last keys under [`JOBS`], from this one on.
+pub(crate) const FIRST_JOB_ENTRY: &str = "/farside/1/jobs/running/";
 pub(crate) const QUOTAS: &str = "/farside/1/quotas/";
 
 /// The value of a key that says all by being there.
@@ -53,6 +56,8 @@ pub struct LenderRecord {
 pub struct JobRecord {
     /// The id that its slabs carry.
     pub id: JobId,
+    /// The id that it started with, if an `exec` has given it a new one.
+    pub id_before_exec: Option<JobId>,
     /// Its `--name`.
     #[serde(deserialize_with = "text::deserialize")]
     pub name: String,
@@ -75,8 +80,20 @@ pub struct JobRecord {
     pub submitted_at: u64,
     /// It is in the queue for its reservation, and its program has not started.
     pub is_waiting: bool,
+    /// Its entry in [`Jobs::places`], once it knows that. So it keeps its place when it has to register again.
+    pub place: Option<i64>,
+    /// It waits for more than the present lenders have, so later jobs may pass it.
+    #[serde(default)]
+    pub stands_aside: bool,
     /// What it has lately done. `None` if it has not answered, as when it is stopped.
     pub activity: Option<Activity>,
+}
+
+impl JobRecord {
+    /// What tells the job from every other, from its submission to its exit. Its host and pid do not: containers share them.
+    pub fn first_id(&self) -> JobId {
+        self.id_before_exec.unwrap_or(self.id)
+    }
 }
 
 /// What a job has done between the last two looks at it.
@@ -107,7 +124,7 @@ pub(crate) fn alive_key(lender: LenderId) -> String {
 }
 
 pub(crate) fn drain_key(lender: LenderId) -> String {
-    format!("{LENDERS}drain/{lender}")
+    format!("{LENDERS}draining/{lender}")
 }
 
 pub(crate) fn capacity_key(lender: LenderId) -> String {
@@ -124,6 +141,10 @@ pub(crate) fn started_key(job: JobId) -> String {
 
 pub(crate) fn cancel_key(job: JobId) -> String {
     format!("{JOBS}cancel/{job}")
+}
+
+pub(crate) fn obeyed_key(job: JobId) -> String {
+    format!("{JOBS}obeyed/{job}")
 }
 
 pub(crate) fn exit_key(job: JobId) -> String {
@@ -165,9 +186,17 @@ pub struct Jobs {
     pub leased: Vec<JobRecord>,
     /// Those that had started, and hold none. Each may be dead, suspended, cut off from etcd, or without its agent.
     pub lapsed: Vec<JobRecord>,
+    /// For each leased job, a number that grows with the time of its arrival.
+    pub places: BTreeMap<JobId, i64>,
 }
 
-/// The pairs under [`JOBS`].
+/// The keys that notices of the exits of these jobs would have.
+pub(crate) fn exit_keys(job_entries: &[KeyValue]) -> Vec<String> {
+    let ids = job_entries.iter().filter_map(|pair| Some(pair.key_str().ok()?.rsplit_once('/')?.1));
+    BTreeSet::from_iter(ids).into_iter().map(|id| format!("{JOBS}exited/{id}")).collect()
+}
+
+/// The entries of jobs, and the notices of their exits.
 pub(crate) fn parse_jobs(secret: &Secret, pairs: &[KeyValue]) -> Jobs {
     let (all, mut pairs) = (entries(secret, pairs), Vec::from_iter(pairs));
     pairs.sort_by_key(|pair| pair.create_revision());
@@ -179,9 +208,18 @@ pub(crate) fn parse_jobs(secret: &Secret, pairs: &[KeyValue]) -> Jobs {
         // A job's last update may land just after the notice of its exit.
         jobs.filter(|job| !all.contains_key(&exit_key(job.id))).collect::<Vec<_>>()
     };
-    let (leased, mut lapsed) = (under(job_key), under(started_key));
+    let (mut leased, mut lapsed) = (under(job_key), under(started_key));
     lapsed.retain(|job| !all.contains_key(&job_key(job.id)));
-    Jobs { leased, lapsed }
+    // Revisions begin again when etcd loses its data, and a newcomer must still come behind the places from before.
+    let created: BTreeMap<_, _> = pairs.iter().map(|pair| (pair.key(), pair.create_revision())).collect();
+    let (mut places, mut last_place) = (BTreeMap::new(), 0);
+    for job in &leased {
+        let place = job.place.unwrap_or_else(|| created[job_key(job.id).as_bytes()].max(last_place + 1));
+        places.insert(job.id, place);
+        last_place = last_place.max(place);
+    }
+    leased.sort_by_key(|job| places[&job.id]);
+    Jobs { leased, lapsed, places }
 }
 
 /// The entries under [`LENDERS`].
@@ -198,7 +236,7 @@ impl Lenders {
         let mut lenders = Self::default();
         for mut record in entries.values().filter_map(|value| serde_json::from_slice::<LenderRecord>(value).ok()) {
             record.member.host = printable(&record.member.host);
-            record.member.draining |= entries.contains_key(&drain_key(record.member.id));
+            record.member.draining |= decode(entries, &drain_key(record.member.id)).unwrap_or(false);
             if entries.contains_key(&alive_key(record.member.id)) {
                 lenders.alive.insert(record.member.id);
             }

@@ -20,6 +20,7 @@ fn lender(id: u64, port: u16) -> LenderRecord {
 fn job(id: u64) -> JobRecord {
     JobRecord {
         id: JobId(id),
+        id_before_exec: None,
         name: "job".into(),
         owner: "alice".into(),
         program: "job".into(),
@@ -29,6 +30,8 @@ fn job(id: u64) -> JobRecord {
         reserved_bytes: 0,
         submitted_at: 0,
         is_waiting: false,
+        place: None,
+        stands_aside: false,
         activity: None,
     }
 }
@@ -167,4 +170,37 @@ fn no_text_comes_out_that_could_steer_a_terminal() {
     assert_eq!([name, owner, program, host], [shown; 4]);
     assert_eq!([&directory.members().unwrap()[0].host, &watch.cancellation(JobId(1)).unwrap().by], [shown; 2]);
     assert_eq!(directory.quotas().unwrap()[shown], 1);
+}
+
+#[test]
+fn forgetting_a_lender_leaves_its_successor_listed() {
+    let folder = tempfile::tempdir().unwrap();
+    let etcd = LocalEtcd::start(folder.path()).unwrap();
+    let directory = Directory::new(etcd.cluster(), secret()).unwrap();
+    drop(directory.register_lender(&lender(1, 7400)).unwrap());
+    let _successor = directory.register_lender(&lender(2, 7400)).unwrap();
+    directory.forget_lender(&lender(1, 7400).member).unwrap();
+    assert_eq!(directory.roster().unwrap(), [lender(2, 7400)]);
+}
+
+#[test]
+fn more_is_read_than_fits_into_one_message() {
+    let folder = tempfile::tempdir().unwrap();
+    let etcd = LocalEtcd::start(folder.path()).unwrap();
+    let directory = Directory::new(etcd.cluster(), secret()).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let mut client = etcd_client::Client::connect([etcd.address()], None).await.unwrap();
+        for first in (1000..6000).step_by(100) {
+            let key = |id| format!("/farside/1/jobs/exited/{}", JobId(id));
+            let puts = (first..first + 100).map(|id| etcd_client::TxnOp::put(key(id), [0; 1000], None));
+            client.txn(etcd_client::Txn::new().and_then(Vec::from_iter(puts))).await.unwrap();
+        }
+    });
+    let register = |id| directory.register_job(&JobRecord { name: "n".repeat(20_000), ..job(id) }).unwrap();
+    directory.announce_exit(JobId(120)).unwrap();
+    let _leases: Vec<_> = (1..=120).map(register).collect();
+    assert_eq!(Vec::from_iter(directory.jobs().unwrap().leased.iter().map(|job| job.id.0)), Vec::from_iter(1..120));
+    let mut watch = directory.watch_jobs();
+    wait_for_state(&mut watch, JobId(119), JobState::Running);
+    wait_for_state(&mut watch, JobId(120), JobState::Exited);
 }

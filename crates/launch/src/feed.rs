@@ -23,6 +23,8 @@ pub enum Event {
     Findings(Findings),
     /// Something for the job to say on its standard error, which the agent does not have.
     Notice(String),
+    /// The job is to end as if by SIGKILL, which the agent cannot send to the first process of its container.
+    Kill,
 }
 
 /// What a job sends to its agent: when asked, and once more as it exits.

@@ -151,12 +151,21 @@ impl Lender {
         self.state.counters()
     }
 
+    /// Takes memory from the machine until it has `bytes`, or all that it started with. Says whether it took any.
+    pub fn commit_up_to(&self, bytes: u64) -> bool {
+        let (pool, before_bytes) = (&self.state.pool, self.state.pool.committed_bytes());
+        pool.grow_to(bytes / SLAB_UNIT_BYTES * SLAB_UNIT_BYTES);
+        pool.committed_bytes() > before_bytes
+    }
+
     /// Moves its capacity towards `target_bytes`, but not above what it started with. It drops no copy and breaks no
     /// promise, so call this again as jobs move theirs away.
     ///
     /// A lender that `is_draining` also releases the free part of its capacity. It commits some again only if a job
     /// still sends it a copy, as a repair does that has nowhere else to go.
-    pub fn resize(&self, target_bytes: u64, is_draining: bool) {
+    ///
+    /// Returns the capacity that it is heading for.
+    pub fn resize(&self, target_bytes: u64, is_draining: bool) -> u64 {
         let State { pool, ledger, config, .. } = &*self.state;
         let mut target_bytes = target_bytes.min(config.capacity_bytes) / SLAB_UNIT_BYTES * SLAB_UNIT_BYTES;
         if !is_draining {
@@ -165,11 +174,13 @@ impl Lender {
         }
         let mut ledger = ledger.write();
         ledger.resize(target_bytes);
+        self.state.is_draining.store(is_draining, Ordering::Relaxed);
         let capacity_bytes = ledger.capacity_bytes();
         let kept_bytes = if is_draining { ledger.needed_bytes() } else { capacity_bytes };
         drop(ledger);
         pool.grow_to(kept_bytes);
         pool.shrink_to(if pool.ran_out_within(RECOMMITTED_TIME) { capacity_bytes } else { kept_bytes });
+        target_bytes
     }
 
     /// What to tell a job that asks for the cluster's lenders: none, unless the list is known to be current.

@@ -24,7 +24,7 @@ pub struct Counters {
     pub capacity_bytes: u64,
     /// The memory that it has from its machine. That is its capacity, unless it has been drained.
     pub committed_bytes: u64,
-    /// The part of the capacity that it would give back, but keeps for data that has not moved yet.
+    /// The part of the capacity that it would give back, but keeps for data that has not moved yet. In a drain, all that it needs.
     pub excess_bytes: u64,
     /// The part of the capacity that only repair may use. Promises that would not keep it from stopping are left out.
     pub slack_bytes: u64,

@@ -70,6 +70,8 @@ pub(crate) struct State {
     /// How many threads are probing other lenders.
     pub probes: AtomicU64,
     pub is_stopping: AtomicBool,
+    /// All that it holds is then in excess.
+    pub is_draining: AtomicBool,
 }
 
 /// One worker's counts, on cache lines of their own.
@@ -142,6 +144,7 @@ impl State {
             pulls: PullQueues::default(),
             probes: AtomicU64::new(0),
             is_stopping: AtomicBool::new(false),
+            is_draining: AtomicBool::new(false),
             config,
         })
     }
@@ -161,7 +164,11 @@ impl State {
         Counters {
             capacity_bytes: ledger.capacity_bytes(),
             committed_bytes: self.pool.committed_bytes(),
-            excess_bytes: ledger.excess_bytes(),
+            excess_bytes: if self.is_draining.load(Ordering::Relaxed) {
+                ledger.needed_bytes()
+            } else {
+                ledger.excess_bytes()
+            },
             slack_bytes: ledger.needed_slack_bytes(),
             held_bytes: ledger.held_bytes(),
             used_bytes: ledger.used_bytes(),

@@ -2,7 +2,7 @@
 //!
 //! It sleeps unless a sync is under way or a slab is being reserved, released or mended, apart from a heartbeat a second.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use farside_wire::control::{self, Answer, MAX_ANSWER_BYTES};
 use farside_wire::handshake::Role;
-use farside_wire::{Member, random_bytes};
+use farside_wire::{LenderId, Member, random_bytes};
 use rustix::event::{EventfdFlags, eventfd};
 
 use crate::clock::Clock;
@@ -168,6 +168,7 @@ impl Control {
         });
         let coordinator = Coordinator::new(Arc::clone(&shared.view), &shared.config, !seed);
         let driver = Driver {
+            mismatched: BTreeSet::new(),
             shared: Arc::clone(&shared),
             coordinator,
             sessions: BTreeMap::new(),
@@ -218,6 +219,8 @@ struct Driver {
     waiting: Option<(Vec<Member>, usize)>,
     /// The latest list, whoever gave it.
     members: Vec<Member>,
+    /// The lenders of another protocol version that the job has named.
+    mismatched: BTreeSet<LenderId>,
 }
 
 impl Driver {
@@ -334,6 +337,14 @@ impl Driver {
     }
 
     fn lose(&mut self, peer: Peer, loss: Loss) {
+        if let Some((lender, error)) = self.sessions.get(&peer).and_then(|session| session.socket.mismatch())
+            && let Some(Member { address, .. }) = self.members.iter().find(|member| member.id == lender)
+            && self.mismatched.insert(lender)
+        {
+            (self.shared.config.log)(&format!(
+                "cannot use lender {address}: {error}. Install the same Farside on every machine, while no job runs"
+            ));
+        }
         self.disconnect(peer);
         self.coordinator.handle_loss(peer, loss);
     }

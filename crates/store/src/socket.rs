@@ -28,12 +28,18 @@ pub(crate) struct Socket {
     stream: Stream,
     lender: LenderId,
     handshake: Option<Box<Caller>>,
+    mismatch: Option<io::Error>,
 }
 
 impl Socket {
     /// Takes a socket that is not connected.
     pub fn new(socket: OwnedFd, lender: LenderId, role: Role) -> Self {
-        Self { stream: Stream::new(socket), lender, handshake: Some(Box::new(Caller::new(lender, role))) }
+        Self {
+            stream: Stream::new(socket),
+            lender,
+            handshake: Some(Box::new(Caller::new(lender, role))),
+            mismatch: None,
+        }
     }
 
     pub fn connect(&self, address: SocketAddr) -> Result<(), Loss> {
@@ -57,9 +63,18 @@ impl Socket {
             Ok((lender, _)) if lender == self.lender => return Err(Loss::Gone),
             Ok(_) => return Err(Loss::Displaced),
             Err(error) if is_transient(&error) => {}
+            Err(error) if error.kind() == ErrorKind::Unsupported => {
+                self.mismatch = Some(error);
+                return Err(Loss::Broken);
+            }
             Err(error) => return Err(error.into()),
         }
         Ok(())
+    }
+
+    /// The lender and the error, if the handshake has failed because their protocol versions differ.
+    pub fn mismatch(&self) -> Option<(LenderId, &io::Error)> {
+        Some((self.lender, self.mismatch.as_ref()?))
     }
 
     /// Returns how much the socket took. The next call has to start with the rest.

@@ -143,6 +143,21 @@ impl Cluster {
         Lender { address: logged_address(&process, "lending"), process, proxy }
     }
 
+    /// Restarts etcd with an empty disk.
+    pub fn wipe_etcd(&mut self) {
+        self.etcd.kill();
+        std::fs::remove_dir_all(self.folder.path().join("etcd")).unwrap();
+        self.etcd.restart().unwrap();
+    }
+
+    /// A proxy to etcd, and the option that sends a command through it.
+    pub fn etcd_proxy(&self) -> (Proxy, String) {
+        let proxy = Proxy::listen();
+        proxy.point_at(self.etcd.address().parse().unwrap());
+        let option = format!("--cluster={}", proxy.address());
+        (proxy, option)
+    }
+
     /// The file that holds the secret.
     pub fn secret_file(&self) -> PathBuf {
         self.folder.path().join("secret")

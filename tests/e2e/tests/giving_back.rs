@@ -110,3 +110,61 @@ fn a_lender_that_cannot_drain_stops_at_its_deadline_or_at_a_second_signal() {
     patient.signal(Signal::TERM);
     patient.wait_for_output("before it is empty");
 }
+
+#[test]
+fn a_resize_and_a_drain_outlast_the_loss_of_etcds_data() {
+    let mut cluster = Cluster::start(3, "64MiB");
+    let [resized, drained] = [0, 1].map(|lender| cluster.address(lender).to_string());
+    cluster.farside(&["resize", &resized, "16MiB"]).success();
+    cluster.farside(&["drain", &drained]).success();
+    wait_for_size(&cluster, 1, 0);
+    cluster.wipe_etcd();
+    wait_until(
+        "the orders to be back",
+        || matches!(&cluster.status().lenders[..], [resized, drained, _] if resized.capacity_bytes == 16 << 20 && drained.draining),
+    );
+    cluster.farside(&["drain", "--cancel", &drained]).success();
+    wait_until("it to lend again", || resident_mib(&cluster, 1) >= 64);
+}
+
+#[test]
+fn a_drain_that_stands_still_raises_the_alert() {
+    let cluster = Cluster::start(4, "192MiB");
+    let ledger = busy_job(&cluster);
+    ledger.process.signal(Signal::STOP);
+    let _drain = cluster.farside(&["drain", &cluster.address(0).to_string()]).start();
+    cluster.process(0).wait_for_output("cannot give");
+    assert!(cluster.status().lenders[0].excess_bytes > 0);
+    ledger.process.signal(Signal::CONT);
+    wait_until("the alert to end", || cluster.status().lenders[0].excess_bytes == 0);
+    finish(ledger);
+}
+
+/// The machine's file is a pipe, so that the test sees each look at it.
+#[test]
+fn a_growing_lender_keeps_looking_whether_the_memory_is_still_spare() {
+    let folder = scratch();
+    let [meminfo, next] = ["meminfo", "next"].map(|name| folder.path().join(name));
+    let plenty = "MemAvailable: 4000000 kB\n";
+    std::fs::write(&meminfo, plenty).unwrap();
+    let cluster = Cluster::with_options(
+        1,
+        &["--capacity=256MiB", "--keep-free=64MiB", "--meminfo", meminfo.to_str().unwrap()],
+        false,
+    );
+    cluster.farside(&["resize", &cluster.address(0).to_string(), "8MiB"]).success();
+    let renew = || {
+        rustix::fs::mkfifoat(rustix::fs::CWD, &next, rustix::fs::Mode::RWXU).unwrap();
+        std::fs::rename(&next, &meminfo).unwrap();
+    };
+    renew();
+    let _resize = cluster.farside(&["resize", &cluster.address(0).to_string(), "256MiB"]).start();
+    loop {
+        let mut look = std::fs::File::options().write(true).open(&meminfo).unwrap();
+        if resident_mib(&cluster, 0) >= 64 {
+            return assert!(resident_mib(&cluster, 0) < 96, "it grew to {} MiB unawares", resident_mib(&cluster, 0));
+        }
+        renew();
+        std::io::Write::write_all(&mut look, plenty.as_bytes()).unwrap();
+    }
+}

@@ -192,3 +192,29 @@ fn every_command_has_examples_and_completions() {
         assert!(help.contains("Example") && completions.contains(name), "{help}");
     }
 }
+
+#[test]
+fn the_next_job_gets_the_metrics_port_while_the_agent_of_the_last_waits_for_etcd() {
+    let (cluster, address) = (Cluster::start(2, "64MiB"), metrics_address(7404));
+    let (proxy, through_proxy) = cluster.etcd_proxy();
+    let mut first = Ledger::start(&cluster, &["--metrics", &address, &through_proxy]);
+    first.run(&["check"]);
+    proxy.set_cut(true);
+    first.finish().success();
+    let mut second = Ledger::start(&cluster, &["--metrics", &address]);
+    second.run(&["check"]);
+    wait_until("its metrics", || scrape(&address).contains(" 200 "));
+}
+
+#[test]
+fn the_doctor_and_the_status_name_a_lender_that_is_cut_off_from_etcd() {
+    let mut cluster = Cluster::start(1, "8MiB");
+    let (proxy, through_proxy) = cluster.etcd_proxy();
+    let lender = cluster.add_lender_with(&["--capacity=8MiB", &through_proxy]);
+    proxy.set_cut(true);
+    wait_until("its lease to lapse", || cluster.directory().members().unwrap().len() == 1);
+    let words = format!("{} answers, but has no lease", cluster.address(lender));
+    let doctor = cluster.farside(&["doctor"]).finish();
+    assert!(doctor.status == 1 && doctor.stdout.contains(&words), "{doctor:#?}");
+    assert!(cluster.farside(&["status"]).success().contains(&words));
+}

@@ -64,3 +64,9 @@ fn no_temporary_folder_of_a_link_a_tuning_or_a_rehearsal_is_open_to_other_users(
         assert_eq!(command("sh").args(["-c", &script]).current_dir(&folder).success(), "700\n", "{step}");
     }
 }
+
+#[test]
+fn each_run_gets_all_of_an_input_that_is_a_pipe() {
+    let said = command("bash").args(["-c", "farside rehearse --stdin <(seq 1000) -- wc -l"]).success();
+    assert!(said.contains("outputs are the same"), "{said}");
+}

@@ -111,6 +111,25 @@ fn lenders_of_another_version_are_refused_with_the_cure() {
 }
 
 #[test]
+fn a_running_job_and_the_status_name_a_lender_of_another_version() {
+    let cluster = Cluster::start(2, "64MiB");
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, directory) = (listener.local_addr().unwrap(), cluster.directory());
+    let challenge = [b"farsid".as_slice(), &999_u16.to_le_bytes(), &[0; 24]].concat();
+    std::thread::spawn(move || listener.incoming().flatten().for_each(|mut to| drop(to.write_all(&challenge))));
+    let member =
+        Member { id: LenderId(1), address, host: "elsewhere".into(), capacity_bytes: 1 << 30, draining: false };
+    let _lease = directory.register_lender(&LenderRecord { member, pid: 1, max_capacity_bytes: 1 << 30 }).unwrap();
+
+    let words = format!("lender {address}: it speaks protocol version 999");
+    let mut ledger = farside_e2e::Ledger::start(&cluster, &[]);
+    ledger.run(&["allocate 8", "write"]);
+    ledger.process.wait_for_output(&words);
+    assert!(cluster.farside(&["status"]).success().contains(&words));
+    assert_eq!(ledger.finish().stderr.matches(&words).count(), 1);
+}
+
+#[test]
 fn a_silent_lender_does_not_keep_a_job_from_starting() {
     let cluster = Cluster::start(3, "64MiB");
     for lender in 0..3 {

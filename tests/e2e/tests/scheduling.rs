@@ -1,6 +1,6 @@
 //! Jobs' names and figures, ending a job, reservations and their queue, and quotas.
 
-use farside_e2e::{Cluster, Ledger, Program, Run, Signal, wait_until};
+use farside_e2e::{Cluster, Ledger, Program, Run, Running, Signal, command, skip, tools, wait_until};
 
 fn states(cluster: &Cluster) -> String {
     let jobs: Vec<_> = cluster.status().jobs.iter().map(|job| format!("{} {}", job.name, job.state)).collect();
@@ -132,4 +132,148 @@ fn a_quota_bounds_its_owner_and_holds_up_nobody_else() {
     second.run(&["allocate 56"]);
     cluster.farside(&["quota", "alice", "--remove"]).success();
     Ledger::start(&cluster, &["--owner=alice"]).run(&["allocate 16"]);
+}
+
+const CONTAINER: [&str; 4] = ["--pid", "--fork", "--kill-child", "--mount-proc"];
+
+fn has_containers() -> bool {
+    let has_them = command("unshare").args(CONTAINER).arg("true").finish().status == 0;
+    if !has_them {
+        skip("this machine forbids `unshare --pid`");
+    }
+    has_them
+}
+
+/// Runs a script as the first process of a container.
+fn contained(cluster: &Cluster, script: &str) -> Running {
+    cluster.command("unshare").args(CONTAINER).args(["sh", "-c", script]).start()
+}
+
+/// Both have the same host and pid, and most likely start in the same second.
+#[test]
+fn cancelling_a_job_spares_its_twin_in_another_container() {
+    if !has_containers() {
+        return;
+    }
+    let cluster = Cluster::start(2, "64MiB");
+    let script = |name| format!("farside run --local-memory=48MiB --name={name} -- env cat; echo status $?; read _");
+    let [mut alice, mut bob] = ["alice", "bob"].map(|name| contained(&cluster, &script(name)));
+    for job in [&mut alice, &mut bob] {
+        job.send_line("ready");
+        job.wait_for_output("ready");
+    }
+    cluster.farside(&["cancel", "alice"]).success();
+    alice.wait_for_output("status 143");
+    assert!(cluster.status().jobs.iter().any(|job| job.name == "bob"));
+    assert_eq!(bob.finish().stdout, "ready\nstatus 0\n");
+}
+
+#[test]
+fn the_first_process_of_a_container_is_cancelled_while_it_waits_or_runs() {
+    if !has_containers() {
+        return;
+    }
+    let cluster = Cluster::start(2, "128MiB");
+    let script = |name| format!("exec farside run --local-memory=48MiB --reserve=64MiB --name={name} -- cat");
+    let mut running = contained(&cluster, &script("running"));
+    running.send_line("ready");
+    running.wait_for_output("ready");
+    let waiting = contained(&cluster, &script("waiting"));
+    waiting.wait_for_output("no room yet");
+    cluster.farside(&["cancel", "waiting"]).success();
+    waiting.finish().failure(78, &["has cancelled this job"]);
+    cluster.farside(&["cancel", "--grace=1s", "running"]).success();
+    wait_until("the job's end", || !running.is_running());
+    assert_eq!(running.finish().status, 137);
+}
+
+#[test]
+fn a_cancelled_job_is_gone_although_its_agent_dies_with_the_container() {
+    if !has_containers() {
+        return;
+    }
+    let cluster = Cluster::start(2, "128MiB");
+    let job = r#"sh -c 'trap "echo term" TERM; echo ready; read _; read _'"#;
+    let container =
+        contained(&cluster, &format!("farside run --local-memory=48MiB --reserve=8MiB --name=it {job}; true"));
+    container.wait_for_output("ready");
+    let cancel = cluster.farside(&["cancel", "--grace=3s", "it"]).start();
+    container.wait_for_output("term");
+    drop(container);
+    cancel.finish().success();
+    wait_until("its holds to end", || cluster.status().lenders.iter().all(|lender| lender.held_bytes == 0));
+}
+
+#[test]
+fn the_queue_keeps_its_order_when_everyone_has_to_register_again() {
+    let mut cluster = Cluster::start(2, "128MiB");
+    let mut first = Ledger::start(&cluster, &["--name=0", "--reserve=64MiB"]);
+    first.run(&["check"]);
+    let (proxy, through_proxy) = cluster.etcd_proxy();
+    let _slow = queued(&cluster, &["--name=1", "--reserve=64MiB", &through_proxy], "no room yet");
+    let _quick = queued(&cluster, &["--name=2", "--reserve=64MiB"], "number 2");
+    proxy.set_cut(true);
+    cluster.wipe_etcd();
+    let directory = cluster.directory();
+    wait_until("the lenders", || directory.members().unwrap().len() == 2);
+    wait_until("the other jobs", || directory.jobs().unwrap().leased.len() == 2);
+    proxy.set_cut(false);
+    wait_until("the slow job", || directory.jobs().unwrap().leased.len() == 3);
+    let _newcomer = queued(&cluster, &["--name=3", "--reserve=64MiB"], "waiting");
+    assert_eq!(states(&cluster), "0 running, 1 waiting, 2 waiting, 3 waiting");
+}
+
+#[test]
+fn a_reservation_for_which_lenders_are_missing_lets_others_pass_and_is_refused_once_they_have_left() {
+    let cluster = Cluster::start(4, "128MiB");
+    let mut first = Ledger::start(&cluster, &["--reserve=128MiB"]);
+    first.run(&["check"]);
+    let large = queued(&cluster, &["--reserve=128MiB", "--unreachable-timeout=1s"], "no room yet");
+    let mut small = queued(&cluster, &["--reserve=2MiB"], "number 2");
+    cluster.farside(&["drain", &cluster.address(0).to_string()]).success();
+    large.process.wait_for_output("later jobs may pass it");
+    first.finish().success();
+    small.run(&["check"]);
+    cluster.process(0).signal(Signal::TERM);
+    large.process.finish().failure(78, &["even the empty cluster"]);
+}
+
+#[test]
+fn a_waiting_job_gets_the_quota_of_the_time_when_it_starts() {
+    let cluster = Cluster::start(2, "256MiB");
+    cluster.farside(&["quota", "alice", "1GiB"]).success();
+    let mut first = Ledger::start(&cluster, &["--reserve=200MiB"]);
+    first.run(&["check"]);
+    // When this one leaves, the others show that they have looked again.
+    let ahead = queued(&cluster, &["--reserve=200MiB"], "no room yet");
+    let [mut alice, mut bob] =
+        ["--owner=alice", "--owner=bob"].map(|it| queued(&cluster, &[it, "--reserve=32MiB"], "waiting"));
+    cluster.farside(&["quota", "bob", "1GiB"]).success();
+    cluster.farside(&["quota", "alice", "--remove"]).success();
+    drop(ahead);
+    alice.process.wait_for_output("no room yet");
+    bob.process.wait_for_output("number 2");
+    first.finish().success();
+    assert_eq!(bob.ask("allocate 64"), "refused");
+    alice.run(&["allocate 64"]);
+}
+
+#[test]
+fn a_waiting_job_outlasts_a_new_installation() {
+    let (cluster, folder) = (Cluster::start(2, "128MiB"), tempfile::tempdir_in(tools()).unwrap());
+    let install = || {
+        for name in ["farside", "libfarside_runtime.so"] {
+            let _ = std::fs::remove_file(folder.path().join(name));
+            std::fs::hard_link(tools().join(name), folder.path().join(name)).unwrap();
+        }
+    };
+    install();
+    let mut first = Ledger::start(&cluster, &["--reserve=64MiB"]);
+    first.run(&["check"]);
+    let mut run = cluster.command(folder.path().join("farside"));
+    let job = run.args(["run", "--local-memory=48MiB", "--reserve=64MiB", "true"]).start();
+    job.wait_for_output("no room yet");
+    install();
+    first.finish().success();
+    job.finish().success();
 }

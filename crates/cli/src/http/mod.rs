@@ -11,6 +11,7 @@ mod head;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -24,6 +25,8 @@ const ACCEPTS_PER_ROUND: usize = MAX_VISITS / 8;
 const VISIT_LIMIT: Duration = Duration::from_secs(30);
 /// The pause after each round. It bounds the processor time, and the questions to a job, that clients can cause.
 const ROUND_PAUSE: Duration = Duration::from_millis(5);
+/// The agent of a job that has just ended may need a moment to give the port up.
+const BINDING_TIME: Duration = Duration::from_secs(5);
 const READ_BYTES: usize = 16 << 10;
 
 pub struct Response {
@@ -50,21 +53,46 @@ impl Response {
     }
 }
 
-/// Answers each request with the `page` of its path, from a thread of its own. Returns the address.
-pub fn serve(address: SocketAddr, mut page: impl FnMut(&[u8]) -> Response + Send + 'static) -> io::Result<SocketAddr> {
-    let listener = TcpListener::bind(address)?;
+/// A running server. It goes on if this is dropped.
+pub struct Server {
+    pub address: SocketAddr,
+    listener: Arc<TcpListener>,
+}
+
+impl Server {
+    /// Frees the port at once, whatever the server's thread is waiting for.
+    pub fn stop(self) {
+        let _ = rustix::net::shutdown(&self.listener, rustix::net::Shutdown::Both);
+    }
+}
+
+/// Answers each request with the `page` of its path, from a thread of its own.
+pub fn serve(address: SocketAddr, mut page: impl FnMut(&[u8]) -> Response + Send + 'static) -> io::Result<Server> {
+    let listener = Arc::new(bind(address)?);
     listener.set_nonblocking(true)?;
-    let bound = listener.local_addr()?;
+    let server = Server { address: listener.local_addr()?, listener: Arc::clone(&listener) };
     std::thread::Builder::new().name("metrics".into()).spawn(move || {
         let mut visits = VecDeque::new();
-        loop {
+        while rustix::net::sockopt::socket_acceptconn(&listener) != Ok(false) {
             wait(&listener, &visits);
             admit(&listener, &mut visits);
             attend(&mut visits, &mut page);
             std::thread::sleep(ROUND_PAUSE);
         }
     })?;
-    Ok(bound)
+    Ok(server)
+}
+
+fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let deadline = Instant::now() + BINDING_TIME;
+    loop {
+        match TcpListener::bind(address) {
+            Err(error) if error.kind() == ErrorKind::AddrInUse && Instant::now() < deadline => {
+                std::thread::sleep(ROUND_PAUSE)
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 fn wait(listener: &TcpListener, visits: &VecDeque<Visit>) {
@@ -145,7 +173,7 @@ mod tests {
 
     fn ask(pieces: &[&[u8]]) -> String {
         let echo = |path: &[u8]| Response::plain(200, &String::from_utf8_lossy(path));
-        let mut socket = TcpStream::connect(serve(([127, 0, 0, 1], 0).into(), echo).unwrap()).unwrap();
+        let mut socket = TcpStream::connect(serve(([127, 0, 0, 1], 0).into(), echo).unwrap().address).unwrap();
         pieces.iter().for_each(|piece| socket.write_all(piece).unwrap());
         socket.shutdown(Shutdown::Write).unwrap();
         io::read_to_string(socket).unwrap()

@@ -154,7 +154,7 @@ pub fn run(options: &Options) -> Result<()> {
             Ok(_) => health::Health::Serving(warnings.lock().unwrap_or_else(PoisonError::into_inner).clone()),
             Err(error) => health::Health::Failing(format!("the lender does not answer at {own_address}: {error}")),
         };
-        let address = metrics::serve(address, move || Some(LenderMetrics(lender.counters())), check)?;
+        let address = metrics::serve(address, move || Some(LenderMetrics(lender.counters())), check)?.address;
         tracing::info!(%address, "serving metrics");
     }
 

@@ -18,6 +18,9 @@ use crate::values::show_size;
 const ALERT_AFTER: Duration = Duration::from_secs(5);
 /// Every job hears of a change of the listed capacity, so one that only follows the machine must be this part of the whole.
 const LISTED_STEP_DIVISOR: u64 = 32;
+/// A lender looks at its machine again after taking this much. Other lenders, and the machine's own work, may be growing into the
+/// same spare memory.
+const GROWTH_STEP_BYTES: u64 = 8 << 20;
 
 /// What an operator should know about a lender now.
 pub type Warnings = Arc<Mutex<Vec<String>>>;
@@ -47,7 +50,7 @@ pub struct Sizing {
     orders: Orders,
     registration: Registration<LenderRecord>,
     record: LenderRecord,
-    /// The capacity when the excess last shrank, and when that was.
+    /// What its data needed when that last changed, and when that was.
     progress: Option<(u64, Instant)>,
     was_stuck: bool,
     warnings: Warnings,
@@ -71,17 +74,23 @@ impl Sizing {
         self.orders = heard.unwrap_or(self.orders);
         let ordered_bytes = self.orders.capacity_bytes.unwrap_or(u64::MAX).min(self.limits.capacity_bytes);
         let wanted_bytes = if stage == Stage::Leaving { 0 } else { ordered_bytes };
-        let (committed_bytes, spare_bytes) = (
-            lender.counters().committed_bytes,
-            (self.limits.keep_free_bytes > 0).then(|| host::spare_bytes(&self.limits.meminfo)).flatten(),
-        );
-        let affordable_bytes = self.pressure.affordable_bytes(committed_bytes, spare_bytes, now);
-        lender.resize(wanted_bytes.min(affordable_bytes), self.orders.is_draining || stage != Stage::Lending);
+        let is_draining = self.orders.is_draining || stage != Stage::Lending;
+        let affordable_bytes = loop {
+            let committed_bytes = lender.counters().committed_bytes;
+            let spare_bytes =
+                (self.limits.keep_free_bytes > 0).then(|| host::spare_bytes(&self.limits.meminfo)).flatten();
+            let affordable_bytes = self.pressure.affordable_bytes(committed_bytes, spare_bytes, now);
+            let next_bytes = wanted_bytes.min(affordable_bytes).min(committed_bytes + GROWTH_STEP_BYTES);
+            if is_draining || !lender.commit_up_to(next_bytes) {
+                break affordable_bytes;
+            }
+        };
+        let target_bytes = lender.resize(wanted_bytes.min(affordable_bytes), is_draining);
 
         let counters = lender.counters();
         // An entry that is about to be deleted must not be written again behind the deletion.
         if stage == Stage::Lending {
-            self.list(counters.capacity_bytes - counters.excess_bytes, &counters, wanted_bytes <= affordable_bytes);
+            self.list(target_bytes, &counters, wanted_bytes <= affordable_bytes);
         } else if counters.used_bytes + counters.slack_bytes > 0 {
             self.list(0, &counters, true);
         }
@@ -95,7 +104,7 @@ impl Sizing {
 
     fn list(&mut self, capacity_bytes: u64, counters: &Counters, is_as_wanted: bool) {
         let member = &mut self.record.member;
-        let draining = counters.excess_bytes > 0 || capacity_bytes == 0;
+        let draining = counters.capacity_bytes > capacity_bytes || capacity_bytes == 0;
         let least_change_bytes = if is_as_wanted { 0 } else { self.limits.capacity_bytes / LISTED_STEP_DIVISOR };
         if draining != member.draining || capacity_bytes.abs_diff(member.capacity_bytes) > least_change_bytes {
             let cause = if is_as_wanted { "as asked" } else { "to suit the machine's spare memory" };
@@ -106,8 +115,9 @@ impl Sizing {
     }
 
     fn alert(&mut self, counters: &Counters, now: Instant) -> Option<String> {
-        let unchanged = self.progress.filter(|&(bytes, _)| bytes == counters.capacity_bytes);
-        self.progress = (counters.excess_bytes > 0).then(|| unchanged.unwrap_or((counters.capacity_bytes, now)));
+        let needed_bytes = counters.capacity_bytes.min(counters.used_bytes + counters.slack_bytes);
+        let unchanged = self.progress.filter(|&(bytes, _)| bytes == needed_bytes);
+        self.progress = (counters.excess_bytes > 0).then(|| unchanged.unwrap_or((needed_bytes, now)));
         let alert = self.progress.filter(|&(_, since)| now - since >= ALERT_AFTER).map(|_| {
             format!(
                 "cannot give {} back, and keeps the data in it: no other lender has room, or its job is paused. \

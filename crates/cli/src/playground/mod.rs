@@ -92,7 +92,7 @@ pub fn run(options: &Options) -> Result<i32> {
     lend::check_capacity(options.capacity, options.lenders.get())?;
     let folder = Folder::new()?;
     let mut family = Family::found()?;
-    let mut keeper = Command::new(std::env::current_exe()?);
+    let mut keeper = crate::tools::ourselves();
     keeper.args(["playground", "--keeper-in"]).arg(folder.path()).args(std::env::args_os().skip(2));
     family.attend(family::spawn_keeper(&mut keeper)?, KEEPER_STOP_TIME)
 }
@@ -150,7 +150,7 @@ fn start_lenders(options: &Options, environment: &Environment, folder: &Path) ->
     let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| given.is_set(core)).collect();
     let start = |index| {
         let log = folder.join(format!("lender-{index}.log"));
-        let mut command = Command::new(std::env::current_exe()?);
+        let mut command = crate::tools::ourselves();
         command.args(["lend", "--listen=127.0.0.1:0"]).arg(format!("--capacity={}", options.capacity));
         command.arg(format!("--latency={}ns", options.latency.as_nanos()));
         command.args(options.bandwidth.map(|rate| format!("--bandwidth={rate}")));

@@ -4,8 +4,10 @@ mod summary;
 mod take;
 
 use std::ffi::OsString;
+use std::fs::File;
 use std::io::{BufRead, BufReader};
-use std::path::PathBuf;
+use std::os::unix::fs::FileTypeExt;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
@@ -71,8 +73,9 @@ pub fn run(options: &Options) -> Result<i32> {
     crate::run::program::find(name)?;
     farside_cache::check(options.local_memory.map_or(Ok(MIN_BUDGET_BYTES), usize::try_from)?)?;
     let folder = crate::scratch::folder_in(&std::env::temp_dir(), "farside-rehearsal-")?;
+    let input = options.stdin.as_deref().map(|path| rereadable(path, folder.path())).transpose()?;
     let record = |label: &str, command: &mut Command| {
-        Take::record(command, options.stdin.as_deref(), &options.compare, &folder.path().join(label))
+        Take::record(command, input.as_deref(), &options.compare, &folder.path().join(label))
     };
 
     eprintln!("farside: running the job with all its memory local");
@@ -84,7 +87,7 @@ pub fn run(options: &Options) -> Result<i32> {
     let cluster = PrivateCluster::start(options, options.capacity.unwrap_or_else(|| capacity_for(&local)))?;
     eprintln!("farside: running it again with {} of local memory", show_size(budget_bytes));
     let stats_path = options.stats.clone().unwrap_or_else(|| folder.path().join("stats.json"));
-    let mut command = cluster.farside()?;
+    let mut command = cluster.farside();
     command.args(["run", &format!("--local-memory={budget_bytes}"), "--stats"]).arg(&stats_path);
     let far = record("far", command.arg("--").args(&options.command))?;
     drop(cluster);
@@ -113,6 +116,17 @@ pub fn run(options: &Options) -> Result<i32> {
     Ok(1)
 }
 
+/// The `input` itself; or a copy in `folder` if it is a pipe, which the first run would empty.
+fn rereadable(input: &Path, folder: &Path) -> Result<PathBuf> {
+    if !input.metadata().is_ok_and(|metadata| metadata.file_type().is_fifo()) {
+        return Ok(input.to_owned());
+    }
+    let copy = folder.join("stdin");
+    let copying = || std::io::copy(&mut File::open(input)?, &mut File::create(&copy)?);
+    copying().with_context(|| format!("cannot copy {}", input.display()))?;
+    Ok(copy)
+}
+
 /// Each lender's memory. Mappings that the job never touched are given room only within half of the machine's free memory.
 fn capacity_for(local: &Take) -> u64 {
     let affordable_bytes = host::available_bytes().unwrap_or(u64::MAX) / 2 / LENDERS;
@@ -129,7 +143,7 @@ impl PrivateCluster {
     const VARIABLES: [&str; 2] = [variables::CLUSTER, variables::SECRET_FILE];
 
     fn start(options: &Options, capacity_bytes: u64) -> Result<Self> {
-        let mut command = Command::new(std::env::current_exe()?);
+        let mut command = crate::tools::ourselves();
         command.args(["playground", &format!("--lenders={LENDERS}")]).arg(format!("--capacity={capacity_bytes}"));
         command.arg(format!("--latency={}ns", options.latency.as_nanos()));
         command.args(options.job_bandwidth.map(|rate| format!("--job-bandwidth={rate}")));
@@ -143,13 +157,13 @@ impl PrivateCluster {
         Ok(cluster)
     }
 
-    fn farside(&self) -> Result<Command> {
-        let mut command = Command::new(std::env::current_exe()?);
+    fn farside(&self) -> Command {
+        let mut command = crate::tools::ourselves();
         for name in [variables::ETCD_CA_FILE, variables::ETCD_CERT_FILE, variables::ETCD_KEY_FILE] {
             command.env_remove(name);
         }
         command.envs(Self::VARIABLES.iter().zip(&self.settings));
-        Ok(command)
+        command
     }
 }
 

@@ -19,7 +19,8 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::process::{Pid, PidfdFlags};
 use serde::{Deserialize, Serialize};
 
-use super::admission::{self, Holds, Turn};
+use super::admission::{self, Holds, Turn, Waiter};
+use super::cancellation;
 use super::cores::Cores;
 use super::detached::spawn_detached;
 use super::listing::Listing;
@@ -161,7 +162,11 @@ impl Agent {
         if let Some(address) = request.metrics {
             let scrape = watch.scraper();
             let check = watch.scraper();
-            metrics::serve(address, move || scrape().map(JobMetrics), move || health::of_job(check().as_ref()))?;
+            let server =
+                metrics::serve(address, move || scrape().map(JobMetrics), move || health::of_job(check().as_ref()))?;
+            // The next job may want the port, while this agent still waits for etcd.
+            let process = process.try_clone()?;
+            thread::spawn(move || has_ended(&process, None).map(|_| server.stop()));
         }
 
         let directory = Arc::new(Directory::new(request.cluster.clone(), request.settings.secret.clone())?);
@@ -171,18 +176,19 @@ impl Agent {
         check_secret(&members, &request.settings.secret)?;
         request.settings.members.clone_from(&members);
 
-        request.settings.far_limit_bytes = admission::check(&request.record, &directory)?;
+        admission::check(&request.record, &directory)?;
 
         let listing = Listing::new(directory.register_job(&request.record).map_err(cluster::with_cure)?);
         let membership = Arc::new(Mutex::new(Membership { members, program: None }));
         let audience = Arc::clone(&membership);
-        listing.obey_cancellation(directory.watch_jobs(), process.try_clone()?, move |line| {
-            let program = audience.lock().unwrap_or_else(PoisonError::into_inner).program.clone();
-            let _ = program.map(|program| program.send(&Event::Notice(line)));
-        });
+        let cancelled =
+            cancellation::obey(Arc::clone(&directory), request.record.id, process.try_clone()?, move |event| {
+                let program = audience.lock().unwrap_or_else(PoisonError::into_inner).program.clone();
+                let _ = program.map(|program| program.send(&event));
+            });
         let (holds, has_begun, reporters) = Default::default();
         let mut agent = Self { request, directory, listing, holds, watch, membership, has_begun, reporters };
-        if let Err(error) = agent.await_reservation(link, &process) {
+        if let Err(error) = agent.await_reservation(link, &process, &cancelled) {
             agent.listing.lock().end();
             agent.report_exit();
             // A thread still watches the directory.
@@ -192,12 +198,20 @@ impl Agent {
         Ok((agent, process))
     }
 
-    fn await_reservation(&mut self, link: &Link, process: &OwnedFd) -> Result<()> {
+    fn await_reservation(&mut self, link: &Link, process: &OwnedFd, cancelled: &cancellation::Reason) -> Result<()> {
         let Request { record, settings, .. } = &mut self.request;
         let (size, mut last_reason) = (show_size(record.reserved_bytes), None);
+        let mut waiter = Waiter::new(settings.unreachable_timeout);
         while record.is_waiting {
-            match admission::try_reserve(record, &self.directory, &settings.secret)? {
-                Turn::Granted(holds) => (self.holds, record.is_waiting) = (holds, false),
+            if let Some(reason) = cancelled.get() {
+                bail!("{reason}");
+            }
+            match waiter.try_reserve(&self.listing, &self.directory, &settings.secret)? {
+                Turn::Granted { holds, limit_bytes } => {
+                    (self.holds, settings.far_limit_bytes) = (holds, limit_bytes);
+                    self.listing.edit(|record| record.is_waiting = false);
+                    *record = self.listing.record();
+                }
                 Turn::Wait(reason) => {
                     if last_reason.as_ref() != Some(&reason) {
                         link.send(&Verdict::Waiting(format!("waiting for {size} of far memory: {reason}")))?;
@@ -207,7 +221,6 @@ impl Agent {
                 }
             }
         }
-        self.listing.edit(|record| record.is_waiting = false);
         if last_reason.is_some() {
             link.send(&Verdict::Waiting(format!("{size} of far memory is reserved; starting")))?;
             // Lenders may have come and gone meanwhile.
@@ -238,7 +251,7 @@ impl Agent {
         if let Ok(path) = std::fs::read_link(format!("/proc/{}/exe", record.pid)) {
             record.program = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
         }
-        record.id = job;
+        (record.id_before_exec, record.id) = (Some(record.first_id()), job);
         *self.listing.lock() = self.directory.register_job_later(record);
         // A lender that does not answer loses its share, as if it had died.
         self.holds.ask(job, Some(settings.job), &settings.secret);

@@ -1,19 +1,15 @@
-//! A job's entry in the directory: the agent keeps its figures current there, and obeys an order to end the job.
+//! A job's entry in the directory, where the agent keeps its figures current.
 
-use std::os::fd::OwnedFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use farside_directory::{Activity, JobRecord, JobWatch, Registration};
+use farside_directory::{Activity, JobRecord, Registration};
 use farside_launch::Stats;
-use rustix::process::{Signal, pidfd_send_signal};
 
 /// Each update is a write to etcd. So a job's figures cover a tenth of its age, within these bounds.
 const SHORTEST_PERIOD: Duration = Duration::from_secs(1);
 const LONGEST_PERIOD: Duration = Duration::from_secs(10);
-/// For the job to say why it ends, before the signal comes.
-const NOTICE_TIME: Duration = Duration::from_millis(200);
 
 /// The registration of the job's current heap. An `exec` replaces it.
 #[derive(Clone)]
@@ -49,34 +45,6 @@ impl Listing {
                 listing.edit(|record| record.activity = now.as_ref().and_then(|now| activity(&before, now)));
                 before = now.unwrap_or(before);
             }
-        });
-    }
-
-    /// Starts a thread that ends the job's `process` when an operator asks for that. It can `say` a line on the job's behalf.
-    pub fn obey_cancellation(
-        &self,
-        mut watch: JobWatch,
-        process: OwnedFd,
-        say: impl Fn(String) + Clone + Send + 'static,
-    ) {
-        let listing = self.clone();
-        thread::spawn(move || {
-            let mut kill_at = None::<Instant>;
-            // The signals fail only if the job has ended already.
-            while kill_at.is_none_or(|at| Instant::now() < at) {
-                watch.wait(SHORTEST_PERIOD);
-                let Some(order) = watch.cancellation(listing.record().id) else { continue };
-                if kill_at.is_none() {
-                    // A stopped job reads nothing, so saying it may block.
-                    let say = say.clone();
-                    thread::spawn(move || say(format!("{} has cancelled this job", order.by)));
-                    thread::sleep(NOTICE_TIME);
-                    let _ = [Signal::TERM, Signal::CONT].map(|signal| pidfd_send_signal(&process, signal));
-                }
-                // A later order may be more urgent.
-                kill_at = kill_at.into_iter().chain([Instant::now() + order.grace]).min();
-            }
-            let _ = pidfd_send_signal(&process, Signal::KILL);
         });
     }
 }

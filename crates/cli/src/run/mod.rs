@@ -5,6 +5,7 @@
 
 mod admission;
 pub mod agent;
+mod cancellation;
 mod cores;
 mod detached;
 pub mod gate;
@@ -154,6 +155,7 @@ pub fn run(options: Options) -> Result<Infallible> {
     };
     let record = JobRecord {
         id: settings.job,
+        id_before_exec: None,
         name: options.name.unwrap_or_else(|| program_name.clone()),
         owner: options.owner.unwrap_or_else(host::user),
         program: program_name,
@@ -163,6 +165,8 @@ pub fn run(options: Options) -> Result<Infallible> {
         reserved_bytes,
         submitted_at: host::unix_seconds(),
         is_waiting: reserved_bytes > 0,
+        place: None,
+        stands_aside: false,
         activity: None,
     };
     host::raise_descriptor_limit();

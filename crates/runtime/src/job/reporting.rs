@@ -12,7 +12,7 @@ use farside_launch::{Event, Feed, Findings, Report, Stats};
 use parking_lot::{Condvar, Mutex};
 
 use super::{JOB, Job};
-use crate::glibc::say;
+use crate::glibc::{exit_now, say};
 
 const WRITE_PERIOD: Duration = Duration::from_secs(1);
 /// How long an exit waits for the agent to find the lines of the last samples.
@@ -59,6 +59,10 @@ impl Job {
                     reporter.new_findings.notify_all();
                 }
                 Event::Notice(text) => say(format_args!("{text}")),
+                Event::Kill => {
+                    say_goodbye();
+                    exit_now(128 + libc::SIGKILL)
+                }
             }
         }
         if !reporter.has_finished.load(Relaxed) {

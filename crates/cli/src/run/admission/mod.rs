@@ -6,43 +6,50 @@
 mod queue;
 mod shares;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use farside_directory::{Directory, JobRecord};
+use farside_directory::{Directory, JobRecord, LenderRecord};
 use farside_wire::{JobId, Member, Secret};
 
+use super::listing::Listing;
 use crate::cluster::{self, QUERY_TIMEOUT};
 use crate::jobs;
 use crate::values::show_size;
 
 /// Between two tries of a waiting job.
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a job that is too large for the present lenders holds up the queue, since one may only be restarting.
+const STANDING_ASIDE_AFTER: Duration = Duration::from_secs(20);
 
 /// What each lender holds for a job.
 #[derive(Default)]
 pub struct Holds(Vec<(Member, u64)>);
 
 pub enum Turn {
-    Granted(Holds),
+    /// With the limit on the job's far memory, which only a quota imposes.
+    Granted { holds: Holds, limit_bytes: Option<u64> },
     /// With the reason.
     Wait(String),
 }
 
-/// Refuses a job that would wait for ever. Returns the limit on its far memory, which only a quota imposes.
-pub fn check(job: &JobRecord, directory: &Directory) -> Result<Option<u64>> {
-    let quota = directory.quotas().map_err(cluster::with_cure)?.get(&job.owner).copied();
-    check_quota(job, quota)?;
+/// Refuses a job that would wait for ever.
+pub fn check(job: &JobRecord, directory: &Directory) -> Result<()> {
+    check_quota(job, directory.quotas().map_err(cluster::with_cure)?.get(&job.owner).copied())?;
     if job.reserved_bytes > 0 {
-        let roster = directory.roster().map_err(cluster::with_cure)?;
-        let empty: Vec<_> = roster.iter().map(|it| (it.member.host.as_str(), it.max_capacity_bytes)).collect();
-        ensure!(
-            shares::divide(job.reserved_bytes, &empty).is_some(),
-            "even the empty cluster has no room for two copies of {} and for their repair. Lower --reserve, or add lenders",
-            show_size(job.reserved_bytes)
-        );
+        check_size(job, &directory.roster().map_err(cluster::with_cure)?)?;
     }
-    Ok(quota.map(|_| job.reserved_bytes))
+    Ok(())
+}
+
+fn check_size(job: &JobRecord, roster: &[LenderRecord]) -> Result<()> {
+    let empty: Vec<_> = roster.iter().map(|it| (it.member.host.as_str(), it.max_capacity_bytes)).collect();
+    ensure!(
+        shares::divide(job.reserved_bytes, &empty).is_some(),
+        "even the empty cluster has no room for two copies of {} and for their repair. Lower --reserve, or add lenders",
+        show_size(job.reserved_bytes)
+    );
+    Ok(())
 }
 
 fn check_quota(JobRecord { owner, reserved_bytes, .. }: &JobRecord, quota: Option<u64>) -> Result<()> {
@@ -60,18 +67,62 @@ fn check_quota(JobRecord { owner, reserved_bytes, .. }: &JobRecord, quota: Optio
     }
 }
 
-/// Takes the reservation of a job that is listed as waiting, if it is its turn and there is room.
-pub fn try_reserve(job: &JobRecord, directory: &Directory, secret: &Secret) -> Result<Turn> {
-    let lists = directory
-        .quotas()
-        .and_then(|quotas| Ok((quotas, jobs::all(jobs::list(directory, secret)?), directory.members()?)));
-    let Ok((quotas, jobs, mut members)) = lists else { return Ok(Turn::Wait("etcd does not answer".to_owned())) };
-    check_quota(job, quotas.get(&job.owner).copied())?;
-    if let Some(reason) = queue::obstacle(job.id, &jobs, &quotas) {
-        return Ok(Turn::Wait(reason));
+/// A job in the queue.
+pub struct Waiter {
+    /// How long it waits for lenders that have left the cluster.
+    patience: Duration,
+    /// Since when it has not fitted the lenders that take slabs, even if they were empty.
+    too_large_since: Option<Instant>,
+    /// Since when it has not even fitted with those that are down, drained or resized.
+    impossible_since: Option<Instant>,
+}
+
+impl Waiter {
+    pub fn new(patience: Duration) -> Self {
+        Self { patience, too_large_since: None, impossible_since: None }
     }
 
-    members.retain(|member| !member.draining);
+    /// Takes the reservation, if it is the job's turn and there is room.
+    pub fn try_reserve(&mut self, listing: &Listing, directory: &Directory, secret: &Secret) -> Result<Turn> {
+        let (job, before) = (listing.record(), std::mem::replace(self, Self::new(self.patience)));
+        let silence = || Ok(Turn::Wait("etcd does not answer".to_owned()));
+        let lists =
+            directory.quotas().and_then(|quotas| Ok((quotas, jobs::list(directory, secret)?, directory.members()?)));
+        let Ok((quotas, jobs, mut members)) = lists else { return silence() };
+        let quota = quotas.get(&job.owner).copied();
+        check_quota(&job, quota)?;
+        listing.edit(|record| record.place = record.place.or(jobs.places.get(&job.id).copied()));
+        if !listing.lock().is_settled() {
+            return Ok(Turn::Wait(queue::REGISTERING.to_owned()));
+        }
+
+        members.retain(|member| !member.draining);
+        let empty: Vec<_> = members.iter().map(|it| (it.host.as_str(), it.capacity_bytes)).collect();
+        if shares::divide(job.reserved_bytes, &empty).is_none() {
+            let Ok(roster) = directory.roster() else { return silence() };
+            let (now, size) = (Instant::now(), check_size(&job, &roster));
+            self.too_large_since = before.too_large_since.or(Some(now));
+            self.impossible_since = before.impossible_since.or(Some(now)).filter(|_| size.is_err());
+            if self.impossible_since.is_some_and(|since| now - since >= self.patience) {
+                size?;
+            }
+        }
+        let delay = STANDING_ASIDE_AFTER.min(self.patience);
+        let stands_aside = self.too_large_since.is_some_and(|since| job.stands_aside || since.elapsed() >= delay);
+        listing.edit(|record| record.stands_aside = stands_aside);
+        if stands_aside {
+            return Ok(Turn::Wait("too few lenders are in service for that, so later jobs may pass it".to_owned()));
+        } else if let Some(reason) = queue::obstacle(job.id, &jobs::all(jobs), &quotas) {
+            return Ok(Turn::Wait(reason));
+        }
+        Ok(match take_holds(&job, members, secret) {
+            Some(holds) => Turn::Granted { holds, limit_bytes: quota.map(|_| job.reserved_bytes) },
+            None => Turn::Wait("it is next, but the lenders have no room yet".to_owned()),
+        })
+    }
+}
+
+fn take_holds(job: &JobRecord, members: Vec<Member>, secret: &Secret) -> Option<Holds> {
     // A lender may have granted a hold of an earlier try too late, and that must not count against this one.
     let rooms = cluster::ask_all(members.iter(), |member| {
         farside_lender::hold(member, secret, job.id, 0, None, QUERY_TIMEOUT).ok()?;
@@ -82,11 +133,11 @@ pub fn try_reserve(job: &JobRecord, directory: &Directory, secret: &Secret) -> R
     if let Some(shares) = shares::divide(job.reserved_bytes, &rooms) {
         let holds = Holds(members.into_iter().zip(shares).filter(|&(_, bytes)| bytes > 0).collect());
         if holds.ask(job.id, None, secret) {
-            return Ok(Turn::Granted(holds));
+            return Some(holds);
         }
         Holds(holds.0.into_iter().map(|(member, _)| (member, 0)).collect()).ask(job.id, None, secret);
     }
-    Ok(Turn::Wait("it is next, but the lenders have no room yet".to_owned()))
+    None
 }
 
 impl Holds {

@@ -7,13 +7,15 @@ use farside_wire::JobId;
 
 use crate::values::show_size;
 
+pub const REGISTERING: &str = "it is registering with etcd again";
+
 /// Why a job may not try for its memory yet, given all `jobs` in the order of their arrival.
 ///
 /// First come, first served, so that small jobs cannot starve a large one. But a job that waits for its owner's quota
-/// holds up only that owner.
+/// holds up only that owner, and so does one that stands aside.
 pub fn obstacle(job: JobId, jobs: &[JobRecord], quotas: &BTreeMap<String, u64>) -> Option<String> {
     let Some(place) = jobs.iter().position(|each| each.id == job) else {
-        return Some("it is registering with etcd again".to_owned());
+        return Some(REGISTERING.to_owned());
     };
     let exceeded_quota = |place: usize| {
         let owner = &jobs[place].owner;
@@ -28,6 +30,7 @@ pub fn obstacle(job: JobId, jobs: &[JobRecord], quotas: &BTreeMap<String, u64>) 
             show_size(quota)
         ));
     }
-    let ahead = (0..place).filter(|&at| jobs[at].is_waiting && exceeded_quota(at).is_none()).count();
+    let ahead =
+        (0..place).filter(|&at| jobs[at].is_waiting && !jobs[at].stands_aside && exceeded_quota(at).is_none()).count();
     (ahead > 0).then(|| format!("it is number {} in the queue", ahead + 1))
 }

@@ -1,0 +1,70 @@
+//! The agent's part in `farside cancel`.
+//!
+//! The kernel keeps signals from a container's first process if they come from inside, as the agent's do, unless it has a
+//! handler. That goes even for SIGKILL. So the job is also told to end itself.
+
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, OnceLock, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use farside_directory::{Cancellation, Directory};
+use farside_launch::Event;
+use farside_wire::JobId;
+use rustix::process::{Signal, pidfd_send_signal};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// For the job to say why it ends, before the signal comes.
+const NOTICE_TIME: Duration = Duration::from_millis(200);
+/// The longest that a slow etcd delays the signal.
+const CONFIRMING_TIME: Duration = Duration::from_secs(2);
+
+/// Why the job is to end, once it has been sent SIGTERM.
+pub type Reason = Arc<OnceLock<String>>;
+
+/// Starts a thread that ends the `process` of the job with this first id, when an operator asks for that.
+pub fn obey(
+    directory: Arc<Directory>,
+    job: JobId,
+    process: OwnedFd,
+    tell_job: impl Fn(Event) + Clone + Send + 'static,
+) -> Reason {
+    let (mut watch, reason) = (directory.watch_cancellation(job), Reason::default());
+    let shared_reason = Arc::clone(&reason);
+    // The signals fail only if the job has ended already.
+    let signal = move |signal| _ = [signal, Signal::CONT].map(|signal| pidfd_send_signal(&process, signal));
+    thread::spawn(move || {
+        let (mut obeyed, mut kill_at) = (None, None::<Instant>);
+        while kill_at.is_none_or(|at| Instant::now() < at) {
+            watch.wait(POLL_INTERVAL);
+            let Some(order) = watch.cancellation(job).filter(|order| obeyed.as_ref() != Some(order)) else { continue };
+            confirm(&directory, job, &order);
+            if kill_at.is_none() {
+                // A stopped job reads nothing, so saying it may block.
+                let (tell_job, line) = (tell_job.clone(), format!("{} has cancelled this job", order.by));
+                let notice = Event::Notice(line.clone());
+                thread::spawn(move || tell_job(notice));
+                thread::sleep(NOTICE_TIME);
+                signal(Signal::TERM);
+                let _ = reason.set(line);
+            }
+            // A later order may be more urgent.
+            kill_at = kill_at.into_iter().chain([Instant::now() + order.grace]).min();
+            obeyed = Some(order);
+        }
+        // A program that is just being replaced by an `exec` does not hear it.
+        loop {
+            signal(Signal::KILL);
+            tell_job(Event::Kill);
+            thread::sleep(POLL_INTERVAL);
+        }
+    });
+    shared_reason
+}
+
+/// Comes before any signal, since the end of the job may be the end of its container, and so of the agent.
+fn confirm(directory: &Arc<Directory>, job: JobId, order: &Cancellation) {
+    let (directory, order, (done, is_done)) = (Arc::clone(directory), order.clone(), mpsc::channel());
+    thread::spawn(move || done.send(directory.confirm_cancellation(job, &order).is_ok()));
+    let _ = is_done.recv_timeout(CONFIRMING_TIME);
+}

@@ -1,0 +1,84 @@
+//! What operators have asked of a lender.
+//!
+//! An order is never deleted while its lender runs, but only replaced by another. So one that is missing has been lost by
+//! etcd, and the lender writes it back.
+
+use etcd_client::TxnOp;
+use farside_wire::LenderId;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+
+use crate::connection::{Connection, RETRY_PAUSE};
+use crate::mirror::Mirror;
+use crate::records::{self, Entries};
+use crate::{access, signed};
+
+/// What operators have asked of a lender.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Orders {
+    /// It is to be emptied.
+    pub is_draining: bool,
+    /// It is to lend no more than this.
+    pub capacity_bytes: Option<u64>,
+}
+
+/// A lender's [`Orders`], kept current.
+pub struct OrderWatch {
+    task: JoinHandle<()>,
+    orders: watch::Receiver<Option<Orders>>,
+}
+
+impl OrderWatch {
+    pub(crate) fn new(runtime: &Handle, connection: Connection, mirror: Mirror, lender: LenderId) -> Self {
+        let (sender, orders) = watch::channel(None);
+        Self { task: runtime.spawn(follow(connection, mirror, lender, sender)), orders }
+    }
+
+    /// `None` while etcd is out of reach.
+    pub fn orders(&self) -> Option<Orders> {
+        *self.orders.borrow()
+    }
+}
+
+impl Drop for OrderWatch {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+async fn follow(connection: Connection, mut mirror: Mirror, lender: LenderId, orders: watch::Sender<Option<Orders>>) {
+    let (keys, mut heard) = ([records::drain_key(lender), records::capacity_key(lender)], Entries::new());
+    loop {
+        let mut lost = Entries::new();
+        orders.send_replace(mirror.borrow_and_update().as_ref().map(|entries| {
+            for key in &keys {
+                match entries.get(key) {
+                    Some(value) => _ = heard.insert(key.clone(), value.clone()),
+                    None => lost.extend(heard.get(key).map(|value| (key.clone(), value.clone()))),
+                }
+            }
+            let [drain_key, capacity_key] = &keys;
+            let is_draining = records::decode(&heard, drain_key).unwrap_or(false);
+            Orders { is_draining, capacity_bytes: records::decode(&heard, capacity_key) }
+        }));
+        for (key, value) in lost {
+            write_back(&connection, &key, &value).await;
+        }
+        if let Ok(Err(_)) = timeout(RETRY_PAUSE, mirror.changed()).await {
+            return;
+        }
+    }
+}
+
+/// Leaves a newer order as it is. If this fails, the order is still missing at the next look.
+async fn write_back(connection: &Connection, key: &str, value: &[u8]) {
+    let Ok(mut client) = connection.client().await else { return };
+    let secret = &connection.secret;
+    let write = access::change(&mut client, key, |pair| match pair.and_then(|pair| signed::open(secret, pair)) {
+        Some(_) => Vec::new(),
+        None => vec![TxnOp::put(key, signed::sign(secret, key, value), None)],
+    });
+    let _ = connection.bounded(write).await;
+}

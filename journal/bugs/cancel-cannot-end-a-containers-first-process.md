@@ -1,0 +1,17 @@
+# `farside cancel` could not end a container's first process
+
+**Status:** mended.
+
+- **How it showed:** the job said that it was cancelled, and ran on. Where a wrapper came first, the job did end, but `cancel` failed and the
+  memory stayed.
+- **Found by:** a tester of the operator's tools.
+- **Cause:** the kernel drops even SIGKILL for that process if it comes from inside the container, where the agent is. And an agent that dies
+  with its container reports no exit.
+- **Fix:** after the grace the agent also tells the runtime to end the job, with status 137. A job that still waits is refused, with 78. The
+  agent confirms the order in etcd before it signals; once that order's grace is over and the job has no lease, `cancel` posts the exit itself.
+- **Test:** `tests/e2e/tests/scheduling.rs`, `the_first_process_of_a_container_is_cancelled_while_it_waits_or_runs` and
+  `a_cancelled_job_is_gone_although_its_agent_dies_with_the_container`; both seen to fail without the fix.
+- **Cost:** in a container, `cancel` may take the whole grace.
+- **Left:** if the agent alone is killed or stopped during the grace, a job that ignores SIGTERM only loses its memory, and ends with status 69
+  when it next needs that.
+- **Attempts to break it:** none yet by anyone but its author.

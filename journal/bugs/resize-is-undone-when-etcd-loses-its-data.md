@@ -1,0 +1,13 @@
+# A resize and a drain were undone when etcd lost its data
+
+**Status:** mended.
+
+- **How it showed:** a resized lender took all its memory again, and a drained one took new copies.
+- **Found by:** a tester of the operator's tools.
+- **Cause:** an order that was missing was taken for one that had been withdrawn.
+- **Fix:** `drain --cancel` now replaces the order instead of deleting it. So a missing order has been lost: the lender keeps to it, and writes
+  it back.
+- **Test:** `tests/e2e/tests/giving_back.rs`, `a_resize_and_a_drain_outlast_the_loss_of_etcds_data`; seen to fail without the fix.
+- **Cost:** a drain has a new key in etcd, which earlier versions ignore.
+- **Left:** etcd that is restored from a backup brings back the orders of that time.
+- **Attempts to break it:** none yet by anyone but its author.
