@@ -68,13 +68,18 @@ pub fn run(options: &Options) -> Result<()> {
         eprintln!("{address} is forgotten.");
     } else {
         let (began, mut has_told) = (Instant::now(), false);
-        while !has_room(&directory, member, &secret, began.elapsed() < STRAYS_TIME)? {
-            if !std::mem::replace(&mut has_told, true) {
+        loop {
+            // Two drains that start together must not each count on the other's lender.
+            let revision = directory.revision()?;
+            if has_room(&directory, member, &secret, began.elapsed() < STRAYS_TIME)? {
+                if directory.begin_drain(member.id, revision)? {
+                    break;
+                }
+            } else if !std::mem::replace(&mut has_told, true) {
                 eprintln!("waiting for the cluster's jobs to drop copies that they may have abandoned");
             }
             std::thread::sleep(POLL_INTERVAL);
         }
-        directory.set_draining(member.id, true)?;
         let has_promises = !wait_until_empty(member, &secret, options.patience)?.promises.is_empty();
         eprintln!("{address} is empty, and may be stopped.");
         if has_promises {

@@ -161,6 +161,21 @@ impl Directory {
         self.put(&records::drain_key(lender), &records::encode(&draining), None)
     }
 
+    /// The present moment, for [`Self::begin_drain`].
+    pub fn revision(&self) -> Result<i64, Error> {
+        let get = async |client: &mut Client| client.get(records::DRAINS, None).await;
+        Ok(self.runtime.block_on(self.connection.call(get))?.header().map_or(0, |header| header.revision()))
+    }
+
+    /// Marks a lender as draining, unless any drain has been ordered or taken back after `revision`. Says whether it did.
+    pub fn begin_drain(&self, lender: LenderId, revision: i64) -> Result<bool, Error> {
+        let key = records::drain_key(lender);
+        let put = TxnOp::put(key.as_str(), signed::sign(&self.connection.secret, &key, MARK), None);
+        let are_older = Compare::mod_revision(records::DRAINS, CompareOp::Less, revision + 1).with_prefix();
+        let begin = Txn::new().when([are_older]).and_then([put]);
+        self.runtime.block_on(self.connection.call(async |client| Ok(client.txn(begin.clone()).await?.succeeded())))
+    }
+
     /// Asks a lender to lend no more than `bytes`.
     pub fn set_capacity(&self, lender: LenderId, bytes: u64) -> Result<(), Error> {
         self.put(&records::capacity_key(lender), &records::encode(&bytes), None)

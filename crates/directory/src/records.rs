@@ -28,6 +28,7 @@ use crate::signed;
 use crate::text::{self, printable};
 
 pub(crate) const LENDERS: &str = "/farside/1/lenders/";
+pub(crate) const DRAINS: &str = "/farside/1/lenders/draining/";
 pub(crate) const JOBS: &str = "/farside/1/jobs/";
 /// The entries of jobs are the last keys under [`JOBS`], from this one on.
 pub(crate) const FIRST_JOB_ENTRY: &str = "/farside/1/jobs/running/";
@@ -124,7 +125,7 @@ pub(crate) fn alive_key(lender: LenderId) -> String {
 }
 
 pub(crate) fn drain_key(lender: LenderId) -> String {
-    format!("{LENDERS}draining/{lender}")
+    format!("{DRAINS}{lender}")
 }
 
 pub(crate) fn capacity_key(lender: LenderId) -> String {

@@ -168,3 +168,21 @@ fn a_growing_lender_keeps_looking_whether_the_memory_is_still_spare() {
         std::io::Write::write_all(&mut look, plenty.as_bytes()).unwrap();
     }
 }
+
+/// A paused lender makes each check for room last three seconds.
+#[test]
+fn of_two_drains_that_start_together_only_one_gets_the_room() {
+    let mut cluster = Cluster::start(1, "8MiB");
+    cluster.farside(&["drain", &cluster.address(0).to_string()]).success();
+    let [first, second, _] = [(); 3].map(|()| cluster.add_lender_with(&["--capacity=192MiB"]));
+    let _ledger = Ledger::filled(&cluster, &[]);
+    cluster.pause(0);
+    let drains =
+        [first, second].map(|lender| cluster.farside(&["drain", &cluster.address(lender).to_string()]).start());
+    let marked = || cluster.directory().roster().unwrap().iter().filter(|it| it.member.draining).count();
+    wait_until("a refusal", || {
+        assert!(marked() < 3, "both were accepted");
+        drains.iter().any(|drain| drain.stderr().contains("Add a lender first"))
+    });
+    assert_eq!(marked(), 2);
+}

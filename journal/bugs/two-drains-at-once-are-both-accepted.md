@@ -1,0 +1,11 @@
+# Two drains that started together were both accepted, with room for one
+
+**Status:** mended.
+
+- **How it showed:** neither ended, and the running job's next allocation was refused.
+- **Found by:** a tester of the operator's tools.
+- **Cause:** the check for room and the mark were two steps, so each drain counted on the other's lender.
+- **Fix:** the mark is written only if no drain has been ordered since the check began. Otherwise the check is repeated.
+- **Test:** `tests/e2e/tests/giving_back.rs`, `of_two_drains_that_start_together_only_one_gets_the_room`; seen to fail without the fix.
+- **Cost:** none.
+- **Attempts to break it:** none yet by anyone but its author.
