@@ -32,9 +32,14 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A program that raised its own stack limit overflowed once tuned](bugs/raised-stack-limit-overflows-when-tuned.md)
 - [Longer OpenMP chunks hung a loop whose iterations wait for each other](bugs/longer-openmp-chunks-deadlock.md)
 - [`bad_alloc` through a loop built with `-fno-exceptions` left signals waiting](bugs/bad-alloc-leaves-signals-waiting.md)
+- [A link on which both linkers agree could not be tuned](bugs/harmless-rivals-can-no-longer-be-tuned.md)
+- [A version script from a pipe failed the link](bugs/piped-version-script-fails-the-link.md)
+- [An exception through a file built with `-fno-exceptions` ended a tuned program](bugs/exception-through-a-no-exceptions-file-aborts.md)
 - [A prebuilt allocator with a lock hung a tuned program](bugs/prebuilt-allocator-with-a-lock-deadlocks.md)
 - [An exception that passed through a file of C ended the program](bugs/exception-through-a-c-file-aborts.md)
 - [A library's sync returned 0 without saving](bugs/library-sync-confirms-without-saving.md)
+- [A table that the compiler had computed came out otherwise](bugs/settled-multiply-add-differs-from-stock.md)
+- [Five more lines on which lld made another program](bugs/rival-definitions-that-the-link-misses.md)
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)

@@ -7,7 +7,7 @@
   caller's file, a count of parallel vectors was 688,515 for 9,001,999. No tuning was needed.
 - **Cause:** clang leaves open whether `a * b + c` is fused, and LLVM replaces calls of the C library once it knows an argument. The second link inlines more
   than the stock build, and so chose otherwise. The rule: code computes the same bits wherever it is inlined.
-- **Fix:** [both choices are settled](../../crates/pass/src/settle.rs) in every module before anything is inlined. Objects that the first link itself
+- **Fix:** [both choices are settled](../../crates/pass/src/settle/mod.rs) in every module before anything is inlined. Objects that the first link itself
   compiled, as with `-flto` and in Rust, have no machine code to agree with, and are left alone.
 - **Test:** `arithmetic_rounds_as_in_its_own_file_wherever_it_is_inlined` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
 - **Cost:** a second link parses each module once more. Looking ahead no longer passes through `pow` under `-fno-math-errno`. Not measured.

@@ -12,7 +12,8 @@ use twox_hash::XxHash3_64;
 
 /// A seal that says nothing, like those of the objects that clang links at once.
 pub const OPEN: &str = "farside-seal=0000000000000000";
-const PREFIX: &str = "farside-seal=";
+/// How every seal starts.
+pub const PREFIX: &str = "farside-seal=";
 
 /// Where an object has its seal. clang writes there whatever it is given as its command line.
 pub const IN_OBJECT: &str = ".GCC.command.line";

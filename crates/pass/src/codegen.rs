@@ -74,6 +74,11 @@ impl Module {
         self.run_pipeline("default<O3>", true)
     }
 
+    /// The same at `-O2`.
+    pub fn optimise_less(&self) -> Result<(), LlvmError> {
+        self.run_pipeline("default<O2>", true)
+    }
+
     fn run_pipeline(&self, pipeline: &str, widen_loops: bool) -> Result<(), LlvmError> {
         let failure = |message| LlvmError { action: "run its passes", message };
         let pipeline = CString::new(pipeline).map_err(|error| failure(error.to_string()))?;

@@ -218,6 +218,37 @@ fn what_lld_would_link_otherwise_than_gnu_ld() {
 }
 
 #[test]
+fn rivals_that_are_weak_shared_or_static_and_those_on_which_the_linkers_agree() {
+    same_as_stock(
+        "CC=${CC% -fuse-ld=lld}; $CC -O2 -DFIRST=bill -c main.c sum.c weight.c; REST='main.o sum.o weight.o -o job'
+         part() { echo \"$2\" > $1.c; $CC -O2 -fPIC -c $1.c; ar rcs $1.a $1.o; }
+         part usual 'int rate(void) { return 100; }'; part ours 'int rate(void) { return 200; }'
+         part weak '__attribute__((weak)) int rate(void) { return 300; }'; $CC -shared ours.o -o libours.so
+         part bill 'int rate(void); int bill(void) { return rate(); }'; part other 'int rate(void); int more(void) { return rate(); }'
+         $CC $REST weak.a bill.a ours.a; ./job
+         $CC $REST usual.a bill.a -L. -lours -Wl,-rpath,.; ./job
+         $CC $REST -static usual.a bill.a ours.a; ./job
+         $CC $REST bill.a usual.a other.a ours.a; tune ./job; ./job
+         $CC $REST -Wl,--start-group usual.a bill.a -Wl,--end-group; tune ./job; ./job
+         echo '{ local: *; };' | $CC $REST bill.a usual.a -Wl,--version-script=/dev/stdin; tune ./job; ./job",
+    );
+}
+
+#[test]
+fn a_table_that_the_compiler_computes_is_the_stock_builds() {
+    same_as_stock(
+        "echo '#include <math.h>
+               __attribute__((noinline)) void edges(double *to) { for (int i = 0; i < N; i++) to[i] = -1 + i * .1; }
+               __attribute__((noinline)) void sines(float *to) { for (int i = 0; i < N; i++) to[i] = sinf(i * .37f); }
+               int ask(void) { static union { double edges[N]; float sines[N]; unsigned words[N]; } one, two; unsigned sum = 0;
+                 edges(one.edges), sines(two.sines); for (int i = 0; i < N; i++) sum = sum * 31 + one.words[i] + two.words[i]; return sum; }' > ask.c
+         for flags in '-O2 -DN=32' '-O2 -DN=64' '-O3 -DN=64'; do
+           $CC $flags -DFIRST=ask main.c sum.c weight.c ask.c -lm -o job; ./job; tune ./job; ./job
+         done",
+    );
+}
+
+#[test]
 fn a_test_for_nan_in_a_strict_file_survives_a_caller_that_assumes_none() {
     let printed = same_as_stock(
         "echo 'int is_missing(double x) { return x != x; }' > strict.c; $CC -O2 -c strict.c
@@ -261,6 +292,8 @@ fn an_exception_passes_through_a_function_of_c() {
          echo 'extern \"C\" void each(int, void (*)(int)); volatile int most = 9; void (*volatile visit)(int) = [](int i) { if (i == 5) throw i; };
                extern \"C\" int ask() { try { each(most, visit); } catch (int i) { return i; } return 0; }' > ask.cpp
          $CC -O2 -c -DFIRST=ask main.c sum.c weight.c each.c
+         $CXX -O2 main.o sum.o weight.o each.o ask.cpp -o job; ./job; tune ./job; ./job
+         sed -i '1s/extern \"C\"//' ask.cpp; $CXX -O2 -fno-exceptions -xc++ -c each.c
          $CXX -O2 main.o sum.o weight.o each.o ask.cpp -o job; ./job; tune ./job; ./job",
     );
     assert!(printed.ends_with("\n5\n"), "{printed}");

@@ -18,6 +18,16 @@ const VECTOR_FUNCTION_PREFIX: &[u8] = b"_ZGV";
 /// Bitcode does not say that its assembly is in this syntax, so `farside-cc` records the flag beside the object's seal.
 pub const INTEL_FLAG: &str = "-masm=intel";
 
+/// Nor does it say how hard it was optimised afterwards.
+pub const O3_FLAG: &str = "-O3";
+
+/// Whether `farside-cc` has recorded `flag` in an object.
+pub fn was_built_with(contents: &[u8], flag: &str) -> bool {
+    let line = section::find(contents, seal::IN_OBJECT).unwrap_or_default();
+    let ours = memchr::memmem::rfind(line, seal::PREFIX.as_bytes()).map_or(line, |start| &line[start..]);
+    memchr::memmem::find(ours, flag.as_bytes()).is_some()
+}
+
 /// Whether `contents` is a bitcode file.
 pub fn is_bitcode(contents: &[u8]) -> bool {
     contents.starts_with(&BITCODE_START[..4])
@@ -65,8 +75,7 @@ pub fn calls_vector_library(contents: &[u8]) -> bool {
 /// outside any function and is in Intel's syntax.
 pub fn has_fragile_assembly(contents: &[u8]) -> bool {
     let Some(module) = bitcode(contents).and_then(|bitcode| Module::parse(bitcode).ok()) else { return false };
-    let flags = section::find(contents, seal::IN_OBJECT).unwrap_or_default();
-    let is_intel = memchr::memmem::find(flags, INTEL_FLAG.as_bytes()).is_some();
+    let is_intel = was_built_with(contents, INTEL_FLAG);
     module.assembly_reads_files() || (is_intel && !module.assembly_only_declares())
 }
 

@@ -15,6 +15,7 @@ mod untuned;
 use std::env;
 use std::ffi::OsString;
 use std::io::Write;
+use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 use std::process::{Command, ExitCode, ExitStatus};
 
@@ -24,7 +25,7 @@ use farside_pass::Module;
 pub use bundle::{Bundle, Part};
 pub use interface::Interface;
 use line::Product;
-pub(crate) use member::INTEL_FLAG;
+pub(crate) use member::{INTEL_FLAG, O3_FLAG};
 pub use relink::Relink;
 pub use unit::{Unit, in_parallel};
 pub use untuned::ORDINARY_IMPORT_INSTRUCTIONS;
@@ -50,7 +51,10 @@ const LIBRARY_SYNC: &str = include_str!("library_sync.ll");
 
 /// Links, and returns lld's status.
 pub fn main() -> Result<ExitCode> {
-    let mut users = response::expand(env::args_os().skip(1))?;
+    let work = crate::scratch::folder()?;
+    let users = response::expand(env::args_os().skip(1))?.into_iter().enumerate();
+    let mut users: Vec<_> =
+        users.map(|(at, it)| without_pipe(it, &work.path().join(format!("{at}.piped")))).collect::<Result<_>>()?;
     if env::var_os(USER_LTO_VARIABLE).is_none() || input::collect(&line::parse(&users)).has_unreadable_bitcode() {
         users.retain(|argument| argument != "--fat-lto-objects");
     }
@@ -59,13 +63,12 @@ pub fn main() -> Result<ExitCode> {
         users.splice(..0, gnu::DEFAULTS.map(OsString::from));
     }
     let words = line::parse(&users);
-    let work = crate::scratch::folder()?;
     let first = FirstLink { is_like_gnu, work: work.path() };
     let status = match line::product(&words) {
         Product::Executable => {
             let bundle = input::collect(&words);
             let stored = bundle.to_bytes()?;
-            let (status, is_by_lld) = first.run(&[runtime_arguments()?, users].concat(), Some((&bundle, &stored)))?;
+            let (status, is_by_lld) = first.run(&[runtime_arguments()?, users].concat(), &bundle, Some(&stored))?;
             if status.success() && is_by_lld {
                 // Whatever stops a link with hints, the program is there without them.
                 let _ = untuned::add_hints(bundle, &stored, &words);
@@ -79,14 +82,25 @@ pub fn main() -> Result<ExitCode> {
             std::fs::write(&sync, Module::parse(text.as_bytes())?.into_object()?)?;
             users.extend(["--start-lib".into(), sync.into(), "--end-lib".into()]);
             let bundle = input::collect(&line::parse(&users));
-            first.run(&users, Some((&bundle, &bundle.to_bytes()?)))?.0
+            first.run(&users, &bundle, Some(&bundle.to_bytes()?))?.0
         }
-        Product::Other => first.run(&users, None)?.0,
+        Product::Other => first.run(&users, &input::collect(&words), None)?.0,
     };
     if status.success() {
         seal::close(line::output(&words), seal::IN_PROGRAM)?;
     }
     Ok(toolchain::exit_code(status))
+}
+
+/// A link reads its inputs more than once. So if `argument` names a script or a list that is a pipe, this names a `copy` of what it held.
+fn without_pipe(argument: OsString, copy: &Path) -> Result<OsString> {
+    let Some((option, path)) = argument.to_str().and_then(|text| text.split_once('=')) else { return Ok(argument) };
+    let is_read = option.ends_with("script") || option.ends_with("list");
+    if !is_read || !std::fs::metadata(path).is_ok_and(|file| file.file_type().is_fifo()) {
+        return Ok(argument);
+    }
+    std::fs::write(copy, std::fs::read(path)?)?;
+    Ok(format!("{option}={}", copy.display()).into())
 }
 
 /// The link that the user asked for.
@@ -97,21 +111,22 @@ struct FirstLink<'a> {
 }
 
 impl FirstLink<'_> {
-    /// Links with lld, and adds a bundle in its stored form. If lld fails or would make another program, GNU ld links, and what that
+    /// Links with lld, and adds the bundle if it is `stored`. If lld fails or would make another program, GNU ld links, and what that
     /// makes cannot be tuned. Returns the status, and whether it is lld's.
-    fn run(&self, arguments: &[OsString], bundle: Option<(&Bundle, &[u8])>) -> Result<(ExitStatus, bool)> {
+    fn run(&self, arguments: &[OsString], bundle: &Bundle, stored: Option<&[u8]>) -> Result<(ExitStatus, bool)> {
         let by_lld = || {
-            let carrier = bundle.map(|(_, stored)| carrier(stored, self.work)).transpose()?;
+            let carrier = stored.map(|stored| carrier(stored, self.work)).transpose()?;
             toolchain::run_in_our_place(&mut lld(&[arguments, carrier.as_slice()].concat(), self.work)?)
         };
         let by_gnu = || {
             let mut arguments: Vec<_> = arguments.iter().filter(|it| !gnu::is_for_lld(it)).cloned().collect();
-            arguments.extend(bundle.map(|_| carrier(Bundle::BY_GNU_LD, self.work)).transpose()?);
+            arguments.extend(stored.map(|_| carrier(Bundle::BY_GNU_LD, self.work)).transpose()?);
             let line = response::write(&self.work.join("link.rsp"), &arguments)?;
             toolchain::run_in_our_place(Command::new("ld").arg(line))
         };
-        let (output, is_by_lld) = match bundle {
-            Some((bundle, _)) if self.is_like_gnu && gnu::links_otherwise(bundle) => (by_gnu()?, false),
+        let prefers_gnu = self.is_like_gnu && gnu::links_otherwise(bundle, &line::parse(arguments));
+        let (output, is_by_lld) = match prefers_gnu.then(by_gnu) {
+            Some(Ok(output)) if output.status.success() => (output, false),
             _ => {
                 let output = by_lld()?;
                 let lacks_option = memchr::memmem::find(&output.stderr, b"error: unknown argument").is_some();

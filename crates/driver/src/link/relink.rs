@@ -49,6 +49,7 @@ struct Input {
     is_lazy: bool,
     /// The first link compiled it, and so put its code after all other objects.
     was_bitcode: bool,
+    was_o3: bool,
     /// ThinLTO is shown only its machine code, so its bitcode neither lends functions nor borrows any.
     stands_alone: bool,
 }
@@ -164,8 +165,9 @@ impl Relink {
                     }
                     Some(bitcode) => Some(self.write(&format!("{name}.thin"), bitcode)?),
                 };
+                let was_o3 = member::was_built_with(&contents, member::O3_FLAG);
                 let stands_alone = member::has_indirect_function(&contents);
-                self.inputs.push(Input { name, bitcode, archive, is_lazy, was_bitcode, stands_alone });
+                self.inputs.push(Input { name, bitcode, archive, is_lazy, was_bitcode, was_o3, stands_alone });
                 return Ok(object_arguments(path, is_lazy));
             }
             Part::File { prefix, contents } => {
@@ -285,10 +287,13 @@ impl Relink {
             units.push(Unit { name: input.name.clone(), contents: module.to_bitcode() });
         }
         // What the first link compiled, it has also inlined between files.
-        let had_code: HashSet<_> = self.inputs.iter().filter(|it| !it.was_bitcode).map(|it| &it.name).collect();
+        let had_code: HashMap<_, _> =
+            self.inputs.iter().filter(|it| !it.was_bitcode).map(|it| (&it.name, it.was_o3)).collect();
         let guard = |unit: &Unit| {
             let module = Module::parse(&unit.contents)?;
-            let is_settled = had_code.contains(&unit.name) && farside_pass::settle(&module);
+            let is_settled =
+                had_code.get(&unit.name).map(|&was_o3| farside_pass::settle(&module, was_o3)).transpose()?
+                    == Some(true);
             if !self.first.replaceable.is_empty() {
                 module.keep_replaceable(|name| self.first.replaceable.contains(name))?;
             } else if !is_settled {

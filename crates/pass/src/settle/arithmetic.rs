@@ -1,0 +1,134 @@
+//! Settles whether `a * b + c` is fused, and that `pow` and its like are the C library's.
+//!
+//! The first compilation went on after it had saved its bitcode. If it then unrolled a loop, it may have computed such calls
+//! itself, in its own way. Those are left open, and so come out as they did.
+
+use std::collections::HashSet;
+
+use crate::ir::{Builder, Function, Linkage, Opcode, Value};
+use crate::module::{LlvmError, Module};
+use crate::rewrite::has_licence;
+
+const MULTIPLY_ADD: &str = "llvm.fmuladd.";
+
+/// The C library's functions whose last bit is its own choice, and LLVM's names for them.
+#[rustfmt::skip]
+const INEXACT: &[&str] = &[
+    "acos", "acosh", "asin", "asinh", "atan", "atan2", "atanh", "cabs", "cbrt", "cos", "cosh", "erf", "exp", "exp10", "exp2",
+    "expm1", "hypot", "log", "log10", "log1p", "log2", "pow", "powi", "sin", "sincos", "sinh", "tan", "tanh",
+];
+
+/// Returns whether there was anything to settle. Functions whose author has left rounding to the compiler stay as they are.
+pub fn settle(module: &Module, was_o3: bool) -> Result<bool, LlvmError> {
+    let strict = || module.unit().definitions().into_iter().filter(|function| !has_licence(&function.blocks()));
+    let (may_fold, others): (Vec<_>, Vec<_>) = strict().flat_map(open_calls).partition(|&call| may_fold(call));
+    others.iter().copied().for_each(settle_call);
+    let name_of = |call: Value| call.block().expect("an instruction").function().name();
+    let unfolded = still_open(module, &may_fold.iter().copied().map(name_of).collect(), was_o3)?;
+    let left: Vec<_> = may_fold.into_iter().filter(|&call| unfolded.contains(&name_of(call))).collect();
+    left.iter().copied().for_each(settle_call);
+    Ok(!others.is_empty() || !left.is_empty())
+}
+
+fn open_calls(function: Function) -> Vec<Value> {
+    let is_open = |call: &Value| {
+        let name = call.callee().map(Function::name).unwrap_or_default();
+        name.starts_with(MULTIPLY_ADD) || is_inexact(&name) && call.call_attribute("nobuiltin").is_none()
+    };
+    function.instructions().into_iter().filter(is_open).collect()
+}
+
+/// Whether unrolling could make constants of a call's factors, or of another of its arguments.
+fn may_fold(call: Value) -> bool {
+    let arguments = call.arguments();
+    if call.callee().is_some_and(|callee| callee.name().starts_with(MULTIPLY_ADD)) {
+        arguments[..2].iter().all(|&factor| is_self_made(factor))
+    } else {
+        arguments.into_iter().any(|argument| !argument.is_constant() && is_self_made(argument))
+    }
+}
+
+/// Whether a value is computed from constants and globals alone.
+fn is_self_made(value: Value) -> bool {
+    let (mut seen, mut pending) = (HashSet::from([value]), vec![value]);
+    while let Some(value) = pending.pop() {
+        let is_computed = |callee: Function| callee.is_intrinsic() || is_inexact(&callee.name());
+        if value.is_argument() || value.is_call() && !value.callee().is_some_and(is_computed) {
+            return false;
+        }
+        if value.is_instruction() {
+            pending.extend(value.operands().into_iter().filter(|&operand| seen.insert(operand)));
+        }
+    }
+    true
+}
+
+/// Those of the `functions` that have open calls once a copy has been optimised as in the first compilation.
+fn still_open(module: &Module, functions: &HashSet<String>, was_o3: bool) -> Result<HashSet<String>, LlvmError> {
+    if functions.is_empty() {
+        return Ok(HashSet::new());
+    }
+    let copy = Module::parse(&module.to_bitcode())?;
+    for function in copy.unit().definitions() {
+        function.remove_attribute("alwaysinline");
+        function.add_attribute("noinline");
+        if functions.contains(&function.name()) {
+            function.symbol().set_linkage(Linkage::LLVMExternalLinkage);
+        } else {
+            function.add_attribute("optnone");
+        }
+    }
+    if was_o3 { copy.optimise() } else { copy.optimise_less() }?;
+    let is_open = |name: &&String| copy.unit().function(name).is_none_or(|function| !open_calls(function).is_empty());
+    Ok(functions.iter().filter(is_open).cloned().collect())
+}
+
+fn settle_call(call: Value) {
+    let (function, callee) = (call.block().expect("an instruction").function(), call.callee().expect("a direct call"));
+    match callee.name().strip_prefix(MULTIPLY_ADD) {
+        Some(type_name) => settle_multiply_add(call, callee, type_name, fuses(function, type_name)),
+        None => as_library_call(call, callee).add_call_attribute("nobuiltin"),
+    }
+}
+
+fn settle_multiply_add(call: Value, callee: Function, type_name: &str, is_fused: bool) {
+    let (builder, terms) = (Builder::before(call), call.arguments());
+    let result = if is_fused {
+        builder.call(builder.unit().declare(&format!("llvm.fma.{type_name}"), callee.ty()), &terms)
+    } else {
+        builder.binary(Opcode::LLVMFAdd, builder.binary(Opcode::LLVMFMul, terms[0], terms[1]), terms[2])
+    };
+    call.replace_uses_with(result);
+    call.erase();
+}
+
+/// Whether a function's processor has a fused instruction for a type such as `f64` or `v4f32`.
+fn fuses(function: Function, type_name: &str) -> bool {
+    let features = function.string_attribute("target-features");
+    let has = |wanted: &str| features.split(',').any(|feature| feature == wanted);
+    match type_name.trim_start_matches(|it: char| it == 'v' || it.is_ascii_digit()) {
+        "f32" | "f64" => has("+fma") || has("+fma4"),
+        "f16" => has("+avx512fp16"),
+        _ => false,
+    }
+}
+
+/// The vectoriser would widen `llvm.pow` and forget its attributes. So that becomes the call that the code generator makes of it.
+fn as_library_call(call: Value, callee: Function) -> Value {
+    let name = match &*callee.name() {
+        "llvm.pow.f32" => "powf",
+        "llvm.pow.f64" => "pow",
+        _ => return call,
+    };
+    let builder = Builder::before(call);
+    let plain = builder.call(builder.unit().declare(name, callee.ty()), &call.arguments());
+    ["memory", "nounwind", "willreturn"].into_iter().for_each(|promise| plain.add_call_attribute(promise));
+    call.replace_uses_with(plain);
+    call.erase();
+    plain
+}
+
+fn is_inexact(name: &str) -> bool {
+    let stem = name.strip_prefix("llvm.").and_then(|rest| rest.split('.').next()).unwrap_or(name);
+    INEXACT.contains(&stem) || stem.strip_suffix(['f', 'l']).is_some_and(|stem| INEXACT.contains(&stem))
+}

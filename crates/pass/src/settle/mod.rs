@@ -1,0 +1,75 @@
+//! Makes a module do what its machine code does, wherever it is inlined.
+//!
+//! Clang leaves three choices open in bitcode. `a * b + c` is fused if the function that it *ends up in* has the instruction, or
+//! if its operands turn out to be constants. A call of `pow` or `sinf` may be replaced, once something is known of its
+//! arguments, by arithmetic that differs in the last bit. And an allocation whose `free` comes into view may be left out,
+//! and taken to have succeeded. A second link inlines more than the stock build, so all are settled before it begins.
+
+mod arithmetic;
+
+use crate::analysis::{effects::INACCESSIBLE_MEMORY, known::Known};
+use crate::ir::{Function, Value};
+use crate::module::{LlvmError, Module};
+
+/// The C library's functions that a full cluster makes fail.
+const ALLOCATORS: &[&str] =
+    &["aligned_alloc", "calloc", "malloc", "memalign", "realloc", "strdup", "strndup", "valloc"];
+
+/// The function that every module of C++ names if it catches exceptions, or cleans up after them.
+const CXX_PERSONALITY: &str = "__gxx_personality_v0";
+
+/// Settles those choices in a module that was compiled with `-O3`, or with less. Returns whether there were any.
+pub fn settle(module: &Module, was_o3: bool) -> Result<bool, LlvmError> {
+    Ok(arithmetic::settle(module, was_o3)? | settle_allocations(module) | let_exceptions_through(module))
+}
+
+/// Whether any of a module's arithmetic may assume that no number is infinite or NaN, or that zero has no sign. Inlined beside
+/// it, a test for those would be folded.
+pub fn assumes_ordinary_numbers(module: &Module) -> bool {
+    module.unit().definitions().into_iter().any(|function| {
+        function.string_attribute("no-nans-fp-math") == "true"
+            || function.instructions().into_iter().any(Value::assumes_ordinary_numbers)
+    })
+}
+
+fn settle_allocations(module: &Module) -> bool {
+    let declared = ALLOCATORS.iter().filter_map(|name| module.unit().function(name));
+    let allocators: Vec<_> = declared.filter(|function| !function.is_defined()).collect();
+    for allocator in &allocators {
+        allocator.add_attribute("nobuiltin");
+        allocator.remove_attribute("allockind");
+    }
+    // What is said of an allocator's effects leaves out `errno`, and so does what was inferred for its callers.
+    let may_allocate = |function: &Function| {
+        (function.is_defined() || allocators.contains(function))
+            && function.attribute("memory").is_some_and(|memory| memory & INACCESSIBLE_MEMORY != 0)
+    };
+    let callers: Vec<_> = module.unit().functions().into_iter().filter(may_allocate).collect();
+    callers.iter().for_each(|function| function.remove_attribute("memory"));
+    !allocators.is_empty() || !callers.is_empty()
+}
+
+/// Clang says that no exception leaves a function of C, or one built with `-fno-exceptions`. One from a callback or from `new`
+/// does, and the stock build catches it. So a module of C++ forgets that claim about what it has imported.
+/// LLVM infers it again where it is true.
+fn let_exceptions_through(module: &Module) -> bool {
+    let is_in_import =
+        |user: Value| !user.is_instruction() || user.block().is_some_and(|it| it.function().is_imported());
+    // What the module's own code calls, it has declared itself.
+    let is_borrowed =
+        |callee: &Function| !callee.is_intrinsic() && callee.as_value().users().into_iter().all(is_in_import);
+    if module.unit().function(CXX_PERSONALITY).is_none() {
+        return false;
+    }
+    let imported: Vec<_> = module.unit().definitions().into_iter().filter(|it| it.is_imported()).collect();
+    for function in &imported {
+        function.remove_attribute("nounwind");
+        let may_throw =
+            |call: &Value| call.is_call() && call.assembly().is_none() && Known::called_by(*call) != Some(Known::Free);
+        for call in function.instructions().into_iter().filter(may_throw) {
+            call.remove_call_attribute("nounwind");
+            call.callee().filter(is_borrowed).inspect(|callee| callee.remove_attribute("nounwind"));
+        }
+    }
+    !imported.is_empty()
+}

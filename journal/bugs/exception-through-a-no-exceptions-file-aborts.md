@@ -1,0 +1,11 @@
+# An exception through a file built with `-fno-exceptions` ended a tuned program
+
+**Status:** mended.
+
+- **Found by:** a tester of [the fix](exception-through-a-c-file-aborts.md) for C.
+- **How it showed:** `bad_alloc` ended in `std::terminate`.
+- **Cause:** as for C, but the fix had spared names of C++.
+- **Fix:** it covers every imported function.
+- **Test:** `an_exception_passes_through_a_function_of_c` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Cost:** none measured.
+- **Attempts to break it:** none yet by anyone but its author.
