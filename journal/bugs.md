@@ -35,11 +35,20 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A link on which both linkers agree could not be tuned](bugs/harmless-rivals-can-no-longer-be-tuned.md)
 - [A version script from a pipe failed the link](bugs/piped-version-script-fails-the-link.md)
 - [An exception through a file built with `-fno-exceptions` ended a tuned program](bugs/exception-through-a-no-exceptions-file-aborts.md)
+- [A program that lowered its stack limit overflowed once tuned](bugs/lowered-stack-limit-overflows-when-tuned.md)
+- [A recursion that passes a record through a pointer overflowed a fiber](bugs/recursion-with-a-record-overflows-a-fiber.md)
+- [A library's sync failed under ThreadSanitizer, outside any job](bugs/library-sync-fails-under-thread-sanitizer.md)
+- [A line that was handed to GNU ld failed there](bugs/link-given-to-gnu-ld-fails.md)
+- [A label with a dollar sign or quotes failed the tuning](bugs/plain-copy-repeats-a-label-with-a-dollar.md)
 - [A prebuilt allocator with a lock hung a tuned program](bugs/prebuilt-allocator-with-a-lock-deadlocks.md)
 - [An exception that passed through a file of C ended the program](bugs/exception-through-a-c-file-aborts.md)
 - [A library's sync returned 0 without saving](bugs/library-sync-confirms-without-saving.md)
 - [A table that the compiler had computed came out otherwise](bugs/settled-multiply-add-differs-from-stock.md)
-- [Five more lines on which lld made another program](bugs/rival-definitions-that-the-link-misses.md)
+- [More lines on which lld made another program](bugs/rival-definitions-that-the-link-misses.md)
+- [An inlined wrapper of `new` hid a refusal](bugs/refusal-hidden-by-inlined-new-wrapper.md)
+- [A shared library's rounding mode, and an infinity that was only passed on, were lost](bugs/rounding-mode-set-by-a-shared-library-is-lost.md)
+- [A first sync returned 0 while one of two lenders was drained](bugs/first-sync-succeeds-while-one-of-two-drains.md)
+- [A tuned library kept its buffers over its host's `operator new`](bugs/library-ignores-its-hosts-operator-new.md)
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)

@@ -7,5 +7,5 @@
 - **Cause:** the function that chooses a body trusted LLVM to turn its call into a jump.
 - **Fix:** that jump is always forced, and a function that takes a record gets no plain copy.
 - **Test:** `jumps_that_pass_a_record_stay_jumps` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
-- **Cost:** such a function is not tuned if it is seen to recurse.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Cost:** such a function is not tuned if it may recurse, which includes calling through a pointer or into a library.
+- **Attempts to break it:** a tester found that such a function was still rewritten, without a copy, where its cycle is not seen, and so overflowed a fiber. That is mended; `a_function_that_takes_a_record…` holds it.

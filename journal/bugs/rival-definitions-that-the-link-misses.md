@@ -1,9 +1,9 @@
-# Five more lines on which lld made another program
+# More lines on which lld made another program
 
 **Status:** mended.
 
 - **Found by:** a tester of [the fix](lld-links-another-program-than-gnu-ld.md).
-- **How it showed:** lld went back to an earlier archive whose definition was weak, or whose rival was a shared library or the system's. Static links were not looked at.
+- **How it showed:** lld went back to an earlier archive whose definition was weak, or whose rival was a shared library or the system's. Static and partial links, and those with `-flto`, were not looked at.
 - **Cause:** the test was a rule of thumb over strong symbols.
 - **Fix:** [it follows GNU ld's search](../../crates/driver/src/link/gnu.rs), for every kind of link.
 - **Test:** `rivals_that_are_weak_shared_or_static…` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.

@@ -102,13 +102,14 @@ fn is_the_librarys(function: Function) -> bool {
 fn defines_a_label(call: Value) -> bool {
     let is_name = |text: &str| {
         text.starts_with(|first: char| !first.is_ascii_digit())
-            && text.chars().all(|it| it.is_alphanumeric() || "_.".contains(it))
+            && text.chars().all(|it| it.is_alphanumeric() || "_.$".contains(it))
     };
     let is_label = |statement: &str| {
         let before_colons = statement.rsplit_once(':').into_iter().flat_map(|(labels, _)| labels.split(':'));
-        before_colons.map(str::trim).take_while(|it| !it.contains([' ', '\t', '$', '%'])).any(is_name)
+        before_colons.map(str::trim).take_while(|it| !it.contains([' ', '\t', '{', '%'])).any(is_name)
     };
-    let defines = |statement: &str| is_label(statement) || [".macro", ".equiv"].iter().any(|it| statement.contains(it));
+    let defines =
+        |statement: &str| is_label(statement) || [".macro", ".equiv", "\":"].iter().any(|it| statement.contains(it));
     call.assembly().is_some_and(|text| text.replace("*/", "\n").split(['\n', ';']).any(defines))
 }
 

@@ -97,9 +97,13 @@ family! {
 
 /// Whether some other shared library allocates for the program.
 ///
-/// The pass takes `malloc` and `free` for ours unless the program defines them. Such a library's would read and write blocks
+/// The pass takes `malloc`, `free` and `new` for ours unless the program defines them. Such a library's would read and write blocks
 /// behind a rewritten loop's buffers.
 pub(crate) fn is_in_another_library() -> bool {
+    // `operator new`, outside the library that has `std::set_new_handler` or `std::__throw_bad_alloc`.
+    if symbols::is_first_in_library_without(c"_Znwm", &[c"_ZSt15set_new_handlerPFvvE", c"_ZSt17__throw_bad_allocv"]) {
+        return true;
+    }
     // An executable that is not position-independent seems to define each function whose address it takes.
     [c"malloc", c"free", c"posix_memalign"].into_iter().any(|name| {
         let first = symbols::first(name);

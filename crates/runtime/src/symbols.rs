@@ -102,6 +102,19 @@ pub(crate) fn is_defined_later(name: &CStr) -> bool {
     !Library::glibc().contains(next(name))
 }
 
+/// Whether the first definition of `name` is in a shared library that defines none of `marks`.
+pub(crate) fn is_first_in_library_without(name: &CStr, marks: &[&CStr]) -> bool {
+    let defines = |library: Library, name| {
+        library.find_table(DT_GNU_HASH).is_some() && library.definitions(name).next().is_some()
+    };
+    let mut first = None;
+    Library::visit_all(&mut |library| first = first.or(defines(library, name).then_some(library)));
+    first.is_some_and(|first| {
+        first.headers.as_ptr() != Library::executable().headers.as_ptr()
+            && !marks.iter().any(|mark| defines(first, mark))
+    })
+}
+
 /// Makes the C library's table name our stand-ins, and then the `replacements`. Call it last of all, before the program runs.
 pub(crate) fn redirect(replacements: &[(&CStr, usize)]) -> Result<(), String> {
     let (glibc, ours) = (Library::glibc(), Library::around((redirect as *const ()).addr()));

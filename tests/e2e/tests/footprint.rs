@@ -167,6 +167,16 @@ fn a_first_sync_fails_with_one_lender_although_the_heap_is_all_local() {
 }
 
 #[test]
+fn a_first_sync_fails_while_one_of_two_lenders_is_drained() {
+    let (program, cluster) = (Program::compile("footprint.c", &[]), Cluster::start(2, "64MiB"));
+    let options = ["--local-memory", "2GiB", "--unreachable-timeout", "2s"];
+    let job = cluster.run(&options, &program.far).args(["synced_later", "8"]).start();
+    job.wait_for_output("started");
+    cluster.farside(&["drain", &cluster.address(0).to_string()]).success();
+    assert_eq!(job.finish().success(), format!("started\n{}\n", libc::EIO));
+}
+
+#[test]
 fn sync_sends_lines_that_must_stay_local() {
     assert_eq!(run("synced_with_locked_pages", 16, 128, "64MiB").written_bytes, 2 * 16 * MIB);
 }

@@ -254,7 +254,11 @@ fn a_test_for_nan_in_a_strict_file_survives_a_caller_that_assumes_none() {
         "echo 'int is_missing(double x) { return x != x; }' > strict.c; $CC -O2 -c strict.c
          echo 'int is_missing(double); volatile double price = 0. / 0., rate = 2; int ask(void) { return is_missing(price * rate); }' > ask.c
          $CC -O2 -ffinite-math-only -Wno-everything -c ask.c
-         $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.o strict.o -o job; ./job; tune ./job; ./job",
+         $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.o strict.o -o job; ./job; tune ./job; ./job
+         echo 'int is_vast(double x) { return __builtin_isinf(x) != 0; }' > strict.c
+         echo 'int is_vast(double); int via(double x) { return 2 * is_vast(x) - 1; }' > via.c; $CC -O2 -fno-honor-infinities -c via.c
+         echo 'int via(double); volatile double price = 1. / 0.; int ask(void) { return via(price); }' > ask.c
+         $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c via.o strict.c -o job; tune ./job; ./job",
     );
     assert!(printed.ends_with("\n1\n"), "{printed}");
 }
@@ -267,7 +271,9 @@ fn arithmetic_in_another_file_follows_the_rounding_mode() {
          echo 'double ratio(double a, double b) { return a / b; }' > ratio.c
          echo 'void down(void), up(void); double ratio(double, double); volatile double one = 1;
                int ask(void) { double x = one; down(); double low = ratio(x, 3); up(); return low < ratio(x, 3); }' > ask.c
-         $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c modes.c ratio.c -lm -o job; ./job; tune ./job; ./job",
+         $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c modes.c ratio.c -lm -o job; ./job; tune ./job; ./job
+         $CC -O2 -fPIC -shared modes.c -lm -o libmodes.so
+         $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c ratio.c -L. -lmodes -Wl,-rpath,. -o job; tune ./job; ./job",
     );
     assert!(printed.ends_with("\n1\n"), "{printed}");
 }
@@ -281,6 +287,17 @@ fn a_refusal_shows_through_a_wrapper_of_malloc() {
                void *get(unsigned long), put(void *); volatile unsigned long vast = 1UL << 60;
                int ask(void) { errno = 0; void *trial = get(vast); int why = errno, had = !!trial; put(trial); return 100 * had + why; }' > ask.c
          $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c wrap.c -o job; ./job; tune ./job; ./job",
+    );
+    assert!(printed.ends_with("\n12\n"), "{printed}");
+}
+
+#[test]
+fn a_refusal_shows_through_a_wrapper_of_new() {
+    let printed = same_as_stock(
+        "echo 'char *get(unsigned long bytes) { return new char[bytes]; } void put(char *block) { delete[] block; }' > wrap.cpp
+         echo 'char *get(unsigned long); void put(char *); volatile unsigned long vast = 1UL << 60;
+               extern \"C\" int ask() { try { put(get(vast)); } catch (...) { return 12; } return 0; }' > ask.cpp
+         $CC -O2 -c -DFIRST=ask main.c sum.c weight.c; $CXX -O2 main.o sum.o weight.o ask.cpp wrap.cpp -o job; tune ./job; ./job",
     );
     assert!(printed.ends_with("\n12\n"), "{printed}");
 }

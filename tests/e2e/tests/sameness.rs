@@ -65,6 +65,22 @@ fn an_operator_new_without_bitcode_sees_the_loops_stores() {
 }
 
 #[test]
+fn so_does_one_that_comes_only_after_the_tuning() {
+    let script = "clang++-22 -O2 -DALLOCATOR -fPIC -shared $0 -o libquota.so; echo 'unsigned long quota_left;' > left.c
+                  far() { farside playground --capacity 256MiB -- farside run --local-memory 48MiB --without governor -- $@ 12000000; }
+                  clang-22 -fPIC -shared left.c -o libleft.so; LINK='-L. -lleft -Wl,-rpath,.'
+                  farside-c++ -O2 $0 $LINK -o job; farside tune -- ./job 4000000 > log
+                  ./job 12000000; far env LD_PRELOAD=./libquota.so ./job.tuned
+                  echo 'int work(int, char **); int main(int count, char **words) { return work(count, words); }' > host.cpp
+                  farside-c++ -O2 -fPIC -shared -Dmain=work $0 $LINK -o libwork.so
+                  clang++-22 host.cpp -lwork $LINK -o host; farside tune -l libwork.so -- ./host 4000000 > log
+                  clang++-22 -O2 -DALLOCATOR host.cpp $0 -lwork $LINK -o host; far ./host";
+    let (source, folder) = (root().join("tests/programs/same/quota.cpp"), scratch());
+    let printed = command("sh").args(["-ec", script]).arg(source).current_dir(&folder).success();
+    assert_eq!(printed, "6071999816\n".repeat(3));
+}
+
+#[test]
 fn signals_arrive_after_new_has_thrown_through_a_loop_without_exceptions() {
     let object = Program::compile("same/no_exceptions.cpp", &["-DLOOP", "-fno-exceptions", "-c"]).far;
     let program = Program::compile("same/no_exceptions.cpp", &[object.to_str().unwrap()]);
@@ -158,7 +174,7 @@ fn a_function_knows_its_caller_and_defines_its_names_once() {
     for variant in [
         "-DCALLER",
         r#"-DASSEMBLY=".equiv FIVE, 5\n mov $FIVE, %%eax""#,
-        r#"-DASSEMBLY="/**/ 1: here : mov $5, %%eax""#,
+        r#"-DASSEMBLY="/**/ 1: here$1 : mov $5, %%eax""#,
     ] {
         assert_same_locally(&Program::compile("same/caller.c", &[variant]), &[], &[]);
     }
@@ -171,6 +187,21 @@ fn a_recursion_fits_the_limit_that_its_program_has_raised() {
         &["10", "100000", "8"],
         &["2200000", "1", "128"],
     );
+}
+
+#[test]
+fn a_recursion_fits_the_limit_that_its_program_has_lowered() {
+    let program = Program::compile("same/raised_limit.c", &[]);
+    let tuned = program.tune(&["10", "100000", "8"]);
+    let run = |file: &Path| command("sh").args(["-c", "ulimit -Ss 8192; exec $0 65000 1 4"]).arg(file).success();
+    assert_eq!(run(&tuned), run(&program.stock));
+}
+
+#[test]
+fn a_function_that_takes_a_record_keeps_its_frame_in_a_cycle_that_is_not_seen() {
+    let library = Program::compile("same/record_in_cycle.c", &["-DLIBRARY", "-fPIC", "-shared"]).stock;
+    let program = Program::compile("same/record_in_cycle.c", &[library.to_str().unwrap()]);
+    assert_eq!(command(program.tune(&["200000"])).arg("1").success(), program.stock_output(&["1"]));
 }
 
 #[test]
@@ -236,6 +267,10 @@ fn a_library_that_cannot_see_the_runtime_does_not_confirm_a_sync() {
     let script = "echo 'int farside_sync(void); int save(void) { return farside_sync(); }' > save.c
                   farside-cc -fPIC -shared -Wl,-z,nodynamic-undefined-weak save.c -o libsave.so
                   echo 'int save(void); int main(void) { return -save(); }' | clang-22 -xc - -L. -lsave -Wl,-rpath,. -o job
+                  echo 'int save(void); long syscall(long, ...); void __tsan_init(void) {}
+                        int main(void) { syscall(9, 4L << 44, 4096L, 0L, 0x100022L, -1L, 0L); return save(); }' > sanitized.c
+                  farside-cc -fPIC -shared save.c -o libusual.so
+                  clang-22 sanitized.c -rdynamic -L. -lusual -Wl,-rpath,. -o sanitized; ./sanitized
                   ./job; farside playground --capacity 32MiB -- farside run --local-memory 48MiB -- ./job || echo $?";
     let folder = scratch();
     assert_eq!(command("sh").args(["-ec", script]).current_dir(&folder).success(), "1\n");

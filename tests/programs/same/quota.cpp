@@ -52,5 +52,6 @@ int main(int, char **arguments) {
     }
     add_up_and_free();
     std::printf("%lu\n", total);
+    return 0;
 }
 #endif

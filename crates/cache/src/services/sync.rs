@@ -33,7 +33,7 @@ pub enum SyncError {
     #[error(transparent)]
     Unreachable(#[from] Unreachable),
     /// The job has had no far memory yet, and so no room for the copy of its local pool.
-    #[error("fewer than two lenders answer")]
+    #[error("fewer than two lenders answer and take copies")]
     TooFewLenders,
 }
 

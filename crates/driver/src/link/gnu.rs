@@ -15,7 +15,7 @@ pub const DEFAULTS: [&str; 3] = ["-z", "nostart-stop-gc", "--undefined-version"]
 /// Whether an argument of ours, or of clang's for lld, must be left out of GNU ld's line.
 pub fn is_for_lld(argument: &OsString) -> bool {
     let starts = |name: &&str| argument.as_encoded_bytes().starts_with(name.as_bytes());
-    ["-plugin-opt=", "--fat-lto-objects", "--start-lib", "--end-lib"].iter().any(starts)
+    ["-plugin-opt=", "--fat-lto-objects", "--undefined-version", "--start-lib", "--end-lib"].iter().any(starts)
 }
 
 /// An object of a link.

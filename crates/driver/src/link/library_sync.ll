@@ -1,9 +1,10 @@
 target triple = "x86_64-pc-linux-gnu"
 
+declare extern_weak void @__tsan_init() nonlazybind
 declare ptr @__errno_location() nounwind
 declare extern_weak i32 @farside_sync_for_library() nonlazybind
 
-define hidden i32 @farside_sync() nounwind uwtable {
+define weak hidden i32 @farside_sync() nounwind uwtable {
   %has_runtime = icmp ne ptr @farside_sync_for_library, null
   br i1 %has_runtime, label %far, label %local
 far:
@@ -12,7 +13,10 @@ far:
 local:
   ; The runtime may only be out of sight, as after `dlmopen`. An `msync` tells whether there is far memory.
   %error = call i64 asm sideeffect "syscall", "={rax},{rax},{rdi},{rsi},{rdx},~{rcx},~{r11},~{memory}"(i64 26, i64 FAR_BASE, i64 1, i64 1)
-  %is_job = icmp eq i64 %error, 0
+  %is_mapped = icmp eq i64 %error, 0
+  ; ThreadSanitizer reserves those addresses too.
+  %is_unsanitized = icmp eq ptr @__tsan_init, null
+  %is_job = and i1 %is_mapped, %is_unsanitized
   br i1 %is_job, label %unseen, label %done
 unseen:
   %errno = call ptr @__errno_location()

@@ -106,7 +106,9 @@ pub fn uses_float_environment(contents: &[u8]) -> bool {
     const CALLS: &[&str] =
         &["feenableexcept", "fegetexceptflag", "fesetenv", "fesetmode", "fesetround", "fetestexcept", "feupdateenv"];
     let Ok(file) = ElfFile64::<LittleEndian>::parse(contents) else { return false };
-    file.symbols().any(|symbol| symbol.is_undefined() && symbol.name().is_ok_and(|name| CALLS.contains(&name)))
+    file.symbols()
+        .chain(file.dynamic_symbols())
+        .any(|symbol| symbol.is_undefined() && symbol.name().is_ok_and(|name| CALLS.contains(&name)))
 }
 
 /// Whether an object's bitcode may assume that no number is infinite or NaN, or that zero has no sign.

@@ -118,13 +118,17 @@ impl FirstLink<'_> {
             let carrier = stored.map(|stored| carrier(stored, self.work)).transpose()?;
             toolchain::run_in_our_place(&mut lld(&[arguments, carrier.as_slice()].concat(), self.work)?)
         };
+        let for_gnu: Vec<_> = arguments.iter().filter(|it| !gnu::is_for_lld(it)).cloned().collect();
         let by_gnu = || {
-            let mut arguments: Vec<_> = arguments.iter().filter(|it| !gnu::is_for_lld(it)).cloned().collect();
+            let mut arguments = for_gnu.clone();
             arguments.extend(stored.map(|_| carrier(Bundle::BY_GNU_LD, self.work)).transpose()?);
             let line = response::write(&self.work.join("link.rsp"), &arguments)?;
             toolchain::run_in_our_place(Command::new("ld").arg(line))
         };
-        let prefers_gnu = self.is_like_gnu && gnu::links_otherwise(bundle, &line::parse(arguments));
+        // With LTO a bundle has only bitcode, and GNU ld reads the machine code.
+        let words = line::parse(&for_gnu);
+        let as_code = arguments.iter().any(|it| it == "--fat-lto-objects").then(|| input::collect(&words));
+        let prefers_gnu = self.is_like_gnu && gnu::links_otherwise(as_code.as_ref().unwrap_or(bundle), &words);
         let (output, is_by_lld) = match prefers_gnu.then(by_gnu) {
             Some(Ok(output)) if output.status.success() => (output, false),
             _ => {

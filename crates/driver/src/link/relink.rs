@@ -79,13 +79,14 @@ impl Relink {
         let (kept_as_built, copies, inputs, first_line, rest) = Default::default();
         let is_library = bundle.is_library();
         let mut relink = Self { kept_as_built, work, first, copies, is_library, inputs, first_line, rest };
+        let users_libraries: Vec<_> = bundle.libraries().keys().filter_map(|name| libraries.get(name)).collect();
         let runtime = || toolchain::runtime_folder().map(|folder| folder.join(RUNTIME_LIBRARY));
         let mut whole_line = if is_library { Vec::new() } else { vec![runtime()?.into()] };
         for (index, part) in bundle.parts.into_iter().enumerate() {
             whole_line.extend(relink.unpack_part(index + 1, part, bundle.opens_rust_library, libraries)?);
         }
         relink.put_in_order(whole_line.clone())?;
-        relink.keep_arithmetic_apart()?;
+        relink.keep_arithmetic_apart(&users_libraries)?;
         relink.first_line = whole_line;
 
         let mut rest = vec!["-Bdynamic".into()];
@@ -230,7 +231,7 @@ impl Relink {
     }
 
     /// Lets those objects stand alone whose arithmetic is right only while the compiler sees no further than their file.
-    fn keep_arithmetic_apart(&mut self) -> Result<()> {
+    fn keep_arithmetic_apart(&mut self, libraries: &[&PathBuf]) -> Result<()> {
         let look = |input: &Input| {
             if input.is_lazy {
                 return Ok((false, None));
@@ -241,7 +242,8 @@ impl Relink {
             Ok((member::uses_float_environment(&contents), assumes))
         };
         let found: Vec<_> = self.inputs.par_iter().map(look).collect::<Result<_>>()?;
-        let uses_environment = found.iter().any(|&(uses, _)| uses);
+        let uses_environment = found.iter().any(|&(uses, _)| uses)
+            || libraries.iter().flat_map(fs::read).any(|it| member::uses_float_environment(&it));
         let has_strict_file = found.iter().any(|&(_, assumes)| assumes == Some(false));
         for (input, (_, assumes)) in self.inputs.iter_mut().zip(found) {
             input.stands_alone |= assumes.is_some_and(|assumes| uses_environment || (assumes && has_strict_file));

@@ -33,7 +33,8 @@ pub fn defined_in(file_name: &Path, contents: &[u8]) -> Vec<String> {
 }
 
 /// Says whether a call of a name may run code that is among the `defined`. The library's operators call each other, and `malloc`.
-pub fn reaches(defined: &HashSet<String>) -> impl Fn(&str) -> bool + Sync {
-    let has_own_operators = defined.iter().any(|name| OF_C.contains(&name.as_str()) || is_operator(name));
-    move |name| defined.contains(name) || has_own_operators && is_operator(name)
+/// A shared library cannot know what its host will define.
+pub fn reaches(defined: &HashSet<String>, is_library: bool) -> impl Fn(&str) -> bool + Sync {
+    let has_own_operators = is_library || defined.iter().any(|name| OF_C.contains(&name.as_str()) || is_operator(name));
+    move |name| defined.contains(name) || has_own_operators && is_operator(name) || is_library && OF_C.contains(&name)
 }

@@ -143,8 +143,6 @@ impl Tune {
             None => choose_scope(&images, &workload, &progress)?.unzip(),
         };
         let mut contents = Contents::default();
-        // A library's host may not have been built with Farside.
-        contents.defined.extend(program.allocators());
         for image in &mut images {
             progress.step(&format!("preparing {}", image.program.name()));
             image.canonicalise(scope.as_ref(), &mut contents, &progress)?;
@@ -261,11 +259,10 @@ impl Tune {
         output: &Path,
         progress: &Progress,
     ) -> Result<Report> {
-        let defines = allocators::reaches(&all.defined);
         let (mut report, mut objects) = (Report { plan, remarks: Vec::new() }, Vec::new());
         for image in images {
             progress.step(&format!("rewriting the loops of {}", image.program.name()));
-            let net = Net::new();
+            let (net, defines) = (Net::new(), allocators::reaches(&all.defined, image.program.is_library));
             let (more, remarks) = image.compile(Stage::Rewritten, progress, |module| {
                 net.rewrite(module, &report.plan, &defines, image.program.is_library)
             })?;

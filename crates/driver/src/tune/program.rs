@@ -89,11 +89,6 @@ impl Program {
         })
     }
 
-    /// The allocator's functions that it offers to other files.
-    pub fn allocators(&self) -> Vec<String> {
-        super::allocators::defined_in(&self.path, &self.contents)
-    }
-
     /// What other files see of it.
     pub fn interface(&self) -> Result<Interface> {
         Interface::of(&self.contents).with_context(|| format!("cannot read {}", self.path.display()))

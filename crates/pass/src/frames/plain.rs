@@ -12,7 +12,7 @@
 
 use std::collections::HashMap;
 
-use super::{is_in_cycle, is_stock_inlined, stop_inlining};
+use super::{is_in_cycle, is_stock_inlined, may_recurse, stop_inlining};
 use crate::ir::{Block, Builder, Function, Opcode, Predicate, Unit, Value};
 use crate::module::Module;
 use farside_abi::{FRAME_IS_FREE, FRAME_IS_REFUSED};
@@ -48,7 +48,8 @@ pub fn can_have_copy(function: Function) -> bool {
 
 /// Whether a function may be rewritten. A frame that a recursion multiplies may grow only if there is a plain copy to fall back on.
 pub fn may_grow(function: Function) -> bool {
-    !is_in_cycle(function) || function.is_imported() || can_have_copy(function)
+    let is_multiplied = is_in_cycle(function) || may_recurse(function) && function.takes_a_record();
+    !is_multiplied || function.is_imported() || can_have_copy(function)
 }
 
 /// Whether a function has been given a copy.

@@ -68,8 +68,13 @@ impl Function {
 
     /// Whether its caller puts a copy of some record on the stack for it.
     pub fn takes_a_record(self) -> bool {
-        let kind = super::attribute_kind("byval");
-        (1..=ffi!(LLVMCountParams(self.0)))
+        self.signature_has("byval")
+    }
+
+    /// Whether its result or a parameter has an attribute.
+    pub fn signature_has(self, name: &str) -> bool {
+        let kind = super::attribute_kind(name);
+        (0..=ffi!(LLVMCountParams(self.0)))
             .any(|place| !ffi!(LLVMGetEnumAttributeAtIndex(self.0, place, kind)).is_null())
     }
 

@@ -27,8 +27,7 @@ pub fn settle(module: &Module, was_o3: bool) -> Result<bool, LlvmError> {
 /// it, a test for those would be folded.
 pub fn assumes_ordinary_numbers(module: &Module) -> bool {
     module.unit().definitions().into_iter().any(|function| {
-        function.string_attribute("no-nans-fp-math") == "true"
-            || function.instructions().into_iter().any(Value::assumes_ordinary_numbers)
+        function.signature_has("nofpclass") || function.instructions().into_iter().any(Value::assumes_ordinary_numbers)
     })
 }
 
@@ -39,6 +38,9 @@ fn settle_allocations(module: &Module) -> bool {
         allocator.add_attribute("nobuiltin");
         allocator.remove_attribute("allockind");
     }
+    let operators = module.unit().functions().into_iter().filter(|function| function.name().starts_with("_Zn"));
+    let news: Vec<_> = operators.flat_map(|new| new.as_value().users()).filter(|user| user.is_call()).collect();
+    news.iter().for_each(|call| call.remove_call_attribute("builtin"));
     // What is said of an allocator's effects leaves out `errno`, and so does what was inferred for its callers.
     let may_allocate = |function: &Function| {
         (function.is_defined() || allocators.contains(function))
@@ -46,7 +48,7 @@ fn settle_allocations(module: &Module) -> bool {
     };
     let callers: Vec<_> = module.unit().functions().into_iter().filter(may_allocate).collect();
     callers.iter().for_each(|function| function.remove_attribute("memory"));
-    !allocators.is_empty() || !callers.is_empty()
+    !allocators.is_empty() || !news.is_empty() || !callers.is_empty()
 }
 
 /// Clang says that no exception leaves a function of C, or one built with `-fno-exceptions`. One from a callback or from `new`

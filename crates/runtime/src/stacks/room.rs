@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicPtr, AtomicUsize};
 
 use farside_abi::{FRAME_IS_FREE, FRAME_IS_REFUSED};
+use rustix::process::{Resource, getrlimit};
 
 use crate::glibc::next;
 
@@ -20,13 +21,20 @@ pub(crate) type Routine = unsafe extern "C" fn(*mut c_void) -> *mut c_void;
 /// Enough for the loops of a fiber, of its callee, and of that one's.
 const MOST_COUNTED: usize = 3;
 
+/// The main thread is given its room in such steps, each only if the program has not lowered its limit.
+const STEP_BYTES: usize = 64 << 10;
+
 static MAIN_ROOM: OnceLock<Range<usize>> = OnceLock::new();
+/// The limit on the main stack, when its room was set.
+static FIRST_LIMIT: OnceLock<u64> = OnceLock::new();
 /// For threads that have been created and have not started. A thread that finds none free has no room.
 static STARTS: [Start; 1024] = [const { Start::new() }; _];
 
 thread_local! {
     /// Where this thread's room begins and ends, once that is known.
     static ROOM: Cell<Option<[usize; 2]>> = const { Cell::new(None) };
+    /// How far down the main thread's room may yet be extended; zero for no further.
+    static FLOOR: Cell<usize> = const { Cell::new(0) };
     /// The places of its tuned frames elsewhere, or zeros. One that is left by a jump or an exception keeps its entry, which then
     /// serves only a frame at the same place.
     static COUNTED: [Cell<usize>; MOST_COUNTED] = const { [const { Cell::new(0) }; _] };
@@ -56,7 +64,12 @@ impl Start {
 
 /// Call it once tuned code has been loaded, on any thread.
 pub(super) fn prepare(main_room: Range<usize>) {
+    FIRST_LIMIT.get_or_init(limit);
     MAIN_ROOM.get_or_init(|| main_room);
+}
+
+fn limit() -> u64 {
+    getrlimit(Resource::Stack).current.unwrap_or(u64::MAX)
 }
 
 #[inline(always)]
@@ -73,7 +86,8 @@ fn room() -> Range<usize> {
     fn find() -> [usize; 2] {
         // SAFETY: these have no preconditions.
         let is_main = unsafe { libc::gettid() == libc::getpid() };
-        let room = if is_main { MAIN_ROOM.get().map(|room| [room.start, room.end]) } else { Some([0; 2]) };
+        let main_room = MAIN_ROOM.get().filter(|_| is_main).inspect(|room| FLOOR.set(room.start));
+        let room = if is_main { main_room.map(|room| [room.end; 2]) } else { Some([0; 2]) };
         ROOM.set(room);
         room.unwrap_or_default()
     }
@@ -81,11 +95,23 @@ fn room() -> Range<usize> {
     start..end
 }
 
+/// Extends the main thread's room to a step below `here`, if that is allowed.
+#[cold]
+fn extend_room(here: usize) -> bool {
+    if FIRST_LIMIT.get().is_some_and(|&first| limit() >= first) {
+        ROOM.set(Some([FLOOR.get().max(here - STEP_BYTES), room().end]));
+    } else {
+        FLOOR.set(0);
+    }
+    room().contains(&here)
+}
+
 /// Any answer but the two that have names is a ticket for [`farside_end_frame`].
 #[unsafe(no_mangle)]
 extern "C" fn farside_begin_frame() -> usize {
     let here = stack_pointer();
-    if room().contains(&here) {
+    let room = room();
+    if room.contains(&here) || FLOOR.get() != 0 && (FLOOR.get()..room.start).contains(&here) && extend_room(here) {
         return FRAME_IS_FREE;
     }
     COUNTED.with(|counted| {
@@ -138,8 +164,9 @@ unsafe extern "C" fn run_thread(start: *mut c_void) -> *mut c_void {
 
 /// A stack that the program provides may be one of its local variables. The room then ends below that.
 fn avoid(stack: &libc::stack_t) {
-    if room().contains(&stack.ss_sp.addr()) {
-        ROOM.set(Some([room().start, stack.ss_sp.addr()]));
+    let (room, low) = (room(), stack.ss_sp.addr());
+    if room.contains(&low) || FLOOR.get() != 0 && (FLOOR.get()..room.start).contains(&low) {
+        ROOM.set(Some([room.start.min(low), low]));
     }
 }
 

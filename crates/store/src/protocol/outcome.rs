@@ -47,7 +47,7 @@ pub struct Refused {
     pub bytes: u64,
     /// How many lenders do not answer, and might have had room.
     pub silent_lenders: usize,
-    /// How many do answer.
+    /// How many answer, and are not draining.
     pub answering_lenders: usize,
     /// Set if no lender was asked, because the job would have gone over this limit of its own.
     pub limit_bytes: Option<u64>,

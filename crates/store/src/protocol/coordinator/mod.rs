@@ -370,7 +370,7 @@ impl Coordinator {
 
     fn refusal(&self, bytes: u64) -> Refused {
         let silent_lenders = self.peers.iter().filter(|(_, lender)| lender.may_return()).count();
-        let answering_lenders = self.peers.iter().filter(|(_, lender)| lender.is_up()).count();
+        let answering_lenders = self.peers.iter().filter(|(_, lender)| lender.takes_copies()).count();
         Refused { bytes, silent_lenders, answering_lenders, limit_bytes: None }
     }
 

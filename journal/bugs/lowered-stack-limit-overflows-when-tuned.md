@@ -1,0 +1,11 @@
+# A program that lowered its stack limit overflowed once tuned
+
+**Status:** mended, but for tuned frames of up to 64 KiB, or as many as were in use before the change.
+
+- **Found by:** a tester of [the fix](raised-stack-limit-overflows-when-tuned.md) for a raised limit.
+- **How it showed:** a program that sets 128 MiB crashed if it started with no limit.
+- **Cause:** the room for tuned frames came from the first limit.
+- **Fix:** the main thread gets that room in steps, each only while the limit has not fallen.
+- **Test:** `a_recursion_fits_the_limit_that_its_program_has_lowered` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
+- **Cost:** one system call for each 64 KiB of depth, once. After lowering its limit, a program's recursions run untuned.
+- **Attempts to break it:** none yet by anyone but its author.

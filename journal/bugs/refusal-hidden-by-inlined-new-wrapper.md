@@ -1,0 +1,11 @@
+# An inlined wrapper of `new` hid a refusal
+
+**Status:** mended.
+
+- **Found by:** a tester of [the fix](refusal-hidden-by-inlined-malloc-wrapper.md) for `malloc`.
+- **How it showed:** once tuned, a trial `new` of 10 GB fitted a cluster of 2 GiB.
+- **Cause:** as for `malloc`.
+- **Fix:** the calls of `new` that the first compilation left may not be dropped.
+- **Test:** `a_refusal_shows_through_a_wrapper_of_new` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
+- **Cost:** none measured.
+- **Attempts to break it:** none yet by anyone but its author.

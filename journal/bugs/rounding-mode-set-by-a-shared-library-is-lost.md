@@ -1,0 +1,11 @@
+# A shared library's rounding mode, and an infinity that was only passed on, were lost
+
+**Status:** mended; but the host of a tuned library is not looked at.
+
+- **Found by:** a tester of [the fix](rounding-mode-and-flags-lost-across-files.md) and its sibling for NaN.
+- **How it showed:** an interval had no width, and `isinf` was folded to 0.
+- **Cause:** only objects were searched for `fesetround`, and only instructions for assumptions.
+- **Fix:** so are the user's shared libraries, and functions' signatures.
+- **Test:** the second halves of those two fixes' tests; seen to fail without this one.
+- **Cost:** as there.
+- **Attempts to break it:** none yet by anyone but its author.
