@@ -19,6 +19,7 @@ Each is back in its first form, unless that form is wrong. [Changed tests](chang
 | `torture.rs` on lenders of 256 MiB; the drain of three in `fleet.rs`; `footprint.rs`'s two heaps of 2 GiB on four lenders of 1,200 MiB | Two copies do not fit the lenders that one loss leaves, so the refusal is promised |
 | The fuzzer, if a job says that it thrashes or a tuning prints its progress | Both are true and documented, and depend on how busy the machine is. Outputs, statuses and time limits are judged as before |
 | `atomics.rs`, `crowding.rs` and `shared_lines.rs` of the sections, with the governor on | They assert what a section does while it runs, and the governor may rightly switch it off. The model test runs under the restless governor |
+| The simulator's `a_loss_takes_nothing…_standbys`, which is back as an expected failure | The job is owed 88 units, which leave 4 free, and the other job's standbys need 6. `another_jobs_standbys_are_not_taken…` makes its assertions at its own 84 units |
 | A tile that must go on | That choice rests on which mode is faster |
 | Two programs of `tuned.rs` that thrash | They run whole in the soak, as they take minutes |
 | The flood's modest job without credits | No mark applies to it |

@@ -14,5 +14,5 @@
   `however_a_lender_leaves…` demanded 144 units, the whole bound. It now demands exactly what the same cluster grants without any fault, which is 140.
 - **Cost:** a cluster grants 2.5% less at most. The rule of sizing allows for 4.8%. An allocation on a lender that has under a sixteenth left takes two more round trips.
 - **Still open:** in 1 of 20,000 seeds of the new story, on two hosts, one slab keeps both copies on one host, with room for its repair. A chain of several moves would be needed.
-  `all_copies_part_again…` is the expected failure; the soak demands only the room for repair of that story.
+  A later change of timing moved that seed, `all_copies_part_again…`, and none of the first 100,000 shows it now, so the soak demands that copies part in all. The search is unchanged.
 - **Attempts to break it:** none yet by anyone but its author.

@@ -484,6 +484,7 @@ impl<M> Ledger<M> {
             used_bytes: self.used_bytes,
             free_bytes: self.free_bytes_for(job),
             own_held_bytes: self.accounts[&job].unfilled_bytes,
+            others_held_bytes: self.unfilled_bytes - self.accounts[&job].unfilled_bytes,
             kept: self.kept_for(job).collect(),
             helpers: helpers.map(|(&other, account)| (other, account.commands)).collect(),
         }

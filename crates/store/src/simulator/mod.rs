@@ -108,19 +108,27 @@ fn the_room_for_repair_returns_where_it_once_did_not() {
 
 #[test]
 fn the_room_for_repair_returns_however_full_the_cluster() {
-    run_in_clusters(0..200, |seed| capacity::run_brim_full(seed, true));
+    run_in_clusters(0..200, capacity::run_brim_full);
 }
 
-/// An open bug, which tests/bugs/README.md describes.
 #[test]
-#[should_panic(expected = "never safe again")]
 fn all_copies_part_again_on_two_hosts_that_are_full_to_the_brim() {
-    capacity::run_brim_full(5358, true);
+    capacity::run_brim_full(5358);
 }
 
 #[test]
 fn nothing_is_refused_while_lenders_restart() {
     run_in_clusters(0..200, capacity::run_with_restarts);
+}
+
+#[test]
+fn jobs_that_race_after_a_loss_get_what_they_would_have_got_in_turn() {
+    run_in_clusters(0..60, capacity::run_racing);
+}
+
+#[test]
+fn lenders_that_shrink_keep_the_room_for_repair() {
+    run_in_clusters(0..60, capacity::run_shrinking);
 }
 
 #[test]
@@ -150,9 +158,14 @@ fn many_seeds_lose_nothing() {
     println!("{:#?}", run(seeds.clone()));
     println!("{:#?}", run_with_slow_pulls(seeds.clone()));
     println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_congested(seed)));
-    for play in
-        [capacity::run, capacity::run_sized, |seed| capacity::run_brim_full(seed, false), capacity::run_with_restarts]
-    {
+    for play in [
+        capacity::run,
+        capacity::run_sized,
+        capacity::run_brim_full,
+        capacity::run_with_restarts,
+        capacity::run_racing,
+        capacity::run_shrinking,
+    ] {
         run_in_clusters(seeds.clone(), play);
     }
 }

@@ -133,7 +133,8 @@ impl Coordinator {
         if self.limit_bytes.is_some_and(|limit_bytes| self.reserved_bytes() + bytes > limit_bytes) {
             return self.grants.push((ticket, Err(Refused { limit_bytes: self.limit_bytes, ..self.refusal(bytes) })));
         }
-        let usable = self.peers.iter().filter(|(_, lender)| lender.takes_copies() || lender.may_return());
+        let usable =
+            self.peers.iter().filter(|(_, lender)| lender.takes_copies() || lender.lingers() || lender.may_return());
         if bytes > usable.map(|(_, lender)| lender.member.capacity_bytes).sum::<u64>() / 2 {
             return self.grants.push((ticket, Err(self.refusal(bytes))));
         }
@@ -301,6 +302,9 @@ impl Coordinator {
         }
         self.shortfall.observe(&self.peers);
         self.peers.are_standbys_waived = self.shortfall.is_waived(&self.peers);
+        if !self.peers.are_standbys_waived {
+            self.set_recalled(false);
+        }
         let may_spread = !self.rearranging.is_room_short(self.peers.now);
         self.unsettled.extend(self.heat.balance(&mut self.slabs, &mut self.peers, may_spread));
         if self.peers.now >= self.review_at {

@@ -73,6 +73,8 @@ pub(super) struct Lender {
     pub is_given_up: bool,
     /// Whether it has been told so in this session.
     was_let_go: bool,
+    /// It is listed as draining, but takes copies for want of a lost lender. See [`super::shortfall`].
+    is_recalled: bool,
     /// When it last took copies, or had fewer than before.
     pub emptied_at: Duration,
     health: Health,
@@ -125,6 +127,11 @@ impl Lender {
         self.is_up() && self.member.draining && self.room.shrinks_to_bytes.is_none()
     }
 
+    /// Whether it is draining only until it fits a smaller capacity, and the job still counts on its promises.
+    pub fn shrinks(&self) -> bool {
+        self.is_up() && !self.is_given_up && self.room.shrinks_to_bytes.is_some_and(|bytes| bytes > 0)
+    }
+
     /// Whether it stands by for the slabs that nobody else has room for, until it stops.
     pub fn is_last_standby(&self) -> bool {
         self.is_given_up && self.lingers()
@@ -159,7 +166,8 @@ impl Lender {
 
     /// True if it has begun or ceased to drain.
     fn update_member(&mut self) -> bool {
-        let is_draining = self.is_listed_as_draining || self.room.shrinks_to_bytes.is_some();
+        self.is_recalled &= self.is_listed_as_draining && self.listed_capacity_bytes > 0;
+        let is_draining = (self.is_listed_as_draining && !self.is_recalled) || self.room.shrinks_to_bytes.is_some();
         self.member.capacity_bytes = self.listed_capacity_bytes.min(self.room.shrinks_to_bytes.unwrap_or(u64::MAX));
         self.is_given_up &= is_draining;
         std::mem::replace(&mut self.member.draining, is_draining) != is_draining
@@ -249,6 +257,16 @@ impl Peers {
         present.map(|lender| lender.room.used_bytes).sum::<u64>() / 2
     }
 
+    /// Has the lenders that linger take copies, unless they are stopping; or has them drain again. False if that changes nothing.
+    pub fn set_recalled(&mut self, is_recalled: bool) -> bool {
+        let mut has_changed = false;
+        for lender in self.lenders.iter_mut().filter(|it| if is_recalled { it.lingers() } else { it.is_recalled }) {
+            lender.is_recalled = is_recalled;
+            has_changed |= lender.update_member();
+        }
+        has_changed
+    }
+
     /// Whether a timer shorter than the heartbeat is running.
     pub fn is_watchful(&self) -> bool {
         self.lenders.iter().any(|lender| (!lender.awaited.is_empty() && lender.is_up()) || lender.pulls_in > 0)
@@ -282,6 +300,7 @@ impl Peers {
                     member,
                     is_listed: true,
                     is_given_up: false,
+                    is_recalled: false,
                     was_let_go: false,
                     emptied_at: self.now,
                     health: Health::Up,
@@ -446,7 +465,7 @@ impl Peers {
             return false;
         }
         lender.is_given_up &= answer.room.shrinks_to_bytes.is_some() == lender.room.shrinks_to_bytes.is_some();
-        if !lender.member.draining || answer.room.used_bytes < lender.room.used_bytes {
+        if !(lender.member.draining || lender.is_recalled) || answer.room.used_bytes < lender.room.used_bytes {
             lender.emptied_at = self.now;
         }
         (lender.room, lender.quiet_since, lender.strikes, lender.was_refused) = (answer.room, self.now, 0, false);

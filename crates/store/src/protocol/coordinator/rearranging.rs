@@ -28,6 +28,8 @@ use crate::protocol::view::{Peer, Slab};
 /// Between surveys while copies move, and while only a lender's return could help.
 const BRISK_PERIOD: Duration = Duration::from_millis(20);
 const SLOW_PERIOD: Duration = Duration::from_millis(250);
+/// Jobs that have raced for the last room try again after a random time, of up to this.
+const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 /// Placing a large request takes time, which the heartbeats need too. So that period is one for so many slabs.
 const SLABS_PER_PERIOD: usize = 64;
 /// An effort ends after so many rounds in a row that have brought no progress.
@@ -145,13 +147,34 @@ impl Coordinator {
         {
             self.rearranging.survey_at = now + BRISK_PERIOD;
             self.act_on(&survey);
+            self.recount(&survey);
         }
         let ticket = self.reservations.iter().find(|it| it.is_waiting_for_room).map(|it| it.ticket);
         let has_cause = ticket.is_some() || self.rearranging.are_slabs_waiting || !self.appealing_lenders().is_empty();
-        if has_cause && self.rearranging.survey.is_none() && now >= self.rearranging.survey_at {
-            self.rearranging.survey = Some(Survey::begin(ticket, &mut self.peers));
+        let recounts: Vec<u64> = self.reservations.iter().filter(|it| it.awaits_recount).map(|it| it.ticket).collect();
+        let is_due = !recounts.is_empty() || (has_cause && now >= self.rearranging.survey_at);
+        if is_due && self.rearranging.survey.is_none() {
+            self.rearranging.survey = Some(Survey::begin(ticket, recounts, &mut self.peers));
         }
-        has_cause
+        has_cause || is_due
+    }
+
+    /// Settles the reservations that were waiting for this survey.
+    fn recount(&mut self, survey: &Survey) {
+        let (now, heap_bytes) = (self.peers.now, survey.heap_bytes(&self.peers));
+        for reservation in &mut self.reservations {
+            if !(reservation.awaits_recount && survey.recounts.contains(&reservation.ticket)) {
+                continue;
+            }
+            if reservation.most_heap_bytes.take().is_some_and(|most_bytes| heap_bytes > most_bytes) {
+                reservation.withdraw_from(|_| true, &mut self.peers);
+                reservation.is_waiting_for_room = true;
+                // Its rivals may have given all back too.
+                let longest_pause = (now - reservation.began).clamp(SLOW_PERIOD, LONGEST_BACKOFF);
+                self.rearranging.survey_at = now + longest_pause.mul_f64(self.rng.f64());
+            }
+            reservation.awaits_recount = false;
+        }
     }
 
     fn appealing_lenders(&self) -> Vec<Peer> {
@@ -205,7 +228,9 @@ impl Coordinator {
     /// What new slabs, and the steps of a round, must leave room for.
     fn rule(&self) -> Rule {
         match (self.peers.are_standbys_waived, self.shortfall.expects_standbys(&self.peers)) {
-            (true, _) => Rule::CopiesOnly(self.shortfall.lost(&self.peers)),
+            (true, _) => {
+                Rule::CopiesOnly(self.shortfall.lost(&self.peers).filter(|_| self.shortfall.applies(&self.peers)))
+            }
             (false, true) => Rule::Standbys,
             (false, false) => Rule::CopiesOnly(None),
         }
@@ -218,13 +243,14 @@ impl Coordinator {
         let heap_bytes = survey.heap_bytes(peers) + bytes;
         let request = Request { rule, heap_bytes, slab_bytes: sizes.iter().copied().max().unwrap_or(0) };
         let is_held = 2 * bytes <= survey.usable(peers).map(|(_, books)| books.own_held_bytes).sum();
-        let is_due = is_held || heap_bytes <= self.shortfall.whole_bytes();
-        let may_waive = is_due && self.shortfall.applies(peers);
+        let due_bytes = self.shortfall.due_bytes(survey, peers);
+        let is_due = is_held || heap_bytes <= due_bytes;
+        let may_waive = (is_due && self.shortfall.applies(peers)) || (is_held && self.shortfall.began_on_two_lenders());
         let is_waived = peers.are_standbys_waived;
         let has_last_standby = peers.iter().any(|(_, lender)| lender.is_last_standby());
-        let is_repairable = is_held
-            || Shortfall::is_repairable(heap_bytes, peers)
-            || (is_due && has_last_standby && heap_bytes <= survey.most_heap_bytes(peers));
+        let drained_bytes = if has_last_standby { due_bytes.min(survey.most_heap_bytes(peers)) } else { 0 };
+        let repairable_bytes = Shortfall::present_bytes(peers).max(drained_bytes);
+        let is_repairable = is_held || heap_bytes <= repairable_bytes;
         let has_two_lenders = survey.books.keys().filter(|&&peer| peers[peer].takes_promises()).count() <= 2;
         let moving = peers.iter().filter(|(_, it)| it.is_last_standby() && now < it.emptied_at + DRAIN_STANDSTILL);
         let moving_bytes: u64 = moving.map(|(_, lender)| lender.room.used_bytes).sum();
@@ -253,6 +279,7 @@ impl Coordinator {
         {
             let lost = if let Rule::CopiesOnly(lost) = rule { lost } else { None };
             reservation.take(&spots, lost, &mut self.peers);
+            reservation.most_heap_bytes = (!is_held).then_some(if is_waived { due_bytes } else { repairable_bytes });
             self.rearranging.effort = None;
             return true;
         }
@@ -275,6 +302,11 @@ impl Coordinator {
         if reservation.is_spare {
             return false;
         }
+        let is_cornered = !may_move || survey.usable(&self.peers).count() < 2;
+        if is_waived && is_due && is_cornered && self.shortfall.applies(&self.peers) && self.set_recalled(true) {
+            self.rearranging.begin(now);
+            return true;
+        }
         if !reservation.is_overdue(now) {
             if !may_begin_round || self.strive(Some(reservation.ticket), survey, rule, &sizes, may_move) {
                 return true;
@@ -283,10 +315,13 @@ impl Coordinator {
                 return true;
             }
         }
-        // A slab that another job is moving counts for half as much again, so only books that stand still are believed.
+        // A slab that another job is moving counts for half as much again, and one that it has only asked for may be given back.
+        // So only books that stand still are believed.
         let has_changed =
             std::mem::replace(&mut self.rearranging.seen_heap_bytes, heap_bytes - bytes) != heap_bytes - bytes;
-        let is_close = heap_bytes <= self.shortfall.whole_bytes() / 8 * 9;
+        let whole_bytes = self.shortfall.whole_bytes();
+        let is_close =
+            heap_bytes <= whole_bytes / 8 * 9 || (bytes <= whole_bytes && heap_bytes - bytes > self.granted_bytes);
         let is_unsure = has_changed && is_close && now < reservation.began + LONGEST_ROUND;
         self.rearranging.survey_at = now + SLOW_PERIOD;
         reservation.may_wait(&self.peers) || (has_memory && (is_unsure || self.shortfall.is_provisional(&self.peers)))
@@ -323,6 +358,16 @@ impl Coordinator {
         let sizes: Vec<_> = members.map(|member| ("", member.capacity_bytes)).collect();
         let could_fit = survey.heap_bytes(&self.peers) <= most_heap_bytes(&sizes);
         self.give_up_on(|lender, has_shrunk| lender.member.draining && (could_fit || lender.lingers() || !has_shrunk));
+    }
+
+    /// False if that changes nothing.
+    pub(super) fn set_recalled(&mut self, is_recalled: bool) -> bool {
+        let has_changed = self.peers.set_recalled(is_recalled);
+        if has_changed {
+            self.rearranging.start_afresh();
+            self.unsettle(|_| true);
+        }
+        has_changed
     }
 
     /// `is_meant` is also told whether the lender has shrunk. False if the job had given up on them all before.

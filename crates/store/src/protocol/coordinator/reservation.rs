@@ -5,6 +5,9 @@
 //!
 //! The first try goes by the object's [stripe](super::placement), and by hints. If that finds no room, all is given back, and
 //! the reservation waits for a [rearrangement](super::rearranging) to name its lenders.
+//!
+//! No lender knows the sum of all heaps, which has a bound too. So such a reservation takes its slabs first, and then counts
+//! all heaps again. Of jobs that race, the last to have its slabs sees those of all the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -61,6 +64,10 @@ pub(super) struct Reservation {
     pub is_waiting_for_room: bool,
     /// Its lenders were named by [`Self::take`]. True if with standbys.
     planned: Option<bool>,
+    /// It is granted only when a recount has shown that all heaps, with it, are no larger.
+    pub most_heap_bytes: Option<u64>,
+    /// It has all that it asked for, and needs only that.
+    pub awaits_recount: bool,
 }
 
 impl Reservation {
@@ -90,6 +97,8 @@ impl Reservation {
             is_spare,
             is_waiting_for_room: false,
             planned: None,
+            most_heap_bytes: None,
+            awaits_recount: false,
         }
     }
 
@@ -188,12 +197,13 @@ impl Reservation {
         let is_complete = progress.is_none() && self.parts.iter().all(is_granted);
         let progress =
             if is_complete && self.planned.is_none() && is_doubtful() { Some(Progress::NoRoom) } else { progress };
+        self.awaits_recount = is_complete && self.most_heap_bytes.is_some();
         match progress {
             Some(Progress::NoRoom) => {
                 self.withdraw_from(|_| true, peers);
                 Progress::NoRoom
             }
-            None if is_complete => Progress::Granted,
+            None if is_complete && !self.awaits_recount => Progress::Granted,
             _ => Progress::Waiting,
         }
     }

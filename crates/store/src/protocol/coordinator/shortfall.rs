@@ -1,4 +1,4 @@
-//! The one case in which a job is granted memory without standbys: a lender has left, and the job needs that lender's share.
+//! When a job is granted memory without standbys: a lender has left, and the job needs that lender's share.
 //!
 //! The room that is set aside is there so that a loss ends no job. If the lenders that are left had to set aside as much
 //! again, the loss would end it after all, by a refused allocation. So until the cluster can hold as much as it could before, a
@@ -10,7 +10,10 @@
 //! could have repaired. So all jobs end up as they would have, had the allocation come just before the loss.
 //!
 //! One that has only shrunk has not left. Nor has one that is draining, and still has its memory: another lender's crash would be the first.
-//! The job gets as much then, but with that lender as a standby.
+//! The job gets as much then, but with that lender as a standby. If that crash comes, and the others have no room, the draining lender is
+//! *recalled*: it takes the job's copies for as long as standbys are waived, and then drains again as far as there is room.
+//!
+//! There is one other case. A reservation that was made on two lenders holds no room for repair, and stays good when a third joins.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +21,7 @@ use std::time::Duration;
 use farside_wire::{SLAB_UNIT_BYTES, most_heap_bytes};
 
 use super::peers::{Lender, Peers};
+use super::survey::Survey;
 use crate::protocol::view::Peer;
 
 /// A lender that is only silent counts as lost after this long.
@@ -47,6 +51,10 @@ pub(super) struct Shortfall {
     /// Until it has: what it could hold with a third lender that is listed, and has never answered. If that one is
     /// unlisted first, the job is as one that started a moment later, on two lenders.
     supposed_bytes: u64,
+    /// The lenders that made up the larger of those two.
+    whole: Vec<Peer>,
+    /// How many lenders were listed as taking copies when the job began.
+    first_count: usize,
     offers: BTreeMap<Peer, Offer>,
     waived_until: Duration,
 }
@@ -54,6 +62,9 @@ pub(super) struct Shortfall {
 impl Shortfall {
     /// Takes note of the lenders as they are now. One that never answered this job was never its to lose, unless it is the third.
     pub fn observe(&mut self, peers: &Peers) {
+        if self.offers.is_empty() {
+            self.first_count = peers.iter().filter(|(_, lender)| !lender.member.draining).count();
+        }
         for (peer, lender) in peers.iter() {
             let (offer, bytes) = (self.offers.entry(peer).or_default(), lender.member.capacity_bytes);
             if bytes > 0 {
@@ -67,12 +78,16 @@ impl Shortfall {
             offer.left_at = (!stays).then(|| offer.left_at.unwrap_or(peers.now));
         }
         if !peers.iter().any(|(_, lender)| lender.takes_copies() && lender.served_bytes.is_none()) {
-            self.whole_bytes = self.whole_bytes.max(self.repairable_bytes(peers, Lender::takes_copies));
+            let present_bytes = self.repairable_bytes(peers, Lender::takes_copies);
+            if present_bytes >= self.whole_bytes {
+                (self.whole_bytes, self.whole) = (present_bytes, those(peers, Lender::takes_copies));
+            }
             self.supposed_bytes = 0;
             if self.whole_bytes == 0 {
                 let is_listed = |lender: &Lender| lender.is_listed && lender.member.capacity_bytes > 0;
                 self.whole_bytes = self.repairable_bytes(peers, |it| is_listed(it) && it.served_bytes.is_some());
                 self.supposed_bytes = if self.whole_bytes == 0 { self.repairable_bytes(peers, is_listed) } else { 0 };
+                self.whole = those(peers, is_listed);
             }
         }
     }
@@ -81,7 +96,23 @@ impl Shortfall {
         self.whole_bytes.max(self.supposed_bytes)
     }
 
-    /// Whether that counts on a lender which will soon either answer or be unlisted.
+    /// As much of that as other jobs' reservations leave. Their shares are even, so an absent lender held what the others do.
+    pub fn due_bytes(&self, survey: &Survey, peers: &Peers) -> u64 {
+        let held_bytes = |peer| survey.books.get(peer).map(|books| books.others_held_bytes);
+        let usual_bytes = self.whole.iter().filter_map(held_bytes).min().unwrap_or(0);
+        let left = |peer| {
+            let bytes = self.offers[peer].last_bytes.saturating_sub(held_bytes(peer).unwrap_or(usual_bytes));
+            (peers[*peer].member.host.as_str(), bytes)
+        };
+        self.whole_bytes().min(most_heap_bytes(&self.whole.iter().map(left).collect::<Vec<_>>()))
+    }
+
+    /// Then its reservation, if it has one, includes no room for repair.
+    pub fn began_on_two_lenders(&self) -> bool {
+        self.first_count == 2
+    }
+
+    /// Whether the whole counts on a lender which will soon either answer or be unlisted.
     pub fn is_provisional(&self, peers: &Peers) -> bool {
         let is_awaited =
             |it: &Lender| it.is_listed && it.served_bytes.is_none() && peers.now < it.suspected_at + LONGEST_ABSENCE;
@@ -101,9 +132,14 @@ impl Shortfall {
 
     /// Whether all heaps together could be repaired. Standbys for a new slab do not prove that, while older slabs have none.
     pub fn is_repairable(heap_bytes: u64, peers: &Peers) -> bool {
+        heap_bytes <= Self::present_bytes(peers)
+    }
+
+    /// The most heap that the lenders which take copies are to be given.
+    pub fn present_bytes(peers: &Peers) -> u64 {
         let members = peers.iter().filter(|(_, lender)| lender.takes_copies()).map(|(_, lender)| &lender.member);
         let lenders: Vec<_> = members.map(|member| (member.host.as_str(), member.capacity_bytes)).collect();
-        heap_bytes <= grantable_bytes(&lenders)
+        grantable_bytes(&lenders)
     }
 
     /// Whether it offers less than it did, but still something.
@@ -120,7 +156,7 @@ impl Shortfall {
 
     /// Whether it does so now.
     pub fn is_waived(&self, peers: &Peers) -> bool {
-        peers.now < self.waived_until && self.applies(peers)
+        peers.now < self.waived_until && (self.applies(peers) || self.began_on_two_lenders())
     }
 
     /// Whether a lender will either answer again or count as lost in a moment. A refusal now would be premature.
@@ -140,6 +176,10 @@ impl Shortfall {
         let lenders: Vec<_> = counted.map(|(peer, lender)| (lender.member.host.as_str(), bytes(peer))).collect();
         if lenders.len() > 2 { grantable_bytes(&lenders) } else { 0 }
     }
+}
+
+fn those(peers: &Peers, counts: impl Fn(&Lender) -> bool) -> Vec<Peer> {
+    peers.iter().filter(|(_, lender)| counts(lender)).map(|(peer, _)| peer).collect()
 }
 
 /// The most heap that these lenders, each a host and a size, are to be given.

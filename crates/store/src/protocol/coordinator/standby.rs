@@ -90,7 +90,8 @@ impl Standbys {
 
     /// Whether the cluster has a third lender at all, and the job has not waived its standbys.
     pub fn are_possible(pair: [Peer; 2], peers: &Peers) -> bool {
-        let is_third = |(peer, it): (Peer, &Lender)| (it.takes_copies() || it.lingers()) && !pair.contains(&peer);
+        let is_third =
+            |(peer, it): (Peer, &Lender)| (it.takes_copies() || it.lingers() || it.shrinks()) && !pair.contains(&peer);
         !peers.are_standbys_waived && peers.iter().any(is_third)
     }
 

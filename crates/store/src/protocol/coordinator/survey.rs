@@ -13,14 +13,16 @@ pub(super) struct Survey {
     pub books: BTreeMap<Peer, Books>,
     /// The reservation that was waiting for room when it began. The books show nothing of what that had given back.
     pub ticket: Option<u64>,
+    /// The reservations that had all their slabs by then, and were waiting to hear that all heaps are still within bounds.
+    pub recounts: Vec<u64>,
 }
 
 impl Survey {
     /// Asks every lender that is up.
-    pub fn begin(ticket: Option<u64>, peers: &mut Peers) -> Self {
+    pub fn begin(ticket: Option<u64>, recounts: Vec<u64>, peers: &mut Peers) -> Self {
         let awaited: BTreeSet<Peer> = peers.iter().filter(|(_, it)| it.is_up()).map(|(peer, _)| peer).collect();
         awaited.iter().for_each(|&peer| peers.send(peer, Command::Survey));
-        Self { awaited, books: BTreeMap::new(), ticket }
+        Self { awaited, books: BTreeMap::new(), ticket, recounts }
     }
 
     pub fn handle_books(&mut self, peer: Peer, books: &Books) {

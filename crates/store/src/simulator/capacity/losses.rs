@@ -93,6 +93,34 @@ fn pulls_that_fail_are_not_taken_for_want_of_room_and_keep_their_promises() {
     cluster.run_until("repaired", Cluster::is_repaired);
 }
 
+/// After a loss, one job asks for so many more slabs. Another must keep the standbys for its six.
+fn grow_beside_another_jobs_standbys(slabs: usize) {
+    let mut cluster = Cluster::new(1, &[(0, 60), (1, 60), (2, 60), (3, 60)], 2, 1);
+    assert!(cluster.take(0, &[1; 20]) && cluster.take(1, &[1; 6]));
+    cluster.lose(0);
+    (0..100).for_each(|_| cluster.step());
+    (0..slabs).for_each(|_| _ = cluster.take(0, &[1]));
+    assert!(cluster.granted_units() >= 84, "{}", cluster.granted_units());
+    let promises = cluster.living().flat_map(|(_, ledger)| ledger.sound_promises());
+    // One for each copy of its six slabs.
+    assert_eq!(promises.filter(|&(job, ..)| job == cluster.jobs[1].id).count(), 12);
+
+    cluster.join("0".into(), 100);
+    cluster.run_until("safe again", Cluster::has_room_for_any_loss);
+}
+
+#[test]
+fn another_jobs_standbys_are_not_taken_while_there_is_other_room() {
+    grow_beside_another_jobs_standbys(58);
+}
+
+/// Both cannot hold. The four lenders would have granted 88 units, which leave 4 free on three, and the standbys need 6.
+#[test]
+#[should_panic(expected = "right: 12")]
+fn a_loss_takes_nothing_from_what_a_job_may_be_granted_and_nothing_from_another_jobs_standbys() {
+    grow_beside_another_jobs_standbys(70);
+}
+
 #[test]
 fn a_loss_takes_nothing_from_what_a_job_may_be_granted_and_nothing_from_another_jobs_repair() {
     let mut cluster = Cluster::new(1, &[(0, 60), (1, 60), (2, 60), (3, 60)], 2, 1);
@@ -423,5 +451,20 @@ fn a_drain_takes_no_room_from_a_repair_that_has_not_begun() {
         cluster.jobs.push(stopped);
         assert!(cluster.has_room_for_loss_of(|index| index == 0), "seed {seed}: {:?}", cluster.books());
         cluster.run_until("repaired", Cluster::is_repaired);
+    }
+}
+
+#[test]
+fn a_crash_beside_a_drained_lender_takes_nothing_from_what_a_job_may_be_granted() {
+    for (seed, count, units) in [(1, 3, 96), (2, 3, 96), (3, 4, 140), (4, 4, 140)] {
+        let mut cluster = Cluster::new(seed, &Vec::from_iter((0..count).map(|host| (host, 96))), 1, 1);
+        assert!(cluster.take(0, &[4; 10]));
+        cluster.drain(0);
+        cluster.lose(1);
+        while cluster.take(0, &[4]) {}
+        assert_eq!(cluster.granted_units(), units, "seed {seed}");
+        (0..2).for_each(|host| cluster.join(host.to_string(), 96));
+        cluster.drain(0);
+        cluster.run_until("safe again", Cluster::has_room_for_any_loss);
     }
 }

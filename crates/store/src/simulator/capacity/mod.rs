@@ -3,8 +3,10 @@
 //! This runs the shipped coordinators and ledgers, with no data and no faults of the network, so that it can afford full
 //! clusters. At every step it checks, from the jobs' routes and the lenders' books alone, that the room is there.
 
+mod bounds;
 mod losses;
 mod restarts;
+mod shrinking;
 mod sizing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -18,8 +20,10 @@ use farside_wire::{JobId, LenderId, Member, SLAB_UNIT_BYTES, Secret, SlabId};
 use super::network::address_of;
 use crate::protocol::{Action, Config, Coordinator, Loss, Peer, Placement, Slab, View};
 
+pub use bounds::run as run_racing;
 pub use losses::run;
 pub use restarts::run as run_with_restarts;
+pub use shrinking::run as run_shrinking;
 pub use sizing::{run as run_sized, run_brim_full, run_on_two_hosts};
 
 const STEP: Duration = Duration::from_millis(10);

@@ -36,14 +36,10 @@ impl Cluster {
     }
 
     fn replace(&mut self, index: usize) {
-        self.replace_and_wait(index, true);
-    }
-
-    fn replace_and_wait(&mut self, index: usize, must_spread: bool) {
         self.lose(index);
         let member = self.lenders[index].member.clone();
         self.join(member.host, member.capacity_bytes / SLAB_UNIT_BYTES);
-        self.run_until("safe again", |it| it.has_room_for_any_loss() && (!must_spread || it.is_as_spread_as_can_be()));
+        self.run_until("safe again", |it| it.has_room_for_any_loss() && it.is_as_spread_as_can_be());
     }
 
     fn is_as_spread_as_can_be(&self) -> bool {
@@ -83,9 +79,9 @@ pub fn run(seed: u64) {
     }
 }
 
-/// Unequal lenders are filled until they refuse slabs of any size, also after each loss. The room for repair returns, and if
-/// they `must_spread`, all copies get to different hosts again.
-pub fn run_brim_full(seed: u64, must_spread: bool) {
+/// Unequal lenders are filled until they refuse slabs of any size, also after each loss. The room for repair returns, and
+/// all copies get to different hosts again.
+pub fn run_brim_full(seed: u64) {
     let mut rng = fastrand::Rng::with_seed(!seed);
     let count = rng.usize(4..8);
     let hosts = rng.choice([1, 2, count, count]).unwrap();
@@ -98,12 +94,12 @@ pub fn run_brim_full(seed: u64, must_spread: bool) {
         if rng.u32(..3) == 0 {
             cluster.lose(index);
             [8, 2].into_iter().for_each(|units| while cluster.take_array(job, units) {});
-            cluster.replace_and_wait(index, must_spread);
+            cluster.replace(index);
         }
     }
     for _ in 0..3 {
         let index = cluster.living().nth(rng.usize(..count)).unwrap().0;
-        cluster.replace_and_wait(index, must_spread);
+        cluster.replace(index);
     }
 }
 

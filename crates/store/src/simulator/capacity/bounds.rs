@@ -1,0 +1,81 @@
+//! Without standbys the lenders check only their free memory. The jobs must then keep to what the whole cluster could repair.
+
+use farside_wire::control::Command;
+use farside_wire::{JobId, SLAB_UNIT_BYTES, most_heap_bytes};
+
+use super::Cluster;
+use crate::protocol::Placement;
+
+const UNEQUAL: [(usize, u64); 5] = [(0, 128), (1, 128), (2, 48), (3, 48), (4, 48)];
+
+impl Cluster {
+    /// Every lender holds so much for a job, as after `farside run --reserve`.
+    fn hold(&mut self, job: u64, units: u64) {
+        for ledger in self.lenders.iter_mut().filter_map(|lender| lender.ledger.as_mut()) {
+            ledger.open_session(JobId(job), 0);
+            let hold = Command::Hold { bytes: units * SLAB_UNIT_BYTES, inherits_from: None };
+            ledger.handle_command(JobId(job), 0, hold, |_| None);
+        }
+    }
+}
+
+/// After a loss all jobs ask at once, each for a sixth of what the whole cluster holds, until all have been refused.
+pub fn run(seed: u64) {
+    let mut rng = fastrand::Rng::with_seed(!seed);
+    let count = rng.usize(4..8);
+    let lenders: Vec<_> = (0..count).map(|host| (host, rng.choice([48, 48, 128]).unwrap())).collect();
+    let mut cluster = Cluster::new(seed, &lenders, rng.u64(2..5), 1);
+    let whole_units = most_heap_bytes(&Vec::from_iter(lenders.iter().map(|&(_, units)| ("", units))));
+    let (share_units, lost) = (whole_units / 6, rng.usize(..count));
+    (0..50).for_each(|_| cluster.step());
+    assert!((0..cluster.jobs.len()).all(|job| cluster.take(job, &[1])));
+    cluster.lose(lost);
+    while cluster.jobs.iter().any(|job| job.refusals == 0) {
+        for job in cluster.jobs.iter_mut().filter(|job| job.refusals == 0) {
+            let sizes = vec![SLAB_UNIT_BYTES; usize::try_from(share_units).unwrap()];
+            job.coordinator.handle_reserve(0, &sizes, Placement::new(0));
+            job.is_reserving = true;
+        }
+        cluster.run_until("answered", |it| it.jobs.iter().all(|job| !job.is_reserving));
+    }
+    let (granted_units, grantable_units) = (cluster.granted_units(), whole_units - whole_units / 40);
+    assert!(granted_units <= grantable_units, "{granted_units} of {whole_units} units were granted");
+    assert!(granted_units + share_units > grantable_units, "only {granted_units} of {whole_units} units were granted");
+    cluster.join(lost.to_string(), lenders[lost].1);
+    cluster.run_until("safe again", Cluster::has_room_for_any_loss);
+}
+
+#[test]
+fn a_loss_gives_no_job_the_room_that_another_has_reserved() {
+    let greedy_units = |seed, lost: Option<usize>| {
+        let mut cluster = Cluster::new(seed, &UNEQUAL, 2, 1);
+        cluster.hold(0, 36);
+        (0..50).for_each(|_| cluster.step());
+        assert!(cluster.take(1, &[1]));
+        lost.into_iter().for_each(|lost| cluster.lose(lost));
+        while cluster.take(1, &[1]) {}
+        let greedy_units = cluster.granted_units();
+        lost.into_iter().for_each(|lost| cluster.join(lost.to_string(), UNEQUAL[lost].1));
+        assert!(cluster.take(0, &[2; 25]));
+        cluster.run_until("safe again", Cluster::has_room_for_any_loss);
+        greedy_units
+    };
+    for seed in 0..5 {
+        assert_eq!(greedy_units(seed, Some(usize::try_from(seed).unwrap())), greedy_units(seed, None), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_third_lender_takes_nothing_from_a_reservation_that_was_made_on_two() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(seed, &[(0, 200), (1, 200)], 2, 1);
+        cluster.hold(0, 176);
+        assert!(cluster.take(0, &[5; 10]) && cluster.take(1, &[2]));
+        cluster.join("2".into(), 64);
+        cluster.run_until("safe", Cluster::has_room_for_any_loss);
+        assert!(cluster.take(0, &[5; 10]) && cluster.take(0, &[5; 10]), "seed {seed}: {:?}", cluster.books());
+        assert!(!cluster.take(1, &[2]), "a job without a reservation was given what cannot be repaired");
+        cluster.join("3".into(), 200);
+        cluster.run_until("safe again", Cluster::has_room_for_any_loss);
+    }
+}

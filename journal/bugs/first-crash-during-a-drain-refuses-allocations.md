@@ -1,0 +1,11 @@
+# A crash beside a drained lender made allocations fail
+
+**Status:** mended.
+
+- **How it showed:** of three lenders one was drained and still ran, and another crashed. The repair succeeded, but the next 10 MiB were refused.
+- **Cause:** only repairs could put a copy on a draining lender. The rule: such a lender has not left, so that crash is the first, and must cause no refusal.
+- **Fix:** before such a refusal the job *recalls* the lender, which then takes its copies. Two seconds after the last such allocation it drains again, as far as there is room. One that is stopping or shrinking is not recalled.
+- **Test:** `a_crash_beside_a_drained_lender…`, in the store's simulator; seen to fail without the fix.
+- **Cost:** a drained lender may hold copies again after a crash, as it could after a repair.
+- **Found by:** a tester of the operator's tools.
+- **Attempts to break it:** none yet by anyone but its author.

@@ -1,0 +1,12 @@
+# A third lender took reserved memory away
+
+**Status:** mended, unless the job calls `exec` after the lender has joined.
+
+- **How it showed:** a job had reserved 300 MiB on two lenders. One of 128 MiB joined, and the job was refused at 200.
+- **Cause:** from three lenders on, every slab needed standbys, for which the reservation held no room.
+- **Fix:** a job that began on two lenders may do without standbys for what is held for it, when nothing else helps. It takes no other job's room for repair.
+- **What is left:** an `exec` begins a new heap, which sees three lenders from its start.
+- **Test:** `a_third_lender_takes_nothing_from_a_reservation…`, in the store's simulator; seen to fail without the fix.
+- **Cost:** what the third lender is too small for has no room for repair, as before it joined. `farside status` shows that.
+- **Found by:** a tester of the operator's tools.
+- **Attempts to break it:** none yet by anyone but its author.
