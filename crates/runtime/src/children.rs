@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use rustix::process::{WaitId, WaitIdOptions};
 
 use crate::exec::HANDOVER;
-use crate::glibc::say;
+use crate::glibc::post;
 use crate::job::JOB;
 
 /// The page faults of the children that earlier programs of this process had waited for.
@@ -26,7 +26,7 @@ pub(crate) fn mention() {
             || faults_of_reaped_children() != EARLIER_FAULTS.load(Relaxed)
     };
     if has_had_children() && !handover.has_mentioned_children.swap(true, Relaxed) {
-        say(format_args!(
+        post(format_args!(
             "{} has started a child process. Children use local memory, outside the budget of --local-memory; to put \
              one on far memory, start it with `exec` or with a `farside run` of its own",
             job.program

@@ -112,6 +112,11 @@ pub(crate) fn say(message: impl Display) {
     farside_shelter::say(&format!("farside: {message}\n"));
 }
 
+/// The same for a thread that others depend on, and that must not wait for standard error.
+pub(crate) fn post(message: impl Display) {
+    farside_shelter::post(format!("farside: {message}\n"));
+}
+
 /// Ends the process at once.
 pub(crate) fn exit_now(status: c_int) -> ! {
     // SAFETY: it takes no pointer.

@@ -1,5 +1,7 @@
 //! A job that writes and checks its heap on command: `tests/programs/cluster/ledger.c`.
 
+use std::process::Command;
+
 use crate::{Cluster, Outcome, Program, Run, Running};
 
 /// A running ledger, with 48 MiB of local memory.
@@ -9,11 +11,22 @@ pub struct Ledger {
     commands: usize,
 }
 
+impl From<Running> for Ledger {
+    fn from(process: Running) -> Self {
+        Self { process, commands: 0 }
+    }
+}
+
 impl Ledger {
     /// Starts one with an empty heap. `options` go to `farside run`.
     pub fn start(cluster: &Cluster, options: &[&str]) -> Self {
+        Self::from(Self::command(cluster, options).start())
+    }
+
+    /// The command that starts one.
+    pub fn command(cluster: &Cluster, options: &[&str]) -> Command {
         let options = [&["--local-memory", "48MiB"], options].concat();
-        Self { process: cluster.run(&options, Program::compile("cluster/ledger.c", &[]).far).start(), commands: 0 }
+        cluster.run(&options, Program::compile("cluster/ledger.c", &[]).far)
     }
 
     /// Starts one that has written and synced 96 MiB, twice what it can keep.

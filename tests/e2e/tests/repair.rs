@@ -1,6 +1,11 @@
 //! The loss of a lender where that is hardest: in a full cluster, and where only one other host is left.
 
-use farside_e2e::{Cluster, Ledger, Run, Signal, wait_until};
+use std::fs::File;
+use std::io::{Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::process::Command;
+
+use farside_e2e::{Cluster, Ledger, Run, Signal, command, scratch, wait_until};
 
 /// The large blocks make slabs that are far more than a tenth of a lender, and the small ones take what is left.
 #[test]
@@ -25,6 +30,34 @@ fn a_job_that_has_filled_the_cluster_outlives_any_lender_and_says_what_happened(
         ledger.process.wait_for_output("repaired: ");
         ledger.finish().success();
     }
+}
+
+#[test]
+fn a_standard_error_that_takes_nothing_holds_up_no_job_and_no_lender() {
+    let (cluster, folder) = (Cluster::start(3, "128MiB"), scratch());
+    let path = folder.path().join("pipe");
+    command("mkfifo").arg(&path).success();
+    let mut pipe = File::options().read(true).write(true).custom_flags(libc::O_NONBLOCK).open(&path).unwrap();
+    while pipe.write(b".").is_ok() {}
+    let start_muted = |inner: Command| {
+        let mut shell = cluster.command("sh");
+        shell.args(["-c", r#"exec "$@" 2>"$0""#]).arg(&path).arg(inner.get_program()).args(inner.get_args()).start()
+    };
+    let mut ledger = Ledger::from(start_muted(Ledger::command(&cluster, &[])));
+    ledger.run(&["allocate 96", "write"]);
+    cluster.kill(0);
+    cluster.wait_for_repair();
+    let _lender = start_muted(cluster.farside(&["lend", "--capacity=128MiB", "--threads=1", "--listen=127.0.0.1:0"]));
+    wait_until("room for the next repair", || cluster.status().no_standby_bytes == 0);
+    cluster.kill(1);
+    ledger.run(&["check", "write", "check"]);
+
+    let mut log = Vec::new();
+    wait_until("the news", || {
+        let _ = pipe.read_to_end(&mut log);
+        String::from_utf8_lossy(&log).contains(&format!("lost lender {}", cluster.address(1)))
+    });
+    ledger.finish().success();
 }
 
 #[test]

@@ -164,7 +164,7 @@ impl Footprint {
 
         if total_bytes > budget_bytes && !self.has_said_excess.swap(true, Relaxed) {
             let mib = |bytes: usize| bytes.div_ceil(1 << 20);
-            sys::say(format_args!(
+            sys::post(format_args!(
                 "this job has exceeded its --local-memory of {} MiB, and goes on with {} MiB. These cannot be evicted: \
                  {} MiB of stacks, global variables, code, mapped files and metadata, {} MiB of page tables, {} MiB of \
                  socket buffers, and {} MiB for far memory to pass through. Raise --local-memory, or move large arrays \

@@ -33,6 +33,11 @@ pub(crate) fn say(message: impl Display) {
     farside_shelter::say(&format!("farside: {message}\n"));
 }
 
+/// The same for a thread that others depend on, and that must not wait for standard error.
+pub(crate) fn post(message: impl Display) {
+    farside_shelter::post(format!("farside: {message}\n"));
+}
+
 /// Ends the process without running any of the program's code, which might touch far memory.
 pub(crate) fn exit(status: i32) -> ! {
     // SAFETY: the call takes no pointer, and does not return.

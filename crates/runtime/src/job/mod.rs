@@ -19,7 +19,7 @@ use farside_store::Store;
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 
 use crate::backing::FarMemory;
-use crate::glibc::say;
+use crate::glibc::{post, say};
 use crate::mode::{HEAP, Mode};
 use crate::pool::MAX_POOL_BYTES;
 use crate::thread::Thread;
@@ -85,13 +85,14 @@ pub(crate) fn start(settings: Settings, feed: Feed, tidy: fn(), before_exit: fn(
     if let Some(bytes) = farside_cache::receive_buffer_bytes(budget_bytes) {
         farside_transport::tcp::limit_receive_buffers(bytes);
     }
+    farside_shelter::start_posting()?;
     let store = Store::new(farside_store::Config {
         unreachable_timeout,
         limit_bytes: far_limit_bytes,
         credits: !without.credits,
         balancing: !without.balancing,
         packing: !without.packing,
-        log: |line| say(line),
+        log: |line| post(line),
         ..farside_store::Config::new(job, secret)
     })?;
     store.set_members(members);

@@ -12,7 +12,7 @@ use farside_launch::{Event, Feed, Findings, Report, Stats};
 use parking_lot::{Condvar, Mutex};
 
 use super::{JOB, Job};
-use crate::glibc::{exit_now, say};
+use crate::glibc::{exit_now, post, say};
 
 const WRITE_PERIOD: Duration = Duration::from_secs(1);
 /// How long an exit waits for the agent to find the lines of the last samples.
@@ -58,7 +58,7 @@ impl Job {
                     *reporter.findings.lock() = findings;
                     reporter.new_findings.notify_all();
                 }
-                Event::Notice(text) => say(format_args!("{text}")),
+                Event::Notice(text) => post(text),
                 Event::Kill => {
                     say_goodbye();
                     exit_now(128 + libc::SIGKILL)
@@ -66,8 +66,10 @@ impl Job {
             }
         }
         if !reporter.has_finished.load(Relaxed) {
-            say("this job's agent has ended. The job goes on, and learns of drains and new lenders from its lenders. \
-                 `farside status`, `farside cancel` and its metrics no longer reach it");
+            post(
+                "this job's agent has ended. The job goes on, and learns of drains and new lenders from its lenders. \
+                 `farside status`, `farside cancel` and its metrics no longer reach it",
+            );
         }
         reporter.findings.lock().are_final = true;
         reporter.new_findings.notify_all();

@@ -39,7 +39,7 @@ impl Protection {
         if lines().filter(takes_memory).count() * LINE_BYTES > room_bytes {
             static ONCE: Once = Once::new();
             ONCE.call_once(|| {
-                sys::say(
+                sys::post(
                     "refused an mlock, mprotect or mmap of far memory. Pages that are locked, under a protection \
                      key, or next to a file's have to stay local, and these would take too \
                      much of --local-memory",
@@ -82,7 +82,7 @@ impl Protection {
                 self.lanes.help_writes(&mut wait);
             } else if !self.pager.map_whole(id, Intent::Write, Cause::Fault) {
                 if wait.waited_ns() > STUCK_NS {
-                    sys::say(
+                    sys::post(
                         "refused an mlock, mprotect or mmap of far memory. The 2 MiB around it would have to be made \
                          local, which cannot be done while a page there is pinned for I/O or holds a locked robust or \
                          priority-inheritance mutex",
