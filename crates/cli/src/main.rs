@@ -18,6 +18,7 @@ mod quota;
 mod rehearse;
 mod report;
 mod resize;
+mod roll_call;
 mod run;
 mod scratch;
 mod status;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use etcd_client::{Compare, CompareOp, Event, Txn, TxnOp, WatchOptions};
@@ -12,7 +13,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::connection::{Connection, Error, RETRY_PAUSE, root_cause};
-use crate::records::{self, Cancellation, Entries};
+use crate::records::{self, Cancellation, Entries, JobRecord};
 use crate::{access, signed};
 
 /// The copy; `None` while etcd is out of reach, for then nothing is known.
@@ -124,6 +125,11 @@ impl JobWatch {
     /// The order to end the job with this [first id](crate::JobRecord::first_id), if there is one.
     pub fn cancellation(&self, job: JobId) -> Option<Cancellation> {
         records::decode(self.mirror.borrow().as_ref()?, &records::cancel_key(job))
+    }
+
+    /// Where a job's agent listens.
+    pub fn agent_address(&self, job: JobId) -> Option<SocketAddr> {
+        records::decode::<JobRecord>(self.mirror.borrow().as_ref()?, &records::started_key(job))?.agent_address
     }
 
     /// The state of each of `jobs`.

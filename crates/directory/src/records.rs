@@ -88,6 +88,8 @@ pub struct JobRecord {
     pub stands_aside: bool,
     /// What it has lately done. `None` if it has not answered, as when it is stopped.
     pub activity: Option<Activity>,
+    /// Where lenders can find out whether it is suspended.
+    pub agent_address: Option<SocketAddr>,
 }
 
 impl JobRecord {

@@ -33,6 +33,7 @@ fn job(id: u64) -> JobRecord {
         place: None,
         stands_aside: false,
         activity: None,
+        agent_address: None,
     }
 }
 

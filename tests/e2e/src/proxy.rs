@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::{Arc, Condvar, Mutex, Weak};
 use std::thread;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -12,6 +12,7 @@ struct State {
     target: Option<SocketAddr>,
     cut: bool,
     closed: bool,
+    clients: Vec<Weak<TcpStream>>,
 }
 
 #[derive(Default)]
@@ -57,6 +58,7 @@ impl Proxy {
                 let Some(target) = gate.pass() else { return };
                 let Ok(server) = TcpStream::connect(target) else { continue };
                 let (client, server) = (Arc::new(client), Arc::new(server));
+                gate.state.lock().unwrap().clients.push(Arc::downgrade(&client));
                 for (from, to) in [(Arc::clone(&client), Arc::clone(&server)), (server, client)] {
                     let gate = Arc::clone(&gate);
                     thread::spawn(move || forward(&from, &to, &gate));
@@ -80,6 +82,12 @@ impl Proxy {
     /// each takes megabytes.
     pub fn absorb_little(&self) {
         rustix::net::sockopt::set_socket_recv_buffer_size(&self.listener, 128 << 10).unwrap();
+    }
+
+    /// Closes the connections that it has now.
+    pub fn hang_up(&self) {
+        let clients = std::mem::take(&mut self.gate.state.lock().unwrap().clients);
+        clients.iter().filter_map(Weak::upgrade).for_each(|client| _ = client.shutdown(Shutdown::Both));
     }
 
     /// Starts or ends the partition.

@@ -70,6 +70,30 @@ fn a_job_without_a_lease_keeps_its_memory_while_it_is_connected_and_loses_it_aft
     assert!(cluster.status().jobs.is_empty());
 }
 
+#[test]
+fn a_suspended_job_keeps_its_memory_when_its_connections_break_and_loses_it_after_its_death() {
+    let cluster = Cluster::with_options(2, &["--capacity=256MiB", "--job-grace=5s"], true);
+    let doomed = Ledger::filled(&cluster, &[]);
+    let doomed_agent = agents(&cluster)[0];
+    let mut resumed = Ledger::filled(&cluster, &[]);
+    let processes = [agents(&cluster), vec![resumed.process.pid(), doomed.process.pid()]].concat();
+    processes.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    (0..2).for_each(|lender| cluster.proxy(lender).hang_up());
+    wait_until("the leases to lapse", || cluster.status().jobs.iter().all(|job| job.state == "silent"));
+    std::thread::sleep(Duration::from_secs(8));
+    let kept_jobs = cluster.status().jobs.iter().filter(|job| job.lent_bytes >= 192 << 20).count();
+
+    for agent in agents(&cluster) {
+        signal(agent, if agent == doomed_agent { Signal::KILL } else { Signal::CONT });
+    }
+    drop(doomed);
+    resumed.process.signal(Signal::CONT);
+    assert_eq!(kept_jobs, 2);
+    resumed.run(&["check"]);
+    resumed.finish().success();
+    wait_until_empty(&cluster);
+}
+
 /// That is how every job ends in a container whose first process it is. The lenders' grace is an hour here.
 #[test]
 fn a_job_that_outlives_its_agent_gives_its_memory_back_at_its_exit() {

@@ -22,13 +22,14 @@ impl Target {
         let ledger = Ledger::filled(&cluster, &["--metrics=127.0.0.1:0"]);
         let processes = processes_with(cluster.secret_file().to_str().unwrap());
         let ports: Vec<_> = processes.into_iter().flat_map(|pid| listening(pid).map(move |port| (pid, port))).collect();
-        assert_eq!(ports.len(), 5, "two for each lender, and one for the agent: {ports:?}");
+        assert_eq!(ports.len(), 6, "two for each lender, and two for the agent: {ports:?}");
         Self { ledger, ports, cluster }
     }
 
     fn metrics_ports(&self) -> Vec<(u32, SocketAddr)> {
-        let data_ports = [self.cluster.address(0), self.cluster.address(1)];
-        self.ports.iter().copied().filter(|(_, port)| !data_ports.contains(port)).collect()
+        let agents_port = self.cluster.directory().jobs().unwrap().leased[0].agent_address.unwrap();
+        let others = [self.cluster.address(0), self.cluster.address(1), agents_port];
+        self.ports.iter().copied().filter(|(_, port)| !others.contains(port)).collect()
     }
 
     fn assert_unharmed(&mut self) {

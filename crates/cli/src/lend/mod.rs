@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::BoolishValueParser;
-use farside_directory::{Directory, LenderRecord, Registration};
+use farside_directory::{Directory, JobState, LenderRecord, Registration};
 use farside_lender::{Config, JobBandwidth, Lender};
 use farside_wire::{Member, SLAB_UNIT_BYTES};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -25,6 +25,7 @@ use tracing_subscriber::prelude::*;
 
 use crate::cluster::{self, ClusterOptions};
 use crate::metrics::{self, LenderMetrics};
+use crate::roll_call::Calls;
 use crate::values::{self, show_size};
 use crate::{health, host, variables};
 use reclaim::{Reason, Reclaimer, Signs};
@@ -81,7 +82,7 @@ pub struct Options {
     /// Threads that serve requests [default: one a core, up to 8, as far as memory is left for their buffers]
     #[arg(long, value_name = "COUNT", value_parser = values::count)]
     threads: Option<NonZeroUsize>,
-    /// How long to keep the memory of a job that has neither a lease nor a connection
+    /// How long to keep the memory of a job that has neither a lease nor a connection, and is not found suspended
     #[arg(long, value_name = "TIME", default_value = "1h", value_parser = values::time)]
     job_grace: Duration,
     /// Add this to each round trip, to stand in for a network
@@ -129,7 +130,7 @@ pub fn run(options: &Options) -> Result<()> {
         !options.advertise.unwrap_or(listen).ip().is_unspecified(),
         "jobs cannot connect to {listen}. Add --advertise with an address of this machine that they can reach"
     );
-    start_logging(options);
+    start_logging(options)?;
 
     let job_bandwidth = options.job_bandwidth.zip(options.job_links.clone());
     let config = Config {
@@ -197,13 +198,28 @@ pub fn check_capacity(each_bytes: u64, count: usize) -> Result<()> {
     Ok(())
 }
 
-fn start_logging(options: &Options) {
+/// Posts each line, so that a standard error which takes nothing holds up no worker.
+struct Log;
+
+impl std::io::Write for Log {
+    fn write(&mut self, line: &[u8]) -> std::io::Result<usize> {
+        farside_shelter::post(String::from_utf8_lossy(line).into_owned());
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+fn start_logging(options: &Options) -> Result<()> {
+    farside_shelter::start_posting()?;
     let ours = Targets::new().with_target("farside", options.log).with_default(options.log.min(LevelFilter::WARN));
-    let layer =
-        tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_ansi(std::io::stderr().is_terminal());
+    let layer = tracing_subscriber::fmt::layer().with_writer(|| Log).with_ansi(std::io::stderr().is_terminal());
     let layer =
         if options.log_json { layer.json().flatten_event(true).boxed() } else { layer.with_target(false).boxed() };
     tracing_subscriber::registry().with(layer).with(ours).init();
+    Ok(())
 }
 
 /// Waits for etcd as long as it takes: machines boot in any order.
@@ -223,6 +239,7 @@ fn register(directory: &Directory, record: &LenderRecord) -> Registration<Lender
 fn serve(lender: &Lender, mut sizing: Sizing, directory: &Directory, mut signals: Signals, options: &Options) {
     let (mut watch, mut members) = (directory.watch_jobs(), directory.watch_members(Vec::new()));
     let (mut reclaimer, mut deadline) = (Reclaimer::new(options.job_grace), None);
+    let mut calls = Calls::new(options.job_grace);
     loop {
         for signal in signals.pending() {
             if signal == SIGINT || deadline.replace(Instant::now() + options.stop_timeout).is_some() {
@@ -230,7 +247,13 @@ fn serve(lender: &Lender, mut sizing: Sizing, directory: &Directory, mut signals
             }
             tracing::info!(timeout = ?options.stop_timeout, "draining before it stops");
         }
-        let jobs = watch.states(lender.jobs()).into_iter().map(|(job, state)| {
+        let states = watch.states(lender.jobs());
+        let absent = states.iter().filter(|&(&job, &state)| state == JobState::Lapsed && !lender.is_connected(job));
+        let suspended =
+            calls.suspended(absent.filter_map(|(&job, _)| Some((job, watch.agent_address(job)?))), Instant::now());
+        let jobs = states.into_iter().map(|(job, state)| {
+            // A suspended job would hold its lease, if it could.
+            let state = if suspended.contains(&job) { JobState::Running } else { state };
             let has_said_goodbye = lender.has_said_goodbye(job);
             (job, Signs { state, has_said_goodbye, is_connected: lender.is_connected(job) })
         });

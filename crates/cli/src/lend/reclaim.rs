@@ -3,7 +3,7 @@
 //! Taking it too early destroys a job, and too late only wastes room. The job's agent may order it, when the heap has ended.
 //! Otherwise there are three grounds: etcd has
 //! the notice of the job's exit; the job has said goodbye, and closed its connections; or for a whole grace the job had no
-//! lease and no connection here while etcd was in reach.
+//! lease and no connection here while etcd was in reach, and was not [found suspended](crate::roll_call).
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

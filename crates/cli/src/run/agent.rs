@@ -27,7 +27,7 @@ use super::listing::Listing;
 use super::watch::Watch;
 use crate::metrics::{self, JobMetrics};
 use crate::values::show_size;
-use crate::{cluster, health};
+use crate::{cluster, health, roll_call};
 
 /// How long a lender has to answer before the next one is asked too.
 const QUERY_STAGGER: Duration = Duration::from_millis(20);
@@ -175,6 +175,8 @@ impl Agent {
         ensure!(usable >= 2, "two copies need two lenders, and the cluster has {usable}. Add some with `farside lend`");
         check_secret(&members, &request.settings.secret)?;
         request.settings.members.clone_from(&members);
+        // A job that may not listen runs all the same.
+        request.record.agent_address = members.iter().find_map(|member| roll_call::listen(member.address).ok());
 
         admission::check(&request.record, &directory)?;
 

@@ -168,6 +168,7 @@ pub fn run(options: Options) -> Result<Infallible> {
         place: None,
         stands_aside: false,
         activity: None,
+        agent_address: None,
     };
     host::raise_descriptor_limit();
 
