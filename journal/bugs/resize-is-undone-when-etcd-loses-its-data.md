@@ -8,6 +8,7 @@
 - **Fix:** `drain --cancel` now replaces the order instead of deleting it. So a missing order has been lost: the lender keeps to it, and writes
   it back.
 - **Test:** `tests/e2e/tests/giving_back.rs`, `a_resize_and_a_drain_outlast_the_loss_of_etcds_data`; seen to fail without the fix.
-- **Cost:** a drain has a new key in etcd, which earlier versions ignore.
-- **Left:** etcd that is restored from a backup brings back the orders of that time.
+  An old disk likewise brought back a withdrawn order; each now has a random number, by which the lender knows it
+  (`crates/directory/tests/etcd.rs`, `an_old_disk_does_not_bring_back_a_withdrawn_order`).
+- **Cost:** orders have a new form in etcd, which earlier versions ignore.
 - **Attempts to break it:** none yet by anyone but its author.

@@ -113,10 +113,8 @@ impl Directory {
     /// Sets an owner's quota, or removes it.
     pub fn set_quota(&self, owner: &str, bytes: Option<u64>) -> Result<(), Error> {
         let key = format!("{}{}", records::QUOTAS, printable(owner));
-        self.change(&key, |_| match bytes {
-            Some(bytes) => vec![TxnOp::put(key.as_str(), records::encode(&bytes), None)],
-            None => vec![TxnOp::delete(key.as_str(), None)],
-        })
+        // A deleted key would look unchanged to the late write of a first quota.
+        self.change(&key, |_| vec![TxnOp::put(key.as_str(), records::encode(&bytes), None)])
     }
 
     /// Asks the agent of the job with this [first id](JobRecord::first_id) to end it.
@@ -158,7 +156,7 @@ impl Directory {
 
     /// Asks all jobs to move their copies off a lender, or takes that back.
     pub fn set_draining(&self, lender: LenderId, draining: bool) -> Result<(), Error> {
-        self.put(&records::drain_key(lender), &records::encode(&draining), None)
+        self.put(&records::drain_key(lender), &records::encode_order(&draining)?, None)
     }
 
     /// The present moment, for [`Self::begin_drain`].
@@ -170,7 +168,8 @@ impl Directory {
     /// Marks a lender as draining, unless any drain has been ordered or taken back after `revision`. Says whether it did.
     pub fn begin_drain(&self, lender: LenderId, revision: i64) -> Result<bool, Error> {
         let key = records::drain_key(lender);
-        let put = TxnOp::put(key.as_str(), signed::sign(&self.connection.secret, &key, MARK), None);
+        let put =
+            TxnOp::put(key.as_str(), signed::sign(&self.connection.secret, &key, &records::encode_order(&true)?), None);
         let are_older = Compare::mod_revision(records::DRAINS, CompareOp::Less, revision + 1).with_prefix();
         let begin = Txn::new().when([are_older]).and_then([put]);
         self.runtime.block_on(self.connection.call(async |client| Ok(client.txn(begin.clone()).await?.succeeded())))
@@ -178,7 +177,7 @@ impl Directory {
 
     /// Asks a lender to lend no more than `bytes`.
     pub fn set_capacity(&self, lender: LenderId, bytes: u64) -> Result<(), Error> {
-        self.put(&records::capacity_key(lender), &records::encode(&bytes), None)
+        self.put(&records::capacity_key(lender), &records::encode_order(&bytes)?, None)
     }
 
     /// Follows what operators ask of a lender.

@@ -1,7 +1,9 @@
 //! What operators have asked of a lender.
 //!
-//! An order is never deleted while its lender runs, but only replaced by another. So one that is missing has been lost by
-//! etcd, and the lender writes it back.
+//! An order is never deleted while its lender runs, but only replaced by another. So if one is missing, or one that was
+//! replaced is there again, etcd has come back with an empty or an old disk. The lender then writes the latest back.
+
+use std::collections::BTreeSet;
 
 use etcd_client::TxnOp;
 use farside_wire::LenderId;
@@ -50,21 +52,22 @@ impl Drop for OrderWatch {
 
 async fn follow(connection: Connection, mut mirror: Mirror, lender: LenderId, orders: watch::Sender<Option<Orders>>) {
     let (keys, mut heard) = ([records::drain_key(lender), records::capacity_key(lender)], Entries::new());
+    let mut replaced = BTreeSet::new();
     loop {
         let mut lost = Entries::new();
         orders.send_replace(mirror.borrow_and_update().as_ref().map(|entries| {
             for key in &keys {
-                match entries.get(key) {
-                    Some(value) => _ = heard.insert(key.clone(), value.clone()),
+                match entries.get(key).filter(|&value| !replaced.contains(value)) {
+                    Some(value) => replaced.extend(heard.insert(key.clone(), value.clone()).filter(|old| old != value)),
                     None => lost.extend(heard.get(key).map(|value| (key.clone(), value.clone()))),
                 }
             }
             let [drain_key, capacity_key] = &keys;
-            let is_draining = records::decode(&heard, drain_key).unwrap_or(false);
-            Orders { is_draining, capacity_bytes: records::decode(&heard, capacity_key) }
+            let is_draining = records::decode_order(&heard, drain_key).unwrap_or(false);
+            Orders { is_draining, capacity_bytes: records::decode_order(&heard, capacity_key) }
         }));
         for (key, value) in lost {
-            write_back(&connection, &key, &value).await;
+            write_back(&connection, &key, &value, &replaced).await;
         }
         if let Ok(Err(_)) = timeout(RETRY_PAUSE, mirror.changed()).await {
             return;
@@ -72,13 +75,13 @@ async fn follow(connection: Connection, mut mirror: Mirror, lender: LenderId, or
     }
 }
 
-/// Leaves a newer order as it is. If this fails, the order is still missing at the next look.
-async fn write_back(connection: &Connection, key: &str, value: &[u8]) {
+/// Leaves a newer order as it is. If this fails, the order is still lost at the next look.
+async fn write_back(connection: &Connection, key: &str, value: &[u8], replaced: &BTreeSet<Vec<u8>>) {
     let Ok(mut client) = connection.client().await else { return };
     let secret = &connection.secret;
     let write = access::change(&mut client, key, |pair| match pair.and_then(|pair| signed::open(secret, pair)) {
-        Some(_) => Vec::new(),
-        None => vec![TxnOp::put(key, signed::sign(secret, key, value), None)],
+        Some((_, present)) if !replaced.contains(&present) => Vec::new(),
+        _ => vec![TxnOp::put(key, signed::sign(secret, key, value), None)],
     });
     let _ = connection.bounded(write).await;
 }

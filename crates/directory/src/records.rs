@@ -4,14 +4,14 @@
 //! |---|---|---|
 //! | `lenders/roster/ADDRESS` | [`LenderRecord`] | until the lender leaves in good order, or another takes its address |
 //! | `lenders/alive/ID` | [`MARK`] | as long as the lender's lease |
-//! | `lenders/draining/ID` | whether it is to be emptied | until the lender leaves |
-//! | `lenders/capacity/ID` | the most that it should lend, in bytes | until the lender leaves |
+//! | `lenders/draining/ID` | an order: whether it is to be emptied | until the lender leaves |
+//! | `lenders/capacity/ID` | an order: the most that it should lend, in bytes | until the lender leaves |
 //! | `jobs/running/ID` | [`JobRecord`] | as long as the job's lease |
 //! | `jobs/started/ID` | [`JobRecord`], once it has left the queue | until its exit, or until it has no lease and holds nothing |
 //! | `jobs/exited/ID` | [`MARK`] | an hour |
 //! | `jobs/cancel/FIRST-ID` | [`Cancellation`] | an hour |
 //! | `jobs/obeyed/FIRST-ID` | the [`Cancellation`] that its agent is carrying out | an hour |
-//! | `quotas/OWNER` | the most that the owner's jobs may reserve together, in bytes | until removed |
+//! | `quotas/OWNER` | the most that the owner's jobs may reserve together, in bytes, or `null` | for good |
 //!
 //! All values but quotas are [signed](crate::signed). A quota guards only against mistakes, and outlasts a change of the secret.
 
@@ -162,6 +162,15 @@ pub(crate) fn decode<T: DeserializeOwned>(entries: &Entries, key: &str) -> Optio
     serde_json::from_slice(entries.get(key)?).ok()
 }
 
+/// An order to a lender. It comes with a random number, by which the lender knows one that it has had before.
+pub(crate) fn encode_order(order: &impl Serialize) -> std::io::Result<Vec<u8>> {
+    Ok(encode(&(order, u64::from_le_bytes(farside_wire::random_bytes()?))))
+}
+
+pub(crate) fn decode_order<T: DeserializeOwned>(entries: &Entries, key: &str) -> Option<T> {
+    decode::<(T, u64)>(entries, key).map(|(order, _)| order)
+}
+
 /// Those of the pairs that are signed.
 pub(crate) fn entries(secret: &Secret, pairs: &[KeyValue]) -> Entries {
     pairs.iter().filter_map(|pair| signed::open(secret, pair)).collect()
@@ -239,7 +248,7 @@ impl Lenders {
         let mut lenders = Self::default();
         for mut record in entries.values().filter_map(|value| serde_json::from_slice::<LenderRecord>(value).ok()) {
             record.member.host = printable(&record.member.host);
-            record.member.draining |= decode(entries, &drain_key(record.member.id)).unwrap_or(false);
+            record.member.draining |= decode_order(entries, &drain_key(record.member.id)).unwrap_or(false);
             if entries.contains_key(&alive_key(record.member.id)) {
                 lenders.alive.insert(record.member.id);
             }

@@ -205,3 +205,34 @@ fn more_is_read_than_fits_into_one_message() {
     wait_for_state(&mut watch, JobId(119), JobState::Running);
     wait_for_state(&mut watch, JobId(120), JobState::Exited);
 }
+
+#[test]
+fn an_old_disk_does_not_bring_back_a_withdrawn_order() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut etcd = LocalEtcd::start(folder.path()).unwrap();
+    let directory = Directory::new(etcd.cluster(), secret()).unwrap();
+    let _lender = directory.register_lender(&lender(1, 7400)).unwrap();
+    let watch = directory.watch_orders(LenderId(1));
+    let wait_until = |holds: &dyn Fn() -> bool| {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !holds() {
+            assert!(Instant::now() < deadline, "the order is {:?}", watch.orders());
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    };
+    let order = |is_draining| {
+        directory.set_draining(LenderId(1), is_draining).unwrap();
+        wait_until(&|| watch.orders().is_some_and(|orders| orders.is_draining == is_draining));
+    };
+    let shell = |script| std::process::Command::new("sh").args(["-c", script]).current_dir(&folder).status().unwrap();
+    order(true);
+    etcd.kill();
+    assert!(shell("cp -r etcd backup").success());
+    etcd.restart().unwrap();
+    order(false);
+    etcd.kill();
+    assert!(shell("rm -r etcd && mv backup etcd").success());
+    etcd.restart().unwrap();
+    wait_until(&|| directory.roster().is_ok_and(|roster| matches!(&roster[..], [it] if !it.member.draining)));
+    order(true);
+}

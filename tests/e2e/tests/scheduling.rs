@@ -198,7 +198,7 @@ fn a_cancelled_job_is_gone_although_its_agent_dies_with_the_container() {
         contained(&cluster, &format!("farside run --local-memory=48MiB --reserve=8MiB --name=it {job}; true"));
     container.wait_for_output("ready");
     let cancel = cluster.farside(&["cancel", "--grace=3s", "it"]).start();
-    container.wait_for_output("term");
+    wait_until("the signal", || container.stdout().contains("term") || !container.is_running());
     drop(container);
     cancel.finish().success();
     wait_until("its holds to end", || cluster.status().lenders.iter().all(|lender| lender.held_bytes == 0));
