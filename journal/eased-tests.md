@@ -5,6 +5,7 @@ Each is back in its first form, unless that form is wrong. [Changed tests](chang
 ## Put back
 
 - `repair.rs`: 64 + 104 MiB, in both orders. `descriptors.rs`: 170 MiB. The simulator's small replacements in `whatever_is_granted…`.
+- `many_sites_and_threads…` has its first bound, for which an arena now commits a 128th ahead instead of a 64th. The soak demands again that copies part in a full cluster.
 - The guides' lenders have 128 MiB, and those for a hundred million small blocks 1,200.
 - `speculation.rs` frees its tree. A million rows run in the soak.
 - `changing_pages_next_to_a_held_mutex`: `mlock` must succeed.

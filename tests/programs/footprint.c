@@ -148,6 +148,20 @@ static uint64_t synced_when_full(size_t largest_mib) {
     return total / MIB;
 }
 
+// Has so much in the pool twice, and as much in one far block in between.
+static uint64_t synced_around_a_block(size_t mib) {
+    size_t count = mib << 10;
+    void **blocks = checked(malloc(count * sizeof *blocks));
+    for (int round = 0; round < 2; round++) {
+        for (size_t i = 0; i < count; i++) blocks[i] = memset(checked(malloc(1024)), 1, 1024);
+        if (farside_sync()) abort();
+        for (size_t i = 0; i < count; i++) free(blocks[i]);
+        void *volatile block = malloc(mib * MIB);
+        free(checked(block));
+    }
+    return 0;
+}
+
 // Its whole heap is in the pool. Prints the error of its sync.
 static uint64_t synced_without_room(size_t mib) { return synced_tiny_blocks(mib << 10) ? errno : 0; }
 
@@ -217,7 +231,8 @@ int main(int argc, char **argv) {
                  CASE(synced),       CASE(giving_back),   CASE(reading_later),
                  CASE(scattered_frees), CASE(scattered_pages), CASE(large_globals), CASE(refused),
                  CASE(scanning), CASE(writing), CASE(synced_small_blocks), CASE(synced_with_locked_pages),
-                 CASE(synced_tiny_blocks), CASE(synced_when_full), CASE(synced_without_room), CASE(synced_later)};
+                 CASE(synced_tiny_blocks), CASE(synced_when_full), CASE(synced_without_room), CASE(synced_later),
+                 CASE(synced_around_a_block)};
     for (size_t i = 0; argc == 3 && i < sizeof cases / sizeof *cases; i++)
         if (!strcmp(argv[1], cases[i].name)) return printf("%lu\n", cases[i].run(strtoul(argv[2], NULL, 10))) < 0;
     return 2;

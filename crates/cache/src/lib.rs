@@ -72,7 +72,7 @@ pub use services::forks::{Forks, set_inherited};
 pub use services::protection::{Change, Protection};
 pub use services::sync::SyncError;
 pub use sharing::Sharing;
-pub use space::pool_room::PoolRoom;
+pub use space::pool_room::{MAX_POOL_BYTES, PoolRoom};
 pub use space::{AddressSpace, AllocError};
 pub use stats::{Peaks, Stats, Usage};
 pub use sys::{Fault, FaultListener, SignalMask, Userfault, trim_for_core_dump};

@@ -195,7 +195,8 @@ impl Arena {
     /// The pool gives nobody more than it still has free. So a class with millions of blocks stops at half of it, and
     /// leaves room for the few blocks of other sizes that come later.
     fn admits(&self, ground: &Ground<impl Backing>, pages: &Pages, gap: &Range<usize>, weight: usize) -> bool {
-        let front = self.range.start..self.range.end.min(gap.end + weight.min(POOL_MARGIN_BYTES));
-        self.id != ArenaId::POOL || weight <= self.range.len() - pages.live_bytes() && ground.backing.cover_pool(front)
+        let wanted = gap.start..self.range.end.min(gap.end + weight.min(POOL_MARGIN_BYTES));
+        self.id != ArenaId::POOL
+            || weight <= self.range.len() - pages.live_bytes() && ground.backing.cover_pool(self.range.start, wanted)
     }
 }

@@ -66,10 +66,13 @@ pub trait Backing {
     /// The size of all committed lines.
     fn committed_bytes(&self) -> usize;
 
-    /// Asks to use `front`, which begins where the pool does. False if there is no room for the copy that a sync makes of it.
-    fn cover_pool(&self, _front: Range<usize>) -> bool {
+    /// Asks to use `range` of the pool, which begins at `start`. False if there is no room for the copy that a sync makes of it.
+    fn cover_pool(&self, _start: usize, _range: Range<usize>) -> bool {
         true
     }
+
+    /// Says which lines of the pool, counted from its start, must keep that room.
+    fn trim_pool(&self, _is_needed: &dyn Fn(usize) -> bool) {}
 
     /// The program has given up these whole pages. Whatever it did to them, such as `mprotect`, must not outlast that.
     fn release(&self, _range: Range<usize>) {}

@@ -14,7 +14,7 @@ use crate::backing::{Backing, Exhausted};
 use crate::extents::Extents;
 
 /// An arena commits this fraction of what it uses at a time, from one line up to the limit.
-const COMMIT_DIVISOR: usize = 64;
+const COMMIT_DIVISOR: usize = 128;
 const MAX_COMMIT_LINES: usize = 256;
 /// So few spare lines wait for the next trim.
 const FEW_SPARE_LINES: usize = 8;
@@ -103,6 +103,10 @@ impl Pages {
         if let Memory::Far { .. } = self.memory {
             self.discard_idle(backing, 0);
             self.decommit_spare(backing);
+        } else {
+            // The line after a live one may hold the pool's margin.
+            let is_live = |index: usize| self.lines.get(index).is_some_and(|line| line.live_bytes > 0);
+            backing.trim_pool(&|index| is_live(index) || index.checked_sub(1).is_none_or(is_live));
         }
     }
 

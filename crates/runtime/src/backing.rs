@@ -138,8 +138,12 @@ impl Backing for FarMemory {
         self.cache.space.committed_bytes()
     }
 
-    fn cover_pool(&self, front: Range<usize>) -> bool {
-        self.cache.space.pool_room.cover(front)
+    fn cover_pool(&self, start: usize, range: Range<usize>) -> bool {
+        self.cache.space.pool_room.cover(start, range)
+    }
+
+    fn trim_pool(&self, is_needed: &dyn Fn(usize) -> bool) {
+        self.cache.space.pool_room.trim(is_needed);
     }
 
     fn release(&self, range: Range<usize>) {

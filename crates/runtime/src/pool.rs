@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use farside_abi::{FAR_BASE, LINE_BYTES};
+use farside_cache::MAX_POOL_BYTES;
 use farside_gate::{Call, MADV_GUARD_INSTALL, bypass};
 
-/// The pool has at most this size, and ends where far memory begins.
-pub(crate) const MAX_POOL_BYTES: usize = 256 << 20;
+/// The pool ends where far memory begins.
 const POOL: Range<usize> = FAR_BASE - MAX_POOL_BYTES..FAR_BASE;
 
 /// For each 2 MiB, whether a page there has ever been changed. Freeing a block elsewhere makes no system call.

@@ -149,6 +149,17 @@ fn sync_sends_the_pool_when_the_job_has_filled_the_lenders() {
 }
 
 #[test]
+fn a_pool_that_was_freed_gives_its_room_back_and_is_sent_again_when_it_is_used_again() {
+    let (program, cluster, folder) = (Program::compile("footprint.c", &[]), Cluster::start(3, "64MiB"), scratch());
+    let stats = folder.path().join("stats.json");
+    let options = ["--local-memory", "4GiB", "--stats", stats.to_str().unwrap()];
+    cluster.run(&options, &program.far).args(["synced_around_a_block", "40"]).success();
+    let stats: Stats = serde_json::from_slice(&std::fs::read(stats).unwrap()).unwrap();
+    // Two copies, twice. The first and last lines keep their slabs, as the thread keeps a few of their blocks.
+    assert!(stats.written_bytes >= 2 * (40 + 30) * MIB, "{stats:?}");
+}
+
+#[test]
 fn a_full_cluster_does_not_fail_the_sync_of_a_job_without_far_memory() {
     let (program, cluster) = (Program::compile("footprint.c", &[]), Cluster::start(3, "16MiB"));
     let outcome = cluster.run(&["--local-memory", "2GiB"], &program.far).args(["synced_without_room", "24"]).finish();

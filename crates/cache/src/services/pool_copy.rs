@@ -13,6 +13,7 @@ use twox_hash::XxHash3_128;
 use crate::address::{PAGE_BYTES, PageSet, narrow, page_range};
 use crate::eviction::Evictor;
 use crate::lanes::{Purpose, Ticket};
+use crate::space::pool_room::Room;
 use crate::sys::{self, Lock};
 
 /// The unit in which changes are found, and sent. The pool starts at a multiple of it, and is made of whole ones.
@@ -32,25 +33,29 @@ impl PoolCopy {
     }
 
     /// Sends the pieces of `pool` that have changed, and waits for them. It gives up at the first failure since `since_ns`.
-    pub fn update(&self, pool: &Range<usize>, slabs: &[Slab], since_ns: u64) {
+    pub fn update(&self, pool: &Range<usize>, rooms: &[Option<Room>], since_ns: u64) {
         let mut fingerprints = self.fingerprints.lock();
         let mut buffers = vec![0; BATCH_PIECES * PIECE_BYTES];
         let count = pool.len().div_ceil(PIECE_BYTES).max(fingerprints.len());
-        fingerprints.resize(count, Some(XxHash3_128::oneshot(&buffers[..PIECE_BYTES])));
+        let of_zeros = Some(XxHash3_128::oneshot(&buffers[..PIECE_BYTES]));
+        fingerprints.resize(count, of_zeros);
+        let lines = fingerprints.chunks_mut(LINE_BYTES / PIECE_BYTES).zip(rooms);
+        lines.filter(|(_, room)| room.is_some_and(|room| room.is_new)).for_each(|(line, _)| line.fill(of_zeros));
         let offsets = (0..pool.len()).step_by(PIECE_BYTES);
         let mut pieces = offsets.zip(fingerprints.iter_mut()).peekable();
         while pieces.peek().is_some() && !self.evictor.failures.any_since(since_ns) {
             let (has_failed, mut sent) = (Arc::new(AtomicBool::new(false)), Vec::new());
             for buffer in buffers.chunks_mut(PIECE_BYTES) {
                 let changed = pieces.find_map(|(offset, fingerprint)| {
+                    let slab = rooms[offset / LINE_BYTES]?.slab;
                     self.read(pool.start + offset, buffer);
                     let now = Some(XxHash3_128::oneshot(buffer));
-                    (std::mem::replace(fingerprint, now) != now).then_some((offset, fingerprint))
+                    (std::mem::replace(fingerprint, now) != now).then_some((slab, offset, fingerprint))
                 });
-                let Some((offset, fingerprint)) = changed else { break };
+                let Some((slab, offset, fingerprint)) = changed else { break };
                 let op = Op::Write { offset: narrow(offset % LINE_BYTES), from: ptr::from_ref(buffer) };
                 // SAFETY: the buffer is left alone until the ticket is done.
-                sent.push((unsafe { self.send(slabs[offset / LINE_BYTES], op, &has_failed) }, fingerprint));
+                sent.push((unsafe { self.send(slab, op, &has_failed) }, fingerprint));
             }
             sent.iter().for_each(|(ticket, _)| ticket.finish());
             if has_failed.load(Relaxed) {

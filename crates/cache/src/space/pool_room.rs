@@ -1,7 +1,8 @@
 //! The lenders' room for the copy that a sync makes of the heap's local pool.
 //!
 //! It is reserved before the pool grows, so that a sync needs no room which a full cluster could refuse. A job that has
-//! never had far memory or synced reserves none, and so depends on no lender.
+//! never had far memory or synced reserves none, and so depends on no lender. The room for a line that the heap
+//! no longer uses is given back.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,73 +15,118 @@ use farside_store::{Placement, Refused, Slab, Store};
 
 use crate::sys::Lock;
 
+/// The most that the pool may be.
+pub const MAX_POOL_BYTES: usize = 256 << 20;
 /// A refusal takes long, and the heap has other places for a block. So the pool does not ask again for this long.
 const QUIET: Duration = Duration::from_secs(1);
+/// The pool's lines are counted from its start.
+const MOST_LINES: usize = MAX_POOL_BYTES / LINE_BYTES;
+
+/// Where the copy of one line goes.
+#[derive(Clone, Copy)]
+pub(crate) struct Room {
+    pub slab: Slab,
+    /// It holds zeros, whatever was sent to the line's earlier slabs.
+    pub is_new: bool,
+}
 
 struct Slabs {
-    /// One for each 2 MiB, counted from the pool's start.
-    slabs: Vec<Slab>,
+    rooms: [Option<Room>; MOST_LINES],
     placement: Placement,
     refused_at: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Line {
+    is_used: AtomicBool,
+    has_room: AtomicBool,
 }
 
 /// The slabs for the pool's copy.
 pub struct PoolRoom {
     start: AtomicUsize,
-    /// The most of the pool that the heap may have used.
+    /// The heap has used nothing of the pool beyond this.
     used_bytes: AtomicUsize,
-    reserved_bytes: AtomicUsize,
+    lines: [Line; MOST_LINES],
     /// The room grows with the pool.
     is_kept: AtomicBool,
     slabs: Lock<Slabs>,
+    /// No slab is given back while this is held.
+    copying: Lock<()>,
     store: Arc<Store>,
 }
 
 impl PoolRoom {
     pub(super) fn new(store: Arc<Store>) -> Self {
-        let (start, used_bytes, reserved_bytes, is_kept) = Default::default();
-        let slabs = Lock::new(Slabs { slabs: Vec::new(), placement: Placement::new(0), refused_at: None });
-        Self { start, used_bytes, reserved_bytes, is_kept, slabs, store }
+        let (start, used_bytes, is_kept, copying) = Default::default();
+        let slabs = Lock::new(Slabs { rooms: [None; _], placement: Placement::new(0), refused_at: None });
+        Self { start, used_bytes, lines: std::array::from_fn(|_| Line::default()), is_kept, slabs, copying, store }
     }
 
-    /// Lets the heap use `front`, which begins where the pool does. False if the lenders have no room for its copy.
-    pub fn cover(&self, front: Range<usize>) -> bool {
-        if self.is_kept.load(SeqCst) && front.len() > self.reserved_bytes.load(SeqCst) {
+    /// Lets the heap use `range` of the pool at `start`. False if the lenders have no room for its copy.
+    ///
+    /// The heap makes only one call of this or of [`Self::trim`] at a time.
+    pub fn cover(&self, start: usize, range: Range<usize>) -> bool {
+        let wanted = (range.start - start) / LINE_BYTES..(range.end - start).div_ceil(LINE_BYTES);
+        if self.is_kept.load(SeqCst) && self.lines[wanted.clone()].iter().any(|line| !line.has_room.load(SeqCst)) {
             let mut slabs = self.slabs.lock();
             if slabs.refused_at.is_some_and(|at| at.elapsed() < QUIET) {
                 return false;
             }
-            if self.grow(&mut slabs, front.len()).is_err() {
+            if self.grow(&mut slabs, |index| wanted.contains(&index)).is_err() {
                 slabs.refused_at = Some(Instant::now());
                 return false;
             }
         }
-        self.start.store(front.start, SeqCst);
-        self.used_bytes.fetch_max(front.len(), SeqCst);
+        self.start.store(start, SeqCst);
+        self.used_bytes.fetch_max(range.end - start, SeqCst);
+        self.lines[wanted].iter().for_each(|line| line.is_used.store(true, SeqCst));
         true
     }
 
-    /// Reserves room for what has been used of the pool, which it returns. From now on the room grows with the pool.
+    /// Gives back the room for the lines that the heap no longer needs. During a sync that is left to the next call.
+    pub fn trim(&self, is_needed: &dyn Fn(usize) -> bool) {
+        let unneeded = || self.lines.iter().enumerate().filter(|&(index, _)| !is_needed(index));
+        unneeded().for_each(|(_, line)| line.is_used.store(false, SeqCst));
+        if unneeded().any(|(_, line)| line.has_room.load(SeqCst))
+            && let Some(_copying) = self.copying.try_lock()
+            && let Some(mut slabs) = self.slabs.try_lock()
+        {
+            unneeded().for_each(|(_, line)| line.has_room.store(false, SeqCst));
+            let rooms = unneeded().filter_map(|(index, _)| slabs.rooms[index].take());
+            self.store.release(&rooms.map(|room| room.slab).collect::<Vec<_>>());
+        }
+    }
+
+    /// Reserves room for what is used of the pool, and returns the part in which that lies. From now on the room grows with the pool.
     pub(crate) fn keep(&self) -> Result<Range<usize>, Refused> {
         let bytes = self.used_bytes.load(SeqCst);
-        if bytes > self.reserved_bytes.load(SeqCst) {
-            self.grow(&mut self.slabs.lock(), bytes)?;
+        if self.lines.iter().any(|line| line.is_used.load(SeqCst) && !line.has_room.load(SeqCst)) {
+            self.grow(&mut self.slabs.lock(), |index| self.lines[index].is_used.load(SeqCst))?;
         }
         self.is_kept.store(true, SeqCst);
         let start = self.start.load(SeqCst);
         Ok(start..start + bytes)
     }
 
-    /// The slab for each 2 MiB of the pool.
-    pub(crate) fn slabs(&self) -> Vec<Slab> {
-        self.slabs.lock().slabs.clone()
+    /// Lends the room of each line to `copy`. A room is new only the first time.
+    pub(crate) fn lend(&self, copy: impl FnOnce(&[Option<Room>])) {
+        let _copying = self.copying.lock();
+        let mut slabs = self.slabs.lock();
+        let rooms = slabs.rooms.to_vec();
+        slabs.rooms.iter_mut().flatten().for_each(|room| room.is_new = false);
+        drop(slabs);
+        copy(&rooms);
     }
 
-    fn grow(&self, Slabs { slabs, placement, .. }: &mut Slabs, bytes: usize) -> Result<(), Refused> {
-        let sizes = vec![LINE_BYTES as u64; bytes.div_ceil(LINE_BYTES).saturating_sub(slabs.len())];
-        if !sizes.is_empty() {
-            slabs.extend(self.store.reserve(&sizes, placement)?);
-            self.reserved_bytes.store(slabs.len() * LINE_BYTES, SeqCst);
+    fn grow(&self, slabs: &mut Slabs, is_wanted: impl Fn(usize) -> bool) -> Result<(), Refused> {
+        let lacking: Vec<_> = (0..MOST_LINES).filter(|&it| is_wanted(it) && slabs.rooms[it].is_none()).collect();
+        if !lacking.is_empty() {
+            let granted = self.store.reserve(&vec![LINE_BYTES as u64; lacking.len()], &mut slabs.placement)?;
+            for (index, slab) in lacking.into_iter().zip(granted) {
+                slabs.rooms[index] = Some(Room { slab, is_new: true });
+                self.lines[index].has_room.store(true, SeqCst);
+            }
         }
         Ok(())
     }

@@ -261,7 +261,7 @@ impl<B: Backing> Heap<B> {
     /// Gives the lenders back every line that holds nothing.
     pub fn trim(&self) {
         let planned = self.sites.iter().map_while(OnceLock::get).filter_map(|site| site.arena.get()?.as_ref());
-        planned.chain([&self.general]).for_each(|arena| arena.trim(&self.ground));
+        planned.chain([&self.general, &self.pool]).for_each(|arena| arena.trim(&self.ground));
         self.ground.bitmaps.trim(&self.ground.backing);
     }
 

@@ -75,8 +75,12 @@ fn many_sites_and_threads_commit_little_more_than_they_use() {
     for (threads, bytes_each) in [(1, 48 << 10), (1, 2 * MIB + (64 << 10)), (2, 4 * MIB), (16, 64 << 10), (3, 9 * MIB)]
     {
         let (used_bytes, excess_bytes) = (MAX_SITE_ARENAS * threads * bytes_each, excess_bytes(threads, bytes_each));
-        // Arenas, plots and what is committed ahead may each take a 64th.
-        assert!(excess_bytes <= 26 * MIB + used_bytes / 64 * 3, "{excess_bytes} bytes beyond {used_bytes}");
+        // Each thread may also have begun a span at each site.
+        let span_bytes = MAX_SITE_ARENAS * threads * (64 << 10);
+        assert!(
+            excess_bytes <= 26 * MIB + used_bytes / 32 + span_bytes.min(used_bytes / 64),
+            "{excess_bytes} bytes beyond {used_bytes}"
+        );
     }
 }
 

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use farside_abi::{FAR_BASE, FAR_RANGE, LINE_BYTES};
-use farside_cache::Cache;
+use farside_cache::{Cache, MAX_POOL_BYTES};
 use farside_heap::{Exhausted, Heap};
 use farside_launch::{Feed, Settings};
 use farside_store::Store;
@@ -21,7 +21,6 @@ use rustix::mm::{Advice, MapFlags, ProtFlags};
 use crate::backing::FarMemory;
 use crate::glibc::{post, say};
 use crate::mode::{HEAP, Mode};
-use crate::pool::MAX_POOL_BYTES;
 use crate::thread::Thread;
 use reporting::Reporter;
 pub(crate) use reporting::{abandon, finish, say_goodbye};
