@@ -94,6 +94,21 @@ fn a_suspended_job_keeps_its_memory_when_its_connections_break_and_loses_it_afte
     wait_until_empty(&cluster);
 }
 
+/// An open bug, which tests/bugs/README.md describes. To the lenders, an agent behind a firewall is like this one.
+#[test]
+#[should_panic(expected = "its memory was taken")]
+fn so_does_a_suspended_job_whose_agent_cannot_be_called() {
+    let cluster = Cluster::with_options(2, &["--capacity=128MiB", "--job-grace=1s"], true);
+    let ledger = Ledger::filled(&cluster, &[]);
+    signal(agents(&cluster)[0], Signal::KILL);
+    ledger.process.signal(Signal::STOP);
+    (0..2).for_each(|lender| cluster.proxy(lender).hang_up());
+    for _ in 0..300 {
+        assert!(cluster.status().used_bytes() > 0, "its memory was taken");
+        std::thread::sleep(Duration::from_secs(1));
+    }
+}
+
 /// That is how every job ends in a container whose first process it is. The lenders' grace is an hour here.
 #[test]
 fn a_job_that_outlives_its_agent_gives_its_memory_back_at_its_exit() {
