@@ -249,3 +249,4 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A drain that stood still raised no alert](bugs/stalled-drain-raises-no-alert.md)
 - [`farside rehearse` gave a piped input only to the first run](bugs/rehearse-drains-a-piped-input.md)
 - [Two drains that started together were both accepted, with room for one](bugs/two-drains-at-once-are-both-accepted.md)
+- [Threads that raced with plain stores left a slab's two copies different for good](bugs/racy-stores-leave-two-different-copies.md)

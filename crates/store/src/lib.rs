@@ -4,7 +4,8 @@
 //! through [`Channel`]s, on the threads that use them, over connections from one bounded pool. What it promises:
 //!
 //! - A write completes when two lenders hold it, each in a complete copy.
-//! - One channel's writes to one slab apply in the order of their submission, through retries and failover too.
+//! - One channel's writes to one slab apply in the order of their submission, through retries and failover too. Two channels
+//!   must not have writes to one byte in flight together: the copies could apply them in different orders.
 //! - A read that is submitted after a write completed, on any channel, sees it. Where a read overlaps a write in
 //!   flight, each byte has a value that it held or that such a write gives it.
 //! - The only failure is [`Unreachable`], after the timeout.

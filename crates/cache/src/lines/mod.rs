@@ -7,6 +7,7 @@ pub mod history;
 pub mod holes;
 pub mod passthrough;
 pub mod references;
+pub mod turns;
 
 use std::io;
 use std::ops::{Deref, DerefMut, Range};
@@ -24,6 +25,7 @@ use crate::budget::{Budget, Frame};
 use crate::lanes::Ticket;
 use crate::lines::fork_clock::ForkClock;
 use crate::lines::history::{Errands, History};
+use crate::lines::turns::Turns;
 use crate::protocol::{Backing, Effect, Event, Intent, Line, State};
 use crate::restrictions::Restrictions;
 use crate::stats::{Counter, Counters};
@@ -58,6 +60,8 @@ pub(crate) struct Record {
     pub writes: u32,
     /// Why one of those requests failed.
     pub failure: Option<Box<Unreachable>>,
+    /// The drains that are in flight, or about to be.
+    pub turns: Turns,
     /// Loops that are using it, and loops that are on their way to it.
     pub holds: u32,
     pub reservations: u32,

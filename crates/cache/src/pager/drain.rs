@@ -1,45 +1,76 @@
 //! Drains: writes that go from a private buffer straight to the lenders, while their lines are not mapped.
 
+use std::ops::Range;
+
+use farside_critical::SpinWait;
 use farside_store::{Class, Op, Slab};
 
-use crate::address::LineId;
+use crate::address::{LineId, narrow};
 use crate::lanes::{Purpose, Ticket};
+use crate::lines::Lines;
+use crate::lines::turns::Turn;
 use crate::pager::Pager;
 use crate::protocol::{Backing, Event, Intent, State};
+use crate::sys::SignalMask;
 
 impl Pager {
     /// Queues on this thread's lane a write to `lines`, which are all in `slab`, and keeps them from being mapped until it has completed.
     /// Returns `None`, and writes nothing, if one of them is mapped, unsettled, or about to be: the caller then uses
-    /// ordinary stores.
+    /// ordinary stores. It first waits for other lanes' drains that may write the same bytes: see `lines::turns`.
     ///
     /// # Safety
     /// As for [`Lane::read`](crate::Lane::read); and the operation writes only to those lines.
     pub unsafe fn drain(&self, slab: Slab, lines: &[usize], op: Op) -> Option<Ticket> {
         let (lane, records) = (self.lanes.own(), self.lines);
+        let mut ids: Vec<_> = lines.iter().map(|&address| LineId::of(address)).collect::<Option<_>>()?;
+        ids.sort_unstable_by_key(|id| id.index());
+        // SAFETY: the caller's.
+        let turn = Turn::new(lane, unsafe { span_of(op) });
         lane.wait_to_write();
         'again: loop {
+            // Other threads wait for a drain that has joined a queue, so no signal handler may come between.
+            let signals = SignalMask::block();
+            ids.iter().for_each(|&id| self.wait_for_turn(id, &turn));
             let mut guard = lane.lock();
-            let mut begun = Vec::with_capacity(lines.len());
-            for &address in lines {
+            for (begun, &id) in ids.iter().enumerate() {
                 let mut is_stale = false;
-                if let Some(mut line) = records.line_at(address).filter(|line| line.place().slab == slab) {
+                if let Some(mut line) = records.line_at(id.start()).filter(|line| line.place().slab == slab) {
                     if line.waiters == 0 && line.fire(Event::BeginDrain) {
-                        begun.push(line.id);
                         continue;
                     }
                     is_stale = line.state() == State::Absent && line.machine().backing == Backing::Stale;
                 }
-                begun.iter().for_each(|&id| records.line(id).must(Event::EndDrain));
-                drop(guard);
-                if is_stale && self.write_zeros(address) {
+                end_drain(records, &ids[..begun], &turn);
+                let others = ids[begun..].iter().filter_map(|&id| records.line_if_ever_committed(id));
+                others.for_each(|mut line| line.turns.leave(&turn));
+                drop((guard, signals));
+                if is_stale && self.write_zeros(id.start()) {
                     continue 'again;
                 }
                 return None;
             }
-            let purpose =
-                Purpose::write(move || begun.into_iter().for_each(|id| records.line(id).must(Event::EndDrain)));
+            let purpose = Purpose::write(move || end_drain(records, &ids, &turn));
             // SAFETY: passed on to the caller.
             return Some(unsafe { guard.submit(slab, Class::WriteBack, op, purpose) });
+        }
+    }
+
+    /// Joins the line's queue of drains, and moves along those that must complete first.
+    fn wait_for_turn(&self, id: LineId, turn: &Turn) {
+        let Some(mut line) = self.lines.line_if_ever_committed(id) else { return };
+        line.turns.join(turn);
+        let mut ahead = line.turns.ahead_of(turn);
+        drop(line);
+        let (mut stall, mut wait) = (None, SpinWait::default());
+        while let Some(lane) = ahead {
+            if stall.is_none() {
+                stall = Some(self.counters.stall());
+                self.lanes.own().tend();
+            } else {
+                wait.pause();
+            }
+            lane.tend();
+            ahead = self.lines.line(id).turns.ahead_of(turn);
         }
     }
 
@@ -50,5 +81,31 @@ impl Pager {
         let evicted = self.evictor.evict(id, |line| line.state() == State::Dirty && line.holds == 0);
         self.settle(address);
         evicted
+    }
+}
+
+fn end_drain(lines: &Lines, ids: &[LineId], turn: &Turn) {
+    for &id in ids {
+        let mut line = lines.line(id);
+        line.must(Event::EndDrain);
+        line.turns.leave(turn);
+    }
+}
+
+/// From the first offset that an operation may write to, to the last.
+///
+/// # Safety
+/// Its list of offsets, if it has one, must be valid.
+unsafe fn span_of(op: Op) -> Range<u32> {
+    match op {
+        Op::Write { offset, from } => offset..offset + narrow(from.len()),
+        Op::WriteField { offset, stride, rows, width, .. } => offset..offset + rows.saturating_sub(1) * stride + width,
+        Op::Scatter { width, offsets, .. } => {
+            // SAFETY: the caller's.
+            let offsets = unsafe { &*offsets }.iter();
+            let (least, most) = offsets.fold((u32::MAX, 0), |(least, most), &at| (least.min(at), most.max(at)));
+            least..most + width
+        }
+        Op::Read { .. } | Op::ReadFields { .. } | Op::Gather { .. } => 0..0,
     }
 }

@@ -3,8 +3,7 @@
 use std::ops::Range;
 
 use farside_abi::LINE_BYTES;
-use farside_cache::{Op, SignalMask, Slab, Ticket};
-use parking_lot::Mutex;
+use farside_cache::{Op, SignalMask, Slab};
 
 use super::by_slab::{BySlab, MOST_ELEMENTS};
 use super::memory::{Array, BufferMemory};
@@ -16,10 +15,6 @@ use crate::job::Job;
 /// In `places`: the element is not allocated, or has nothing to store.
 const NOWHERE: [u32; 2] = [u32::MAX; 2];
 
-/// By slab, modulo their number: the last write of atomic stores. Two threads may store to one address, and if both
-/// writes were in flight, the slab's copies could apply them in different orders and disagree from then on.
-static TURNS: [Mutex<Ticket>; 64] = [const { Mutex::new(Ticket::DONE) }; 64];
-
 /// One element to store. It lies within one line.
 #[derive(Clone, Copy)]
 pub(crate) struct Element {
@@ -29,8 +24,6 @@ pub(crate) struct Element {
 }
 
 pub(crate) struct Outbox {
-    /// Its stores are atomic: see [`TURNS`].
-    pub takes_turns: bool,
     transfer: Transfer,
     width: usize,
     /// From an element's bytes to their marks, if only marked bytes are stored.
@@ -63,7 +56,6 @@ impl Outbox {
         let data = offsets + 4 * capacity;
         let marks = data + capacity * width;
         Some(Self {
-            takes_turns: false,
             transfer: Transfer::new(job.cache, counters),
             width,
             marks_distance,
@@ -189,11 +181,8 @@ impl Outbox {
             let offsets = span(self.offsets + 4 * positions.start, positions.len());
             let op = Op::Scatter { width: narrow(self.width), offsets, from: span(self.data + skip, bytes), mask };
             let touched: Vec<usize> = lines.iter().copied().filter(|&line| line != 0).collect();
-            let turn = self.takes_turns.then(|| TURNS[slab.0 as usize % TURNS.len()].lock());
-            turn.iter().for_each(|last| last.wait());
             // SAFETY: `send` waits before it uses the memory again.
             if unsafe { self.transfer.write(slab, &touched, op, bytes) } {
-                turn.into_iter().for_each(|mut last| *last = self.transfer.last());
                 return;
             }
             tries += 1;

@@ -184,11 +184,6 @@ impl Transfer {
         false
     }
 
-    /// The newest request.
-    pub fn last(&self) -> Ticket {
-        self.tickets.last().copied().unwrap_or(Ticket::DONE)
-    }
-
     pub fn is_done(&self) -> bool {
         self.tickets.iter().all(|ticket| ticket.is_done())
     }

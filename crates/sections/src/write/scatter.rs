@@ -42,9 +42,8 @@ impl Scatter {
         let capacity =
             (job.most_bytes(Use::WriteLog) / (2 * width + 40)).min(MOST_LOG_BYTES / width).clamp(64, MOST_ELEMENTS);
         counters.set_unit_bytes(width);
-        let mut outbox = Outbox::new(job, capacity, width, None, counters)?;
+        let outbox = Outbox::new(job, capacity, width, None, counters)?;
         let is_atomic = handles.iter().any(|handle| handle.access.effect == Effect::AtomicStore);
-        outbox.takes_turns = is_atomic;
         let stores =
             Arc::new(Mutex::new(Stores { outbox, log: Log::new(job, handles, capacity)?, was_emptied: false }));
         (!is_atomic || overdue::watch(Arc::downgrade(&stores) as _)).then_some(Self(stores))
