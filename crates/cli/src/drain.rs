@@ -112,8 +112,10 @@ fn has_room(directory: &Directory, member: &Member, secret: &Secret, may_wait: b
     let staying = others.iter().filter(|(other, _)| !other.draining).map(|(_, report)| &report.counters);
     // Two copies may share a host for the time being, as after a repair.
     let sizes: Vec<_> = staying.map(|it| ("", it.capacity_bytes.saturating_sub(it.held_bytes))).collect();
-    // Jobs rely on it even if it holds nothing, and is only the standby of their slabs.
-    if own.counters.used_bytes + own.counters.slack_bytes == 0 || heap_bytes <= most_heap_bytes(&sizes) {
+    // Jobs rely on it even if it holds nothing: if it is the standby of their slabs, or another drain is under way.
+    let is_empty = |report: &Report| report.counters.used_bytes + report.counters.slack_bytes == 0;
+    let is_counted_on = !member.draining && others.iter().any(|(other, report)| other.draining && !is_empty(report));
+    if (is_empty(&own) && !is_counted_on) || heap_bytes <= most_heap_bytes(&sizes) {
         return Ok(true);
     } else if may_wait && twice.values().sum::<u64>() <= most_heap_bytes(&sizes) {
         return Ok(false);

@@ -186,3 +186,17 @@ fn of_two_drains_that_start_together_only_one_gets_the_room() {
     });
     assert_eq!(marked(), 2);
 }
+
+#[test]
+fn an_empty_lender_is_not_drained_while_another_drain_counts_on_it() {
+    let mut cluster = Cluster::start(2, "192MiB");
+    let ledger = Ledger::filled(&cluster, &[]);
+    ledger.process.signal(Signal::STOP);
+    let empty = cluster.add_lender();
+    let first = cluster.farside(&["drain", &cluster.address(0).to_string()]).start();
+    first.wait_for_output("to move");
+    cluster.farside(&["drain", &cluster.address(empty).to_string()]).finish().failure(1, &["Add a lender first"]);
+    ledger.process.signal(Signal::CONT);
+    first.finish().success();
+    finish(ledger);
+}
