@@ -250,3 +250,5 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [`farside rehearse` gave a piped input only to the first run](bugs/rehearse-drains-a-piped-input.md)
 - [Two drains that started together were both accepted, with room for one](bugs/two-drains-at-once-are-both-accepted.md)
 - [Threads that raced with plain stores left a slab's two copies different for good](bugs/racy-stores-leave-two-different-copies.md)
+- [A twin could not read a page that a fault had mapped](bugs/twin-is-blind-to-faulted-pages.md)
+- [The index of an arena's lists stopped short once the arena had a gap](bugs/list-index-stops-at-a-gap.md)

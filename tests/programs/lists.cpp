@@ -4,15 +4,27 @@
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
+#include <mutex>
 #include <thread>
 #include <unordered_map>
 #include <vector>
 
 static uint64_t mix(uint64_t x) { return (x ^ x >> 31) * 0xd6e8feb86659fd93 >> 11; }
 
+// A rehash that has begun while the heap fits runs in the loop's original version to its end, by page faults. So the heap
+// stops fitting while each table is still small, however far one thread has got ahead of the other.
+static std::once_flag outgrown;
+static void *volatile ballast;
+__attribute__((noinline)) static void outgrow(uint64_t rows) {
+    std::call_once(outgrown, [=] { ballast = malloc(64 * rows); });
+}
+
 static uint64_t count_keys(uint64_t rows, uint64_t salt) {
     std::unordered_map<uint64_t, uint64_t> counts;
-    for (uint64_t row = 0; row < rows; row++) counts[mix(mix(row + salt) % rows)] += row;
+    for (uint64_t row = 0; row < rows; row++) {
+        if (row == 1000) outgrow(rows);
+        counts[mix(mix(row + salt) % rows)] += row;
+    }
     uint64_t digest = 0;
     for (const auto &[key, count] : counts) digest = digest * 3 + (key ^ count);
     return digest;
@@ -44,5 +56,6 @@ int main(int, char **argv) {
     std::thread other([&] { digests[1] = count_keys(rows, rows); });
     digests[0] = count_keys(rows, 0);
     other.join();
+    free(ballast);
     printf("%016lx %016lx %016lx\n", digests[0], digests[1], walk(link_array(rows)));
 }

@@ -115,6 +115,17 @@ fn assert_libraries_are_foreseen(rows: u64) {
 }
 
 #[test]
+fn twins_read_a_page_that_a_fault_has_mapped() {
+    const ROWS: u64 = 100_000;
+    let (program, rows, folder) = (Program::compile("speculation/faulted_page.c", &[]), ROWS.to_string(), scratch());
+    let (cluster, path) = (Cluster::start(4, "256MiB"), folder.path().join("stats.json"));
+    let options = ["--local-memory", "48MiB", "--governor", "general", "--stats", path.to_str().unwrap()];
+    assert_eq!(cluster.run(&options, program.tune(&["4000000"])).arg(&rows).success(), program.stock_output(&[&rows]));
+    let stats: Stats = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    assert!(stats.faults + stats.misses < ROWS / 4, "{} faults, {} misses", stats.faults, stats.misses);
+}
+
+#[test]
 fn relaxed_and_volatile_stores_become_visible_while_their_loops_run_for_ever() {
     let program = Program::compile("speculation/flags.c", &[]);
     let tuned = program.tune(&[]);

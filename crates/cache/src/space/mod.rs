@@ -427,6 +427,7 @@ impl AddressSpace {
             }
         }
         object.set_committed_bytes(object.committed_bytes() + bytes);
+        object.span_at_least(vacant.last().map_or(0, |last| last.range().end - object.range().start));
         let total_bytes = self.budget.committed_bytes() + bytes;
         self.budget.set_committed_bytes(total_bytes);
         self.counters.note_committed(total_bytes);

@@ -44,6 +44,7 @@ struct Entry {
     start: AtomicUsize,
     end: AtomicUsize,
     committed_bytes: AtomicUsize,
+    spanned_bytes: AtomicUsize,
     /// Null, or a label that lives for ever.
     site: AtomicPtr<&'static str>,
     density: AtomicU32,
@@ -92,6 +93,13 @@ impl Object {
     #[inline]
     pub fn committed_bytes(self) -> usize {
         self.entry.committed_bytes.load(Relaxed)
+    }
+
+    /// How far from its start lines have ever been committed. That is more than [`Self::committed_bytes`] once an arena has
+    /// given back lines in its middle.
+    #[inline]
+    pub fn spanned_bytes(self) -> usize {
+        self.entry.spanned_bytes.load(Relaxed).min(self.range().len())
     }
 
     /// Where it was allocated.
@@ -149,6 +157,7 @@ impl Object {
         self.entry.site.store(std::ptr::from_ref(site).cast_mut(), SeqCst);
         self.entry.density.store(density.to_bits(), Relaxed);
         self.entry.swept_bytes.store(0, Relaxed);
+        self.entry.spanned_bytes.store(0, Relaxed);
         self.set_pinned(false);
     }
 
@@ -159,6 +168,10 @@ impl Object {
 
     pub(crate) fn set_committed_bytes(self, bytes: usize) {
         self.entry.committed_bytes.store(bytes, Relaxed);
+    }
+
+    pub(crate) fn span_at_least(self, bytes: usize) {
+        self.entry.spanned_bytes.fetch_max(bytes, Relaxed);
     }
 
     /// Returns the old value.

@@ -158,7 +158,9 @@ impl Far {
     /// For a line that is not shared yet.
     #[inline]
     fn is_for_sectors(&self, sector: usize) -> bool {
-        self.cache.shared.wants_sector(sector) && !self.expected.contains(&(sector / LINE_BYTES))
+        self.cache.shared.wants_sector(sector)
+            && !self.cache.table.is_in_split_page(sector)
+            && !self.expected.contains(&(sector / LINE_BYTES))
     }
 
     #[inline]
@@ -169,6 +171,8 @@ impl Far {
                 self.mapped[sector / LINE_BYTES % MAPPED_LINES] = sector / LINE_BYTES;
                 Some(sector)
             }
+            // The real run uses this page in place, so its line will not be shared for it.
+            _ if self.cache.table.is_in_split_page(sector) => Some(sector),
             Home::Zero => Some(ZEROS.as_ptr() as usize),
             // The real run would fault on it: its object is pinned, or a sweep has come to it.
             _ => self.map(sector),

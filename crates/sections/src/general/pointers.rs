@@ -191,15 +191,17 @@ impl Pointers {
 /// A word that may point to a node, if it is here.
 fn pointer_at(job: &Job, address: usize) -> Option<usize> {
     let cache = job.cache;
-    let is_in_place =
-        || cache.home(address) == Home::Mapped && !cache.restrictions.is_restricted(address, Intent::Read);
+    let is_mapped = || cache.home(address) == Home::Mapped || cache.table.is_in_split_page(address);
+    let is_in_place = || is_mapped() && !cache.restrictions.is_restricted(address, Intent::Read);
     // SAFETY: the address is aligned, and any far one that is not restricted may be read during an episode.
     let in_place = || (is_node(address) && is_in_place()).then(|| unsafe { (address as *const usize).read_volatile() });
     cache.shared.peek_word(address).or_else(in_place).filter(|&word| is_node(word))
 }
 
 fn is_missing(job: &Job, address: usize) -> bool {
-    job.cache.shared.wants_sector(address) && job.cache.shared.peek_word(address).is_none()
+    job.cache.shared.wants_sector(address)
+        && !job.cache.table.is_in_split_page(address)
+        && job.cache.shared.peek_word(address).is_none()
 }
 
 fn small_block(job: &Job, address: usize) -> Option<Block> {

@@ -103,7 +103,7 @@ impl Shared {
     #[inline(always)]
     fn find(&mut self, address: usize) -> Option<usize> {
         let cache = self.cache;
-        if !cache.shared.wants_sector(address) {
+        if !cache.shared.wants_sector(address) || cache.table.is_in_split_page(address) {
             return (!cache.restrictions.is_restricted(address, Intent::Read)).then_some(address);
         }
         let mut place = cache.shared.peek_predicted(self.peek_context, address).map(place_of);

@@ -44,7 +44,7 @@ pub struct NodeLayout {
 }
 
 impl NodeLayout {
-    /// The layout of the last of some links, and how many bytes its object has now.
+    /// The layout of the last of some links, and how many bytes of its object may hold nodes.
     pub fn of(job: &Job, links: &[usize]) -> Option<(Self, usize)> {
         let (&link, earlier) = links.split_last()?;
         let object = job.cache.object_at(link)?;
@@ -56,7 +56,7 @@ impl NodeLayout {
             let slot_bytes = neighbours.map(|other| other.abs_diff(link)).fold(0, common_divisor);
             Self { start, slot_bytes, within: (link - start).checked_rem(slot_bytes)?, is_array: true }
         };
-        Some((layout, object.committed_bytes()))
+        Some((layout, object.spanned_bytes()))
     }
 
     /// How many nodes this many bytes can hold.
