@@ -234,7 +234,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [`farside-cc` refused some options that clang takes](bugs/some-compiler-options-are-refused.md) \*
 - [A write during a repair left the job with one copy that could be read](bugs/write-during-repair-has-one-copy.md)
 - [`farside cancel` also ended another owner's job](bugs/cancel-kills-another-containers-job.md)
-- [`farside cancel` could not end a container's first process](bugs/cancel-cannot-end-a-containers-first-process.md)
+- [`farside cancel` could not end a container's first process](bugs/cancel-cannot-end-a-containers-first-process.md) \*
 - [Lenders grew back into the same spare memory, and the kernel killed the machine's own work](bugs/lenders-grow-back-together-and-kill-the-machines-work.md)
 - [A paused member of etcd removed a restarted lender from the roster](bugs/paused-etcd-member-unlists-restarted-lender.md)
 - [After 27,000 exits in an hour, nobody could read the directory](bugs/an-hour-of-short-jobs-breaks-the-directory.md)

@@ -1,6 +1,6 @@
 # `farside cancel` could not end a container's first process
 
-**Status:** mended.
+**Status:** mended in part.
 
 - **How it showed:** the job said that it was cancelled, and ran on. Where a wrapper came first, the job did end, but `cancel` failed and the
   memory stayed.
@@ -13,5 +13,6 @@
   `a_cancelled_job_is_gone_although_its_agent_dies_with_the_container`; both seen to fail without the fix.
 - **Cost:** in a container, `cancel` may take the whole grace.
 - **Left:** if the agent alone is killed or stopped during the grace, a job that ignores SIGTERM only loses its memory, and ends with status 69
-  when it next needs that.
-- **Attempts to break it:** none yet by anyone but its author.
+  when it next needs that. A first process that has become another `farside run` no longer hears its first agent, so only the inner job's
+  name ends it (`tests/bugs/cancel-misses-a-nested-job-in-a-container`).
+- **Attempts to break it:** a second engineer cancelled first processes that sleep, handle SIGTERM, or call `exec` in a loop, and found the nested job.
