@@ -147,6 +147,31 @@ fn a_lender_that_answers_probes_but_takes_no_data_is_replaced() {
     }
 }
 
+#[test]
+fn a_write_that_cannot_pass_fails_although_reads_and_small_writes_pass_beside_it() {
+    let cluster = LocalCluster::start(2, 4 << 20);
+    let (store, mischief) =
+        proxied(&cluster, Config { unreachable_timeout: Duration::from_secs(2), ..cluster.config() });
+    let Heap { mut channel, slabs, .. } = Heap::new(&store, 2);
+    mischief.iter().for_each(|proxy| proxy.cuts_after_bytes.store(50_000, Ordering::Relaxed));
+    let (large, mut cell, mut completions) = (vec![7; 100_000], [0; 8], Vec::new());
+    let mut small = [Op::Read { offset: 0, into: &raw mut cell[..] }, Op::Write { offset: 0, from: &large[..8] }];
+    let op = Op::Write { offset: 0, from: large.as_slice() };
+    // SAFETY: `large` outlives the channel's last turn.
+    unsafe { channel.submit(Request { slab: slabs[0].0, class: Class::WriteBack, op, token: 1 }) };
+    eventually(|| {
+        if channel.in_flight() == 1 {
+            small.reverse();
+            // SAFETY: so does `cell`, which one request uses at a time.
+            unsafe { channel.submit(Request { slab: slabs[1].0, class: Class::Demand, op: small[0], token: 0 }) };
+        }
+        channel.wait(&mut completions, Duration::from_millis(5));
+        completions.iter().any(|completion| completion.token == 1)
+    });
+    let error = completions.into_iter().find(|completion| completion.token == 1).unwrap().result.unwrap_err();
+    assert!(!error.lenders.is_empty(), "{error}");
+}
+
 /// The bad lender is alone on its host, so it is the first choice for a copy whenever it seems well.
 #[test]
 fn a_reader_gives_up_a_lender_that_loses_large_packets_and_sends_it_no_copy_until_they_pass() {

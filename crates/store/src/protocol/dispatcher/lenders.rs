@@ -6,6 +6,7 @@ use arrayvec::ArrayVec;
 use farside_wire::Class;
 
 use super::links::{LinkId, Queue};
+use super::replies::{Load, Replies};
 use crate::protocol::view::{Contact, Peer};
 
 /// One more system call to send costs the job about as much as waiting behind this many bytes.
@@ -36,7 +37,7 @@ struct Lender {
     /// By class.
     delays_us: [u16; 3],
     shunned_until: Duration,
-    replied_at: Duration,
+    replies: Replies,
 }
 
 impl Lender {
@@ -92,7 +93,7 @@ impl Lenders {
                     batches: [0; 3],
                     delays_us: [0; 3],
                     shunned_until: Duration::ZERO,
-                    replied_at: Duration::ZERO,
+                    replies: Replies::default(),
                 });
             }
         }
@@ -102,9 +103,16 @@ impl Lenders {
         &self.all[peer.index()].contact
     }
 
-    /// Since when one of the link's lenders has not replied to anything on this channel.
-    pub fn mute_since(&self, link: LinkId) -> Duration {
-        link.peers().map(|peer| self.all[peer.index()].replied_at).min().unwrap_or_default()
+    /// Since when one of the link's lenders has not replied on this channel: to anything, or to a request like this one.
+    pub fn mute_since(&self, link: LinkId, like: Option<Load>) -> Duration {
+        let replies = link.peers().map(|peer| &self.all[peer.index()].replies);
+        replies.map(|replies| like.map_or(replies.last(), |load| replies.last_like(load))).min().unwrap_or_default()
+    }
+
+    pub fn note_reply(&mut self, link: LinkId, serial: u64, load: Load, now: Duration) {
+        let oldest = &mut self.queue_mut(link).oldest_answered;
+        *oldest = serial.min(*oldest);
+        link.peers().for_each(|peer| self.all[peer.index()].replies.add(load, now));
     }
 
     pub fn busy(&self) -> &[LinkId] {
@@ -159,8 +167,7 @@ impl Lenders {
         self.queue_mut(link).push(slot, bytes);
     }
 
-    pub fn pop(&mut self, link: LinkId, credit_bytes: u32, delay_us: u16, now: Duration) -> usize {
-        link.peers().for_each(|peer| self.all[peer.index()].replied_at = now);
+    pub fn pop(&mut self, link: LinkId, credit_bytes: u32, delay_us: u16) -> usize {
         self.all[link.peer.index()].delays_us[link.class as usize] = delay_us;
         let slot = self.queue_mut(link).pop(credit_bytes);
         if self.queue(link).is_empty() {

@@ -48,6 +48,10 @@ pub(super) enum Silence {
 pub(super) struct Queue {
     /// Each request's slot and size.
     requests: VecDeque<(usize, u64)>,
+    /// The lowest serial of a request that this connection has answered.
+    pub oldest_answered: u64,
+    /// How many requests, from the oldest on, were already here at the last reply.
+    pub advanced: usize,
     admitted: usize,
     admitted_bytes: u64,
     queued_bytes: u64,
@@ -64,6 +68,8 @@ impl Queue {
     pub fn new(obeys_credit: bool) -> Self {
         Self {
             requests: VecDeque::new(),
+            oldest_answered: u64::MAX,
+            advanced: 0,
             admitted: 0,
             admitted_bytes: 0,
             queued_bytes: 0,
@@ -105,6 +111,7 @@ impl Queue {
     /// Takes the oldest request, whose reply came with this credit.
     pub fn pop(&mut self, credit_bytes: u32) -> usize {
         let (slot, bytes) = self.requests.pop_front().expect("a reply has a request");
+        self.advanced = self.requests.len();
         self.admitted -= 1;
         self.admitted_bytes -= bytes;
         self.queued_bytes -= bytes;

@@ -10,12 +10,14 @@
 //! write goes to that one last, once the others have acknowledged it: its lender relies on that.
 //!
 //! The unreachable timeout measures a lack of progress, never a request's age. It runs while a request stays parked with
-//! nowhere to go, or while it keeps losing connections to a lender that replies to nothing. Long before that, such a lender is
-//! reported, and so is each connection that is given up for its silence. The lender may well answer the coordinator's pings:
-//! a path can drop only large packets, or only new connections.
+//! nowhere to go, or while it keeps losing connections to a lender that replies neither to an older request nor to one like it:
+//! in the same direction, and at least as large. Long before that, such a lender is reported, and so is each connection that is
+//! given up for its silence. The lender may well answer the coordinator's pings: a path can drop only large packets, or only
+//! new connections.
 
 mod lenders;
 mod links;
+mod replies;
 mod routes;
 
 use std::sync::Arc;
@@ -29,7 +31,8 @@ use lenders::Lenders;
 #[cfg(test)]
 pub(crate) use links::FIRST_CREDIT_BYTES;
 pub(crate) use links::LinkId;
-use links::Silence;
+use links::{Queue, Silence};
+use replies::Load;
 use routes::Routes;
 use rustc_hash::FxHashMap;
 
@@ -76,7 +79,13 @@ struct Pending<P> {
     next_try_at: Duration,
 }
 
-/// The connections that a request has lost since their lender last replied.
+impl<P: Payload> Pending<P> {
+    fn load(&self) -> Load {
+        Load { is_write: self.payload.is_write(), bytes: self.payload.bytes() }
+    }
+}
+
+/// The connections that a request has lost since it last had reason to hope.
 #[derive(Default)]
 struct Losses {
     /// The lender of each.
@@ -232,8 +241,9 @@ impl<P: Payload> Dispatcher<P> {
     pub fn handle_replies(&mut self, link: LinkId, replies: &[Reply]) {
         assert_eq!(replies.len(), link.peers().count());
         let credit_bytes = replies.iter().map(|reply| reply.credit_bytes).min().unwrap_or(0);
-        let slot = self.lenders.pop(link, credit_bytes, replies[0].delay_us, self.now);
+        let slot = self.lenders.pop(link, credit_bytes, replies[0].delay_us);
         let request = &self.pending[slot];
+        self.lenders.note_reply(link, request.serial, request.load(), self.now);
         let is_done = replies.iter().all(|reply| match (reply.status, request.payload.is_write()) {
             (Status::OutOfRange, true) => panic!("a write reached past the end of {:?}", Slab::of(request.id)),
             // A speculative read may find its handle reused for a smaller slab. Nobody will look at its result.
@@ -410,11 +420,17 @@ impl<P: Payload> Dispatcher<P> {
     }
 
     fn clear(&mut self, link: LinkId) {
-        let (mute_since, mut is_failing) = (self.lenders.mute_since(link), false);
-        for slot in self.lenders.clear(link) {
-            let losses = &mut self.pending[slot].losses;
-            losses.add(link.peer, self.now, mute_since);
-            is_failing |= losses.blame_lender(self.failing_after) && mute_since <= losses.first_at;
+        let (&Queue { oldest_answered, advanced, .. }, mut is_failing) = (self.lenders.queue(link), false);
+        for (place, slot) in self.lenders.clear(link).enumerate() {
+            let request = &mut self.pending[slot];
+            let has_moved_up = oldest_answered < request.serial;
+            let mute_since = self.lenders.mute_since(link, (!has_moved_up).then(|| request.load()));
+            let losses = &mut request.losses;
+            // A connection that answered others while this request waited says nothing against it: a crowded lender sheds those.
+            if place >= advanced || mute_since > losses.last_at {
+                losses.add(link.peer, self.now, mute_since);
+                is_failing |= losses.blame_lender(self.failing_after) && mute_since <= losses.first_at;
+            }
             self.leave_link(slot, false);
         }
         // A relay does not tell which of its lenders is at fault.
