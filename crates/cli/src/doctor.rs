@@ -189,7 +189,7 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
         let has_lease = members.iter().any(|it| it.id == member.id);
         examination.note("lender", lender(member, has_lease, answer))?;
         let Ok((report, _)) = answer else { continue };
-        reports.push((member.host.as_str(), report));
+        reports.push((member, report));
         hosts.extend((has_lease && !member.draining).then_some(member.host.as_str()));
         in_the_clear.extend((!report.tls).then_some(member.address));
     }
@@ -202,7 +202,9 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
     }
     examination.note("TLS", encryption(answers.iter().flatten().count(), &in_the_clear))?;
     examination.note("two copies", placement(&hosts))?;
-    data_at_risk(Report::risks(reports)).into_iter().try_for_each(|finding| examination.note("data", finding))
+    data_at_risk(cluster::risks(&reports, &secret))
+        .into_iter()
+        .try_for_each(|finding| examination.note("data", finding))
 }
 
 fn lender(member: &Member, has_lease: bool, answer: &io::Result<(Report, Duration)>) -> Finding {

@@ -119,8 +119,8 @@ impl Status {
                 bail!(message);
             }
         }
-        let hosts = roster.iter().map(|record| record.member.host.as_str());
-        let risks = Report::risks(hosts.zip(&answers).filter_map(|(host, answer)| Some((host, answer.as_ref().ok()?))));
+        let answered = roster.iter().zip(&answers).filter_map(|(it, answer)| Some((&it.member, answer.as_ref().ok()?)));
+        let risks = cluster::risks(&answered.collect::<Vec<_>>(), secret);
         let lenders = roster
             .into_iter()
             .zip(&answers)

@@ -16,6 +16,8 @@ use crate::slack::Promise;
 
 /// Room for the copies of a lender of several terabytes.
 const MAX_REPORT_BYTES: usize = 64 << 20;
+/// How often lenders are asked again about slabs that seem to lack a copy. A move has several fences, and a look may meet each.
+const FURTHER_LOOKS: usize = 3;
 
 /// What a lender has done since it started.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,7 +148,31 @@ fn receive<T: DeserializeOwned>(stream: &mut impl Read) -> io::Result<T> {
 
 impl Report {
     /// Judges the slabs by their current copies on the lenders that answered, each of which comes with its host.
-    pub fn risks<'a>(reports: impl IntoIterator<Item = (&'a str, &'a Self)>) -> Risks {
+    ///
+    /// Reports are not of one moment, so a slab that is moving can seem to lack a copy: one is seen before its fence and the other
+    /// after. Such slabs are judged anew, a few times at most, by the same lenders' next reports from `ask_again`, if they all answer.
+    pub fn risks<'a>(
+        reports: impl IntoIterator<Item = (&'a str, &'a Self)>,
+        mut ask_again: impl FnMut() -> Option<Vec<(&'a str, Self)>>,
+    ) -> Risks {
+        let mut slabs = Self::risks_by_slab(reports);
+        let lacks_copy = |risks: &Risks| risks.under_replicated_bytes > 0;
+        for _ in 0..FURTHER_LOOKS {
+            let Some(reports) = slabs.values().any(lacks_copy).then(&mut ask_again).flatten() else { break };
+            let later = Self::risks_by_slab(reports.iter().map(|(host, report)| (*host, report)));
+            for (slab, risks) in slabs.iter_mut().filter(|(_, risks)| lacks_copy(risks)) {
+                *risks = later.get(slab).copied().unwrap_or_default();
+            }
+        }
+        let sum = |bytes: fn(&Risks) -> u64| slabs.values().map(bytes).sum();
+        Risks {
+            under_replicated_bytes: sum(|risks| risks.under_replicated_bytes),
+            same_host_bytes: sum(|risks| risks.same_host_bytes),
+            no_standby_bytes: sum(|risks| risks.no_standby_bytes),
+        }
+    }
+
+    fn risks_by_slab<'a>(reports: impl IntoIterator<Item = (&'a str, &'a Self)>) -> HashMap<(JobId, SlabId), Risks> {
         let mut newest = HashMap::<_, (&CopyReport, Vec<(&str, LenderId)>)>::new();
         let mut standbys = HashSet::<&(JobId, SlabId, LenderId)>::new();
         let (mut promised, mut in_reach) = (HashMap::new(), HashSet::new());
@@ -162,18 +188,19 @@ impl Report {
                 holders.extend((copy.epoch == known.epoch).then_some((host, report.id)));
             }
         }
-        let mut risks = Risks::default();
+        let mut slabs = HashMap::<_, Risks>::new();
         for (&(job, slab), (copy, holders)) in &newest {
             let hosts: Vec<&str> = holders.iter().map(|&(host, _)| host).collect();
-            risks.count(copy.bytes, &hosts, holders.iter().all(|&(_, lender)| standbys.contains(&(job, slab, lender))));
+            let has_standby = holders.iter().all(|&(_, lender)| standbys.contains(&(job, slab, lender)));
+            slabs.entry((job, slab)).or_default().count(copy.bytes, &hosts, has_standby);
         }
         for (slab, Promise { bytes, against, partner }) in promised {
             // While a lender of the pair answers, the slab may just be on its way in or out.
             if !newest.contains_key(&slab) && !in_reach.contains(&against) && !in_reach.contains(&partner) {
-                risks.count(bytes, &[], true);
+                slabs.entry(slab).or_default().count(bytes, &[], true);
             }
         }
-        risks
+        slabs
     }
 }
 
@@ -181,9 +208,9 @@ impl Report {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_stale_copy_is_no_second_copy() {
-        let report = |copies: &[(u64, u32)]| Report {
+    /// Each copy is a slab's number, which is also its size, and an epoch.
+    fn report(copies: &[(u64, u32)]) -> Report {
+        Report {
             descriptor_limit: 0,
             id: LenderId(0),
             tls: false,
@@ -197,9 +224,27 @@ mod tests {
             holders: Vec::new(),
             standbys: Vec::new(),
             promises: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn a_copy_that_was_seen_just_before_its_fence_is_a_second_copy() {
+        // Slab 1 stays stale, 10 was being fenced, 100 was being freed, and 1000 is being fenced at the second look.
+        let first = [report(&[(1, 0), (10, 0), (100, 0), (1000, 0)]), report(&[(1, 1), (10, 1), (1000, 0)])];
+        let later = [report(&[(1, 0), (10, 1), (1000, 0)]), report(&[(1, 1), (10, 1), (1000, 1)])];
+        let risks = |do_all_answer: bool| {
+            let ask_again = || do_all_answer.then(|| ["a", "b"].into_iter().zip(later.clone()).collect());
+            Report::risks(["a", "b"].into_iter().zip(&first), ask_again).under_replicated_bytes
         };
+        assert_eq!([risks(true), risks(false)], [1, 111]);
+    }
+
+    #[test]
+    fn a_stale_copy_is_no_second_copy() {
         let reports = [report(&[(1, 0), (10, 0), (100, 0)]), report(&[(1, 0), (10, 1)])];
-        let risks = |hosts: [&str; 2]| Report::risks(hosts.into_iter().zip(&reports));
+        let risks = |hosts: [&str; 2]| {
+            Report::risks(hosts.into_iter().zip(&reports), || Some(hosts.into_iter().zip(reports.clone()).collect()))
+        };
         assert_eq!(risks(["a", "b"]), Risks { under_replicated_bytes: 110, same_host_bytes: 0, no_standby_bytes: 1 });
         assert_eq!(risks(["a", "a"]).same_host_bytes, 1);
     }
