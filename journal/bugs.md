@@ -254,3 +254,4 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [The index of an arena's lists stopped short once the arena had a gap](bugs/list-index-stops-at-a-gap.md)
 - [A sync hung while the job's link passed reads and reset large writes](bugs/sync-hangs-while-reads-pass-and-writes-are-reset.md)
 - [`farside status` said that data had one copy while a lender was drained in good order](bugs/status-sees-one-copy-during-an-orderly-restart.md)
+- [One crash ended a job whose lenders could not reach each other](bugs/sync-confirms-beside-a-lender-that-cannot-be-copied.md) \*

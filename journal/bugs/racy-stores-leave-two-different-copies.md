@@ -11,5 +11,7 @@
   A drain waits for earlier ones of other lanes whose span of offsets meets its own. The special case for atomic stores is gone.
 - **Tests:** `crates/cache/tests/racing_drains.rs`, with ranges, fields and scatters at random; both were seen to fail without the fix.
 - **Cost:** threads that scatter to the same lines take turns although their cells differ. Streams and write-combining buffers wait only
-  where their ranges meet.
+  where their ranges meet. With four threads and 64 MiB, in the median of four runs on a busy machine, the racing search went from 1.1 s to 1.6 s,
+  and a bare scatter from 1.0 s to 1.4 s. `join`, `rollup`, `pagerank` and `graph_rank` at 1 GiB with three threads did not change beyond the
+  noise of two runs each, which was a third or more. Many threads were not measured, and will wait more. A line's record grew by 24 bytes.
 - **Attempts to break it:** none yet by anyone but its author.

@@ -9,7 +9,7 @@ use anyhow::Result;
 use farside_abi::{LLVM_MAJOR, RUNTIME_LIBRARY};
 use farside_directory::{Directory, LenderRecord};
 use farside_lender::Report;
-use farside_wire::{Member, Risks};
+use farside_wire::{Member, Risks, Secret};
 
 use crate::cluster::{self, ClusterOptions};
 use crate::values::show_size;
@@ -21,6 +21,8 @@ const FITTING_RUST: &str = "1.95.0";
 const WANTED_DESCRIPTORS: u64 = (farside_shelter::USUAL_FLOOR as usize + farside_store::MOST_SOCKETS + 64) as u64;
 /// How many jobs a lender should be able to serve at once.
 const WANTED_JOBS: u64 = 40;
+/// How many others each lender is asked to probe. All pairs of a large cluster would be a flood.
+const PROBES_PER_LENDER: usize = 16;
 const RAISING: &str = "LimitNOFILE= in a systemd unit, nofile in /etc/security/limits.conf";
 const HUGE_PAGES: &str = "/sys/kernel/mm/transparent_hugepage/enabled";
 
@@ -200,6 +202,8 @@ fn examine_cluster(options: &ClusterOptions, examination: &mut Examination) -> R
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         examination.note("connections", lender_descriptors(address, limit, cores))?;
     }
+    let answering: Vec<_> = reports.iter().map(|&(member, _)| member).collect();
+    between_lenders(&answering, &secret)?.into_iter().try_for_each(|finding| examination.note("network", finding))?;
     examination.note("TLS", encryption(answers.iter().flatten().count(), &in_the_clear))?;
     examination.note("two copies", placement(&hosts))?;
     data_at_risk(cluster::risks(&reports, &secret))
@@ -225,6 +229,33 @@ fn lender(member: &Member, has_lease: bool, answer: &io::Result<(Report, Duratio
             )
         })),
     }
+}
+
+/// Jobs run on lenders that cannot reach each other, until the first repair.
+fn between_lenders(lenders: &[&Member], secret: &Secret) -> Result<Vec<Finding>> {
+    let (job, probes) = (farside_directory::new_job_id()?, PROBES_PER_LENDER.min(lenders.len().saturating_sub(1)));
+    let places: Vec<_> = (0..lenders.len()).collect();
+    let findings = cluster::ask_all(places.iter(), |&place| {
+        // Evenly spread, as neighbours in the list may share a rack.
+        let other = |probe| lenders[(place + 1 + probe * (lenders.len() - 1) / probes) % lenders.len()];
+        let (others, address): (Vec<_>, _) = ((0..probes).map(other).collect(), lenders[place].address);
+        match farside_lender::unreached(lenders[place], &others, secret, job).as_deref() {
+            Ok([]) => None,
+            Ok(unreached @ [first, ..]) => Some(Failure(format!(
+                "{address} cannot reach {} of {probes} other lenders that it tried, such as {}, so a lost copy may not be \
+                 repaired. Check the firewall and the routes between them",
+                unreached.len(),
+                first.address
+            ))),
+            Err(error) => {
+                Some(Warning(format!("{address} did not say whether it reaches the other lenders ({error})")))
+            }
+        }
+    });
+    cluster::ask_all(lenders.iter().copied(), |it| farside_lender::reclaim(it, secret, job, cluster::QUERY_TIMEOUT));
+    let findings: Vec<_> = findings.into_iter().flatten().collect();
+    let is_good = findings.is_empty() && probes > 0;
+    Ok(if is_good { vec![Good(format!("each lender reaches the {probes} others that it tried"))] } else { findings })
 }
 
 /// Judges the lender with the lowest limit on open files, for jobs on machines with this many cores.

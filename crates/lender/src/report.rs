@@ -95,7 +95,7 @@ pub struct CopyReport {
 /// A wrong secret is [`io::ErrorKind::PermissionDenied`], and another protocol version [`io::ErrorKind::Unsupported`].
 pub fn query(lender: LenderId, address: SocketAddr, secret: &Secret, timeout: Duration) -> io::Result<Report> {
     let mut stream = dial(lender, address, secret, Role::Observer, timeout)?;
-    receive(&mut stream)
+    receive(&mut stream, &mut Vec::new())
 }
 
 /// Asks a lender to keep `bytes` for a job that has not started yet, and says whether it does. See [`Command::Hold`].
@@ -127,14 +127,15 @@ pub(crate) fn tell(
     let mut stream = dial(lender, address, secret, Role::Control(job, 0), timeout)?;
     stream.write_all(&control::encode(&command))?;
     stream.flush()?;
-    Ok(receive::<Answer>(&mut stream)?.outcome)
+    Ok(receive::<Answer>(&mut stream, &mut Vec::new())?.outcome)
 }
 
-fn receive<T: DeserializeOwned>(stream: &mut impl Read) -> io::Result<T> {
-    let mut received = Vec::new();
+/// Reads one message. What came after it stays in `received`.
+pub(crate) fn receive<T: DeserializeOwned>(stream: &mut impl Read, received: &mut Vec<u8>) -> io::Result<T> {
     let mut piece = vec![0; 64 << 10];
     loop {
-        if let Some((message, _)) = control::decode(&received, MAX_REPORT_BYTES)? {
+        if let Some((message, bytes)) = control::decode(received, MAX_REPORT_BYTES)? {
+            received.drain(..bytes);
             return Ok(message);
         }
         match stream.read(&mut piece) {

@@ -9,7 +9,7 @@ use std::sync::{Arc, Barrier};
 use std::time::{Duration, Instant};
 
 use farside_store::testing::{self, LocalCluster};
-use farside_store::{Channel, Class, Config, Op, Placement, Request, SLAB_UNIT_BYTES, Slab, Store};
+use farside_store::{Channel, Class, Config, JobId, Op, Placement, Request, SLAB_UNIT_BYTES, Slab, Store};
 use fastrand::Rng;
 use proxy::Mischief;
 
@@ -224,6 +224,38 @@ fn a_relay_that_has_stalled_is_tried_again_only_by_probes() {
         relays() > relays_before
     });
     heap.check();
+}
+
+#[test]
+fn a_lender_says_which_others_it_cannot_reach() {
+    let cluster = LocalCluster::start(2, 4 << 20);
+    let [asked, mut other] = cluster.members().try_into().unwrap();
+    let (address, mischief) = proxy::start(other.address, 0);
+    other.address = address;
+    let unreached = || farside_lender::unreached(&asked, &[&other], &cluster.secret(), JobId(1)).map(|it| it.len());
+    eventually(|| matches!(unreached(), Ok(0)));
+    mischief.rejects_lenders.store(true, Ordering::Relaxed);
+    let mut answer = None;
+    eventually(|| {
+        answer = unreached().ok();
+        answer.is_some()
+    });
+    assert_eq!(answer, Some(1));
+}
+
+/// An open bug: only lenders carry copies, although the job reaches them all.
+#[test]
+#[should_panic = "no repair"]
+fn a_crash_is_survived_although_the_lenders_cannot_reach_each_other() {
+    let mut cluster = LocalCluster::start(3, 20 << 20);
+    let (store, mischief) =
+        proxied(&cluster, Config { unreachable_timeout: Duration::from_secs(1), ..patient(&cluster) });
+    mischief.iter().for_each(|proxy| proxy.rejects_lenders.store(true, Ordering::Relaxed));
+    let _heap = Heap::new(&store, 1);
+    store.sync().unwrap();
+    let holder = (0..3).find(|&lender| cluster.lender(lender).counters().used_bytes > 0).unwrap();
+    cluster.kill(holder);
+    store.sync().expect("no repair");
 }
 
 #[test]

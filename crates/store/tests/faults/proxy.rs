@@ -19,6 +19,8 @@ pub struct Mischief {
     pub loses_large_packets: AtomicBool,
     /// Nothing passes on the connections of other lenders that relay or probe. They are known by their handshakes.
     pub is_cut_off_from_lenders: AtomicBool,
+    /// The connections of other lenders that relay, probe or pull are closed at once.
+    pub rejects_lenders: AtomicBool,
     pub relays: AtomicU64,
     pub probes: AtomicU64,
     /// Unless zero, about one byte in this many is flipped, or ends its connection.
@@ -65,6 +67,10 @@ fn forward(
     let (is_relay, is_probe) = (hello[0] == 6, hello[0] == 2 && hello[16..] == [0; 8]);
     mischief.relays.fetch_add(is_relay.into(), Ordering::Relaxed);
     mischief.probes.fetch_add(is_probe.into(), Ordering::Relaxed);
+    let (is_pull, rejects_lenders) = (hello[0] == 5, mischief.rejects_lenders.load(Ordering::Relaxed));
+    if rejects_lenders && (is_relay || is_probe || is_pull) {
+        let _ = (from.shutdown(Shutdown::Both), to.shutdown(Shutdown::Both));
+    }
     // Pieces of odd sizes, so that frames are split everywhere.
     while let Ok(bytes @ 1..) = from.read(&mut buffer[..1 << rng.u32(2..=16)]) {
         let waiting_bytes = rustix::io::ioctl_fionread(&from).unwrap_or(0);
