@@ -152,6 +152,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A drain was refused for copies that had been abandoned](bugs/drain-refused-after-healed-partition.md)
 - [After a loss, a job took memory that was held for another's reservation](bugs/allocation-takes-reserved-room-after-loss.md)
 - [`farside status` printed the control codes in a job's name](bugs/job-name-injects-terminal-escapes.md)
+- [A lender whose log nobody read stood still](bugs/full-log-pipe-stops-a-lender.md)
 
 ## Suspected then, or found while mending the others
 
@@ -255,3 +256,4 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A sync hung while the job's link passed reads and reset large writes](bugs/sync-hangs-while-reads-pass-and-writes-are-reset.md)
 - [`farside status` said that data had one copy while a lender was drained in good order](bugs/status-sees-one-copy-during-an-orderly-restart.md)
 - [One crash ended a job whose lenders could not reach each other](bugs/sync-confirms-beside-a-lender-that-cannot-be-copied.md) \*
+- [A `staticlib` from `cargo farside` cannot be linked by GNU ld](bugs/rust-staticlib-cannot-be-linked-by-gcc.md) (open)

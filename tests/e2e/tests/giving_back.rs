@@ -97,6 +97,21 @@ fn on_sigterm_a_lender_hands_its_data_over_although_another_dies() {
 }
 
 #[test]
+fn a_lender_whose_log_nobody_reads_lends_and_stops() {
+    const WITH_FULL_PIPE: &str = "import fcntl, os, sys
+reader, writer = os.pipe()
+os.set_inheritable(reader, True)
+os.write(writer, bytes(fcntl.fcntl(writer, 1032)))  # F_GETPIPE_SZ
+os.dup2(writer, 2)
+os.execvp('farside', ['farside', 'lend', '--capacity=32MiB', '--listen=127.0.0.1:0'])";
+    let cluster = Cluster::start(0, "32MiB");
+    let lender = cluster.command("python3").args(["-c", WITH_FULL_PIPE]).start();
+    wait_until("it lends", || cluster.status().lenders.len() == 1);
+    lender.signal(Signal::TERM);
+    lender.finish().success();
+}
+
+#[test]
 fn a_lender_that_cannot_drain_stops_at_its_deadline_or_at_a_second_signal() {
     let mut cluster = Cluster::start(0, "128MiB");
     let lenders = ["1s", "1h"].map(|time| cluster.add_lender_with(&["--capacity=128MiB", "--stop-timeout", time]));
