@@ -40,6 +40,9 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A library's sync failed under ThreadSanitizer, outside any job](bugs/library-sync-fails-under-thread-sanitizer.md)
 - [A line that was handed to GNU ld failed there](bugs/link-given-to-gnu-ld-fails.md)
 - [A label with a dollar sign or quotes failed the tuning](bugs/plain-copy-repeats-a-label-with-a-dollar.md)
+- [Lines with `-u` or `--wrap` went to GNU ld for nothing](bugs/agreed-links-still-cannot-be-tuned.md)
+- [A piped script that was a word of its own failed the link](bugs/piped-script-after-a-comma-fails-the-link.md)
+- [Longer OpenMP chunks still hung a wait by a fence](bugs/longer-chunks-hang-a-wait-by-fence.md)
 - [A prebuilt allocator with a lock hung a tuned program](bugs/prebuilt-allocator-with-a-lock-deadlocks.md)
 - [An exception that passed through a file of C ended the program](bugs/exception-through-a-c-file-aborts.md)
 - [A library's sync returned 0 without saving](bugs/library-sync-confirms-without-saving.md)
@@ -49,6 +52,11 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A shared library's rounding mode, and an infinity that was only passed on, were lost](bugs/rounding-mode-set-by-a-shared-library-is-lost.md)
 - [A first sync returned 0 while one of two lenders was drained](bugs/first-sync-succeeds-while-one-of-two-drains.md)
 - [A tuned library kept its buffers over its host's `operator new`](bugs/library-ignores-its-hosts-operator-new.md)
+- [`a * b + c` over globals that are never written was fused](bugs/multiply-add-of-globals-is-folded-fused.md)
+- [A table from a file of another level came out otherwise](bugs/imported-table-is-tried-at-the-callers-level.md)
+- [Rivals beside a group, or in one archive, still made another program](bugs/rivals-beside-a-group-or-in-one-archive.md)
+- [A preloaded `operator new` with its own copy of libstdc++ was trusted](bugs/preloaded-new-with-static-libstdcxx-is-trusted.md)
+- [A rounding mode that a library's library set was lost](bugs/rounding-mode-set-by-an-indirect-library-is-lost.md)
 - [`farside-cc` dropped the flags of a response file that was a pipe](bugs/piped-response-file-loses-its-flags.md)
 - [Three kinds of edit by `objcopy` were still lost](bugs/seal-misses-relocations-and-constructors.md)
 - [A first sync returned 0 with no two lenders in reach](bugs/first-sync-succeeds-without-lenders.md)
@@ -257,3 +265,5 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [`farside status` said that data had one copy while a lender was drained in good order](bugs/status-sees-one-copy-during-an-orderly-restart.md)
 - [One crash ended a job whose lenders could not reach each other](bugs/sync-confirms-beside-a-lender-that-cannot-be-copied.md) \*
 - [A `staticlib` from `cargo farside` cannot be linked by GNU ld](bugs/rust-staticlib-cannot-be-linked-by-gcc.md) (open)
+- [A table that is computed from constants can differ in a last bit](bugs/tables-differ-under-other-flags.md) (open)
+- [Outside a job, a filter that kills at `prlimit64` ends a tuned recursion](bugs/tuned-recursion-is-killed-by-a-sandbox.md) (open)

@@ -5,7 +5,7 @@
 - **Found by:** a tester of users' programs.
 - **How it showed:** with `--gc-sections`, a registry in a named section lost its entries. Of two archives that define a function, the other one was taken. Some version scripts were refused.
 - **Cause:** the stock compiler uses GNU ld, and `farside-cc` used lld with its own defaults. The rule: only the compiler's name changes.
-- **Fix:** unless the user chose lld, [it gets GNU ld's defaults](../../crates/driver/src/link/gnu.rs). If a symbol is wanted between two archives that define it, or lld fails, GNU ld links.
+- **Fix:** unless the user chose lld, [it gets GNU ld's defaults](../../crates/driver/src/link/gnu.rs). If the two would take different members of archives, or lld fails, GNU ld links.
   The two may still order the constructors of archives' members differently.
 - **Test:** `what_lld_would_link_otherwise_than_gnu_ld` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** a link that fails is tried twice. `farside tune` refuses what GNU ld has linked, and says why.

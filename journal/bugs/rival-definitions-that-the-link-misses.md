@@ -5,7 +5,7 @@
 - **Found by:** a tester of [the fix](lld-links-another-program-than-gnu-ld.md).
 - **How it showed:** lld went back to an earlier archive whose definition was weak, or whose rival was a shared library or the system's. Static and partial links, and those with `-flto`, were not looked at.
 - **Cause:** the test was a rule of thumb over strong symbols.
-- **Fix:** [it follows GNU ld's search](../../crates/driver/src/link/gnu.rs), for every kind of link.
+- **Fix:** first a model of GNU ld's search, and then [asking both linkers](rivals-beside-a-group-or-in-one-archive.md).
 - **Test:** `rivals_that_are_weak_shared_or_static…` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** a line that GNU ld cannot link is tried with it first.
 - **Attempts to break it:** none yet by anyone but its author.

@@ -1,6 +1,6 @@
 # A table that the compiler had computed came out otherwise
 
-**Status:** mended; but a function that has both such a table and one that was left to run time may still differ in a last bit.
+**Status:** mended [in part](tables-differ-under-other-flags.md).
 
 - **Found by:** a tester of [the fix](inlining-across-files-fuses-multiply-add.md) that had caused it.
 - **How it showed:** `-1 + i * 0.1` over 32 entries gave 0 where the stock build has 5.55e-17, and so another count.

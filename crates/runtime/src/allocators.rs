@@ -100,8 +100,7 @@ family! {
 /// The pass takes `malloc`, `free` and `new` for ours unless the program defines them. Such a library's would read and write blocks
 /// behind a rewritten loop's buffers.
 pub(crate) fn is_in_another_library() -> bool {
-    // `operator new`, outside the library that has `std::set_new_handler` or `std::__throw_bad_alloc`.
-    if symbols::is_first_in_library_without(c"_Znwm", &[c"_ZSt15set_new_handlerPFvvE", c"_ZSt17__throw_bad_allocv"]) {
+    if symbols::is_replaced_by_library(c"_Znwm", &["libstdc++", "libc++"]) {
         return true;
     }
     // An executable that is not position-independent seems to define each function whose address it takes.

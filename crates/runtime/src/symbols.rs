@@ -102,17 +102,24 @@ pub(crate) fn is_defined_later(name: &CStr) -> bool {
     !Library::glibc().contains(next(name))
 }
 
-/// Whether the first definition of `name` is in a shared library that defines none of `marks`.
-pub(crate) fn is_first_in_library_without(name: &CStr, marks: &[&CStr]) -> bool {
-    let defines = |library: Library, name| {
-        library.find_table(DT_GNU_HASH).is_some() && library.definitions(name).next().is_some()
+/// Whether a shared library takes the place of `name` in one whose file's name starts with one of `usual`.
+pub(crate) fn is_replaced_by_library(name: &CStr, usual: &[&str]) -> bool {
+    let is_usual = |address: usize| {
+        // SAFETY: it fills plain data, and the name that it gives is a C string.
+        let path = unsafe {
+            let mut found = std::mem::zeroed::<libc::Dl_info>();
+            (libc::dladdr(ptr::with_exposed_provenance(address), &raw mut found) != 0)
+                .then(|| CStr::from_ptr(found.dli_fname))
+        };
+        let file = path.and_then(|path| path.to_bytes().rsplit(|&byte| byte == b'/').next()).unwrap_or_default();
+        usual.iter().any(|start| file.starts_with(start.as_bytes()))
     };
-    let mut first = None;
-    Library::visit_all(&mut |library| first = first.or(defines(library, name).then_some(library)));
-    first.is_some_and(|first| {
-        first.headers.as_ptr() != Library::executable().headers.as_ptr()
-            && !marks.iter().any(|mark| defines(first, mark))
-    })
+    let mut definitions = Vec::new();
+    Library::visit_all(&mut |library| {
+        let symbol = library.find_table(DT_GNU_HASH).and_then(|_| library.definitions(name).next());
+        definitions.extend(symbol.map(|symbol| library.address_of(symbol)));
+    });
+    definitions.into_iter().any(is_usual) && !is_usual(first(name)) && !Library::executable().contains(first(name))
 }
 
 /// Makes the C library's table name our stand-ins, and then the `replacements`. Call it last of all, before the program runs.

@@ -235,6 +235,32 @@ fn rivals_that_are_weak_shared_or_static_and_those_on_which_the_linkers_agree() 
 }
 
 #[test]
+fn rivals_beside_a_group_or_in_one_archive_and_archives_that_options_ask_for() {
+    same_as_stock(
+        "CC=${CC% -fuse-ld=lld}; $CC -O2 -DFIRST=bill -c main.c sum.c weight.c; REST='main.o sum.o weight.o -o job'
+         part() { echo \"$2\" > $1.c; $CC -O2 -fPIC -c $1.c; ar rcs $1.a $1.o; }
+         part usual 'int rate(void) { return 100; }'; part ours 'int rate(void) { return 200; }'
+         part bill 'int rate(void); int bill(void) { return rate(); }'; $CC -shared ours.o -o libours.so
+         ar rcs all.a usual.o bill.o ours.o; $CC $REST all.a; ./job
+         $CC $REST usual.a -Wl,--start-group bill.a -Wl,--end-group -L. -lours -Wl,-rpath,.; ./job
+         $CC $REST -Wl,-u,rate usual.a bill.a; tune ./job; ./job
+         ar rcsT thin.a bill.o usual.o; echo '{ local: *; };' | $CC $REST thin.a -Wl,--version-script,/dev/stdin; tune ./job; ./job",
+    );
+}
+
+#[test]
+fn arithmetic_on_globals_and_a_table_from_a_file_of_another_level() {
+    same_as_stock(
+        "echo 'void edges(double *to) { for (int i = 0; i < 64; i++) to[i] = -1 + i * .1; }' > edges.c
+         echo 'void edges(double *); double low = -1, ten = 10, step = .1;
+               int ask(void) { static double all[64]; edges(all); return 2 * (low + ten * step == 0) + (all[10] == 0); }' > ask.c
+         for levels in '2 3' '3 2'; do
+           set -- $levels; $CC -O$1 -c edges.c; $CC -O$2 -DFIRST=ask main.c sum.c weight.c ask.c edges.o -o job; ./job; tune ./job; ./job
+         done",
+    );
+}
+
+#[test]
 fn a_table_that_the_compiler_computes_is_the_stock_builds() {
     same_as_stock(
         "echo '#include <math.h>
@@ -273,7 +299,10 @@ fn arithmetic_in_another_file_follows_the_rounding_mode() {
                int ask(void) { double x = one; down(); double low = ratio(x, 3); up(); return low < ratio(x, 3); }' > ask.c
          $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c modes.c ratio.c -lm -o job; ./job; tune ./job; ./job
          $CC -O2 -fPIC -shared modes.c -lm -o libmodes.so
-         $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c ratio.c -L. -lmodes -Wl,-rpath,. -o job; tune ./job; ./job",
+         $CC -O2 -DFIRST=ask main.c sum.c weight.c ask.c ratio.c -L. -lmodes -Wl,-rpath,. -o job; tune ./job; ./job
+         echo 'void down(void), up(void); void lower(void) { down(); } void upper(void) { up(); }' > via.c
+         $CC -O2 -fPIC -shared via.c -L. -lmodes -Wl,-rpath,. -o libvia.so
+         $CC -O2 -DFIRST=ask -Ddown=lower -Dup=upper main.c sum.c weight.c ask.c ratio.c -L. -lvia -Wl,-rpath,. -o job; tune ./job; ./job",
     );
     assert!(printed.ends_with("\n1\n"), "{printed}");
 }

@@ -66,18 +66,19 @@ fn an_operator_new_without_bitcode_sees_the_loops_stores() {
 
 #[test]
 fn so_does_one_that_comes_only_after_the_tuning() {
-    let script = "clang++-22 -O2 -DALLOCATOR -fPIC -shared $0 -o libquota.so; echo 'unsigned long quota_left;' > left.c
+    let script = "clang++-22 -O2 -DALLOCATOR -fPIC -shared $0 -o libquota.so
+                  clang++-22 -O2 -DALLOCATOR -fPIC -shared -static-libstdc++ $0 -o libwhole.so; echo 'unsigned long quota_left;' > left.c
                   far() { farside playground --capacity 256MiB -- farside run --local-memory 48MiB --without governor -- $@ 12000000; }
                   clang-22 -fPIC -shared left.c -o libleft.so; LINK='-L. -lleft -Wl,-rpath,.'
                   farside-c++ -O2 $0 $LINK -o job; farside tune -- ./job 4000000 > log
-                  ./job 12000000; far env LD_PRELOAD=./libquota.so ./job.tuned
+                  ./job 12000000; far env LD_PRELOAD=./libquota.so ./job.tuned; far env LD_PRELOAD=./libwhole.so ./job.tuned
                   echo 'int work(int, char **); int main(int count, char **words) { return work(count, words); }' > host.cpp
                   farside-c++ -O2 -fPIC -shared -Dmain=work $0 $LINK -o libwork.so
                   clang++-22 host.cpp -lwork $LINK -o host; farside tune -l libwork.so -- ./host 4000000 > log
                   clang++-22 -O2 -DALLOCATOR host.cpp $0 -lwork $LINK -o host; far ./host";
     let (source, folder) = (root().join("tests/programs/same/quota.cpp"), scratch());
     let printed = command("sh").args(["-ec", script]).arg(source).current_dir(&folder).success();
-    assert_eq!(printed, "6071999816\n".repeat(3));
+    assert_eq!(printed, "6071999816\n".repeat(4));
 }
 
 #[test]
@@ -166,7 +167,9 @@ fn jumps_that_pass_a_record_stay_jumps() {
 
 #[test]
 fn a_chunk_of_a_dynamic_loop_may_wait_for_the_next() {
-    assert_same_locally(&Program::compile("same/pairs.c", &["-fopenmp"]), &["400"], &["2000"]);
+    for way in ["-DYIELDS", "-DFENCES"] {
+        assert_same_locally(&Program::compile("same/pairs.c", &["-fopenmp", way]), &["400"], &["2000"]);
+    }
 }
 
 #[test]
@@ -175,6 +178,7 @@ fn a_function_knows_its_caller_and_defines_its_names_once() {
         "-DCALLER",
         r#"-DASSEMBLY=".equiv FIVE, 5\n mov $FIVE, %%eax""#,
         r#"-DASSEMBLY="/**/ 1: here$1 : mov $5, %%eax""#,
+        r#"-DASSEMBLY="/**/ 1: here : mov $5, %%eax""#,
     ] {
         assert_same_locally(&Program::compile("same/caller.c", &[variant]), &[], &[]);
     }

@@ -5,6 +5,11 @@
 #include <stdio.h>
 #include <stdlib.h>
 
+#ifdef FENCES
+#define _Atomic
+#define sched_yield __sync_synchronize
+#endif
+
 int main(int count, char **arguments) {
     long tasks = atol(arguments[1]), width = 8192, total = 0;
     long *rows = malloc(tasks * width * sizeof *rows);

@@ -154,7 +154,8 @@ impl Collector {
     }
 }
 
-fn is_system(path: &Path) -> bool {
+/// Whether a file or a folder is the machine's, and so is named and not stored.
+pub fn is_system(path: &Path) -> bool {
     SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder))
 }
 

@@ -52,9 +52,8 @@ const LIBRARY_SYNC: &str = include_str!("library_sync.ll");
 /// Links, and returns lld's status.
 pub fn main() -> Result<ExitCode> {
     let work = crate::scratch::folder()?;
-    let users = response::expand(env::args_os().skip(1))?.into_iter().enumerate();
-    let mut users: Vec<_> =
-        users.map(|(at, it)| without_pipe(it, &work.path().join(format!("{at}.piped")))).collect::<Result<_>>()?;
+    let mut users = response::expand(env::args_os().skip(1))?;
+    copy_pipes(&mut users, work.path())?;
     if env::var_os(USER_LTO_VARIABLE).is_none() || input::collect(&line::parse(&users)).has_unreadable_bitcode() {
         users.retain(|argument| argument != "--fat-lto-objects");
     }
@@ -92,15 +91,21 @@ pub fn main() -> Result<ExitCode> {
     Ok(toolchain::exit_code(status))
 }
 
-/// A link reads its inputs more than once. So if `argument` names a script or a list that is a pipe, this names a `copy` of what it held.
-fn without_pipe(argument: OsString, copy: &Path) -> Result<OsString> {
-    let Some((option, path)) = argument.to_str().and_then(|text| text.split_once('=')) else { return Ok(argument) };
-    let is_read = option.ends_with("script") || option.ends_with("list");
-    if !is_read || !std::fs::metadata(path).is_ok_and(|file| file.file_type().is_fifo()) {
-        return Ok(argument);
+/// A link reads its inputs more than once. So each script or list that is a pipe gives way to a copy in `work`.
+fn copy_pipes(arguments: &mut [OsString], work: &Path) -> Result<()> {
+    let mut before = String::new();
+    for (at, argument) in arguments.iter_mut().enumerate() {
+        let text = argument.to_string_lossy().into_owned();
+        let (option, path) = text.split_once('=').unwrap_or((&before, &text));
+        let is_read = option == "-T" || option.ends_with("script") || option.ends_with("list");
+        if is_read && std::fs::metadata(path).is_ok_and(|file| file.file_type().is_fifo()) {
+            let copy = work.join(format!("{at}.piped"));
+            std::fs::write(&copy, std::fs::read(path)?)?;
+            *argument = text.replace(path, &copy.to_string_lossy()).into();
+        }
+        before = text;
     }
-    std::fs::write(copy, std::fs::read(path)?)?;
-    Ok(format!("{option}={}", copy.display()).into())
+    Ok(())
 }
 
 /// The link that the user asked for.
@@ -118,17 +123,12 @@ impl FirstLink<'_> {
             let carrier = stored.map(|stored| carrier(stored, self.work)).transpose()?;
             toolchain::run_in_our_place(&mut lld(&[arguments, carrier.as_slice()].concat(), self.work)?)
         };
-        let for_gnu: Vec<_> = arguments.iter().filter(|it| !gnu::is_for_lld(it)).cloned().collect();
         let by_gnu = || {
-            let mut arguments = for_gnu.clone();
+            let mut arguments = gnu::line(arguments);
             arguments.extend(stored.map(|_| carrier(Bundle::BY_GNU_LD, self.work)).transpose()?);
-            let line = response::write(&self.work.join("link.rsp"), &arguments)?;
-            toolchain::run_in_our_place(Command::new("ld").arg(line))
+            toolchain::run_in_our_place(&mut gnu::command(&arguments, self.work)?)
         };
-        // With LTO a bundle has only bitcode, and GNU ld reads the machine code.
-        let words = line::parse(&for_gnu);
-        let as_code = arguments.iter().any(|it| it == "--fat-lto-objects").then(|| input::collect(&words));
-        let prefers_gnu = self.is_like_gnu && gnu::links_otherwise(as_code.as_ref().unwrap_or(bundle), &words);
+        let prefers_gnu = self.is_like_gnu && gnu::links_otherwise(arguments, bundle, self.work);
         let (output, is_by_lld) = match prefers_gnu.then(by_gnu) {
             Some(Ok(output)) if output.status.success() => (output, false),
             _ => {

@@ -79,7 +79,7 @@ impl Relink {
         let (kept_as_built, copies, inputs, first_line, rest) = Default::default();
         let is_library = bundle.is_library();
         let mut relink = Self { kept_as_built, work, first, copies, is_library, inputs, first_line, rest };
-        let users_libraries: Vec<_> = bundle.libraries().keys().filter_map(|name| libraries.get(name)).collect();
+        let users_libraries: Vec<_> = libraries.values().filter(|path| !super::input::is_system(path)).collect();
         let runtime = || toolchain::runtime_folder().map(|folder| folder.join(RUNTIME_LIBRARY));
         let mut whole_line = if is_library { Vec::new() } else { vec![runtime()?.into()] };
         for (index, part) in bundle.parts.into_iter().enumerate() {

@@ -55,7 +55,7 @@ fn may_wait(one: Value, defines: Defines) -> bool {
     }
     let reads = one.is_load() || matches!(one.opcode(), Some(Opcode::LLVMAtomicRMW | Opcode::LLVMAtomicCmpXchg));
     let sees_others = || one.is_volatile() || one.ordering() != Ordering::LLVMAtomicOrderingNotAtomic;
-    reads && !one.users().is_empty() && sees_others()
+    one.opcode() == Some(Opcode::LLVMFence) || reads && !one.users().is_empty() && sees_others()
 }
 
 fn is_begin(call: &Value) -> bool {

@@ -23,11 +23,24 @@ pub fn settle(module: &Module, was_o3: bool) -> Result<bool, LlvmError> {
     let strict = || module.unit().definitions().into_iter().filter(|function| !has_licence(&function.blocks()));
     let (may_fold, others): (Vec<_>, Vec<_>) = strict().flat_map(open_calls).partition(|&call| may_fold(call));
     others.iter().copied().for_each(settle_call);
-    let name_of = |call: Value| call.block().expect("an instruction").function().name();
-    let unfolded = still_open(module, &may_fold.iter().copied().map(name_of).collect(), was_o3)?;
-    let left: Vec<_> = may_fold.into_iter().filter(|&call| unfolded.contains(&name_of(call))).collect();
-    left.iter().copied().for_each(settle_call);
-    Ok(!others.is_empty() || !left.is_empty())
+    let function_of = |call: Value| call.block().expect("an instruction").function();
+    let names = |imported| {
+        let functions = may_fold.iter().copied().map(function_of).filter(|function| function.is_imported() == imported);
+        functions.map(Function::name).collect()
+    };
+    // An imported function's own module knows its level. Here it is enough to know that it cannot have been computed at any.
+    let unfolded = &still_open(module, &names(false), was_o3)? | &still_open(module, &names(true), true)?;
+    for &call in &may_fold {
+        let function = function_of(call);
+        if unfolded.contains(&function.name()) {
+            settle_call(call);
+        } else {
+            // Its caller might be optimised otherwise.
+            function.remove_attribute("alwaysinline");
+            function.add_attribute("noinline");
+        }
+    }
+    Ok(!others.is_empty() || !may_fold.is_empty())
 }
 
 fn open_calls(function: Function) -> Vec<Value> {
@@ -48,12 +61,17 @@ fn may_fold(call: Value) -> bool {
     }
 }
 
-/// Whether a value is computed from constants and globals alone.
+/// Whether a value is computed from constants, and entries of constant tables, alone.
 fn is_self_made(value: Value) -> bool {
     let (mut seen, mut pending) = (HashSet::from([value]), vec![value]);
     while let Some(value) = pending.pop() {
         let is_computed = |callee: Function| callee.is_intrinsic() || is_inexact(&callee.name());
-        if value.is_argument() || value.is_call() && !value.callee().is_some_and(is_computed) {
+        let is_unknown =
+            |address: Value| address.is_constant() || !address.is_gep() || !address.operand(0).is_constant_variable();
+        if value.is_argument()
+            || value.is_load() && is_unknown(value.operand(0))
+            || value.is_call() && !value.callee().is_some_and(is_computed)
+        {
             return false;
         }
         if value.is_instruction() {
@@ -113,15 +131,15 @@ fn fuses(function: Function, type_name: &str) -> bool {
     }
 }
 
-/// The vectoriser would widen `llvm.pow` and forget its attributes. So that becomes the call that the code generator makes of it.
+/// The vectoriser would widen `llvm.pow` or its like, and forget its attributes. So that becomes the call that the code generator makes of it.
 fn as_library_call(call: Value, callee: Function) -> Value {
-    let name = match &*callee.name() {
-        "llvm.pow.f32" => "powf",
-        "llvm.pow.f64" => "pow",
+    let name = match callee.name().split('.').collect::<Vec<_>>()[..] {
+        ["llvm", stem, "f32"] if stem != "sincos" => format!("{stem}f"),
+        ["llvm", stem, "f64"] if stem != "sincos" => stem.to_owned(),
         _ => return call,
     };
     let builder = Builder::before(call);
-    let plain = builder.call(builder.unit().declare(name, callee.ty()), &call.arguments());
+    let plain = builder.call(builder.unit().declare(&name, callee.ty()), &call.arguments());
     ["memory", "nounwind", "willreturn"].into_iter().for_each(|promise| plain.add_call_attribute(promise));
     call.replace_uses_with(plain);
     call.erase();

@@ -1,0 +1,11 @@
+# Longer OpenMP chunks still hung a wait by a fence
+
+**Status:** mended.
+
+- **Found by:** a tester of [the fix](longer-openmp-chunks-deadlock.md) for other waits.
+- **How it showed:** `while (!done[next]) __sync_synchronize();` never ended.
+- **Cause:** a fence did not count as part of a wait.
+- **Fix:** it does.
+- **Test:** `a_chunk_of_a_dynamic_loop_may_wait_for_the_next` in `tests/e2e/tests/sameness.rs`; the tester's run hung without the fix.
+- **Cost:** none measured.
+- **Attempts to break it:** none yet by anyone but its author.
