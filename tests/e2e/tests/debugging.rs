@@ -144,18 +144,24 @@ fn a_live_job_shows_what_is_local_and_fetches_the_rest_on_request() {
     job.finish().success();
 }
 
-#[test]
-fn a_live_job_that_is_stopped_inside_a_loop_hides_its_heap_unless_it_runs_without_sections() {
+/// Runs a job under gdb until it stops inside a loop, and [checks](check) it there.
+fn stop_in_loop(option: &str) -> (u64, String) {
     let cluster = Cluster::start(2, "512MiB");
-    let stop_in_loop = |option: &str| {
-        let mut gdb = cluster.command("gdb");
-        let run = format!("run run --local-memory=48MiB {option} {} {ROWS} store", tuned(&[]).display());
-        gdb.args(["-batch", "-nx", "-ex", &run]).arg(tools().join("farside"));
-        check(trust_runtime(&mut gdb))
-    };
+    let mut gdb = cluster.command("gdb");
+    let run = format!("run run --local-memory=48MiB {option} {} {ROWS} store", tuned(&[]).display());
+    gdb.args(["-batch", "-nx", "-ex", &run]).arg(tools().join("farside"));
+    check(trust_runtime(&mut gdb))
+}
+
+#[test]
+fn a_live_job_that_is_stopped_inside_a_loop_hides_its_heap() {
     // The governor might choose the loop's original code.
     let (readable, said) = stop_in_loop("--without=governor");
     assert!(readable == 0 && said.contains("inside a tuned loop"), "{said}");
+}
+
+#[test]
+fn a_live_job_that_is_stopped_inside_a_loop_shows_its_heap_if_it_runs_without_sections() {
     let (readable, said) = stop_in_loop("--without=sections");
     assert!(readable > 0 && said.contains("SIGFPE"), "{said}");
 }
