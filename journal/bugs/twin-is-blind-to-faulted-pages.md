@@ -2,7 +2,7 @@
 
 **Status:** mended.
 
-- **How it showed:** `general_code_is_foreseen_through_texts_files_tables_and_trees` failed about once in 25 runs: its tables took
+- **How it showed:** a test of the general tier in `speculation.rs` failed about once in 25 runs: its hash tables took
   70,000-80,000 misses in place of 700. Results were right.
 - **Found by:** CI, on a busy machine.
 - **Cause:** a page that a fault has mapped is used in place, and its line is not shared for it. Twins and runahead slices did not know
@@ -13,3 +13,8 @@
   same change for slices has no test of its own.
 - **Cost:** one more look at a bitmap for each sector of a line that is not shared.
 - **Attempts to break it:** none yet by anyone but its author.
+
+That test also failed in its tree, about once in eight runs, for another reason, which remains. Freeing 300,000 nodes takes about 100,000
+misses, as the destructor goes from right to left and pointers are followed from left to right. In most runs the guesses that are left
+pending happen to be of use, and it takes 30,000-55,000; the limit of 75,000 lay between the two. Four rules for dropping stale guesses each made
+every run take 60,000-107,000. So filling and walking the tree now has a test with half the old limit, and freeing it has one with twice that limit.

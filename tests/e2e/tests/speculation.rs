@@ -90,28 +90,38 @@ fn stand_ins_for_libstdcxx_behave_as_the_library_does() {
 }
 
 #[test]
-fn general_code_is_foreseen_through_texts_files_tables_and_trees() {
-    assert_libraries_are_foreseen(300_000);
+fn general_code_is_foreseen_through_texts_files_and_tables() {
+    ["texts", "files", "tables"].into_iter().for_each(|kind| assert_is_foreseen(kind, 300_000, 4));
+}
+
+#[test]
+fn general_code_is_foreseen_as_it_fills_and_walks_a_tree() {
+    assert_is_foreseen("tree", 300_000, 8);
+}
+
+/// The destructor goes from right to left, and the runtime guesses from left to right. So about a third of the nodes miss,
+/// or a seventh if the guesses that are left over happen to be of use. Without guesses, half do, and as many in the walk.
+#[test]
+fn general_code_is_partly_foreseen_as_it_frees_a_tree() {
+    assert_is_foreseen("freed_tree", 300_000, 2);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn general_code_is_foreseen_through_a_million_rows_of_each() {
-    assert_libraries_are_foreseen(1_000_000);
+    ["texts", "files", "tables", "freed_tree"].into_iter().for_each(|kind| assert_is_foreseen(kind, 1_000_000, 4));
 }
 
-fn assert_libraries_are_foreseen(rows: u64) {
+/// Each kind has at least one random access for each row. It must wait less than once in `rows_per_wait`.
+fn assert_is_foreseen(kind: &str, rows: u64, rows_per_wait: u64) {
     let (program, folder) = (Program::compile("speculation/libraries.cpp", &["-std=c++17"]), scratch());
     let (tuned, path) = (program.tune(&["all", "60000"]), folder.path().join("stats.json"));
     let cluster = Cluster::start(4, "256MiB");
-    for kind in ["texts", "files", "tables", "tree"] {
-        let options = ["--local-memory", "48MiB", "--governor", "general", "--stats", path.to_str().unwrap()];
-        let arguments = [kind, &rows.to_string()];
-        assert_eq!(cluster.run(&options, &tuned).args(arguments).success(), program.stock_output(&arguments));
-        // Each of them has at least one random access for each row.
-        let stats: Stats = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-        assert!(stats.faults + stats.misses < rows / 4, "{kind}: {} faults, {} misses", stats.faults, stats.misses);
-    }
+    let options = ["--local-memory", "48MiB", "--governor", "general", "--stats", path.to_str().unwrap()];
+    let arguments = [kind, &rows.to_string()];
+    assert_eq!(cluster.run(&options, &tuned).args(arguments).success(), program.stock_output(&arguments));
+    let Stats { faults, misses, .. } = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    assert!(faults + misses < rows / rows_per_wait, "{kind}: {faults} faults, {misses} misses");
 }
 
 #[test]

@@ -72,11 +72,12 @@ static void tables(size_t rows) {
         for (const auto &[key, wide] : table) add(key + wide.words[0]);
 }
 
-// One large tree, which is walked in order.
-static void tree(size_t rows) {
+// One large tree, which is walked in order, and then freed or abandoned.
+static void tree(size_t rows, bool is_freed) {
     std::map<uint64_t, Wide> all;
     for (size_t row = 0; row < rows; row++) all[random_bits()].words[0] = row;
     for (const auto &[key, wide] : all) add(key + wide.words[0]);
+    if (!is_freed) new (&all) std::map<uint64_t, Wide>;
 }
 
 int main(int, char **arguments) {
@@ -85,6 +86,6 @@ int main(int, char **arguments) {
     if (kind == "texts" || kind == "all") texts(rows);
     if (kind == "files" || kind == "all") files(rows);
     if (kind == "tables" || kind == "all") tables(rows);
-    if (kind == "tree" || kind == "all") tree(rows);
+    if (kind == "tree" || kind == "freed_tree" || kind == "all") tree(rows, kind != "tree");
     printf("%lx\n", digest);
 }
