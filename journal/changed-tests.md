@@ -39,3 +39,13 @@
 | The simulator's routes need two copies; the checker's judge allows no sync in isolation (701d2fe) | Stricter, both. `may_crash` is off for the congested runs, which never had a crash |
 | The simulator's wrong lender is `Displaced`, and opens no session (6fb714e, 63ea5e0) | As strict: both follow the real handshake, and no assertion about data changed |
 | The case `shrink` of `however_a_lender_leaves…` (f9d4024) | It demanded [a bug](bugs/shrink-lets-job-overcommit-and-one-crash-ends-it.md). Its successor demands room for every loss, and then loses a lender |
+| The tests of forks, ids, descriptors, handlers, mappings and the gate, from 5d7ee96 to 7a5198c | As strict or stricter, by reading, but for the next three |
+| `vast_reservations…` let any warning but a refusal pass (372abdd) | **Weaker.** It now lets only the notice of thrashing pass, which depends on the machine's load; another reader accepts that |
+| The short campaign had `bit-flip-during-updates` in place of `bit-flip`; the test of descriptors no longer reached a file that cannot be kept | Both are back |
+| `a_job_stops_in_the_middle_of_bare_calls` makes no bare `mremap` (c0706d8) | **Weaker:** that part of the fix gave wrong data, and was undone. `sigstop-waits-for-a-bare-mremap` is its expected failure |
+| The simulator's capacities fell from 144 to 140 units (5947d22) | Still exact. They follow a real loss of 2.5% of the capacity, which is documented |
+| The soak did not demand that copies part (60beb03); `many_sites_and_threads…` had a looser bound (6cf6caf) | Both were **eased**, and are [back](eased-tests.md) |
+| The first sync in a full cluster must return 0, not fail (38d6475) | **Reversed.** It asserts what promise 10 asks and promise 1 forbids. `sync-without-room-skips-the-pool` is the expected failure |
+| The other tests of the store, the lender and the sync, from 3351d8c to 60beb03; the checker's `sync-after-unnoticed-loss` (9b308df) | As strict or stricter |
+| The tests of the pass and the link, from 04d1ff7 to 620a0fc | As strict or stricter. One had replaced a label by another, and now has both |
+| `writes_that_sixteen_threads…` has a file of its own (37f61c3) | As strict: the same body. Its proxies had grown the process from which other tests' peaks are counted |

@@ -11,9 +11,10 @@ Each is back in its first form, unless that form is wrong. [Changed tests](chang
 - `changing_pages_next_to_a_held_mutex`: `mlock` must succeed.
 - The checker: three scenarios lose two lenders of 160 MiB; jobs write during the drains of `tls-switched-on`; updates cover 64 blocks; one round in four is shared;
   and the short form has `bit-flip-during-updates` and `drain-taken-back`.
-- A campaign of 200 generated programs must rank a list. Whether one of 16 does depends on timed trials.
 
 ## Not put back
+
+A second reader has confirmed each of these, except the simulator's.
 
 | Test | Why its first form is wrong |
 |---|---|
@@ -21,6 +22,8 @@ Each is back in its first form, unless that form is wrong. [Changed tests](chang
 | The fuzzer, if a job says that it thrashes or a tuning prints its progress | Both are true and documented, and depend on how busy the machine is. Outputs, statuses and time limits are judged as before |
 | `atomics.rs`, `crowding.rs` and `shared_lines.rs` of the sections, with the governor on | They assert what a section does while it runs, and the governor may rightly switch it off. The model test runs under the restless governor |
 | The simulator's `a_loss_takes_nothing…_standbys`, which is back as an expected failure | The job is owed 88 units, which leave 4 free, and the other job's standbys need 6. `another_jobs_standbys_are_not_taken…` makes its assertions at its own 84 units |
+| A ranked list among 16 generated programs | Timed trials decide it. A campaign of 200 must have one |
+| The checker's `kill_until_repair` | It only adds kills, and only while no repair is needed |
 | A tile that must go on | That choice rests on which mode is faster |
 | Two programs of `tuned.rs` that thrash | They run whole in the soak, as they take minutes |
 | The flood's modest job without credits | No mark applies to it |

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** 50 lenders of 8 MiB granted 170 MiB, but only 162 if 16 had joined late.
 - **Cause:** old copies and standbys stayed where they were, so the last room was on too few lenders. The rule: the rule of sizing holds whenever the lenders joined.
 - **Fix:** [making room](../store-making-room.md).

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** on four lenders of 128 MiB, 104 MiB and then 64 failed every time.
 - **Cause:** the first job's two slabs left the room uneven, and only the job that asked moved copies. The rule: what is granted does not depend on the order of requests.
 - **Fix:** smaller slabs on small lenders, and [making room](../store-making-room.md), in which all jobs take part.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a job with a heap of 64 MiB held over 450 MiB, and another was refused 1,000 MiB of 2,400.
 - **Cause:** only the job that asked dropped its extra copies. The rule: copies that are only for speed never cause a refusal.
 - **Fix:** before any refusal a job appeals to the others, and waits until those that run have dropped their extra and abandoned copies.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** its copies and the other's holds added up to more than a lender's capacity, and the reserved job was refused at 320-376 MiB of 400.
 - **Cause:** moves were sent as repairs, which may take held memory; and a holder's promises counted as spent, although they give way after a loss. The rule: only a repair takes held memory.
 - **Fix:** each new copy states its claim on the wire: unpromised memory, a shortfall or a repair. Only the last takes what is held.

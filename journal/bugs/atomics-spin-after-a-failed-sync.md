@@ -8,4 +8,4 @@
 - **Fix:** a load that an exchange may follow [first asks whether the line is shared](../../crates/shared-cache/src/access.rs), and otherwise takes the slow way, which ends the recall.
 - **Test:** `crates/cache/tests/failed_sync.rs`; seen to fail without the fix.
 - **Cost:** one more load from the table of lines for each atomic update; not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: reran the first reproducer, and ran tuned atomics in three threads beside syncs (no failed one); held.

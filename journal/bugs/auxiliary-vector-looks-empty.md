@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a program that walked there found a page size of 0.
 - **Cause:** the room of Farside's two variables was filled with nulls. The rule: the initial stack keeps the layout of the ABI.
 - **Fix:** the two words become an `AT_IGNORE` entry. If the user's `LD_PRELOAD` stays, a third variable makes it two words again.

@@ -8,4 +8,5 @@
 - **Fix:** `new` is always taken to throw. Without a landing pad, the loop leaves its frame before the call.
 - **Test:** `signals_arrive_after_new_has_thrown_through_a_loop_without_exceptions` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
 - **Cost:** under `-fno-exceptions` a loop empties its buffers at each `new`. Not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: six ways to throw through a loop built with `-fno-exceptions` (a wrapper of `new`, aligned `new`, `reserve`, `at`, and a
+  callback with and without nothrow `new`), each inlinable and not, ran tuned and far. The signal arrived and the sum was right in all twelve.

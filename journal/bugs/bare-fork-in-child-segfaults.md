@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** the call succeeded, and the grandchild died of `SIGSEGV` without a message.
 - **Cause:** the gatekeeper let the calls of every process but the job proceed. The rule: a fork that the runtime has not prepared
   is refused.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** generated code closed the runtime's descriptors. The job ended with a message, but with a status that no document names. Its test accepted any end.
 - **Cause:** the cache had a status of its own for calls that the kernel refuses. The rule: Farside ends a job with 69 or 78.
 - **Fix:** it is 78. A search of the runtime's crates found no other such status.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** told that its machine had 256 MiB, a job with a budget of 1 GiB warned, and grew to 605 MiB.
 - **Cause:** `farside run` knew the limit, and only warned. What cannot be kept must be refused at the start.
 - **Fix:** it is refused with status 78, and the message gives the limit.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** 16 threads in 128 MiB went up to 2.5 MiB over when their lenders paused, and 4 threads in 48 MiB did so on crowded cores. 16 threads that
   wrote in 512 MiB went 5 MiB over when they were cut off, with 31 MiB in sockets.
 - **Cause:** each waiting thread may have a line in a socket, beyond the window of prefetches, and each lane three unsent ones. That was measured only afterwards. The rule: whatever of
@@ -15,3 +16,4 @@
   [10% slower](../cache-footprint.md#sockets). They will cost more on a network with a long round trip, above all where `net.core.rmem_max` or `wmem_max` makes them smaller still.
 - **Attempts to break it:** A second engineer did the sum for replies, with buffers of a sixteenth of the share. It left under 1 MiB of the slack in 160 MiB, and exceeded the slack
   in budgets of around 1 GiB; hence the 24th, and a smaller window of prefetches. The same engineer reproduced and mended the writes, which nobody else has tried.
+  A tester's notes: 16 writing threads in 128 and 256 MiB, with 80 pauses of one to four lenders, measured from outside. The peaks were 118 and 240 MiB.

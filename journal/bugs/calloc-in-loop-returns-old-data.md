@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** the zeroed table summed to what the old one had.
 - **Cause:** the nest guarded only the new block's first byte, and the claim on the freed table lay further up. The rule is that
   of [the locked block](stores-outlive-free-of-locked-block.md).

@@ -16,3 +16,5 @@
   when it next needs that. A first process that has become another `farside run` no longer hears its first agent, so only the inner job's
   name ends it (`tests/bugs/cancel-misses-a-nested-job-in-a-container`).
 - **Attempts to break it:** a second engineer cancelled first processes that sleep, handle SIGTERM, or call `exec` in a loop, and found the nested job.
+  A tester's notes: First processes that sleep, handle SIGTERM, or `exec` in a loop were ended. One with a full pipe as its standard error was not at 7d2fd86, but is at
+  efdd73c. One that has done `exec farside run` again is not, by its outer name (cancel-misses-a-nested-job-in-a-container).

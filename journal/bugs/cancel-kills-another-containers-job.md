@@ -8,4 +8,4 @@
 - **Fix:** a job's entry keeps the random id that it started with. The order is posted once, under that id, so it also lasts through any `exec`.
 - **Test:** `tests/e2e/tests/scheduling.rs`, `cancelling_a_job_spares_its_twin_in_another_container`; seen to fail without the fix.
 - **Cost:** one more field in a job's entry.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: reran the first reproducer, cancelled a job that calls `exec` in a loop, and one of two jobs after etcd was wiped; held.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** it exited with 0 once the job's agent had been cut off from etcd for ten seconds.
 - **Cause:** it took the end of the lease for the end of the job, [as quotas did](quota-exceeded-beside-suspended-job.md).
 - **Fix:** it succeeds only on the notice of the job's exit, and otherwise fails and says where to look. After an `exec` the new entry is written before the old

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** "panic in a function that cannot unwind", with asynchronous cancellation. It was found by comparing the
   stand-ins with the C library.
 - **Cause:** the stand-ins were declared "C-unwind", which in a build that aborts on panics stops any unwinding. The rule: a

@@ -10,4 +10,5 @@
 - **Test:** `process.rs`: `changing_ids_in_two_threads`, `changing_user_after_a_thread_without_capabilities` and `changing_user_under_a_filter`; seen to fail without the fix, as root.
 - **Cost:** a job that inherits a seccomp filter tries five more calls at its start, each in a child.
 - **What is left:** a program that both changes its capabilities and sets such a filter is aborted at its next change of id.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: `setegid` in three threads, in a timer's handler and beside forks; cancelled callers; `initgroups` with odd users and
+  groups, against stock; the first reproducer. All held.

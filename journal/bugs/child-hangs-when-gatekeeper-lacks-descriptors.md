@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** with 400 children under `ulimit -n 1024` the job ended with status 78, and one child stayed in a page fault.
 - **Cause:** the kernel drops a descriptor that its receiver has no room for, and the child did not hear of that. The rule: a child runs
   only once the gatekeeper has both of its files.

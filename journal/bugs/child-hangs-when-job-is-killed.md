@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** a child that was reading far memory when its job died stayed in its page fault, in three runs of three, and kept its pipes open.
   So did every child that needed a page after the gatekeeper had been killed.
 - **Cause:** the job had read the fault from the userfaultfd, so the gatekeeper never saw it. The rule: whoever takes over a userfaultfd must find
@@ -12,4 +13,5 @@
   their programs were seen to hang without the fix.
 - **Cost:** none expected; not measured.
 - **What is left:** if the job and its gatekeeper are both killed, and the children are not, those wait at their next missing page until somebody kills them.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: 20 jobs ended by SIGKILL or SIGSEGV, and 10 by killing the gatekeeper, with six children reading and three of them forking:
+  no wrong byte, no process left; one message each in the first 20, and status 78 in the other 10.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** after a child made with `CLONE_VM` had discarded far memory by a `syscall` instruction, the job read the old bytes.
 - **Cause:** the gatekeeper gave a job only the calls of its threads. The rule: a job decides every call that changes or copies its memory.
 - **Fix:** for such a call by another process, the gatekeeper asks `kcmp` whether it has a job's memory. Carried over from f562073.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** `SIGSEGV` in `pthread_join`, or "attempt to free invalid pointer". Found in an attack on
   [the runtime's own allocator](mimalloc-program-deadlocks.md), which brought it in.
 - **Cause:** the runtime's first threads have a block from the local heap, and so never end. But in a child glibc caches their stacks,

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** an interpreter whose handlers run straight into loops printed 1 once tuned, with status 0.
 - **Cause:** splitting a block moved its beginning to a new block and redirected the edges, but the label's address still named
   the rest. The rule: whatever leads to a block, an edge or its address, must still lead to its first instruction.

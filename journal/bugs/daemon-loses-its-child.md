@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** a program with a far heap called `daemon`, and nothing that followed was done.
 - **Cause:** glibc's `daemon` ends the parent by its private `_exit`. The rule: a job that ends by itself first
   [parts from its children](../runtime-fork.md). We know of no other function of glibc's that ends a process so, but for fatal errors.

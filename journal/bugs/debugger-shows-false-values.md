@@ -2,6 +2,7 @@
 
 **Status:** mended for core files, and for a job that starts under gdb. Open for a debugger that attaches later and does not run our script; gdb now warns that it has declined it.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** the core of a stack overflow showed 0 on all 24,576 pages. In a job that was stopped inside a tuned loop, about 150 pages showed replaced values.
 - **Cause:** no handler prepares such a core, and gdb reads its empty segment as zeros; a loop's stores may be in buffers. Our script hides both, but only the
   Debian package installed it. The rule: a debugger shows the true value, or none.

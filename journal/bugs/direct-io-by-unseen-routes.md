@@ -2,6 +2,7 @@
 
 **Status:** mended where `mbind` is allowed. Elsewhere one narrow case is open.
 
+- **Found by:** the test from outside, as a suspicion or a known gap.
 - **How it showed:** by reading. No file system of the test machine's kernel writes through a counted reference (its FUSE pins), so in the tests
   a pipe holds the reference, and `/proc/filesystems` is made to list NFS.
 - **Cause:** pages were tested only after the runtime had seen such a descriptor arrive. It cannot see a library's bare `recvmsg`, nor another

@@ -8,4 +8,4 @@
 - **Fix:** both name a lender that answers without a lease, and `doctor` fails.
 - **Test:** `tests/e2e/tests/operating.rs`, `the_doctor_and_the_status_name_a_lender_that_is_cut_off_from_etcd`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: reran the first reproducer; no false failure 5 s after a wipe of etcd.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** five lenders of 192 MiB with one array of 250 MiB. Its five slabs had room on four lenders, but their standbys had not.
 - **Cause:** the command added up bytes, slabs were a quarter of a lender, and nothing moved for a drain. The rule: a drain that was accepted ends.
 - **Fix:** slabs take at most a thirty-second of an average lender. A drain starts [making room](../store-making-room.md); if that fails, the lender [stands by itself until it stops](drain-counts-as-a-loss.md), or, if it must give its memory back, is left as its crash would leave it.

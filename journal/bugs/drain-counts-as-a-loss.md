@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the store's simulator.
 - **How it showed:** jobs filled a cluster during a drain, another lender crashed, and slabs were never repaired: seeds 9, 257 and 345 of the simulator, in the test's first form.
 - **Cause:** [the fix for orderly stops](graceful-lender-stop-refuses-allocations.md) let a job do without standbys as soon as a lender drained, and a drain that found no room gave up
   standbys too. The rule: while a lender runs and has its memory, it is not lost, and the room for repair must be there.
@@ -13,4 +14,5 @@
   adds that the drain ends. Both are in the store's simulator; seen to fail without the fix.
 - **Cost:** version 13 of the protocol. In a cluster that is full to the brim no copy can leave without taking room for repair, so a SIGTERM there waits half of `--stop-timeout` before it does that.
   An allocation that would fill the cluster so far waits for the drain: up to a minute, or 10 s if that stands still. A drain whose job was paused meanwhile can then find no room.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: in the same campaign jobs filled the cluster during drains and SIGTERMs, and another lender was killed beside the drained
+  one. Every accepted drain ended, and every sync and answer was right.

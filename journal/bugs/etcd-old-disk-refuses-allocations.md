@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** running jobs got `ENOMEM` until the lenders had registered again.
 - **Cause:** the old roster had each address under a former id, and a job gave no new copies to a lender that was not listed. A lender's answer is better evidence than a list.
 - **Fix:** an unlisted lender is probed, and used for as long as it answers and is not draining. The list only decides whether it is waited for when silent.

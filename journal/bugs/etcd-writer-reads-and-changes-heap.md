@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** with each lender's entry rewritten to a stranger's address, a running job sent its heap through the stranger. Every
   user of a playground's machine could do that.
 - **Cause:** entries were believed as they stood. The rule: only the secret gives a right in the cluster. The same held for a false host,

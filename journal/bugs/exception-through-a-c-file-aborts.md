@@ -8,4 +8,5 @@
 - **Fix:** a module of C++ [forgets that claim](../../crates/pass/src/settle/mod.rs) about imported functions. An untuned link imports none.
 - **Test:** `an_exception_passes_through_a_function_of_c` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** none measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: the same through a C++ file built with `-fno-exceptions` is right untuned, but aborts once tuned, also on a cluster's
+  refusal ([exception-through-a-no-exceptions-file-aborts](exception-through-a-no-exceptions-file-aborts.md)).

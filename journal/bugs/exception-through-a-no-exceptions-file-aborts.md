@@ -8,4 +8,4 @@
 - **Fix:** it covers every imported function.
 - **Test:** `an_exception_passes_through_a_function_of_c` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** none measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: the same twelve, and three wrappers of `new` in such a file, were all caught. It held.

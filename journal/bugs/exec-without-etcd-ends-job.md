@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** the job stood still for `--unreachable-timeout`, and ended with status 78.
 - **Cause:** the agent registered the new heap before it let the program start. A running job must need nothing from etcd.
 - **Fix:** it registers in the background, and tells the lenders itself to free the old heap (`Reclaim`). It does the same at an exit if etcd does not answer.

@@ -2,6 +2,7 @@
 
 **Status:** mended for every request that is sent ahead. Open for a page fault of a runahead slice.
 
+- **Found by:** the test from outside, as a suspicion or a known gap.
 - **How it showed:** with both copies out of reach for the whole timeout, a job ended with status 69 over data that it had only prefetched.
 - **Cause:** every failed read ended the job. The rule: prefetches change only speed.
 - **Fix:** a failed fetch of a line that no thread is waiting for is dropped (the event `FetchFailed`, which is in the model check). That covers read-ahead and tiles.
@@ -12,3 +13,5 @@
 - **Cost:** a tuned job whose data is lost for good ends after about twice its `--unreachable-timeout`. One small allocation for each of a buffer's reads; not measured.
 - **Attempts to break it:** A second engineer found the three kinds of read that the first fix had left, and mended them. With one read ahead in 50 made to fail, and
   its memory filled with garbage, the sections' model found no wrong byte. Nobody else has tried the second fix.
+  A tester's notes: about 100 outages of all lenders, of 1.3-1.9 timeouts, inside tuned and randomly planned loops, compared with a local run. 73 were survived and 30
+  ended with 69; no answer was wrong. Twice a round under a random plan without the governor took over 40 s on crowded cores; not pursued.

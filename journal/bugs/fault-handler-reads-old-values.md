@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a handler counted about 7,000 rows too few. The job printed a line, and ended with status 0.
 - **Cause:** a fault finds a store buffer half written, so it cannot be drained; and stores were buffered until the first fault.
   The rule: none of the program's code runs on a thread while its stores are in a buffer.

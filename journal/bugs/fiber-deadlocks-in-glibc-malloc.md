@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** the job stopped for good, with `MALLOC_ARENA_MAX` set.
 - **Cause:** local blocks came from glibc, on the program's stack. The rule: no lock that a fault needs is held where the thread
   can fault.

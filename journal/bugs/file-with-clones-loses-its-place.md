@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** with `--exclude-libs`, tuning was refused: "it would export the symbol". Its constructors also came after all
   others, which in a stripped file no comparison would notice.
 - **Cause:** [the first way round ThinLTO's crash](tune-crashes-on-pointer-to-cloned-function.md) wrote bitcode without a

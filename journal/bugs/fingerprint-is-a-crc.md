@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, as a suspicion or a known gap.
 - **How it showed:** by reading. A line that is mapped clean is writable for a moment, and a store in that moment is found only by
   the line's fingerprint. We did not hit that moment in a running job.
 - **Cause:** the fingerprint was a CRC-64, and replacing a record together with its own CRC-64 leaves that unchanged. The rule: no

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** `dlopen` hung on a constructor that waited for a thread, and `dlerror` returned null.
 - **Cause:** each stand-in looked its target up at first use. The rule: a stand-in takes no lock, and changes no state, that the
   real function does not.

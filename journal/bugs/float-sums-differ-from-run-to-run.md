@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** with `-ffast-math` or `omp simd`, a tuned job printed another sum in every run.
 - **Cause:** LLVM vectorised each version of a loop in its own way, and the governor chooses among them by the clock. The rule:
   all versions of a piece of code compute the same bits.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a threaded job that ran commands by `fork` and `exec` stood still for 10 s, and ended with status 78.
 - **Cause:** Linux moves a piece of a huge page only if that page's *first* piece belongs to one process alone. If the parent
   writes to the first piece while the child lives, it gets a copy, and the other pieces never move again. The rule: a failed move

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** most children of a fiber whose stack came from `malloc` died of a signal before `fork` returned.
 - **Cause:** the child's handler ran on the program's stack before faults were served. It reached a missing page, which the kernel
   filled with zeros and we then dropped. The rule: until it is served, a child touches only pages that it is known to have.

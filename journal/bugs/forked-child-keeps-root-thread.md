@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** after `setuid`, the child sent a signal to its pager thread, and the handler read a file that only root may
   read.
 - **Cause:** a thread of ours served the child's faults from inside it. The child also kept `/dev/userfaultfd`, the secret, and a

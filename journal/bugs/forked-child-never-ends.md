@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** its parent's `wait` never returned.
 - **Cause:** the child had a second thread, its pager. The rule: no thread of ours lives in a child.
 - **Fix:** the job serves the child's faults from outside ([the design](../runtime-fork.md)).

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a table that was untouched at the fork had the parent's later values in the child, after an `mlock` or beside
   a guard page.
 - **Cause:** a write-back was taken not to matter to children that had the line mapped, but pages could appear in a mapped line

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** `multiprocessing.Process` workers ended with status 78, and their parent printed 0 and succeeded.
 - **Cause:** a child's pager ended only that child. The rule: when Farside ends any process of a job, the whole job ends.
 - **Fix:** such workers now get their data ([the design](../runtime-fork.md)). Where a child still cannot be served, the job ends

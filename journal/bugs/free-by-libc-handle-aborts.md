@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** `free(): invalid pointer`, at the first call.
 - **Cause:** the runtime only came first in the order of symbols. The rule: every route to a function arrives at its stand-in.
 - **Fix:** a job [rewrites the C library's table of symbols](../../crates/runtime/src/symbols.rs) in its own memory, for every

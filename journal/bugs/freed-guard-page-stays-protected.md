@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** the next `calloc` died of `SIGSEGV`, only in a large budget.
 - **Cause:** protections were undone through the cache, which knows only far addresses. The rule: a freed block is plain, wherever
   it lies.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a job in 64 MiB got 512 MiB that the cluster did not have.
 - **Cause:** jemalloc turns to `sbrk` when `mmap` fails. The rule: no way of asking again gets round a refusal.
 - **Fix:** the break [is far](tcmalloc-program-stays-local.md), and so is refused likewise. After one refusal, small mappings are

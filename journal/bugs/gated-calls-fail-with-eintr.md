@@ -2,6 +2,7 @@
 
 **Status:** mended for the C library's functions in a job, and for those on memory and limits in its children; open for the rest.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** from 3 to 27 calls in a thousand failed with `EINTR`.
 - **Cause:** a signal interrupts a stopped call until the gatekeeper has taken it. The rule: the gate stops none of the C
   library's own calls that cannot otherwise fail so.
@@ -17,3 +18,5 @@
   `SECCOMP_RET_TRAP` would kill children, which inherit the filter but not a handler.
 - **Attempts to break it:** A second engineer ran `fork`, `system`, `setrlimit` and `dlopen` under a timer of 300 µs, and forks in
   children under one of 100 µs, without `SA_RESTART`. No call failed.
+  A tester's notes: compared the guess of a call's number with the disassembly of glibc 2.36 and its loader, for the calls that are restarted. One is wrong (the loader's
+  `read` passes for `ioctl`), which needs an address equal to a gated request to matter. For static children see above.

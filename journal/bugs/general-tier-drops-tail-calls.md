@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a threaded interpreter that needs 64 KiB of stack overflowed 8 MiB.
 - **Cause:** a store came after every call that the general tier follows. The rule: nothing is added after a call in tail
   position.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** generated programs 500014 and 500021 fetched hundreds of gigabytes, and exceeded the limit of 300 s.
 - **Cause:** that mode dropped every report, also those of loops that had no general version to be held in. The rule: forcing one
   choice must leave the others to the governor.

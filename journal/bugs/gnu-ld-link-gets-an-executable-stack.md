@@ -8,4 +8,4 @@
 - **Fix:** it has one.
 - **Test:** `what_lld_would_link_otherwise_than_gnu_ld` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: a shared library linked by GNU ld under `--fatal-warnings` had a stack without execution. It held.

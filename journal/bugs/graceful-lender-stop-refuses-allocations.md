@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a job got 256 MiB after `SIGKILL`, and 192 after `SIGTERM`.
 - **Cause:** the allowance after a loss left out a lender that had been draining. The rule: however a lender leaves, the job fares no worse than if it had crashed.
 - **Fix:** the allowance follows the capacity that the job has seen go: by death, silence or a stop. [Not by a resize](shrink-lets-job-overcommit-and-one-crash-ends-it.md).

@@ -8,4 +8,4 @@
 - **Fix:** an `mremap` that the job has been given is [no longer withdrawn](../../crates/gate/src/calls.rs). Only the stack pointer tells the two calls apart, and the gatekeeper may not be allowed to read that.
 - **Test:** `gate.rs`: `after_a_stop_a_handler_does_not_get_the_result_of_the_call_that_it_interrupted`; seen to fail without the fix.
 - **Cost:** a thread in a bare `mremap` [does not stop](../../tests/bugs/README.md), so whoever waits for the stop waits until `SIGCONT`. `a_job_stops_in_the_middle_of_bare_calls` no longer makes that call.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: only read the change and reran the first reproducer; held.

@@ -10,4 +10,5 @@
 - **Test:** `tests/e2e/tests/scheduling.rs`, `a_reservation_for_which_lenders_are_missing_lets_others_pass_and_is_refused_once_they_have_left`;
   seen to fail without the fix.
 - **Cost:** stopping a lender for more than two minutes ends the waiting jobs that cannot do without it.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: with a lender paused, a small job passed after 32 s; when the lender returned, the large one had its place back, ahead of a
+  newcomer. Held.

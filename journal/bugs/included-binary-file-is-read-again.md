@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** the tuned program printed other data than the built one, if the file had changed since. It could not be tuned from another folder, nor built if the file was found by `-I`.
 - **Cause:** bitcode keeps the directive, not the bytes. The rule: the second link gives the program that the first link gave.
 - **Fix:** a file whose assembly has `.incbin` or `.include` keeps its machine code, and `farside tune` says so. If it is only bitcode, as with `-flto`, it is compiled

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a recursion 5,000 deep overflowed 8 MiB, where the stock build needs under 512 KiB.
 - **Cause:** each callee in a loop could add 2 KiB, and nothing asked whether the caller recurses. The rule: what tuning adds to
   such a frame is bounded.

@@ -11,4 +11,6 @@
   compiled, as with `-flto` and in Rust, have no machine code to agree with, and are left alone.
 - **Test:** `arithmetic_rounds_as_in_its_own_file_wherever_it_is_inlined` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
 - **Cost:** a second link parses each module once more. Looking ahead no longer passes through `pow` under `-fno-math-errno`. Not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: tables of constants were filled by `a * b + c` (five sizes), and by `sinf` and `tanhf` (16 untuned builds, all as stock).
+  The fix broke one: a table of 32 that the stock build folds fused is now folded unfused, in one file and untuned
+  ([settled-multiply-add-differs-from-stock](settled-multiply-add-differs-from-stock.md)).

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** tuned on short, sorted groups, a program made one long, shuffled group at a round trip for each access.
 - **Cause:** the loop had no poll, and a loop that ran in strips had no handover. The rule: whether a loop can leave its version
   goes by its code, never by its profile. It was also broken by a single loop that the profile took for a sweep, by a short loop

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a search with a time limit spun for ever, and only `SIGKILL` ended it.
 - **Cause:** signals wait for a poll, and an inner loop had none if it had no checks, or was short in the profile. The rule: while
   a nest holds its frame, the work between polls is bounded by construction. A call of a pure function with a long loop broke it

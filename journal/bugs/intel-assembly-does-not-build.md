@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, as a suspicion or a known gap.
 - **How it showed:** suspected from one run. The test confirms it: clang reports an unknown mnemonic.
 - **Cause:** LLVM reads such assembly as AT&T's when it writes bitcode.
 - **Fix:** under that flag, `farside-cc` compiles a file again without bitcode if it fails with it.

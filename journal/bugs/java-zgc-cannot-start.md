@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** "Failed to reserve enough address space", with no word from Farside.
 - **Cause:** every large mapping was made far. But mimalloc, V8 and Go suggest addresses too and take any, and their heaps must
   stay far.

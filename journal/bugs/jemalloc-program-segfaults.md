@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** `malloc_usable_size`, `sdallocx` and `free` crashed; Redis did in every BGSAVE.
 - **Cause:** the runtime replaced only a part of jemalloc's interface. The rule: a block returns to the allocator that it came
   from. Our `reallocarray` broke it too, under an allocator in the executable.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** the next job was refused, and `farside status` listed no job.
 - **Cause:** only the agent reported the exit, and the kernel kills it with the container's first process. A job's end must not depend on another process outliving it.
 - **Fix:** as its last act, after stdio has been flushed, the job sends `Goodbye` to its lenders. Each reclaims once the job's connections have closed, and

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a name with `ESC ] 52` and `ESC [ 8 m` reached the operator's terminal.
 - **Cause:** text from etcd was printed as it came. The rule: text that someone else chose is made harmless where it comes in.
 - **Fix:** `directory` escapes names, owners, programs, hosts, the giver of a cancellation and etcd's own error messages as it reads them,

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, as a suspicion or a known gap.
 - **How it showed:** it was a suspicion, which the test below confirmed.
 - **Cause:** `fopen` marked its thread as allocating locally until it returned. The rule: a handler finds no state of the
   runtime's that only a return would undo.

@@ -2,6 +2,7 @@
 
 **Status:** open. No safe fix is possible.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** after `docker kill`, the lenders kept the job's memory for `--job-grace`, an hour.
 - **Cause:** nothing of the job is left to say that it has ended. Its kernel closes or resets its connections, and its lease lapses.
 - **Why that is no proof:** let a living job reach the cluster through a proxy, such as a container's port forwarder or a service mesh, and let that proxy be restarted slowly. Its kernel closes

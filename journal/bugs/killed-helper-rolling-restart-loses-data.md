@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** after its agent was killed, a job said nothing, and a rolling restart of the lenders destroyed its data.
 - **Cause:** only the agent told it of the members. The rule: keeping two copies must need nothing but the job and its lenders.
 - **Fix:** each lender follows the membership, and gives it to a job that asks, while it is in touch with etcd. Every job asks a lender at random every second, and says so once if its agent has gone.

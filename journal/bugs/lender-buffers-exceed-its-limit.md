@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, as a suspicion or a known gap.
 - **How it showed:** it was suspected: three jobs took lenders 132-146 MiB over `--capacity`, and a capacity equal to the cgroup's limit was
   accepted. So one burst could have had several lenders killed. We did not reproduce the kill, for want of a cgroup to test in.
 - **Cause:** each worker could take 160 MiB, and the check at the start counted only the capacity. The rule: all that a lender can take fits

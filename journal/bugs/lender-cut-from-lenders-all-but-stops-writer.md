@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** passes fell from 103 a minute to 3 over ten minutes, and the log named no lender.
 - **Cause:** each channel remembered a failed relay for one pair and for 60 s, and waited twice as long at each new try.
 - **Fix:** a stalled relay keeps both its lenders out of all the job's relays, until each has reached the other with a probe of large packets. No write depends on that.
@@ -11,3 +12,4 @@
   connection is *refused* is still tried by a write, once a minute for each channel; that costs a round trip and no stall.
 - **Attempts to break it:** A second engineer cut one lender off from the others for 12 s while another lost large packets, and then killed one, under load. Every answer was right. The
   stall was not timed.
+  A tester's notes: read the probes' code, and ran the checker's four `apart` scenarios and `large-packets-lost` once. No violation; the stall was not timed.

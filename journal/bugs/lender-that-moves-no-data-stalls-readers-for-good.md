@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** behind a path that lost large packets, a reader stalled for 10 to 26 s again and again, and no copy was replaced.
 - **Cause:** a lender was reported only if *one request* lost three connections, and a read loses one before the other copy serves it. Small pings kept it trusted.
 - **Fix:** each connection that is given up for its silence is reported to the coordinator, which demands a `Probe` of 16 KiB each way on the session.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a tuned gather died of `SIGSEGV` on a page of a global array that the program never touched again.
 - **Cause:** the gate stopped a local `munmap` only if it came from the executable. The rule: look-ahead hears of every hole in
   the globals and stacks that it reads directly.

@@ -8,4 +8,6 @@
 - **Fix:** the entry is back. A library that cannot find it asks the kernel whether there is far memory, and if so fails with `ENOSYS`.
 - **Test:** `a_library_that_syncs_does_so_in_a_job…` and `a_library_that_cannot_see_the_runtime_does_not_confirm_a_sync` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: libraries linked by lld and by GNU ld returned 0 under `dlopen`, and -1 under `dlmopen` in a job; outside a job they
+  returned 0, also under AddressSanitizer. Under ThreadSanitizer the sync now fails outside a job, and `-nostdlib -z defs` no longer links
+  ([library-sync-fails-under-thread-sanitizer](library-sync-fails-under-thread-sanitizer.md)).

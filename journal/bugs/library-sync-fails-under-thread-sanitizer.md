@@ -8,4 +8,4 @@
 - **Fix:** they do not count as far memory in a process that has the sanitizer.
 - **Test:** `a_library_that_cannot_see_the_runtime…` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: libraries linked in three ways returned 0 under gcc's real ThreadSanitizer, without it, and in a job. It held.

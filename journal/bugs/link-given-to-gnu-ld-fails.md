@@ -8,4 +8,5 @@
 - **Fix:** lld links what GNU ld cannot, and the stand-in is weak.
 - **Test:** none of its own. The tester's script failed before the fix, and passes.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: misordered archives, which GNU ld refuses, were linked by lld and tuned; a library that calls the sync linked with options
+  of GNU ld's. It held; Rust was not tried.

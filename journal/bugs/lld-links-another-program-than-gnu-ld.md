@@ -9,4 +9,8 @@
   The two may still order the constructors of archives' members differently.
 - **Test:** `what_lld_would_link_otherwise_than_gnu_ld` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** a link that fails is tried twice. `farside tune` refuses what GNU ld has linked, and says why.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: a CMake project (circular static libraries, a shared one, flag probes, a stripped install) and libffi under configure and
+  libtool built, tuned and gave the stock output. Rivals are missed if one is weak, shared or the system's, and under `-static`, `-r` and `-flto`
+  ([rival-definitions-that-the-link-misses](rival-definitions-that-the-link-misses.md)); harmless rivals can no longer be tuned
+  ([harmless-rivals-can-no-longer-be-tuned](harmless-rivals-can-no-longer-be-tuned.md)); and Rust without lld, or a probed option of lld's, fails to link once handed over
+  ([link-given-to-gnu-ld-fails](link-given-to-gnu-ld-fails.md)).

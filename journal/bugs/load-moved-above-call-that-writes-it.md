@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a wrong total, when a pointer that was usually far named a record on the stack, and a helper changed that
   record between two loads.
 - **Cause:** a call that writes only local memory was classed as having no effect, so two loads on either side of it shared one

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the store's simulator.
 - **How it showed:** in the simulator's congested case, a write failed although no lender had.
 - **Cause:** eight losses in a row counted as hopeless, whichever lenders they were to. The rule: only a lender that keeps failing makes a request hopeless.
 - **Fix:** one lender must account for at least four of them. That is always so for a slab with two copies.

@@ -2,6 +2,7 @@
 
 **Status:** mended, but for the rarer ways below.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** 256 MiB in a budget of 64 MiB peaked at 261 MiB, if the mapping had grown by `mremap`, had been made with `PROT_READ`, or was writable and executable.
 - **Cause:** whether a mapping is far was decided once, at `mmap`, and for two protections only; and the cache could not move pages that are writable
   and executable. The rule: large private anonymous memory is far, however it came to be.
@@ -18,3 +19,5 @@
 - **Attempts to break it:** a second engineer grew writable code from one page to over 160 MiB, rewrote and ran 128 MiB of code (in
   a forked child too), opened a read-only mapping and made half of it execute-only, and grew an inaccessible mapping and one in a
   child. The results were right in 64 MiB and in 4 GiB. The peak size was not measured.
+  A tester's notes: 12 seeds of a random model of bare `mmap`, `mremap`, `munmap`, `mprotect` and `madvise` in the job held. Two costs, both right at 42b093a: about 1% of
+  a static child's large `mmap`s fail with EINTR under a 1 ms timer; and a forked child's bare `mremap` of memory from a bare `mmap` now fails with ENOMEM.

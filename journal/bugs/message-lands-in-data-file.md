@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a message stood in the middle of the program's output file.
 - **Cause:** seven places wrote to the number. The rule: the program owns every descriptor that is not sheltered.
 - **Fix:** all go through [one function](../../crates/shelter/src/notices.rs), to a sheltered copy of the standard error that the

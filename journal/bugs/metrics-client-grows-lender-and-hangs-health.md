@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** 24 MiB of headers grew a lender by 538 MiB. A request that announced a body and sent none stopped all answers.
 - **Cause:** `tiny_http` bounded neither headers, connections nor time, and read bodies on the one thread that answered. The rule: whatever
   a stranger can make us hold or wait for has a fixed bound.

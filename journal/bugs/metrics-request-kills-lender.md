@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a `TE:` header with some `q=nan` among 40 weights ended the process with SIGABRT. Sent to each lender, it lost all
   data.
 - **Cause:** `tiny_http` sorted the weights and panicked, and a panic aborts. The rule: a process that holds copies gives a stranger's bytes

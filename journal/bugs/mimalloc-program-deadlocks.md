@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** every thread slept, within a second.
 - **Cause:** the runtime allocated by `__libc_malloc`, which those libraries define too. The rule: nothing that serves a fault
   depends on a symbol that the program can replace.

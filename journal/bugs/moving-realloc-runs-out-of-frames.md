@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, as a suspicion or a known gap.
 - **How it showed:** by reading. The crash needs over 8,192 dirty split lines, and so a heap of 16 GiB, and we did not run that.
   We did see all of a block's split lines go in flight at once while the lenders were paused.
 - **Cause:** `resize` evicted each split line without heeding the window of write-backs, and each write-back takes one of a fixed

@@ -2,6 +2,7 @@
 
 **Status:** mended for `mremap` and `syscall`. Open for [a bare instruction](../../tests/bugs/README.md).
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** `ENOMEM`, so a child could not resize a mapping that it had inherited.
 - **Cause:** the job serves a child's pages by their addresses, and the child's far memory is many mappings to the kernel. The rule: a child's
   calls on mappings do what they do locally, or fail; none shows other bytes.
@@ -12,4 +13,5 @@
 - **Cost:** what is moved stays in the child's local memory.
 - **What is left:** no thread of ours is in the child to serve a bare call, and the kernel moves only one mapping at a time. So a bare `mremap` that
   grows fails with `ENOMEM`, and one that only moves ends the job. Without `/proc`, as after `chroot`, any `mremap` that grows or moves fails.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: 24 seeds of that model, through the C library in three generations of children, held; so did a child that had changed its
+  user. `mremap` still fails with ENOMEM in a child that has called `chroot` or has no descriptor to spare, as it reads /proc; the documents do not say so.

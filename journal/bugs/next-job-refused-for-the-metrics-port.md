@@ -9,4 +9,4 @@
 - **Test:** `tests/e2e/tests/operating.rs`, `the_next_job_gets_the_metrics_port_while_the_agent_of_the_last_waits_for_etcd`; seen to fail without
   the fix.
 - **Cost:** a port that is really taken is reported 5 s later.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: only read the change and reran the first reproducer; held.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a pandas job died of `BrokenProcessPool`, although its workers got their data as arguments.
 - **Cause:** the interpreter's own objects are far, and a child was ended at any line that the job had written back since the
   fork. The rule: a child keeps its snapshot for as long as the job lives.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** by reading. The net caught a rewrite that did not verify, but not one that panicked; and it did not cover the
   tags of allocation sites, nor what fits a module for a library. A caught function that its module had only imported was tried
   again for ever.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** lenders of 256, 256 and 96 MiB granted 192 MiB while the small one paused. A later crash ended the job.
 - **Cause:** with one of three away, the cluster passed for one of two, which needs no standbys. The rule: a grant without a standby is bounded by what the whole cluster could have repaired.
 - **Fix:** a third lender counts while it is away, also if it is dead or has never answered. Every grant without a standby goes through [the shortfall](../../crates/store/src/protocol/coordinator/shortfall.rs), whose bound now knows unequal lenders and hosts.

@@ -11,4 +11,4 @@
 - **Test:** `crates/directory`, `forgetting_a_lender_leaves_its_successor_listed` and `a_change_that_another_has_overtaken_is_not_made`; each
   seen to fail without its part of the fix.
 - **Cost:** one more round trip to etcd for each write.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: only read the change and reran the first reproducer; held.

@@ -8,4 +8,5 @@
 - **Fix:** it is copied to a file first.
 - **Test:** `rivals_that_are_weak_shared_or_static…` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: `--version-script=<(...)` linked and tuned. With a comma in place of `=` the link still fails
+  ([piped-script-after-a-comma-fails-the-link](piped-script-after-a-comma-fails-the-link.md)).

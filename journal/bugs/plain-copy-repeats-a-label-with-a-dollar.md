@@ -8,4 +8,5 @@
 - **Fix:** it is.
 - **Test:** `a_function_knows_its_caller_and_defines_its_names_once` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: `$here`, `here$1` and `.Lhere` held. `"my label" :` with a space before the colon, and `here@x`, still failed the tuning
+  (once each; not filed).

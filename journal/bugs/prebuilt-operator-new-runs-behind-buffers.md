@@ -8,4 +8,5 @@
 - **Fix:** tuning [looks for allocators](../../crates/driver/src/tune/allocators.rs) in every object and shared library of the link. If there is one, no form of `new` or `delete` is trusted.
 - **Test:** `an_operator_new_without_bitcode_sees_the_loops_stores` in `tests/e2e/tests/sameness.rs`; seen to fail without the fix.
 - **Cost:** such a loop empties its buffers at each allocation. Not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: the allocator in an archive, in one named like libc++, in a shared library found by `-l`, and in a stripped link gave the
+  stock sum far; 42b093a was wrong in all four. Programs with jemalloc or a static libstdc++ tuned and ran locally. It held.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** `sum += table[keys[i]]` died of `SIGSEGV` when `keys` ended at a protected page.
 - **Cause:** a strip loads the key of 48 iterations later, to prefetch its entry, and trusted its view for that. A view in place
   says nothing of what is readable. The rule: looking ahead reads only what is known not to trap.

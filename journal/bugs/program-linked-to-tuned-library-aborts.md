@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** it ended with "glibc defines it" before `main`.
 - **Cause:** the library brought the runtime in after glibc, where `RTLD_NEXT` finds nothing. The rule: a tuned library works
   wherever the untuned one does.

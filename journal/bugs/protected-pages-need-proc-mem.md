@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, as a suspicion or a known gap.
 - **How it showed:** by reading. With `/dev/null` mounted over `/proc/self/mem`, which then gives no page either, the job ended with status 71.
 - **Cause:** such pages were read only through that file, which such a kernel refuses. The rule: a line that will not move is evicted by copying.
 - **Fix:** if the read fails, `mremap` takes each page to an address that only we know, where it is made readable. A sync's spare copy of a line that stays

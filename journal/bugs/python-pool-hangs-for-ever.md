@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** Farside ended a worker in the middle of a task, and the pool waited for its result for ever.
 - **Cause:** a child could not give up pages, so it was ended once it had fetched half of the budget. The rule: a child may read
   all of its snapshot.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** 160 MiB were reserved under a quota of 100.
 - **Cause:** a job's only entry in etcd ended with its lease. A lease shows that a job lives; its lapse shows nothing.
 - **Fix:** a job that has started has a second entry, without a lease. It counts, in quotas and in `farside status`, while any lender keeps anything for it

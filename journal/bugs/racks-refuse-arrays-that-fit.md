@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** nine lenders on three hosts refused the fifth array of 184 MiB, at 64% in use, in 9 runs of 16.
 - **Cause:** the pair was chosen first, and a reservation gave up when nobody would stand by for that pair. The rule: pair and standby are chosen together.
 - **Fix:** [making room](../store-making-room.md). Just two hosts needed [one more change](two-hosts-need-more-memory.md).

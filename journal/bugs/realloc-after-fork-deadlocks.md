@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** without huge pages, a job that had forked stopped for good in a `realloc` that moved a large block.
 - **Cause:** a line that was first touched while pass-through ended, or that had a protected page, was left with pages missing.
   After a fork its pages would not move and were copied; the copy faulted, and the fault needed the line that was locked. The

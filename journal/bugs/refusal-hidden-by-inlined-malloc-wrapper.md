@@ -8,4 +8,5 @@
 - **Fix:** [the allocations that the first compilation left](../../crates/pass/src/settle/mod.rs) are ordinary calls to the second.
 - **Test:** `a_refusal_shows_through_a_wrapper_of_malloc` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** LLVM keeps fewer values in registers across `malloc`. Not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: a throwing wrapper of `malloc` held, locally and far. One of `new[]` still hides the refusal once tuned
+  ([refusal-hidden-by-inlined-new-wrapper](refusal-hidden-by-inlined-new-wrapper.md)).

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** `malloc` stood still for 51 s in a full cluster, and was then refused.
 - **Cause:** only etcd ended the wait for a silent lender, by unlisting it.
 - **Fix:** a silent lender that holds none of the job's copies is waited for 20 s, which is how long etcd would list it.

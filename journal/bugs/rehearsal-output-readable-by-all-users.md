@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** the folders had mode 755 under the usual umask, and held a job's whole output or its code.
 - **Cause:** `tempfile` makes folders as open as the umask allows. The rule: what Farside copies is no more open than the user has asked
   for.

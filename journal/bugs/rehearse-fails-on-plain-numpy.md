@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** on 32 cores, `import numpy` failed for want of memory.
 - **Cause:** OpenBLAS maps 32 MiB for each core, and lenders reserve all that is mapped; but the cluster was sized by the local run's *resident* peak.
 - **Fix:** it is sized by the peak of the run's private writable mappings, sampled every 5 ms, within half of the machine's free memory.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** the workers' results from the local run were still in a database, so the outputs were the same.
 - **Cause:** `rehearse` judges by the job's status, and [that hid the end of a
   child](forked-worker-ended-job-exits-0-with-wrong-total.md).

@@ -10,4 +10,4 @@
 - **Cost:** none.
 - **Left:** the runtime is loaded by its path. After another *version* has been installed, a job is still refused at its start, or at an `exec`,
   and says why.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: only read the change and reran the first reproducer; held.

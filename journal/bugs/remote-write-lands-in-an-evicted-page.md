@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, as a suspicion or a known gap.
 - **How it showed:** on f562073, with four threads writing through `/proc/self/mem`, 1 of 8,223 moves was followed by a late write.
 - **Cause:** such a copy only counts a reference, so its page moves all the same. The rule: no page leaves while the kernel may still write to it.
 - **Fix:** after each move the cache takes the lock that those copies hold, by `brk(0)`. Carried over from f562073.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** on a crowded core, `writes_complete_while_a_repair_stands_still…` failed in 15 runs of 306, `packed_replies_are_shorter…` in 5 and
   `a_failure_names_the_lenders…` in 2. `crowding.rs`, `a_sleeping_thread…`, failed in 1 of 84.
 - **Cause:** the tests'. A lender that is 400 ms late is suspected, and its slabs are rightly copied, which the tests then counted. Packing is done only with time to spare.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, as a suspicion or a known gap.
 - **How it showed:** suspected by reading, and reproduced. A lender died, and the source of the repair shook hands but delivered nothing large. By calculation the timeout began after 25 minutes.
 - **Cause:** the target doubled its patience five times, the job doubled it four times more, and the first four failures did not count. The rule: `--unreachable-timeout` bounds a wait without progress.
 - **Fix:** a pull carries a limit on its silence in all: a quarter of the timeout or 30 s, whichever is less, but more where answers or the source are slow. Every failed repair counts, the first four up to that limit.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** in a full cluster of unequal lenders some slabs stayed without a standby, and a later single loss could not be repaired.
 - **Cause:** a slab without a standby only asked for promises; nothing moved copies to the empty lender. The rule: the room returns when the capacity does.
 - **Fix:** a missing standby, copies that share a host and a repair without room all start [making room](../store-making-room.md).

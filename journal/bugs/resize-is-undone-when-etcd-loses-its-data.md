@@ -11,4 +11,4 @@
   An old disk likewise brought back a withdrawn order; each now has a random number, by which the lender knows it
   (`crates/directory/tests/etcd.rs`, `an_old_disk_does_not_bring_back_a_withdrawn_order`).
 - **Cost:** orders have a new form in etcd, which earlier versions ignore.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: a resize and a drain, a wipe, `drain --cancel` and another wipe, beside two jobs; held, also at efdd73c.

@@ -8,4 +8,6 @@
 - **Fix:** first a model of GNU ld's search, and then [asking both linkers](rivals-beside-a-group-or-in-one-archive.md).
 - **Test:** `rivals_that_are_weak_shared_or_static…` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** a line that GNU ld cannot link is tried with it first.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: a partial link, `-flto`, a shared library and repeated archives gave the stock output. Six lines still make another program:
+  under `-static`, beside or in a group, within one archive, with two archives of one name, and with a common symbol
+  ([rivals-beside-a-group-or-in-one-archive](rivals-beside-a-group-or-in-one-archive.md)).

@@ -2,6 +2,7 @@
 
 **Status:** mended. One rare case of copies that share a host is open.
 
+- **Found by:** the store's simulator.
 - **How it showed:** in 3 of 12,000 of the simulator's sized layouts, slabs stayed without a standby after a lost lender had been replaced. A new story, which fills
   unequal lenders until they refuse, showed it in a third of its layouts, once each copy had its own standby.
 - **Cause:** four things. One standby for both copies [left too little choice](two-hosts-need-more-memory.md). A slab that had got a third copy, to part two on one host, kept all three until
@@ -15,4 +16,7 @@
 - **Cost:** a cluster grants 2.5% less at most. The rule of sizing allows for 4.8%. An allocation on a lender that has under a sixteenth left takes two more round trips.
 - **Still open:** in 1 of 20,000 seeds of the new story, on two hosts, one slab keeps both copies on one host, with room for its repair. A chain of several moves would be needed.
   A later change of timing moved that seed, `all_copies_part_again…`, and none of the first 100,000 shows it now, so the soak demands that copies part in all. The search is unchanged.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: 187 random clusters of 4-7 unequal lenders, filled by 1-3 jobs, then up to four kills, pauses, SIGTERMs or drains with
+  replacement. In 3 the room did not return, as more had been granted than the lenders can repair (finds
+  [racing-jobs-overcommit-after-a-loss](racing-jobs-overcommit-after-a-loss.md), and separately
+  [loss-beside-a-reservation-overcommits](loss-beside-a-reservation-overcommits.md)); no answer was wrong.

@@ -8,4 +8,5 @@
 - **Fix:** in a program that sets the mode or reads the flags, nothing is inlined between files.
 - **Test:** `arithmetic_in_another_file_follows_the_rounding_mode` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** such a program's loops are tuned file by file. Not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: lua and GAP's PageRank, with a file that calls `fetestexcept` so that every file stands alone, tuned and gave the stock
+  output. A mode that a shared library sets is still lost once tuned ([rounding-mode-set-by-a-shared-library-is-lost](rounding-mode-set-by-a-shared-library-is-lost.md)).

@@ -8,4 +8,5 @@
 - **Fix:** so are the user's shared libraries, and functions' signatures.
 - **Test:** the second halves of those two fixes' tests; seen to fail without this one.
 - **Cost:** as there.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: a stripped library held. A mode that a library's own library sets is still lost once tuned
+  ([rounding-mode-set-by-an-indirect-library-is-lost](rounding-mode-set-by-an-indirect-library-is-lost.md)).

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** `close(1); dup(file)` returned another number while a child ran. Writes were lost, or the job aborted.
 - **Cause:** the runtime made each descriptor in the program's table, and moved it up only afterwards. The rule: once the
   program runs, the runtime takes no low number in its table, not even for a moment.

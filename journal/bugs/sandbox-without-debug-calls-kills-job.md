@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** SIGSYS, with no message.
 - **Cause:** the sampler, look-ahead and the reading of calls' arguments used that call, and the trial of filters did not list it.
   The rule: every call that the runtime makes is either tried or given up.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a `preadv` of 256 KiB with `O_DIRECT` into 64 pages, each in another line, ended a job in 64 MiB with status
   78.
 - **Cause:** the kernel pins each page before it asks for the next, and a new line was always mapped whole. The rule: a call must

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** a tuned job ended with status 78. A handler that was removed within a second went unnoticed, and could read old values.
 - **Cause:** such calls reach neither our symbols nor the gate, which lets glibc's own instruction pass. The rule: every handler gets its stand-in before it takes effect.
 - **Fix:** in the job's memory, [each copy of glibc jumps to us](../../crates/runtime/src/diversion.rs) from the one function that makes this call. The gate stops the dynamic
@@ -12,4 +13,5 @@
 - **Test:** `a_handler_may_be_set_by_any_route` in `tests/e2e/tests/exits.rs`; seen to fail without the fix.
 - **Cost:** each program that a job starts waits once for the gatekeeper, and cannot start if that has been killed; not measured. `dlmopen` of a second
   copy can fail under a timer without `SA_RESTART`.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: untuned only: 500 `dlmopen`s under a timer in the job and in a child, `dlmopen` under PR_SET_MDWE, 400 cancellations,
+  `system` and `popen` with 30 handlers set, java, node, gdb and strace. All held.

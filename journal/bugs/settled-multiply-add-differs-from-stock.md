@@ -8,4 +8,7 @@
 - **Fix:** [a trial compilation](../../crates/pass/src/settle/arithmetic.rs) at the file's own level shows whether that happened. Such calls are left open.
 - **Test:** `a_table_that_the_compiler_computes_is_the_stock_builds` in `tests/e2e/tests/relinking.rs`; seen to fail without the fix.
 - **Cost:** functions with such calls are optimised once more at a second link.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: twelve tables under eleven sets of flags, and eight pairs of levels. It broke three ways: globals that are never written are
+  folded fused, even untuned ([multiply-add-of-globals-is-folded-fused](multiply-add-of-globals-is-folded-fused.md)); a table in a file of another level differs once
+  tuned ([imported-table-is-tried-at-the-callers-level](imported-table-is-tried-at-the-callers-level.md)); and so do tables under three other flags
+  ([tables-differ-under-other-flags](tables-differ-under-other-flags.md)).

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** with one of four lenders of 128 MiB resized to 32, a job was granted 190 MiB where 144 could be repaired. A second engineer found it, while attacking [the fix that caused it](graceful-lender-stop-refuses-allocations.md).
 - **Cause:** a lender that offered less than it once had counted as lost for the job's whole life, so the job did without standbys. Only a lender that has left may be an excuse for that.
 - **Fix:** a lender that has shrunk, or is shrinking, and still offers something has not left, and what it gave back is no longer missed.

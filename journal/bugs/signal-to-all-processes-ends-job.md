@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** status 78, before the program had saved its work.
 - **Cause:** the gatekeeper and the agent survived only three signals. The rule: a signal to all of a job's processes concerns
   only the program.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** found by reading, and measured: under TLS 4,000 unfinished handshakes took 31 MiB, and each of up to eight workers kept
   4,096. Under a low limit on open files, silent connections kept everyone else out for 30 s.
 - **Cause:** the bound on strangers was for each worker, and a shortage of descriptors closed only jobs' connections. The rule: a stranger

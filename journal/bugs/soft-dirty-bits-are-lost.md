@@ -2,6 +2,7 @@
 
 **Status:** open, but no longer silent: the job ends with status 78.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** by reading. Boehm's collector uses those bits in its incremental mode. The test machine's kernel has none.
 - **Cause:** the bit is in the page's table entry, which eviction takes away, and no call sets it again. The rule: eviction changes nothing that a program can rely on.
 - **Fix:** each eviction [looks](../../crates/runtime/src/soft_dirty.rs) whether the process's bits have been cleared, which is how tracking begins. If so it ends the job, with advice.

@@ -8,4 +8,5 @@
 - **Fix:** during a drain, and after SIGTERM, all that a lender still needs is its excess.
 - **Test:** `tests/e2e/tests/giving_back.rs`, `a_drain_that_stands_still_raises_the_alert`; seen to fail without the fix.
 - **Cost:** the example alert also fires for a drain that takes more than two minutes, as it does for a resize.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: looked for false alerts after finished drains, with a promise or a reservation left, and on SIGTERM; none. The first
+  reproducer passes.

@@ -10,4 +10,4 @@
 - **Cost:** those two instructions go unseen again in a shared library, or in an executable built with `-no-pie`. Such an `mmap` stays local, and such an exit
   [counts as a crash](../../tests/bugs/README.md) for the job's forked children.
 - **What is left:** a static child's `fork`, `munmap`, `mremap` and `sigaction` can [still be interrupted](gated-calls-fail-with-eintr.md), as before.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: only read the change and reran the first reproducer; held.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a C++17 `inline` variable was read before it was initialised, even untuned.
 - **Cause:** members were linked again in their order in the archive, not in their order of extraction. The rule: the second link
   gives the program that the first gave.

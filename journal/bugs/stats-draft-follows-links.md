@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, as a suspicion or a known gap.
 - **How it showed:** it was suspected, and then shown: with a link at `FILE.part`, `farside run` overwrote the link's target. In a shared
   folder another user can leave one.
 - **Cause:** the draft was opened by a name that is easy to guess. The rule: a name that the user did not give is created, never opened. The

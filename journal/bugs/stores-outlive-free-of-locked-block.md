@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a table fresh from `calloc` had 19,687 entries set in place of 10.
 - **Cause:** a nest guarded only the first byte of a block that it freed, and a claim stops short of locked or protected lines.
   The rule: what the allocator does to a block is a store to all of it.

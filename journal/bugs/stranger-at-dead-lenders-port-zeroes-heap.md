@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** it showed the job a living lender's challenge, used the job's answer there, and freed and reserved every copy anew. The
   job read 128 MiB of zeros.
 - **Cause:** a caller answered any challenge, and compared ids only after its proof had left. Relays and repairs did the same, and

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** after a suspension longer than `--job-grace`, a job got a fraction of its `--reserve` from a mostly empty cluster.
 - **Cause:** lenders that only held its reservation had no connection from it, so they took it for dead. Whoever keeps memory for a job must be able to see that it lives.
 - **Fix:** a job with a reservation keeps a session with every lender. A lender bars a reclaimed job only if it dropped a copy or a promise of that job's, so a

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a table was swapped out while the job still fitted its budget. After the job had outgrown it, every row was
   zero.
 - **Cause:** the cache asked `mincore` whether a page had ever been written. The rule: *not resident* does not mean *missing*.

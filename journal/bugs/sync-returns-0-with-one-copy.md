@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** lines left the job, a lender died, and then a sync returned 0 at once. The next crash ended the job.
 - **Cause:** a sync waited only for slabs that had been written during their repair, and trusted what the job believed of its lenders. The rule: it answers for every earlier write, on evidence no older than the call.
 - **Fix:** [the coordinator](../../crates/store/src/protocol/coordinator/syncs.rs) waits until no slab lacks a copy, then asks every lender that holds one, and starts again if a slab loses a copy meanwhile.

@@ -2,6 +2,7 @@
 
 **Status:** mended, but for a job that has had no far memory and finds the cluster full.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** a job wrote 1 MiB in small blocks, its sync returned 0, and nothing was sent. So too with a larger pool in a full cluster.
 - **Cause:** the sync asked for the copy's room only when it needed it, and forgave a refusal. The rules: a sync that returns 0 has saved the whole heap, and
   memory that was granted has its room on the lenders.
@@ -13,4 +14,6 @@
 - **Test:** `sync_sends_a_small_pool_too` and `sync_sends_the_pool_when_the_job_has_filled_the_lenders` in `tests/e2e/tests/footprint.rs`; seen to fail without the fix.
 - **Cost:** the pool now counts against capacity and quota in every job that has far memory, in steps of 2 MiB, whether or not it ever syncs. So a job that is bound
   to its `--reserve` gets that much less of other memory. A sync reads and hashes even a small pool. Not measured.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: a first sync with all lenders paused, or two of three dead, returns 0 and sends nothing (find
+  [first-sync-succeeds-without-lenders](first-sync-succeeds-without-lenders.md)). Freed pool memory keeps its far memory (find
+  [freed-pool-keeps-its-far-memory](freed-pool-keeps-its-far-memory.md)). Forks and syncs while four threads grew the pool held.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a job in 8 GiB wrote 32 MiB and synced, and nothing was sent: if they were blocks of 4 MiB, lines with a locked page, or a grown mapping.
 - **Cause:** a sync looked only at the cache's queues. The local pool and ceded lines are in none, and a grown mapping was local. The rule: a sync saves the whole heap.
 - **Fix:** a sync sends a snapshot of each ceded line, but for a file's pages. It also copies the pool's changed pieces to the lenders (`pool_copy.rs`).

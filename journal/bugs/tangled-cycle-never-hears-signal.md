@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** a tuned loop held a cycle that a `goto` enters in its middle. A signal's handler never ran while that went
   round. In another such program the rewrite did not verify, and the function was left as it was.
 - **Cause:** such a cycle is no natural loop, so the loop around it passed for an innermost one and got a quick copy, which has

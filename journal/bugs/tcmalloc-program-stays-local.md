@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** it peaked at 247 MiB in a budget of 64.
 - **Cause:** tcmalloc grows by `sbrk`, and maps by `syscall`. The rule: an allocator's memory is far by whichever of the C
   library's functions it asks.

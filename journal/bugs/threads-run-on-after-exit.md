@@ -10,4 +10,7 @@
 - **Test:** `forks.rs`: `no_thread_runs_on_while_an_exit_waits_for_a_child`; seen to fail without the fix.
 - **Cost:** each thread takes a signal at the exit, and needs room for it on its stack.
 - **What is left:** threads run on while an `exec` waits for children, since it may fail; to them it is merely slow. So is an exit under a seccomp filter that forbids `kill`.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: about 200 exits while other threads were in pthread_create, dlopen, malloc, stdio, setegid, fork, system, exec, mmap and
+  more, with and without a child and --stats, and 20 of a tuned program, held; so did libraries' exit handlers. Broken four ways: a hang on a halted thread's allocator
+  lock (static jemalloc too), SIGSEGV on a nearly full stack, SIGSYS under a filter on `kill`'s arguments (these three are new), and an `alarm` that kills a job which has
+  exited.

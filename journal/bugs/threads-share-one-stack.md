@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** `SIGSEGV` or a hang.
 - **Cause:** our `pthread_attr_setstack` ignored a far stack, and left the previous one in the object. The rule: a stand-in leaves
   the program's objects as the real function would.

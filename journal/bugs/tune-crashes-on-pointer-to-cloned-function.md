@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** lld died of `SIGSEGV` in the first half of the link.
 - **Cause:** LLVM 22's ThinLTO crashes on the summary of such a module.
 - **Fix:** ThinLTO sees only the file's machine code, and its bitcode is tuned on its own.

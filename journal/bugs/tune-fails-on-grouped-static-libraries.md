@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** lld said "may not nest --start-lib in --start-group".
 - **Cause:** the bundle kept the group, and put `--start-lib` inside it.
 - **Fix:** the bundle leaves groups out, in both spellings; lld does not need them.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** for a Rust `cdylib` in cargo's `dev` profile: "PHI Node must not have any attached DbgRecords".
 - **Cause:** [the test for the runtime's presence](program-linked-to-tuned-library-aborts.md) put its phi after the debug records
   of the next instruction. It is added after the net for invalid rewrites, so the whole tuning failed.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** LLVM's verifier said "PHI node has multiple entries for the same basic block".
 - **Cause:** a value that was moved to a stack slot got a load for each edge. The rule: a phi has one value for each block.
   `spill_escaping_values` had the same flaw, for which no program was found.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** LLVM's verifier said "Instruction does not dominate all uses".
 - **Cause:** the state at an inner loop took in the result of every `invoke` whose block dominates it. The rule: that result
   exists only beyond the normal edge.

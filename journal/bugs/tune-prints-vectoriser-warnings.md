@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the differential fuzzer.
 - **How it showed:** seed 20 of the differential fuzzer's `shapes` family, with a random plan, printed "loop not vectorized".
 - **Cause:** a loop with a pragma had been changed by tuning, and LLVM's default handler prints every warning.
 - **Fix:** the pass reports only errors.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** "it would no longer export the symbol", for a library that 7f4d0a7 tuned.
 - **Cause:** [the comparison of exports](tuned-library-exports-private-symbols.md) knew copies of inline functions by their
   mangled names. The rule: a copy that every user makes for itself is no export, whatever its name.

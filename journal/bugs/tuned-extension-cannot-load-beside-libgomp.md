@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** `dlopen` said "cannot allocate memory in static TLS block".
 - **Cause:** the library brought in the runtime, whose thread-locals nearly fill glibc's spare room.
 - **Fix:** a tuned library no longer brings the runtime in. [Nor does one that calls `farside_sync`](library-that-syncs-cannot-load-outside-a-job.md).

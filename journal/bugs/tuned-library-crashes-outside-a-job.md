@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** a stock program that used a tuned zlib died of `SIGSEGV` outside a job, in a long loop.
 - **Cause:** two faults in [what stands in for the runtime](program-linked-to-tuned-library-aborts.md). A long inner loop asked
   whether it had overstayed, and the answer zero sent it to its general version. That counts its steps in the pace, for which the

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a library's private copy of a dependency was exported, and bound to the program's.
 - **Cause:** members were linked again as plain objects, to which the option does not apply. The rule: the second link gives the
   same exports.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** the tuned library gave half the total, with status 0.
 - **Cause:** ThinLTO imported an exported function, and tuning inlined it. The rule: what the first link left to the loader stays
   with the loader.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** of 100,000 calls, ten reached a wrapper that was linked with `--wrap`. The test shows the same for wrappers
   in a library.
 - **Cause:** the runtime's imitation was chosen by the symbol's name. The rule: a name is trusted only if it means the C library's

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** the tuned program loaded a later build of its library, or did not start.
 - **Cause:** the path came from the stored link line, but installers edit the file afterwards. The rule: the tuned file loads what
   the file that was tuned loads.

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** a search that fits a fiber's stack in the stock build died of `SIGSEGV` once tuned. So would one on a signal
   stack, on a stack given to `pthread_attr_setstack`, or in a thread of `thrd_create`.
 - **Cause:** tuned frames are larger, and [the first fix](tuned-recursion-overflows-stack.md) enlarged the stacks that it could.
@@ -19,3 +20,8 @@
 - **Attempts to break it:** none yet by anyone but its author, who found that LLVM's inliner took each function with an early
   copy for a tiny one, and [made Lua's far larger](tuning-an-interpreter-does-not-end.md); and that a variadic function
   which was left as it was still had a twin declared, which failed the link. Both are mended, with tests.
+  A tester's notes: About 20 kinds of recursion (records by value, four other calling conventions, vectors, exceptions, longjmp, variable arguments, alloca, computed
+  goto) under five sets of flags, tuned and with random plans, local and far, on the main stack and a fiber, gave the stock output; so did coroutines, locally. Broken:
+  jumps that pass a record by value leave frames and overflow ([jumps-with-a-record-overflow-the-stack](jumps-with-a-record-overflow-the-stack.md)); a plain copy repeats
+  assembly, and the chooser hides the return address ([plain-copy-repeats-assembly-and-hides-the-caller](plain-copy-repeats-assembly-and-hides-the-caller.md)); a stack
+  limit that the program raises itself is not enlarged ([raised-stack-limit-overflows-when-tuned](raised-stack-limit-overflows-when-tuned.md)).

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** it died of `SIGSEGV` at a seventh of the depth that the stock build reaches.
 - **Cause:** all versions share one frame, which held two copies of strings for `strcmp`. The rule: a program that fits its stack
   in the stock build fits it when tuned.

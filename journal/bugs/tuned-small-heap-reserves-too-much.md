@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the outside check of the promises.
 - **How it showed:** 44 small hash tables, each at an allocation site of its own. The saved scenario `small-heap` broke promise 50 too.
 - **Cause:** each site's arena began a line and committed three more. Each thread's plot began another, and the cache reserved up to half the heap on top.
   The rule: all that is reserved ahead is bounded for the whole job, by about 50 MiB or a few percent of its heap.
@@ -11,4 +12,4 @@
 - **What is left:** spare in a slab that is in use still cannot be given back. It is within what [the sizing rule](../../docs/sizing.md) allows for.
 - **Test:** `many_sites_and_threads_commit_little_more_than_they_use` in `crates/heap`, and `many_arenas_together_reserve_little_ahead` in `crates/cache/tests`; seen to fail without the fix.
 - **Cost:** not measured. A heap of a few GiB or less with many sites or threads has fewer arenas and plots, and its arenas are striped more coarsely.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: a tuned program with 60 allocation sites, on 4, 16 and 32 threads. It reserved 21-34 MiB beyond heaps of 19-181 MiB.

@@ -2,6 +2,7 @@
 
 **Status:** mended, in two steps. [The second](tuned-small-heap-reserves-too-much.md) has today's limits.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** 24 small hash tables, each with an arena of its own, were refused memory by an empty cluster of 2 GiB.
 - **Cause:** each arena reserved ahead by itself, the first time without any limit. The rule: what is reserved ahead must not be what an allocation lacks.
 - **Fix:** a job's arenas together reserve ahead at most 48 MiB or half its heap, and at most a sixty-fourth of the lenders' room. No room is made for such spare. It still cannot be given back.

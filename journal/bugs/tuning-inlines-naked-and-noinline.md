@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** the tuned program died of `SIGSEGV`.
 - **Cause:** `noinline` was removed along with `optnone`, though clang's marking cannot be told from the programmer's. The rule:
   such attributes hold.

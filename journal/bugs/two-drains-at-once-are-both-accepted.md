@@ -10,3 +10,5 @@
 - **Cost:** none.
 - **Attempts to break it:** a second engineer drained a lender that was still empty, while the first drain counted on it. That was accepted
   without a check, and is now refused (`an_empty_lender_is_not_drained_while_another_drain_counts_on_it`; seen to fail without the fix).
+  A tester's notes: The first reproducer passes. Broken if the second drain is of a new lender that is still empty because the job is suspended
+  (drain-of-an-empty-lender-strands-another-drain).

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** nine jobs in ten hung before `main`, and the tenth blamed `ulimit -v`.
 - **Cause:** with no limit on the stack, the kernel put the libraries inside the far range. The rule: nothing but far memory
   ever has a far address, in a job, in its children, or in a tuned program that runs locally.

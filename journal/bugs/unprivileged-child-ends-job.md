@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** 400 processes of `nobody` asked to be jobs, and the next `fork` of a job that ran as root ended it with status 78.
 - **Cause:** the gatekeeper bounded the files of each process, but all shared one table. The rule: what a stranger can have must not be what the job needs.
 - **Fix:** it keeps all such files as [those of many children](many-children-exhaust-descriptors.md) are kept, beyond its limit. It drops a child's

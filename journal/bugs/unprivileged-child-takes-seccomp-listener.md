@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** a child that ran as `nobody` put its own pipe in place of the standard output of a job that ran as root.
 - **Cause:** the gatekeeper gave the listener to whoever asked to be a job. The rule: being a job gives no power over another
   process, or over another program in the same process.

@@ -2,6 +2,7 @@
 
 **Status:** open.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** a function that recurses as the callback of `lfind` takes 336 bytes a level on a fiber once tuned, and 112 in the
   stock build. On stacks that Farside enlarges there is room for that.
 - **Cause:** its [plain copy](tuned-recursion-overflows-a-fiber.md) is made after inlining, which may add three times its variables

@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, as a suspicion or a known gap.
 - **How it showed:** suspected from one run, in which `exp` differed from the stock build even untuned. The test confirms it.
 - **Cause:** the choice of a vector library is not in the bitcode, so the calls became plain ones, which round otherwise.
 - **Fix:** an object whose machine code calls a `_ZGV` vector function keeps that code. `tune` and `explain` say so.

@@ -8,4 +8,4 @@
 - **Fix:** it is set by the try that grants the reservation.
 - **Test:** `tests/e2e/tests/scheduling.rs`, `a_waiting_job_gets_the_quota_of_the_time_when_it_starts`; seen to fail without the fix.
 - **Cost:** none.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: reran the first reproducer. Waiting jobs started when a wipe of etcd took their quota, as documented.

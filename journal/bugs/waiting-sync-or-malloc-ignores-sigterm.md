@@ -9,4 +9,5 @@
 - **Test:** `lender_faults.rs`: `a_signal_without_a_handler_ends_a_job_that_waits_for_its_lenders`; seen to hang without the fix.
 - **Cost:** none expected; not measured.
 - **What is left:** a handler still waits for the end of such a call, since it may touch far memory.
-- **Attempts to break it:** none yet by anyone but its author.
+- **Attempts to break it:** a tester's notes: with all lenders paused, SIGTERM ended jobs that waited in sync, calloc, mmap, mremap, mlock, a direct read, write, a fault
+  and an exit. It waits if it once had a handler, as documented. `sigwait` (3,000 signals) and handlers set late under load held.

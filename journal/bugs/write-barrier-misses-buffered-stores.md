@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** an incremental snapshot missed some 30 pages, which raised no signal.
 - **Cause:** `mprotect` waited for look-ahead, but not for store buffers, which drain round the kernel's checks. The rule: a
   protection takes effect only after every earlier store to its pages has reached its home.

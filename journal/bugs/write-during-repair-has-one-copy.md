@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, as a suspicion or a known gap.
 - **How it showed:** by reading. Such a write went to the source and to a copy that was still being filled, which is dropped if the source dies.
   To let it go on, the dead lender's copy was given up; so a lender behind a firewall that rejects lost its copy too, although it might have been the last.
 - **Cause:** "on two lenders" was taken for "survives one crash". The rule: nothing leaves local memory before two complete copies have it.

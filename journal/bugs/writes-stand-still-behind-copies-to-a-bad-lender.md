@@ -2,6 +2,7 @@
 
 **Status:** mended.
 
+- **Found by:** the test from outside, at 7f4d0a7.
 - **How it showed:** 2 passes in 80 s, where there had been 2 a second.
 - **Cause:** the lender was trusted again as soon as it answered a ping. What was lost for not moving data must show that it moves data.
 - **Fix:** it stays a suspect, and gets no copies, until it has answered [a large probe](lender-that-moves-no-data-stalls-readers-for-good.md), on which no request waits.

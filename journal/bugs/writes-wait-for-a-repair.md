@@ -2,6 +2,7 @@
 
 **Status:** open. The ways below were weighed on paper; none was built.
 
+- **Found by:** an engineer, while mending or attacking other fixes.
 - **How it showed:** the checker's `writes-during-a-repair` holds up the copying, and the writes wait as long. That breaks the saved promise 13.
 - **Cause:** [a write must outlive one crash](write-during-repair-has-one-copy.md), and the lost lender's copy must stay whole, since a lender that seems dead may have the last one.
 - **Write to the survivor and the repair's target:** that was the old design. The target cannot be read until it is complete, and the lost lender's copy misses the write. If the survivor then dies and the
