@@ -172,6 +172,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A third lender took reserved memory away](bugs/joining-lender-breaks-a-reservation.md) \*
 - [A crash beside a drained lender made allocations fail](bugs/first-crash-during-a-drain-refuses-allocations.md)
 - [Small blocks that were freed kept their far memory](bugs/freed-pool-keeps-its-far-memory.md)
+- [A write to a hot slab timed out although its lenders were replying](bugs/reply-between-losses-is-overlooked.md)
 - [Cancelling a thread that waited for a mutex aborted the process](bugs/cancelling-a-mutex-wait-aborts.md)
 - [A forked child hung for ever when the gatekeeper had run out of descriptors](bugs/child-hangs-when-gatekeeper-lacks-descriptors.md)
 - [A bare `madvise` by the child of a `vfork` left old data, and a bare fork there crashed](bugs/child-in-the-same-memory-goes-round-the-gate.md)

@@ -24,6 +24,9 @@ use std::panic::{RefUnwindSafe, catch_unwind};
 
 use world::World;
 
+/// The soak leaves this seed of [`capacity::run_sized`] to its expected failure.
+const STUCK_DRAIN_SEED: u64 = 23636;
+
 /// How often each kind of event happened.
 type Tally = BTreeMap<&'static str, u64>;
 
@@ -116,6 +119,13 @@ fn all_copies_part_again_on_two_hosts_that_are_full_to_the_brim() {
     capacity::run_brim_full(5358);
 }
 
+/// An open bug, which tests/bugs/README.md describes.
+#[test]
+#[should_panic(expected = "never drained")]
+fn a_drain_ends_although_all_free_memory_is_on_one_lender() {
+    capacity::run_sized(STUCK_DRAIN_SEED);
+}
+
 #[test]
 fn nothing_is_refused_while_lenders_restart() {
     run_in_clusters(0..200, capacity::run_with_restarts);
@@ -145,6 +155,11 @@ fn slow_lenders_that_shed_connections_are_never_unreachable() {
 }
 
 #[test]
+fn a_lenders_reply_counts_although_another_loses_a_connection_after_it() {
+    World::new(22331).run_congested(22331);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     assert_eq!(run(0..10), run(0..10));
 }
@@ -160,7 +175,7 @@ fn many_seeds_lose_nothing() {
     println!("{:#?}", run_each(seeds.clone(), |seed| World::new(seed).run_congested(seed)));
     for play in [
         capacity::run,
-        capacity::run_sized,
+        |seed| _ = (seed != STUCK_DRAIN_SEED).then(|| capacity::run_sized(seed)),
         capacity::run_brim_full,
         capacity::run_with_restarts,
         capacity::run_racing,

@@ -88,19 +88,20 @@ impl<P: Payload> Pending<P> {
 /// The connections that a request has lost since it last had reason to hope.
 #[derive(Default)]
 struct Losses {
-    /// The lender of each.
-    peers: Vec<Peer>,
+    /// The lender of each, and when that was.
+    peers: Vec<(Peer, Duration)>,
     first_at: Duration,
     last_at: Duration,
 }
 
 impl Losses {
     fn add(&mut self, peer: Peer, now: Duration, mute_since: Duration) {
-        if self.peers.is_empty() || mute_since > self.last_at {
+        let own_last_at = self.peers.iter().rfind(|&&(other, _)| other == peer).map_or(self.last_at, |&(_, at)| at);
+        if self.peers.is_empty() || mute_since > own_last_at {
             self.peers.clear();
             self.first_at = now;
         }
-        self.peers.push(peer);
+        self.peers.push((peer, now));
         self.last_at = now;
     }
 
@@ -110,7 +111,8 @@ impl Losses {
 
     /// One of two copies gets at least half of them. A hot slab has many, and a loss or two on each proves nothing.
     fn are_hopeless(&self, timeout: Duration) -> bool {
-        let is_repeated = |peer: &Peer| self.peers.iter().filter(|&other| other == peer).count() >= MANY_LOSSES / 2;
+        let is_repeated =
+            |(peer, _): &(Peer, _)| self.peers.iter().filter(|(other, _)| other == peer).count() >= MANY_LOSSES / 2;
         self.peers.len() >= MANY_LOSSES && self.last_at - self.first_at >= timeout && self.peers.iter().any(is_repeated)
     }
 }
