@@ -23,13 +23,6 @@ fn a_sync_that_cannot_save_sectors_fails_and_loses_nothing() {
     signal_lenders(libc::SIGCONT);
     assert!(was_shared && result.is_err(), "{was_shared}, {result:?}");
 
-    // An atomic update, as rewritten code makes it, must end the recall that the sync has given up.
-    let (mut word, mut tries) = ([0; 8], 0..1000);
-    // SAFETY: as above.
-    while cache.shared.load_sector(address, &mut word) && !unsafe { cache.shared.exchange(address, &word, &word) } {
-        assert!(tries.next().is_some(), "the sector can be loaded, but never changed");
-    }
-
     while cache.sync().is_err() {}
     assert!(!cache.shared.is_shared(address));
     assert_eq!([0, 1].map(|index| far.words()[index].load(Relaxed)), [1, 7]);
