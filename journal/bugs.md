@@ -182,6 +182,10 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Descendants of another user could end the job by using up the gatekeeper's descriptors](bugs/unprivileged-child-ends-job.md)
 - [`mremap` of far memory failed in a forked child](bugs/mremap-fails-in-forked-child.md) \*
 - [After one thread had exited, the others ran on, and could change the job's status](bugs/threads-run-on-after-exit.md)
+- [An exit hung on the allocator's lock, which a halted thread held](bugs/exit-hangs-on-a-halted-threads-allocator-lock.md)
+- [An exit killed the job if another thread's stack was nearly full](bugs/exit-overflows-another-threads-stack.md) \*
+- [An exit killed a job whose filter allowed only some calls of `kill`](bugs/exit-calls-kill-under-a-filter.md)
+- [A job that had exited was killed by its own `alarm`](bugs/signal-kills-a-job-that-has-exited.md)
 - [A static program that a job had started could hang in `exit`, and its large `mmap`s failed](bugs/static-child-hangs-at-exit.md)
 - [Changing ids in two threads, or under a seccomp filter, ended a job](bugs/changing-ids-in-threads-aborts.md)
 - [After a stop, a handler's bare `mremap` returned the mapping of the call that it had interrupted](bugs/handler-takes-a-withdrawn-verdict.md)

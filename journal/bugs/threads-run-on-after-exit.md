@@ -5,11 +5,11 @@
 - **How it showed:** a watchdog called `_exit(3)` while a forked child lived. The main thread went on to commit its result, and the job could end with 0.
 - **Found by:** an attack on [an earlier fix](rehearse-passes-a-killed-child.md).
 - **Cause:** an exit waits for children, statistics and lenders, and nothing stopped the other threads. The rule: the first exit is the end of the program.
-- **Fix:** the first thread to exit or to call `exec` takes a lock. An exit then [halts the others](../../crates/runtime/src/halting.rs) in a handler of glibc's signal for `setuid`,
+- **Fix:** the first thread to exit or to call `exec` takes a lock. An exit that waits for children then [halts the others](../../crates/runtime/src/halting.rs) in a handler of glibc's signal for `setuid`,
   each once it is outside the runtime, and ends the process itself.
 - **Test:** `forks.rs`: `no_thread_runs_on_while_an_exit_waits_for_a_child`; seen to fail without the fix.
-- **Cost:** each thread takes a signal at the exit, and needs room for it on its stack.
-- **What is left:** threads run on while an `exec` waits for children, since it may fail; to them it is merely slow. So is an exit under a seccomp filter that forbids `kill`.
+- **Cost:** each thread takes a signal at such an exit, and needs room for it on its stack.
+- **What is left:** threads run on while an `exec` waits for children, since it may fail; to them it is merely slow. So is an exit under a seccomp filter that forbids `kill`, with [small stacks](exit-overflows-another-threads-stack.md), or that waits only for its statistics.
 - **Attempts to break it:** a tester's notes: about 200 exits while other threads were in pthread_create, dlopen, malloc, stdio, setegid, fork, system, exec, mmap and
   more, with and without a child and --stats, and 20 of a tuned program, held; so did libraries' exit handlers. Broken four ways: a hang on a halted thread's allocator
   lock (static jemalloc too), SIGSEGV on a nearly full stack, SIGSYS under a filter on `kill`'s arguments (these three are new), and an `alarm` that kills a job which has

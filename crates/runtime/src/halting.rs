@@ -1,11 +1,15 @@
 //! Stops the program's other threads when one of them exits.
 //!
-//! The kernel would end them at once. But a job's exit waits for its children, its statistics and its lenders, and meanwhile a thread
-//! could write a result that its watchdog has just ruled out. So each is sent into a handler that never returns.
+//! The kernel would end them at once. But a job's exit may wait long for its children, and meanwhile a thread
+//! could write a result that its watchdog has just ruled out. So each is then sent into a handler, and stays there.
 //!
 //! The signal is glibc's own for `setuid`, which no program blocks. It is sent to the process, so that the threads need not be listed.
 //! Whichever takes it sends it again and keeps it blocked. In the end it stays pending, for any thread that starts later or leaves
-//! the runtime. A thread halts only where the program's own handlers may run, and so holds nothing that the exit needs.
+//! the runtime.
+//!
+//! A thread halts only where the program's own handlers may run, and so holds no lock of ours. But it may hold any of the C library's or
+//! the program's, as that of `malloc`, so an exit avoids those. It cannot always: starting a thread allocates, and a program may replace
+//! any function. So if the exit stalls, the threads go on.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32};
@@ -16,15 +20,21 @@ use parking_lot::ReentrantMutex;
 use rustix::thread::futex;
 
 use crate::pthread::{is_only_thread, is_own_thread};
-use crate::signals::SIGSETXID;
+use crate::signals::{FIRST_QUEUED_SIGNAL, SIGSETXID, ignore_unless_handled};
+use crate::small_stacks;
 
 /// So many signals go round at once, lest all wait for one thread that has no core.
 const SIGNALS: usize = 16;
+/// So long without a tick is a stall. It is counted second by second, so that a job's suspension is none.
+const STALL_SECONDS: u32 = 10;
 
 static TURN: ReentrantMutex<()> = ReentrantMutex::new(());
-/// The process that is exiting, or 0.
+/// The process whose threads are to halt, or 0.
 static EXITING: AtomicU32 = AtomicU32::new(0);
-static IS_FORBIDDEN: AtomicBool = AtomicBool::new(false);
+/// How many times the exit has been seen to wait for its children.
+static TICKS: AtomicU32 = AtomicU32::new(0);
+static MAY_SEND: AtomicBool = AtomicBool::new(true);
+static MAY_SET_ACTIONS: AtomicBool = AtomicBool::new(true);
 
 /// The first thread to exit or to call `exec` decides what becomes of the job. The others wait here, unless that `exec` fails.
 #[must_use]
@@ -32,31 +42,60 @@ pub(crate) fn take_turn_to_end() -> impl Sized {
     TURN.lock()
 }
 
-/// For a process whose seccomp filter forbids the calls that this takes.
-pub(crate) fn do_without() {
-    IS_FORBIDDEN.store(true, SeqCst);
+/// For a process whose seccomp filter forbids that call.
+pub(crate) fn do_without_kill() {
+    MAY_SEND.store(false, SeqCst);
 }
 
-/// Call it in a critical section that never ends. `listen` has [`on_signal`] called, or returns false.
-pub(crate) fn halt_other_threads(listen: fn() -> bool) {
-    if (is_own_thread() || !is_only_thread()) && !IS_FORBIDDEN.load(SeqCst) && listen() {
-        EXITING.store(std::process::id(), SeqCst);
-        (0..SIGNALS).for_each(|_| send());
+/// Likewise.
+pub(crate) fn do_without_sigaction() {
+    MAY_SET_ACTIONS.store(false, SeqCst);
+}
+
+fn has_other_threads() -> bool {
+    is_own_thread() || !is_only_thread()
+}
+
+/// Keeps the program's timers, and its children's signals, from ending a job that has exited. An operator's signals still do.
+pub(crate) fn shut_out_signals() {
+    use libc::{SIGALRM, SIGIO, SIGPIPE, SIGPROF, SIGPWR, SIGSTKFLT, SIGUSR1, SIGUSR2, SIGVTALRM, SIGXCPU};
+    let named = [SIGALRM, SIGIO, SIGPIPE, SIGPROF, SIGPWR, SIGSTKFLT, SIGUSR1, SIGUSR2, SIGVTALRM, SIGXCPU];
+    let signals = named.into_iter().chain(FIRST_QUEUED_SIGNAL..=libc::SIGRTMAX());
+    block(signals.clone().map(|signal| 1 << (signal - 1)).sum());
+    if has_other_threads() && MAY_SET_ACTIONS.load(SeqCst) {
+        signals.for_each(ignore_unless_handled);
     }
 }
 
-fn send() {
+fn block(signals: u64) {
+    let arguments = [libc::SIG_BLOCK as usize, (&raw const signals).expose_provenance(), 0, size_of::<u64>()];
+    // SAFETY: the pointer is to the eight bytes of a kernel signal set.
+    let _ = unsafe { bypass(&Call::new(libc::SYS_rt_sigprocmask, &arguments)) };
+}
+
+/// Call it many times a second while the exit waits, in a critical section that never ends. `listen` has [`on_signal`] called, or
+/// returns false.
+pub(crate) fn halt_other_threads(listen: fn() -> bool) {
+    let is_safe = MAY_SEND.load(SeqCst) && MAY_SET_ACTIONS.load(SeqCst) && !small_stacks::may_exist();
+    if TICKS.fetch_add(1, SeqCst) == 0 && has_other_threads() && is_safe && listen() {
+        EXITING.store(std::process::id(), SeqCst);
+        (0..SIGNALS).for_each(|_| send(std::process::id()));
+    }
+}
+
+fn send(process_id: u32) {
     // SAFETY: it takes no pointer.
-    let _ = unsafe { bypass(&Call::new(libc::SYS_kill, &[EXITING.load(SeqCst) as usize, SIGSETXID as usize])) };
+    let _ = unsafe { bypass(&Call::new(libc::SYS_kill, &[process_id as usize, SIGSETXID as usize])) };
 }
 
 /// # Safety
 /// The caller is the signal's handler, and `context` is its third argument.
 pub(crate) unsafe fn on_signal(context: *mut libc::ucontext_t) {
-    if EXITING.load(SeqCst) != std::process::id() {
+    let process_id = std::process::id();
+    if EXITING.load(SeqCst) != process_id {
         return;
     }
-    send();
+    send(process_id);
     // SAFETY: passed on to the caller. The kernel's mask is the first word of that field, and it restores it when the handler returns.
     unsafe {
         if farside_critical::postpone_signal(context) {
@@ -65,11 +104,18 @@ pub(crate) unsafe fn on_signal(context: *mut libc::ucontext_t) {
         if is_own_thread() || SignalMask::is_held() || farside_critical::is_thread_ending() {
             return *(&raw mut (*context).uc_sigmask).cast::<u64>() |= 1 << (SIGSETXID - 1);
         }
-        let all = u64::MAX;
-        let blocking = [libc::SIG_BLOCK as usize, (&raw const all).expose_provenance(), 0, size_of::<u64>()];
-        let _ = bypass(&Call::new(libc::SYS_rt_sigprocmask, &blocking));
     }
-    loop {
-        let _ = futex::wait(&AtomicU32::new(0), futex::Flags::PRIVATE, 0, None);
+    block(u64::MAX);
+    await_stall();
+    EXITING.store(0, SeqCst);
+}
+
+fn await_stall() {
+    let (mut last_ticks, mut quiet_seconds) = (TICKS.load(SeqCst), 0);
+    while quiet_seconds < STALL_SECONDS && EXITING.load(SeqCst) != 0 {
+        let second = futex::Timespec { tv_sec: 1, tv_nsec: 0 };
+        let _ = futex::wait(&AtomicU32::new(0), futex::Flags::PRIVATE, 0, Some(&second));
+        let ticks = TICKS.load(SeqCst);
+        (last_ticks, quiet_seconds) = (ticks, if ticks == last_ticks { quiet_seconds + 1 } else { 0 });
     }
 }

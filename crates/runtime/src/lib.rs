@@ -44,6 +44,7 @@ mod pthread;
 mod references;
 mod sandboxes;
 mod signals;
+mod small_stacks;
 mod soft_dirty;
 mod stacks;
 mod symbols;

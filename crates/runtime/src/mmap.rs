@@ -163,6 +163,9 @@ pub(crate) unsafe extern "C" fn mremap_for(
 }
 
 unsafe extern "C" fn mprotect_for(address: usize, bytes: usize, protection: c_int, caller: Caller) -> c_long {
+    if caller.is_program() && protection & libc::PROT_EXEC == 0 && protection != libc::PROT_READ {
+        crate::small_stacks::note_protection(address, bytes);
+    }
     // SAFETY: the caller's contract is passed on.
     returned(unsafe { make(&Call::new(libc::SYS_mprotect, &[address, bytes, word(protection)]), caller) })
 }

@@ -144,10 +144,10 @@ fn leave(status: c_int) {
     }
     Thread::current().inside(|| {
         let _turn = halting::take_turn_to_end();
+        halting::shut_out_signals();
         signals::refuse_unseen_handlers();
-        halting::halt_other_threads(ids::wrap_handler);
         children::mention();
-        let _parted = fork::part_from_children(true);
+        let _parted = fork::part_from_children(true, || halting::halt_other_threads(ids::wrap_handler));
         job::finish();
         job::say_goodbye();
         exit_now(status)

@@ -63,6 +63,10 @@ unsafe extern "C" fn pthread_create(
     if !Caller(routine as usize).is_runtime() {
         // SAFETY: the caller's contract is passed on, and the copy has all that the original has but a stack.
         return unsafe {
+            let mut stack_bytes = 0;
+            if !attributes.is_null() && libc::pthread_attr_getstacksize(attributes, &raw mut stack_bytes) == 0 {
+                crate::small_stacks::note_stack(stack_bytes);
+            }
             let copy = without_far_stack(attributes);
             let attributes = copy.as_ref().map_or(attributes, std::ptr::from_ref);
             crate::stacks::create_thread(attributes, routine, argument, |attributes, routine, argument| {

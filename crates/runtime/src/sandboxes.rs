@@ -13,6 +13,7 @@ use libc::{SECCOMP_RET_ALLOW, SECCOMP_RET_LOG, sock_filter};
 use crate::glibc::{exit_now, read_memory, say};
 use crate::job::{JOB, Job};
 use crate::mode::Mode;
+use crate::signals::SIGSETXID;
 
 const READ_WRITE: c_int = libc::PROT_READ | libc::PROT_WRITE;
 const UFFDIO_MOVE: c_int = 0xc028_aa05_u32.cast_signed();
@@ -65,15 +66,19 @@ const MAY_FAIL: &[(&str, c_long, &[c_int])] = &[
     ("prlimit64", libc::SYS_prlimit64, &[0, libc::RLIMIT_NOFILE.cast_signed()]),
 ];
 
-/// The calls that filters often forbid, and how the runtime does without each.
-const DISPENSABLE: [(c_long, fn()); 7] = [
-    (libc::SYS_process_vm_readv, farside_shelter::stop_peeking),
-    (libc::SYS_mbind, crate::direct_io::stop_testing),
-    (libc::SYS_kill, crate::halting::do_without),
-    (libc::SYS_rt_sigaction, || _ = (crate::halting::do_without(), crate::ids::stop_following())),
-    (libc::SYS_capget, crate::ids::stop_following),
-    (libc::SYS_capset, crate::ids::stop_following),
-    (libc::SYS_prctl, crate::ids::stop_following),
+type DoWithout = fn();
+
+/// The calls that filters often forbid, with arguments that do nothing but look like ours, and how the runtime does without each.
+const DISPENSABLE: [(c_long, &[c_int], DoWithout); 7] = [
+    (libc::SYS_process_vm_readv, &[], farside_shelter::stop_peeking),
+    (libc::SYS_mbind, &[], crate::direct_io::stop_testing),
+    (libc::SYS_kill, &[c_int::MAX, SIGSETXID], crate::halting::do_without_kill),
+    (libc::SYS_rt_sigaction, &[SIGSETXID, 1], || {
+        _ = (crate::halting::do_without_sigaction(), crate::ids::stop_following())
+    }),
+    (libc::SYS_capget, &[], crate::ids::stop_following),
+    (libc::SYS_capset, &[], crate::ids::stop_following),
+    (libc::SYS_prctl, &[], crate::ids::stop_following),
 ];
 
 /// Decides a `seccomp`, `prctl`, `setrlimit`, `prlimit64` or `unshare` that has matched a rule.
@@ -140,14 +145,14 @@ pub(crate) fn try_inherited_filters() {
     if String::from_utf8_lossy(&status).lines().any(|line| line == "Seccomp_filters:\t1") {
         return;
     }
-    for (number, do_without) in DISPENSABLE {
+    for (number, arguments, do_without) in DISPENSABLE {
         let mut status: c_int = 0;
         // SAFETY: with no flags this is a `fork` whose child sends no signal. That only makes a call on no bytes.
         let has_survived = unsafe {
             let Ok(child) = bypass(&Call::new(libc::SYS_clone, &[])) else { return };
             if child == 0 {
                 libc::prctl(libc::PR_SET_DUMPABLE, 0);
-                let _ = bypass(&Call::new(number, &[]));
+                let _ = bypass(&call_of(number, arguments));
                 exit_now(0);
             }
             let waiting = [child, (&raw mut status).expose_provenance(), libc::__WALL as usize];
@@ -167,10 +172,14 @@ fn read_filter(address: usize) -> Option<Vec<u8>> {
     Some(bytes)
 }
 
+fn call_of(number: c_long, arguments: &[c_int]) -> Call {
+    let word = |index| arguments.get(index).map_or(0, |&argument: &c_int| (argument as isize).cast_unsigned());
+    Call::new(number, &[0, 1, 2, 3, 4, 5].map(word))
+}
+
 /// What a filter does to a call, unless it lets that pass.
 fn hindrance(filter: &[u8], number: c_long, arguments: &[c_int]) -> Option<u32> {
-    let arguments: Vec<_> = arguments.iter().map(|&argument| (argument as isize).cast_unsigned()).collect();
-    run_filter(filter, &Call::new(number, &arguments))
+    run_filter(filter, &call_of(number, arguments))
         .filter(|&action| !matches!(action, SECCOMP_RET_ALLOW | SECCOMP_RET_LOG))
 }
 
@@ -183,8 +192,8 @@ fn kills(filter: &[u8], number: c_long, arguments: &[c_int]) -> bool {
 }
 
 fn object_to_filter(filter: &[u8]) -> Option<String> {
-    let forbidden = DISPENSABLE.iter().filter(|(number, _)| hindrance(filter, *number, &[]).is_some());
-    forbidden.for_each(|(_, do_without)| do_without());
+    let forbidden = DISPENSABLE.iter().filter(|(number, arguments, _)| hindrance(filter, *number, arguments).is_some());
+    forbidden.for_each(|(.., do_without)| do_without());
     let failing = NEEDED.iter().filter(|(_, number, arguments)| hindrance(filter, *number, arguments).is_some());
     let killing = MAY_FAIL.iter().filter(|(_, number, arguments)| kills(filter, *number, arguments));
     let mut stopped: Vec<_> = failing.chain(killing).map(|(name, ..)| *name).collect();

@@ -35,7 +35,7 @@ const SIGCANCEL: c_int = 32;
 /// The signal by which glibc has every thread take part in `setuid`. It must never wait.
 pub(crate) const SIGSETXID: c_int = 33;
 /// From this one on, the kernel queues signals of one number instead of merging them.
-const FIRST_QUEUED_SIGNAL: c_int = 34;
+pub(crate) const FIRST_QUEUED_SIGNAL: c_int = 34;
 /// In `si_errno`: this is the queued signal that was sent again.
 const SENT_AGAIN: c_int = c_int::MIN;
 
@@ -184,6 +184,11 @@ fn change_action(signal: c_int, choose: impl FnOnce(sighandler_t) -> Option<sigh
             kernel_sigaction(signal, &raw const action, ptr::null_mut());
         }
     }
+}
+
+pub(crate) fn ignore_unless_handled(signal: c_int) {
+    let is_default = |handler| handler == libc::SIG_DFL || handler == dump_core as Handler as usize;
+    change_action(signal, |handler| is_default(handler).then_some(libc::SIG_IGN));
 }
 
 fn replace_default(signal: c_int) {

@@ -173,6 +173,49 @@ fn no_thread_runs_on_while_an_exit_waits_for_a_child() {
     });
 }
 
+/// Runs these cases of `exits.c` side by side. Each must end with status 0, and with this output.
+fn exit_cleanly(flags: &[&str], cases: &[&str], output: &str) {
+    let program = Program::compile("exits/exits.c", flags).far;
+    let (cluster, folder) = (Cluster::start(3, "512MiB"), scratch());
+    let start = |case| cluster.run(&["--local-memory", "48MiB"], &program).arg(case).env("MARK", folder.path()).start();
+    let jobs: Vec<_> = cases.iter().map(start).collect();
+    wait_until("the jobs' processes to go", || {
+        jobs.iter().all(|job| !job.is_running()) && processes_with(folder.path().to_str().unwrap()).is_empty()
+    });
+    for (case, job) in cases.iter().zip(jobs) {
+        let outcome = job.finish();
+        let mut lines: Vec<_> = outcome.stdout.lines().collect();
+        lines.sort_unstable();
+        assert!(outcome.status == 0 && lines.join(", ") == output, "{case}: {outcome:#?}");
+    }
+}
+
+#[test]
+fn an_exit_does_not_need_the_programs_allocator() {
+    exit_cleanly(&["-DLOCKED_MALLOC", "-fno-builtin"], &["lock"], "child 1");
+}
+
+#[test]
+fn an_exit_that_needs_a_halted_threads_lock_lets_it_go_on() {
+    exit_cleanly(&["-DLOCKED_FILES", "-rdynamic"], &["lock"], "child 1, went on");
+}
+
+#[test]
+fn an_exit_overflows_no_other_threads_stack() {
+    exit_cleanly(&[], &["full_stack_and_no_child"], "");
+    exit_cleanly(&[], &["context", "fiber", "small_thread"], "child 1");
+}
+
+#[test]
+fn an_exit_sends_no_signal_that_a_filter_forbids() {
+    exit_cleanly(&[], &["filter"], "child 1");
+}
+
+#[test]
+fn an_exit_is_not_cut_short_by_the_programs_alarm() {
+    exit_cleanly(&[], &["alarm", "alarm_and_fiber"], "child 1");
+}
+
 #[test]
 fn a_child_that_outlives_a_killed_job_reads_no_zeros() {
     let outcome = run("child_outlives_a_kill", 256);

@@ -175,7 +175,10 @@ unsafe extern "C" fn sigaltstack(new: *const libc::stack_t, old: *mut libc::stac
     // SAFETY: the caller's contract is passed on. If the kernel could read the new stack, so can we.
     unsafe {
         let result = libc::syscall(libc::SYS_sigaltstack, new, old);
-        new.as_ref().filter(|_| result == 0).into_iter().for_each(avoid);
+        if let Some(new) = new.as_ref().filter(|_| result == 0) {
+            avoid(new);
+            crate::small_stacks::note_stack_for_signals(new.ss_sp.addr());
+        }
         if result == 0 { 0 } else { -1 }
     }
 }
@@ -186,6 +189,7 @@ unsafe extern "C" fn sigaltstack(new: *const libc::stack_t, old: *mut libc::stac
 unsafe extern "C" fn makecontext() {
     extern "C" fn note_stack(context: &libc::ucontext_t) -> usize {
         avoid(&context.uc_stack);
+        crate::small_stacks::note_stack(context.uc_stack.ss_size);
         // SAFETY: only its address is used.
         unsafe { next!(c"makecontext" as unsafe extern "C" fn()) as usize }
     }

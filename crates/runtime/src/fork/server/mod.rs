@@ -151,10 +151,15 @@ impl Handle {
     }
 
     /// Returns when the job has [parted](parting) from its descendants, or has given up.
-    pub fn await_descendants(&self, is_patient: bool) -> Parting {
+    pub fn await_descendants(&self, is_patient: bool, while_waiting: fn()) -> Parting {
         let (answer, answered) = mpsc::channel();
         self.inbox.post(Notice::Leaving(Leaver { answer, is_patient }));
-        answered.recv().expect("the server lasts as long as the process")
+        loop {
+            match answered.recv().expect("the server lasts as long as the process") {
+                Some(parting) => return parting,
+                None => while_waiting(),
+            }
+        }
     }
 }
 

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use farside_abi::LINE_BYTES;
 use farside_launch::memory::{MEMINFO, spare_bytes};
+use rustix::fs::{Dir, Mode, OFlags};
 
 use super::memory::MOST_READ_BYTES;
 use super::{Descendant, Errand, Server};
@@ -57,7 +58,8 @@ pub(in crate::fork) enum Parting {
 
 /// A thread that waits for the parting.
 pub(super) struct Leaver {
-    pub answer: Sender<Parting>,
+    /// It is sent `None` in each tick until then.
+    pub answer: Sender<Option<Parting>>,
     /// It wants to hear that there is no room only when there is no hope left.
     pub is_patient: bool,
 }
@@ -73,13 +75,14 @@ impl Server {
         }
         if self.descendants.is_empty() {
             let (pause, resumed) = mpsc::channel();
-            self.leaving.drain(..).for_each(|leaver| _ = leaver.answer.send(Parting::Done(pause.clone())));
+            self.leaving.drain(..).for_each(|leaver| _ = leaver.answer.send(Some(Parting::Done(pause.clone()))));
             self.parting_since = None;
             drop(pause);
             // Only an `exec` that fails comes back. Otherwise another thread's `fork` never returns in its child.
             let _ = resumed.recv();
             return;
         }
+        self.leaving.iter().for_each(|leaver| _ = leaver.answer.send(None));
         let is_awaited = |one: &mut Descendant| one.reads > 0 || !one.grace.is_over_after_tick(one.process_id);
         let is_any_awaited = self.descendants.values_mut().map(is_awaited).fold(false, |any, one| any | one);
         let is_overdue = self.parting_since.get_or_insert_with(Instant::now).elapsed() >= LONGEST_GRACE;
@@ -93,7 +96,7 @@ impl Server {
         let is_hopeless = self.descendants.values().all(|one| one.grace.has_lasted_longest());
         for leaver in self.leaving.extract_if(.., |leaver| is_hopeless || !leaver.is_patient) {
             let signals = self.descendants.values().filter_map(|one| one.process_id.zip(one.death_signal));
-            let _ = leaver.answer.send(Parting::NoRoom(signals.collect()));
+            let _ = leaver.answer.send(Some(Parting::NoRoom(signals.collect())));
             self.descendants.values_mut().for_each(|one| one.grace = Grace::default());
         }
     }
@@ -124,8 +127,12 @@ impl Server {
 
 /// Whether none of a process's threads is running, or waiting for a core, a disk or a page.
 fn is_asleep(process_id: i32) -> Option<bool> {
-    for thread in std::fs::read_dir(format!("/proc/{process_id}/task")).ok()? {
-        let stat = std::fs::read_to_string(thread.ok()?.path().join("stat")).ok()?;
+    // The standard library would list them by `opendir`, which calls the program's `malloc`. A halted thread may hold its lock.
+    let folder = format!("/proc/{process_id}/task");
+    let threads = rustix::fs::open(&folder, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).and_then(Dir::new);
+    for thread in threads.ok()? {
+        let Ok(id) = thread.ok()?.file_name().to_string_lossy().parse::<u32>() else { continue };
+        let stat = std::fs::read_to_string(format!("{folder}/{id}/stat")).ok()?;
         if stat.rsplit_once(") ")?.1.starts_with(['R', 'D']) {
             return Some(false);
         }

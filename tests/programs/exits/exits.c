@@ -1,0 +1,122 @@
+// usage: exits CASE
+// The job exits with status 0 at an awkward moment, and leaves a child that prints a line some seconds later.
+#define _GNU_SOURCE
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <ucontext.h>
+#include <unistd.h>
+
+#define PAGE 4096
+#define STACK_BYTES (16 << 10)
+
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+static volatile int is_ready;
+
+#ifdef LOCKED_MALLOC
+void *malloc(size_t bytes) {
+    static _Alignas(16) char heap[16 << 20];
+    static size_t top;
+    pthread_mutex_lock(&lock);
+    char *block = heap + top;
+    top += (bytes + 15) & ~15ul;
+    pthread_mutex_unlock(&lock);
+    return block;
+}
+void free(void *block) {}
+void *calloc(size_t count, size_t bytes) { return malloc(count * bytes); }
+void *realloc(void *old, size_t bytes) { return old ? memmove(malloc(bytes), old, bytes) : malloc(bytes); }
+#endif
+
+#ifdef LOCKED_FILES
+// The runtime calls this as it reads the state of a child.
+int statx(int folder, const char *path, int flags, unsigned mask, void *status) {
+    pthread_mutex_lock(&lock), pthread_mutex_unlock(&lock);
+    return syscall(SYS_statx, folder, path, flags, mask, status);
+}
+#endif
+
+// Holds it until this thread finds that it has been halted for long.
+static void *hold_lock(void *unused) {
+    pthread_mutex_lock(&lock);
+    for (time_t last = time(NULL), now; (now = time(NULL)) < last + 9; last = now) is_ready = 1, usleep(1000);
+    dprintf(1, "went on\n"), pthread_mutex_unlock(&lock);
+    return NULL;
+}
+
+static void *idle(void *unused) {
+    for (is_ready = 1;;) pause();
+}
+
+// Leaves a few hundred bytes above `bottom`.
+static void fill_stack(char *bottom) {
+    volatile char rest[(char *)__builtin_frame_address(0) - bottom - 512];
+    for (;;) rest[0]++, is_ready = 1;
+}
+
+static char *fiber_stack;
+static void fiber(void) { fill_stack(fiber_stack); }
+
+static void *run_fiber(void *is_by_context) {
+    char *guard = mmap(NULL, PAGE + STACK_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    fiber_stack = guard + PAGE;
+    if (!is_by_context) {
+        mprotect(guard, PAGE, PROT_NONE);
+        __asm__ volatile("mov %0, %%rsp; call *%1" : : "r"(fiber_stack + STACK_BYTES), "r"(fiber) : "memory");
+    }
+    ucontext_t context;
+    mmap(guard, PAGE, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0), getcontext(&context);
+    context.uc_stack = (stack_t){.ss_sp = fiber_stack, .ss_size = STACK_BYTES};
+    makecontext(&context, fiber, 0), setcontext(&context);
+    return NULL;
+}
+
+static void *fill_own_stack(void *unused) {
+    pthread_attr_t attributes;
+    void *bottom;
+    pthread_getattr_np(pthread_self(), &attributes), pthread_attr_getstack(&attributes, &bottom, &(size_t){0});
+    return fill_stack(bottom), NULL;
+}
+
+static void start(void *(*routine)(void *), void *argument, size_t stack_bytes) {
+    pthread_attr_t attributes;
+    pthread_attr_init(&attributes), pthread_attr_setstacksize(&attributes, stack_bytes);
+    if (pthread_create(&(pthread_t){0}, &attributes, routine, argument)) _exit(1);
+    while (!is_ready) usleep(1000);
+}
+
+static void allow_kill_only_as_a_probe(void) {
+    struct sock_filter filter[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),       BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_kill, 0, 3),
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 24),      BPF_JUMP(BPF_JMP | BPF_JEQ, 0, 1, 0),
+        BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
+    };
+    if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) || prctl(PR_SET_SECCOMP, 2, &(struct sock_fprog){6, filter})) _exit(1);
+}
+
+int main(int argc, char **argv) {
+    const size_t bytes = 64 << 20, large = 1 << 20;
+    const char *name = argv[1];
+    volatile char *table = memset(mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 1, bytes);
+    if (!strcmp(name, "full_stack_and_no_child")) start(fill_own_stack, NULL, large), _exit(0);
+    if (!fork()) {
+        // It stays busy, so that the job waits for it.
+        for (time_t end = time(NULL) + (strstr(name, "alarm") ? 5 : 2); time(NULL) < end;) {}
+        dprintf(1, "child %d\n", table[5]), _exit(0);
+    }
+    if (!strcmp(name, "lock")) start(hold_lock, NULL, large);
+    if (!strcmp(name, "context")) start(run_fiber, "", large);
+    if (!strcmp(name, "fiber") || !strcmp(name, "alarm_and_fiber")) start(run_fiber, NULL, large);
+    if (!strcmp(name, "small_thread")) start(fill_own_stack, NULL, 2 * STACK_BYTES);
+    if (!strcmp(name, "full_stack")) start(fill_own_stack, NULL, large);
+    if (!strcmp(name, "filter")) start(idle, NULL, large), allow_kill_only_as_a_probe();
+    if (strstr(name, "alarm")) alarm(3);
+    _exit(0);
+}
