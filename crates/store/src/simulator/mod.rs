@@ -126,6 +126,13 @@ fn a_drain_ends_although_all_free_memory_is_on_one_lender() {
     capacity::run_sized(STUCK_DRAIN_SEED);
 }
 
+/// An open bug, which tests/bugs/README.md describes.
+#[test]
+#[should_panic(expected = "a slab has no room for its repair")]
+fn every_slab_has_room_for_its_repair_at_every_step_of_seed_42261() {
+    capacity::run(42261);
+}
+
 #[test]
 fn nothing_is_refused_while_lenders_restart() {
     run_in_clusters(0..200, capacity::run_with_restarts);
